@@ -1,0 +1,86 @@
+// Package store is the cluster's view of its linearizable key-value store.
+// Calls return at once; callbacks run later, on the caller's event loop.
+package store
+
+import "errors"
+
+// ErrUnknownOutcome is wrapped by every error of Execute: the transaction may
+// have committed, or may still commit later.
+var ErrUnknownOutcome = errors.New("store transaction has an unknown outcome")
+
+// MaxOperations is the limit on conditions, and on operations in each branch, of one Transaction.
+const MaxOperations = 128
+
+// Store executes transactions and watches keys.
+type Store interface {
+	// Execute runs transaction atomically and calls done exactly once, within
+	// a short deadline (about 500 ms). It never retries.
+	Execute(transaction Transaction, done func(Result, error))
+	// Watch reports the keys under prefix until cancel is called. It survives
+	// outages and compaction by reporting a new snapshot.
+	Watch(prefix string, handle func(WatchEvent)) (cancel func())
+}
+
+// Transaction runs Then if every condition holds, and Else otherwise. One
+// branch must not write a key twice.
+type Transaction struct {
+	If   []Condition
+	Then []Operation
+	Else []Operation
+}
+
+// Condition holds if Key was last written at Revision. Revision 0 means that Key is absent.
+type Condition struct {
+	Key      string
+	Revision int64
+}
+
+// OperationKind is the type of an Operation.
+type OperationKind uint8
+
+// The kinds of Operation.
+const (
+	Get OperationKind = iota
+	Put
+	Delete
+)
+
+// Operation acts on Key, or for Get and Delete with a non-empty End, on the range [Key, End).
+type Operation struct {
+	Kind  OperationKind
+	Key   string
+	End   string
+	Value []byte
+}
+
+// GetPrefixEnd returns the End of the range of keys that start with prefix,
+// whose last byte must be below 0xff.
+func GetPrefixEnd(prefix string) string {
+	end := []byte(prefix)
+	end[len(end)-1]++
+	return string(end)
+}
+
+// Entry is a key with its value and the revision of its last write.
+type Entry struct {
+	Key      string
+	Value    []byte
+	Revision int64
+}
+
+// Result is the outcome of a Transaction.
+type Result struct {
+	HasSucceeded bool
+	// Revision is the store's revision after the transaction, and so that of each key it wrote.
+	Revision int64
+	// Entries has one element for each operation of the branch that ran: for a Get, its entries in key order.
+	Entries [][]Entry
+}
+
+// WatchEvent is a change under a watched prefix.
+type WatchEvent struct {
+	// IsSnapshot means that Updated lists every key and replaces earlier state. The first event is one.
+	IsSnapshot bool
+	Updated    []Entry
+	Deleted    []string
+}

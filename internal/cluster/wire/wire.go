@@ -1,0 +1,28 @@
+// Package wire defines the messages between gateways and forwarding nodes.
+package wire
+
+// Envelope holds one message. It is gob-encoded between processes and passed by
+// pointer in the simulator, so it is immutable once sent.
+type Envelope struct {
+	Heartbeat *Heartbeat
+}
+
+// Heartbeat proves that its sender runs.
+type Heartbeat struct {
+	Sequence uint64
+}
+
+// Network sends messages to other processes, named by their advertised cluster address.
+type Network interface {
+	// Send queues envelope and connects if necessary. Messages to one address
+	// arrive in order; any may be lost, but only together with a HandleDisconnect.
+	Send(address string, envelope *Envelope)
+}
+
+// Handler receives a Network's input on the process's control loop.
+type Handler interface {
+	HandleEnvelope(address string, envelope *Envelope)
+	// HandleDisconnect reports that the connection to address was closed,
+	// refused or timed out. A silent peer produces no prompt call.
+	HandleDisconnect(address string)
+}

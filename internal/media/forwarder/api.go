@@ -1,0 +1,93 @@
+// Package forwarder is the sans-IO media core of one room: decrypted packets
+// in, packets to encrypt out. A Room and its Participants belong to one event loop.
+package forwarder
+
+import (
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Output receives everything that the forwarder produces for one participant.
+// It must not call back into the forwarder. Packet slices are valid only during the call.
+type Output interface {
+	// SendRTP sends the packet header + payload. header holds the RTP header
+	// and any payload descriptor; payload is shared between receivers and read-only.
+	// The packets of one frame arrive consecutively, in non-increasing size.
+	SendRTP(header, payload []byte)
+	SendRTCP(packet []byte)
+	// HandleSlots and HandleEncodings own their arguments.
+	HandleSlots(slots protocol.Slots)
+	HandleEncodings(encodings protocol.Encodings)
+	// HandleReplicaChange reports that GetReplica has changed in a way that a
+	// standby needs at once: a new uplink SSRC or slot assignment.
+	HandleReplicaChange()
+}
+
+// RoomConfig configures a Room.
+type RoomConfig struct {
+	Epoch profile.Epoch
+	// HandleSpeakers is called when the speakers change, and owns its argument.
+	HandleSpeakers func(speakers protocol.Speakers)
+}
+
+// ParticipantConfig configures a Participant.
+type ParticipantConfig struct {
+	MemberID     protocol.MemberID
+	Rights       protocol.Rights
+	VideoSlots   int
+	Capabilities profile.Capabilities
+	// PacketOverhead is the bytes that IP, UDP and SRTP add to each packet.
+	PacketOverhead int
+	// Replica continues the session of a previous owner; nil for a new session.
+	Replica *Replica
+}
+
+// Replica is the forwarding state that a standby needs to continue a session.
+type Replica struct {
+	Uplinks           []UplinkStream
+	Tiles             []protocol.TileState
+	Estimate          bwe.Bitrate
+	TransportSequence uint16
+	// LossRate is the downlink's background loss, as a fraction.
+	LossRate float64
+	// Encodings is the last steering sent to the client.
+	Encodings protocol.Encodings
+	// IsDominantSpeaker orders the keyframe requests after a takeover.
+	IsDominantSpeaker bool
+}
+
+// UplinkStream binds an SSRC of the client, which stops sending MID and RID once acknowledged.
+type UplinkStream struct {
+	SSRC       uint32
+	MediaIndex int
+	Layer      int
+	IsRTX      bool
+}
+
+// Counters are cumulative totals of one Engine.
+type Counters struct {
+	MalformedPackets    uint64
+	UnknownSSRCPackets  uint64
+	UnauthorizedPackets uint64
+	KeyframeRequests    uint64
+	Retransmissions     uint64
+}
+
+// ParticipantStats explains one participant's quality.
+type ParticipantStats struct {
+	DownlinkEstimate bwe.Bitrate
+	DownlinkLossRate float64
+	UplinkBitrate    bwe.Bitrate
+	UplinkLossRate   float64
+	RTTMillis        int64
+	Tiles            []TileStats
+}
+
+// TileStats is the forwarding state of one tile.
+type TileStats struct {
+	protocol.TileState
+	RequestedHeight int
+	ForwardedHeight int
+	TemporalLayer   int
+}

@@ -1,0 +1,39 @@
+package protocol
+
+import "fmt"
+
+// ErrorCode is the machine-readable cause of an Error.
+type ErrorCode string
+
+// The error codes.
+const (
+	ErrorBadRequest   ErrorCode = "bad-request"
+	ErrorTooLarge     ErrorCode = "too-large"
+	ErrorRateLimited  ErrorCode = "rate-limited"
+	ErrorInvalidToken ErrorCode = "invalid-token"
+	ErrorTokenExpired ErrorCode = "token-expired"
+	ErrorForbidden    ErrorCode = "forbidden"
+	// ErrorNoCapacity refuses a join because the cluster or the room's node is full.
+	ErrorNoCapacity ErrorCode = "no-capacity"
+	// ErrorUnavailable refuses a join because the store or the owner is unreachable.
+	ErrorUnavailable ErrorCode = "unavailable"
+	// ErrorLeft means that the member is no longer in the roster; see Error.LeaveReason.
+	ErrorLeft ErrorCode = "left"
+	// ErrorStaleAttempt closes a connection that a later Attempt has superseded.
+	ErrorStaleAttempt ErrorCode = "stale-attempt"
+)
+
+// Error reports a refused message.
+type Error struct {
+	Code    ErrorCode `json:"code"`
+	Message string    `json:"message"`
+	// IsFatal means that the server closes the connection after this message.
+	IsFatal bool `json:"fatal,omitempty"`
+	// RetryAfterMillis, if positive, is when the same request may be repeated.
+	RetryAfterMillis int64 `json:"retryAfterMs,omitempty"`
+	// LeaveReason and RosterVersion describe the committed leave behind ErrorLeft.
+	LeaveReason   LeaveReason `json:"leaveReason,omitempty"`
+	RosterVersion uint64      `json:"rosterVersion,omitempty"`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Message) }

@@ -1,0 +1,130 @@
+package protocol
+
+// Offer starts or renegotiates a media session. A new SessionID replaces the
+// peer connection. Within a session each further Offer is an ICE restart that
+// adds a standby. A client ignores an Offer whose (SessionID, Generation) is
+// lower than the last one, and repeats its Answer to an equal one.
+type Offer struct {
+	// SessionID rises with each session of a member and stays below 2^53.
+	SessionID uint64 `json:"sessionId"`
+	// Generation rises with each Offer of the session.
+	Generation uint32 `json:"generation"`
+	// Epoch is the ownership epoch whose SSRCs SDP lists.
+	Epoch   uint32        `json:"epoch"`
+	SDP     string        `json:"sdp"`
+	Standby *StandbyOffer `json:"standby,omitempty"`
+}
+
+// StandbyOffer is held by the client and applied, without sending an Answer,
+// when the selected candidate pair moves to one of Addresses or when Takeover
+// names Epoch. It differs from the Offer that carries it only in its SSRCs.
+type StandbyOffer struct {
+	Epoch uint32 `json:"epoch"`
+	SDP   string `json:"sdp"`
+	// Addresses are the standby's candidates, as "ip:port".
+	Addresses []string `json:"addresses"`
+}
+
+// Answer replies to the Offer with the same SessionID and Generation.
+type Answer struct {
+	SessionID  uint64 `json:"sessionId"`
+	Generation uint32 `json:"generation"`
+	SDP        string `json:"sdp"`
+}
+
+// Takeover announces that the standby of Epoch now owns the room.
+type Takeover struct {
+	Epoch uint32 `json:"epoch"`
+}
+
+// Revoke tells the client to discard the StandbyOffer of Epoch.
+type Revoke struct {
+	Epoch uint32 `json:"epoch"`
+}
+
+// Rejoin abandons media session SessionID and keeps the roster entry. From a
+// client it asks for an Offer of a new session. From the server it announces one.
+type Rejoin struct {
+	SessionID uint64 `json:"sessionId"`
+	Reason    string `json:"reason"`
+}
+
+// Source is a kind of video that a member publishes.
+type Source string
+
+// The video sources.
+const (
+	SourceCamera Source = "camera"
+	SourceScreen Source = "screen"
+)
+
+// Track identifies one video of one member.
+type Track struct {
+	MemberID MemberID `json:"memberId"`
+	Source   Source   `json:"source"`
+}
+
+// Tile is a Track that the client shows.
+type Tile struct {
+	Track
+	// Height is the displayed height in pixels. The server forwards at most
+	// the smallest layer that covers it.
+	Height int `json:"height"`
+}
+
+// Subscription replaces the set of tiles that the client shows, most important
+// first. Audio needs no subscription.
+type Subscription struct {
+	Tiles []Tile `json:"tiles"`
+}
+
+// PauseReason says why a tile receives no video.
+type PauseReason string
+
+// The reasons for a paused tile.
+const (
+	// PauseDownlink means that the receiver's link cannot carry the tile.
+	PauseDownlink PauseReason = "downlink"
+	// PauseSender means that no video arrives from the sender.
+	PauseSender PauseReason = "sender"
+	// PauseNoSlot means that the subscription has more tiles than video slots.
+	PauseNoSlot PauseReason = "no-slot"
+	// PauseCodec means that the receiver did not negotiate the sender's codec.
+	PauseCodec PauseReason = "codec"
+)
+
+// TileState is the forwarding state of one subscribed tile.
+type TileState struct {
+	Track
+	// Slot is the index of the video slot that carries the tile, or -1.
+	Slot   int         `json:"slot"`
+	Paused PauseReason `json:"paused,omitempty"`
+}
+
+// Slots is the complete state of the client's subscription, sent on each change.
+type Slots struct {
+	Tiles []TileState `json:"tiles"`
+	// DownlinkBitrate is the estimate of the client's downlink in bits per second.
+	DownlinkBitrate int64 `json:"downlinkBitrate"`
+}
+
+// Speakers lists who is speaking, sent on each change.
+type Speakers struct {
+	// Dominant is the latest member to speak for a sustained time, or 0.
+	Dominant MemberID   `json:"dominant"`
+	Active   []MemberID `json:"active"`
+}
+
+// Encoding steers one simulcast layer of a sender.
+type Encoding struct {
+	IsActive bool `json:"active"`
+	// MaxBitrate is in bits per second; 0 means the SDK's default for the layer.
+	MaxBitrate int64 `json:"maxBitrate,omitempty"`
+}
+
+// Encodings steers the client's encoders, lowest layer first. A new session
+// starts with every layer active.
+type Encodings struct {
+	Camera []Encoding `json:"camera"`
+	Screen []Encoding `json:"screen"`
+}

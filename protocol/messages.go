@@ -1,0 +1,138 @@
+// Package protocol defines the signalling messages between a client and a
+// gateway, and the access tokens. docs/protocol.md describes the exchanges.
+//
+// Each WebSocket text message is one JSON object with exactly one key, which
+// names the message: {"ping": {}}.
+package protocol
+
+// SignallingPath is the gateway's WebSocket endpoint.
+const SignallingPath = "/v1/signal"
+
+// Limits on what a client sends.
+const (
+	MaxMessageBytes   = 64 << 10
+	MaxDataBytes      = 32 << 10
+	MaxNameBytes      = 128
+	DefaultVideoSlots = 18
+	MaxVideoSlots     = 32
+)
+
+// ClientMessage is one message from a client. The first on a connection is Join or Resume.
+type ClientMessage struct {
+	Join      *Join         `json:"join,omitempty"`
+	Resume    *Resume       `json:"resume,omitempty"`
+	Answer    *Answer       `json:"answer,omitempty"`
+	Rejoin    *Rejoin       `json:"rejoin,omitempty"`
+	Update    *Update       `json:"update,omitempty"`
+	Subscribe *Subscription `json:"subscribe,omitempty"`
+	Data      *Data         `json:"data,omitempty"`
+	Sync      *Sync         `json:"sync,omitempty"`
+	Leave     *Leave        `json:"leave,omitempty"`
+	Ping      *Ping         `json:"ping,omitempty"`
+}
+
+// ServerMessage is one message to a client.
+type ServerMessage struct {
+	Joined    *Joined        `json:"joined,omitempty"`
+	Roster    *RosterChanges `json:"roster,omitempty"`
+	Ack       *Ack           `json:"ack,omitempty"`
+	Offer     *Offer         `json:"offer,omitempty"`
+	Takeover  *Takeover      `json:"takeover,omitempty"`
+	Revoke    *Revoke        `json:"revoke,omitempty"`
+	Rejoin    *Rejoin        `json:"rejoin,omitempty"`
+	Slots     *Slots         `json:"slots,omitempty"`
+	Speakers  *Speakers      `json:"speakers,omitempty"`
+	Encodings *Encodings     `json:"encodings,omitempty"`
+	Data      *Data          `json:"data,omitempty"`
+	Heartbeat *Heartbeat     `json:"heartbeat,omitempty"`
+	Error     *Error         `json:"error,omitempty"`
+}
+
+// Join asks for a roster entry. The reply is Joined or Error. A retry, on any
+// gateway, repeats RequestID and yields the same member.
+type Join struct {
+	Token string `json:"token"`
+	// RequestID is the idempotency key: a random string of at most MaxNameBytes.
+	RequestID string `json:"requestId"`
+	// Attempt rises with each connection of this client. The owner discards
+	// a Join or Resume whose Attempt is lower than one it has seen.
+	Attempt uint32 `json:"attempt"`
+	// Name is the display name. A name in the token takes precedence.
+	Name       string     `json:"name,omitempty"`
+	Publishing Publishing `json:"publishing"`
+	// VideoSlots is the number of video receive slots; 0 means DefaultVideoSlots.
+	VideoSlots int `json:"videoSlots,omitempty"`
+	// IsSignallingOnly joins the roster without a media session.
+	IsSignallingOnly bool `json:"signallingOnly,omitempty"`
+}
+
+// Resume attaches a new connection to an existing member. The reply is Joined
+// without Members, then the changes after RosterVersion; or Error.
+type Resume struct {
+	ResumeToken   string `json:"resumeToken"`
+	Attempt       uint32 `json:"attempt"`
+	RosterVersion uint64 `json:"rosterVersion"`
+	// SessionID is the client's media session, or 0 if it has none. If the
+	// owner does not hold that session it offers a new one.
+	SessionID uint64 `json:"sessionId,omitempty"`
+}
+
+// Joined acknowledges a committed Join, or a Resume. It is also sent unasked
+// when the gateway has attached the connection to a new owner. After each
+// Joined the client repeats its Subscription and its unacknowledged requests.
+type Joined struct {
+	Room     string   `json:"room"`
+	MemberID MemberID `json:"memberId"`
+	Rights   Rights   `json:"rights"`
+	// ResumeToken outlives the access token and is valid while the member is in the roster.
+	ResumeToken string `json:"resumeToken"`
+	// Members is the roster at RosterVersion, in the reply to Join only.
+	Members       []Member `json:"members,omitempty"`
+	RosterVersion uint64   `json:"rosterVersion"`
+}
+
+// Update changes what the member publishes. The reply is Ack, after the commit.
+type Update struct {
+	// Sequence rises with each Update of this member. A repeated or lower
+	// Sequence is acknowledged and changes nothing.
+	Sequence   uint32     `json:"sequence"`
+	Publishing Publishing `json:"publishing"`
+}
+
+// Leave removes the member. The reply is Ack with HasLeft, after the commit;
+// a retry through Resume gets ErrorLeft instead.
+type Leave struct{}
+
+// Ack confirms that an Update or Leave is committed at or before RosterVersion.
+type Ack struct {
+	UpdateSequence uint32 `json:"updateSequence,omitempty"`
+	HasLeft        bool   `json:"left,omitempty"`
+	RosterVersion  uint64 `json:"rosterVersion"`
+}
+
+// Sync asks for the roster changes after RosterVersion.
+type Sync struct {
+	RosterVersion uint64 `json:"rosterVersion"`
+}
+
+// Ping is sent every second. The gateway closes a connection that is silent for 15 s.
+type Ping struct{}
+
+// Heartbeat is sent every second. A client that hears nothing for 3 s resumes
+// on a new connection; one that is behind RosterVersion sends Sync.
+type Heartbeat struct {
+	RosterVersion uint64 `json:"rosterVersion"`
+}
+
+// Data is an application message. It is delivered once and in order for each
+// sender. The sender repeats it after Joined until it receives its own echo.
+type Data struct {
+	// From is set by the server.
+	From MemberID `json:"from,omitempty"`
+	// Sequence counts the sender's messages from 1.
+	Sequence uint32 `json:"sequence"`
+	// To lists the recipients; empty means every member.
+	To    []MemberID `json:"to,omitempty"`
+	Topic string     `json:"topic,omitempty"`
+	Text  string     `json:"text"`
+}
