@@ -1,0 +1,59 @@
+package sdk
+
+import (
+	"math/rand/v2"
+	"net/netip"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Dialer opens signalling connections.
+type Dialer interface {
+	// Dial starts to connect and returns at once. attempt counts the client's
+	// connections from 1; consecutive attempts should reach different gateways.
+	// handler is called on the client's loop, never from inside Dial, Send or Close.
+	Dial(attempt uint32, handler ConnectionHandler) Connection
+}
+
+// Connection is one signalling connection. Messages are immutable once sent.
+type Connection interface {
+	// Send queues message, also while the connection is still opening.
+	Send(message *protocol.ClientMessage)
+	// Close ends the connection. The client ignores later calls of its handler.
+	Close()
+}
+
+// ConnectionHandler receives the input of a Connection.
+type ConnectionHandler interface {
+	HandleMessage(message *protocol.ServerMessage)
+	// HandleClose reports that the connection failed to open or was closed.
+	HandleClose()
+}
+
+// Socket sends the client's datagrams. Its input goes to Client.HandleDatagram.
+type Socket interface {
+	// SendDatagram does not retain payload.
+	SendDatagram(destination netip.AddrPort, payload []byte)
+}
+
+// Environment is what a driver provides to one Client.
+type Environment struct {
+	Loop   *eventloop.Loop
+	Random *rand.Rand
+	Dialer Dialer
+	// Socket is unused by a signalling-only client.
+	Socket Socket
+}
+
+// Config is what the application chooses.
+type Config struct {
+	Token      string
+	Name       string
+	Publishing protocol.Publishing
+	// VideoSlots is the number of video receive slots; 0 means protocol.DefaultVideoSlots.
+	VideoSlots       int
+	IsSignallingOnly bool
+	// HandleEvent may call any method of the Client.
+	HandleEvent func(event Event)
+}

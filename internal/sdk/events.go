@@ -1,0 +1,141 @@
+package sdk
+
+import (
+	"net/netip"
+
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Event is one of the types in this file. It occurs at Loop.Now. An event and
+// everything that it refers to are immutable.
+type Event interface{ isEvent() }
+
+// JoinRequested reports that a Join is being sent. Retries repeat RequestID.
+type JoinRequested struct {
+	RequestID string
+	Attempt   uint32
+}
+
+// Joined reports the acknowledgement of the join, once. Members is the roster
+// at RosterVersion, and RosterChanged events continue from there.
+type Joined struct {
+	Room          string
+	MemberID      protocol.MemberID
+	Rights        protocol.Rights
+	Members       []protocol.Member
+	RosterVersion uint64
+}
+
+// Refused reports an error message from the server. If WillRetry is set, the
+// client repeats the join or resume after a back-off.
+type Refused struct {
+	Error     protocol.Error
+	WillRetry bool
+}
+
+// RosterChanged reports one applied change. Versions are consecutive.
+type RosterChanged struct{ Change protocol.RosterChange }
+
+// UpdateRequested reports a call of SetPublishing.
+type UpdateRequested struct{ Update protocol.Update }
+
+// LeaveRequested reports a call of Leave.
+type LeaveRequested struct{}
+
+// Acknowledged reports that an update or the leave is committed.
+type Acknowledged struct{ Ack protocol.Ack }
+
+// SignallingChanged reports the loss of the signalling connection after
+// Joined, and its resumption. Media is unaffected.
+type SignallingChanged struct{ IsConnected bool }
+
+// SlotsChanged reports the forwarding state of the subscribed tiles.
+type SlotsChanged struct{ Slots protocol.Slots }
+
+// SpeakersChanged reports who is speaking.
+type SpeakersChanged struct{ Speakers protocol.Speakers }
+
+// DataReceived reports a data message from another member.
+type DataReceived struct{ Data protocol.Data }
+
+// SessionStarted reports the first offer of a media session. The previous session has ended.
+type SessionStarted struct {
+	SessionID uint64
+	Epoch     profile.Epoch
+	// Addresses are the owner's candidates.
+	Addresses []netip.AddrPort
+}
+
+// SessionConnected reports the end of the DTLS handshake, in which the client
+// is the DTLS client. Media flows from here on.
+type SessionConnected struct {
+	SessionID   uint64
+	SRTPProfile uint16
+	// KeyingMaterial is the DTLS-SRTP exporter output.
+	KeyingMaterial []byte
+}
+
+// PathSelected reports that ICE selected a pair with a new remote address.
+type PathSelected struct{ Address netip.AddrPort }
+
+// TakenOver reports that the client applied the held offer of Epoch.
+type TakenOver struct{ Epoch profile.Epoch }
+
+// ProtectionChanged reports whether the client holds a standby's offer and has
+// a checked candidate pair to that standby. A session starts unprotected.
+type ProtectionChanged struct {
+	IsProtected bool
+	// StandbyAddress is set if IsProtected.
+	StandbyAddress netip.AddrPort
+}
+
+// RejoinCause says what decided to replace a media session.
+type RejoinCause string
+
+// The causes of Rejoining.
+const (
+	// RejoinServer is a Rejoin message, or an offer of a new session.
+	RejoinServer RejoinCause = "server"
+	// RejoinSilence is the watchdog: nothing arrives on the selected pair.
+	RejoinSilence RejoinCause = "media-silence"
+	// RejoinConnectFailure is a failed or timed out ICE or DTLS handshake.
+	RejoinConnectFailure RejoinCause = "connect-failure"
+)
+
+// Rejoining reports the decision to replace session SessionID. SessionStarted
+// or RejoinCancelled follows.
+type Rejoining struct {
+	SessionID uint64
+	Cause     RejoinCause
+	// Reason is the server's, for RejoinServer.
+	Reason string
+}
+
+// RejoinCancelled reports that media resumed before the rejoin request could be
+// sent, as it does after an outage of the client's own link.
+type RejoinCancelled struct{}
+
+// Closed is the last event. Error is nil after Leave or Close. Otherwise it is
+// the refusal of the join, or the reason why the member is out of the call.
+type Closed struct{ Error *protocol.Error }
+
+func (JoinRequested) isEvent()     {}
+func (Joined) isEvent()            {}
+func (Refused) isEvent()           {}
+func (RosterChanged) isEvent()     {}
+func (UpdateRequested) isEvent()   {}
+func (LeaveRequested) isEvent()    {}
+func (Acknowledged) isEvent()      {}
+func (SignallingChanged) isEvent() {}
+func (SlotsChanged) isEvent()      {}
+func (SpeakersChanged) isEvent()   {}
+func (DataReceived) isEvent()      {}
+func (SessionStarted) isEvent()    {}
+func (SessionConnected) isEvent()  {}
+func (PathSelected) isEvent()      {}
+func (TakenOver) isEvent()         {}
+func (ProtectionChanged) isEvent() {}
+func (Rejoining) isEvent()         {}
+func (RejoinCancelled) isEvent()   {}
+func (Closed) isEvent()            {}
