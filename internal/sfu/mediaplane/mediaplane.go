@@ -5,12 +5,13 @@ package mediaplane
 
 import (
 	"hash/crc32"
-	"net/netip"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -45,24 +46,10 @@ type SessionKey struct {
 }
 
 // Candidate is an address at which clients reach a node.
-type Candidate struct {
-	Address netip.AddrPort
-	// Protocol is "udp", "tcp" or "tls".
-	Protocol string
-}
+type Candidate = ice.Candidate
 
-// ICEGeneration is the credentials of one offer and its answer. The remote
-// fields are empty until the answer arrives.
-type ICEGeneration struct {
-	Generation     uint32
-	LocalUsername  string
-	LocalPassword  string
-	RemoteUsername string
-	RemotePassword string
-	// IsNominationHeld makes an owner check this generation without nominating
-	// it. Firefox cancels the standby's pair if it is unchecked at nomination.
-	IsNominationHeld bool
-}
+// ICEGeneration is the credentials of one offer and its answer.
+type ICEGeneration = ice.Generation
 
 // Replica is the session state that the owner's worker produces and the standby's consumes.
 type Replica struct {
@@ -75,10 +62,7 @@ type Replica struct {
 }
 
 // UplinkIndex is the rollover counter and sequence number of one uplink SSRC.
-type UplinkIndex struct {
-	SSRC  uint32
-	Index uint64
-}
+type UplinkIndex = secure.StreamIndex
 
 // OpenRoom starts a tenure. A RoomKey is opened at most once in a cluster's life.
 // A standby answers and sends ICE checks, and sends no media.

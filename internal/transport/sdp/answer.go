@@ -1,0 +1,84 @@
+package sdp
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/curvato/steadycall/internal/media/profile"
+)
+
+// Answer is a client's reply to an offer.
+type Answer struct {
+	Transport
+	Capabilities profile.Capabilities
+}
+
+// BuildAnswer returns a client's answer to an offer with videoSlots video slots.
+func BuildAnswer(answer Answer, videoSlots int) string {
+	var output strings.Builder
+	sectionCount := profile.FirstVideoSlotIndex + videoSlots
+	writeSession(&output, 1, 1, answer.Transport, sectionCount)
+	answerTemplate := newTemplate(false, answer.Capabilities)
+	for index := range sectionCount {
+		answerTemplate.writeSection(&output, index)
+	}
+	return output.String()
+}
+
+// ParseAnswer reads a client's answer. The first audio slot and the first
+// video slot determine the capabilities.
+func ParseAnswer(text string) (Answer, error) {
+	var audio, video acceptedFormats
+	transport, sectionCount, err := scanDescription(text, func(sectionIndex int, name, value string) error {
+		switch {
+		case name == "setup" && !strings.EqualFold(value, "active"):
+			return errors.New("the client must take the active DTLS role")
+		case sectionIndex == profile.FirstAudioSlotIndex:
+			audio.addAttribute(name, value)
+		case sectionIndex == profile.FirstVideoSlotIndex:
+			video.addAttribute(name, value)
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return Answer{}, fmt.Errorf("invalid SDP answer: %w", err)
+	case !audio.hasCodec[profile.PayloadTypeOpus]:
+		return Answer{}, errors.New("invalid SDP answer: the audio slots do not accept Opus")
+	case sectionCount > profile.FirstVideoSlotIndex &&
+		(!video.hasCodec[profile.PayloadTypeVP8] || !video.hasCodec[profile.PayloadTypeVP8RTX] ||
+			!video.hasExtension[profile.ExtensionTransportSequence]):
+		return Answer{}, errors.New("invalid SDP answer: the video slots do not accept VP8 with RTX and transport-wide feedback")
+	}
+	return Answer{transport, profile.Capabilities{
+		HasAudioRED:     audio.hasCodec[profile.PayloadTypeAudioRED],
+		HasAudioNACK:    audio.hasNACK[profile.PayloadTypeOpus],
+		HasULPFEC:       video.hasCodec[profile.PayloadTypeVideoRED] && video.hasCodec[profile.PayloadTypeULPFEC],
+		HasPlayoutDelay: video.hasExtension[profile.ExtensionPlayoutDelay],
+		HasEstimate:     audio.hasExtension[profile.ExtensionEstimate],
+		HasVP9:          video.hasCodec[profile.PayloadTypeVP9],
+		HasH264:         video.hasCodec[profile.PayloadTypeH264],
+	}}, nil
+}
+
+// acceptedFormats records what one m-line lists, by payload type or extension ID.
+type acceptedFormats struct {
+	hasCodec, hasNACK, hasExtension [256]bool
+}
+
+func (f *acceptedFormats) addAttribute(name, value string) {
+	digits, parameters, _ := strings.Cut(value, " ")
+	digits, _, _ = strings.Cut(digits, "/") // An extmap ID may carry a direction.
+	id, err := strconv.ParseUint(digits, 10, 8)
+	switch {
+	case err != nil:
+	case name == "rtpmap":
+		f.hasCodec[id] = true
+	case name == "extmap":
+		f.hasExtension[id] = true
+	case name == "rtcp-fb" && strings.EqualFold(parameters, "nack"):
+		f.hasNACK[id] = true
+	}
+}

@@ -1,0 +1,134 @@
+package sdp
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/transport/ice"
+)
+
+// Transport is one side's ICE credentials and DTLS identity.
+type Transport struct {
+	Username string
+	Password string
+	// Fingerprint is "sha-256 AB:CD:...". It never changes within a session:
+	// a new owner keeps offering the fingerprint of the node that did the handshake.
+	Fingerprint string
+}
+
+// Node is the candidates of an owner or a standby, most preferred first.
+type Node struct {
+	Epoch      profile.Epoch
+	Candidates []ice.Candidate
+}
+
+// OfferConfig describes an offer. A standby's offer differs only in Epoch.
+type OfferConfig struct {
+	Transport
+	SessionID  uint64
+	Generation uint32
+	// Epoch selects the downlink SSRCs.
+	Epoch      profile.Epoch
+	VideoSlots int
+	// Nodes are the owner and, if there is one, the standby.
+	Nodes []Node
+}
+
+var offerTemplate = newTemplate(true, profile.Capabilities{
+	HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasPlayoutDelay: true, HasEstimate: true,
+})
+
+// BuildOffer returns a node's offer.
+func BuildOffer(config OfferConfig) string {
+	var output strings.Builder
+	sectionCount := profile.FirstVideoSlotIndex + config.VideoSlots
+	// Each offer that a client applies raises Generation or Epoch, so their sum is a valid version.
+	writeSession(&output, config.SessionID, uint64(config.Generation)+uint64(config.Epoch), config.Transport, sectionCount)
+	for index := range sectionCount {
+		offerTemplate.writeSection(&output, index)
+		switch {
+		case index == 0:
+			writeCandidates(&output, config.Nodes)
+		case index >= profile.FirstVideoSlotIndex:
+			slot := index - profile.FirstVideoSlotIndex
+			media, rtx := config.Epoch.GetVideoSSRC(slot), config.Epoch.GetRTXSSRC(slot)
+			fmt.Fprintf(&output, "a=msid:slot%d video%[1]d\r\na=ssrc-group:FID %d %d\r\n"+
+				"a=ssrc:%[2]d cname:steadycall\r\na=ssrc:%d cname:steadycall\r\n", slot, media, rtx)
+		case index >= profile.FirstAudioSlotIndex:
+			slot := index - profile.FirstAudioSlotIndex
+			fmt.Fprintf(&output, "a=msid:slot%d audio%[1]d\r\na=ssrc:%d cname:steadycall\r\n", slot, config.Epoch.GetAudioSSRC(slot))
+		}
+	}
+	return output.String()
+}
+
+func writeCandidates(output *strings.Builder, nodes []Node) {
+	for _, node := range nodes {
+		for index, candidate := range node.Candidates {
+			priority := ice.GetPriority(node.Epoch, candidate.Protocol, index)
+			// The priority is unique, so it serves as the foundation: no pair is frozen behind another.
+			fmt.Fprintf(output, "a=candidate:%d 1 %s %[1]d %[3]s %d typ host",
+				priority, candidate.Protocol, candidate.Address.Addr(), candidate.Address.Port())
+			if candidate.Protocol != ice.ProtocolUDP {
+				output.WriteString(" tcptype passive")
+			}
+			output.WriteString("\r\n")
+		}
+	}
+	output.WriteString("a=end-of-candidates\r\n")
+}
+
+// Offer is what a client needs from a node's offer.
+type Offer struct {
+	Transport
+	// Epoch is the epoch of the downlink SSRCs.
+	Epoch      profile.Epoch
+	VideoSlots int
+	Candidates []OfferedCandidate
+}
+
+// OfferedCandidate is a candidate of the owner or the standby.
+type OfferedCandidate struct {
+	ice.Candidate
+	Priority uint32
+}
+
+// ParseOffer reads an offer from BuildOffer.
+func ParseOffer(text string) (Offer, error) {
+	var offer Offer
+	transport, sectionCount, err := scanDescription(text, func(sectionIndex int, name, value string) error {
+		switch {
+		case name == "candidate":
+			candidate, err := parseCandidate(value)
+			offer.Candidates = append(offer.Candidates, candidate)
+			return err
+		case name == "ssrc" && sectionIndex == profile.FirstAudioSlotIndex:
+			digits, _, _ := strings.Cut(value, " ")
+			ssrc, err := strconv.ParseUint(digits, 10, 32)
+			offer.Epoch, _, _ = profile.ParseSSRC(uint32(ssrc))
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return Offer{}, fmt.Errorf("invalid SDP offer: %w", err)
+	}
+	offer.Transport, offer.VideoSlots = transport, sectionCount-profile.FirstVideoSlotIndex
+	return offer, nil
+}
+
+func parseCandidate(value string) (OfferedCandidate, error) {
+	fields := strings.Fields(value)
+	if len(fields) < 6 {
+		return OfferedCandidate{}, fmt.Errorf("field count %d is below 6", len(fields))
+	}
+	priority, priorityErr := strconv.ParseUint(fields[3], 10, 32)
+	address, addressErr := netip.ParseAddr(fields[4])
+	port, portErr := strconv.ParseUint(fields[5], 10, 16)
+	candidate := ice.Candidate{Address: netip.AddrPortFrom(address, uint16(port)), Protocol: strings.ToLower(fields[2])}
+	return OfferedCandidate{candidate, uint32(priority)}, errors.Join(priorityErr, addressErr, portErr)
+}

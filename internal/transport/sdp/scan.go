@@ -1,0 +1,84 @@
+package sdp
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/transport/secure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Lengths of ICE credentials, from RFC 8839.
+const (
+	minUsernameLength   = 4
+	minPasswordLength   = 22
+	maxCredentialLength = 256
+)
+
+// scanDescription returns the transport parameters and the m-line count, and
+// passes every other attribute to visit, with its name in lower case. The
+// session level has sectionIndex -1.
+func scanDescription(text string, visit func(sectionIndex int, name, value string) error) (Transport, int, error) {
+	var transport Transport
+	sectionIndex := -1
+	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
+		line = strings.TrimSpace(line)
+		if strings.HasPrefix(line, "m=") {
+			sectionIndex++
+		}
+		attribute, isAttribute := strings.CutPrefix(line, "a=")
+		if !isAttribute {
+			continue
+		}
+		name, value, _ := strings.Cut(attribute, ":")
+		// All m-lines share the transport of the first.
+		switch name = strings.ToLower(name); name {
+		case "ice-ufrag":
+			transport.Username = cmp.Or(transport.Username, value)
+		case "ice-pwd":
+			transport.Password = cmp.Or(transport.Password, value)
+		case "fingerprint":
+			transport.Fingerprint = cmp.Or(transport.Fingerprint, value)
+		default:
+			if err := visit(sectionIndex, name, value); err != nil {
+				return Transport{}, 0, fmt.Errorf("attribute %.20q with value %.80q: %w", name, value, err)
+			}
+		}
+	}
+	const maxSectionCount = profile.FirstVideoSlotIndex + protocol.MaxVideoSlots
+	sectionCount := sectionIndex + 1
+	if sectionCount < profile.FirstVideoSlotIndex || sectionCount > maxSectionCount {
+		return Transport{}, 0, fmt.Errorf("m-line count %d is outside %d to %d", sectionCount, profile.FirstVideoSlotIndex, maxSectionCount)
+	}
+	fingerprint, fingerprintErr := normalizeFingerprint(transport.Fingerprint)
+	// The copies keep a session from retaining the whole description.
+	return Transport{strings.Clone(transport.Username), strings.Clone(transport.Password), fingerprint}, sectionCount, cmp.Or(
+		checkCredential("ice-ufrag", transport.Username, minUsernameLength),
+		checkCredential("ice-pwd", transport.Password, minPasswordLength),
+		fingerprintErr)
+}
+
+func checkCredential(name, value string, minLength int) error {
+	if len(value) < minLength || len(value) > maxCredentialLength {
+		return fmt.Errorf("%s length %d is outside %d to %d", name, len(value), minLength, maxCredentialLength)
+	}
+	if strings.ContainsFunc(value, func(character rune) bool { return character <= ' ' || character > '~' || character == ':' }) {
+		return fmt.Errorf("%s contains a colon, a space or a character outside printable ASCII", name)
+	}
+	return nil
+}
+
+// normalizeFingerprint returns the form that secure.Suite uses.
+func normalizeFingerprint(value string) (string, error) {
+	const sha256Size = 32
+	algorithm, digest, _ := strings.Cut(value, " ")
+	decoded, err := hex.DecodeString(strings.ReplaceAll(digest, ":", ""))
+	if !strings.EqualFold(algorithm, "sha-256") || err != nil || len(decoded) != sha256Size {
+		return "", errors.New("fingerprint is missing or is not a sha-256 digest in hexadecimal")
+	}
+	return secure.FormatFingerprint([sha256Size]byte(decoded)), nil
+}
