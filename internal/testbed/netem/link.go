@@ -1,0 +1,144 @@
+// Package netem emulates access links on an event loop, without I/O: a
+// drop-tail queue or policer at a changing rate, then random loss, delay, jitter
+// and reordering. A lost packet has used its share of the rate, as on a radio link.
+package netem
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// reorderDelay is how much longer a reordered packet is held.
+const reorderDelay = 10 * time.Millisecond
+
+// GetIPPacketSize returns the size of the IP packet that carries a UDP payload to or from address.
+func GetIPPacketSize(address netip.AddrPort, payloadSize int) int {
+	const udpOverIPv4, udpOverIPv6 = 28, 48
+	if address.Addr().Unmap().Is4() {
+		return payloadSize + udpOverIPv4
+	}
+	return payloadSize + udpOverIPv6
+}
+
+// Config configures a Link.
+type Config struct {
+	Loop *eventloop.Loop
+	// Start is time 0 of the plan.
+	Start  eventloop.Time
+	Link   scenario.Link
+	Random *rand.Rand
+	Pool   *BufferPool
+	// Deliver receives each packet that leaves the link, with the address that
+	// was passed to Send. It may modify packet, which is valid during the call.
+	Deliver func(address netip.AddrPort, packet []byte)
+}
+
+// Link is one direction of an access link. It allocates nothing in the steady state.
+type Link struct {
+	config      Config
+	bottleneck  bottleneck
+	loss        lossModel
+	lastArrival time.Duration
+	// Arrival times rise within each of these queues.
+	ordered, reordered fifo[packetInFlight]
+	timer              *eventloop.Timer
+	tcpFlow            *tcpFlow
+}
+
+type packetInFlight struct {
+	arrival eventloop.Time
+	address netip.AddrPort
+	data    []byte
+}
+
+// NewLink returns an empty Link.
+func NewLink(config Config) *Link {
+	link := &Link{config: config, loss: newLossModel(config.Link.Loss, config.Link.BurstLength)}
+	link.bottleneck.link = &link.config.Link
+	link.timer = config.Loop.NewTimer(link.deliverPackets)
+	if config.Link.TCPFlow.End > 0 {
+		link.tcpFlow = newTCPFlow(link)
+	}
+	return link
+}
+
+// Close discards the packets in flight and stops the link's timers.
+func (l *Link) Close() {
+	l.timer.Stop()
+	l.ordered, l.reordered = fifo[packetInFlight]{}, fifo[packetInFlight]{}
+	if l.tcpFlow != nil {
+		l.tcpFlow.timer.Stop()
+	}
+}
+
+func (l *Link) getElapsed() time.Duration { return l.config.Loop.Now().Sub(l.config.Start) }
+
+// Send copies a UDP payload into the link. address is the remote end.
+func (l *Link) Send(address netip.AddrPort, packet []byte) {
+	parameters, random := &l.config.Link, l.config.Random
+	departure, isAdmitted := l.bottleneck.admitPacket(l.getElapsed(), GetIPPacketSize(address, len(packet)))
+	if !isAdmitted || l.loss.drawLoss(random) {
+		return
+	}
+	l.lastArrival = max(l.lastArrival, departure+l.drawDelay())
+	arrival, queue := l.config.Start.Add(l.lastArrival), &l.ordered
+	if parameters.Reorder > 0 && random.Float64() < parameters.Reorder {
+		arrival, queue = arrival.Add(reorderDelay), &l.reordered
+	}
+	queue.pushBack(packetInFlight{arrival, address, l.config.Pool.clonePacket(packet)})
+	if queue.length == 1 {
+		l.timer.SetNoLaterThan(arrival)
+	}
+}
+
+func (l *Link) drawDelay() time.Duration {
+	if l.config.Link.Jitter == 0 {
+		return l.config.Link.Delay
+	}
+	return l.config.Link.Delay + time.Duration(l.config.Random.Int64N(int64(l.config.Link.Jitter)))
+}
+
+func (l *Link) deliverPackets() {
+	for l.ordered.length+l.reordered.length > 0 {
+		queue := &l.ordered
+		if l.reordered.length > 0 && (queue.length == 0 || l.reordered.getFront().arrival < queue.getFront().arrival) {
+			queue = &l.reordered
+		}
+		if arrival := queue.getFront().arrival; arrival > l.config.Loop.Now() {
+			l.timer.SetAt(arrival)
+			return
+		}
+		packet := queue.popFront()
+		l.config.Deliver(packet.address, packet.data)
+		l.config.Pool.releaseBuffer(packet.data)
+	}
+}
+
+// lossModel is a two-state Gilbert model that loses every packet in its bad state.
+type lossModel struct {
+	// The probabilities of a loss after a delivery and after a loss.
+	afterDelivery, afterLoss float64
+	wasLost                  bool
+}
+
+func newLossModel(meanLoss, burstLength float64) lossModel {
+	if meanLoss == 0 || meanLoss == 1 || burstLength <= 1 {
+		return lossModel{afterDelivery: meanLoss, afterLoss: meanLoss}
+	}
+	// Bursts are separated by at least one delivery, so a high meanLoss lengthens them.
+	recovery := min(1/burstLength, (1-meanLoss)/meanLoss)
+	return lossModel{afterDelivery: recovery * meanLoss / (1 - meanLoss), afterLoss: 1 - recovery}
+}
+
+func (m *lossModel) drawLoss(random *rand.Rand) bool {
+	probability := m.afterDelivery
+	if m.wasLost {
+		probability = m.afterLoss
+	}
+	m.wasLost = probability > 0 && random.Float64() < probability
+	return m.wasLost
+}

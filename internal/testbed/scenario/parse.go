@@ -1,0 +1,200 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Limits on a scenario file.
+const (
+	maxFileBytes = 16 << 20
+	maxProcesses = 10_000
+	maxRoomSize  = 10_000
+	maxNameBytes = 64
+	// minPeriod bounds everything that repeats, and so the size of a Plan.
+	minPeriod = 100 * time.Millisecond
+)
+
+const defaultGatewayCount = 2
+
+// Load reads the scenario file at path.
+func Load(path string) (*Scenario, error) {
+	data, err := readFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	scenario, err := Parse(data, filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	scenario.Name = cmp.Or(scenario.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	return scenario, nil
+}
+
+func readFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if len(data) > maxFileBytes {
+		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxFileBytes)
+	}
+	return data, err
+}
+
+// Parse reads a scenario whose trace paths are relative to directory. An error
+// names the line and the key.
+func Parse(data []byte, directory string) (*Scenario, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal(data, &document); err != nil {
+		return nil, err
+	}
+	if len(document.Content) == 0 {
+		return nil, errors.New("the scenario is empty")
+	}
+	var err error
+	scenario := &Scenario{Cluster: Cluster{SFUNodes: 3, Gateways: defaultGatewayCount, Zones: 1}}
+	present := value{node: document.Content[0], firstError: &err}.readFields(fields{
+		"name":     assign(&scenario.Name, readText),
+		"seed":     assign(&scenario.Seed, readSeed),
+		"duration": assign(&scenario.Duration, newDurationReader(time.Second)),
+		"cluster":  scenario.Cluster.read,
+		"links": func(v value) {
+			for _, entry := range v.listEntries() {
+				scenario.Links = append(scenario.Links, readLinkProfile(readText(entry.key), entry.value, directory))
+			}
+		},
+		// Rooms refer to links, which may follow them in the file.
+		"rooms": func(value) {},
+		"faults": func(v value) {
+			for _, item := range v.listItems() {
+				scenario.Faults = append(scenario.Faults, readFault(item))
+			}
+		},
+	}, "duration", "links", "rooms")
+	if err == nil {
+		scenario.readRoomGroups(present["rooms"])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+func (c *Cluster) read(v value) {
+	readCount := newIntegerReader(1, maxProcesses)
+	present := v.readFields(fields{
+		"sfu_nodes":             assign(&c.SFUNodes, readCount),
+		"gateways":              assign(&c.Gateways, readCount),
+		"zones":                 assign(&c.Zones, readCount),
+		"node_egress":           assign(&c.NodeEgress, readRate),
+		"node_max_participants": assign(&c.NodeMaxParticipants, newIntegerReader(0, MaxParticipants)),
+	})
+	if _, isSet := present["gateways"]; !isSet {
+		const nodesPerGateway = 20
+		c.Gateways = max(defaultGatewayCount, c.SFUNodes/nodesPerGateway)
+	}
+}
+
+func (s *Scenario) readRoomGroups(v value) {
+	for index, item := range v.listItems() {
+		group := s.readRoomGroup(item, index)
+		if slices.ContainsFunc(s.Rooms, func(other *RoomGroup) bool { return other.Name == group.Name }) {
+			item.fail("duplicate name %q", group.Name)
+		}
+		s.Rooms = append(s.Rooms, group)
+	}
+	if len(s.Rooms) == 0 {
+		v.fail("expected at least one room group")
+	}
+}
+
+func (s *Scenario) readRoomGroup(v value, index int) *RoomGroup {
+	group := &RoomGroup{
+		Name: fmt.Sprintf("group%d", index), Count: 1, CameraShare: 1, CameraCount: -1, Codec: CodecVP8, View: ViewGrid,
+		SpeakerTurn: Range[time.Duration]{3 * time.Second, 20 * time.Second}, JoinOver: 5 * time.Second,
+	}
+	readMemberCount := newIntegerReader(0, maxRoomSize)
+	present := v.readFields(fields{
+		"name":  assign(&group.Name, readText),
+		"count": assign(&group.Count, newIntegerReader(1, MaxParticipants)),
+		"size":  func(v value) { group.Sizes = readWeighted(v, newIntegerReader(1, maxRoomSize)) },
+		"cameras": func(v value) {
+			if strings.HasSuffix(readToken(v), "%") {
+				group.CameraShare = readShare(v)
+			} else {
+				group.CameraCount = readMemberCount(v)
+			}
+		},
+		"screen_shares": assign(&group.ScreenShares, readMemberCount),
+		"codec":         assign(&group.Codec, newEnumReader(CodecVP8, CodecVP9SVC)),
+		"view":          assign(&group.View, newEnumReader(ViewGrid, ViewSpeaker)),
+		"speaker_turn":  assign(&group.SpeakerTurn, newRangeReader(newDurationReader(minPeriod))),
+		"links":         func(v value) { group.Links = readWeighted(v, s.findLinkProfile) },
+		"join": func(v value) {
+			v.readFields(fields{"start": assign(&group.JoinStart, readDuration), "over": assign(&group.JoinOver, readDuration)})
+		},
+		"stay":            assign(&group.Stay, newRangeReader(readDuration)),
+		"replace":         assign(&group.IsReplacing, readBool),
+		"signalling_only": assign(&group.IsSignallingOnly, readBool),
+	}, "size", "links")
+	if len(group.Name) > maxNameBytes {
+		present["name"].fail("name has %d bytes; the limit is %d", len(group.Name), maxNameBytes)
+	}
+	if group.Stay.High > 0 && group.Stay.High < minPeriod {
+		present["stay"].fail("expected 0s, or a high bound of at least %s", minPeriod)
+	}
+	return group
+}
+
+func (s *Scenario) findLinkProfile(v value) *LinkProfile {
+	var names []string
+	for _, profile := range s.Links {
+		if strings.EqualFold(profile.Name, readText(v)) {
+			return profile
+		}
+		names = append(names, profile.Name)
+	}
+	v.fail("unknown link profile %q; links defines %v", v.node.Value, names)
+	return nil
+}
+
+func readFault(v value) Fault {
+	fault := Fault{Count: 1}
+	present := v.readFields(fields{
+		"at": assign(&fault.At, readDuration),
+		"action": assign(&fault.Action, newEnumReader(ActionKill, ActionCrash, ActionPause, ActionIsolate, ActionIsolateInbound,
+			ActionIsolatePeers, ActionThrottle, ActionDrain, ActionWipe, ActionRollback, ActionRebind)),
+		"target": assign(&fault.Target, newEnumReader(TargetBusiestSFU, TargetRandomSFU, TargetStandbyOfBusiest, TargetRandomGateway,
+			TargetBusiestGateway, TargetStoreLeader, TargetRandomStore, TargetAllStores, TargetRandomZone, TargetRandomClient)),
+		"count": assign(&fault.Count, newIntegerReader(1, MaxParticipants)),
+		"recover_after": func(v value) {
+			if readToken(v) != "none" {
+				// An explicit 0s is an immediate recovery, unlike the zero RecoverAfter.
+				fault.RecoverAfter = max(readDuration(v), time.Millisecond)
+			}
+		},
+		"every": assign(&fault.Every, readDuration),
+	}, "at", "action", "target")
+	isClient := fault.Target == TargetRandomClient
+	switch {
+	case fault.Every > 0 && fault.Every < minPeriod:
+		present["every"].fail("expected at least %s", minPeriod)
+	case isClient && fault.Action != ActionIsolate && fault.Action != ActionRebind:
+		v.fail("target %s supports the actions %s and %s, got %q", TargetRandomClient, ActionIsolate, ActionRebind, fault.Action)
+	case !isClient && fault.Action == ActionRebind:
+		v.fail("action %s needs the target %s, got %q", ActionRebind, TargetRandomClient, fault.Target)
+	}
+	return fault
+}

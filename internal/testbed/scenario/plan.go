@@ -1,0 +1,265 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Limits on a Plan, which keep a mistyped number from exhausting memory.
+const (
+	MaxParticipants = 1_000_000
+	maxPlanEntries  = 200_000_000
+)
+
+// scheduleMargin extends the rate schedules past the run's end, while clients leave.
+const scheduleMargin = 30 * time.Second
+
+// Plan is everything that a run draws from the seed. It is immutable once built.
+type Plan struct {
+	Scenario *Scenario
+	// Duration is Scenario.Duration.
+	Duration     time.Duration
+	Rooms        []*Room
+	Participants []*Participant
+	// Faults lists each occurrence of a server fault, in time order. Client
+	// faults are part of each Participant's links and AddressChanges.
+	Faults []Fault
+}
+
+// Room is one call.
+type Room struct {
+	// Index is the position in Plan.Rooms.
+	Index int
+	Name  string
+	Codec Codec
+	View  View
+	// Size is the planned number of simultaneous members.
+	Size             int
+	IsSignallingOnly bool
+	// Members lists everyone who ever joins, replacements included.
+	Members []*Participant
+}
+
+// Participant is one stay of one client in a room.
+type Participant struct {
+	// Index is the position in Plan.Participants.
+	Index int
+	Room  *Room
+	// Identity is unique in the Plan.
+	Identity string
+	// Profile is the name of the LinkProfile.
+	Profile string
+	// Seed is for the client's own random generators.
+	Seed   uint64
+	JoinAt time.Duration
+	// LeaveAt is Plan.Duration for a member who stays to the end.
+	LeaveAt   time.Duration
+	HasCamera bool
+	HasScreen bool
+	Down, Up  Link
+	// Speech lists when the participant speaks, in order and without overlap.
+	Speech []Interval
+	// AddressChanges lists when the client moves to a new address, in order.
+	AddressChanges []time.Duration
+}
+
+// Link is one direction of a participant's access link.
+type Link struct {
+	Rate RateSchedule
+	// Delay is the one-way propagation delay.
+	Delay   time.Duration
+	Jitter  time.Duration
+	Queue   time.Duration
+	Reorder float64
+	Loss    float64
+	// BurstLength is the mean length of a loss burst; 1 means independent losses.
+	BurstLength float64
+	// Policer and TCPFlow are as in Direction.
+	Policer time.Duration
+	TCPFlow Interval
+}
+
+// IsPresent reports whether at lies between the planned join and leave.
+func (p *Participant) IsPresent(at time.Duration) bool {
+	return Interval{p.JoinAt, p.LeaveAt}.Contains(at)
+}
+
+// Stream names an independent sequence of random numbers, so that one part of a
+// run does not shift the draws of another.
+type Stream uint64
+
+// The streams.
+const (
+	streamRoom Stream = iota + 1
+	streamSynchronizedLink
+	streamClientFaults
+	// StreamFaultTargets selects the processes of faults.
+	StreamFaultTargets
+	// StreamLinks drives loss, jitter and reordering.
+	StreamLinks
+	// StreamServers drives simulated servers and their network.
+	StreamServers
+)
+
+// NewRandom returns the generator with the given index within a stream of the seed.
+func (s *Scenario) NewRandom(stream Stream, index int) *rand.Rand {
+	// One PCG step decorrelates generators whose seeds differ in few bits.
+	mixer := rand.NewPCG(s.Seed, uint64(stream)<<48^uint64(index))
+	return rand.New(rand.NewPCG(mixer.Uint64(), mixer.Uint64()))
+}
+
+func (r Range[T]) draw(random *rand.Rand) T {
+	return r.Low + T(random.Float64()*float64(r.High-r.Low))
+}
+
+func drawWeighted[T any](random *rand.Rand, choices []Weighted[T]) T {
+	total := 0.0
+	for _, choice := range choices {
+		total += choice.Weight
+	}
+	remaining := random.Float64() * total
+	for _, choice := range choices {
+		if remaining -= choice.Weight; remaining < 0 {
+			return choice.Value
+		}
+	}
+	return choices[len(choices)-1].Value
+}
+
+// BuildPlan draws the Plan of s.Seed. Each room has its own generator, so
+// ScaleRooms keeps the rooms that remain.
+func (s *Scenario) BuildPlan() (*Plan, error) {
+	builder := planBuilder{plan: &Plan{Scenario: s, Duration: s.Duration}, sharedRates: map[*Direction]RateSchedule{}}
+	for index, profile := range s.Links {
+		if profile.IsSynchronized {
+			random := s.NewRandom(streamSynchronizedLink, index)
+			for _, direction := range []*Direction{&profile.Down, &profile.Up} {
+				builder.sharedRates[direction] = direction.drawSchedule(random, s.Duration+scheduleMargin, true)
+			}
+		}
+	}
+	for groupIndex, group := range s.Rooms {
+		for index := range group.Count {
+			if err := builder.addRoom(group, index, s.NewRandom(streamRoom, groupIndex<<24|index)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	builder.addFaults()
+	return builder.plan, nil
+}
+
+type planBuilder struct {
+	plan        *Plan
+	sharedRates map[*Direction]RateSchedule
+	entryCount  int
+}
+
+func (b *planBuilder) addRoom(group *RoomGroup, index int, random *rand.Rand) error {
+	room := &Room{
+		Index: len(b.plan.Rooms), Name: fmt.Sprintf("%s-%d", group.Name, index), Codec: group.Codec,
+		View: group.View, Size: drawWeighted(random, group.Sizes), IsSignallingOnly: group.IsSignallingOnly,
+	}
+	b.plan.Rooms = append(b.plan.Rooms, room)
+	cameraCount := group.CameraCount
+	if cameraCount < 0 {
+		// Stochastic rounding keeps the share exact in the mean, also in rooms of two.
+		cameraCount = int(math.Floor(group.CameraShare*float64(room.Size) + random.Float64()))
+	}
+	for position := range room.Size {
+		joinAt := Range[time.Duration]{group.JoinStart, group.JoinStart + group.JoinOver}.draw(random)
+		for joinAt < b.plan.Duration {
+			member := b.addParticipant(room, drawWeighted(random, group.Links), random)
+			member.JoinAt, member.LeaveAt = joinAt, b.plan.Duration
+			if group.Stay.High > 0 {
+				member.LeaveAt = min(joinAt+group.Stay.draw(random), b.plan.Duration)
+			}
+			member.HasCamera = position < cameraCount && !room.IsSignallingOnly
+			member.HasScreen = position < group.ScreenShares && !room.IsSignallingOnly
+			if len(b.plan.Participants) > MaxParticipants || b.entryCount > maxPlanEntries {
+				return fmt.Errorf("room group %q takes the plan past %d participants or %d rate steps and speaker turns",
+					group.Name, MaxParticipants, maxPlanEntries)
+			}
+			if !group.IsReplacing {
+				break
+			}
+			joinAt = member.LeaveAt
+		}
+	}
+	if !room.IsSignallingOnly {
+		b.entryCount += room.drawSpeech(random, group.SpeakerTurn, b.plan.Duration)
+	}
+	return nil
+}
+
+func (b *planBuilder) addParticipant(room *Room, profile *LinkProfile, roomRandom *rand.Rand) *Participant {
+	member := &Participant{
+		Index: len(b.plan.Participants), Room: room, Identity: fmt.Sprintf("%s.%d", room.Name, len(room.Members)),
+		Profile: profile.Name, Seed: roomRandom.Uint64(),
+	}
+	room.Members = append(room.Members, member)
+	b.plan.Participants = append(b.plan.Participants, member)
+
+	// The number of draws for a schedule depends on the duration; a generator
+	// for each keeps a shortened run a prefix of the full one.
+	common := Link{
+		Delay: profile.RTT.draw(roomRandom) / 2, Jitter: profile.Jitter.draw(roomRandom), Queue: profile.Queue.draw(roomRandom),
+		Reorder: profile.Reorder.draw(roomRandom), Loss: profile.Loss.draw(roomRandom), BurstLength: profile.BurstLength.draw(roomRandom),
+	}
+	drawLink := func(direction *Direction) Link {
+		link := common
+		link.Policer, link.TCPFlow, link.Rate = direction.Policer, direction.TCPFlow, b.sharedRates[direction]
+		if link.Rate == nil {
+			random := rand.New(rand.NewPCG(roomRandom.Uint64(), roomRandom.Uint64()))
+			link.Rate = direction.drawSchedule(random, b.plan.Duration+scheduleMargin, false)
+			b.entryCount += len(link.Rate)
+		}
+		return link
+	}
+	member.Down, member.Up = drawLink(&profile.Down), drawLink(&profile.Up)
+	return member
+}
+
+func (b *planBuilder) addFaults() {
+	var occurrences []Fault
+	for _, fault := range b.plan.Scenario.Faults {
+		period := cmp.Or(fault.Every, Forever)
+		for fault.Every = 0; fault.At < b.plan.Duration; fault.At += period {
+			occurrences = append(occurrences, fault)
+		}
+	}
+	slices.SortStableFunc(occurrences, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	random := b.plan.Scenario.NewRandom(streamClientFaults, 0)
+	for _, fault := range occurrences {
+		if fault.Target == TargetRandomClient {
+			b.applyClientFault(fault, random)
+		} else {
+			b.plan.Faults = append(b.plan.Faults, fault)
+		}
+	}
+}
+
+func (b *planBuilder) applyClientFault(fault Fault, random *rand.Rand) {
+	present := listPresent(b.plan.Participants, fault.At)
+	random.Shuffle(len(present), func(i, j int) { present[i], present[j] = present[j], present[i] })
+	outage := Interval{fault.At, Forever}
+	if fault.RecoverAfter > 0 {
+		outage.End = fault.At + fault.RecoverAfter
+	}
+	for _, member := range present[:min(fault.Count, len(present))] {
+		if fault.Action == ActionRebind {
+			member.AddressChanges = append(member.AddressChanges, fault.At)
+			continue
+		}
+		member.Down.Rate = member.Down.Rate.insertOutage(outage)
+		member.Up.Rate = member.Up.Rate.insertOutage(outage)
+	}
+}
+
+func listPresent(members []*Participant, at time.Duration) []*Participant {
+	return slices.DeleteFunc(slices.Clone(members), func(member *Participant) bool { return !member.IsPresent(at) })
+}
