@@ -1,0 +1,35 @@
+package rtppacket
+
+// UnwrapSequence returns the number nearest to reference whose low 16 bits are sequence.
+func UnwrapSequence(reference int64, sequence uint16) int64 {
+	return reference + int64(int16(sequence-uint16(reference)))
+}
+
+// UnwrapBits returns the number nearest to reference whose low bitCount bits are value.
+func UnwrapBits(reference int64, value uint32, bitCount int) int64 {
+	shift := 64 - bitCount
+	return reference + (int64(value)-reference)<<shift>>shift
+}
+
+// Unwrapper extends a wrapping counter to 64 bits. The zero value is ready to
+// use. Results are positive, and their low bits equal the input.
+type Unwrapper struct{ highest int64 }
+
+// UnwrapSequence unwraps a 16-bit counter.
+func (u *Unwrapper) UnwrapSequence(sequence uint16) int64 { return u.Unwrap(uint32(sequence), 16) }
+
+// UnwrapTimestamp unwraps a 32-bit counter.
+func (u *Unwrapper) UnwrapTimestamp(timestamp uint32) int64 { return u.Unwrap(timestamp, 32) }
+
+// Unwrap returns the number nearest to the highest result so far whose low bitCount bits are value.
+func (u *Unwrapper) Unwrap(value uint32, bitCount int) int64 {
+	if u.highest == 0 {
+		u.highest = 1<<bitCount + int64(value)
+	}
+	unwrapped := UnwrapBits(u.highest, value, bitCount)
+	u.highest = max(u.highest, unwrapped)
+	return unwrapped
+}
+
+// GetHighest returns the highest result so far, or 0 before the first.
+func (u *Unwrapper) GetHighest() int64 { return u.highest }
