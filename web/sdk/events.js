@@ -1,0 +1,35 @@
+/** @import { SteadycallError } from './errors.js' */
+/** @import { Participant, RemoteParticipant } from './participant.js' */
+/** @import { LeaveReason, PauseReason, ServerErrorCode, Source } from './protocol.js' */
+/** @import { LocalTrack, RemoteVideoTrack } from './track.js' */
+
+/** @typedef {'disconnected' | 'connecting' | 'connected' | 'reconnecting'} ConnectionState */
+/** @typedef {'good' | 'fair' | 'poor'} ConnectionQuality */
+/** @typedef {LeaveReason | ServerErrorCode} DisconnectReason */
+/** @typedef {{text: string, topic: string, participant: RemoteParticipant | undefined}} DataMessage */
+
+/**
+ * The events of a Room, with their arguments. docs/javascript-sdk.md describes each.
+ * @typedef {{
+ *   connectionStateChanged: [state: ConnectionState],
+ *   reconnecting: [reason: string],
+ *   reconnected: [],
+ *   disconnected: [reason: DisconnectReason],
+ *   nodeChanged: [epoch: number],
+ *   connectionQualityChanged: [quality: ConnectionQuality],
+ *   participantConnected: [participant: RemoteParticipant],
+ *   participantUpdated: [participant: RemoteParticipant],
+ *   participantDisconnected: [participant: RemoteParticipant, reason: LeaveReason],
+ *   trackPublished: [track: RemoteVideoTrack, participant: RemoteParticipant],
+ *   trackUnpublished: [track: RemoteVideoTrack, participant: RemoteParticipant],
+ *   trackPaused: [track: RemoteVideoTrack, reason: PauseReason],
+ *   trackResumed: [track: RemoteVideoTrack],
+ *   localTrackChanged: [source: Source, track: LocalTrack | undefined],
+ *   activeSpeakersChanged: [speakers: Participant[], dominantSpeaker: Participant | undefined],
+ *   dataReceived: [message: DataMessage],
+ *   audioPlaybackChanged: [canPlayAudio: boolean],
+ *   error: [error: SteadycallError],
+ * }} RoomEvents
+ */
+
+export {};

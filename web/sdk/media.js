@@ -1,0 +1,121 @@
+/** @import { Offer, SendMessage, ServerMessage, Source } from './protocol.js' */
+/** @import { PathSample } from './path-monitor.js' */
+import { monitorPath } from './path-monitor.js';
+import { MediaSession } from './session.js';
+import { Watchdog } from './watchdog.js';
+
+/** An unanswered Rejoin is repeated at this interval, which also bounds the rate of failing sessions. */
+const REJOIN_INTERVAL_MS = 1000;
+
+/**
+ * @typedef {object} MediaHandler
+ * @property {SendMessage} send
+ * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
+ * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
+ * @property {(epoch: number) => void} handleTakeover
+ * @property {(sample: PathSample) => void} handleSample
+ * @property {(reason: string) => void} handleRejoin The session is abandoned; a new one follows.
+ * @property {(error: unknown) => void} handleError
+ */
+
+/** Keeps one working media session: it routes the server's media messages, and rejoins when the session dies. */
+export class MediaSupervisor {
+  #handler;
+  /** @type {MediaSession | undefined} */
+  #session;
+  #watchdog = new Watchdog(0);
+  /** Why the current session is abandoned, or the empty string. */
+  #rejoinReason = '';
+  #lastRejoinTime = -Infinity;
+
+  /** @param {MediaHandler} handler */
+  constructor(handler) {
+    this.#handler = handler;
+  }
+
+  /** The session to name in a Resume, or 0 to get a new one. */
+  get sessionId() {
+    return this.#session && !this.#rejoinReason ? this.#session.id : 0;
+  }
+
+  get connection() {
+    return this.#session?.connection;
+  }
+
+  /** @param {ServerMessage} message */
+  handleMessage({ offer, takeover, revoke, encodings, rejoin }) {
+    this.#watchdog.handleSignalling(performance.now());
+    if (offer) this.#handleOffer(offer);
+    if (takeover) {
+      this.#watchdog.handleTakeover(performance.now());
+      this.#session?.handleTakeover(takeover.epoch);
+    }
+    if (revoke) this.#session?.handleRevoke(revoke.epoch);
+    if (encodings) this.#session?.handleEncodings(encodings);
+    if (rejoin && rejoin.sessionId === this.#session?.id) {
+      this.#lastRejoinTime = performance.now();
+      this.#abandonSession(rejoin.reason);
+    }
+  }
+
+  updateSenders() {
+    this.#session?.updateSenders();
+  }
+
+  close() {
+    this.#session?.close();
+  }
+
+  /** @param {Offer} offer */
+  #handleOffer(offer) {
+    if (!this.#session || offer.sessionId > this.#session.id) this.#startSession(offer.sessionId);
+    if (offer.sessionId === this.#session?.id) this.#session.handleOffer(offer);
+  }
+
+  /** @param {number} sessionId */
+  #startSession(sessionId) {
+    if (this.#session) this.#abandonSession('session-replaced');
+    this.#session?.close();
+    const session = new MediaSession(sessionId, {
+      getLocalTrack: this.#handler.getLocalTrack,
+      handleReceivers: this.#handler.handleReceivers,
+      handleTakeover: this.#handler.handleTakeover,
+      handleAnswer: (answer) => this.#handler.send({ answer }),
+      handleFailure: (error) => {
+        this.#handler.handleError(error);
+        this.#abandonSession('negotiation-failed');
+      },
+    });
+    this.#session = session;
+    this.#rejoinReason = '';
+    this.#watchdog = new Watchdog(performance.now());
+    void monitorPath(session.connection, (sample) => this.#handleSample(session, sample));
+  }
+
+  /**
+   * @param {MediaSession} session
+   * @param {PathSample} sample
+   */
+  #handleSample(session, sample) {
+    const now = performance.now();
+    if (sample.remote) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
+    const reason = this.#watchdog.checkSample(sample, now);
+    if (reason) this.#abandonSession(reason);
+    if (!this.#rejoinReason) {
+      this.#handler.handleSample(sample);
+    } else if (now - this.#lastRejoinTime >= REJOIN_INTERVAL_MS) {
+      this.#lastRejoinTime = now;
+      this.#handler.send({ rejoin: { sessionId: session.id, reason: this.#rejoinReason } });
+    }
+  }
+
+  /**
+   * The connection stays open until the next offer, since it may still carry media.
+   * @param {string} reason
+   */
+  #abandonSession(reason) {
+    if (this.#rejoinReason) return;
+    this.#rejoinReason = reason || 'requested';
+    this.#handler.handleRejoin(this.#rejoinReason);
+  }
+}

@@ -1,0 +1,120 @@
+/** @import { DisconnectReason } from './events.js' */
+/** @import { ClientMessage, Joined, Publishing, RosterChange, ServerError, ServerMessage } from './protocol.js' */
+import { DataExchange } from './data.js';
+import { SteadycallError } from './errors.js';
+import { RosterSequencer } from './roster.js';
+import { Signalling } from './signalling.js';
+
+/**
+ * @typedef {object} MembershipHandler
+ * @property {() => Publishing} getPublishing
+ * @property {() => number} getSessionId
+ * @property {(joined: Joined, isFirst: boolean) => void} handleJoined
+ * @property {(change: RosterChange) => void} handleRosterChange
+ * @property {(message: ServerMessage) => void} handleMessage Receives every message.
+ * @property {(cause: SteadycallError) => void} handleInterruption
+ * @property {(reason: DisconnectReason, error: SteadycallError) => void} handleEnd The member is out of the room.
+ */
+
+/** One roster entry, from Join to Leave. It repeats every unacknowledged request on each new connection. */
+export class Membership {
+  memberId = 0;
+  /** @type {(message: ClientMessage) => void} */
+  send = (message) => this.signalling.send(message);
+  signalling;
+  data = new DataExchange(this.send);
+  #roster = new RosterSequencer(this.send, (change) => this.#handleRosterChange(change));
+  #handler;
+  #resumeToken = '';
+  #updateSequence = 0;
+  #acknowledgedSequence = 0;
+  #isLeaving = false;
+  #resendTimer = 0;
+
+  /**
+   * @param {string[]} gatewayUrls
+   * @param {{token: string, name?: string, videoSlots?: number}} request
+   * @param {MembershipHandler} handler
+   */
+  constructor(gatewayUrls, request, handler) {
+    this.#handler = handler;
+    const requestId = crypto.getRandomValues(new Uint32Array(4)).join('-');
+    this.signalling = new Signalling(gatewayUrls, {
+      createFirstMessage: (attempt) =>
+        this.#resumeToken
+          ? { resume: { resumeToken: this.#resumeToken, attempt, rosterVersion: this.#roster.version, sessionId: handler.getSessionId() } }
+          : { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } },
+      handleMessage: (message) => this.#handleMessage(message),
+      handleInterruption: handler.handleInterruption,
+      handleRefusal: (error) => this.#handleRefusal(error),
+    });
+  }
+
+  /** Announces a change of the handler's Publishing. */
+  updatePublishing() {
+    this.#updateSequence++;
+    this.#sendUpdate();
+  }
+
+  requestLeave() {
+    this.#isLeaving = true;
+    this.send({ leave: {} });
+  }
+
+  close() {
+    clearTimeout(this.#resendTimer);
+    this.signalling.close();
+    this.data.rejectPending(new SteadycallError('disconnected', 'the room disconnected before the message was acknowledged'));
+  }
+
+  /** @param {ServerMessage} message */
+  #handleMessage(message) {
+    const { joined, roster, heartbeat, ack, error } = message;
+    if (joined) this.#handleJoined(joined);
+    this.#handler.handleMessage(message);
+    if (roster) this.#roster.handleChanges(roster.changes ?? []);
+    if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
+    if (ack) this.#acknowledgedSequence = Math.max(this.#acknowledgedSequence, ack.updateSequence ?? 0);
+    if (ack?.left) this.#endWithLeave('requested');
+    if (error?.retryAfterMs) {
+      clearTimeout(this.#resendTimer);
+      this.#resendTimer = setTimeout(() => this.#resendRequests(), error.retryAfterMs);
+    }
+  }
+
+  /** @param {Joined} joined */
+  #handleJoined(joined) {
+    const isFirst = !this.memberId;
+    this.memberId = joined.memberId;
+    this.#resumeToken = joined.resumeToken;
+    if (isFirst) this.#roster.version = joined.rosterVersion;
+    this.#handler.handleJoined(joined, isFirst);
+    this.#resendRequests();
+  }
+
+  /** @param {RosterChange} change */
+  #handleRosterChange(change) {
+    if (change.kind === 'leave' && change.member.id === this.memberId) this.#endWithLeave(change.reason ?? 'requested');
+    else this.#handler.handleRosterChange(change);
+  }
+
+  /** @param {ServerError} error */
+  #handleRefusal({ code, message, leaveReason }) {
+    this.#handler.handleEnd(leaveReason ?? code, new SteadycallError(code, message));
+  }
+
+  /** @param {DisconnectReason} reason */
+  #endWithLeave(reason) {
+    this.#handler.handleEnd(reason, new SteadycallError('left', `the member left the room: ${reason}`));
+  }
+
+  #sendUpdate() {
+    this.send({ update: { sequence: this.#updateSequence, publishing: this.#handler.getPublishing() } });
+  }
+
+  #resendRequests() {
+    if (this.#acknowledgedSequence < this.#updateSequence) this.#sendUpdate();
+    this.data.resendPending();
+    if (this.#isLeaving) this.requestLeave();
+  }
+}

@@ -1,0 +1,88 @@
+// The signalling messages and media constants. They mirror the Go packages
+// `protocol` and `internal/media/profile`; docs/protocol.md describes them.
+
+export const SIGNALLING_PATH = '/v1/signal';
+export const MAX_MESSAGE_BYTES = 64 << 10;
+export const MAX_DATA_BYTES = 32 << 10;
+
+/** The m-line index of each uplink. */
+export const UPLINK_INDEXES = { microphone: 0, camera: 1, screen: 2 };
+export const FIRST_AUDIO_SLOT_INDEX = 3;
+export const AUDIO_SLOT_COUNT = 3;
+export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
+
+/** @typedef {'camera' | 'screen'} VideoSource */
+/** @typedef {'microphone' | VideoSource} Source */
+/** @typedef {Record<Source, boolean>} Publishing */
+/** @typedef {{publish: boolean, subscribe: boolean, data: boolean}} Rights */
+/** @typedef {{id: number, identity: string, name?: string, publishing: Publishing}} Member */
+/** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended'} LeaveReason */
+/** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason}} RosterChange */
+/** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec'} PauseReason */
+/** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
+/** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason}} TileState */
+/** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
+/** @typedef {Record<VideoSource, Encoding[] | null>} Encodings */
+/** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */
+/** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string, standby?: StandbyOffer}} Offer */
+/** @typedef {{sessionId: number, generation: number, sdp: string}} Answer */
+/** @typedef {{sessionId: number, reason: string}} Rejoin */
+/** @typedef {{from?: number, sequence: number, to?: number[], topic?: string, text: string}} Data */
+
+/**
+ * @typedef {'bad-request' | 'too-large' | 'rate-limited' | 'invalid-token' | 'token-expired' | 'forbidden'
+ *   | 'no-capacity' | 'unavailable' | 'left' | 'stale-attempt'} ServerErrorCode
+ */
+
+/**
+ * @typedef {object} ServerError
+ * @property {ServerErrorCode} code
+ * @property {string} message
+ * @property {boolean} [fatal]
+ * @property {number} [retryAfterMs]
+ * @property {LeaveReason} [leaveReason]
+ */
+
+/**
+ * @typedef {object} Joined
+ * @property {string} room
+ * @property {number} memberId
+ * @property {Rights} rights
+ * @property {string} resumeToken
+ * @property {Member[]} [members]
+ * @property {number} rosterVersion
+ */
+
+/**
+ * @typedef {object} ServerMessage
+ * @property {Joined} [joined]
+ * @property {{changes: RosterChange[] | null}} [roster]
+ * @property {{updateSequence?: number, left?: boolean}} [ack]
+ * @property {Offer} [offer]
+ * @property {{epoch: number}} [takeover]
+ * @property {{epoch: number}} [revoke]
+ * @property {Rejoin} [rejoin]
+ * @property {{tiles: TileState[] | null, downlinkBitrate: number}} [slots]
+ * @property {{dominant: number, active: number[] | null}} [speakers]
+ * @property {Encodings} [encodings]
+ * @property {Data} [data]
+ * @property {{rosterVersion: number}} [heartbeat]
+ * @property {ServerError} [error]
+ */
+
+/**
+ * @typedef {object} ClientMessage
+ * @property {{token: string, requestId: string, attempt: number, name?: string, publishing: Publishing,
+ *   videoSlots?: number}} [join]
+ * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number}} [resume]
+ * @property {Answer} [answer]
+ * @property {Rejoin} [rejoin]
+ * @property {{sequence: number, publishing: Publishing}} [update]
+ * @property {{tiles: Tile[]}} [subscribe]
+ * @property {Data} [data]
+ * @property {{rosterVersion: number}} [sync]
+ * @property {{}} [leave]
+ * @property {{}} [ping]
+ */
+
+/** @typedef {(message: ClientMessage) => void} SendMessage */

@@ -1,0 +1,89 @@
+/** @import { Emitter } from './emitter.js' */
+/** @import { RoomEvents } from './events.js' */
+/** @import { LeaveReason, Member, SendMessage, TileState } from './protocol.js' */
+import { RemoteParticipant } from './participant.js';
+import { SlotRouter } from './slots.js';
+import { Subscriber } from './subscriber.js';
+import { RemoteVideoTrack } from './track.js';
+
+/** The other members of a room, their video tracks and the subscription to those tracks. */
+export class RemoteMembers {
+  /** @type {Map<number, RemoteParticipant>} */
+  participants = new Map();
+  slotRouter = new SlotRouter();
+  subscriber;
+  #events;
+
+  /**
+   * @param {SendMessage} send
+   * @param {Emitter<RoomEvents>} events
+   */
+  constructor(send, events) {
+    this.subscriber = new Subscriber(send);
+    this.#events = events;
+  }
+
+  /** @param {Member} member A member who joined or changed. */
+  putMember(member) {
+    const isNew = !this.participants.has(member.id);
+    const participant = this.participants.get(member.id) ?? new RemoteParticipant();
+    this.participants.set(member.id, participant);
+    participant.setMember(member);
+    participant.publishing = member.publishing;
+    if (isNew) this.#events.emit('participantConnected', participant);
+    this.#updateTracks(participant);
+    if (!isNew) this.#events.emit('participantUpdated', participant);
+  }
+
+  /**
+   * @param {number} memberId
+   * @param {LeaveReason} reason
+   */
+  removeMember(memberId, reason) {
+    const participant = this.participants.get(memberId);
+    if (!participant) return;
+    participant.publishing = { microphone: false, camera: false, screen: false };
+    this.#updateTracks(participant);
+    this.participants.delete(memberId);
+    this.#events.emit('participantDisconnected', participant, reason);
+  }
+
+  /** @param {TileState[]} tiles */
+  handleSlots(tiles) {
+    /** @type {Map<RemoteVideoTrack, number>} */
+    const slotIndexes = new Map();
+    for (const { memberId, source, slot, paused } of tiles) {
+      const track = this.participants.get(memberId)?.videoTracks.get(source);
+      if (!track) continue;
+      slotIndexes.set(track, slot);
+      if (track.pauseReason === paused) continue;
+      track.pauseReason = paused;
+      if (paused) this.#events.emit('trackPaused', track, paused);
+      else this.#events.emit('trackResumed', track);
+    }
+    this.slotRouter.setAssignments(slotIndexes);
+  }
+
+  close() {
+    for (const participant of this.participants.values()) participant.videoTracks.forEach((track) => track.detach());
+    this.participants.clear();
+    this.subscriber.close();
+    this.slotRouter.close();
+  }
+
+  /** @param {RemoteParticipant} participant */
+  #updateTracks(participant) {
+    for (const source of /** @type {const} */ (['camera', 'screen'])) {
+      const track = participant.videoTracks.get(source);
+      if (participant.publishing[source] && !track) {
+        const published = new RemoteVideoTrack(participant.id, source, this.subscriber);
+        participant.videoTracks.set(source, published);
+        this.#events.emit('trackPublished', published, participant);
+      } else if (!participant.publishing[source] && track) {
+        participant.videoTracks.delete(source);
+        this.#events.emit('trackUnpublished', track, participant);
+        track.detach();
+      }
+    }
+  }
+}

@@ -1,0 +1,271 @@
+/** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents } from './events.js' */
+/** @import { Participant, RemoteParticipant } from './participant.js' */
+/** @import { PathSample } from './path-monitor.js' */
+/** @import { Data, Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
+import { AudioPlayer } from './audio.js';
+import { Emitter } from './emitter.js';
+import { SteadycallError } from './errors.js';
+import { LocalParticipant } from './local-participant.js';
+import { MediaSupervisor } from './media.js';
+import { Membership } from './membership.js';
+import { rateConnection } from './quality.js';
+import { RemoteMembers } from './remote-members.js';
+
+const DEFAULT_CONNECT_TIMEOUT_MS = 30_000;
+/** How long disconnect() waits for its acknowledgement. After it, the server's timeout removes the member. */
+const LEAVE_TIMEOUT_MS = 3000;
+
+/**
+ * @typedef {object} ConnectOptions
+ * @property {string} [name] The display name, unless the token has one.
+ * @property {number} [videoSlots] How many videos can play at once: 18 by default, 32 at most.
+ * @property {number} [timeoutMs] How long to retry while the cluster is unreachable or full: 30,000 by default.
+ */
+
+/**
+ * One stay in a room. After `disconnected`, create a new Room.
+ * @extends {Emitter<RoomEvents>}
+ */
+export class Room extends Emitter {
+  /** The room's name, from the token. */
+  name = '';
+  /** @type {ConnectionState} */
+  state = 'disconnected';
+  /** @type {ConnectionQuality} */
+  connectionQuality = 'good';
+  localParticipant = new LocalParticipant((source) => this.#handleLocalChange(source));
+  /** @type {Participant[]} */
+  activeSpeakers = [];
+  /**
+   * The latest member to speak for a sustained time.
+   * @type {Participant | undefined}
+   */
+  dominantSpeaker;
+
+  /** @type {Membership | undefined} */
+  #membership;
+  /** @type {SendMessage} */
+  #send = (message) => this.#membership?.send(message);
+  #members = new RemoteMembers(this.#send, this);
+  #audio = new AudioPlayer((canPlay) => this.emit('audioPlaybackChanged', canPlay));
+  #media = new MediaSupervisor({
+    send: this.#send,
+    getLocalTrack: (source) => this.localParticipant.tracks.get(source)?.mediaStreamTrack ?? null,
+    handleReceivers: (audio, video) => {
+      this.#audio.setReceivers(audio);
+      this.#members.slotRouter.setReceivers(video);
+    },
+    handleTakeover: (epoch) => this.emit('nodeChanged', epoch),
+    handleSample: (sample) => this.#handlePathSample(sample),
+    handleRejoin: (reason) => {
+      this.#isRejoining = true;
+      this.#startReconnecting(reason);
+    },
+    handleError: (error) => this.emit('error', new SteadycallError('negotiation-failed', String(error))),
+  });
+  #isRejoining = false;
+  #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false };
+  /** @type {PromiseWithResolvers<void>} */
+  #joined = Promise.withResolvers();
+  /** @type {PromiseWithResolvers<void>} */
+  #ended = Promise.withResolvers();
+  #hasEnded = false;
+
+  /**
+   * The other members by ID, in the order in which they joined.
+   * @returns {ReadonlyMap<number, RemoteParticipant>}
+   */
+  get remoteParticipants() {
+    return this.#members.participants;
+  }
+
+  /** False while the browser blocks audio until `startAudio` is called from a user gesture. */
+  get canPlayAudio() {
+    return this.#audio.canPlay;
+  }
+
+  /**
+   * Joins the token's room, and resolves when the roster entry is committed. Rejects with a SteadycallError.
+   * @param {string | string[]} url The base URL of a gateway, or of several to fail over between.
+   * @param {string} token
+   * @param {ConnectOptions} [options]
+   */
+  async connect(url, token, { timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS, name, videoSlots } = {}) {
+    if (this.#membership || this.#hasEnded) throw new SteadycallError('bad-request', 'a Room connects only once; create a new Room');
+    let lastCause = new SteadycallError('unreachable', `no gateway acknowledged the join within timeoutMs ${timeoutMs}`);
+    this.#membership = new Membership([url].flat(), { token, name, videoSlots }, {
+      getPublishing: () => this.localParticipant.publishing,
+      getSessionId: () => this.#media.sessionId,
+      handleJoined: (joined, isFirst) => this.#handleJoined(joined, isFirst),
+      handleRosterChange: (change) => this.#handleRosterChange(change),
+      handleMessage: (message) => this.#handleMessage(message),
+      handleInterruption: (cause) => {
+        lastCause = cause;
+        this.#startReconnecting('signalling-lost');
+      },
+      handleEnd: (reason, error) => this.#end(reason, error),
+    });
+    this.#membership.signalling.open();
+    this.#setState('connecting');
+    const timer = setTimeout(() => this.#end('timeout', lastCause), timeoutMs);
+    await this.#joined.promise.finally(() => clearTimeout(timer));
+  }
+
+  /** Releases the devices and leaves the room. Resolves when the leave is committed, or after 3 s. */
+  async disconnect() {
+    const end = () => this.#end('requested', new SteadycallError('disconnected', 'disconnect() was called during connect()'));
+    if (!this.#membership?.memberId) return end();
+    this.#membership.requestLeave();
+    this.#media.close();
+    const timer = setTimeout(end, LEAVE_TIMEOUT_MS);
+    await this.#ended.promise;
+    clearTimeout(timer);
+  }
+
+  /**
+   * Sends up to 32 KiB of text, delivered once and in order. Resolves when the server has relayed it.
+   * @param {string} text
+   * @param {{topic?: string, to?: Participant[]}} [options] Without `to`, every other member receives it.
+   */
+  async sendData(text, { topic, to } = {}) {
+    if (!this.#membership || this.#hasEnded) throw new SteadycallError('disconnected', 'the room is not connected');
+    if (!this.localParticipant.rights.data) throw new SteadycallError('forbidden', 'the token lacks the right to send data');
+    if (to?.length !== 0) await this.#membership.data.sendData({ text, topic, to: to?.map(({ id }) => id) });
+  }
+
+  /** Starts audio that the browser's autoplay policy has blocked. Call it from a user gesture. */
+  startAudio() {
+    this.#audio.startPlayback();
+  }
+
+  /** @param {string} deviceId An `audiooutput` device from `enumerateDevices`. */
+  setAudioOutputDevice(deviceId) {
+    return this.#audio.setOutputDevice(deviceId);
+  }
+
+  /** Returns the WebRTC statistics of the current media session, if there is one. */
+  async getStats() {
+    return this.#media.connection?.getStats();
+  }
+
+  /**
+   * @param {Joined} joined
+   * @param {boolean} isFirst
+   */
+  #handleJoined(joined, isFirst) {
+    const local = this.localParticipant;
+    this.name = joined.room;
+    local.rights = joined.rights;
+    if (!joined.rights.publish) local.disableSources();
+    if (isFirst) {
+      for (const member of joined.members ?? []) {
+        if (member.id === joined.memberId) local.setMember(member);
+        else this.#members.putMember(member);
+      }
+      this.#setState('connected');
+      this.#joined.resolve();
+    }
+    if (joined.rights.subscribe) this.#members.subscriber.sendSubscription();
+    this.#finishReconnecting();
+  }
+
+  /** @param {RosterChange} change */
+  #handleRosterChange({ kind, member, reason }) {
+    if (this.#hasEnded || member.id === this.localParticipant.id) return;
+    if (kind === 'leave') this.#members.removeMember(member.id, reason ?? 'requested');
+    else this.#members.putMember(member);
+  }
+
+  /** @param {ServerMessage} message */
+  #handleMessage(message) {
+    const { slots, speakers, data, error } = message;
+    this.#media.handleMessage(message);
+    if (slots) {
+      const tiles = slots.tiles ?? [];
+      this.#link.downlinkBitrate = slots.downlinkBitrate;
+      this.#link.hasPausedVideo = tiles.some(({ paused }) => paused === 'downlink');
+      this.#members.handleSlots(tiles);
+    }
+    if (speakers) this.#handleSpeakers(speakers.active ?? [], speakers.dominant);
+    if (data) this.#handleData(data);
+    if (error) this.emit('error', new SteadycallError(error.code, error.message));
+  }
+
+  /**
+   * @param {number[]} activeIds
+   * @param {number} dominantId
+   */
+  #handleSpeakers(activeIds, dominantId) {
+    /** @param {number} id */
+    const findParticipant = (id) => (id === this.localParticipant.id ? this.localParticipant : this.remoteParticipants.get(id));
+    for (const speaker of this.activeSpeakers) speaker.isSpeaking = false;
+    this.activeSpeakers = activeIds.flatMap((id) => findParticipant(id) ?? []);
+    for (const speaker of this.activeSpeakers) speaker.isSpeaking = true;
+    this.dominantSpeaker = findParticipant(dominantId);
+    this.emit('activeSpeakersChanged', this.activeSpeakers, this.dominantSpeaker);
+  }
+
+  /** @param {Data} data */
+  #handleData(data) {
+    const { from = 0, sequence, text, topic = '' } = data;
+    if (from === this.localParticipant.id) this.#membership?.data.handleEcho(data);
+    else if (this.#membership?.data.acceptDelivery(from, sequence)) {
+      this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) });
+    }
+  }
+
+  /** @param {Source} source */
+  #handleLocalChange(source) {
+    this.#membership?.updatePublishing();
+    this.#media.updateSenders();
+    this.emit('localTrackChanged', source, this.localParticipant.tracks.get(source));
+  }
+
+  /** @param {PathSample} sample */
+  #handlePathSample({ isConnected, roundTripMs }) {
+    if (!isConnected) return;
+    this.#isRejoining = false;
+    this.#finishReconnecting();
+    this.#link.roundTripMs = roundTripMs;
+    const quality = rateConnection(this.#link);
+    if (quality === this.connectionQuality) return;
+    this.connectionQuality = quality;
+    this.emit('connectionQualityChanged', quality);
+  }
+
+  /** @param {string} reason */
+  #startReconnecting(reason) {
+    if (this.state !== 'connected') return;
+    this.#setState('reconnecting');
+    this.emit('reconnecting', reason);
+  }
+
+  #finishReconnecting() {
+    if (this.state !== 'reconnecting' || this.#isRejoining || !this.#membership?.signalling.isJoined) return;
+    this.#setState('connected');
+    this.emit('reconnected');
+  }
+
+  /**
+   * @param {DisconnectReason} reason
+   * @param {SteadycallError} error What a pending connect() rejects with.
+   */
+  #end(reason, error) {
+    if (this.#hasEnded) return;
+    this.#hasEnded = true;
+    const previousState = this.state;
+    for (const part of [this.#membership, this.#media, this.#members, this.#audio]) part?.close();
+    this.localParticipant.disableSources();
+    this.#ended.resolve();
+    if (previousState === 'disconnected') return;
+    this.#setState('disconnected');
+    if (previousState === 'connecting') this.#joined.reject(error);
+    else this.emit('disconnected', reason);
+  }
+
+  /** @param {ConnectionState} state */
+  #setState(state) {
+    this.state = state;
+    this.emit('connectionStateChanged', state);
+  }
+}

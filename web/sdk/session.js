@@ -1,0 +1,170 @@
+/** @import { Answer, Encodings, Offer, Source, StandbyOffer, VideoSource } from './protocol.js' */
+import { computeEncodings } from './encodings.js';
+import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX, UPLINK_INDEXES } from './protocol.js';
+
+/**
+ * @typedef {object} SessionHandler
+ * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
+ * @property {(answer: Answer) => void} handleAnswer
+ * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
+ * @property {(epoch: number) => void} handleTakeover The standby's offer has been applied.
+ * @property {(error: unknown) => void} handleFailure The session cannot continue.
+ */
+
+const SOURCES = /** @type {Source[]} */ (Object.keys(UPLINK_INDEXES));
+
+/** One media session: a peer connection that answers the server's offers and follows a takeover. */
+export class MediaSession {
+  id;
+  connection = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  #handler;
+  /** Serializes every change to the connection. */
+  #operations = Promise.resolve();
+  #lastGeneration = -1;
+  /** @type {Offer | undefined} */
+  #offer;
+  /** @type {StandbyOffer | undefined} */
+  #standby;
+  #answerSdp = '';
+  /** The epoch whose SSRCs the connection expects. */
+  #appliedEpoch = 0;
+  /** The highest epoch that a Takeover has named. */
+  #announcedEpoch = 0;
+  #selectedAddress = '';
+  /** @type {Encodings} */
+  #steering = { camera: [], screen: [] };
+
+  /**
+   * @param {number} id
+   * @param {SessionHandler} handler
+   */
+  constructor(id, handler) {
+    this.id = id;
+    this.#handler = handler;
+  }
+
+  /** @param {Offer} offer */
+  handleOffer(offer) {
+    if (offer.generation < this.#lastGeneration) return;
+    const isRepeated = offer.generation === this.#lastGeneration;
+    this.#lastGeneration = offer.generation;
+    this.#enqueue(async () => {
+      if (!isRepeated) await this.#applyOffer(offer);
+      this.#handler.handleAnswer({ sessionId: this.id, generation: offer.generation, sdp: this.#answerSdp });
+    });
+  }
+
+  /** @param {number} epoch */
+  handleTakeover(epoch) {
+    this.#announcedEpoch = Math.max(this.#announcedEpoch, epoch);
+    this.#enqueue(() => this.#followOwner());
+  }
+
+  /** @param {number} epoch */
+  handleRevoke(epoch) {
+    this.#enqueue(() => {
+      if (this.#standby?.epoch === epoch) this.#standby = undefined;
+      return this.#followOwner();
+    });
+  }
+
+  /**
+   * Reports the remote end of the selected candidate pair.
+   * @param {string} address
+   * @param {number} port
+   */
+  handleSelectedAddress(address, port) {
+    const selectedAddress = address.includes(':') ? `[${address}]:${port}` : `${address}:${port}`;
+    if (selectedAddress === this.#selectedAddress) return;
+    this.#selectedAddress = selectedAddress;
+    this.#enqueue(() => this.#followOwner());
+  }
+
+  /** @param {Encodings} encodings */
+  handleEncodings(encodings) {
+    this.#steering = encodings;
+    this.updateSenders();
+  }
+
+  /** Sends the handler's current local tracks. */
+  updateSenders() {
+    this.#enqueue(() => this.#configureSenders());
+  }
+
+  close() {
+    this.connection.close();
+  }
+
+  /** @param {() => Promise<void>} operation */
+  #enqueue(operation) {
+    const isOpen = () => this.connection.signalingState !== 'closed';
+    this.#operations = this.#operations
+      .then(() => (isOpen() ? operation() : undefined))
+      .catch((error) => (isOpen() ? this.#handler.handleFailure(error) : undefined));
+  }
+
+  /** @param {Offer} offer */
+  async #applyOffer(offer) {
+    const isFirstOffer = !this.#offer;
+    await this.connection.setRemoteDescription({ type: 'offer', sdp: offer.sdp });
+    const transceivers = this.connection.getTransceivers();
+    if (isFirstOffer) {
+      for (const index of Object.values(UPLINK_INDEXES)) transceivers[index].direction = 'sendonly';
+    }
+    await this.connection.setLocalDescription();
+    this.#answerSdp = this.connection.localDescription?.sdp ?? '';
+    this.#offer = offer;
+    this.#standby = offer.standby;
+    this.#appliedEpoch = offer.epoch;
+    if (!isFirstOffer) return;
+
+    const receivers = transceivers.map((transceiver) => transceiver.receiver);
+    this.#handler.handleReceivers(
+      receivers.slice(FIRST_AUDIO_SLOT_INDEX, FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT),
+      receivers.slice(FIRST_VIDEO_SLOT_INDEX),
+    );
+    // Firefox lacks this event; there the path monitor reports the address from getStats.
+    const iceTransport = receivers[0].transport?.iceTransport;
+    iceTransport?.addEventListener('selectedcandidatepairchange', () => {
+      const remote = iceTransport.getSelectedCandidatePair()?.remote;
+      if (remote?.address && remote.port) this.handleSelectedAddress(remote.address, remote.port);
+    });
+    this.updateSenders();
+  }
+
+  /** Applies the offer of whichever node now sends the media. Only the SSRCs change, so no answer is sent. */
+  async #followOwner() {
+    const standby = this.#standby;
+    const hasMoved = standby && (standby.epoch === this.#announcedEpoch || standby.addresses.includes(this.#selectedAddress));
+    const offer = hasMoved ? standby : this.#offer;
+    if (!offer || offer.epoch === this.#appliedEpoch) return;
+    await this.connection.setRemoteDescription({ type: 'offer', sdp: offer.sdp });
+    await this.connection.setLocalDescription();
+    this.#appliedEpoch = offer.epoch;
+    if (hasMoved) this.#handler.handleTakeover(offer.epoch);
+  }
+
+  async #configureSenders() {
+    if (!this.#offer) return;
+    const transceivers = this.connection.getTransceivers();
+    for (const source of SOURCES) {
+      const { sender } = transceivers[UPLINK_INDEXES[source]];
+      const track = this.#handler.getLocalTrack(source);
+      if (track && source !== 'microphone') await this.#configureLayers(sender, source, track);
+      if (sender.track !== track) await sender.replaceTrack(track);
+    }
+  }
+
+  /**
+   * @param {RTCRtpSender} sender
+   * @param {VideoSource} source
+   * @param {MediaStreamTrack} track
+   */
+  async #configureLayers(sender, source, track) {
+    const { width = Infinity, height = Infinity } = track.getSettings();
+    const layers = computeEncodings(source, Math.min(width, height), this.#steering[source] ?? []);
+    const parameters = sender.getParameters();
+    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, layers[index]));
+    await sender.setParameters(parameters);
+  }
+}

@@ -1,0 +1,136 @@
+/** @import { ClientMessage, ServerError, ServerMessage } from './protocol.js' */
+import { SteadycallError } from './errors.js';
+import { SIGNALLING_PATH } from './protocol.js';
+
+const PING_INTERVAL_MS = 1000;
+/** Three missed heartbeats. A lower value abandons connections that are only retransmitting. */
+const SILENCE_TIMEOUT_MS = 3000;
+/** The back-off doubles from the minimum. A higher maximum delays the return after an outage. */
+const MIN_BACKOFF_MS = 100;
+const MAX_BACKOFF_MS = 3000;
+/** The errors after which a new connection can succeed. */
+const RETRYABLE_CODES = new Set(['no-capacity', 'unavailable', 'rate-limited', 'stale-attempt']);
+
+/**
+ * @typedef {object} SignallingHandler
+ * @property {(attempt: number) => ClientMessage} createFirstMessage Returns the Join or Resume of a new connection.
+ * @property {(message: ServerMessage) => void} handleMessage
+ * @property {(cause: SteadycallError) => void} handleInterruption The connection is lost and will be retried.
+ * @property {(error: ServerError) => void} handleRefusal The server has refused this client permanently.
+ */
+
+/**
+ * Returns the WebSocket endpoint of a gateway's http(s) or ws(s) base URL.
+ * @param {string} gatewayUrl
+ */
+export function getSignallingUrl(gatewayUrl) {
+  const url = URL.parse(gatewayUrl);
+  if (!url || !/^(http|ws)s?:$/.test(url.protocol)) {
+    throw new SteadycallError('bad-request', `gateway URL "${gatewayUrl}" is not an http, https, ws or wss URL`);
+  }
+  const basePath = url.pathname.replace(/\/$/, '');
+  const path = basePath.endsWith(SIGNALLING_PATH) ? basePath : basePath + SIGNALLING_PATH;
+  return `${url.protocol.replace('http', 'ws')}//${url.host}${path}`;
+}
+
+/** Keeps one WebSocket open to any of the gateways, and reconnects with back-off. */
+export class Signalling {
+  #urls;
+  #handler;
+  /** @type {WebSocket | undefined} */
+  #socket;
+  #attempt = 0;
+  #failureCount = 0;
+  #isJoined = false;
+  #silenceTimer = 0;
+  #retryTimer = 0;
+  #pingTimer = 0;
+
+  /**
+   * @param {string[]} gatewayUrls Tried in order, cyclically.
+   * @param {SignallingHandler} handler
+   */
+  constructor(gatewayUrls, handler) {
+    if (gatewayUrls.length === 0) throw new SteadycallError('bad-request', 'the list of gateway URLs is empty');
+    this.#urls = gatewayUrls.map(getSignallingUrl);
+    this.#handler = handler;
+  }
+
+  /** Whether the server has acknowledged the current connection's Join or Resume. */
+  get isJoined() {
+    return this.#isJoined;
+  }
+
+  /** Opens a connection to the next gateway. */
+  open() {
+    const url = this.#urls[this.#attempt++ % this.#urls.length];
+    const socket = new WebSocket(url);
+    this.#socket = socket;
+    socket.onopen = () => {
+      socket.send(JSON.stringify(this.#handler.createFirstMessage(this.#attempt)));
+      this.#pingTimer = setInterval(() => socket.send(JSON.stringify({ ping: {} })), PING_INTERVAL_MS);
+    };
+    socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
+    socket.onclose = () => this.#scheduleRetry(new SteadycallError('unreachable', `the connection to ${url} closed`));
+    this.#restartSilenceTimer();
+  }
+
+  /**
+   * Sends a message, or drops it while not joined: callers repeat their state after each Joined.
+   * @param {ClientMessage} message
+   */
+  send(message) {
+    if (this.#isJoined) this.#socket?.send(JSON.stringify(message));
+  }
+
+  /** Closes the connection and cancels any retry. */
+  close() {
+    clearTimeout(this.#silenceTimer);
+    clearTimeout(this.#retryTimer);
+    clearInterval(this.#pingTimer);
+    this.#isJoined = false;
+    if (!this.#socket) return;
+    this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
+    this.#socket.close();
+    this.#socket = undefined;
+  }
+
+  /** @param {ServerMessage} message */
+  #handleMessage(message) {
+    this.#restartSilenceTimer();
+    const { error, joined } = message;
+    if (error && (error.fatal || !this.#isJoined)) {
+      if (RETRYABLE_CODES.has(error.code)) {
+        this.#scheduleRetry(new SteadycallError(error.code, error.message), error.retryAfterMs);
+      } else {
+        this.close();
+        this.#handler.handleRefusal(error);
+      }
+      return;
+    }
+    if (joined) {
+      this.#isJoined = true;
+      this.#failureCount = 0;
+    }
+    this.#handler.handleMessage(message);
+  }
+
+  #restartSilenceTimer() {
+    clearTimeout(this.#silenceTimer);
+    this.#silenceTimer = setTimeout(() => {
+      const message = `no message from ${this.#socket?.url} for ${SILENCE_TIMEOUT_MS} ms`;
+      this.#scheduleRetry(new SteadycallError('unreachable', message));
+    }, SILENCE_TIMEOUT_MS);
+  }
+
+  /**
+   * The random part of the delay spreads the clients of a failed gateway over time.
+   * @param {SteadycallError} cause
+   */
+  #scheduleRetry(cause, minDelayMs = 0) {
+    this.close();
+    const backoffMs = Math.min(MIN_BACKOFF_MS * 2 ** this.#failureCount++, MAX_BACKOFF_MS);
+    this.#retryTimer = setTimeout(() => this.open(), minDelayMs + (backoffMs * (1 + Math.random())) / 2);
+    this.#handler.handleInterruption(cause);
+  }
+}

@@ -1,0 +1,119 @@
+/** @import { PauseReason, Source, VideoSource } from './protocol.js' */
+
+/** Media that can be shown in `<video>` elements. */
+export class Track {
+  /** @type {Set<HTMLVideoElement>} */
+  attachedElements = new Set();
+  #stream = new MediaStream();
+  #isFrozen = false;
+
+  /** The browser's track, or null while there is none. It changes when the device or the receive slot does. */
+  get mediaStreamTrack() {
+    return this.#stream.getTracks().at(0) ?? null;
+  }
+
+  /**
+   * Plays the track in an element, or in a new one, and returns the element. It is muted: the room plays the audio.
+   * @param {HTMLVideoElement} [element]
+   */
+  attach(element = document.createElement('video')) {
+    element.autoplay = element.playsInline = element.muted = true;
+    element.srcObject = this.#isFrozen ? null : this.#stream;
+    this.attachedElements.add(element);
+    return element;
+  }
+
+  /**
+   * Stops playing in an element, or in all of them.
+   * @param {HTMLVideoElement} [element]
+   */
+  detach(element) {
+    for (const detached of element ? [element] : [...this.attachedElements]) {
+      if (this.attachedElements.delete(detached) && detached.srcObject === this.#stream) detached.srcObject = null;
+    }
+  }
+
+  /**
+   * Plays another browser track. With null, the elements keep their last frame.
+   * @internal
+   * @param {MediaStreamTrack | null} track
+   */
+  setMediaStreamTrack(track) {
+    const previous = this.mediaStreamTrack;
+    if (track ? track === previous && !this.#isFrozen : this.#isFrozen) return;
+    this.#isFrozen = !track;
+    if (track && track !== previous) {
+      this.#stream.addTrack(track);
+      if (previous) this.#stream.removeTrack(previous);
+    }
+    for (const element of this.attachedElements) {
+      if (!track) {
+        element.pause();
+        continue;
+      }
+      if (element.srcObject !== this.#stream) element.srcObject = this.#stream;
+      // The promise is rejected only if a later pause() or detach() interrupts it.
+      element.play().catch(() => {});
+    }
+  }
+}
+
+/** A microphone, camera or screen capture of this client. */
+export class LocalTrack extends Track {
+  /**
+   * @param {Source} source
+   * @param {MediaStreamTrack} mediaStreamTrack
+   */
+  constructor(source, mediaStreamTrack) {
+    super();
+    this.source = source;
+    this.setMediaStreamTrack(mediaStreamTrack);
+  }
+}
+
+/**
+ * @typedef {object} ElementObserver
+ * @property {(element: HTMLVideoElement, track: RemoteVideoTrack) => void} observe
+ * @property {(element: HTMLVideoElement, track: RemoteVideoTrack) => void} unobserve
+ */
+
+/** A video of another member. It is received only while an attached element is visible, at that element's size. */
+export class RemoteVideoTrack extends Track {
+  /**
+   * Why the server forwards no video, or undefined.
+   * @type {PauseReason | undefined}
+   */
+  pauseReason;
+  #observer;
+
+  /**
+   * @param {number} memberId
+   * @param {VideoSource} source
+   * @param {ElementObserver} observer
+   */
+  constructor(memberId, source, observer) {
+    super();
+    this.memberId = memberId;
+    this.source = source;
+    this.#observer = observer;
+  }
+
+  /**
+   * @override
+   * @param {HTMLVideoElement} [element]
+   */
+  attach(element) {
+    const attached = super.attach(element);
+    this.#observer.observe(attached, this);
+    return attached;
+  }
+
+  /**
+   * @override
+   * @param {HTMLVideoElement} [element]
+   */
+  detach(element) {
+    for (const detached of element ? [element] : this.attachedElements) this.#observer.unobserve(detached, this);
+    super.detach(element);
+  }
+}
