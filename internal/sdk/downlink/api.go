@@ -1,0 +1,73 @@
+// Package downlink is the receiving half of a client's media session: plaintext
+// RTP and RTCP in, decodable frames and feedback out. It follows libwebrtc's
+// feedback, repair and reference rules, so a node treats it like Chromium.
+package downlink
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/codec"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Output sends plaintext RTCP, which is valid only during the call. It must not call the Receiver.
+type Output interface {
+	SendRTCP(packet []byte)
+}
+
+// Uplink is the session's sending half. As in libwebrtc, its estimate sets the
+// feedback interval and its round-trip time the NACK interval.
+type Uplink interface {
+	GetEstimate() bwe.Bitrate
+	GetRTT() time.Duration
+}
+
+// Config configures a Receiver.
+type Config struct {
+	VideoSlots   int
+	Capabilities profile.Capabilities
+	// MaxFrameBytes truncates VideoFrame.Data, which saves copying; 0 keeps whole frames.
+	MaxFrameBytes int
+	// AllowsReordering delivers a repaired video frame even after a later frame
+	// that does not depend on it, for a consumer with its own playout buffer.
+	// Otherwise such a frame, and every frame that references it, is dropped.
+	AllowsReordering bool
+	// The handlers must not call the Receiver. A frame is valid only during the call.
+	HandleVideoFrame func(frame *VideoFrame)
+	HandleAudioFrame func(frame *AudioFrame)
+}
+
+// VideoFrame is a complete frame whose references have all been delivered.
+type VideoFrame struct {
+	Slot  int
+	Codec codec.Video
+	// MemberID is the CSRC of the slot's latest keyframe.
+	MemberID   protocol.MemberID
+	IsKeyframe bool
+	// ID rises in decode order within the slot, and restarts with each epoch.
+	ID int64
+	// References are the IDs that the RTP headers make this frame depend on.
+	References    []int64
+	SpatialLayer  int
+	TemporalLayer int
+	Timestamp     uint32
+	// CaptureTime is Timestamp on the clock of the slot's sender reports, or 0 before the first.
+	CaptureTime eventloop.Time
+	// Size is the length of the whole frame. Data may be truncated.
+	Size int
+	Data []byte
+}
+
+// AudioFrame is one Opus frame. Each is delivered once, on arrival, so repaired frames are out of order.
+type AudioFrame struct {
+	Slot int
+	// MemberID is the CSRC of the packet that carried the frame.
+	MemberID  protocol.MemberID
+	Timestamp uint32
+	// CaptureTime is Timestamp on the clock of the slot's sender reports, or 0 before the first.
+	CaptureTime eventloop.Time
+	Data        []byte
+}
