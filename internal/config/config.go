@@ -1,0 +1,129 @@
+// Package config holds the settings of every role. Each setting has one key,
+// such as sfu.media_listen, which is also a flag (--sfu.media-listen) and an
+// environment variable (STEADYCALL_SFU_MEDIA_LISTEN).
+package config
+
+import (
+	"os"
+
+	"github.com/spf13/pflag"
+)
+
+// Role is the job of a process.
+type Role string
+
+// The roles.
+const (
+	RoleStore   Role = "store"
+	RoleGateway Role = "gateway"
+	RoleSFU     Role = "sfu"
+)
+
+// Roles lists every Role.
+var Roles = []Role{RoleStore, RoleGateway, RoleSFU}
+
+// Config is the configuration in effect. defineSettings documents its fields.
+type Config struct {
+	Node    Node
+	Log     Log
+	Secrets Secrets
+	Store   Store
+	Gateway Gateway
+	SFU     SFU
+}
+
+// Node identifies one process.
+type Node struct {
+	Name string
+	Zone string
+	IP   string
+}
+
+// Log configures logging.
+type Log struct {
+	Level  string
+	Format string
+}
+
+// Secrets names the files that hold secrets.
+type Secrets struct {
+	TLSDirectory  string
+	TokenKeyFiles []string
+}
+
+// Store configures the store role and its clients.
+type Store struct {
+	Endpoints        []string
+	KeyPrefix        string
+	ExternalCAFile   string
+	ExternalCertFile string
+	ExternalKeyFile  string
+	Listen           string
+	Advertise        string
+	DataDirectory    string
+	MonitoringListen string
+}
+
+// Gateway configures the gateway role.
+type Gateway struct {
+	Listen           string
+	TLSCertFile      string
+	TLSKeyFile       string
+	MaxConnections   int
+	ClusterListen    string
+	ClusterAdvertise string
+	MonitoringListen string
+}
+
+// SFU configures the sfu role.
+type SFU struct {
+	MediaListen      string
+	MediaAdvertise   []string
+	Workers          int
+	MaxParticipants  int
+	MaxEgressMbps    float64
+	ClusterListen    string
+	ClusterAdvertise string
+	MonitoringListen string
+}
+
+// defineSettings binds each field of c to its key, default and description.
+func (c *Config) defineSettings(settings *pflag.FlagSet) {
+	hostname, _ := os.Hostname() // Validate reports an empty name.
+	settings.StringVar(&c.Node.Name, "node.name", hostname, "Name of this process in logs and on the status page.")
+	settings.StringVar(&c.Node.Zone, "node.zone", "", "Failure zone. A room's standby is in another zone than its owner whenever one exists.")
+	settings.StringVar(&c.Node.IP, "node.ip", "", "IP address of this host. With the port of a listen key, it is the default of the matching advertise key.")
+
+	settings.StringVar(&c.Log.Level, "log.level", "info", "Lowest level logged: debug, info, warn or error.")
+	settings.StringVar(&c.Log.Format, "log.format", "text", "Format of the log on standard error: text or json.")
+
+	settings.StringVar(&c.Secrets.TLSDirectory, "secrets.tls_directory", "", "Directory with ca.crt and this role's ROLE.crt and ROLE.key, as written by 'steadycall keygen'.")
+	settings.StringSliceVar(&c.Secrets.TokenKeyFiles, "secrets.token_key_files", nil, "Token keys, one per file; a file's name without its extension is the key ID. The first signs, and all verify.")
+
+	settings.StringSliceVar(&c.Store.Endpoints, "store.endpoints", nil, "host:port of every store member. The list must be the same on all members.")
+	settings.StringVar(&c.Store.KeyPrefix, "store.key_prefix", "steadycall/", "Prefix of every key in the store.")
+	settings.StringVar(&c.Store.ExternalCAFile, "store.external_ca_file", "", "CA of an external etcd cluster at store.endpoints. Empty for the store role's embedded etcd.")
+	settings.StringVar(&c.Store.ExternalCertFile, "store.external_cert_file", "", "Client certificate for the external etcd cluster.")
+	settings.StringVar(&c.Store.ExternalKeyFile, "store.external_key_file", "", "Private key of store.external_cert_file.")
+	settings.StringVar(&c.Store.Listen, "store.listen", ":7870", "TCP address for the store's clients. The member also uses the next two ports, for its peers.")
+	settings.StringVar(&c.Store.Advertise, "store.advertise", "", "This member's entry in store.endpoints.")
+	settings.StringVar(&c.Store.DataDirectory, "store.data_directory", "", "Directory for this member's data.")
+	settings.StringVar(&c.Store.MonitoringListen, "store.monitoring_listen", "127.0.0.1:7879", "HTTP address for metrics, health and status.")
+
+	settings.StringVar(&c.Gateway.Listen, "gateway.listen", ":7880", "HTTP address for signalling, the meeting page and the server API.")
+	settings.StringVar(&c.Gateway.TLSCertFile, "gateway.tls_cert_file", "", "Certificate chain that turns gateway.listen into HTTPS. Empty behind a proxy that terminates TLS.")
+	settings.StringVar(&c.Gateway.TLSKeyFile, "gateway.tls_key_file", "", "Private key of gateway.tls_cert_file.")
+	settings.IntVar(&c.Gateway.MaxConnections, "gateway.max_connections", 50000, "Signalling connections at once. Further ones get HTTP 503.")
+	settings.StringVar(&c.Gateway.ClusterListen, "gateway.cluster_listen", ":7881", "TCP address for forwarding nodes.")
+	settings.StringVar(&c.Gateway.ClusterAdvertise, "gateway.cluster_advertise", "", "host:port at which other processes reach gateway.cluster_listen.")
+	settings.StringVar(&c.Gateway.MonitoringListen, "gateway.monitoring_listen", "127.0.0.1:7889", "HTTP address for metrics, health and status.")
+
+	settings.StringVar(&c.SFU.MediaListen, "sfu.media_listen", ":7890", "Address for media.")
+	settings.StringSliceVar(&c.SFU.MediaAdvertise, "sfu.media_advertise", nil, "Each ip:port at which clients reach sfu.media_listen.")
+	settings.IntVar(&c.SFU.Workers, "sfu.workers", 0, "Media worker threads; 0 means one per core.")
+	settings.IntVar(&c.SFU.MaxParticipants, "sfu.max_participants", 0, "Admission limit; 0 derives it from sfu.workers.")
+	settings.Float64Var(&c.SFU.MaxEgressMbps, "sfu.max_egress_mbps", 0, "Limit on the node's total media egress, in Mbit/s; 0 means no limit.")
+	settings.StringVar(&c.SFU.ClusterListen, "sfu.cluster_listen", ":7891", "TCP address for gateways and other forwarding nodes.")
+	settings.StringVar(&c.SFU.ClusterAdvertise, "sfu.cluster_advertise", "", "host:port at which other processes reach sfu.cluster_listen.")
+	settings.StringVar(&c.SFU.MonitoringListen, "sfu.monitoring_listen", "127.0.0.1:7899", "HTTP address for metrics, health and status.")
+}

@@ -1,0 +1,240 @@
+// Package devcluster runs a cluster of child processes on loopback, with
+// generated secrets and free ports, and injects faults into it.
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	startTimeout       = 90 * time.Second
+	adminTokenLifetime = 30 * 24 * time.Hour
+)
+
+// Options configure a Cluster.
+type Options struct {
+	// Executable is the steadycall binary; empty means the running one.
+	Executable   string
+	StoreCount   int
+	GatewayCount int
+	SFUCount     int
+	// ZoneCount is the number of failure zones into which the processes of each role are dealt; 0 means 1.
+	ZoneCount int
+	// NodeMaxParticipants, NodeEgress and WorkerCount configure each SFU; 0 means the product's default.
+	NodeMaxParticipants int
+	NodeEgress          bwe.Bitrate
+	WorkerCount         int
+	// MediaIP is the address on which the SFUs receive media; the zero value means 127.0.0.1.
+	MediaIP netip.Addr
+	// MediaAdvertise, if not empty, has the advertised media address of each SFU.
+	MediaAdvertise []string
+	// Settings are further configuration keys and their values, for every process.
+	Settings map[string]string
+	// IsPartitionable passes all traffic between processes through relays, which Process.SetIsolation needs.
+	IsPartitionable bool
+	// LogDirectory receives NAME.log of each process; empty means Cluster.Directory.
+	LogDirectory string
+	// Log, if set, receives a copy of every log. It must be safe for concurrent use.
+	Log io.Writer
+	// HandleExit, if set, is called when a process ends without Kill, Terminate or Close.
+	HandleExit func(process *Process, cause error)
+}
+
+// Cluster is a running local cluster. Its methods and those of its processes are safe for concurrent use.
+type Cluster struct {
+	// Directory holds the secrets and the store's data. Close removes it.
+	Directory    string
+	TokenKeyFile string
+	Keyring      *protocol.Keyring
+	AdminToken   string
+	// GatewayURLs are base URLs, such as http://127.0.0.1:10002.
+	GatewayURLs    []string
+	StoreEndpoints []string
+	// Processes lists the stores, then the gateways, then the SFUs.
+	Processes []*Process
+
+	options   Options
+	authority *pki.Authority
+	partition partition
+	// listeners are the port reservations and relays.
+	listeners []io.Closer
+}
+
+// Start starts a cluster and waits until every process is ready. ctx bounds
+// only the start; the cluster runs until Close or the end of this process.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if count := len(options.MediaAdvertise); count > 0 && count != options.SFUCount {
+		return nil, fmt.Errorf("%d advertised media addresses for %d SFUs, expected one for each", count, options.SFUCount)
+	}
+	directory, err := os.MkdirTemp("", "steadycall-")
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Directory: directory, options: options}
+	if err := cluster.start(ctx); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.options.Executable == "" {
+		if c.options.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	c.options.LogDirectory = cmp.Or(c.options.LogDirectory, c.Directory)
+	if err := errors.Join(os.MkdirAll(c.options.LogDirectory, 0o750), c.generateSecrets()); err != nil {
+		return err
+	}
+	for roleIndex, count := range []int{c.options.StoreCount, c.options.GatewayCount, c.options.SFUCount} {
+		for index := range count {
+			if err := c.addProcess(config.Roles[roleIndex], index); err != nil {
+				return err
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	// The stores start first, so that the other roles log no connection errors.
+	if err := startProcesses(ctx, c.Processes[:c.options.StoreCount]); err != nil {
+		return err
+	}
+	return startProcesses(ctx, c.Processes[c.options.StoreCount:])
+}
+
+func startProcesses(ctx context.Context, processes []*Process) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, process := range processes {
+		group.Go(func() error {
+			if err := process.Restart(); err != nil {
+				return err
+			}
+			return process.WaitUntilReady(ctx)
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) generateSecrets() (err error) {
+	if c.authority, err = pki.NewAuthority(); err != nil {
+		return err
+	}
+	c.TokenKeyFile = filepath.Join(c.Directory, "dev.key")
+	if err := pki.GenerateSecretFile(c.TokenKeyFile); err != nil {
+		return err
+	}
+	if c.Keyring, err = (&config.Secrets{TokenKeyFiles: []string{c.TokenKeyFile}}).LoadKeyring(); err != nil {
+		return err
+	}
+	c.AdminToken = c.Keyring.SignAdminToken("dev", time.Now().Add(adminTokenLifetime))
+	return nil
+}
+
+// addProcess prepares the ports, certificate and settings of a process, without starting it.
+func (c *Cluster) addProcess(role config.Role, index int) error {
+	mediaIP := cmp.Or(c.options.MediaIP, loopback)
+	ports, err := reservePorts(mediaIP)
+	if err != nil {
+		return err
+	}
+	c.listeners = append(c.listeners, ports)
+	process := &Process{
+		Name:          fmt.Sprintf("%s-%d", role, index+1),
+		Role:          role,
+		Zone:          fmt.Sprintf("zone-%d", index%max(c.options.ZoneCount, 1)+1),
+		MonitoringURL: "http://" + ports.getAddress(monitoringPortOffset),
+		Address:       ports.getAddress(clusterPortOffset),
+		cluster:       c,
+	}
+	process.TLSDirectory = filepath.Join(c.Directory, process.Name, "tls")
+	if err := errors.Join(c.authority.WriteCertificate(process.TLSDirectory), c.authority.IssueCertificate(process.TLSDirectory, role, process.Name)); err != nil {
+		return err
+	}
+	if c.options.IsPartitionable {
+		process.Address = ports.getAddress(relayPortOffset)
+		if err := c.startRelays(process, ports); err != nil {
+			return err
+		}
+	}
+	process.settings = map[string]string{
+		"node.name":                         process.Name,
+		"node.zone":                         process.Zone,
+		"secrets.tls_directory":             process.TLSDirectory,
+		"secrets.token_key_files":           c.TokenKeyFile,
+		string(role) + ".monitoring_listen": ports.getAddress(monitoringPortOffset),
+	}
+	switch role {
+	case config.RoleStore:
+		c.configureStore(process, ports)
+	case config.RoleGateway:
+		c.configureGateway(process, ports)
+	case config.RoleSFU:
+		c.configureSFU(process, ports, netip.AddrPortFrom(mediaIP, ports.first+publicPortOffset), index)
+	}
+	maps.Copy(process.settings, c.options.Settings)
+	c.Processes = append(c.Processes, process)
+	return nil
+}
+
+func (c *Cluster) configureStore(process *Process, ports *portBlock) {
+	process.DataDirectory = filepath.Join(c.Directory, process.Name, "data")
+	process.settings["store.listen"] = ports.getAddress(clusterPortOffset)
+	process.settings["store.advertise"] = process.Address
+	process.settings["store.data_directory"] = process.DataDirectory
+	c.StoreEndpoints = append(c.StoreEndpoints, process.Address)
+}
+
+func (c *Cluster) configureGateway(process *Process, ports *portBlock) {
+	process.URL = "http://" + ports.getAddress(publicPortOffset)
+	process.settings["gateway.listen"] = ports.getAddress(publicPortOffset)
+	process.settings["gateway.cluster_listen"] = ports.getAddress(clusterPortOffset)
+	process.settings["gateway.cluster_advertise"] = process.Address
+	c.GatewayURLs = append(c.GatewayURLs, process.URL)
+}
+
+func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress netip.AddrPort, index int) {
+	process.MediaAddress = mediaAddress
+	process.settings["sfu.media_listen"] = mediaAddress.String()
+	process.settings["sfu.cluster_listen"] = ports.getAddress(clusterPortOffset)
+	process.settings["sfu.cluster_advertise"] = process.Address
+	process.settings["sfu.workers"] = strconv.Itoa(c.options.WorkerCount)
+	process.settings["sfu.max_participants"] = strconv.Itoa(c.options.NodeMaxParticipants)
+	process.settings["sfu.max_egress_mbps"] = fmt.Sprint(float64(c.options.NodeEgress) / float64(bwe.Mbps))
+	if len(c.options.MediaAdvertise) > 0 {
+		process.settings["sfu.media_advertise"] = c.options.MediaAdvertise[index]
+	}
+}
+
+// GetProcesses returns the processes of role.
+func (c *Cluster) GetProcesses(role config.Role) []*Process {
+	return slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return process.Role != role })
+}
+
+// Close kills every process, waits for them, and removes Directory.
+func (c *Cluster) Close() error {
+	KillAll(c.Processes...)
+	for _, listener := range c.listeners {
+		_ = listener.Close()
+	}
+	c.partition.heal()
+	return os.RemoveAll(c.Directory)
+}

@@ -1,0 +1,25 @@
+// Package monitoring serves the health, readiness, metrics and status of one process.
+package monitoring
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store/member"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/sfu/control"
+)
+
+// Status is the body of GET /status. Of Store, Gateway and SFU, the one for Role is set.
+type Status struct {
+	Name    string
+	Role    config.Role
+	Zone    string
+	Address string
+	IsReady bool
+	// CPUTime is the user and kernel time of the process so far.
+	CPUTime time.Duration
+	Store   *member.Status  `json:",omitempty"`
+	Gateway *gateway.Status `json:",omitempty"`
+	SFU     *control.Status `json:",omitempty"`
+}

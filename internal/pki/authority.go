@@ -1,0 +1,127 @@
+// Package pki generates and loads the secrets of a cluster. A private
+// certificate authority issues one certificate for each role. A certificate
+// names its role, not a host, so nodes may change addresses freely.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	authorityName = "ca"
+	// validity is long because an expired certificate stops the cluster, and
+	// nothing renews certificates automatically.
+	validity = 10 * 365 * 24 * time.Hour
+	// clockSkew backdates certificates for hosts whose clocks are behind.
+	clockSkew = 24 * time.Hour
+)
+
+// Authority is a cluster's certificate authority.
+type Authority struct {
+	certificate tls.Certificate
+}
+
+// NewAuthority generates an Authority.
+func NewAuthority() (*Authority, error) {
+	certificate, err := generateCertificate(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Steadycall cluster CA"},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}, nil)
+	return &Authority{certificate}, err
+}
+
+// WriteCertificate writes ca.crt to directory, which it creates if necessary.
+// Like every function of this package, it refuses to replace a file.
+func (a *Authority) WriteCertificate(directory string) error {
+	return writeCertificate(directory, authorityName, a.certificate)
+}
+
+// WriteKey writes ca.key to directory. No role reads it.
+func (a *Authority) WriteKey(directory string) error {
+	return writeKey(directory, authorityName, a.certificate)
+}
+
+// IssueCertificate writes ROLE.crt and ROLE.key to directory.
+func (a *Authority) IssueCertificate(directory string, role config.Role, commonName string) error {
+	certificate, err := generateCertificate(&x509.Certificate{
+		Subject:     pkix.Name{CommonName: commonName},
+		DNSNames:    []string{GetRoleHostname(role), clusterHostname},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}, &a.certificate)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeCertificate(directory, string(role), certificate), writeKey(directory, string(role), certificate))
+}
+
+// GenerateSecretFile writes a random secret to path, as one line of text.
+func GenerateSecretFile(path string) error {
+	secret := make([]byte, protocol.MinSecretBytes)
+	_, _ = rand.Read(secret) // Documented never to fail.
+	return writeNewFile(path, []byte(hex.EncodeToString(secret)+"\n"), 0o600)
+}
+
+// generateCertificate signs a new key with issuer, or with that key if issuer is nil.
+func generateCertificate(template *x509.Certificate, issuer *tls.Certificate) (tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-clockSkew), time.Now().Add(validity)
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("create certificate %q: %w", template.Subject.CommonName, err)
+	}
+	leaf, err := x509.ParseCertificate(encoded)
+	return tls.Certificate{Leaf: leaf, PrivateKey: key}, err
+}
+
+func writeCertificate(directory, name string, certificate tls.Certificate) error {
+	return writeNewFile(getCertificatePath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o644)
+}
+
+func writeKey(directory, name string, certificate tls.Certificate) error {
+	encoded, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err != nil {
+		return err
+	}
+	return writeNewFile(getKeyPath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
+}
+
+func getCertificatePath(directory, name string) string { return filepath.Join(directory, name+".crt") }
+
+func getKeyPath(directory, name string) string { return filepath.Join(directory, name+".key") }
+
+func writeNewFile(path string, content []byte, mode os.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
