@@ -1,1 +1,52 @@
-export {};
+// The meeting page: pre-join screen, call, end screen.
+
+import { Room, SteadycallError } from '../sdk/index.js';
+import { showCall, showCallError } from './call.js';
+import { Devices } from './devices.js';
+import { getElement, setText, setVisible, showScreen } from './dom.js';
+import { parseMeetingLink } from './link.js';
+import { END_MESSAGES } from './messages.js';
+import { runPrejoin } from './prejoin.js';
+
+/** The page's room. `(await import('/meeting/main.js')).room` reaches it from the console. */
+export const room = new Room();
+
+/**
+ * @param {string} title
+ * @param {string} detail
+ * @param {boolean} canRejoin
+ */
+function showEnd(title, detail, canRejoin) {
+  setText('#ended-title', title);
+  setText('#ended-detail', detail);
+  setVisible('#rejoin-button', canRejoin);
+  showScreen('ended');
+  getElement('#ended-title', HTMLElement).focus();
+}
+
+async function runMeeting() {
+  const link = parseMeetingLink(location.href);
+  document.title = `${link.room} · Steadycall`;
+  room.localParticipant.rights.publish = link.canPublish;
+  const devices = new Devices(room, (message) => {
+    if (getElement('#call', HTMLElement).hidden) setText('#prejoin-error', message);
+    else showCallError(message);
+  });
+  getElement('#prejoin-devices', HTMLElement).append(devices.element);
+  if (link.canPublish) void devices.restoreChoices();
+
+  const name = await runPrejoin(room, link);
+  room.on('disconnected', (reason) => showEnd(END_MESSAGES[reason] ?? `You were disconnected (${reason})`, '', true));
+  await room.connect(link.gatewayUrls, link.token, { name });
+  getElement('#call-devices', HTMLElement).append(devices.element);
+  showCall(room);
+}
+
+getElement('#rejoin-button', HTMLButtonElement).onclick = () => location.reload();
+addEventListener('hashchange', () => location.reload());
+addEventListener('pagehide', () => room.disconnect());
+runMeeting().catch((error) => {
+  const code = error instanceof SteadycallError ? error.code : undefined;
+  const canRejoin = code !== undefined && code !== 'invalid-token' && code !== 'token-expired';
+  showEnd(END_MESSAGES[code ?? ''] ?? 'You cannot join this meeting', error.message, canRejoin);
+});

@@ -23,7 +23,8 @@ export class MediaSupervisor {
   #handler;
   /** @type {MediaSession | undefined} */
   #session;
-  #watchdog = new Watchdog(0);
+  /** @type {Watchdog | undefined} */
+  #watchdog;
   /** Why the current session is abandoned, or the empty string. */
   #rejoinReason = '';
   #lastRejoinTime = -Infinity;
@@ -44,12 +45,9 @@ export class MediaSupervisor {
 
   /** @param {ServerMessage} message */
   handleMessage({ offer, takeover, revoke, encodings, rejoin }) {
-    this.#watchdog.handleSignalling(performance.now());
+    this.#watchdog?.handleSignalling(performance.now());
     if (offer) this.#handleOffer(offer);
-    if (takeover) {
-      this.#watchdog.handleTakeover(performance.now());
-      this.#session?.handleTakeover(takeover.epoch);
-    }
+    if (takeover) this.#session?.handleTakeover(takeover.epoch);
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
     if (encodings) this.#session?.handleEncodings(encodings);
     if (rejoin && rejoin.sessionId === this.#session?.id) {
@@ -88,7 +86,7 @@ export class MediaSupervisor {
     });
     this.#session = session;
     this.#rejoinReason = '';
-    this.#watchdog = new Watchdog(performance.now());
+    this.#watchdog = new Watchdog(performance.now(), () => this.#handler.send({ ping: {} }));
     void monitorPath(session.connection, (sample) => this.#handleSample(session, sample));
   }
 
@@ -99,7 +97,7 @@ export class MediaSupervisor {
   #handleSample(session, sample) {
     const now = performance.now();
     if (sample.remote) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
-    const reason = this.#watchdog.checkSample(sample, now);
+    const reason = this.#watchdog?.checkSample(sample, now);
     if (reason) this.#abandonSession(reason);
     if (!this.#rejoinReason) {
       this.#handler.handleSample(sample);

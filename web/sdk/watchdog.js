@@ -1,17 +1,20 @@
 /** @import { PathSample } from './path-monitor.js' */
 
-/** After a takeover, the silence that proves that this client has not moved. Promise 3 allows 1 s. */
-const TAKEOVER_SILENCE_MS = 800;
-/** The time that the move may take after its announcement: two nominations lost on a slow link. */
-const TAKEOVER_GRACE_MS = 250;
-/** Without a takeover, the silence that no burst of loss explains. Lower values rejoin on lossy links. */
-const PATH_SILENCE_MS = 1500;
+/** With the polling delay, this is the longest silence that keeps a rejoin within 1 s of a node failure. */
+const BUSY_TIMEOUT_MS = 800;
+/** An idle session receives only occasional RTCP, and has no media to lose. */
+const IDLE_TIMEOUT_MS = 6000;
+/** A session is busy if at least MIN_BUSY_SAMPLE_COUNT samples in the BUSY_WINDOW_MS before a silence saw packets. */
+const BUSY_WINDOW_MS = 1000;
+const MIN_BUSY_SAMPLE_COUNT = 6;
+/** The gateway is pinged this long before the timeout, which must cover a round trip. */
+const PROBE_LEAD_MS = 400;
 /** When a link returns from an outage, signalling can precede media by this long. */
-const RECOVERY_GRACE_MS = 500;
+const RECOVERY_GRACE_MS = 300;
 /** Covers ICE and DTLS with several retransmissions. */
-const CONNECT_TIMEOUT_MS = 10_000;
+const CONNECT_TIMEOUT_MS = 8000;
 
-/** @typedef {'takeover-missed' | 'media-timeout' | 'connect-timeout' | 'transport-failed'} WatchdogReason */
+/** @typedef {'media-silence' | 'connect-failure'} WatchdogReason */
 
 /**
  * Decides when a media session is dead. Silence alone is not enough, because an outage of the
@@ -19,44 +22,56 @@ const CONNECT_TIMEOUT_MS = 10_000;
  * heard during the silence. All times are in milliseconds on one monotonic clock.
  */
 export class Watchdog {
+  #sendProbe;
   #hasConnected = false;
   #lastMediaTime;
-  /** The first Takeover and the first late gateway message of the current silence. */
-  #takeoverTime = Infinity;
-  #signallingTime = Infinity;
+  /** @type {number[]} */
+  #recentMediaTimes = [];
+  #hasProbed = false;
+  /** When the first gateway message after this silence's probe arrived. */
+  #replyTime = Infinity;
 
-  /** @param {number} now */
-  constructor(now) {
+  /**
+   * @param {number} now
+   * @param {() => void} sendProbe Sends a Ping, which the gateway answers.
+   */
+  constructor(now, sendProbe) {
     this.#lastMediaTime = now;
+    this.#sendProbe = sendProbe;
   }
 
   /** @param {number} now */
   handleSignalling(now) {
-    if (now - this.#lastMediaTime >= RECOVERY_GRACE_MS) this.#signallingTime = Math.min(this.#signallingTime, now);
-  }
-
-  /** @param {number} now */
-  handleTakeover(now) {
-    this.#takeoverTime = Math.min(this.#takeoverTime, now);
+    if (this.#hasProbed) this.#replyTime = Math.min(this.#replyTime, now);
   }
 
   /**
    * Returns why the client must rejoin, or undefined.
-   * @param {PathSample} sample
+   * @param {Pick<PathSample, 'isConnected' | 'hasFailed' | 'hasReceived'>} sample
    * @param {number} now
    * @returns {WatchdogReason | undefined}
    */
-  checkSample(sample, now) {
-    if (sample.hasFailed) return 'transport-failed';
-    if (sample.isConnected && (sample.hasReceived || !this.#hasConnected)) {
-      this.#hasConnected = true;
-      this.#lastMediaTime = now;
-      this.#takeoverTime = this.#signallingTime = Infinity;
-    }
+  checkSample({ isConnected, hasFailed, hasReceived }, now) {
+    if (hasFailed) return 'connect-failure';
+    if (isConnected && (hasReceived || !this.#hasConnected)) this.#recordMedia(now);
     const silenceMs = now - this.#lastMediaTime;
-    if (!this.#hasConnected) return silenceMs >= CONNECT_TIMEOUT_MS ? 'connect-timeout' : undefined;
-    if (silenceMs >= TAKEOVER_SILENCE_MS && now - this.#takeoverTime >= TAKEOVER_GRACE_MS) return 'takeover-missed';
-    if (silenceMs >= PATH_SILENCE_MS && now - this.#signallingTime >= RECOVERY_GRACE_MS) return 'media-timeout';
-    return undefined;
+    if (!this.#hasConnected) return silenceMs >= CONNECT_TIMEOUT_MS ? 'connect-failure' : undefined;
+
+    const timeoutMs = this.#recentMediaTimes.length >= MIN_BUSY_SAMPLE_COUNT ? BUSY_TIMEOUT_MS : IDLE_TIMEOUT_MS;
+    if (!this.#hasProbed && silenceMs >= timeoutMs - PROBE_LEAD_MS) {
+      this.#hasProbed = true;
+      this.#sendProbe();
+    }
+    const deadline = this.#lastMediaTime + timeoutMs;
+    return now >= (this.#replyTime <= deadline ? deadline : this.#replyTime + RECOVERY_GRACE_MS) ? 'media-silence' : undefined;
+  }
+
+  /** @param {number} now */
+  #recordMedia(now) {
+    this.#hasConnected = true;
+    this.#lastMediaTime = now;
+    this.#recentMediaTimes = [...this.#recentMediaTimes.filter((time) => now - time < BUSY_WINDOW_MS), now];
+    this.#hasProbed = false;
+    this.#replyTime = Infinity;
   }
 }

@@ -1,0 +1,49 @@
+/** @import { Room } from '../sdk/index.js' */
+import { Chat } from './chat.js';
+import { bindPanels, bindShortcuts } from './controls.js';
+import { getElement, setText, setVisible, showScreen } from './dom.js';
+import { QUALITY_MESSAGES } from './messages.js';
+import { PeopleList } from './people.js';
+import { Stage } from './stage.js';
+
+const ERROR_DISPLAY_MS = 8000;
+let errorTimer = 0;
+
+/** @param {string} message */
+export function showCallError(message) {
+  setText('#call-error', message);
+  setVisible('#call-error', true);
+  clearTimeout(errorTimer);
+  errorTimer = setTimeout(() => setVisible('#call-error', false), ERROR_DISPLAY_MS);
+}
+
+/**
+ * Shows the call screen of a connected room.
+ * @param {Room} room
+ */
+export function showCall(room) {
+  showScreen('call');
+  setText('#room-name', room.name);
+  new Stage(room);
+  new PeopleList(room);
+  const chat = new Chat(room, showCallError);
+  bindPanels((panelId) => panelId === 'chat-panel' && chat.markRead());
+  bindShortcuts();
+
+  const renderStatus = () => {
+    setVisible('#reconnecting', room.state === 'reconnecting');
+    setVisible('#start-audio', !room.canPlayAudio);
+    getElement('#quality', HTMLElement).dataset.quality = room.connectionQuality;
+    setText('#quality span', QUALITY_MESSAGES[room.connectionQuality]);
+  };
+  room
+    .on('connectionStateChanged', renderStatus)
+    .on('connectionQualityChanged', renderStatus)
+    .on('audioPlaybackChanged', renderStatus)
+    .on('error', ({ message }) => showCallError(message));
+  renderStatus();
+
+  getElement('#start-audio', HTMLButtonElement).onclick = () => room.startAudio();
+  getElement('#leave-button', HTMLButtonElement).onclick = () => room.disconnect();
+  getElement('#controls button:enabled', HTMLButtonElement).focus();
+}

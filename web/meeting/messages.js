@@ -1,0 +1,46 @@
+// The page's wording for the SDK's reasons and the browser's errors.
+
+/** @import { PauseReason, Source } from '../sdk/index.js' */
+
+/** @type {Record<PauseReason, string>} */
+export const PAUSE_MESSAGES = {
+  downlink: 'Paused because of your connection',
+  sender: 'Waiting for their video',
+  'no-slot': 'Too many videos on screen',
+  codec: 'Your browser cannot play this video',
+};
+
+export const QUALITY_MESSAGES = { good: 'Good connection', fair: 'Fair connection', poor: 'Poor connection' };
+
+/** @type {Record<string, string | undefined>} */
+export const END_MESSAGES = {
+  requested: 'You left the meeting',
+  timeout: 'You were disconnected for too long',
+  replaced: 'You joined this meeting from another tab or device',
+  removed: 'You were removed from the meeting',
+  'room-ended': 'The meeting has ended',
+  'invalid-token': 'This meeting link is not valid',
+  'token-expired': 'This meeting link has expired',
+  'no-capacity': 'The service is full; try again in a minute',
+  unavailable: 'The service is unavailable',
+  unreachable: 'The server cannot be reached',
+};
+
+/**
+ * @param {Source} source
+ * @param {unknown} error
+ */
+export function describeCaptureError(source, error) {
+  const { name, message } = /** @type {Error} */ (error);
+  switch (name) {
+    case 'NotAllowedError':
+      return `Access to your ${source} was not allowed. You can allow it in the browser's site settings.`;
+    case 'NotFoundError':
+    case 'OverconstrainedError':
+      return `No ${source} was found.`;
+    case 'NotReadableError':
+      return `Your ${source} could not be started. Another program may be using it.`;
+    default:
+      return `Your ${source} could not be started: ${message}`;
+  }
+}

@@ -1,0 +1,63 @@
+/** @import { Participant, Room } from '../sdk/index.js' */
+import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
+
+/** The participant list. An event updates only its own row, so the cost does not grow with the room. */
+export class PeopleList {
+  #room;
+  #list = getElement('#people-list', HTMLUListElement);
+  #filterInput = getElement('#people-filter', HTMLInputElement);
+  /** @type {Map<Participant, HTMLElement>} */
+  #rows = new Map();
+  /** @type {Participant[]} */
+  #speakers = [];
+
+  /** @param {Room} room */
+  constructor(room) {
+    this.#room = room;
+    room
+      .on('participantConnected', (participant) => this.#addRow(participant))
+      .on('participantUpdated', (participant) => this.#renderRow(participant))
+      .on('participantDisconnected', (participant) => this.#removeRow(participant))
+      .on('localTrackChanged', () => this.#renderRow(room.localParticipant))
+      .on('activeSpeakersChanged', (speakers) => {
+        for (const participant of [...this.#speakers, ...speakers]) this.#renderRow(participant);
+        this.#speakers = speakers;
+      });
+    this.#filterInput.oninput = () => this.#rows.forEach((_, participant) => this.#renderRow(participant));
+    for (const participant of [room.localParticipant, ...room.remoteParticipants.values()]) this.#addRow(participant);
+  }
+
+  /** @param {Participant} participant */
+  #addRow(participant) {
+    const row = cloneTemplate('#person-template');
+    this.#rows.set(participant, row);
+    this.#list.append(row);
+    this.#renderRow(participant);
+    this.#renderCount();
+  }
+
+  /** @param {Participant} participant */
+  #removeRow(participant) {
+    this.#rows.get(participant)?.remove();
+    this.#rows.delete(participant);
+    this.#renderCount();
+  }
+
+  /** @param {Participant} participant */
+  #renderRow(participant) {
+    const row = this.#rows.get(participant);
+    if (!row) return;
+    row.hidden = !participant.name.toLowerCase().includes(this.#filterInput.value.trim().toLowerCase());
+    row.classList.toggle('speaking', participant.isSpeaking);
+    renderAvatar(row, participant);
+    setText('bdi', participant.name + (participant === this.#room.localParticipant ? ' (you)' : ''), row);
+    setVisible('.sharing', participant.isScreenShareEnabled, row);
+    setVisible('.camera', participant.isCameraEnabled, row);
+    setVisible('.muted', !participant.isMicrophoneEnabled, row);
+  }
+
+  #renderCount() {
+    setText('#people-title', `Participants (${this.#rows.size})`);
+    setText('#people-count', String(this.#rows.size));
+  }
+}

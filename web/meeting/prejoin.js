@@ -1,0 +1,64 @@
+/** @import { Room } from '../sdk/index.js' */
+/** @import { MeetingLink } from './link.js' */
+import { getElement, setText, setVisible, showScreen } from './dom.js';
+
+/**
+ * Shows the pre-join screen, and resolves to the display name when the user joins.
+ * @param {Room} room
+ * @param {MeetingLink} link
+ * @returns {Promise<string>}
+ */
+export async function runPrejoin(room, link) {
+  const video = getElement('#preview-video', HTMLVideoElement);
+  const nameInput = getElement('#name-input', HTMLInputElement);
+  const joinButton = getElement('#join-button', HTMLButtonElement);
+  const { tracks } = room.localParticipant;
+  let stopMeter = () => {};
+  const renderPreview = () => {
+    tracks.get('camera')?.attach(video);
+    setVisible('#preview-placeholder', !tracks.has('camera'));
+    stopMeter();
+    stopMeter = startMeter(tracks.get('microphone')?.mediaStreamTrack);
+  };
+
+  setText('#prejoin-title', `Join ${link.room}`);
+  nameInput.value = link.name || localStorage.getItem('name') || '';
+  nameInput.readOnly = Boolean(link.name);
+  room.on('localTrackChanged', renderPreview);
+  showScreen('prejoin');
+  (nameInput.value ? joinButton : nameInput).focus();
+
+  await new Promise((resolve) => {
+    getElement('#join-form', HTMLFormElement).onsubmit = (event) => resolve(event.preventDefault());
+  });
+  if (!link.name) localStorage.setItem('name', nameInput.value);
+  joinButton.disabled = true;
+  joinButton.textContent = 'Joining…';
+  room.off('localTrackChanged', renderPreview).on('connectionStateChanged', (state) => {
+    if (state !== 'connecting') tracks.get('camera')?.detach(video);
+  });
+  stopMeter();
+  return nameInput.value.trim();
+}
+
+/**
+ * Shows a microphone's peak level, and returns the function that stops it.
+ * @param {MediaStreamTrack | null | undefined} track
+ */
+function startMeter(track) {
+  if (!track) return () => {};
+  const meter = getElement('#microphone-level', HTMLMeterElement);
+  const context = new AudioContext();
+  const analyser = new AnalyserNode(context);
+  const samples = new Float32Array(analyser.fftSize);
+  context.createMediaStreamSource(new MediaStream([track])).connect(analyser);
+  const timer = setInterval(() => {
+    analyser.getFloatTimeDomainData(samples);
+    meter.value = Math.sqrt(Math.max(0, ...samples));
+  }, 50);
+  return () => {
+    clearInterval(timer);
+    meter.value = 0;
+    void context.close();
+  };
+}

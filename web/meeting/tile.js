@@ -1,0 +1,60 @@
+/** @import { Participant, Track } from '../sdk/index.js' */
+import { LocalParticipant, RemoteParticipant, RemoteVideoTrack } from '../sdk/index.js';
+import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
+import { PAUSE_MESSAGES } from './messages.js';
+
+/** @typedef {{key: string, participant: Participant, source: 'camera' | 'screen'}} Feed */
+
+/** One participant's camera or screen on the stage. */
+export class Tile {
+  element = cloneTemplate('#tile-template');
+  #video = getElement('video', HTMLVideoElement, this.element);
+  #pinButton = getElement('.pin', HTMLButtonElement, this.element);
+  #feed;
+  /** @type {Track | undefined} */
+  #track;
+
+  /**
+   * @param {Feed} feed
+   * @param {() => void} togglePin
+   */
+  constructor(feed, togglePin) {
+    this.#feed = feed;
+    this.#pinButton.onclick = togglePin;
+    this.#video.onresize = this.#video.onemptied = () => this.#renderPlaybackState();
+    this.element.dataset.identity = feed.participant.identity;
+    this.element.dataset.source = feed.source;
+  }
+
+  /** @param {{isFeatured: boolean, isPinned: boolean}} state */
+  render({ isFeatured, isPinned }) {
+    const { participant, source } = this.#feed;
+    const isLocal = participant instanceof LocalParticipant;
+    this.setTrack(isLocal ? participant.tracks.get(source) : participant instanceof RemoteParticipant ? participant.videoTracks.get(source) : undefined);
+
+    const label = participant.name + (source === 'screen' ? ' (screen)' : isLocal ? ' (you)' : '');
+    setText('bdi', label, this.element);
+    setVisible('.muted', source === 'camera' && !participant.isMicrophoneEnabled, this.element);
+    renderAvatar(this.element, participant);
+    this.element.classList.toggle('featured', isFeatured);
+    this.element.classList.toggle('mirrored', isLocal && source === 'camera');
+    this.element.classList.toggle('speaking', participant.isSpeaking && source === 'camera');
+    this.#pinButton.ariaLabel = `Pin ${label}`;
+    this.#pinButton.ariaPressed = String(isPinned);
+    this.#renderPlaybackState();
+  }
+
+  /** @param {Track | undefined} track */
+  setTrack(track) {
+    if (track === this.#track) return;
+    this.#track?.detach(this.#video);
+    this.#track = track;
+    track?.attach(this.#video);
+  }
+
+  #renderPlaybackState() {
+    const pauseReason = this.#track instanceof RemoteVideoTrack ? this.#track.pauseReason : undefined;
+    this.element.classList.toggle('playing', Boolean(this.#track) && !pauseReason && this.#video.videoWidth > 0);
+    setText('.tile-status', pauseReason ? PAUSE_MESSAGES[pauseReason] : '', this.element);
+  }
+}
