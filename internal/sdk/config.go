@@ -5,6 +5,9 @@ import (
 	"net/netip"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sdk/downlink"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -42,8 +45,9 @@ type Environment struct {
 	Loop   *eventloop.Loop
 	Random *rand.Rand
 	Dialer Dialer
-	// Socket is unused by a signalling-only client.
+	// Socket and Crypto are unused by a signalling-only client.
 	Socket Socket
+	Crypto secure.Suite
 }
 
 // Config is what the application chooses.
@@ -54,6 +58,11 @@ type Config struct {
 	// VideoSlots is the number of video receive slots; 0 means protocol.DefaultVideoSlots.
 	VideoSlots       int
 	IsSignallingOnly bool
+	// Uplink describes the video sources. The client sets its PacketOverhead and negotiated features.
+	Uplink uplink.Config
+	// Downlink has the capabilities to negotiate and the frame handlers, which
+	// must not call the Client. The client sets its VideoSlots.
+	Downlink downlink.Config
 	// HandleEvent may call any method of the Client.
 	HandleEvent func(event Event)
 }

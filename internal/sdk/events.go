@@ -79,7 +79,7 @@ type SessionConnected struct {
 // PathSelected reports that ICE selected a pair with a new remote address.
 type PathSelected struct{ Address netip.AddrPort }
 
-// TakenOver reports that the client applied the held offer of Epoch.
+// TakenOver reports that the session continues on the node of Epoch.
 type TakenOver struct{ Epoch profile.Epoch }
 
 // ProtectionChanged reports whether the client holds a standby's offer and has
@@ -108,7 +108,7 @@ const (
 type Rejoining struct {
 	SessionID uint64
 	Cause     RejoinCause
-	// Reason is the server's, for RejoinServer.
+	// Reason is the server's reason, or the error of a failed handshake.
 	Reason string
 }
 

@@ -1,0 +1,209 @@
+// Package sdk is the sans-IO core of the Go client: signalling, the roster and
+// one WebRTC peer connection that behaves like Chromium's. The public client
+// package, the load generator and the simulator drive it. A Client belongs to
+// one event loop.
+package sdk
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// ErrClosed is returned by requests after Leave or Close.
+var ErrClosed = errors.New("the client has left the room")
+
+// Client is one member of one room.
+type Client struct {
+	environment Environment
+	config      Config
+	loop        *eventloop.Loop
+
+	signalling signalling
+	roster     roster
+	requests   requests
+	watchdog   watchdog
+
+	memberID    protocol.MemberID
+	rights      protocol.Rights
+	resumeToken string
+	publishing  protocol.Publishing
+	session     *session
+	isClosed    bool
+}
+
+// New returns a Client that does nothing until Join.
+func New(environment Environment, config Config) *Client {
+	if config.VideoSlots == 0 {
+		config.VideoSlots = protocol.DefaultVideoSlots
+	}
+	client := &Client{environment: environment, config: config, loop: environment.Loop, publishing: config.Publishing}
+	client.signalling.initialize(client)
+	client.watchdog.initialize(client)
+	return client
+}
+
+// Join starts to join the room and retries until Joined or Closed. Call it once.
+func (c *Client) Join() { c.signalling.dial() }
+
+// Leave ends the media session and removes the member from the roster. Closed
+// follows when the leave is committed. A join in flight is completed first, so
+// that it cannot leave an entry behind.
+func (c *Client) Leave() {
+	if c.isClosed || c.requests.isLeaving {
+		return
+	}
+	c.requests.isLeaving = true
+	c.closeSession()
+	c.signalling.send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
+	c.emit(LeaveRequested{})
+	if c.memberID == 0 && !c.signalling.mayHaveJoined {
+		c.Close()
+	}
+}
+
+// Close stops the client without telling the server, which removes the member after a timeout.
+func (c *Client) Close() { c.closeWithError(nil) }
+
+// GetMemberID returns the client's roster entry, or 0 before Joined.
+func (c *Client) GetMemberID() protocol.MemberID { return c.memberID }
+
+// GetRoster returns the members in join order, and the roster version. The
+// slice is immutable.
+func (c *Client) GetRoster() ([]protocol.Member, uint64) {
+	return c.roster.getSnapshot(), c.roster.version
+}
+
+// HandleDatagram takes one datagram from the Socket. It neither modifies nor retains payload.
+func (c *Client) HandleDatagram(source netip.AddrPort, payload []byte) {
+	if c.session != nil {
+		c.session.handleDatagram(source, payload)
+	}
+}
+
+// HandleNetworkChange reports that the client's own address has changed. The
+// client checks its candidate pairs from the new address and resumes signalling.
+func (c *Client) HandleNetworkChange() {
+	if c.session != nil {
+		c.session.agent.checkAllPairs()
+	}
+	if c.signalling.connection != nil {
+		c.signalling.reconnect(0)
+	}
+}
+
+func (c *Client) emit(event Event) {
+	if !c.isClosed {
+		c.config.HandleEvent(event)
+	}
+}
+
+func (c *Client) closeWithError(cause *protocol.Error) {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	c.closeSession()
+	c.signalling.stop()
+	c.config.HandleEvent(Closed{Error: cause})
+}
+
+func (c *Client) handleMessage(message *protocol.ServerMessage) {
+	c.watchdog.handleSignalling(message)
+	switch {
+	case message.Joined != nil:
+		c.handleJoined(message.Joined)
+	case message.Error != nil:
+		c.handleError(message.Error)
+	case c.memberID == 0:
+		// Before Joined, only heartbeats arrive.
+	case message.Roster != nil:
+		c.handleRosterChanges(message.Roster.Changes)
+	case message.Heartbeat != nil:
+		c.requestMissingChanges(message.Heartbeat.RosterVersion)
+	case message.Ack != nil:
+		c.handleAck(*message.Ack)
+	case message.Data != nil:
+		c.handleData(*message.Data)
+	case message.Slots != nil:
+		c.emit(SlotsChanged{Slots: *message.Slots})
+	case message.Speakers != nil:
+		c.emit(SpeakersChanged{Speakers: *message.Speakers})
+	default:
+		c.handleMediaMessage(message)
+	}
+}
+
+func (c *Client) handleJoined(joined *protocol.Joined) {
+	isFirst := c.memberID == 0
+	wasAttached := c.signalling.isAttached
+	c.memberID, c.rights, c.resumeToken = joined.MemberID, joined.Rights, joined.ResumeToken
+	c.signalling.markAttached()
+	c.repeatRequests()
+	c.watchdog.handleJoined()
+	if isFirst {
+		c.roster.reset(joined.Members, joined.RosterVersion)
+		c.emit(Joined{
+			Room: joined.Room, MemberID: joined.MemberID, Rights: joined.Rights,
+			Members: joined.Members, RosterVersion: joined.RosterVersion,
+		})
+	} else if !wasAttached {
+		c.emit(SignallingChanged{IsConnected: true})
+	}
+}
+
+func (c *Client) handleError(refusal *protocol.Error) {
+	if refusal.Code == protocol.ErrorLeft && c.requests.isLeaving {
+		c.handleAck(protocol.Ack{HasLeft: true, RosterVersion: refusal.RosterVersion})
+		return
+	}
+	endsConnection := refusal.IsFatal || !c.signalling.isAttached
+	willRetry := endsConnection && isRetryable(refusal, c.memberID != 0)
+	if refusal.Code == protocol.ErrorNoCapacity {
+		c.signalling.mayHaveJoined = false
+	}
+	c.emit(Refused{Error: *refusal, WillRetry: willRetry})
+	switch {
+	case c.isClosed:
+	case c.requests.isLeaving && c.memberID == 0 && !c.signalling.mayHaveJoined:
+		c.Close()
+	case willRetry:
+		c.signalling.reconnectAfterRefusal(refusal)
+	case endsConnection || refusal.Code == protocol.ErrorLeft:
+		c.closeWithError(refusal)
+	}
+}
+
+// isRetryable reports whether a new connection can succeed after refusal.
+func isRetryable(refusal *protocol.Error, isMember bool) bool {
+	switch refusal.Code {
+	case protocol.ErrorNoCapacity, protocol.ErrorUnavailable, protocol.ErrorRateLimited, protocol.ErrorStaleAttempt:
+		return true
+	case protocol.ErrorBadRequest, protocol.ErrorTooLarge:
+		// One bad message must not end a call.
+		return isMember
+	default:
+		return false
+	}
+}
+
+func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
+	if c.memberID != 0 {
+		resume := &protocol.Resume{ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version}
+		if c.session != nil {
+			resume.SessionID = c.session.id
+		}
+		return &protocol.ClientMessage{Resume: resume}
+	}
+	if c.requests.joinID == "" {
+		random := c.environment.Random
+		c.requests.joinID = fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
+	}
+	return &protocol.ClientMessage{Join: &protocol.Join{
+		Token: c.config.Token, RequestID: c.requests.joinID, Attempt: attempt, Name: c.config.Name,
+		Publishing: c.config.Publishing, VideoSlots: c.config.VideoSlots, IsSignallingOnly: c.config.IsSignallingOnly,
+	}}
+}

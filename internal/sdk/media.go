@@ -1,0 +1,144 @@
+package sdk
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/sdk/downlink"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/transport/secure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	maxDatagramSize = 1500
+	// The sizes of the IP and UDP headers.
+	ipv4Overhead = 28
+	ipv6Overhead = 48
+	// The offsets of the sender's SSRC, which SRTP leaves in the clear.
+	rtpSSRCOffset  = 8
+	rtcpSSRCOffset = 4
+)
+
+// media connects a session's uplink and downlink to SRTP.
+type media struct {
+	session  *session
+	cipher   secure.Cipher
+	sender   *uplink.Sender
+	receiver *downlink.Receiver
+	// A received packet can cause a send, so each direction has its own buffer.
+	sendBuffer, receiveBuffer [maxDatagramSize]byte
+}
+
+func newMedia(session *session, keys secure.Keys) (*media, error) {
+	client := session.client
+	cipher, err := client.environment.Crypto.NewCipher(secure.CipherConfig{Keys: keys, Role: secure.RoleClient})
+	if err != nil {
+		return nil, fmt.Errorf("create SRTP cipher: %w", err)
+	}
+	m := &media{session: session, cipher: cipher}
+	uplinkConfig, downlinkConfig := client.config.Uplink, client.config.Downlink
+	// The answer accepts these features in both directions or in neither.
+	uplinkConfig.HasULPFEC = downlinkConfig.Capabilities.HasULPFEC
+	uplinkConfig.HasAudioNACK = downlinkConfig.Capabilities.HasAudioNACK
+	uplinkConfig.PacketOverhead = keys.GetRTPOverhead() + ipv4Overhead
+	if session.selectedAddress.Addr().Is6() {
+		uplinkConfig.PacketOverhead = keys.GetRTPOverhead() + ipv6Overhead
+	}
+	m.sender = uplink.New(client.loop, client.environment.Random, uplinkConfig, m)
+	m.sender.SetPublishing(client.publishing)
+	if session.encodings != nil {
+		m.sender.SetEncodings(*session.encodings)
+	}
+	downlinkConfig.VideoSlots = client.config.VideoSlots
+	m.receiver = downlink.New(client.loop, client.environment.Random, downlinkConfig, m.sender, m)
+	m.receiver.SetEpoch(session.epoch)
+	return m, nil
+}
+
+func (m *media) close() {
+	m.sender.Close()
+	m.receiver.Close()
+}
+
+// SendRTP implements uplink.Output.
+func (m *media) SendRTP(packet []byte) {
+	if encrypted, err := m.cipher.EncryptRTP(append(m.sendBuffer[:0], packet...)); err == nil {
+		m.session.agent.send(encrypted)
+	}
+}
+
+// SendRTCP implements uplink.Output and downlink.Output.
+func (m *media) SendRTCP(packet []byte) {
+	if encrypted, err := m.cipher.EncryptRTCP(append(m.sendBuffer[:0], packet...)); err == nil {
+		m.session.agent.send(encrypted)
+	}
+}
+
+func (m *media) isSignalled(ssrc []byte) bool {
+	epoch, _, _ := profile.ParseSSRC(binary.BigEndian.Uint32(ssrc))
+	return epoch == m.session.epoch
+}
+
+func (m *media) handleRTP(packet []byte) {
+	if !m.isSignalled(packet[rtpSSRCOffset:]) {
+		return
+	}
+	if plaintext, err := m.cipher.DecryptRTP(m.receiveBuffer[:0], packet); err == nil {
+		m.receiver.HandleRTP(plaintext)
+		m.session.client.watchdog.handlePacket()
+	}
+}
+
+// handleRTCP accepts feedback of any epoch, as a browser does: it names the client's own SSRCs.
+func (m *media) handleRTCP(packet []byte) {
+	plaintext, err := m.cipher.DecryptRTCP(m.receiveBuffer[:0], packet)
+	if err != nil {
+		return
+	}
+	m.sender.HandleRTCP(plaintext)
+	if m.isSignalled(packet[rtcpSSRCOffset:]) {
+		m.receiver.HandleRTCP(plaintext)
+		m.session.client.watchdog.handlePacket()
+	}
+}
+
+func (c *Client) getSender() *uplink.Sender {
+	if c.session == nil || !c.session.isConnected() {
+		return nil
+	}
+	return c.session.media.sender
+}
+
+// PollEncoderTarget is called once for each captured picture, before it is
+// encoded. Pictures are dropped while no session is connected.
+func (c *Client) PollEncoderTarget(source protocol.Source) uplink.EncoderTarget {
+	if sender := c.getSender(); sender != nil {
+		return sender.PollEncoderTarget(source)
+	}
+	return uplink.EncoderTarget{IsDropped: true}
+}
+
+// SendVideo sends one layer of an encoded picture, if a session is connected.
+func (c *Client) SendVideo(frame *uplink.VideoFrame) {
+	if sender := c.getSender(); sender != nil {
+		sender.SendVideo(frame)
+	}
+}
+
+// SendAudio sends one Opus frame, if a session is connected.
+func (c *Client) SendAudio(frame *uplink.AudioFrame) {
+	if sender := c.getSender(); sender != nil {
+		sender.SendAudio(frame)
+	}
+}
+
+// GetUplinkEstimate returns the estimate of the uplink, or 0 while no session is connected.
+func (c *Client) GetUplinkEstimate() bwe.Bitrate {
+	if sender := c.getSender(); sender != nil {
+		return sender.GetEstimate()
+	}
+	return 0
+}

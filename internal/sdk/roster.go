@@ -1,0 +1,85 @@
+package sdk
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// syncInterval spaces Sync requests, so that one gap does not draw a request per later change.
+const syncInterval = 500 * time.Millisecond
+
+// roster is the client's copy of the room's roster.
+type roster struct {
+	members []protocol.Member
+	version uint64
+	// isShared means that members has been handed out and must be copied before a change.
+	isShared     bool
+	nextSyncTime eventloop.Time
+}
+
+func (r *roster) reset(members []protocol.Member, version uint64) {
+	r.members, r.version, r.isShared = members, version, true
+}
+
+func (r *roster) getSnapshot() []protocol.Member {
+	r.isShared = true
+	return r.members
+}
+
+func (r *roster) apply(change protocol.RosterChange) {
+	if r.isShared {
+		r.members, r.isShared = slices.Clone(r.members), false
+	}
+	r.version = change.Version
+	index := slices.IndexFunc(r.members, func(member protocol.Member) bool { return member.ID == change.Member.ID })
+	switch {
+	case change.Kind == protocol.ChangeJoin:
+		r.members = append(r.members, change.Member)
+	case index < 0:
+	case change.Kind == protocol.ChangeLeave:
+		r.members = slices.Delete(r.members, index, index+1)
+	default:
+		r.members[index] = change.Member
+	}
+}
+
+func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
+	for _, change := range changes {
+		if c.isClosed || change.Version <= c.roster.version {
+			continue
+		}
+		if change.Version > c.roster.version+1 {
+			c.requestMissingChanges(change.Version)
+			return
+		}
+		c.roster.apply(change)
+		c.emit(RosterChanged{Change: change})
+		if change.Kind == protocol.ChangeLeave {
+			c.handleMemberLeft(change)
+		}
+	}
+}
+
+func (c *Client) handleMemberLeft(change protocol.RosterChange) {
+	delete(c.requests.lastDataSequences, change.Member.ID)
+	switch {
+	case change.Member.ID != c.memberID:
+	case c.requests.isLeaving:
+		c.handleAck(protocol.Ack{HasLeft: true, RosterVersion: change.Version})
+	default:
+		c.closeWithError(&protocol.Error{
+			Code: protocol.ErrorLeft, Message: "the member left the roster with reason " + string(change.Reason),
+			IsFatal: true, LeaveReason: change.Reason, RosterVersion: change.Version,
+		})
+	}
+}
+
+func (c *Client) requestMissingChanges(knownVersion uint64) {
+	if now := c.loop.Now(); knownVersion > c.roster.version && now >= c.roster.nextSyncTime {
+		c.roster.nextSyncTime = now.Add(syncInterval)
+		c.signalling.send(&protocol.ClientMessage{Sync: &protocol.Sync{RosterVersion: c.roster.version}})
+	}
+}

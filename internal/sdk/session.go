@@ -1,0 +1,205 @@
+package sdk
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/transport/sdp"
+	"github.com/curvato/steadycall/internal/transport/secure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// session is one peer connection. It lasts through takeovers and ICE restarts.
+type session struct {
+	client            *Client
+	id                uint64
+	answer            *protocol.Answer
+	remoteFingerprint string
+	agent             *agent
+	selectedAddress   netip.AddrPort
+	handshake         secure.Handshake
+	encodings         *protocol.Encodings
+	// media is nil until the handshake completes.
+	media *media
+
+	owner node
+	// standby has epoch 0 while no offer is held.
+	standby node
+	// epoch selects the SSRCs that the client accepts.
+	epoch       profile.Epoch
+	applyTimer  *eventloop.Timer
+	isProtected bool
+}
+
+// node is a forwarding node whose offer the client has.
+type node struct {
+	epoch     profile.Epoch
+	addresses []netip.AddrPort
+}
+
+func (c *Client) handleMediaMessage(message *protocol.ServerMessage) {
+	session := c.session
+	switch {
+	case message.Offer != nil:
+		c.handleOffer(message.Offer)
+	case session == nil:
+	case message.Takeover != nil:
+		session.promoteStandby(profile.Epoch(message.Takeover.Epoch))
+	case message.Revoke != nil:
+		session.revokeStandby(profile.Epoch(message.Revoke.Epoch))
+	case message.Rejoin != nil && (message.Rejoin.SessionID == 0 || message.Rejoin.SessionID >= session.id):
+		c.watchdog.requestRejoin(RejoinServer, message.Rejoin.Reason)
+	case message.Encodings != nil:
+		session.encodings = message.Encodings
+		if session.isConnected() {
+			session.media.sender.SetEncodings(*message.Encodings)
+		}
+	}
+}
+
+func (c *Client) handleOffer(offer *protocol.Offer) {
+	current := c.session
+	if c.config.IsSignallingOnly || c.requests.isLeaving || current != nil && current.isStale(offer) {
+		return
+	}
+	if current != nil && offer.SessionID == current.id && offer.Generation == current.answer.Generation {
+		c.signalling.send(&protocol.ClientMessage{Answer: current.answer})
+		return
+	}
+	description, owner, standby, err := parseOffer(offer)
+	if err != nil {
+		c.closeWithError(&protocol.Error{Code: protocol.ErrorBadRequest, Message: "invalid offer: " + err.Error(), IsFatal: true})
+		return
+	}
+	if current != nil && offer.SessionID == current.id {
+		current.applyOffer(offer, &description, owner, standby)
+		return
+	}
+	if current != nil {
+		c.watchdog.requestRejoin(RejoinServer, "offer of a new session")
+		if c.session != current {
+			return // The event handler left the room.
+		}
+		c.closeSession()
+	}
+	next := &session{client: c, id: offer.SessionID, remoteFingerprint: description.Fingerprint, owner: owner}
+	next.agent = newAgent(&c.environment, next.handleAgentChange)
+	next.applyTimer = c.loop.NewTimer(next.applySelectedOffer)
+	c.session = next
+	c.watchdog.handleSessionStart()
+	if current != nil && current.isProtected {
+		c.emit(ProtectionChanged{})
+	}
+	c.emit(SessionStarted{SessionID: offer.SessionID, Epoch: owner.epoch, Addresses: owner.addresses})
+	if c.session == next {
+		next.applyOffer(offer, &description, owner, standby)
+	}
+}
+
+func (s *session) isStale(offer *protocol.Offer) bool {
+	return offer.SessionID < s.id ||
+		offer.SessionID == s.id && (offer.Generation < s.answer.Generation || profile.Epoch(offer.Epoch) < s.owner.epoch)
+}
+
+// parseOffer takes each epoch from the SSRCs in the SDP, as a browser does.
+func parseOffer(offer *protocol.Offer) (description sdp.Offer, owner, standby node, err error) {
+	if offer.Standby != nil {
+		held, err := sdp.ParseOffer(offer.Standby.SDP)
+		if err != nil {
+			return description, owner, standby, err
+		}
+		standby.epoch = held.Epoch
+		for _, text := range offer.Standby.Addresses {
+			address, err := netip.ParseAddrPort(text)
+			if err != nil {
+				return description, owner, standby, err
+			}
+			standby.addresses = append(standby.addresses, address)
+		}
+	}
+	description, err = sdp.ParseOffer(offer.SDP)
+	owner.epoch = description.Epoch
+	for _, candidate := range description.Candidates {
+		if !slices.Contains(standby.addresses, candidate.Address) {
+			owner.addresses = append(owner.addresses, candidate.Address)
+		}
+	}
+	return description, owner, standby, err
+}
+
+func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owner, standby node) {
+	client := s.client
+	username, password := s.agent.restart(description)
+	s.answer = &protocol.Answer{SessionID: s.id, Generation: offer.Generation, SDP: sdp.BuildAnswer(sdp.Answer{
+		Transport:    sdp.Transport{Username: username, Password: password, Fingerprint: client.environment.Crypto.GetFingerprint()},
+		Capabilities: client.config.Downlink.Capabilities,
+	}, description.VideoSlots)}
+	client.signalling.send(&protocol.ClientMessage{Answer: s.answer})
+	isTakeover := owner.epoch > s.owner.epoch
+	s.owner, s.standby = owner, standby
+	s.setEpoch(owner.epoch)
+	if isTakeover {
+		client.emit(TakenOver{Epoch: owner.epoch})
+	}
+	s.updateProtection()
+}
+
+func (s *session) isConnected() bool { return s.media != nil }
+
+func (s *session) handleDatagram(source netip.AddrPort, payload []byte) {
+	switch kind := secure.ClassifyPacket(payload); {
+	case kind == secure.PacketSTUN:
+		if p := s.agent.handleSTUN(source, payload); p != nil && p == s.agent.selected && s.isConnected() {
+			s.client.watchdog.handlePacket()
+		}
+	case kind == secure.PacketUnknown || !s.agent.acceptData(source):
+	case kind == secure.PacketDTLS:
+		if s.handshake != nil {
+			s.handshake.HandlePacket(payload)
+		}
+	case !s.isConnected():
+	case kind == secure.PacketRTP:
+		s.media.handleRTP(payload)
+	default:
+		s.media.handleRTCP(payload)
+	}
+}
+
+func (s *session) startHandshake() {
+	s.handshake = s.client.environment.Crypto.StartHandshake(secure.HandshakeConfig{
+		Role: secure.RoleClient, RemoteFingerprint: s.remoteFingerprint, Send: s.agent.send, HandleResult: s.handleHandshakeResult,
+	})
+}
+
+func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
+	s.handshake.Close()
+	if err == nil {
+		s.media, err = newMedia(s, keys)
+	}
+	if err != nil {
+		s.client.watchdog.requestRejoin(RejoinConnectFailure, err.Error())
+		return
+	}
+	s.client.watchdog.handleSessionConnected()
+	s.client.emit(SessionConnected{SessionID: s.id, SRTPProfile: keys.Profile, KeyingMaterial: keys.Material})
+	s.updateProtection()
+}
+
+func (c *Client) closeSession() {
+	session := c.session
+	if session == nil {
+		return
+	}
+	c.session = nil
+	c.watchdog.timer.Stop()
+	session.agent.checkTimer.Stop()
+	session.applyTimer.Stop()
+	if session.handshake != nil {
+		session.handshake.Close()
+	}
+	if session.isConnected() {
+		session.media.close()
+	}
+}
