@@ -1,0 +1,63 @@
+/** @import { Scope } from './process.js' */
+import { existsSync, mkdtempSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { delimiter, join } from 'node:path';
+import puppeteer from 'puppeteer-core';
+import { writeSpeechFile, writeVideoFile } from './capture-files.js';
+
+/** Two simulcast layers at half the frame rate, so that a call of three fits 2 cores. */
+export const SMALL_CAMERA = { height: 360, frameRate: 15 };
+export const FULL_CAMERA = { height: 720, frameRate: 30 };
+
+/**
+ * @param {string} variable The environment variable that overrides the search.
+ * @param {string[]} names
+ */
+function findExecutable(variable, names) {
+  const candidates = (process.env.PATH ?? '').split(delimiter).flatMap((directory) => names.map((name) => join(directory, name)));
+  const path = process.env[variable] ?? candidates.find((candidate) => existsSync(candidate));
+  if (!path) throw new Error(`none of ${names.join(', ')} is on PATH; install one or set ${variable}`);
+  return path;
+}
+
+/**
+ * @param {Scope} scope
+ * @param {{height: number, frameRate: number}} camera
+ */
+export async function launchChromium(scope, camera = SMALL_CAMERA) {
+  const directory = mkdtempSync(join(tmpdir(), 'steadycall-capture-'));
+  scope.after(() => rmSync(directory, { recursive: true }));
+  writeSpeechFile(join(directory, 'speech.wav'));
+  writeVideoFile(join(directory, 'camera.y4m'), camera);
+  const browser = await puppeteer.launch({
+    executablePath: findExecutable('CHROMIUM', ['chromium', 'chromium-browser', 'google-chrome']),
+    args: [
+      '--use-fake-ui-for-media-stream',
+      '--use-fake-device-for-media-stream',
+      `--use-file-for-fake-audio-capture=${join(directory, 'speech.wav')}`,
+      `--use-file-for-fake-video-capture=${join(directory, 'camera.y4m')}`,
+      '--disable-features=WebRtcHideLocalIpsWithMdns',
+      '--disable-component-update',
+      '--disable-gpu',
+      ...(process.getuid?.() === 0 ? ['--no-sandbox'] : []),
+    ],
+  });
+  scope.after(() => browser.close());
+  return browser;
+}
+
+/** @param {Scope} scope */
+export async function launchFirefox(scope) {
+  const browser = await puppeteer.launch({
+    browser: 'firefox',
+    executablePath: findExecutable('FIREFOX', ['firefox-esr', 'firefox']),
+    extraPrefsFirefox: {
+      'media.navigator.streams.fake': true,
+      'media.navigator.permission.disabled': true,
+      'media.peerconnection.ice.loopback': true,
+      'media.peerconnection.ice.obfuscate_host_addresses': false,
+    },
+  });
+  scope.after(() => browser.close());
+  return browser;
+}

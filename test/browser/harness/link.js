@@ -1,0 +1,59 @@
+/** @import { Scope } from './process.js' */
+import { buildCommand, startProcess } from './process.js';
+
+/** @typedef {[startMs: number, kbps: number][]} RateSteps */
+
+/**
+ * @typedef {object} LinkConditions
+ * @property {RateSteps} [down] 100 Mbps by default, as is `up`.
+ * @property {RateSteps} [up]
+ * @property {number} [roundTripMs]
+ * @property {number} [queueMs]
+ * @property {number} [loss] The share of packets lost in each direction.
+ */
+
+/** One browser's emulated access link: a relay process in front of each server's media address. */
+export class Link {
+  /**
+   * The relay's address for each server's, both as "ip:port".
+   * @type {Record<string, string>}
+   */
+  addresses = {};
+  roundTripMs = 0;
+  #relay;
+
+  /** @param {Scope} scope */
+  constructor(scope) {
+    this.#relay = startProcess(scope, buildCommand('test/browser/relay'), []);
+  }
+
+  /**
+   * @param {Scope} scope
+   * @param {string[]} serverAddresses
+   * @param {LinkConditions} conditions
+   */
+  static async start(scope, serverAddresses, conditions) {
+    const link = new Link(scope);
+    await link.setConditions(conditions);
+    for (const server of serverAddresses) link.addresses[server] = (await link.#sendRequest({ server })).address;
+    return link;
+  }
+
+  /** @param {LinkConditions} conditions Their steps count from now. */
+  async setConditions({ down = [[0, 100_000]], up = [[0, 100_000]], roundTripMs = 0, queueMs = 200, loss = 0 }) {
+    const shared = { delayMs: roundTripMs / 2, queueMs, loss };
+    this.roundTripMs = roundTripMs;
+    await this.#sendRequest({ down: { ...shared, steps: down }, up: { ...shared, steps: up } });
+  }
+
+  /** Changes the address from which the servers see the browser, as a NAT or a new network does. */
+  async rebind() {
+    await this.#sendRequest({ rebind: true });
+  }
+
+  /** @param {object} request */
+  #sendRequest(request) {
+    this.#relay.writeJson(request);
+    return this.#relay.readJson();
+  }
+}
