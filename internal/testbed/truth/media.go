@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -31,11 +32,11 @@ var (
 
 // GetLayers returns the layers of a source, lowest first. The slice is read-only.
 // A screen share is VP8 simulcast whatever the cameras' codec.
-func GetLayers(source protocol.Source, codec Codec) []Layer {
+func GetLayers(source protocol.Source, codec scenario.Codec) []Layer {
 	switch {
 	case source == protocol.SourceScreen:
 		return screenLayers
-	case codec == CodecVP9SVC:
+	case codec == scenario.CodecVP9SVC:
 		return vp9CameraLayers
 	default:
 		return vp8CameraLayers

@@ -1,9 +1,12 @@
+// Package truth defines the synthetic media: its layers and rates, and the tags
+// inside its frames that state where each really came from. Times are durations
+// since the start of the run.
 package truth
 
 import (
 	"encoding/binary"
+	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -36,14 +39,14 @@ type VideoTag struct {
 	// IsKeyframe is set on every layer of a key picture.
 	IsKeyframe bool
 	// HasInterLayerReference means that the frame also references the frame of
-	// Layer-1 with the same CaptureTime.
+	// Layer-1 with the same CaptureAt.
 	HasInterLayerReference bool
 	// Number counts the frames of this sender, source and layer.
 	Number uint32
 	// ReferenceOffsets name the referenced frames of this layer, each as Number
 	// minus its number. Unused entries are 0.
 	ReferenceOffsets [2]uint8
-	CaptureTime      eventloop.Time
+	CaptureAt        time.Duration
 	// Size is the length of the whole frame in bytes.
 	Size int
 }
@@ -61,7 +64,7 @@ func (t *VideoTag) Write(frame []byte) {
 		flags |= flagInterLayer
 	}
 	tag := frame[VideoTagOffset:MinVideoFrameSize]
-	writeOrigin(tag, t.Sender, t.CaptureTime)
+	writeOrigin(tag, t.Sender, t.CaptureAt)
 	tag[14], tag[15], tag[16] = flags, byte(t.Layer), byte(t.TemporalLayer)
 	tag[17], tag[18], tag[19] = t.ReferenceOffsets[0], t.ReferenceOffsets[1], 0
 	binary.BigEndian.PutUint32(tag[20:], t.Number)
@@ -84,7 +87,7 @@ func ParseVideoTag(frame []byte) (result VideoTag, isValid bool) {
 		ReferenceOffsets:       [2]uint8{tag[17], tag[18]},
 		Size:                   int(binary.BigEndian.Uint32(tag[24:])),
 	}
-	result.Sender, result.CaptureTime = readOrigin(tag)
+	result.Sender, result.CaptureAt = readOrigin(tag)
 	if tag[14]&flagScreen != 0 {
 		result.Source = protocol.SourceScreen
 	}
@@ -94,28 +97,28 @@ func ParseVideoTag(frame []byte) (result VideoTag, isValid bool) {
 // AudioTag is the true description of a spoken frame. Silent frames have none.
 type AudioTag struct {
 	// Sender is the participant's index in the Plan.
-	Sender      int
-	CaptureTime eventloop.Time
+	Sender    int
+	CaptureAt time.Duration
 }
 
 // Write stores the tag in frame, which has at least 15 bytes.
-func (t AudioTag) Write(frame []byte) { writeOrigin(frame[audioTagOffset:], t.Sender, t.CaptureTime) }
+func (t AudioTag) Write(frame []byte) { writeOrigin(frame[audioTagOffset:], t.Sender, t.CaptureAt) }
 
 // ParseAudioTag reads the tag of an Opus frame.
 func ParseAudioTag(frame []byte) (tag AudioTag, isValid bool) {
 	if len(frame) < minAudioFrameSize || binary.BigEndian.Uint16(frame[audioTagOffset:]) != tagMagic {
 		return AudioTag{}, false
 	}
-	tag.Sender, tag.CaptureTime = readOrigin(frame[audioTagOffset:])
+	tag.Sender, tag.CaptureAt = readOrigin(frame[audioTagOffset:])
 	return tag, true
 }
 
-func writeOrigin(tag []byte, sender int, captureTime eventloop.Time) {
+func writeOrigin(tag []byte, sender int, captureAt time.Duration) {
 	binary.BigEndian.PutUint16(tag, tagMagic)
 	binary.BigEndian.PutUint32(tag[2:], uint32(sender))
-	binary.BigEndian.PutUint64(tag[6:], uint64(captureTime))
+	binary.BigEndian.PutUint64(tag[6:], uint64(captureAt))
 }
 
-func readOrigin(tag []byte) (sender int, captureTime eventloop.Time) {
-	return int(binary.BigEndian.Uint32(tag[2:])), eventloop.Time(binary.BigEndian.Uint64(tag[6:]))
+func readOrigin(tag []byte) (sender int, captureAt time.Duration) {
+	return int(binary.BigEndian.Uint32(tag[2:])), time.Duration(binary.BigEndian.Uint64(tag[6:]))
 }

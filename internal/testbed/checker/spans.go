@@ -1,26 +1,24 @@
-package truth
+package checker
 
 import (
 	"slices"
 	"sort"
 	"time"
-
-	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // Span is the half-open interval [Start, End). It is empty unless Start < End.
 type Span struct {
-	Start, End eventloop.Time
+	Start, End time.Duration
 }
 
 // IsEmpty reports whether the span contains no instant.
 func (s Span) IsEmpty() bool { return s.Start >= s.End }
 
 // GetDuration returns the length of the span, or 0 if it is empty.
-func (s Span) GetDuration() time.Duration { return max(0, s.End.Sub(s.Start)) }
+func (s Span) GetDuration() time.Duration { return max(0, s.End-s.Start) }
 
 // Contains reports whether instant is in the span.
-func (s Span) Contains(instant eventloop.Time) bool { return s.Start <= instant && instant < s.End }
+func (s Span) Contains(instant time.Duration) bool { return s.Start <= instant && instant < s.End }
 
 // Intersect returns the instants that are in both spans.
 func (s Span) Intersect(other Span) Span {
@@ -49,12 +47,12 @@ func (s *Spans) Add(span Span) {
 }
 
 // findFirstEndingAfter returns the index of the first span whose End follows instant.
-func (s Spans) findFirstEndingAfter(instant eventloop.Time) int {
+func (s Spans) findFirstEndingAfter(instant time.Duration) int {
 	return sort.Search(len(s), func(i int) bool { return s[i].End > instant })
 }
 
 // Find returns the span that contains instant.
-func (s Spans) Find(instant eventloop.Time) (span Span, isFound bool) {
+func (s Spans) Find(instant time.Duration) (span Span, isFound bool) {
 	if index := s.findFirstEndingAfter(instant); index < len(s) && s[index].Start <= instant {
 		return s[index], true
 	}
@@ -62,7 +60,7 @@ func (s Spans) Find(instant eventloop.Time) (span Span, isFound bool) {
 }
 
 // Contains reports whether instant is in the set.
-func (s Spans) Contains(instant eventloop.Time) bool {
+func (s Spans) Contains(instant time.Duration) bool {
 	_, isFound := s.Find(instant)
 	return isFound
 }
@@ -120,7 +118,7 @@ func (s Spans) Unite(other Spans) Spans {
 func (s Spans) Shift(offset time.Duration) Spans {
 	result := make(Spans, len(s))
 	for index, span := range s {
-		result[index] = Span{span.Start.Add(offset), span.End.Add(offset)}
+		result[index] = Span{span.Start + offset, span.End + offset}
 	}
 	return result
 }

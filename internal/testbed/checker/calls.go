@@ -1,0 +1,44 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Parameters of promise 5.
+const (
+	// maxFinalSilence is how long a call may end without any packet from a node
+	// before it counts as dropped, although its roster entry remains.
+	maxFinalSilence = 15 * time.Second
+	// A timeout is the member's own if its link was slow for minOutage of the preceding outageLookback.
+	minOutage      = 10 * time.Second
+	outageLookback = 30 * time.Second
+)
+
+// checkCalls checks promise 5 for one room.
+func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
+	for _, subject := range roommates {
+		if !subject.IsAdmitted() {
+			continue
+		}
+		record, history, name := subject.Record, &subject.Record.History, DescribeParticipant(subject.Participant)
+		slow := subject.SlowDown.Unite(subject.SlowUp)
+		leave := log.leaves[history.MemberID]
+		wasRemoved := leave != nil && leave.seenAt < history.LeaveRequestAt
+		silence := Spans{{max(record.LastPacketAt, history.JoinAckAt), record.EndAt}}.Subtract(slow).GetDuration()
+		switch {
+		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout &&
+			slow.Clip(Span{leave.seenAt - outageLookback, leave.seenAt}).GetDuration() >= minOutage:
+			verdict.LostToLink++
+		case wasRemoved:
+			verdict.add(PromiseDroppedCalls, name, leave.seenAt, "roster version %d removed member %d with reason %q, although it had not asked to leave",
+				leave.change.Version, history.MemberID, leave.change.Reason)
+		case history.CloseError != "" && history.LeaveRequestAt == scenario.Forever:
+			verdict.add(PromiseDroppedCalls, name, record.EndAt, "the admitted call ended with error %s", history.CloseError)
+		case silence > maxFinalSilence && !subject.Room.IsSignallingOnly:
+			verdict.add(PromiseDroppedCalls, name, record.EndAt, "no node sent it SRTP or SRTCP in the last %s of its call", formatTime(silence))
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// rosterOperation is a write of one change, or a read of the whole roster.
+type rosterOperation struct {
+	// Span runs from the request to the first evidence of its effect.
+	Span
+	// version is exact, or an upper bound for a write that nobody saw as a change.
+	version uint64
+	change  protocol.RosterChange
+	// reader is set for a read, which returned members.
+	reader  string
+	members []protocol.Member
+	// rank is the position in version order.
+	rank int
+}
+
+func (o *rosterOperation) String() string {
+	name := "the read by " + o.reader
+	if o.reader == "" {
+		name = fmt.Sprintf("the %s of %s (member %d)", o.change.Kind, o.change.Member.Identity, o.change.Member.ID)
+	}
+	return fmt.Sprintf("%s at version %d, between %s and %s", name, o.version, formatTime(o.Start), formatTime(o.End))
+}
+
+// rosterState is immutable. members is in ID order.
+type rosterState struct {
+	operationCount int
+	members        []protocol.Member
+}
+
+func compareMembers(a, b protocol.Member) int { return cmp.Compare(a.ID, b.ID) }
+
+// apply is the sequential specification of a roster.
+func (s rosterState) apply(operation *rosterOperation) (rosterState, error) {
+	s.operationCount++
+	if operation.reader != "" {
+		if !slices.Equal(s.members, operation.members) {
+			return s, fmt.Errorf("it lacks %v and wrongly holds %v",
+				subtractMembers(s.members, operation.members), subtractMembers(operation.members, s.members))
+		}
+		return s, nil
+	}
+	member := operation.change.Member
+	index, isPresent := slices.BinarySearchFunc(s.members, member, compareMembers)
+	if isPresent == (operation.change.Kind == protocol.ChangeJoin) {
+		return s, fmt.Errorf("the member's presence before it is %t", isPresent)
+	}
+	s.members = slices.Clone(s.members)
+	switch operation.change.Kind {
+	case protocol.ChangeJoin:
+		s.members = slices.Insert(s.members, index, member)
+	case protocol.ChangeLeave:
+		s.members = slices.Delete(s.members, index, index+1)
+	default:
+		s.members[index] = member
+	}
+	return s, nil
+}
+
+func subtractMembers(members, others []protocol.Member) []protocol.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member protocol.Member) bool { return slices.Contains(others, member) })
+}
+
+// rosterModel accepts operations only in version order. That is stricter than
+// linearizability, and keeps the search linear when hundreds of joins overlap.
+var rosterModel = porcupine.Model{
+	Init: func() any { return rosterState{} },
+	Step: func(state, input, _ any) (bool, any) {
+		roster, operation := state.(rosterState), input.(*rosterOperation)
+		if operation.rank != roster.operationCount {
+			return false, state
+		}
+		next, err := roster.apply(operation)
+		return err == nil, next
+	},
+	Equal: func(a, b any) bool { return a.(rosterState).operationCount == b.(rosterState).operationCount },
+}
+
+func (c *rosterCheck) checkLinearizability() {
+	reads := c.listReads()
+	operations := append(c.listWrites(reads), reads...)
+	slices.SortStableFunc(operations, func(a, b *rosterOperation) int {
+		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(min(len(a.reader), 1), min(len(b.reader), 1)), cmp.Compare(a.Start, b.Start))
+	})
+	history := make([]porcupine.Operation, len(operations))
+	for rank, operation := range operations {
+		operation.rank = rank
+		if operation.End < operation.Start {
+			c.addViolation(operation.End, "%s took effect before it was requested", operation)
+			return
+		}
+		history[rank] = porcupine.Operation{Input: operation, Call: int64(operation.Start), Return: int64(operation.End)}
+	}
+	if !porcupine.CheckOperations(rosterModel, history) {
+		at, err := explainHistory(operations)
+		c.addViolation(at, "the history is not linearizable: %v", err)
+	}
+}
+
+// explainHistory names the first operation of a rejected history that breaks the model or real-time order.
+func explainHistory(operations []*rosterOperation) (time.Duration, error) {
+	var state rosterState
+	latestRequest := operations[0]
+	for _, operation := range operations {
+		var err error
+		if state, err = state.apply(operation); err != nil {
+			return operation.End, fmt.Errorf("%s is illegal: %w", operation, err)
+		}
+		if operation.End < latestRequest.Start {
+			return latestRequest.End, fmt.Errorf("%s is ordered before %s", latestRequest, operation)
+		}
+		if operation.Start > latestRequest.Start {
+			latestRequest = operation
+		}
+	}
+	return 0, errors.New("no single operation explains it")
+}
+
+// listReads returns the join snapshots and the final read, in version order.
+func (c *rosterCheck) listReads() []*rosterOperation {
+	var reads []*rosterOperation
+	addRead := func(reader string, span Span, version uint64, members []protocol.Member) {
+		members = slices.SortedFunc(slices.Values(members), compareMembers)
+		reads = append(reads, &rosterOperation{Span: span, version: version, reader: reader, members: members})
+	}
+	for _, subject := range c.roommates {
+		if history := &subject.Record.History; subject.IsAdmitted() {
+			addRead(subject.Identity, Span{history.JoinRequestAt, history.JoinAckAt}, history.SnapshotVersion, history.Snapshot)
+		}
+	}
+	if final := c.final; final != nil {
+		addRead("the final read", Span{final.RequestAt, final.ReplyAt}, final.Version, final.Members)
+	}
+	slices.SortStableFunc(reads, func(a, b *rosterOperation) int { return cmp.Compare(a.version, b.version) })
+	return reads
+}
+
+// listWrites returns the logged changes, and the joins and leaves that are known only by their effect.
+func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
+	histories := make(map[string]*History, len(c.roommates))
+	for _, subject := range c.roommates {
+		histories[subject.Identity] = &subject.Record.History
+	}
+	var writes []*rosterOperation
+	joinedAs := map[string]protocol.MemberID{}
+	addWrite := func(change protocol.RosterChange, seenAt time.Duration) {
+		write := &rosterOperation{Span: Span{0, seenAt}, version: change.Version, change: change}
+		writes = append(writes, write)
+		history := histories[change.Member.Identity]
+		switch {
+		case history == nil:
+		case change.Kind == protocol.ChangeJoin:
+			write.Span = Span{history.JoinRequestAt, min(seenAt, history.JoinAckAt)}
+			if earlierID, isRepeat := joinedAs[change.Member.Identity]; isRepeat {
+				c.addViolation(seenAt, "%s asked to join once, but became members %d and %d", change.Member.Identity, earlierID, change.Member.ID)
+			}
+			joinedAs[change.Member.Identity] = change.Member.ID
+		case change.Reason == protocol.LeaveRequested:
+			write.Span = Span{history.LeaveRequestAt, min(seenAt, history.LeaveAckAt)}
+		}
+	}
+
+	// joins holds each member's join, as a change whose version may be an upper bound.
+	joins := map[protocol.MemberID]protocol.RosterChange{}
+	for _, version := range slices.Sorted(maps.Keys(c.log.entries)) {
+		entry := c.log.entries[version]
+		addWrite(entry.change, entry.seenAt)
+		if entry.change.Kind == protocol.ChangeJoin {
+			joins[entry.change.Member.ID] = entry.change
+		}
+	}
+	for _, read := range reads {
+		for _, member := range read.members {
+			if _, isKnown := joins[member.ID]; !isKnown {
+				joins[member.ID] = protocol.RosterChange{Version: read.version, Kind: protocol.ChangeJoin, Member: member}
+				addWrite(joins[member.ID], read.End)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(joins)) {
+		if c.log.leaves[id] == nil {
+			if leave, seenAt := inferLeave(joins[id], histories[joins[id].Member.Identity], reads); seenAt != scenario.Forever {
+				addWrite(leave, seenAt)
+			}
+		}
+	}
+	return writes
+}
+
+// inferLeave returns the leave of a member that is in no log, from its
+// acknowledgement or the first read that lacks the member. A recorded member
+// that did not ask to leave has none, so a read that lacks it is illegal.
+func inferLeave(join protocol.RosterChange, history *History, reads []*rosterOperation) (leave protocol.RosterChange, seenAt time.Duration) {
+	leave, seenAt = protocol.RosterChange{Kind: protocol.ChangeLeave, Member: join.Member, Reason: protocol.LeaveRequested}, scenario.Forever
+	if history != nil {
+		if history.LeaveRequestAt == scenario.Forever {
+			return leave, seenAt
+		}
+		leave.Version, seenAt = history.LeaveVersion, history.LeaveAckAt
+	}
+	for _, read := range reads {
+		_, isPresent := slices.BinarySearchFunc(read.members, join.Member, compareMembers)
+		if !isPresent && read.version > join.Version && (seenAt == scenario.Forever || read.version < leave.Version) {
+			leave.Version, seenAt = read.version, read.End
+		}
+	}
+	return leave, seenAt
+}

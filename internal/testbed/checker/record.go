@@ -1,0 +1,175 @@
+package checker
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Record is what one participant sent and observed. It holds run lengths and
+// bins, never single packets, and encodes with encoding/gob or encoding/json.
+// An event that did not occur has the time scenario.Forever.
+type Record struct {
+	// Index is the participant's index in the plan.
+	Index int
+	// EndAt is the leave request, the loss of the call or the end of the run.
+	EndAt   time.Duration
+	History History
+
+	// Paths lists each change of the node that sends media.
+	Paths    []Path
+	Standbys []Standby
+	Rejoins  []Rejoin
+	// LastPacketAt is when SRTP or SRTCP last entered the downlink, or 0.
+	LastPacketAt time.Duration
+
+	// Spoken holds the capture times of the participant's own spoken frames.
+	Spoken Spans
+	// KeyframeCount counts the key pictures that it encoded.
+	KeyframeCount int
+	// KeyframeRequests lists when each PLI or FIR entered its downlink.
+	KeyframeRequests []time.Duration
+
+	Voices []*Voice
+	// AudioArrivals covers the spoken frames of all senders together.
+	AudioArrivals Arrivals
+	Tiles         []*Tile
+	// Delays holds the capture-to-decode times of video, by the sender's profile.
+	Delays map[string]*DelayHistogram
+
+	Windows []Window
+	// PeakWindowRatio is the highest ratio of bytes to estimate in any window.
+	PeakWindowRatio float64
+	Samples         []Sample
+	// UnobservedPackets counts packets that a node sent but that never reached the link.
+	UnobservedPackets int
+	// Findings holds the violations of promises 2 and 4, which are detected packet by packet.
+	Findings Findings
+}
+
+// History is a participant's roster requests and events.
+type History struct {
+	// JoinRequestAt is the first join request. AdmissionRequestAt is the first
+	// after the last refusal for lack of capacity.
+	JoinRequestAt, AdmissionRequestAt, JoinAckAt time.Duration
+	// RefusalCount counts the refusals before JoinAckAt.
+	RefusalCount    int
+	MemberID        protocol.MemberID
+	Snapshot        []protocol.Member
+	SnapshotVersion uint64
+	Changes         []ObservedChange
+
+	LeaveRequestAt, LeaveAckAt time.Duration
+	LeaveVersion               uint64
+	// CloseError is the error that ended the call, if any.
+	CloseError string
+}
+
+// ObservedChange is a roster change with the time at which a client applied it.
+type ObservedChange struct {
+	At     time.Duration
+	Change protocol.RosterChange
+}
+
+// Path is the first SRTP or SRTCP packet of a session or of a higher epoch.
+type Path struct {
+	At      time.Duration
+	Address netip.AddrPort
+	Epoch   profile.Epoch
+}
+
+// Standby is a period in which the client was connected to a standby.
+type Standby struct {
+	Span
+	Address netip.AddrPort
+}
+
+// Rejoin is an instruction, by the server or the SDK, to replace the media session.
+type Rejoin struct {
+	At    time.Duration
+	Cause string
+	// IsCancelled means that media resumed before the client acted on it.
+	IsCancelled bool
+}
+
+// Voice is the audio received from one sender.
+type Voice struct {
+	Sender int
+	// OnTime holds the capture times of the frames that were on time.
+	OnTime Spans
+	// Forwarded holds those of the frames that entered the link early enough to be on time.
+	Forwarded Spans
+}
+
+// Tile is the video received from one source of one sender.
+type Tile struct {
+	Sender int
+	Source protocol.Source
+	// Heights lists each change of the subscribed height; 0 means not subscribed.
+	Heights []Step
+	// Layers lists each change of the decoded layer, by capture time.
+	Layers []Step
+	Pauses []Pause
+	// Playing holds the capture times of on-time frames, and the gaps between
+	// them that are not stalls. PlayingByArrival is the same for decode times.
+	Playing, PlayingByArrival Spans
+	// Forwarded is Playing for the frames that entered the link early enough to be on time.
+	Forwarded Spans
+	// Keyframes lists the capture times of the keyframes that entered the link.
+	Keyframes []time.Duration
+	// MinDelay is the shortest time from capture to decode.
+	MinDelay time.Duration
+	Arrivals Arrivals
+	// OnTimeBytes counts on-time payload by capture time.
+	OnTimeBytes Bins
+}
+
+// Step is a value that holds from At until the next Step.
+type Step struct {
+	At    time.Duration
+	Value int
+}
+
+// Pause is a period in which the client had been told that a tile is paused.
+type Pause struct {
+	Span
+	Reason protocol.PauseReason
+}
+
+// Window is one sample of the sliding window of promise 4.
+type Window struct {
+	// EndAt is the end of the window, which is WindowLength long.
+	EndAt time.Duration
+	// Sent and Estimate are means over the window.
+	Sent, Estimate bwe.Bitrate
+}
+
+// TrafficKind classifies the packets that enter a downlink.
+type TrafficKind int
+
+// The kinds of traffic. Audio includes its redundant copies and resends;
+// control is RTCP, STUN and DTLS.
+const (
+	TrafficAudio TrafficKind = iota
+	TrafficVideo
+	TrafficRTX
+	TrafficFEC
+	TrafficPadding
+	TrafficControl
+	TrafficKindCount
+)
+
+// Sample covers one interval of a participant's timeline; see GetSampleInterval.
+type Sample struct {
+	// Bytes counts the IP packets that entered the downlink.
+	Bytes [TrafficKindCount]uint32
+	// EstimateKbps is the last estimate reported in the interval, or 0.
+	EstimateKbps uint16
+	// QueueDelayMillis is the longest time in the downlink beyond its propagation delay.
+	QueueDelayMillis uint16
+	// EncodedBytes counts the video that the participant encoded, by layer.
+	EncodedBytes [3]uint32
+}

@@ -1,0 +1,154 @@
+// Package checker records what each synthetic participant observes, and checks
+// the records against the five promises of docs/measurement.md. It shares no
+// decision logic with the servers. Every time is a duration since the start of the run.
+package checker
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/transport/secure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// RecorderConfig configures a Recorder.
+type RecorderConfig struct {
+	Loop *eventloop.Loop
+	// Start is the loop's time at the start of the run.
+	Start  eventloop.Time
+	Plan   *scenario.Plan
+	Member *scenario.Participant
+	// NewCipher creates the ciphers with which the taps decrypt.
+	NewCipher func(config secure.CipherConfig) (secure.Cipher, error)
+}
+
+// Recorder builds the Record of one participant, on that participant's event loop.
+type Recorder struct {
+	config         RecorderConfig
+	record         Record
+	sampleInterval time.Duration
+	// wasRefused means that the next join request starts a new wait for admission.
+	wasRefused bool
+	// senders maps the roster's members to plan indexes.
+	senders map[protocol.MemberID]int
+	voices  map[int]*Voice
+	tiles   map[tileKey]*Tile
+	// decoders holds what each video slot has truly decoded.
+	decoders [protocol.MaxVideoSlots]referenceTracker
+	tap      downlinkTap
+}
+
+// NewRecorder returns the Recorder of config.Member.
+func NewRecorder(config RecorderConfig) *Recorder {
+	recorder := &Recorder{
+		config: config, sampleInterval: GetSampleInterval(config.Plan), wasRefused: true,
+		senders: map[protocol.MemberID]int{}, voices: map[int]*Voice{}, tiles: map[tileKey]*Tile{},
+		record: Record{
+			Index: config.Member.Index, EndAt: scenario.Forever, Delays: map[string]*DelayHistogram{},
+			History: History{
+				JoinRequestAt: scenario.Forever, AdmissionRequestAt: scenario.Forever, JoinAckAt: scenario.Forever,
+				LeaveRequestAt: scenario.Forever, LeaveAckAt: scenario.Forever,
+			},
+		},
+	}
+	recorder.tap.recorder = recorder
+	return recorder
+}
+
+// GetSampleInterval returns the length of each Sample, which grows with the
+// plan so that a run holds a bounded number of them.
+func GetSampleInterval(plan *scenario.Plan) time.Duration {
+	const (
+		finestInterval = 250 * time.Millisecond
+		maxSampleCount = 5_000_000
+	)
+	sampleCount := int64(len(plan.Participants)) * int64(plan.Duration/finestInterval)
+	return finestInterval * time.Duration(1+sampleCount/maxSampleCount)
+}
+
+// Finish ends the recording and returns its result.
+func (r *Recorder) Finish() *Record {
+	r.tap.closeSession()
+	r.record.EndAt = min(r.record.EndAt, r.getElapsed(), r.config.Plan.Duration)
+	return &r.record
+}
+
+// HandleEvent records an event of the participant's SDK.
+func (r *Recorder) HandleEvent(event sdk.Event) {
+	now, record := r.getElapsed(), &r.record
+	switch event := event.(type) {
+	case sdk.SlotsChanged:
+		r.handleSlots(event.Slots)
+	case sdk.SessionStarted:
+		r.endStandby()
+		r.tap.startSession()
+	case sdk.SessionConnected:
+		r.tap.handleKeys(secure.Keys{Profile: event.SRTPProfile, Material: event.KeyingMaterial})
+	case sdk.ProtectionChanged:
+		r.endStandby()
+		if event.IsProtected {
+			record.Standbys = append(record.Standbys, Standby{Span{now, scenario.Forever}, event.StandbyAddress})
+		}
+	case sdk.Rejoining:
+		record.Rejoins = append(record.Rejoins, Rejoin{At: now, Cause: string(event.Cause)})
+	case sdk.RejoinCancelled:
+		record.Rejoins[len(record.Rejoins)-1].IsCancelled = true
+	default:
+		r.handleRosterEvent(event)
+	}
+}
+
+func (r *Recorder) handleRosterEvent(event sdk.Event) {
+	now, history := r.getElapsed(), &r.record.History
+	switch event := event.(type) {
+	case sdk.JoinRequested:
+		history.JoinRequestAt = min(history.JoinRequestAt, now)
+		if r.wasRefused {
+			history.AdmissionRequestAt, r.wasRefused = now, false
+		}
+	case sdk.Refused:
+		if history.JoinAckAt == scenario.Forever {
+			history.RefusalCount++
+			r.wasRefused = event.Error.Code == protocol.ErrorNoCapacity
+		}
+	case sdk.Joined:
+		history.JoinAckAt, history.MemberID = now, event.MemberID
+		history.Snapshot, history.SnapshotVersion = event.Members, event.RosterVersion
+	case sdk.RosterChanged:
+		history.Changes = append(history.Changes, ObservedChange{now, event.Change})
+	case sdk.LeaveRequested:
+		history.LeaveRequestAt, r.record.EndAt = now, min(r.record.EndAt, now)
+	case sdk.Acknowledged:
+		if event.Ack.HasLeft {
+			history.LeaveAckAt, history.LeaveVersion = now, event.Ack.RosterVersion
+		}
+	case sdk.Closed:
+		r.record.EndAt = min(r.record.EndAt, now)
+		if event.Error != nil {
+			history.CloseError = event.Error.Error()
+		}
+	}
+}
+
+func (r *Recorder) endStandby() {
+	if standbys := r.record.Standbys; len(standbys) > 0 {
+		last := &standbys[len(standbys)-1]
+		last.End = min(last.End, r.getElapsed())
+	}
+}
+
+func (r *Recorder) getElapsed() time.Duration { return r.config.Loop.Now().Sub(r.config.Start) }
+
+func (r *Recorder) getSample(at time.Duration) *Sample {
+	index := int(max(0, at) / r.sampleInterval)
+	for index >= len(r.record.Samples) {
+		r.record.Samples = append(r.record.Samples, Sample{})
+	}
+	return &r.record.Samples[index]
+}
+
+func (r *Recorder) addViolation(promise Promise, at time.Duration, format string, arguments ...any) {
+	r.record.Findings.add(promise, DescribeParticipant(r.config.Member), at, format, arguments...)
+}

@@ -1,0 +1,138 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// maxRosterLag is how long a member with a working link may miss a change that another has seen.
+const maxRosterLag = 15 * time.Second
+
+// rosterLog is one room's changes, as its members and the final read saw them.
+type rosterLog struct {
+	entries map[uint64]*logEntry
+	leaves  map[protocol.MemberID]*logEntry
+}
+
+type logEntry struct {
+	change protocol.RosterChange
+	// seenAt is when it was first seen, and witness by whom.
+	seenAt  time.Duration
+	witness string
+}
+
+// rosterCheck checks promise 1 for one room.
+type rosterCheck struct {
+	verdict   *Verdict
+	roommates []*Subject
+	// final is nil if the final read failed.
+	final *FinalRoster
+	log   *rosterLog
+}
+
+func checkRoster(run *Run, roommates []*Subject, final *FinalRoster, verdict *Verdict) *rosterLog {
+	check := rosterCheck{verdict: verdict, roommates: roommates, log: &rosterLog{
+		entries: map[uint64]*logEntry{}, leaves: map[protocol.MemberID]*logEntry{},
+	}}
+	switch {
+	case final != nil && final.Error == "":
+		check.final = final
+	case isStoreDownAtEnd(run):
+		verdict.UnreadRooms++
+	case final == nil:
+		check.addViolation(run.Plan.Duration, "there is no final read")
+	default:
+		check.addViolation(final.ReplyAt, "the final read failed: %s", final.Error)
+	}
+	check.collectChanges()
+	for _, subject := range roommates {
+		check.checkMember(subject)
+	}
+	check.checkLinearizability()
+	return check.log
+}
+
+// isStoreDownAtEnd reports whether faults that were never undone may have cost the store its quorum.
+func isStoreDownAtEnd(run *Run) bool {
+	downCount := 0
+	for _, fault := range run.Faults {
+		if fault.RecoverAt < run.Plan.Duration {
+			continue
+		}
+		if strings.HasPrefix(fault.Target, "store:") || fault.Target == string(scenario.TargetRandomZone) {
+			downCount += len(fault.Nodes)
+		}
+	}
+	return downCount > 1
+}
+
+func (c *rosterCheck) addViolation(at time.Duration, format string, arguments ...any) {
+	c.verdict.add(PromiseRoster, "room "+c.roommates[0].Room.Name, at, format, arguments...)
+}
+
+func (c *rosterCheck) collectChanges() {
+	for _, subject := range c.roommates {
+		version := subject.Record.History.SnapshotVersion
+		for _, observed := range subject.Record.History.Changes {
+			if observed.Change.Version != version+1 {
+				c.addViolation(observed.At, "%s saw version %d after version %d", subject.Identity, observed.Change.Version, version)
+			}
+			version = observed.Change.Version
+			c.addChange(logEntry{observed.Change, observed.At, subject.Identity})
+		}
+	}
+	if c.final != nil {
+		for _, change := range c.final.Changes {
+			c.addChange(logEntry{change, c.final.ReplyAt, "the final read"})
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(c.log.entries)) {
+		if entry := c.log.entries[version]; entry.change.Kind == protocol.ChangeLeave {
+			c.log.leaves[entry.change.Member.ID] = entry
+		}
+	}
+}
+
+func (c *rosterCheck) addChange(entry logEntry) {
+	switch known := c.log.entries[entry.change.Version]; {
+	case known == nil:
+		c.log.entries[entry.change.Version] = new(entry)
+	case known.change != entry.change:
+		c.addViolation(entry.seenAt, "version %d is %+v for %s, but %+v for %s",
+			entry.change.Version, entry.change, entry.witness, known.change, known.witness)
+	case entry.seenAt < known.seenAt:
+		*known = entry
+	}
+}
+
+func (c *rosterCheck) checkMember(subject *Subject) {
+	if !subject.IsAdmitted() {
+		return
+	}
+	history := &subject.Record.History
+	if !slices.ContainsFunc(history.Snapshot, func(member protocol.Member) bool {
+		return member.ID == history.MemberID && member.Identity == subject.Identity
+	}) {
+		c.addViolation(history.JoinAckAt, "the roster that acknowledged the join of %s lacks it as member %d", subject.Identity, history.MemberID)
+	}
+	if leave := c.log.leaves[history.MemberID]; leave != nil && history.LeaveAckAt != scenario.Forever && leave.change.Version > history.LeaveVersion {
+		c.addViolation(history.LeaveAckAt, "the leave of %s was acknowledged at version %d, but committed at version %d",
+			subject.Identity, history.LeaveVersion, leave.change.Version)
+	}
+	missedVersion := history.SnapshotVersion + 1
+	if count := len(history.Changes); count > 0 {
+		missedVersion = history.Changes[count-1].Change.Version + 1
+	}
+	if missed := c.log.entries[missedVersion]; missed != nil {
+		lag := Spans{{max(missed.seenAt, history.JoinAckAt), subject.Record.EndAt}}.Subtract(subject.SlowDown).Subtract(subject.SlowUp).GetDuration()
+		if lag > maxRosterLag {
+			c.addViolation(subject.Record.EndAt, "%s never saw version %d, which %s saw at %s",
+				subject.Identity, missedVersion, missed.witness, formatTime(missed.seenAt))
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package checker
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Run is the evidence of one execution of a plan, or of one shard of it. A
+// shard holds whole rooms, so that times within a room come from one clock.
+type Run struct {
+	Plan *scenario.Plan
+	// Records may be in any order, and may cover only some rooms.
+	Records      []*Record
+	Faults       []Fault
+	FinalRosters []FinalRoster
+}
+
+// Fault is one server fault as it happened.
+type Fault struct {
+	// At is when the fault took effect. With real processes, read the clock after sending the signal.
+	At time.Duration
+	// RecoverAt is when the fault was undone, or scenario.Forever.
+	RecoverAt time.Duration
+	// Action and Target are spelled as in the scenario file.
+	Action, Target string
+	// Nodes names every process that the fault hit.
+	Nodes []string
+	// MediaAddresses are those of the forwarding nodes among them, as clients see them.
+	MediaAddresses []netip.AddrPort
+}
+
+// IsDrain reports whether the fault is a planned move and not a failure.
+func (f *Fault) IsDrain() bool { return f.Action == string(scenario.ActionDrain) }
+
+// HasHit reports whether the fault hit the forwarding node with the given media address.
+func (f *Fault) HasHit(address netip.AddrPort) bool {
+	return slices.Contains(f.MediaAddresses, address)
+}
+
+// FinalRoster is a linearizable read of one room at the end of the run.
+type FinalRoster struct {
+	RoomIndex          int
+	RequestAt, ReplyAt time.Duration
+	Version            uint64
+	Members            []protocol.Member
+	// Changes is the stored log, or any part of it.
+	Changes []protocol.RosterChange
+	// Error says why the read failed, if it did.
+	Error string
+}
+
+// Verdict is the outcome of checking a Run.
+type Verdict struct {
+	Findings
+	// Subjects lists the recorded participants in plan order.
+	Subjects []*Subject
+	// Failovers has one entry for each fault and each receiver that it affected.
+	Failovers []Failover
+	// UnreadRooms counts the rooms whose final read failed because the scenario left the store down.
+	UnreadRooms int
+	// LostToLink counts the members who timed out because their own link was down.
+	LostToLink int
+}
+
+// Check checks the five promises.
+func (r *Run) Check() *Verdict {
+	verdict := &Verdict{Subjects: r.buildSubjects()}
+	finalRosters := make(map[int]*FinalRoster, len(r.FinalRosters))
+	for index := range r.FinalRosters {
+		finalRosters[r.FinalRosters[index].RoomIndex] = &r.FinalRosters[index]
+	}
+	for _, subject := range verdict.Subjects {
+		if subject == subject.Roommates[0] {
+			log := checkRoster(r, subject.Roommates, finalRosters[subject.Room.Index], verdict)
+			checkCalls(subject.Roommates, log, verdict)
+		}
+		verdict.merge(&subject.Record.Findings)
+		checkFailovers(subject, r.Faults, verdict)
+	}
+	return verdict
+}
+
+func (r *Run) buildSubjects() []*Subject {
+	byIndex := make([]*Subject, len(r.Plan.Participants))
+	for _, record := range r.Records {
+		byIndex[record.Index] = newSubject(r.Plan.Participants[record.Index], record)
+	}
+	for _, room := range r.Plan.Rooms {
+		var roommates []*Subject
+		for _, member := range room.Members {
+			if subject := byIndex[member.Index]; subject != nil {
+				roommates = append(roommates, subject)
+			}
+		}
+		for _, subject := range roommates {
+			subject.Roommates = roommates
+			for _, tile := range subject.Record.Tiles {
+				if sender := byIndex[tile.Sender]; sender != nil {
+					subject.Tiles = append(subject.Tiles, newTileView(tile, sender))
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(byIndex, func(subject *Subject) bool { return subject == nil })
+}
