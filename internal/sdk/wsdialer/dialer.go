@@ -1,0 +1,159 @@
+// Package wsdialer carries the client core's signalling over real WebSockets.
+package wsdialer
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+
+	"github.com/coder/websocket"
+
+	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// maxMessageBytes covers the roster of the largest room.
+	maxMessageBytes = 16 << 20
+	// maxBacklog bounds the messages of one connection that wait for the event loop.
+	maxBacklog = 64
+)
+
+// Dialer implements sdk.Dialer.
+type Dialer struct {
+	// URLs come from ParseURLs. Attempts take them in turn, from FirstIndex.
+	URLs       []string
+	FirstIndex int
+	// Post runs a callback on the client's event loop.
+	Post func(callback func())
+	// HTTPClient is nil for http.DefaultClient.
+	HTTPClient *http.Client
+	// HandleError, if set, is called on the event loop with the cause of each HandleClose.
+	HandleError func(err error)
+}
+
+// ParseURLs converts the base URLs of gateways to the URLs of their signalling endpoints.
+func ParseURLs(baseURLs []string) ([]string, error) {
+	if len(baseURLs) == 0 {
+		return nil, fmt.Errorf("no gateway URL, expected one such as https://calls.example.com")
+	}
+	endpoints := make([]string, len(baseURLs))
+	for index, baseURL := range baseURLs {
+		parsed, err := url.Parse(strings.TrimSpace(baseURL))
+		if err != nil || parsed.Host == "" || !isSupportedScheme(parsed.Scheme) {
+			return nil, fmt.Errorf("gateway URL %q is not an http, https, ws or wss URL with a host", baseURL)
+		}
+		parsed.Path = strings.TrimSuffix(strings.TrimSuffix(parsed.Path, "/"), protocol.SignallingPath) + protocol.SignallingPath
+		parsed.Fragment = ""
+		endpoints[index] = parsed.String()
+	}
+	return endpoints, nil
+}
+
+func isSupportedScheme(scheme string) bool {
+	return scheme == "http" || scheme == "https" || scheme == "ws" || scheme == "wss"
+}
+
+// Dial implements sdk.Dialer.
+func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &connection{cancel: cancel}
+	endpoint := d.URLs[(d.FirstIndex+int(attempt)-1)%len(d.URLs)]
+	go func() {
+		defer cancel()
+		err := c.receiveMessages(ctx, d, endpoint, handler)
+		if ctx.Err() != nil {
+			return
+		}
+		d.Post(func() {
+			if d.HandleError != nil {
+				d.HandleError(err)
+			}
+			handler.HandleClose()
+		})
+	}()
+	return c
+}
+
+// connection has one reading goroutine, and a writing one only while its queue is not empty.
+type connection struct {
+	cancel context.CancelFunc
+
+	mutex     sync.Mutex
+	socket    *websocket.Conn
+	queue     []*protocol.ClientMessage
+	isWriting bool
+}
+
+func (c *connection) Close() { c.cancel() }
+
+func (c *connection) Send(message *protocol.ClientMessage) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queue = append(c.queue, message)
+	c.startWriter()
+}
+
+// startWriter requires the mutex.
+func (c *connection) startWriter() {
+	if c.socket != nil && !c.isWriting {
+		c.isWriting = true
+		go c.writeQueue()
+	}
+}
+
+func (c *connection) takeQueue() []*protocol.ClientMessage {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queue := c.queue
+	c.queue, c.isWriting = nil, len(queue) > 0
+	return queue
+}
+
+// writeQueue ignores write errors: the reader sees the same failure, after any final message of the gateway.
+func (c *connection) writeQueue() {
+	for queue := c.takeQueue(); len(queue) > 0; queue = c.takeQueue() {
+		for _, message := range queue {
+			if encoded, err := json.Marshal(message); err == nil {
+				_ = c.socket.Write(context.Background(), websocket.MessageText, encoded)
+			}
+		}
+	}
+}
+
+func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, endpoint string, handler sdk.ConnectionHandler) error {
+	socket, _, err := websocket.Dial(ctx, endpoint, &websocket.DialOptions{HTTPClient: dialer.HTTPClient}) //nolint:bodyclose // Dial closes the body.
+	if err != nil {
+		return err
+	}
+	defer socket.CloseNow()
+	socket.SetReadLimit(maxMessageBytes)
+	c.mutex.Lock()
+	c.socket = socket
+	c.startWriter()
+	c.mutex.Unlock()
+	backlog := make(chan struct{}, maxBacklog)
+	for {
+		_, encoded, err := socket.Read(ctx)
+		if err != nil {
+			return fmt.Errorf("read from %s: %w", endpoint, err)
+		}
+		message := &protocol.ServerMessage{}
+		if err := json.Unmarshal(encoded, message); err != nil {
+			return fmt.Errorf("decode message from %s: %w", endpoint, err)
+		}
+		select {
+		case backlog <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		dialer.Post(func() {
+			<-backlog
+			handler.HandleMessage(message)
+		})
+	}
+}
