@@ -135,6 +135,8 @@ type PathChanged struct {
 	Key        SessionKey
 	Generation uint32
 	State      PathState
+	// Cause explains PathFailed.
+	Cause string
 }
 
 // ReplicaChanged carries an owner's session state: when the handshake
@@ -187,6 +189,12 @@ type DropCounters struct {
 	UnknownAddress uint64
 	Authentication uint64
 	SocketOverflow uint64
+	// Duplicate counts SRTP packets that were received before.
+	Duplicate uint64
+	// NotForwarding counts media that reached a standby, or preceded the keys.
+	NotForwarding uint64
+	// UnsafeToSend counts outgoing packets that could have reused an SRTP nonce. Any is a bug.
+	UnsafeToSend uint64
 }
 
 // SessionStats answers QueryStats.

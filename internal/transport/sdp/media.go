@@ -14,6 +14,7 @@ import (
 const (
 	uriTransportSequence = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	uriAudioLevel        = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
+	uriAbsoluteSendTime  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	uriMID               = "urn:ietf:params:rtp-hdrext:sdes:mid"
 	uriRID               = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
 	uriRepairedRID       = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
@@ -58,6 +59,7 @@ func (s *section) addExtensions(isUplink bool, capabilities profile.Capabilities
 	s.addExtension(profile.ExtensionTransportSequence, uriTransportSequence)
 	if isUplink {
 		s.addExtension(profile.ExtensionMID, uriMID)
+		s.addExtension(profile.ExtensionAbsoluteSendTime, uriAbsoluteSendTime)
 	} else if capabilities.HasEstimate {
 		s.addExtension(profile.ExtensionEstimate, profile.EstimateURI)
 	}
@@ -73,10 +75,11 @@ func formatAudio(isUplink bool, capabilities profile.Capabilities) string {
 	if capabilities.HasAudioNACK {
 		feedback = append(feedback, "nack")
 	}
-	audio.addCodec(profile.PayloadTypeOpus, "opus/48000/2", "minptime=10;useinbandfec=1;usedtx=1", feedback...)
-	if capabilities.HasAudioRED && !isUplink {
+	// Chromium sends RED only if it precedes Opus.
+	if capabilities.HasAudioRED {
 		audio.addCodec(profile.PayloadTypeAudioRED, "red/48000/2", fmt.Sprintf("%d/%[1]d", profile.PayloadTypeOpus))
 	}
+	audio.addCodec(profile.PayloadTypeOpus, "opus/48000/2", "minptime=10;useinbandfec=1;usedtx=1", feedback...)
 	return audio.format()
 }
 

@@ -1,0 +1,158 @@
+package mediaserver
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curvato/steadycall/internal/sfu/worker"
+	"github.com/curvato/steadycall/internal/transport/ice"
+)
+
+const (
+	// steeringInterval is the least time between two steering programs. Each
+	// costs up to a millisecond to compile; until then a new client's packets
+	// take the slower path through another worker.
+	steeringInterval = 250 * time.Millisecond
+	// maxInboxBytes bounds the datagrams that wait for a stalled worker.
+	maxInboxBytes = 4 << 20
+)
+
+// routeTable says which worker serves each endpoint. Workers read it only for
+// datagrams that the kernel delivered to the wrong socket.
+type routeTable struct {
+	mutex   sync.RWMutex
+	entries map[ice.Endpoint]routeEntry
+	// changed signals that the endpoints with media have changed.
+	changed chan struct{}
+}
+
+type routeEntry struct {
+	shardIndex int
+	route      worker.Route
+}
+
+func newRouteTable() routeTable {
+	return routeTable{entries: map[ice.Endpoint]routeEntry{}, changed: make(chan struct{}, 1)}
+}
+
+// SetRoute implements worker.Router.
+func (h *shard) SetRoute(endpoint ice.Endpoint, route worker.Route) {
+	table := &h.server.routes
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if route != worker.RouteNone {
+		table.entries[endpoint] = routeEntry{h.index, route}
+	} else if table.entries[endpoint].shardIndex == h.index {
+		delete(table.entries, endpoint)
+	}
+	if route == worker.RouteMedia {
+		select {
+		case table.changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// RedirectByRoom implements worker.Router.
+func (h *shard) RedirectByRoom(roomHash uint16, source ice.Endpoint, packet []byte) bool {
+	return h.redirect(int(roomHash)%len(h.server.shards), source, packet)
+}
+
+// RedirectBySource implements worker.Router.
+func (h *shard) RedirectBySource(source ice.Endpoint, packet []byte) bool {
+	table := &h.server.routes
+	table.mutex.RLock()
+	entry, isKnown := table.entries[source]
+	table.mutex.RUnlock()
+	return isKnown && h.redirect(entry.shardIndex, source, packet)
+}
+
+func (h *shard) redirect(shardIndex int, source ice.Endpoint, packet []byte) bool {
+	if shardIndex == h.index {
+		return false
+	}
+	h.server.shards[shardIndex].enqueue(source, packet)
+	return true
+}
+
+// steerUntilDone keeps the kernel's choice of socket in step with the table.
+func (s *Server) steerUntilDone(ctx context.Context) {
+	hasWarned := false
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.routes.changed:
+		}
+		if len(s.shards) == 1 {
+			continue
+		}
+		if err := s.shards[0].socket.SetSteering(s.routes.listMediaSources()); err != nil && !hasWarned {
+			hasWarned = true
+			s.config.Logger.Warn("kernel packet steering failed, so workers pass packets to each other at a higher CPU cost", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(steeringInterval):
+		}
+	}
+}
+
+func (t *routeTable) listMediaSources() map[netip.AddrPort]int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	sources := make(map[netip.AddrPort]int, len(t.entries))
+	for endpoint, entry := range t.entries {
+		if entry.route == worker.RouteMedia && endpoint.ConnectionID == 0 {
+			sources[endpoint.Address] = entry.shardIndex
+		}
+	}
+	return sources
+}
+
+// inbox carries datagrams to a worker from other goroutines.
+type inbox struct {
+	mutex             sync.Mutex
+	filling, draining packetBatch
+	dropCount         atomic.Uint64
+}
+
+type packetBatch struct {
+	data    []byte
+	packets []queuedPacket
+}
+
+type queuedPacket struct {
+	source ice.Endpoint
+	size   int
+}
+
+// enqueue copies a datagram for the shard's worker. It is safe for concurrent use.
+func (h *shard) enqueue(source ice.Endpoint, packet []byte) {
+	h.inbox.mutex.Lock()
+	defer h.inbox.mutex.Unlock()
+	batch := &h.inbox.filling
+	if len(batch.data)+len(packet) > maxInboxBytes {
+		h.inbox.dropCount.Add(1)
+		return
+	}
+	batch.data, batch.packets = append(batch.data, packet...), append(batch.packets, queuedPacket{source, len(packet)})
+	if len(batch.packets) == 1 {
+		h.runner.Post(h.drainInbox)
+	}
+}
+
+func (h *shard) drainInbox() {
+	box := &h.inbox
+	box.mutex.Lock()
+	box.draining, box.filling = box.filling, packetBatch{box.draining.data[:0], box.draining.packets[:0]}
+	box.mutex.Unlock()
+	data := box.draining.data
+	for _, packet := range box.draining.packets {
+		h.worker.HandlePacket(packet.source, data[:packet.size])
+		data = data[packet.size:]
+	}
+}

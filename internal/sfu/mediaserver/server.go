@@ -1,0 +1,169 @@
+// Package mediaserver runs a node's media workers on real sockets: one UDP
+// port, and one event loop for each worker.
+package mediaserver
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/worker"
+	"github.com/curvato/steadycall/internal/transport/dtls"
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/udp"
+)
+
+const (
+	// tick is the least time between a worker's passes. A longer one saves
+	// wake-ups and system calls, and adds half of itself to the mean delay.
+	tick = time.Millisecond
+	// DefaultBufferSize holds the keyframes of about 30 senders at once.
+	DefaultBufferSize = 4 << 20
+)
+
+// Config configures a Server.
+type Config struct {
+	// UDPAddress is the listening address; port 0 picks a free port.
+	UDPAddress netip.AddrPort
+	// WorkerCount is the number of event loops; 0 means one for each core.
+	WorkerCount int
+	// BufferSize is each worker's socket buffer in bytes; 0 means DefaultBufferSize.
+	BufferSize int
+	Logger     *slog.Logger
+	// Emit receives the workers' events on their goroutines, and must not block.
+	Emit func(event mediaplane.Event)
+}
+
+// Server implements mediaplane.Workers. Its methods are safe for concurrent use.
+type Server struct {
+	config      Config
+	certificate *dtls.Certificate
+	shards      []*shard
+	routes      routeTable
+}
+
+// shard is one worker with its event loop and socket.
+type shard struct {
+	server *Server
+	index  int
+	runner *udp.Runner
+	socket *udp.Socket
+	worker *worker.Worker
+	inbox  inbox
+}
+
+// Listen binds the media port. The caller must call Run, which frees the Server.
+func Listen(config Config) (*Server, error) {
+	if config.WorkerCount <= 0 {
+		config.WorkerCount = runtime.GOMAXPROCS(0)
+	}
+	if config.BufferSize <= 0 {
+		config.BufferSize = DefaultBufferSize
+	}
+	certificate, err := dtls.NewCertificate()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{config: config, certificate: certificate, routes: newRouteTable()}
+	for range config.WorkerCount {
+		if err := s.addShard(); err != nil {
+			cancelled, cancel := context.WithCancel(context.Background())
+			cancel()
+			s.Run(cancelled)
+			return nil, fmt.Errorf("start media worker: %w", err)
+		}
+	}
+	if granted, err := s.shards[0].socket.GetReceiveBufferSize(); err == nil && granted < config.BufferSize {
+		config.Logger.Warn("UDP receive buffer is smaller than requested, so bursts of keyframes may be dropped; raise the sysctl",
+			"requested_bytes", config.BufferSize, "granted_bytes", granted, "sysctl", getBufferSysctl())
+	}
+	return s, nil
+}
+
+func getBufferSysctl() string {
+	if runtime.GOOS == "linux" {
+		return "net.core.rmem_max"
+	}
+	return "kern.ipc.maxsockbuf"
+}
+
+func (s *Server) addShard() error {
+	runner, err := udp.NewRunner(tick)
+	if err != nil {
+		return err
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Never fails.
+	h := &shard{server: s, index: len(s.shards), runner: runner}
+	h.worker = worker.New(worker.Config{
+		Index:  h.index,
+		Loop:   runner.Loop,
+		Random: rand.New(rand.NewChaCha8(seed)),
+		Suite:  dtls.NewSuite(s.certificate, runner.Post),
+		Send:   h.send,
+		Emit:   h.emit,
+		Router: h,
+	})
+	s.shards = append(s.shards, h)
+	if h.index == 0 {
+		h.socket, err = runner.Listen(udp.Config{Address: s.config.UDPAddress, BufferSize: s.config.BufferSize}, h.handleDatagram)
+	} else {
+		h.socket, err = runner.ListenShared(s.shards[0].socket, h.handleDatagram)
+	}
+	return err
+}
+
+// Run serves until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	// The sockets must outlive the goroutine that steers them.
+	shardContext, stopShards := context.WithCancel(context.WithoutCancel(ctx))
+	var group sync.WaitGroup
+	for _, h := range s.shards {
+		group.Go(func() {
+			h.runner.Run(shardContext)
+			h.worker.Close()
+		})
+	}
+	s.steerUntilDone(ctx)
+	stopShards()
+	group.Wait()
+}
+
+// GetFingerprint returns the DTLS fingerprint for the offers of new sessions.
+func (s *Server) GetFingerprint() string { return s.certificate.GetFingerprint() }
+
+// GetUDPAddress returns the bound address.
+func (s *Server) GetUDPAddress() netip.AddrPort { return s.shards[0].socket.GetAddress() }
+
+// GetCount returns the number of workers.
+func (s *Server) GetCount() int { return len(s.shards) }
+
+// Send queues a command for a worker. It never blocks.
+func (s *Server) Send(workerIndex int, command mediaplane.Command) {
+	h := s.shards[workerIndex]
+	h.runner.Post(func() { h.worker.HandleCommand(command) })
+}
+
+func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {
+	h.worker.HandlePacket(ice.Endpoint{Address: source}, packet)
+}
+
+func (h *shard) send(destination ice.Endpoint, packet []byte) {
+	h.socket.Send(destination.Address, packet)
+}
+
+func (h *shard) emit(event mediaplane.Event) {
+	if reply, isReply := event.(mediaplane.ProbeReply); isReply {
+		reply.BusyTime = h.runner.GetBusyTime()
+		reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.inbox.dropCount.Load()
+		event = reply
+	}
+	h.server.config.Emit(event)
+}

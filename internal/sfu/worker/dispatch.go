@@ -1,0 +1,83 @@
+package worker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/secure"
+)
+
+// HandlePacket takes one datagram, which it does not retain. An invalid one is counted and dropped.
+func (w *Worker) HandlePacket(source ice.Endpoint, packet []byte) {
+	if isRedirected := w.dispatchPacket(source, packet); !isRedirected {
+		w.totals.PacketsIn++
+		w.totals.BytesIn += uint64(len(packet))
+	}
+}
+
+func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirected bool) {
+	kind := secure.ClassifyPacket(packet)
+	var message ice.Message
+	var err error
+	if kind == secure.PacketSTUN {
+		message, err = w.codec.Decode(packet)
+	}
+	if kind == secure.PacketUnknown || len(packet) > MaxPacketSize || err != nil {
+		w.totals.Dropped.Malformed++
+		return false
+	}
+	if kind == secure.PacketSTUN && message.Kind == ice.MessageRequest {
+		return w.dispatchRequest(source, message, packet)
+	}
+	s := w.sessionsByEndpoint[source]
+	switch {
+	case s == nil:
+		return w.countUnlessRedirected(w.config.Router.RedirectBySource(source, packet))
+	case kind == secure.PacketDTLS:
+		s.handleDTLS(packet)
+	case kind != secure.PacketSTUN:
+		s.handleSRTP(source, kind, packet)
+	case message.Kind == ice.MessageResponse && s.agent.HandleResponse(source, message):
+		s.room.handleClientResponse()
+	}
+	return false
+}
+
+func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packet []byte) (isRedirected bool) {
+	sessions := w.sessionsByUsername[string(request.LocalUsername)]
+	if len(sessions) == 0 {
+		roomHash, ok := ice.ParseRoomHash(request.LocalUsername)
+		return w.countUnlessRedirected(ok && w.config.Router.RedirectByRoom(roomHash, source, packet))
+	}
+	s := slices.MaxFunc(sessions, func(first, second *session) int { return cmp.Compare(first.room.key.Epoch, second.room.key.Epoch) })
+	if !s.agent.HandleRequest(source, request) {
+		w.totals.Dropped.Authentication++
+	} else if w.sessionsByEndpoint[source] != s {
+		w.sessionsByEndpoint[source] = s
+		s.reportRoute(source)
+	}
+	return false
+}
+
+func (w *Worker) countUnlessRedirected(isRedirected bool) bool {
+	if !isRedirected {
+		w.totals.Dropped.UnknownAddress++
+	}
+	return isRedirected
+}
+
+// replaceUsernames indexes a session by its next generations instead of its previous ones.
+func (w *Worker) replaceUsernames(s *session, previous, next []ice.Generation) {
+	for _, generation := range previous {
+		remaining := slices.DeleteFunc(w.sessionsByUsername[generation.LocalUsername], func(other *session) bool { return other == s })
+		if len(remaining) == 0 {
+			delete(w.sessionsByUsername, generation.LocalUsername)
+		} else {
+			w.sessionsByUsername[generation.LocalUsername] = remaining
+		}
+	}
+	for _, generation := range next {
+		w.sessionsByUsername[generation.LocalUsername] = append(w.sessionsByUsername[generation.LocalUsername], s)
+	}
+}

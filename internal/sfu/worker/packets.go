@@ -1,0 +1,79 @@
+package worker
+
+import (
+	"errors"
+
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/secure"
+)
+
+// getHeaderSize returns the bytes that the network adds to a datagram for destination.
+func getHeaderSize(destination ice.Endpoint) int {
+	const ipv4UDPSize, ipv6UDPSize = 28, 48
+	if destination.Address.Addr().Is6() {
+		return ipv6UDPSize
+	}
+	return ipv4UDPSize
+}
+
+func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet []byte) {
+	if s.cipher == nil {
+		s.worker.totals.Dropped.NotForwarding++
+		return
+	}
+	var plaintext []byte
+	var err error
+	if kind == secure.PacketRTP {
+		plaintext, err = s.cipher.DecryptRTP(s.worker.receiveBuffer, packet)
+	} else {
+		plaintext, err = s.cipher.DecryptRTCP(s.worker.receiveBuffer, packet)
+	}
+	if err != nil {
+		if errors.Is(err, secure.ErrReplay) {
+			s.worker.totals.Dropped.Duplicate++
+		} else {
+			s.worker.totals.Dropped.Authentication++
+		}
+		return
+	}
+	// The client has the keys, so it needs no further DTLS flight.
+	s.closeHandshake()
+	s.agent.HandleMedia(source)
+	if kind == secure.PacketRTP {
+		s.participant.HandleRTP(plaintext)
+	} else {
+		s.participant.HandleRTCP(plaintext)
+	}
+}
+
+// SendRTP implements forwarder.Output.
+func (s *session) SendRTP(header, payload []byte) {
+	packet, err := s.cipher.EncryptRTP(append(append(s.worker.sendBuffer, header...), payload...))
+	s.sendEncrypted(packet, err == nil && s.nonces.admitRTP(packet))
+}
+
+// SendRTCP implements forwarder.Output.
+func (s *session) SendRTCP(plaintext []byte) {
+	packet, err := s.cipher.EncryptRTCP(append(s.worker.sendBuffer, plaintext...))
+	s.sendEncrypted(packet, err == nil && s.nonces.admitRTCP(packet))
+}
+
+func (s *session) sendEncrypted(packet []byte, isSafe bool) {
+	if !isSafe {
+		s.worker.totals.Dropped.UnsafeToSend++
+	} else if s.isConnected {
+		s.worker.send(s.path.Selected, packet)
+	}
+}
+
+// SendSTUN implements ice.Listener.
+func (s *session) SendSTUN(destination ice.Endpoint, packet []byte) {
+	s.sendControl(destination, packet)
+}
+
+func (s *session) sendControl(destination ice.Endpoint, packet []byte) {
+	if s.participant != nil {
+		s.participant.ChargeControlBytes(len(packet) + getHeaderSize(destination))
+	}
+	s.worker.send(destination, packet)
+}

@@ -1,0 +1,91 @@
+package worker
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// room is one tenure of a room, as standby or owner.
+type room struct {
+	worker *Worker
+	key    mediaplane.RoomKey
+	// media is nil on a standby.
+	media *forwarder.Room
+	// sessions is in creation order, which keeps outputs deterministic.
+	sessions          []*session
+	sessionsByMember  map[protocol.MemberID]*session
+	isCheckingClients bool
+}
+
+func newRoom(w *Worker, command mediaplane.OpenRoom) *room {
+	r := &room{worker: w, key: command.Room, sessionsByMember: map[protocol.MemberID]*session{}}
+	if !command.IsStandby {
+		r.promote()
+	}
+	return r
+}
+
+func (r *room) isOwner() bool { return r.media != nil }
+
+func (r *room) promote() {
+	if r.isOwner() {
+		return
+	}
+	r.isCheckingClients = false
+	r.media = r.worker.engine.NewRoom(forwarder.RoomConfig{
+		Epoch: r.key.Epoch,
+		HandleSpeakers: func(speakers protocol.Speakers) {
+			r.worker.config.Emit(mediaplane.SpeakersChanged{Room: r.key, Speakers: speakers})
+		},
+	})
+	for _, s := range r.sessions {
+		s.continueFromReplica()
+	}
+}
+
+func (r *room) close() {
+	if r.isOwner() {
+		r.media.Close()
+	}
+	for _, s := range r.sessions {
+		s.participant = nil
+		s.close()
+	}
+}
+
+func (r *room) putSession(description mediaplane.PutSession) {
+	s := r.sessionsByMember[description.Key.MemberID]
+	if s != nil && s.description.Key != description.Key {
+		r.removeSession(s)
+		s = nil
+	}
+	if s == nil {
+		s = newSession(r, description.Key)
+		r.sessions = append(r.sessions, s)
+		r.sessionsByMember[description.Key.MemberID] = s
+	}
+	s.setDescription(description)
+}
+
+func (r *room) removeSession(s *session) {
+	s.close()
+	r.sessions = slices.DeleteFunc(r.sessions, func(other *session) bool { return other == s })
+	delete(r.sessionsByMember, s.description.Key.MemberID)
+}
+
+func (r *room) checkClients() {
+	r.isCheckingClients = true
+	for _, s := range r.sessions {
+		s.agent.CheckNow()
+	}
+}
+
+func (r *room) handleClientResponse() {
+	if r.isCheckingClients {
+		r.isCheckingClients = false
+		r.worker.config.Emit(mediaplane.ClientsResponded{Room: r.key})
+	}
+}

@@ -1,0 +1,204 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/secure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// replicaInterval bounds the age of a standby's estimate and packet indexes.
+	replicaInterval = time.Second
+	// maxUplinkSSRCs allows for Firefox, which sends RTCP from one SSRC per m-line.
+	maxUplinkSSRCs = 256
+)
+
+// session is one client's transport on this node.
+type session struct {
+	worker      *Worker
+	room        *room
+	description mediaplane.PutSession
+	// isInherited means that another node did, or was doing, the handshake.
+	isInherited bool
+	hasFailed   bool
+	agent       *ice.Agent
+	path        ice.Path
+
+	handshake    secure.Handshake
+	earlyPackets [][]byte
+
+	// The remaining fields are set once an owner has the keys.
+	keys         secure.Keys
+	cipher       secure.Cipher
+	nonces       *nonceGuard
+	participant  *forwarder.Participant
+	isConnected  bool
+	replicaTimer *eventloop.Timer
+}
+
+func newSession(r *room, key mediaplane.SessionKey) *session {
+	config := &r.worker.config
+	s := &session{worker: r.worker, room: r, description: mediaplane.PutSession{Key: key}, isInherited: !r.isOwner()}
+	s.replicaTimer = config.Loop.NewTimer(s.emitReplica)
+	s.agent = ice.NewAgent(ice.AgentConfig{
+		Loop: config.Loop, Random: config.Random, Codec: &r.worker.codec, Epoch: key.Room.Epoch, Listener: s,
+	})
+	if !s.isInherited {
+		s.agent.StartNominating()
+	}
+	return s
+}
+
+func (s *session) close() {
+	if s.participant != nil {
+		s.participant.Remove()
+	}
+	s.closeHandshake()
+	s.replicaTimer.Stop()
+	s.agent.Close()
+	s.worker.replaceUsernames(s, s.description.ICE, nil)
+}
+
+func (s *session) setDescription(next mediaplane.PutSession) {
+	previous := s.description
+	s.description = next
+	if s.participant != nil {
+		if next.Publishing != previous.Publishing {
+			s.participant.SetPublishing(next.Publishing)
+		}
+		if !slices.Equal(next.Subscription.Tiles, previous.Subscription.Tiles) {
+			s.participant.SetSubscription(next.Subscription)
+		}
+	}
+	if !slices.Equal(next.ICE, previous.ICE) {
+		s.worker.replaceUsernames(s, previous.ICE, next.ICE)
+		s.agent.SetGenerations(next.ICE)
+	}
+	s.continueFromReplica()
+}
+
+// continueFromReplica takes over an inherited session, once this node is the owner and has the keys.
+func (s *session) continueFromReplica() {
+	replica := s.description.Replica
+	if !s.isInherited || !s.room.isOwner() || s.cipher != nil || s.hasFailed || replica == nil {
+		return
+	}
+	if s.startMedia(secure.Keys{Profile: replica.SRTPProfile, Material: replica.KeyingMaterial}, replica.UplinkIndexes, &replica.Media) {
+		s.agent.StartNominating()
+	}
+}
+
+func (s *session) startMedia(keys secure.Keys, indexes []secure.StreamIndex, replica *forwarder.Replica) (ok bool) {
+	cipher, err := s.worker.config.Suite.NewCipher(secure.CipherConfig{
+		Keys: keys, Role: secure.RoleServer, InboundIndexes: indexes, MaxInboundSSRCs: maxUplinkSSRCs,
+	})
+	if err != nil {
+		s.fail(err)
+		return false
+	}
+	s.keys, s.cipher, s.nonces = keys, cipher, &nonceGuard{epoch: s.room.key.Epoch}
+	description := &s.description
+	s.participant = s.room.media.AddParticipant(forwarder.ParticipantConfig{
+		MemberID:       description.Key.MemberID,
+		Rights:         description.Rights,
+		VideoSlots:     description.VideoSlots,
+		Capabilities:   description.Capabilities,
+		PacketOverhead: getHeaderSize(s.path.Selected) + keys.GetRTPOverhead(),
+		Replica:        replica,
+	}, s)
+	s.participant.SetPublishing(description.Publishing)
+	s.participant.SetSubscription(description.Subscription)
+	s.updateConnection()
+	s.HandleReplicaChange()
+	return true
+}
+
+func (s *session) fail(cause error) {
+	s.hasFailed = true
+	s.closeHandshake()
+	s.worker.config.Emit(mediaplane.PathChanged{
+		Key: s.description.Key, Generation: s.path.Generation, State: mediaplane.PathFailed, Cause: cause.Error(),
+	})
+}
+
+func (s *session) updateConnection() {
+	if isConnected := s.path.HasSelected && s.path.State != ice.StateLost; s.participant != nil && isConnected != s.isConnected {
+		s.isConnected = isConnected
+		s.participant.SetConnected(isConnected)
+	}
+}
+
+var pathStates = [...]mediaplane.PathState{
+	ice.StateChecked:   mediaplane.PathChecked,
+	ice.StateNominated: mediaplane.PathNominated,
+	ice.StateLost:      mediaplane.PathLost,
+}
+
+// HandlePathChange implements ice.Listener.
+func (s *session) HandlePathChange(path ice.Path) {
+	previous := s.path
+	s.path = path
+	if path.Selected != previous.Selected {
+		s.reportRoute(previous.Selected)
+		s.reportRoute(path.Selected)
+	}
+	if !s.hasFailed && (path.State != previous.State || path.Generation != previous.Generation) {
+		s.worker.config.Emit(mediaplane.PathChanged{Key: s.description.Key, Generation: path.Generation, State: pathStates[path.State]})
+	}
+	s.updateConnection()
+	s.startHandshakeIfReady()
+}
+
+func (s *session) reportRoute(endpoint ice.Endpoint) {
+	switch {
+	case s.worker.sessionsByEndpoint[endpoint] != s:
+	case endpoint == s.path.Selected:
+		s.worker.config.Router.SetRoute(endpoint, RouteMedia)
+	default:
+		s.worker.config.Router.SetRoute(endpoint, RouteChecks)
+	}
+}
+
+// HandleEndpointRemoval implements ice.Listener.
+func (s *session) HandleEndpointRemoval(endpoint ice.Endpoint) {
+	if s.worker.sessionsByEndpoint[endpoint] == s {
+		delete(s.worker.sessionsByEndpoint, endpoint)
+		s.worker.config.Router.SetRoute(endpoint, RouteNone)
+	}
+}
+
+// HandleSlots implements forwarder.Output.
+func (s *session) HandleSlots(slots protocol.Slots) {
+	s.worker.config.Emit(mediaplane.SlotsChanged{Key: s.description.Key, Slots: slots})
+}
+
+// HandleEncodings implements forwarder.Output.
+func (s *session) HandleEncodings(encodings protocol.Encodings) {
+	s.worker.config.Emit(mediaplane.EncodingsChanged{Key: s.description.Key, Encodings: encodings})
+}
+
+// HandleReplicaChange implements forwarder.Output. The timer merges the changes of one loop pass.
+func (s *session) HandleReplicaChange() { s.replicaTimer.SetNoLaterThan(s.worker.config.Loop.Now()) }
+
+func (s *session) emitReplica() {
+	s.replicaTimer.SetAfter(replicaInterval)
+	s.worker.config.Emit(mediaplane.ReplicaChanged{Key: s.description.Key, Replica: &mediaplane.Replica{
+		SRTPProfile:    s.keys.Profile,
+		KeyingMaterial: s.keys.Material,
+		UplinkIndexes:  s.cipher.GetInboundIndexes(),
+		Media:          s.participant.GetReplica(),
+	}})
+}
+
+func (s *session) getStats() forwarder.ParticipantStats {
+	if s.participant == nil {
+		return forwarder.ParticipantStats{}
+	}
+	return s.participant.GetStats()
+}

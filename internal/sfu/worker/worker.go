@@ -1,0 +1,150 @@
+// Package worker is a node's sans-IO media worker. It executes mediaplane
+// commands, and binds each session's ICE, DTLS and SRTP to the forwarder. A
+// Worker belongs to one event loop.
+package worker
+
+import (
+	"math/rand/v2"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/secure"
+)
+
+// MaxPacketSize is the largest datagram that a Worker accepts.
+const MaxPacketSize = 1500
+
+// Config configures a Worker. No callback may call back into the Worker.
+type Config struct {
+	Index  int
+	Loop   *eventloop.Loop
+	Random *rand.Rand
+	Suite  secure.Suite
+	// Send transmits one datagram, which is valid only during the call.
+	Send func(destination ice.Endpoint, packet []byte)
+	// Emit receives events as values. The driver fills in ProbeReply's BusyTime and SocketOverflow.
+	Emit func(event mediaplane.Event)
+	// Router is needed only by a node with several workers.
+	Router Router
+}
+
+// Router distributes a node's datagrams among its workers.
+type Router interface {
+	// SetRoute reports what this worker expects from endpoint.
+	SetRoute(endpoint ice.Endpoint, route Route)
+	// RedirectByRoom and RedirectBySource offer a datagram that belongs to no
+	// session of this worker, and report whether another worker took a copy.
+	RedirectByRoom(roomHash uint16, source ice.Endpoint, packet []byte) bool
+	RedirectBySource(source ice.Endpoint, packet []byte) bool
+}
+
+// Route is the traffic that a worker expects from an endpoint.
+type Route uint8
+
+// The routes.
+const (
+	RouteNone Route = iota
+	RouteChecks
+	RouteMedia
+)
+
+type singleWorkerRouter struct{}
+
+func (singleWorkerRouter) SetRoute(ice.Endpoint, Route)                     {}
+func (singleWorkerRouter) RedirectByRoom(uint16, ice.Endpoint, []byte) bool { return false }
+func (singleWorkerRouter) RedirectBySource(ice.Endpoint, []byte) bool       { return false }
+
+// Worker holds the rooms of one event loop.
+type Worker struct {
+	config Config
+	engine *forwarder.Engine
+	rooms  map[mediaplane.RoomKey]*room
+	// sessionsByUsername lists several sessions while two tenures of a room overlap.
+	sessionsByUsername map[string][]*session
+	// sessionsByEndpoint holds the session that each endpoint last sent an authentic check to.
+	sessionsByEndpoint map[ice.Endpoint]*session
+	totals             mediaplane.ProbeReply
+	codec              ice.Codec
+	receiveBuffer      []byte
+	sendBuffer         []byte
+}
+
+// New returns a Worker with no rooms.
+func New(config Config) *Worker {
+	if config.Router == nil {
+		config.Router = singleWorkerRouter{}
+	}
+	return &Worker{
+		config:             config,
+		engine:             forwarder.NewEngine(config.Loop),
+		rooms:              map[mediaplane.RoomKey]*room{},
+		sessionsByUsername: map[string][]*session{},
+		sessionsByEndpoint: map[ice.Endpoint]*session{},
+		receiveBuffer:      make([]byte, 0, MaxPacketSize),
+		sendBuffer:         make([]byte, 0, 2*MaxPacketSize),
+	}
+}
+
+// HandleCommand executes one command, given as a value.
+func (w *Worker) HandleCommand(command mediaplane.Command) {
+	switch command := command.(type) {
+	case mediaplane.OpenRoom:
+		if w.rooms[command.Room] == nil {
+			w.rooms[command.Room] = newRoom(w, command)
+		}
+	case mediaplane.PromoteRoom:
+		w.withRoom(command.Room, (*room).promote)
+	case mediaplane.CloseRoom:
+		w.withRoom(command.Room, (*room).close)
+		delete(w.rooms, command.Room)
+	case mediaplane.CheckClients:
+		w.withRoom(command.Room, (*room).checkClients)
+	case mediaplane.PutSession:
+		w.withRoom(command.Key.Room, func(r *room) { r.putSession(command) })
+	case mediaplane.RemoveSession:
+		if s := w.findSession(command.Key); s != nil {
+			s.room.removeSession(s)
+		}
+	case mediaplane.QueryStats:
+		if s := w.findSession(command.Key); s != nil {
+			w.config.Emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: s.getStats()})
+		}
+	case mediaplane.Probe:
+		w.engine.SetEgressLimit(command.EgressLimit)
+		reply := w.totals
+		reply.WorkerIndex, reply.Sequence = w.config.Index, command.Sequence
+		reply.Forwarding, reply.EgressDemand = w.engine.Counters, w.engine.GetEgressDemand()
+		w.config.Emit(reply)
+	}
+}
+
+// Close ends every tenure, which frees handshakes in progress.
+func (w *Worker) Close() {
+	for _, r := range w.rooms {
+		r.close()
+	}
+	clear(w.rooms)
+}
+
+func (w *Worker) withRoom(key mediaplane.RoomKey, action func(*room)) {
+	if r := w.rooms[key]; r != nil {
+		action(r)
+	}
+}
+
+func (w *Worker) findSession(key mediaplane.SessionKey) *session {
+	if r := w.rooms[key.Room]; r != nil {
+		if s := r.sessionsByMember[key.MemberID]; s != nil && s.description.Key == key {
+			return s
+		}
+	}
+	return nil
+}
+
+func (w *Worker) send(destination ice.Endpoint, packet []byte) {
+	w.totals.PacketsOut++
+	w.totals.BytesOut += uint64(len(packet))
+	w.config.Send(destination, packet)
+}

@@ -1,0 +1,230 @@
+package ice
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+)
+
+const (
+	// silenceTimeout is the silence on all pairs that means StateLost.
+	silenceTimeout = 5 * time.Second
+	// moveTimeout is the silence on the selected pair after which traffic on
+	// another pair suggests that the client's address has changed.
+	moveTimeout = 200 * time.Millisecond
+	// maxPairs covers a client with several interfaces during an ICE restart.
+	maxPairs = 16
+)
+
+// State is the state of an Agent's newest generation that has passed a check.
+type State uint8
+
+// The states.
+const (
+	StateNew State = iota
+	// StateChecked means that checks have succeeded in both directions.
+	StateChecked
+	// StateNominated means that the client has acknowledged the nomination or sent media.
+	StateNominated
+	// StateLost means that the client has been silent for 5 s.
+	StateLost
+)
+
+// Path is an Agent's externally visible state.
+type Path struct {
+	Generation uint32
+	State      State
+	// Selected is where media goes, if HasSelected. It has answered a check.
+	Selected    Endpoint
+	HasSelected bool
+}
+
+// Listener receives an Agent's output. It must not call back into the Agent.
+type Listener interface {
+	SendSTUN(destination Endpoint, packet []byte)
+	HandlePathChange(path Path)
+	// HandleEndpointRemoval reports that no pair uses endpoint any more.
+	HandleEndpointRemoval(endpoint Endpoint)
+}
+
+// AgentConfig configures an Agent. Agents of one loop may share Random and Codec.
+type AgentConfig struct {
+	Loop     *eventloop.Loop
+	Random   *rand.Rand
+	Codec    *Codec
+	Epoch    profile.Epoch
+	Listener Listener
+}
+
+// Agent is the controlling ICE agent of one session on one node. It starts as
+// a standby, which keeps its best pair alive and nominates nothing.
+type Agent struct {
+	config       AgentConfig
+	timer        *eventloop.Timer
+	isNominating bool
+	generations  []*Generation
+	pairs        []*pair
+	// preferred is the pair that is kept alive and nominated; selected carries media.
+	preferred, selected *pair
+	lastReceiveTime     eventloop.Time
+	path                Path
+}
+
+// NewAgent returns an Agent with no credentials.
+func NewAgent(config AgentConfig) *Agent {
+	a := &Agent{config: config}
+	a.timer = config.Loop.NewTimer(a.update)
+	return a
+}
+
+// Close stops the Agent and reports the removal of its endpoints.
+func (a *Agent) Close() {
+	a.timer.Stop()
+	for len(a.pairs) > 0 {
+		a.removePair(0)
+	}
+}
+
+// SetGenerations replaces the credentials that requests may use. The pairs of
+// a removed generation last until they expire.
+func (a *Agent) SetGenerations(generations []Generation) {
+	previous := a.generations
+	a.generations = make([]*Generation, len(generations))
+	for i, generation := range generations {
+		if index := slices.IndexFunc(previous, func(known *Generation) bool { return known.LocalUsername == generation.LocalUsername }); index >= 0 {
+			a.generations[i] = previous[index]
+		} else {
+			a.generations[i] = new(Generation)
+		}
+		*a.generations[i] = generation
+	}
+	a.update()
+}
+
+// StartNominating makes the Agent an owner's.
+func (a *Agent) StartNominating() {
+	a.isNominating = true
+	a.update()
+}
+
+// CheckNow starts a new check of the best pair, with fast retries. Responses to earlier checks are ignored.
+func (a *Agent) CheckNow() {
+	if a.preferred != nil {
+		a.startCheck(a.preferred, true)
+		a.update()
+	}
+}
+
+// HandleRequest answers the request that the Codec has just decoded, and
+// reports whether it was authentic.
+func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
+	index := slices.IndexFunc(a.generations, func(g *Generation) bool { return g.LocalUsername == string(request.LocalUsername) })
+	if index < 0 {
+		return false
+	}
+	generation := a.generations[index]
+	if generation.RemoteUsername != "" && generation.RemoteUsername != string(request.RemoteUsername) ||
+		!a.config.Codec.Verify(generation.LocalPassword) {
+		return false
+	}
+	a.config.Listener.SendSTUN(source, a.config.Codec.EncodeResponse(request.TransactionID, source.Address, generation.LocalPassword))
+	p := a.getOrAddPair(source, generation)
+	if p.remoteUsername != string(request.RemoteUsername) {
+		p.remoteUsername = string(request.RemoteUsername)
+	}
+	now := a.recordReceipt(p)
+	if best := a.preferred; best != nil && best.endpoint != source && best.generation == generation &&
+		!best.check.isPending && now.Sub(best.lastReceiveTime) >= moveTimeout {
+		a.startCheck(best, false)
+	}
+	a.update()
+	return true
+}
+
+// HandleResponse takes the response that the Codec has just decoded, and
+// reports whether it was authentic and completed a check.
+func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
+	index := slices.IndexFunc(a.pairs, func(p *pair) bool {
+		return p.check.isPending && p.check.id == response.TransactionID && p.endpoint == source
+	})
+	if index < 0 || !a.config.Codec.Verify(a.pairs[index].generation.RemotePassword) {
+		return false
+	}
+	p := a.pairs[index]
+	p.isValid, p.lastResponseTime = true, a.recordReceipt(p)
+	if p.check.isNomination && p == a.preferred {
+		p.isNominated, a.selected = true, p
+	}
+	p.check = check{}
+	a.update()
+	return true
+}
+
+// HandleMedia records an authenticated SRTP or SRTCP packet. Media on a valid
+// pair shows which pair the client uses, even if its acknowledgement was lost.
+func (a *Agent) HandleMedia(source Endpoint) {
+	if a.selected != nil && a.selected.endpoint == source && a.path.State != StateLost {
+		a.recordReceipt(a.selected)
+		return
+	}
+	var newest *pair
+	for _, p := range a.pairs {
+		if p.endpoint == source && p.isValid && (newest == nil || p.generation.Generation > newest.generation.Generation) {
+			newest = p
+		}
+	}
+	if newest == nil {
+		return
+	}
+	now := a.recordReceipt(newest)
+	hasMoved := a.selected == nil || newest == a.preferred || now.Sub(a.selected.lastReceiveTime) >= moveTimeout &&
+		newest.generation.Generation >= a.selected.generation.Generation
+	if a.isNominating && hasMoved {
+		a.selected = newest
+		a.setPreferred(newest)
+	}
+	if hasMoved || a.path.State == StateLost {
+		a.update()
+	}
+}
+
+func (a *Agent) recordReceipt(p *pair) eventloop.Time {
+	now := a.config.Loop.Now()
+	p.lastReceiveTime, a.lastReceiveTime = now, now
+	return now
+}
+
+func (a *Agent) getOrAddPair(source Endpoint, generation *Generation) *pair {
+	evictionIndex := -1
+	for i, p := range a.pairs {
+		if p.endpoint == source && p.generation == generation {
+			return p
+		}
+		if p != a.selected && p != a.preferred && (evictionIndex < 0 || p.lastReceiveTime < a.pairs[evictionIndex].lastReceiveTime) {
+			evictionIndex = i
+		}
+	}
+	p := &pair{endpoint: source, generation: generation}
+	a.pairs = append(a.pairs, p)
+	if len(a.pairs) > maxPairs {
+		a.removePair(evictionIndex)
+	}
+	return p
+}
+
+func (a *Agent) removePair(index int) {
+	removed := a.pairs[index]
+	a.pairs = slices.Delete(a.pairs, index, index+1)
+	if a.preferred == removed {
+		a.preferred = nil
+	}
+	if a.selected == removed {
+		a.selected = nil
+	}
+	if !slices.ContainsFunc(a.pairs, func(p *pair) bool { return p.endpoint == removed.endpoint }) {
+		a.config.Listener.HandleEndpointRemoval(removed.endpoint)
+	}
+}

@@ -1,0 +1,76 @@
+package ice
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// keepaliveInterval refreshes consent and NAT bindings, and tells a standby
+	// that its client is alive. Firefox never refreshes a backup pair itself.
+	keepaliveInterval = 2 * time.Second
+	// urgentRetryInterval applies to the first urgentPeriod of a nomination or
+	// an on-demand check. Each lost one adds this much to a failover gap.
+	urgentRetryInterval = 50 * time.Millisecond
+	urgentPeriod        = time.Second
+	retryInterval       = 250 * time.Millisecond
+	// slowRetryInterval applies once a check has been unanswered for silenceTimeout.
+	slowRetryInterval = time.Second
+	// failureTimeout is the silence, with a check pending, after which another
+	// pair is preferred. Shorter follows an address change sooner, and leaves a
+	// working pair on a long round trip.
+	failureTimeout = 600 * time.Millisecond
+	// consentTimeout removes a pair, as RFC 7675 requires.
+	consentTimeout = 30 * time.Second
+)
+
+// pair is a client address under one generation of credentials. It exists
+// once an authenticated request has come from that address.
+type pair struct {
+	endpoint   Endpoint
+	generation *Generation
+	// remoteUsername is from the request, which can precede the answer.
+	remoteUsername string
+	// isValid means that the client has answered a check.
+	isValid bool
+	// isNominated means that the client has answered a check with USE-CANDIDATE.
+	isNominated      bool
+	lastReceiveTime  eventloop.Time
+	lastResponseTime eventloop.Time
+	check            check
+}
+
+// check is a STUN transaction. The zero value is no transaction.
+type check struct {
+	id                      TransactionID
+	isPending, isNomination bool
+	startTime               eventloop.Time
+	urgentUntil             eventloop.Time
+	nextSendTime            eventloop.Time
+}
+
+func (c *check) getRetryInterval(now eventloop.Time) time.Duration {
+	switch {
+	case now < c.urgentUntil:
+		return urgentRetryInterval
+	case now.Sub(c.startTime) < silenceTimeout:
+		return retryInterval
+	default:
+		return slowRetryInterval
+	}
+}
+
+// canCheck reports whether the answer with the pair's remote password has arrived.
+func (p *pair) canCheck() bool { return p.generation.RemoteUsername == p.remoteUsername }
+
+func (p *pair) isFailing(now eventloop.Time) bool {
+	return p.check.isPending && now.Sub(max(p.check.startTime, p.lastReceiveTime)) >= failureTimeout
+}
+
+func (p *pair) isExpired(now eventloop.Time) bool {
+	// Between the two halves of an ICE restart, Chromium pairs its old ports with the new candidates.
+	isMismatched := p.generation.RemoteUsername != "" && !p.canCheck()
+	return isMismatched || now.Sub(p.lastReceiveTime) >= consentTimeout ||
+		p.check.isPending && now.Sub(p.check.startTime) >= consentTimeout
+}

@@ -1,0 +1,92 @@
+//go:build !portableudp
+
+package udp
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// receiveBatchSize is the datagrams per recvmmsg call. Larger batches save
+// little and push the buffers out of the cache.
+const receiveBatchSize = 64
+
+// messageHeader is the kernel's struct mmsghdr.
+type messageHeader struct {
+	unix.Msghdr
+	size uint32
+}
+
+// rawAddress is a struct sockaddr_in or sockaddr_in6.
+type rawAddress [unix.SizeofSockaddrInet6]byte
+
+func (a *rawAddress) decode() netip.AddrPort {
+	port := binary.BigEndian.Uint16(a[2:])
+	if binary.NativeEndian.Uint16(a[:]) == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(a[4:])), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(a[8:])).Unmap(), port)
+}
+
+func (a *rawAddress) encode(address netip.AddrPort, isIPv6 bool) {
+	*a = rawAddress{}
+	binary.BigEndian.PutUint16(a[2:], address.Port())
+	if isIPv6 {
+		binary.NativeEndian.PutUint16(a[:], unix.AF_INET6)
+		*(*[16]byte)(a[8:]) = address.Addr().As16()
+	} else {
+		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
+		*(*[4]byte)(a[4:]) = address.Addr().As4()
+	}
+}
+
+// transferMessages calls recvmmsg or sendmmsg. The socket never blocks, so the
+// call bypasses the scheduler, which would otherwise hand the processor to
+// another thread during a long batch.
+func transferMessages(call uintptr, socket *Socket, headers []messageHeader) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall6(call, uintptr(socket.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+	return int(count), errno
+}
+
+type receiver struct {
+	headers [receiveBatchSize]messageHeader
+	vectors [receiveBatchSize]unix.Iovec
+	sources [receiveBatchSize]rawAddress
+	buffers [receiveBatchSize][MaxDatagramSize]byte
+}
+
+func (r *receiver) prepareHeader(i int) {
+	r.vectors[i] = unix.Iovec{Base: &r.buffers[i][0], Len: MaxDatagramSize}
+	r.headers[i].Msghdr = unix.Msghdr{Name: &r.sources[i][0], Namelen: uint32(len(r.sources[i])), Iov: &r.vectors[i], Iovlen: 1}
+}
+
+func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
+	if r.headers[0].Iov == nil {
+		for i := range r.headers {
+			r.prepareHeader(i)
+		}
+	}
+	count, errno := transferMessages(unix.SYS_RECVMMSG, socket, r.headers[:])
+	if errno != 0 {
+		return false
+	}
+	for i := range count {
+		r.headers[i].Namelen = uint32(len(r.sources[i]))
+		if !socket.isClosed {
+			socket.handler(r.sources[i].decode(), r.buffers[i][:r.headers[i].size])
+		}
+	}
+	return count == receiveBatchSize
+}
+
+func (s *Socket) getReceiveDropCount() uint64 {
+	var memoryInfo [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(memoryInfo))
+	// A kernel without SO_MEMINFO leaves the counters at 0.
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&memoryInfo)), uintptr(unsafe.Pointer(&size)), 0)
+	return uint64(memoryInfo[unix.SK_MEMINFO_DROPS])
+}

@@ -1,0 +1,120 @@
+//go:build !portableudp
+
+package udp
+
+import (
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxQueuedMessages and queueSize bound one flush. Larger values save few
+	// system calls and push the queue out of the cache.
+	maxQueuedMessages = 128
+	queueSize         = 128 << 10
+	// maxSegments keeps a message of full datagrams under the 64 KiB limit.
+	maxSegments = 31
+)
+
+// message is consecutive datagrams to one destination. All but the last have
+// segmentSize bytes, so the kernel takes them through its stack as one packet.
+type message struct {
+	socket       *Socket
+	destination  netip.AddrPort
+	data         []byte
+	segmentSize  int
+	segmentCount int
+}
+
+func (m *message) canAppend(socket *Socket, destination netip.AddrPort, size int) bool {
+	return m.destination == destination && m.socket == socket && socket.canSegment &&
+		size > 0 && size <= m.segmentSize && len(m.data) == m.segmentCount*m.segmentSize && m.segmentCount < maxSegments
+}
+
+// segmentControl is a control message of type UDP_SEGMENT.
+type segmentControl struct {
+	unix.Cmsghdr
+	segmentSize uint16
+}
+
+type sendQueue struct {
+	messageCount int
+	byteCount    int
+	messages     [maxQueuedMessages]message
+	headers      [maxQueuedMessages]messageHeader
+	vectors      [maxQueuedMessages]unix.Iovec
+	destinations [maxQueuedMessages]rawAddress
+	controls     [maxQueuedMessages]segmentControl
+	data         [queueSize]byte
+}
+
+func (s *Socket) enableOffloads() error {
+	_, err := unix.GetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
+	s.canSegment = err == nil
+	return nil
+}
+
+func (q *sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byte) {
+	if q.messageCount == maxQueuedMessages || q.byteCount+len(packet) > queueSize {
+		q.flush()
+	}
+	if q.messageCount == 0 || !q.messages[q.messageCount-1].canAppend(socket, destination, len(packet)) {
+		q.messages[q.messageCount] = message{socket: socket, destination: destination, data: q.data[q.byteCount:q.byteCount], segmentSize: len(packet)}
+		q.messageCount++
+	}
+	last := &q.messages[q.messageCount-1]
+	last.data = append(last.data, packet...)
+	last.segmentCount++
+	q.byteCount += len(packet)
+}
+
+func (q *sendQueue) flush() {
+	for i := range q.messageCount {
+		q.prepareHeader(i)
+	}
+	for start := 0; start < q.messageCount; {
+		socket, end := q.messages[start].socket, start+1
+		for end < q.messageCount && q.messages[end].socket == socket {
+			end++
+		}
+		if sentCount, errno := transferMessages(unix.SYS_SENDMMSG, socket, q.headers[start:end]); errno == 0 {
+			start += sentCount
+		} else {
+			q.messages[start].handleError(errno)
+			start++
+		}
+	}
+	q.messageCount, q.byteCount = 0, 0
+}
+
+func (q *sendQueue) prepareHeader(i int) {
+	m, header := &q.messages[i], &q.headers[i]
+	q.destinations[i].encode(m.destination, m.socket.isIPv6())
+	q.vectors[i].Base = unsafe.SliceData(m.data)
+	q.vectors[i].SetLen(len(m.data))
+	header.Msghdr = unix.Msghdr{Name: &q.destinations[i][0], Namelen: uint32(len(q.destinations[i])), Iov: &q.vectors[i], Iovlen: 1}
+	if m.segmentCount > 1 {
+		control := &q.controls[i]
+		control.Level, control.Type, control.segmentSize = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(m.segmentSize)
+		control.SetLen(unix.CmsgLen(2))
+		header.Control = (*byte)(unsafe.Pointer(control))
+		header.SetControllen(unix.CmsgSpace(2))
+	}
+}
+
+// handleError resends a message's datagrams one by one if only the segmentation
+// was refused: by a device without checksum offload (EIO), or on a route whose
+// MTU needs fragmentation (EINVAL, EMSGSIZE).
+func (m *message) handleError(errno unix.Errno) {
+	if m.segmentCount == 1 || errno != unix.EIO && errno != unix.EINVAL && errno != unix.EMSGSIZE {
+		m.socket.sendDropCount += uint64(m.segmentCount)
+		return
+	}
+	m.socket.canSegment = m.socket.canSegment && errno != unix.EIO
+	for packet := range slices.Chunk(m.data, m.segmentSize) {
+		m.socket.sendUnbatched(m.destination, packet)
+	}
+}
