@@ -77,14 +77,15 @@ func (l *Link) Close() {
 
 func (l *Link) getElapsed() time.Duration { return l.config.Loop.Now().Sub(l.config.Start) }
 
-// Send copies a UDP payload into the link. address is the remote end.
-func (l *Link) Send(address netip.AddrPort, packet []byte) {
+// Send copies a UDP payload into the link. address is the remote end, and
+// extraDelay is the queueing delay of another hop.
+func (l *Link) Send(address netip.AddrPort, packet []byte, extraDelay time.Duration) {
 	parameters, random := &l.config.Link, l.config.Random
 	departure, isAdmitted := l.bottleneck.admitPacket(l.getElapsed(), GetIPPacketSize(address, len(packet)))
 	if !isAdmitted || l.loss.drawLoss(random) {
 		return
 	}
-	l.lastArrival = max(l.lastArrival, departure+l.drawDelay())
+	l.lastArrival = max(l.lastArrival, departure+l.drawDelay()+extraDelay)
 	arrival, queue := l.config.Start.Add(l.lastArrival), &l.ordered
 	if parameters.Reorder > 0 && random.Float64() < parameters.Reorder {
 		arrival, queue = arrival.Add(reorderDelay), &l.reordered

@@ -17,12 +17,15 @@ import (
 // Limits on a scenario file.
 const (
 	maxFileBytes = 16 << 20
-	maxProcesses = 10_000
+
 	maxRoomSize  = 10_000
 	maxNameBytes = 64
 	// minPeriod bounds everything that repeats, and so the size of a Plan.
 	minPeriod = 100 * time.Millisecond
 )
+
+// MaxProcesses bounds the number of processes of each role.
+const MaxProcesses = 10_000
 
 const defaultGatewayCount = 2
 
@@ -93,7 +96,7 @@ func Parse(data []byte, directory string) (*Scenario, error) {
 }
 
 func (c *Cluster) read(v value) {
-	readCount := newIntegerReader(1, maxProcesses)
+	readCount := newIntegerReader(1, MaxProcesses)
 	present := v.readFields(fields{
 		"sfu_nodes":             assign(&c.SFUNodes, readCount),
 		"gateways":              assign(&c.Gateways, readCount),

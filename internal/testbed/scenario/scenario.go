@@ -187,3 +187,8 @@ func (s *Scenario) ScaleRooms(factor float64) {
 		group.Count = max(1, int(min(math.Round(float64(group.Count)*factor), MaxParticipants)))
 	}
 }
+
+// EndsProcess reports whether recovery from the action starts a new process.
+func (a Action) EndsProcess() bool {
+	return a == ActionKill || a == ActionCrash || a == ActionWipe || a == ActionRollback || a == ActionDrain
+}
