@@ -77,9 +77,11 @@ func (l *Link) Close() {
 
 func (l *Link) getElapsed() time.Duration { return l.config.Loop.Now().Sub(l.config.Start) }
 
-// Send copies a UDP payload into the link. address is the remote end, and
-// extraDelay is the queueing delay of another hop.
-func (l *Link) Send(address netip.AddrPort, packet []byte, extraDelay time.Duration) {
+// Send copies a UDP payload into the link. address is the remote end.
+func (l *Link) Send(address netip.AddrPort, packet []byte) { l.SendDelayed(address, packet, 0) }
+
+// SendDelayed is Send with the extra queueing delay of another hop.
+func (l *Link) SendDelayed(address netip.AddrPort, packet []byte, extraDelay time.Duration) {
 	parameters, random := &l.config.Link, l.config.Random
 	departure, isAdmitted := l.bottleneck.admitPacket(l.getElapsed(), GetIPPacketSize(address, len(packet)))
 	if !isAdmitted || l.loss.drawLoss(random) {

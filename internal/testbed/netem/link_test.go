@@ -42,7 +42,7 @@ func (l *testLink) sendPackets(count int, interval time.Duration) {
 	for range count {
 		binary.BigEndian.PutUint32(l.packet, l.sentCount)
 		l.sentCount++
-		l.Send(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 1), l.packet, 0)
+		l.Send(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 1), l.packet)
 		l.loop.RunFor(interval)
 	}
 }

@@ -103,6 +103,8 @@ const (
 	StreamLinks
 	// StreamServers drives simulated servers and their network.
 	StreamServers
+	// StreamSearch draws random fault schedules.
+	StreamSearch
 )
 
 // NewRandom returns the generator with the given index within a stream of the seed.
