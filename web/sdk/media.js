@@ -44,8 +44,8 @@ export class MediaSupervisor {
   }
 
   /** @param {ServerMessage} message */
-  handleMessage({ offer, takeover, revoke, encodings, rejoin }) {
-    this.#watchdog?.handleSignalling(performance.now());
+  handleMessage({ offer, takeover, revoke, encodings, rejoin, heartbeat }) {
+    this.#watchdog?.handleSignalling(performance.now(), heartbeat?.ownerAlive ?? false);
     if (offer) this.#handleOffer(offer);
     if (takeover) this.#session?.handleTakeover(takeover.epoch);
     if (revoke) this.#session?.handleRevoke(revoke.epoch);

@@ -66,7 +66,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {{dominant: number, active: number[] | null}} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]
- * @property {{rosterVersion: number}} [heartbeat]
+ * @property {{rosterVersion: number, ownerAlive?: boolean}} [heartbeat]
  * @property {ServerError} [error]
  */
 

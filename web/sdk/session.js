@@ -1,6 +1,7 @@
 /** @import { Answer, Encodings, Offer, Source, StandbyOffer, VideoSource } from './protocol.js' */
 import { computeEncodings } from './encodings.js';
 import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX, UPLINK_INDEXES } from './protocol.js';
+import { acceptAudioNack, markPausedLayers } from './sdp.js';
 
 /**
  * @typedef {object} SessionHandler
@@ -106,19 +107,13 @@ export class MediaSession {
   /** @param {Offer} offer */
   async #applyOffer(offer) {
     const isFirstOffer = !this.#offer;
-    await this.connection.setRemoteDescription({ type: 'offer', sdp: offer.sdp });
-    const transceivers = this.connection.getTransceivers();
-    if (isFirstOffer) {
-      for (const index of Object.values(UPLINK_INDEXES)) transceivers[index].direction = 'sendonly';
-    }
-    await this.connection.setLocalDescription();
-    this.#answerSdp = this.connection.localDescription?.sdp ?? '';
+    this.#answerSdp = await this.#negotiate(offer.sdp);
     this.#offer = offer;
     this.#standby = offer.standby;
     this.#appliedEpoch = offer.epoch;
     if (!isFirstOffer) return;
 
-    const receivers = transceivers.map((transceiver) => transceiver.receiver);
+    const receivers = this.connection.getReceivers();
     this.#handler.handleReceivers(
       receivers.slice(FIRST_AUDIO_SLOT_INDEX, FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT),
       receivers.slice(FIRST_VIDEO_SLOT_INDEX),
@@ -138,10 +133,24 @@ export class MediaSession {
     const hasMoved = standby && (standby.epoch === this.#announcedEpoch || standby.addresses.includes(this.#selectedAddress));
     const offer = hasMoved ? standby : this.#offer;
     if (!offer || offer.epoch === this.#appliedEpoch) return;
-    await this.connection.setRemoteDescription({ type: 'offer', sdp: offer.sdp });
-    await this.connection.setLocalDescription();
+    await this.#negotiate(offer.sdp);
     this.#appliedEpoch = offer.epoch;
     if (hasMoved) this.#handler.handleTakeover(offer.epoch);
+  }
+
+  /**
+   * Applies an offer and returns the answer.
+   * @param {string} offerSdp
+   */
+  async #negotiate(offerSdp) {
+    const { connection } = this;
+    const senders = connection.getSenders();
+    const sdp = markPausedLayers(offerSdp, (mediaIndex, rid) => senders[mediaIndex]?.getParameters().encodings[Number(rid)]?.active ?? true);
+    await connection.setRemoteDescription({ type: 'offer', sdp });
+    for (const transceiver of connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX)) transceiver.direction = 'sendonly';
+    const answerSdp = acceptAudioNack((await connection.createAnswer()).sdp ?? '');
+    await connection.setLocalDescription({ type: 'answer', sdp: answerSdp });
+    return answerSdp;
   }
 
   async #configureSenders() {

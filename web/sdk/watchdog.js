@@ -30,6 +30,8 @@ export class Watchdog {
   #hasProbed = false;
   /** When the first gateway message after this silence's probe arrived. */
   #replyTime = Infinity;
+  /** The gateway has confirmed, during this silence, that the room's owner runs. */
+  #isOwnerAlive = false;
 
   /**
    * @param {number} now
@@ -40,9 +42,14 @@ export class Watchdog {
     this.#sendProbe = sendProbe;
   }
 
-  /** @param {number} now */
-  handleSignalling(now) {
-    if (this.#hasProbed) this.#replyTime = Math.min(this.#replyTime, now);
+  /**
+   * @param {number} now
+   * @param {boolean} isOwnerAlive The message is a Heartbeat that vouches for the room's owner.
+   */
+  handleSignalling(now, isOwnerAlive) {
+    if (!this.#hasProbed) return;
+    this.#replyTime = Math.min(this.#replyTime, now);
+    this.#isOwnerAlive ||= isOwnerAlive;
   }
 
   /**
@@ -57,7 +64,7 @@ export class Watchdog {
     const silenceMs = now - this.#lastMediaTime;
     if (!this.#hasConnected) return silenceMs >= CONNECT_TIMEOUT_MS ? 'connect-failure' : undefined;
 
-    const timeoutMs = this.#recentMediaTimes.length >= MIN_BUSY_SAMPLE_COUNT ? BUSY_TIMEOUT_MS : IDLE_TIMEOUT_MS;
+    const timeoutMs = this.#recentMediaTimes.length >= MIN_BUSY_SAMPLE_COUNT && !this.#isOwnerAlive ? BUSY_TIMEOUT_MS : IDLE_TIMEOUT_MS;
     if (!this.#hasProbed && silenceMs >= timeoutMs - PROBE_LEAD_MS) {
       this.#hasProbed = true;
       this.#sendProbe();
@@ -71,7 +78,7 @@ export class Watchdog {
     this.#hasConnected = true;
     this.#lastMediaTime = now;
     this.#recentMediaTimes = [...this.#recentMediaTimes.filter((time) => now - time < BUSY_WINDOW_MS), now];
-    this.#hasProbed = false;
+    this.#hasProbed = this.#isOwnerAlive = false;
     this.#replyTime = Infinity;
   }
 }

@@ -1,0 +1,83 @@
+/** @import { TestContext } from 'node:test' */
+/** @import { Browser } from 'puppeteer-core' */
+/** @import { ClientOptions } from './client.js' */
+/** @import { Cluster } from './cluster.js' */
+import assert from 'node:assert/strict';
+import { Client } from './client.js';
+
+/** Promise 3. */
+const MAX_AUDIO_GAP_MS = 1000;
+const MAX_VIDEO_GAP_MS = 3000;
+
+/** The clients of one room. */
+export class Call {
+  room = 'standup';
+  /** @type {Client[]} */
+  clients = [];
+
+  /** @param {Cluster} cluster */
+  constructor(cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * @param {Browser} browser
+   * @param {string} identity
+   * @param {ClientOptions} [options]
+   */
+  async addClient(browser, identity, options) {
+    const client = await Client.open(browser, identity, this.cluster.getMeetingLink(this.room, identity), options);
+    this.clients.push(client);
+    return client.join();
+  }
+
+  /** @param {Client} receiver */
+  getRemoteTiles(receiver) {
+    return this.clients.filter((client) => client !== receiver).map(({ identity }) => `${identity}/camera`);
+  }
+
+  /** Waits until every client sees and hears every other. */
+  async waitForMedia() {
+    await Promise.all(this.clients.flatMap((client) => [
+      client.waitForAudio(this.clients.length - 1),
+      ...this.getRemoteTiles(client).map((tile) => client.waitForVideo(tile)),
+    ]));
+  }
+
+  /**
+   * Fails the room's owner once every client is protected, and returns each client's gaps.
+   * @param {'SIGKILL' | 'SIGSTOP'} signal
+   */
+  async failOwner(signal) {
+    const owner = await this.cluster.waitUntilProtected(this.room, this.clients.length);
+    const faultTime = this.cluster.failProcess(owner, signal);
+    return Promise.all(this.clients.map(async (client) => ({
+      identity: client.identity,
+      ...(await client.measureGaps(faultTime, this.getRemoteTiles(client))),
+    })));
+  }
+
+  /**
+   * Fails the owner, and asserts that every client moves to the standby within promise 3's limits.
+   * @param {TestContext} context
+   * @param {'SIGKILL' | 'SIGSTOP'} signal
+   */
+  async assertTakeover(context, signal) {
+    for (const { identity, audioMs, videoMs } of await this.failOwner(signal)) {
+      const summary = `${signal}: ${identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms`;
+      context.diagnostic(summary);
+      assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoMs <= MAX_VIDEO_GAP_MS, summary);
+    }
+    await this.waitForMedia();
+    await this.assertUninterrupted();
+  }
+
+  /** Asserts that no client has rejoined or had an error. */
+  async assertUninterrupted() {
+    for (const client of this.clients) {
+      assert.deepEqual([...client.pageErrors, ...(await client.getEvents('error'))], [], `errors of ${client.identity}`);
+      const connectionCount = await client.page.evaluate(() => probe.connections.length);
+      assert.equal(connectionCount, 1, `${client.identity} rejoined: ${await client.getEvents('reconnecting')}`);
+    }
+  }
+}

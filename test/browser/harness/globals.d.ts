@@ -1,0 +1,2 @@
+/** Exists inside the page only. */
+declare var probe: import('./probe.js').Probe;

@@ -1,0 +1,112 @@
+// Code that runs inside the page. Puppeteer serializes these functions, so they refer to no module.
+
+/**
+ * @typedef {object} ProbeSettings
+ * @property {{height: number, frameRate: number}} camera
+ * @property {Record<string, string>} addresses The relay's address for each server's.
+ * @property {number} signallingDelayMs Added to each WebSocket message, in each direction.
+ */
+
+/**
+ * @typedef {object} Probe
+ * @property {RTCPeerConnection[]} connections
+ * @property {WebSocket[]} sockets
+ * @property {any} room The meeting page's Room.
+ * @property {{time: number, name: string, detail: string}[]} events The room's events.
+ * @property {Record<string, Frame[]>} frames The presented frames of each remote tile, by "identity/source".
+ * @property {Record<number, number>} firstAudioTimes When each audio SSRC was first played.
+ */
+
+/** @typedef {{time: number, height: number, ssrc: number}} Frame */
+
+/**
+ * Runs before the page's scripts. It routes media through the relay, and makes the fake devices usable.
+ * @param {ProbeSettings} settings
+ */
+export function installProbe({ camera, addresses, signallingDelayMs }) {
+  window.probe = /** @type {Probe} */ (/** @type {unknown} */ ({ connections: [], sockets: [], events: [], frames: {}, firstAudioTimes: {} }));
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    /** @param {RTCConfiguration} [configuration] */
+    constructor(configuration) {
+      super(configuration);
+      probe.connections.push(this);
+    }
+  };
+
+  /** @param {string} text */
+  const rewriteAddresses = (text) =>
+    text.replace(/(127\.0\.0\.1)([ :])(\d+)/g, (match, ip, separator, port) => addresses[`${ip}:${port}`]?.replace(':', separator) ?? match);
+  /** @param {() => void} action */
+  const runAfterDelay = (action) => (signallingDelayMs ? setTimeout(action, signallingDelayMs) : action());
+  window.WebSocket = class extends WebSocket {
+    /** @param {string | URL} url */
+    constructor(url) {
+      super(url);
+      probe.sockets.push(this);
+      this.addEventListener('message', (event) => {
+        if (!event.isTrusted) return;
+        event.stopImmediatePropagation();
+        const data = typeof event.data === 'string' ? rewriteAddresses(event.data) : event.data;
+        runAfterDelay(() => this.dispatchEvent(new MessageEvent('message', { data })));
+      });
+    }
+
+    /**
+     * @override
+     * @param {string} data
+     */
+    send(data) {
+      runAfterDelay(() => super.send(data));
+    }
+  };
+
+  // Audio processing would remove the fake microphone's steady sound as noise or echo.
+  const getUserMedia = navigator.mediaDevices?.getUserMedia.bind(navigator.mediaDevices);
+  MediaDevices.prototype.getUserMedia = (/** @type {MediaStreamConstraints} */ { audio, video }) =>
+    getUserMedia({
+      audio: audio && { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
+      video: video && { ...camera, width: (camera.height * 16) / 9 },
+    });
+}
+
+/** Records the meeting page's room events. */
+export async function recordRoomEvents() {
+  const { room } = await import(String('/meeting/main.js'));
+  const emit = room.emit.bind(room);
+  probe.room = room;
+  room.emit = (/** @type {string} */ name, /** @type {any[]} */ ...values) => {
+    const detail = values.map((value) => value?.identity ?? value?.message ?? value?.text ?? value?.memberId ?? (Array.isArray(value) ? value.length : value));
+    probe.events.push({ time: Date.now(), name, detail: detail.join(' ') });
+    emit(name, ...values);
+  };
+}
+
+/** Records every frame that a remote tile presents, and the first playout of each audio SSRC. */
+export function recordPlayback() {
+  const getReceivers = () => probe.connections.flatMap((connection) => (connection.signalingState === 'closed' ? [] : connection.getReceivers()));
+  const observedVideos = new WeakSet();
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {Frame[]} frames
+   */
+  const recordFrames = (video, frames) =>
+    video.requestVideoFrameCallback((_, { height }) => {
+      const track = /** @type {MediaStream | null} */ (video.srcObject)?.getVideoTracks()[0];
+      const receiver = getReceivers().find((candidate) => candidate.track === track);
+      if (receiver) frames.push({ time: Date.now(), height, ssrc: receiver.getSynchronizationSources()[0]?.source ?? 0 });
+      recordFrames(video, frames);
+    });
+
+  setInterval(() => {
+    for (const receiver of getReceivers().filter(({ track }) => track.kind === 'audio')) {
+      for (const { source } of receiver.getSynchronizationSources()) probe.firstAudioTimes[source] ??= Date.now();
+    }
+    for (const video of document.querySelectorAll('video')) {
+      const { identity, source } = video.parentElement?.dataset ?? {};
+      if (!identity || observedVideos.has(video)) continue;
+      observedVideos.add(video);
+      recordFrames(video, (probe.frames[`${identity}/${source}`] ??= []));
+    }
+  }, 20);
+}

@@ -1,0 +1,25 @@
+// The two edits that Chromium needs in the session descriptions.
+
+/**
+ * Marks the inactive simulcast layers as paused in an offer. Chromium resets each encoding's
+ * `active` from the descriptions, so an unmarked layer would restart, with a keyframe, at each offer.
+ * @param {string} offerSdp
+ * @param {(mediaIndex: number, rid: string) => boolean} isActive
+ */
+export function markPausedLayers(offerSdp, isActive) {
+  const [session, ...sections] = offerSdp.split(/^(?=m=)/m);
+  const markSection = (/** @type {string} */ section, /** @type {number} */ mediaIndex) =>
+    section.replace(/(?<=^a=simulcast:recv )\S+/m, (rids) =>
+      rids.split(';').map((rid) => (isActive(mediaIndex, rid) ? rid : `~${rid}`)).join(';'));
+  return session + sections.map(markSection).join('');
+}
+
+/**
+ * Accepts audio NACK in an answer. Chromium implements it but omits it from its answers. Firefox
+ * does not implement it, and is told apart by its lack of audio RED.
+ * @param {string} answerSdp
+ */
+export function acceptAudioNack(answerSdp) {
+  if (!answerSdp.includes(' red/48000') || answerSdp.includes('a=rtcp-fb:111 nack')) return answerSdp;
+  return answerSdp.replaceAll('a=rtcp-fb:111 transport-cc\r\n', '$&a=rtcp-fb:111 nack\r\n');
+}
