@@ -1,0 +1,170 @@
+// Package allocator divides a receiver's video budget among its tiles.
+package allocator
+
+import "github.com/curvato/steadycall/internal/media/bwe"
+
+// Limits of a source's structure.
+const (
+	LayerCount    = 3
+	TemporalCount = 3
+)
+
+// Costs is the bitrate of each layer up to and including each temporal layer.
+// A layer that the source does not send costs 0.
+type Costs [LayerCount][TemporalCount]bwe.Bitrate
+
+// Target is what a tile should receive.
+type Target struct {
+	// Layer is the simulcast or spatial layer, or -1 for no video.
+	Layer    int
+	Temporal int
+}
+
+// Paused is the Target of a tile with no video.
+var Paused = Target{Layer: -1}
+
+// Tile is one input and output of Allocate.
+type Tile struct {
+	Costs *Costs
+	// MaxLayer is the highest layer that the receiver can use.
+	MaxLayer int
+	// CanUpgrade permits a layer above the previous target.
+	CanUpgrade bool
+	// IsLarge marks a screen share or main tile, which is served in full before the others improve.
+	IsLarge bool
+	// Target holds the previous target on input, and the new one on output.
+	Target Target
+
+	previousLayer int
+	baseLayer     int
+}
+
+// Budget is the bitrate for video.
+type Budget struct {
+	// Current is what may be spent now.
+	Current bwe.Bitrate
+	// Upgrade is the lower limit within which a new layer must fit. The gap is
+	// the hysteresis: a wider one means fewer keyframes and lower quality.
+	Upgrade bwe.Bitrate
+}
+
+// Allocate sets the Target of each tile, given in priority order, and returns
+// the total cost. Frame rate and resolution fall before a tile is paused, and a
+// tile keeps its layer, at half its frame rate, before it needs a keyframe.
+func Allocate(tiles []Tile, budget Budget) bwe.Bitrate {
+	state := allocation{budget: budget}
+	for index := range tiles {
+		state.admitTile(&tiles[index])
+	}
+	for index := range tiles {
+		state.raiseFrameRate(&tiles[index], 1)
+	}
+	for index := range tiles {
+		state.restoreLayer(&tiles[index])
+	}
+	for index := range tiles {
+		state.raiseFrameRate(&tiles[index], TemporalCount-1)
+	}
+	for index := range tiles {
+		if tiles[index].IsLarge {
+			state.upgradeLayer(&tiles[index], LayerCount-1)
+		}
+	}
+	for layer := 1; layer < LayerCount; layer++ {
+		for index := range tiles {
+			state.upgradeLayer(&tiles[index], layer)
+		}
+	}
+	return state.total
+}
+
+// GetDemand returns the cost of the tile at its best usable layer.
+func (t *Tile) GetDemand() bwe.Bitrate {
+	var demand bwe.Bitrate
+	for layer := range LayerCount {
+		if cost := t.Costs[layer][TemporalCount-1]; cost > 0 && (layer <= t.MaxLayer || demand == 0) {
+			demand = cost
+		}
+	}
+	return demand
+}
+
+func (t *Tile) getCost(target Target) bwe.Bitrate {
+	if target.Layer < 0 {
+		return 0
+	}
+	return t.Costs[target.Layer][target.Temporal]
+}
+
+type allocation struct {
+	budget Budget
+	total  bwe.Bitrate
+	// reserved is what the admitted tiles need at a frame rate that survives loss.
+	reserved bwe.Bitrate
+}
+
+// admitTile gives the tile its lowest layer at the lowest frame rate, if that fits.
+func (a *allocation) admitTile(tile *Tile) {
+	tile.previousLayer, tile.Target = tile.Target.Layer, Paused
+	tile.baseLayer = 0
+	for tile.baseLayer < LayerCount && tile.Costs[tile.baseLayer][TemporalCount-1] == 0 {
+		tile.baseLayer++
+	}
+	if tile.baseLayer == LayerCount {
+		return
+	}
+	costs := &tile.Costs[tile.baseLayer]
+	required, limit := costs[1], a.budget.Current
+	switch {
+	case a.reserved == 0:
+		required = costs[0]
+	case tile.previousLayer < 0:
+		limit = a.budget.Current.Scale(0.95)
+	default:
+		limit = a.budget.Current.Scale(1.1)
+	}
+	if a.reserved+required <= limit && a.setTarget(tile, Target{Layer: tile.baseLayer}, a.budget.Current) {
+		a.reserved += costs[1]
+	}
+}
+
+func (a *allocation) raiseFrameRate(tile *Tile, temporal int) {
+	if tile.Target.Layer >= 0 && tile.Target.Temporal < temporal {
+		a.setTarget(tile, Target{tile.Target.Layer, temporal}, a.budget.Current)
+	}
+}
+
+// restoreLayer keeps the previous layer or, since a downgrade needs a keyframe
+// anyway, takes the best one below it.
+func (a *allocation) restoreLayer(tile *Tile) {
+	if tile.Target.Layer < 0 {
+		return
+	}
+	for layer := min(tile.previousLayer, tile.MaxLayer); layer > tile.baseLayer; layer-- {
+		if a.setTarget(tile, Target{layer, 1}, a.budget.Current) {
+			return
+		}
+	}
+}
+
+// upgradeLayer moves the tile to the best layer up to maxLayer that fits.
+func (a *allocation) upgradeLayer(tile *Tile, maxLayer int) {
+	if tile.Target.Layer < 0 || !tile.CanUpgrade {
+		return
+	}
+	for layer := min(maxLayer, tile.MaxLayer); layer > tile.Target.Layer; layer-- {
+		if a.setTarget(tile, Target{layer, TemporalCount - 1}, a.budget.Upgrade) ||
+			a.setTarget(tile, Target{layer, 1}, a.budget.Upgrade.Scale(0.9)) {
+			return
+		}
+	}
+}
+
+func (a *allocation) setTarget(tile *Tile, target Target, limit bwe.Bitrate) bool {
+	total := a.total - tile.getCost(tile.Target) + tile.getCost(target)
+	if tile.Costs[target.Layer][TemporalCount-1] == 0 || total > limit {
+		return false
+	}
+	a.total, tile.Target = total, target
+	return true
+}

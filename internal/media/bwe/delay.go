@@ -1,0 +1,71 @@
+package bwe
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	delayBinDuration = 500 * time.Millisecond
+	// delayBinCount gives the baseline a memory of 10 s. A longer one follows
+	// clock drift and route changes more slowly; a shorter one mistakes a
+	// standing queue for the path's own delay.
+	delayBinCount = 20
+	unknownDelay  = time.Duration(math.MaxInt64)
+)
+
+// delayBaseline learns the one-way delay and the jitter of a path with an empty queue.
+type delayBaseline struct {
+	bins [delayBinCount]delayBin
+	// binIndex counts bins from the first arrival.
+	binIndex int
+	binEnd   time.Duration
+	// minimum includes the unknown offset between the two clocks.
+	minimum time.Duration
+	// margin is the delay above minimum that jitter alone explains.
+	margin time.Duration
+}
+
+type delayBin struct {
+	minimum time.Duration
+	sum     time.Duration
+	count   int
+}
+
+// addDelay records the one-way delay of a packet, less its serialization time.
+func (d *delayBaseline) addDelay(arrivalTime, delay time.Duration) {
+	bin := &d.bins[d.binIndex%delayBinCount]
+	if d.margin == 0 {
+		d.minimum, d.margin, d.binEnd = delay, 20*time.Millisecond, arrivalTime+delayBinDuration
+	} else if arrivalTime >= d.binEnd {
+		d.binIndex++
+		d.binEnd = arrivalTime + delayBinDuration
+		bin = &d.bins[d.binIndex%delayBinCount]
+		*bin = delayBin{}
+		d.recompute()
+	}
+	if bin.count == 0 || delay < bin.minimum {
+		bin.minimum = delay
+	}
+	bin.sum += delay - bin.minimum
+	bin.count++
+	d.minimum = min(d.minimum, delay)
+}
+
+// recompute takes the jitter from the calmest bin, which our own bursts disturb least.
+func (d *delayBaseline) recompute() {
+	d.minimum = unknownDelay
+	jitter := 10 * time.Millisecond
+	hasJitter := false
+	for _, bin := range d.bins {
+		if bin.count > 0 {
+			d.minimum = min(d.minimum, bin.minimum)
+		}
+		if bin.count >= 15 {
+			if mean := bin.sum / time.Duration(bin.count); !hasJitter || mean < jitter {
+				jitter, hasJitter = mean, true
+			}
+		}
+	}
+	d.margin = min(2*jitter+5*time.Millisecond, 100*time.Millisecond)
+}

@@ -1,0 +1,68 @@
+package bwe
+
+import (
+	"math"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// lossMemory is the number of packets over which background loss is averaged.
+	lossMemory = 800
+	// maxBackgroundLoss keeps a policer's drops from being learned as background.
+	maxBackgroundLoss = 0.15
+	maxExcessWindow   = time.Second
+)
+
+// lossModel separates a link's random loss from the loss that overload causes
+// where no queue shows it: at a policer or a very short buffer.
+type lossModel struct {
+	background  float64
+	sampleCount int
+
+	windowStart    eventloop.Time
+	windowEnd      eventloop.Time
+	packetCount    int
+	lostCount      int
+	deliveredBytes int
+}
+
+// addPacket records the outcome of a packet that met no long queue.
+func (l *lossModel) addPacket(result *PacketResult) {
+	if l.packetCount == 0 {
+		l.windowStart = result.SendTime
+	}
+	l.windowEnd = result.SendTime
+	l.packetCount++
+	if result.IsReceived {
+		l.deliveredBytes += result.Size
+	} else {
+		l.lostCount++
+	}
+}
+
+// pollExcess returns the delivered rate if the window's loss is too high to be
+// background. Otherwise it learns from a window that has ended.
+func (l *lossModel) pollExcess() (delivered Bitrate, isExcessive bool) {
+	span := l.windowEnd.Sub(l.windowStart)
+	if l.packetCount == 0 || span < maxExcessWindow/5 {
+		return 0, false
+	}
+	// Bursts make the variance of the count about three times its mean.
+	expected := max(l.background, 0.02, 0.1*(1-float64(l.sampleCount)/lossMemory)) * float64(l.packetCount)
+	isExcessive = float64(l.lostCount) > expected+4*math.Sqrt(3*expected)+4
+	if !isExcessive && span < maxExcessWindow {
+		return 0, false
+	}
+	if !isExcessive {
+		l.sampleCount = min(l.sampleCount+l.packetCount, max(lossMemory, l.packetCount))
+		l.background += (float64(l.lostCount) - l.background*float64(l.packetCount)) / float64(l.sampleCount)
+		l.background = min(l.background, maxBackgroundLoss)
+	}
+	delivered = ComputeBitrate(l.deliveredBytes, span).Scale(1 / (1 - l.background))
+	l.discardWindow()
+	return delivered, isExcessive
+}
+
+func (l *lossModel) discardWindow() { l.packetCount, l.lostCount, l.deliveredBytes = 0, 0, 0 }

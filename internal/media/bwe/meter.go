@@ -1,0 +1,118 @@
+package bwe
+
+import "time"
+
+const (
+	// arrivalCount bounds the packets that one sample spans.
+	arrivalCount = 128
+	// maxSampleSpan trades the noise of a sample against the time to follow a change.
+	maxSampleSpan = 160 * time.Millisecond
+	minSampleSpan = 30 * time.Millisecond
+)
+
+// Meter measures a bottleneck from the packets that waited in its queue.
+//
+// A packet waited if it reached the bottleneck, by its send time plus the
+// path's base delay, before the previous packet left. While packets wait the
+// link is busy, so their arrival rate is its capacity, whether the queue comes
+// from a keyframe, a probe or a collapse, and whatever the random loss.
+type Meter struct {
+	baseline delayBaseline
+	arrivals [arrivalCount]arrival
+	count    int
+	// runLength is the number of consecutive latest packets that waited.
+	runLength  int
+	queueDelay time.Duration
+}
+
+type arrival struct {
+	sendTime    time.Duration
+	arrivalTime time.Duration
+	size        int32
+	// lostBytes were sent between the previous arrival and this one.
+	lostBytes int32
+}
+
+// Sample is one measurement of a busy link.
+type Sample struct {
+	Capacity Bitrate
+	// SendRate is the rate at which the same packets were sent.
+	SendRate Bitrate
+	Span     time.Duration
+}
+
+// AddArrival records a packet. capacity is the current belief, and lostBytes
+// were sent since the previous arrival and are missing. If the packet ends a
+// run of waiting packets, AddArrival returns the run's Sample.
+func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes int, capacity Bitrate) (sample Sample, isValid bool) {
+	previous := m.getArrival(0)
+	if m.count > 0 && (arrivalTime < previous.arrivalTime || sendTime < previous.sendTime) {
+		return Sample{}, false // Reordered packets say nothing about the queue.
+	}
+	delay := arrivalTime - sendTime
+	// Only a small packet's delay is free of serialization time.
+	m.baseline.addDelay(arrivalTime, delay-min(capacity.GetDuration(size)/2, 2*time.Millisecond))
+	m.queueDelay = max(delay-capacity.GetDuration(size)-m.baseline.minimum, 0)
+	if m.count > 0 && previous.arrivalTime-sendTime-m.baseline.minimum > m.baseline.margin {
+		m.runLength++
+	} else {
+		sample, isValid = m.GetSample()
+		m.runLength = 0
+	}
+	m.count++
+	*m.getArrival(0) = arrival{sendTime, arrivalTime, int32(size), int32(lostBytes)}
+	return sample, isValid
+}
+
+// GetQueueDelay returns the time that the latest packet spent queued, jitter included.
+func (m *Meter) GetQueueDelay() time.Duration { return m.queueDelay }
+
+// GetJitter returns the queue delay that jitter alone explains.
+func (m *Meter) GetJitter() time.Duration { return m.baseline.margin }
+
+// GetSample measures the run of waiting packets that ends with the latest one.
+func (m *Meter) GetSample() (sample Sample, isValid bool) {
+	last := m.getArrival(0)
+	var byteCount, lostBytes, adjacentBytes, age int
+	var adjacentSpan time.Duration
+	for ; age < min(m.runLength, arrivalCount-1) && (sample.Span < maxSampleSpan || age < 3); age++ {
+		packet, previous := m.getArrival(age), m.getArrival(age+1)
+		sample.Span = last.arrivalTime - previous.arrivalTime
+		byteCount += int(packet.size)
+		lostBytes += int(packet.lostBytes)
+		if packet.lostBytes == 0 {
+			adjacentBytes += int(packet.size)
+			adjacentSpan += packet.arrivalTime - previous.arrivalTime
+		}
+	}
+	if age < 2 || sample.Span < max(minSampleSpan, 2*m.baseline.margin) {
+		return Sample{}, false
+	}
+	sample.Capacity = ComputeBitrate(byteCount, sample.Span)
+	// A packet lost after the bottleneck leaves a gap that is not idle time.
+	if lostBytes > 0 && adjacentSpan >= minSampleSpan {
+		adjacent := min(ComputeBitrate(adjacentBytes, adjacentSpan), ComputeBitrate(byteCount+lostBytes, sample.Span))
+		sample.Capacity = max(sample.Capacity, adjacent)
+	}
+	sample.SendRate = ComputeBitrate(byteCount+lostBytes, last.sendTime-m.getArrival(age).sendTime)
+	return sample, true
+}
+
+// GetDeliveryRate returns a lower bound of the capacity: the arrival rate over
+// at least the latest span, or 0 if too few packets have arrived.
+func (m *Meter) GetDeliveryRate(span time.Duration) Bitrate {
+	last := m.getArrival(0)
+	byteCount := 0
+	for age := range min(m.count, arrivalCount) - 1 {
+		byteCount += int(m.getArrival(age).size)
+		previous := m.getArrival(age + 1)
+		if elapsed := last.arrivalTime - previous.arrivalTime; elapsed >= span || age == arrivalCount-2 {
+			return ComputeBitrate(byteCount, max(elapsed, last.sendTime-previous.sendTime)+m.baseline.margin)
+		}
+	}
+	return 0
+}
+
+func (m *Meter) getArrival(age int) *arrival {
+	return &m.arrivals[(m.count-age)&(arrivalCount-1)]
+}

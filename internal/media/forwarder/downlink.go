@@ -1,0 +1,228 @@
+package forwarder
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/pacer"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/media/twcc"
+	"github.com/curvato/steadycall/internal/tune"
+)
+
+const (
+	initialEstimate = 800 * bwe.Kbps
+	// takeoverSequenceJump passes every transport sequence number that the
+	// previous owner can have used since its last replica.
+	takeoverSequenceJump = 8000
+	// The limiter's last bytes are kept for STUN, and the ones before for audio and RTCP.
+	controlReserve = 400
+	audioReserve   = 2500
+	// maxPacketSize is the largest RTP packet.
+	maxPacketSize = 1200
+	// minRepairedLoss is the loss rate above which a link gets redundancy.
+	minRepairedLoss = 0.008
+	// feedbackTimeout releases the window of a receiver that stopped reporting, one window each time.
+	feedbackTimeout = time.Second
+	pacerResolution = time.Millisecond
+)
+
+// burstTime is how much may leave at once. Whole frames are cheaper to send, and add that much queue.
+var burstTime = tune.D("BURST", 15)
+
+// downlink paces everything that one receiver is sent, within its estimate.
+type downlink struct {
+	participant *Participant
+	estimator   *bwe.BacklogEstimator
+	history     *twcc.History
+	pacer       pacer.Pacer
+	limiter     pacer.Limiter
+	timer       *eventloop.Timer
+	// estimate is the estimator's, capped by the receiver's share of the node's egress.
+	estimate bwe.Bitrate
+	// demand is the estimate at which every tile would have its best layer.
+	demand bwe.Bitrate
+
+	repair repairer
+	probe  activeProbe
+
+	// Scratch space for buildVideoHeader.
+	header    rtppacket.Header
+	rtxPrefix [rtppacket.RTXHeaderSize]byte
+}
+
+// activeProbe is the rest of a packet train; its ID is 0 between trains.
+type activeProbe struct {
+	bwe.Probe
+
+	pacer pacer.Pacer
+}
+
+func (d *downlink) initialize(p *Participant, replica *Replica) {
+	d.participant = p
+	d.timer = p.engine.loop.NewTimer(d.sendPackets)
+	if replica == nil {
+		d.estimator, d.history = bwe.NewBacklogEstimator(initialEstimate, 0), twcc.NewHistory(1)
+	} else {
+		d.estimator = bwe.NewBacklogEstimator(replica.Estimate.Scale(0.9), replica.LossRate)
+		d.history = twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
+	}
+	d.updateEstimate()
+}
+
+func (d *downlink) updateEstimate() {
+	d.estimate = min(d.estimator.GetEstimate(), d.participant.engine.receiverLimit)
+}
+
+func (d *downlink) isLossy() bool { return d.estimator.GetLossRate() > minRepairedLoss }
+
+// isLimited reports whether the link, and not the layout, bounds the quality.
+func (d *downlink) isLimited() bool { return d.demand > d.estimate }
+
+func (d *downlink) handleFeedback(body []byte) {
+	p := d.participant
+	now := p.engine.loop.Now()
+	results, err := d.history.HandleFeedback(body)
+	if err != nil {
+		p.engine.Counters.MalformedPackets++
+		return
+	}
+	d.estimator.SetPendingBytes(d.history.GetBytesInFlight())
+	d.estimator.HandleFeedback(now, results)
+	d.updateEstimate()
+	d.pacer.HoldUntil(d.estimator.GetDrainTime())
+	if allocated := p.view.allocation.estimate; d.estimate < allocated.Scale(0.9) || d.estimate > allocated.Scale(1.3) {
+		p.view.allocate()
+	}
+	for index := range results {
+		d.handleResult(now, &results[index])
+	}
+}
+
+func (d *downlink) handleTick(now eventloop.Time) {
+	d.updateEstimate()
+	d.history.ExpireBefore(now.Add(-feedbackTimeout - d.estimator.GetMinRTT()))
+	p := d.participant
+	if p.isConnected && d.probe.ID == 0 && len(p.view.allocation.order) > 0 && d.estimate < p.engine.receiverLimit &&
+		d.pacer.GetBacklog(now) <= 2*burstTime && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
+		if probe, isDue := d.estimator.PollProbe(now, d.demand); isDue {
+			d.probe = activeProbe{Probe: probe}
+		}
+	}
+	d.sendPackets()
+}
+
+// sendPackets sends repairs, then frames, then redundancy, as far as the budget
+// allows. Audio does not pass through it and is never delayed.
+func (d *downlink) sendPackets() {
+	p := d.participant
+	now := p.engine.loop.Now()
+	if !p.isConnected {
+		return
+	}
+	d.resendAudio(now)
+	for {
+		t, f := d.chooseTile(now)
+		if f == nil && d.probe.ID == 0 && !d.hasRepairWork(now) {
+			d.timer.SetAt(d.repair.getDeadline())
+			return
+		}
+		if deadline := d.getSendTime(now); deadline > now {
+			d.timer.SetAt(alignTime(deadline, pacerResolution))
+			return
+		}
+		switch {
+		case d.sendRepair(now):
+		case f != nil:
+			d.sendMedia(now, t, f)
+			// The rest of the frame follows without a new choice, so that it forms one segmented datagram.
+			for t.packetIndex > 0 && d.getSendTime(now) <= now {
+				d.sendMedia(now, t, f)
+			}
+		case d.probe.ID != 0:
+			d.sendProbePacket(now)
+		case !d.sendRedundancy(now):
+			d.timer.SetAt(min(d.repair.getDeadline(), alignTime(now.Add(duplicateSpacing), pacerResolution)))
+			return
+		}
+	}
+}
+
+// getSendTime returns when the next video packet may leave.
+func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
+	if d.history.GetBytesInFlight() > d.estimator.GetWindow() {
+		d.probe.ID = 0
+		return now.Add(tickInterval)
+	}
+	if deficit := maxPacketSize + d.participant.config.PacketOverhead + audioReserve - d.limiter.GetHeadroom(now); deficit > 0 {
+		d.probe.ID = 0
+		return now.Add(d.limiter.GetDelay(deficit) + 1)
+	}
+	if d.probe.ID != 0 {
+		return now.Add(d.probe.pacer.GetBacklog(now) - 2*pacerResolution)
+	}
+	return now.Add(d.pacer.GetBacklog(now) - burstTime)
+}
+
+var (
+	temporalBias = tune.D("TBIAS", 25)
+)
+
+// chooseTile returns the tile whose frame would finish first, favouring base
+// temporal layers, so that one large keyframe does not stall the other tiles.
+func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame) {
+	bestTime := eventloop.Never
+	for _, t := range d.participant.view.tiles {
+		if len(t.queue) == 0 {
+			continue
+		}
+		if f := t.peekFrame(now); f != nil {
+			remaining := len(f.data) - len(f.data)*t.packetIndex/len(f.packetEnds)
+			finishTime := t.queue[0].queueTime.Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
+			if finishTime < bestTime {
+				best, bestFrame, bestTime = t, f, finishTime
+			}
+		}
+	}
+	return best, bestFrame
+}
+
+func (d *downlink) hasHeadroom(now eventloop.Time, size, reserve int) bool {
+	return d.limiter.GetHeadroom(now) >= size+d.participant.config.PacketOverhead+reserve
+}
+
+// addExtensions sets the header extensions of the packet that sendRTP sends next.
+func (d *downlink) addExtensions(now eventloop.Time, header *rtppacket.Header) {
+	header.TransportSequence = uint16(d.history.GetNextSequence())
+	header.AddExtension(profile.ExtensionTransportSequence)
+	if d.participant.config.Capabilities.HasEstimate {
+		header.Estimate, header.SendTimeMillis = uint16(d.estimate/profile.EstimateUnit), uint16(now/eventloop.Time(time.Millisecond))
+		header.AddExtension(profile.ExtensionEstimate)
+	}
+}
+
+// sendRTP sends a packet and returns its record in the history, for the caller to fill.
+func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte) *sentPacket {
+	p := d.participant
+	size := len(header) + len(payload) + p.config.PacketOverhead
+	d.limiter.ReportEstimate(now, d.estimate)
+	d.charge(now, size)
+	sequence := d.history.AddPacket(now, size, d.probe.ID)
+	if probe := &d.probe; probe.ID != 0 {
+		probe.pacer.Charge(now, size, probe.Bitrate)
+		probe.MinBytes -= size
+		if probe.MinPackets--; probe.MinBytes <= 0 && probe.MinPackets <= 0 {
+			probe.ID = 0
+		}
+	}
+	p.output.SendRTP(header, payload)
+	return &d.repair.packets[sequence%historySize]
+}
+
+func (d *downlink) charge(now eventloop.Time, size int) {
+	d.pacer.Charge(now, size, d.estimate)
+	d.limiter.Charge(now, size)
+	d.repair.fill.Charge(now, size, d.estimate.Scale(fillShare))
+}

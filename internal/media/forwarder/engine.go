@@ -1,0 +1,86 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/red"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+)
+
+// Engine holds what the rooms of one event loop share: buffers, counters and the egress budget.
+type Engine struct {
+	Counters Counters
+
+	loop  *eventloop.Loop
+	rooms []*Room
+	pool  framePool
+	// receiverLimit is each receiver's fair share of the egress limit.
+	receiverLimit bwe.Bitrate
+
+	// Scratch space, valid within one call.
+	packet    rtppacket.Packet
+	header    []byte
+	rtcp      []byte
+	sequences []uint16
+	redBlocks []red.Block
+	demands   []bwe.Bitrate
+}
+
+// NewEngine returns an Engine that sets its timers on loop.
+func NewEngine(loop *eventloop.Loop) *Engine {
+	return &Engine{loop: loop, receiverLimit: bwe.MaxEstimate}
+}
+
+// SetEgressLimit divides limit among the receivers, max-min fairly, by their
+// present demands; 0 means no limit. Call it several times a second.
+func (e *Engine) SetEgressLimit(limit bwe.Bitrate) {
+	fairShare := bwe.MaxEstimate
+	if limit > 0 {
+		demands := e.collectDemands()
+		slices.Sort(demands)
+		for index, demand := range demands {
+			if share := limit / bwe.Bitrate(len(demands)-index); demand > share {
+				fairShare = max(share, bwe.MinEstimate)
+				break
+			}
+			limit -= demand
+		}
+	}
+	// The share falls at once and rises gradually, so that receivers do not all upgrade together.
+	e.receiverLimit = min(fairShare, e.receiverLimit.Scale(1.02)) / bwe.Kbps * bwe.Kbps
+}
+
+// GetEgressDemand returns what the receivers would take with no egress limit.
+func (e *Engine) GetEgressDemand() bwe.Bitrate {
+	var total bwe.Bitrate
+	for _, demand := range e.collectDemands() {
+		total += demand
+	}
+	return total
+}
+
+func (e *Engine) collectDemands() []bwe.Bitrate {
+	e.demands = e.demands[:0]
+	for _, room := range e.rooms {
+		for _, participant := range room.participants {
+			e.demands = append(e.demands, min(participant.downlink.demand, participant.downlink.estimator.GetEstimate()))
+		}
+	}
+	return e.demands
+}
+
+// alignTime rounds deadline up to a multiple of interval, so that the timers of
+// many participants fire, and their packets leave, in one pass of the loop.
+func alignTime(deadline eventloop.Time, interval time.Duration) eventloop.Time {
+	return (deadline + eventloop.Time(interval) - 1) / eventloop.Time(interval) * eventloop.Time(interval)
+}
+
+func removeElement[T comparable](elements []T, element T) []T {
+	if index := slices.Index(elements, element); index >= 0 {
+		return slices.Delete(elements, index, index+1)
+	}
+	return elements
+}

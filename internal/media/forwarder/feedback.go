@@ -1,0 +1,75 @@
+package forwarder
+
+import (
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+)
+
+// appendReports appends the feedback on the uplink that is due at this tick.
+func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
+	p := u.participant
+	ssrc := p.room.config.Epoch.GetRTCPSSRC()
+	if p.tickCount%10 == 0 {
+		var storage [1 + 2*profile.CameraLayerCount]rtppacket.ReportBlock
+		blocks := storage[:0]
+		for index := range u.bindings {
+			if stream := u.getStream(&u.bindings[index]); stream != nil && stream.stats.HasNewPackets() {
+				blocks = append(blocks, stream.stats.BuildReportBlock(now, stream.ssrc))
+			}
+		}
+		if len(blocks) > 0 {
+			compound = rtppacket.AppendReceiverReport(compound, ssrc, blocks)
+		}
+	}
+	// A clean uplink gets half as many feedback packets.
+	if p.tickCount%2 == 0 || u.steering.isTroubled(now) {
+		for u.recorder.HasFeedback() {
+			compound = u.recorder.AppendFeedback(compound, ssrc, u.feedbackSSRC)
+		}
+	}
+	return u.steering.appendLimit(u.appendNACKs(compound, now), now)
+}
+
+// appendNACKs requests the missing packets that a receiver can still use.
+func (u *uplink) appendNACKs(compound []byte, now eventloop.Time) []byte {
+	engine := u.participant.engine
+	for index := range u.bindings {
+		bound := &u.bindings[index]
+		stream := u.getStream(bound)
+		if stream == nil || stream.missing.GetDeadline() > now {
+			continue
+		}
+		engine.sequences = stream.missing.AppendDue(now, engine.sequences[:0])
+		if len(engine.sequences) > 0 && u.isWorthRepairing(now, bound) {
+			compound = rtppacket.AppendNACK(compound, u.participant.room.config.Epoch.GetRTCPSSRC(), stream.ssrc, engine.sequences)
+		}
+	}
+	return compound
+}
+
+// isWorthRepairing keeps the retransmissions of upper layers off an uplink that cannot carry them.
+func (u *uplink) isWorthRepairing(now eventloop.Time, bound *binding) bool {
+	if bound.Layer == 0 {
+		return true
+	}
+	return u.steering.canCarryLayer(now, u.tracks[bound.MediaIndex-profile.CameraIndex], bound.Layer)
+}
+
+// sendPLI asks for a keyframe on a layer of source, and reports false if no SSRC is known yet.
+func (u *uplink) sendPLI(source *track, layerIndex int) bool {
+	p := u.participant
+	stream := source.layers[layerIndex].stream
+	if stream == nil {
+		index := 0
+		if source.isScreen() {
+			index = 1
+		}
+		if stream = u.streams[index][0]; stream == nil {
+			return false
+		}
+	}
+	p.engine.Counters.KeyframeRequests++
+	p.sendRTCP(rtppacket.AppendPLI(p.engine.rtcp[:0], p.room.config.Epoch.GetRTCPSSRC(), stream.ssrc))
+	return true
+}

@@ -1,0 +1,145 @@
+package forwarder
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// frameLifetime is how long a frame can be sent or repaired.
+	frameLifetime = 1500 * time.Millisecond
+	// maxFrameSize bounds one encoded frame, in bytes.
+	maxFrameSize = 1 << 20
+	// maxPayloadSize leaves room, within a 1,200-byte RTP packet, for the
+	// header with its extensions, the payload descriptor and the RTX header.
+	maxPayloadSize = 1152
+	maxReferences  = 4
+)
+
+// frameID numbers the decodable frames of one track, from 1.
+type frameID uint32
+
+// frame is the codec-independent model of one encoded frame. One copy serves
+// every receiver and every retransmission.
+type frame struct {
+	frameInfo
+
+	id frameID
+	// references are the frames that must have been forwarded before this one.
+	references     [maxReferences]frameID
+	referenceCount int
+
+	stream *videoStream
+	// timestamp is the sender's unwrapped RTP timestamp.
+	timestamp int64
+	// captureTime is on the node's clock.
+	captureTime eventloop.Time
+	expiryTime  eventloop.Time
+
+	data []byte
+	// packetEnds are the offsets in data at which the outgoing payloads end.
+	packetEnds []int32
+	// generation changes when the frame is recycled, which invalidates each frameHandle.
+	generation uint32
+}
+
+// frameInfo is what a codec reads from a frame's packets.
+type frameInfo struct {
+	isKey bool
+	// layer is the simulcast or spatial layer, and temporal the temporal layer.
+	layer    int
+	temporal int
+	// height is in pixels, or 0 if the frame does not state it.
+	height int
+	vp8    vp8Info
+}
+
+func (f *frame) addReference(id frameID) {
+	f.references[f.referenceCount] = id
+	f.referenceCount++
+}
+
+func (f *frame) getPayload(index int) []byte {
+	start := int32(0)
+	if index > 0 {
+		start = f.packetEnds[index-1]
+	}
+	return f.data[start:f.packetEnds[index]]
+}
+
+// splitEvenly cuts data into the fewest payloads, all of one size but the
+// last, so that the kernel can send them as one segmented datagram.
+func (f *frame) splitEvenly() {
+	packetCount := (len(f.data) + maxPayloadSize - 1) / maxPayloadSize
+	size := (len(f.data) + packetCount - 1) / packetCount
+	f.packetEnds = f.packetEnds[:0]
+	for end := size; end < len(f.data)+size; end += size {
+		f.packetEnds = append(f.packetEnds, int32(min(end, len(f.data))))
+	}
+}
+
+// frameHandle refers to a frame without keeping it from being recycled.
+type frameHandle struct {
+	frame      *frame
+	generation uint32
+}
+
+func (f *frame) getHandle() frameHandle { return frameHandle{f, f.generation} }
+
+// getFrame returns nil if the frame has expired.
+func (h frameHandle) getFrame() *frame {
+	if h.frame == nil || h.frame.generation != h.generation {
+		return nil
+	}
+	return h.frame
+}
+
+// framePool recycles frames, and their buffers by power-of-two size.
+type framePool struct {
+	frames  []*frame
+	buffers [21][][]byte
+}
+
+// maxPooledBytes bounds each size class, so that a keyframe storm's memory is returned.
+const maxPooledBytes = 2 << 20
+
+func (p *framePool) getFrame() *frame {
+	if last := len(p.frames) - 1; last >= 0 {
+		recycled := p.frames[last]
+		p.frames = p.frames[:last]
+		return recycled
+	}
+	return &frame{}
+}
+
+func (p *framePool) putFrame(f *frame) {
+	p.putBuffer(f.data)
+	*f = frame{generation: f.generation + 1, packetEnds: f.packetEnds[:0]}
+	p.frames = append(p.frames, f)
+}
+
+// growBuffer returns buffer's contents with a capacity of at least size bytes.
+func (p *framePool) growBuffer(buffer []byte, size int) []byte {
+	if size <= cap(buffer) {
+		return buffer
+	}
+	class := bits.Len(uint(max(size, 512) - 1))
+	var grown []byte
+	if last := len(p.buffers[class]) - 1; last >= 0 {
+		grown, p.buffers[class][last] = p.buffers[class][last], nil
+		p.buffers[class] = p.buffers[class][:last]
+	} else {
+		grown = make([]byte, 0, 1<<class)
+	}
+	grown = append(grown, buffer...)
+	p.putBuffer(buffer)
+	return grown
+}
+
+func (p *framePool) putBuffer(buffer []byte) {
+	if class := bits.Len(uint(cap(buffer))) - 1; class > 0 && len(p.buffers[class])<<class < maxPooledBytes {
+		p.buffers[class] = append(p.buffers[class], buffer[:0])
+	}
+}

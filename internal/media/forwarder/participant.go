@@ -1,0 +1,214 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// tickInterval paces feedback, repeated NACKs and allocation.
+	tickInterval = 50 * time.Millisecond
+	// maxRTCPSize keeps a compound packet within a 1,280-byte path MTU.
+	maxRTCPSize = 1180
+)
+
+// Participant is one media session in a Room.
+type Participant struct {
+	engine      *Engine
+	room        *Room
+	config      ParticipantConfig
+	output      Output
+	isConnected bool
+	timer       *eventloop.Timer
+	tickCount   int
+
+	uplink   uplink
+	downlink downlink
+	audio    audioSlots
+	view     view
+}
+
+// AddParticipant adds a session whose SRTP keys are known. The member must not have another.
+func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Participant {
+	p := &Participant{engine: r.engine, room: r, config: config, output: output}
+	p.config.Replica = nil
+	p.audio.participant = p
+	p.downlink.initialize(p, config.Replica)
+	p.view.initialize(p, config.Replica)
+	p.uplink.initialize(p, config.Replica)
+	if config.Replica != nil && config.Replica.IsDominantSpeaker {
+		r.speakers.dominant = config.MemberID
+	}
+	p.timer = r.engine.loop.NewTimer(p.handleTick)
+	p.timer.SetAfter(tickInterval)
+	r.participants = append(r.participants, p)
+	return p
+}
+
+// Remove ends the session. Its Output receives no further call.
+func (p *Participant) Remove() {
+	p.isConnected = false
+	p.room.participants = removeElement(p.room.participants, p)
+	p.view.close()
+	p.uplink.close()
+	p.timer.Stop()
+	p.downlink.timer.Stop()
+}
+
+// SetConnected starts or stops sending. A new Participant is not connected.
+// Connect it once the client has acknowledged the nomination or sent SRTP.
+func (p *Participant) SetConnected(isConnected bool) {
+	if isConnected == p.isConnected {
+		return
+	}
+	p.isConnected = isConnected
+	if isConnected {
+		p.uplink.pollKeyframeRequests()
+		p.downlink.sendPackets()
+	}
+}
+
+// SetPublishing declares which sources the member has turned on. Others are not forwarded.
+func (p *Participant) SetPublishing(publishing protocol.Publishing) {
+	canPublish := p.config.Rights.CanPublish
+	p.uplink.microphone.isPublished = canPublish && publishing.Microphone
+	p.uplink.tracks[0].setPublished(canPublish && publishing.Camera)
+	p.uplink.tracks[1].setPublished(canPublish && publishing.Screen)
+}
+
+// SetSubscription replaces the tiles that the member shows.
+func (p *Participant) SetSubscription(subscription protocol.Subscription) {
+	if p.config.Rights.CanSubscribe {
+		p.view.setTiles(subscription.Tiles)
+	}
+}
+
+// HandleRTP takes one decrypted RTP packet, which it does not retain.
+func (p *Participant) HandleRTP(packet []byte) { p.uplink.handlePacket(packet) }
+
+// HandleRTCP takes one decrypted compound RTCP packet, which it does not retain.
+func (p *Participant) HandleRTCP(compound []byte) {
+	for len(compound) > 0 {
+		packet, rest, err := rtppacket.ParseRTCP(compound)
+		if err != nil {
+			p.engine.Counters.MalformedPackets++
+			break
+		}
+		compound = rest
+		switch packet.Kind {
+		case rtppacket.KindTransportFeedback:
+			p.downlink.handleFeedback(packet.Body)
+		case rtppacket.KindNACK:
+			p.engine.sequences = packet.AppendNACKSequences(p.engine.sequences[:0])
+			p.downlink.handleNACK(packet.MediaSSRC, p.engine.sequences)
+		case rtppacket.KindPLI:
+			p.view.handlePictureLoss(packet.MediaSSRC)
+		case rtppacket.KindFIR:
+			for index := range packet.GetFIRCount() {
+				p.view.handlePictureLoss(packet.GetFIRSSRC(index))
+			}
+		case rtppacket.KindSenderReport:
+			p.uplink.handleSenderReport(packet.SenderSSRC, packet.GetSenderInfo())
+		default:
+		}
+	}
+	p.downlink.sendPackets()
+}
+
+// ChargeControlBytes counts an IP packet of size bytes that the transport sent
+// by itself, such as STUN, against the participant's budget.
+func (p *Participant) ChargeControlBytes(size int) { p.downlink.charge(p.engine.loop.Now(), size) }
+
+// GetReplica returns a copy of the state that a standby needs.
+func (p *Participant) GetReplica() Replica {
+	replica := Replica{
+		Tiles:             slices.Clone(p.view.states),
+		Estimate:          p.downlink.estimator.GetEstimate(),
+		TransportSequence: uint16(p.downlink.history.GetNextSequence()),
+		LossRate:          p.downlink.estimator.GetLossRate(),
+		Encodings:         p.uplink.steering.encodings,
+		IsDominantSpeaker: p.room.speakers.dominant == p.config.MemberID,
+	}
+	for index := range p.uplink.bindings {
+		replica.Uplinks = append(replica.Uplinks, p.uplink.bindings[index].UplinkStream)
+	}
+	return replica
+}
+
+// GetStats explains the participant's current quality.
+func (p *Participant) GetStats() ParticipantStats {
+	stats := ParticipantStats{
+		DownlinkEstimate: p.downlink.estimate,
+		DownlinkLossRate: p.downlink.estimator.GetLossRate(),
+		UplinkBitrate:    p.uplink.steering.meter.GetDeliveryRate(time.Second),
+		UplinkLossRate:   p.uplink.steering.lossRate,
+		RTTMillis:        p.getRTT().Milliseconds(),
+	}
+	for _, tile := range p.view.tiles {
+		tileStats := TileStats{TileState: tile.getState(), RequestedHeight: tile.height}
+		if tile.layer >= 0 {
+			tileStats.ForwardedHeight, tileStats.TemporalLayer = tile.track.layers[tile.layer].height, tile.target.Temporal
+		}
+		stats.Tiles = append(stats.Tiles, tileStats)
+	}
+	return stats
+}
+
+func (p *Participant) getRTT() time.Duration { return p.downlink.estimator.GetRTT() }
+
+func (p *Participant) handleTick() {
+	now := p.engine.loop.Now()
+	p.timer.SetAt(alignTime(now.Add(tickInterval-2*time.Millisecond), 5*time.Millisecond))
+	p.tickCount++
+	p.uplink.handleTick(now)
+	p.sendReports(now)
+	if p.tickCount%2 == 0 {
+		p.view.allocate()
+	}
+	p.downlink.handleTick(now)
+}
+
+// sendReports sends the RTCP that is due, in as few packets as possible.
+func (p *Participant) sendReports(now eventloop.Time) {
+	compound := p.engine.rtcp[:0]
+	if p.tickCount%20 == 0 {
+		compound = p.view.appendSenderReports(p.audio.appendSenderReports(compound, now), now)
+	}
+	p.sendRTCP(p.uplink.appendReports(compound, now))
+}
+
+// sendRTCP sends compound, which is built in the engine's scratch buffer.
+func (p *Participant) sendRTCP(compound []byte) {
+	p.engine.rtcp = compound
+	now := p.engine.loop.Now()
+	for len(compound) > 0 && p.isConnected {
+		end := getDatagramEnd(compound)
+		// SRTCP adds a four-byte index.
+		size := end + p.config.PacketOverhead + 4
+		if p.downlink.limiter.GetHeadroom(now) < size+controlReserve {
+			return
+		}
+		p.downlink.charge(now, size)
+		p.output.SendRTCP(compound[:end])
+		compound = compound[end:]
+	}
+}
+
+// getDatagramEnd returns the size of the leading packets of compound that fit one datagram.
+func getDatagramEnd(compound []byte) int {
+	if len(compound) <= maxRTCPSize {
+		return len(compound)
+	}
+	end := 0
+	for {
+		_, rest, _ := rtppacket.ParseRTCP(compound[end:])
+		if end > 0 && len(compound)-len(rest) > maxRTCPSize || len(compound) == end {
+			return end
+		}
+		end = len(compound) - len(rest)
+	}
+}

@@ -1,0 +1,288 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/pacer"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/tune"
+)
+
+const (
+	// historySize is the number of a receiver's latest packets that can be repaired.
+	historySize = 1024
+	// duplicateSpacing separates two copies of a packet, so that one burst of loss rarely takes both.
+	duplicateSpacing = 12 * time.Millisecond
+	maxCopyCount     = 10
+)
+
+var (
+	// repairDeadline is the age at which a frame that no base-layer frame depends on is of no use.
+	repairDeadline = tune.D("REPAIRDEADLINE", 420)
+	// fillShare is the part of the estimate up to which a limited link is filled
+	// with redundancy, which also keeps testing the estimate.
+	fillShare = tune.F("FILL", 0.94)
+	// redundancyAge is the oldest packet that is duplicated before its feedback.
+	redundancyAge = tune.D("REDAGE", 100)
+	duplicateAge  = tune.D("DUPAGE", 300)
+)
+
+type sentKind uint8
+
+const (
+	sentPadding sentKind = iota
+	sentAudio
+	sentVideo
+	sentCopy
+)
+
+// sentPacket is the record of one transport sequence number.
+type sentPacket struct {
+	frame frameHandle
+	// sendTime and latestCopy describe the packet's most recent transmission.
+	sendTime  eventloop.Time
+	timestamp uint32
+	numbering frameNumbering
+	// sequence is the RTP sequence number or, for sentCopy, the original's transport sequence number.
+	sequence    uint16
+	latestCopy  uint16
+	packetIndex uint16
+	generation  uint16
+	kind        sentKind
+	slot        uint8
+	copyCount   uint8
+	isDelivered bool
+	isQueued    bool
+}
+
+// repairer chooses what to send again. Transport feedback drives it, since that
+// reports a loss in any stream at the next packet; NACKs cover lost feedback.
+type repairer struct {
+	packets [historySize]sentPacket
+	video   []repairRequest
+	audio   []repairRequest
+	// fill drains at the rate up to which redundancy is added.
+	fill pacer.Pacer
+}
+
+type repairRequest struct {
+	dueTime eventloop.Time
+	// sequence is a transport sequence number for video, and an RTP sequence number for audio.
+	sequence    uint16
+	slot        uint8
+	isDuplicate bool
+}
+
+func (r *repairer) getDeadline() eventloop.Time {
+	deadline := eventloop.Never
+	for _, requests := range [...][]repairRequest{r.video, r.audio} {
+		for _, request := range requests {
+			deadline = min(deadline, request.dueTime)
+		}
+	}
+	return deadline
+}
+
+// findPacket returns nil if the record has been overwritten.
+func (d *downlink) findPacket(transportSequence uint16) *sentPacket {
+	if age := uint16(d.history.GetNextSequence()) - transportSequence; age == 0 || age >= historySize {
+		return nil
+	}
+	return &d.repair.packets[transportSequence%historySize]
+}
+
+func (d *downlink) handleResult(now eventloop.Time, result *bwe.PacketResult) {
+	sequence := uint16(result.Sequence)
+	record := d.findPacket(sequence)
+	if record != nil && record.kind == sentCopy {
+		sequence = record.sequence
+		record = d.findPacket(sequence)
+	}
+	switch {
+	case record == nil:
+	case record.kind == sentAudio && result.IsReceived:
+		d.participant.audio.slots[record.slot].handleDelivery(record.sequence)
+	case record.kind == sentAudio:
+		// A resend gets no feedback of its own, so it is sent twice.
+		d.requestAudio(now, record.slot, record.sequence)
+		d.requestAudio(now.Add(2*duplicateSpacing), record.slot, record.sequence)
+	case record.kind != sentVideo:
+	case result.IsReceived:
+		record.isDelivered = true
+	case record.latestCopy == uint16(result.Sequence):
+		d.requestVideo(now, record, sequence)
+	}
+}
+
+func (d *downlink) handleNACK(ssrc uint32, sequences []uint16) {
+	p := d.participant
+	now := p.engine.loop.Now()
+	if epoch, kind, index := profile.ParseSSRC(ssrc); epoch == p.room.config.Epoch && kind == profile.StreamAudio && index < len(p.audio.slots) {
+		for _, sequence := range sequences {
+			if stored := p.audio.slots[index].findPacket(sequence); stored != nil && now.Sub(stored.resendTime) > p.getRTT() {
+				d.requestAudio(now, uint8(index), sequence)
+			}
+		}
+	}
+	slot := p.view.findSlot(ssrc)
+	if slot == nil {
+		return
+	}
+	for _, sequence := range sequences {
+		transportSequence := slot.transportSequences[sequence%slotHistorySize]
+		record := d.findPacket(transportSequence)
+		if record == nil || record.kind != sentVideo || int(record.slot) != slot.index || record.sequence != sequence {
+			continue
+		}
+		if record.copyCount == 0 || now.Sub(record.sendTime) > p.getRTT() {
+			d.requestVideo(now, record, transportSequence)
+		}
+	}
+}
+
+func (d *downlink) requestAudio(dueTime eventloop.Time, slot uint8, sequence uint16) {
+	if len(d.repair.audio) < audioHistorySize {
+		d.repair.audio = append(d.repair.audio, repairRequest{dueTime: dueTime, slot: slot, sequence: sequence})
+	}
+}
+
+func (d *downlink) requestVideo(now eventloop.Time, record *sentPacket, transportSequence uint16) {
+	if !record.isDelivered && !record.isQueued {
+		record.isQueued = true
+		d.repair.video = append(d.repair.video, repairRequest{dueTime: now, sequence: transportSequence})
+	}
+}
+
+func (d *downlink) resendAudio(now eventloop.Time) {
+	if len(d.repair.audio) == 0 {
+		return
+	}
+	d.repair.audio = slices.DeleteFunc(d.repair.audio, func(request repairRequest) bool {
+		if request.dueTime <= now {
+			d.participant.audio.resendPacket(now, int(request.slot), request.sequence)
+		}
+		return request.dueTime <= now
+	})
+}
+
+// hasRepairWork reports whether a repair is due or redundancy may be.
+func (d *downlink) hasRepairWork(now eventloop.Time) bool {
+	return d.isLimited() && d.participant.view.allocation.videoCost > 0 || d.repair.getDeadline() <= now
+}
+
+// getUsefulFrame returns the frame of a video packet if another copy can still help the receiver.
+func (d *downlink) getUsefulFrame(now eventloop.Time, record *sentPacket) *frame {
+	if record == nil || record.kind != sentVideo || record.isDelivered {
+		return nil
+	}
+	slot := d.participant.view.slots[record.slot]
+	if record.generation != slot.generation || slot.tile == nil {
+		return nil
+	}
+	f := record.frame.getFrame()
+	if f == nil || record.copyCount >= maxCopyCount {
+		return nil
+	}
+	if f.temporal > 0 && !slot.tile.track.isScreen() &&
+		(now.Sub(f.captureTime)+d.estimator.GetRTT()/2 > repairDeadline || f.temporal > slot.tile.target.Temporal) {
+		return nil
+	}
+	return f
+}
+
+// sendRepair sends one due retransmission, base temporal layers first, and reports whether there was one.
+func (d *downlink) sendRepair(now eventloop.Time) bool {
+	best, bestRank := -1, 0
+	for index := 0; index < len(d.repair.video); index++ {
+		request := d.repair.video[index]
+		record := d.findPacket(request.sequence)
+		f := d.getUsefulFrame(now, record)
+		if f == nil {
+			if record != nil {
+				record.isQueued = false
+			}
+			d.repair.video = slices.Delete(d.repair.video, index, index+1)
+			index--
+			continue
+		}
+		rank := f.temporal
+		if request.isDuplicate {
+			rank += 2
+		}
+		if request.dueTime <= now && (best < 0 || rank < bestRank) {
+			best, bestRank = index, rank
+		}
+	}
+	if best < 0 {
+		return false
+	}
+	request := &d.repair.video[best]
+	record := d.findPacket(request.sequence)
+	f := record.frame.getFrame()
+	d.participant.engine.Counters.Retransmissions++
+	d.sendCopy(now, request.sequence, f)
+	// When a further round would be late, a base-layer packet is sent twice.
+	if !request.isDuplicate && f.temporal == 0 && d.isLossy() && d.estimator.GetQueueDelay() < 60*time.Millisecond &&
+		now.Sub(f.captureTime)+d.estimator.GetRTT()*3/2 > duplicateAge {
+		request.dueTime, request.isDuplicate = now.Add(duplicateSpacing), true
+	} else {
+		record.isQueued = false
+		d.repair.video = slices.Delete(d.repair.video, best, best+1)
+	}
+	return true
+}
+
+// sendCopy sends the video packet with the given transport sequence number again, as RTX.
+func (d *downlink) sendCopy(now eventloop.Time, transportSequence uint16, f *frame) {
+	record := d.findPacket(transportSequence)
+	record.copyCount++
+	record.sendTime, record.latestCopy = now, uint16(d.history.GetNextSequence())
+	header, payload := d.buildVideoHeader(now, record, f, true), f.getPayload(int(record.packetIndex))
+	*d.sendRTP(now, header, payload) = sentPacket{kind: sentCopy, sequence: transportSequence}
+}
+
+// findRedundancy returns the recent packet whose duplicate is worth most:
+// unacknowledged, of a low temporal layer, and not yet duplicated.
+func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration) (best uint16, bestFrame *frame) {
+	bestRank := 0
+	next := uint16(d.history.GetNextSequence())
+	for sequence := next - 1; next-sequence <= 48; sequence-- {
+		record := d.findPacket(sequence)
+		if record.kind != sentVideo || record.isQueued || now.Sub(record.sendTime) < minAge {
+			continue
+		}
+		if record.copyCount == 0 && now.Sub(record.sendTime) > redundancyAge {
+			break
+		}
+		if f := d.getUsefulFrame(now, record); f != nil {
+			if rank := f.temporal + 2*int(record.copyCount); bestFrame == nil || rank <= bestRank {
+				best, bestFrame, bestRank = sequence, f, rank
+			}
+		}
+	}
+	return best, bestFrame
+}
+
+// sendRedundancy spends budget that no layer can use on duplicates.
+func (d *downlink) sendRedundancy(now eventloop.Time) bool {
+	if !d.isLimited() || d.repair.fill.GetBacklog(now) > burstTime {
+		return false
+	}
+	sequence, f := d.findRedundancy(now, duplicateSpacing/2)
+	if f != nil {
+		d.sendCopy(now, sequence, f)
+	}
+	return f != nil
+}
+
+// sendProbePacket fills a train with duplicates, and with padding if there are none.
+func (d *downlink) sendProbePacket(now eventloop.Time) {
+	if sequence, f := d.findRedundancy(now, 0); f != nil {
+		d.sendCopy(now, sequence, f)
+	} else {
+		d.sendPadding(now)
+	}
+}

@@ -1,0 +1,123 @@
+package forwarder
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+)
+
+const (
+	// slotHistorySize is the number of a slot's latest packets that a NACK can name.
+	slotHistorySize = 512
+	// minTimestampStep separates frames that were captured before one already sent.
+	minTimestampStep = 9
+	// playoutDelayCeiling leaves the receiver free to buffer more than the minimum.
+	playoutDelayCeiling = 2 * time.Second
+)
+
+// videoSlot is one outgoing video SSRC with its RTX SSRC. Its sequence numbers
+// are assigned as packets leave the pacer, so a dropped frame leaves no hole.
+type videoSlot struct {
+	index int
+	tile  *tile
+
+	timeline    slotTimeline
+	numbering   frameNumbering
+	sequence    uint16
+	rtxSequence uint16
+	// generation changes when the packets sent so far stop being worth repair.
+	generation   uint16
+	keyframeTime eventloop.Time
+	// playoutDelay is in rtppacket.PlayoutDelayUnit.
+	playoutDelay    uint16
+	hasPlayoutDelay bool
+	// transportSequences maps the slot's sequence numbers to the downlink's history.
+	transportSequences [slotHistorySize]uint16
+}
+
+// beginFrame numbers the next frame of the slot's tile.
+func (s *videoSlot) beginFrame(now eventloop.Time, f *frame) {
+	p := s.tile.view.participant
+	if f.isKey {
+		if s.timeline.source != &f.stream.clock {
+			s.timeline.bindSource(&f.stream.clock, f.timestamp, p.room.openTime, now)
+		}
+		s.generation++
+		s.keyframeTime = now
+	}
+	s.timeline.latest = max(f.timestamp+s.timeline.offset, s.timeline.latest+minTimestampStep)
+	f.stream.codec.numberFrame(f, &s.numbering)
+	if f.temporal == 0 && p.config.Capabilities.HasPlayoutDelay {
+		s.playoutDelay = uint16(s.tile.getPlayoutDelay() / rtppacket.PlayoutDelayUnit)
+		s.hasPlayoutDelay = s.hasPlayoutDelay || s.playoutDelay > 0
+	}
+}
+
+// sendMedia sends the next packet of f, the first frame in the queue of t.
+func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
+	if t.packetIndex == 0 {
+		if f.isKey && t.nextSlot != nil {
+			t.view.completeMove(t)
+		}
+		t.slot.beginFrame(now, f)
+	}
+	slot := t.slot
+	slot.sequence++
+	slot.transportSequences[slot.sequence%slotHistorySize] = uint16(d.history.GetNextSequence())
+	record := sentPacket{
+		kind: sentVideo, slot: uint8(slot.index), sequence: slot.sequence, generation: slot.generation,
+		frame: f.getHandle(), packetIndex: uint16(t.packetIndex), timestamp: uint32(slot.timeline.latest), numbering: slot.numbering,
+		sendTime: now, latestCopy: uint16(d.history.GetNextSequence()),
+	}
+	payload := f.getPayload(t.packetIndex)
+	slot.timeline.countPacket(now, len(payload))
+	*d.sendRTP(now, d.buildVideoHeader(now, &record, f, false), payload) = record
+	t.advancePacket(f)
+}
+
+// buildVideoHeader returns everything that precedes the payload of a packet or of its retransmission.
+func (d *downlink) buildVideoHeader(now eventloop.Time, record *sentPacket, f *frame, isRTX bool) []byte {
+	p := d.participant
+	slot, epoch, codec := p.view.slots[record.slot], p.room.config.Epoch, f.stream.codec
+	mediaType, rtxType := codec.getPayloadTypes()
+	header := &d.header
+	*header = rtppacket.Header{
+		SSRC: epoch.GetVideoSSRC(slot.index), Sequence: record.sequence, Timestamp: record.timestamp, PayloadType: mediaType,
+		HasCSRC: f.isKey, CSRC: uint32(f.stream.track.id.MemberID),
+	}
+	d.addExtensions(now, header)
+	if f.temporal == 0 && slot.hasPlayoutDelay {
+		header.MinPlayoutDelay, header.MaxPlayoutDelay = slot.playoutDelay, uint16(playoutDelayCeiling/rtppacket.PlayoutDelayUnit)
+		header.AddExtension(profile.ExtensionPlayoutDelay)
+	}
+	var prefix []byte
+	if isRTX {
+		slot.rtxSequence++
+		header.SSRC, header.Sequence, header.PayloadType = epoch.GetRTXSSRC(slot.index), slot.rtxSequence, rtxType
+		prefix = binary.BigEndian.AppendUint16(d.rtxPrefix[:0], record.sequence)
+	}
+	p.engine.header = codec.appendHeader(p.engine.header[:0], header, prefix, f, int(record.packetIndex), record.numbering)
+	return p.engine.header
+}
+
+// maxPaddingSize is the most padding that one RTP packet can declare.
+const maxPaddingSize = 255
+
+var padding = rtppacket.AppendPadding(nil, maxPaddingSize)
+
+// sendPadding sends a packet with no media, for a probe while no video is forwarded.
+func (d *downlink) sendPadding(now eventloop.Time) {
+	p := d.participant
+	slot := p.view.slots[0]
+	slot.rtxSequence++
+	header := rtppacket.Header{
+		SSRC: p.room.config.Epoch.GetRTXSSRC(0), Sequence: slot.rtxSequence, Timestamp: uint32(slot.timeline.latest),
+		PayloadType: profile.PayloadTypeVP8RTX, PaddingSize: maxPaddingSize,
+	}
+	d.addExtensions(now, &header)
+	p.engine.header = header.Append(p.engine.header[:0])
+	*d.sendRTP(now, p.engine.header, padding) = sentPacket{kind: sentPadding}
+}

@@ -1,0 +1,217 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/allocator"
+	"github.com/curvato/steadycall/internal/media/keyframe"
+	"github.com/curvato/steadycall/internal/tune"
+	"github.com/curvato/steadycall/protocol"
+)
+
+var (
+	// maxQueueTimes is how long a frame of each temporal layer may wait for the
+	// pacer. Dropping a base-layer frame costs a keyframe.
+	maxQueueTimes = [allocator.TemporalCount]time.Duration{tune.D("QT0", 700), tune.D("QT1", 150), tune.D("QT2", 100)}
+	// maxReplayTime is the link time that a cached chain may take; beyond it a new keyframe is sooner.
+	maxReplayTime = tune.D("REPLAY", 120)
+)
+
+// sentWindow is the span of frame IDs within which a reference can be checked.
+const sentWindow = 256
+
+// tile forwards one track to one receiver.
+type tile struct {
+	view   *view
+	track  *track
+	height int
+
+	target allocator.Target
+	paused protocol.PauseReason
+	// layer is the layer whose frames are accepted, or -1 until a keyframe.
+	layer int
+	// hasPictureLoss means that the receiver cannot decode what it has been sent.
+	hasPictureLoss bool
+	// upgradeTime is the earliest next upgrade, and upgradeBackoff the wait after one that fails.
+	upgradeTime    eventloop.Time
+	upgradeBackoff time.Duration
+	switchTime     eventloop.Time
+
+	// slot carries the tile; it moves to nextSlot at a keyframe.
+	slot     *videoSlot
+	nextSlot *videoSlot
+
+	queue       []queuedFrame
+	queuedBytes int
+	// packetIndex is the next packet of queue[0].
+	packetIndex int
+	// sentIDs holds the frames that were sent in full since the last keyframe.
+	sentIDs [sentWindow]frameID
+}
+
+type queuedFrame struct {
+	frameHandle
+
+	queueTime eventloop.Time
+	size      int
+}
+
+func (t *tile) getState() protocol.TileState {
+	state := protocol.TileState{Track: t.track.id, Slot: -1, Paused: t.paused}
+	if t.slot != nil {
+		state.Slot = t.slot.index
+	}
+	return state
+}
+
+// stopForwarding abandons the current layer: its queue, and the repair of what was sent.
+func (t *tile) stopForwarding() {
+	t.layer = -1
+	t.dropFrames(0, len(t.queue))
+	if t.slot != nil {
+		t.slot.generation++
+	}
+}
+
+func (t *tile) dropFrames(start, end int) {
+	for _, queued := range t.queue[start:end] {
+		t.queuedBytes -= queued.size
+	}
+	if start == 0 && end > 0 {
+		t.packetIndex = 0
+	}
+	t.queue = slices.Delete(t.queue, start, end)
+}
+
+// setTarget applies an allocation. canBridge permits the present layer's base
+// frames to continue until the keyframe of a lower target arrives.
+func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge bool) {
+	t.target = target
+	if t.layer > target.Layer && (target.Layer < 0 || !canBridge || !t.track.layers[t.layer].isAvailable) {
+		t.stopForwarding()
+	}
+	if target.Layer >= 0 && (t.layer < 0 || t.layer > 0 && target.Layer == 0) {
+		t.replayChain(now)
+	}
+	if t.getKeyframeUrgency(now) != keyframe.None {
+		t.track.hasKeyframeRequest = true
+		t.track.pollKeyframeRequest(now)
+	}
+}
+
+// replayChain starts the lowest layer from the cache, if the link can carry the chain promptly.
+func (t *tile) replayChain(now eventloop.Time) {
+	cache, link := &t.track.cache, &t.view.participant.downlink
+	if len(cache.chain) == 0 || t.track.layers[0].isBroken || !t.track.layers[0].isAvailable ||
+		link.pacer.GetBacklog(now)+link.estimate.GetDuration(t.view.getQueuedBytes()+cache.chainBytes) > maxReplayTime {
+		return
+	}
+	t.switchLayer(now, 0)
+	for _, f := range cache.chain {
+		t.enqueueFrame(now, f)
+	}
+	link.timer.SetNoLaterThan(now)
+}
+
+func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
+	switch {
+	case t.target.Layer < 0:
+		return keyframe.None
+	case t.layer < 0 || t.layer > t.target.Layer || t.hasPictureLoss ||
+		t.track.sender != nil && t.track.needsKeyframe(now, &t.track.layers[t.layer]):
+		return keyframe.Recovery
+	case t.layer < t.target.Layer || t.nextSlot != nil:
+		return keyframe.Upgrade
+	default:
+		return keyframe.None
+	}
+}
+
+func (t *tile) offerFrame(now eventloop.Time, f *frame) {
+	switch {
+	case f.isKey && (f.layer == t.target.Layer || f.layer < t.target.Layer && (f.layer >= t.layer || t.hasPictureLoss)):
+		t.switchLayer(now, f.layer)
+	case f.layer != t.layer || f.temporal > t.target.Temporal && t.layer >= t.target.Layer || f.temporal > 0 && t.layer > t.target.Layer:
+		return
+	}
+	t.enqueueFrame(now, f)
+	t.view.participant.downlink.sendPackets()
+}
+
+// switchLayer prepares for a keyframe of layer, which makes the queued frames unnecessary.
+func (t *tile) switchLayer(now eventloop.Time, layer int) {
+	if layer < t.layer {
+		t.stopForwarding()
+		// An upgrade that does not last postpones the next one, for longer each time.
+		if now.Sub(t.switchTime) < 1500*time.Millisecond {
+			t.upgradeBackoff = min(max(2*t.upgradeBackoff, 500*time.Millisecond), 4*time.Second)
+		} else {
+			t.upgradeBackoff /= 2
+		}
+		t.upgradeTime = now.Add(t.upgradeBackoff)
+	}
+	if layer != t.layer {
+		t.switchTime = now
+	}
+	t.layer, t.hasPictureLoss = layer, false
+}
+
+func (t *tile) enqueueFrame(now eventloop.Time, f *frame) {
+	t.queue = append(t.queue, queuedFrame{f.getHandle(), now, len(f.data)})
+	t.queuedBytes += len(f.data)
+}
+
+// peekFrame returns the frame whose packet is next, or nil. It drops frames
+// that have waited too long or whose references were not sent.
+func (t *tile) peekFrame(now eventloop.Time) *frame {
+	for len(t.queue) > 0 {
+		f := t.queue[0].getFrame()
+		isSendable := f != nil && (t.packetIndex > 0 || t.hasSentReferences(f) && !t.isOverdue(now, f))
+		if isSendable {
+			return f
+		}
+		isChainBroken := f == nil || f.temporal == 0
+		t.dropFrames(0, 1)
+		if isChainBroken && !t.dropUntilKeyframe() {
+			t.stopForwarding()
+		}
+	}
+	return nil
+}
+
+func (t *tile) isOverdue(now eventloop.Time, f *frame) bool {
+	limit := maxQueueTimes[f.temporal]
+	if t.track.isScreen() {
+		limit += 600 * time.Millisecond
+	}
+	return now.Sub(t.queue[0].queueTime) > limit
+}
+
+// dropUntilKeyframe reports whether the queue holds a keyframe, and if so drops the frames before it.
+func (t *tile) dropUntilKeyframe() bool {
+	index := slices.IndexFunc(t.queue, func(queued queuedFrame) bool { return queued.getFrame() != nil && queued.frame.isKey })
+	t.dropFrames(0, max(index, 0))
+	return index >= 0
+}
+
+func (t *tile) hasSentReferences(f *frame) bool {
+	for _, id := range f.references[:f.referenceCount] {
+		if t.sentIDs[id%sentWindow] != id {
+			return false
+		}
+	}
+	return true
+}
+
+// advancePacket records that the next packet of f was sent.
+func (t *tile) advancePacket(f *frame) {
+	if t.packetIndex == 0 && f.isKey {
+		clear(t.sentIDs[:])
+	}
+	if t.packetIndex++; t.packetIndex == len(f.packetEnds) {
+		t.sentIDs[f.id%sentWindow] = f.id
+		t.dropFrames(0, 1)
+	}
+}

@@ -1,0 +1,207 @@
+package forwarder
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/media/twcc"
+	"github.com/curvato/steadycall/protocol"
+)
+
+var errUnknownPayloadType = errors.New("payload type was not offered")
+
+// uplink receives one participant's media and sends the feedback on it.
+type uplink struct {
+	participant *Participant
+	bindings    []binding
+	microphone  microphone
+	// tracks and streams are indexed by camera and screen, then by simulcast layer.
+	tracks   [2]*track
+	streams  [2][profile.CameraLayerCount]*videoStream
+	clock    senderClock
+	recorder twcc.Recorder
+	// feedbackSSRC is any SSRC that the client sends on.
+	feedbackSSRC uint32
+	hasNewLoss   bool
+	steering     steering
+}
+
+// binding assigns an SSRC to a stream. An RTX SSRC shares the state of the stream that it repairs.
+type binding struct {
+	UplinkStream
+}
+
+func (u *uplink) initialize(p *Participant, replica *Replica) {
+	u.participant = p
+	u.microphone.participant = p
+	for index, source := range [...]protocol.Source{protocol.SourceCamera, protocol.SourceScreen} {
+		u.tracks[index] = p.room.acquireTrack(protocol.Track{MemberID: p.config.MemberID, Source: source})
+		u.tracks[index].sender = u
+	}
+	u.steering.initialize(u, replica)
+	if replica != nil {
+		for _, stream := range replica.Uplinks {
+			u.bindStream(stream)
+		}
+	}
+}
+
+func (u *uplink) close() {
+	for index, source := range u.tracks {
+		for _, stream := range u.streams[index] {
+			if stream != nil {
+				stream.close()
+			}
+		}
+		source.setPublished(false)
+		source.sender = nil
+		u.participant.room.releaseTrack(source)
+	}
+	u.microphone.close()
+}
+
+// getSendTime returns when a packet that arrives at now was sent, if it met no queue.
+func (u *uplink) getSendTime(now eventloop.Time) eventloop.Time {
+	return now.Add(-u.participant.downlink.estimator.GetMinRTT() / 2)
+}
+
+func (u *uplink) handlePacket(data []byte) {
+	p := u.participant
+	now, packet, counters := p.engine.loop.Now(), &p.engine.packet, &p.engine.Counters
+	if packet.Parse(data) != nil {
+		counters.MalformedPackets++
+		return
+	}
+	if !p.config.Rights.CanPublish {
+		counters.UnauthorizedPackets++
+		return
+	}
+	if packet.HasExtension(profile.ExtensionTransportSequence) {
+		u.recorder.HandlePacket(now, packet.TransportSequence)
+		u.steering.handlePacket(now, &packet.Header, len(data)+p.config.PacketOverhead)
+	}
+	bound := u.findBinding(packet.SSRC)
+	if bound == nil {
+		if bound = u.learnBinding(&packet.Header); bound == nil {
+			counters.UnknownSSRCPackets++
+			return
+		}
+	}
+	if u.dispatchPacket(now, bound, packet, data) != nil {
+		counters.MalformedPackets++
+	}
+	if u.hasNewLoss {
+		u.hasNewLoss = false
+		p.sendRTCP(u.appendNACKs(p.engine.rtcp[:0], now))
+	}
+}
+
+func (u *uplink) dispatchPacket(now eventloop.Time, bound *binding, packet *rtppacket.Packet, data []byte) error {
+	if bound.MediaIndex == profile.MicrophoneIndex {
+		return u.microphone.handlePacket(now, packet)
+	}
+	stream := u.streams[bound.MediaIndex-profile.CameraIndex][bound.Layer]
+	if !bound.IsRTX {
+		stream.stats.HandlePacket(now, packet.Sequence, packet.Timestamp, profile.VideoClockRate)
+		return stream.handlePacket(now, packet, data)
+	}
+	if stream == nil || !packet.UnwrapRTX() {
+		return nil
+	}
+	packet.PayloadType = getRepairedPayloadType(packet.PayloadType)
+	return stream.handlePacket(now, packet, nil)
+}
+
+func (u *uplink) findBinding(ssrc uint32) *binding {
+	for index := range u.bindings {
+		if u.bindings[index].SSRC == ssrc {
+			return &u.bindings[index]
+		}
+	}
+	return nil
+}
+
+// learnBinding reads the MID and RID that a sender attaches until it receives a report.
+func (u *uplink) learnBinding(header *rtppacket.Header) *binding {
+	stream := UplinkStream{SSRC: header.SSRC, MediaIndex: int(header.MID)}
+	switch header.PayloadType {
+	case profile.PayloadTypeOpus, profile.PayloadTypeAudioRED:
+		stream.MediaIndex = profile.MicrophoneIndex
+	default:
+		if !header.HasExtension(profile.ExtensionMID) || header.MID != profile.CameraIndex && header.MID != profile.ScreenIndex {
+			return nil
+		}
+		repaired := getRepairedPayloadType(header.PayloadType)
+		stream.IsRTX = repaired == profile.PayloadTypeVideoRED || newCodec(repaired) != nil
+		if header.HasExtension(profile.ExtensionRepairedRID) {
+			stream.Layer = int(header.RepairedRID)
+		} else if header.HasExtension(profile.ExtensionRID) {
+			stream.Layer = int(header.RID)
+		}
+		if stream.Layer >= profile.CameraLayerCount {
+			return nil
+		}
+	}
+	u.bindStream(stream)
+	u.participant.output.HandleReplicaChange()
+	return &u.bindings[len(u.bindings)-1]
+}
+
+// bindStream replaces any earlier SSRC of the same stream.
+func (u *uplink) bindStream(stream UplinkStream) {
+	u.bindings = slices.DeleteFunc(u.bindings, func(other binding) bool {
+		return other.MediaIndex == stream.MediaIndex && other.Layer == stream.Layer && other.IsRTX == stream.IsRTX
+	})
+	u.bindings = append(u.bindings, binding{stream})
+	if stream.IsRTX {
+		return
+	}
+	u.feedbackSSRC = stream.SSRC
+	if stream.MediaIndex == profile.MicrophoneIndex {
+		u.microphone.bindSSRC(stream.SSRC)
+		return
+	}
+	source := u.tracks[stream.MediaIndex-profile.CameraIndex]
+	current := &u.streams[stream.MediaIndex-profile.CameraIndex][stream.Layer]
+	if *current != nil {
+		(*current).close()
+		source.resetLayers()
+	}
+	*current = newVideoStream(u, source, stream.Layer, stream.SSRC)
+}
+
+// getStream returns the RTP state of a media SSRC, or nil for an RTX SSRC.
+func (u *uplink) getStream(bound *binding) *incomingStream {
+	switch {
+	case bound == nil || bound.IsRTX:
+		return nil
+	case bound.MediaIndex == profile.MicrophoneIndex:
+		return &u.microphone.incomingStream
+	default:
+		return &u.streams[bound.MediaIndex-profile.CameraIndex][bound.Layer].incomingStream
+	}
+}
+
+func (u *uplink) handleSenderReport(ssrc uint32, info rtppacket.SenderInfo) {
+	if stream := u.getStream(u.findBinding(ssrc)); stream != nil {
+		now := u.participant.engine.loop.Now()
+		stream.stats.HandleSenderReport(now, info.NTPTime)
+		stream.clock.handleReport(u.getSendTime(now), info)
+	}
+}
+
+func (u *uplink) handleTick(now eventloop.Time) {
+	for _, source := range u.tracks {
+		source.handleTick(now)
+	}
+	u.steering.handleTick(now)
+}
+
+func (u *uplink) pollKeyframeRequests() {
+	for _, source := range u.tracks {
+		source.pollKeyframeRequest(u.participant.engine.loop.Now())
+	}
+}
