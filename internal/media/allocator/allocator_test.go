@@ -1,0 +1,81 @@
+package allocator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+)
+
+var cameraCosts = Costs{{48, 72, 120}, {200, 300, 500}, {600, 900, 1500}}
+
+func newTiles(maxLayer int, previous ...Target) []Tile {
+	tiles := make([]Tile, len(previous))
+	for index := range tiles {
+		tiles[index] = Tile{Costs: &cameraCosts, MaxLayer: maxLayer, CanUpgrade: true, Target: previous[index]}
+	}
+	return tiles
+}
+
+func getTargets(tiles []Tile) (targets []Target) {
+	for _, tile := range tiles {
+		targets = append(targets, tile.Target)
+	}
+	return targets
+}
+
+func TestAllocate(t *testing.T) {
+	low, medium := Target{0, 2}, Target{1, 2}
+	withoutMedium := cameraCosts
+	withoutMedium[1] = [TemporalCount]bwe.Bitrate{}
+	for _, test := range []struct {
+		name     string
+		tiles    []Tile
+		budget   Budget
+		adjust   func(tiles []Tile)
+		expected []Target
+	}{
+		{"stops at the tile's size", newTiles(1, Paused, Paused), Budget{9000, 9000}, nil, []Target{medium, medium}},
+		{"upgrades in priority order", newTiles(1, low, low), Budget{650, 650}, nil, []Target{medium, low}},
+		{"upgrades only within the lower budget", newTiles(1, low, low), Budget{650, 400}, nil, []Target{low, low}},
+		{"halves the frame rate before it needs a keyframe", newTiles(1, medium, medium), Budget{620, 500}, nil, []Target{{1, 1}, {1, 1}}},
+		{"lowers the frame rate before it pauses", newTiles(1, low, low), Budget{150, 150}, nil, []Target{{0, 1}, {0, 1}}},
+		{"pauses the last tile first", newTiles(1, low, low), Budget{60, 60}, nil, []Target{{0, 0}, Paused}},
+		{"serves a large tile in full", newTiles(2, low, low, low), Budget{1800, 1800},
+			func(tiles []Tile) { tiles[0].IsLarge = true }, []Target{{2, 2}, low, low}},
+		{"leaves a layer that the sender stopped", newTiles(1, medium), Budget{9000, 9000},
+			func(tiles []Tile) { tiles[0].Costs = &withoutMedium }, []Target{low}},
+		{"honours backoff", newTiles(1, low), Budget{9000, 9000},
+			func(tiles []Tile) { tiles[0].CanUpgrade = false }, []Target{low}},
+	} {
+		if test.adjust != nil {
+			test.adjust(test.tiles)
+		}
+		if Allocate(test.tiles, test.budget); !slices.Equal(getTargets(test.tiles), test.expected) {
+			t.Errorf("%s: expected %v, actual %v", test.name, test.expected, getTargets(test.tiles))
+		}
+	}
+}
+
+func TestAllocateFitsBudgetAndSettles(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	tiles := newTiles(2, slices.Repeat([]Target{Paused}, 8)...)
+	for range 2000 {
+		current := bwe.Bitrate(random.IntN(1 << (6 + random.IntN(8))))
+		budget := Budget{current, current.Scale(0.9)}
+		var layers [2][]int
+		for round := range 4 {
+			if total := Allocate(tiles, budget); total > current {
+				t.Fatalf("total %d exceeds budget %d", total, current)
+			}
+			layers[round%2] = layers[round%2][:0]
+			for _, tile := range tiles {
+				layers[round%2] = append(layers[round%2], tile.Target.Layer)
+			}
+		}
+		if !slices.Equal(layers[0], layers[1]) {
+			t.Fatalf("budget %d: layers oscillate between %v and %v", current, layers[0], layers[1])
+		}
+	}
+}

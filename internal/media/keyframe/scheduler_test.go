@@ -1,0 +1,50 @@
+package keyframe
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const startTime = eventloop.Time(time.Hour)
+
+// requestContinuously returns the times of the requests that a minute of unending demand produces.
+func requestContinuously(scheduler *Scheduler, urgency Urgency, isAnswered bool) (times []eventloop.Time) {
+	for now := startTime; now < startTime.Add(time.Minute); now = now.Add(10 * time.Millisecond) {
+		if now >= scheduler.GetRequestTime(urgency) {
+			times = append(times, now)
+			scheduler.HandleRequestSent(now, 50*time.Millisecond)
+			if isAnswered {
+				scheduler.HandleKeyframeStart(now, 0)
+			}
+		}
+	}
+	return times
+}
+
+func TestSchedulerLimitsRequests(t *testing.T) {
+	for _, test := range []struct {
+		urgency       Urgency
+		isAnswered    bool
+		expectedCount int
+	}{{Recovery, true, 32}, {Upgrade, true, 30}, {Recovery, false, 60}, {None, true, 0}} {
+		times := requestContinuously(&Scheduler{Interval: 2 * time.Second}, test.urgency, test.isAnswered)
+		if len(times) != test.expectedCount {
+			t.Errorf("%+v: actual count %d", test, len(times))
+		}
+		for index := 1; index < len(times); index++ {
+			if times[index].Sub(times[index-1]) <= 300*time.Millisecond || index >= 3 && times[index].Sub(times[index-3]) <= 3*time.Second {
+				t.Errorf("%+v: request %d at %v follows too closely", test, index, times[index].Sub(startTime))
+			}
+		}
+	}
+}
+
+func TestUpgradesLeaveBudgetForRecovery(t *testing.T) {
+	scheduler := Scheduler{Interval: 2 * time.Second}
+	times := requestContinuously(&scheduler, Upgrade, true)
+	if wait := scheduler.GetRequestTime(Recovery).Sub(times[len(times)-1]); wait != minSpacing {
+		t.Errorf("wait for recovery: expected %v, actual %v", minSpacing, wait)
+	}
+}
