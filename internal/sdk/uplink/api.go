@@ -59,7 +59,7 @@ type Config struct {
 type EncoderTarget struct {
 	// IsDropped means that the picture must not be encoded on any layer.
 	IsDropped bool
-	// IsKeyframe demands a keyframe on every active layer. It stays set until the lowest active layer sends one.
+	// IsKeyframe demands a keyframe on every active layer. It stays set until one is sent.
 	IsKeyframe bool
 	// Bitrates are the layers' payload rates. A layer with 0 is not encoded.
 	Bitrates [MaxLayerCount]bwe.Bitrate

@@ -1,0 +1,178 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// These are libwebrtc's defaults.
+const (
+	audioPayloadBitrate = 32 * bwe.Kbps
+	audioPacketRate     = 50
+	// A layer that is off restarts at this multiple of its minimum rate.
+	cameraHysteresis = 1.2
+	screenHysteresis = 1.35
+	// Retransmissions and FEC take at most maxRepairShare from the encoder's rate.
+	maxRepairShare = 0.5
+	usageInterval  = 500 * time.Millisecond
+)
+
+// simulcastLimits are libwebrtc's VP8 rates by picture height.
+var simulcastLimits = []struct {
+	height                    int
+	minBitrate, targetBitrate bwe.Bitrate
+}{
+	{180, 30 * bwe.Kbps, 150 * bwe.Kbps},
+	{270, 150 * bwe.Kbps, 350 * bwe.Kbps},
+	{360, 150 * bwe.Kbps, 500 * bwe.Kbps},
+	{540, 350 * bwe.Kbps, 1200 * bwe.Kbps},
+	{720, 600 * bwe.Kbps, 2500 * bwe.Kbps},
+	{1080, 800 * bwe.Kbps, 4000 * bwe.Kbps},
+}
+
+func (v *videoSource) setEncodings(encodings []protocol.Encoding) {
+	for index, config := range v.Layers {
+		layer := &v.layers[index]
+		layer.isActive, layer.maxBitrate = true, config.MaxBitrate
+		if index < len(encodings) {
+			layer.isActive = encodings[index].IsActive
+			if encodings[index].MaxBitrate > 0 {
+				layer.maxBitrate = bwe.Bitrate(encodings[index].MaxBitrate)
+			}
+		}
+		limits := simulcastLimits[0]
+		for _, candidate := range simulcastLimits {
+			if candidate.height <= config.Height {
+				limits = candidate
+			}
+		}
+		layer.minBitrate = min(limits.minBitrate, layer.maxBitrate)
+		layer.targetBitrate = min(limits.targetBitrate, layer.maxBitrate)
+	}
+}
+
+// sourceLimits are the payload rates that bound a source's allocation.
+type sourceLimits struct {
+	minBitrate, maxBitrate bwe.Bitrate
+	// paddingBitrate is the rate at which the top active layer starts. The
+	// pacer pads up to it, so that the estimate can grow while that layer is off.
+	paddingBitrate bwe.Bitrate
+}
+
+func (v *videoSource) getLimits() sourceLimits {
+	var limits sourceLimits
+	var lowerTargets bwe.Bitrate
+	for index := range v.layers {
+		layer := &v.layers[index]
+		if !v.isPublished || !layer.isActive {
+			continue
+		}
+		if lowerTargets == 0 {
+			limits.minBitrate = layer.minBitrate
+		} else if !v.isScreen {
+			limits.paddingBitrate = lowerTargets + v.getStartBitrate(layer)
+		}
+		limits.maxBitrate += layer.maxBitrate
+		lowerTargets += layer.targetBitrate
+	}
+	return limits
+}
+
+func (v *videoSource) getStartBitrate(layer *videoLayer) bwe.Bitrate {
+	hysteresis := cameraHysteresis
+	if v.isScreen {
+		hysteresis = screenHysteresis
+	}
+	return min(layer.minBitrate.Scale(hysteresis), layer.targetBitrate)
+}
+
+// allocateBitrate divides the estimate: audio and each video's minimum first,
+// then equal shares of the rest. It returns the bitrate that all sources could use.
+func (s *Sender) allocateBitrate() (demand bwe.Bitrate) {
+	var audio bwe.Bitrate
+	if s.audio.isPublished {
+		audio = audioPayloadBitrate + bwe.Bitrate(audioPacketRate*8*(s.config.PacketOverhead+maxHeaderSize))
+	}
+	now, estimate := s.loop.Now(), s.estimator.GetEstimate()
+	camera, screen := s.camera.getLimits(), s.screen.getLimits()
+	cameraShare, screenShare := s.camera.usage.getMediaShare(now), s.screen.usage.getMediaShare(now)
+	cameraRange := (camera.maxBitrate - camera.minBitrate).Scale(1 / cameraShare)
+	screenRange := (screen.maxBitrate - screen.minBitrate).Scale(1 / screenShare)
+	cameraMin, screenMin := camera.minBitrate.Scale(1/cameraShare), screen.minBitrate.Scale(1/screenShare)
+	surplus := max(estimate-audio-cameraMin-screenMin, 0)
+	cameraSurplus := min(cameraRange, max(surplus/2, surplus-screenRange))
+	s.camera.allocateLayers(camera.minBitrate + cameraSurplus.Scale(cameraShare))
+	s.screen.allocateLayers(screen.minBitrate + (surplus - cameraSurplus).Scale(screenShare))
+
+	factor := initialPacingFactor
+	if s.hasFeedback {
+		factor = pacingFactor
+	}
+	padding := camera.paddingBitrate
+	if s.estimator.NeedsPadding() && camera.maxBitrate+screen.maxBitrate > 0 {
+		padding = estimate
+	}
+	s.pacer.setBitrates(max(estimate, audio+camera.minBitrate+screen.minBitrate).Scale(factor),
+		min(padding, estimate.Scale(s.windowRatio)))
+	return audio + camera.maxBitrate + screen.maxBitrate
+}
+
+// allocateLayers fills the active layers to their targets from the lowest, and
+// gives the remainder to the highest that reached its minimum. The lowest always runs.
+func (v *videoSource) allocateLayers(remaining bwe.Bitrate) {
+	var top *videoLayer
+	isExhausted := !v.isPublished
+	for index := range v.layers {
+		layer := &v.layers[index]
+		required := layer.minBitrate
+		if layer.bitrate == 0 {
+			required = v.getStartBitrate(layer)
+		}
+		layer.bitrate = 0
+		isExhausted = isExhausted || layer.isActive && top != nil && remaining < required
+		if layer.isActive && !isExhausted {
+			layer.bitrate, top = min(remaining, layer.targetBitrate), layer
+			remaining -= layer.bitrate
+		}
+	}
+	if top != nil {
+		top.bitrate = min(top.bitrate+remaining, top.maxBitrate)
+	}
+}
+
+type usageCounts struct{ totalSize, repairSize, mediaSize, mediaPayloadSize int }
+
+// usageMeter measures, over the last two usageIntervals, what headers and repair take from a source's rate.
+type usageMeter struct {
+	current, previous usageCounts
+	startTime         eventloop.Time
+	overheadShare     float64
+}
+
+// countBytes records a sent packet. isRepair covers retransmissions and FEC.
+func (v *videoSource) countBytes(size, payloadSize int, isRepair bool) {
+	counts := &v.usage.current
+	counts.totalSize += size
+	if isRepair {
+		counts.repairSize += size
+	} else {
+		counts.mediaSize += size
+		counts.mediaPayloadSize += payloadSize
+	}
+}
+
+// getMediaShare returns the share of the source's rate that is left for the encoder.
+func (m *usageMeter) getMediaShare(now eventloop.Time) float64 {
+	if now.Sub(m.startTime) >= usageInterval {
+		if mediaSize := m.current.mediaSize + m.previous.mediaSize; mediaSize > 0 {
+			payloadShare := float64(m.current.mediaPayloadSize+m.previous.mediaPayloadSize) / float64(mediaSize)
+			repairShare := float64(m.current.repairSize+m.previous.repairSize) / float64(m.current.totalSize+m.previous.totalSize)
+			m.overheadShare = 1 - payloadShare*(1-min(repairShare, maxRepairShare))
+		}
+		m.current, m.previous, m.startTime = usageCounts{}, m.current, now
+	}
+	return 1 - m.overheadShare
+}

@@ -1,0 +1,53 @@
+package uplink
+
+import (
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/red"
+)
+
+type audioSource struct {
+	stream      *stream
+	isPublished bool
+	wasVoice    bool
+	// previousFrame is repeated in the next packet if RED is enabled.
+	previousFrame     []byte
+	previousTimestamp uint32
+}
+
+// SendAudio sends a frame at once.
+func (s *Sender) SendAudio(frame *AudioFrame) {
+	audio, stream := &s.audio, s.audio.stream
+	header := s.newHeader(stream, false)
+	header.Sequence, header.Timestamp = uint16(stream.nextToSend), s.getTimestamp(stream, frame.CaptureTime)
+	header.PayloadType, header.Marker = profile.PayloadTypeOpus, frame.IsVoice && !audio.wasVoice
+	header.AudioLevel, header.IsVoice = frame.Level, frame.IsVoice
+	header.AddExtension(profile.ExtensionAudioLevel)
+	if s.config.HasAudioRED {
+		header.PayloadType = profile.PayloadTypeAudioRED
+	}
+	packet := s.pushPacket(stream, header.Timestamp)
+	packet.head = header.Append(packet.head)
+	headerSize := len(packet.head)
+	if s.config.HasAudioRED {
+		packet.head = audio.appendRedundancy(packet.head, header.Timestamp, frame.Data)
+	}
+	packet.head = append(packet.head, frame.Data...)
+	audio.wasVoice = frame.IsVoice
+	stream.nextToSend++
+	stream.countPacket(len(packet.head) - headerSize)
+	s.sendPacket(packet.head)
+}
+
+// appendRedundancy appends the RED prefix for frame, with one copy of the previous frame if it fits.
+func (a *audioSource) appendRedundancy(buffer []byte, timestamp uint32, frame []byte) []byte {
+	offset, size := timestamp-a.previousTimestamp, len(a.previousFrame)
+	totalSize := len(buffer) + red.RedundantHeaderSize + red.PrimaryHeaderSize + size + len(frame)
+	if size == 0 || size > red.MaxBlockSize || offset > red.MaxTimestampOffset || totalSize > maxPacketSize {
+		buffer = red.AppendPrefix(buffer, profile.PayloadTypeOpus)
+	} else {
+		buffer = red.AppendPrefix(buffer, profile.PayloadTypeOpus,
+			red.Block{PayloadType: profile.PayloadTypeOpus, TimestampOffset: uint16(offset), Data: a.previousFrame})
+	}
+	a.previousFrame, a.previousTimestamp = append(a.previousFrame[:0], frame...), timestamp
+	return buffer
+}

@@ -1,0 +1,107 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// An encoder repays an overshoot, such as a keyframe, with smaller frames. The
+// part beyond overshootTolerance lowers the target so that it would be repaid
+// in overshootDuration, but by no more than half. libvpx's rate control does
+// this itself; doing it here gives every encoder that behaviour.
+const (
+	overshootTolerance = 50 * time.Millisecond
+	overshootDuration  = time.Second
+	// maxUndershoot bounds the credit that small frames earn.
+	maxUndershoot = 200 * time.Millisecond
+)
+
+type videoLayer struct {
+	stream   *stream
+	isActive bool
+	// These are payload rates. bitrate is the current allocation, or 0.
+	minBitrate, targetBitrate, maxBitrate, bitrate bwe.Bitrate
+	// isEncoding means that the last EncoderTarget had a rate for the layer.
+	isEncoding     bool
+	overshootBytes float64
+}
+
+type videoSource struct {
+	VideoConfig
+	isScreen    bool
+	isPublished bool
+	layers      []videoLayer
+
+	needsKeyframe       bool
+	keyframeRequestTime eventloop.Time
+	pictureCount        int
+	lastPictureTime     eventloop.Time
+	usage               usageMeter
+}
+
+func (s *Sender) initializeSource(source *videoSource, config VideoConfig, mid int) {
+	*source = videoSource{VideoConfig: config, isScreen: mid == profile.ScreenIndex, layers: make([]videoLayer, len(config.Layers))}
+	for index := range source.layers {
+		stream := s.addStream(mid, profile.VideoClockRate)
+		stream.source, stream.rid, stream.hasRID = source, uint8(index), true
+		source.layers[index].stream = stream
+	}
+	source.setEncodings(nil)
+}
+
+func (s *Sender) getSource(source protocol.Source) *videoSource {
+	if source == protocol.SourceScreen {
+		return &s.screen
+	}
+	return &s.camera
+}
+
+// PollEncoderTarget is called once for each captured picture, before it is encoded.
+func (s *Sender) PollEncoderTarget(source protocol.Source) EncoderTarget {
+	video := s.getSource(source)
+	now := s.loop.Now()
+	elapsed := now.Sub(video.lastPictureTime)
+	video.lastPictureTime = now
+	video.pictureCount++
+
+	var target EncoderTarget
+	for index := range video.layers {
+		layer := &video.layers[index]
+		// Like libvpx, the encoder keys all layers when one resumes.
+		video.needsKeyframe = video.needsKeyframe || layer.bitrate != 0 && !layer.isEncoding
+		layer.isEncoding = layer.bitrate != 0
+		if layer.isEncoding {
+			target.Bitrates[index] = layer.compensateOvershoot(elapsed)
+		}
+	}
+	target.IsKeyframe = video.needsKeyframe
+	// The congestion window drops at most every second picture.
+	reduction := 1 - s.windowRatio
+	target.IsDropped = s.pacer.isOverloaded() || reduction > 0.01 && video.pictureCount%max(2, int(1/reduction)) == 0
+	return target
+}
+
+func (l *videoLayer) compensateOvershoot(elapsed time.Duration) bwe.Bitrate {
+	l.overshootBytes = max(l.overshootBytes-convertToBytes(l.bitrate, elapsed), -convertToBytes(l.bitrate, maxUndershoot))
+	excess := max(l.overshootBytes-convertToBytes(l.bitrate, overshootTolerance), 0)
+	return max(l.bitrate-bwe.ComputeBitrate(int(excess), overshootDuration), l.bitrate/2)
+}
+
+// SendVideo packetizes a frame into the pacer. It ignores an empty frame and a layer that is not configured.
+func (s *Sender) SendVideo(frame *VideoFrame) {
+	video, size := s.getSource(frame.Source), len(frame.Data)+len(frame.SharedData)
+	if frame.Layer < 0 || frame.Layer >= len(video.layers) || size == 0 {
+		return
+	}
+	if frame.IsKeyframe {
+		video.needsKeyframe = false
+	}
+	layer := &video.layers[frame.Layer]
+	layer.overshootBytes += float64(size)
+	s.packetizeVP8(layer.stream, frame)
+	s.pacer.scheduleSend()
+}
