@@ -29,7 +29,8 @@ type Uplink interface {
 type Config struct {
 	VideoSlots   int
 	Capabilities profile.Capabilities
-	// MaxFrameBytes truncates VideoFrame.Data, which saves copying; 0 keeps whole frames.
+	// MaxFrameBytes truncates VideoFrame.Data to at most that much of the first
+	// packet, which saves copying; 0 keeps whole frames.
 	MaxFrameBytes int
 	// AllowsReordering delivers a repaired video frame even after a later frame
 	// that does not depend on it, for a consumer with its own playout buffer.

@@ -2,27 +2,166 @@ package downlink
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/media/twcc"
+)
+
+// Transport feedback takes feedbackShare of the uplink's estimate, within these
+// intervals, assuming packets of feedbackSize bytes. The values are libwebrtc's.
+const (
+	minFeedbackInterval = 50 * time.Millisecond
+	maxFeedbackInterval = 250 * time.Millisecond
+	feedbackShare       = 0.05
+	feedbackSize        = 68
 )
 
 // Receiver is the downlink of one media session.
-type Receiver struct{}
+type Receiver struct {
+	loop   *eventloop.Loop
+	random *rand.Rand
+	config Config
+	uplink Uplink
+	output Output
+	// ssrc is the sender SSRC of all feedback.
+	ssrc  uint32
+	epoch profile.Epoch
+
+	// A slot is nil until its first packet of the epoch.
+	audioSlots [profile.AudioSlotCount]*audioSlot
+	videoSlots []*videoSlot
+
+	feedbackTimer  *eventloop.Timer
+	lastMediaSSRC  uint32
+	nextReportTime eventloop.Time
+
+	packet     rtppacket.Packet
+	videoFrame VideoFrame
+	audioFrame AudioFrame
+	sequences  []uint16
+	buffer     []byte
+	recorder   twcc.Recorder
+}
 
 // New returns a Receiver, which delivers nothing until SetEpoch.
 func New(loop *eventloop.Loop, random *rand.Rand, config Config, uplink Uplink, output Output) *Receiver {
-	return &Receiver{}
+	r := &Receiver{
+		loop: loop, random: random, config: config, uplink: uplink, output: output,
+		// The uplink's SSRCs are in the upper half, and every epoch's at or above 2^28.
+		ssrc:       1 + random.Uint32N(1<<28-1),
+		videoSlots: make([]*videoSlot, config.VideoSlots),
+	}
+	r.feedbackTimer = loop.NewTimer(r.sendFeedback)
+	r.feedbackTimer.SetAfter(minFeedbackInterval)
+	return r
 }
 
 // Close stops all timers.
-func (r *Receiver) Close() {}
+func (r *Receiver) Close() {
+	r.SetEpoch(0)
+	r.feedbackTimer.Stop()
+}
 
 // SetEpoch selects the SSRCs to receive. A change discards the state of every slot.
-func (r *Receiver) SetEpoch(epoch profile.Epoch) {}
+func (r *Receiver) SetEpoch(epoch profile.Epoch) {
+	if epoch == r.epoch {
+		return
+	}
+	r.epoch = epoch
+	for _, slot := range r.videoSlots {
+		if slot != nil {
+			slot.stopTimers()
+		}
+	}
+	clear(r.videoSlots)
+	clear(r.audioSlots[:])
+}
+
+// findSlot returns the slot that ssrc belongs to, creating it if needed. At most one result is not nil.
+func (r *Receiver) findSlot(ssrc uint32) (audio *audioSlot, video *videoSlot) {
+	switch epoch, kind, index := profile.ParseSSRC(ssrc); {
+	case epoch != r.epoch || epoch == 0:
+	case kind == profile.StreamAudio && index < len(r.audioSlots):
+		if r.audioSlots[index] == nil {
+			r.audioSlots[index] = newAudioSlot(r, index)
+		}
+		return r.audioSlots[index], nil
+	case (kind == profile.StreamVideo || kind == profile.StreamRTX) && index < len(r.videoSlots):
+		if r.videoSlots[index] == nil {
+			r.videoSlots[index] = newVideoSlot(r, index)
+		}
+		return nil, r.videoSlots[index]
+	}
+	return nil, nil
+}
 
 // HandleRTP takes one packet. It drops malformed packets and the SSRCs of other epochs.
-func (r *Receiver) HandleRTP(data []byte) {}
+func (r *Receiver) HandleRTP(data []byte) {
+	packet := &r.packet
+	if packet.Parse(data) != nil {
+		return
+	}
+	audio, video := r.findSlot(packet.SSRC)
+	if audio == nil && video == nil {
+		return
+	}
+	if packet.HasExtension(profile.ExtensionTransportSequence) {
+		r.recorder.HandlePacket(r.loop.Now(), packet.TransportSequence)
+		r.lastMediaSSRC = packet.SSRC
+	}
+	if audio != nil {
+		audio.handlePacket(packet)
+	} else {
+		video.handlePacket(packet, data)
+	}
+}
 
-// HandleRTCP takes a compound RTCP packet.
-func (r *Receiver) HandleRTCP(compound []byte) {}
+// HandleRTCP takes a compound RTCP packet. It stops at the first malformed packet.
+func (r *Receiver) HandleRTCP(compound []byte) {
+	for len(compound) > 0 {
+		packet, rest, err := rtppacket.ParseRTCP(compound)
+		if err != nil {
+			return
+		}
+		compound = rest
+		if packet.Kind != rtppacket.KindSenderReport {
+			continue
+		}
+		if audio, video := r.findSlot(packet.SenderSSRC); audio != nil {
+			audio.handleSenderReport(packet.GetSenderInfo())
+		} else if video != nil && video.ssrc == packet.SenderSSRC {
+			video.handleSenderReport(packet.GetSenderInfo())
+		}
+	}
+}
+
+func (r *Receiver) sendFeedback() {
+	interval := r.uplink.GetEstimate().Scale(feedbackShare).GetDuration(feedbackSize)
+	r.feedbackTimer.SetAfter(min(max(interval, minFeedbackInterval), maxFeedbackInterval))
+	for r.recorder.HasFeedback() {
+		r.sendRTCP(r.recorder.AppendFeedback(r.buffer, r.ssrc, r.lastMediaSSRC))
+	}
+	if r.loop.Now() < r.nextReportTime {
+		return
+	}
+	r.nextReportTime = r.loop.Now().Add(videoReportInterval / 4)
+	for _, slot := range r.audioSlots {
+		if slot != nil {
+			slot.sendDueReport(audioReportInterval)
+		}
+	}
+	for _, slot := range r.videoSlots {
+		if slot != nil {
+			slot.sendDueReport(videoReportInterval)
+		}
+	}
+}
+
+// sendRTCP sends a packet that was appended to r.buffer.
+func (r *Receiver) sendRTCP(packet []byte) {
+	r.output.SendRTCP(packet)
+	r.buffer = packet[:0]
+}

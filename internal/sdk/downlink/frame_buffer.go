@@ -1,0 +1,188 @@
+package downlink
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// maxWaitingFrames bounds the complete frames that lack a reference; the oldest is dropped.
+	maxWaitingFrames = 100
+	// idHistoryLength bounds the distance of a reference, in frame IDs.
+	idHistoryLength = 128
+)
+
+// idSet remembers recent frame IDs, which are positive.
+type idSet [idHistoryLength]int64
+
+func (s *idSet) add(id int64)           { s[id&(idHistoryLength-1)] = id }
+func (s *idSet) contains(id int64) bool { return s[id&(idHistoryLength-1)] == id }
+
+type frame struct {
+	payloadHeader
+	firstSequence, lastSequence int64
+	size                        int
+	data                        []byte
+	// id and references are valid once isResolved.
+	isResolved bool
+	id         int64
+	references []int64
+	// unwrappedTL0Index is set together with id, before the references are known.
+	unwrappedTL0Index int64
+}
+
+// resolution is the result of an attempt to find a frame's references or to deliver it.
+type resolution uint8
+
+const (
+	resolved resolution = iota
+	deferred
+	rejected
+)
+
+// frameBuffer turns complete frames into decodable ones: it finds their
+// references and holds them until those have been delivered.
+type frameBuffer struct {
+	slot          *videoSlot
+	waiting, free []*frame
+	vp8           vp8Finder
+
+	hasAssembledFrame bool
+	delivered         idSet
+	// highestID and highestSequence belong to the newest delivered frame, and keyframeSequence to the newest keyframe.
+	highestID, highestSequence, keyframeSequence int64
+	memberID                                     protocol.MemberID
+}
+
+func (b *frameBuffer) hasDeliveredFrame() bool { return b.highestSequence != 0 }
+
+// handleNewPacket delivers the frames that a newly buffered packet makes decodable.
+func (b *frameBuffer) handleNewPacket(sequence int64) {
+	packets := &b.slot.packets
+	if last := packets.findFrameEnd(sequence); last != nil {
+		b.addFrame(last)
+	} else if !packets.getEntry(sequence).isEmpty {
+		return
+	}
+	for hasProgress := true; hasProgress; {
+		hasProgress = false
+		remaining := b.waiting[:0]
+		for _, frame := range b.waiting {
+			wasResolved := frame.isResolved
+			result := b.processFrame(frame)
+			if result == deferred {
+				remaining = append(remaining, frame)
+			} else {
+				b.free = append(b.free, frame)
+			}
+			// Only a frame that was passed over can profit from another pass.
+			hasProgress = hasProgress || len(remaining) > 0 && (result == resolved || frame.isResolved != wasResolved)
+		}
+		b.waiting = remaining
+	}
+}
+
+func (b *frameBuffer) addFrame(last *bufferedPacket) {
+	if len(b.waiting) == maxWaitingFrames {
+		b.free = append(b.free, b.waiting[0])
+		b.waiting = slices.Delete(b.waiting, 0, 1)
+	}
+	if len(b.free) == 0 {
+		b.free = append(b.free, &frame{})
+	}
+	added := b.free[len(b.free)-1]
+	if !b.slot.packets.assembleFrame(last, added) {
+		return
+	}
+	b.free, added.isResolved, added.id = b.free[:len(b.free)-1], false, 0
+	if !b.hasAssembledFrame && !added.isKeyframe {
+		b.slot.requestKeyframe()
+	}
+	b.hasAssembledFrame = true
+	index := len(b.waiting)
+	for index > 0 && b.waiting[index-1].firstSequence > added.firstSequence {
+		index--
+	}
+	b.waiting = slices.Insert(b.waiting, index, added)
+}
+
+func (b *frameBuffer) processFrame(frame *frame) resolution {
+	if !frame.isResolved {
+		if result := b.findReferences(frame); result != resolved {
+			if frame.firstSequence < b.keyframeSequence {
+				return rejected
+			}
+			return result
+		}
+		frame.isResolved = true
+	}
+	isReordered := frame.firstSequence < b.highestSequence
+	if frame.firstSequence < b.keyframeSequence || isReordered && !b.slot.receiver.config.AllowsReordering {
+		return rejected
+	}
+	if !isReordered && frame.id <= b.highestID {
+		// A keyframe may restart the IDs; any other frame is taken for an old one.
+		if !frame.isKeyframe {
+			return rejected
+		}
+		b.delivered = idSet{}
+	}
+	for _, reference := range frame.references {
+		if !b.delivered.contains(reference) {
+			return deferred
+		}
+	}
+	b.deliverFrame(frame)
+	return resolved
+}
+
+func (b *frameBuffer) findReferences(frame *frame) resolution {
+	if frame.hasLayerIndices {
+		return b.vp8.findReferences(frame)
+	}
+	return findPreviousFrame(&b.slot.packets, frame)
+}
+
+// findPreviousFrame handles a stream without frame numbers: each frame
+// references its predecessor, with only padding and FEC packets between them.
+func findPreviousFrame(packets *packetBuffer, frame *frame) resolution {
+	frame.id = frame.lastSequence
+	if !frame.isKeyframe {
+		previous := packets.find(frame.firstSequence - 1)
+		for previous != nil && previous.isEmpty {
+			previous = packets.find(previous.sequence - 1)
+		}
+		if previous == nil {
+			return deferred
+		}
+		frame.references = append(frame.references, previous.sequence)
+	}
+	return resolved
+}
+
+func (b *frameBuffer) deliverFrame(frame *frame) {
+	slot := b.slot
+	r := slot.receiver
+	b.delivered.add(frame.id)
+	if frame.isKeyframe {
+		b.keyframeSequence, b.memberID = frame.firstSequence, protocol.MemberID(frame.csrc)
+	}
+	if frame.lastSequence > b.highestSequence {
+		b.highestID, b.highestSequence = frame.id, frame.lastSequence
+		// Like libwebrtc, the slot stops requesting everything that precedes a decodable frame.
+		slot.missing.DiscardBelow(frame.lastSequence)
+		slot.packets.obsoleteBelow = frame.lastSequence
+	}
+	slot.waitStartTime = r.loop.Now()
+	if r.config.HandleVideoFrame == nil {
+		return
+	}
+	r.videoFrame = VideoFrame{
+		Slot: slot.index, Codec: frame.codec, MemberID: b.memberID, IsKeyframe: frame.isKeyframe,
+		ID: frame.id, References: frame.references, TemporalLayer: int(frame.temporalLayer),
+		Timestamp: frame.timestamp, CaptureTime: slot.getCaptureTime(frame.timestamp),
+		Size: frame.size, Data: frame.data,
+	}
+	r.config.HandleVideoFrame(&r.videoFrame)
+}
