@@ -27,9 +27,6 @@ func (s *session) handleAgentChange() {
 	if selected.address != s.selectedAddress && s.client.session == s {
 		s.selectedAddress = selected.address
 		s.scheduleApply()
-		if s.isConnected() {
-			s.media.sender.HandleRouteChange()
-		}
 		s.client.emit(PathSelected{Address: selected.address})
 	}
 	s.updateProtection()
