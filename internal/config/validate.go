@@ -80,7 +80,7 @@ func (c *Config) Validate(role Role) error {
 		checkPresent("node.name", c.Node.Name != ""),
 		checkPresent("store.endpoints", len(c.Store.Endpoints) > 0),
 		checkSecretPresent("secrets.tls_directory", c.Secrets.TLSDirectory != ""),
-		checkSecretPresent("secrets.token_key_files", len(c.Secrets.TokenKeyFiles) > 0 || role == RoleStore),
+		checkSecretPresent("secrets.token_key_files", len(c.Secrets.TokenKeyFiles) > 0),
 	}
 	switch role {
 	case RoleStore:

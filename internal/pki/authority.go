@@ -54,11 +54,6 @@ func (a *Authority) WriteCertificate(directory string) error {
 	return writeCertificate(directory, authorityName, a.certificate)
 }
 
-// WriteKey writes ca.key to directory. No role reads it.
-func (a *Authority) WriteKey(directory string) error {
-	return writeKey(directory, authorityName, a.certificate)
-}
-
 // IssueCertificate writes ROLE.crt and ROLE.key to directory.
 func (a *Authority) IssueCertificate(directory string, role config.Role, commonName string) error {
 	certificate, err := generateCertificate(&x509.Certificate{
@@ -71,6 +66,29 @@ func (a *Authority) IssueCertificate(directory string, role config.Role, commonN
 		return err
 	}
 	return errors.Join(writeCertificate(directory, string(role), certificate), writeKey(directory, string(role), certificate))
+}
+
+// GenerateClusterSecrets writes the certificates of every role and a token key to
+// directory. The authority's key is not saved, so no further certificate can be issued.
+func GenerateClusterSecrets(directory string) (config.Secrets, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return config.Secrets{}, err
+	}
+	secrets := config.Secrets{TLSDirectory: directory, TokenKeyFiles: []string{filepath.Join(directory, "token-1.key")}}
+	authority, err := NewAuthority()
+	if err != nil {
+		return secrets, err
+	}
+	if err := authority.WriteCertificate(directory); err != nil {
+		return secrets, err
+	}
+	for _, role := range config.Roles {
+		if err := authority.IssueCertificate(directory, role, string(role)); err != nil {
+			return secrets, err
+		}
+	}
+	return secrets, GenerateSecretFile(secrets.TokenKeyFiles[0])
 }
 
 // GenerateSecretFile writes a random secret to path, as one line of text.

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/role"
+)
+
+// configSource is the configuration flags of one command.
+type configSource struct {
+	*config.Loader
+	path string
+}
+
+func addConfigFlags(command *cobra.Command, visiblePrefixes ...string) *configSource {
+	source := &configSource{Loader: config.NewLoader()}
+	command.Flags().SortFlags = false
+	command.Flags().StringVarP(&source.path, "config", "c", os.Getenv("STEADYCALL_CONFIG"), "Configuration file. Default: $STEADYCALL_CONFIG.")
+	source.AddFlags(command.Flags(), visiblePrefixes...)
+	return source
+}
+
+func (s *configSource) loadConfig() (*config.Config, error) { return s.Load(s.path, os.Environ()) }
+
+func (s *configSource) loadProcess(name config.Role) (*role.Process, error) {
+	settings, err := s.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return role.LoadProcess(name, settings)
+}
+
+func newConfigCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "config [ROLE]",
+		Short: "Print the configuration in effect",
+		Long:  "Print every key with its value in effect, as a commented configuration file.\nWith ROLE (store, gateway or sfu), first check the keys and secrets that the role needs.",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	source := addConfigFlags(command, "")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		switch {
+		case len(arguments) == 0:
+			_, err = source.loadConfig()
+		case slices.Contains(config.Roles, config.Role(arguments[0])):
+			_, err = source.loadProcess(config.Role(arguments[0]))
+		default:
+			err = fmt.Errorf("role is %q, expected one of %q", arguments[0], config.Roles)
+		}
+		if err != nil {
+			return err
+		}
+		return source.WriteYAML(command.OutOrStdout())
+	}
+	return command
+}

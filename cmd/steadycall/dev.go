@@ -1,0 +1,126 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"runtime"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/devcluster"
+)
+
+// maxDevWorkers keeps the SFUs of a development cluster from each starting a thread for every core.
+const maxDevWorkers = 2
+
+func newDevCommand() *cobra.Command {
+	options := devcluster.Options{WorkerCount: min(runtime.GOMAXPROCS(0), maxDevWorkers)}
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a cluster on this machine and print a meeting link",
+		Long:  "Run a cluster of child processes on loopback, with generated secrets and free ports.\nCtrl-C stops them all and removes their files.",
+		Args:  cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.StoreCount, "stores", 3, "Number of store members.")
+	flags.IntVar(&options.GatewayCount, "gateways", 2, "Number of gateways.")
+	flags.IntVar(&options.SFUCount, "sfus", 3, "Number of forwarding nodes.")
+	flags.TextVar(&options.MediaIP, "media-ip", netip.MustParseAddr("127.0.0.1"), "Local `address` on which the forwarding nodes receive media.")
+	flags.StringSliceVar(&options.MediaAdvertise, "media-advertise", nil, "Advertised ip:port of each forwarding node, if a forwarder is in front of it.")
+	flags.StringToStringVar(&options.Settings, "set", nil, "Configuration for every process, such as log.level=debug.")
+	flags.StringVar(&options.LogDirectory, "log-directory", "", "Directory in which to keep each process's log.")
+	isVerbose := flags.BoolP("verbose", "v", false, "Copy every process's log to standard error.")
+	isJSON := flags.Bool("json", false, "Describe the cluster as one line of JSON.")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if min(options.StoreCount, options.GatewayCount, options.SFUCount) < 1 {
+			return fmt.Errorf("--stores %d, --gateways %d and --sfus %d must each be at least 1", options.StoreCount, options.GatewayCount, options.SFUCount)
+		}
+		if *isVerbose {
+			options.Log = os.Stderr
+		}
+		options.HandleExit = func(process *devcluster.Process, cause error) {
+			command.PrintErrf("%s has ended (%v); its log is %s\n", process.Name, cause, process.GetLogPath())
+		}
+		cluster, err := devcluster.Start(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		description, err := describeCluster(cluster)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(description)
+		} else {
+			err = description.writeText(command.OutOrStdout())
+		}
+		if err == nil {
+			<-command.Context().Done()
+		}
+		return err
+	}
+	return command
+}
+
+type clusterDescription struct {
+	JoinURL      string               `json:"joinUrl"`
+	GatewayURLs  []string             `json:"gatewayUrls"`
+	AdminToken   string               `json:"adminToken"`
+	TokenKeyFile string               `json:"tokenKeyFile"`
+	Directory    string               `json:"directory"`
+	Processes    []processDescription `json:"processes"`
+}
+
+type processDescription struct {
+	Name         string         `json:"name"`
+	Role         config.Role    `json:"role"`
+	Zone         string         `json:"zone"`
+	PID          int            `json:"pid"`
+	Address      string         `json:"address"`
+	StatusURL    string         `json:"statusUrl"`
+	LogFile      string         `json:"logFile"`
+	URL          string         `json:"url,omitempty"`
+	MediaAddress netip.AddrPort `json:"mediaAddress,omitzero"`
+}
+
+func describeCluster(cluster *devcluster.Cluster) (*clusterDescription, error) {
+	joinURL, err := cluster.ServeJoinLink()
+	description := &clusterDescription{
+		JoinURL:      joinURL,
+		GatewayURLs:  cluster.GatewayURLs,
+		AdminToken:   cluster.AdminToken,
+		TokenKeyFile: cluster.TokenKeyFile,
+		Directory:    cluster.Directory,
+	}
+	for _, process := range cluster.Processes {
+		description.Processes = append(description.Processes, processDescription{
+			Name:         process.Name,
+			Role:         process.Role,
+			Zone:         process.Zone,
+			PID:          process.GetPID(),
+			Address:      process.Address,
+			StatusURL:    process.MonitoringURL + "/status",
+			LogFile:      process.GetLogPath(),
+			URL:          process.URL,
+			MediaAddress: process.MediaAddress,
+		})
+	}
+	return description, err
+}
+
+func (d *clusterDescription) writeText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant.\n\n", d.JoinURL)
+	for _, process := range d.Processes {
+		address := map[config.Role]string{config.RoleStore: process.Address, config.RoleGateway: process.URL, config.RoleSFU: process.MediaAddress.String()}[process.Role]
+		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", process.Name, process.PID, address, process.LogFile)
+	}
+	fmt.Fprintf(table, "\nToken key: %s\nPress Ctrl-C to stop every process.\n", d.TokenKeyFile)
+	return table.Flush()
+}

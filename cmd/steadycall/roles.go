@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/role"
+)
+
+func newRoleCommand(name config.Role, summary string, run func(context.Context, *role.Process) error) *cobra.Command {
+	command := &cobra.Command{Use: string(name), Short: summary, Args: cobra.NoArgs}
+	source := addConfigFlags(command, "node.", "log.", "secrets.", "store.endpoints", "store.key_prefix", "store.external_", string(name)+".")
+	exitsWithStdin := command.Flags().Bool(devcluster.SupervisedFlag, false, "Exit at once when standard input ends.")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *exitsWithStdin {
+			go func() {
+				_, _ = io.Copy(io.Discard, os.Stdin)
+				os.Exit(1)
+			}()
+		}
+		process, err := source.loadProcess(name)
+		if err != nil {
+			return err
+		}
+		return run(command.Context(), process)
+	}
+	return command
+}

@@ -1,0 +1,184 @@
+// Package mesh implements wire.Network with gob over mutual TLS.
+//
+// Two processes share one connection, opened by whichever sends first. If both
+// dial at once, each sends on its own connection and reads from the other's.
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// redialInterval spaces the dials to one address after a failure. A shorter
+	// one finds a restarted peer sooner and spends more on a dead one.
+	redialInterval = 50 * time.Millisecond
+	// acceptRetryInterval spaces Accept calls that fail, as when file descriptors run out.
+	acceptRetryInterval = 100 * time.Millisecond
+)
+
+var errReplaced = errors.New("peer opened a new connection")
+
+// Config configures a Mesh.
+type Config struct {
+	Runner *eventloop.Runner
+	// ListenAddress is the local TCP address, and Address the one that peers dial.
+	ListenAddress string
+	Address       string
+	// TLS serves both ends of a connection.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Mesh is a wire.Network. Send and the handler run on the loop of Config.Runner.
+type Mesh struct {
+	config   Config
+	listener net.Listener
+	// ctx ends every connection.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// The loop owns the remaining fields.
+	handler wire.Handler
+	peers   map[string]*peer
+	// failed holds the addresses that disconnected within the last redialInterval.
+	failed map[string]bool
+}
+
+// peer is the state between two HandleDisconnect calls for one address.
+type peer struct {
+	address string
+	// sending carries this process's messages. accepted is the connection that the peer dialled, if any.
+	sending, accepted *connection
+	// receiving carries the peer's messages, from the first one on.
+	receiving *connection
+}
+
+// Listen opens the listening socket. Nothing is accepted before Start.
+func Listen(config Config) (*Mesh, error) {
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for cluster connections: %w", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Mesh{config: config, listener: listener, ctx: ctx, cancel: cancel, peers: map[string]*peer{}, failed: map[string]bool{}}, nil
+}
+
+// Start directs input to handler. Call it before the Runner runs.
+func (m *Mesh) Start(handler wire.Handler) {
+	m.handler = handler
+	go m.acceptConnections()
+}
+
+// Close closes the listener and every connection.
+func (m *Mesh) Close() error {
+	m.cancel()
+	return m.listener.Close()
+}
+
+// Send implements wire.Network.
+func (m *Mesh) Send(address string, envelope *wire.Envelope) {
+	target := m.peers[address]
+	if target == nil {
+		target = &peer{address: address, sending: newConnection(m)}
+		m.peers[address] = target
+		var delay time.Duration
+		if m.failed[address] {
+			delay = redialInterval
+		}
+		go m.dialPeer(target, target.sending, delay)
+	}
+	target.sending.enqueue(envelope)
+}
+
+func (m *Mesh) dialPeer(target *peer, dialled *connection, delay time.Duration) {
+	time.Sleep(delay)
+	err := dialled.dial(target.address)
+	if err == nil {
+		err = dialled.run(func(envelope *wire.Envelope) { m.handleEnvelope(target, dialled, envelope) })
+	}
+	m.config.Runner.Post(func() { m.disconnect(target, err) })
+}
+
+func (m *Mesh) acceptConnections() {
+	for m.ctx.Err() == nil {
+		socket, err := m.listener.Accept()
+		if err == nil {
+			go m.serveAccepted(socket)
+		} else if m.ctx.Err() == nil {
+			m.config.Logger.Warn("cannot accept a cluster connection", "error", err)
+			time.Sleep(acceptRetryInterval)
+		}
+	}
+}
+
+func (m *Mesh) serveAccepted(socket net.Conn) {
+	accepted := newConnection(m)
+	address, err := accepted.accept(socket)
+	if err != nil {
+		m.config.Logger.Warn("refused a cluster connection", "remote", socket.RemoteAddr(), "error", err)
+		return
+	}
+	var source *peer
+	m.config.Runner.Post(func() { source = m.adoptConnection(address, accepted) })
+	err = accepted.run(func(envelope *wire.Envelope) { m.handleEnvelope(source, accepted, envelope) })
+	m.config.Runner.Post(func() { m.disconnect(source, err) })
+}
+
+func (m *Mesh) adoptConnection(address string, accepted *connection) *peer {
+	// A peer dials only when it has no connection, so one that it has used is dead.
+	if existing := m.peers[address]; existing != nil && (existing.accepted != nil || existing.receiving != nil) {
+		m.disconnect(existing, errReplaced)
+	}
+	source := m.peers[address]
+	if source == nil {
+		source = &peer{address: address, sending: accepted}
+		m.peers[address] = source
+	}
+	source.accepted, source.receiving = accepted, accepted
+	return source
+}
+
+func (m *Mesh) handleEnvelope(source *peer, from *connection, envelope *wire.Envelope) {
+	switch {
+	case m.peers[source.address] != source:
+	case source.receiving != nil && source.receiving != from:
+		// The peer has abandoned this connection, and later messages may have overtaken this one.
+		m.disconnect(source, errReplaced)
+	default:
+		source.receiving = from
+		m.handler.HandleEnvelope(source.address, envelope)
+	}
+}
+
+func (m *Mesh) disconnect(lost *peer, cause error) {
+	if m.peers[lost.address] != lost {
+		return
+	}
+	delete(m.peers, lost.address)
+	lost.sending.cancel(cause)
+	if lost.accepted != nil {
+		lost.accepted.cancel(cause)
+	}
+	level := slog.LevelInfo
+	if m.failed[lost.address] || lost.receiving == nil && !isConfigurationError(cause) {
+		level = slog.LevelDebug
+	}
+	m.config.Logger.Log(m.ctx, level, "cluster connection ended", "peer", lost.address, "error", cause)
+	m.failed[lost.address] = true
+	m.config.Runner.Loop.RunAfter(redialInterval, func() { delete(m.failed, lost.address) })
+	m.handler.HandleDisconnect(lost.address)
+}
+
+func isConfigurationError(err error) bool {
+	var verificationError *tls.CertificateVerificationError
+	return errors.As(err, &verificationError)
+}

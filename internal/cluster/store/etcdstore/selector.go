@@ -1,0 +1,206 @@
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+)
+
+const (
+	// healthCheckInterval is how soon an idle client leaves a silent member, at one read for each interval.
+	healthCheckInterval = 2 * time.Second
+	probeTimeout        = time.Second
+	// probeRetryInterval is the delay that probing adds to the end of an election.
+	probeRetryInterval = 40 * time.Millisecond
+	// incumbentAdvantage delays the probes of the other members, so that a
+	// member that is merely slow is not replaced, which would restart every watch.
+	incumbentAdvantage = 25 * time.Millisecond
+	// outageWarningInterval spaces the warnings during an outage.
+	outageWarningInterval = 5 * time.Second
+)
+
+// endpoint is the connection to one member.
+type endpoint struct {
+	address    string
+	connection *grpc.ClientConn
+	kv         pb.KVClient
+}
+
+// selection is the member that receives requests until one of them fails.
+type selection struct {
+	endpoint *endpoint
+	// tenure ends when a different member is selected.
+	tenure        context.Context
+	reportFailure context.CancelFunc
+}
+
+// selector directs all requests to one member. After a failure it holds them
+// back until some member answers a linearizable read, which proves a quorum.
+type selector struct {
+	endpoints []*endpoint
+	probeKey  []byte
+	logger    *slog.Logger
+
+	mutex sync.Mutex
+	// current is nil during a search, and found is closed when that ends.
+	current *selection
+	found   chan struct{}
+}
+
+// requireLeader makes a member without a leader fail requests and streams instead of holding them.
+func requireLeader(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
+}
+
+func newSelector(config Config) (*selector, error) {
+	created := &selector{probeKey: []byte(config.KeyPrefix + "probe"), logger: config.Logger, found: make(chan struct{})}
+	for _, address := range config.Endpoints {
+		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)),
+			grpc.WithNoProxy(),
+			grpc.WithIdleTimeout(0),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
+				MinConnectTimeout: 3 * time.Second,
+			}))
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("store endpoint %q: %w", address, err), created.close())
+		}
+		connection.Connect()
+		created.endpoints = append(created.endpoints, &endpoint{address, connection, pb.NewKVClient(connection)})
+	}
+	return created, nil
+}
+
+func (s *selector) close() (err error) {
+	for _, member := range s.endpoints {
+		err = errors.Join(err, member.connection.Close())
+	}
+	return err
+}
+
+func (s *selector) getSelection() (current *selection, found <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.current, s.found
+}
+
+func (s *selector) setSelection(current *selection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.current = current
+	if current == nil {
+		s.found = make(chan struct{})
+	} else {
+		close(s.found)
+	}
+}
+
+func (s *selector) isConnected() bool {
+	current, _ := s.getSelection()
+	return current != nil
+}
+
+func (s *selector) waitForSelection(ctx context.Context) (*selection, error) {
+	for {
+		current, found := s.getSelection()
+		if current != nil {
+			return current, nil
+		}
+		select {
+		case <-found:
+		case <-ctx.Done():
+			return nil, errors.New("no store member with a quorum answers")
+		}
+	}
+}
+
+// run selects members until ctx ends.
+func (s *selector) run(ctx context.Context) {
+	for member := s.findMember(ctx, nil); member != nil; {
+		s.logger.Debug("selected a store member", "endpoint", member.address)
+		member = s.useMember(ctx, member)
+	}
+}
+
+// useMember selects member until a search ends with another result, which it returns.
+func (s *selector) useMember(ctx context.Context, member *endpoint) *endpoint {
+	tenure, endTenure := context.WithCancel(ctx)
+	defer endTenure()
+	for {
+		healthy, reportFailure := context.WithCancel(ctx)
+		s.setSelection(&selection{member, tenure, reportFailure})
+		for sleep(healthy, healthCheckInterval) {
+			if s.probeMember(healthy, member) != nil {
+				break
+			}
+		}
+		reportFailure()
+		s.setSelection(nil)
+		if next := s.findMember(ctx, member); next != member {
+			return next
+		}
+	}
+}
+
+// findMember returns the first member that answers a probe, or nil if ctx ends.
+func (s *selector) findMember(ctx context.Context, incumbent *endpoint) *endpoint {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answered := make(chan *endpoint, len(s.endpoints))
+	for _, member := range s.endpoints {
+		go func() {
+			delay := incumbentAdvantage
+			if member == incumbent {
+				delay = 0
+			}
+			for warningTime := time.Now().Add(outageWarningInterval); sleep(ctx, delay); delay = probeRetryInterval {
+				err := s.probeMember(ctx, member)
+				if err == nil {
+					answered <- member
+					return
+				}
+				if ctx.Err() == nil && time.Now().After(warningTime) {
+					s.logger.Warn("store is unavailable", "endpoint", member.address, "error", err)
+					warningTime = time.Now().Add(outageWarningInterval)
+				}
+			}
+		}()
+	}
+	select {
+	case member := <-answered:
+		return member
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (s *selector) probeMember(ctx context.Context, member *endpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: s.probeKey, CountOnly: true})
+	return err
+}
+
+// sleep waits for duration and reports whether ctx is still live.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

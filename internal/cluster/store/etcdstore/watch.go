@@ -1,0 +1,79 @@
+package etcdstore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+)
+
+// watchRetryInterval spaces the snapshots of a watch that keeps failing.
+const watchRetryInterval = 100 * time.Millisecond
+
+// Watch implements store.Store.
+func (c *Client) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	report := func(event store.WatchEvent) {
+		c.config.Post(func() {
+			if ctx.Err() == nil {
+				handle(event)
+			}
+		})
+	}
+	go func() {
+		for ctx.Err() == nil {
+			err := c.watchMember(ctx, prefix, report)
+			c.config.Logger.Debug("store watch ended", "prefix", prefix, "error", err)
+			time.Sleep(watchRetryInterval)
+		}
+	}()
+	return cancel
+}
+
+// watchMember reports a snapshot and then changes, for as long as the selected member stays the same.
+func (c *Client) watchMember(ctx context.Context, prefix string, report func(store.WatchEvent)) error {
+	selected, err := c.selector.waitForSelection(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(selected.tenure, cancel)()
+	defer selected.reportFailure()
+
+	key, end := c.encodeKey(prefix), c.encodeKey(store.GetPrefixEnd(prefix))
+	snapshot, err := selected.endpoint.kv.Range(ctx, &pb.RangeRequest{Key: key, RangeEnd: end})
+	if err != nil {
+		return err
+	}
+	report(store.WatchEvent{IsSnapshot: true, Updated: c.decodeEntries(snapshot.Kvs...)})
+	stream, err := pb.NewWatchClient(selected.endpoint.connection).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	create := &pb.WatchCreateRequest{Key: key, RangeEnd: end, StartRevision: snapshot.Header.Revision + 1}
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}); err != nil {
+		return err
+	}
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if response.Canceled {
+			return fmt.Errorf("member cancelled the watch: compact revision %d, reason %q", response.CompactRevision, response.CancelReason)
+		}
+		// One event for each change keeps a deletion and a later write of one key in order.
+		for _, event := range response.Events {
+			if event.Type == mvccpb.Event_DELETE {
+				report(store.WatchEvent{Deleted: []string{c.decodeKey(event.Kv.Key)}})
+			} else {
+				report(store.WatchEvent{Updated: c.decodeEntries(event.Kv)})
+			}
+		}
+	}
+}

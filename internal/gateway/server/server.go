@@ -1,0 +1,94 @@
+// Package server runs the gateway role: the HTTP and WebSocket driver of the gateway core.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/role"
+	"github.com/curvato/steadycall/protocol"
+	"github.com/curvato/steadycall/web"
+)
+
+// contentSecurityPolicy lets a page connect to any gateway, and load nothing from elsewhere.
+const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data: blob:; media-src blob:; base-uri 'none'"
+
+// Run runs the gateway role until ctx ends. Its clients then resume at another gateway.
+func Run(ctx context.Context, process *role.Process) error {
+	settings := &process.Config.Gateway
+	tlsConfig, err := loadTLSConfig(settings)
+	if err != nil {
+		return err
+	}
+	peer, err := process.OpenPeer(settings.ClusterListen, settings.ClusterAdvertise)
+	if err != nil {
+		return err
+	}
+	defer peer.Close()
+	core := gateway.New(gateway.Config{
+		Loop:    peer.Runner.Loop,
+		Network: peer.Mesh,
+		Store:   peer.Store,
+		Random:  peer.Random,
+		Logger:  process.Logger,
+		Keyring: process.Keyring,
+		Address: settings.ClusterAdvertise,
+	})
+	peer.Start(core)
+	getStatus := func(ctx context.Context) (monitoring.Status, error) {
+		status, err := role.CallLoop(ctx, peer.Runner, func(done func(gateway.Status)) { done(core.GetStatus()) })
+		return monitoring.Status{Address: settings.ClusterAdvertise, IsReady: status.IsReady, Gateway: &status}, err
+	}
+
+	routes := http.NewServeMux()
+	routes.Handle("GET /", serveFiles(http.FileServerFS(web.Files)))
+	routes.Handle("GET "+protocol.SignallingPath, &signallingHandler{
+		ctx:            ctx,
+		post:           peer.Runner.Post,
+		accept:         func(socket gateway.Socket) connection { return core.Accept(socket) },
+		maxConnections: int64(settings.MaxConnections),
+	})
+	monitoring.AddProbes(routes, getStatus)
+	public, err := process.ServeHTTP("gateway.listen", settings.Listen, tlsConfig, routes)
+	if err != nil {
+		return err
+	}
+	defer public.Close()
+	monitor, err := process.ServeMonitoring(settings.MonitoringListen, getStatus)
+	if err != nil {
+		return err
+	}
+	defer monitor.Close()
+	process.Logger.Info("gateway started", "listen", settings.Listen, "tls", tlsConfig != nil, "address", settings.ClusterAdvertise)
+	<-ctx.Done()
+	return nil
+}
+
+// loadTLSConfig returns nil if the gateway serves plain HTTP.
+func loadTLSConfig(settings *config.Gateway) (*tls.Config, error) {
+	if settings.TLSCertFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(settings.TLSCertFile, settings.TLSKeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("gateway.tls_cert_file and gateway.tls_key_file: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}}, nil
+}
+
+func serveFiles(files http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cache-Control", "no-cache")
+		// An application on another origin may import the SDK's modules.
+		header.Set("Access-Control-Allow-Origin", "*")
+		files.ServeHTTP(writer, request)
+	})
+}

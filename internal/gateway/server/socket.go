@@ -1,0 +1,171 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// maxQueuedBytes is the backlog at which a client that does not read is disconnected.
+	// It holds the roster of a room of several thousand. The client loses nothing: it resumes.
+	maxQueuedBytes = 4 << 20
+	// closeTimeout is how long the last messages may take after Socket.Close.
+	closeTimeout = 5 * time.Second
+)
+
+// connection is the part of gateway.Connection that the driver calls, on the loop.
+type connection interface {
+	HandleMessage(message []byte)
+	HandleClose()
+}
+
+// signallingHandler upgrades requests to WebSocket and attaches them to the gateway core.
+type signallingHandler struct {
+	// ctx ends every connection.
+	ctx             context.Context
+	post            func(callback func())
+	accept          func(gateway.Socket) connection
+	maxConnections  int64
+	connectionCount atomic.Int64
+}
+
+func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	defer h.connectionCount.Add(-1)
+	if h.connectionCount.Add(1) > h.maxConnections {
+		writer.Header().Set("Retry-After", "1")
+		http.Error(writer, fmt.Sprintf("gateway is at its limit of %d connections", h.maxConnections), http.StatusServiceUnavailable)
+		return
+	}
+	// Every origin may connect: the credential is the token in the first message, never a cookie.
+	webSocket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
+	if err != nil {
+		return // Accept has written the response.
+	}
+	defer func() { _ = webSocket.CloseNow() }()
+	// The core refuses an oversized message with a protocol error, from its first bytes.
+	webSocket.SetReadLimit(-1)
+	client := &socket{webSocket: webSocket}
+	client.ctx, client.abort = context.WithCancel(h.ctx)
+	defer client.abort()
+
+	var attached connection
+	h.post(func() { attached = h.accept(client) })
+	defer h.post(func() { attached.HandleClose() })
+	// One message at a time is on the loop, so a fast sender only fills its own TCP window.
+	handled := make(chan struct{}, 1)
+	client.readMessages(func(message []byte) {
+		h.post(func() {
+			attached.HandleMessage(message)
+			handled <- struct{}{}
+		})
+		select {
+		case <-handled:
+		case <-client.ctx.Done():
+		}
+	})
+}
+
+// socket is a gateway.Socket. A goroutine writes only while the queue is not empty.
+type socket struct {
+	webSocket *websocket.Conn
+	ctx       context.Context
+	// abort closes the connection without sending the queue.
+	abort context.CancelFunc
+
+	mutex       sync.Mutex
+	queue       [][]byte
+	queuedBytes int
+	isWriting   bool
+	isClosing   bool
+}
+
+func (s *socket) readMessages(handle func(message []byte)) {
+	for s.ctx.Err() == nil {
+		_, reader, err := s.webSocket.Reader(s.ctx)
+		if err != nil {
+			return
+		}
+		message, err := io.ReadAll(io.LimitReader(reader, protocol.MaxMessageBytes+1))
+		if err != nil {
+			return
+		}
+		handle(message)
+		if len(message) <= protocol.MaxMessageBytes {
+			continue
+		}
+		if _, err := io.Copy(io.Discard, reader); err != nil {
+			return
+		}
+	}
+}
+
+// Send implements gateway.Socket.
+func (s *socket) Send(message []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.isClosing:
+	case s.queuedBytes > maxQueuedBytes:
+		s.abort()
+	default:
+		s.queue = append(s.queue, message)
+		s.queuedBytes += len(message)
+		s.startWriter()
+	}
+}
+
+// Close implements gateway.Socket.
+func (s *socket) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosing = true
+	time.AfterFunc(closeTimeout, s.abort)
+	s.startWriter()
+}
+
+// startWriter needs the mutex.
+func (s *socket) startWriter() {
+	if !s.isWriting {
+		s.isWriting = true
+		go s.writeQueue()
+	}
+}
+
+func (s *socket) writeQueue() {
+	for {
+		message, hasMessage, isClosing := s.dequeue()
+		if !hasMessage {
+			if isClosing {
+				_ = s.webSocket.Close(websocket.StatusNormalClosure, "") // The reader observes the outcome.
+			}
+			return
+		}
+		if s.webSocket.Write(s.ctx, websocket.MessageText, message) != nil {
+			s.abort()
+			return
+		}
+	}
+}
+
+// dequeue returns the oldest message. If there is none, it ends the writer's turn.
+func (s *socket) dequeue() (message []byte, hasMessage, isClosing bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) == 0 {
+		s.queue, s.isWriting = nil, false
+		return nil, false, s.isClosing
+	}
+	message, s.queue = s.queue[0], s.queue[1:]
+	s.queuedBytes -= len(message)
+	return message, true, s.isClosing
+}

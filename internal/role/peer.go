@@ -1,0 +1,78 @@
+package role
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/curvato/steadycall/internal/cluster/mesh"
+	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// Peer is the control loop of a gateway or forwarding node, with its links to the store and to other peers.
+type Peer struct {
+	Runner *eventloop.Runner
+	Mesh   *mesh.Mesh
+	Store  *etcdstore.Client
+	// Random is a CSPRNG for use on the loop.
+	Random *rand.Rand
+
+	stopLoop context.CancelFunc
+}
+
+// OpenStore returns a client of store.endpoints whose callbacks go to post.
+func (p *Process) OpenStore(post func(callback func())) (*etcdstore.Client, error) {
+	settings := &p.Config.Store
+	tlsConfig, err := p.Identity.NewStoreClientTLSConfig(settings)
+	if err != nil {
+		return nil, err
+	}
+	return etcdstore.Open(etcdstore.Config{Endpoints: settings.Endpoints, TLS: tlsConfig, KeyPrefix: settings.KeyPrefix, Post: post, Logger: p.Logger})
+}
+
+// OpenPeer returns a Peer whose loop is not yet running.
+func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, error) {
+	runner := eventloop.NewRunner()
+	network, err := mesh.Listen(mesh.Config{Runner: runner, ListenAddress: listenAddress, Address: advertisedAddress, TLS: p.Identity.NewTLSConfig(), Logger: p.Logger})
+	if err != nil {
+		return nil, fmt.Errorf("%s.cluster_listen: %w", p.Role, err)
+	}
+	store, err := p.OpenStore(runner.Post)
+	if err != nil {
+		return nil, errors.Join(err, network.Close())
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
+	return &Peer{Runner: runner, Mesh: network, Store: store, Random: rand.New(rand.NewChaCha8(seed)), stopLoop: func() {}}, nil
+}
+
+// Start runs the loop until Close, with handler receiving the other peers' messages.
+func (p *Peer) Start(handler wire.Handler) {
+	var ctx context.Context
+	ctx, p.stopLoop = context.WithCancel(context.Background())
+	p.Mesh.Start(handler)
+	go p.Runner.Run(ctx)
+}
+
+// Close stops the loop and closes the links.
+func (p *Peer) Close() error {
+	p.stopLoop()
+	return errors.Join(p.Mesh.Close(), p.Store.Close())
+}
+
+// CallLoop runs start on the loop of runner, and waits for the value that it passes to done, at once or later.
+func CallLoop[Value any](ctx context.Context, runner *eventloop.Runner, start func(done func(Value))) (Value, error) {
+	result := make(chan Value, 1)
+	runner.Post(func() { start(func(value Value) { result <- value }) })
+	select {
+	case value := <-result:
+		return value, nil
+	case <-ctx.Done():
+		var zero Value
+		return zero, fmt.Errorf("control loop has not answered: %w", ctx.Err())
+	}
+}
