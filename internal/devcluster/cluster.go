@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"net/netip"
 	"os"
@@ -18,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/pki"
@@ -165,6 +167,7 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 		Address:       ports.getAddress(clusterPortOffset),
 		cluster:       c,
 	}
+	process.clusterListenAddress = process.Address
 	process.TLSDirectory = filepath.Join(c.Directory, process.Name, "tls")
 	if err := errors.Join(c.authority.WriteCertificate(process.TLSDirectory), c.authority.IssueCertificate(process.TLSDirectory, role, process.Name)); err != nil {
 		return err
@@ -184,20 +187,20 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 	}
 	switch role {
 	case config.RoleStore:
-		c.configureStore(process, ports)
+		c.configureStore(process)
 	case config.RoleGateway:
 		c.configureGateway(process, ports)
 	case config.RoleSFU:
-		c.configureSFU(process, ports, netip.AddrPortFrom(mediaIP, ports.first+publicPortOffset), index)
+		c.configureSFU(process, netip.AddrPortFrom(mediaIP, ports.first+publicPortOffset), index)
 	}
 	maps.Copy(process.settings, c.options.Settings)
 	c.Processes = append(c.Processes, process)
 	return nil
 }
 
-func (c *Cluster) configureStore(process *Process, ports *portBlock) {
+func (c *Cluster) configureStore(process *Process) {
 	process.DataDirectory = filepath.Join(c.Directory, process.Name, "data")
-	process.settings["store.listen"] = ports.getAddress(clusterPortOffset)
+	process.settings["store.listen"] = process.clusterListenAddress
 	process.settings["store.advertise"] = process.Address
 	process.settings["store.data_directory"] = process.DataDirectory
 	c.StoreEndpoints = append(c.StoreEndpoints, process.Address)
@@ -206,15 +209,15 @@ func (c *Cluster) configureStore(process *Process, ports *portBlock) {
 func (c *Cluster) configureGateway(process *Process, ports *portBlock) {
 	process.URL = "http://" + ports.getAddress(publicPortOffset)
 	process.settings["gateway.listen"] = ports.getAddress(publicPortOffset)
-	process.settings["gateway.cluster_listen"] = ports.getAddress(clusterPortOffset)
+	process.settings["gateway.cluster_listen"] = process.clusterListenAddress
 	process.settings["gateway.cluster_advertise"] = process.Address
 	c.GatewayURLs = append(c.GatewayURLs, process.URL)
 }
 
-func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress netip.AddrPort, index int) {
+func (c *Cluster) configureSFU(process *Process, mediaAddress netip.AddrPort, index int) {
 	process.MediaAddress = mediaAddress
 	process.settings["sfu.media_listen"] = mediaAddress.String()
-	process.settings["sfu.cluster_listen"] = ports.getAddress(clusterPortOffset)
+	process.settings["sfu.cluster_listen"] = process.clusterListenAddress
 	process.settings["sfu.cluster_advertise"] = process.Address
 	process.settings["sfu.workers"] = strconv.Itoa(c.options.WorkerCount)
 	process.settings["sfu.max_participants"] = strconv.Itoa(c.options.NodeMaxParticipants)
@@ -227,6 +230,27 @@ func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress 
 // GetProcesses returns the processes of role.
 func (c *Cluster) GetProcesses(role config.Role) []*Process {
 	return slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return process.Role != role })
+}
+
+// OpenStore returns a client of the store for blocking calls (Run). The caller closes it.
+// It connects past the relays, so it may use an isolated member that still has a quorum.
+func (c *Cluster) OpenStore() (*etcdstore.Client, error) {
+	stores := c.GetProcesses(config.RoleStore)
+	identity, err := pki.LoadRoleIdentity(stores[0].TLSDirectory, config.RoleStore)
+	if err != nil {
+		return nil, err
+	}
+	var endpoints []string
+	for _, process := range stores {
+		endpoints = append(endpoints, process.clusterListenAddress)
+	}
+	return etcdstore.Open(etcdstore.Config{
+		Endpoints: endpoints,
+		TLS:       identity.NewTLSConfig(),
+		KeyPrefix: cmp.Or(c.options.Settings["store.key_prefix"], config.DefaultKeyPrefix),
+		Post:      func(callback func()) { callback() },
+		Logger:    slog.New(slog.DiscardHandler),
+	})
 }
 
 // Close kills every process, waits for them, and removes Directory.

@@ -40,6 +40,8 @@ type Process struct {
 	TLSDirectory  string
 
 	cluster *Cluster
+	// clusterListenAddress differs from Address if a relay is in front of the process.
+	clusterListenAddress string
 
 	mutex    sync.Mutex
 	settings map[string]string
@@ -162,13 +164,16 @@ func (p *Process) sendSignal(signal syscall.Signal) {
 	}
 }
 
+// SendKill sends SIGKILL. It does not wait.
+func (p *Process) SendKill() { p.sendSignal(syscall.SIGKILL) }
+
 // Kill sends SIGKILL and waits until the process has ended.
 func (p *Process) Kill() { KillAll(p) }
 
 // KillAll kills processes at the same instant, as a power loss does, and waits until they have ended.
 func KillAll(processes ...*Process) {
 	for _, process := range processes {
-		process.sendSignal(syscall.SIGKILL)
+		process.SendKill()
 	}
 	for _, process := range processes {
 		_ = process.Wait() // The error is the signal.

@@ -19,7 +19,9 @@ type Status struct {
 	IsReady bool
 	// CPUTime is the user and kernel time of the process so far.
 	CPUTime time.Duration
-	Store   *member.Status  `json:",omitempty"`
-	Gateway *gateway.Status `json:",omitempty"`
-	SFU     *control.Status `json:",omitempty"`
+	// ResidentBytes is the resident set size, or 0 on a system without /proc.
+	ResidentBytes int64
+	Store         *member.Status  `json:",omitempty"`
+	Gateway       *gateway.Status `json:",omitempty"`
+	SFU           *control.Status `json:",omitempty"`
 }

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
@@ -77,8 +79,18 @@ func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*ht
 	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address, nil, monitoring.NewHandler(func(ctx context.Context) (monitoring.Status, error) {
 		status, err := source(ctx)
 		status.Name, status.Role, status.Zone, status.CPUTime = p.Config.Node.Name, p.Role, p.Config.Node.Zone, readCPUTime()
+		status.ResidentBytes = readResidentBytes()
 		return status, err
 	}, p.Keyring))
+}
+
+func readResidentBytes() int64 {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	stat, _ := process.Stat() // On failure it is the zero value.
+	return int64(stat.ResidentMemory())
 }
 
 func readCPUTime() time.Duration {
