@@ -50,17 +50,28 @@ type Record struct {
 	Findings Findings
 }
 
+// FindVoice returns the audio received from sender, which is empty if none was.
+func (r *Record) FindVoice(sender int) *Voice {
+	for _, voice := range r.Voices {
+		if voice.Sender == sender {
+			return voice
+		}
+	}
+	return &Voice{Sender: sender}
+}
+
 // History is a participant's roster requests and events.
 type History struct {
 	// JoinRequestAt is the first join request. AdmissionRequestAt is the first
 	// after the last refusal for lack of capacity.
 	JoinRequestAt, AdmissionRequestAt, JoinAckAt time.Duration
 	// RefusalCount counts the refusals before JoinAckAt.
-	RefusalCount    int
-	MemberID        protocol.MemberID
-	Snapshot        []protocol.Member
-	SnapshotVersion uint64
-	Changes         []ObservedChange
+	RefusalCount          int
+	WasRefusedForCapacity bool
+	MemberID              protocol.MemberID
+	Snapshot              []protocol.Member
+	SnapshotVersion       uint64
+	Changes               []ObservedChange
 
 	LeaveRequestAt, LeaveAckAt time.Duration
 	LeaveVersion               uint64

@@ -20,8 +20,8 @@ type RecorderConfig struct {
 	Start  eventloop.Time
 	Plan   *scenario.Plan
 	Member *scenario.Participant
-	// NewCipher creates the ciphers with which the taps decrypt.
-	NewCipher func(config secure.CipherConfig) (secure.Cipher, error)
+	// Crypto creates the ciphers with which the taps decrypt.
+	Crypto secure.Suite
 }
 
 // Recorder builds the Record of one participant, on that participant's event loop.
@@ -34,17 +34,15 @@ type Recorder struct {
 	// senders maps the roster's members to plan indexes.
 	senders map[protocol.MemberID]int
 	voices  map[int]*Voice
-	tiles   map[tileKey]*Tile
-	// decoders holds what each video slot has truly decoded.
-	decoders [protocol.MaxVideoSlots]referenceTracker
-	tap      downlinkTap
+	tiles   map[tileKey]*tileRecorder
+	tap     downlinkTap
 }
 
 // NewRecorder returns the Recorder of config.Member.
 func NewRecorder(config RecorderConfig) *Recorder {
 	recorder := &Recorder{
 		config: config, sampleInterval: GetSampleInterval(config.Plan), wasRefused: true,
-		senders: map[protocol.MemberID]int{}, voices: map[int]*Voice{}, tiles: map[tileKey]*Tile{},
+		senders: map[protocol.MemberID]int{}, voices: map[int]*Voice{}, tiles: map[tileKey]*tileRecorder{},
 		record: Record{
 			Index: config.Member.Index, EndAt: scenario.Forever, Delays: map[string]*DelayHistogram{},
 			History: History{
@@ -112,6 +110,7 @@ func (r *Recorder) handleRosterEvent(event sdk.Event) {
 		if history.JoinAckAt == scenario.Forever {
 			history.RefusalCount++
 			r.wasRefused = event.Error.Code == protocol.ErrorNoCapacity
+			history.WasRefusedForCapacity = history.WasRefusedForCapacity || r.wasRefused
 		}
 	case sdk.Joined:
 		history.JoinAckAt, history.MemberID = now, event.MemberID

@@ -14,6 +14,11 @@ type tileKey struct {
 	isScreen bool
 }
 
+type tileRecorder struct {
+	*Tile
+	decoder tileDecoder
+}
+
 // ShownTile is a subscribed tile with the identity of its sender.
 type ShownTile struct {
 	protocol.Tile
@@ -34,7 +39,7 @@ func (r *Recorder) HandleLayout(shown []ShownTile) {
 			sender = members[position].Index
 			r.senders[tile.MemberID] = sender
 		}
-		heights[r.getTile(sender, tile.Source)] = tile.Height
+		heights[r.getTile(sender, tile.Source).Tile] = tile.Height
 	}
 	for _, tile := range r.record.Tiles {
 		tile.Heights = appendStep(tile.Heights, now, heights[tile])
@@ -45,7 +50,7 @@ func (r *Recorder) handleSlots(slots protocol.Slots) {
 	reasons := make(map[*Tile]protocol.PauseReason, len(slots.Tiles))
 	for _, state := range slots.Tiles {
 		if sender, isKnown := r.senders[state.MemberID]; isKnown {
-			reasons[r.getTile(sender, state.Source)] = state.Paused
+			reasons[r.getTile(sender, state.Source).Tile] = state.Paused
 		}
 	}
 	now := r.getElapsed()
@@ -101,24 +106,22 @@ func (r *Recorder) HandleVideoFrame(slot int, prefix []byte, size int) {
 	if !r.checkSender(tag.Sender) {
 		return
 	}
-	if err := r.decoders[slot].admitFrame(&tag); err != nil {
+	tile := r.getTile(tag.Sender, tag.Source)
+	isNew, err := tile.decoder.decodeFrame(&tag)
+	if err != nil {
 		r.addViolation(PromiseDecodability, now, "slot %d passed an undecodable frame to the decoder: %s: %v", slot, describeFrame(tag), err)
-		return
+	} else if isNew {
+		r.recordDecodedFrame(tile.Tile, &tag, now)
 	}
-	r.decoders[slot].completeFrame(&tag)
-	r.recordDecodedFrame(&tag, now)
 }
 
-func (r *Recorder) recordDecodedFrame(tag *truth.VideoTag, now time.Duration) {
-	tile := r.getTile(tag.Sender, tag.Source)
-	// A tile that moves to another slot may get the same picture twice.
-	if tag.CaptureAt <= tile.Arrivals.LatestCaptureAt {
-		return
+func (r *Recorder) recordDecodedFrame(tile *Tile, tag *truth.VideoTag, now time.Duration) {
+	if tag.CaptureAt > tile.Arrivals.LatestCaptureAt {
+		tile.Layers = appendStep(tile.Layers, tag.CaptureAt, tag.Layer)
 	}
 	delay := now - tag.CaptureAt
 	tile.Arrivals.add(tag.CaptureAt, now, r.config.Plan.Faults)
 	tile.MinDelay = min(tile.MinDelay, delay)
-	tile.Layers = appendStep(tile.Layers, tag.CaptureAt, tag.Layer)
 	r.recordDelay(r.config.Plan.Participants[tag.Sender], tag.CaptureAt, delay)
 	if delay <= GetDeadline(tag.Source) {
 		tile.Playing.addFrame(tag.CaptureAt, GetStallThreshold(tag.Source))
@@ -160,13 +163,13 @@ func (r *Recorder) getVoice(sender int) *Voice {
 	return voice
 }
 
-func (r *Recorder) getTile(sender int, source protocol.Source) *Tile {
+func (r *Recorder) getTile(sender int, source protocol.Source) *tileRecorder {
 	key := tileKey{sender, source == protocol.SourceScreen}
 	tile := r.tiles[key]
 	if tile == nil {
-		tile = &Tile{Sender: sender, Source: source, MinDelay: scenario.Forever}
+		tile = &tileRecorder{Tile: &Tile{Sender: sender, Source: source, MinDelay: scenario.Forever}}
 		r.tiles[key] = tile
-		r.record.Tiles = append(r.record.Tiles, tile)
+		r.record.Tiles = append(r.record.Tiles, tile.Tile)
 	}
 	return tile
 }

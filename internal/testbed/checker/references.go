@@ -74,6 +74,33 @@ func (t *referenceTracker) assumeHistory(tag *truth.VideoTag) {
 	t.layers[tag.Layer] = layerHistory{true, tag.Number, tag.CaptureAt, math.MaxUint64 - 1}
 }
 
+// tileDecoder follows the frames that a receiver truly decodes for one tile. A
+// repaired frame may follow a later one that does not reference it.
+type tileDecoder [truth.MaxLayerCount]layerHistory
+
+// decodeFrame reports whether the frame shows a picture that no other frame of the tile has.
+func (d *tileDecoder) decodeFrame(tag *truth.VideoTag) (isNew bool, err error) {
+	const historyLength = 64
+	layer := &d[tag.Layer]
+	if tag.Number > layer.latestNumber {
+		layer.completeFrames <<= tag.Number - layer.latestNumber
+		layer.latestNumber, layer.latestCaptureAt = tag.Number, tag.CaptureAt
+	}
+	age := layer.latestNumber - tag.Number
+	for _, offset := range tag.ReferenceOffsets {
+		if position := age + uint32(offset); offset != 0 && position < historyLength && layer.completeFrames>>position&1 == 0 {
+			return false, fmt.Errorf("its reference, frame %d, was not decoded", tag.Number-uint32(offset))
+		}
+	}
+	isNew = age < historyLength && layer.completeFrames>>age&1 == 0
+	layer.completeFrames |= 1 << age
+	for other := range d {
+		isReference := tag.HasInterLayerReference && other < tag.Layer
+		isNew = isNew && (other == tag.Layer || isReference || d[other].latestCaptureAt < tag.CaptureAt)
+	}
+	return isNew, nil
+}
+
 func describeFrame(tag truth.VideoTag) string {
 	return fmt.Sprintf("frame %d of participant %d's %s (layer %d, T%d, keyframe %t, captured at %s)",
 		tag.Number, tag.Sender, tag.Source, tag.Layer, tag.TemporalLayer, tag.IsKeyframe, formatTime(tag.CaptureAt))

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -52,6 +53,17 @@ func GetStepValue(steps []Step, at time.Duration) int {
 	return 0
 }
 
+// GetStepMean returns the time-weighted mean of GetStepValue over a non-empty span.
+func GetStepMean(steps []Step, span Span) float64 {
+	first := sort.Search(len(steps), func(i int) bool { return steps[i].At > span.Start })
+	total, end := 0.0, span.End
+	for index := sort.Search(len(steps), func(i int) bool { return steps[i].At >= span.End }) - 1; index >= max(0, first-1); index-- {
+		start := max(span.Start, steps[index].At)
+		total, end = total+float64(steps[index].Value)*(end-start).Seconds(), start
+	}
+	return total / span.GetDuration().Seconds()
+}
+
 func appendStep(steps []Step, at time.Duration, value int) []Step {
 	if len(steps) > 0 && steps[len(steps)-1].Value == value {
 		return steps
@@ -59,12 +71,15 @@ func appendStep(steps []Step, at time.Duration, value int) []Step {
 	return append(steps, Step{at, value})
 }
 
-// addFrame inserts a frame's instant, joined to the previous one unless the gap exceeds maxGap.
+// addFrame inserts a frame's instant, joined to each neighbour that is at most maxGap away.
 func (s *Spans) addFrame(at, maxGap time.Duration) {
 	span := Span{at, at + 1}
-	if count := len(*s); count > 0 {
-		if previous := (*s)[count-1].End - 1; at > previous && at-previous <= maxGap {
-			span.Start = previous
+	for _, other := range slices.Backward(*s) {
+		if other.End-1 < at-maxGap {
+			break
+		}
+		if other.Start <= at+maxGap {
+			span = Span{min(span.Start, other.Start), max(span.End, other.End)}
 		}
 	}
 	s.Add(span)

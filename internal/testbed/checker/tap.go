@@ -76,7 +76,7 @@ func (t *downlinkTap) closeSession() {
 }
 
 func (t *downlinkTap) handleKeys(keys secure.Keys) {
-	cipher, err := t.recorder.config.NewCipher(secure.CipherConfig{Keys: keys, Role: secure.RoleClient, AcceptsReplays: true})
+	cipher, err := t.recorder.config.Crypto.NewCipher(secure.CipherConfig{Keys: keys, Role: secure.RoleClient, AcceptsReplays: true})
 	if err != nil {
 		t.recorder.addViolation(PromiseDecodability, t.recorder.getElapsed(), "the session's packets cannot be decrypted: %v", err)
 		return

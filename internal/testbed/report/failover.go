@@ -1,0 +1,178 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+const (
+	keyframeRequestWindow = 3 * time.Second
+	// aftermath is how long after a fault, or after its recovery, its effects are attributed to it.
+	aftermath = 5 * time.Second
+)
+
+// Gaps summarizes the receivers whose forwarding node a fault hit.
+type Gaps struct {
+	Affected                     int      `json:"affected"`
+	Rejoins                      int      `json:"rejoins"`
+	AudioGapP50Millis            *float64 `json:"audio_gap_p50_ms"`
+	AudioGapP99Millis            *float64 `json:"audio_gap_p99_ms"`
+	AudioGapMaxMillis            *float64 `json:"audio_gap_max_ms"`
+	VideoGapP50Millis            *float64 `json:"video_gap_p50_ms"`
+	VideoGapP99Millis            *float64 `json:"video_gap_p99_ms"`
+	VideoGapMaxMillis            *float64 `json:"video_gap_max_ms"`
+	KeyframeRequestsPerSenderMax *float64 `json:"keyframe_requests_per_sender_max"`
+	// NewStandbyP99Millis is the time from the fault until the receiver is protected on its new node.
+	NewStandbyP99Millis *float64 `json:"new_standby_p99_ms"`
+}
+
+// Failover summarizes the failures. Drains appear only in Faults.
+type Failover struct {
+	Gaps
+	// SpuriousTakeovers counts the rooms' changes of owner that no fault of the previous owner explains.
+	SpuriousTakeovers int      `json:"spurious_takeovers"`
+	UnprotectedShare  *float64 `json:"unprotected_share"`
+	// AllRejoins counts every rejoin of the run, with or without a fault.
+	AllRejoins int            `json:"all_rejoins"`
+	Faults     []FaultOutcome `json:"faults"`
+}
+
+// FaultOutcome is the effect of one fault.
+type FaultOutcome struct {
+	AtSeconds float64  `json:"at_s"`
+	Action    string   `json:"action"`
+	Target    string   `json:"target"`
+	Nodes     []string `json:"nodes"`
+	Gaps
+	// LongestAudioGapMillis is the longest run of one speaker's frames that an
+	// affected receiver did not get on time, from the fault until shortly after the receiver
+	// moved. It is keyed by the receiver's profile, and covers senders of the same profile.
+	LongestAudioGapMillis map[string]float64 `json:"longest_audio_gap_ms"`
+}
+
+func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
+	failures := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return failover.Fault.IsDrain() })
+	summary := Failover{Gaps: summarizeGaps(failures, run.Faults), Faults: []FaultOutcome{}}
+	for index := range run.Faults {
+		fault := &run.Faults[index]
+		affected := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return failover.Fault != fault })
+		summary.Faults = append(summary.Faults, FaultOutcome{
+			AtSeconds: fault.At.Seconds(), Action: fault.Action, Target: fault.Target, Nodes: fault.Nodes,
+			Gaps: summarizeGaps(affected, run.Faults), LongestAudioGapMillis: findLongestAudioGaps(affected),
+		})
+	}
+
+	type takeover struct {
+		room  int
+		epoch profile.Epoch
+	}
+	spurious := map[takeover]bool{}
+	var unprotected ratio
+	for _, subject := range verdict.Subjects {
+		for index, paths := 1, subject.Record.Paths; index < len(paths); index++ {
+			if paths[index].Epoch != paths[index-1].Epoch && !isExplained(paths[index-1], paths[index].At, run.Faults) {
+				spurious[takeover{subject.Room.Index, paths[index].Epoch}] = true
+			}
+		}
+		for _, rejoin := range subject.Record.Rejoins {
+			if !rejoin.IsCancelled {
+				summary.AllRejoins++
+			}
+		}
+		if !subject.Room.IsSignallingOnly {
+			measured := subject.Measured.GetDuration().Seconds()
+			unprotected.add(ratio{measured - getSeconds(findProtection(subject, run.Faults).Clip(subject.Measured)), measured})
+		}
+	}
+	summary.SpuriousTakeovers, summary.UnprotectedShare = len(spurious), unprotected.getValue()
+	return summary
+}
+
+// isExplained reports whether a fault hit the node of a path that ended at endAt.
+func isExplained(path checker.Path, endAt time.Duration, faults []checker.Fault) bool {
+	return slices.ContainsFunc(faults, func(fault checker.Fault) bool {
+		return fault.HasHit(path.Address) && fault.At <= endAt && path.At < fault.RecoverAt+aftermath
+	})
+}
+
+// findProtection returns when the participant was connected to a standby that no fault had hit.
+func findProtection(subject *checker.Subject, faults []checker.Fault) (protection checker.Spans) {
+	for _, standby := range subject.Record.Standbys {
+		spans := checker.Spans{standby.Span}
+		for _, fault := range faults {
+			if fault.HasHit(standby.Address) && !fault.IsDrain() {
+				spans = spans.Subtract(checker.Spans{{Start: fault.At, End: fault.RecoverAt}})
+			}
+		}
+		protection = protection.Unite(spans)
+	}
+	return protection
+}
+
+// findMove returns when the receiver's media first came on a new path after the fault, or scenario.Forever.
+func findMove(failover checker.Failover) time.Duration {
+	for _, path := range failover.Subject.Record.Paths {
+		if path.At > failover.Fault.At && path.At < failover.Fault.RecoverAt+aftermath {
+			return path.At
+		}
+	}
+	return scenario.Forever
+}
+
+func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
+	gaps := Gaps{Affected: len(failovers)}
+	var audio, video, requestCounts, standbyDelays samples
+	for _, failover := range failovers {
+		subject, faultAt := failover.Subject, failover.Fault.At
+		audio.addMillis(failover.AudioGap)
+		video.addMillis(failover.VideoGap)
+		if failover.HasRejoined {
+			gaps.Rejoins++
+		}
+		if subject.HasCamera || subject.HasScreen {
+			first, _ := slices.BinarySearch(subject.Record.KeyframeRequests, faultAt)
+			end, _ := slices.BinarySearch(subject.Record.KeyframeRequests, faultAt+keyframeRequestWindow)
+			requestCounts = append(requestCounts, float64(end-first))
+		}
+		if movedAt := findMove(failover); movedAt < subject.Record.EndAt {
+			for _, span := range findProtection(subject, faults) {
+				if span.Start >= movedAt {
+					standbyDelays.addMillis(span.Start - faultAt)
+					break
+				}
+			}
+		}
+	}
+	gaps.AudioGapP50Millis, gaps.AudioGapP99Millis, gaps.AudioGapMaxMillis = audio.getQuantile(0.5), audio.getQuantile(0.99), audio.getQuantile(1)
+	gaps.VideoGapP50Millis, gaps.VideoGapP99Millis, gaps.VideoGapMaxMillis = video.getQuantile(0.5), video.getQuantile(0.99), video.getQuantile(1)
+	gaps.KeyframeRequestsPerSenderMax, gaps.NewStandbyP99Millis = requestCounts.getQuantile(1), standbyDelays.getQuantile(0.99)
+	return gaps
+}
+
+func findLongestAudioGaps(failovers []checker.Failover) map[string]float64 {
+	longest := map[string]float64{}
+	for _, failover := range failovers {
+		subject := failover.Subject
+		window := checker.Span{Start: failover.Fault.At - checker.MediaDeadline, End: failover.Fault.At + aftermath}
+		if movedAt := findMove(failover); movedAt != scenario.Forever {
+			window.End = movedAt + aftermath
+		}
+		window.End = min(window.End, subject.Record.EndAt-checker.MediaDeadline)
+		for _, sender := range subject.Roommates {
+			speech := sender.Record.Spoken.Clip(window.Intersect(sender.Measured).Intersect(subject.Measured))
+			if sender == subject || sender.Profile != subject.Profile || len(speech) == 0 {
+				continue
+			}
+			gap := longest[subject.Profile]
+			for _, span := range speech.Subtract(subject.Record.FindVoice(sender.Index).OnTime) {
+				gap = max(gap, convertToMillis(span.GetDuration()))
+			}
+			longest[subject.Profile] = gap
+		}
+	}
+	return longest
+}

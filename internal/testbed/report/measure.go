@@ -1,0 +1,146 @@
+package report
+
+import (
+	"math"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/truth"
+)
+
+// uplinkShare is the part of a sender's true uplink that its layers and audio are expected to fit in.
+const uplinkShare = 0.8
+
+// measurement holds one participant's figures as a receiver. Ratios of time are in seconds.
+type measurement struct {
+	*checker.Subject
+	// window is the measured time, less the end in which media could not yet be late.
+	window checker.Span
+
+	video videoMeasurement
+	// audioLoss and slowAudioLoss divide spoken time by whether a link was under checker.MinMeasuredRate.
+	audioLoss, slowAudioLoss ratio
+	// lostAudio holds the capture times behind audioLoss, for each roommate.
+	lostAudio []checker.Spans
+	// quality is on-time payload over usable capacity, in bits.
+	quality ratio
+	// demand is the layout's demand in bits per second.
+	demand []checker.Step
+
+	underruns      ratio
+	estimateErrors samples
+}
+
+func measureAll(subjects []*checker.Subject) []*measurement {
+	measurements := make([]*measurement, len(subjects))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, subject := range subjects {
+		group.Go(func() error {
+			measurements[index] = measureSubject(subject)
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+	return measurements
+}
+
+func measureSubject(subject *checker.Subject) *measurement {
+	result := &measurement{Subject: subject, window: subject.Measured}
+	result.window.End -= checker.MediaDeadline
+	result.video = measureVideo(subject, result.window)
+	speech := result.measureAudio()
+	result.measureQuality(speech)
+	result.measureEstimate()
+	return result
+}
+
+// getPairTime returns when both ends are measured, divided by whether either link is slow.
+func (m *measurement) getPairTime(sender *checker.Subject) (normal, slow checker.Spans) {
+	var both checker.Spans
+	both.Add(m.window.Intersect(sender.Measured))
+	normal = both.Subtract(m.SlowDown).Subtract(sender.SlowUp)
+	return normal, both.Subtract(normal)
+}
+
+// measureAudio returns the measured speech of each other member that spoke.
+func (m *measurement) measureAudio() (speech []checker.Spans) {
+	m.lostAudio = make([]checker.Spans, len(m.Roommates))
+	for position, sender := range m.Roommates {
+		if sender == m.Subject || len(sender.Record.Spoken) == 0 {
+			continue
+		}
+		normal, slow := m.getPairTime(sender)
+		normal, slow = sender.Record.Spoken.Intersect(normal), sender.Record.Spoken.Intersect(slow)
+		onTime := m.Record.FindVoice(sender.Index).OnTime
+		m.lostAudio[position] = normal.Subtract(onTime)
+		m.audioLoss.add(ratio{getSeconds(m.lostAudio[position]), getSeconds(normal)})
+		m.slowAudioLoss.add(ratio{getSeconds(slow.Subtract(onTime)), getSeconds(slow)})
+		speech = append(speech, normal)
+	}
+	return speech
+}
+
+func (m *measurement) measureQuality(speech []checker.Spans) {
+	m.quality.part = (m.audioLoss.whole - m.audioLoss.part) * float64(truth.AudioBitrate)
+	for _, tile := range m.Tiles {
+		normal, _ := m.getPairTime(tile.Sender)
+		m.quality.part += 8 * tile.OnTimeBytes.Sum(normal.Intersect(tile.Subscribed))
+	}
+	for _, segment := range m.Partition(m.window, speech...) {
+		var demand bwe.Bitrate
+		for _, spans := range speech {
+			if spans.Contains(segment.Start) {
+				demand += truth.AudioBitrate
+			}
+		}
+		for _, tile := range m.Tiles {
+			if tile.IsShown(segment.Start) && !tile.Sender.SlowUp.Contains(segment.Start) {
+				demand += getTileDemand(tile, segment)
+			}
+		}
+		m.demand = append(m.demand, checker.Step{At: segment.Start, Value: int(demand)})
+		if !m.SlowDown.Contains(segment.Start) {
+			m.quality.whole += float64(min(demand, m.Down.Rate.GetRate(segment.Start))) * segment.GetDuration().Seconds()
+		}
+	}
+	// A sender may exceed the layer that its uplink is expected to carry, which earns nothing more.
+	m.quality.part = min(m.quality.part, m.quality.whole)
+}
+
+// getTileDemand returns the rate of the smallest layer that covers the tile, capped
+// at the best that fits its sender's uplink with all lower layers and audio.
+func getTileDemand(tile *checker.TileView, segment checker.Span) (demand bwe.Bitrate) {
+	height := checker.GetStepValue(tile.Heights, segment.Start)
+	budget := tile.Sender.Up.Rate.GetRate(segment.Start).Scale(uplinkShare) - truth.AudioBitrate
+	for _, layer := range truth.GetLayers(tile.Source, tile.Sender.Room.Codec) {
+		if budget -= layer.Bitrate; budget < 0 {
+			break
+		}
+		if demand = layer.Bitrate; layer.Height >= height {
+			break
+		}
+	}
+	return demand
+}
+
+// measureEstimate judges the windows in which the receiver wants more than its estimate.
+func (m *measurement) measureEstimate() {
+	for _, window := range m.Record.Windows {
+		span := checker.Span{Start: window.EndAt - checker.WindowLength, End: window.EndAt}
+		if span.Intersect(m.window) != span || checker.GetStepMean(m.demand, span) <= float64(window.Estimate) {
+			continue
+		}
+		m.underruns.whole++
+		if window.Sent < window.Estimate.Scale(checker.MinWindowRatio) {
+			m.underruns.part++
+		}
+		trueRate := m.Down.Rate.GetMeanRate(span.Start, span.End)
+		m.estimateErrors.addRatio(ratio{math.Abs(float64(window.Estimate - trueRate)), float64(trueRate)})
+	}
+}
+
+func getSeconds(spans checker.Spans) float64 { return spans.GetDuration().Seconds() }

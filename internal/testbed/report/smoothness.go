@@ -1,0 +1,127 @@
+package report
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/checker"
+)
+
+// minPresence is how long a participant must be present to count among the worst 1%.
+const minPresence = 30 * time.Second
+
+// Impairment summarizes a share over the participants.
+type Impairment struct {
+	Mean          *float64 `json:"mean"`
+	Worst1Percent *float64 `json:"worst_1_percent"`
+	// OnSlowLinks is the pooled share in the time that is reported apart, when
+	// the receiver's downlink or the sender's uplink was under 300 kbps.
+	OnSlowLinks     *float64 `json:"on_slow_links"`
+	SlowLinkSeconds float64  `json:"slow_link_seconds"`
+}
+
+// VideoStall is the Impairment of video.
+type VideoStall struct {
+	Impairment
+	// MeanByArrival is Mean with gaps measured between decode times.
+	MeanByArrival *float64 `json:"mean_by_arrival"`
+	// PausedShare is the part of the layouts' tile time that was left out as paused.
+	PausedShare *float64 `json:"paused_share"`
+}
+
+// Link holds the figures of the receivers on one link profile.
+type Link struct {
+	Participants   int      `json:"participants"`
+	VideoStallMean *float64 `json:"video_stall_mean"`
+	AudioLossMean  *float64 `json:"audio_loss_mean"`
+	QualityMean    *float64 `json:"quality_mean"`
+	QualityP5      *float64 `json:"quality_p5"`
+	DelayP95Millis *float64 `json:"delay_p95_ms"`
+	// DelayP95MillisBySender is keyed by the sender's profile.
+	DelayP95MillisBySender map[string]*float64 `json:"delay_p95_ms_by_sender"`
+	EstimateErrorMedian    *float64            `json:"estimate_error_median"`
+	UnderrunShare          *float64            `json:"underrun_share"`
+}
+
+func (r *Report) addSmoothness() {
+	r.VideoStall.Impairment = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) { return m.video.stall, m.video.slowStall })
+	r.AudioLoss = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) { return m.audioLoss, m.slowAudioLoss })
+
+	var arrivalStalls samples
+	var paused, switches, keyframes ratio
+	byProfile := map[string][]*measurement{}
+	for _, m := range r.measurements {
+		byProfile[m.Profile] = append(byProfile[m.Profile], m)
+		arrivalStalls.addRatio(m.video.arrivalStall)
+		paused.add(ratio{m.video.pausedSeconds, m.video.pausedSeconds + m.video.stall.whole})
+		switches.add(m.video.switches)
+		if m.IsAdmitted() && (m.HasCamera || m.HasScreen) {
+			keyframes.add(ratio{float64(m.Record.KeyframeCount), m.getPresence().Minutes()})
+		}
+	}
+	r.VideoStall.MeanByArrival, r.VideoStall.PausedShare = arrivalStalls.getMean(), paused.getValue()
+	r.LayerSwitchesPerTileMinute, r.KeyframesPerSenderMinute = switches.getValue(), keyframes.getValue()
+	r.Links = map[string]*Link{}
+	for _, profile := range r.run.Plan.Scenario.Links {
+		r.Links[profile.Name] = summarizeLink(byProfile[profile.Name])
+	}
+}
+
+// getPresence returns the time from the join request until leaving, or 0 if it was never admitted.
+func (m *measurement) getPresence() time.Duration {
+	if !m.IsAdmitted() {
+		return 0
+	}
+	return max(0, m.Record.EndAt-m.Record.History.AdmissionRequestAt)
+}
+
+func summarizeImpairment(measurements []*measurement, selectRatios func(*measurement) (normal, slow ratio)) Impairment {
+	var all, longPresent samples
+	var slowTotal ratio
+	for _, m := range measurements {
+		normal, slow := selectRatios(m)
+		all.addRatio(normal)
+		if m.getPresence() >= minPresence {
+			longPresent.addRatio(normal)
+		}
+		slowTotal.add(slow)
+	}
+	return Impairment{Mean: all.getMean(), Worst1Percent: longPresent.getWorstMean(), OnSlowLinks: slowTotal.getValue(), SlowLinkSeconds: slowTotal.whole}
+}
+
+func summarizeLink(measurements []*measurement) *Link {
+	var stalls, losses, qualities, estimateErrors samples
+	var underruns ratio
+	var delays checker.DelayHistogram
+	delaysBySender := map[string]*checker.DelayHistogram{}
+	for _, m := range measurements {
+		stalls.addRatio(m.video.stall)
+		losses.addRatio(m.audioLoss)
+		qualities.addRatio(m.quality)
+		estimateErrors = append(estimateErrors, m.estimateErrors...)
+		underruns.add(m.underruns)
+		for profile, histogram := range m.Record.Delays {
+			if delaysBySender[profile] == nil {
+				delaysBySender[profile] = &checker.DelayHistogram{}
+			}
+			delaysBySender[profile].Merge(histogram)
+			delays.Merge(histogram)
+		}
+	}
+	link := &Link{
+		Participants: len(measurements), VideoStallMean: stalls.getMean(), AudioLossMean: losses.getMean(),
+		QualityMean: qualities.getMean(), QualityP5: qualities.getQuantile(0.05),
+		DelayP95Millis: getDelayP95(&delays), DelayP95MillisBySender: map[string]*float64{},
+		EstimateErrorMedian: estimateErrors.getQuantile(0.5), UnderrunShare: underruns.getValue(),
+	}
+	for profile, histogram := range delaysBySender {
+		link.DelayP95MillisBySender[profile] = getDelayP95(histogram)
+	}
+	return link
+}
+
+func getDelayP95(histogram *checker.DelayHistogram) *float64 {
+	if delay, hasSamples := histogram.GetQuantile(0.95); hasSamples {
+		return new(convertToMillis(delay))
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+// Package synthetic is the synthetic participant: a client of the Go SDK with
+// modelled encoders, a tile layout and a recorder. It speaks the real protocol,
+// and reads only its own script from the plan, never a link's state.
+package synthetic
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/sdk/downlink"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Config configures a Participant.
+type Config struct {
+	Environment sdk.Environment
+	// Start is the loop's time at the start of the run.
+	Start  eventloop.Time
+	Plan   *scenario.Plan
+	Member *scenario.Participant
+	Token  string
+}
+
+// Participant is one synthetic client. It belongs to the environment's event loop.
+type Participant struct {
+	config   Config
+	client   *sdk.Client
+	recorder *checker.Recorder
+	layout   layout
+	shown    []checker.ShownTile
+	timers   []*eventloop.Timer
+}
+
+// New returns a Participant that joins and leaves at its planned times.
+func New(config Config) *Participant {
+	environment, member := config.Environment, config.Member
+	recorder := checker.NewRecorder(checker.RecorderConfig{
+		Loop: environment.Loop, Start: config.Start, Plan: config.Plan, Member: member, Crypto: environment.Crypto,
+	})
+	participant := &Participant{config: config, recorder: recorder, layout: layout{view: member.Room.View}}
+	participant.client = sdk.New(environment, sdk.Config{
+		Token:            config.Token,
+		Publishing:       protocol.Publishing{Microphone: !member.Room.IsSignallingOnly, Camera: member.HasCamera, Screen: member.HasScreen},
+		IsSignallingOnly: member.Room.IsSignallingOnly,
+		Uplink: uplink.Config{
+			Camera: describeSource(protocol.SourceCamera, member.Room.Codec),
+			Screen: describeSource(protocol.SourceScreen, member.Room.Codec),
+		},
+		Downlink: downlink.Config{
+			// These are Chromium's, with the estimate extension for the checker.
+			Capabilities: profile.Capabilities{
+				HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasPlayoutDelay: true, HasEstimate: true,
+				HasVP9: member.Room.Codec == scenario.CodecVP9SVC,
+			},
+			MaxFrameBytes:    truth.MinVideoFrameSize,
+			AllowsReordering: true,
+			HandleVideoFrame: func(frame *downlink.VideoFrame) { recorder.HandleVideoFrame(frame.Slot, frame.Data, frame.Size) },
+			HandleAudioFrame: func(frame *downlink.AudioFrame) { recorder.HandleAudioFrame(frame.Data) },
+		},
+		HandleEvent: participant.handleEvent,
+	})
+	participant.runAt(member.JoinAt, participant.join)
+	if member.LeaveAt < config.Plan.Duration {
+		participant.runAt(member.LeaveAt, participant.leave)
+	}
+	return participant
+}
+
+// HandleLinkEntry takes each datagram as it enters the participant's downlink,
+// before any loss. Only the recorder sees it. ipSize counts the whole IP packet.
+func (p *Participant) HandleLinkEntry(source netip.AddrPort, payload []byte, ipSize int) {
+	p.recorder.HandleLinkEntry(source, payload, ipSize)
+}
+
+// HandleDatagram takes each datagram that the downlink delivers. It may overwrite payload.
+func (p *Participant) HandleDatagram(source netip.AddrPort, payload []byte) {
+	p.recorder.HandleLinkExit(payload)
+	p.client.HandleDatagram(source, payload)
+}
+
+// HandleNetworkChange reports that the participant's own address has changed.
+func (p *Participant) HandleNetworkChange() { p.client.HandleNetworkChange() }
+
+// Finish closes the client without leaving the roster, and returns its record.
+func (p *Participant) Finish() *checker.Record {
+	p.client.Close()
+	return p.recorder.Finish()
+}
+
+func (p *Participant) runAt(at time.Duration, callback func()) {
+	timer := p.config.Environment.Loop.NewTimer(callback)
+	timer.SetAt(p.config.Start.Add(at))
+	p.timers = append(p.timers, timer)
+}
+
+// startCapture calls capture at firstAt, and then at each time that it returns.
+// A late timer keeps the nominal capture time, so its lateness counts as delay.
+func (p *Participant) startCapture(firstAt time.Duration, capture func(at time.Duration) (nextAt time.Duration)) {
+	at, index := firstAt, len(p.timers)
+	p.runAt(at, func() {
+		at = capture(at)
+		p.timers[index].SetAt(p.config.Start.Add(at))
+	})
+}
+
+func (p *Participant) stopTimers() {
+	for _, timer := range p.timers {
+		timer.Stop()
+	}
+}
+
+func (p *Participant) join() {
+	p.client.Join()
+	member, random := p.config.Member, p.config.Environment.Random
+	if member.Room.IsSignallingOnly {
+		return
+	}
+	encoderConfig := encoderConfig{start: p.config.Start, member: member, random: random, output: p.client, recorder: p.recorder}
+	p.startCapture(member.JoinAt, (&audioEncoder{encoderConfig: encoderConfig}).captureFrame)
+	if member.HasCamera {
+		p.startCapture(member.JoinAt, newVideoEncoder(encoderConfig, protocol.SourceCamera).capturePicture)
+	}
+	if member.HasScreen {
+		p.startCapture(member.JoinAt, newVideoEncoder(encoderConfig, protocol.SourceScreen).capturePicture)
+	}
+}
+
+func (p *Participant) leave() {
+	p.stopTimers()
+	p.client.Leave()
+}
+
+func (p *Participant) handleEvent(event sdk.Event) {
+	p.recorder.HandleEvent(event)
+	switch event := event.(type) {
+	case sdk.Joined, sdk.RosterChanged:
+		p.updateLayout()
+	case sdk.SpeakersChanged:
+		p.layout.handleSpeaker(event.Speakers.Dominant)
+		p.updateLayout()
+	case sdk.Closed:
+		p.stopTimers()
+	}
+}
+
+func (p *Participant) updateLayout() {
+	if p.config.Member.Room.IsSignallingOnly {
+		return
+	}
+	members, _ := p.client.GetRoster()
+	shown := p.layout.selectTiles(members, p.client.GetMemberID())
+	if slices.Equal(shown, p.shown) {
+		return
+	}
+	p.shown = shown
+	p.recorder.HandleLayout(shown)
+	tiles := make([]protocol.Tile, len(shown))
+	for index, tile := range shown {
+		tiles[index] = tile.Tile
+	}
+	p.client.SetSubscription(protocol.Subscription{Tiles: tiles})
+}
