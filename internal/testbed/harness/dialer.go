@@ -1,0 +1,80 @@
+package harness
+
+import (
+	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/testbed/netem"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// handshakeRoundTrips is the cost of a new connection: TCP, then the WebSocket upgrade.
+const handshakeRoundTrips = 2
+
+// dialer carries a client's signalling connections across its emulated link.
+type dialer struct {
+	raw      sdk.Dialer
+	down, up *netem.Link
+	// addressGeneration counts address changes. A connection of an earlier one carries nothing.
+	addressGeneration int
+}
+
+func (d *dialer) disconnectSilently() { d.addressGeneration++ }
+
+func (d *dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
+	c := &connection{dialer: d, handler: handler, addressGeneration: d.addressGeneration, down: d.down.NewStream(), up: d.up.NewStream()}
+	c.sendOn(c.up, func() { c.raw = d.raw.Dial(attempt, c) })
+	c.runHandshake(handshakeRoundTrips)
+	return c
+}
+
+type connection struct {
+	dialer            *dialer
+	handler           sdk.ConnectionHandler
+	raw               sdk.Connection
+	addressGeneration int
+	down, up          *netem.Stream
+	isOpen, isClosed  bool
+	unsent            []*protocol.ClientMessage
+}
+
+func (c *connection) sendOn(stream *netem.Stream, deliver func()) {
+	stream.Send(func() {
+		if c.addressGeneration == c.dialer.addressGeneration {
+			deliver()
+		}
+	})
+}
+
+func (c *connection) runHandshake(roundTrips int) {
+	if roundTrips > 0 {
+		c.sendOn(c.up, func() { c.sendOn(c.down, func() { c.runHandshake(roundTrips - 1) }) })
+		return
+	}
+	c.isOpen = true
+	for _, message := range c.unsent {
+		c.Send(message)
+	}
+	c.unsent = nil
+}
+
+func (c *connection) Send(message *protocol.ClientMessage) {
+	switch {
+	case c.isClosed:
+	case c.isOpen:
+		c.sendOn(c.up, func() { c.raw.Send(message) })
+	default:
+		c.unsent = append(c.unsent, message)
+	}
+}
+
+func (c *connection) Close() {
+	if !c.isClosed {
+		c.isClosed = true
+		c.sendOn(c.up, func() { c.raw.Close() })
+	}
+}
+
+func (c *connection) HandleMessage(message *protocol.ServerMessage) {
+	c.sendOn(c.down, func() { c.handler.HandleMessage(message) })
+}
+
+func (c *connection) HandleClose() { c.sendOn(c.down, c.handler.HandleClose) }

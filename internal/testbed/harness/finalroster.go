@@ -1,0 +1,27 @@
+package harness
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// ReadFinalRoster reads a room's committed roster with execute. getElapsed
+// returns the time since the start of the run.
+func ReadFinalRoster(room *scenario.Room, getElapsed func() time.Duration, execute func(store.Transaction) (store.Result, error)) checker.FinalRoster {
+	final := checker.FinalRoster{RoomIndex: room.Index, RequestAt: getElapsed()}
+	result, err := execute(roster.NewReadTransaction(room.Name))
+	final.ReplyAt = getElapsed()
+	var committed roster.Committed
+	if err == nil {
+		committed, err = roster.ParseCommitted(result)
+	}
+	if err != nil {
+		final.Error = err.Error()
+	}
+	final.Version, final.Members, final.Changes = committed.Version, committed.Members, committed.Changes
+	return final
+}

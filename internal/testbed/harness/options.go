@@ -1,0 +1,113 @@
+// Package harness holds what the simulator and the load generator share: a
+// participant behind its emulated links, the injection of faults, the common
+// command-line options and the report's output.
+package harness
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/curvato/steadycall/internal/testbed/report"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// Options are the command-line options of both drivers.
+type Options struct {
+	flags      *pflag.FlagSet
+	seed       uint64
+	duration   time.Duration
+	roomScale  float64
+	sfuNodes   int
+	noFaults   bool
+	reportPath string
+}
+
+// AddOptions registers the shared options in flags.
+func AddOptions(flags *pflag.FlagSet) *Options {
+	options := &Options{flags: flags}
+	flags.Uint64Var(&options.seed, "seed", 0, "replace the scenario's seed")
+	flags.DurationVar(&options.duration, "duration", 0, "replace the scenario's duration")
+	flags.Float64Var(&options.roomScale, "scale", 1, "multiply the room count of each group")
+	flags.IntVar(&options.sfuNodes, "sfu-nodes", 0, "replace the scenario's number of forwarding nodes")
+	flags.BoolVar(&options.noFaults, "no-faults", false, "ignore the scenario's faults")
+	flags.StringVar(&options.reportPath, "report", "", "write the JSON report to this `file`")
+	return options
+}
+
+// LoadPlan reads the scenario file at path, applies the options and draws the plan.
+func (o *Options) LoadPlan(path string) (*scenario.Plan, error) {
+	loaded, err := scenario.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if o.flags.Changed("seed") {
+		loaded.Seed = o.seed
+	}
+	if o.flags.Changed("duration") {
+		if o.duration < time.Second || o.duration > scenario.MaxDuration {
+			return nil, fmt.Errorf("--duration %s is outside 1s to %s", o.duration, scenario.MaxDuration)
+		}
+		loaded.Duration = o.duration
+	}
+	if o.flags.Changed("sfu-nodes") {
+		if o.sfuNodes < 1 || o.sfuNodes > scenario.MaxProcesses {
+			return nil, fmt.Errorf("--sfu-nodes %d is outside 1 to %d", o.sfuNodes, scenario.MaxProcesses)
+		}
+		loaded.Cluster.SFUNodes = o.sfuNodes
+	}
+	if !(o.roomScale > 0) {
+		return nil, fmt.Errorf("--scale %g is not positive", o.roomScale)
+	}
+	loaded.ScaleRooms(o.roomScale)
+	if o.noFaults {
+		loaded.Faults = nil
+	}
+	plan, err := loaded.BuildPlan()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return plan, checkWritable(o.reportPath)
+}
+
+// checkWritable refuses an output path before the run, and keeps an existing file's content.
+func checkWritable(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return fmt.Errorf("open output file: %w", err)
+	}
+	return file.Close()
+}
+
+// WriteReport prints the summary and writes the requested files. It returns an
+// error if a promise was broken or the run is invalid.
+func (o *Options) WriteReport(summary io.Writer, result *report.Report) error {
+	if err := result.WriteSummary(summary); err != nil {
+		return err
+	}
+	if err := writeFile(o.reportPath, result.WriteJSON); err != nil {
+		return err
+	}
+	return result.GetError()
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := write(file); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return file.Close()
+}

@@ -1,0 +1,113 @@
+package harness
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/netem"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/testbed/synthetic"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// tokenLifetime is short, so that every longer run has calls that outlive their token.
+const tokenLifetime = 2 * time.Minute
+
+// ParticipantConfig configures a Participant.
+type ParticipantConfig struct {
+	// Environment's Dialer and Socket are the raw network, beyond the emulated
+	// link. Its Random is ignored: the client's generator comes from Member.Seed.
+	Environment sdk.Environment
+	// Start is time 0 of the plan.
+	Start   eventloop.Time
+	Plan    *scenario.Plan
+	Member  *scenario.Participant
+	Keyring *protocol.Keyring
+	// Pool is shared by the participants of one thread.
+	Pool *netem.BufferPool
+	// UplinkTransit is the part of the uplink's delay that the raw network adds itself.
+	UplinkTransit time.Duration
+	// ChangeAddress moves Environment.Socket to a new address, at each of Member.AddressChanges.
+	ChangeAddress func()
+}
+
+// Participant is a synthetic client behind its emulated access link. It joins
+// and leaves on its own timers. All its methods run on Environment.Loop.
+type Participant struct {
+	client   *synthetic.Participant
+	down, up *netem.Link
+	dialer   *dialer
+}
+
+// NewParticipant schedules the participant of config.Member.
+func NewParticipant(config ParticipantConfig) (*Participant, error) {
+	member, environment := config.Member, config.Environment
+	token, err := config.Keyring.SignAccessToken(protocol.AccessClaims{
+		Room: member.Room.Name, Identity: member.Identity, SizeHint: member.Room.Size,
+		Rights: protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true},
+	}, config.Start.Add(member.JoinAt+tokenLifetime).ToStandard())
+	if err != nil {
+		return nil, fmt.Errorf("sign the token of %s: %w", member.Identity, err)
+	}
+	participant := &Participant{}
+	link := netem.Config{Loop: environment.Loop, Start: config.Start, Pool: config.Pool}
+	link.Link, link.Random = member.Down, config.Plan.Scenario.NewRandom(scenario.StreamLinks, 2*member.Index)
+	link.Deliver = func(source netip.AddrPort, packet []byte) { participant.client.HandleDatagram(source, packet) }
+	participant.down = netem.NewLink(link)
+
+	link.Link, link.Random = member.Up, config.Plan.Scenario.NewRandom(scenario.StreamLinks, 2*member.Index+1)
+	link.Link.Delay = max(0, link.Link.Delay-config.UplinkTransit)
+	link.Deliver = func(destination netip.AddrPort, packet []byte) {
+		config.Environment.Socket.SendDatagram(destination, packet)
+	}
+	participant.up = netem.NewLink(link)
+
+	participant.dialer = &dialer{raw: environment.Dialer, down: participant.down, up: participant.up}
+	environment.Dialer, environment.Socket = participant.dialer, uplinkSocket{participant.up}
+	environment.Random = rand.New(rand.NewPCG(member.Seed, 0))
+	participant.client = synthetic.New(synthetic.Config{
+		Environment: environment, Start: config.Start, Plan: config.Plan, Member: member, Token: token,
+	})
+	for _, at := range member.AddressChanges {
+		environment.Loop.NewTimer(func() {
+			config.ChangeAddress()
+			participant.dialer.disconnectSilently()
+			participant.client.HandleNetworkChange()
+		}).SetAt(config.Start.Add(at))
+	}
+	return participant, nil
+}
+
+// HandleDatagram puts a datagram from the raw network into the downlink.
+func (p *Participant) HandleDatagram(source netip.AddrPort, payload []byte) {
+	p.HandleEgressDatagram(source, payload, 0, false)
+}
+
+// HandleEgressDatagram is HandleDatagram for a datagram that its node's capped
+// egress has delayed or dropped. The recorder sees it as the node sent it.
+func (p *Participant) HandleEgressDatagram(source netip.AddrPort, payload []byte, delay time.Duration, isDropped bool) {
+	p.client.HandleLinkEntry(source, payload, netem.GetIPPacketSize(source, len(payload)))
+	if !isDropped {
+		p.down.SendDelayed(source, payload, delay)
+	}
+}
+
+// Finish closes the client and its links and returns its record. Read the
+// room's final roster first, while its members are connected.
+func (p *Participant) Finish() *checker.Record {
+	record := p.client.Finish()
+	p.down.Close()
+	p.up.Close()
+	return record
+}
+
+type uplinkSocket struct{ link *netem.Link }
+
+func (s uplinkSocket) SendDatagram(destination netip.AddrPort, payload []byte) {
+	s.link.Send(destination, payload)
+}

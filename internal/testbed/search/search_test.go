@@ -1,0 +1,50 @@
+package search
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
+	const scheduleCount = 40
+	err := Run(t.Context(), 1, scheduleCount, func(finding *Finding) error {
+		t.Errorf("this scenario fails:\n%s", finding.FormatYAML())
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPastFindingsStayFixed(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.yaml")
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			text, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if failure, err := CheckScenario(t.Context(), string(text)); failure != nil || err != nil {
+				t.Errorf("failure %+v, error %v", failure, err)
+			}
+		})
+	}
+}
+
+func TestMinimizationKeepsOnlyTheCause(t *testing.T) {
+	const permanentFault = `{at: 3s, action: kill, target: "sfu:random"}`
+	finding := &Finding{Failure: Failure{Kind: "convergence"}, Schedule: Schedule{
+		Cluster: "{sfu_nodes: 3}",
+		Rooms:   []string{"{size: 2, cameras: 0, links: clean}"},
+		Faults:  []string{`{at: 1s, action: pause, target: "store:random", recover_after: 1s}`, permanentFault},
+	}}
+	if err := finding.removeItems(t.Context(), &finding.Schedule.Faults, 0); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(finding.Schedule.Faults, []string{permanentFault}) || finding.Failure.Detail == "" {
+		t.Errorf("expected only the permanent fault, actual:\n%s", finding.FormatYAML())
+	}
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// RunToConvergence is Run for a plan whose faults, joins and leaves end well
+// before it does. divergence lists how the servers' final state differs from a
+// healthy cluster's, which no client can observe.
+func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options) (run *checker.Run, divergence, err error) {
+	s, err := newSimulation(plan, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	if run, err = s.execute(ctx); err != nil {
+		return nil, nil, err
+	}
+	owned, standbyCounts := map[string][]control.RoomStatus{}, map[string]int{}
+	for _, node := range s.nodes {
+		if node.instance == nil {
+			divergence = errors.Join(divergence, fmt.Errorf("%s is down", node.name))
+			continue
+		}
+		status := node.instance.node.GetStatus()
+		if !status.IsReady {
+			divergence = errors.Join(divergence, fmt.Errorf("%s is not ready", node.name))
+		}
+		for _, room := range status.OwnedRooms {
+			owned[room.Name] = append(owned[room.Name], room)
+		}
+		for _, room := range status.StandbyRooms {
+			standbyCounts[room.Name]++
+		}
+	}
+	for _, room := range plan.Rooms {
+		divergence = errors.Join(divergence, checkRoomState(room, plan, owned[room.Name], standbyCounts[room.Name], run.FinalRosters[room.Index]))
+	}
+	return run, divergence, nil
+}
+
+func checkRoomState(room *scenario.Room, plan *scenario.Plan, owners []control.RoomStatus, standbyCount int, final checker.FinalRoster) error {
+	expectedCount := 0
+	for _, member := range room.Members {
+		if member.LeaveAt == plan.Duration {
+			expectedCount++
+		}
+	}
+	switch {
+	case len(final.Members) != expectedCount:
+		return fmt.Errorf("room %s has %d committed members, expected %d", room.Name, len(final.Members), expectedCount)
+	case expectedCount == 0:
+		return nil
+	case len(owners) != 1 || standbyCount != 1:
+		return fmt.Errorf("room %s has %d owners and %d standbys, expected one of each", room.Name, len(owners), standbyCount)
+	case owners[0].ParticipantCount != expectedCount || owners[0].ProtectedCount != expectedCount:
+		return fmt.Errorf("owner of room %s has %d members, %d of them protected, expected %d",
+			room.Name, owners[0].ParticipantCount, owners[0].ProtectedCount, expectedCount)
+	}
+	return nil
+}

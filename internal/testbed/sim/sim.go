@@ -1,0 +1,188 @@
+// Package sim runs a scenario in virtual time, on the production gateway core,
+// node control plane, media workers and client core. The store, the networks
+// and the cryptography are models. One seed gives one result on any number of threads.
+//
+// Time advances in windows of three phases: the control plane (gateways,
+// control loops and store) on one thread; then the media workers; then the
+// clients. A message to a later phase arrives within the same window. One to an
+// earlier phase waits for the next window, which is never longer than a client's
+// one-way delay. Worker i of every node and the clients of its rooms form
+// partition i, so media never crosses partitions, and they run in parallel.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/harness"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// startTime is time 0 of every plan. The servers start bootTime earlier.
+const (
+	startTime = eventloop.Time(1_800_000_000 * time.Second)
+	bootTime  = 2 * time.Second
+)
+
+// A longer window needs fewer barriers between threads, but delays each event
+// from a worker to its control loop by up to its length.
+const (
+	minWindow = time.Millisecond
+	maxWindow = 10 * time.Millisecond
+)
+
+// participantsPerThread keeps small scenarios on few threads, where a barrier would cost more than it gains.
+const participantsPerThread = 12
+
+// Options change how a run executes and what it logs, never its result.
+type Options struct {
+	// ThreadCount is the number of threads; 0 chooses it from the plan's size.
+	ThreadCount int
+	// Log, if set, receives the servers' logs at LogLevel and above, in virtual time.
+	Log      io.Writer
+	LogLevel slog.Level
+	// TracedRoom names a room whose signalling and worker messages are logged.
+	TracedRoom string
+}
+
+// simulation is the state of one run. Partitions only read it.
+type simulation struct {
+	plan    *scenario.Plan
+	options Options
+	logger  *slog.Logger
+	keyring *protocol.Keyring
+	window  time.Duration
+	// scheduler orders every event of the control plane.
+	scheduler *eventloop.Loop
+	random    *rand.Rand
+
+	store                *storeCluster
+	nodes, gateways      []*process
+	processes            []*process
+	processesByName      map[string]*process
+	partitions, runOrder []*partition
+	clients              []*client
+}
+
+// Run executes plan and returns its record.
+func Run(ctx context.Context, plan *scenario.Plan, options Options) (*checker.Run, error) {
+	s, err := newSimulation(plan, options)
+	if err != nil {
+		return nil, err
+	}
+	return s.execute(ctx)
+}
+
+func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
+	keyring, err := protocol.NewKeyring(protocol.Key{ID: "sim", Secret: make([]byte, protocol.MinSecretBytes)})
+	if err != nil {
+		return nil, err
+	}
+	s := &simulation{
+		plan: plan, options: options, keyring: keyring, window: maxWindow, processesByName: map[string]*process{},
+		scheduler: eventloop.New(startTime.Add(-bootTime)), random: plan.Scenario.NewRandom(scenario.StreamServers, 0),
+	}
+	for _, member := range plan.Participants {
+		s.window = max(minWindow, min(s.window, member.Up.Delay.Truncate(minWindow)))
+	}
+	s.logger = s.newLogger()
+	if err := s.createPartitions(); err != nil {
+		return nil, err
+	}
+	s.startServers()
+	return s, nil
+}
+
+func (s *simulation) execute(ctx context.Context) (*checker.Run, error) {
+	// Faults take effect between windows, so that all three phases see them at one instant.
+	faultLoop := eventloop.New(s.scheduler.Now())
+	injector := harness.StartFaults(harness.FaultConfig{Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: s, ReadClock: faultLoop.Now})
+	defaultThreadCount := min(runtime.GOMAXPROCS(0), 1+len(s.plan.Participants)/participantsPerThread)
+	pool := newThreadPool(min(cmp.Or(s.options.ThreadCount, defaultThreadCount), len(s.partitions)))
+	defer pool.close()
+
+	for end := startTime.Add(s.plan.Duration); s.scheduler.Now() < end; {
+		faultLoop.RunDue(s.scheduler.Now())
+		if _, err := injector.GetFaults(); err != nil || ctx.Err() != nil {
+			return nil, cmp.Or(err, ctx.Err())
+		}
+		s.runWindow(pool, min(s.scheduler.Now().Add(s.window), end))
+	}
+
+	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
+	run.Faults, _ = injector.GetFaults()
+	for _, room := range s.plan.Rooms {
+		run.FinalRosters = append(run.FinalRosters, harness.ReadFinalRoster(room, s.getElapsed,
+			func(transaction store.Transaction) (store.Result, error) {
+				return s.store.database.Apply(transaction), nil
+			}))
+	}
+	pool.runTasks(len(s.partitions), func(index int) {
+		for _, client := range s.partitions[index].clients {
+			client.loop.SetNow(s.scheduler.Now())
+			run.Records[client.member.Index] = client.participant.Finish()
+		}
+	})
+	return run, nil
+}
+
+func (s *simulation) runWindow(pool *threadPool, end eventloop.Time) {
+	s.scheduler.RunUntil(end)
+	pool.runTasks(len(s.partitions), func(index int) { s.runOrder[index].runWindow(end) })
+	for _, partition := range s.partitions {
+		for _, message := range partition.outbox {
+			s.scheduler.NewTimer(message.deliver).SetAt(max(message.time, end))
+		}
+		clear(partition.outbox)
+		partition.outbox = partition.outbox[:0]
+	}
+	if s.plan.Scenario.Cluster.NodeEgress > 0 {
+		for _, node := range s.nodes {
+			s.updateEgress(node)
+		}
+	}
+}
+
+func (s *simulation) getElapsed() time.Duration { return s.scheduler.Now().Sub(startTime) }
+
+func (s *simulation) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.random.Int64N(int64(high-low)))
+}
+
+func (s *simulation) forkRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64()))
+}
+
+// newLogger returns a logger for the control plane's phase that prints virtual time.
+func (s *simulation) newLogger() *slog.Logger {
+	if s.options.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(s.options.Log, &slog.HandlerOptions{
+		Level: s.options.LogLevel,
+		ReplaceAttr: func(groups []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey && len(groups) == 0 {
+				return slog.String(slog.TimeKey, fmt.Sprintf("%.4f", s.getElapsed().Seconds()))
+			}
+			return attribute
+		},
+	}))
+}
+
+// traceMessage logs a JSON message without the quoting that a log attribute would add.
+func (s *simulation) traceMessage(source, label string, message []byte) {
+	const maxTracedBytes = 600
+	if s.options.Log != nil {
+		_, _ = fmt.Fprintf(s.options.Log, "time=%.4f %s %s %s\n", s.getElapsed().Seconds(), source, label, message[:min(len(message), maxTracedBytes)])
+	}
+}
