@@ -13,6 +13,8 @@ const (
 	ErrorInvalidToken ErrorCode = "invalid-token"
 	ErrorTokenExpired ErrorCode = "token-expired"
 	ErrorForbidden    ErrorCode = "forbidden"
+	// ErrorNotFound refuses a server API request for an absent room, member or node.
+	ErrorNotFound ErrorCode = "not-found"
 	// ErrorNoCapacity refuses a join because the cluster or the room's node is full.
 	ErrorNoCapacity ErrorCode = "no-capacity"
 	// ErrorUnavailable refuses a join because the store or the owner is unreachable.

@@ -75,6 +75,8 @@ type Resume struct {
 	// SessionID is the client's media session, or 0 if it has none. If the
 	// owner does not hold that session it offers a new one.
 	SessionID uint64 `json:"sessionId,omitempty"`
+	// DataIndex is the highest Data.Index received. Later messages are replayed.
+	DataIndex uint64 `json:"dataIndex,omitempty"`
 }
 
 // Joined acknowledges a committed Join, or a Resume. It is also sent unasked
@@ -86,7 +88,8 @@ type Joined struct {
 	Rights   Rights   `json:"rights"`
 	// ResumeToken outlives the access token and is valid while the member is in the roster.
 	ResumeToken string `json:"resumeToken"`
-	// Members is the roster at RosterVersion, in the reply to Join only.
+	// Members is the roster at RosterVersion, in the reply to Join, and to a
+	// Resume whose version has left the log. It replaces the client's roster.
 	Members       []Member `json:"members,omitempty"`
 	RosterVersion uint64   `json:"rosterVersion"`
 }
@@ -118,10 +121,14 @@ type Sync struct {
 // Ping is sent every second. The gateway closes a connection that is silent for 15 s.
 type Ping struct{}
 
-// Heartbeat is sent every second. A client that hears nothing for 3 s resumes
+// Heartbeat answers each Ping, and is sent after a second without one.
+// A client that hears nothing for 3 s resumes
 // on a new connection; one that is behind RosterVersion sends Sync.
 type Heartbeat struct {
 	RosterVersion uint64 `json:"rosterVersion"`
+	// IsOwnerAlive means that the room's owner answers the gateway and has not
+	// just changed, so that a silence on the media path is not a node failure.
+	IsOwnerAlive bool `json:"ownerAlive,omitempty"`
 }
 
 // Data is an application message. It is delivered once and in order for each
@@ -129,6 +136,8 @@ type Heartbeat struct {
 type Data struct {
 	// From is set by the server.
 	From MemberID `json:"from,omitempty"`
+	// Index is set by the server. It rises through the room's messages and stays below 2^53.
+	Index uint64 `json:"index,omitempty"`
 	// Sequence counts the sender's messages from 1.
 	Sequence uint32 `json:"sequence"`
 	// To lists the recipients; empty means every member.

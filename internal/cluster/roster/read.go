@@ -1,9 +1,9 @@
-// Package roster is the durable, ordered membership of a room.
 package roster
 
 import (
 	"errors"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -13,14 +13,98 @@ type Committed struct {
 	Version uint64
 	// Members is in ID order, which is join order.
 	Members []protocol.Member
-	// Changes is the log in version order. It covers at least the last 10 minutes.
+	// Changes is the log in version order. It covers at least Retention.
 	Changes []protocol.RosterChange
 }
 
 // NewReadTransaction returns the transaction whose result ParseCommitted takes.
-func NewReadTransaction(room string) store.Transaction { return store.Transaction{} }
+func NewReadTransaction(room string) store.Transaction {
+	return store.Transaction{Then: newReadOperations(room)}
+}
 
 // ParseCommitted decodes the result of NewReadTransaction. An absent room is empty, at version 0.
 func ParseCommitted(result store.Result) (Committed, error) {
-	return Committed{}, errors.ErrUnsupported
+	stored, err := parseRoom(result.Entries)
+	if err != nil {
+		return Committed{}, err
+	}
+	state := stored.newState()
+	return Committed{Version: state.version, Members: state.ListMembers(), Changes: ToProtocol(state.log)}, nil
+}
+
+// ReadHeader reads the header of room. Its Revision is 0 if the room does not exist.
+func ReadHeader(source store.Store, room string, done func(Header, error)) {
+	source.Execute(store.Transaction{Then: []store.Operation{newHeaderGet(room)}}, func(result store.Result, err error) {
+		var header Header
+		if err == nil {
+			header, err = parseHeader(result.Entries[0])
+		}
+		header.Room = room
+		done(header, err)
+	})
+}
+
+// ListHeaders reads the headers in the buckets [firstBucket, endBucket).
+func ListHeaders(source store.Store, firstBucket, endBucket int, done func([]Header, error)) {
+	get := store.Operation{Kind: store.Get, Key: schema.GetBucketKey(firstBucket), End: schema.GetBucketKey(endBucket)}
+	source.Execute(store.Transaction{Then: []store.Operation{get}}, func(result store.Result, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		headers, err := schema.DecodeAll[Header](result.Entries[0])
+		for index := range headers {
+			headers[index].Revision = result.Entries[0][index].Revision
+		}
+		done(headers, err)
+	})
+}
+
+// NewDeleteTransaction returns the transaction that deletes a room unless header has changed.
+func NewDeleteTransaction(header Header) store.Transaction {
+	return store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{
+		{Kind: store.Delete, Key: schema.GetHeaderKey(header.Room)},
+		schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(header.Room)),
+	}}
+}
+
+// storedRoom is the decoded result of newReadOperations.
+type storedRoom struct {
+	header  Header
+	members []Record
+	log     []Change
+}
+
+func (r storedRoom) newState() *State { return newState(r.header.Version, r.members, r.log) }
+
+func newHeaderGet(room string) store.Operation {
+	return store.Operation{Kind: store.Get, Key: schema.GetHeaderKey(room)}
+}
+
+func newHeaderCondition(header Header) []store.Condition {
+	return []store.Condition{{Key: schema.GetHeaderKey(header.Room), Revision: header.Revision}}
+}
+
+func newReadOperations(room string) []store.Operation {
+	return []store.Operation{
+		newHeaderGet(room),
+		schema.NewPrefixOperation(store.Get, getMemberPrefix(room)),
+		schema.NewPrefixOperation(store.Get, getLogPrefix(room)),
+	}
+}
+
+func parseHeader(entries []store.Entry) (Header, error) {
+	if len(entries) == 0 {
+		return Header{}, nil
+	}
+	header, err := schema.Decode[Header](entries[0])
+	header.Revision = entries[0].Revision
+	return header, err
+}
+
+func parseRoom(entries [][]store.Entry) (storedRoom, error) {
+	header, headerErr := parseHeader(entries[0])
+	members, membersErr := schema.DecodeAll[Record](entries[1])
+	log, logErr := schema.DecodeAll[Change](entries[2])
+	return storedRoom{header, members, log}, errors.Join(headerErr, membersErr, logErr)
 }

@@ -4,12 +4,28 @@ package wire
 // Envelope holds one message. It is gob-encoded between processes and passed by
 // pointer in the simulator, so it is immutable once sent.
 type Envelope struct {
-	Heartbeat *Heartbeat
-}
+	Heartbeat      *Heartbeat
+	HeartbeatReply *HeartbeatReply
+	WitnessRequest *WitnessRequest
+	WitnessReply   *WitnessReply
 
-// Heartbeat proves that its sender runs.
-type Heartbeat struct {
-	Sequence uint64
+	Locate   *Locate
+	Location *Location
+	Query    *Query
+	Holding  *Holding
+
+	Attach   *Attach
+	Attached *Attached
+	Request  *Request
+	Delivery *Delivery
+	Detach   *Detach
+
+	Replication    *Replication
+	ReplicationAck *ReplicationAck
+	StandbyPath    *StandbyPath
+
+	AdminRequest *AdminRequest
+	AdminReply   *AdminReply
 }
 
 // Network sends messages to other processes, named by their advertised cluster address.

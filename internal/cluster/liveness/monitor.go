@@ -1,0 +1,171 @@
+// Package liveness measures, with heartbeats, whether forwarding nodes respond.
+// It reports delays; its callers decide what each delay means.
+package liveness
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// TickInterval is the shortest heartbeat interval, and the resolution of
+	// failure detection. Halving it saves 12 ms of a mean gap and doubles the heartbeats.
+	TickInterval = 50 * time.Millisecond
+	// stallThreshold is the lateness of a tick that marks this process as stalling, for stallMemory.
+	stallThreshold = 150 * time.Millisecond
+	stallMemory    = 2 * time.Second
+	// A peer that has been silent for backoffDelay gets a heartbeat only every backoffInterval.
+	backoffDelay    = time.Second
+	backoffInterval = 500 * time.Millisecond
+)
+
+// Monitor sends heartbeats to the peers that it watches, and acts as a witness for others.
+type Monitor struct {
+	loop       *eventloop.Loop
+	network    wire.Network
+	peers      sorted.Map[string, *Peer]
+	probes     []*witnessProbe
+	handleTick func()
+	timer      *eventloop.Timer
+	nextTick   eventloop.Time
+	// stalledTime is the total lateness of ticks.
+	stalledTime   time.Duration
+	lastStallTime eventloop.Time
+}
+
+// Peer is the state of one watched node.
+type Peer struct {
+	Address string
+	// Interval is the time between heartbeats; the caller may change it.
+	Interval time.Duration
+	// LinkID is sent in each heartbeat; the caller may change it.
+	LinkID uint64
+	// Incarnation and Load are from the latest reply, whose heartbeat was sent at
+	// AnsweredTime. All are zero before the first reply.
+	Incarnation  uint64
+	Load         wire.Load
+	AnsweredTime eventloop.Time
+	// IsClosed means that the connection has failed since the latest reply.
+	IsClosed bool
+
+	monitor  *Monitor
+	sendTime eventloop.Time
+	// unanswered holds the outstanding heartbeats, oldest first.
+	unanswered []heartbeat
+}
+
+type heartbeat struct{ sendTime, runningTime eventloop.Time }
+
+// New returns a Monitor that calls handleTick every TickInterval.
+func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
+	monitor := &Monitor{loop: loop, network: network, handleTick: handleTick, nextTick: loop.Now().Add(TickInterval)}
+	monitor.timer = loop.RunAfter(TickInterval, monitor.runTick)
+	return monitor
+}
+
+// Watch returns the peer at address, and starts its heartbeats if it is new.
+func (m *Monitor) Watch(address string, interval time.Duration, linkID uint64) *Peer {
+	peer := m.peers.Get(address)
+	if peer == nil {
+		peer = &Peer{Address: address, Interval: interval, LinkID: linkID, monitor: m}
+		m.peers.Put(address, peer)
+		peer.SendHeartbeat()
+	}
+	peer.Interval = interval
+	return peer
+}
+
+// Unwatch stops the heartbeats to address.
+func (m *Monitor) Unwatch(address string) { m.peers.Delete(address) }
+
+// GetPeer returns the watched peer at address, or nil.
+func (m *Monitor) GetPeer(address string) *Peer { return m.peers.Get(address) }
+
+// ListPeers returns the watched peers in address order.
+func (m *Monitor) ListPeers() []*Peer { return m.peers.ListValues() }
+
+// GetRunningTime returns a clock that stops while this process is stalled. A
+// timeout measured on it cannot blame a peer for the process's own pause.
+func (m *Monitor) GetRunningTime() eventloop.Time {
+	return min(m.loop.Now(), m.nextTick).Add(-m.stalledTime)
+}
+
+// IsStalling reports whether this process was recently kept from running.
+func (m *Monitor) IsStalling() bool {
+	now := m.loop.Now()
+	return now.Sub(m.nextTick) > stallThreshold || m.lastStallTime != 0 && now.Sub(m.lastStallTime) < stallMemory
+}
+
+// HandleReply takes a HeartbeatReply from address.
+func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
+	m.finishProbes(func(probe *witnessProbe) bool {
+		return probe.request.Address == address && reply.SendTime >= probe.sendTime
+	}, wire.VerdictAlive)
+	peer := m.peers.Get(address)
+	if peer == nil {
+		return
+	}
+	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
+	for len(peer.unanswered) > 0 && peer.unanswered[0].sendTime <= reply.SendTime {
+		peer.unanswered = peer.unanswered[1:]
+	}
+}
+
+// HandleDisconnect takes the failure of the connection to address.
+func (m *Monitor) HandleDisconnect(address string) {
+	m.finishProbes(func(probe *witnessProbe) bool { return probe.request.Address == address }, wire.VerdictClosed)
+	if peer := m.peers.Get(address); peer != nil && !peer.IsClosed {
+		peer.IsClosed = true
+		peer.SendHeartbeat()
+	}
+}
+
+func (m *Monitor) runTick() {
+	now := m.loop.Now()
+	lateness := now.Sub(m.nextTick)
+	m.stalledTime += lateness
+	if lateness > stallThreshold {
+		m.lastStallTime = now
+	}
+	m.nextTick = now.Add(TickInterval)
+	m.timer.SetAt(m.nextTick)
+	for _, peer := range m.peers.ListValues() {
+		interval := peer.Interval
+		if peer.GetDelay() > backoffDelay {
+			interval = max(interval, backoffInterval)
+		}
+		if now.Sub(peer.sendTime) >= interval {
+			peer.SendHeartbeat()
+		}
+	}
+	m.handleTick()
+}
+
+// SendHeartbeat sends a heartbeat now, ahead of the interval.
+func (p *Peer) SendHeartbeat() {
+	p.sendTime = p.monitor.loop.Now()
+	sent := heartbeat{p.sendTime, p.monitor.GetRunningTime()}
+	if p.GetDelay() > backoffDelay {
+		// The oldest and the newest heartbeat describe a long silence.
+		p.unanswered = p.unanswered[:1]
+	}
+	p.unanswered = append(p.unanswered, sent)
+	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: p.sendTime, LinkID: p.LinkID}})
+}
+
+// GetDelay returns the running time since the oldest unanswered heartbeat, or 0.
+func (p *Peer) GetDelay() time.Duration {
+	if len(p.unanswered) == 0 {
+		return 0
+	}
+	return p.monitor.GetRunningTime().Sub(p.unanswered[0].runningTime)
+}
+
+// IsDown reports whether the connection has failed or a reply is timeout late.
+func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDelay() >= timeout }
+
+// IsUp reports whether the peer has ever replied and is not down.
+func (p *Peer) IsUp(timeout time.Duration) bool { return p.Incarnation != 0 && !p.IsDown(timeout) }

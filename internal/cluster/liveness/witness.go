@@ -1,0 +1,57 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// WitnessTimeout is how long a witness waits for a reply. It runs inside the
+// requester's own timeout, so up to that length it adds nothing to a gap.
+const WitnessTimeout = 140 * time.Millisecond
+
+// witnessProbe is a heartbeat sent on behalf of a WitnessRequest. Probing on
+// demand lets any process be a witness without steady traffic.
+type witnessProbe struct {
+	requester string
+	request   wire.WitnessRequest
+	sendTime  eventloop.Time
+	timer     *eventloop.Timer
+}
+
+// HandleWitnessRequest probes the node that request names, and replies to requester.
+func (m *Monitor) HandleWitnessRequest(requester string, request *wire.WitnessRequest) {
+	probe := &witnessProbe{requester: requester, request: *request, sendTime: m.loop.Now()}
+	probe.timer = m.RunAfter(WitnessTimeout, func() {
+		m.finishProbes(func(other *witnessProbe) bool { return other == probe }, wire.VerdictSilent)
+	})
+	m.probes = append(m.probes, probe)
+	m.network.Send(request.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: probe.sendTime}})
+}
+
+// RunAfter calls callback once delay has passed on the clock of GetRunningTime.
+func (m *Monitor) RunAfter(delay time.Duration, callback func()) *eventloop.Timer {
+	deadline := m.GetRunningTime().Add(delay)
+	var timer *eventloop.Timer
+	timer = m.loop.RunAfter(delay, func() {
+		if remaining := deadline.Sub(m.GetRunningTime()); remaining > 0 {
+			timer.SetAfter(remaining)
+			return
+		}
+		callback()
+	})
+	return timer
+}
+
+func (m *Monitor) finishProbes(isFinished func(*witnessProbe) bool, verdict wire.Verdict) {
+	m.probes = slices.DeleteFunc(m.probes, func(probe *witnessProbe) bool {
+		if !isFinished(probe) {
+			return false
+		}
+		probe.timer.Stop()
+		m.network.Send(probe.requester, &wire.Envelope{WitnessReply: &wire.WitnessReply{Request: probe.request, Verdict: verdict}})
+		return true
+	})
+}

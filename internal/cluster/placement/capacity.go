@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"fmt"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// DefaultParticipantsPerWorker bounds a surge that outruns the CPU measurement.
+	DefaultParticipantsPerWorker = 1500
+	// defaultRoomSize is what a new room reserves without a hint: the mean size of a meeting.
+	defaultRoomSize = 6
+	// maxUtilization is the share of CPU or egress that admission plans to fill,
+	// inherited rooms included. The rest absorbs keyframes and noise.
+	maxUtilization = 0.85
+	// minMeasuredUtilization is the share below which fixed costs make a projection meaningless.
+	minMeasuredUtilization = 0.3
+	// minEgressShare is the egress for each participant down to which an existing
+	// room may grow. It trades everyone's quality against refusing a room's late members.
+	minEgressShare = 500 * bwe.Kbps
+	// retryAfterMillis spaces the retries of a refused join.
+	retryAfterMillis = 3000
+)
+
+// Resources are a node's limits and its measured use of them.
+type Resources struct {
+	MaxParticipants int
+	// ActiveCount is the number of participants that caused the measured use.
+	ActiveCount int
+	// CPUUtilization is the workers' mean busy share.
+	CPUUtilization float64
+	// EgressLimit is 0 if there is none.
+	Egress, EgressLimit bwe.Bitrate
+}
+
+// Capacity is a number of participants and the resource that sets it.
+type Capacity struct {
+	Count    int
+	Resource string
+}
+
+// GetRoomCapacity returns the capacity against which new rooms are admitted.
+func (r Resources) GetRoomCapacity() Capacity {
+	capacity := r.GetMemberCapacity()
+	if r.EgressLimit > 0 {
+		capacity = r.projectCapacity(capacity, float64(r.Egress)/float64(r.EgressLimit), "egress")
+	}
+	return capacity
+}
+
+// GetMemberCapacity returns the capacity against which members of existing rooms are admitted.
+func (r Resources) GetMemberCapacity() Capacity {
+	capacity := Capacity{r.MaxParticipants, "participant limit"}
+	if count := int(r.EgressLimit / minEgressShare); r.EgressLimit > 0 && count < capacity.Count {
+		capacity = Capacity{count, "egress"}
+	}
+	return r.projectCapacity(capacity, r.CPUUtilization, "CPU")
+}
+
+func (r Resources) projectCapacity(capacity Capacity, utilization float64, resource string) Capacity {
+	if utilization < minMeasuredUtilization || r.ActiveCount == 0 {
+		return capacity
+	}
+	if count := int(float64(r.ActiveCount) * maxUtilization / utilization); count < capacity.Count {
+		return Capacity{count, resource}
+	}
+	return capacity
+}
+
+// GetExpectedSize returns the participants that a new room reserves. The cap
+// keeps an exaggerated sizeHint from being refused by every node.
+func GetExpectedSize(sizeHint, capacity int) int {
+	if sizeHint == 0 {
+		sizeHint = defaultRoomSize
+	}
+	return max(1, min(sizeHint, capacity/2))
+}
+
+// Admit returns nil if count more participants fit beside load, and otherwise the refusal.
+func (c Capacity) Admit(load wire.Load, count int) *protocol.Error {
+	if load.ReservedCount+load.InheritedCount+count <= c.Count {
+		return nil
+	}
+	return &protocol.Error{
+		Code: protocol.ErrorNoCapacity, IsFatal: true, RetryAfterMillis: retryAfterMillis,
+		Message: fmt.Sprintf("the node's %s allows %d participants; %d are present or expected, and %d more are reserved for failover",
+			c.Resource, c.Count, load.ReservedCount, load.InheritedCount),
+	}
+}

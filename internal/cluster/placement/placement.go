@@ -1,0 +1,106 @@
+// Package placement decides which node owns a new room, which stands by for it,
+// and whether a node has capacity. Its functions are pure; there is no master.
+package placement
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+// sampleCount is the number of nodes compared for a new room. More balance
+// better, and send more of a surge to the one node that every gateway sees as emptiest.
+const sampleCount = 4
+
+// ChooseOwner returns the index of the best of a few random nodes among count,
+// or -1 if none is eligible. It keeps looking while every node seen is full or stalling.
+func ChooseOwner(random *rand.Rand, count int, getLoad func(index int) (load wire.Load, isEligible bool)) int {
+	bestIndex, bestScore, seenCount := -1, 0.0, 0
+	// swapped holds the moved elements of a Fisher-Yates shuffle of the indexes.
+	swapped := map[int]int{}
+	getElement := func(position int) int {
+		if element, isSwapped := swapped[position]; isSwapped {
+			return element
+		}
+		return position
+	}
+	for position := 0; position < count && (seenCount < sampleCount || bestScore >= penalty); position++ {
+		drawn := position + random.IntN(count-position)
+		index := getElement(drawn)
+		swapped[drawn] = getElement(position)
+		load, isEligible := getLoad(index)
+		if !isEligible {
+			continue
+		}
+		seenCount++
+		if score := scoreOwner(load); bestIndex < 0 || score < bestScore {
+			bestIndex, bestScore = index, score
+		}
+	}
+	return bestIndex
+}
+
+// penalty exceeds every difference in load, so it ranks a node after all those without it.
+const penalty = 1e9
+
+func scoreOwner(load wire.Load) float64 {
+	score := float64(load.ReservedCount) / float64(max(load.Capacity, 1))
+	if load.IsStalling {
+		score += penalty
+	}
+	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
+		score += 2 * penalty
+	}
+	return score
+}
+
+// OrderPeers returns the other nodes in the order in which self prefers them as
+// standbys: other zones first, and then along a hash ring that starts at self.
+// So each node serves about as many owners as it uses standbys.
+func OrderPeers(self registry.Node, nodes []*registry.Node) []*registry.Node {
+	type rankedNode struct {
+		node *registry.Node
+		rank uint64
+	}
+	origin := hashAddress(self.Address)
+	ranked := make([]rankedNode, 0, len(nodes))
+	for _, node := range nodes {
+		rank := (hashAddress(node.Address) - origin) >> 1
+		if node.Zone == self.Zone {
+			rank |= 1 << 63
+		}
+		if node.Address != self.Address {
+			ranked = append(ranked, rankedNode{node, rank})
+		}
+	}
+	slices.SortStableFunc(ranked, func(a, b rankedNode) int { return cmp.Compare(a.rank, b.rank) })
+	peers := make([]*registry.Node, len(ranked))
+	for index := range ranked {
+		peers[index] = ranked[index].node
+	}
+	return peers
+}
+
+func hashAddress(address string) uint64 {
+	digest := sha256.Sum256([]byte(address))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// ScoreStandby ranks a peer as the standby of a room; the lowest wins.
+// assignedCount is the participants that it already stands by for on this
+// owner's behalf. That term dominates, so that a failure is spread evenly.
+func ScoreStandby(load wire.Load, assignedCount int, isSameZone bool) float64 {
+	score := float64(assignedCount) + float64(load.ReservedCount)/4
+	if load.IsStalling {
+		score += penalty
+	}
+	if isSameZone {
+		score += 2 * penalty
+	}
+	return score
+}

@@ -1,0 +1,39 @@
+package roster
+
+import (
+	"errors"
+
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// ErrConflict is the result of a Claim whose header has changed since it was read.
+var ErrConflict = errors.New("room header has changed")
+
+// Claim makes owner the owner of the room, with no standby, unless header has
+// changed. It loads the roster in the same transaction, and does not retry.
+func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {
+	claimed := header
+	claimed.Owner, claimed.Standby = owner, Grant{}
+	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
+	put := schema.NewPut(schema.GetHeaderKey(header.Room), claimed)
+	transaction := store.Transaction{
+		If:   newHeaderCondition(header),
+		Then: append([]store.Operation{put}, newReadOperations(header.Room)...),
+	}
+	target.Execute(transaction, func(result store.Result, err error) {
+		if err == nil && !result.HasSucceeded {
+			err = ErrConflict
+		}
+		var stored storedRoom
+		if err == nil {
+			stored, err = parseRoom(result.Entries[1:])
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(newWriter(loop, target, stored), nil)
+	})
+}

@@ -1,0 +1,124 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+type requestKey struct{ identity, requestID string }
+
+func getRequestKey(record *Record) requestKey { return requestKey{record.Identity, record.RequestID} }
+
+// State is a roster in memory. Its records and changes are immutable.
+type State struct {
+	version    uint64
+	members    sorted.Map[protocol.MemberID, *Record]
+	identities map[string]protocol.MemberID
+	// requests covers the members, and the former members whose leave is in log.
+	requests map[requestKey]protocol.MemberID
+	log      []Change
+}
+
+func newState(version uint64, members []Record, log []Change) *State {
+	state := &State{
+		version:    version,
+		identities: map[string]protocol.MemberID{},
+		requests:   map[requestKey]protocol.MemberID{},
+		log:        slices.Clone(log),
+	}
+	for _, change := range log {
+		state.requests[getRequestKey(&change.Record)] = change.Record.ID
+	}
+	for _, record := range members {
+		state.putMember(record)
+	}
+	return state
+}
+
+// GetVersion returns the version of the latest change.
+func (s *State) GetVersion() uint64 { return s.version }
+
+// GetMemberCount returns the number of members.
+func (s *State) GetMemberCount() int { return s.members.GetCount() }
+
+// GetMember returns a member, or nil.
+func (s *State) GetMember(id protocol.MemberID) *Record { return s.members.Get(id) }
+
+// ListRecords returns the members in ID order.
+func (s *State) ListRecords() []*Record { return s.members.ListValues() }
+
+// ListMembers returns what clients see of the members, in ID order.
+func (s *State) ListMembers() []protocol.Member {
+	members := make([]protocol.Member, 0, s.GetMemberCount())
+	for _, record := range s.ListRecords() {
+		members = append(members, record.Member)
+	}
+	return members
+}
+
+// FindIdentity returns the ID of the member with identity, or 0.
+func (s *State) FindIdentity(identity string) protocol.MemberID { return s.identities[identity] }
+
+// FindRequest returns the ID that a join received, or 0. The member may have left since.
+func (s *State) FindRequest(identity, requestID string) protocol.MemberID {
+	return s.requests[requestKey{identity, requestID}]
+}
+
+// FindLeave returns the leave of a former member, or nil if it is not in the log.
+func (s *State) FindLeave(id protocol.MemberID) *Change {
+	for index := len(s.log) - 1; index >= 0; index-- {
+		if change := &s.log[index]; change.Kind == protocol.ChangeLeave && change.Record.ID == id {
+			return change
+		}
+	}
+	return nil
+}
+
+// GetChanges returns the changes after version. isComplete is false if the log starts later.
+func (s *State) GetChanges(version uint64) (changes []Change, isComplete bool) {
+	if version >= s.version {
+		return nil, true
+	}
+	missingCount := s.version - version
+	if missingCount > uint64(len(s.log)) {
+		return nil, false
+	}
+	return s.log[len(s.log)-int(missingCount):], true
+}
+
+func (s *State) putMember(record Record) {
+	s.members.Put(record.ID, &record)
+	s.identities[record.Identity] = record.ID
+	s.requests[getRequestKey(&record)] = record.ID
+}
+
+func (s *State) applyChange(change Change) {
+	s.version = change.Version
+	s.log = append(s.log, change)
+	if change.Kind == protocol.ChangeLeave {
+		s.members.Delete(change.Record.ID)
+		delete(s.identities, change.Record.Identity)
+	} else {
+		s.putMember(change.Record)
+	}
+}
+
+// findExpiredVersion returns the latest version that is older than Retention, or 0.
+func (s *State) findExpiredVersion(now eventloop.Time) (version uint64) {
+	for index := 0; index < len(s.log) && now.Sub(s.log[index].Time) > Retention; index++ {
+		version = s.log[index].Version
+	}
+	return version
+}
+
+// pruneLog removes the changes up to and including version.
+func (s *State) pruneLog(version uint64) {
+	for ; len(s.log) > 0 && s.log[0].Version <= version; s.log = s.log[1:] {
+		if change := &s.log[0]; change.Kind == protocol.ChangeLeave {
+			delete(s.requests, getRequestKey(&change.Record))
+		}
+	}
+}

@@ -1,0 +1,229 @@
+package roster
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// RetryInterval is the pause before a failed store call is repeated. A shorter
+// one ends an outage sooner, and loads a recovering store more.
+const RetryInterval = 50 * time.Millisecond
+
+// maxBatchSize leaves two operations for each change, one for the header and one for pruning.
+const maxBatchSize = (store.MaxOperations - 2) / 2
+
+// Writer is the owner's handle on a room. A change is applied to Staged at once,
+// and to Committed when the store has it. One transaction is in flight at a
+// time, and carries every change that was staged while the previous one ran.
+type Writer struct {
+	// Staged decides the next change. Only Committed may be shown to clients.
+	Staged, Committed *State
+	// HandleCommit receives each committed batch, before the AfterCommit callbacks.
+	HandleCommit func(changes []Change)
+	// HandleFenced reports that another node has claimed the room. It is the
+	// last call; the staged changes are lost, except that the batch in flight may have committed.
+	HandleFenced func(owner Grant)
+
+	loop  *eventloop.Loop
+	store store.Store
+	// header is the committed one. stagedHeader holds the next grants.
+	header, stagedHeader Header
+	isHeaderStaged       bool
+	waiters              []waiter
+	batchCount           uint64
+	inFlight             *batch
+	timer                *eventloop.Timer
+	isClosed             bool
+}
+
+// waiter runs once version and batchCount are both committed.
+type waiter struct {
+	version, batchCount uint64
+	callback            func()
+}
+
+func newWriter(loop *eventloop.Loop, target store.Store, stored storedRoom) *Writer {
+	writer := &Writer{
+		Staged: stored.newState(), Committed: stored.newState(),
+		loop: loop, store: target, header: stored.header, stagedHeader: stored.header,
+	}
+	writer.timer = loop.NewTimer(writer.executeBatch)
+	return writer
+}
+
+// StageJoin adds record under a new ID, which it returns. It replaces a member with the same identity.
+func (w *Writer) StageJoin(record Record) protocol.MemberID {
+	w.StageLeave(w.Staged.FindIdentity(record.Identity), protocol.LeaveReplaced)
+	record.ID = protocol.MemberID(w.Staged.version + 1)
+	w.stageChange(protocol.ChangeJoin, record, "")
+	return record.ID
+}
+
+// StageUpdate replaces the record of a member of Staged.
+func (w *Writer) StageUpdate(record Record) { w.stageChange(protocol.ChangeUpdate, record, "") }
+
+// StageLeave removes a member, if it is in Staged.
+func (w *Writer) StageLeave(id protocol.MemberID, reason protocol.LeaveReason) {
+	if record := w.Staged.GetMember(id); record != nil {
+		w.stageChange(protocol.ChangeLeave, *record, reason)
+	}
+}
+
+// StageStandby grants a new epoch to a process, in place of any earlier standby.
+// The grant may be used only after its commit.
+func (w *Writer) StageStandby(address string, incarnation uint64) Grant {
+	w.stagedHeader.LastEpoch++
+	w.stagedHeader.Standby = Grant{address, incarnation, w.stagedHeader.LastEpoch}
+	w.StageHeader()
+	return w.stagedHeader.Standby
+}
+
+// StageRelease leaves an empty room without an owner. Nothing may be staged after it.
+func (w *Writer) StageRelease() {
+	w.stagedHeader.Owner, w.stagedHeader.Standby = Grant{Epoch: w.header.Owner.Epoch}, Grant{}
+	w.StageHeader()
+}
+
+// StageHeader forces a write, whose commit proves that this Writer still owns the room.
+func (w *Writer) StageHeader() {
+	w.isHeaderStaged = true
+	w.scheduleBatch()
+}
+
+// AfterCommit calls callback once everything staged so far is committed; at once if it is.
+func (w *Writer) AfterCommit(callback func()) {
+	next := waiter{w.Staged.version, w.batchCount, callback}
+	if w.inFlight != nil {
+		next.batchCount++
+	}
+	if w.isHeaderStaged {
+		next.batchCount++
+	}
+	if len(w.waiters) == 0 && w.hasCommitted(next) {
+		callback()
+		return
+	}
+	w.waiters = append(w.waiters, next)
+}
+
+// Close stops all retries and callbacks.
+func (w *Writer) Close() {
+	w.isClosed = true
+	w.timer.Stop()
+}
+
+func (w *Writer) hasCommitted(target waiter) bool {
+	return target.version <= w.Committed.version && target.batchCount <= w.batchCount
+}
+
+func (w *Writer) stageChange(kind protocol.ChangeKind, record Record, reason protocol.LeaveReason) {
+	w.Staged.applyChange(Change{Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.Now()})
+	w.scheduleBatch()
+}
+
+// scheduleBatch uses a timer so that the input of one loop iteration shares a transaction.
+func (w *Writer) scheduleBatch() {
+	if !w.isClosed && w.inFlight == nil && (w.isHeaderStaged || w.Staged.version > w.Committed.version) {
+		w.timer.SetNoLaterThan(w.loop.Now())
+	}
+}
+
+func (w *Writer) executeBatch() {
+	if w.inFlight == nil {
+		w.inFlight = w.buildBatch()
+	}
+	w.store.Execute(w.inFlight.transaction, w.handleResult)
+}
+
+func (w *Writer) handleResult(result store.Result, err error) {
+	switch {
+	case w.isClosed:
+	case err != nil:
+		// The same transaction is repeated: its condition lets only one copy commit.
+		w.timer.SetAfter(RetryInterval)
+	case result.HasSucceeded:
+		w.commitBatch(result.Revision)
+	case len(result.Entries[0]) == 1 && bytes.Equal(result.Entries[0][0].Value, w.inFlight.transaction.Then[0].Value):
+		// An earlier copy, whose outcome was unknown, wrote this header.
+		w.commitBatch(result.Entries[0][0].Revision)
+	default:
+		// An undecodable header names no owner, and fences this Writer all the same.
+		header, _ := parseHeader(result.Entries[0])
+		w.Close()
+		w.HandleFenced(header.Owner)
+	}
+}
+
+func (w *Writer) commitBatch(revision int64) {
+	committed := w.inFlight
+	w.inFlight = nil
+	w.batchCount++
+	w.header = committed.header
+	w.header.Revision = revision
+	for _, change := range committed.changes {
+		w.Committed.applyChange(change)
+	}
+	w.Committed.pruneLog(committed.expiredVersion)
+	w.Staged.pruneLog(committed.expiredVersion)
+	if len(committed.changes) > 0 {
+		w.HandleCommit(committed.changes)
+	}
+	for !w.isClosed && len(w.waiters) > 0 && w.hasCommitted(w.waiters[0]) {
+		callback := w.waiters[0].callback
+		w.waiters = w.waiters[1:]
+		callback()
+	}
+	w.scheduleBatch()
+}
+
+// batch is one transaction and its effect.
+type batch struct {
+	transaction    store.Transaction
+	header         Header
+	changes        []Change
+	expiredVersion uint64
+}
+
+func (w *Writer) buildBatch() *batch {
+	changes, _ := w.Staged.GetChanges(w.Committed.version)
+	changes = changes[:min(len(changes), maxBatchSize)]
+	header, room := w.stagedHeader, w.header.Room
+	w.isHeaderStaged = false
+	header.Version, header.MemberCount = w.Committed.version+uint64(len(changes)), w.Committed.GetMemberCount()
+	// A rising WriteTime makes each header's encoding unique, which handleResult relies on.
+	header.WriteTime = max(w.loop.Now(), w.header.WriteTime+1)
+
+	// A transaction may write a key only once, so the last change of each member wins.
+	lastVersions := make(map[protocol.MemberID]uint64, len(changes))
+	for _, change := range changes {
+		lastVersions[change.Record.ID] = change.Version
+		switch change.Kind {
+		case protocol.ChangeJoin:
+			header.MemberCount++
+		case protocol.ChangeLeave:
+			header.MemberCount--
+		}
+	}
+	operations := []store.Operation{schema.NewPut(schema.GetHeaderKey(room), header)}
+	for _, change := range changes {
+		operations = append(operations, schema.NewPut(getLogKey(room, change.Version), change))
+		switch key := getMemberKey(room, change.Record.ID); {
+		case lastVersions[change.Record.ID] != change.Version:
+		case change.Kind == protocol.ChangeLeave:
+			operations = append(operations, store.Operation{Kind: store.Delete, Key: key})
+		default:
+			operations = append(operations, schema.NewPut(key, change.Record))
+		}
+	}
+	expiredVersion := w.Committed.findExpiredVersion(w.loop.Now())
+	if expiredVersion > 0 {
+		operations = append(operations, store.Operation{Kind: store.Delete, Key: getLogPrefix(room), End: getLogKey(room, expiredVersion+1)})
+	}
+	transaction := store.Transaction{If: newHeaderCondition(w.header), Then: operations, Else: []store.Operation{newHeaderGet(room)}}
+	return &batch{transaction, header, changes, expiredVersion}
+}

@@ -1,0 +1,86 @@
+// Package schema defines the keys of the store and the encoding of its values.
+package schema
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"net/url"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+)
+
+// FormatVersion is written into every value. It rises only with a change that
+// older programs must not read; an added field needs no new version.
+const FormatVersion = 1
+
+// The prefixes of the key space. Names are percent-encoded, so that none can
+// reach another's keys.
+const (
+	NodePrefix   = "/steadycall/nodes/"
+	HeaderPrefix = "/steadycall/rooms/"
+	rosterPrefix = "/steadycall/rosters/"
+)
+
+// BucketCount is the number of hash buckets that divide the room headers, so
+// that a scan can be paged and shared between nodes.
+const BucketCount = 1 << 12
+
+// GetNodeKey returns the key of the node with the given cluster address.
+func GetNodeKey(address string) string { return NodePrefix + url.PathEscape(address) }
+
+// GetBucketKey returns the first key of a bucket; for BucketCount, the end of the last.
+func GetBucketKey(bucket int) string { return fmt.Sprintf("%s%04x/", HeaderPrefix, bucket) }
+
+// GetHeaderKey returns the key of a room's header.
+func GetHeaderKey(room string) string {
+	return GetBucketKey(int(crc32.ChecksumIEEE([]byte(room))%BucketCount)) + url.PathEscape(room)
+}
+
+// GetRosterPrefix returns the prefix of a room's members and change log.
+func GetRosterPrefix(room string) string { return rosterPrefix + url.PathEscape(room) + "/" }
+
+// NewPrefixOperation returns a Get or Delete of every key under prefix.
+func NewPrefixOperation(kind store.OperationKind, prefix string) store.Operation {
+	return store.Operation{Kind: kind, Key: prefix, End: store.GetPrefixEnd(prefix)}
+}
+
+type value[T any] struct {
+	Format int `json:"format"`
+	Record T   `json:"record"`
+}
+
+// NewPut returns the operation that stores record under key.
+func NewPut[T any](key string, record T) store.Operation {
+	encoded, err := json.Marshal(value[T]{FormatVersion, record})
+	if err != nil {
+		panic(fmt.Errorf("encode key %q: %w", key, err))
+	}
+	return store.Operation{Kind: store.Put, Key: key, Value: encoded}
+}
+
+// Decode returns the record that NewPut stored in entry.
+func Decode[T any](entry store.Entry) (T, error) {
+	var decoded value[T]
+	err := json.Unmarshal(entry.Value, &decoded)
+	if err == nil && decoded.Format != FormatVersion {
+		err = fmt.Errorf("format version is %d, this program reads %d", decoded.Format, FormatVersion)
+	}
+	if err != nil {
+		var zero T
+		return zero, fmt.Errorf("decode key %q: %w", entry.Key, err)
+	}
+	return decoded.Record, nil
+}
+
+// DecodeAll decodes each of entries.
+func DecodeAll[T any](entries []store.Entry) ([]T, error) {
+	records := make([]T, len(entries))
+	for index, entry := range entries {
+		var err error
+		if records[index], err = Decode[T](entry); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}

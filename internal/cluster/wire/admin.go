@@ -1,0 +1,60 @@
+package wire
+
+import (
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// AdminAction is the type of an AdminRequest.
+type AdminAction uint8
+
+// The actions. AdminDrain and AdminListTakeovers address a node; the others a room's owner.
+const (
+	AdminMute AdminAction = iota + 1
+	AdminRemove
+	AdminEndRoom
+	AdminGetStats
+	AdminDrain
+	AdminListTakeovers
+)
+
+// AdminRequest is an operator's request. Each action is idempotent.
+type AdminRequest struct {
+	ID       uint64
+	Action   AdminAction
+	Room     string
+	Epoch    profile.Epoch
+	MemberID protocol.MemberID
+	// Sources are those that AdminMute turns off.
+	Sources protocol.Publishing
+}
+
+// AdminReply answers the AdminRequest with the same ID.
+type AdminReply struct {
+	ID        uint64
+	Error     *protocol.Error
+	Stats     MemberStats
+	Takeovers []Takeover
+}
+
+// MemberStats explains one member's connection.
+type MemberStats struct {
+	// IsAttached means that the member has a signalling connection.
+	IsAttached bool `json:"attached"`
+	// IsMediaConnected means that the member's media path to the owner works.
+	IsMediaConnected bool `json:"mediaConnected"`
+	// IsProtected means that the standby has a checked path to the member.
+	IsProtected bool                       `json:"protected"`
+	Media       forwarder.ParticipantStats `json:"media"`
+}
+
+// Takeover records that a node became the owner of a room.
+type Takeover struct {
+	Time          eventloop.Time `json:"time"`
+	Room          string         `json:"room"`
+	Epoch         profile.Epoch  `json:"epoch"`
+	PreviousOwner string         `json:"previousOwner"`
+	IsPlanned     bool           `json:"planned"`
+}

@@ -1,0 +1,64 @@
+package wire
+
+import "github.com/curvato/steadycall/internal/eventloop"
+
+// Heartbeat asks a node for a HeartbeatReply. The round trip proves that the
+// node can both receive and send.
+type Heartbeat struct {
+	// SendTime is on the sender's clock.
+	SendTime eventloop.Time
+	// LinkID is set by a gateway, and changes whenever messages between it and
+	// the node may have been lost. Attachments do not outlive their link.
+	LinkID uint64
+}
+
+// HeartbeatReply is sent only while the node's media workers run.
+type HeartbeatReply struct {
+	// SendTime repeats that of the Heartbeat.
+	SendTime    eventloop.Time
+	Incarnation uint64
+	// BrokenLinkID repeats the Heartbeat's LinkID if the node has dropped that link.
+	BrokenLinkID uint64
+	Load         Load
+}
+
+// Load is a node's own account of its capacity, in participants.
+type Load struct {
+	ParticipantCount int `json:"participantCount"`
+	// ReservedCount is ParticipantCount plus the expected growth of young rooms.
+	ReservedCount int `json:"reservedCount"`
+	// InheritedCount is the most that the failure of one peer would add.
+	InheritedCount int `json:"inheritedCount"`
+	// Capacity follows from the configured limit and the measured CPU and egress.
+	Capacity   int  `json:"capacity"`
+	IsDraining bool `json:"draining"`
+	// IsStalling means that the process was recently kept from running.
+	IsStalling bool `json:"stalling"`
+}
+
+// GetFreeCount returns the participants that the node has room for; it may be negative.
+func (l Load) GetFreeCount() int { return l.Capacity - l.ReservedCount - l.InheritedCount }
+
+// WitnessRequest asks a gateway or node whether it can reach the node at Address.
+type WitnessRequest struct {
+	Address string
+	// RequestTime is on the requester's clock.
+	RequestTime eventloop.Time
+}
+
+// Verdict is what a witness found.
+type Verdict uint8
+
+// The verdicts.
+const (
+	VerdictAlive Verdict = iota + 1
+	VerdictSilent
+	// VerdictClosed means that the connection was closed or refused.
+	VerdictClosed
+)
+
+// WitnessReply answers Request.
+type WitnessReply struct {
+	Request WitnessRequest
+	Verdict Verdict
+}

@@ -1,0 +1,89 @@
+package wire
+
+import (
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Locate asks any node for the owner of Room; the reply is Location. The node
+// claims the room if it has no owner, or if its owner and standby are both lost.
+type Locate struct {
+	Room string
+	// LostEpoch is that of an owner which the gateway cannot reach, or which has denied the room.
+	LostEpoch profile.Epoch
+	// IsAdmitted bypasses admission, on behalf of an existing member.
+	IsAdmitted bool
+	// SizeHint is the expected number of members, or 0.
+	SizeHint int
+}
+
+// Location says where Room is. A new owner also sends it, unasked, to every
+// gateway and to the nodes that it supersedes.
+type Location struct {
+	Room string
+	// Owner is zero if the sender cannot name one.
+	Owner roster.Grant
+	// DeniedEpoch is an epoch that the sender does not hold, or no longer holds.
+	DeniedEpoch profile.Epoch
+	// Refusal says why the sender did not claim the room.
+	Refusal *protocol.Error
+}
+
+// Query asks a node whether it holds Room, before the sender claims it.
+type Query struct{ Room string }
+
+// Holding answers Query.
+type Holding struct {
+	Room string
+	// Owner is zero unless the sender is the room's owner or standby.
+	Owner roster.Grant
+}
+
+// Attach binds a client's connection to a member. The reply is Attached, a final
+// Delivery, or Location if the node does not own Room under Epoch.
+type Attach struct {
+	LinkID uint64
+	// AttachmentID is unique within the gateway's process.
+	AttachmentID uint64
+	Room         string
+	Epoch        profile.Epoch
+	Attempt      uint32
+	// Member has ID 0 for a join. Otherwise only its ID and RequestID are set.
+	Member roster.Record
+	// Cursor and SessionID are the client's state, for an existing member.
+	Cursor    Cursor
+	SessionID uint64
+}
+
+// Cursor is how far a client has received the room's ordered messages.
+type Cursor struct {
+	RosterVersion uint64
+	DataIndex     uint64
+}
+
+// Attached accepts an Attach. The gateway adds the resume token and sends Joined.
+type Attached struct {
+	AttachmentID uint64
+	Joined       protocol.Joined
+}
+
+// Request is a validated message from a client.
+type Request struct {
+	AttachmentID uint64
+	Message      protocol.ClientMessage
+}
+
+// Delivery is one message for any number of a gateway's clients.
+type Delivery struct {
+	AttachmentIDs []uint64
+	// Payload is an encoded protocol.ServerMessage.
+	Payload []byte
+	// Cursor is where Payload takes its recipients; a field that it does not advance is 0.
+	Cursor Cursor
+	// IsFinal closes the connections after Payload.
+	IsFinal bool
+}
+
+// Detach reports that a client's connection has closed.
+type Detach struct{ AttachmentID uint64 }
