@@ -15,6 +15,7 @@
  * @property {{time: number, name: string, detail: string}[]} events The room's events.
  * @property {Record<string, Frame[]>} frames The presented frames of each remote tile, by "identity/source".
  * @property {Record<number, number>} firstAudioTimes When each audio SSRC was first played.
+ * @property {{time: number, bytes: number, isKeyframe: boolean}[]} payloads Filled by installPayloadCounter.
  */
 
 /** @typedef {{time: number, height: number, ssrc: number}} Frame */
