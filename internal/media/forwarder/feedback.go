@@ -18,9 +18,8 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 				blocks = append(blocks, stream.stats.BuildReportBlock(now, stream.ssrc))
 			}
 		}
-		if len(blocks) > 0 {
-			compound = rtppacket.AppendReceiverReport(compound, ssrc, blocks)
-		}
+		// Even an empty report tells the client's watchdog that the node runs.
+		compound = rtppacket.AppendReceiverReport(compound, ssrc, blocks)
 	}
 	// A clean uplink gets half as many feedback packets.
 	if p.tickCount%2 == 0 || u.steering.isTroubled(now) {
