@@ -1,0 +1,145 @@
+package process
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/devcluster"
+)
+
+var (
+	faultSeed       = flag.Uint64("fault-seed", 1, "seed of TestStoreSurvivesRandomFaults")
+	faultRoundCount = flag.Int("fault-rounds", 4, "rounds of TestStoreSurvivesRandomFaults")
+)
+
+var fullIsolation = devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}
+
+// A plain etcd cluster loses writes here: the damaged member and the lagging one form a quorum that has none of them.
+func TestDamagedMemberDoesNotFormQuorumWithLaggingMember(t *testing.T) {
+	for _, damage := range []string{"wipe", "rollback"} {
+		t.Run(damage, func(t *testing.T) {
+			t.Parallel()
+			fixture := startStoreFixture(t, 3)
+			members := fixture.waitForFullStrength()
+			leader, damaged, lagging := members[0], members[1], members[2]
+			var image devcluster.DiskImage
+			if damage == "rollback" {
+				var err error
+				image, err = damaged.SaveDisk()
+				requireNoError(t, err)
+			}
+			requireNoError(t, lagging.SetIsolation(fullIsolation))
+			fixture.waitForWrites()
+
+			devcluster.KillAll(leader, damaged)
+			requireNoError(t, damaged.RestoreDisk(image))
+			requireNoError(t, lagging.SetIsolation(devcluster.Isolation{}))
+			restartProcesses(t, damaged)
+			fixture.checkUnavailable()
+
+			restartProcesses(t, leader)
+			fixture.waitForFullStrength()
+		})
+	}
+}
+
+func TestWipedMemberRejoinsWhileWritesContinue(t *testing.T) {
+	t.Parallel()
+	fixture := startStoreFixture(t, 3)
+	// After three rounds, every copy of the first writes has been replaced.
+	for _, wiped := range fixture.waitForFullStrength() {
+		requireNoError(t, wiped.Wipe())
+		fixture.waitForWrites()
+		restartProcesses(t, wiped)
+		fixture.waitForFullStrength()
+	}
+}
+
+func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
+	t.Parallel()
+	fixture := startStoreFixture(t, 3)
+	members := fixture.waitForFullStrength()
+	devcluster.KillAll(members...)
+	// Only the followers keep a log, and their commit indexes lag behind the acknowledgements.
+	requireNoError(t, members[0].Wipe())
+	restartProcesses(t, members[0], members[1])
+	fixture.checkUnavailable()
+	restartProcesses(t, members[2])
+	fixture.waitForFullStrength()
+}
+
+func TestPausedLeaderIsReplacedAndReturns(t *testing.T) {
+	t.Parallel()
+	fixture := startStoreFixture(t, 3)
+	leader := fixture.waitForFullStrength()[0]
+	leader.Pause()
+	fixture.waitForWrites()
+	leader.Resume()
+	fixture.waitForFullStrength()
+}
+
+func TestSingleMemberRestarts(t *testing.T) {
+	t.Parallel()
+	fixture := startStoreFixture(t, 1)
+	restartProcesses(t, fixture.members...)
+	fixture.waitForFullStrength()
+	fixture.members[0].Terminate()
+	requireNoError(t, fixture.members[0].Wait())
+	restartProcesses(t, fixture.members...)
+	fixture.waitForFullStrength()
+}
+
+func TestMemberWithCorruptLogRejoins(t *testing.T) {
+	t.Parallel()
+	fixture := startStoreFixture(t, 3)
+	members := fixture.waitForFullStrength()
+	devcluster.KillAll(members...)
+	logs, err := filepath.Glob(filepath.Join(members[0].DataDirectory, "*", "member", "wal", "*.wal"))
+	if err != nil || len(logs) == 0 {
+		t.Fatalf("expected a log file, actual %q, error %v", logs, err)
+	}
+	content, err := os.ReadFile(logs[0])
+	requireNoError(t, err)
+	copy(content[1000:], "corruption in the middle of the log")
+	requireNoError(t, os.WriteFile(logs[0], content, 0o600))
+	restartProcesses(t, members...)
+	fixture.waitForFullStrength()
+}
+
+// Each round damages at most one disk, and crashes members again while they recover.
+func TestStoreSurvivesRandomFaults(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(*faultSeed, 0))
+	fixture := startStoreFixture(t, 3)
+	images := map[*devcluster.Process]devcluster.DiskImage{}
+	for round := range *faultRoundCount {
+		members := fixture.waitForFullStrength()
+		saved, damaged := members[random.IntN(3)], members[random.IntN(3)]
+		image, err := saved.SaveDisk()
+		requireNoError(t, err)
+		images[saved] = image
+		fixture.waitForWrites()
+		startTime := time.Now()
+		for crashIndex := range 1 + random.IntN(3) {
+			crashed := slices.DeleteFunc(slices.Clone(members), func(*devcluster.Process) bool { return random.IntN(2) == 0 })
+			devcluster.KillAll(crashed...)
+			if crashIndex == 0 {
+				requireNoError(t, damaged.RestoreDisk(images[damaged]))
+				crashed = append(crashed, damaged)
+			}
+			restartProcesses(t, crashed...)
+			disturbed := members[random.IntN(3)]
+			requireNoError(t, disturbed.SetIsolation(devcluster.Isolation{IsInboundBlocked: random.IntN(4) == 0, IsOutboundBlocked: random.IntN(4) == 0}))
+			time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
+			requireNoError(t, disturbed.SetIsolation(devcluster.Isolation{}))
+		}
+		healTime := time.Now()
+		fixture.waitForFullStrength()
+		t.Logf("seed %d, round %d: faults for %s, recovery in %s", *faultSeed, round, healTime.Sub(startTime), time.Since(healTime))
+	}
+}
