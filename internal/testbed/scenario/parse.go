@@ -140,11 +140,12 @@ func (s *Scenario) readRoomGroup(v value, index int) *RoomGroup {
 				group.CameraCount = readMemberCount(v)
 			}
 		},
-		"screen_shares": assign(&group.ScreenShares, readMemberCount),
-		"codec":         assign(&group.Codec, newEnumReader(CodecVP8, CodecVP9SVC)),
-		"view":          assign(&group.View, newEnumReader(ViewGrid, ViewSpeaker)),
-		"speaker_turn":  assign(&group.SpeakerTurn, newRangeReader(newDurationReader(minPeriod))),
-		"links":         func(v value) { group.Links = readWeighted(v, s.findLinkProfile) },
+		"screen_shares":       assign(&group.ScreenShares, readMemberCount),
+		"keyframe_requesters": assign(&group.KeyframeRequesters, readMemberCount),
+		"codec":               assign(&group.Codec, newEnumReader(CodecVP8, CodecVP9SVC)),
+		"view":                assign(&group.View, newEnumReader(ViewGrid, ViewSpeaker)),
+		"speaker_turn":        assign(&group.SpeakerTurn, newRangeReader(newDurationReader(minPeriod))),
+		"links":               func(v value) { group.Links = readWeighted(v, s.findLinkProfile) },
 		"join": func(v value) {
 			v.readFields(fields{"start": assign(&group.JoinStart, readDuration), "over": assign(&group.JoinOver, readDuration)})
 		},

@@ -60,12 +60,17 @@ type Participant struct {
 	LeaveAt   time.Duration
 	HasCamera bool
 	HasScreen bool
-	Down, Up  Link
+	// RequestsKeyframes makes the client ask for a keyframe of every tile each KeyframeRequestInterval.
+	RequestsKeyframes bool
+	Down, Up          Link
 	// Speech lists when the participant speaks, in order and without overlap.
 	Speech []Interval
 	// AddressChanges lists when the client moves to a new address, in order.
 	AddressChanges []time.Duration
 }
+
+// KeyframeRequestInterval is that of a browser whose decoder has failed.
+const KeyframeRequestInterval = 200 * time.Millisecond
 
 // Link is one direction of a participant's access link.
 type Link struct {
@@ -182,6 +187,7 @@ func (b *planBuilder) addRoom(group *RoomGroup, index int, random *rand.Rand) er
 			}
 			member.HasCamera = position < cameraCount && !room.IsSignallingOnly
 			member.HasScreen = position < group.ScreenShares && !room.IsSignallingOnly
+			member.RequestsKeyframes = position >= room.Size-group.KeyframeRequesters
 			if len(b.plan.Participants) > MaxParticipants || b.entryCount > maxPlanEntries {
 				return fmt.Errorf("room group %q takes the plan past %d participants or %d rate steps and speaker turns",
 					group.Name, MaxParticipants, maxPlanEntries)

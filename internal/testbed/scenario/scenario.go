@@ -104,12 +104,14 @@ type RoomGroup struct {
 	CameraShare  float64
 	CameraCount  int
 	ScreenShares int
-	Codec        Codec
-	View         View
-	SpeakerTurn  Range[time.Duration]
-	Links        []Weighted[*LinkProfile]
-	JoinStart    time.Duration
-	JoinOver     time.Duration
+	// KeyframeRequesters is the number of members with Participant.RequestsKeyframes.
+	KeyframeRequesters int
+	Codec              Codec
+	View               View
+	SpeakerTurn        Range[time.Duration]
+	Links              []Weighted[*LinkProfile]
+	JoinStart          time.Duration
+	JoinOver           time.Duration
 	// Stay is the time until a member leaves; zero means to the end.
 	Stay             Range[time.Duration]
 	IsReplacing      bool
