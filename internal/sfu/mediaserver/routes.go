@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/worker"
@@ -63,11 +62,15 @@ func (h *shard) RedirectByRoom(roomHash uint16, source ice.Endpoint, packet []by
 
 // RedirectBySource implements worker.Router.
 func (h *shard) RedirectBySource(source ice.Endpoint, packet []byte) bool {
-	table := &h.server.routes
-	table.mutex.RLock()
-	entry, isKnown := table.entries[source]
-	table.mutex.RUnlock()
-	return isKnown && h.redirect(entry.shardIndex, source, packet)
+	shardIndex, isKnown := h.server.routes.findShard(source)
+	return isKnown && h.redirect(shardIndex, source, packet)
+}
+
+func (t *routeTable) findShard(source ice.Endpoint) (shardIndex int, isKnown bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	entry, isKnown := t.entries[source]
+	return entry.shardIndex, isKnown
 }
 
 func (h *shard) redirect(shardIndex int, source ice.Endpoint, packet []byte) bool {
@@ -117,7 +120,6 @@ func (t *routeTable) listMediaSources() map[netip.AddrPort]int {
 type inbox struct {
 	mutex             sync.Mutex
 	filling, draining packetBatch
-	dropCount         atomic.Uint64
 }
 
 type packetBatch struct {
@@ -136,7 +138,7 @@ func (h *shard) enqueue(source ice.Endpoint, packet []byte) {
 	defer h.inbox.mutex.Unlock()
 	batch := &h.inbox.filling
 	if len(batch.data)+len(packet) > maxInboxBytes {
-		h.inbox.dropCount.Add(1)
+		h.queueDropCount.Add(1)
 		return
 	}
 	batch.data, batch.packets = append(batch.data, packet...), append(batch.packets, queuedPacket{source, len(packet)})

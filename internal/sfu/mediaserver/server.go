@@ -1,5 +1,5 @@
 // Package mediaserver runs a node's media workers on real sockets: one UDP
-// port, and one event loop for each worker.
+// port, optional TCP and TLS listeners, and one event loop for each worker.
 package mediaserver
 
 import (
@@ -8,15 +8,18 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/worker"
 	"github.com/curvato/steadycall/internal/transport/dtls"
 	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/stream"
 	"github.com/curvato/steadycall/internal/transport/udp"
 )
 
@@ -32,6 +35,12 @@ const (
 type Config struct {
 	// UDPAddress is the listening address; port 0 picks a free port.
 	UDPAddress netip.AddrPort
+	// TCPListener, if not nil, accepts ICE-TCP. Run closes it.
+	TCPListener net.Listener
+	// TLSListener, if not nil, accepts TURN inside TLS. Run closes it.
+	TLSListener net.Listener
+	// TLSPeerAddress is the Address of the node's "tls" candidate.
+	TLSPeerAddress netip.AddrPort
 	// WorkerCount is the number of event loops; 0 means one for each core.
 	WorkerCount int
 	// BufferSize is each worker's socket buffer in bytes; 0 means DefaultBufferSize.
@@ -47,6 +56,7 @@ type Server struct {
 	certificate *dtls.Certificate
 	shards      []*shard
 	routes      routeTable
+	streams     *stream.Server
 }
 
 // shard is one worker with its event loop and socket.
@@ -57,6 +67,8 @@ type shard struct {
 	socket *udp.Socket
 	worker *worker.Worker
 	inbox  inbox
+	// queueDropCount counts datagrams that found the inbox or a connection's queue full.
+	queueDropCount atomic.Uint64
 }
 
 // Listen binds the media port. The caller must call Run, which frees the Server.
@@ -72,6 +84,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{config: config, certificate: certificate, routes: newRouteTable()}
+	s.streams = stream.NewServer(s.handleStreamPacket)
 	for range config.WorkerCount {
 		if err := s.addShard(); err != nil {
 			cancelled, cancel := context.WithCancel(context.Background())
@@ -131,6 +144,7 @@ func (s *Server) Run(ctx context.Context) {
 			h.worker.Close()
 		})
 	}
+	s.startStreams(ctx, &group)
 	s.steerUntilDone(ctx)
 	stopShards()
 	group.Wait()
@@ -156,13 +170,17 @@ func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {
 }
 
 func (h *shard) send(destination ice.Endpoint, packet []byte) {
-	h.socket.Send(destination.Address, packet)
+	if destination.ConnectionID == 0 {
+		h.socket.Send(destination.Address, packet)
+	} else if !h.server.streams.Send(destination, packet) {
+		h.queueDropCount.Add(1)
+	}
 }
 
 func (h *shard) emit(event mediaplane.Event) {
 	if reply, isReply := event.(mediaplane.ProbeReply); isReply {
 		reply.BusyTime = h.runner.GetBusyTime()
-		reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.inbox.dropCount.Load()
+		reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.queueDropCount.Load()
 		event = reply
 	}
 	h.server.config.Emit(event)

@@ -9,11 +9,16 @@ import (
 
 // getHeaderSize returns the bytes that the network adds to a datagram for destination.
 func getHeaderSize(destination ice.Endpoint) int {
-	const ipv4UDPSize, ipv6UDPSize = 28, 48
+	// streamSize is TCP with timestamps and the RFC 4571 prefix.
+	const ipv4Size, ipv6Size, udpSize, streamSize = 20, 40, 8, 34
+	ipSize := ipv4Size
 	if destination.Address.Addr().Is6() {
-		return ipv6UDPSize
+		ipSize = ipv6Size
 	}
-	return ipv4UDPSize
+	if destination.ConnectionID != 0 {
+		return ipSize + streamSize
+	}
+	return ipSize + udpSize
 }
 
 func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet []byte) {

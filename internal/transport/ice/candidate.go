@@ -24,6 +24,9 @@ type Candidate struct {
 	Address netip.AddrPort
 	// Protocol is "udp", "tcp" or "tls".
 	Protocol string
+	// RelayHost is set for "tls" only: the "host:port" of the node's TURN
+	// endpoint, through which clients reach Address, one of its UDP candidates.
+	RelayHost string
 }
 
 // Endpoint is the remote end of a path.

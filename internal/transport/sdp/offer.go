@@ -69,11 +69,16 @@ func BuildOffer(config OfferConfig) string {
 func writeCandidates(output *strings.Builder, nodes []Node) {
 	for _, node := range nodes {
 		for index, candidate := range node.Candidates {
+			if candidate.Protocol == ice.ProtocolTLS {
+				// Browsers ignore this attribute; the JavaScript SDK passes it on as an ICE server.
+				fmt.Fprintf(output, "a=x-relay:turns:%s?transport=tcp\r\n", candidate.RelayHost)
+				continue
+			}
 			priority := ice.GetPriority(node.Epoch, candidate.Protocol, index)
 			// The priority is unique, so it serves as the foundation: no pair is frozen behind another.
 			fmt.Fprintf(output, "a=candidate:%d 1 %s %[1]d %[3]s %d typ host",
 				priority, candidate.Protocol, candidate.Address.Addr(), candidate.Address.Port())
-			if candidate.Protocol != ice.ProtocolUDP {
+			if candidate.Protocol == ice.ProtocolTCP {
 				output.WriteString(" tcptype passive")
 			}
 			output.WriteString("\r\n")
