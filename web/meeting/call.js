@@ -40,6 +40,7 @@ export function showCall(room) {
     .on('connectionStateChanged', renderStatus)
     .on('connectionQualityChanged', renderStatus)
     .on('audioPlaybackChanged', renderStatus)
+    .on('mutedByServer', (source) => showCallError(`An administrator turned off your ${source}.`))
     .on('error', ({ message }) => showCallError(message));
   renderStatus();
 

@@ -25,6 +25,7 @@
  *   trackPaused: [track: RemoteVideoTrack, reason: PauseReason],
  *   trackResumed: [track: RemoteVideoTrack],
  *   localTrackChanged: [source: Source, track: LocalTrack | undefined],
+ *   mutedByServer: [source: Source],
  *   activeSpeakersChanged: [speakers: Participant[], dominantSpeaker: Participant | undefined],
  *   dataReceived: [message: DataMessage],
  *   audioPlaybackChanged: [canPlayAudio: boolean],

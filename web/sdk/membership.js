@@ -1,5 +1,5 @@
 /** @import { DisconnectReason } from './events.js' */
-/** @import { ClientMessage, Joined, Publishing, RosterChange, ServerError, ServerMessage } from './protocol.js' */
+/** @import { ClientMessage, Data, Joined, Publishing, RosterChange, ServerError, ServerMessage } from './protocol.js' */
 import { DataExchange } from './data.js';
 import { SteadycallError } from './errors.js';
 import { RosterSequencer } from './roster.js';
@@ -9,8 +9,10 @@ import { Signalling } from './signalling.js';
  * @typedef {object} MembershipHandler
  * @property {() => Publishing} getPublishing
  * @property {() => number} getSessionId
- * @property {(joined: Joined, isFirst: boolean) => void} handleJoined
- * @property {(change: RosterChange) => void} handleRosterChange
+ * @property {(joined: Joined) => void} handleJoined
+ * @property {(change: RosterChange) => void} handleRosterChange A change of another member.
+ * @property {(publishing: Publishing) => void} handleServerUpdate An operator has changed what this member publishes.
+ * @property {(data: Data) => void} handleData
  * @property {(message: ServerMessage) => void} handleMessage Receives every message.
  * @property {(cause: SteadycallError) => void} handleInterruption
  * @property {(reason: DisconnectReason, error: SteadycallError) => void} handleEnd The member is out of the room.
@@ -28,6 +30,9 @@ export class Membership {
   #resumeToken = '';
   #updateSequence = 0;
   #acknowledgedSequence = 0;
+  /** The roster version that includes every acknowledged Update. */
+  #acknowledgedVersion = 0;
+  #dataIndex = 0;
   #isLeaving = false;
   #resendTimer = 0;
 
@@ -41,9 +46,7 @@ export class Membership {
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join('-');
     this.signalling = new Signalling(gatewayUrls, {
       createFirstMessage: (attempt) =>
-        this.#resumeToken
-          ? { resume: { resumeToken: this.#resumeToken, attempt, rosterVersion: this.#roster.version, sessionId: handler.getSessionId() } }
-          : { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } },
+        this.#resumeToken ? this.#createResume(attempt) : { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } },
       handleMessage: (message) => this.#handleMessage(message),
       handleInterruption: handler.handleInterruption,
       handleRefusal: (error) => this.#handleRefusal(error),
@@ -67,14 +70,24 @@ export class Membership {
     this.data.rejectPending(new SteadycallError('disconnected', 'the room disconnected before the message was acknowledged'));
   }
 
+  /** @param {number} attempt */
+  #createResume(attempt) {
+    const sessionId = this.#handler.getSessionId();
+    return { resume: { resumeToken: this.#resumeToken, attempt, rosterVersion: this.#roster.version, sessionId, dataIndex: this.#dataIndex } };
+  }
+
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    const { joined, roster, heartbeat, ack, error } = message;
+    const { joined, roster, heartbeat, ack, data, error } = message;
     if (joined) this.#handleJoined(joined);
     this.#handler.handleMessage(message);
     if (roster) this.#roster.handleChanges(roster.changes ?? []);
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
-    if (ack) this.#acknowledgedSequence = Math.max(this.#acknowledgedSequence, ack.updateSequence ?? 0);
+    if (data) this.#handleData(data);
+    if (ack?.updateSequence && ack.updateSequence > this.#acknowledgedSequence) {
+      this.#acknowledgedSequence = ack.updateSequence;
+      this.#acknowledgedVersion = ack.rosterVersion;
+    }
     if (ack?.left) this.#endWithLeave('requested');
     if (error?.retryAfterMs) {
       clearTimeout(this.#resendTimer);
@@ -84,18 +97,26 @@ export class Membership {
 
   /** @param {Joined} joined */
   #handleJoined(joined) {
-    const isFirst = !this.memberId;
     this.memberId = joined.memberId;
     this.#resumeToken = joined.resumeToken;
-    if (isFirst) this.#roster.version = joined.rosterVersion;
-    this.#handler.handleJoined(joined, isFirst);
+    if (joined.members) this.#roster.version = joined.rosterVersion;
+    this.#handler.handleJoined(joined);
     this.#resendRequests();
   }
 
   /** @param {RosterChange} change */
   #handleRosterChange(change) {
-    if (change.kind === 'leave' && change.member.id === this.memberId) this.#endWithLeave(change.reason ?? 'requested');
-    else this.#handler.handleRosterChange(change);
+    const followsOwnUpdates = this.#acknowledgedSequence === this.#updateSequence && change.version > this.#acknowledgedVersion;
+    if (change.member.id !== this.memberId) this.#handler.handleRosterChange(change);
+    else if (change.kind === 'leave') this.#endWithLeave(change.reason ?? 'requested');
+    else if (followsOwnUpdates) this.#handler.handleServerUpdate(change.member.publishing);
+  }
+
+  /** @param {Data} data */
+  #handleData(data) {
+    this.#dataIndex = Math.max(this.#dataIndex, data.index ?? 0);
+    if (data.from === this.memberId) this.data.handleEcho(data);
+    else if (this.data.acceptDelivery(data.from ?? 0, data.sequence)) this.#handler.handleData(data);
   }
 
   /** @param {ServerError} error */

@@ -27,7 +27,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string, standby?: StandbyOffer}} Offer */
 /** @typedef {{sessionId: number, generation: number, sdp: string}} Answer */
 /** @typedef {{sessionId: number, reason: string}} Rejoin */
-/** @typedef {{from?: number, sequence: number, to?: number[], topic?: string, text: string}} Data */
+/** @typedef {{from?: number, index?: number, sequence: number, to?: number[], topic?: string, text: string}} Data */
 
 /**
  * @typedef {'bad-request' | 'too-large' | 'rate-limited' | 'invalid-token' | 'token-expired' | 'forbidden'
@@ -57,7 +57,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @typedef {object} ServerMessage
  * @property {Joined} [joined]
  * @property {{changes: RosterChange[] | null}} [roster]
- * @property {{updateSequence?: number, left?: boolean}} [ack]
+ * @property {{updateSequence?: number, left?: boolean, rosterVersion: number}} [ack]
  * @property {Offer} [offer]
  * @property {{epoch: number}} [takeover]
  * @property {{epoch: number}} [revoke]
@@ -74,7 +74,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @typedef {object} ClientMessage
  * @property {{token: string, requestId: string, attempt: number, name?: string, publishing: Publishing,
  *   videoSlots?: number}} [join]
- * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number}} [resume]
+ * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number, dataIndex: number}} [resume]
  * @property {Answer} [answer]
  * @property {Rejoin} [rejoin]
  * @property {{sequence: number, publishing: Publishing}} [update]

@@ -23,6 +23,15 @@ export class RemoteMembers {
     this.#events = events;
   }
 
+  /** @param {Member[]} members The complete roster. It does not say why the missing members left. */
+  replaceMembers(members) {
+    const memberIds = new Set(members.map(({ id }) => id));
+    for (const memberId of this.participants.keys()) {
+      if (!memberIds.has(memberId)) this.removeMember(memberId, 'timeout');
+    }
+    for (const member of members) this.putMember(member);
+  }
+
   /** @param {Member} member A member who joined or changed. */
   putMember(member) {
     const isNew = !this.participants.has(member.id);

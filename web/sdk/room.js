@@ -1,7 +1,7 @@
 /** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
 /** @import { PathSample } from './path-monitor.js' */
-/** @import { Data, Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
+/** @import { Joined, Publishing, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
 import { AudioPlayer } from './audio.js';
 import { Emitter } from './emitter.js';
 import { SteadycallError } from './errors.js';
@@ -96,8 +96,10 @@ export class Room extends Emitter {
     this.#membership = new Membership([url].flat(), { token, name, videoSlots }, {
       getPublishing: () => this.localParticipant.publishing,
       getSessionId: () => this.#media.sessionId,
-      handleJoined: (joined, isFirst) => this.#handleJoined(joined, isFirst),
+      handleJoined: (joined) => this.#handleJoined(joined),
       handleRosterChange: (change) => this.#handleRosterChange(change),
+      handleServerUpdate: (publishing) => this.#handleServerUpdate(publishing),
+      handleData: ({ from = 0, text, topic = '' }) => this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) }),
       handleMessage: (message) => this.#handleMessage(message),
       handleInterruption: (cause) => {
         lastCause = cause;
@@ -148,37 +150,42 @@ export class Room extends Emitter {
     return this.#media.connection?.getStats();
   }
 
-  /**
-   * @param {Joined} joined
-   * @param {boolean} isFirst
-   */
-  #handleJoined(joined, isFirst) {
+  /** @param {Joined} joined */
+  #handleJoined({ room, rights, members, memberId }) {
     const local = this.localParticipant;
-    this.name = joined.room;
-    local.rights = joined.rights;
-    if (!joined.rights.publish) local.disableSources();
-    if (isFirst) {
-      for (const member of joined.members ?? []) {
-        if (member.id === joined.memberId) local.setMember(member);
-        else this.#members.putMember(member);
-      }
+    this.name = room;
+    local.rights = rights;
+    if (!rights.publish) local.disableSources();
+    const ownMember = members?.find(({ id }) => id === memberId);
+    if (ownMember) local.setMember(ownMember);
+    if (members) this.#members.replaceMembers(members.filter((member) => member !== ownMember));
+    if (rights.subscribe) this.#members.subscriber.sendSubscription();
+    if (this.state === 'connecting') {
       this.#setState('connected');
       this.#joined.resolve();
     }
-    if (joined.rights.subscribe) this.#members.subscriber.sendSubscription();
     this.#finishReconnecting();
   }
 
   /** @param {RosterChange} change */
   #handleRosterChange({ kind, member, reason }) {
-    if (this.#hasEnded || member.id === this.localParticipant.id) return;
+    if (this.#hasEnded) return;
     if (kind === 'leave') this.#members.removeMember(member.id, reason ?? 'requested');
     else this.#members.putMember(member);
   }
 
+  /** @param {Publishing} publishing */
+  #handleServerUpdate(publishing) {
+    for (const source of this.localParticipant.tracks.keys()) {
+      if (publishing[source]) continue;
+      void this.localParticipant.setSourceEnabled(source, false);
+      this.emit('mutedByServer', source);
+    }
+  }
+
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    const { slots, speakers, data, error } = message;
+    const { slots, speakers, error } = message;
     this.#media.handleMessage(message);
     if (slots) {
       const tiles = slots.tiles ?? [];
@@ -187,7 +194,6 @@ export class Room extends Emitter {
       this.#members.handleSlots(tiles);
     }
     if (speakers) this.#handleSpeakers(speakers.active ?? [], speakers.dominant);
-    if (data) this.#handleData(data);
     if (error) this.emit('error', new SteadycallError(error.code, error.message));
   }
 
@@ -203,15 +209,6 @@ export class Room extends Emitter {
     for (const speaker of this.activeSpeakers) speaker.isSpeaking = true;
     this.dominantSpeaker = findParticipant(dominantId);
     this.emit('activeSpeakersChanged', this.activeSpeakers, this.dominantSpeaker);
-  }
-
-  /** @param {Data} data */
-  #handleData(data) {
-    const { from = 0, sequence, text, topic = '' } = data;
-    if (from === this.localParticipant.id) this.#membership?.data.handleEcho(data);
-    else if (this.#membership?.data.acceptDelivery(from, sequence)) {
-      this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) });
-    }
   }
 
   /** @param {Source} source */

@@ -39,6 +39,15 @@ export class Cluster {
   }
 
   /**
+   * @param {string} room
+   * @param {string} identity
+   */
+  async fetchToken(room, identity) {
+    const { headers } = await fetch(this.getMeetingLink(room, identity), { redirect: 'manual' });
+    return new URLSearchParams(headers.get('location')?.split('#')[1]).get('token');
+  }
+
+  /**
    * Waits until `memberCount` members of a room are connected to its standby, and returns the owner.
    * @param {string} room
    * @param {number} memberCount
