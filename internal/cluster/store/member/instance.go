@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -25,6 +26,9 @@ type instance struct {
 	etcd      *embed.Etcd
 	server    *etcdserver.EtcdServer
 	directory string
+	// isCaughtUp means that the member has applied every entry that was committed
+	// at its start. Before that, its view of the membership is out of date.
+	isCaughtUp bool
 	// isJoining is set from the start of a learner until it knows of its promotion.
 	isJoining bool
 	// clientServer is nil until the member serves clients.
@@ -43,16 +47,14 @@ func (i *instance) close() {
 	i.etcd.Close()
 }
 
-// isCaughtUp reports whether the member has applied an entry that it proposed
-// after its start. Before that, its view of the membership is out of date.
-func (i *instance) isCaughtUp() bool { return isClosed(i.server.ReadyNotify()) }
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
+// checkCaughtUp sets isCaughtUp once a linearizable read succeeds. etcd's own readiness signal
+// is 6 s late whenever the entry that it waits for arrives inside a snapshot.
+func (i *instance) checkCaughtUp(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if !i.isCaughtUp && i.server.Leader() != 0 {
+		_, err := i.server.Range(ctx, &pb.RangeRequest{Key: []byte("probe"), CountOnly: true})
+		i.isCaughtUp = err == nil
 	}
 }
 
@@ -63,15 +65,17 @@ func (i *instance) supervise(ctx context.Context) error {
 	logger := i.member.config.Logger
 	leaderSeenTime := time.Now()
 	for ticks := time.Tick(pollInterval); ctx.Err() == nil; <-ticks {
-		if isClosed(i.server.StoppingNotify()) {
+		select {
+		case <-i.server.StoppingNotify():
 			logger.Warn("etcd has stopped; waiting for a new identity")
 			return nil
+		default:
+			i.checkCaughtUp(ctx)
 		}
-		isCaughtUp := i.isCaughtUp()
 		// Read before the poll, so that no identity in it is newer than the polled states.
 		members := i.server.Cluster().Members()
 		voters := slices.DeleteFunc(slices.Clone(members), func(other *membership.Member) bool { return other.IsLearner })
-		if isCaughtUp {
+		if i.isCaughtUp {
 			if err := i.advanceRole(voters); err != nil {
 				return err
 			}
@@ -79,14 +83,14 @@ func (i *instance) supervise(ctx context.Context) error {
 		i.publishState(len(voters))
 		states, _ := i.member.pollStates(ctx)
 		switch {
-		case isCaughtUp && i.isLeader():
+		case i.isCaughtUp && i.isLeader():
 			i.manageMembers(ctx, members, states)
 			i.publishState(len(voters))
 			leaderSeenTime = time.Now()
 		case slices.ContainsFunc(states, func(state peerState) bool { return state.IsLeader }):
 			i.defragmentIfSparse()
 			leaderSeenTime = time.Now()
-		case isCaughtUp && hasLostQuorum(voters, states), i.isJoining && time.Since(leaderSeenTime) > joinAbortTimeout:
+		case i.isCaughtUp && hasLostQuorum(voters, states), i.isJoining && time.Since(leaderSeenTime) > joinAbortTimeout:
 			logger.Warn("the running members cannot elect a leader; stopping to recover with the others")
 			return nil
 		}
@@ -111,7 +115,7 @@ func (i *instance) advanceRole(voters []*membership.Member) error {
 
 func (i *instance) publishState(voterCount int) {
 	i.member.publishState(
-		peerState{MemberID: uint64(i.server.MemberID()), IsCaughtUp: i.isCaughtUp(), IsLeader: i.isLeader(), Admission: i.admission},
+		peerState{MemberID: uint64(i.server.MemberID()), IsCaughtUp: i.isCaughtUp, IsLeader: i.isLeader(), Admission: i.admission},
 		Status{
 			IsReady:       i.clientServer != nil && i.server.Leader() != 0,
 			IsLeader:      i.isLeader(),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"regexp"
 	"slices"
 	"time"
 
@@ -14,7 +15,14 @@ import (
 // repeatedMessageInterval spaces equal messages: etcd repeats some at every heartbeat while a peer is down.
 const repeatedMessageInterval = 30 * time.Second
 
-// newEtcdLogger returns a zap logger that writes to logger. etcd's informational messages become debug messages.
+var (
+	// actionableWarnings matches the warnings about resources and certificates. The others accompany every restart of a member.
+	actionableWarnings = regexp.MustCompile(`slow|took too long|space|clock|rejected connection`)
+	// harmlessErrors matches the errors of every new member's first seconds, and of every stop.
+	harmlessErrors = regexp.MustCompile(`failed to update storage version|setting up serving from embedded etcd failed`)
+)
+
+// newEtcdLogger returns a zap logger that writes to logger. Whatever needs no action becomes a debug message.
 func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 	return zap.New(zapcore.NewSamplerWithOptions(slogCore{logger.With("component", "etcd")}, repeatedMessageInterval, 1, 0))
 }
@@ -22,11 +30,11 @@ func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 // slogCore is a zapcore.Core.
 type slogCore struct{ logger *slog.Logger }
 
-func convertLevel(level zapcore.Level) slog.Level {
+func selectLevel(entry zapcore.Entry) slog.Level {
 	switch {
-	case level >= zapcore.ErrorLevel:
+	case entry.Level >= zapcore.ErrorLevel && !harmlessErrors.MatchString(entry.Message):
 		return slog.LevelError
-	case level == zapcore.WarnLevel:
+	case entry.Level == zapcore.WarnLevel && actionableWarnings.MatchString(entry.Message):
 		return slog.LevelWarn
 	}
 	return slog.LevelDebug
@@ -45,7 +53,7 @@ func convertFields(fields []zapcore.Field) []any {
 }
 
 func (c slogCore) Enabled(level zapcore.Level) bool {
-	return level > zapcore.DebugLevel && c.logger.Enabled(context.Background(), convertLevel(level))
+	return level > zapcore.InfoLevel || level == zapcore.InfoLevel && c.logger.Enabled(context.Background(), slog.LevelDebug)
 }
 
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
@@ -57,7 +65,7 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 }
 
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
-	c.logger.Log(context.Background(), convertLevel(entry.Level), entry.Message, convertFields(fields)...)
+	c.logger.Log(context.Background(), selectLevel(entry), entry.Message, convertFields(fields)...)
 	return nil
 }
 
