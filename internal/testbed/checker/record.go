@@ -181,6 +181,16 @@ type Sample struct {
 	EstimateKbps uint16
 	// QueueDelayMillis is the longest time in the downlink beyond its propagation delay.
 	QueueDelayMillis uint16
-	// EncodedBytes counts the video that the participant encoded, by layer.
-	EncodedBytes [3]uint32
+	Uplink           UplinkSample
+}
+
+// UplinkSample is the sending side of a Sample.
+type UplinkSample struct {
+	// Bytes counts the IP packets that entered the uplink.
+	Bytes        uint32
+	EstimateKbps uint16
+	// PacerDelayMillis is the longest wait of a frame in the client, and QueueDelayMillis in the link.
+	PacerDelayMillis, QueueDelayMillis uint16
+	// CameraLayers and ScreenLayers have a bit for each layer that was encoded.
+	CameraLayers, ScreenLayers uint8
 }

@@ -36,6 +36,7 @@ type Recorder struct {
 	voices  map[int]*Voice
 	tiles   map[tileKey]*tileRecorder
 	tap     downlinkTap
+	uplink  uplinkTap
 }
 
 // NewRecorder returns the Recorder of config.Member.
@@ -51,7 +52,7 @@ func NewRecorder(config RecorderConfig) *Recorder {
 			},
 		},
 	}
-	recorder.tap.recorder = recorder
+	recorder.tap.recorder, recorder.uplink.streams = recorder, map[uint32]*uplinkStream{}
 	return recorder
 }
 

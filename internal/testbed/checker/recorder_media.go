@@ -75,7 +75,11 @@ func (r *Recorder) HandleSpokenFrame(captureAt time.Duration) {
 
 // HandleEncodedFrame records a video frame that the participant encoded.
 func (r *Recorder) HandleEncodedFrame(tag *truth.VideoTag) {
-	r.getSample(tag.CaptureAt).EncodedBytes[tag.Layer] += uint32(tag.Size)
+	if sample := &r.getSample(tag.CaptureAt).Uplink; tag.Source == protocol.SourceScreen {
+		sample.ScreenLayers |= 1 << tag.Layer
+	} else {
+		sample.CameraLayers |= 1 << tag.Layer
+	}
 }
 
 // HandleKeyPicture records that one of the participant's encoders produced keyframes.

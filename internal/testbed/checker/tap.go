@@ -58,8 +58,7 @@ func (r *Recorder) HandleLinkEntry(source netip.AddrPort, payload []byte, ipSize
 func (r *Recorder) HandleLinkExit(payload []byte) {
 	if enteredAt, isFound := r.tap.transits.find(payload); isFound {
 		now := r.getElapsed()
-		sample, queueDelay := r.getSample(now), max(0, now-enteredAt-r.config.Member.Down.Delay)
-		sample.QueueDelayMillis = max(sample.QueueDelayMillis, uint16(min(queueDelay.Milliseconds(), math.MaxUint16)))
+		raiseMillis(&r.getSample(now).QueueDelayMillis, now-enteredAt-r.config.Member.Down.Delay)
 	}
 }
 

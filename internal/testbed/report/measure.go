@@ -3,8 +3,7 @@ package report
 import (
 	"math"
 	"runtime"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -32,20 +31,28 @@ type measurement struct {
 
 	underruns      ratio
 	estimateErrors samples
+
+	// stallCauses and lossCauses attribute video.stall and audioLoss.
+	stallCauses, lossCauses []attribution
 }
 
 func measureAll(subjects []*checker.Subject) []*measurement {
 	measurements := make([]*measurement, len(subjects))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, subject := range subjects {
-		group.Go(func() error {
-			measurements[index] = measureSubject(subject)
-			return nil
+	runInParallel(len(subjects), func(index int) { measurements[index] = measureSubject(subjects[index]) })
+	return measurements
+}
+
+func runInParallel(taskCount int, runTask func(index int)) {
+	var group sync.WaitGroup
+	workerCount := runtime.GOMAXPROCS(0)
+	for worker := range workerCount {
+		group.Go(func() {
+			for index := worker; index < taskCount; index += workerCount {
+				runTask(index)
+			}
 		})
 	}
-	_ = group.Wait() // No task returns an error.
-	return measurements
+	group.Wait()
 }
 
 func measureSubject(subject *checker.Subject) *measurement {

@@ -37,6 +37,8 @@ type Report struct {
 	KeyframesPerSenderMinute   *float64 `json:"keyframes_per_sender_minute"`
 	LayerSwitchesPerTileMinute *float64 `json:"layer_switches_per_tile_minute"`
 
+	Breakdown Breakdown `json:"breakdown"`
+
 	Cost      *Cost      `json:"cost"`
 	Generator *Generator `json:"generator"`
 
@@ -110,6 +112,7 @@ func Build(run *checker.Run, driver Driver) *Report {
 	}
 	report.Checks.PeakWindowRatio = windowRatios.getQuantile(1)
 	report.addSmoothness()
+	report.addBreakdown(verdict.Failovers)
 	report.Failover, report.Joins = summarizeFailover(run, verdict), summarizeJoins(verdict.Subjects)
 	return report
 }

@@ -54,8 +54,10 @@ func (s samples) getQuantile(quantile float64) *float64 {
 // getWorstMean sorts s and returns the mean of its highest hundredth, rounded down to at least one sample.
 func (s samples) getWorstMean() *float64 {
 	slices.Sort(s)
-	return s[len(s)-min(len(s), max(1, len(s)/100)):].getMean()
+	return s[len(s)-getWorstCount(len(s)):].getMean()
 }
+
+func getWorstCount(sampleCount int) int { return min(sampleCount, max(1, sampleCount/100)) }
 
 func convertToMillis(duration time.Duration) float64 {
 	return float64(duration) / float64(time.Millisecond)

@@ -43,6 +43,7 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	var text textBuilder
 	text.addLine("%s (%s, seed %d): %d participants in %d rooms for %g s\n", r.Scenario, r.Driver, r.Seed, r.Participants, r.Rooms, r.DurationSeconds)
 	r.describeSmoothness(&text)
+	r.describeBreakdown(&text)
 	r.describeFailover(&text)
 	r.describeResources(&text)
 	r.describeVerdict(&text)

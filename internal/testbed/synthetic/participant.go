@@ -46,6 +46,7 @@ func New(config Config) *Participant {
 		Loop: environment.Loop, Start: config.Start, Plan: config.Plan, Member: member, Crypto: environment.Crypto,
 	})
 	participant := &Participant{config: config, recorder: recorder, layout: layout{view: member.Room.View}}
+	environment.Socket = recordingSocket{participant}
 	participant.client = sdk.New(environment, sdk.Config{
 		Token:            config.Token,
 		Publishing:       protocol.Publishing{Microphone: !member.Room.IsSignallingOnly, Camera: member.HasCamera, Screen: member.HasScreen},
@@ -72,6 +73,14 @@ func New(config Config) *Participant {
 		participant.runAt(member.LeaveAt, participant.leave)
 	}
 	return participant
+}
+
+// recordingSocket shows the client's datagrams to the recorder.
+type recordingSocket struct{ participant *Participant }
+
+func (s recordingSocket) SendDatagram(destination netip.AddrPort, payload []byte) {
+	s.participant.recorder.HandleUplinkEntry(payload, s.participant.client.GetUplinkEstimate())
+	s.participant.config.Environment.Socket.SendDatagram(destination, payload)
 }
 
 // HandleLinkEntry takes each datagram as it enters the participant's downlink,
