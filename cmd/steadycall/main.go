@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newKeygenCommand(),
 		newConfigCommand(),
+		newLoadCommand(),
 		newSimCommand(),
 		newSearchCommand(),
 	)

@@ -43,6 +43,7 @@ func New(environment Environment, config Config) *Client {
 	client := &Client{environment: environment, config: config, loop: environment.Loop, publishing: config.Publishing}
 	client.signalling.initialize(client)
 	client.watchdog.initialize(client)
+	client.requests.flushTimer = client.loop.NewTimer(client.flushRequests)
 	return client
 }
 
@@ -58,7 +59,7 @@ func (c *Client) Leave() {
 	}
 	c.requests.isLeaving = true
 	c.closeSession()
-	c.signalling.send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
+	c.flushRequests()
 	c.emit(LeaveRequested{})
 	if c.memberID == 0 && !c.signalling.mayHaveJoined {
 		c.Close()
@@ -108,6 +109,7 @@ func (c *Client) closeWithError(cause *protocol.Error) {
 	c.isClosed = true
 	c.closeSession()
 	c.signalling.stop()
+	c.requests.flushTimer.Stop()
 	c.config.HandleEvent(Closed{Error: cause})
 }
 
@@ -150,7 +152,13 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 			Room: joined.Room, MemberID: joined.MemberID, Rights: joined.Rights,
 			Members: joined.Members, RosterVersion: joined.RosterVersion,
 		})
-	} else if !wasAttached {
+		return
+	}
+	if len(joined.Members) > 0 && joined.RosterVersion > c.roster.version {
+		c.roster.reset(joined.Members, joined.RosterVersion)
+		c.emit(RosterReplaced{Members: joined.Members, RosterVersion: joined.RosterVersion})
+	}
+	if !wasAttached {
 		c.emit(SignallingChanged{IsConnected: true})
 	}
 }
@@ -186,13 +194,13 @@ func isRetryable(refusal *protocol.Error, isMember bool) bool {
 		// One bad message must not end a call.
 		return isMember
 	default:
-		return false
+		return refusal.RetryAfterMillis > 0
 	}
 }
 
 func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
 	if c.memberID != 0 {
-		resume := &protocol.Resume{ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version}
+		resume := &protocol.Resume{ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version, DataIndex: c.requests.lastDataIndex}
 		if c.session != nil {
 			resume.SessionID = c.session.id
 		}

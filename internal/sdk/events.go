@@ -37,6 +37,12 @@ type Refused struct {
 // RosterChanged reports one applied change. Versions are consecutive.
 type RosterChanged struct{ Change protocol.RosterChange }
 
+// RosterReplaced reports a new snapshot, after an absence so long that the server no longer has the missed changes.
+type RosterReplaced struct {
+	Members       []protocol.Member
+	RosterVersion uint64
+}
+
 // UpdateRequested reports a call of SetPublishing.
 type UpdateRequested struct{ Update protocol.Update }
 
@@ -124,6 +130,7 @@ func (JoinRequested) isEvent()     {}
 func (Joined) isEvent()            {}
 func (Refused) isEvent()           {}
 func (RosterChanged) isEvent()     {}
+func (RosterReplaced) isEvent()    {}
 func (UpdateRequested) isEvent()   {}
 func (LeaveRequested) isEvent()    {}
 func (Acknowledged) isEvent()      {}

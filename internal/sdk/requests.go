@@ -5,12 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// maxPendingData bounds the memory of data messages that await their echo.
-const maxPendingData = 1024
+const (
+	// maxPendingData bounds the memory of data messages that await their echo.
+	maxPendingData = 1024
+	// A gateway closes a connection that exceeds its rate limit. These values
+	// leave a part of that limit for pings, answers and rejoins.
+	requestInterval  = 25 * time.Millisecond
+	requestBurst     = 100
+	updateCost       = 10
+	dataBytesPerCost = 2 << 10
+)
 
 // ErrDataBacklog is returned by SendData while too many messages are unacknowledged.
 var ErrDataBacklog = fmt.Errorf("%d data messages are unacknowledged", maxPendingData)
@@ -26,6 +36,13 @@ type requests struct {
 	pendingData    []*protocol.Data
 	// lastDataSequences discards what a sender repeats to a new owner.
 	lastDataSequences map[protocol.MemberID]uint32
+	lastDataIndex     uint64
+
+	// These fields describe what was sent since the latest Joined.
+	isSubscriptionSent, isUpdateSent, isLeaveSent bool
+	sentDataCount                                 int
+	nextSendTime                                  eventloop.Time
+	flushTimer                                    *eventloop.Timer
 }
 
 // SetPublishing declares which sources are on. Acknowledged follows the commit.
@@ -33,21 +50,25 @@ func (c *Client) SetPublishing(publishing protocol.Publishing) {
 	if c.isClosed || c.requests.isLeaving {
 		return
 	}
+	c.applyPublishing(publishing)
+	c.requests.updateSequence++
+	update := &protocol.Update{Sequence: c.requests.updateSequence, Publishing: publishing}
+	c.requests.pendingUpdate, c.requests.isUpdateSent = update, false
+	c.flushRequests()
+	c.emit(UpdateRequested{Update: *update})
+}
+
+func (c *Client) applyPublishing(publishing protocol.Publishing) {
 	c.publishing = publishing
 	if sender := c.getSender(); sender != nil {
 		sender.SetPublishing(publishing)
 	}
-	c.requests.updateSequence++
-	update := &protocol.Update{Sequence: c.requests.updateSequence, Publishing: publishing}
-	c.requests.pendingUpdate = update
-	c.signalling.send(&protocol.ClientMessage{Update: update})
-	c.emit(UpdateRequested{Update: *update})
 }
 
 // SetSubscription replaces the tiles that the client shows. It keeps subscription.Tiles.
 func (c *Client) SetSubscription(subscription protocol.Subscription) {
-	c.requests.subscription = &subscription
-	c.signalling.send(&protocol.ClientMessage{Subscribe: &subscription})
+	c.requests.subscription, c.requests.isSubscriptionSent = &subscription, false
+	c.flushRequests()
 }
 
 // SendData sends text once and in order to the recipients, or to every member if there are none.
@@ -58,7 +79,7 @@ func (c *Client) SendData(topic, text string, recipients []protocol.MemberID) er
 	}
 	c.requests.dataSequence++
 	c.requests.pendingData = append(c.requests.pendingData, data)
-	c.signalling.send(&protocol.ClientMessage{Data: data})
+	c.flushRequests()
 	return nil
 }
 
@@ -84,24 +105,49 @@ func (c *Client) validateData(data *protocol.Data) error {
 	return err
 }
 
+// repeatRequests marks every unacknowledged request as unsent.
 func (c *Client) repeatRequests() {
-	if c.requests.isLeaving {
-		c.repeatData()
-		c.signalling.send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
-		return
-	}
-	if c.requests.subscription != nil {
-		c.signalling.send(&protocol.ClientMessage{Subscribe: c.requests.subscription})
-	}
-	if c.requests.pendingUpdate != nil {
-		c.signalling.send(&protocol.ClientMessage{Update: c.requests.pendingUpdate})
-	}
-	c.repeatData()
+	requests := &c.requests
+	requests.isSubscriptionSent, requests.isUpdateSent, requests.isLeaveSent, requests.sentDataCount = false, false, false, 0
+	c.flushRequests()
 }
 
-func (c *Client) repeatData() {
-	for _, data := range c.requests.pendingData {
-		c.signalling.send(&protocol.ClientMessage{Data: data})
+// flushRequests sends what is unsent, as far as the rate limit allows. An
+// update or subscription that has to wait is superseded by the next.
+func (c *Client) flushRequests() {
+	requests := &c.requests
+	for c.signalling.isAttached {
+		now := c.loop.Now()
+		if requests.nextSendTime > now {
+			requests.flushTimer.SetAt(requests.nextSendTime)
+			return
+		}
+		message, cost := requests.takeUnsent()
+		if message == nil {
+			return
+		}
+		requests.nextSendTime = max(requests.nextSendTime, now.Add(-requestBurst*requestInterval)).Add(time.Duration(cost) * requestInterval)
+		c.signalling.send(message)
+	}
+}
+
+func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
+	switch {
+	case r.subscription != nil && !r.isSubscriptionSent:
+		r.isSubscriptionSent = true
+		return &protocol.ClientMessage{Subscribe: r.subscription}, 1
+	case r.pendingUpdate != nil && !r.isUpdateSent:
+		r.isUpdateSent = true
+		return &protocol.ClientMessage{Update: r.pendingUpdate}, updateCost
+	case r.sentDataCount < len(r.pendingData):
+		data := r.pendingData[r.sentDataCount]
+		r.sentDataCount++
+		return &protocol.ClientMessage{Data: data}, 1 + len(data.Text)/dataBytesPerCost
+	case r.isLeaving && !r.isLeaveSent:
+		r.isLeaveSent = true
+		return &protocol.ClientMessage{Leave: &protocol.Leave{}}, 1
+	default:
+		return nil, 0
 	}
 }
 
@@ -117,10 +163,11 @@ func (c *Client) handleAck(ack protocol.Ack) {
 
 func (c *Client) handleData(data protocol.Data) {
 	requests := &c.requests
+	requests.lastDataIndex = max(requests.lastDataIndex, data.Index)
 	if data.From == c.memberID {
-		requests.pendingData = slices.DeleteFunc(requests.pendingData, func(pending *protocol.Data) bool {
-			return pending.Sequence <= data.Sequence
-		})
+		for len(requests.pendingData) > 0 && requests.pendingData[0].Sequence <= data.Sequence {
+			requests.pendingData, requests.sentDataCount = requests.pendingData[1:], max(0, requests.sentDataCount-1)
+		}
 		return
 	}
 	if data.Sequence <= requests.lastDataSequences[data.From] {

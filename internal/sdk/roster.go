@@ -56,6 +56,9 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 			return
 		}
 		c.roster.apply(change)
+		if change.Kind == protocol.ChangeUpdate && change.Member.ID == c.memberID && c.requests.pendingUpdate == nil {
+			c.obeyMute(change.Member.Publishing)
+		}
 		c.emit(RosterChanged{Change: change})
 		if change.Kind == protocol.ChangeLeave {
 			c.handleMemberLeft(change)
@@ -63,8 +66,16 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 	}
 }
 
+// obeyMute turns off the sources that the server has turned off. The server can turn none on.
+func (c *Client) obeyMute(committed protocol.Publishing) {
+	c.applyPublishing(protocol.Publishing{
+		Microphone: c.publishing.Microphone && committed.Microphone,
+		Camera:     c.publishing.Camera && committed.Camera,
+		Screen:     c.publishing.Screen && committed.Screen,
+	})
+}
+
 func (c *Client) handleMemberLeft(change protocol.RosterChange) {
-	delete(c.requests.lastDataSequences, change.Member.ID)
 	switch {
 	case change.Member.ID != c.memberID:
 	case c.requests.isLeaving:

@@ -94,7 +94,7 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	}
 	w.hasReply = true
 	if message.Heartbeat != nil {
-		w.isOwnerAlive = false
+		w.isOwnerAlive = message.Heartbeat.IsOwnerAlive
 	}
 	now := w.client.loop.Now()
 	w.timer.SetNoLaterThan(max(w.getDeadline(), now.Add(recoveryDelay)))

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sdk"
+)
+
+// Event is one of the event types below. Ignore any other type.
+type Event = sdk.Event
+
+// The events of a Room. docs/go-sdk.md lists their fields.
+type (
+	// Joined carries the roster at the join. It precedes every other event of the call.
+	Joined = sdk.Joined
+	// RosterChanged carries one join, update or leave. Every member sees the same order.
+	RosterChanged = sdk.RosterChanged
+	// RosterReplaced carries a new roster, after an absence too long to replay.
+	RosterReplaced = sdk.RosterReplaced
+	// Acknowledged reports that a SetPublishing or Leave is committed.
+	Acknowledged = sdk.Acknowledged
+	// DataReceived carries a data message of another member.
+	DataReceived = sdk.DataReceived
+	// SlotsChanged says which tiles play, and why others are paused.
+	SlotsChanged = sdk.SlotsChanged
+	// SpeakersChanged says who is speaking.
+	SpeakersChanged = sdk.SpeakersChanged
+	// Refused carries an error message of the server.
+	Refused = sdk.Refused
+	// SignallingChanged reports the loss and resumption of the connection to a gateway.
+	SignallingChanged = sdk.SignallingChanged
+	// SessionConnected reports that media can flow, at the start and after each rejoin.
+	SessionConnected = sdk.SessionConnected
+	// ProtectionChanged says whether a standby is ready to continue the media session.
+	ProtectionChanged = sdk.ProtectionChanged
+	// TakenOver reports that the media session has moved to another node.
+	TakenOver = sdk.TakenOver
+	// Rejoining reports that the media session is being replaced, and why.
+	Rejoining = sdk.Rejoining
+	// RejoinCancelled reports that media resumed without a new session.
+	RejoinCancelled = sdk.RejoinCancelled
+	// Closed is the last event.
+	Closed = sdk.Closed
+)
+
+// maxPendingFrames bounds the memory that a slow frame handler can hold.
+const maxPendingFrames = 1024
+
+// delivery runs the application's handlers off the Room's loop, so that they may block.
+type delivery struct {
+	room          *Room
+	options       Options
+	runner        *eventloop.Runner
+	stop          context.CancelFunc
+	pendingFrames atomic.Int32
+}
+
+func startDelivery(room *Room, options Options) *delivery {
+	ctx, stop := context.WithCancel(context.Background())
+	d := &delivery{room: room, options: options, runner: eventloop.NewRunner(), stop: stop}
+	go d.runner.Run(ctx)
+	return d
+}
+
+// finish ends the goroutine after the calls that are queued.
+func (d *delivery) finish() { d.runner.Post(d.stop) }
+
+func (d *delivery) queueEvent(event Event) {
+	if d.options.HandleEvent != nil {
+		d.runner.Post(func() { d.options.HandleEvent(d.room, event) })
+	}
+}
+
+func (d *delivery) queueFrame(handle func()) {
+	if d.pendingFrames.Load() < maxPendingFrames {
+		d.pendingFrames.Add(1)
+		d.runner.Post(func() {
+			handle()
+			d.pendingFrames.Add(-1)
+		})
+	}
+}
+
+func (d *delivery) queueAudio(frame *ReceivedAudio) {
+	if d.options.HandleAudioFrame != nil {
+		owned := *frame
+		owned.Data = bytes.Clone(frame.Data)
+		d.queueFrame(func() { d.options.HandleAudioFrame(d.room, &owned) })
+	}
+}
+
+func (d *delivery) queueVideo(frame *ReceivedVideo) {
+	if d.options.HandleVideoFrame != nil {
+		owned := *frame
+		owned.Data, owned.References = bytes.Clone(frame.Data), slices.Clone(frame.References)
+		d.queueFrame(func() { d.options.HandleVideoFrame(d.room, &owned) })
+	}
+}

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/sdk/downlink"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// maxAudioFrameSize keeps an Opus frame within one packet.
+const maxAudioFrameSize = 1100
+
+// The media types. The application encodes and decodes; docs/go-sdk.md lists the fields.
+type (
+	// Bitrate is in bits per second.
+	Bitrate = bwe.Bitrate
+	// Time is an instant in nanoseconds since the Unix epoch, on a clock that never decreases.
+	Time = eventloop.Time
+	// VideoConfig has the codec and the simulcast layers of a source, lowest first. The zero codec is VP8.
+	VideoConfig = uplink.VideoConfig
+	// Layer is the size and the highest bitrate of one layer.
+	Layer = uplink.Layer
+	// EncoderTarget says whether to drop a picture, whether it must be a keyframe, and each layer's bitrate.
+	EncoderTarget = uplink.EncoderTarget
+	// AudioFrame is one 20 ms Opus frame to send, with its level.
+	AudioFrame = uplink.AudioFrame
+	// VideoFrame is one layer of one encoded picture to send.
+	VideoFrame = uplink.VideoFrame
+	// ReceivedAudio is one Opus frame of another member. A repaired frame arrives out of order.
+	ReceivedAudio = downlink.AudioFrame
+	// ReceivedVideo is one complete frame whose references have all been delivered.
+	ReceivedVideo = downlink.VideoFrame
+)
+
+// ReadClock returns the current Time, for the CaptureTime of frames.
+func ReadClock() Time { return eventloop.ReadClock() }
+
+func validateVideo(camera, screen VideoConfig) error {
+	if len(camera.Layers) > profile.CameraLayerCount || len(screen.Layers) > profile.ScreenLayerCount {
+		return fmt.Errorf("%d camera layers and %d screen layers exceed the limits of %d and %d",
+			len(camera.Layers), len(screen.Layers), profile.CameraLayerCount, profile.ScreenLayerCount)
+	}
+	for _, layer := range slices.Concat(camera.Layers, screen.Layers) {
+		if layer.Width <= 0 || layer.Height <= 0 || layer.MaxBitrate <= 0 {
+			return fmt.Errorf("layer %+v needs a positive Width, Height and MaxBitrate", layer)
+		}
+	}
+	return nil
+}
+
+// SetPublishing declares which sources are on. The roster shows it once it is committed.
+func (r *Room) SetPublishing(publishing protocol.Publishing) error {
+	return r.runOnLoop(func() error {
+		r.core.SetPublishing(publishing)
+		return nil
+	})
+}
+
+// Subscribe replaces the tiles to receive, most important first. Audio needs no subscription.
+func (r *Room) Subscribe(tiles ...protocol.Tile) error {
+	return r.runOnLoop(func() error {
+		r.core.SetSubscription(protocol.Subscription{Tiles: slices.Clone(tiles)})
+		return nil
+	})
+}
+
+// PollEncoderTarget is called once for each captured picture, before it is encoded.
+func (r *Room) PollEncoderTarget(source protocol.Source) (target EncoderTarget, err error) {
+	err = r.runOnLoop(func() error {
+		if _, err := r.getLayerCount(source); err != nil {
+			return err
+		}
+		target = r.core.PollEncoderTarget(source)
+		return nil
+	})
+	return target, err
+}
+
+func (r *Room) getLayerCount(source protocol.Source) (int, error) {
+	configs := map[protocol.Source]VideoConfig{protocol.SourceCamera: r.delivery.options.Camera, protocol.SourceScreen: r.delivery.options.Screen}
+	if layerCount := len(configs[source].Layers); layerCount > 0 {
+		return layerCount, nil
+	}
+	return 0, fmt.Errorf("source %q has no layers in Options", source)
+}
+
+// SendVideo sends one layer of a picture. Send the layers lowest first, with equal CaptureTime.
+func (r *Room) SendVideo(frame VideoFrame) error {
+	layerCount, err := r.getLayerCount(frame.Source)
+	if err != nil {
+		return err
+	}
+	if frame.Layer < 0 || frame.Layer >= layerCount || frame.CaptureTime == 0 {
+		return fmt.Errorf("frame has Layer %d and CaptureTime %d, expected a layer below %d and a time from ReadClock", frame.Layer, frame.CaptureTime, layerCount)
+	}
+	return r.runOnLoop(func() error {
+		r.core.SendVideo(&frame)
+		return nil
+	})
+}
+
+// SendAudio sends one Opus frame. A CaptureTime of 0 means now.
+func (r *Room) SendAudio(frame AudioFrame) error {
+	if len(frame.Data) == 0 || len(frame.Data) > maxAudioFrameSize {
+		return fmt.Errorf("audio frame has %d bytes, expected 1 to %d", len(frame.Data), maxAudioFrameSize)
+	}
+	frame.CaptureTime = cmp.Or(frame.CaptureTime, ReadClock())
+	return r.runOnLoop(func() error {
+		r.core.SendAudio(&frame)
+		return nil
+	})
+}

@@ -1,0 +1,137 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/testbed/harness"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+const (
+	storeCount = 3
+	// statusTimeout bounds how long a process that does not answer can delay a fault.
+	statusTimeout = 500 * time.Millisecond
+)
+
+// localCluster implements harness.Cluster on child processes. Faults run on one goroutine.
+type localCluster struct {
+	*devcluster.Cluster
+	network   serverNetwork
+	processes map[string]*localProcess
+
+	mutex sync.Mutex
+	// exitError holds the exits that no fault caused.
+	exitError error
+}
+
+type localProcess struct {
+	*devcluster.Process
+	link serverLink
+	// isPaused is guarded by localCluster.mutex.
+	isPaused bool
+	// images holds the disk of RollbackAge before each pending rollback, oldest first.
+	images []devcluster.DiskImage
+	// rollbackImage is the disk for the rollback that is being injected.
+	rollbackImage devcluster.DiskImage
+	// restoredImage is the disk on which the process returns from its current fault.
+	restoredImage devcluster.DiskImage
+}
+
+func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devcluster.Options) (*localCluster, error) {
+	servers := plan.Scenario.Cluster
+	c := &localCluster{processes: map[string]*localProcess{}}
+	options.StoreCount, options.GatewayCount, options.SFUCount = storeCount, servers.Gateways, servers.SFUNodes
+	options.ZoneCount, options.NodeMaxParticipants, options.NodeEgress = servers.Zones, servers.NodeMaxParticipants, servers.NodeEgress
+	options.IsPartitionable = slices.ContainsFunc(plan.Faults, isIsolation)
+	options.HandleExit = c.handleExit
+	var err error
+	if c.Cluster, err = devcluster.Start(ctx, options); err != nil {
+		return nil, fmt.Errorf("start the local cluster: %w", err)
+	}
+	c.network = serverNetwork{nodes: map[netip.AddrPort]*serverLink{}, gateways: map[string]*serverLink{}}
+	for _, child := range c.Processes {
+		process := &localProcess{Process: child}
+		process.link.egress.limit = servers.NodeEgress
+		c.processes[child.Name] = process
+		switch {
+		case child.Role == config.RoleSFU && (options.IsPartitionable || servers.NodeEgress > 0):
+			c.network.nodes[child.MediaAddress] = &process.link
+		case child.Role == config.RoleGateway && options.IsPartitionable:
+			c.network.gateways[strings.TrimPrefix(child.URL, "http://")] = &process.link
+		}
+	}
+	return c, nil
+}
+
+func isIsolation(fault scenario.Fault) bool {
+	return fault.Action == scenario.ActionIsolate || fault.Action == scenario.ActionIsolateInbound || fault.Action == scenario.ActionIsolatePeers
+}
+
+func (c *localCluster) handleExit(process *devcluster.Process, cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.exitError = errors.Join(c.exitError, fmt.Errorf("%s ended without a fault: %w\n%s", process.Name, cause, process.ReadLogTail()))
+}
+
+func (c *localCluster) getExitError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.exitError
+}
+
+func (c *localCluster) close() error {
+	for _, process := range c.processes {
+		process.link.inbound.setBlocked(false)
+		process.link.outbound.setBlocked(false)
+	}
+	return c.Close()
+}
+
+// readStatuses returns the status of each process, or the zero value for one that does not answer.
+func (c *localCluster) readStatuses(processes []*devcluster.Process) []monitoring.Status {
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	statuses := make([]monitoring.Status, len(processes))
+	var readers sync.WaitGroup
+	c.mutex.Lock()
+	for index, process := range processes {
+		if !c.processes[process.Name].isPaused {
+			readers.Go(func() { statuses[index], _ = process.GetStatus(ctx) })
+		}
+	}
+	c.mutex.Unlock()
+	readers.Wait()
+	return statuses
+}
+
+// ListProcesses implements harness.Cluster.
+func (c *localCluster) ListProcesses() []harness.Process {
+	var processes []harness.Process
+	for index, status := range c.readStatuses(c.Processes) {
+		child := c.Processes[index]
+		process := harness.Process{Name: child.Name, Role: string(child.Role), Zone: child.Zone, ClusterAddress: child.Address}
+		if child.Role == config.RoleSFU {
+			process.MediaAddresses = []netip.AddrPort{child.MediaAddress}
+		}
+		switch {
+		case status.SFU != nil:
+			process.OwnedRooms = status.SFU.OwnedRooms
+		case status.Gateway != nil:
+			process.ConnectionCount = status.Gateway.ConnectionCount
+		case status.Store != nil:
+			process.IsLeader = status.Store.IsLeader
+		}
+		processes = append(processes, process)
+	}
+	return processes
+}

@@ -1,0 +1,129 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/harness"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// injectFaults applies the plan's faults until ctx ends, and returns those that happened.
+func (c *localCluster) injectFaults(ctx context.Context, plan *scenario.Plan, start eventloop.Time) ([]checker.Fault, error) {
+	runner := eventloop.NewRunner()
+	var diskError error
+	for _, fault := range plan.Faults {
+		if fault.Action == scenario.ActionRollback {
+			runner.Loop.NewTimer(func() { diskError = cmp.Or(diskError, c.saveDisks()) }).SetAt(start.Add(max(0, fault.At-scenario.RollbackAge)))
+			runner.Loop.NewTimer(c.selectRollbackImages).SetAt(start.Add(fault.At))
+		}
+	}
+	injector := harness.StartFaults(harness.FaultConfig{Loop: runner.Loop, Start: start, Plan: plan, Cluster: c, ReadClock: eventloop.ReadClock})
+	runner.Run(ctx)
+	faults, err := injector.GetFaults()
+	return faults, cmp.Or(err, diskError)
+}
+
+// saveDisks copies every store member's disk, since the target of a rollback is drawn later.
+func (c *localCluster) saveDisks() error {
+	for _, member := range c.GetProcesses(config.RoleStore) {
+		process := c.processes[member.Name]
+		image, err := process.SaveDisk()
+		if err != nil {
+			return err
+		}
+		if process.isPaused {
+			process.Pause() // SaveDisk has resumed it.
+		}
+		process.images = append(process.images, image)
+	}
+	return nil
+}
+
+func (c *localCluster) selectRollbackImages() {
+	for _, process := range c.processes {
+		if len(process.images) > 0 {
+			process.rollbackImage, process.images = process.images[0], process.images[1:]
+		}
+	}
+}
+
+// ApplyFault implements harness.Cluster. It returns as soon as the signal is
+// sent, so that a group fails at one instant and the fault's time is exact.
+func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
+	process := c.processes[name]
+	switch action {
+	case scenario.ActionKill, scenario.ActionWipe, scenario.ActionRollback:
+		process.restoredImage = devcluster.DiskImage{}
+		if action == scenario.ActionRollback {
+			process.restoredImage = process.rollbackImage
+		}
+		process.SendKill()
+	case scenario.ActionPause, scenario.ActionCrash:
+		c.setPaused(process, true)
+	case scenario.ActionDrain:
+		process.Terminate()
+	case scenario.ActionIsolate:
+		return process.isolate(devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}, true)
+	case scenario.ActionIsolateInbound:
+		return process.isolate(devcluster.Isolation{IsInboundBlocked: true}, true)
+	case scenario.ActionIsolatePeers:
+		return process.isolate(devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}, false)
+	default:
+		return fmt.Errorf("action %q does not apply to a server process", action)
+	}
+	return nil
+}
+
+// UndoFault implements harness.Cluster.
+func (c *localCluster) UndoFault(name string, action scenario.Action) error {
+	process := c.processes[name]
+	switch action {
+	case scenario.ActionPause:
+		c.setPaused(process, false)
+		return nil
+	case scenario.ActionIsolate, scenario.ActionIsolateInbound, scenario.ActionIsolatePeers:
+		return process.isolate(devcluster.Isolation{}, true)
+	case scenario.ActionWipe, scenario.ActionRollback:
+		if err := process.RestoreDisk(process.restoredImage); err != nil {
+			return err
+		}
+	default:
+	}
+	process.Kill()
+	c.setPaused(process, false)
+	return process.Restart()
+}
+
+func (c *localCluster) setPaused(process *localProcess, isPaused bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	process.isPaused = isPaused
+	if isPaused {
+		process.Pause()
+	} else {
+		process.Resume()
+	}
+}
+
+func (p *localProcess) isolate(isolation devcluster.Isolation, includesClients bool) error {
+	p.link.inbound.setBlocked(includesClients && isolation.IsInboundBlocked)
+	p.link.outbound.setBlocked(includesClients && isolation.IsOutboundBlocked)
+	return p.SetIsolation(isolation)
+}
+
+// sleepUntil returns an error if ctx ends before deadline.
+func sleepUntil(ctx context.Context, deadline eventloop.Time) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(deadline.Sub(eventloop.ReadClock())):
+		return nil
+	}
+}

@@ -1,0 +1,226 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/sdk/wsdialer"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/harness"
+	"github.com/curvato/steadycall/internal/testbed/netem"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/transport/dtls"
+	"github.com/curvato/steadycall/internal/transport/secure"
+	"github.com/curvato/steadycall/internal/transport/udp"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// loopTick batches a loop's timers and system calls. It adds up to this much to each emulated delay.
+	loopTick = time.Millisecond
+	// participantsPerLoop keeps a loop far from saturation. Fewer, fuller loops would use less CPU.
+	participantsPerLoop = 24
+	// socketBufferSize holds a downlink of 20 Mbps during maxLag.
+	socketBufferSize = 1 << 20
+)
+
+// generatorConfig describes the servers as clients see them.
+type generatorConfig struct {
+	plan           *scenario.Plan
+	rooms          []*scenario.Room
+	signallingURLs []string
+	keyring        *protocol.Keyring
+	// localAddress is the address to which media sockets bind.
+	localAddress netip.Addr
+	network      *serverNetwork
+	loopCount    int
+}
+
+// generator runs the participants of a shard on real sockets.
+type generator struct {
+	config     generatorConfig
+	httpClient *http.Client
+	loops      []*generatorLoop
+	stop       context.CancelFunc
+	running    sync.WaitGroup
+}
+
+// generatorLoop is one thread of a generator.
+type generatorLoop struct {
+	runner *udp.Runner
+	crypto secure.Suite
+	pool   netem.BufferPool
+	lag    lagMonitor
+	hosts  []*host
+
+	receivedPackets int
+	// dialError is the latest failure of a signalling connection.
+	dialError error
+}
+
+// host is the real network of one participant.
+type host struct {
+	member      *scenario.Participant
+	loop        *generatorLoop
+	config      *generatorConfig
+	socket      *udp.Socket
+	participant *harness.Participant
+	err         error
+}
+
+// startGenerator starts the event loops and opens the media sockets.
+func startGenerator(config generatorConfig) (*generator, error) {
+	var members []*scenario.Participant
+	for _, room := range config.rooms {
+		members = append(members, room.Members...)
+	}
+	if config.loopCount == 0 {
+		config.loopCount = min(len(members)/participantsPerLoop+1, max(1, runtime.GOMAXPROCS(0)*3/4))
+	}
+	certificate, err := dtls.NewCertificate()
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	g := &generator{config: config, httpClient: config.network.newHTTPClient(), stop: stop}
+	for range config.loopCount {
+		runner, err := udp.NewRunner(loopTick)
+		if err != nil {
+			g.close()
+			return nil, err
+		}
+		g.loops = append(g.loops, &generatorLoop{runner: runner, crypto: dtls.NewSuite(certificate, runner.Post)})
+		g.running.Go(func() { runner.Run(ctx) })
+	}
+	for index, member := range members {
+		loop := g.loops[index%len(g.loops)]
+		loop.hosts = append(loop.hosts, &host{member: member, loop: loop, config: &g.config})
+	}
+	if err := g.runOnHosts((*host).openSocket); err != nil {
+		g.close()
+		return nil, err
+	}
+	return g, nil
+}
+
+// runOnHosts calls action for each host, on its loop, and waits. A loop stops at its first error.
+func (g *generator) runOnHosts(action func(*host) error) error {
+	return g.runOnLoops(func(loop *generatorLoop) error {
+		for _, host := range loop.hosts {
+			if err := action(host); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (g *generator) runOnLoops(action func(*generatorLoop) error) error {
+	results := make(chan error, len(g.loops))
+	for _, loop := range g.loops {
+		loop.runner.Post(func() { results <- action(loop) })
+	}
+	var firstError error
+	for range g.loops {
+		if err := <-results; firstError == nil {
+			firstError = err
+		}
+	}
+	return firstError
+}
+
+// schedule creates the participants, which join at their planned times after start.
+func (g *generator) schedule(start eventloop.Time) error {
+	return errors.Join(
+		g.runOnHosts(func(h *host) (err error) {
+			dialer := &wsdialer.Dialer{
+				URLs: g.config.signallingURLs, FirstIndex: h.member.Index, Post: h.loop.runner.Post, HTTPClient: g.httpClient,
+				HandleError: func(err error) { h.loop.dialError = err },
+			}
+			h.participant, err = harness.NewParticipant(harness.ParticipantConfig{
+				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: dialer, Socket: h, Crypto: h.loop.crypto},
+				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool,
+				ChangeAddress: func() { h.err = errors.Join(h.err, h.openSocket()) },
+			})
+			return err
+		}),
+		g.runOnLoops(func(loop *generatorLoop) error {
+			loop.lag.start(loop.runner.Loop, start, start.Add(g.config.plan.Duration))
+			return nil
+		}),
+	)
+}
+
+// finish ends every participant and returns the records.
+func (g *generator) finish() ([]*checker.Record, error) {
+	var mutex sync.Mutex
+	var records []*checker.Record
+	err := g.runOnHosts(func(h *host) error {
+		record := h.participant.Finish()
+		mutex.Lock()
+		defer mutex.Unlock()
+		records = append(records, record)
+		return h.err
+	})
+	return records, err
+}
+
+// getDialError returns a failure of a signalling connection, if there was one.
+func (g *generator) getDialError() error {
+	return g.runOnLoops(func(loop *generatorLoop) error { return loop.dialError })
+}
+
+func (g *generator) close() {
+	_ = g.runOnHosts(func(h *host) error {
+		if h.socket != nil {
+			h.socket.Close()
+		}
+		return nil
+	})
+	g.stop()
+	g.running.Wait()
+}
+
+// openSocket binds a new port before it releases the previous one.
+func (h *host) openSocket() error {
+	if h.member.Room.IsSignallingOnly {
+		return nil
+	}
+	socket, err := h.loop.runner.Listen(udp.Config{Address: netip.AddrPortFrom(h.config.localAddress, 0), BufferSize: socketBufferSize}, h.handleDatagram)
+	if err != nil {
+		return fmt.Errorf("open the media socket of participant %d: %w", h.member.Index, err)
+	}
+	if h.socket != nil {
+		h.socket.Close()
+	}
+	h.socket = socket
+	return nil
+}
+
+func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
+	h.loop.receivedPackets++
+	node := h.config.network.nodes[source]
+	switch {
+	case h.participant == nil:
+	case node == nil:
+		h.participant.HandleDatagram(source, payload)
+	case !node.outbound.isBlocked.Load():
+		delay, isDropped := node.egress.admitPacket(h.loop.runner.Loop.Now(), netem.GetIPPacketSize(source, len(payload)))
+		h.participant.HandleEgressDatagram(source, payload, delay, isDropped)
+	}
+}
+
+// SendDatagram implements sdk.Socket.
+func (h *host) SendDatagram(destination netip.AddrPort, payload []byte) {
+	if node := h.config.network.nodes[destination]; node == nil || !node.inbound.isBlocked.Load() {
+		h.socket.Send(destination, payload)
+	}
+}

@@ -1,0 +1,129 @@
+// Package load runs a scenario in real time: synthetic participants on real
+// sockets, behind links emulated in user space, against real server processes.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sdk/wsdialer"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/report"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// Creating the participants takes at most setupTime, and setupTimePerParticipant for each of a loop's.
+const (
+	setupTime               = 100 * time.Millisecond
+	setupTimePerParticipant = 300 * time.Microsecond
+)
+
+// Result is the evidence of a run, or of one shard of it.
+type Result struct {
+	Records      []*checker.Record
+	FinalRosters []checker.FinalRoster
+	Faults       []checker.Fault
+	Lag          Lag
+	// Cost is nil for an existing cluster.
+	Cost *report.Cost
+}
+
+// BuildReport checks the promises and computes the figures.
+func (r *Result) BuildReport(plan *scenario.Plan) *report.Report {
+	run := &checker.Run{Plan: plan, Records: r.Records, Faults: r.Faults, FinalRosters: r.FinalRosters}
+	return report.Build(run, report.Driver{Name: "load", Cost: r.Cost, Generator: r.Lag.summarize()})
+}
+
+// LocalOptions configure RunLocal.
+type LocalOptions struct {
+	// Cluster's process counts, zones and limits come from the scenario.
+	Cluster devcluster.Options
+	// LoopCount is the number of the generator's threads; 0 derives it from the participant count.
+	LoopCount int
+}
+
+// RunLocal starts a cluster of child processes, runs the plan with its faults, and stops the cluster.
+func RunLocal(ctx context.Context, plan *scenario.Plan, options LocalOptions) (result *Result, err error) {
+	cluster, err := startLocalCluster(ctx, plan, options.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.getExitError(), cluster.close()) }()
+	urls, err := wsdialer.ParseURLs(cluster.GatewayURLs)
+	if err != nil {
+		return nil, err
+	}
+	generator, err := startGenerator(generatorConfig{
+		plan: plan, rooms: plan.Rooms, signallingURLs: urls, keyring: cluster.Keyring,
+		localAddress: netip.AddrFrom4([4]byte{127, 0, 0, 1}), network: &cluster.network, loopCount: options.LoopCount,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer generator.close()
+
+	start := generator.getEarliestStart()
+	var faults []checker.Fault
+	var cost *report.Cost
+	group, groupCtx := errgroup.WithContext(ctx)
+	runCtx, cancel := context.WithTimeout(groupCtx, start.Add(plan.Duration).Sub(eventloop.ReadClock()))
+	defer cancel()
+	group.Go(func() (err error) {
+		faults, err = cluster.injectFaults(runCtx, plan, start)
+		return err
+	})
+	group.Go(func() error {
+		cost = measureCost(runCtx, start.Add(getWarmupTime(plan)), cluster.readNodeStatuses)
+		return nil
+	})
+	group.Go(func() (err error) {
+		result, err = generator.run(groupCtx, start, cluster.readFinalRosters)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	result.Faults, result.Cost = faults, cost
+	return result, nil
+}
+
+func (g *generator) getEarliestStart() eventloop.Time {
+	return eventloop.ReadClock().Add(setupTime + time.Duration(len(g.loops[0].hosts))*setupTimePerParticipant)
+}
+
+// run executes the plan from start to its end.
+func (g *generator) run(ctx context.Context, start eventloop.Time, readRosters rosterReader) (*Result, error) {
+	if err := g.schedule(start); err != nil {
+		return nil, err
+	}
+	err := sleepUntil(ctx, start.Add(g.config.plan.Duration))
+	result := &Result{}
+	if err == nil {
+		result.FinalRosters, err = readRosters(ctx, g.config.rooms, func() time.Duration { return eventloop.ReadClock().Sub(start) })
+	}
+	var finishError error
+	result.Records, finishError = g.finish()
+	result.Lag = g.collectLag()
+	return result, cmp.Or(err, finishError, g.checkReachable(result.Records))
+}
+
+// checkReachable returns an error if no gateway ever answered, since such a run would break no promise.
+func (g *generator) checkReachable(records []*checker.Record) error {
+	for _, record := range records {
+		if record.History.MemberID != 0 || record.History.RefusalCount > 0 {
+			return nil
+		}
+	}
+	if err := g.getDialError(); err != nil {
+		return fmt.Errorf("no participant reached a gateway: %w", err)
+	}
+	return nil
+}
