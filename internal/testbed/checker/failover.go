@@ -46,7 +46,7 @@ func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
 	for index := range faults {
 		fault := &faults[index]
 		path, hasPath := subject.FindPath(fault.At)
-		if !hasPath || !fault.HasHit(path.Address) || fault.At >= subject.Record.EndAt {
+		if !hasPath || !fault.HasHit(subject, path.Address) || fault.At >= subject.Record.EndAt {
 			continue
 		}
 		audio, video := findAudioRecovery(subject, fault.At), findVideoRecovery(subject, fault.At)

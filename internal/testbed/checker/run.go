@@ -31,14 +31,18 @@ type Fault struct {
 	Nodes []string
 	// MediaAddresses are those of the forwarding nodes among them, as clients see them.
 	MediaAddresses []netip.AddrPort
+	// RoomIndexes, in ascending order, limits the entry to the rooms of the shard
+	// on whose clock At was read. Nil means every room.
+	RoomIndexes []int
 }
 
 // IsDrain reports whether the fault is a planned move and not a failure.
 func (f *Fault) IsDrain() bool { return f.Action == string(scenario.ActionDrain) }
 
-// HasHit reports whether the fault hit the forwarding node with the given media address.
-func (f *Fault) HasHit(address netip.AddrPort) bool {
-	return slices.Contains(f.MediaAddresses, address)
+// HasHit reports whether the fault hit the forwarding node that subject reaches at address.
+func (f *Fault) HasHit(subject *Subject, address netip.AddrPort) bool {
+	_, hasRoom := slices.BinarySearch(f.RoomIndexes, subject.Room.Index)
+	return (hasRoom || f.RoomIndexes == nil) && slices.Contains(f.MediaAddresses, address)
 }
 
 // FinalRoster is a linearizable read of one room at the end of the run.

@@ -4,6 +4,7 @@
 package harness
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -24,6 +25,8 @@ type Options struct {
 	sfuNodes   int
 	noFaults   bool
 	reportPath string
+	htmlPath   string
+	timelines  []string
 }
 
 // AddOptions registers the shared options in flags.
@@ -35,6 +38,9 @@ func AddOptions(flags *pflag.FlagSet) *Options {
 	flags.IntVar(&options.sfuNodes, "sfu-nodes", 0, "replace the scenario's number of forwarding nodes")
 	flags.BoolVar(&options.noFaults, "no-faults", false, "ignore the scenario's faults")
 	flags.StringVar(&options.reportPath, "report", "", "write the JSON report to this `file`")
+	flags.StringVar(&options.htmlPath, "html", "", "write a self-contained HTML report with plots to this `file`")
+	flags.StringSliceVar(&options.timelines, "timeline", nil,
+		"print the timelines of these `participants`: indexes, identities, worst, median or worst-audio")
 	return options
 }
 
@@ -70,7 +76,7 @@ func (o *Options) LoadPlan(path string) (*scenario.Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return plan, checkWritable(o.reportPath)
+	return plan, errors.Join(checkWritable(o.reportPath), checkWritable(o.htmlPath))
 }
 
 // checkWritable refuses an output path before the run, and keeps an existing file's content.
@@ -88,13 +94,12 @@ func checkWritable(path string) error {
 // WriteReport prints the summary and writes the requested files. It returns an
 // error if a promise was broken or the run is invalid.
 func (o *Options) WriteReport(summary io.Writer, result *report.Report) error {
-	if err := result.WriteSummary(summary); err != nil {
-		return err
+	var errs []error
+	for _, selector := range o.timelines {
+		errs = append(errs, result.WriteTimeline(summary, selector))
 	}
-	if err := writeFile(o.reportPath, result.WriteJSON); err != nil {
-		return err
-	}
-	return result.GetError()
+	return errors.Join(append(errs,
+		result.WriteSummary(summary), writeFile(o.reportPath, result.WriteJSON), writeFile(o.htmlPath, result.WriteHTML), result.GetError())...)
 }
 
 func writeFile(path string, write func(io.Writer) error) error {

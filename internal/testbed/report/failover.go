@@ -74,7 +74,7 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 	var unprotected ratio
 	for _, subject := range verdict.Subjects {
 		for index, paths := 1, subject.Record.Paths; index < len(paths); index++ {
-			if paths[index].Epoch != paths[index-1].Epoch && !isExplained(paths[index-1], paths[index].At, run.Faults) {
+			if paths[index].Epoch != paths[index-1].Epoch && !isExplained(subject, paths[index-1], paths[index].At, run.Faults) {
 				spurious[takeover{subject.Room.Index, paths[index].Epoch}] = true
 			}
 		}
@@ -93,9 +93,9 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 }
 
 // isExplained reports whether a fault hit the node of a path that ended at endAt.
-func isExplained(path checker.Path, endAt time.Duration, faults []checker.Fault) bool {
+func isExplained(subject *checker.Subject, path checker.Path, endAt time.Duration, faults []checker.Fault) bool {
 	return slices.ContainsFunc(faults, func(fault checker.Fault) bool {
-		return fault.HasHit(path.Address) && fault.At <= endAt && path.At < fault.RecoverAt+aftermath
+		return fault.HasHit(subject, path.Address) && fault.At <= endAt && path.At < fault.RecoverAt+aftermath
 	})
 }
 
@@ -104,7 +104,7 @@ func findProtection(subject *checker.Subject, faults []checker.Fault) (protectio
 	for _, standby := range subject.Record.Standbys {
 		spans := checker.Spans{standby.Span}
 		for _, fault := range faults {
-			if fault.HasHit(standby.Address) && !fault.IsDrain() {
+			if fault.HasHit(subject, standby.Address) && !fault.IsDrain() {
 				spans = spans.Subtract(checker.Spans{{Start: fault.At, End: fault.RecoverAt}})
 			}
 		}
