@@ -1,15 +1,17 @@
+/** @import { VideoCodec } from '../sdk/index.js' */
+
 /**
  * @typedef {object} MeetingLink
  * @property {string} token
  * @property {string[]} gatewayUrls The page's own gateway first.
- * @property {string} room From the token, unverified and for display only; as are identity and name.
- * @property {string} identity
+ * @property {VideoCodec | undefined} videoCodec
+ * @property {string} room From the token, unverified and for display only; as is name.
  * @property {string} name
  * @property {boolean} canPublish
  */
 
 /**
- * Parses `#token=TOKEN&gateways=URL,URL`. A fragment is never sent to a server, so no log holds the token.
+ * Parses `#token=TOKEN&gateways=URL,URL&codec=CODEC`. A fragment is never sent to a server, so no log holds the token.
  * @param {string} href
  * @returns {MeetingLink}
  */
@@ -22,8 +24,8 @@ export function parseMeetingLink(href) {
   return {
     token,
     gatewayUrls: [...new Set(gatewayUrls.filter(Boolean).map((url) => url.replace(/\/$/, '')))],
+    videoCodec: /** @type {VideoCodec | undefined} */ (parameters.get('codec')?.toLowerCase()),
     room: String(claims.room ?? ''),
-    identity: String(claims.sub ?? ''),
     name: String(claims.name ?? ''),
     canPublish: claims.rights?.publish !== false,
   };

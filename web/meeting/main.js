@@ -37,7 +37,7 @@ async function runMeeting() {
 
   const name = await runPrejoin(room, link);
   room.on('disconnected', (reason) => showEnd(END_MESSAGES[reason] ?? `You were disconnected (${reason})`, '', true));
-  await room.connect(link.gatewayUrls, link.token, { name });
+  await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec });
   getElement('#call-devices', HTMLElement).append(devices.element);
   showCall(room);
 }

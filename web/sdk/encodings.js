@@ -1,5 +1,10 @@
 /** @import { Encoding, VideoSource } from './protocol.js' */
 
+/** @typedef {'vp8' | 'vp9' | 'h264'} VideoCodec */
+
+/** VP9 reaches the quality of VP8 at this share of the bitrate. */
+const VP9_BITRATE_SHARE = 0.7;
+
 /** The simulcast layers of each source, lowest first. Each has twice the height of the one below. */
 const LAYERS = {
   camera: [
@@ -35,4 +40,19 @@ export function computeEncodings(source, captureHeight, steering) {
     scaleResolutionDownBy: 2 ** Math.max(0, topIndex - index),
     scalabilityMode: 'L1T3',
   }));
+}
+
+/**
+ * Returns the VP9 SVC equivalent of simulcast encodings: the first encoding carries
+ * every spatial layer up to the highest active one, and the others are inactive.
+ * @param {ReturnType<typeof computeEncodings>} simulcast
+ */
+export function mergeSpatialLayers(simulcast) {
+  const layers = simulcast.slice(0, Math.max(0, simulcast.findLastIndex(({ active }) => active)) + 1);
+  const merged = {
+    ...layers[layers.length - 1],
+    maxBitrate: Math.round(VP9_BITRATE_SHARE * layers.reduce((sum, { maxBitrate }) => sum + maxBitrate, 0)),
+    scalabilityMode: layers.length > 1 ? `L${layers.length}T3_KEY` : 'L1T3',
+  };
+  return simulcast.map((encoding, index) => (index === 0 ? merged : { ...encoding, active: false }));
 }

@@ -1,3 +1,4 @@
+/** @import { VideoCodec } from './encodings.js' */
 /** @import { Offer, SendMessage, ServerMessage, Source } from './protocol.js' */
 /** @import { PathSample } from './path-monitor.js' */
 import { monitorPath } from './path-monitor.js';
@@ -20,6 +21,8 @@ const REJOIN_INTERVAL_MS = 1000;
 
 /** Keeps one working media session: it routes the server's media messages, and rejoins when the session dies. */
 export class MediaSupervisor {
+  /** @type {VideoCodec} */
+  cameraCodec = 'vp8';
   #handler;
   /** @type {MediaSession | undefined} */
   #session;
@@ -74,7 +77,7 @@ export class MediaSupervisor {
   #startSession(sessionId) {
     if (this.#session) this.#abandonSession('session-replaced');
     this.#session?.close();
-    const session = new MediaSession(sessionId, {
+    const session = new MediaSession(sessionId, this.cameraCodec, {
       getLocalTrack: this.#handler.getLocalTrack,
       handleReceivers: this.#handler.handleReceivers,
       handleTakeover: this.#handler.handleTakeover,

@@ -22,7 +22,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
 /** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
-/** @typedef {Record<VideoSource, Encoding[] | null>} Encodings */
+/** @typedef {Record<VideoSource, Encoding[] | null> & {needsVp8?: boolean}} Encodings */
 /** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */
 /** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string, standby?: StandbyOffer}} Offer */
 /** @typedef {{sessionId: number, generation: number, sdp: string}} Answer */

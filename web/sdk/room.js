@@ -1,3 +1,4 @@
+/** @import { VideoCodec } from './encodings.js' */
 /** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
 /** @import { PathSample } from './path-monitor.js' */
@@ -11,6 +12,7 @@ import { Membership } from './membership.js';
 import { rateConnection } from './quality.js';
 import { RemoteMembers } from './remote-members.js';
 
+const VIDEO_CODECS = ['vp8', 'vp9', 'h264'];
 const DEFAULT_CONNECT_TIMEOUT_MS = 30_000;
 /** How long disconnect() waits for its acknowledgement. After it, the server's timeout removes the member. */
 const LEAVE_TIMEOUT_MS = 3000;
@@ -18,6 +20,7 @@ const LEAVE_TIMEOUT_MS = 3000;
 /**
  * @typedef {object} ConnectOptions
  * @property {string} [name] The display name, unless the token has one.
+ * @property {VideoCodec} [videoCodec] The camera's codec, VP8 by default. VP8 substitutes if any member lacks it.
  * @property {number} [videoSlots] How many videos can play at once: 18 by default, 32 at most.
  * @property {number} [timeoutMs] How long to retry while the cluster is unreachable or full: 30,000 by default.
  */
@@ -90,8 +93,10 @@ export class Room extends Emitter {
    * @param {string} token
    * @param {ConnectOptions} [options]
    */
-  async connect(url, token, { timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS, name, videoSlots } = {}) {
+  async connect(url, token, { timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS, name, videoCodec = 'vp8', videoSlots } = {}) {
     if (this.#membership || this.#hasEnded) throw new SteadycallError('bad-request', 'a Room connects only once; create a new Room');
+    if (!VIDEO_CODECS.includes(videoCodec)) throw new SteadycallError('bad-request', `videoCodec "${videoCodec}" is not one of ${VIDEO_CODECS.join(', ')}`);
+    this.#media.cameraCodec = videoCodec;
     let lastCause = new SteadycallError('unreachable', `no gateway acknowledged the join within timeoutMs ${timeoutMs}`);
     this.#membership = new Membership([url].flat(), { token, name, videoSlots }, {
       getPublishing: () => this.localParticipant.publishing,

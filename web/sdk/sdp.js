@@ -1,4 +1,4 @@
-// The two edits that Chromium needs in the session descriptions.
+// What the SDK reads from and edits in the session descriptions.
 
 /**
  * Marks the inactive simulcast layers as paused in an offer. Chromium resets each encoding's
@@ -22,4 +22,22 @@ export function markPausedLayers(offerSdp, isActive) {
 export function acceptAudioNack(answerSdp) {
   if (!answerSdp.includes(' red/48000') || answerSdp.includes('a=rtcp-fb:111 nack')) return answerSdp;
   return answerSdp.replaceAll('a=rtcp-fb:111 transport-cc\r\n', '$&a=rtcp-fb:111 nack\r\n');
+}
+
+/**
+ * Declines the dependency descriptor. With it, Chromium omits the VP8 payload descriptor's layer fields.
+ * @param {string} offerSdp
+ */
+export function removeDependencyDescriptor(offerSdp) {
+  return offerSdp.replace(/^a=extmap:.*#dependency-descriptor-rtp-header-extension\r\n/gm, '');
+}
+
+/**
+ * Returns the nodes' TURN endpoints, through which media passes a firewall that admits only TLS.
+ * The credentials are public, because an endpoint relays only to its own node.
+ * @param {string} offerSdp
+ * @returns {RTCIceServer[]}
+ */
+export function getRelayServers(offerSdp) {
+  return (offerSdp.match(/(?<=^a=x-relay:)\S+/gm) ?? []).map((urls) => ({ urls, username: 'steadycall', credential: 'steadycall' }));
 }

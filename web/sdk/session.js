@@ -1,7 +1,8 @@
-/** @import { Answer, Encodings, Offer, Source, StandbyOffer, VideoSource } from './protocol.js' */
-import { computeEncodings } from './encodings.js';
-import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX, UPLINK_INDEXES } from './protocol.js';
-import { acceptAudioNack, markPausedLayers } from './sdp.js';
+/** @import { VideoCodec } from './encodings.js' */
+/** @import { Answer, Encodings, Offer, Source, StandbyOffer } from './protocol.js' */
+import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
+import { acceptAudioNack, getRelayServers, markPausedLayers, removeDependencyDescriptor } from './sdp.js';
+import { configureSenders } from './senders.js';
 
 /**
  * @typedef {object} SessionHandler
@@ -12,12 +13,11 @@ import { acceptAudioNack, markPausedLayers } from './sdp.js';
  * @property {(error: unknown) => void} handleFailure The session cannot continue.
  */
 
-const SOURCES = /** @type {Source[]} */ (Object.keys(UPLINK_INDEXES));
-
 /** One media session: a peer connection that answers the server's offers and follows a takeover. */
 export class MediaSession {
   id;
   connection = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  #cameraCodec;
   #handler;
   /** Serializes every change to the connection. */
   #operations = Promise.resolve();
@@ -37,10 +37,12 @@ export class MediaSession {
 
   /**
    * @param {number} id
+   * @param {VideoCodec} cameraCodec
    * @param {SessionHandler} handler
    */
-  constructor(id, handler) {
+  constructor(id, cameraCodec, handler) {
     this.id = id;
+    this.#cameraCodec = cameraCodec;
     this.#handler = handler;
   }
 
@@ -89,7 +91,9 @@ export class MediaSession {
 
   /** Sends the handler's current local tracks. */
   updateSenders() {
-    this.#enqueue(() => this.#configureSenders());
+    this.#enqueue(async () => {
+      if (this.#offer) await configureSenders(this.connection, this.#handler.getLocalTrack, this.#steering, this.#cameraCodec);
+    });
   }
 
   close() {
@@ -107,6 +111,8 @@ export class MediaSession {
   /** @param {Offer} offer */
   async #applyOffer(offer) {
     const isFirstOffer = !this.#offer;
+    const iceServers = getRelayServers(offer.sdp);
+    if (iceServers.length > 0) this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
     this.#answerSdp = await this.#negotiate(offer.sdp);
     this.#offer = offer;
     this.#standby = offer.standby;
@@ -146,34 +152,10 @@ export class MediaSession {
     const { connection } = this;
     const senders = connection.getSenders();
     const sdp = markPausedLayers(offerSdp, (mediaIndex, rid) => senders[mediaIndex]?.getParameters().encodings[Number(rid)]?.active ?? true);
-    await connection.setRemoteDescription({ type: 'offer', sdp });
+    await connection.setRemoteDescription({ type: 'offer', sdp: this.#cameraCodec === 'vp8' ? removeDependencyDescriptor(sdp) : sdp });
     for (const transceiver of connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX)) transceiver.direction = 'sendonly';
     const answerSdp = acceptAudioNack((await connection.createAnswer()).sdp ?? '');
     await connection.setLocalDescription({ type: 'answer', sdp: answerSdp });
     return answerSdp;
-  }
-
-  async #configureSenders() {
-    if (!this.#offer) return;
-    const transceivers = this.connection.getTransceivers();
-    for (const source of SOURCES) {
-      const { sender } = transceivers[UPLINK_INDEXES[source]];
-      const track = this.#handler.getLocalTrack(source);
-      if (track && source !== 'microphone') await this.#configureLayers(sender, source, track);
-      if (sender.track !== track) await sender.replaceTrack(track);
-    }
-  }
-
-  /**
-   * @param {RTCRtpSender} sender
-   * @param {VideoSource} source
-   * @param {MediaStreamTrack} track
-   */
-  async #configureLayers(sender, source, track) {
-    const { width = Infinity, height = Infinity } = track.getSettings();
-    const layers = computeEncodings(source, Math.min(width, height), this.#steering[source] ?? []);
-    const parameters = sender.getParameters();
-    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, layers[index]));
-    await sender.setParameters(parameters);
   }
 }

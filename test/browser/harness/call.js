@@ -26,7 +26,7 @@ export class Call {
    * @param {ClientOptions} [options]
    */
   async addClient(browser, identity, options) {
-    const client = await Client.open(browser, identity, this.cluster.getMeetingLink(this.room, identity), options);
+    const client = await Client.open(browser, identity, await this.cluster.fetchMeetingLink(this.room, identity), options);
     this.clients.push(client);
     return client.join();
   }

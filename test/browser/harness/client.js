@@ -7,6 +7,7 @@ import { waitUntil } from './process.js';
 /**
  * @typedef {object} ClientOptions
  * @property {Link} [link]
+ * @property {string} [codec]
  * @property {{height: number, frameRate: number}} [camera]
  * @property {{width: number, height: number}} [viewport]
  * @property {('microphone' | 'camera')[]} [sources] Both by default.
@@ -50,7 +51,7 @@ export class Client {
       (disabledSources) => disabledSources.forEach((source) => (localStorage[source] ??= 'off')),
       ['microphone', 'camera'].filter((source) => !sources.some((enabled) => enabled === source)),
     );
-    await page.goto(url);
+    await page.goto(options.codec ? `${url}&codec=${options.codec}` : url);
     return client;
   }
 

@@ -1,8 +1,8 @@
 /** @import { Scope } from './process.js' */
 import { buildCommand, startProcess, waitUntil } from './process.js';
 
-/** @typedef {{name: string, role: string, pid: number, statusUrl: string, url?: string, mediaAddress?: string}} ClusterProcess */
-/** @typedef {{Name: string, ProtectedCount: number}} RoomStatus */
+/** @typedef {{name: string, role: string, pid: number, address: string, statusUrl: string, url?: string, mediaAddress?: string}} ClusterProcess */
+/** @typedef {{Name: string, StandbyAddress: string, ProtectedCount: number}} RoomStatus */
 
 /** A `steadycall dev` cluster of real processes. */
 export class Cluster {
@@ -34,17 +34,9 @@ export class Cluster {
    * @param {string} room
    * @param {string} identity
    */
-  getMeetingLink(room, identity) {
-    return `${this.joinUrl.split('?')[0]}?${new URLSearchParams({ room, identity, name: identity })}`;
-  }
-
-  /**
-   * @param {string} room
-   * @param {string} identity
-   */
-  async fetchToken(room, identity) {
-    const { headers } = await fetch(this.getMeetingLink(room, identity), { redirect: 'manual' });
-    return new URLSearchParams(headers.get('location')?.split('#')[1]).get('token');
+  async fetchMeetingLink(room, identity) {
+    const url = `${this.joinUrl.split('?')[0]}?${new URLSearchParams({ room, identity, name: identity })}`;
+    return String((await fetch(url, { redirect: 'manual' })).headers.get('location'));
   }
 
   /**
@@ -55,13 +47,32 @@ export class Cluster {
   waitUntilProtected(room, memberCount) {
     return waitUntil(`${memberCount} members of room ${room} are protected`, async () => {
       for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
-        const response = await fetch(node.statusUrl, { headers: { Authorization: `Bearer ${this.adminToken}` } });
-        /** @type {RoomStatus[]} */
-        const rooms = (await response.json()).OwnedRooms ?? [];
-        if (rooms.some((status) => status.Name === room && status.ProtectedCount === memberCount)) return node;
+        if ((await this.#fetchOwnedRoom(node, room))?.ProtectedCount === memberCount) return node;
       }
       return undefined;
     });
+  }
+
+  /**
+   * @param {ClusterProcess} owner
+   * @param {string} room
+   */
+  async findStandby(owner, room) {
+    const status = await this.#fetchOwnedRoom(owner, room);
+    const standby = this.processes.find(({ address }) => address === status?.StandbyAddress);
+    if (!standby) throw new Error(`room ${room} has no standby`);
+    return standby;
+  }
+
+  /**
+   * @param {ClusterProcess} node
+   * @param {string} room
+   */
+  async #fetchOwnedRoom(node, room) {
+    const response = await fetch(node.statusUrl, { headers: { Authorization: `Bearer ${this.adminToken}` } });
+    /** @type {RoomStatus[]} */
+    const rooms = (await response.json()).SFU.OwnedRooms ?? [];
+    return rooms.find(({ Name }) => Name === room);
   }
 
   /**

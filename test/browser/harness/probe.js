@@ -36,7 +36,8 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
 
   /** @param {string} text */
   const rewriteAddresses = (text) =>
-    text.replace(/(127\.0\.0\.1)([ :])(\d+)/g, (match, ip, separator, port) => addresses[`${ip}:${port}`]?.replace(':', separator) ?? match);
+    text // Nothing listens on the relay's TCP ports, so TCP candidates do not bypass it.
+      .replace(/(127\.0\.0\.1)([ :])(\d+)/g, (match, ip, separator, port) => addresses[`${ip}:${port}`]?.replace(':', separator) ?? match);
   /** @param {() => void} action */
   const runAfterDelay = (action) => (signallingDelayMs ? setTimeout(action, signallingDelayMs) : action());
   window.WebSocket = class extends WebSocket {

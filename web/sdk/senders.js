@@ -1,0 +1,49 @@
+/** @import { VideoCodec } from './encodings.js' */
+/** @import { Encodings, Source, VideoSource } from './protocol.js' */
+import { computeEncodings, mergeSpatialLayers } from './encodings.js';
+import { UPLINK_INDEXES } from './protocol.js';
+
+const SOURCES = /** @type {Source[]} */ (Object.keys(UPLINK_INDEXES));
+
+/**
+ * Makes a negotiated connection send the local tracks, with the layers and codec that the server asks for.
+ * @param {RTCPeerConnection} connection
+ * @param {(source: Source) => MediaStreamTrack | null} getLocalTrack
+ * @param {Encodings} steering
+ * @param {VideoCodec} cameraCodec
+ */
+export async function configureSenders(connection, getLocalTrack, steering, cameraCodec) {
+  for (const source of SOURCES) {
+    const sender = connection.getSenders()[UPLINK_INDEXES[source]];
+    const track = getLocalTrack(source);
+    if (track && source !== 'microphone') {
+      await configureLayers(sender, source, track, steering, source === 'camera' && !steering.needsVp8 ? cameraCodec : 'vp8');
+    }
+    if (sender.track !== track) await sender.replaceTrack(track);
+  }
+}
+
+/**
+ * @param {RTCRtpSender} sender
+ * @param {VideoSource} source
+ * @param {MediaStreamTrack} track
+ * @param {Encodings} steering
+ * @param {VideoCodec} preferredCodec VP8 substitutes if the browser lacks it.
+ */
+async function configureLayers(sender, source, track, steering, preferredCodec) {
+  const { width = Infinity, height = Infinity } = track.getSettings();
+  const parameters = sender.getParameters();
+  const findCodec = (/** @type {VideoCodec} */ name) => parameters.codecs.find(({ mimeType }) => mimeType.toLowerCase() === `video/${name}`);
+  const codec = findCodec(preferredCodec) ?? findCodec('vp8');
+  const isScalable = codec === findCodec('vp9') && await supportsSpatialLayers();
+  const simulcast = computeEncodings(source, Math.min(width, height), steering[source] ?? []);
+  const layers = isScalable ? mergeSpatialLayers(simulcast) : simulcast;
+  parameters.encodings.forEach((encoding, index) => Object.assign(encoding, layers[index], { codec }));
+  await sender.setParameters(parameters);
+}
+
+/** A browser without spatial layers sends VP9 as simulcast. */
+async function supportsSpatialLayers() {
+  const video = { contentType: 'video/VP9', scalabilityMode: 'L3T3_KEY', width: 1280, height: 720, bitrate: 1_500_000, framerate: 30 };
+  return navigator.mediaCapabilities.encodingInfo({ type: 'webrtc', video }).then(({ supported }) => supported, () => false);
+}
