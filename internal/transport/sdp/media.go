@@ -96,6 +96,14 @@ func formatVideo(isUplink bool, capabilities profile.Capabilities) string {
 	}
 	video.addCodec(profile.PayloadTypeVP8, "VP8/90000", "", feedback...)
 	video.addRTX(profile.PayloadTypeVP8RTX, profile.PayloadTypeVP8)
+	if capabilities.HasVP9 {
+		video.addCodec(profile.PayloadTypeVP9, "VP9/90000", "profile-id=0", feedback...)
+		video.addRTX(profile.PayloadTypeVP9RTX, profile.PayloadTypeVP9)
+	}
+	if capabilities.HasH264 {
+		video.addCodec(profile.PayloadTypeH264, "H264/90000", "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", feedback...)
+		video.addRTX(profile.PayloadTypeH264RTX, profile.PayloadTypeH264)
+	}
 	if capabilities.HasULPFEC {
 		video.addCodec(profile.PayloadTypeVideoRED, "red/90000", "")
 		video.addRTX(profile.PayloadTypeREDRTX, profile.PayloadTypeVideoRED)
@@ -154,7 +162,7 @@ func (t *template) writeSection(output *strings.Builder, index int) {
 
 // writeSession writes the session-level lines, which include the transport parameters.
 func writeSession(output *strings.Builder, sessionID, version uint64, transport Transport, sectionCount int) {
-	const bytesPerSection = 800
+	const bytesPerSection = 1200
 	output.Grow(sectionCount * bytesPerSection)
 	fmt.Fprintf(output, "v=0\r\no=- %d %d IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE", sessionID, version)
 	for index := range sectionCount {

@@ -39,7 +39,7 @@ type OfferConfig struct {
 }
 
 var offerTemplate = newTemplate(true, profile.Capabilities{
-	HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasPlayoutDelay: true, HasEstimate: true,
+	HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasPlayoutDelay: true, HasEstimate: true, HasVP9: true, HasH264: true,
 })
 
 // BuildOffer returns a node's offer.
