@@ -127,4 +127,7 @@ type Encoding struct {
 type Encodings struct {
 	Camera []Encoding `json:"camera"`
 	Screen []Encoding `json:"screen"`
+	// NeedsVP8 asks the client to send VP8, because a subscriber cannot decode
+	// its present codec. It stays set for the rest of the session.
+	NeedsVP8 bool `json:"needsVp8,omitempty"`
 }

@@ -48,16 +48,18 @@ type VideoFrame struct {
 	// MemberID is the CSRC of the slot's latest keyframe.
 	MemberID   protocol.MemberID
 	IsKeyframe bool
-	// ID rises in decode order within the slot, and restarts with each epoch.
+	// ID rises in decode order within the slot, and restarts with each epoch and codec.
 	ID int64
 	// References are the IDs that the RTP headers make this frame depend on.
 	References    []int64
 	SpatialLayer  int
 	TemporalLayer int
-	Timestamp     uint32
+	// IsPictureEnd is false for the lower spatial layers of a VP9 picture. IsKeyframe is set only on the lowest.
+	IsPictureEnd bool
+	Timestamp    uint32
 	// CaptureTime is Timestamp on the clock of the slot's sender reports, or 0 before the first.
 	CaptureTime eventloop.Time
-	// Size is the length of the whole frame. Data may be truncated.
+	// Size is the length of the whole frame. Data may be truncated. H.264 is in Annex B form.
 	Size int
 	Data []byte
 }

@@ -3,6 +3,9 @@ package downlink
 import (
 	"slices"
 
+	"github.com/curvato/steadycall/internal/media/codec"
+	"github.com/curvato/steadycall/internal/media/codec/vp9"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -10,14 +13,14 @@ const (
 	// maxWaitingFrames bounds the complete frames that lack a reference; the oldest is dropped.
 	maxWaitingFrames = 100
 	// idHistoryLength bounds the distance of a reference, in frame IDs.
-	idHistoryLength = 128
+	idHistoryLength = 512
 )
 
 // idSet remembers recent frame IDs, which are positive.
-type idSet [idHistoryLength]int64
+type idSet [idHistoryLength]uint32
 
-func (s *idSet) add(id int64)           { s[id&(idHistoryLength-1)] = id }
-func (s *idSet) contains(id int64) bool { return s[id&(idHistoryLength-1)] == id }
+func (s *idSet) add(id int64)           { s[id&(idHistoryLength-1)] = uint32(id) }
+func (s *idSet) contains(id int64) bool { return s[id&(idHistoryLength-1)] == uint32(id) }
 
 type frame struct {
 	payloadHeader
@@ -46,7 +49,10 @@ const (
 type frameBuffer struct {
 	slot          *videoSlot
 	waiting, free []*frame
+	// codec is that of the newest keyframe.
+	codec         codec.Video
 	vp8           vp8Finder
+	vp9PictureIDs rtppacket.Unwrapper
 
 	hasAssembledFrame bool
 	delivered         idSet
@@ -100,6 +106,9 @@ func (b *frameBuffer) addFrame(last *bufferedPacket) {
 		b.slot.requestKeyframe()
 	}
 	b.hasAssembledFrame = true
+	if added.isKeyframe && added.codec != b.codec && added.firstSequence > b.highestSequence {
+		b.codec, b.vp8, b.delivered, b.highestID = added.codec, vp8Finder{}, idSet{}, 0
+	}
 	index := len(b.waiting)
 	for index > 0 && b.waiting[index-1].firstSequence > added.firstSequence {
 		index--
@@ -138,10 +147,30 @@ func (b *frameBuffer) processFrame(frame *frame) resolution {
 }
 
 func (b *frameBuffer) findReferences(frame *frame) resolution {
-	if frame.hasLayerIndices {
+	switch {
+	case frame.codec != b.codec:
+		return deferred
+	case frame.codec == codec.VP9:
+		b.findVP9References(frame)
+		return resolved
+	case frame.hasLayerIndices:
 		return b.vp8.findReferences(frame)
+	default:
+		return findPreviousFrame(&b.slot.packets, frame)
 	}
-	return findPreviousFrame(&b.slot.packets, frame)
+}
+
+// findVP9References converts the explicit references of flexible mode to IDs.
+func (b *frameBuffer) findVP9References(frame *frame) {
+	frame.id = b.vp9PictureIDs.Unwrap(uint32(frame.pictureID), vp9.PictureIDBits)*maxSpatialLayers + int64(frame.spatialLayer)
+	for _, difference := range frame.referenceDiffs {
+		if difference != 0 {
+			frame.references = append(frame.references, frame.id-int64(difference)*maxSpatialLayers)
+		}
+	}
+	if frame.hasInterLayerReference {
+		frame.references = append(frame.references, frame.id-1)
+	}
 }
 
 // findPreviousFrame handles a stream without frame numbers: each frame
@@ -180,7 +209,8 @@ func (b *frameBuffer) deliverFrame(frame *frame) {
 	}
 	r.videoFrame = VideoFrame{
 		Slot: slot.index, Codec: frame.codec, MemberID: b.memberID, IsKeyframe: frame.isKeyframe,
-		ID: frame.id, References: frame.references, TemporalLayer: int(frame.temporalLayer),
+		ID: frame.id, References: frame.references,
+		SpatialLayer: int(frame.spatialLayer), TemporalLayer: int(frame.temporalLayer), IsPictureEnd: frame.marker,
 		Timestamp: frame.timestamp, CaptureTime: slot.getCaptureTime(frame.timestamp),
 		Size: frame.size, Data: frame.data,
 	}

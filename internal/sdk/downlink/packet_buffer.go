@@ -108,6 +108,7 @@ func (b *packetBuffer) assembleFrame(last *bufferedPacket, frame *frame) bool {
 		}
 	}
 	frame.payloadHeader, frame.firstSequence, frame.lastSequence = first.payloadHeader, first.sequence, last.sequence
+	frame.marker = last.marker
 	frame.size, frame.data, frame.references = 0, frame.data[:0], frame.references[:0]
 	for sequence := first.sequence; sequence <= last.sequence; sequence++ {
 		packet := b.getEntry(sequence)

@@ -39,6 +39,7 @@ type Receiver struct {
 	nextReportTime eventloop.Time
 
 	packet     rtppacket.Packet
+	payloads   payloadParser
 	videoFrame VideoFrame
 	audioFrame AudioFrame
 	sequences  []uint16

@@ -119,7 +119,7 @@ func (v *videoSlot) decodeFEC(packet *rtppacket.Packet, payload, data []byte) {
 // insertPacket takes a packet whose RTX and RED headers are removed. An empty payload only fills its sequence number.
 func (v *videoSlot) insertPacket(packet *rtppacket.Packet, isOriginal bool) {
 	var header payloadHeader
-	data, isValid := header.parse(packet, &v.receiver.config.Capabilities)
+	data, isValid := v.receiver.payloads.parsePayload(packet, &v.receiver.config.Capabilities, &header)
 	if !isValid {
 		return
 	}

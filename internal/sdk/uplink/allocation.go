@@ -1,10 +1,12 @@
 package uplink
 
 import (
+	"math"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -48,6 +50,11 @@ func (v *videoSource) setEncodings(encodings []protocol.Encoding) {
 			if candidate.height <= config.Height {
 				limits = candidate
 			}
+		}
+		if v.Codec == codec.VP9 {
+			// A spatial layer needs the one below, and has libwebrtc's minimum for scalable coding.
+			layer.isActive = layer.isActive && (index == 0 || v.layers[index-1].isActive)
+			limits.minBitrate = max(bwe.Bitrate(600*math.Sqrt(float64(config.Width*config.Height)))-95*bwe.Kbps, minBitrate)
 		}
 		layer.minBitrate = min(limits.minBitrate, layer.maxBitrate)
 		layer.targetBitrate = min(limits.targetBitrate, layer.maxBitrate)

@@ -14,6 +14,9 @@ import (
 // MaxLayerCount is the most simulcast or spatial layers of one source.
 const MaxLayerCount = profile.CameraLayerCount
 
+// MaxReferenceOffset bounds VideoFrame.ReferenceOffsets.
+const MaxReferenceOffset = 32
+
 // Output sends plaintext packets, which are valid only during the call. It must not call the Sender.
 type Output interface {
 	SendRTP(packet []byte)
@@ -29,6 +32,7 @@ type Layer struct {
 
 // VideoConfig describes one video source.
 type VideoConfig struct {
+	// Codec VP9 is L3T3_KEY: the layers share one SSRC, and depend on each other in key pictures.
 	Codec codec.Video
 	// Layers are lowest first. A source without layers cannot be sent.
 	Layers []Layer
@@ -57,6 +61,8 @@ type Config struct {
 
 // EncoderTarget instructs the encoder for one captured picture.
 type EncoderTarget struct {
+	// Codec is the configured codec, or VP8 once a receiver lacks that.
+	Codec codec.Video
 	// IsDropped means that the picture must not be encoded on any layer.
 	IsDropped bool
 	// IsKeyframe demands a keyframe on every active layer. It stays set until one is sent.
@@ -77,9 +83,14 @@ type VideoFrame struct {
 	IsLayerSync bool
 	// IsNonReference means that no later frame references this one.
 	IsNonReference bool
-	CaptureTime    eventloop.Time
+	// ReferenceOffsets name the referenced frames of this layer, each by how many
+	// frames earlier it is, at most MaxReferenceOffset. Unused entries are 0 and
+	// last. VP8 does not use them. A VP9 keyframe references the layer below implicitly.
+	ReferenceOffsets [2]uint8
+	CaptureTime      eventloop.Time
 	// The frame's bytes are Data, which is copied, followed by SharedData, which
 	// is retained for retransmission and must never change. Either may be empty.
+	// An H.264 frame is an access unit in Annex B form, all in Data.
 	Data, SharedData []byte
 }
 

@@ -82,6 +82,10 @@ func (s *Sender) SetPublishing(publishing protocol.Publishing) {
 
 // SetEncodings applies the node's steering. A layer without an entry is active at its configured rate.
 func (s *Sender) SetEncodings(encodings protocol.Encodings) {
+	if encodings.NeedsVP8 {
+		s.camera.selectVP8()
+		s.screen.selectVP8()
+	}
 	s.camera.setEncodings(encodings.Camera)
 	s.screen.setEncodings(encodings.Screen)
 	s.allocateBitrate()

@@ -23,6 +23,8 @@ const (
 // payload is head + tail. For audio, head is the whole packet.
 type storedPacket struct {
 	head, tail []byte
+	// dependencyDescriptor is empty for VP8.
+	dependencyDescriptor []byte
 	// updateTime is when the packet was queued, and later when it was last sent.
 	updateTime  eventloop.Time
 	timestamp   uint32
@@ -37,13 +39,20 @@ type storedPacket struct {
 
 func (p *storedPacket) getPayloadSize() int { return len(p.head) + len(p.tail) }
 
+// fillHeader sets the fields that a packet and its retransmissions share.
+func (p *storedPacket) fillHeader(header *rtppacket.Header) {
+	header.Timestamp, header.Marker, header.DependencyDescriptor = p.timestamp, p.marker, p.dependencyDescriptor
+	if len(p.dependencyDescriptor) > 0 {
+		header.AddExtension(profile.ExtensionDependencyDescriptor)
+	}
+}
+
 // stream is one SSRC and its RTX SSRC.
 type stream struct {
 	// source is nil for audio.
 	source        *videoSource
 	ssrc, rtxSSRC uint32
 	mid, rid      uint8
-	hasRID        bool
 	// MID and RID are sent on each SSRC until a report block names it.
 	isAcknowledged, isRTXAcknowledged bool
 
@@ -122,7 +131,7 @@ func (s *Sender) pushPacket(stream *stream, timestamp uint32) *storedPacket {
 		packets.start++
 	}
 	packet := packets.push()
-	*packet = storedPacket{head: packet.head[:0], updateTime: now, timestamp: timestamp}
+	*packet = storedPacket{head: packet.head[:0], dependencyDescriptor: packet.dependencyDescriptor[:0], updateTime: now, timestamp: timestamp}
 	return packet
 }
 
@@ -151,7 +160,7 @@ func (s *Sender) newHeader(stream *stream, isRTX bool) rtppacket.Header {
 	}
 	if !isAcknowledged {
 		header.AddExtension(profile.ExtensionMID)
-		if stream.hasRID {
+		if stream.source != nil {
 			header.AddExtension(ridExtension)
 		}
 	}
@@ -162,8 +171,8 @@ func (s *Sender) newHeader(stream *stream, isRTX bool) rtppacket.Header {
 func (s *Sender) sendQueuedPacket(stream *stream) int {
 	packet := stream.packets.get(stream.nextToSend)
 	header := s.newHeader(stream, false)
-	header.Sequence, header.Timestamp = uint16(stream.nextToSend), packet.timestamp
-	header.PayloadType, header.Marker = packet.payloadType, packet.marker
+	packet.fillHeader(&header)
+	header.Sequence, header.PayloadType = uint16(stream.nextToSend), packet.payloadType
 	prefix := append(header.Append(s.buffer[:0]), packet.head...)
 	size := s.sendPacket(append(prefix, packet.tail...))
 	packet.updateTime = s.loop.Now()
@@ -196,7 +205,7 @@ func (s *stream) updatePaddingPacket(packet *storedPacket) {
 func (s *Sender) sendRTX(stream *stream, sequence int64) int {
 	packet := stream.packets.get(sequence)
 	header := s.newHeader(stream, true)
-	header.Timestamp, header.Marker = packet.timestamp, packet.marker
+	packet.fillHeader(&header)
 	header.PayloadType = codec.GetRTXPayloadType(packet.payloadType)
 	data := binary.BigEndian.AppendUint16(header.Append(s.buffer[:0]), uint16(sequence))
 	return s.sendPacket(append(append(data, packet.head...), packet.tail...))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -28,6 +29,9 @@ type videoLayer struct {
 	// isEncoding means that the last EncoderTarget had a rate for the layer.
 	isEncoding     bool
 	overshootBytes float64
+	// recentFrames holds the numbering of the layer's frames by frameCount.
+	recentFrames [MaxReferenceOffset]frameNumbering
+	frameCount   uint
 }
 
 type videoSource struct {
@@ -40,17 +44,26 @@ type videoSource struct {
 	keyframeRequestTime eventloop.Time
 	pictureCount        int
 	lastPictureTime     eventloop.Time
-	usage               usageMeter
+	// frameNumber counts the frames of all layers, for the dependency descriptor.
+	frameNumber uint16
+	// captureTime belongs to the latest frame.
+	captureTime eventloop.Time
+	usage       usageMeter
 }
 
 func (s *Sender) initializeSource(source *videoSource, config VideoConfig, mid int) {
 	*source = videoSource{VideoConfig: config, isScreen: mid == profile.ScreenIndex, layers: make([]videoLayer, len(config.Layers))}
 	for index := range source.layers {
 		stream := s.addStream(mid, profile.VideoClockRate)
-		stream.source, stream.rid, stream.hasRID = source, uint8(index), true
+		stream.source, stream.rid = source, uint8(index)
 		source.layers[index].stream = stream
 	}
 	source.setEncodings(nil)
+}
+
+func (v *videoSource) selectVP8() {
+	v.needsKeyframe = v.needsKeyframe || v.Codec != codec.VP8
+	v.Codec = codec.VP8
 }
 
 func (s *Sender) getSource(source protocol.Source) *videoSource {
@@ -68,7 +81,7 @@ func (s *Sender) PollEncoderTarget(source protocol.Source) EncoderTarget {
 	video.lastPictureTime = now
 	video.pictureCount++
 
-	var target EncoderTarget
+	target := EncoderTarget{Codec: video.Codec}
 	for index := range video.layers {
 		layer := &video.layers[index]
 		// Like libvpx, the encoder keys all layers when one resumes.
@@ -102,6 +115,13 @@ func (s *Sender) SendVideo(frame *VideoFrame) {
 	}
 	layer := &video.layers[frame.Layer]
 	layer.overshootBytes += float64(size)
-	s.packetizeVP8(layer.stream, frame)
+	switch video.Codec {
+	case codec.VP8:
+		s.packetizeVP8(layer.stream, frame)
+	case codec.VP9:
+		s.packetizeVP9(video, frame)
+	case codec.H264:
+		s.packetizeH264(video, frame)
+	}
 	s.pacer.scheduleSend()
 }

@@ -5,6 +5,8 @@ package vp8
 import (
 	"encoding/binary"
 	"errors"
+
+	"github.com/curvato/steadycall/internal/media/codec/bitstream"
 )
 
 // Limits of the descriptor.
@@ -100,9 +102,9 @@ func (d *Descriptor) parseExtension(data *[MaxDescriptorSize]byte) (size int) {
 
 // Append appends the descriptor to buffer.
 func (d *Descriptor) Append(buffer []byte) []byte {
-	first := selectFlag(d.IsFrameStart, startFlag) | selectFlag(d.IsNonReference, nonReferenceFlag)
-	flags := selectFlag(d.HasPictureID, pictureIDFlag) | selectFlag(d.HasTL0Index, tl0IndexFlag) |
-		selectFlag(d.HasTemporalLayer, temporalLayerFlag)
+	first := bitstream.SelectFlag(d.IsFrameStart, startFlag) | bitstream.SelectFlag(d.IsNonReference, nonReferenceFlag)
+	flags := bitstream.SelectFlag(d.HasPictureID, pictureIDFlag) | bitstream.SelectFlag(d.HasTL0Index, tl0IndexFlag) |
+		bitstream.SelectFlag(d.HasTemporalLayer, temporalLayerFlag)
 	if flags == 0 {
 		return append(buffer, first)
 	}
@@ -114,16 +116,9 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 		buffer = append(buffer, d.TL0Index)
 	}
 	if d.HasTemporalLayer {
-		buffer = append(buffer, d.TemporalLayer<<6|selectFlag(d.IsLayerSync, layerSyncFlag))
+		buffer = append(buffer, d.TemporalLayer<<6|bitstream.SelectFlag(d.IsLayerSync, layerSyncFlag))
 	}
 	return buffer
-}
-
-func selectFlag(isSet bool, flag byte) byte {
-	if isSet {
-		return flag
-	}
-	return 0
 }
 
 // IsKeyframe reports whether frame, the VP8 data from a frame's start, is a keyframe.
