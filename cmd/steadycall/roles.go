@@ -14,7 +14,11 @@ import (
 
 func newRoleCommand(name config.Role, summary string, run func(context.Context, *role.Process) error) *cobra.Command {
 	command := &cobra.Command{Use: string(name), Short: summary, Args: cobra.NoArgs}
-	source := addConfigFlags(command, "node.", "log.", "secrets.", "store.endpoints", "store.key_prefix", "store.external_", string(name)+".")
+	visiblePrefixes := []string{"node.", "log.", "secrets.", "store.endpoints", "store.key_prefix", "store.external_", string(name) + "."}
+	if name == config.RoleSFU {
+		visiblePrefixes = append(visiblePrefixes, "webhook.")
+	}
+	source := addConfigFlags(command, visiblePrefixes...)
 	exitsWithStdin := command.Flags().Bool(devcluster.SupervisedFlag, false, "Exit at once when standard input ends.")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *exitsWithStdin {

@@ -33,6 +33,7 @@ type Config struct {
 	Store   Store
 	Gateway Gateway
 	SFU     SFU
+	Webhook Webhook
 }
 
 // Node identifies one process.
@@ -82,12 +83,24 @@ type Gateway struct {
 type SFU struct {
 	MediaListen      string
 	MediaAdvertise   []string
+	IsTCPEnabled     bool
+	TLSListen        string
+	TLSAdvertise     string
+	TLSCertFile      string
+	TLSKeyFile       string
+	UDPBufferBytes   int
 	Workers          int
 	MaxParticipants  int
 	MaxEgressMbps    float64
 	ClusterListen    string
 	ClusterAdvertise string
 	MonitoringListen string
+}
+
+// Webhook configures the delivery of room and member events.
+type Webhook struct {
+	URL        string
+	SecretFile string
 }
 
 // defineSettings binds each field of c to its key, default and description.
@@ -121,12 +134,21 @@ func (c *Config) defineSettings(settings *pflag.FlagSet) {
 	settings.StringVar(&c.Gateway.ClusterAdvertise, "gateway.cluster_advertise", "", "host:port at which other processes reach gateway.cluster_listen.")
 	settings.StringVar(&c.Gateway.MonitoringListen, "gateway.monitoring_listen", "127.0.0.1:7889", "HTTP address for metrics, health and status.")
 
-	settings.StringVar(&c.SFU.MediaListen, "sfu.media_listen", ":7890", "Address for media.")
+	settings.StringVar(&c.SFU.MediaListen, "sfu.media_listen", ":7890", "UDP address for media.")
 	settings.StringSliceVar(&c.SFU.MediaAdvertise, "sfu.media_advertise", nil, "Each ip:port at which clients reach sfu.media_listen.")
+	settings.BoolVar(&c.SFU.IsTCPEnabled, "sfu.media_tcp", true, "Also carry media over TCP, at the same addresses, for networks that block UDP.")
+	settings.StringVar(&c.SFU.TLSListen, "sfu.tls_listen", "", "TCP address for media inside TLS, usually :443, for networks that allow nothing else. Empty turns it off.")
+	settings.StringVar(&c.SFU.TLSAdvertise, "sfu.tls_advertise", "", "host:port at which clients reach sfu.tls_listen on this node. The host must match the certificate.")
+	settings.StringVar(&c.SFU.TLSCertFile, "sfu.tls_cert_file", "", "Certificate chain for sfu.tls_listen, which browsers must trust.")
+	settings.StringVar(&c.SFU.TLSKeyFile, "sfu.tls_key_file", "", "Private key of sfu.tls_cert_file.")
+	settings.IntVar(&c.SFU.UDPBufferBytes, "sfu.udp_buffer_bytes", 4<<20, "Socket buffer of each media worker. The node warns if the kernel grants less.")
 	settings.IntVar(&c.SFU.Workers, "sfu.workers", 0, "Media worker threads; 0 means one per core.")
 	settings.IntVar(&c.SFU.MaxParticipants, "sfu.max_participants", 0, "Admission limit; 0 derives it from sfu.workers.")
 	settings.Float64Var(&c.SFU.MaxEgressMbps, "sfu.max_egress_mbps", 0, "Limit on the node's total media egress, in Mbit/s; 0 means no limit.")
 	settings.StringVar(&c.SFU.ClusterListen, "sfu.cluster_listen", ":7891", "TCP address for gateways and other forwarding nodes.")
 	settings.StringVar(&c.SFU.ClusterAdvertise, "sfu.cluster_advertise", "", "host:port at which other processes reach sfu.cluster_listen.")
 	settings.StringVar(&c.SFU.MonitoringListen, "sfu.monitoring_listen", "127.0.0.1:7899", "HTTP address for metrics, health and status.")
+
+	settings.StringVar(&c.Webhook.URL, "webhook.url", "", "URL to which forwarding nodes post room and member events. Empty turns webhooks off.")
+	settings.StringVar(&c.Webhook.SecretFile, "webhook.secret_file", "", "File with the secret that signs each event.")
 }

@@ -49,7 +49,7 @@ func (l *Loader) visitKeys(root *yaml.Node, visit func(section string, field, va
 	return visitMapping(root, "the file", func(name, fields *yaml.Node) error {
 		section := strings.ToLower(name.Value)
 		if len(l.listKeys(section)) == 0 {
-			return fmt.Errorf("line %d: unknown key %q; the sections are node, log, secrets, store, gateway and sfu", name.Line, name.Value)
+			return fmt.Errorf("line %d: unknown key %q; the sections are node, log, secrets, store, gateway, sfu and webhook", name.Line, name.Value)
 		}
 		return visitMapping(fields, "section "+section, func(field, value *yaml.Node) error {
 			if err := visit(section, field, value); err != nil {

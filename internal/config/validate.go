@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,6 +51,7 @@ func (c *Config) validateValues() error {
 		checkRange("sfu.workers", float64(c.SFU.Workers), 0, 256),
 		checkRange("sfu.max_participants", float64(c.SFU.MaxParticipants), 0, math.MaxInt32),
 		checkRange("sfu.max_egress_mbps", c.SFU.MaxEgressMbps, 0, 1e6),
+		checkRange("sfu.udp_buffer_bytes", float64(c.SFU.UDPBufferBytes), 1, 1<<30),
 		checkListen("store.listen", c.Store.Listen),
 		checkListen("store.monitoring_listen", c.Store.MonitoringListen),
 		checkListen("gateway.listen", c.Gateway.Listen),
@@ -59,11 +61,15 @@ func (c *Config) validateValues() error {
 		checkListen("sfu.cluster_listen", c.SFU.ClusterListen),
 		checkListen("sfu.monitoring_listen", c.SFU.MonitoringListen),
 		checkTogether("gateway.tls_cert_file and gateway.tls_key_file", c.Gateway.TLSCertFile, c.Gateway.TLSKeyFile),
+		checkTogether("webhook.url and webhook.secret_file", c.Webhook.URL, c.Webhook.SecretFile),
 		checkTogether("store.external_ca_file, store.external_cert_file and store.external_key_file",
 			c.Store.ExternalCAFile, c.Store.ExternalCertFile, c.Store.ExternalKeyFile),
 	}
 	if ip, err := netip.ParseAddr(c.Node.IP); c.Node.IP != "" && (err != nil || ip.IsUnspecified()) {
 		problems = append(problems, fmt.Errorf("node.ip is %q, expected the IP address of this host", c.Node.IP))
+	}
+	if target, err := url.Parse(c.Webhook.URL); c.Webhook.URL != "" && (err != nil || target.Host == "" || target.Scheme != "http" && target.Scheme != "https") {
+		problems = append(problems, fmt.Errorf("webhook.url is %q, expected an http or https URL", c.Webhook.URL))
 	}
 	for index, endpoint := range c.Store.Endpoints {
 		problems = append(problems, checkReachable("store.endpoints", endpoint))
@@ -88,25 +94,33 @@ func (c *Config) Validate(role Role) error {
 	case RoleGateway:
 		problems = append(problems, checkAdvertised("gateway.cluster_advertise", c.Gateway.ClusterAdvertise))
 	case RoleSFU:
-		_, err := ParseMediaAddresses("sfu.media_advertise", c.SFU.MediaAdvertise)
-		problems = append(problems, err,
+		_, err := c.SFU.ParseMediaAddresses()
+		problems = append(problems, err, c.SFU.checkTLS(),
 			checkAdvertised("sfu.cluster_advertise", c.SFU.ClusterAdvertise),
 			checkPresent("sfu.media_advertise or node.ip", len(c.SFU.MediaAdvertise) > 0))
 	}
 	return errors.Join(problems...)
 }
 
-// ParseMediaAddresses parses the items of key, which are addresses for clients and so cannot be host names.
-func ParseMediaAddresses(key string, items []string) ([]netip.AddrPort, error) {
-	addresses := make([]netip.AddrPort, len(items))
-	for index, item := range items {
+// ParseMediaAddresses parses sfu.media_advertise. Its items become ICE candidates, and so cannot be host names.
+func (s *SFU) ParseMediaAddresses() ([]netip.AddrPort, error) {
+	addresses := make([]netip.AddrPort, len(s.MediaAdvertise))
+	for index, item := range s.MediaAdvertise {
 		address, err := netip.ParseAddrPort(item)
 		if err != nil || address.Addr().IsUnspecified() || address.Port() == 0 {
-			return nil, fmt.Errorf("%s has %q, expected ip:port, such as 192.0.2.1:7890 or [2001:db8::1]:7890", key, item)
+			return nil, fmt.Errorf("sfu.media_advertise has %q, expected ip:port, such as 192.0.2.1:7890 or [2001:db8::1]:7890", item)
 		}
 		addresses[index] = address
 	}
 	return addresses, nil
+}
+
+func (s *SFU) checkTLS() error {
+	err := checkTogether("sfu.tls_listen, sfu.tls_advertise, sfu.tls_cert_file and sfu.tls_key_file", s.TLSListen, s.TLSAdvertise, s.TLSCertFile, s.TLSKeyFile)
+	if err != nil || s.TLSListen == "" {
+		return err
+	}
+	return errors.Join(checkListen("sfu.tls_listen", s.TLSListen), checkReachable("sfu.tls_advertise", s.TLSAdvertise))
 }
 
 func (c *Config) checkStoreMember() error {

@@ -49,6 +49,7 @@ type Options struct {
 	// MediaAdvertise, if not empty, has the advertised media address of each SFU.
 	MediaAdvertise []string
 	// Settings are further configuration keys and their values, for every process.
+	// With sfu.tls_cert_file, a certificate for localhost, each SFU also carries media inside TLS.
 	Settings map[string]string
 	// IsPartitionable passes all traffic between processes through relays, which Process.SetIsolation needs.
 	IsPartitionable bool
@@ -191,7 +192,7 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 	case config.RoleGateway:
 		c.configureGateway(process, ports)
 	case config.RoleSFU:
-		c.configureSFU(process, netip.AddrPortFrom(mediaIP, ports.first+publicPortOffset), index)
+		c.configureSFU(process, ports, netip.AddrPortFrom(mediaIP, ports.first+publicPortOffset), index)
 	}
 	maps.Copy(process.settings, c.options.Settings)
 	c.Processes = append(c.Processes, process)
@@ -214,7 +215,7 @@ func (c *Cluster) configureGateway(process *Process, ports *portBlock) {
 	c.GatewayURLs = append(c.GatewayURLs, process.URL)
 }
 
-func (c *Cluster) configureSFU(process *Process, mediaAddress netip.AddrPort, index int) {
+func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress netip.AddrPort, index int) {
 	process.MediaAddress = mediaAddress
 	process.settings["sfu.media_listen"] = mediaAddress.String()
 	process.settings["sfu.cluster_listen"] = process.clusterListenAddress
@@ -222,6 +223,10 @@ func (c *Cluster) configureSFU(process *Process, mediaAddress netip.AddrPort, in
 	process.settings["sfu.workers"] = strconv.Itoa(c.options.WorkerCount)
 	process.settings["sfu.max_participants"] = strconv.Itoa(c.options.NodeMaxParticipants)
 	process.settings["sfu.max_egress_mbps"] = fmt.Sprint(float64(c.options.NodeEgress) / float64(bwe.Mbps))
+	if c.options.Settings["sfu.tls_cert_file"] != "" {
+		process.settings["sfu.tls_listen"] = ports.getAddress(tlsPortOffset)
+		process.settings["sfu.tls_advertise"] = fmt.Sprintf("localhost:%d", ports.first+tlsPortOffset)
+	}
 	if len(c.options.MediaAdvertise) > 0 {
 		process.settings["sfu.media_advertise"] = c.options.MediaAdvertise[index]
 	}

@@ -14,6 +14,8 @@ const (
 	clusterPortOffset = 2
 	// publicPortOffset is a gateway's HTTP port or an SFU's media port.
 	publicPortOffset = 3
+	// tlsPortOffset is an SFU's port for media inside TLS.
+	tlsPortOffset = 4
 	// relayPortOffset is the first of the relays in front of the ports from clusterPortOffset.
 	relayPortOffset = 5
 	portBlockSize   = 8

@@ -17,6 +17,10 @@ type Status struct {
 	Zone    string
 	Address string
 	IsReady bool
+	// IsStoreReachable means that a gateway or forwarding node has a store member with a quorum.
+	IsStoreReachable bool
+	// CertificateExpiry is that of the cluster certificate.
+	CertificateExpiry time.Time
 	// CPUTime is the user and kernel time of the process so far.
 	CPUTime time.Duration
 	// ResidentBytes is the resident set size, or 0 on a system without /proc.

@@ -39,9 +39,9 @@ type Identity struct {
 
 // LoadIdentity reads files.
 func LoadIdentity(files Files) (*Identity, error) {
-	certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	certificate, err := loadKeyPair(files.Certificate, files.Key)
 	if err != nil {
-		return nil, fmt.Errorf("load certificate %s with key %s: %w", files.Certificate, files.Key, err)
+		return nil, err
 	}
 	content, err := os.ReadFile(files.CA)
 	if err != nil {
@@ -95,4 +95,21 @@ func (i *Identity) NewStoreClientTLSConfig(store *config.Store) (*tls.Config, er
 		return nil, fmt.Errorf("external etcd cluster: %w", err)
 	}
 	return &tls.Config{Certificates: []tls.Certificate{external.certificate}, RootCAs: external.authorities}, nil
+}
+
+// LoadPublicTLSConfig returns the configuration of a listener for clients, or nil if certificateFile is empty.
+func LoadPublicTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
+	if certificateFile == "" {
+		return nil, nil
+	}
+	certificate, err := loadKeyPair(certificateFile, keyFile)
+	return &tls.Config{Certificates: []tls.Certificate{certificate}}, err
+}
+
+func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	if err != nil {
+		err = fmt.Errorf("load certificate %s with key %s: %w", certificateFile, keyFile, err)
+	}
+	return certificate, err
 }

@@ -79,7 +79,7 @@ func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*ht
 	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address, nil, monitoring.NewHandler(func(ctx context.Context) (monitoring.Status, error) {
 		status, err := source(ctx)
 		status.Name, status.Role, status.Zone, status.CPUTime = p.Config.Node.Name, p.Role, p.Config.Node.Zone, readCPUTime()
-		status.ResidentBytes = readResidentBytes()
+		status.ResidentBytes, status.CertificateExpiry = readResidentBytes(), p.Identity.GetExpiry()
 		return status, err
 	}, p.Keyring))
 }

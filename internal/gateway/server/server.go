@@ -3,13 +3,11 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 	"net/http"
 
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/protocol"
 	"github.com/curvato/steadycall/web"
@@ -21,7 +19,7 @@ const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; 
 // Run runs the gateway role until ctx ends. Its clients then resume at another gateway.
 func Run(ctx context.Context, process *role.Process) error {
 	settings := &process.Config.Gateway
-	tlsConfig, err := loadTLSConfig(settings)
+	tlsConfig, err := pki.LoadPublicTLSConfig(settings.TLSCertFile, settings.TLSKeyFile)
 	if err != nil {
 		return err
 	}
@@ -42,7 +40,7 @@ func Run(ctx context.Context, process *role.Process) error {
 	peer.Start(core)
 	getStatus := func(ctx context.Context) (monitoring.Status, error) {
 		status, err := role.CallLoop(ctx, peer.Runner, func(done func(gateway.Status)) { done(core.GetStatus()) })
-		return monitoring.Status{Address: settings.ClusterAdvertise, IsReady: status.IsReady, Gateway: &status}, err
+		return monitoring.Status{Address: settings.ClusterAdvertise, IsReady: status.IsReady, IsStoreReachable: peer.Store.IsConnected(), Gateway: &status}, err
 	}
 
 	routes := http.NewServeMux()
@@ -67,18 +65,6 @@ func Run(ctx context.Context, process *role.Process) error {
 	process.Logger.Info("gateway started", "listen", settings.Listen, "tls", tlsConfig != nil, "address", settings.ClusterAdvertise)
 	<-ctx.Done()
 	return nil
-}
-
-// loadTLSConfig returns nil if the gateway serves plain HTTP.
-func loadTLSConfig(settings *config.Gateway) (*tls.Config, error) {
-	if settings.TLSCertFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(settings.TLSCertFile, settings.TLSKeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("gateway.tls_cert_file and gateway.tls_key_file: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}}, nil
 }
 
 func serveFiles(files http.Handler) http.Handler {

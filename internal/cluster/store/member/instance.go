@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -53,8 +52,7 @@ func (i *instance) checkCaughtUp(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if !i.isCaughtUp && i.server.Leader() != 0 {
-		_, err := i.server.Range(ctx, &pb.RangeRequest{Key: []byte("probe"), CountOnly: true})
-		i.isCaughtUp = err == nil
+		i.isCaughtUp = i.server.LinearizableReadNotify(ctx) == nil
 	}
 }
 

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// reconfigurationTimeout bounds the membership changes of one poll, which hang if the quorum is lost.
-	reconfigurationTimeout = 2 * time.Second
+	// reconfigurationTimeout bounds the membership changes of one poll, which hang if the quorum is
+	// lost, or if Raft drops them because the leader is new. It must exceed the time of two commits.
+	reconfigurationTimeout = time.Second
 	// admissionTimeout is how long an admitted member that has not started delays the
 	// next admission. A starting etcd waits for each listed member that is starting too.
 	admissionTimeout = 3 * time.Second
