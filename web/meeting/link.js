@@ -1,4 +1,4 @@
-/** @import { VideoCodec } from '../sdk/index.js' */
+/** @import { VideoCodec } from '../sdk/encodings.js' */
 
 /**
  * @typedef {object} MeetingLink
