@@ -99,8 +99,9 @@ func (r *Recorder) HandleAudioFrame(frame []byte) {
 }
 
 // HandleVideoFrame records a frame of size bytes that the receiver of a slot
-// takes to be decodable. prefix holds at least the frame's tag.
-func (r *Recorder) HandleVideoFrame(slot int, prefix []byte, size int) {
+// takes to be decodable. prefix holds at least the frame's tag. Only a frame
+// that ends its picture is shown; the lower spatial layers before it are not.
+func (r *Recorder) HandleVideoFrame(slot int, prefix []byte, size int, isPictureEnd bool) {
 	now := r.getElapsed()
 	tag, isValid := truth.ParseVideoTag(prefix)
 	if !isValid || tag.Size != size {
@@ -114,12 +115,16 @@ func (r *Recorder) HandleVideoFrame(slot int, prefix []byte, size int) {
 	isNew, err := tile.decoder.decodeFrame(&tag)
 	if err != nil {
 		r.addViolation(PromiseDecodability, now, "slot %d passed an undecodable frame to the decoder: %s: %v", slot, describeFrame(tag), err)
-	} else if isNew {
-		r.recordDecodedFrame(tile.Tile, &tag, now)
+	}
+	if isNew && now-tag.CaptureAt <= GetDeadline(tag.Source) {
+		tile.OnTimeBytes.add(tag.CaptureAt, tag.Size)
+	}
+	if isNew && isPictureEnd {
+		r.recordPicture(tile.Tile, &tag, now)
 	}
 }
 
-func (r *Recorder) recordDecodedFrame(tile *Tile, tag *truth.VideoTag, now time.Duration) {
+func (r *Recorder) recordPicture(tile *Tile, tag *truth.VideoTag, now time.Duration) {
 	if tag.CaptureAt > tile.Arrivals.LatestCaptureAt {
 		tile.Layers = appendStep(tile.Layers, tag.CaptureAt, tag.Layer)
 	}
@@ -130,7 +135,6 @@ func (r *Recorder) recordDecodedFrame(tile *Tile, tag *truth.VideoTag, now time.
 	if delay <= GetDeadline(tag.Source) {
 		tile.Playing.addFrame(tag.CaptureAt, GetStallThreshold(tag.Source))
 		tile.PlayingByArrival.addFrame(now, GetStallThreshold(tag.Source))
-		tile.OnTimeBytes.add(tag.CaptureAt, tag.Size)
 	}
 }
 

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -23,8 +24,43 @@ type videoStream struct {
 
 	frame      frameAssembly
 	references referenceTracker
-	headers    vp8Headers
+	// topLayer is the spatial layer that ends each picture since the last key picture, plus one.
+	topLayer int
+	vp8      vp8Headers
+	vp9      vp9Headers
+	// headers is the model of the latest frame's codec, or nil before the first frame.
+	headers headerModel
+	// pictureID and timestamp are those of the latest frame.
+	pictureID uint16
+	timestamp uint32
 }
+
+// headerModel infers references from rewritten payload descriptors, as a receiver does.
+type headerModel interface {
+	// admitFrame takes the next frame, and returns why its headers mislead a receiver.
+	admitFrame(frame *frameAssembly) error
+	// completeFrame makes the frame that was just admitted available as a reference.
+	completeFrame(frame *frameAssembly)
+	// assumeHistory continues from a base-layer frame whose predecessors could not be observed.
+	assumeHistory(frame *frameAssembly)
+}
+
+// descriptor holds the payload descriptor fields from which a receiver infers references.
+type descriptor struct {
+	isVP9           bool
+	isFirst, isLast bool
+	pictureID       uint16
+	temporalLayer   uint8
+	// baseIndex and isLayerSync are VP8's TL0PICIDX and Y bit.
+	baseIndex   uint8
+	isLayerSync bool
+	// The rest are VP9's SID, D bit and P_DIFFs.
+	spatialLayer           uint8
+	hasInterLayerReference bool
+	pictureOffsets         [3]uint8
+}
+
+const pictureIDMask = 1<<15 - 1
 
 // frameAssembly is the frame whose packets are passing.
 type frameAssembly struct {
@@ -87,8 +123,19 @@ func (s *videoStream) checkSequence(sequence uint16, node *nodeTraffic) (isInOrd
 	return true, err
 }
 
+func (s *videoStream) parseDescriptor(payloadType uint8, payload []byte, hasMarker bool) (descriptor, []byte, error) {
+	switch payloadType {
+	case profile.PayloadTypeVP8:
+		return parseVP8Descriptor(payload, hasMarker)
+	case profile.PayloadTypeVP9:
+		return s.vp9.parseDescriptor(payload)
+	default:
+		return descriptor{}, nil, fmt.Errorf("payload type %d is not that of a synthetic source", payloadType)
+	}
+}
+
 func (s *videoStream) handleMedia(packet *rtp.Packet, payloadType uint8, payload []byte, context videoContext) error {
-	descriptor, data, err := parseDescriptor(payloadType, payload, packet.Marker)
+	descriptor, data, err := s.parseDescriptor(payloadType, payload, packet.Marker)
 	if err != nil {
 		return err
 	}
@@ -112,13 +159,21 @@ func (s *videoStream) handleMedia(packet *rtp.Packet, payloadType uint8, payload
 		}
 	}
 	if frame.isOpen && descriptor.isLast {
-		return s.endFrame(context)
+		return s.endFrame(packet.Marker, context)
 	}
 	return nil
 }
 
 func (s *videoStream) startFrame() error {
 	frame, tag := &s.frame, &s.frame.tag
+	orderErr := s.checkOrder()
+	s.pictureID, s.timestamp, s.headers = frame.descriptor.pictureID, frame.timestamp, &s.vp8
+	if frame.descriptor.isVP9 {
+		s.headers = &s.vp9
+	}
+	if tag.IsKeyframe || s.isResynchronizing {
+		s.topLayer = 0
+	}
 	if s.isResynchronizing {
 		if tag.TemporalLayer != 0 {
 			frame.isOpen = false
@@ -129,13 +184,31 @@ func (s *videoStream) startFrame() error {
 		s.headers.assumeHistory(frame)
 		return nil
 	}
-	if err := s.references.admitFrame(tag); err != nil {
+	if err := cmp.Or(s.references.admitFrame(tag), orderErr); err != nil {
 		return err
 	}
 	return s.headers.admitFrame(frame)
 }
 
-func (s *videoStream) endFrame(context videoContext) error {
+// checkOrder verifies that each picture has a later timestamp and picture ID than the one before.
+func (s *videoStream) checkOrder() error {
+	frame := &s.frame
+	pictureStep, timestampStep := (frame.descriptor.pictureID-s.pictureID)&pictureIDMask, int32(frame.timestamp-s.timestamp)
+	switch {
+	case s.headers == nil, frame.tag.HasInterLayerReference && pictureStep == 0 && timestampStep == 0:
+		return nil
+	case frame.tag.HasInterLayerReference:
+		return errors.New("the layers of one picture differ in picture ID or timestamp")
+	case timestampStep <= 0:
+		return fmt.Errorf("timestamp %d does not follow %d", frame.timestamp, s.timestamp)
+	case pictureStep == 0 || pictureStep > pictureIDMask/2:
+		return fmt.Errorf("picture ID %d does not follow %d", frame.descriptor.pictureID, s.pictureID)
+	default:
+		return nil
+	}
+}
+
+func (s *videoStream) endFrame(isPictureEnd bool, context videoContext) error {
 	frame, tag, recorder := &s.frame, &s.frame.tag, context.recorder
 	frame.isOpen = false
 	if frame.size != tag.Size {
@@ -143,8 +216,11 @@ func (s *videoStream) endFrame(context videoContext) error {
 	}
 	s.references.completeFrame(tag)
 	s.headers.completeFrame(frame)
-	if !recorder.checkSender(tag.Sender) {
+	if !isPictureEnd || !recorder.checkSender(tag.Sender) {
 		return nil
+	}
+	if s.topLayer = cmp.Or(s.topLayer, tag.Layer+1); s.topLayer != tag.Layer+1 {
+		return fmt.Errorf("%s: %w", describeFrame(*tag), errNoKeyframe)
 	}
 	tile := recorder.getTile(tag.Sender, tag.Source)
 	if tag.IsKeyframe {

@@ -6,25 +6,10 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
-	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/testbed/truth"
 )
 
-// descriptor holds the payload descriptor fields from which a receiver infers references.
-type descriptor struct {
-	isFirst, isLast bool
-	pictureID       uint16
-	baseIndex       uint8
-	temporalLayer   uint8
-	isLayerSync     bool
-}
-
-const pictureIDMask = 1<<15 - 1
-
-func parseDescriptor(payloadType uint8, payload []byte, hasMarker bool) (descriptor, []byte, error) {
-	if payloadType != profile.PayloadTypeVP8 {
-		return descriptor{}, nil, fmt.Errorf("payload type %d is not that of a synthetic source", payloadType)
-	}
+func parseVP8Descriptor(payload []byte, hasMarker bool) (descriptor, []byte, error) {
 	var packet codecs.VP8Packet
 	data, err := packet.Unmarshal(payload)
 	if err != nil {
@@ -39,13 +24,12 @@ func parseDescriptor(payloadType uint8, payload []byte, hasMarker bool) (descrip
 	}, data, nil
 }
 
-// vp8Headers infers references from rewritten VP8 headers as Chromium does. A
+// vp8Headers is the headerModel of VP8 in Chromium. A
 // base-layer or layer-sync frame references the latest base-layer frame. Any
 // other references the latest frame of each temporal layer up to its own, and
 // waits for every picture ID since those.
 type vp8Headers struct {
 	previous     descriptor
-	timestamp    uint32
 	isIncomplete bool
 	// frameCount numbers the stream's frames from 1.
 	frameCount int
@@ -63,19 +47,15 @@ type headerFrame struct {
 	number uint32
 }
 
-// admitFrame takes the next frame, and returns why its headers mislead a receiver.
 func (h *vp8Headers) admitFrame(frame *frameAssembly) error {
 	current, previous := frame.descriptor, h.previous
 	pictureStep, baseStep := (current.pictureID-previous.pictureID)&pictureIDMask, int8(current.baseIndex-previous.baseIndex)
-	if h.frameCount > 0 {
-		switch {
-		case int32(frame.timestamp-h.timestamp) <= 0:
-			return fmt.Errorf("timestamp %d does not follow %d", frame.timestamp, h.timestamp)
-		case pictureStep == 0 || pictureStep > pictureIDMask/2:
-			return fmt.Errorf("picture ID %d does not follow %d", current.pictureID, previous.pictureID)
-		case current.temporalLayer == 0 && (baseStep < 1 || baseStep > 1 && !frame.tag.IsKeyframe), current.temporalLayer > 0 && baseStep != 0:
-			return fmt.Errorf("TL0PICIDX %d in temporal layer %d does not follow %d", current.baseIndex, current.temporalLayer, previous.baseIndex)
-		}
+	isBaseStepValid := baseStep == 0
+	if current.temporalLayer == 0 {
+		isBaseStepValid = baseStep == 1 || baseStep > 1 && frame.tag.IsKeyframe
+	}
+	if h.frameCount > 0 && !isBaseStepValid {
+		return fmt.Errorf("TL0PICIDX %d in temporal layer %d does not follow %d", current.baseIndex, current.temporalLayer, previous.baseIndex)
 	}
 	if pictureStep != 1 || h.isIncomplete {
 		h.lastHole = h.frameCount + 1
@@ -122,7 +102,7 @@ func (h *vp8Headers) checkReferences(frame *frameAssembly) error {
 
 func (h *vp8Headers) appendFrame(frame *frameAssembly) {
 	h.frameCount++
-	h.previous, h.timestamp, h.isIncomplete = frame.descriptor, frame.timestamp, true
+	h.previous, h.isIncomplete = frame.descriptor, true
 	h.latest[frame.descriptor.temporalLayer] = headerFrame{isPresent: true, position: h.frameCount, number: frame.tag.Number}
 }
 
@@ -130,7 +110,6 @@ func (h *vp8Headers) completeFrame(frame *frameAssembly) {
 	h.isIncomplete, h.latest[frame.descriptor.temporalLayer].isComplete = false, true
 }
 
-// assumeHistory continues from a base-layer frame whose predecessors could not be observed.
 func (h *vp8Headers) assumeHistory(frame *frameAssembly) {
 	for layer := range h.latest {
 		h.latest[layer] = headerFrame{isAssumed: true}

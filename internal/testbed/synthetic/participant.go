@@ -63,7 +63,9 @@ func New(config Config) *Participant {
 			},
 			MaxFrameBytes:    truth.MinVideoFrameSize,
 			AllowsReordering: true,
-			HandleVideoFrame: func(frame *downlink.VideoFrame) { recorder.HandleVideoFrame(frame.Slot, frame.Data, frame.Size) },
+			HandleVideoFrame: func(frame *downlink.VideoFrame) {
+				recorder.HandleVideoFrame(frame.Slot, frame.Data, frame.Size, true)
+			},
 			HandleAudioFrame: func(frame *downlink.AudioFrame) { recorder.HandleAudioFrame(frame.Data) },
 		},
 		HandleEvent: participant.handleEvent,

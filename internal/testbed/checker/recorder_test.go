@@ -1,0 +1,90 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func newTestRecorder() (*Recorder, *eventloop.Loop) {
+	plan, loop := newTestPlan(2), eventloop.New(0)
+	return NewRecorder(RecorderConfig{Loop: loop, Plan: plan, Member: plan.Participants[0]}), loop
+}
+
+func TestOnlyUniqueOnTimeVideoCounts(t *testing.T) {
+	recorder, loop := newTestRecorder()
+	decode := func(number uint32, delay time.Duration) {
+		tag := buildTag(1, 0, number)
+		loop.SetNow(eventloop.Time(tag.CaptureAt + delay))
+		recorder.HandleVideoFrame(0, buildFrame(tag), tag.Size, true)
+	}
+	decode(0, 100*millisecond)
+	decode(0, 110*millisecond)
+	decode(4, 401*millisecond)
+	decode(8, 400*millisecond)
+	decode(12, 280*millisecond)
+	decode(10, 380*millisecond)
+	record := recorder.Finish()
+	expectViolation(t, &record.Findings, PromiseDecodability, "")
+	tile := record.Tiles[0]
+	if expected := (Spans{{33 * millisecond, 33*millisecond + 1}, {297 * millisecond, 429*millisecond + 1}}); !slices.Equal(tile.Playing, expected) {
+		t.Errorf("Playing: expected %v, actual %v", expected, tile.Playing)
+	}
+	if actual := tile.OnTimeBytes.Sum(Spans{{0, time.Minute}}); actual != 400 {
+		t.Errorf("OnTimeBytes: expected 400, actual %g", actual)
+	}
+}
+
+func TestReceiverSideCorruptionIsAViolation(t *testing.T) {
+	recorder, _ := newTestRecorder()
+	recorder.HandleVideoFrame(0, buildFrame(buildTag(1, 0, 0)), 99, true)
+	recorder.HandleVideoFrame(0, buildFrame(buildTag(1, 0, 4)), 100, true)
+	findings := &recorder.Finish().Findings
+	expectViolation(t, findings, PromiseDecodability, "corrupt frame of 99 bytes")
+	expectViolation(t, findings, PromiseDecodability, "frame 0, was not decoded")
+}
+
+func TestOnlyOnTimeAudioCounts(t *testing.T) {
+	recorder, loop := newTestRecorder()
+	loop.SetNow(eventloop.Time(second))
+	for _, captureAt := range []time.Duration{620, 580, 600, 600} {
+		frame := make([]byte, 80)
+		truth.AudioTag{Sender: 1, CaptureAt: captureAt * millisecond}.Write(frame)
+		recorder.HandleAudioFrame(frame)
+	}
+	if expected, actual := (Spans{{600 * millisecond, 640 * millisecond}}), recorder.Finish().FindVoice(1).OnTime; !slices.Equal(actual, expected) {
+		t.Errorf("OnTime: expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestPausesFollowSlots(t *testing.T) {
+	recorder, loop := newTestRecorder()
+	track := protocol.Track{MemberID: 7, Source: protocol.SourceCamera}
+	recorder.HandleLayout([]ShownTile{{protocol.Tile{Track: track, Height: 720}, "m1"}})
+	for _, reason := range []protocol.PauseReason{protocol.PauseSender, protocol.PauseSender, "", protocol.PauseDownlink} {
+		loop.RunFor(second)
+		recorder.HandleEvent(sdk.SlotsChanged{Slots: protocol.Slots{Tiles: []protocol.TileState{{Track: track, Paused: reason}}}})
+	}
+	expected := []Pause{{Span{second, 3 * second}, protocol.PauseSender}, {Span{4 * second, scenario.Forever}, protocol.PauseDownlink}}
+	if actual := recorder.Finish().Tiles[0].Pauses; !slices.Equal(actual, expected) {
+		t.Errorf("Pauses: expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestOnlyACapacityRefusalRestartsTheJoinClock(t *testing.T) {
+	recorder, loop := newTestRecorder()
+	for _, code := range []protocol.ErrorCode{protocol.ErrorNoCapacity, protocol.ErrorUnavailable, protocol.ErrorUnavailable} {
+		loop.RunFor(second)
+		recorder.HandleEvent(sdk.JoinRequested{})
+		recorder.HandleEvent(sdk.Refused{Error: protocol.Error{Code: code}, WillRetry: true})
+	}
+	if history := recorder.Finish().History; history.JoinRequestAt != second || history.AdmissionRequestAt != 2*second || history.RefusalCount != 3 {
+		t.Errorf("expected requests at 1s and 2s with 3 refusals, actual %+v", history)
+	}
+}
