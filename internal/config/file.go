@@ -61,6 +61,9 @@ func (l *Loader) visitKeys(root *yaml.Node, visit func(section string, field, va
 }
 
 func visitMapping(mapping *yaml.Node, description string, visit func(key, value *yaml.Node) error) error {
+	if mapping.Alias != nil {
+		mapping = mapping.Alias
+	}
 	if mapping.ShortTag() == "!!null" {
 		return nil
 	}
@@ -86,7 +89,7 @@ func applyNode(setting *pflag.Flag, value *yaml.Node, baseDirectory string) erro
 	if value.Decode(&text) == nil {
 		values = splitValues(setting, text)
 	} else if !isList || value.Decode(&values) != nil {
-		return fmt.Errorf("%s is a list or a mapping, expected a value of type %s", getKey(setting), setting.Value.Type())
+		return fmt.Errorf("%s is a list or a mapping, expected %s", getKey(setting), typeDescriptions[setting.Value.Type()])
 	}
 	for index, item := range values {
 		if item = strings.TrimSpace(item); item != "" && pathKeyPattern.MatchString(getKey(setting)) && !filepath.IsAbs(item) {

@@ -1,9 +1,11 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -123,8 +125,24 @@ func applyValues(setting *pflag.Flag, values []string) error {
 	if list, isList := setting.Value.(pflag.SliceValue); isList {
 		return list.Replace(values)
 	}
-	if setting.Value.Set(values[0]) != nil {
-		return fmt.Errorf("%s is %q, expected a value of type %s", getKey(setting), values[0], setting.Value.Type())
+	if setting.Value.Set(normalizeValue(setting, values[0])) != nil {
+		return fmt.Errorf("%s is %q, expected %s", getKey(setting), values[0], typeDescriptions[setting.Value.Type()])
 	}
 	return nil
+}
+
+var (
+	typeDescriptions = map[string]string{"string": "one value", "stringSlice": "a list of values", "int": "a whole number", "float64": "a number", "bool": "true or false"}
+	booleanSpellings = map[string]string{"yes": "true", "on": "true", "no": "false", "off": "false"}
+)
+
+// normalizeValue rewrites the spellings that pflag would refuse or misread.
+func normalizeValue(setting *pflag.Flag, value string) string {
+	if number, err := strconv.Atoi(value); err == nil && setting.Value.Type() == "int" {
+		return strconv.Itoa(number) // A leading zero would select octal.
+	}
+	if lowerCase := strings.ToLower(value); setting.Value.Type() == "bool" {
+		return cmp.Or(booleanSpellings[lowerCase], lowerCase)
+	}
+	return value
 }

@@ -19,6 +19,12 @@ const (
 	// maxQueuedBytes is the backlog at which a client that does not read is disconnected.
 	// It holds the roster of a room of several thousand. The client loses nothing: it resumes.
 	maxQueuedBytes = 4 << 20
+	// minCompressedBytes selects offers and large rosters, which would take over a second on a
+	// weak link. A lower threshold spends the compressor's set-up cost on routine messages.
+	minCompressedBytes = 4 << 10
+	// maxDiscardedBytes is how much of an oversized message is skipped before the connection
+	// is closed. It also bounds the work of inflating one message.
+	maxDiscardedBytes = 16 << 20
 	// closeTimeout is how long the last messages may take after Socket.Close.
 	closeTimeout = 5 * time.Second
 )
@@ -47,13 +53,17 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 		return
 	}
 	// Every origin may connect: the credential is the token in the first message, never a cookie.
-	webSocket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
+	webSocket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
+		OriginPatterns:       []string{"*"},
+		CompressionMode:      websocket.CompressionNoContextTakeover,
+		CompressionThreshold: minCompressedBytes,
+	})
 	if err != nil {
 		return // Accept has written the response.
 	}
 	defer func() { _ = webSocket.CloseNow() }()
 	// The core refuses an oversized message with a protocol error, from its first bytes.
-	webSocket.SetReadLimit(-1)
+	webSocket.SetReadLimit(maxDiscardedBytes)
 	client := &socket{webSocket: webSocket}
 	client.ctx, client.abort = context.WithCancel(h.ctx)
 	defer client.abort()

@@ -1,0 +1,125 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// echoConnection echoes each message. "close" closes after its echo, and "flood" sends more than any buffer holds.
+type echoConnection struct {
+	socket gateway.Socket
+	closed chan<- struct{}
+}
+
+func (c *echoConnection) HandleMessage(message []byte) {
+	c.socket.Send(message)
+	switch string(message) {
+	case "close":
+		c.socket.Close()
+	case "flood":
+		chunk := make([]byte, 1<<20)
+		for range 100 {
+			c.socket.Send(chunk)
+		}
+	}
+}
+
+func (c *echoConnection) HandleClose() { c.closed <- struct{}{} }
+
+type testServer struct {
+	t      *testing.T
+	ctx    context.Context
+	url    string
+	closed chan struct{}
+}
+
+func startTestServer(t *testing.T, maxConnections int64) *testServer {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	runner, closed := eventloop.NewRunner(), make(chan struct{}, maxConnections)
+	go runner.Run(ctx)
+	server := httptest.NewServer(&signallingHandler{
+		ctx:            ctx,
+		post:           runner.Post,
+		accept:         func(socket gateway.Socket) connection { return &echoConnection{socket, closed} },
+		maxConnections: maxConnections,
+	})
+	t.Cleanup(server.Close)
+	return &testServer{t: t, ctx: ctx, url: server.URL, closed: closed}
+}
+
+func (s *testServer) requireNoError(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *testServer) connect() *websocket.Conn {
+	s.t.Helper()
+	options := &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://other.example"}}}
+	client, _, err := websocket.Dial(s.ctx, s.url, options) //nolint:bodyclose // Dial owns the body.
+	s.requireNoError(err)
+	client.SetReadLimit(-1)
+	s.t.Cleanup(func() { _ = client.CloseNow() })
+	return client
+}
+
+func (s *testServer) exchangeMessage(client *websocket.Conn, message, expected []byte) {
+	s.t.Helper()
+	s.requireNoError(client.Write(s.ctx, websocket.MessageText, message))
+	_, actual, err := client.Read(s.ctx)
+	s.requireNoError(err)
+	if !bytes.Equal(actual, expected) {
+		s.t.Fatalf("reply has %d bytes, expected %d: %.20q", len(actual), len(expected), actual)
+	}
+}
+
+func (s *testServer) waitForClose() {
+	s.t.Helper()
+	select {
+	case <-s.closed:
+	case <-s.ctx.Done():
+		s.t.Fatal("timeout: expected HandleClose")
+	}
+}
+
+func TestOversizedMessageIsTruncatedAndCloseFollowsTheQueue(t *testing.T) {
+	server := startTestServer(t, 1)
+	client := server.connect()
+	oversized := bytes.Repeat([]byte("x"), 1<<20)
+	server.exchangeMessage(client, oversized, oversized[:protocol.MaxMessageBytes+1])
+	server.exchangeMessage(client, []byte("close"), []byte("close"))
+	if _, _, err := client.Read(server.ctx); websocket.CloseStatus(err) != websocket.StatusNormalClosure {
+		t.Errorf("expected a normal closure, actual %v", err)
+	}
+	server.waitForClose()
+}
+
+func TestClientThatDoesNotReadHurtsOnlyItself(t *testing.T) {
+	server := startTestServer(t, 2)
+	slow, prompt := server.connect(), server.connect()
+	server.requireNoError(slow.Write(server.ctx, websocket.MessageText, []byte("flood")))
+	server.waitForClose()
+	server.exchangeMessage(prompt, []byte("hello"), []byte("hello"))
+}
+
+func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
+	server := startTestServer(t, 1)
+	admitted := server.connect()
+	_, response, err := websocket.Dial(server.ctx, server.url, nil) //nolint:bodyclose // Dial owns the body.
+	if err == nil || response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("expected HTTP 503, actual error %v", err)
+	}
+	server.exchangeMessage(admitted, []byte("hello"), []byte("hello"))
+}
