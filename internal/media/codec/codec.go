@@ -18,6 +18,11 @@ var payloadTypes = [...]uint8{VP8: profile.PayloadTypeVP8, VP9: profile.PayloadT
 // GetPayloadType returns the codec's RTP payload type.
 func (v Video) GetPayloadType() uint8 { return payloadTypes[v] }
 
+// IsSupported reports whether a receiver with the given capabilities can decode the codec.
+func (v Video) IsSupported(capabilities profile.Capabilities) bool {
+	return v == VP8 || v == VP9 && capabilities.HasVP9 || v == H264 && capabilities.HasH264
+}
+
 // ParsePayloadType returns the codec with the given payload type.
 func ParsePayloadType(payloadType uint8) (video Video, isVideo bool) {
 	for index, candidate := range payloadTypes {

@@ -7,22 +7,24 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// maxPendingBytes and maxPendingFrames bound what one stream holds while it waits for repairs.
+// maxPendingBytes and maxPendingFrames bound what one layer holds while it waits for repairs.
 const (
 	maxPendingBytes  = 2 * maxFrameSize
 	maxPendingFrames = 64
 )
 
-// assembler collects the packets of one stream into frames, in sequence order.
+// assembler collects the packets of one layer into frames, in sequence order.
 type assembler struct {
 	pool    *framePool
 	pending []*assembly
 	spare   []*assembly
 	// committedSequence is the last packet of the last frame that was forwarded or skipped.
 	committedSequence int64
-	// emptySequences are later packets that carry no media: padding and FEC.
+	// emptySequences are later packets that carry none of the layer: padding, FEC and other spatial layers.
 	emptySequences []int64
 	pendingBytes   int
+	// packetTime is the arrival of the layer's latest packet.
+	packetTime eventloop.Time
 }
 
 // assembly is a frame whose packets are arriving, or which waits for earlier frames.
@@ -32,7 +34,6 @@ type assembly struct {
 	parts             []part
 	lowest, highest   int64
 	hasFirst, hasLast bool
-	startTime         eventloop.Time
 	// completionTime is 0 while packets are missing.
 	completionTime eventloop.Time
 }
@@ -47,7 +48,8 @@ func (a *assembler) addPacket(now eventloop.Time, sequence, timestamp int64, inf
 	if sequence <= a.committedSequence {
 		return false
 	}
-	target := a.findAssembly(now, sequence, timestamp, info.layer)
+	a.packetTime = now
+	target := a.findAssembly(sequence, timestamp)
 	f := target.frame
 	isDuplicate := sequence <= target.highest && slices.ContainsFunc(target.parts, func(p part) bool { return p.sequence == sequence })
 	if isDuplicate || target.completionTime != 0 || len(f.data)+len(data) > maxFrameSize {
@@ -55,6 +57,7 @@ func (a *assembler) addPacket(now eventloop.Time, sequence, timestamp int64, inf
 	}
 	if sequence <= target.lowest {
 		target.lowest, target.hasFirst, f.frameInfo = sequence, info.isFirst, info.frameInfo
+		f.dependencyDescriptor = append(f.dependencyDescriptor[:0], info.dependencyDescriptor...)
 	}
 	if sequence >= target.highest {
 		target.highest, target.hasLast = sequence, info.isLast
@@ -87,11 +90,11 @@ func (a *assembler) addEmptyPacket(sequence int64) {
 	}
 }
 
-func (a *assembler) findAssembly(now eventloop.Time, sequence, timestamp int64, layer int) *assembly {
+func (a *assembler) findAssembly(sequence, timestamp int64) *assembly {
 	index := len(a.pending)
 	for candidate := len(a.pending) - 1; candidate >= 0; candidate-- {
 		existing := a.pending[candidate]
-		if existing.frame.timestamp == timestamp && existing.frame.layer == layer {
+		if existing.frame.timestamp == timestamp {
 			return existing
 		}
 		if existing.lowest > sequence {
@@ -104,28 +107,24 @@ func (a *assembler) findAssembly(now eventloop.Time, sequence, timestamp int64, 
 	} else {
 		created = &assembly{}
 	}
-	*created = assembly{frame: a.pool.getFrame(), parts: created.parts[:0], lowest: sequence, highest: sequence, startTime: now}
+	*created = assembly{frame: a.pool.getFrame(), parts: created.parts[:0], lowest: sequence, highest: sequence}
 	created.frame.timestamp = timestamp
 	a.pending = slices.Insert(a.pending, index, created)
 	return created
 }
 
-// orderParts puts the frame's data in sequence order and records the sender's packet boundaries.
+// orderParts puts the frame's data in sequence order.
 func (a *assembler) orderParts(target *assembly) {
 	f := target.frame
 	compareParts := func(left, right part) int { return cmp.Compare(left.sequence, right.sequence) }
 	if !slices.IsSortedFunc(target.parts, compareParts) {
 		slices.SortFunc(target.parts, compareParts)
 		ordered := a.pool.growBuffer(nil, len(f.data))
-		for index, part := range target.parts {
+		for _, part := range target.parts {
 			ordered = append(ordered, f.data[part.start:part.end]...)
-			target.parts[index].end = int32(len(ordered))
 		}
 		a.pool.putBuffer(f.data)
 		f.data = ordered
-	}
-	for _, part := range target.parts {
-		f.packetEnds = append(f.packetEnds, part.end)
 	}
 }
 

@@ -1,19 +1,20 @@
 package forwarder
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/codec/vp8"
-	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
-
-type vp8Info = vp8.Descriptor
 
 // vp8Codec infers references as a receiver must, since VP8's descriptor does
 // not list them: a base-layer frame depends on the previous one, a sync frame
 // on the latest base-layer frame, and any other on the latest frame of each
 // temporal layer up to its own.
 type vp8Codec struct {
+	baseCodec
+
 	pictureID uint16
 	// tl0Index belongs to latest[0].
 	tl0Index uint8
@@ -42,11 +43,17 @@ func (c *vp8Codec) resolveFrame(f *frame, isContiguous bool) resolution {
 	}
 	isNext := isContiguous || descriptor.HasPictureID && (descriptor.PictureID-c.pictureID)&mask == 1
 	f.referenceCount = 0
+	isDescribed := len(f.dependencyDescriptor) > 0 && c.translateDependencies(f)
 	if f.isKey {
 		return resolution{isNext: isNext, isDecodable: true}
 	}
 	isDecodable, topLayer := isNext, f.temporal
 	switch {
+	case len(f.dependencyDescriptor) > 0:
+		isDecodable = isDescribed
+		if descriptor.IsLayerSync {
+			topLayer = 0
+		}
 	case !descriptor.HasTL0Index:
 	case f.temporal == 0:
 		isDecodable = descriptor.TL0Index == c.tl0Index+1
@@ -62,7 +69,21 @@ func (c *vp8Codec) resolveFrame(f *frame, isContiguous bool) resolution {
 	return resolution{isNext: isNext, isDecodable: isDecodable}
 }
 
+// translateDependencies restores the temporal layer and sync flag, which a
+// sender omits beside a dependency descriptor. It reports whether a receiver
+// will infer every true reference from them.
+func (c *vp8Codec) translateDependencies(f *frame) bool {
+	references, isComplete := c.getGraph().findReferences(f)
+	f.vp8.IsLayerSync = f.isKey || f.temporal > 0
+	for _, reference := range references {
+		isComplete = isComplete && slices.Contains(c.latest[:f.temporal+1], reference.id)
+		f.vp8.IsLayerSync = f.vp8.IsLayerSync && reference.id == c.latest[0]
+	}
+	return isComplete
+}
+
 func (c *vp8Codec) commitFrame(f *frame, result resolution) {
+	c.recordFrame(f)
 	c.pictureID = f.vp8.PictureID
 	if f.isKey || !result.isNext {
 		clear(c.latest[1:])
@@ -72,7 +93,7 @@ func (c *vp8Codec) commitFrame(f *frame, result resolution) {
 		c.tl0Index = f.vp8.TL0Index
 	}
 	if result.isDecodable {
-		f.splitEvenly()
+		f.appendPackets(0, maxPayloadSize)
 	}
 }
 
@@ -93,9 +114,3 @@ func (*vp8Codec) appendHeader(buffer []byte, header *rtppacket.Header, prefix []
 	}
 	return descriptor.Append(append(header.Append(buffer), prefix...))
 }
-
-func (*vp8Codec) getPayloadTypes() (media, rtx uint8) {
-	return profile.PayloadTypeVP8, profile.PayloadTypeVP8RTX
-}
-
-func (*vp8Codec) isSupported(profile.Capabilities) bool { return true }

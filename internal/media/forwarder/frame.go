@@ -2,9 +2,12 @@ package forwarder
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/codec/vp8"
+	"github.com/curvato/steadycall/internal/media/codec/vp9"
 )
 
 const (
@@ -32,6 +35,7 @@ type frame struct {
 	referenceCount int
 
 	stream *videoStream
+	codec  codec
 	// timestamp is the sender's unwrapped RTP timestamp.
 	timestamp int64
 	// captureTime is on the node's clock.
@@ -43,6 +47,13 @@ type frame struct {
 	packetEnds []int32
 	// generation changes when the frame is recycled, which invalidates each frameHandle.
 	generation uint32
+
+	// dependencyDescriptor is from the first packet, and number is the frame number in it, or 0.
+	dependencyDescriptor []byte
+	number               int64
+	// vp9Picture is the unwrapped picture ID, and vp9Parts lists the spatial layers in data, lowest first.
+	vp9Picture int64
+	vp9Parts   []vp9Part
 }
 
 // frameInfo is what a codec reads from a frame's packets.
@@ -51,14 +62,25 @@ type frameInfo struct {
 	// layer is the simulcast or spatial layer, and temporal the temporal layer.
 	layer    int
 	temporal int
+	// spatial is the index of layer within its stream, which is 0 for simulcast.
+	spatial int
 	// height is in pixels, or 0 if the frame does not state it.
 	height int
-	vp8    vp8Info
+	vp8    vp8.Descriptor
+	vp9    vp9.Descriptor
 }
 
-func (f *frame) addReference(id frameID) {
+// addReference reports false if id would exceed maxReferences.
+func (f *frame) addReference(id frameID) bool {
+	if slices.Contains(f.references[:f.referenceCount], id) {
+		return true
+	}
+	if f.referenceCount == maxReferences {
+		return false
+	}
 	f.references[f.referenceCount] = id
 	f.referenceCount++
+	return true
 }
 
 func (f *frame) getPayload(index int) []byte {
@@ -69,13 +91,12 @@ func (f *frame) getPayload(index int) []byte {
 	return f.data[start:f.packetEnds[index]]
 }
 
-// splitEvenly cuts data into the fewest payloads, all of one size but the
-// last, so that the kernel can send them as one segmented datagram.
-func (f *frame) splitEvenly() {
-	packetCount := (len(f.data) + maxPayloadSize - 1) / maxPayloadSize
-	size := (len(f.data) + packetCount - 1) / packetCount
-	f.packetEnds = f.packetEnds[:0]
-	for end := size; end < len(f.data)+size; end += size {
+// appendPackets cuts data[start:] into the fewest payloads of at most maxSize bytes,
+// all of one size but the last, so that the kernel can send them as one segmented datagram.
+func (f *frame) appendPackets(start, maxSize int) {
+	packetCount := (len(f.data) - start + maxSize - 1) / maxSize
+	size := (len(f.data) - start + packetCount - 1) / packetCount
+	for end := start + size; end < len(f.data)+size; end += size {
 		f.packetEnds = append(f.packetEnds, int32(min(end, len(f.data))))
 	}
 }
@@ -116,7 +137,7 @@ func (p *framePool) getFrame() *frame {
 
 func (p *framePool) putFrame(f *frame) {
 	p.putBuffer(f.data)
-	*f = frame{generation: f.generation + 1, packetEnds: f.packetEnds[:0]}
+	*f = frame{generation: f.generation + 1, packetEnds: f.packetEnds[:0], dependencyDescriptor: f.dependencyDescriptor[:0], vp9Parts: f.vp9Parts[:0]}
 	p.frames = append(p.frames, f)
 }
 

@@ -186,7 +186,7 @@ func (d *downlink) getUsefulFrame(now eventloop.Time, record *sentPacket) *frame
 	if f == nil || record.copyCount >= maxCopyCount {
 		return nil
 	}
-	if f.temporal > 0 && !slot.tile.track.isScreen() &&
+	if f.temporal > 0 && !slot.tile.track.isScreen() && !f.codec.needsEveryPacket() &&
 		(now.Sub(f.captureTime)+d.estimator.GetRTT()/2 > repairDeadline || f.temporal > slot.tile.target.Temporal) {
 		return nil
 	}

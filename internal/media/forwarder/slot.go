@@ -49,7 +49,7 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frame) {
 		s.keyframeTime = now
 	}
 	s.timeline.latest = max(f.timestamp+s.timeline.offset, s.timeline.latest+minTimestampStep)
-	f.stream.codec.numberFrame(f, &s.numbering)
+	f.codec.numberFrame(f, &s.numbering)
 	if f.temporal == 0 && p.config.Capabilities.HasPlayoutDelay {
 		s.playoutDelay = uint16(s.tile.getPlayoutDelay() / rtppacket.PlayoutDelayUnit)
 		s.hasPlayoutDelay = s.hasPlayoutDelay || s.playoutDelay > 0
@@ -81,7 +81,7 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 // buildVideoHeader returns everything that precedes the payload of a packet or of its retransmission.
 func (d *downlink) buildVideoHeader(now eventloop.Time, record *sentPacket, f *frame, isRTX bool) []byte {
 	p := d.participant
-	slot, epoch, codec := p.view.slots[record.slot], p.room.config.Epoch, f.stream.codec
+	slot, epoch, codec := p.view.slots[record.slot], p.room.config.Epoch, f.codec
 	mediaType, rtxType := codec.getPayloadTypes()
 	header := &d.header
 	*header = rtppacket.Header{

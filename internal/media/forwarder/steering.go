@@ -134,6 +134,9 @@ func (s *steering) updateEncodings(now eventloop.Time) {
 		height := 0
 		for _, tile := range source.tiles {
 			height = max(height, tile.height)
+			if tile.paused == protocol.PauseCodec && !s.encodings.NeedsVP8 {
+				s.encodings.NeedsVP8, hasChanged = true, true
+			}
 		}
 		for layer := range source.findLayer(height) + 1 {
 			neededTimes[layer] = now

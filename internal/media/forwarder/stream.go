@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	videocodec "github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/fec"
 	"github.com/curvato/steadycall/internal/media/nack"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -15,6 +16,9 @@ import (
 // maxHoldTime bounds how long a decodable frame waits for the repair of earlier
 // frames that it does not need. Waiting keeps the frame rate and delays every receiver.
 var maxHoldTime = tune.D("HOLD", 60)
+
+// layerTimeout is the silence after which a spatial layer no longer keeps missing packets requested.
+const layerTimeout = 500 * time.Millisecond
 
 // incomingStream is the RTP state of one media SSRC of a sender.
 type incomingStream struct {
@@ -47,8 +51,9 @@ type videoStream struct {
 	layer       int
 	payloadType uint8
 	codec       codec
-	assembler   assembler
-	holdTimer   *eventloop.Timer
+	// assemblers has one entry for each spatial layer seen, so that a loss in one does not hold up another.
+	assemblers []assembler
+	holdTimer  *eventloop.Timer
 	// fec exists once the sender has sent a repair packet.
 	fec *fec.Decoder
 	// info is scratch space for handleMedia.
@@ -59,7 +64,7 @@ func newVideoStream(sender *uplink, source *track, layer int, ssrc uint32) *vide
 	engine := sender.participant.engine
 	stream := &videoStream{
 		incomingStream: newIncomingStream(sender, ssrc, profile.VideoClockRate, time.Second),
-		sender:         sender, track: source, layer: layer, assembler: assembler{pool: &engine.pool},
+		sender:         sender, track: source, layer: layer, assemblers: []assembler{{pool: &engine.pool}},
 	}
 	stream.holdTimer = engine.loop.NewTimer(stream.releaseFrames)
 	return stream
@@ -67,7 +72,13 @@ func newVideoStream(sender *uplink, source *track, layer int, ssrc uint32) *vide
 
 func (s *videoStream) close() {
 	s.holdTimer.Stop()
-	s.assembler.discardFrames(len(s.assembler.pending))
+	s.discardFrames()
+}
+
+func (s *videoStream) discardFrames() {
+	for index := range s.assemblers {
+		s.assemblers[index].discardFrames(len(s.assemblers[index].pending))
+	}
 }
 
 // handlePacket takes a packet of the stream. data is the packet as it arrived,
@@ -105,64 +116,98 @@ func (s *videoStream) handlePacket(now eventloop.Time, packet *rtppacket.Packet,
 
 func (s *videoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) error {
 	sequence := s.sequences.UnwrapSequence(packet.Sequence)
-	if s.missing.HandlePacket(now, sequence) == nack.AfterGap {
+	outcome := s.missing.HandlePacket(now, sequence)
+	if outcome == nack.AfterGap {
 		s.sender.hasNewLoss = true
 	}
-	if len(packet.Payload) == 0 {
-		s.assembler.addEmptyPacket(sequence)
-		s.releaseFrames()
-		return nil
-	}
-	if packet.PayloadType != s.payloadType || s.codec == nil {
-		replacement := newCodec(packet.PayloadType)
-		if replacement == nil {
-			return errUnknownPayloadType
-		}
-		s.assembler.discardFrames(len(s.assembler.pending))
-		s.codec, s.payloadType = replacement, packet.PayloadType
-	}
-	s.info = packetInfo{frameInfo: frameInfo{layer: s.layer}}
-	data, err := s.codec.parsePacket(packet, &s.info)
-	if err != nil || sequence <= s.assembler.committedSequence {
+	data, err := s.parsePayload(packet, sequence)
+	if err != nil {
 		return err
 	}
-	timestamp := s.clock.handlePacket(s.sender.getSendTime(now), packet.Timestamp)
-	s.track.handlePacket(now, s, &s.info)
-	if s.assembler.addPacket(now, sequence, timestamp, &s.info, data) {
+	// A late packet can close a gap in any layer.
+	canRelease := outcome != nack.InOrder || len(data) == 0
+	for index := range s.assemblers {
+		assembler := &s.assemblers[index]
+		if len(data) == 0 || index != s.info.spatial {
+			assembler.addEmptyPacket(sequence)
+		} else if sequence > assembler.committedSequence {
+			timestamp := s.clock.handlePacket(s.sender.getSendTime(now), packet.Timestamp)
+			s.track.handlePacket(now, s, &s.info)
+			canRelease = assembler.addPacket(now, sequence, timestamp, &s.info, data) || canRelease
+		}
+	}
+	if canRelease {
 		s.releaseFrames()
 	}
 	return nil
 }
 
-// releaseFrames passes on each frame whose references have been passed on. It
+// parsePayload fills s.info and returns the packet's part of a frame, if any. The newest packet selects the codec.
+func (s *videoStream) parsePayload(packet *rtppacket.Packet, sequence int64) ([]byte, error) {
+	if len(packet.Payload) == 0 {
+		return nil, nil
+	}
+	pool := s.assemblers[0].pool
+	if packet.PayloadType != s.payloadType || s.codec == nil {
+		kind, isVideo := videocodec.ParsePayloadType(packet.PayloadType)
+		if !isVideo {
+			return nil, errUnknownPayloadType
+		}
+		if s.codec != nil && sequence < s.sequences.GetHighest() {
+			return nil, nil
+		}
+		s.discardFrames()
+		s.codec, s.payloadType, s.assemblers = newCodec(kind, pool), packet.PayloadType, s.assemblers[:1]
+	}
+	s.info = packetInfo{frameInfo: frameInfo{layer: s.layer}, dependencyDescriptor: packet.DependencyDescriptor}
+	data, err := s.codec.parsePacket(packet, &s.info)
+	for err == nil && len(data) > 0 && len(s.assemblers) <= s.info.spatial {
+		s.assemblers = append(s.assemblers, assembler{pool: pool})
+	}
+	return data, err
+}
+
+// releaseFrames releases the frames of each layer, lowest first, and stops
+// requesting the packets that no layer waits for.
+func (s *videoStream) releaseFrames() {
+	now := s.sender.participant.engine.loop.Now()
+	committedSequence := s.sequences.GetHighest()
+	for index := range s.assemblers {
+		assembler := &s.assemblers[index]
+		s.releaseLayer(now, assembler)
+		if index == 0 || now.Sub(assembler.packetTime) < layerTimeout {
+			committedSequence = min(committedSequence, assembler.committedSequence)
+		}
+	}
+	s.missing.DiscardBelow(committedSequence + 1)
+}
+
+// releaseLayer passes on each frame whose references have been passed on. It
 // waits for a missing frame while later ones depend on it, and otherwise for
 // maxHoldTime, after which it skips that frame for good.
-func (s *videoStream) releaseFrames() {
-	engine := s.sender.participant.engine
-	now := engine.loop.Now()
-	for index := 0; index < len(s.assembler.pending); index++ {
-		candidate := s.assembler.pending[index]
+func (s *videoStream) releaseLayer(now eventloop.Time, assembler *assembler) {
+	for index := 0; index < len(assembler.pending); index++ {
+		candidate := assembler.pending[index]
 		if candidate.completionTime == 0 {
 			continue
 		}
-		result := s.codec.resolveFrame(candidate.frame, s.assembler.isContiguous(candidate))
+		result := s.codec.resolveFrame(candidate.frame, assembler.isContiguous(candidate))
 		if !result.isNext && !result.isDecodable {
 			continue
 		}
 		if deadline := candidate.completionTime.Add(maxHoldTime); !result.isNext && !candidate.frame.isKey && now < deadline {
-			s.holdTimer.SetAt(deadline)
+			s.holdTimer.SetNoLaterThan(deadline)
 			return
 		}
-		f := s.assembler.takeFrame(index)
+		f := assembler.takeFrame(index)
 		index = -1
-		s.missing.DiscardBelow(s.assembler.committedSequence + 1)
 		if !result.isDecodable {
 			s.codec.commitFrame(f, result)
 			s.track.handleUndecodableFrame(now, f)
-			engine.pool.putFrame(f)
+			assembler.pool.putFrame(f)
 			continue
 		}
-		f.id, f.stream = s.track.issueFrameID(), s
+		f.id, f.stream, f.codec = s.track.issueFrameID(), s, s.codec
 		f.captureTime = min(max(s.clock.getCaptureTime(f.timestamp), now.Add(-2*time.Second)), now)
 		s.codec.commitFrame(f, result)
 		s.track.handleFrame(now, f)

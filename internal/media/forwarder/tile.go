@@ -104,7 +104,7 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 // replayChain starts the lowest layer from the cache, if the link can carry the chain promptly.
 func (t *tile) replayChain(now eventloop.Time) {
 	cache, link := &t.track.cache, &t.view.participant.downlink
-	if len(cache.chain) == 0 || t.track.layers[0].isBroken || !t.track.layers[0].isAvailable ||
+	if len(cache.chain) == 0 || !t.canDecode(cache.chain[0]) || t.track.layers[0].isBroken || !t.track.layers[0].isAvailable ||
 		link.pacer.GetBacklog(now)+link.estimate.GetDuration(t.view.getQueuedBytes()+cache.chainBytes) > maxReplayTime {
 		return
 	}
@@ -129,8 +129,14 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 	}
 }
 
+func (t *tile) canDecode(f *frame) bool {
+	return f.codec.isSupported(t.view.participant.config.Capabilities)
+}
+
 func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 	switch {
+	case f.isKey && !t.canDecode(f):
+		return
 	case f.isKey && (f.layer == t.target.Layer || f.layer < t.target.Layer && (f.layer >= t.layer || t.hasPictureLoss)):
 		t.switchLayer(now, f.layer)
 	case f.layer != t.layer || f.temporal > t.target.Temporal && t.layer >= t.target.Layer || f.temporal > 0 && t.layer > t.target.Layer:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	videocodec "github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/media/twcc"
@@ -111,7 +112,7 @@ func (u *uplink) dispatchPacket(now eventloop.Time, bound *binding, packet *rtpp
 	if stream == nil || !packet.UnwrapRTX() {
 		return nil
 	}
-	packet.PayloadType = getRepairedPayloadType(packet.PayloadType)
+	packet.PayloadType = videocodec.GetOriginalPayloadType(packet.PayloadType)
 	return stream.handlePacket(now, packet, nil)
 }
 
@@ -134,8 +135,7 @@ func (u *uplink) learnBinding(header *rtppacket.Header) *binding {
 		if !header.HasExtension(profile.ExtensionMID) || header.MID != profile.CameraIndex && header.MID != profile.ScreenIndex {
 			return nil
 		}
-		repaired := getRepairedPayloadType(header.PayloadType)
-		stream.IsRTX = repaired == profile.PayloadTypeVideoRED || newCodec(repaired) != nil
+		stream.IsRTX = isRTXPayloadType(header.PayloadType)
 		if header.HasExtension(profile.ExtensionRepairedRID) {
 			stream.Layer = int(header.RepairedRID)
 		} else if header.HasExtension(profile.ExtensionRID) {

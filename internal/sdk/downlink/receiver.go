@@ -81,6 +81,15 @@ func (r *Receiver) SetEpoch(epoch profile.Epoch) {
 	clear(r.audioSlots[:])
 }
 
+// RequestKeyframes sends a PLI for each video slot that has received a packet lately, as after a decoder error.
+func (r *Receiver) RequestKeyframes() {
+	for _, slot := range r.videoSlots {
+		if slot != nil && r.loop.Now().Sub(slot.lastPacketTime) < inactivityTimeout {
+			slot.requestKeyframe()
+		}
+	}
+}
+
 // findSlot returns the slot that ssrc belongs to, creating it if needed. At most one result is not nil.
 func (r *Receiver) findSlot(ssrc uint32) (audio *audioSlot, video *videoSlot) {
 	switch epoch, kind, index := profile.ParseSSRC(ssrc); {
