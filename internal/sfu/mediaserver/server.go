@@ -26,7 +26,7 @@ import (
 const (
 	// tick is the least time between a worker's passes. A longer one saves
 	// wake-ups and system calls, and adds half of itself to the mean delay.
-	tick = time.Millisecond
+	tick = 2 * time.Millisecond
 	// DefaultBufferSize holds the keyframes of about 30 senders at once.
 	DefaultBufferSize = 4 << 20
 )
@@ -138,12 +138,12 @@ func (s *Server) Run(ctx context.Context) {
 	// The sockets must outlive the goroutine that steers them.
 	shardContext, stopShards := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
+	var runners []*udp.Runner
 	for _, h := range s.shards {
-		group.Go(func() {
-			h.runner.Run(shardContext)
-			h.worker.Close()
-		})
+		runners = append(runners, h.runner)
+		defer h.worker.Close()
 	}
+	group.Go(func() { udp.RunGroup(shardContext, runners) })
 	s.startStreams(ctx, &group)
 	s.steerUntilDone(ctx)
 	stopShards()

@@ -13,6 +13,7 @@ func BenchmarkSend(b *testing.B) {
 	for _, segmentCount := range []int{1, 2, 4, 8} {
 		b.Run(fmt.Sprint("segments=", segmentCount), func(b *testing.B) {
 			runner := newTestRunner(b)
+			runner.batches = new(batches)
 			defer runner.close()
 			var sockets [1 + receiverCount]*Socket
 			for i := range sockets {
@@ -24,10 +25,10 @@ func BenchmarkSend(b *testing.B) {
 				for i := range receiverCount * segmentCount {
 					sockets[0].Send(sockets[1+i/segmentCount].GetAddress(), packet)
 				}
-				runner.queue.flush()
+				runner.batches.queue.flush()
 				b.StopTimer()
 				for _, receiver := range sockets[1:] {
-					runner.receiver.receiveBatch(receiver)
+					runner.batches.receiver.receiveBatch(receiver)
 				}
 				b.StartTimer()
 			}

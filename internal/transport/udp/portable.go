@@ -4,7 +4,7 @@ package udp
 
 import (
 	"net/netip"
-	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,37 +12,12 @@ import (
 // receiveBatchSize is how many datagrams share one reading of the clock.
 const receiveBatchSize = 64
 
-type poller struct {
-	descriptors []unix.PollFd
-	ready       []int
-}
+func sleepWithoutScheduler(duration time.Duration) { time.Sleep(duration) }
 
-func (p *poller) open() error { return nil }
-func (p *poller) close()      { p.descriptors = nil }
+func pollWithoutBlocking(descriptors []unix.PollFd) { pollBlocking(descriptors, 0) }
 
-func (p *poller) add(descriptor int) error {
-	p.descriptors = append(p.descriptors, unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN})
-	return nil
-}
-
-func (p *poller) remove(descriptor int) {
-	p.descriptors = slices.DeleteFunc(p.descriptors, func(entry unix.PollFd) bool { return int(entry.Fd) == descriptor })
-}
-
-func (p *poller) wait(timeoutMillis int) []int {
-	for {
-		if _, err := unix.Poll(p.descriptors, timeoutMillis); err != unix.EINTR {
-			break
-		}
-		timeoutMillis = 0
-	}
-	p.ready = p.ready[:0]
-	for _, entry := range p.descriptors {
-		if entry.Revents != 0 {
-			p.ready = append(p.ready, int(entry.Fd))
-		}
-	}
-	return p.ready
+func waitUntilReadable(descriptors []unix.PollFd, timeout time.Duration) {
+	pollBlocking(descriptors, timeout)
 }
 
 type receiver struct{ buffer [MaxDatagramSize]byte }
@@ -69,7 +44,7 @@ func (*sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byte)
 
 func (*sendQueue) flush() {}
 
-func (*Socket) enableOffloads() error       { return nil }
+func (*Socket) enableOffloads()             {}
 func (*Socket) getReceiveDropCount() uint64 { return 0 }
 
 // SetSteering has no effect on this system: any of the sockets may receive any datagram.

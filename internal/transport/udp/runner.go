@@ -1,14 +1,13 @@
-// Package udp drives an event loop and its UDP sockets on one goroutine, with
-// batched system calls. On Linux it uses epoll, recvmmsg, sendmmsg and
-// segmentation offload; on other Unix systems, or with the build tag
-// portableudp, it uses poll and one call per datagram.
+// Package udp drives event loops and their UDP sockets with few wake-ups and
+// batched system calls. On Linux it uses recvmmsg, sendmmsg and segmentation
+// offload; on other Unix systems, or with the build tag portableudp, it makes
+// one call per datagram.
 package udp
 
 import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,8 +15,13 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// maxBatchesPerPass bounds how long one socket's backlog delays timers and sends.
-const maxBatchesPerPass = 16
+const (
+	// maxBatchesPerPass bounds how long one socket's backlog delays timers and sends.
+	maxBatchesPerPass = 16
+	// loadWindow is the time constant of a Runner's load. A shorter one adds a
+	// thread sooner, and mistakes more bursts for lasting load.
+	loadWindow = 40 * time.Millisecond
+)
 
 // Runner drives a Loop and any number of sockets in real time. Post is safe
 // for concurrent use. Everything else, sockets included, may be used before
@@ -25,26 +29,35 @@ const maxBatchesPerPass = 16
 type Runner struct {
 	Loop *eventloop.Loop
 
-	tick     time.Duration
-	poller   poller
-	sockets  map[int]*Socket
-	receiver receiver
-	queue    sendQueue
+	tick    time.Duration
+	sockets []*Socket
+	// running holds the posted functions of the current pass.
+	running  []func()
+	batches  *batches
 	busyTime time.Duration
+	// load is the recent share of time spent in passes, as of loadTime.
+	load     float64
+	loadTime eventloop.Time
 
 	mutex     sync.Mutex
 	posted    []func()
+	isWaiting bool
 	isClosed  bool
-	isWaiting atomic.Bool
-	// A byte in the pipe interrupts the poller.
+	// A byte in the pipe ends an idle wait.
 	wakeReader, wakeWriter int
 }
 
-// NewRunner returns a Runner that starts its passes at least tick apart. A
-// longer tick gives larger batches and fewer wake-ups, and delays a packet by
-// up to that long. The caller must call Run, which frees the Runner.
+// batches are the buffers of one thread, which its Runners use in turn.
+type batches struct {
+	receiver receiver
+	queue    sendQueue
+}
+
+// NewRunner returns a Runner that, under steady traffic, makes one pass per
+// tick. A longer tick gives larger batches and fewer wake-ups, and delays a
+// packet by up to that long. With tick 0 every event is handled at once. The
+// caller must call Run or RunGroup, which free the Runner.
 func NewRunner(tick time.Duration) (*Runner, error) {
-	r := &Runner{Loop: eventloop.New(eventloop.ReadClock()), tick: tick, sockets: map[int]*Socket{}}
 	pipe, err := openDescriptors(func() ([]int, error) {
 		pipe := make([]int, 2)
 		return pipe, unix.Pipe(pipe)
@@ -52,15 +65,7 @@ func NewRunner(tick time.Duration) (*Runner, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create wake-up pipe: %w", err)
 	}
-	r.wakeReader, r.wakeWriter = pipe[0], pipe[1]
-	if err = r.poller.open(); err == nil {
-		err = r.poller.add(r.wakeReader)
-	}
-	if err != nil {
-		r.closePipe()
-		return nil, fmt.Errorf("create poller: %w", err)
-	}
-	return r, nil
+	return &Runner{Loop: eventloop.New(eventloop.ReadClock()), tick: tick, wakeReader: pipe[0], wakeWriter: pipe[1]}, nil
 }
 
 // Post queues callback to run on the loop, in posting order. It never blocks.
@@ -72,83 +77,79 @@ func (r *Runner) Post(callback func()) {
 		return
 	}
 	r.posted = append(r.posted, callback)
-	if r.isWaiting.Swap(false) {
-		_, _ = unix.Write(r.wakeWriter, []byte{0}) // A full pipe wakes the poller as well.
+	if r.isWaiting {
+		r.isWaiting = false
+		_, _ = unix.Write(r.wakeWriter, []byte{0}) // The pipe holds at most this byte.
 	}
 }
 
-// GetBusyTime returns the time that Run has spent not waiting.
+// GetBusyTime returns the time that the Runner has spent in passes.
 func (r *Runner) GetBusyTime() time.Duration { return r.busyTime }
 
 // Run handles datagrams, posted functions and timers, in that order, until ctx
 // ends. It then closes the sockets.
-func (r *Runner) Run(ctx context.Context) {
-	defer r.close()
-	defer context.AfterFunc(ctx, func() { r.Post(func() {}) })()
-	var batch []func()
-	for ctx.Err() == nil {
-		r.queue.flush()
-		ready := r.waitForInput()
-		start := eventloop.ReadClock()
-		r.Loop.SetNow(start)
-		for _, descriptor := range ready {
-			r.drainDescriptor(descriptor)
-		}
-		r.mutex.Lock()
-		batch, r.posted = r.posted, batch[:0]
-		r.mutex.Unlock()
-		for _, callback := range batch {
-			callback()
-		}
-		clear(batch)
-		r.Loop.RunDue(eventloop.ReadClock())
-		r.queue.flush()
-		passTime := eventloop.ReadClock().Sub(start)
-		r.busyTime += passTime
-		time.Sleep(r.tick - passTime)
-	}
-}
+func (r *Runner) Run(ctx context.Context) { RunGroup(ctx, []*Runner{r}) }
 
-func (r *Runner) waitForInput() []int {
-	const maxWait = time.Minute
-	timeout := min(max(r.Loop.GetDeadline().Sub(eventloop.ReadClock()), 0), maxWait)
+// runPass handles whatever is ready, and reports whether there was anything.
+func (r *Runner) runPass(start eventloop.Time, readable []*Socket) (didWork bool) {
 	r.mutex.Lock()
-	if len(r.posted) > 0 {
-		timeout = 0
-	}
-	r.isWaiting.Store(timeout > 0)
+	r.running, r.posted = r.posted, r.running[:0]
 	r.mutex.Unlock()
-	defer r.isWaiting.Store(false)
-	return r.poller.wait(int((timeout + time.Millisecond - 1) / time.Millisecond))
+	if len(readable) == 0 && len(r.running) == 0 && r.Loop.GetDeadline() > start {
+		r.addBusyTime(start, 0)
+		return false
+	}
+	r.Loop.SetNow(start)
+	for _, socket := range readable {
+		for i := 0; i < maxBatchesPerPass && !socket.isClosed && r.batches.receiver.receiveBatch(socket); i++ {
+			r.Loop.SetNow(eventloop.ReadClock())
+		}
+	}
+	for _, callback := range r.running {
+		callback()
+	}
+	clear(r.running)
+	r.Loop.RunDue(eventloop.ReadClock())
+	r.batches.queue.flush()
+	end := eventloop.ReadClock()
+	r.addBusyTime(end, end.Sub(start))
+	return true
 }
 
-func (r *Runner) drainDescriptor(descriptor int) {
-	if descriptor == r.wakeReader {
-		var discarded [16]byte
-		_, _ = unix.Read(descriptor, discarded[:]) // Any remainder causes one more pass.
-		return
+func (r *Runner) addBusyTime(now eventloop.Time, busyTime time.Duration) {
+	elapsed := now.Sub(r.loadTime)
+	r.load = (r.load*float64(loadWindow) + float64(busyTime)) / float64(loadWindow+elapsed)
+	r.loadTime = now
+	r.busyTime += busyTime
+}
+
+// startWait makes Post write to the pipe, and returns when the next pass is due.
+func (r *Runner) startWait() eventloop.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isWaiting = true
+	if len(r.posted) > 0 {
+		return 0
 	}
-	socket := r.sockets[descriptor]
-	for i := 0; socket != nil && !socket.isClosed && i < maxBatchesPerPass; i++ {
-		if hasMore := r.receiver.receiveBatch(socket); !hasMore {
-			return
-		}
-		r.Loop.SetNow(eventloop.ReadClock())
+	return r.Loop.GetDeadline()
+}
+
+func (r *Runner) finishWait() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isWaiting {
+		_, _ = unix.Read(r.wakeReader, []byte{0}) // Post has written the byte.
 	}
+	r.isWaiting = false
 }
 
 func (r *Runner) close() {
-	for _, socket := range r.sockets {
-		socket.Close()
+	for len(r.sockets) > 0 {
+		r.sockets[0].Close()
 	}
-	r.poller.close()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed, r.posted = true, nil
-	r.closePipe()
-}
-
-func (r *Runner) closePipe() {
 	_ = unix.Close(r.wakeReader)
 	_ = unix.Close(r.wakeWriter)
 }

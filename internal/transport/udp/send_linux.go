@@ -51,10 +51,9 @@ type sendQueue struct {
 	data         [queueSize]byte
 }
 
-func (s *Socket) enableOffloads() error {
+func (s *Socket) enableOffloads() {
 	_, err := unix.GetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.canSegment = err == nil
-	return nil
 }
 
 func (q *sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byte) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -75,7 +76,7 @@ func (r *Runner) listen(config Config, handler Handler, isShared bool) (*Socket,
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP address %s: %w", config.Address, err)
 	}
-	r.sockets[s.descriptor] = s
+	r.sockets = append(r.sockets, s)
 	return s, nil
 }
 
@@ -121,10 +122,8 @@ func (s *Socket) bind(isShared bool) error {
 		return err
 	}
 	s.config.Address = convertFromSockaddr(bound)
-	if err := s.enableOffloads(); err != nil {
-		return err
-	}
-	return s.runner.poller.add(s.descriptor)
+	s.enableOffloads()
+	return nil
 }
 
 func (s *Socket) isIPv6() bool { return !s.config.Address.Addr().Unmap().Is4() }
@@ -167,9 +166,11 @@ func (s *Socket) GetDropCount() uint64 { return s.getReceiveDropCount() + s.send
 func (s *Socket) Send(destination netip.AddrPort, packet []byte) {
 	if s.isClosed || len(packet) > MaxDatagramSize || !s.isIPv6() && !destination.Addr().Unmap().Is4() {
 		s.sendDropCount++
-		return
+	} else if batches := s.runner.batches; batches != nil {
+		batches.queue.add(s, destination, packet)
+	} else {
+		s.sendUnbatched(destination, packet)
 	}
-	s.runner.queue.add(s, destination, packet)
 }
 
 func (s *Socket) sendUnbatched(destination netip.AddrPort, packet []byte) {
@@ -183,9 +184,10 @@ func (s *Socket) Close() {
 	if s.isClosed {
 		return
 	}
-	s.runner.queue.flush()
+	if batches := s.runner.batches; batches != nil {
+		batches.queue.flush()
+	}
 	s.isClosed = true
-	delete(s.runner.sockets, s.descriptor)
-	s.runner.poller.remove(s.descriptor)
+	s.runner.sockets = slices.DeleteFunc(s.runner.sockets, func(other *Socket) bool { return other == s })
 	_ = unix.Close(s.descriptor)
 }
