@@ -18,7 +18,7 @@ func TestEtcdAgreesWithMemoryStore(t *testing.T) {
 	client, err := startCluster(t, devcluster.Options{StoreCount: 1}).OpenStore()
 	requireNoError(t, err)
 	defer client.Close()
-	model, random := memstore.NewDatabase(), rand.New(rand.NewPCG(1, 2))
+	model, random := memstore.New(), rand.New(rand.NewPCG(1, 2))
 	revisions := map[string]int64{}
 	drawOperations := func() (operations []store.Operation) {
 		for _, group := range random.Perm(3)[:1+random.IntN(3)] {
