@@ -1,35 +1,151 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+	"os"
+
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/load"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
+
+// reportOptions are the options that load and merge share.
+type reportOptions struct {
+	*harness.Options
+	faultTimes []string
+	faults     []load.ExternalFault
+}
+
+func addReportOptions(flags *pflag.FlagSet) *reportOptions {
+	options := &reportOptions{Options: harness.AddOptions(flags)}
+	flags.StringSliceVar(&options.faultTimes, "fault-at", nil,
+		"approximate `time` at which you failed a node of the existing cluster: 40s, RFC 3339 or Unix seconds")
+	return options
+}
+
+func (o *reportOptions) loadPlan(path string) (*scenario.Plan, error) {
+	for _, text := range o.faultTimes {
+		fault, err := load.ParseExternalFault(text)
+		if err != nil {
+			return nil, fmt.Errorf("--fault-at: %w", err)
+		}
+		o.faults = append(o.faults, fault)
+	}
+	return o.LoadPlan(path)
+}
+
+func (o *reportOptions) writeReport(command *cobra.Command, plan *scenario.Plan, result *load.Result) error {
+	for _, index := range result.AddExternalFaults(o.faults) {
+		command.PrintErrf("warning: no node stopped sending media near --fault-at %s\n", o.faultTimes[index])
+	}
+	return o.WriteReport(command.OutOrStdout(), result.BuildReport(plan))
+}
+
+type loadOptions struct {
+	*reportOptions
+	local       load.LocalOptions
+	remote      load.RemoteOptions
+	startTime   string
+	recordsPath string
+	secrets     *configSource
+}
 
 func newLoadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "load SCENARIO",
 		Short: "Run a scenario on real sockets and processes, and check the five promises",
-		Args:  cobra.ExactArgs(1),
+		Example: `  steadycall load scenarios/smoke.yaml
+  steadycall load scenarios/smoke.yaml --url https://meet.example.com --secrets.token-key-files token.key`,
+		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
-	options := harness.AddOptions(flags)
-	var local load.LocalOptions
-	flags.IntVar(&local.LoopCount, "loops", 0, "number of generator threads (default: by participant count)")
-	flags.IntVar(&local.Cluster.WorkerCount, "workers", 0, "media workers of each local forwarding node (default: the product's)")
-	flags.StringVar(&local.Cluster.LogDirectory, "log-directory", "", "keep the logs of the local cluster in this `directory`")
-	flags.StringToStringVar(&local.Cluster.Settings, "set", nil, "configuration `key=value` for every process of the local cluster")
+	options := &loadOptions{reportOptions: addReportOptions(flags), secrets: addConfigFlags(command, "secrets.token_key_files")}
+	flags.UintVar(&options.local.LoopCount, "loops", 0, "number of generator threads (default: by participant count)")
+	flags.IntVar(&options.local.Cluster.WorkerCount, "workers", 0, "media workers of each local forwarding node (default: the product's)")
+	flags.StringVar(&options.local.Cluster.LogDirectory, "log-directory", "", "keep the logs of the local cluster in this `directory`")
+	flags.StringToStringVar(&options.local.Cluster.Settings, "set", nil, "configuration `key=value` for every process of the local cluster")
+	flags.StringSliceVar(&options.remote.URLs, "url", nil, "drive the existing cluster with these gateways; needs its token key")
+	flags.Var(&options.remote.Shard, "shard", "run only this part of the rooms")
+	flags.StringVar(&options.startTime, "start-at", "", "start at this `time`: RFC 3339 or Unix seconds")
+	flags.StringVar(&options.recordsPath, "records", "", "write the records to this `file`, for the merge command")
+	for _, localFlag := range []string{"workers", "log-directory", "set", "sfu-nodes"} {
+		command.MarkFlagsMutuallyExclusive("url", localFlag)
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		plan, err := options.LoadPlan(arguments[0])
+		plan, err := options.loadPlan(arguments[0])
 		if err != nil {
 			return err
 		}
-		result, err := load.RunLocal(command.Context(), plan, local)
+		run := options.runLocal
+		if flags.Changed("url") {
+			run = options.runRemote
+		}
+		result, err := run(command, plan)
 		if err != nil {
 			return err
 		}
-		return options.WriteReport(command.OutOrStdout(), result.BuildReport(plan))
+		return options.writeReport(command, plan, result)
+	}
+	return command
+}
+
+func (o *loadOptions) runLocal(command *cobra.Command, plan *scenario.Plan) (*load.Result, error) {
+	for _, remoteFlag := range []string{"shard", "start-at", "records", "fault-at"} {
+		if command.Flags().Changed(remoteFlag) {
+			return nil, fmt.Errorf("--%s needs --url", remoteFlag)
+		}
+	}
+	return load.RunLocal(command.Context(), plan, o.local)
+}
+
+func (o *loadOptions) runRemote(command *cobra.Command, plan *scenario.Plan) (result *load.Result, err error) {
+	o.remote.LoopCount = o.local.LoopCount
+	if o.remote.Keyring, err = o.secrets.loadKeyring(); err != nil {
+		return nil, err
+	}
+	if o.startTime != "" {
+		if o.remote.StartTime, err = load.ParseTime(o.startTime); err != nil {
+			return nil, fmt.Errorf("--start-at: %w", err)
+		}
+	}
+	if len(plan.Faults) > 0 {
+		command.PrintErrln("warning: the scenario's server faults are not injected into an existing cluster; inject them yourself and pass --fault-at")
+	}
+	if o.recordsPath == "" {
+		return load.RunRemote(command.Context(), plan, o.remote)
+	}
+	records, err := os.Create(o.recordsPath)
+	if err != nil {
+		return nil, err
+	}
+	if result, err = load.RunRemote(command.Context(), plan, o.remote); err == nil {
+		err = result.Encode(records)
+	}
+	return result, errors.Join(err, records.Close())
+}
+
+func newMergeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "merge SCENARIO RECORDS...",
+		Short:   "Merge the records of load shards into one report, and check the five promises",
+		Example: "  steadycall merge scenarios/full-peak.yaml shard-*.records --fault-at 140s --report report.json",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	options := addReportOptions(command.Flags())
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		plan, err := options.loadPlan(arguments[0])
+		if err != nil {
+			return err
+		}
+		result, err := load.MergeFiles(plan, arguments[1:])
+		if err != nil {
+			return err
+		}
+		return options.writeReport(command, plan, result)
 	}
 	return command
 }

@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newKeygenCommand(),
 		newConfigCommand(),
 		newLoadCommand(),
+		newMergeCommand(),
 		newSimCommand(),
 		newSearchCommand(),
 	)

@@ -32,8 +32,10 @@ type requests struct {
 	subscription   *protocol.Subscription
 	updateSequence uint32
 	pendingUpdate  *protocol.Update
-	dataSequence   uint32
-	pendingData    []*protocol.Data
+	// acknowledgedVersion separates the client's own updates from later ones by the server.
+	acknowledgedVersion uint64
+	dataSequence        uint32
+	pendingData         []*protocol.Data
 	// lastDataSequences discards what a sender repeats to a new owner.
 	lastDataSequences map[protocol.MemberID]uint32
 	lastDataIndex     uint64
@@ -153,7 +155,7 @@ func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
 
 func (c *Client) handleAck(ack protocol.Ack) {
 	if pending := c.requests.pendingUpdate; pending != nil && ack.UpdateSequence >= pending.Sequence {
-		c.requests.pendingUpdate = nil
+		c.requests.pendingUpdate, c.requests.acknowledgedVersion = nil, ack.RosterVersion
 	}
 	c.emit(Acknowledged{Ack: ack})
 	if ack.HasLeft {

@@ -56,7 +56,8 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 			return
 		}
 		c.roster.apply(change)
-		if change.Kind == protocol.ChangeUpdate && change.Member.ID == c.memberID && c.requests.pendingUpdate == nil {
+		if change.Kind == protocol.ChangeUpdate && change.Member.ID == c.memberID &&
+			c.requests.pendingUpdate == nil && change.Version > c.requests.acknowledgedVersion {
 			c.obeyMute(change.Member.Publishing)
 		}
 		c.emit(RosterChanged{Change: change})

@@ -42,6 +42,8 @@ type generatorConfig struct {
 	localAddress netip.Addr
 	network      *serverNetwork
 	loopCount    int
+	// recordsSilences is for faults that the generator does not inject itself.
+	recordsSilences bool
 }
 
 // generator runs the participants of a shard on real sockets.
@@ -61,6 +63,8 @@ type generatorLoop struct {
 	lag    lagMonitor
 	hosts  []*host
 
+	start           eventloop.Time
+	activity        activity
 	receivedPackets int
 	// dialError is the latest failure of a signalling connection.
 	dialError error
@@ -97,7 +101,7 @@ func startGenerator(config generatorConfig) (*generator, error) {
 			g.close()
 			return nil, err
 		}
-		g.loops = append(g.loops, &generatorLoop{runner: runner, crypto: dtls.NewSuite(certificate, runner.Post)})
+		g.loops = append(g.loops, &generatorLoop{runner: runner, crypto: dtls.NewSuite(certificate, runner.Post), activity: activity{}})
 		g.running.Go(func() { runner.Run(ctx) })
 	}
 	for index, member := range members {
@@ -145,6 +149,7 @@ func (g *generator) schedule(start eventloop.Time) error {
 				URLs: g.config.signallingURLs, FirstIndex: h.member.Index, Post: h.loop.runner.Post, HTTPClient: g.httpClient,
 				HandleError: func(err error) { h.loop.dialError = err },
 			}
+			h.loop.start = start
 			h.participant, err = harness.NewParticipant(harness.ParticipantConfig{
 				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: dialer, Socket: h, Crypto: h.loop.crypto},
 				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool,
@@ -165,6 +170,7 @@ func (g *generator) finish() ([]*checker.Record, error) {
 	var records []*checker.Record
 	err := g.runOnHosts(func(h *host) error {
 		record := h.participant.Finish()
+		h.participant = nil
 		mutex.Lock()
 		defer mutex.Unlock()
 		records = append(records, record)
@@ -206,14 +212,19 @@ func (h *host) openSocket() error {
 }
 
 func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
+	if h.participant == nil {
+		return
+	}
+	now := h.loop.runner.Loop.Now()
 	h.loop.receivedPackets++
-	node := h.config.network.nodes[source]
-	switch {
-	case h.participant == nil:
+	if h.config.recordsSilences && secure.ClassifyPacket(payload) >= secure.PacketRTP {
+		h.loop.activity.markBin(source, int(now.Sub(h.loop.start)/activityBin), int(h.config.plan.Duration/activityBin))
+	}
+	switch node := h.config.network.nodes[source]; {
 	case node == nil:
 		h.participant.HandleDatagram(source, payload)
 	case !node.outbound.isBlocked.Load():
-		delay, isDropped := node.egress.admitPacket(h.loop.runner.Loop.Now(), netem.GetIPPacketSize(source, len(payload)))
+		delay, isDropped := node.egress.admitPacket(now, netem.GetIPPacketSize(source, len(payload)))
 		h.participant.HandleEgressDatagram(source, payload, delay, isDropped)
 	}
 }

@@ -34,6 +34,9 @@ type Result struct {
 	Lag          Lag
 	// Cost is nil for an existing cluster.
 	Cost *report.Cost
+	// PlanDigest and Parts are set for an existing cluster.
+	PlanDigest uint64
+	Parts      []Part
 }
 
 // BuildReport checks the promises and computes the figures.
@@ -47,7 +50,7 @@ type LocalOptions struct {
 	// Cluster's process counts, zones and limits come from the scenario.
 	Cluster devcluster.Options
 	// LoopCount is the number of the generator's threads; 0 derives it from the participant count.
-	LoopCount int
+	LoopCount uint
 }
 
 // RunLocal starts a cluster of child processes, runs the plan with its faults, and stops the cluster.
@@ -63,7 +66,7 @@ func RunLocal(ctx context.Context, plan *scenario.Plan, options LocalOptions) (r
 	}
 	generator, err := startGenerator(generatorConfig{
 		plan: plan, rooms: plan.Rooms, signallingURLs: urls, keyring: cluster.Keyring,
-		localAddress: netip.AddrFrom4([4]byte{127, 0, 0, 1}), network: &cluster.network, loopCount: options.LoopCount,
+		localAddress: netip.AddrFrom4([4]byte{127, 0, 0, 1}), network: &cluster.network, loopCount: int(options.LoopCount),
 	})
 	if err != nil {
 		return nil, err
