@@ -30,7 +30,7 @@ export async function launchChromium(scope, camera = SMALL_CAMERA) {
   writeSpeechFile(join(directory, 'speech.wav'));
   writeVideoFile(join(directory, 'camera.y4m'), camera);
   const browser = await puppeteer.launch({
-    executablePath: findExecutable('CHROMIUM', ['chromium', 'chromium-browser', 'google-chrome']),
+    executablePath: findExecutable('CHROMIUM_PATH', ['chromium', 'chromium-browser', 'google-chrome']),
     args: [
       '--use-fake-ui-for-media-stream',
       '--use-fake-device-for-media-stream',
@@ -50,7 +50,7 @@ export async function launchChromium(scope, camera = SMALL_CAMERA) {
 export async function launchFirefox(scope) {
   const browser = await puppeteer.launch({
     browser: 'firefox',
-    executablePath: findExecutable('FIREFOX', ['firefox-esr', 'firefox']),
+    executablePath: findExecutable('FIREFOX_PATH', ['firefox-esr', 'firefox']),
     extraPrefsFirefox: {
       'media.navigator.streams.fake': true,
       'media.navigator.permission.disabled': true,
