@@ -34,7 +34,6 @@ store:
   # This member's entry in endpoints.
   # advertise: 10.0.0.11:7870
   # monitoring_listen: 127.0.0.1:7879
-  # key_prefix: steadycall/
 
   # To use an external etcd cluster, list it in endpoints, set these, and run no store role.
   # external_ca_file: etcd/ca.crt

@@ -48,6 +48,8 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newKeygenCommand(),
 		newConfigCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newLoadCommand(),
 		newMergeCommand(),
 		newSimCommand(),

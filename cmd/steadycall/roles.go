@@ -14,7 +14,7 @@ import (
 
 func newRoleCommand(name config.Role, summary string, run func(context.Context, *role.Process) error) *cobra.Command {
 	command := &cobra.Command{Use: string(name), Short: summary, Args: cobra.NoArgs}
-	visiblePrefixes := []string{"node.", "log.", "secrets.", "store.endpoints", "store.key_prefix", "store.external_", string(name) + "."}
+	visiblePrefixes := []string{"node.", "log.", "secrets.", "store.endpoints", "store.external_", string(name) + "."}
 	if name == config.RoleSFU {
 		visiblePrefixes = append(visiblePrefixes, "webhook.")
 	}

@@ -22,8 +22,6 @@ const (
 // Roles lists every Role.
 var Roles = []Role{RoleStore, RoleGateway, RoleSFU}
 
-// DefaultKeyPrefix is the default of store.key_prefix.
-const DefaultKeyPrefix = "steadycall/"
 
 // Config is the configuration in effect. defineSettings documents its fields.
 type Config struct {
@@ -58,7 +56,6 @@ type Secrets struct {
 // Store configures the store role and its clients.
 type Store struct {
 	Endpoints        []string
-	KeyPrefix        string
 	ExternalCAFile   string
 	ExternalCertFile string
 	ExternalKeyFile  string
@@ -117,7 +114,6 @@ func (c *Config) defineSettings(settings *pflag.FlagSet) {
 	settings.StringSliceVar(&c.Secrets.TokenKeyFiles, "secrets.token_key_files", nil, "Token keys, one per file; a file's name without its extension is the key ID. The first signs, and all verify.")
 
 	settings.StringSliceVar(&c.Store.Endpoints, "store.endpoints", nil, "host:port of every store member. The list must be the same on all members.")
-	settings.StringVar(&c.Store.KeyPrefix, "store.key_prefix", DefaultKeyPrefix, "Prefix of every key in the store.")
 	settings.StringVar(&c.Store.ExternalCAFile, "store.external_ca_file", "", "CA of an external etcd cluster at store.endpoints. Empty for the store role's embedded etcd.")
 	settings.StringVar(&c.Store.ExternalCertFile, "store.external_cert_file", "", "Client certificate for the external etcd cluster.")
 	settings.StringVar(&c.Store.ExternalKeyFile, "store.external_key_file", "", "Private key of store.external_cert_file.")

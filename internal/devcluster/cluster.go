@@ -252,7 +252,6 @@ func (c *Cluster) OpenStore() (*etcdstore.Client, error) {
 	return etcdstore.Open(etcdstore.Config{
 		Endpoints: endpoints,
 		TLS:       identity.NewTLSConfig(),
-		KeyPrefix: cmp.Or(c.options.Settings["store.key_prefix"], config.DefaultKeyPrefix),
 		Post:      func(callback func()) { callback() },
 		Logger:    slog.New(slog.DiscardHandler),
 	})

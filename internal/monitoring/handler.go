@@ -53,6 +53,7 @@ func AddProbes(routes *http.ServeMux, source Source) {
 func NewHandler(source Source, keyring *protocol.Keyring) http.Handler {
 	routes := http.NewServeMux()
 	AddProbes(routes, source)
+	routes.Handle("GET /metrics", newMetricsHandler(source))
 	routes.Handle("GET /status", RequireAdminToken(keyring, source.handleStatus(func(writer http.ResponseWriter, status Status) {
 		WriteJSON(writer, http.StatusOK, status)
 	})))

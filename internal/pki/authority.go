@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/fileutil"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -95,7 +96,7 @@ func GenerateClusterSecrets(directory string) (config.Secrets, error) {
 func GenerateSecretFile(path string) error {
 	secret := make([]byte, protocol.MinSecretBytes)
 	_, _ = rand.Read(secret) // Documented never to fail.
-	return writeNewFile(path, []byte(hex.EncodeToString(secret)+"\n"), 0o600)
+	return fileutil.WriteNewFile(path, []byte(hex.EncodeToString(secret)+"\n"), 0o600)
 }
 
 // generateCertificate signs a new key with issuer, or with that key if issuer is nil.
@@ -117,7 +118,7 @@ func generateCertificate(template *x509.Certificate, issuer *tls.Certificate) (t
 }
 
 func writeCertificate(directory, name string, certificate tls.Certificate) error {
-	return writeNewFile(getCertificatePath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o644)
+	return fileutil.WriteNewFile(getCertificatePath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o644)
 }
 
 func writeKey(directory, name string, certificate tls.Certificate) error {
@@ -125,21 +126,9 @@ func writeKey(directory, name string, certificate tls.Certificate) error {
 	if err != nil {
 		return err
 	}
-	return writeNewFile(getKeyPath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
+	return fileutil.WriteNewFile(getKeyPath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
 }
 
 func getCertificatePath(directory, name string) string { return filepath.Join(directory, name+".crt") }
 
 func getKeyPath(directory, name string) string { return filepath.Join(directory, name+".key") }
-
-func writeNewFile(path string, content []byte, mode os.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Close())
-}

@@ -83,12 +83,22 @@ func (i *Identity) NewTLSConfig() *tls.Config {
 	}
 }
 
-// NewStoreClientTLSConfig returns the configuration of a connection to store.endpoints.
-func (i *Identity) NewStoreClientTLSConfig(store *config.Store) (*tls.Config, error) {
+// NewStoreTLSConfig returns the configuration of a connection to a store member.
+func (i *Identity) NewStoreTLSConfig() *tls.Config {
+	tlsConfig := i.NewTLSConfig()
+	tlsConfig.ServerName = GetRoleHostname(config.RoleStore)
+	return tlsConfig
+}
+
+// LoadStoreClientTLSConfig returns the configuration with which role connects to store.endpoints.
+func LoadStoreClientTLSConfig(settings *config.Config, role config.Role) (*tls.Config, error) {
+	store := &settings.Store
 	if store.ExternalCAFile == "" {
-		tlsConfig := i.NewTLSConfig()
-		tlsConfig.ServerName = GetRoleHostname(config.RoleStore)
-		return tlsConfig, nil
+		identity, err := LoadRoleIdentity(settings.Secrets.TLSDirectory, role)
+		if err != nil {
+			return nil, err
+		}
+		return identity.NewStoreTLSConfig(), nil
 	}
 	external, err := LoadIdentity(Files{CA: store.ExternalCAFile, Certificate: store.ExternalCertFile, Key: store.ExternalKeyFile})
 	if err != nil {

@@ -5,12 +5,15 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 
 	"github.com/curvato/steadycall/internal/cluster/mesh"
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/pki"
 )
 
 // Peer is the control loop of a gateway or forwarding node, with its links to the store and to other peers.
@@ -24,14 +27,13 @@ type Peer struct {
 	stopLoop context.CancelFunc
 }
 
-// OpenStore returns a client of store.endpoints whose callbacks go to post.
-func (p *Process) OpenStore(post func(callback func())) (*etcdstore.Client, error) {
-	settings := &p.Config.Store
-	tlsConfig, err := p.Identity.NewStoreClientTLSConfig(settings)
+// OpenStore returns role's client of store.endpoints, whose callbacks go to post.
+func OpenStore(settings *config.Config, role config.Role, post func(callback func()), logger *slog.Logger) (*etcdstore.Client, error) {
+	tlsConfig, err := pki.LoadStoreClientTLSConfig(settings, role)
 	if err != nil {
 		return nil, err
 	}
-	return etcdstore.Open(etcdstore.Config{Endpoints: settings.Endpoints, TLS: tlsConfig, KeyPrefix: settings.KeyPrefix, Post: post, Logger: p.Logger})
+	return etcdstore.Open(etcdstore.Config{Endpoints: settings.Store.Endpoints, TLS: tlsConfig, Post: post, Logger: logger})
 }
 
 // OpenPeer returns a Peer whose loop is not yet running.
@@ -41,7 +43,7 @@ func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, erro
 	if err != nil {
 		return nil, fmt.Errorf("%s.cluster_listen: %w", p.Role, err)
 	}
-	store, err := p.OpenStore(runner.Post)
+	store, err := OpenStore(p.Config, p.Role, runner.Post, p.Logger)
 	if err != nil {
 		return nil, errors.Join(err, network.Close())
 	}

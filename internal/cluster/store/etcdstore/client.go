@@ -24,9 +24,7 @@ type Config struct {
 	// Endpoints are the host:port of the members.
 	Endpoints []string
 	TLS       *tls.Config
-	// KeyPrefix is added to every key in etcd, and is invisible to callers.
-	KeyPrefix string
-	// Post runs a callback on the caller's event loop.
+	// Post runs a callback on the caller's event loop. Run does not need it.
 	Post   func(callback func())
 	Logger *slog.Logger
 }
@@ -78,10 +76,10 @@ func (c *Client) Run(transaction store.Transaction, timeout time.Duration) (stor
 	if err != nil {
 		return store.Result{}, fmt.Errorf("%w: %w", store.ErrUnknownOutcome, err)
 	}
-	response, err := selected.endpoint.kv.Txn(ctx, c.encodeTransaction(transaction))
+	response, err := selected.endpoint.kv.Txn(ctx, encodeTransaction(transaction))
 	if err != nil {
 		selected.reportFailure()
 		return store.Result{}, fmt.Errorf("%w: member %s: %w", store.ErrUnknownOutcome, selected.endpoint.address, err)
 	}
-	return c.decodeResult(response), nil
+	return decodeResult(response), nil
 }

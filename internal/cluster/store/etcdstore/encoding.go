@@ -7,15 +7,11 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-func (c *Client) encodeKey(key string) []byte { return []byte(c.config.KeyPrefix + key) }
-
-func (c *Client) decodeKey(key []byte) string { return string(key[len(c.config.KeyPrefix):]) }
-
-func (c *Client) encodeTransaction(transaction store.Transaction) *pb.TxnRequest {
-	request := &pb.TxnRequest{Success: c.encodeOperations(transaction.Then), Failure: c.encodeOperations(transaction.Else)}
+func encodeTransaction(transaction store.Transaction) *pb.TxnRequest {
+	request := &pb.TxnRequest{Success: encodeOperations(transaction.Then), Failure: encodeOperations(transaction.Else)}
 	for _, condition := range transaction.If {
 		request.Compare = append(request.Compare, &pb.Compare{
-			Key:         c.encodeKey(condition.Key),
+			Key:         []byte(condition.Key),
 			Target:      pb.Compare_MOD,
 			Result:      pb.Compare_EQUAL,
 			TargetUnion: &pb.Compare_ModRevision{ModRevision: condition.Revision},
@@ -24,14 +20,10 @@ func (c *Client) encodeTransaction(transaction store.Transaction) *pb.TxnRequest
 	return request
 }
 
-func (c *Client) encodeOperations(operations []store.Operation) []*pb.RequestOp {
+func encodeOperations(operations []store.Operation) []*pb.RequestOp {
 	requests := make([]*pb.RequestOp, len(operations))
 	for index, operation := range operations {
-		key := c.encodeKey(operation.Key)
-		var end []byte
-		if operation.End != "" {
-			end = c.encodeKey(operation.End)
-		}
+		key, end := []byte(operation.Key), []byte(operation.End)
 		requests[index] = &pb.RequestOp{}
 		switch operation.Kind {
 		case store.Get:
@@ -45,18 +37,18 @@ func (c *Client) encodeOperations(operations []store.Operation) []*pb.RequestOp 
 	return requests
 }
 
-func (c *Client) decodeResult(response *pb.TxnResponse) store.Result {
+func decodeResult(response *pb.TxnResponse) store.Result {
 	result := store.Result{HasSucceeded: response.Succeeded, Revision: response.Header.Revision, Entries: make([][]store.Entry, len(response.Responses))}
 	for index, operation := range response.Responses {
-		result.Entries[index] = c.decodeEntries(operation.GetResponseRange().GetKvs()...)
+		result.Entries[index] = decodeEntries(operation.GetResponseRange().GetKvs()...)
 	}
 	return result
 }
 
-func (c *Client) decodeEntries(pairs ...*mvccpb.KeyValue) []store.Entry {
+func decodeEntries(pairs ...*mvccpb.KeyValue) []store.Entry {
 	var entries []store.Entry
 	for _, pair := range pairs {
-		entries = append(entries, store.Entry{Key: c.decodeKey(pair.Key), Value: pair.Value, Revision: pair.ModRevision})
+		entries = append(entries, store.Entry{Key: string(pair.Key), Value: pair.Value, Revision: pair.ModRevision})
 	}
 	return entries
 }

@@ -27,6 +27,8 @@ const (
 	// incumbentAdvantage delays the probes of the other members, so that a
 	// member that is merely slow is not replaced, which would restart every watch.
 	incumbentAdvantage = 25 * time.Millisecond
+	// probeKey is never written. It lies among the keys that an external cluster must let its client read.
+	probeKey = "/steadycall/probe"
 	// outageWarningInterval spaces the warnings during an outage.
 	outageWarningInterval = 5 * time.Second
 )
@@ -50,7 +52,6 @@ type selection struct {
 // back until some member answers a linearizable read, which proves a quorum.
 type selector struct {
 	endpoints []*endpoint
-	probeKey  []byte
 	logger    *slog.Logger
 
 	mutex sync.Mutex
@@ -65,7 +66,7 @@ func requireLeader(ctx context.Context) context.Context {
 }
 
 func newSelector(config Config) (*selector, error) {
-	created := &selector{probeKey: []byte(config.KeyPrefix + "probe"), logger: config.Logger, found: make(chan struct{})}
+	created := &selector{logger: config.Logger, found: make(chan struct{})}
 	for _, address := range config.Endpoints {
 		connection, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)),
@@ -192,7 +193,7 @@ func (s *selector) findMember(ctx context.Context, incumbent *endpoint) *endpoin
 func (s *selector) probeMember(ctx context.Context, member *endpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: s.probeKey, CountOnly: true})
+	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(probeKey), CountOnly: true})
 	return err
 }
 

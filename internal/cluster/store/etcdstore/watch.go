@@ -45,12 +45,12 @@ func (c *Client) watchMember(ctx context.Context, prefix string, report func(sto
 	defer context.AfterFunc(selected.tenure, cancel)()
 	defer selected.reportFailure()
 
-	key, end := c.encodeKey(prefix), c.encodeKey(store.GetPrefixEnd(prefix))
+	key, end := []byte(prefix), []byte(store.GetPrefixEnd(prefix))
 	snapshot, err := selected.endpoint.kv.Range(ctx, &pb.RangeRequest{Key: key, RangeEnd: end})
 	if err != nil {
 		return err
 	}
-	report(store.WatchEvent{IsSnapshot: true, Updated: c.decodeEntries(snapshot.Kvs...)})
+	report(store.WatchEvent{IsSnapshot: true, Updated: decodeEntries(snapshot.Kvs...)})
 	stream, err := pb.NewWatchClient(selected.endpoint.connection).Watch(ctx)
 	if err != nil {
 		return err
@@ -70,9 +70,9 @@ func (c *Client) watchMember(ctx context.Context, prefix string, report func(sto
 		// One event for each change keeps a deletion and a later write of one key in order.
 		for _, event := range response.Events {
 			if event.Type == mvccpb.Event_DELETE {
-				report(store.WatchEvent{Deleted: []string{c.decodeKey(event.Kv.Key)}})
+				report(store.WatchEvent{Deleted: []string{string(event.Kv.Key)}})
 			} else {
-				report(store.WatchEvent{Updated: c.decodeEntries(event.Kv)})
+				report(store.WatchEvent{Updated: decodeEntries(event.Kv)})
 			}
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
 
@@ -58,9 +57,7 @@ func selectMostAdvanced(states []peerState) (string, error) {
 }
 
 func newStateClient(identity *pki.Identity) *http.Client {
-	tlsConfig := identity.NewTLSConfig()
-	tlsConfig.ServerName = pki.GetRoleHostname(config.RoleStore)
-	transport := &http.Transport{TLSClientConfig: tlsConfig, TLSHandshakeTimeout: 4 * pollTimeout, MaxConnsPerHost: 2}
+	transport := &http.Transport{TLSClientConfig: identity.NewStoreTLSConfig(), TLSHandshakeTimeout: 4 * pollTimeout, MaxConnsPerHost: 2}
 	transport.DialContext = (&net.Dialer{Timeout: 4 * pollTimeout}).DialContext
 	return &http.Client{Transport: transport, Timeout: pollTimeout}
 }

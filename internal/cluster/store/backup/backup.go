@@ -1,0 +1,80 @@
+// Package backup copies the keys of the store to a file, and back. It uses only
+// transactions, so it works alike on the embedded and on an external etcd cluster.
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+)
+
+const (
+	formatVersion = 1
+	// keyPrefix starts every key of a cluster.
+	keyPrefix = "/steadycall/"
+)
+
+// Executor runs one transaction and waits for its result.
+type Executor func(store.Transaction) (store.Result, error)
+
+type archive struct {
+	Format int `json:"format"`
+	// Values are by key.
+	Values map[string][]byte `json:"values"`
+}
+
+func readEntries(execute Executor) ([]store.Entry, error) {
+	result, err := execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: keyPrefix, End: store.GetPrefixEnd(keyPrefix)}}})
+	if err != nil {
+		return nil, fmt.Errorf("read the store: %w", err)
+	}
+	return result.Entries[0], nil
+}
+
+// Save writes every key, as of one instant, and returns their number.
+func Save(execute Executor, output io.Writer) (keyCount int, err error) {
+	entries, err := readEntries(execute)
+	if err != nil {
+		return 0, err
+	}
+	saved := archive{Format: formatVersion, Values: map[string][]byte{}}
+	for _, entry := range entries {
+		saved.Values[entry.Key] = entry.Value
+	}
+	return len(entries), json.NewEncoder(output).Encode(saved)
+}
+
+// Restore writes the keys of a backup and returns their number. The store must be
+// empty, or hold only what an interrupted Restore of the same backup has written.
+func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
+	var saved archive
+	if err := json.NewDecoder(input).Decode(&saved); err != nil {
+		return 0, fmt.Errorf("the file is not a complete backup: %w", err)
+	}
+	if saved.Format != formatVersion {
+		return 0, fmt.Errorf("the backup has format %d, expected %d", saved.Format, formatVersion)
+	}
+	entries, err := readEntries(execute)
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range entries {
+		if value, isSaved := saved.Values[entry.Key]; !isSaved || !bytes.Equal(value, entry.Value) {
+			return 0, fmt.Errorf("the store is not empty: key %q differs from the backup", entry.Key)
+		}
+	}
+	var writes []store.Operation
+	for key, value := range saved.Values {
+		writes = append(writes, store.Operation{Kind: store.Put, Key: key, Value: value})
+	}
+	for batch := range slices.Chunk(writes, store.MaxOperations) {
+		if _, err := execute(store.Transaction{Then: batch}); err != nil {
+			return 0, fmt.Errorf("the restore is incomplete, run it again: %w", err)
+		}
+	}
+	return len(writes), nil
+}
