@@ -22,7 +22,6 @@ const (
 // Roles lists every Role.
 var Roles = []Role{RoleStore, RoleGateway, RoleSFU}
 
-
 // Config is the configuration in effect. defineSettings documents its fields.
 type Config struct {
 	Node    Node

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -50,10 +51,10 @@ func AddProbes(routes *http.ServeMux, source Source) {
 }
 
 // NewHandler returns the handler of a process's monitoring port.
-func NewHandler(source Source, keyring *protocol.Keyring) http.Handler {
+func NewHandler(role config.Role, source Source, keyring *protocol.Keyring) http.Handler {
 	routes := http.NewServeMux()
 	AddProbes(routes, source)
-	routes.Handle("GET /metrics", newMetricsHandler(source))
+	routes.Handle("GET /metrics", newMetricsHandler(role, source))
 	routes.Handle("GET /status", RequireAdminToken(keyring, source.handleStatus(func(writer http.ResponseWriter, status Status) {
 		WriteJSON(writer, http.StatusOK, status)
 	})))

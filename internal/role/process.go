@@ -76,7 +76,7 @@ func (p *Process) ServeHTTP(key, address string, tlsConfig *tls.Config, handler 
 
 // ServeMonitoring serves the monitoring port. source supplies the role's part of the status.
 func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*http.Server, error) {
-	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address, nil, monitoring.NewHandler(func(ctx context.Context) (monitoring.Status, error) {
+	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address, nil, monitoring.NewHandler(p.Role, func(ctx context.Context) (monitoring.Status, error) {
 		status, err := source(ctx)
 		status.Name, status.Role, status.Zone, status.CPUTime = p.Config.Node.Name, p.Role, p.Config.Node.Zone, readCPUTime()
 		status.ResidentBytes, status.CertificateExpiry = readResidentBytes(), p.Identity.GetExpiry()
