@@ -99,7 +99,7 @@ func (t *downlinkTap) handlePacket(packet linkPacket) {
 			}
 		}
 	case t.cipher == nil:
-		if len(t.earlyPackets) < maxEarlyPackets {
+		if hasSession := t.streams != nil; hasSession && len(t.earlyPackets) < maxEarlyPackets {
 			packet.payload = slices.Clone(packet.payload)
 			t.earlyPackets = append(t.earlyPackets, packet)
 		}

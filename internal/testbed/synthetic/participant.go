@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
@@ -27,12 +28,28 @@ type Config struct {
 	Plan   *scenario.Plan
 	Member *scenario.Participant
 	Token  string
+	// NewClient replaces sdk.New, so that the same media and metrics can drive another server.
+	NewClient func(environment sdk.Environment, config sdk.Config) Client
+}
+
+// Client is the part of sdk.Client that a Participant uses.
+type Client interface {
+	MediaOutput
+	Join()
+	Leave()
+	Close()
+	GetMemberID() protocol.MemberID
+	GetRoster() ([]protocol.Member, uint64)
+	SetSubscription(subscription protocol.Subscription)
+	GetUplinkEstimate() bwe.Bitrate
+	HandleDatagram(source netip.AddrPort, payload []byte)
+	HandleNetworkChange()
 }
 
 // Participant is one synthetic client. It belongs to the environment's event loop.
 type Participant struct {
 	config   Config
-	client   *sdk.Client
+	client   Client
 	recorder *checker.Recorder
 	layout   layout
 	shown    []checker.ShownTile
@@ -47,7 +64,10 @@ func New(config Config) *Participant {
 	})
 	participant := &Participant{config: config, recorder: recorder, layout: layout{view: member.Room.View}}
 	environment.Socket = recordingSocket{participant}
-	participant.client = sdk.New(environment, sdk.Config{
+	if config.NewClient == nil {
+		config.NewClient = func(environment sdk.Environment, config sdk.Config) Client { return sdk.New(environment, config) }
+	}
+	participant.client = config.NewClient(environment, sdk.Config{
 		Token:            config.Token,
 		Publishing:       protocol.Publishing{Microphone: !member.Room.IsSignallingOnly, Camera: member.HasCamera, Screen: member.HasScreen},
 		IsSignallingOnly: member.Room.IsSignallingOnly,
@@ -64,7 +84,7 @@ func New(config Config) *Participant {
 			MaxFrameBytes:    truth.MinVideoFrameSize,
 			AllowsReordering: true,
 			HandleVideoFrame: func(frame *downlink.VideoFrame) {
-				recorder.HandleVideoFrame(frame.Slot, frame.Data, frame.Size, true)
+				recorder.HandleVideoFrame(frame.Slot, frame.Data, frame.Size, frame.IsPictureEnd)
 			},
 			HandleAudioFrame: func(frame *downlink.AudioFrame) { recorder.HandleAudioFrame(frame.Data) },
 		},
@@ -152,7 +172,7 @@ func (p *Participant) leave() {
 func (p *Participant) handleEvent(event sdk.Event) {
 	p.recorder.HandleEvent(event)
 	switch event := event.(type) {
-	case sdk.Joined, sdk.RosterChanged:
+	case sdk.Joined, sdk.RosterChanged, sdk.RosterReplaced:
 		p.updateLayout()
 	case sdk.SpeakersChanged:
 		p.layout.handleSpeaker(event.Speakers.Dominant)

@@ -30,8 +30,8 @@ const (
 // filler is the body of every frame. It is never written.
 var filler [256 << 10]byte
 
-// mediaOutput is the part of sdk.Client that the encoders use.
-type mediaOutput interface {
+// MediaOutput is the part of sdk.Client that the encoders use.
+type MediaOutput interface {
 	PollEncoderTarget(source protocol.Source) uplink.EncoderTarget
 	SendVideo(frame *uplink.VideoFrame)
 	SendAudio(frame *uplink.AudioFrame)
@@ -41,7 +41,7 @@ type encoderConfig struct {
 	start    eventloop.Time
 	member   *scenario.Participant
 	random   *rand.Rand
-	output   mediaOutput
+	output   MediaOutput
 	recorder *checker.Recorder
 }
 
@@ -170,7 +170,7 @@ func (e *videoEncoder) encodeFrame(at time.Duration, layer int, bitrate bwe.Bitr
 	e.recorder.HandleEncodedFrame(&tag)
 	e.frame = uplink.VideoFrame{
 		Source: e.source, Layer: layer, TemporalLayer: entry.temporalLayer, IsKeyframe: tag.IsKeyframe,
-		IsLayerSync: entry.isLayerSync, IsNonReference: entry.isNonReference, CaptureTime: e.start.Add(at),
+		ReferenceOffsets: tag.ReferenceOffsets, IsLayerSync: entry.isLayerSync, IsNonReference: entry.isNonReference, CaptureTime: e.start.Add(at),
 		Data: e.header[:], SharedData: filler[:tag.Size-len(e.header)],
 	}
 	e.output.SendVideo(&e.frame)
