@@ -1,11 +1,16 @@
 // Package gateway is the sans-IO core of the gateway role. It checks tokens,
-// places rooms and relays signalling between clients and the rooms' owners.
+// finds or places each room's owner, and relays signalling. It holds no state
+// that a client cannot rebuild at another gateway.
 package gateway
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -17,55 +22,110 @@ type Config struct {
 	Loop    *eventloop.Loop
 	Network wire.Network
 	Store   store.Store
+	// Random must differ for each start of the process.
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Keyring *protocol.Keyring
-	// Address is the advertised cluster address.
-	Address string
 }
 
 // Gateway is one gateway process. All its methods run on Config.Loop.
-type Gateway struct{}
+type Gateway struct {
+	config   Config
+	loop     *eventloop.Loop
+	monitor  *liveness.Monitor
+	registry *registry.View
+	links    sorted.Map[string, *nodeLink]
+	// linkList caches links.ListValues for placement.
+	linkList    []*nodeLink
+	routes      map[string]*route
+	attachments map[uint64]*Connection
+	adminCalls  map[uint64]*adminCall
+	// lastID numbers connections, links, attachments and admin calls. It starts
+	// at random, so that a restarted gateway repeats no ID.
+	lastID          uint64
+	connectionCount int
+	errorCounts     map[protocol.ErrorCode]uint64
+}
 
 // New starts a Gateway.
-func New(config Config) *Gateway { return &Gateway{} }
+func New(config Config) *Gateway {
+	g := &Gateway{
+		config: config, loop: config.Loop, lastID: config.Random.Uint64() >> 1,
+		routes: map[string]*route{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
+		errorCounts: map[protocol.ErrorCode]uint64{},
+	}
+	g.monitor = liveness.New(g.loop, config.Network, g.checkLinks)
+	g.registry = registry.Watch(config.Store, config.Logger, g.handleRegistryChange)
+	return g
+}
 
 // HandleEnvelope implements wire.Handler.
-func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {}
+func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
+	switch {
+	case envelope.Delivery != nil:
+		for _, id := range envelope.Delivery.AttachmentIDs {
+			if connection := g.attachments[id]; connection != nil {
+				connection.handleDelivery(envelope.Delivery)
+			}
+		}
+	case envelope.Attached != nil:
+		if connection := g.attachments[envelope.Attached.AttachmentID]; connection != nil {
+			connection.handleAttached(envelope.Attached.Joined)
+		}
+	case envelope.HeartbeatReply != nil:
+		g.monitor.HandleReply(address, envelope.HeartbeatReply)
+		if link := g.links.Get(address); link != nil {
+			link.handleReply(envelope.HeartbeatReply)
+		}
+	case envelope.Location != nil:
+		if route := g.routes[envelope.Location.Room]; route != nil {
+			route.handleLocation(address, envelope.Location)
+		}
+	case envelope.WitnessRequest != nil:
+		g.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
+	case envelope.AdminReply != nil:
+		if call := g.adminCalls[envelope.AdminReply.ID]; call != nil {
+			call.finish(*envelope.AdminReply)
+		}
+	}
+}
 
 // HandleDisconnect implements wire.Handler.
-func (g *Gateway) HandleDisconnect(address string) {}
+func (g *Gateway) HandleDisconnect(address string) {
+	link := g.links.Get(address)
+	if link != nil {
+		link.resetID()
+	}
+	g.monitor.HandleDisconnect(address)
+	if link != nil {
+		link.updateState()
+	}
+}
 
 // Status is a snapshot of a Gateway.
 type Status struct {
-	// IsReady means that the gateway knows at least one forwarding node.
-	IsReady         bool
+	// IsReady means that at least one forwarding node answers.
+	IsReady bool
+	// NodeCount counts the forwarding nodes that answer.
 	NodeCount       int
 	ConnectionCount int
+	// ErrorCounts counts the errors that the gateway itself has sent to clients.
+	ErrorCounts map[protocol.ErrorCode]uint64
 }
 
 // GetStatus returns a snapshot.
-func (g *Gateway) GetStatus() Status { return Status{} }
-
-// Socket is the driver's side of one client connection. Its methods must not
-// block or call back into the Gateway.
-type Socket interface {
-	// Send queues one text message, which is immutable and may be shared with
-	// other sockets. The driver closes a connection whose backlog grows too large.
-	Send(message []byte)
-	// Close ends the connection after the queued messages.
-	Close()
+func (g *Gateway) GetStatus() Status {
+	status := Status{ConnectionCount: g.connectionCount, ErrorCounts: maps.Clone(g.errorCounts)}
+	for _, link := range g.linkList {
+		if link.peer.IsUp(nodeTimeout) {
+			status.NodeCount++
+		}
+	}
+	status.IsReady = status.NodeCount > 0
+	return status
 }
 
-// Connection is the gateway's side of one client connection.
-type Connection struct{}
-
-// Accept registers a new client connection.
-func (g *Gateway) Accept(socket Socket) *Connection { return &Connection{} }
-
-// HandleMessage takes one message, which it does not retain. For a message over
-// protocol.MaxMessageBytes, the driver passes the first MaxMessageBytes+1 bytes.
-func (c *Connection) HandleMessage(message []byte) {}
-
-// HandleClose reports that the connection has ended. It may follow Socket.Close.
-func (c *Connection) HandleClose() {}
+func (g *Gateway) allocateID() uint64 {
+	g.lastID++
+	return g.lastID
+}

@@ -35,7 +35,6 @@ func Run(ctx context.Context, process *role.Process) error {
 		Random:  peer.Random,
 		Logger:  process.Logger,
 		Keyring: process.Keyring,
-		Address: settings.ClusterAdvertise,
 	})
 	peer.Start(core)
 	getStatus := func(ctx context.Context) (monitoring.Status, error) {

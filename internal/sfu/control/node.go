@@ -4,14 +4,22 @@ package control
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
+	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // Config configures a Node.
@@ -20,7 +28,7 @@ type Config struct {
 	Network wire.Network
 	Store   store.Store
 	Workers mediaplane.Workers
-	// Random supplies ICE passwords and resume secrets, so it must be a CSPRNG in
+	// Random supplies ICE passwords, so it must be a CSPRNG in
 	// production. It must differ for each start of the process.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -37,67 +45,234 @@ type Config struct {
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
 	EgressLimit bwe.Bitrate
+	// HandleRoomEvent, if it is set, receives the events of the rooms that this
+	// node owns, after their commit. A crash just after a commit loses them.
+	HandleRoomEvent func(event RoomEvent)
 }
+
+// maintenanceInterval paces the work that no event triggers: load measurement,
+// the choice of peers, standby health and drains.
+const maintenanceInterval = 200 * time.Millisecond
 
 // Node is the control plane of one process. All its methods run on Config.Loop.
-type Node struct{}
+type Node struct {
+	config Config
+	loop   *eventloop.Loop
+	logger *slog.Logger
+	// self is the node's record in the registry.
+	self     registry.Node
+	store    *observedStore
+	monitor  *liveness.Monitor
+	registry *registry.View
+	workers  *workerPool
+	peers    *peerSet
+
+	rooms        sorted.Map[string, *room]
+	standbyRooms sorted.Map[string, *standbyRoom]
+	ownerWatches sorted.Map[string, *ownerWatch]
+	gateways     sorted.Map[string, *gatewayLink]
+	lookups      map[string]*lookup
+	// participantCount and reservedCount are the sums over rooms.
+	participantCount, reservedCount int
+
+	isRegistering bool
+	drain         *drain
+	takeovers     takeoverLog
+	// takeoverTime is that of the latest unplanned takeover.
+	takeoverTime eventloop.Time
+	refusalCount uint64
+	rejoinCount  uint64
+}
 
 // New starts a Node, which registers itself in the store.
-func New(config Config) *Node { return &Node{} }
+func New(config Config) *Node {
+	n := &Node{
+		config: config, loop: config.Loop, logger: config.Logger, lookups: map[string]*lookup{},
+		self: registry.Node{
+			Name: config.Name, Address: config.Address, Zone: config.Zone,
+			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,
+		},
+	}
+	n.monitor = liveness.New(n.loop, config.Network, n.checkOwners)
+	n.store = &observedStore{Store: config.Store, monitor: n.monitor}
+	n.workers = newWorkerPool(n)
+	n.peers = &peerSet{node: n, assignedCounts: map[string]int{}}
+	n.registry = registry.Watch(n.store, n.logger, n.handleRegistryChange)
+	n.loop.RunEvery(maintenanceInterval, n.runMaintenance)
+	n.startCleanup()
+	return n
+}
 
 // HandleEnvelope implements wire.Handler.
-func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {}
+func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
+	switch {
+	case envelope.Heartbeat != nil:
+		n.handleHeartbeat(address, envelope.Heartbeat)
+	case envelope.HeartbeatReply != nil:
+		n.monitor.HandleReply(address, envelope.HeartbeatReply)
+		n.handlePeerReply(address)
+	case envelope.WitnessRequest != nil:
+		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
+	case envelope.WitnessReply != nil:
+		if watch := n.ownerWatches.Get(envelope.WitnessReply.Request.Address); watch != nil {
+			watch.handleVerdict(envelope.WitnessReply)
+		}
+	case envelope.Locate != nil:
+		n.handleLocate(address, envelope.Locate)
+	case envelope.Location != nil:
+		n.yieldRoom(envelope.Location.Room, envelope.Location.Owner)
+	case envelope.Query != nil:
+		holding := &wire.Holding{Room: envelope.Query.Room, Owner: n.getKnownOwner(envelope.Query.Room)}
+		n.send(address, &wire.Envelope{Holding: holding})
+	case envelope.Holding != nil:
+		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
+			lookup.handleHolding(address, envelope.Holding.Owner)
+		}
+	case envelope.Attach != nil:
+		n.handleAttach(address, envelope.Attach)
+	case envelope.Request != nil:
+		if attachment := n.getAttachment(address, envelope.Request.AttachmentID); attachment != nil && attachment.member != nil {
+			attachment.member.handleRequest(&envelope.Request.Message)
+		}
+	case envelope.Detach != nil:
+		if attachment := n.getAttachment(address, envelope.Detach.AttachmentID); attachment != nil {
+			attachment.close()
+		}
+	case envelope.Replication != nil:
+		n.handleReplication(address, envelope.Replication)
+	case envelope.ReplicationAck != nil:
+		if standby := n.getStandbyLink(envelope.ReplicationAck.Room, envelope.ReplicationAck.StandbyEpoch); standby != nil {
+			standby.handleAck(envelope.ReplicationAck)
+		}
+	case envelope.StandbyPath != nil:
+		if key := envelope.StandbyPath.Key.Room; n.getStandbyLink(key.Name, key.Epoch) != nil {
+			n.rooms.Get(key.Name).handleStandbyPath(envelope.StandbyPath)
+		}
+	case envelope.AdminRequest != nil:
+		n.handleAdminRequest(address, envelope.AdminRequest)
+	}
+}
 
 // HandleDisconnect implements wire.Handler.
-func (n *Node) HandleDisconnect(address string) {}
+func (n *Node) HandleDisconnect(address string) {
+	n.monitor.HandleDisconnect(address)
+	if link := n.gateways.Get(address); link != nil {
+		link.breakLink()
+	}
+	if watch := n.ownerWatches.Get(address); watch != nil {
+		watch.checkOwner()
+	}
+	for _, name := range slices.Sorted(maps.Keys(n.lookups)) {
+		n.lookups[name].handleHolding(address, roster.Grant{})
+	}
+}
 
 // HandleEvent takes an event from a media worker.
-func (n *Node) HandleEvent(event mediaplane.Event) {}
-
-// Drain refuses new rooms, moves the live calls to other nodes, unregisters the
-// node and calls done, after at most 20 s. The process may then exit.
-func (n *Node) Drain(done func()) {}
-
-// Status is a snapshot of a Node.
-type Status struct {
-	// IsReady means that the node is registered and is not draining.
-	IsReady    bool
-	IsDraining bool
-	// ParticipantCount counts the members of OwnedRooms.
-	ParticipantCount int
-	// OwnedRooms and StandbyRooms are in name order.
-	OwnedRooms   []RoomStatus
-	StandbyRooms []RoomStatus
-	// TakeoverCount counts the rooms taken from a suspected owner, and
-	// HandoverCount those received in a planned move.
-	TakeoverCount uint64
-	HandoverCount uint64
-	// RecentTakeovers holds the latest 1,024 takeovers and handovers, oldest first.
-	RecentTakeovers []Takeover
-	// Workers holds the latest cumulative counters of each worker.
-	Workers []mediaplane.ProbeReply
+func (n *Node) HandleEvent(event mediaplane.Event) {
+	switch event := event.(type) {
+	case mediaplane.ProbeReply:
+		n.workers.handleProbeReply(event)
+	case mediaplane.SessionStats:
+		n.workers.handleStats(event)
+	case mediaplane.PathChanged:
+		if session := n.getSession(event.Key); session != nil {
+			session.handlePathChange(event)
+		} else if standby := n.getStandbyRoom(event.Key.Room); standby != nil {
+			standby.handlePathChange(event)
+		}
+	case mediaplane.ReplicaChanged:
+		if session := n.getSession(event.Key); session != nil {
+			session.handleReplica(event.Replica)
+		}
+	case mediaplane.SlotsChanged:
+		if session := n.getSession(event.Key); session != nil {
+			session.slots = &event.Slots
+			session.member.send(protocol.ServerMessage{Slots: session.slots})
+		}
+	case mediaplane.EncodingsChanged:
+		if session := n.getSession(event.Key); session != nil {
+			session.encodings = &event.Encodings
+			session.member.send(protocol.ServerMessage{Encodings: session.encodings})
+		}
+	case mediaplane.SpeakersChanged:
+		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
+			room.speakers = &event.Speakers
+			room.broadcast(room.members.ListValues(), protocol.ServerMessage{Speakers: room.speakers}, wire.Cursor{})
+		}
+	case mediaplane.ClientsResponded:
+		if standby := n.getStandbyRoom(event.Room); standby != nil {
+			standby.responseTime = n.loop.Now()
+			standby.watch.checkOwner()
+		}
+	}
 }
 
-// RoomStatus describes one room on a node.
-type RoomStatus struct {
-	Name  string
-	Epoch profile.Epoch
-	// OwnerAddress and StandbyAddress are cluster addresses. StandbyAddress is empty if there is no standby.
-	OwnerAddress     string
-	StandbyAddress   string
-	ParticipantCount int
-	// ProtectedCount counts the participants whose standby path is checked.
-	ProtectedCount int
+func (n *Node) runMaintenance() {
+	n.workers.measureLoad()
+	n.peers.updateWatches()
+	n.checkGateways()
+	for _, room := range n.rooms.ListValues() {
+		room.checkStandby()
+		room.advanceMove()
+	}
+	if n.drain != nil {
+		n.drain.advance()
+	}
 }
 
-// Takeover records that a node became the owner of a room.
-type Takeover struct {
-	Time          eventloop.Time
-	Room          string
-	Epoch         profile.Epoch
-	PreviousOwner string
-	IsPlanned     bool
+func (n *Node) send(address string, envelope *wire.Envelope) {
+	n.config.Network.Send(address, envelope)
 }
 
-// GetStatus returns a snapshot.
-func (n *Node) GetStatus() Status { return Status{} }
+func (n *Node) newGrant(epoch profile.Epoch) roster.Grant {
+	return roster.Grant{Address: n.self.Address, Incarnation: n.self.Incarnation, Epoch: epoch}
+}
+
+func (n *Node) getRoom(name string, epoch profile.Epoch) *room {
+	if room := n.rooms.Get(name); room != nil && room.key.Epoch == epoch {
+		return room
+	}
+	return nil
+}
+
+func (n *Node) getSession(key mediaplane.SessionKey) *session {
+	if room := n.getRoom(key.Room.Name, key.Room.Epoch); room != nil {
+		return room.getSession(key)
+	}
+	return nil
+}
+
+func (n *Node) getStandbyRoom(key mediaplane.RoomKey) *standbyRoom {
+	if standby := n.standbyRooms.Get(key.Name); standby != nil && standby.key == key {
+		return standby
+	}
+	return nil
+}
+
+func (n *Node) getStandbyLink(name string, epoch profile.Epoch) *standbyLink {
+	if room := n.rooms.Get(name); room != nil && room.standby != nil && room.standby.grant.Epoch == epoch {
+		return room.standby
+	}
+	return nil
+}
+
+// getKnownOwner returns the owner of a room that this node owns or stands by for, and otherwise zero.
+func (n *Node) getKnownOwner(name string) roster.Grant {
+	if room := n.rooms.Get(name); room != nil {
+		return n.newGrant(room.key.Epoch)
+	}
+	if standby := n.standbyRooms.Get(name); standby != nil {
+		return standby.owner
+	}
+	return roster.Grant{}
+}
+
+// yieldRoom ends this node's role in a room if owner supersedes it.
+func (n *Node) yieldRoom(name string, owner roster.Grant) {
+	if room := n.rooms.Get(name); room != nil && owner.Epoch > room.key.Epoch {
+		room.yield(owner)
+	}
+	if standby := n.standbyRooms.Get(name); standby != nil && owner.Epoch > standby.owner.Epoch {
+		standby.close()
+	}
+}

@@ -86,7 +86,7 @@ func (s *simulation) startInstance(process *process) {
 	storeClient := &storeClient{cluster: s.store, instance: i}
 	if process.role == harness.RoleGateway {
 		i.gateway = gateway.New(gateway.Config{
-			Loop: i.loop, Network: i, Store: storeClient, Random: s.forkRandom(), Logger: logger, Keyring: s.keyring, Address: process.name,
+			Loop: i.loop, Network: i, Store: storeClient, Random: s.forkRandom(), Logger: logger, Keyring: s.keyring,
 		})
 		i.handler = i.gateway
 	} else {

@@ -1,0 +1,209 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// adminTimeout covers a takeover, a store election and the expiry of a revoked standby's grant.
+const adminTimeout = 6 * time.Second
+
+// RoomSummary describes a room that has members.
+type RoomSummary struct {
+	Name          string        `json:"name"`
+	MemberCount   int           `json:"memberCount"`
+	RosterVersion uint64        `json:"rosterVersion"`
+	Epoch         profile.Epoch `json:"epoch"`
+	// OwnerAddress and StandbyAddress are cluster addresses, as last committed.
+	OwnerAddress   string `json:"ownerAddress"`
+	StandbyAddress string `json:"standbyAddress"`
+}
+
+// NodeSummary describes a registered forwarding node.
+type NodeSummary struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Zone    string `json:"zone"`
+	// IsUp means that the node answers this gateway. Load is from its latest answer.
+	IsUp bool      `json:"up"`
+	Load wire.Load `json:"load"`
+}
+
+// ListNodes returns the registered nodes.
+func (g *Gateway) ListNodes() []NodeSummary {
+	summaries := []NodeSummary{}
+	for _, node := range g.registry.ListNodes() {
+		peer := g.openLink(node.Address).peer
+		summaries = append(summaries, NodeSummary{node.Name, node.Address, node.Zone, peer.IsUp(nodeTimeout), peer.Load})
+	}
+	return summaries
+}
+
+// ListRooms reads the rooms that have members, in name order. Like every method
+// below it calls done exactly once, with ErrorNotFound or ErrorUnavailable on failure.
+func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
+	roster.ListHeaders(g.config.Store, 0, schema.BucketCount, func(headers []roster.Header, err error) {
+		if err != nil {
+			done(nil, newUnavailable("read rooms: "+err.Error()))
+			return
+		}
+		summaries := []RoomSummary{}
+		for _, h := range headers {
+			if h.MemberCount > 0 {
+				summaries = append(summaries, RoomSummary{h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address})
+			}
+		}
+		slices.SortFunc(summaries, func(a, b RoomSummary) int { return strings.Compare(a.Name, b.Name) })
+		done(summaries, nil)
+	})
+}
+
+// ListMembers reads the committed members of room, in join order.
+func (g *Gateway) ListMembers(room string, done func([]protocol.Member, *protocol.Error)) {
+	g.config.Store.Execute(roster.NewReadTransaction(room), func(result store.Result, err error) {
+		var committed roster.Committed
+		if err == nil {
+			committed, err = roster.ParseCommitted(result)
+		}
+		switch {
+		case err != nil:
+			done(nil, newUnavailable(fmt.Sprintf("read room %q: %v", room, err)))
+		case len(committed.Members) == 0:
+			done(nil, newNotFound("room %q has no members", room))
+		default:
+			done(committed.Members, nil)
+		}
+	})
+}
+
+// MuteMember turns off the given sources of a member, who may turn them on again.
+func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing, done func(*protocol.Error)) {
+	g.callForMember(wire.AdminRequest{Action: wire.AdminMute, Room: room, Sources: sources}, identity, keepError(done))
+}
+
+// RemoveMember commits a member's leave. Once it is done, no takeover can send media to the member.
+func (g *Gateway) RemoveMember(room, identity string, done func(*protocol.Error)) {
+	g.callForMember(wire.AdminRequest{Action: wire.AdminRemove, Room: room}, identity, keepError(done))
+}
+
+// GetMemberStats explains the connection and quality of a member.
+func (g *Gateway) GetMemberStats(room, identity string, done func(wire.MemberStats, *protocol.Error)) {
+	g.callForMember(wire.AdminRequest{Action: wire.AdminGetStats, Room: room}, identity, func(reply wire.AdminReply) {
+		done(reply.Stats, reply.Error)
+	})
+}
+
+// EndRoom removes every member of room.
+func (g *Gateway) EndRoom(room string, done func(*protocol.Error)) {
+	g.ListMembers(room, func(_ []protocol.Member, err *protocol.Error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		g.callOwner(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}, keepError(done))
+	})
+}
+
+// DrainNode starts the drain of the node with the given name or address. The
+// process keeps running, without rooms, until it is restarted.
+func (g *Gateway) DrainNode(node string, done func(*protocol.Error)) {
+	g.callNode(node, wire.AdminDrain, keepError(done))
+}
+
+// ListTakeovers returns the recent takeovers by the node with the given name or address, oldest first.
+func (g *Gateway) ListTakeovers(node string, done func([]wire.Takeover, *protocol.Error)) {
+	g.callNode(node, wire.AdminListTakeovers, func(reply wire.AdminReply) { done(reply.Takeovers, reply.Error) })
+}
+
+func keepError(done func(*protocol.Error)) func(wire.AdminReply) {
+	return func(reply wire.AdminReply) { done(reply.Error) }
+}
+
+func newNotFound(format string, arguments ...any) *protocol.Error {
+	return &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// callForMember resolves identity to an ID first, so that a repeated request cannot hit a later join.
+func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done func(wire.AdminReply)) {
+	g.ListMembers(request.Room, func(members []protocol.Member, err *protocol.Error) {
+		index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Identity == identity })
+		if index < 0 {
+			done(wire.AdminReply{Error: cmp.Or(err, newNotFound("room %q has no member with identity %q", request.Room, identity))})
+			return
+		}
+		request.MemberID = members[index].ID
+		g.callOwner(request, done)
+	})
+}
+
+func (g *Gateway) callOwner(request wire.AdminRequest, done func(wire.AdminReply)) {
+	call := g.startCall(request, done)
+	call.route = g.openRoute(request.Room)
+	call.route.addUser(call.request.ID, call)
+}
+
+func (g *Gateway) callNode(name string, action wire.AdminAction, done func(wire.AdminReply)) {
+	for _, node := range g.registry.ListNodes() {
+		if node.Name == name || node.Address == name {
+			request := g.startCall(wire.AdminRequest{Action: action}, done).request
+			g.config.Network.Send(node.Address, &wire.Envelope{AdminRequest: &request})
+			return
+		}
+	}
+	done(wire.AdminReply{Error: newNotFound("no registered node has the name or address %q", name)})
+}
+
+// adminCall is an AdminRequest in progress. With a route, it is repeated to each new owner.
+type adminCall struct {
+	gateway *Gateway
+	request wire.AdminRequest
+	route   *route
+	isSent  bool
+	timer   *eventloop.Timer
+	done    func(wire.AdminReply)
+}
+
+func (g *Gateway) startCall(request wire.AdminRequest, done func(wire.AdminReply)) *adminCall {
+	request.ID = g.allocateID()
+	call := &adminCall{gateway: g, request: request, done: done}
+	call.timer = g.loop.RunAfter(adminTimeout, func() {
+		call.refuse(newUnavailable(fmt.Sprintf("the node did not confirm within %s; the request may still take effect", adminTimeout)))
+	})
+	g.adminCalls[request.ID] = call
+	return call
+}
+
+func (c *adminCall) attach() {
+	if !c.isSent {
+		c.isSent = true
+		request := c.request
+		request.Epoch = c.route.owner.Epoch
+		c.route.link.send(&wire.Envelope{AdminRequest: &request})
+	}
+}
+
+func (c *adminCall) detach() { c.isSent = false }
+
+func (c *adminCall) isAdmitted() bool { return true }
+
+func (c *adminCall) refuse(err *protocol.Error) { c.finish(wire.AdminReply{Error: err}) }
+
+func (c *adminCall) finish(reply wire.AdminReply) {
+	c.timer.Stop()
+	delete(c.gateway.adminCalls, c.request.ID)
+	if c.route != nil {
+		c.route.removeUser(c.request.ID)
+	}
+	c.done(reply)
+}

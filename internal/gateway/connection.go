@@ -1,0 +1,242 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	clientHeartbeatInterval = time.Second
+	clientTimeout           = 15 * time.Second
+	// ownerTimeout is how long a connection waits for its room's owner. The client
+	// is then sent to another gateway, in case only this one is cut off.
+	ownerTimeout = 4 * time.Second
+	// unavailableRetryMillis is short because ownerTimeout has already spaced the attempts.
+	unavailableRetryMillis = 250
+)
+
+// Socket is the driver's side of one client connection. Its methods must not
+// block or call back into the Gateway.
+type Socket interface {
+	// Send queues one text message, which is immutable and may be shared with
+	// other sockets. The driver closes a connection whose backlog grows too large.
+	Send(message []byte)
+	// Close ends the connection after the queued messages.
+	Close()
+}
+
+// Connection is the gateway's side of one client connection.
+type Connection struct {
+	gateway *Gateway
+	socket  Socket
+	id      uint64
+	// route is nil before the first message.
+	route *route
+	// state is what the next Attach says. Its AttachmentID is 0 while none is outstanding or accepted.
+	state      wire.Attach
+	isAttached bool
+	isClosed   bool
+	limiter    rateLimiter
+	timer      *eventloop.Timer
+	// inputTime and servedTime are on the monitor's running clock.
+	inputTime, servedTime eventloop.Time
+	heartbeatTime         eventloop.Time
+}
+
+// Accept registers a new client connection.
+func (g *Gateway) Accept(socket Socket) *Connection {
+	runningTime := g.monitor.GetRunningTime()
+	c := &Connection{gateway: g, socket: socket, id: g.allocateID(), inputTime: runningTime, servedTime: runningTime}
+	c.timer = g.loop.RunEvery(clientHeartbeatInterval, c.runTick)
+	g.connectionCount++
+	return c
+}
+
+// HandleMessage takes one message, which it does not retain. For a message over
+// protocol.MaxMessageBytes, the driver passes the first MaxMessageBytes+1 bytes.
+func (c *Connection) HandleMessage(text []byte) {
+	if c.isClosed {
+		return
+	}
+	c.inputTime = c.gateway.monitor.GetRunningTime()
+	message, err := parseMessage(text)
+	if limitErr := c.limiter.chargeMessage(c.gateway.loop.Now(), &message, len(text)); limitErr != nil {
+		err = limitErr
+	}
+	switch {
+	case err != nil:
+		err.IsFatal = err.IsFatal || c.route == nil
+	case message.Ping != nil:
+		c.sendHeartbeat()
+	case c.route == nil:
+		err = c.handleFirstMessage(&message)
+	case message.Join != nil || message.Resume != nil:
+		err = newBadRequest("join or resume is valid only as a connection's first message")
+	default:
+		c.relayMessage(message)
+	}
+	if err != nil {
+		c.refuse(err)
+	}
+}
+
+// HandleClose reports that the connection has ended. It may follow Socket.Close.
+func (c *Connection) HandleClose() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	c.timer.Stop()
+	c.gateway.connectionCount--
+	if c.route != nil {
+		c.detach()
+		c.route.removeUser(c.id)
+	}
+}
+
+func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protocol.Error {
+	g, sizeHint := c.gateway, 0
+	switch join, resume := message.Join, message.Resume; {
+	case join != nil:
+		claims, err := g.config.Keyring.VerifyAccessToken(join.Token, g.loop.Now().ToStandard())
+		if err != nil {
+			return err
+		}
+		sizeHint = claims.SizeHint
+		c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims)}
+	case resume != nil:
+		claims, err := g.config.Keyring.VerifyResumeToken(resume.ResumeToken)
+		if err != nil {
+			return err
+		}
+		c.state = wire.Attach{
+			Room: claims.Room, Attempt: resume.Attempt, SessionID: resume.SessionID,
+			Member: roster.Record{Member: protocol.Member{ID: claims.MemberID}, RequestID: claims.RequestID},
+			Cursor: wire.Cursor{RosterVersion: resume.RosterVersion, DataIndex: resume.DataIndex},
+		}
+	default:
+		err := newBadRequest("the first message must be join or resume")
+		err.IsFatal = true
+		return err
+	}
+	c.servedTime = g.monitor.GetRunningTime()
+	c.route = g.openRoute(c.state.Room)
+	c.route.sizeHint = max(c.route.sizeHint, sizeHint)
+	c.route.addUser(c.id, c)
+	return nil
+}
+
+func newRecord(join *protocol.Join, claims protocol.AccessClaims) roster.Record {
+	record := roster.Record{
+		Member:    protocol.Member{Identity: claims.Identity, Name: cmp.Or(claims.Name, join.Name)},
+		RequestID: join.RequestID, Rights: claims.Rights, IsSignallingOnly: join.IsSignallingOnly,
+		VideoSlots: cmp.Or(join.VideoSlots, protocol.DefaultVideoSlots),
+	}
+	if claims.Rights.CanPublish {
+		record.Publishing = join.Publishing
+	}
+	return record
+}
+
+// relayMessage drops a message while no owner is attached; the client repeats it after Joined.
+func (c *Connection) relayMessage(message protocol.ClientMessage) {
+	if message.Answer != nil {
+		c.state.SessionID = max(c.state.SessionID, message.Answer.SessionID)
+	}
+	if message.Rejoin != nil && message.Rejoin.SessionID == c.state.SessionID {
+		c.state.SessionID = 0
+	}
+	if c.isAttached {
+		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message}})
+	}
+}
+
+func (c *Connection) isAdmitted() bool { return c.state.Member.ID != 0 }
+
+func (c *Connection) attach() {
+	if c.state.AttachmentID != 0 {
+		return
+	}
+	c.state.AttachmentID, c.state.LinkID, c.state.Epoch = c.gateway.allocateID(), c.route.link.peer.LinkID, c.route.owner.Epoch
+	c.gateway.attachments[c.state.AttachmentID] = c
+	attach := c.state
+	c.route.link.send(&wire.Envelope{Attach: &attach})
+}
+
+func (c *Connection) detach() {
+	if c.state.AttachmentID == 0 {
+		return
+	}
+	// A node drops the attachments of a replaced link by itself.
+	if link := c.route.link; link.peer.LinkID == c.state.LinkID {
+		link.send(&wire.Envelope{Detach: &wire.Detach{AttachmentID: c.state.AttachmentID}})
+	}
+	delete(c.gateway.attachments, c.state.AttachmentID)
+	c.state.AttachmentID, c.isAttached = 0, false
+}
+
+func (c *Connection) handleAttached(joined protocol.Joined) {
+	c.isAttached, c.servedTime = true, c.gateway.monitor.GetRunningTime()
+	c.state.Member = roster.Record{Member: protocol.Member{ID: joined.MemberID}, RequestID: c.state.Member.RequestID}
+	if joined.Members != nil {
+		c.state.Cursor.RosterVersion = joined.RosterVersion
+	}
+	joined.ResumeToken = c.gateway.config.Keyring.SignResumeToken(protocol.ResumeClaims{
+		Room: joined.Room, MemberID: joined.MemberID, RequestID: c.state.Member.RequestID, Rights: joined.Rights,
+	})
+	c.socket.Send(protocol.ServerMessage{Joined: &joined}.Encode())
+}
+
+func (c *Connection) handleDelivery(delivery *wire.Delivery) {
+	cursor := &c.state.Cursor
+	cursor.RosterVersion = max(cursor.RosterVersion, delivery.Cursor.RosterVersion)
+	cursor.DataIndex = max(cursor.DataIndex, delivery.Cursor.DataIndex)
+	c.socket.Send(delivery.Payload)
+	if delivery.IsFinal {
+		c.closeSocket()
+	}
+}
+
+func (c *Connection) refuse(err *protocol.Error) {
+	c.gateway.errorCounts[err.Code]++
+	c.socket.Send(protocol.ServerMessage{Error: err}.Encode())
+	if err.IsFatal {
+		c.closeSocket()
+	}
+}
+
+func (c *Connection) closeSocket() {
+	c.socket.Close()
+	c.HandleClose()
+}
+
+func (c *Connection) sendHeartbeat() {
+	c.heartbeatTime = c.gateway.loop.Now()
+	heartbeat := &protocol.Heartbeat{RosterVersion: c.state.Cursor.RosterVersion, IsOwnerAlive: c.isAttached && c.route.isOwnerAlive()}
+	c.socket.Send(protocol.ServerMessage{Heartbeat: heartbeat}.Encode())
+}
+
+func (c *Connection) runTick() {
+	runningTime := c.gateway.monitor.GetRunningTime()
+	if c.isAttached && c.route.isUsable() {
+		c.servedTime = runningTime
+	}
+	switch {
+	case runningTime.Sub(c.inputTime) >= clientTimeout, c.route == nil && runningTime.Sub(c.servedTime) >= clientTimeout:
+		c.closeSocket()
+	case c.route != nil && runningTime.Sub(c.servedTime) >= ownerTimeout:
+		c.refuse(newUnavailable(fmt.Sprintf("no forwarding node has served the room for %s; a node or the store is unreachable", ownerTimeout)))
+	case c.gateway.loop.Now().Sub(c.heartbeatTime) >= clientHeartbeatInterval:
+		c.sendHeartbeat()
+	}
+}
+
+func newUnavailable(message string) *protocol.Error {
+	return &protocol.Error{Code: protocol.ErrorUnavailable, Message: message, IsFatal: true, RetryAfterMillis: unavailableRetryMillis}
+}

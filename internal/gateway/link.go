@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+const (
+	// heartbeatInterval and nodeTimeout decide how soon a room is recovered after
+	// its owner and standby have both hung. A takeover does not depend on them.
+	heartbeatInterval = 200 * time.Millisecond
+	nodeTimeout       = 250 * time.Millisecond
+	// unregisterDelay is how long a dead node stays in the registry. A node that
+	// is removed while it runs registers again.
+	unregisterDelay = time.Minute
+)
+
+// nodeLink is the gateway's relation to one forwarding node.
+type nodeLink struct {
+	gateway     *Gateway
+	peer        *liveness.Peer
+	incarnation uint64
+	routes      sorted.Map[string, *route]
+	// isDown is the state that routes were last told.
+	isDown bool
+	// hasBeenReset means that routes must attach again when the node next replies.
+	hasBeenReset bool
+	// pendingCount is the participants sent to the node that its Load does not show yet.
+	pendingCount    int
+	unregisterCount int
+}
+
+func (g *Gateway) openLink(address string) *nodeLink {
+	link := g.links.Get(address)
+	if link == nil {
+		link = &nodeLink{gateway: g, peer: g.monitor.Watch(address, heartbeatInterval, g.allocateID())}
+		g.links.Put(address, link)
+		g.linkList = g.links.ListValues()
+	}
+	return link
+}
+
+func (g *Gateway) handleRegistryChange() {
+	for _, node := range g.registry.ListNodes() {
+		if link := g.openLink(node.Address); link.peer.IsClosed && link.incarnation != node.Incarnation {
+			link.peer.SendHeartbeat()
+		}
+	}
+}
+
+func (g *Gateway) checkLinks() {
+	for _, link := range g.linkList {
+		link.updateState()
+		if link.isDown {
+			link.removeIfDead()
+		}
+	}
+}
+
+// chooseNode returns the node that should locate or own a room, or nil.
+func (g *Gateway) chooseNode(excluded []*nodeLink) *nodeLink {
+	index := placement.ChooseOwner(g.config.Random, len(g.linkList), func(index int) (wire.Load, bool) {
+		link := g.linkList[index]
+		load := link.peer.Load
+		load.ReservedCount += link.pendingCount
+		return load, link.peer.IsUp(nodeTimeout) && !load.IsDraining && !slices.Contains(excluded, link)
+	})
+	if index < 0 {
+		return nil
+	}
+	return g.linkList[index]
+}
+
+func (l *nodeLink) send(envelope *wire.Envelope) {
+	l.gateway.config.Network.Send(l.peer.Address, envelope)
+}
+
+func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
+	if reply.BrokenLinkID == l.peer.LinkID || l.incarnation != 0 && l.incarnation != reply.Incarnation {
+		l.resetID()
+	}
+	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
+	if l.hasBeenReset {
+		l.hasBeenReset, l.isDown = false, true
+	}
+	l.updateState()
+}
+
+// resetID abandons every attachment, because messages may have been lost.
+func (l *nodeLink) resetID() {
+	l.peer.LinkID, l.hasBeenReset = l.gateway.allocateID(), true
+	for _, route := range l.routes.ListValues() {
+		route.detachAll()
+	}
+}
+
+func (l *nodeLink) updateState() {
+	if isDown := l.peer.IsDown(nodeTimeout); isDown != l.isDown {
+		l.isDown = isDown
+		for _, route := range l.routes.ListValues() {
+			route.advance()
+		}
+	}
+}
+
+func (l *nodeLink) removeIfDead() {
+	g := l.gateway
+	node := g.registry.GetNode(l.peer.Address)
+	switch {
+	case node == nil && l.routes.GetCount() == 0:
+		g.monitor.Unwatch(l.peer.Address)
+		g.links.Delete(l.peer.Address)
+		g.linkList = g.links.ListValues()
+	case node != nil && l.peer.GetDelay() > time.Duration(l.unregisterCount+1)*unregisterDelay:
+		l.unregisterCount++
+		// A failure needs no handling: the next attempt is one unregisterDelay later.
+		g.config.Store.Execute(registry.NewDeleteTransaction(node), func(store.Result, error) {})
+	}
+}

@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// locateTimeout is the wait for a Location before another node is asked.
+	locateTimeout = 600 * time.Millisecond
+	// locateRetryInterval is the pause after a Location that did not help.
+	locateRetryInterval = 100 * time.Millisecond
+	// maxRefusalCount is the number of nodes that must refuse a room before its joins are refused.
+	maxRefusalCount = 4
+	// ownerChangePeriod is how long after a change of owner the clients' media
+	// watchdogs stay strict, so that one that did not move rejoins in time.
+	ownerChangePeriod = 2 * time.Second
+)
+
+// routeUser is a client connection or an admin call that needs a room's owner.
+type routeUser interface {
+	// attach sends the user's request to the owner, unless it has been sent.
+	attach()
+	// detach forgets that the request has been sent.
+	detach()
+	// isAdmitted is false for a join.
+	isAdmitted() bool
+	refuse(err *protocol.Error)
+}
+
+// route is the gateway's knowledge of one room's owner. It follows the highest epoch.
+type route struct {
+	gateway *Gateway
+	room    string
+	users   sorted.Map[uint64, routeUser]
+	owner   roster.Grant
+	// link is nil before the owner is known, and after it has denied the room.
+	link            *nodeLink
+	ownerChangeTime eventloop.Time
+	sizeHint        int
+	// askedLink is the recipient of the outstanding Locate, and refusingLinks those that were full.
+	askedLink     *nodeLink
+	refusingLinks []*nodeLink
+	locateTimer   *eventloop.Timer
+}
+
+func (g *Gateway) openRoute(room string) *route {
+	r := g.routes[room]
+	if r == nil {
+		r = &route{gateway: g, room: room}
+		r.locateTimer = g.loop.NewTimer(r.sendLocate)
+		g.routes[room] = r
+	}
+	return r
+}
+
+func (r *route) addUser(id uint64, user routeUser) {
+	r.users.Put(id, user)
+	if r.isUsable() {
+		user.attach()
+	} else {
+		r.advance()
+	}
+}
+
+func (r *route) removeUser(id uint64) {
+	r.users.Delete(id)
+	if r.users.GetCount() == 0 {
+		r.setLink(nil)
+		r.locateTimer.Stop()
+		delete(r.gateway.routes, r.room)
+	}
+}
+
+func (r *route) isUsable() bool { return r.link != nil && !r.link.isDown }
+
+func (r *route) isOwnerAlive() bool {
+	return r.isUsable() && !r.link.peer.IsDown(nodeTimeout/2) && r.gateway.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
+}
+
+// advance attaches the users if the owner is reachable, and otherwise looks for another.
+// Attachments stay while the owner is merely silent: it may be only this gateway that lost it.
+func (r *route) advance() {
+	if !r.isUsable() {
+		if !r.locateTimer.IsSet() {
+			r.sendLocate()
+		}
+		return
+	}
+	r.locateTimer.Stop()
+	r.askedLink, r.refusingLinks = nil, nil
+	for _, user := range r.users.ListValues() {
+		user.attach()
+	}
+}
+
+func (r *route) detachAll() {
+	for _, user := range r.users.ListValues() {
+		user.detach()
+	}
+}
+
+func (r *route) setLink(link *nodeLink) {
+	if r.link != nil {
+		r.detachAll()
+		r.link.routes.Delete(r.room)
+	}
+	if r.link = link; link != nil {
+		link.routes.Put(r.room, r)
+	}
+}
+
+func (r *route) sendLocate() {
+	r.askedLink = r.gateway.chooseNode(r.refusingLinks)
+	if r.askedLink == nil {
+		r.refusingLinks = nil
+		r.locateTimer.SetAfter(locateRetryInterval)
+		return
+	}
+	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint}
+	for _, user := range r.users.ListValues() {
+		locate.IsAdmitted = locate.IsAdmitted || user.isAdmitted()
+	}
+	r.askedLink.pendingCount += placement.GetExpectedSize(r.sizeHint, r.askedLink.peer.Load.Capacity)
+	r.askedLink.send(&wire.Envelope{Locate: locate})
+	r.locateTimer.SetAfter(locateTimeout)
+}
+
+func (r *route) handleLocation(address string, location *wire.Location) {
+	isAsked := r.askedLink != nil && r.askedLink.peer.Address == address
+	owner := location.Owner
+	switch {
+	// After a denial the epoch may fall, because an empty room can be deleted and created again.
+	case owner.Address != "" && (owner.Epoch > r.owner.Epoch || r.link == nil && owner != r.owner):
+		if r.owner.Epoch != 0 {
+			r.ownerChangeTime = r.gateway.loop.Now()
+		}
+		r.owner = owner
+		r.setLink(r.gateway.openLink(owner.Address))
+		r.locateTimer.Stop()
+		r.advance()
+	case r.link != nil && address == r.owner.Address && location.DeniedEpoch == r.owner.Epoch:
+		r.setLink(nil)
+		r.advance()
+	case !isAsked || r.isUsable():
+	case location.Refusal != nil && location.Refusal.Code == protocol.ErrorNoCapacity:
+		r.handleRefusal(location.Refusal)
+	default:
+		r.locateTimer.SetAfter(locateRetryInterval)
+	}
+}
+
+func (r *route) handleRefusal(refusal *protocol.Error) {
+	r.refusingLinks = append(r.refusingLinks, r.askedLink)
+	if len(r.refusingLinks) >= maxRefusalCount || r.gateway.chooseNode(r.refusingLinks) == nil {
+		r.refusingLinks = nil
+		for _, user := range r.users.ListValues() {
+			if !user.isAdmitted() {
+				user.refuse(refusal)
+			}
+		}
+	}
+	if r.users.GetCount() > 0 {
+		r.sendLocate()
+	}
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// maxTileCount bounds a subscription, which is replicated. Tiles beyond the slots get no video anyway.
+	maxTileCount      = 256
+	maxRecipientCount = 1000
+)
+
+// parseMessage decodes one client message and checks it against the limits.
+// Unknown fields are ignored, so that a newer client can use an older gateway.
+func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
+	var message protocol.ClientMessage
+	if len(text) > protocol.MaxMessageBytes {
+		return message, &protocol.Error{
+			Code: protocol.ErrorTooLarge, IsFatal: true,
+			Message: fmt.Sprintf("message exceeds the limit of %d bytes", protocol.MaxMessageBytes),
+		}
+	}
+	if err := json.Unmarshal(text, &message); err != nil {
+		return protocol.ClientMessage{}, newBadRequest("message is not a valid JSON request: %v", err)
+	}
+	if count := countRequests(&message); count != 1 {
+		return protocol.ClientMessage{}, newBadRequest("message has %d known keys, expected exactly 1 of "+
+			"join, resume, answer, rejoin, update, subscribe, data, sync, leave and ping", count)
+	}
+	switch {
+	case message.Join != nil:
+		return message, validateJoin(message.Join)
+	case message.Subscribe != nil:
+		return message, validateSubscription(message.Subscribe)
+	case message.Data != nil:
+		return message, validateData(message.Data)
+	}
+	return message, nil
+}
+
+func countRequests(m *protocol.ClientMessage) (count int) {
+	for _, isPresent := range [...]bool{
+		m.Join != nil, m.Resume != nil, m.Answer != nil, m.Rejoin != nil, m.Update != nil,
+		m.Subscribe != nil, m.Data != nil, m.Sync != nil, m.Leave != nil, m.Ping != nil,
+	} {
+		if isPresent {
+			count++
+		}
+	}
+	return count
+}
+
+func validateJoin(join *protocol.Join) *protocol.Error {
+	if join.RequestID == "" {
+		return newBadRequest("join.requestId is empty")
+	}
+	if join.VideoSlots < 0 || join.VideoSlots > protocol.MaxVideoSlots {
+		return newBadRequest("join.videoSlots is %d, expected 0 to %d", join.VideoSlots, protocol.MaxVideoSlots)
+	}
+	return cmp.Or(
+		checkSize("join.requestId", len(join.RequestID), protocol.MaxNameBytes, "bytes"),
+		checkSize("join.name", len(join.Name), protocol.MaxNameBytes, "bytes"))
+}
+
+func validateSubscription(subscription *protocol.Subscription) *protocol.Error {
+	if err := checkSize("subscribe.tiles", len(subscription.Tiles), maxTileCount, "tiles"); err != nil {
+		return err
+	}
+	tracks := make(map[protocol.Track]bool, len(subscription.Tiles))
+	for index, tile := range subscription.Tiles {
+		switch {
+		case tile.Source != protocol.SourceCamera && tile.Source != protocol.SourceScreen:
+			return newBadRequest("subscribe.tiles[%d].source is %.32q, expected \"camera\" or \"screen\"", index, tile.Source)
+		case tile.Height < 0:
+			return newBadRequest("subscribe.tiles[%d].height %d is negative", index, tile.Height)
+		case tracks[tile.Track]:
+			return newBadRequest("subscribe.tiles[%d] repeats the %s of member %d", index, tile.Source, tile.MemberID)
+		}
+		tracks[tile.Track] = true
+	}
+	return nil
+}
+
+func validateData(data *protocol.Data) *protocol.Error {
+	if data.Sequence == 0 {
+		return newBadRequest("data.sequence is 0, expected a count from 1")
+	}
+	return cmp.Or(
+		checkSize("data.text", len(data.Text), protocol.MaxDataBytes, "bytes"),
+		checkSize("data.topic", len(data.Topic), protocol.MaxNameBytes, "bytes"),
+		checkSize("data.to", len(data.To), maxRecipientCount, "members"))
+}
+
+func checkSize(field string, size, limit int, unit string) *protocol.Error {
+	if size <= limit {
+		return nil
+	}
+	return &protocol.Error{Code: protocol.ErrorTooLarge, Message: fmt.Sprintf("%s has %d %s, the limit is %d", field, size, unit, limit)}
+}
+
+func newBadRequest(format string, arguments ...any) *protocol.Error {
+	return &protocol.Error{Code: protocol.ErrorBadRequest, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// A connection may spend unitsPerSecond, and burstUnits at once. A message costs
+// one unit for each started bytesPerUnit, and costlyUnits if it writes to the
+// store, reads the log or starts a session.
+const (
+	unitsPerSecond = 50
+	burstUnits     = 200
+	bytesPerUnit   = 2048
+	costlyUnits    = 10
+	unitDuration   = time.Second / unitsPerSecond
+)
+
+// rateLimiter is a token bucket, kept as the time at which it is full again.
+type rateLimiter struct{ fullTime eventloop.Time }
+
+// chargeMessage returns a fatal error if the message exceeds the rate. Dropping it
+// quietly would lose it; after a resume the client repeats what is unacknowledged.
+func (l *rateLimiter) chargeMessage(now eventloop.Time, message *protocol.ClientMessage, byteCount int) *protocol.Error {
+	units := 1 + byteCount/bytesPerUnit
+	if message.Update != nil || message.Rejoin != nil || message.Sync != nil {
+		units += costlyUnits - 1
+	}
+	l.fullTime = max(l.fullTime, now).Add(time.Duration(units) * unitDuration)
+	if l.fullTime.Sub(now) <= burstUnits*unitDuration {
+		return nil
+	}
+	return &protocol.Error{
+		Code: protocol.ErrorRateLimited, IsFatal: true, RetryAfterMillis: time.Second.Milliseconds(),
+		Message: fmt.Sprintf("messages exceed %d units a second with bursts of %d", unitsPerSecond, burstUnits),
+	}
+}

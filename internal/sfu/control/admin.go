@@ -1,0 +1,152 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// RoomEventKind is the type of a RoomEvent.
+type RoomEventKind string
+
+// The kinds of RoomEvent. A room starts with its first member and ends when it has none.
+const (
+	EventRoomStarted   RoomEventKind = "room-started"
+	EventRoomEnded     RoomEventKind = "room-ended"
+	EventMemberJoined  RoomEventKind = "member-joined"
+	EventMemberUpdated RoomEventKind = "member-updated"
+	EventMemberLeft    RoomEventKind = "member-left"
+)
+
+// RoomEvent is one committed event. RosterVersion orders the events of a room.
+type RoomEvent struct {
+	Kind          RoomEventKind `json:"kind"`
+	Room          string        `json:"room"`
+	RosterVersion uint64        `json:"rosterVersion"`
+	Time          time.Time     `json:"time"`
+	// Member is nil for the room's own events.
+	Member *protocol.Member     `json:"member,omitempty"`
+	Reason protocol.LeaveReason `json:"reason,omitempty"`
+}
+
+// reportEvents runs before changes are applied to r.members.
+func (r *room) reportEvents(changes []roster.Change) {
+	handle, memberCount := r.node.config.HandleRoomEvent, r.members.GetCount()
+	if handle == nil {
+		return
+	}
+	for _, change := range changes {
+		report := func(kind RoomEventKind, member *protocol.Member) {
+			handle(RoomEvent{kind, r.key.Name, change.Version, change.Time.ToStandard().UTC(), member, change.Reason})
+		}
+		switch change.Kind {
+		case protocol.ChangeJoin:
+			if memberCount++; memberCount == 1 && !r.isReplacing {
+				report(EventRoomStarted, nil)
+			}
+			report(EventMemberJoined, &change.Record.Member)
+		case protocol.ChangeUpdate:
+			report(EventMemberUpdated, &change.Record.Member)
+		case protocol.ChangeLeave:
+			report(EventMemberLeft, &change.Record.Member)
+			if memberCount--; memberCount == 0 && change.Reason != protocol.LeaveReplaced {
+				report(EventRoomEnded, nil)
+			}
+		}
+		r.isReplacing = change.Reason == protocol.LeaveReplaced
+	}
+}
+
+func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
+	reply := func(result wire.AdminReply) {
+		result.ID = request.ID
+		n.send(address, &wire.Envelope{AdminReply: &result})
+	}
+	switch r := n.getRoom(request.Room, request.Epoch); {
+	case request.Action == wire.AdminDrain:
+		n.Drain(func() {})
+		reply(wire.AdminReply{})
+	case request.Action == wire.AdminListTakeovers:
+		reply(wire.AdminReply{Takeovers: slices.Clone(n.takeovers.recent)})
+	case r == nil:
+		n.denyRoom(address, request.Room, request.Epoch)
+	default:
+		r.afterLoad(func() { r.handleAdminRequest(request, reply) })
+	}
+}
+
+func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	confirm := func() { reply(wire.AdminReply{}) }
+	staged, m := r.writer.Staged.GetMember(request.MemberID), r.members.Get(request.MemberID)
+	switch {
+	case request.Action == wire.AdminEndRoom:
+		for _, record := range r.writer.Staged.ListRecords() {
+			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
+		}
+		r.afterRemoval(confirm)
+	case request.Action == wire.AdminRemove:
+		r.writer.StageLeave(request.MemberID, protocol.LeaveRemoved)
+		r.afterRemoval(confirm)
+	case staged == nil || m == nil:
+		message := fmt.Sprintf("member %d has left room %q", request.MemberID, r.key.Name)
+		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: message}})
+	case request.Action == wire.AdminMute:
+		record, muted := *staged, request.Sources
+		record.Publishing = protocol.Publishing{
+			Microphone: record.Publishing.Microphone && !muted.Microphone,
+			Camera:     record.Publishing.Camera && !muted.Camera,
+			Screen:     record.Publishing.Screen && !muted.Screen,
+		}
+		if record != *staged {
+			r.writer.StageUpdate(record)
+		}
+		r.writer.AfterCommit(confirm)
+	case request.Action == wire.AdminGetStats:
+		m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
+	}
+}
+
+// afterRemoval calls callback once the staged leaves are committed, and every
+// standby that could take over has applied them or has lost its grant.
+func (r *room) afterRemoval(callback func()) {
+	loop := r.node.loop
+	waitForExpiry := func(isAcknowledged bool) {
+		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
+		if !isAcknowledged {
+			delay = grantLifetime
+		}
+		loop.RunAfter(delay, func() {
+			// A new owner gets the request again from the gateway.
+			if !r.isClosed || r.isEmpty() {
+				callback()
+			}
+		})
+	}
+	// The write also proves that no later owner has the member.
+	r.writer.StageHeader()
+	r.writer.AfterCommit(func() {
+		if r.standby == nil {
+			waitForExpiry(true)
+		} else {
+			r.standby.afterAck(waitForExpiry)
+		}
+	})
+}
+
+func (m *member) queryStats(done func(wire.MemberStats)) {
+	stats := wire.MemberStats{IsAttached: m.attachment != nil, IsProtected: m.isProtected()}
+	if m.session == nil {
+		done(stats)
+		return
+	}
+	stats.IsMediaConnected = m.session.isPathAlive
+	m.room.node.workers.queryStats(newSessionKey(m.room.key, &m.state), func(media forwarder.ParticipantStats) {
+		stats.Media = media
+		done(stats)
+	})
+}

@@ -1,0 +1,125 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	drainTimeout = 20 * time.Second
+	// protectionTimeout is how long a move waits for every client to be protected. The rest rejoin.
+	protectionTimeout = 3 * time.Second
+	// abortTimeout ends a move that has not completed, and lets its waiting joins proceed.
+	abortTimeout = protectionTimeout + time.Second
+	// handoverOverlap is how long the old owner keeps forwarding for clients that have not moved yet.
+	handoverOverlap = 300 * time.Millisecond
+)
+
+// move is a planned takeover of a room that this node owns.
+type move struct {
+	startTime eventloop.Time
+	isSent    bool
+}
+
+// moveIfOutgrown moves a room that was refused a member, if its standby can hold it with space to grow.
+func (r *room) moveIfOutgrown() {
+	if r.move != nil || !r.hasLiveStandby() {
+		return
+	}
+	// The standby's free count has already set the room aside, as part of InheritedCount.
+	if load := r.standby.peer.Load; !load.IsDraining && !load.IsStalling && load.GetFreeCount() > 2*r.participantCount {
+		r.move = &move{startTime: r.node.loop.Now()}
+	}
+}
+
+func (r *room) advanceMove() {
+	if r.move == nil {
+		return
+	}
+	age := r.node.loop.Now().Sub(r.move.startTime)
+	if age > abortTimeout {
+		r.move = nil
+		r.runDeferred()
+		return
+	}
+	if r.move.isSent || !r.hasLiveStandby() || r.standby.peer.Load.IsDraining || r.appointed != nil {
+		return
+	}
+	for _, member := range r.members.ListValues() {
+		if age < protectionTimeout && member.session != nil && (!member.isProtected() || len(member.session.previousICE) > 0) {
+			return
+		}
+	}
+	r.move.isSent = true
+	r.standby.sendChanges()
+}
+
+// drain is the state of a node that is giving up its rooms.
+type drain struct {
+	node      *Node
+	startTime eventloop.Time
+	// busyTime is when the node last had a room and somewhere to move it.
+	busyTime            eventloop.Time
+	isEnding, isDrained bool
+	callbacks           []func()
+}
+
+// Drain refuses new rooms, moves the live calls to other nodes, unregisters the
+// node and calls done, after at most 20 s. The process may then exit.
+func (n *Node) Drain(done func()) {
+	if n.drain == nil {
+		n.logger.Info("drain started", "rooms", n.rooms.GetCount(), "standbyRooms", n.standbyRooms.GetCount())
+		n.drain = &drain{node: n, startTime: n.loop.Now()}
+		for _, peer := range n.monitor.ListPeers() {
+			peer.SendHeartbeat()
+		}
+	}
+	if n.drain.isDrained {
+		done()
+		return
+	}
+	n.drain.callbacks = append(n.drain.callbacks, done)
+}
+
+func (d *drain) advance() {
+	n, now := d.node, d.node.loop.Now()
+	hasTarget := n.peers.chooseStandby() != nil
+	for _, r := range n.rooms.ListValues() {
+		if r.isEmpty() {
+			r.release()
+		} else if r.move == nil && hasTarget {
+			r.move = &move{startTime: now}
+			r.advanceMove()
+		}
+	}
+	// Owners replace a draining standby at their next heartbeat, if they have another peer.
+	isStandbyNeeded := n.standbyRooms.GetCount() > 0 && now.Sub(d.startTime) < protectionTimeout
+	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) {
+		d.busyTime = now
+	}
+	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval
+	if !d.isEnding && (isIdle || now.Sub(d.startTime) >= drainTimeout-time.Second) {
+		d.isEnding = true
+		d.unregisterNode()
+	}
+}
+
+// unregisterNode tries once; gateways remove the record of a node that stays dead.
+func (d *drain) unregisterNode() {
+	n := d.node
+	finish := func(store.Result, error) {
+		n.logger.Info("drain finished", "remainingRooms", n.rooms.GetCount())
+		d.isDrained = true
+		for _, done := range d.callbacks {
+			done()
+		}
+	}
+	if n.isRegistered() {
+		n.store.Execute(registry.NewDeleteTransaction(n.registry.GetNode(n.self.Address)), finish)
+	} else {
+		finish(store.Result{}, nil)
+	}
+}

@@ -1,0 +1,178 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// gatewayTimeout is the silence after which a gateway's clients count as detached.
+	gatewayTimeout = 5 * time.Second
+	// gatewayMemory is how long a broken link is remembered, for a gateway that was only paused.
+	gatewayMemory = 10 * time.Minute
+)
+
+// gatewayLink is one link ID of one gateway, and the client connections that it carries.
+type gatewayLink struct {
+	node        *Node
+	address     string
+	id          uint64
+	isBroken    bool
+	attachments sorted.Map[uint64, *attachment]
+	// heardTime is on the monitor's running clock.
+	heardTime eventloop.Time
+}
+
+// attachment is one client connection. Its member is nil until the Attach is accepted.
+type attachment struct {
+	link     *gatewayLink
+	request  *wire.Attach
+	room     *room
+	member   *member
+	isClosed bool
+	// rosterVersion is the latest change that the client has been sent.
+	rosterVersion uint64
+}
+
+// getGatewayLink returns the link with linkID, which replaces any earlier link of that gateway.
+func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
+	link := n.gateways.Get(address)
+	if link == nil || link.id != linkID {
+		if link != nil {
+			link.breakLink()
+		}
+		link = &gatewayLink{node: n, address: address, id: linkID}
+		n.gateways.Put(address, link)
+		// The gateway may have missed a takeover, which it cannot look up until that is committed.
+		for _, room := range n.rooms.ListValues() {
+			if room.writer == nil {
+				room.sendLocation(address)
+			}
+		}
+	}
+	link.heardTime = n.monitor.GetRunningTime()
+	return link
+}
+
+func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
+	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation}
+	if heartbeat.LinkID != 0 && n.getGatewayLink(address, heartbeat.LinkID).isBroken {
+		reply.BrokenLinkID = heartbeat.LinkID
+	}
+	n.workers.runIfResponsive(address, func() {
+		reply.Load = n.getLoad()
+		n.send(address, &wire.Envelope{HeartbeatReply: reply})
+	})
+}
+
+func (n *Node) checkGateways() {
+	for _, link := range n.gateways.ListValues() {
+		switch silence := n.monitor.GetRunningTime().Sub(link.heardTime); {
+		case silence > gatewayMemory:
+			n.gateways.Delete(link.address)
+		case silence > gatewayTimeout:
+			link.breakLink()
+		}
+	}
+}
+
+func (n *Node) getAttachment(address string, id uint64) *attachment {
+	if link := n.gateways.Get(address); link != nil {
+		return link.attachments.Get(id)
+	}
+	return nil
+}
+
+func (n *Node) handleAttach(address string, request *wire.Attach) {
+	link := n.getGatewayLink(address, request.LinkID)
+	if link.isBroken {
+		return
+	}
+	room := n.getRoom(request.Room, request.Epoch)
+	if room == nil {
+		n.denyRoom(address, request.Room, request.Epoch)
+		return
+	}
+	added := &attachment{link: link, request: request, room: room}
+	link.attachments.Put(request.AttachmentID, added)
+	room.attachments[added] = struct{}{}
+	room.handleAttach(added)
+}
+
+// denyRoom tells a gateway that this node does not own a room under epoch.
+func (n *Node) denyRoom(address, name string, epoch profile.Epoch) {
+	n.send(address, &wire.Envelope{Location: &wire.Location{Room: name, Owner: n.getKnownOwner(name), DeniedEpoch: epoch}})
+}
+
+func (l *gatewayLink) breakLink() {
+	l.isBroken = true
+	for _, attachment := range slices.Backward(l.attachments.ListValues()) {
+		attachment.close()
+	}
+}
+
+func (a *attachment) close() {
+	if a.isClosed {
+		return
+	}
+	a.isClosed = true
+	a.link.attachments.Delete(a.request.AttachmentID)
+	delete(a.room.attachments, a)
+	if a.member != nil {
+		a.member.attachment, a.member.presenceTime = nil, a.link.node.monitor.GetRunningTime()
+	}
+}
+
+func (a *attachment) send(message protocol.ServerMessage, cursor wire.Cursor) {
+	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), Cursor: cursor})
+}
+
+// sendFinal closes the client's connection after message.
+func (a *attachment) sendFinal(message protocol.ServerMessage) {
+	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), IsFinal: true})
+	a.close()
+}
+
+func (a *attachment) refuse(err *protocol.Error) {
+	err.IsFatal = true
+	a.sendFinal(protocol.ServerMessage{Error: err})
+}
+
+func (a *attachment) sendDelivery(delivery *wire.Delivery) {
+	if !a.isClosed {
+		delivery.AttachmentIDs = []uint64{a.request.AttachmentID}
+		a.link.node.send(a.link.address, &wire.Envelope{Delivery: delivery})
+	}
+}
+
+// broadcast encodes message once, and sends one Delivery to each gateway of members.
+func (r *room) broadcast(members []*member, message protocol.ServerMessage, cursor wire.Cursor) {
+	deliveries := map[string]*wire.Delivery{}
+	var addresses []string
+	var payload []byte
+	for _, member := range members {
+		if member.attachment == nil {
+			continue
+		}
+		if payload == nil {
+			payload = message.Encode()
+		}
+		address := member.attachment.link.address
+		delivery := deliveries[address]
+		if delivery == nil {
+			delivery = &wire.Delivery{Payload: payload, Cursor: cursor}
+			deliveries[address] = delivery
+			addresses = append(addresses, address)
+		}
+		delivery.AttachmentIDs = append(delivery.AttachmentIDs, member.attachment.request.AttachmentID)
+	}
+	for _, address := range addresses {
+		r.node.send(address, &wire.Envelope{Delivery: deliveries[address]})
+	}
+}

@@ -1,0 +1,152 @@
+package control
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// queryTimeout is how long an owner and its standby may take to answer before
+// their room is claimed, which makes every client rejoin. It outlasts the pauses
+// of a throttled node, and still lets the rejoin be announced within a second.
+const queryTimeout = 350 * time.Millisecond
+
+// lookup answers Locate for a room that this node does not hold. It reads the
+// header, and claims the room if it is new, released, or lost with both its nodes.
+type lookup struct {
+	node    *Node
+	request wire.Locate
+	// gateways are the addresses that wait for the result.
+	gateways []string
+	header   roster.Header
+	// queried are the addresses whose Holding is outstanding.
+	queried []string
+	timer   *eventloop.Timer
+	// reservedCount is the capacity held for the room during its claim.
+	reservedCount int
+}
+
+// handleLocate replies to the gateway at address, unless address is empty.
+func (n *Node) handleLocate(address string, request *wire.Locate) {
+	l := n.lookups[request.Room]
+	isNew := l == nil
+	if isNew {
+		l = &lookup{node: n, request: *request}
+		n.lookups[request.Room] = l
+	}
+	if address != "" && !slices.Contains(l.gateways, address) {
+		l.gateways = append(l.gateways, address)
+	}
+	if isNew && !l.finishIfHeld() {
+		l.readHeader()
+	}
+}
+
+func (l *lookup) finishIfHeld() bool {
+	owner := l.node.getKnownOwner(l.request.Room)
+	if owner.Address != "" {
+		l.finish(wire.Location{Owner: owner})
+	}
+	return owner.Address != ""
+}
+
+func (l *lookup) readHeader() {
+	roster.ReadHeader(l.node.store, l.request.Room, func(header roster.Header, err error) {
+		l.header = header
+		switch owner := header.Owner; {
+		case l.finishIfHeld():
+		case err != nil:
+			l.node.logger.Debug("room lookup failed", "room", l.request.Room, "error", err)
+			l.finish(wire.Location{})
+		case owner.Address != "" && owner.Epoch > l.request.LostEpoch:
+			l.finish(wire.Location{Owner: owner})
+		default:
+			l.queryHolders()
+		}
+	})
+}
+
+// queryHolders checks the gateway's suspicion, so that one cut-off gateway cannot move a room.
+func (l *lookup) queryHolders() {
+	for _, address := range []string{l.header.Owner.Address, l.header.Standby.Address} {
+		if address != "" && address != l.node.self.Address {
+			l.queried = append(l.queried, address)
+			l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
+		}
+	}
+	if len(l.queried) == 0 {
+		l.claimRoom()
+		return
+	}
+	l.timer = l.node.monitor.RunAfter(queryTimeout, l.claimRoom)
+}
+
+// handleHolding takes a queried node's answer; owner is zero if it is dead or does not hold the room.
+func (l *lookup) handleHolding(address string, owner roster.Grant) {
+	index := slices.Index(l.queried, address)
+	if index < 0 {
+		return
+	}
+	l.queried = slices.Delete(l.queried, index, index+1)
+	switch {
+	case owner.Address != "":
+		l.timer.Stop()
+		l.finish(wire.Location{Owner: owner})
+	case len(l.queried) == 0:
+		l.timer.Stop()
+		l.claimRoom()
+	}
+}
+
+func (l *lookup) claimRoom() {
+	n := l.node
+	l.queried = nil
+	if n.drain != nil {
+		l.finish(wire.Location{})
+		return
+	}
+	if l.header.MemberCount == 0 && !l.request.IsAdmitted {
+		capacity := n.workers.getResources().GetRoomCapacity()
+		expectedCount := placement.GetExpectedSize(l.request.SizeHint, capacity.Count)
+		if refusal := capacity.Admit(n.getLoad(), expectedCount); refusal != nil {
+			n.refusalCount++
+			l.finish(wire.Location{Refusal: refusal})
+			return
+		}
+		l.reservedCount = expectedCount
+		n.reservedCount += expectedCount
+	}
+	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
+	grant := n.newGrant(l.header.LastEpoch + 1)
+	roster.Claim(n.loop, n.store, l.header, grant, func(writer *roster.Writer, err error) {
+		n.reservedCount -= l.reservedCount
+		expectedCount := l.reservedCount
+		l.reservedCount = 0
+		switch {
+		case errors.Is(err, roster.ErrConflict):
+			l.readHeader()
+		case err != nil:
+			n.logger.Debug("room claim failed", "room", l.request.Room, "error", err)
+			l.finish(wire.Location{})
+		default:
+			n.yieldRoom(l.request.Room, grant)
+			if !l.finishIfHeld() {
+				n.openClaimedRoom(l.header, grant, writer, expectedCount)
+				l.finish(wire.Location{Owner: grant})
+			}
+		}
+	})
+}
+
+func (l *lookup) finish(location wire.Location) {
+	location.Room = l.request.Room
+	delete(l.node.lookups, location.Room)
+	for _, address := range l.gateways {
+		l.node.send(address, &wire.Envelope{Location: &location})
+	}
+}

@@ -1,0 +1,161 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// memberTimeout is how long a member may have neither signalling nor media. A
+// longer one survives longer outages, and shows a vanished member for longer.
+const memberTimeout = 30 * time.Second
+
+// member is a committed member of a room that this node owns.
+type member struct {
+	room *room
+	// state is the part that is replicated.
+	state      wire.MemberState
+	attachment *attachment
+	session    *session
+	// presenceTime is when the member last had signalling or media, or when this node took it
+	// over, on the monitor's running clock.
+	presenceTime eventloop.Time
+}
+
+// putMember adds a committed member, or applies its new record.
+func (r *room) putMember(record *roster.Record) {
+	m := r.members.Get(record.ID)
+	if m == nil {
+		m = &member{room: r, presenceTime: r.node.monitor.GetRunningTime()}
+		// A member that joined under an earlier owner may have sent data that this one never saw.
+		if uint64(record.ID) > r.loadedVersion {
+			m.state.IsDataSequenceKnown, m.state.DataIndex = true, r.lastSerial
+		}
+		r.members.Put(record.ID, m)
+	} else if m.state.Record == *record {
+		return
+	}
+	m.state.Record = *record
+	m.markChanged(true)
+	if m.session != nil {
+		m.session.sendToWorker()
+	}
+}
+
+// remove ends the membership after its leave has committed.
+func (m *member) remove() {
+	r, id := m.room, m.state.Record.ID
+	m.endSession()
+	r.members.Delete(id)
+	m.markChanged(true)
+	if m.attachment == nil {
+		return
+	}
+	if err := r.newLeftError(id); err.LeaveReason == protocol.LeaveRequested {
+		m.attachment.sendFinal(protocol.ServerMessage{Ack: &protocol.Ack{HasLeft: true, RosterVersion: err.RosterVersion}})
+	} else {
+		m.attachment.refuse(err)
+	}
+}
+
+// markChanged schedules the member's replication: at once if isUrgent, and otherwise within a second.
+func (m *member) markChanged(isUrgent bool) {
+	if m.room.standby != nil {
+		m.room.standby.markChanged(m.state.Record.ID, isUrgent)
+	}
+}
+
+// send drops message if the member is detached; bindAttachment repeats what still matters.
+func (m *member) send(message protocol.ServerMessage) {
+	if m.attachment != nil {
+		m.attachment.send(message, wire.Cursor{})
+	}
+}
+
+func (m *member) sendError(code protocol.ErrorCode, message string) {
+	m.send(protocol.ServerMessage{Error: &protocol.Error{Code: code, Message: message}})
+}
+
+func (m *member) isProtected() bool {
+	return m.room.hasLiveStandby() && m.session != nil && m.session.isStandbyChecked
+}
+
+func (m *member) handleRequest(message *protocol.ClientMessage) {
+	r := m.room
+	switch {
+	case message.Answer != nil:
+		if m.session != nil {
+			m.session.handleAnswer(message.Answer)
+		}
+	case message.Rejoin != nil:
+		if m.session != nil && message.Rejoin.SessionID >= m.state.Session.ID {
+			r.logger.Info("client asked to rejoin", "member", m.state.Record.ID, "reason", fmt.Sprintf("%.64s", message.Rejoin.Reason))
+			m.startSession()
+		}
+	case message.Subscribe != nil:
+		m.handleSubscription(*message.Subscribe)
+	case message.Update != nil:
+		r.afterLoad(func() { m.handleUpdate(message.Update) })
+	case message.Leave != nil:
+		r.afterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
+	case message.Sync != nil:
+		m.attachment.rosterVersion = message.Sync.RosterVersion
+		m.sendMissingChanges()
+	case message.Data != nil:
+		m.handleData(*message.Data)
+	}
+}
+
+func (m *member) handleSubscription(subscription protocol.Subscription) {
+	switch {
+	case slices.Equal(subscription.Tiles, m.state.Subscription.Tiles):
+	case !m.state.Record.Rights.CanSubscribe:
+		m.sendError(protocol.ErrorForbidden, "the token does not have the subscribe right")
+	default:
+		m.state.Subscription = subscription
+		m.markChanged(true)
+		if m.session != nil {
+			m.session.sendToWorker()
+		}
+	}
+}
+
+func (m *member) handleUpdate(update *protocol.Update) {
+	writer := m.room.writer
+	staged := writer.Staged.GetMember(m.state.Record.ID)
+	if staged == nil {
+		return
+	}
+	if !staged.Rights.CanPublish && update.Publishing != (protocol.Publishing{}) {
+		m.sendError(protocol.ErrorForbidden, "the token does not have the publish right")
+		return
+	}
+	if update.Sequence > staged.UpdateSequence {
+		record := *staged
+		record.UpdateSequence, record.Publishing = update.Sequence, update.Publishing
+		writer.StageUpdate(record)
+	}
+	writer.AfterCommit(func() {
+		m.send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: m.room.rosterVersion}})
+	})
+}
+
+func (m *member) runTick() {
+	r := m.room
+	now := r.node.monitor.GetRunningTime()
+	if m.attachment != nil || m.session != nil && m.session.isPathAlive {
+		m.presenceTime = now
+	}
+	// A client cannot resume while the store is down, so that time is not held against it.
+	if r.writer != nil && now.Sub(max(m.presenceTime, r.node.store.failureTime)) > memberTimeout {
+		r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
+	}
+	if m.session != nil {
+		m.session.addStandby()
+	}
+}

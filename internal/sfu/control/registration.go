@@ -1,0 +1,66 @@
+package control
+
+import (
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// registrationDelay lets the registry's watch show a write before it is judged lost.
+const registrationDelay = 10 * roster.RetryInterval
+
+func (n *Node) isRegistered() bool {
+	record := n.registry.GetNode(n.self.Address)
+	return record != nil && record.Incarnation == n.self.Incarnation
+}
+
+func (n *Node) handleRegistryChange() {
+	n.registerSelf()
+	n.peers.isOrderStale = true
+	// A large cluster changes often, and waits for the next maintenance.
+	if len(n.peers.candidates) < peerCount {
+		n.peers.updateWatches()
+	}
+	for _, candidate := range n.peers.candidates {
+		record, peer := n.registry.GetNode(candidate.Address), n.monitor.GetPeer(candidate.Address)
+		if record != nil && peer.Incarnation != record.Incarnation && (peer.IsClosed || peer.GetDelay() == 0) {
+			peer.SendHeartbeat()
+		}
+	}
+}
+
+// registerSelf writes the node's record whenever the registry lacks it.
+func (n *Node) registerSelf() {
+	if n.isRegistering || n.isRegistered() || n.drain != nil {
+		return
+	}
+	n.isRegistering = true
+	n.store.Execute(registry.NewPutTransaction(n.self), func(_ store.Result, err error) {
+		if err != nil {
+			n.logger.Warn("registration failed", "error", err)
+		}
+		n.loop.RunAfter(registrationDelay, func() {
+			n.isRegistering = false
+			n.registerSelf()
+		})
+	})
+}
+
+// observedStore remembers the latest failure of the store.
+type observedStore struct {
+	store.Store
+	monitor *liveness.Monitor
+	// failureTime is on the monitor's running clock.
+	failureTime eventloop.Time
+}
+
+func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	s.Store.Execute(transaction, func(result store.Result, err error) {
+		if err != nil {
+			s.failureTime = s.monitor.GetRunningTime()
+		}
+		done(result, err)
+	})
+}

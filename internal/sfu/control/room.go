@@ -1,0 +1,262 @@
+package control
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	roomTickInterval = time.Second
+	// growthPeriod is how long a new room keeps capacity for its expected size.
+	growthPeriod = 30 * time.Second
+	// emptyTimeout is how long an empty room keeps its owner, for a member who reloads the page.
+	emptyTimeout = 5 * time.Second
+	// serialBits is the width of the counter in session IDs and data indexes. The
+	// epoch above it makes both rise across owners without a write to the store.
+	serialBits = 30
+)
+
+// room is a room that this node owns.
+type room struct {
+	node   *Node
+	key    mediaplane.RoomKey
+	logger *slog.Logger
+	// writer is nil from a takeover until its claim commits. Meanwhile members
+	// and rosterVersion are those that were replicated, and roster requests wait in deferred.
+	writer        *roster.Writer
+	deferred      []func()
+	members       sorted.Map[protocol.MemberID, *member]
+	rosterVersion uint64
+	// loadedVersion is the roster version at this node's claim.
+	loadedVersion uint64
+	attachments   map[*attachment]struct{}
+	speakers      *protocol.Speakers
+	data          dataLog
+	lastSerial    uint64
+	// isReplacing means that the last reported change was a leave that a join will follow.
+	isReplacing bool
+
+	// appointed replaces standby once its grant is committed.
+	standby, appointed *standbyLink
+	// grantExpiryTime is when the last replaced standby can no longer take over.
+	grantExpiryTime eventloop.Time
+	move            *move
+	// previousOwner is the address from which the room was taken at takeoverTime.
+	previousOwner string
+	takeoverTime  eventloop.Time
+	dampedUntil   eventloop.Time
+
+	// participantCount and reservedCount are the room's part of the node's sums.
+	participantCount, reservedCount int
+	expectedCount                   int
+	openTime, occupiedTime          eventloop.Time
+	timer                           *eventloop.Timer
+	isClosed                        bool
+}
+
+func (n *Node) addRoom(key mediaplane.RoomKey) *room {
+	r := &room{
+		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
+		attachments: map[*attachment]struct{}{}, lastSerial: uint64(key.Epoch) << serialBits,
+		openTime: n.loop.Now(), occupiedTime: n.loop.Now(),
+	}
+	r.timer = n.loop.RunEvery(roomTickInterval, r.runTick)
+	n.rooms.Put(key.Name, r)
+	return r
+}
+
+// openClaimedRoom starts to own a room without inheriting any session. previous is the header before the claim.
+func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer, expectedCount int) {
+	r := n.addRoom(mediaplane.RoomKey{Name: previous.Room, Epoch: grant.Epoch})
+	r.expectedCount = expectedCount
+	r.sendCommand(mediaplane.OpenRoom{Room: r.key})
+	if previous.MemberCount > 0 {
+		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
+		n.takeovers.addTakeover(Takeover{Time: n.loop.Now(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
+		r.announceOwnership()
+	}
+	r.installWriter(previous, writer)
+}
+
+// installWriter reconciles the room with its committed roster, and runs what waited for that.
+func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
+	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
+	writer.HandleCommit, writer.HandleFenced = r.handleCommit, r.yield
+	for _, superseded := range []roster.Grant{previous.Owner, previous.Standby} {
+		if superseded.Address != "" && superseded.Address != r.node.self.Address {
+			r.sendLocation(superseded.Address)
+		}
+	}
+	if previous.Standby.Address != "" && previous.Standby.Epoch != r.key.Epoch {
+		r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
+	}
+	for _, record := range writer.Committed.ListRecords() {
+		r.putMember(record)
+	}
+	for _, member := range r.members.ListValues() {
+		member.sendMissingChanges()
+		if writer.Committed.GetMember(member.state.Record.ID) == nil {
+			member.remove()
+		}
+	}
+	r.updateCounts()
+	r.runDeferred()
+	r.checkStandby()
+}
+
+// afterLoad calls callback once the roster can be written.
+func (r *room) afterLoad(callback func()) {
+	if r.writer == nil {
+		r.deferred = append(r.deferred, callback)
+		return
+	}
+	callback()
+}
+
+func (r *room) runDeferred() {
+	deferred := r.deferred
+	r.deferred = nil
+	for _, callback := range deferred {
+		callback()
+	}
+}
+
+func (r *room) handleCommit(changes []roster.Change) {
+	r.rosterVersion = changes[len(changes)-1].Version
+	r.reportEvents(changes)
+	members := r.members.ListValues()
+	message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(changes)}}
+	r.broadcast(members, message, wire.Cursor{RosterVersion: r.rosterVersion})
+	for index := range changes {
+		if change := &changes[index]; change.Kind == protocol.ChangeLeave {
+			r.members.Get(change.Record.ID).remove()
+		} else {
+			r.putMember(&change.Record)
+		}
+	}
+	r.updateCounts()
+}
+
+// updateCounts refreshes the room's part of the node's load. Joins in flight count.
+func (r *room) updateCounts() {
+	n, participantCount := r.node, r.members.GetCount()
+	if r.writer != nil {
+		participantCount = r.writer.Staged.GetMemberCount()
+	}
+	reservedCount := max(participantCount, r.expectedCount)
+	if r.isClosed {
+		participantCount, reservedCount = 0, 0
+	}
+	n.participantCount += participantCount - r.participantCount
+	n.reservedCount += reservedCount - r.reservedCount
+	r.participantCount, r.reservedCount = participantCount, reservedCount
+	if r.standby != nil {
+		r.standby.setAssignedCount(max(1, reservedCount))
+	}
+}
+
+func (r *room) runTick() {
+	now := r.node.loop.Now()
+	if now.Sub(r.openTime) > growthPeriod {
+		r.expectedCount = 0
+	}
+	r.updateCounts()
+	r.data.removeExpired(now)
+	for _, member := range r.members.ListValues() {
+		member.runTick()
+	}
+	if r.standby != nil {
+		r.standby.sendChanges()
+	}
+	if !r.isEmpty() {
+		r.occupiedTime = now
+	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
+		r.release()
+	}
+}
+
+func (r *room) isEmpty() bool {
+	return r.writer != nil && r.members.GetCount() == 0 && r.writer.Staged.GetVersion() == r.rosterVersion
+}
+
+// release gives up an empty room. Its log stays in the store, to answer delayed retries.
+func (r *room) release() {
+	r.close(roster.Grant{}, 0)
+	r.writer.HandleFenced = func(roster.Grant) {}
+	r.writer.StageRelease()
+}
+
+// yield ends the tenure in favour of owner, which is zero if it is unknown.
+func (r *room) yield(owner roster.Grant) {
+	r.logger.Info("room yielded", "owner", owner.Address, "ownerEpoch", owner.Epoch)
+	if r.writer != nil {
+		r.writer.Close()
+	}
+	var closeDelay time.Duration
+	if r.move != nil && r.move.isSent {
+		closeDelay = handoverOverlap
+	}
+	r.close(owner, closeDelay)
+}
+
+// close ends the tenure, and the forwarding after closeDelay.
+func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
+	n := r.node
+	r.isClosed = true
+	r.timer.Stop()
+	r.dropStandby()
+	r.updateCounts()
+	n.rooms.Delete(r.key.Name)
+	for _, member := range r.members.ListValues() {
+		member.stopSession()
+	}
+	// The order of this iteration has no effect on any output.
+	for attachment := range r.attachments {
+		attachment.close()
+	}
+	n.sendToGateways(&wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner, DeniedEpoch: r.key.Epoch}})
+	if closeDelay == 0 {
+		r.sendCommand(mediaplane.CloseRoom{Room: r.key})
+	} else {
+		n.loop.RunAfter(closeDelay, func() { r.sendCommand(mediaplane.CloseRoom{Room: r.key}) })
+	}
+}
+
+func (n *Node) sendToGateways(envelope *wire.Envelope) {
+	for _, link := range n.gateways.ListValues() {
+		if !link.isBroken {
+			n.send(link.address, envelope)
+		}
+	}
+}
+
+func (r *room) newLocationEnvelope() *wire.Envelope {
+	return &wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch)}}
+}
+
+func (r *room) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope()) }
+
+func (r *room) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
+
+func (r *room) sendCommand(command mediaplane.Command) {
+	r.node.workers.sendCommand(r.key.Name, command)
+}
+
+func (r *room) allocateSerial() uint64 {
+	r.lastSerial++
+	return r.lastSerial
+}
+
+func (r *room) getSession(key mediaplane.SessionKey) *session {
+	if member := r.members.Get(key.MemberID); member != nil && member.session != nil && member.state.Session.ID == key.SessionID {
+		return member.session
+	}
+	return nil
+}

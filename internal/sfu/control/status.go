@@ -1,0 +1,101 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
+
+// maxRecentTakeovers exceeds the rooms that one failure moves to one node.
+const maxRecentTakeovers = 1024
+
+// Status is a snapshot of a Node.
+type Status struct {
+	// IsReady means that the node is registered and is not draining.
+	IsReady    bool
+	IsDraining bool
+	// ParticipantCount counts the members of OwnedRooms.
+	ParticipantCount int
+	Load             wire.Load
+	// CPUUtilization is the workers' mean busy share.
+	CPUUtilization float64
+	// OwnedRooms and StandbyRooms are in name order.
+	OwnedRooms   []RoomStatus
+	StandbyRooms []RoomStatus
+	// TakeoverCount counts the rooms taken from a suspected owner, and
+	// HandoverCount those received in a planned move.
+	TakeoverCount uint64
+	HandoverCount uint64
+	// RefusalCount counts the rooms and joins refused for lack of capacity.
+	RefusalCount uint64
+	// RejoinCount counts the media sessions that were replaced by new ones.
+	RejoinCount uint64
+	// RecentTakeovers holds the latest 1,024 takeovers and handovers, oldest first.
+	RecentTakeovers []Takeover
+	// Workers holds the latest cumulative counters of each worker.
+	Workers []mediaplane.ProbeReply
+}
+
+// RoomStatus describes one room on a node.
+type RoomStatus struct {
+	Name  string
+	Epoch profile.Epoch
+	// OwnerAddress and StandbyAddress are cluster addresses. StandbyAddress is empty if there is no live standby.
+	OwnerAddress     string
+	StandbyAddress   string
+	ParticipantCount int
+	// ProtectedCount counts the participants whose standby path is checked.
+	ProtectedCount int
+}
+
+// Takeover records that a node became the owner of a room.
+type Takeover = wire.Takeover
+
+type takeoverLog struct {
+	recent                       []Takeover
+	takeoverCount, handoverCount uint64
+}
+
+func (l *takeoverLog) addTakeover(takeover Takeover) {
+	if takeover.IsPlanned {
+		l.handoverCount++
+	} else {
+		l.takeoverCount++
+	}
+	l.recent = append(l.recent, takeover)
+	l.recent = l.recent[max(0, len(l.recent)-maxRecentTakeovers):]
+}
+
+// GetStatus returns a snapshot.
+func (n *Node) GetStatus() Status {
+	status := Status{
+		IsReady: n.isRegistered() && n.drain == nil, IsDraining: n.drain != nil,
+		ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.utilization,
+		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
+		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount,
+		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: slices.Clone(n.workers.replies),
+	}
+	for _, room := range n.rooms.ListValues() {
+		roomStatus := RoomStatus{
+			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.members.GetCount(),
+		}
+		if room.hasLiveStandby() {
+			roomStatus.StandbyAddress = room.standby.grant.Address
+		}
+		for _, member := range room.members.ListValues() {
+			if member.isProtected() {
+				roomStatus.ProtectedCount++
+			}
+		}
+		status.OwnedRooms = append(status.OwnedRooms, roomStatus)
+	}
+	for _, standby := range n.standbyRooms.ListValues() {
+		status.StandbyRooms = append(status.StandbyRooms, RoomStatus{
+			Name: standby.key.Name, Epoch: standby.key.Epoch, OwnerAddress: standby.owner.Address, StandbyAddress: n.self.Address,
+			ParticipantCount: standby.members.GetCount(), ProtectedCount: standby.checkedPaths.GetCount(),
+		})
+	}
+	return status
+}

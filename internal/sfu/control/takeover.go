@@ -1,0 +1,105 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
+
+const (
+	// A takeover was needless if the old owner answers within revivalPeriod. The
+	// room then uses dampedTimeout for dampedPeriod.
+	revivalPeriod = time.Second
+	dampedPeriod  = 30 * time.Second
+)
+
+// isTransferable reports whether this node can continue the member's session.
+func (s *standbyRoom) isTransferable(state *wire.MemberState) bool {
+	return s.isOffered(state) && state.Session.ICE.RemoteUsername != ""
+}
+
+// promote makes this node the owner. Media and signalling continue at once;
+// only roster writes wait for the claim in the store.
+func (s *standbyRoom) promote(isPlanned bool) {
+	n, now := s.node, s.node.loop.Now()
+	s.unregister()
+	r := n.addRoom(s.key)
+	r.rosterVersion, r.data, r.expectedCount = s.rosterVersion, s.data, s.reservedCount
+	r.data.deliveredIndex = r.lastSerial
+	r.takeoverTime = now
+	if !isPlanned {
+		r.previousOwner, n.takeoverTime = s.owner.Address, now
+	}
+	for _, state := range s.members.ListValues() {
+		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime()}
+		r.members.Put(state.Record.ID, m)
+		if s.isTransferable(state) {
+			inherited := m.newSession()
+			inherited.isInherited = true
+			inherited.moveTimer.SetAfter(moveTimeout)
+			continue
+		}
+		if s.isOffered(state) {
+			r.sendCommand(mediaplane.RemoveSession{Key: newSessionKey(s.key, state)})
+		}
+		m.state.Session = wire.SessionState{}
+	}
+	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
+	r.updateCounts()
+	r.announceOwnership()
+	r.sendLocation(s.owner.Address)
+	r.claimHeader()
+	n.loop.RunAfter(settleDelay, func() {
+		if !r.isClosed {
+			r.addStandbyToSessions()
+		}
+	})
+	n.takeovers.addTakeover(Takeover{Time: now, Room: s.key.Name, Epoch: s.key.Epoch, PreviousOwner: s.owner.Address, IsPlanned: isPlanned})
+	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.members.GetCount())
+}
+
+// claimHeader commits a takeover, and repeats until the store answers. It yields
+// only to a higher epoch. Even a grant that was revoked meanwhile wins over the
+// old owner, because the clients have moved and never move to a lower epoch.
+func (r *room) claimHeader() {
+	n, grant := r.node, r.node.newGrant(r.key.Epoch)
+	retry := func(err error) {
+		r.logger.Debug("claim failed", "error", err)
+		n.loop.RunAfter(roster.RetryInterval, r.claimHeader)
+	}
+	if r.isClosed {
+		return
+	}
+	roster.ReadHeader(n.store, r.key.Name, func(header roster.Header, err error) {
+		switch {
+		case r.isClosed:
+		case err != nil:
+			retry(err)
+		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):
+			r.yield(header.Owner)
+		default:
+			roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
+				if err != nil {
+					retry(err)
+				} else if !r.isClosed {
+					r.installWriter(header, writer)
+				}
+			})
+		}
+	})
+}
+
+// handlePeerReply damps the rooms that were just taken from a peer that turns out to be alive.
+func (n *Node) handlePeerReply(address string) {
+	now := n.loop.Now()
+	if now.Sub(n.takeoverTime) > revivalPeriod {
+		return
+	}
+	for _, r := range n.rooms.ListValues() {
+		if r.previousOwner == address && now.Sub(r.takeoverTime) <= revivalPeriod {
+			r.dampedUntil = now.Add(dampedPeriod)
+		}
+	}
+}
