@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -17,8 +18,6 @@ var (
 	faultRoundCount = flag.Int("fault-rounds", 4, "rounds of TestStoreSurvivesRandomFaults")
 )
 
-var fullIsolation = devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}
-
 // A plain etcd cluster loses writes here: the damaged member and the lagging one form a quorum that has none of them.
 func TestDamagedMemberDoesNotFormQuorumWithLaggingMember(t *testing.T) {
 	for _, damage := range []string{"wipe", "rollback"} {
@@ -33,13 +32,12 @@ func TestDamagedMemberDoesNotFormQuorumWithLaggingMember(t *testing.T) {
 				image, err = damaged.SaveDisk()
 				requireNoError(t, err)
 			}
-			requireNoError(t, lagging.SetIsolation(fullIsolation))
+			lagging.Kill()
 			fixture.waitForWrites()
 
 			devcluster.KillAll(leader, damaged)
 			requireNoError(t, damaged.RestoreDisk(image))
-			requireNoError(t, lagging.SetIsolation(devcluster.Isolation{}))
-			restartProcesses(t, damaged)
+			restartProcesses(t, damaged, lagging)
 			fixture.checkUnavailable()
 
 			restartProcesses(t, leader)
@@ -70,6 +68,32 @@ func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
 	restartProcesses(t, members[0], members[1])
 	fixture.checkUnavailable()
 	restartProcesses(t, members[2])
+	fixture.waitForFullStrength()
+}
+
+func TestSurvivorRecoversWithTwoWipedMembers(t *testing.T) {
+	t.Parallel()
+	fixture := startStoreFixture(t, 3)
+	followers := fixture.waitForFullStrength()[1:]
+	devcluster.KillAll(followers...)
+	requireNoError(t, errors.Join(followers[0].Wipe(), followers[1].Wipe()))
+	restartProcesses(t, followers...)
+	fixture.waitForFullStrength()
+}
+
+func TestFiveMembersWriteWhileTwoAreIsolated(t *testing.T) {
+	t.Parallel()
+	fixture := startStoreFixture(t, 5)
+	members := fixture.waitForFullStrength()
+	requireNoError(t, members[0].SetIsolation(devcluster.Isolation{IsInboundBlocked: true}))
+	requireNoError(t, members[1].SetIsolation(devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}))
+	fixture.waitForWrites()
+	requireNoError(t, members[2].Wipe())
+	restartProcesses(t, members[2])
+	fixture.checkUnavailable()
+	for _, isolated := range members[:2] {
+		requireNoError(t, isolated.SetIsolation(devcluster.Isolation{}))
+	}
 	fixture.waitForFullStrength()
 }
 
