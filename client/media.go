@@ -70,6 +70,9 @@ func (r *Room) Subscribe(tiles ...protocol.Tile) error {
 	})
 }
 
+// RequestKeyframes asks for a keyframe on every playing tile. Call it after a decoder error.
+func (r *Room) RequestKeyframes() { r.runner.Post(r.core.RequestKeyframes) }
+
 // PollEncoderTarget is called once for each captured picture, before it is encoded.
 func (r *Room) PollEncoderTarget(source protocol.Source) (target EncoderTarget, err error) {
 	err = r.runOnLoop(func() error {

@@ -136,6 +136,13 @@ func (c *Client) SendAudio(frame *uplink.AudioFrame) {
 	}
 }
 
+// RequestKeyframes asks for a keyframe on every playing tile, as after a decoder error.
+func (c *Client) RequestKeyframes() {
+	if c.getSender() != nil {
+		c.session.media.receiver.RequestKeyframes()
+	}
+}
+
 // GetUplinkEstimate returns the estimate of the uplink, or 0 while no session is connected.
 func (c *Client) GetUplinkEstimate() bwe.Bitrate {
 	if sender := c.getSender(); sender != nil {

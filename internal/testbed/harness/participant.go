@@ -34,6 +34,8 @@ type ParticipantConfig struct {
 	UplinkTransit time.Duration
 	// ChangeAddress moves Environment.Socket to a new address, at each of Member.AddressChanges.
 	ChangeAddress func()
+	// NewClient is as in synthetic.Config.
+	NewClient func(environment sdk.Environment, config sdk.Config) synthetic.Client
 }
 
 // Participant is a synthetic client behind its emulated access link. It joins
@@ -71,7 +73,7 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	environment.Dialer, environment.Socket = participant.dialer, uplinkSocket{participant.up}
 	environment.Random = rand.New(rand.NewPCG(member.Seed, 0))
 	participant.client = synthetic.New(synthetic.Config{
-		Environment: environment, Start: config.Start, Plan: config.Plan, Member: member, Token: token,
+		Environment: environment, Start: config.Start, Plan: config.Plan, Member: member, Token: token, NewClient: config.NewClient,
 	})
 	for _, at := range member.AddressChanges {
 		environment.Loop.NewTimer(func() {

@@ -17,6 +17,7 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/testbed/synthetic"
 	"github.com/curvato/steadycall/internal/transport/dtls"
 	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/internal/transport/udp"
@@ -44,6 +45,8 @@ type generatorConfig struct {
 	loopCount    int
 	// recordsSilences is for faults that the generator does not inject itself.
 	recordsSilences bool
+	// newClient is nil for the Go SDK.
+	newClient ClientFactory
 }
 
 // generator runs the participants of a shard on real sockets.
@@ -66,6 +69,7 @@ type generatorLoop struct {
 	start           eventloop.Time
 	activity        activity
 	receivedPackets int
+	sentPackets     int
 	// dialError is the latest failure of a signalling connection.
 	dialError error
 }
@@ -141,6 +145,18 @@ func (g *generator) runOnLoops(action func(*generatorLoop) error) error {
 	return firstError
 }
 
+// visitLoops calls visit on one loop after the other, so that it may share variables.
+func (g *generator) visitLoops(visit func(*generatorLoop)) {
+	done := make(chan struct{})
+	for _, loop := range g.loops {
+		loop.runner.Post(func() {
+			visit(loop)
+			done <- struct{}{}
+		})
+		<-done
+	}
+}
+
 // schedule creates the participants, which join at their planned times after start.
 func (g *generator) schedule(start eventloop.Time) error {
 	return errors.Join(
@@ -150,11 +166,17 @@ func (g *generator) schedule(start eventloop.Time) error {
 				HandleError: func(err error) { h.loop.dialError = err },
 			}
 			h.loop.start = start
-			h.participant, err = harness.NewParticipant(harness.ParticipantConfig{
+			config := harness.ParticipantConfig{
 				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: dialer, Socket: h, Crypto: h.loop.crypto},
 				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool,
 				ChangeAddress: func() { h.err = errors.Join(h.err, h.openSocket()) },
-			})
+			}
+			if g.config.newClient != nil {
+				config.NewClient = func(environment sdk.Environment, clientConfig sdk.Config) synthetic.Client {
+					return g.config.newClient(h.member, h.loop.runner.Post, environment, clientConfig)
+				}
+			}
+			h.participant, err = harness.NewParticipant(config)
 			return err
 		}),
 		g.runOnLoops(func(loop *generatorLoop) error {
@@ -232,6 +254,7 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 // SendDatagram implements sdk.Socket.
 func (h *host) SendDatagram(destination netip.AddrPort, payload []byte) {
 	if node := h.config.network.nodes[destination]; node == nil || !node.inbound.isBlocked.Load() {
+		h.loop.sentPackets++
 		h.socket.Send(destination, payload)
 	}
 }

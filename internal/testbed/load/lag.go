@@ -49,22 +49,15 @@ func (m *lagMonitor) start(loop *eventloop.Loop, start, end eventloop.Time) {
 	timer.SetAt(next)
 }
 
-func (g *generator) collectLag() Lag {
-	var total Lag
-	for _, loop := range g.loops {
-		done := make(chan struct{})
-		loop.runner.Post(func() {
-			defer close(done)
-			lag := Lag{Histograms: [][lagBinCount]int{loop.lag.histogram}, Max: loop.lag.max, ReceivedPackets: loop.receivedPackets}
-			for _, host := range loop.hosts {
-				if host.socket != nil {
-					lag.SocketDrops += int(host.socket.GetDropCount())
-				}
+func (g *generator) collectLag() (total Lag) {
+	g.visitLoops(func(loop *generatorLoop) {
+		total.add(Lag{Histograms: [][lagBinCount]int{loop.lag.histogram}, Max: loop.lag.max, ReceivedPackets: loop.receivedPackets})
+		for _, host := range loop.hosts {
+			if host.socket != nil {
+				total.SocketDrops += int(host.socket.GetDropCount())
 			}
-			total.add(lag)
-		})
-		<-done
-	}
+		}
+	})
 	return total
 }
 

@@ -44,6 +44,7 @@ type Client interface {
 	GetUplinkEstimate() bwe.Bitrate
 	HandleDatagram(source netip.AddrPort, payload []byte)
 	HandleNetworkChange()
+	RequestKeyframes()
 }
 
 // Participant is one synthetic client. It belongs to the environment's event loop.
@@ -156,6 +157,12 @@ func (p *Participant) join() {
 	}
 	encoderConfig := encoderConfig{start: p.config.Start, member: member, random: random, output: p.client, recorder: p.recorder}
 	p.startCapture(member.JoinAt, (&audioEncoder{encoderConfig: encoderConfig}).captureFrame)
+	if member.RequestsKeyframes {
+		p.startCapture(member.JoinAt, func(at time.Duration) time.Duration {
+			p.client.RequestKeyframes()
+			return at + scenario.KeyframeRequestInterval
+		})
+	}
 	if member.HasCamera {
 		p.startCapture(member.JoinAt, newVideoEncoder(encoderConfig, protocol.SourceCamera).capturePicture)
 	}
