@@ -71,8 +71,11 @@ func (v *view) allocate() {
 			}
 		}
 		t.setTarget(now, target, canBridge)
-		if t.paused = ""; target.Layer < 0 {
+		// A tile stays paused until it has a keyframe to show.
+		if target.Layer < 0 {
 			t.paused = protocol.PauseDownlink
+		} else if t.layer >= 0 {
+			t.paused = ""
 		}
 	}
 	v.reportStates()
