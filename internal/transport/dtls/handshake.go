@@ -10,6 +10,7 @@ import (
 	"time"
 
 	piondtls "github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/logging"
 	"github.com/pion/transport/v5/packetio"
 
@@ -88,6 +89,7 @@ func (h *handshake) newConn() (*piondtls.Conn, error) {
 		piondtls.WithVerifyPeerCertificate(h.verifyFingerprint),
 		piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM, piondtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		piondtls.WithCipherSuites(piondtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256),
+		piondtls.WithEllipticCurves(elliptic.P256), // Faster in Go than X25519.
 		piondtls.WithFlightInterval(flightInterval),
 		piondtls.WithDisableRetransmitBackoff(true),
 		piondtls.WithMTU(maxRecordSize),

@@ -12,13 +12,14 @@ import (
 
 // Header extension URIs.
 const (
-	uriTransportSequence = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
-	uriAudioLevel        = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
-	uriAbsoluteSendTime  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
-	uriMID               = "urn:ietf:params:rtp-hdrext:sdes:mid"
-	uriRID               = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
-	uriRepairedRID       = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
-	uriPlayoutDelay      = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
+	uriTransportSequence    = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
+	uriAudioLevel           = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
+	uriAbsoluteSendTime     = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
+	uriMID                  = "urn:ietf:params:rtp-hdrext:sdes:mid"
+	uriRID                  = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
+	uriRepairedRID          = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
+	uriDependencyDescriptor = "https://aomediacodec.github.io/av1-rtp-spec/#dependency-descriptor-rtp-header-extension"
+	uriPlayoutDelay         = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 )
 
 // section collects the formats and attributes of an m-line.
@@ -136,10 +137,12 @@ func newTemplate(isOffer bool, capabilities profile.Capabilities) template {
 	}
 	formatRoles := func(direction string) string { return "a=setup:" + setup + "\r\na=" + direction + "only\r\n" }
 	uplinkVideo := formatVideo(true, capabilities) + formatRoles(uplink)
+	var camera section
+	camera.addExtension(profile.ExtensionDependencyDescriptor, uriDependencyDescriptor)
 	return template{
 		uplinks: [...]string{
 			profile.MicrophoneIndex: formatAudio(true, capabilities) + formatRoles(uplink),
-			profile.CameraIndex:     uplinkVideo + formatSimulcast(profile.CameraLayerCount, uplink),
+			profile.CameraIndex:     uplinkVideo + camera.attributes.String() + formatSimulcast(profile.CameraLayerCount, uplink),
 			profile.ScreenIndex:     uplinkVideo + formatSimulcast(profile.ScreenLayerCount, uplink),
 		},
 		audioSlot: formatAudio(false, capabilities) + formatRoles(downlink),
@@ -169,6 +172,6 @@ func writeSession(output *strings.Builder, sessionID, version uint64, transport 
 		output.WriteByte(' ')
 		output.WriteString(profile.FormatMID(index))
 	}
-	fmt.Fprintf(output, "\r\na=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:%s\r\n",
+	fmt.Fprintf(output, "\r\na=extmap-allow-mixed\r\na=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:%s\r\n",
 		transport.Username, transport.Password, transport.Fingerprint)
 }

@@ -30,6 +30,7 @@ export async function launchChromium(scope, camera = SMALL_CAMERA) {
   writeSpeechFile(join(directory, 'speech.wav'));
   writeVideoFile(join(directory, 'camera.y4m'), camera);
   const browser = await puppeteer.launch({
+    acceptInsecureCerts: true,
     executablePath: findExecutable('CHROMIUM_PATH', ['chromium', 'chromium-browser', 'google-chrome']),
     args: [
       '--use-fake-ui-for-media-stream',
@@ -39,6 +40,7 @@ export async function launchChromium(scope, camera = SMALL_CAMERA) {
       '--disable-features=WebRtcHideLocalIpsWithMdns',
       '--disable-component-update',
       '--disable-gpu',
+      '--ignore-certificate-errors',
       ...(process.getuid?.() === 0 ? ['--no-sandbox'] : []),
     ],
   });
@@ -49,6 +51,7 @@ export async function launchChromium(scope, camera = SMALL_CAMERA) {
 /** @param {Scope} scope */
 export async function launchFirefox(scope) {
   const browser = await puppeteer.launch({
+    acceptInsecureCerts: true,
     browser: 'firefox',
     executablePath: findExecutable('FIREFOX_PATH', ['firefox-esr', 'firefox']),
     extraPrefsFirefox: {
