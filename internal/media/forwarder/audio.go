@@ -159,8 +159,11 @@ func (a *audioSlots) bindSource(now eventloop.Time, slot *audioSlot, source *mic
 func (a *audioSlots) sendFrame(now eventloop.Time, index int, f *audioFrame) {
 	p, slot := a.participant, &a.slots[index]
 	sequence := f.sequence + slot.sequenceOffset
+	if sequence < slot.firstSequence {
+		return
+	}
 	stored := &slot.packets[sequence%audioHistorySize]
-	if sequence < slot.firstSequence || sequence <= stored.sequence {
+	if sequence <= stored.sequence {
 		return
 	}
 	timestamp := f.timestamp + slot.timeline.offset
