@@ -110,9 +110,8 @@ func (s *Sender) allocateBitrate() (demand bwe.Bitrate) {
 	screenRange := (screen.maxBitrate - screen.minBitrate).Scale(1 / screenShare)
 	cameraMin, screenMin := camera.minBitrate.Scale(1/cameraShare), screen.minBitrate.Scale(1/screenShare)
 	surplus := max(estimate-audio-cameraMin-screenMin, 0)
-	cameraSurplus := min(cameraRange, max(surplus/2, surplus-screenRange))
-	s.camera.allocateLayers(camera.minBitrate + cameraSurplus.Scale(cameraShare))
-	s.screen.allocateLayers(screen.minBitrate + (surplus - cameraSurplus).Scale(screenShare))
+	s.camera.allocateLayers(camera.minBitrate + max(surplus/2, surplus-screenRange).Scale(cameraShare))
+	s.screen.allocateLayers(screen.minBitrate + max(surplus/2, surplus-cameraRange).Scale(screenShare))
 
 	factor := initialPacingFactor
 	if s.hasFeedback {

@@ -55,6 +55,8 @@ type Config struct {
 	HasULPFEC    bool
 	HasAudioRED  bool
 	HasAudioNACK bool
+	// OmitsAudioTransportSequence leaves audio out of congestion control, for a server that offers it no transport feedback.
+	OmitsAudioTransportSequence bool
 	// InitialCounters applies to every stream; nil draws random values.
 	InitialCounters *Counters
 }

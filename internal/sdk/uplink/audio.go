@@ -25,6 +25,9 @@ func (s *Sender) SendAudio(frame *AudioFrame) {
 	if s.config.HasAudioRED {
 		header.PayloadType = profile.PayloadTypeAudioRED
 	}
+	if s.config.OmitsAudioTransportSequence {
+		header.RemoveExtension(profile.ExtensionTransportSequence)
+	}
 	packet := s.pushPacket(stream, header.Timestamp)
 	packet.head = header.Append(packet.head)
 	headerSize := len(packet.head)
@@ -35,7 +38,11 @@ func (s *Sender) SendAudio(frame *AudioFrame) {
 	audio.wasVoice = frame.IsVoice
 	stream.nextToSend++
 	stream.countPacket(len(packet.head) - headerSize)
-	s.sendPacket(packet.head)
+	if s.config.OmitsAudioTransportSequence {
+		s.sendUntracked(packet.head)
+	} else {
+		s.sendPacket(packet.head)
+	}
 }
 
 // appendRedundancy appends the RED prefix for frame, with one copy of the previous frame if it fits.
