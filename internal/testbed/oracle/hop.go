@@ -33,9 +33,18 @@ type frame struct {
 	// reference is nil for audio and keyframes.
 	reference *frame
 	// arrivals holds the earliest arrival of each packet.
-	arrivals    []time.Duration
+	arrivals []time.Duration
+	// sourceCount is how many of the packets an ideal erasure code needs.
+	sourceCount int
 	decodableAt time.Duration
 	isAbandoned bool
+}
+
+func (f *frame) getCompleteAt() time.Duration {
+	var buffer [128]time.Duration
+	arrivals := append(buffer[:0], f.arrivals...)
+	slices.Sort(arrivals)
+	return arrivals[f.sourceCount-1]
 }
 
 // getDecodableAt returns when the frame and its references have arrived, as far as the packets sent so far decide it.
@@ -43,7 +52,7 @@ func (f *frame) getDecodableAt(now time.Duration) time.Duration {
 	if f.decodableAt != 0 {
 		return f.decodableAt
 	}
-	at := slices.Max(f.arrivals)
+	at := f.getCompleteAt()
 	if f.reference != nil && at <= now {
 		at = max(at, f.reference.getDecodableAt(now))
 	}
@@ -78,7 +87,14 @@ func (h *hop) getKnownRate(now time.Duration) bwe.Bitrate {
 }
 
 func (h *hop) addFrame(now time.Duration, frame *frame, copyCount int) {
-	frame.arrivals = slices.Repeat([]time.Duration{scenario.Forever}, (frame.size+maxPayload-1)/maxPayload)
+	frame.sourceCount = (frame.size + maxPayload - 1) / maxPayload
+	packetCount := frame.sourceCount
+	if frame.priority == priorityBase && h.link.Loss > 0 && *fecShare > 0 {
+		// Small frames are cut into more packets, so that a repair packet costs less.
+		frame.sourceCount = max(frame.sourceCount, 3)
+		packetCount = frame.sourceCount + max(2, int(*fecShare*float64(frame.sourceCount)+0.5))
+	}
+	frame.arrivals = slices.Repeat([]time.Duration{scenario.Forever}, packetCount)
 	for copyIndex := range copyCount {
 		for index := range frame.arrivals {
 			readyAt := now + time.Duration(copyIndex)*burstSpacing
@@ -98,7 +114,7 @@ func (h *hop) runTick(now time.Duration) {
 		for _, next := range pending {
 			switch {
 			case next.frame.isAbandoned, priority != priorityBase && now-next.frame.captureAt > h.deadline:
-			case next.isResend && next.readyAt <= now && next.frame.arrivals[next.index] <= now-h.link.Delay:
+			case next.isResend && next.readyAt <= now && next.frame.getCompleteAt() <= now-h.link.Delay:
 			case next.readyAt > now, priority != priorityAudio && (h.tokens <= 0 || !isBlind && h.drainedAt > now+2*tickLength):
 				h.queues[priority] = append(h.queues[priority], next)
 			default:
@@ -110,7 +126,7 @@ func (h *hop) runTick(now time.Duration) {
 
 func (h *hop) sendPacket(now time.Duration, sent packet) {
 	frame, link := sent.frame, h.link
-	size, rate := frame.size/len(frame.arrivals)+packetOverhead, link.Rate.GetRate(now)
+	size, rate := frame.size/frame.sourceCount+packetOverhead, link.Rate.GetRate(now)
 	h.tokens -= size
 	if h.isInBurst {
 		h.isInBurst = h.random.Float64() > 1/link.BurstLength

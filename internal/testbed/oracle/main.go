@@ -35,6 +35,7 @@ var (
 	keyframeFactor = flag.Float64("keyframe", 6, "keyframe size over the mean frame")
 	baseCopies     = flag.Int("base-copies", 1, "first transmissions of each base frame of the lowest layer on a lossy link")
 	audioCopies    = flag.Int("audio-copies", 2, "first transmissions of each audio frame on a lossy link")
+	fecShare       = flag.Float64("fec", 0, "repair packets for each packet of a base frame on a lossy link")
 	isUplinkIdeal  = flag.Bool("ideal-up", false, "remove loss and queueing from the uplinks")
 	layers         = truth.GetLayers(protocol.SourceCamera, scenario.CodecVP8)
 )
