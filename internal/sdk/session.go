@@ -193,7 +193,7 @@ func (c *Client) closeSession() {
 		return
 	}
 	c.session = nil
-	c.watchdog.timer.Stop()
+	c.watchdog.handleSessionEnd()
 	session.agent.checkTimer.Stop()
 	session.applyTimer.Stop()
 	if session.handshake != nil {

@@ -199,3 +199,12 @@ func TestRevokedOfferIsNotApplied(t *testing.T) {
 	expectEqual(t, "epoch", 1, c.client.session.epoch)
 	expectEqual(t, "is protected", false, c.client.session.isProtected)
 }
+
+func TestLeaveDuringSilenceEndsWatchdog(t *testing.T) {
+	c := newCall(t)
+	c.owner.isStopped = true
+	c.runWithHeartbeats(500*time.Millisecond, false)
+	c.client.Leave()
+	c.runWithHeartbeats(2*time.Second, false)
+	expectEqual(t, "rejoins", 0, len(getEvents[Rejoining](c.fixture)))
+}

@@ -57,9 +57,11 @@ func (w *watchdog) initialize(client *Client) {
 	*w = watchdog{client: client, timer: client.loop.NewTimer(w.handleTimer)}
 }
 
-func (w *watchdog) handleSessionStart() {
+func (w *watchdog) handleSessionStart() { w.timer.SetAfter(connectTimeout) }
+
+func (w *watchdog) handleSessionEnd() {
 	*w = watchdog{client: w.client, timer: w.timer}
-	w.timer.SetAfter(connectTimeout)
+	w.timer.Stop()
 }
 
 func (w *watchdog) handleSessionConnected() {
@@ -161,8 +163,6 @@ func (w *watchdog) requestRejoin(cause RejoinCause, reason string) {
 }
 
 func (w *watchdog) sendRejoin() {
-	if session := w.client.session; session != nil {
-		w.timer.SetAfter(rejoinRetryInterval)
-		w.client.signalling.send(&protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: session.id, Reason: string(w.cause)}})
-	}
+	w.timer.SetAfter(rejoinRetryInterval)
+	w.client.signalling.send(&protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: w.client.session.id, Reason: string(w.cause)}})
 }
