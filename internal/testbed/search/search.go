@@ -61,7 +61,7 @@ func CheckScenario(ctx context.Context, text string) (failure *Failure, err erro
 	if err != nil {
 		return nil, err
 	}
-	for promise, violations := range run.Check().Findings.Listed {
+	for promise, violations := range run.Check().Listed {
 		if len(violations) > 0 {
 			kind := checker.Promise(promise).String()
 			return &Failure{kind, strings.TrimPrefix(violations[0].String(), kind+": ")}, nil

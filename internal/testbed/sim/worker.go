@@ -122,7 +122,7 @@ func (i *instance) traceWorkerMessage(message any) {
 			room = field
 		}
 	}
-	if key, isRoomKey := room.Interface().(mediaplane.RoomKey); isRoomKey && key.Name == i.sim.options.TracedRoom {
+	if key, isRoomKey := reflect.TypeAssert[mediaplane.RoomKey](room); isRoomKey && key.Name == i.sim.options.TracedRoom {
 		text, _ := json.Marshal(message)
 		i.sim.traceMessage(i.process.name, fmt.Sprintf("%T", message), text)
 	}
