@@ -51,7 +51,7 @@ for (const transport of ['tcp', 'tls']) {
   test(`with UDP blocked, Chromium and Firefox hold a call over ${transport} through a crash`, async (context) => {
     const call = new Call(await Cluster.start(context, ...(transport === 'tls' ? ['--set', createTLSSettings(context)] : [])));
     for (const [identity, browser] of Object.entries({ chromium: await launchChromium(context), firefox: await launchFirefox(context) })) {
-      const client = await Client.open(browser, identity, call.cluster.getMeetingLink(call.room, identity));
+      const client = await Client.open(browser, identity, await call.cluster.fetchMeetingLink(call.room, identity));
       await client.page.evaluate(restrictTransport, transport);
       call.clients.push(await client.join());
     }
