@@ -74,9 +74,25 @@ type slotTimeline struct {
 // bindSource starts forwarding source at its frame with the given timestamp.
 // origin is the capture time that has timestamp 0.
 func (t *slotTimeline) bindSource(source *streamClock, timestamp int64, origin, now eventloop.Time) {
+	getTicks := func(instant eventloop.Time) int64 {
+		return rtppacket.ConvertToTicks(instant.Sub(origin)+time.Hour, source.rate)
+	}
+	// A source that was bound before its first report shifted the timeline by its
+	// delay. The receiver has learned that shift, so the next source keeps it.
+	var shift int64
+	if t.source != nil && t.source.hasReport {
+		if shift = t.getTimestamp(now) - getTicks(now); max(shift, -shift) > source.rate {
+			shift = 0
+		}
+	}
 	t.source = source
-	captureTime := min(source.getCaptureTime(timestamp), now)
-	t.offset = rtppacket.ConvertToTicks(captureTime.Sub(origin)+time.Hour, source.rate) - timestamp
+	t.offset = getTicks(min(source.getCaptureTime(timestamp), now)) + shift - timestamp
+}
+
+// getTimestamp returns the timestamp of media that the source captures at now.
+func (t *slotTimeline) getTimestamp(now eventloop.Time) int64 {
+	source := t.source
+	return source.anchorTimestamp + rtppacket.ConvertToTicks(now.Sub(source.getCaptureTime(source.anchorTimestamp)), source.rate) + t.offset
 }
 
 func (t *slotTimeline) countPacket(now eventloop.Time, payloadSize int) {
@@ -91,9 +107,8 @@ func (t *slotTimeline) appendSenderReport(compound []byte, now eventloop.Time, s
 	if source == nil || !source.hasReport || now.Sub(t.sendTime) > 2*time.Second {
 		return compound
 	}
-	elapsed := rtppacket.ConvertToTicks(now.Sub(source.getCaptureTime(source.anchorTimestamp)), source.rate)
 	return rtppacket.AppendSenderReport(compound, ssrc, rtppacket.SenderInfo{
-		NTPTime: rtppacket.ConvertToNTP(now), Timestamp: uint32(source.anchorTimestamp + elapsed + t.offset),
+		NTPTime: rtppacket.ConvertToNTP(now), Timestamp: uint32(t.getTimestamp(now)),
 		PacketCount: t.packetCount, OctetCount: t.byteCount,
 	})
 }
