@@ -1,0 +1,84 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curvato/steadycall/internal/admin"
+)
+
+// adminOptions are the flags of one subcommand of admin.
+type adminOptions struct {
+	url    string
+	isJSON bool
+	source *configSource
+}
+
+func newAdminCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "admin",
+		Short: "List rooms, members and nodes, and act on them",
+		Long:  "Call the server API of a gateway. The admin token is $STEADYCALL_ADMIN_TOKEN, or else is minted from secrets.token_key_files.",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		newOperationCommand("nodes", "List the forwarding nodes and their load", admin.WriteNodes),
+		newOperationCommand("takeovers", "List the recent takeovers and planned moves", admin.WriteTakeovers),
+		newOperationCommand("rooms", "List the rooms that have members", admin.WriteRooms),
+		newOperationCommand("members ROOM", "List the members of a room", admin.WriteRoster),
+		newOperationCommand("quality ROOM IDENTITY", "Explain the quality of a member's call", admin.WriteQuality),
+		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen", admin.WriteConfirmation),
+		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation),
+		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation),
+		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation),
+	)
+	return command
+}
+
+// newOperationCommand returns the command for the operation that usage names, followed by its parameters.
+func newOperationCommand[Reply any](usage, summary string, writeReply func(io.Writer, Reply) error) *cobra.Command {
+	command := &cobra.Command{Use: usage, Short: summary, Args: func(command *cobra.Command, arguments []string) error {
+		if len(arguments) != strings.Count(usage, " ") {
+			return fmt.Errorf("%d arguments, expected: %s", len(arguments), command.UseLine())
+		}
+		return nil
+	}}
+	var options adminOptions
+	command.Flags().StringVar(&options.url, "url", cmp.Or(os.Getenv("STEADYCALL_URL"), "http://127.0.0.1:7880"), "Base URL of a gateway. Default: $STEADYCALL_URL.")
+	command.Flags().BoolVar(&options.isJSON, "json", false, "Print the reply as JSON.")
+	options.source = addConfigFlags(command, "secrets.token_key_files")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		token, err := options.getToken()
+		if err != nil {
+			return err
+		}
+		var reply Reply
+		if err := (admin.Client{URL: options.url, Token: token}).Call(command.Context(), &reply, command.Name(), arguments...); err != nil {
+			return err
+		}
+		if options.isJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(reply)
+		}
+		return writeReply(command.OutOrStdout(), reply)
+	}
+	return command
+}
+
+func (o *adminOptions) getToken() (string, error) {
+	if token := strings.TrimSpace(os.Getenv("STEADYCALL_ADMIN_TOKEN")); token != "" {
+		return token, nil
+	}
+	keyring, err := o.source.loadKeyring()
+	if err != nil {
+		return "", fmt.Errorf("no admin token: $STEADYCALL_ADMIN_TOKEN is empty, and %w", err)
+	}
+	return keyring.SignAdminToken(cmp.Or(os.Getenv("USER"), "admin"), time.Now().Add(5*time.Minute)), nil
+}
