@@ -57,7 +57,9 @@ func newStoreFileCommand(usage, summary, pastVerb string, copyKeys func(execute 
 			return err
 		}
 		defer client.Close()
-		keyCount, err := copyKeys(func(transaction store.Transaction) (store.Result, error) { return client.Run(transaction, backupTimeout) }, arguments[0])
+		keyCount, err := copyKeys(func(transaction store.Transaction) (store.Result, error) {
+			return client.Run(transaction, backupTimeout)
+		}, arguments[0])
 		if err != nil {
 			return err
 		}

@@ -121,6 +121,7 @@ func (d *clusterDescription) writeText(output io.Writer) error {
 		address := map[config.Role]string{config.RoleStore: process.Address, config.RoleGateway: process.URL, config.RoleSFU: process.MediaAddress.String()}[process.Role]
 		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", process.Name, process.PID, address, process.LogFile)
 	}
-	fmt.Fprintf(table, "\nToken key: %s\nPress Ctrl-C to stop every process.\n", d.TokenKeyFile)
+	fmt.Fprintf(table, "\nStatus page: %sadmin\n\nFor the token and admin commands:\n  export STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES=%s\n", d.JoinURL, d.GatewayURLs[0], d.TokenKeyFile)
+	fmt.Fprintln(table, "\nPress Ctrl-C to stop every process.")
 	return table.Flush()
 }

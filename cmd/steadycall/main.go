@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newRoleCommand(config.RoleSFU, "Run a forwarding node; SIGTERM moves its calls to other nodes", sfu.Run),
 		newDevCommand(),
 		newTokenCommand(),
+		newAdminCommand(),
 		newKeygenCommand(),
 		newConfigCommand(),
 		newBackupCommand(),

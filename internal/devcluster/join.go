@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -20,7 +21,8 @@ const (
 )
 
 // ServeJoinLink serves a link that redirects each visitor to the meeting page
-// with a token of their own. The query may set room, identity and name.
+// with a token of their own. The query may set room, identity and name. The path
+// /admin under the link redirects to the status page.
 func (c *Cluster) ServeJoinLink() (string, error) {
 	ports, err := reservePorts(loopback)
 	if err != nil {
@@ -28,6 +30,9 @@ func (c *Cluster) ServeJoinLink() (string, error) {
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{$}", c.redirectToMeeting)
+	routes.HandleFunc("GET /admin", func(writer http.ResponseWriter, request *http.Request) {
+		c.redirectToGateway(writer, request, admin.PagePath+"#token="+c.AdminToken)
+	})
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
 	c.listeners = append(c.listeners, server)
 	go func() { _ = server.Serve(ports) }()
@@ -46,12 +51,16 @@ func (c *Cluster) redirectToMeeting(writer http.ResponseWriter, request *http.Re
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
+	c.redirectToGateway(writer, request, FormatMeetingLink("", c.GatewayURLs, token))
+}
+
+func (c *Cluster) redirectToGateway(writer http.ResponseWriter, request *http.Request, path string) {
 	for _, gateway := range c.GetProcesses(config.RoleGateway) {
 		ctx, cancel := context.WithTimeout(request.Context(), gatewayCheckTimeout)
 		err := gateway.CheckReady(ctx)
 		cancel()
 		if err == nil {
-			http.Redirect(writer, request, FormatMeetingLink(gateway.URL, c.GatewayURLs, token), http.StatusFound)
+			http.Redirect(writer, request, gateway.URL+path, http.StatusFound)
 			return
 		}
 	}

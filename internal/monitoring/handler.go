@@ -68,16 +68,24 @@ func RequireAdminToken(keyring *protocol.Keyring, next http.Handler) http.Handle
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 		refusal := &protocol.Error{Code: protocol.ErrorInvalidToken, Message: `expected the header "Authorization: Bearer ADMIN_TOKEN"`}
+		var subject string
 		if strings.EqualFold(scheme, "Bearer") {
-			_, refusal = keyring.VerifyAdminToken(strings.TrimSpace(token), time.Now())
+			subject, refusal = keyring.VerifyAdminToken(strings.TrimSpace(token), time.Now())
 		}
 		if refusal != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			WriteJSON(writer, http.StatusUnauthorized, protocol.Error{Code: refusal.Code, Message: refusal.Message})
 			return
 		}
-		next.ServeHTTP(writer, request)
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), subjectKey{}, subject)))
 	})
+}
+
+type subjectKey struct{}
+
+// GetAdminSubject returns the subject of the token with which request has passed RequireAdminToken.
+func GetAdminSubject(request *http.Request) string {
+	return request.Context().Value(subjectKey{}).(string)
 }
 
 // WriteJSON writes a response with body as JSON.

@@ -110,7 +110,10 @@ func (w metricWriter) writeStore(status *member.Status) {
 
 func (w metricWriter) writeGateway(status *gateway.Status) {
 	w.write("gateway_connections", "Open signalling connections.", float64(status.ConnectionCount))
-	w.write("gateway_nodes", "Registered forwarding nodes.", float64(status.NodeCount))
+	w.write("gateway_nodes", "Forwarding nodes that answer.", float64(status.NodeCount))
+	for code, count := range status.ErrorCounts {
+		w.withLabel("code", string(code)).write("gateway_errors_total", "Errors that the gateway has sent to clients, by code.", float64(count))
+	}
 }
 
 func (w metricWriter) writeNode(status *control.Status) {
@@ -121,6 +124,10 @@ func (w metricWriter) writeNode(status *control.Status) {
 	w.writeFlag("sfu_draining", "Whether the node is moving its calls away.", status.IsDraining)
 	w.write("sfu_participants", "Members of the rooms that the node owns.", float64(status.ParticipantCount))
 	w.write("sfu_protected_participants", "Participants with a checked path to a standby.", float64(protectedCount))
+	w.write("sfu_capacity_participants", "Participants that the node can carry.", float64(status.Load.Capacity))
+	w.write("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(status.Load.GetFreeCount()))
+	w.write("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
+	w.write("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))
 	w.write("sfu_owned_rooms", "Rooms that the node owns.", float64(len(status.OwnedRooms)))
 	w.write("sfu_standby_rooms", "Rooms for which the node is the standby.", float64(len(status.StandbyRooms)))
 	w.write("sfu_takeovers_total", "Rooms taken from a failed owner.", float64(status.TakeoverCount))

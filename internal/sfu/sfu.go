@@ -3,12 +3,16 @@ package sfu
 
 import (
 	"context"
+	"fmt"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/webhook"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
@@ -17,6 +21,15 @@ func Run(ctx context.Context, process *role.Process) error {
 	candidates, err := listCandidates(settings)
 	if err != nil {
 		return err
+	}
+	webhooks, err := startWebhooks(process)
+	if err != nil {
+		return err
+	}
+	var handleRoomEvent func(control.RoomEvent)
+	if webhooks != nil {
+		defer webhooks.Close()
+		handleRoomEvent = webhooks.Send
 	}
 	peer, err := process.OpenPeer(settings.ClusterListen, settings.ClusterAdvertise)
 	if err != nil {
@@ -42,10 +55,15 @@ func Run(ctx context.Context, process *role.Process) error {
 		Fingerprint:     media.GetFingerprint(),
 		MaxParticipants: settings.MaxParticipants,
 		EgressLimit:     bwe.Mbps.Scale(settings.MaxEgressMbps),
+		HandleRoomEvent: handleRoomEvent,
 	})
 	monitor, err := process.ServeMonitoring(settings.MonitoringListen, func(ctx context.Context) (monitoring.Status, error) {
-		status, err := role.CallLoop(ctx, peer.Runner, func(done func(control.Status)) { done(node.GetStatus()) })
-		return monitoring.Status{Address: settings.ClusterAdvertise, IsReady: status.IsReady, IsStoreReachable: peer.Store.IsConnected(), SFU: &status}, err
+		nodeStatus, err := role.CallLoop(ctx, peer.Runner, func(done func(control.Status)) { done(node.GetStatus()) })
+		status := monitoring.Status{Address: settings.ClusterAdvertise, IsReady: nodeStatus.IsReady, IsStoreReachable: peer.Store.IsConnected(), SFU: &nodeStatus}
+		if webhooks != nil {
+			status.Webhooks = webhooks.GetCounters()
+		}
+		return status, err
 	})
 	if err != nil {
 		return err
@@ -59,4 +77,20 @@ func Run(ctx context.Context, process *role.Process) error {
 	process.Logger.Info("forwarding node started", "media", settings.MediaAdvertise, "workers", media.GetCount(), "address", settings.ClusterAdvertise)
 	media.Run(mediaContext)
 	return nil
+}
+
+// startWebhooks returns nil if webhooks are off.
+func startWebhooks(process *role.Process) (*webhook.Sender, error) {
+	settings := &process.Config.Webhook
+	if settings.URL == "" {
+		return nil, nil
+	}
+	secret, err := config.ReadSecret(settings.SecretFile)
+	if err == nil && len(secret) < protocol.MinSecretBytes {
+		err = fmt.Errorf("%s has %d bytes, expected at least %d", settings.SecretFile, len(secret), protocol.MinSecretBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("webhook.secret_file: %w", err)
+	}
+	return webhook.NewSender(settings.URL, secret, process.Logger), nil
 }

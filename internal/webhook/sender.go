@@ -1,9 +1,13 @@
+// Package webhook posts signed room and member events to the operator's application.
 package webhook
 
 import (
 	"bytes"
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -15,7 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/curvato/steadycall/protocol"
+	"github.com/curvato/steadycall/internal/sfu/control"
 )
 
 const (
@@ -47,7 +51,7 @@ type Sender struct {
 	secret  []byte
 	client  *http.Client
 	logger  *slog.Logger
-	queues  [queueCount]chan Event
+	queues  [queueCount]chan control.RoomEvent
 	closing chan struct{}
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -56,10 +60,7 @@ type Sender struct {
 }
 
 // NewSender starts a Sender that posts to url.
-func NewSender(url string, secret []byte, logger *slog.Logger) (*Sender, error) {
-	if len(secret) < protocol.MinSecretBytes {
-		return nil, fmt.Errorf("secret has %d bytes, expected at least %d", len(secret), protocol.MinSecretBytes)
-	}
+func NewSender(url string, secret []byte, logger *slog.Logger) *Sender {
 	ctx, cancel := context.WithCancel(context.Background())
 	sender := &Sender{url: url, secret: secret, logger: logger, closing: make(chan struct{}), cancel: cancel, client: &http.Client{
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: queueCount, IdleConnTimeout: time.Minute},
@@ -68,15 +69,15 @@ func NewSender(url string, secret []byte, logger *slog.Logger) (*Sender, error) 
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	for index := range sender.queues {
-		queue := make(chan Event, queueLength)
+		queue := make(chan control.RoomEvent, queueLength)
 		sender.queues[index] = queue
 		sender.running.Go(func() { sender.drainQueue(ctx, queue) })
 	}
-	return sender, nil
+	return sender
 }
 
 // Send queues event. It never blocks.
-func (s *Sender) Send(event Event) {
+func (s *Sender) Send(event control.RoomEvent) {
 	select {
 	case s.queues[crc32.ChecksumIEEE([]byte(event.Room))%queueCount] <- event:
 	default:
@@ -97,13 +98,13 @@ func (s *Sender) Close() {
 	s.cancel()
 }
 
-func (s *Sender) drainQueue(ctx context.Context, queue chan Event) {
+func (s *Sender) drainQueue(ctx context.Context, queue chan control.RoomEvent) {
 	for {
 		select {
 		case event := <-queue:
 			if err := s.deliverEvent(ctx, event); err != nil {
 				s.droppedCount.Add(1)
-				s.logger.Warn("dropped a webhook event", "type", event.Type, "room", event.Room, "roster_version", event.RosterVersion, "error", err)
+				s.logger.Warn("dropped a webhook event", "kind", event.Kind, "room", event.Room, "roster_version", event.RosterVersion, "error", err)
 			} else {
 				s.deliveredCount.Add(1)
 			}
@@ -115,7 +116,7 @@ func (s *Sender) drainQueue(ctx context.Context, queue chan Event) {
 	}
 }
 
-func (s *Sender) deliverEvent(ctx context.Context, event Event) error {
+func (s *Sender) deliverEvent(ctx context.Context, event control.RoomEvent) error {
 	body, err := json.Marshal(event)
 	if err != nil {
 		return err
@@ -157,4 +158,10 @@ func (s *Sender) postBody(ctx context.Context, id string, body []byte) (isRetrya
 		return isRetryable, fmt.Errorf("application answered %s", response.Status)
 	}
 	return false, nil
+}
+
+func computeSignature(secret []byte, id, timestamp string, body []byte) string {
+	mac := hmac.New(sha256.New, secret)
+	fmt.Fprintf(mac, "%s.%s.%s", id, timestamp, body)
+	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
 }

@@ -14,13 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/protocol"
 )
 
 func TestEventsAreSignedOrderedAndRetried(t *testing.T) {
 	secret := bytes.Repeat([]byte("s"), protocol.MinSecretBytes)
 	statusCodes := []int{http.StatusServiceUnavailable, http.StatusOK, http.StatusNoContent, http.StatusBadRequest, http.StatusOK}
-	var types, ids []string
+	var kinds, ids []string
 	application := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		mac := hmac.New(sha256.New, secret)
@@ -28,28 +29,22 @@ func TestEventsAreSignedOrderedAndRetried(t *testing.T) {
 		if expected, actual := "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)), request.Header.Get("Webhook-Signature"); actual != expected {
 			t.Errorf("signature: expected %s, actual %s", expected, actual)
 		}
-		var event Event
+		var event control.RoomEvent
 		if err := json.Unmarshal(body, &event); err != nil {
 			t.Error(err)
 		}
-		writer.WriteHeader(statusCodes[len(types)])
-		types, ids = append(types, event.Type), append(ids, request.Header.Get("Webhook-Id"))
+		writer.WriteHeader(statusCodes[len(kinds)])
+		kinds, ids = append(kinds, string(event.Kind)), append(ids, request.Header.Get("Webhook-Id"))
 	}))
-	sender, err := NewSender(application.URL, secret, slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, event := range slices.Concat(
-		ListEvents(time.Now(), "standup", protocol.RosterChange{Version: 1, Kind: protocol.ChangeJoin}, 1),
-		ListEvents(time.Now(), "standup", protocol.RosterChange{Version: 2, Kind: protocol.ChangeLeave}, 0),
-	) {
-		sender.Send(event)
+	sender := NewSender(application.URL, secret, slog.New(slog.DiscardHandler))
+	for _, kind := range []control.RoomEventKind{control.EventRoomStarted, control.EventMemberJoined, control.EventMemberLeft, control.EventRoomEnded} {
+		sender.Send(control.RoomEvent{Kind: kind, Room: "standup", Time: time.Now()})
 	}
 	sender.Close()
 	application.Close()
 
-	if expected := []string{"room.started", "room.started", "member.joined", "member.left", "room.finished"}; !slices.Equal(types, expected) {
-		t.Fatalf("requests: expected %q, actual %q", expected, types)
+	if expected := []string{"room-started", "room-started", "member-joined", "member-left", "room-ended"}; !slices.Equal(kinds, expected) {
+		t.Fatalf("requests: expected %q, actual %q", expected, kinds)
 	}
 	if ids[0] != ids[1] || ids[1] == ids[2] {
 		t.Errorf("expected only the retry to repeat its ID, actual %q", ids)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
@@ -43,7 +44,9 @@ func Run(ctx context.Context, process *role.Process) error {
 	}
 
 	routes := http.NewServeMux()
-	routes.Handle("GET /", serveFiles(http.FileServerFS(web.Files)))
+	routes.Handle("/", serveFiles(http.FileServerFS(web.Files)))
+	routes.Handle("GET "+admin.PagePath, serveFiles(admin.NewPageHandler()))
+	routes.Handle(admin.APIPath, admin.NewHandler(core, peer.Runner, process.Keyring, process.Logger))
 	routes.Handle("GET "+protocol.SignallingPath, &signallingHandler{
 		ctx:            ctx,
 		post:           peer.Runner.Post,

@@ -1,0 +1,249 @@
+package process
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/internal/admin"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// awkwardRoom would be altered or misread as a path, a store key, a query or terminal output.
+const awkwardRoom = "../a b/&ü\x1b[2J"
+
+// callFixture is a cluster that a test uses as a participant and as an operator.
+type callFixture struct {
+	*devcluster.Cluster
+	t *testing.T
+}
+
+func startCallFixture(t *testing.T, settings map[string]string) callFixture {
+	t.Helper()
+	return callFixture{startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 2, SFUCount: 3, Settings: settings}), t}
+}
+
+func (f callFixture) connect(keyring *protocol.Keyring, room, identity string) (*client.Room, error) {
+	claims := protocol.AccessClaims{Room: room, Identity: identity, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true}}
+	token, err := keyring.SignAccessToken(claims, time.Now().Add(time.Hour))
+	requireNoError(f.t, err)
+	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
+	defer cancel()
+	joined, err := client.Connect(ctx, client.Options{URLs: f.GatewayURLs, Token: token, Publishing: protocol.Publishing{Microphone: true}})
+	if err == nil {
+		f.t.Cleanup(joined.Close)
+	}
+	return joined, err
+}
+
+func (f callFixture) joinRoom(room, identity string) *client.Room {
+	f.t.Helper()
+	joined, err := f.connect(f.Keyring, room, identity)
+	requireNoError(f.t, err)
+	return joined
+}
+
+func (f callFixture) getAdminArguments(arguments ...string) []string {
+	return slices.Concat([]string{"admin"}, arguments, []string{"--url", f.GatewayURLs[1], "--secrets.token-key-files", f.TokenKeyFile})
+}
+
+func (f callFixture) runAdmin(arguments ...string) string {
+	f.t.Helper()
+	output, err := runCommand(f.getAdminArguments(arguments...)...)
+	if err != nil {
+		f.t.Fatalf("admin %q: %v: %s", arguments, err, output)
+	}
+	return output
+}
+
+func queryAdmin[Reply any](f callFixture, arguments ...string) (reply Reply) {
+	f.t.Helper()
+	requireNoError(f.t, json.Unmarshal([]byte(f.runAdmin(append(arguments, "--json")...)), &reply))
+	return reply
+}
+
+func expectLeave(t *testing.T, room *client.Room, expectedReason protocol.LeaveReason) {
+	t.Helper()
+	waitUntil(t, "the client to end", func() bool { return room.GetError() != nil })
+	if refusal, _ := errors.AsType[*protocol.Error](room.GetError()); refusal == nil || refusal.LeaveReason != expectedReason {
+		t.Errorf("expected the leave reason %s, actual %v", expectedReason, room.GetError())
+	}
+}
+
+func fetchText(t *testing.T, method, url, token string) (statusCode int, body string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return response.StatusCode, string(content)
+}
+
+func TestOperatorModeratesARoomAndReceivesItsEvents(t *testing.T) {
+	events := make(chan control.RoomEvent, 100)
+	application := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var event control.RoomEvent
+		if err := json.NewDecoder(request.Body).Decode(&event); err != nil {
+			t.Error(err)
+		}
+		events <- event
+	}))
+	defer application.Close()
+	secretFile := filepath.Join(t.TempDir(), "webhook.key")
+	requireNoError(t, pki.GenerateSecretFile(secretFile))
+	fixture := startCallFixture(t, map[string]string{"webhook.url": application.URL, "webhook.secret_file": secretFile})
+	ada, bob := fixture.joinRoom(awkwardRoom, "ada"), fixture.joinRoom(awkwardRoom, "bob")
+
+	if table := fixture.runAdmin("rooms"); !strings.Contains(table, `../a b/&ü\x1b[2J  2 `) {
+		t.Errorf("expected the escaped room with 2 members, actual %q", table)
+	}
+	fixture.runAdmin("mute", awkwardRoom, "ada", "microphone")
+	if members := queryAdmin[admin.Roster](fixture, "members", awkwardRoom).Members; members[0].Publishing.Microphone || !members[1].Publishing.Microphone {
+		t.Errorf("expected only ada to be muted, actual %+v", members)
+	}
+	fixture.runAdmin("remove", awkwardRoom, "ada")
+	expectLeave(t, ada, protocol.LeaveRemoved)
+	expectCommandFailure(t, `no member with identity "ada"`, fixture.getAdminArguments("remove", awkwardRoom, "ada")...)
+	fixture.runAdmin("end", awkwardRoom)
+	expectLeave(t, bob, protocol.LeaveRoomEnded)
+
+	expectedKinds := strings.Fields("room-started member-joined member-joined member-updated member-left member-left room-ended")
+	waitUntil(t, "every webhook", func() bool { return len(events) >= len(expectedKinds) })
+	for _, expectedKind := range expectedKinds {
+		if event := <-events; string(event.Kind) != expectedKind || event.Room != awkwardRoom {
+			t.Errorf("expected %s, actual %+v", expectedKind, event)
+		}
+	}
+}
+
+func TestDrainMovesTheRoomAndShowsInMetrics(t *testing.T) {
+	fixture := startCallFixture(t, nil)
+	fixture.joinRoom("standup", "ada")
+	waitUntil(t, "a standby", func() bool { return queryAdmin[admin.Quality](fixture, "quality", "standup", "ada").IsProtected })
+	ownerAddress := queryAdmin[[]gateway.RoomSummary](fixture, "rooms")[0].OwnerAddress
+	owner := fixture.Processes[slices.IndexFunc(fixture.Processes, func(process *devcluster.Process) bool { return process.Address == ownerAddress })]
+	expectMetrics(t, owner, "steadycall_sfu_participants 1", "steadycall_sfu_protected_participants 1", `steadycall_sfu_dropped_packets_total{cause="socket_overflow",worker="0"} 0`)
+
+	fixture.runAdmin("drain", owner.Name)
+	waitUntil(t, "a planned takeover", func() bool {
+		takeovers := queryAdmin[[]admin.Takeover](fixture, "takeovers")
+		return len(takeovers) == 1 && takeovers[0].IsPlanned && takeovers[0].Room == "standup"
+	})
+	waitUntil(t, "the node to unregister", func() bool { return len(queryAdmin[[]gateway.NodeSummary](fixture, "nodes")) == 2 })
+	expectMetrics(t, owner, "steadycall_sfu_participants 0", "steadycall_ready 0", "steadycall_healthy 1")
+	expectMetrics(t, fixture.Processes[0], "steadycall_store_leader 1", "etcd_server_has_leader 1")
+	expectMetrics(t, fixture.Processes[1], "steadycall_gateway_connections 1", "steadycall_store_reachable 1")
+}
+
+func expectMetrics(t *testing.T, process *devcluster.Process, expectedLines ...string) {
+	t.Helper()
+	for _, expectedLine := range expectedLines {
+		waitUntil(t, process.Name+" to report "+expectedLine, func() bool {
+			_, metrics := fetchText(t, http.MethodGet, process.MonitoringURL+"/metrics", "")
+			return strings.Contains(metrics, "\n"+expectedLine+"\n")
+		})
+	}
+}
+
+func TestServerAPIRefusesBadRequests(t *testing.T) {
+	fixture := startCallFixture(t, nil)
+	accessToken, err := fixture.Keyring.SignAccessToken(protocol.AccessClaims{Room: "r", Identity: "i"}, time.Now().Add(time.Hour))
+	requireNoError(t, err)
+	apiURL := fixture.GatewayURLs[0] + admin.APIPath
+	for _, step := range []struct {
+		method, url, token string
+		expectedCode       int
+		expectedText       string
+	}{
+		{http.MethodGet, apiURL + "rooms", accessToken, http.StatusUnauthorized, "audience"},
+		{http.MethodGet, fixture.Processes[0].MonitoringURL + "/status", "", http.StatusUnauthorized, "invalid-token"},
+		{http.MethodGet, apiURL + "end?room=r", fixture.AdminToken, http.StatusMethodNotAllowed, ""},
+		{http.MethodPost, apiURL + "end", fixture.AdminToken, http.StatusBadRequest, `parameter \"room\"`},
+		{http.MethodPost, apiURL + "end?room=r&identity=ada", fixture.AdminToken, http.StatusBadRequest, `unknown query parameter \"identity\"`},
+		{http.MethodPost, apiURL + "mute?room=r&identity=i&sources=mic", fixture.AdminToken, http.StatusBadRequest, `sources has \"mic\"`},
+		{http.MethodPost, apiURL + "end?room=" + url.QueryEscape(awkwardRoom), fixture.AdminToken, http.StatusNotFound, "no members"},
+	} {
+		if code, body := fetchText(t, step.method, step.url, step.token); code != step.expectedCode || !strings.Contains(body, step.expectedText) {
+			t.Errorf("%s %s: expected %d with %s, actual %d: %s", step.method, step.url, step.expectedCode, step.expectedText, code, body)
+		}
+	}
+}
+
+// restartGracefully restarts each process in turn, as an operator does for an upgrade.
+func restartGracefully(t *testing.T, processes ...*devcluster.Process) {
+	t.Helper()
+	for _, process := range processes {
+		process.Terminate()
+		requireNoError(t, process.Wait())
+		restartProcesses(t, process)
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		requireNoError(t, process.WaitUntilReady(ctx))
+		cancel()
+	}
+}
+
+func TestTokenKeyRotationKeepsTheCall(t *testing.T) {
+	fixture := startCallFixture(t, nil)
+	ada := fixture.joinRoom("standup", "ada")
+	newKeyFile := filepath.Join(t.TempDir(), "new.key")
+	requireNoError(t, pki.GenerateSecretFile(newKeyFile))
+	// A resume token is signed anew at each resume, so the restarts of the second step move the call to the new key.
+	for step, keyFiles := range [][]string{{fixture.TokenKeyFile, newKeyFile}, {newKeyFile, fixture.TokenKeyFile}, {newKeyFile}} {
+		for _, process := range fixture.GetProcesses(config.RoleGateway) {
+			process.Configure("secrets.token_key_files", strings.Join(keyFiles, ","))
+			restartGracefully(t, process)
+			keyring, err := (&config.Secrets{TokenKeyFiles: keyFiles}).LoadKeyring()
+			requireNoError(t, err)
+			expectedCount := len(ada.GetMembers()) + 1
+			_, err = fixture.connect(keyring, "standup", process.Name+strings.Repeat("+", step))
+			requireNoError(t, err)
+			waitUntil(t, "ada to see the newcomer", func() bool { return len(ada.GetMembers()) == expectedCount })
+		}
+	}
+	if _, err := fixture.connect(fixture.Keyring, "standup", "late"); err == nil || !strings.Contains(err.Error(), `key ID "dev"`) {
+		t.Errorf("token of the removed key: expected a refusal that names it, actual %v", err)
+	}
+}
+
+func TestRestoredClusterResumesItsMembers(t *testing.T) {
+	fixture := startCallFixture(t, nil)
+	ada := fixture.joinRoom("standup", "ada")
+	member, path := fixture.Processes[0], filepath.Join(t.TempDir(), "backup.json")
+	storeArguments := []string{path, "--store.endpoints", member.Address, "--secrets.tls-directory", member.TLSDirectory}
+	runStoreCommand := func(name string) {
+		if output, err := runCommand(append([]string{name}, storeArguments...)...); err != nil {
+			t.Fatalf("%s: %v: %s", name, err, output)
+		}
+	}
+	runStoreCommand("backup")
+	expectCommandFailure(t, "file exists", append([]string{"backup"}, storeArguments...)...)
+
+	devcluster.KillAll(fixture.Processes...)
+	requireNoError(t, member.Wipe())
+	restartProcesses(t, member)
+	runStoreCommand("restore")
+	restartProcesses(t, fixture.Processes[1:]...)
+	if members := fixture.joinRoom("standup", "bob").GetMembers(); len(members) != 2 || members[0].ID != ada.GetMemberID() {
+		t.Errorf("expected ada and bob, actual %+v", members)
+	}
+	waitUntil(t, "ada to see bob", func() bool { return len(ada.GetMembers()) == 2 })
+}
