@@ -85,7 +85,8 @@ func (d *Decoder) AddRepair(header *rtppacket.Header, payload []byte) error {
 	}
 	count := len(d.repairs)
 	d.repairs = slices.Grow(d.repairs, 1)[:count+1]
-	repair.data = append(d.repairs[count].data[:0], payload[:size]...)
+	repair.data = d.repairs[count].data[:0]
+	repair.data = append(repair.data, payload[:size]...)
 	d.repairs[count], d.ssrc = repair, header.SSRC
 	return nil
 }
@@ -152,8 +153,8 @@ func (d *Decoder) restorePacket(repair *repairPacket, missingOffset int) []byte 
 	}
 	sequence := repair.baseSequence + int64(missingOffset)
 	stored := d.getEntry(sequence)
-	data := append(stored.data[:0], 0x80|header[0]&0x3f, header[1], byte(sequence>>8), byte(sequence))
-	data = binary.BigEndian.AppendUint32(append(data, header[4:lengthRecoveryOffset]...), d.ssrc)
-	*stored = storedPacket{sequence, append(data, body[:length]...)}
+	stored.data = append(stored.data[:0], 0x80|header[0]&0x3f, header[1], byte(sequence>>8), byte(sequence))
+	stored.data = binary.BigEndian.AppendUint32(append(stored.data, header[4:lengthRecoveryOffset]...), d.ssrc)
+	stored.sequence, stored.data = sequence, append(stored.data, body[:length]...)
 	return stored.data
 }

@@ -92,8 +92,7 @@ func (a *assembler) addEmptyPacket(sequence int64) {
 
 func (a *assembler) findAssembly(sequence, timestamp int64) *assembly {
 	index := len(a.pending)
-	for candidate := len(a.pending) - 1; candidate >= 0; candidate-- {
-		existing := a.pending[candidate]
+	for candidate, existing := range slices.Backward(a.pending) {
 		if existing.frame.timestamp == timestamp {
 			return existing
 		}

@@ -71,7 +71,7 @@ func convertToNonFlexibleVP9(packet *rtppacket.Packet) {
 			rewritten = append(rewritten, byte(entry.temporalLayer<<5|1<<2), entry.referenceOffset)
 		}
 	}
-	packet.Payload = append(rewritten, data...)
+	packet.Payload = slices.Concat(rewritten, data)
 	packet.RemoveExtension(profile.ExtensionDependencyDescriptor)
 }
 

@@ -117,9 +117,10 @@ func (h *History) HandleFeedback(body []byte) ([]bwe.PacketResult, error) {
 			if symbol == statusReserved || int(symbol) > len(deltas) {
 				return nil, ErrMalformed
 			}
-			if symbol == statusSmallDelta {
+			switch symbol {
+			case statusSmallDelta:
 				ticks += int64(deltas[0])
-			} else if symbol == statusLargeDelta {
+			case statusLargeDelta:
 				ticks += int64(int16(binary.BigEndian.Uint16(deltas)))
 			}
 			deltas = deltas[symbol:]

@@ -38,6 +38,7 @@ var simulcastLimits = []struct {
 func (v *videoSource) setEncodings(encodings []protocol.Encoding) {
 	for index, config := range v.Layers {
 		layer := &v.layers[index]
+		wasActive := layer.isActive
 		layer.isActive, layer.maxBitrate = true, config.MaxBitrate
 		if index < len(encodings) {
 			layer.isActive = encodings[index].IsActive
@@ -54,6 +55,8 @@ func (v *videoSource) setEncodings(encodings []protocol.Encoding) {
 		if v.Codec == codec.VP9 {
 			// A spatial layer needs the one below, and has libwebrtc's minimum for scalable coding.
 			layer.isActive = layer.isActive && (index == 0 || v.layers[index-1].isActive)
+			// A browser changes its scalability mode to pause a layer, which restarts the encoder.
+			v.needsKeyframe = v.needsKeyframe || layer.isActive != wasActive
 			limits.minBitrate = max(bwe.Bitrate(600*math.Sqrt(float64(config.Width*config.Height)))-95*bwe.Kbps, minBitrate)
 		}
 		layer.minBitrate = min(limits.minBitrate, layer.maxBitrate)

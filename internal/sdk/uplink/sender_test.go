@@ -118,7 +118,7 @@ func TestLayersFollowTheLink(t *testing.T) {
 		scenario.RateStep{At: 10 * time.Second, Rate: 900 * bwe.Kbps}, scenario.RateStep{At: 20 * time.Second, Rate: 200 * bwe.Kbps},
 		scenario.RateStep{At: 30 * time.Second, Rate: 5 * bwe.Mbps})
 	for _, step := range []struct {
-		seconds                  time.Duration
+		seconds                  int
 		minEstimate, maxEstimate bwe.Bitrate
 		layerCount               int
 	}{
@@ -129,7 +129,7 @@ func TestLayersFollowTheLink(t *testing.T) {
 		{40, 250 * bwe.Kbps, 700 * bwe.Kbps, 2},
 		{70, 2200 * bwe.Kbps, 5 * bwe.Mbps, 3},
 	} {
-		u.loop.RunUntil(startTime.Add(step.seconds * time.Second))
+		u.loop.RunUntil(startTime.Add(time.Duration(step.seconds) * time.Second))
 		if estimate := u.GetEstimate(); estimate < step.minEstimate || estimate > step.maxEstimate || u.getLayerCount() != step.layerCount {
 			t.Errorf("expected %+v, actual estimate %d and layers %v", step, estimate, u.target.Bitrates)
 		}

@@ -1,6 +1,7 @@
 package dependency
 
 import (
+	"encoding/hex"
 	"errors"
 	"testing"
 )
@@ -21,6 +22,27 @@ func TestAppendRoundTrips(t *testing.T) {
 			if actual, err := parser.Parse(data); err != nil || actual != expected || (len(data) == mandatorySize) != (expected == steady) {
 				t.Errorf("Parse(%x): expected %+v, actual %+v, error %v", data, expected, actual, err)
 			}
+		}
+	}
+}
+
+// The descriptors were captured from Chromium 156, which sent VP9 as L2T3_KEY and then as L1T3.
+func TestParseReadsChromiumDescriptors(t *testing.T) {
+	var parser Parser
+	for _, test := range []struct {
+		encoded  string
+		expected Frame
+	}{
+		{"800001c00514853aaaa8018004004002a02a0060010015d34514174d144c700874321651118543276809f8059813f80b38e0", Frame{}},
+		{"c50004", Frame{SpatialLayer: 1, ReferenceDiffs: [MaxReferences]uint16{1}}},
+		{"ca0059814214eaa860414d1410208427013f00b3", Frame{}},
+		{"cc00d7", Frame{TemporalLayer: 1, ReferenceDiffs: [MaxReferences]uint16{2}}},
+		{"ce00d8", Frame{TemporalLayer: 2, ReferenceDiffs: [MaxReferences]uint16{1}}},
+		{"8b00d9", Frame{ReferenceDiffs: [MaxReferences]uint16{4}}},
+	} {
+		data, _ := hex.DecodeString(test.encoded)
+		if actual, err := parser.Parse(data); err != nil || actual.Frame != test.expected {
+			t.Errorf("Parse(%s): expected %+v, actual %+v, error %v", test.encoded, test.expected, actual, err)
 		}
 	}
 }

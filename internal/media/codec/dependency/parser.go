@@ -131,9 +131,10 @@ func (s *structure) parse(reader *bitstream.Reader) (isValid bool) {
 		if s.templateCount == maxTemplateCount {
 			return false
 		}
-		if next == nextTemporalLayer {
+		switch next {
+		case nextTemporalLayer:
 			layer.TemporalLayer++
-		} else if next == nextSpatialLayer {
+		case nextSpatialLayer:
 			layer = Frame{SpatialLayer: layer.SpatialLayer + 1}
 		}
 		s.templates[s.templateCount] = layer
