@@ -2,6 +2,7 @@ package checker
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	MaxWindowRatio = 1.1
 	MinWindowRatio = 0.9
 
+	// minEstimate is one audio stream with the headers of 50 packets a second, and some control traffic.
+	minEstimate = 60 * bwe.Kbps
+
 	windowMillis = int64(WindowLength / time.Millisecond)
 	// Every window is checked, in steps of a millisecond; one in windowSampleMillis is recorded.
 	windowSampleMillis = 500
@@ -32,9 +36,11 @@ type nodeTraffic struct {
 	// isCurrent means that no higher epoch has sent anything.
 	isCurrent bool
 	window    bitrateWindow
+	// streams is indexed by the SSRC's offset within the epoch.
+	streams []*tappedStream
 
-	hasSequence, lacksEstimate bool
-	nextSequence               uint16
+	hasSequence, hasInvalidEstimate bool
+	nextSequence                    uint16
 	// gapCount counts the gaps in the transport-wide sequence, where packets were lost before the link.
 	gapCount int
 }
@@ -54,16 +60,24 @@ func (n *nodeTraffic) addPacket(packet *linkPacket, header *rtp.Header) {
 	}
 	extension := header.GetExtension(profile.ExtensionEstimate)
 	if len(extension) != 4 {
-		if !n.lacksEstimate {
-			recorder.addViolation(PromiseBitrate, packet.at, "node %s sent an RTP packet without its estimate on SSRC %#x", n.address, header.SSRC)
-		}
-		n.lacksEstimate = true
+		n.rejectEstimate(packet.at, "an RTP packet without its estimate")
 		n.window.addUnstamped(packet.at, packet.ipSize)
 		return
 	}
 	estimate := binary.BigEndian.Uint16(extension)
+	if bwe.Bitrate(estimate)*profile.EstimateUnit < minEstimate {
+		n.rejectEstimate(packet.at, fmt.Sprintf("an estimate of %d kbps, which does not cover one audio stream", estimate))
+	}
 	recorder.getSample(packet.at).EstimateKbps = estimate
 	n.window.addStamped(packet.at, packet.ipSize, estimate, binary.BigEndian.Uint16(extension[2:]))
+}
+
+// rejectEstimate reports the first invalid estimate of the node.
+func (n *nodeTraffic) rejectEstimate(at time.Duration, description string) {
+	if !n.hasInvalidEstimate {
+		n.window.recorder.addViolation(PromiseBitrate, at, "node %s (epoch %d) sent %s", n.address, n.epoch, description)
+	}
+	n.hasInvalidEstimate = true
 }
 
 // bitrateWindow slides the window of promise 4 along the node's own clock, so

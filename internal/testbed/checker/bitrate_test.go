@@ -81,7 +81,8 @@ func TestBitrate(t *testing.T) {
 			n.estimateKbps = 1000
 			addToSteadyFlow(n, func() []byte { return packet })
 		}, "mean estimate"},
-		"no estimate": {func(n *testNode) { n.estimateKbps = 0; n.sendRTX(testEpoch, second, second) }, "without its estimate"},
+		"estimate below the floor": {func(n *testNode) { n.estimateKbps = 40; n.sendRTX(testEpoch, second, second) }, "does not cover one audio stream"},
+		"no estimate":              {func(n *testNode) { n.estimateKbps = 0; n.sendRTX(testEpoch, second, second) }, "without its estimate"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := newTestNode(t, secure.ProfileAESGCM)

@@ -1,7 +1,9 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
+	"sort"
 	"strings"
 	"time"
 
@@ -14,8 +16,8 @@ const (
 	maxVideoGap = 3 * time.Second
 	// halvingExcuse is how long the clock stops after a link falls by half or more.
 	halvingExcuse = time.Second
-	// rejoinAttribution is the least time after a fault in which a rejoin is attributed to it.
-	rejoinAttribution = 5 * time.Second
+	// Aftermath is how long after a fault, or after its recovery, its effects are attributed to it.
+	Aftermath = 5 * time.Second
 )
 
 // NoGap is the gap of a receiver that had nothing to resume, or that left before it could be judged.
@@ -29,6 +31,8 @@ type Failover struct {
 	// never resumes counts until the receiver leaves.
 	AudioGap, VideoGap time.Duration
 	HasRejoined        bool
+	// MovedAt is when media first came on a new path because of the fault, or scenario.Forever.
+	MovedAt time.Duration
 }
 
 // recovery is how one medium resumed after a fault.
@@ -45,35 +49,65 @@ type recovery struct {
 func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
 	for index := range faults {
 		fault := &faults[index]
-		path, hasPath := subject.FindPath(fault.At)
-		if !hasPath || !fault.HasHit(subject, path.Address) || fault.At >= subject.Record.EndAt {
+		position := subject.findPathIndex(fault.At)
+		if position < 0 || !fault.HasHit(subject, subject.Record.Paths[position].Address) || fault.At >= subject.Record.EndAt {
 			continue
 		}
 		audio, video := findAudioRecovery(subject, fault.At), findVideoRecovery(subject, fault.At)
-		outcome := Failover{Subject: subject, Fault: fault, AudioGap: audio.gap, VideoGap: video.gap}
-
-		rejoinAt := scenario.Forever
-		attribution := Span{fault.At, fault.At + max(rejoinAttribution, audio.gap, video.gap)}
-		for _, rejoin := range subject.Record.Rejoins {
-			if attribution.Contains(rejoin.At) && !rejoin.IsCancelled {
-				rejoinAt, outcome.HasRejoined = min(rejoinAt, rejoin.At), true
+		outcome := Failover{Subject: subject, Fault: fault, AudioGap: audio.gap, VideoGap: video.gap, MovedAt: scenario.Forever}
+		err := judgeRecovery(audio, video, subject.findRejoin(fault.At))
+		interruptedAt := fault.At
+		if paths := subject.Record.Paths[position+1:]; len(paths) > 0 && paths[0].At < fault.RecoverAt+Aftermath {
+			outcome.MovedAt = paths[0].At
+			// A node that is throttled or cut off from its peers may forward for a while, and fail its receivers later.
+			if lastAt := paths[0].PreviousAt; err == nil && lastAt > min(audio.resumeAt, video.resumeAt) {
+				interruptedAt = lastAt
+				err = judgeRecovery(findAudioRecovery(subject, lastAt), findVideoRecovery(subject, lastAt), subject.findRejoin(fault.At))
 			}
 		}
+		outcome.HasRejoined = subject.findRejoin(fault.At) < interruptedAt+max(Aftermath, audio.gap, video.gap)
 		verdict.Failovers = append(verdict.Failovers, outcome)
-
-		check := func(medium string, result recovery, limit time.Duration) bool {
-			elapsed := result.clock.Clip(Span{fault.At, rejoinAt}).GetDuration()
-			if elapsed > limit {
-				verdict.add(PromiseFailover, DescribeParticipant(subject.Participant), fault.At,
-					"after %s of node %s, %s resumed at %s and a rejoin came at %s: the clock ran for %s, over the limit of %s; %s",
-					fault.Action, path.Address, medium, formatTime(result.resumeAt), formatTime(rejoinAt), formatTime(elapsed), limit, result.detail)
-			}
-			return elapsed <= limit
-		}
-		if check("audio", audio, maxAudioGap) {
-			check("video", video, maxVideoGap)
+		if err != nil {
+			verdict.add(PromiseFailover, DescribeParticipant(subject.Participant), interruptedAt, "after %s of node %s at %s, %v",
+				fault.Action, subject.Record.Paths[position].Address, formatTime(fault.At), err)
 		}
 	}
+}
+
+func judgeRecovery(audio, video recovery, rejoinAt time.Duration) error {
+	judge := func(medium string, result recovery, limit time.Duration) error {
+		if elapsed := result.clock.Clip(Span{0, rejoinAt}).GetDuration(); elapsed > limit {
+			return fmt.Errorf("%s resumed at %s and a rejoin came at %s: the clock ran for %s, over the limit of %s; %s",
+				medium, formatTime(result.resumeAt), formatTime(rejoinAt), formatTime(elapsed), limit, result.detail)
+		}
+		return nil
+	}
+	return cmp.Or(judge("audio", audio, maxAudioGap), judge("video", video, maxVideoGap))
+}
+
+// FindPath returns the path on which the participant's media arrived at the given time.
+func (s *Subject) FindPath(at time.Duration) (path Path, isFound bool) {
+	if index := s.findPathIndex(at); index >= 0 {
+		return s.Record.Paths[index], true
+	}
+	return Path{}, false
+}
+
+// findPathIndex returns the index of that path, or -1.
+func (s *Subject) findPathIndex(at time.Duration) int {
+	return sort.Search(len(s.Record.Paths), func(i int) bool { return s.Record.Paths[i].At > at }) - 1
+}
+
+// findRejoin returns the first rejoin that the client acted on and had not
+// completed by the given time, or scenario.Forever.
+func (s *Subject) findRejoin(at time.Duration) time.Duration {
+	earliestAt := max(s.Record.Paths[s.findPathIndex(at)].At, at-Aftermath)
+	for _, rejoin := range s.Record.Rejoins {
+		if rejoin.At >= earliestAt && !rejoin.IsCancelled {
+			return rejoin.At
+		}
+	}
+	return scenario.Forever
 }
 
 // GetAudioGap returns the time from the given instant to the receiver's first

@@ -40,6 +40,8 @@ type Record struct {
 	// Delays holds the capture-to-decode times of video, by the sender's profile.
 	Delays map[string]*DelayHistogram
 
+	LipSync LipSync
+
 	Windows []Window
 	// PeakWindowRatio is the highest ratio of bytes to estimate in any window.
 	PeakWindowRatio float64
@@ -90,6 +92,8 @@ type Path struct {
 	At      time.Duration
 	Address netip.AddrPort
 	Epoch   profile.Epoch
+	// PreviousAt is the last packet before it, on any path.
+	PreviousAt time.Duration
 }
 
 // Standby is a period in which the client was connected to a standby.
@@ -136,6 +140,14 @@ type Tile struct {
 	Arrivals Arrivals
 	// OnTimeBytes counts on-time payload by capture time.
 	OnTimeBytes Bins
+}
+
+// LipSync covers the on-time camera frames whose sender was being heard.
+type LipSync struct {
+	// PairedCount is the part of FrameCount that came in the video slot paired with the sender's audio slot.
+	FrameCount, PairedCount int
+	// Offsets holds the absolute error between audio and video, as sender reports align them.
+	Offsets DelayHistogram
 }
 
 // Step is a value that holds from At until the next Step.

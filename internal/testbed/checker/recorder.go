@@ -32,18 +32,19 @@ type Recorder struct {
 	// wasRefused means that the next join request starts a new wait for admission.
 	wasRefused bool
 	// senders maps the roster's members to plan indexes.
-	senders map[protocol.MemberID]int
-	voices  map[int]*Voice
-	tiles   map[tileKey]*tileRecorder
-	tap     downlinkTap
-	uplink  uplinkTap
+	senders   map[protocol.MemberID]int
+	voices    map[int]*voiceRecorder
+	tiles     map[tileKey]*tileRecorder
+	slotTiles [protocol.MaxVideoSlots]*tileRecorder
+	tap       downlinkTap
+	uplink    uplinkTap
 }
 
 // NewRecorder returns the Recorder of config.Member.
 func NewRecorder(config RecorderConfig) *Recorder {
 	recorder := &Recorder{
 		config: config, sampleInterval: GetSampleInterval(config.Plan), wasRefused: true,
-		senders: map[protocol.MemberID]int{}, voices: map[int]*Voice{}, tiles: map[tileKey]*tileRecorder{},
+		senders: map[protocol.MemberID]int{}, voices: map[int]*voiceRecorder{}, tiles: map[tileKey]*tileRecorder{},
 		record: Record{
 			Index: config.Member.Index, EndAt: scenario.Forever, Delays: map[string]*DelayHistogram{},
 			History: History{

@@ -1,71 +1,37 @@
 package checker
 
 import (
-	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/testbed/truth"
 	"github.com/curvato/steadycall/protocol"
 )
 
+// speechHangover is how long after a spoken frame its sender's video is checked for lip sync.
+const speechHangover = 100 * time.Millisecond
+
 type tileKey struct {
-	sender   int
-	isScreen bool
+	sender int
+	source protocol.Source
 }
 
 type tileRecorder struct {
-	*Tile
+	Tile
 	decoder tileDecoder
+	voice   *voiceRecorder
+	delays  *DelayHistogram
+	// slow holds the times at which the sender's uplink or the receiver's downlink is under MinMeasuredRate.
+	slow Spans
 }
 
-// ShownTile is a subscribed tile with the identity of its sender.
-type ShownTile struct {
-	protocol.Tile
-	Identity string
-}
-
-// HandleLayout records the tiles that the participant has just subscribed to.
-func (r *Recorder) HandleLayout(shown []ShownTile) {
-	now, members := r.getElapsed(), r.config.Member.Room.Members
-	heights := make(map[*Tile]int, len(shown))
-	for _, tile := range shown {
-		sender, isKnown := r.senders[tile.MemberID]
-		if !isKnown {
-			position := slices.IndexFunc(members, func(member *scenario.Participant) bool { return member.Identity == tile.Identity })
-			if position < 0 {
-				continue
-			}
-			sender = members[position].Index
-			r.senders[tile.MemberID] = sender
-		}
-		heights[r.getTile(sender, tile.Source).Tile] = tile.Height
-	}
-	for _, tile := range r.record.Tiles {
-		tile.Heights = appendStep(tile.Heights, now, heights[tile])
-	}
-}
-
-func (r *Recorder) handleSlots(slots protocol.Slots) {
-	reasons := make(map[*Tile]protocol.PauseReason, len(slots.Tiles))
-	for _, state := range slots.Tiles {
-		if sender, isKnown := r.senders[state.MemberID]; isKnown {
-			reasons[r.getTile(sender, state.Source).Tile] = state.Paused
-		}
-	}
-	now := r.getElapsed()
-	for _, tile := range r.record.Tiles {
-		reason := reasons[tile]
-		if count := len(tile.Pauses); count > 0 && tile.Pauses[count-1].End == scenario.Forever {
-			if tile.Pauses[count-1].Reason == reason {
-				continue
-			}
-			tile.Pauses[count-1].End = now
-		}
-		if reason != "" {
-			tile.Pauses = append(tile.Pauses, Pause{Span{now, scenario.Forever}, reason})
-		}
-	}
+type voiceRecorder struct {
+	Voice
+	// slot and clockError are those of the latest frame. clockError is its
+	// capture time by the sender reports, less the true one.
+	slot                      int
+	clockError, speakingUntil time.Duration
 }
 
 // HandleSpokenFrame records that the participant captured a spoken frame.
@@ -86,69 +52,95 @@ func (r *Recorder) HandleEncodedFrame(tag *truth.VideoTag) {
 func (r *Recorder) HandleKeyPicture() { r.record.KeyframeCount++ }
 
 // HandleAudioFrame records an Opus frame that the participant received.
-func (r *Recorder) HandleAudioFrame(frame []byte) {
-	tag, isSpoken := truth.ParseAudioTag(frame)
+func (r *Recorder) HandleAudioFrame(frame *downlink.AudioFrame) {
+	tag, isSpoken := truth.ParseAudioTag(frame.Data)
 	if !isSpoken || !r.checkSender(tag.Sender) {
 		return
 	}
 	now := r.getElapsed()
 	r.record.AudioArrivals.add(tag.CaptureAt, now, r.config.Plan.Faults)
-	if now-tag.CaptureAt <= MediaDeadline {
-		r.getVoice(tag.Sender).OnTime.Add(getAudioSpan(tag.CaptureAt))
+	if now-tag.CaptureAt > MediaDeadline {
+		return
+	}
+	voice := r.getVoice(tag.Sender)
+	voice.OnTime.Add(getAudioSpan(tag.CaptureAt))
+	if frame.CaptureTime != 0 {
+		voice.slot, voice.clockError = frame.Slot, frame.CaptureTime.Sub(r.config.Start)-tag.CaptureAt
+		voice.speakingUntil = now + speechHangover
 	}
 }
 
-// HandleVideoFrame records a frame of size bytes that the receiver of a slot
-// takes to be decodable. prefix holds at least the frame's tag. Only a frame
-// that ends its picture is shown; the lower spatial layers before it are not.
-func (r *Recorder) HandleVideoFrame(slot int, prefix []byte, size int, isPictureEnd bool) {
+// HandleVideoFrame records a frame that the receiver takes to be decodable. Its
+// Data holds at least the tag.
+func (r *Recorder) HandleVideoFrame(frame *downlink.VideoFrame) {
 	now := r.getElapsed()
-	tag, isValid := truth.ParseVideoTag(prefix)
-	if !isValid || tag.Size != size {
-		r.addViolation(PromiseDecodability, now, "slot %d delivered a corrupt frame of %d bytes (tag valid: %t, tagged size %d)", slot, size, isValid, tag.Size)
+	tag, isValid := truth.ParseVideoTag(frame.Data)
+	if !isValid || tag.Size != frame.Size {
+		r.addViolation(PromiseDecodability, now, "slot %d delivered a corrupt frame of %d bytes (tag valid: %t, tagged size %d)",
+			frame.Slot, frame.Size, isValid, tag.Size)
 		return
 	}
-	if !r.checkSender(tag.Sender) {
+	tile := r.findTile(&r.slotTiles[frame.Slot], &tag)
+	if tile == nil {
 		return
 	}
-	tile := r.getTile(tag.Sender, tag.Source)
 	isNew, err := tile.decoder.decodeFrame(&tag)
 	if err != nil {
-		r.addViolation(PromiseDecodability, now, "slot %d passed an undecodable frame to the decoder: %s: %v", slot, describeFrame(tag), err)
+		r.addViolation(PromiseDecodability, now, "slot %d passed an undecodable frame to the decoder: %s: %v", frame.Slot, describeFrame(tag), err)
 	}
-	if isNew && now-tag.CaptureAt <= GetDeadline(tag.Source) {
-		tile.OnTimeBytes.add(tag.CaptureAt, tag.Size)
-	}
-	if isNew && isPictureEnd {
-		r.recordPicture(tile.Tile, &tag, now)
-	}
-}
-
-func (r *Recorder) recordPicture(tile *Tile, tag *truth.VideoTag, now time.Duration) {
-	if tag.CaptureAt > tile.Arrivals.LatestCaptureAt {
-		tile.Layers = appendStep(tile.Layers, tag.CaptureAt, tag.Layer)
-	}
-	delay := now - tag.CaptureAt
-	tile.Arrivals.add(tag.CaptureAt, now, r.config.Plan.Faults)
-	tile.MinDelay = min(tile.MinDelay, delay)
-	r.recordDelay(r.config.Plan.Participants[tag.Sender], tag.CaptureAt, delay)
-	if delay <= GetDeadline(tag.Source) {
-		tile.Playing.addFrame(tag.CaptureAt, GetStallThreshold(tag.Source))
-		tile.PlayingByArrival.addFrame(now, GetStallThreshold(tag.Source))
-	}
-}
-
-func (r *Recorder) recordDelay(sender *scenario.Participant, captureAt, delay time.Duration) {
-	if captureAt < r.record.History.AdmissionRequestAt+JoinGracePeriod ||
-		min(sender.Up.Rate.GetRate(captureAt), r.config.Member.Down.Rate.GetRate(captureAt)) < MinMeasuredRate {
+	if !isNew {
 		return
 	}
-	histogram := r.record.Delays[sender.Profile]
-	if histogram == nil {
-		histogram = &DelayHistogram{}
-		r.record.Delays[sender.Profile] = histogram
+	isOnTime := now-tag.CaptureAt <= GetDeadline(tag.Source)
+	if isOnTime {
+		tile.OnTimeBytes.add(tag.CaptureAt, tag.Size)
 	}
-	histogram.add(delay)
+	// The lower spatial layers of a picture are not shown.
+	if !frame.IsPictureEnd {
+		return
+	}
+	r.recordPicture(tile, &tag, now)
+	if isOnTime {
+		tile.Playing.addFrame(tag.CaptureAt, GetStallThreshold(tag.Source))
+		tile.PlayingByArrival.addFrame(now, GetStallThreshold(tag.Source))
+		r.recordLipSync(tile.voice, frame, &tag, now)
+	}
+}
+
+func (r *Recorder) recordPicture(tile *tileRecorder, tag *truth.VideoTag, now time.Duration) {
+	captureAt, delay := tag.CaptureAt, now-tag.CaptureAt
+	if captureAt > tile.Arrivals.LatestCaptureAt {
+		tile.Layers = appendStep(tile.Layers, captureAt, tag.Layer)
+	}
+	tile.Arrivals.add(captureAt, now, r.config.Plan.Faults)
+	tile.MinDelay = min(tile.MinDelay, delay)
+	if captureAt >= r.record.History.AdmissionRequestAt+JoinGracePeriod && !tile.slow.Contains(captureAt) {
+		tile.delays.add(delay)
+	}
+}
+
+// recordLipSync compares the errors of the capture times that sender reports give a speaker's audio and camera.
+func (r *Recorder) recordLipSync(voice *voiceRecorder, frame *downlink.VideoFrame, tag *truth.VideoTag, now time.Duration) {
+	if now > voice.speakingUntil || tag.Source != protocol.SourceCamera || frame.CaptureTime == 0 {
+		return
+	}
+	lipSync := &r.record.LipSync
+	lipSync.FrameCount++
+	if frame.Slot == voice.slot {
+		lipSync.PairedCount++
+	}
+	lipSync.Offsets.add((frame.CaptureTime.Sub(r.config.Start) - tag.CaptureAt - voice.clockError).Abs())
+}
+
+// findTile returns the tile of a frame, or nil if its sender is foreign. cache holds the slot's previous result.
+func (r *Recorder) findTile(cache **tileRecorder, tag *truth.VideoTag) *tileRecorder {
+	if tile := *cache; tile == nil || tile.Sender != tag.Sender || tile.Source != tag.Source {
+		if !r.checkSender(tag.Sender) {
+			return nil
+		}
+		*cache = r.getTile(tag.Sender, tag.Source)
+	}
+	return *cache
 }
 
 // checkSender reports whether sender is another member of the participant's room.
@@ -161,24 +153,31 @@ func (r *Recorder) checkSender(sender int) bool {
 	return false
 }
 
-func (r *Recorder) getVoice(sender int) *Voice {
+func (r *Recorder) getVoice(sender int) *voiceRecorder {
 	voice := r.voices[sender]
 	if voice == nil {
-		voice = &Voice{Sender: sender}
+		voice = &voiceRecorder{Voice: Voice{Sender: sender}}
 		r.voices[sender] = voice
-		r.record.Voices = append(r.record.Voices, voice)
+		r.record.Voices = append(r.record.Voices, &voice.Voice)
 	}
 	return voice
 }
 
-func (r *Recorder) getTile(sender int, source protocol.Source) *tileRecorder {
-	key := tileKey{sender, source == protocol.SourceScreen}
-	tile := r.tiles[key]
-	if tile == nil {
-		tile = &tileRecorder{Tile: &Tile{Sender: sender, Source: source, MinDelay: scenario.Forever}}
-		r.tiles[key] = tile
-		r.record.Tiles = append(r.record.Tiles, tile.Tile)
+func (r *Recorder) getTile(senderIndex int, source protocol.Source) *tileRecorder {
+	key := tileKey{senderIndex, source}
+	if tile := r.tiles[key]; tile != nil {
+		return tile
 	}
+	sender := r.config.Plan.Participants[senderIndex]
+	if r.record.Delays[sender.Profile] == nil {
+		r.record.Delays[sender.Profile] = &DelayHistogram{}
+	}
+	tile := &tileRecorder{
+		Tile: Tile{Sender: senderIndex, Source: source, MinDelay: scenario.Forever}, voice: r.getVoice(senderIndex),
+		delays: r.record.Delays[sender.Profile], slow: findSlowSpans(sender.Up.Rate).Unite(findSlowSpans(r.config.Member.Down.Rate)),
+	}
+	r.tiles[key] = tile
+	r.record.Tiles = append(r.record.Tiles, &tile.Tile)
 	return tile
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/testbed/truth"
 	"github.com/curvato/steadycall/protocol"
@@ -17,12 +18,35 @@ func newTestRecorder() (*Recorder, *eventloop.Loop) {
 	return NewRecorder(RecorderConfig{Loop: loop, Plan: plan, Member: plan.Participants[0]}), loop
 }
 
+func buildDecodedFrame(tag truth.VideoTag) *downlink.VideoFrame {
+	return &downlink.VideoFrame{Data: buildFrame(tag), Size: tag.Size, IsPictureEnd: true}
+}
+
+func buildAudioFrame(captureAt time.Duration) *downlink.AudioFrame {
+	frame := &downlink.AudioFrame{Data: make([]byte, 80)}
+	truth.AudioTag{Sender: 1, CaptureAt: captureAt}.Write(frame.Data)
+	return frame
+}
+
+func TestLipSyncIgnoresACommonClockOffset(t *testing.T) {
+	recorder, loop := newTestRecorder()
+	loop.SetNow(eventloop.Time(100 * millisecond))
+	audio, video := buildAudioFrame(40*millisecond), buildDecodedFrame(buildTag(1, 0, 0))
+	audio.CaptureTime, video.CaptureTime, video.Slot = eventloop.Time(time.Hour+40*millisecond), eventloop.Time(time.Hour+(33-62)*millisecond), 4
+	recorder.HandleAudioFrame(audio)
+	recorder.HandleVideoFrame(video)
+	lipSync := recorder.Finish().LipSync
+	if offset, _ := lipSync.Offsets.GetQuantile(1); offset != 65*millisecond || lipSync.FrameCount != 1 || lipSync.PairedCount != 0 {
+		t.Errorf("expected one unpaired frame in the bin up to 65ms, actual offset %s, %d frames, %d paired", offset, lipSync.FrameCount, lipSync.PairedCount)
+	}
+}
+
 func TestOnlyUniqueOnTimeVideoCounts(t *testing.T) {
 	recorder, loop := newTestRecorder()
 	decode := func(number uint32, delay time.Duration) {
 		tag := buildTag(1, 0, number)
 		loop.SetNow(eventloop.Time(tag.CaptureAt + delay))
-		recorder.HandleVideoFrame(0, buildFrame(tag), tag.Size, true)
+		recorder.HandleVideoFrame(buildDecodedFrame(tag))
 	}
 	decode(0, 100*millisecond)
 	decode(0, 110*millisecond)
@@ -43,8 +67,10 @@ func TestOnlyUniqueOnTimeVideoCounts(t *testing.T) {
 
 func TestReceiverSideCorruptionIsAViolation(t *testing.T) {
 	recorder, _ := newTestRecorder()
-	recorder.HandleVideoFrame(0, buildFrame(buildTag(1, 0, 0)), 99, true)
-	recorder.HandleVideoFrame(0, buildFrame(buildTag(1, 0, 4)), 100, true)
+	truncated := buildDecodedFrame(buildTag(1, 0, 0))
+	truncated.Size--
+	recorder.HandleVideoFrame(truncated)
+	recorder.HandleVideoFrame(buildDecodedFrame(buildTag(1, 0, 4)))
 	findings := &recorder.Finish().Findings
 	expectViolation(t, findings, PromiseDecodability, "corrupt frame of 99 bytes")
 	expectViolation(t, findings, PromiseDecodability, "frame 0, was not decoded")
@@ -54,9 +80,7 @@ func TestOnlyOnTimeAudioCounts(t *testing.T) {
 	recorder, loop := newTestRecorder()
 	loop.SetNow(eventloop.Time(second))
 	for _, captureAt := range []time.Duration{620, 580, 600, 600} {
-		frame := make([]byte, 80)
-		truth.AudioTag{Sender: 1, CaptureAt: captureAt * millisecond}.Write(frame)
-		recorder.HandleAudioFrame(frame)
+		recorder.HandleAudioFrame(buildAudioFrame(captureAt * millisecond))
 	}
 	if expected, actual := (Spans{{600 * millisecond, 640 * millisecond}}), recorder.Finish().FindVoice(1).OnTime; !slices.Equal(actual, expected) {
 		t.Errorf("OnTime: expected %v, actual %v", expected, actual)

@@ -156,7 +156,7 @@ func newFailoverRun() *Run {
 	run := newRosterRun(3)
 	run.Faults = []Fault{{At: faultAt, RecoverAt: scenario.Forever, Action: "kill", MediaAddresses: []netip.AddrPort{ownerAddress}}}
 	receiver := run.Records[0]
-	receiver.Paths = []Path{{second, ownerAddress, 1}}
+	receiver.Paths = []Path{{second, ownerAddress, 1, 0}}
 	receiver.AudioArrivals = buildArrivals(500 * millisecond)
 	run.Records[1].Spoken = Spans{{5 * second, time.Minute}}
 	for sender := 1; sender <= 2; sender++ {
@@ -191,6 +191,11 @@ func TestFailover(t *testing.T) {
 		"late audio":          {func(r *Run) { delayAudio(r, 1010*millisecond) }, "audio resumed at 21.010s"},
 		"audio never resumes": {func(r *Run) { delayAudio(r, time.Hour) }, "audio resumed at never"},
 		"one late tile":       {func(r *Run) { delayTile(r, 3010*millisecond) }, "camera of 2 (paused false, resumed at 23.010s)"},
+		"media fails some time after the fault": {func(r *Run) {
+			delayAudio(r, 1500*millisecond)
+			r.Faults[0].At = faultAt - 4*second
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt})
+		}, "at 16.000s, audio resumed at 21.500s"},
 		"another node failed": {func(r *Run) { delayAudio(r, 2*second); r.Faults[0].MediaAddresses[0] = standbyAddress }, ""},
 		"nobody else speaks": {func(r *Run) {
 			delayAudio(r, 5*second)

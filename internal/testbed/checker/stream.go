@@ -22,17 +22,18 @@ type videoStream struct {
 	// the link, until the next frame of the base temporal layer.
 	isResynchronizing bool
 
+	tile       *tileRecorder
 	frame      frameAssembly
 	references referenceTracker
 	// topLayer is the spatial layer that ends each picture since the last key picture, plus one.
 	topLayer int
-	vp8      vp8Headers
-	vp9      vp9Headers
 	// headers is the model of the latest frame's codec, or nil before the first frame.
 	headers headerModel
 	// pictureID and timestamp are those of the latest frame.
 	pictureID uint16
 	timestamp uint32
+	vp8       vp8Headers
+	vp9       vp9Headers
 }
 
 // headerModel infers references from rewritten payload descriptors, as a receiver does.
@@ -216,13 +217,13 @@ func (s *videoStream) endFrame(isPictureEnd bool, context videoContext) error {
 	}
 	s.references.completeFrame(tag)
 	s.headers.completeFrame(frame)
-	if !isPictureEnd || !recorder.checkSender(tag.Sender) {
+	tile := recorder.findTile(&s.tile, tag)
+	if !isPictureEnd || tile == nil {
 		return nil
 	}
 	if s.topLayer = cmp.Or(s.topLayer, tag.Layer+1); s.topLayer != tag.Layer+1 {
 		return fmt.Errorf("%s: %w", describeFrame(*tag), errNoKeyframe)
 	}
-	tile := recorder.getTile(tag.Sender, tag.Source)
 	if tag.IsKeyframe {
 		tile.Keyframes = append(tile.Keyframes, tag.CaptureAt)
 	}

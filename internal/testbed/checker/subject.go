@@ -88,16 +88,6 @@ func (s *Subject) GetOthersSpeech(window Span) Spans {
 	return speech
 }
 
-// FindPath returns the path on which the participant's media arrived at the given time.
-func (s *Subject) FindPath(at time.Duration) (path Path, isFound bool) {
-	for _, path := range slices.Backward(s.Record.Paths) {
-		if path.At <= at {
-			return path, true
-		}
-	}
-	return Path{}, false
-}
-
 // Partition divides window at each instant where a link rate, the number of
 // owed tiles or a tile's subscription or pause changes, and at the edges of extra.
 func (s *Subject) Partition(window Span, extra ...Spans) []Span {

@@ -25,11 +25,10 @@ type downlinkTap struct {
 	cipher   secure.Cipher
 	keys     secure.Keys
 	// earlyPackets entered the link after the node finished the handshake, and before the client did.
-	earlyPackets []linkPacket
-	hasPath      bool
-	nodes        []*nodeTraffic
-	streams      map[uint32]*tappedStream
-	transits     transitTable
+	earlyPackets        []linkPacket
+	hasSession, hasPath bool
+	nodes               []*nodeTraffic
+	transits            transitTable
 
 	packet  rtp.Packet
 	scratch []byte
@@ -64,7 +63,7 @@ func (r *Recorder) HandleLinkExit(payload []byte) {
 
 func (t *downlinkTap) startSession() {
 	t.closeSession()
-	t.cipher, t.earlyPackets, t.hasPath, t.streams = nil, nil, false, map[uint32]*tappedStream{}
+	t.cipher, t.earlyPackets, t.hasSession, t.hasPath = nil, nil, true, false
 }
 
 func (t *downlinkTap) closeSession() {
@@ -99,7 +98,7 @@ func (t *downlinkTap) handlePacket(packet linkPacket) {
 			}
 		}
 	case t.cipher == nil:
-		if hasSession := t.streams != nil; hasSession && len(t.earlyPackets) < maxEarlyPackets {
+		if t.hasSession && len(t.earlyPackets) < maxEarlyPackets {
 			packet.payload = slices.Clone(packet.payload)
 			t.earlyPackets = append(t.earlyPackets, packet)
 		}
@@ -119,7 +118,8 @@ func (t *downlinkTap) handleRTCP(packet *linkPacket) {
 		return
 	}
 	ssrc := binary.BigEndian.Uint32(packet.payload[4:])
-	t.getNode(packet, ssrc).window.addUnstamped(packet.at, packet.ipSize)
+	node := t.getNode(packet, ssrc)
+	node.window.addUnstamped(packet.at, packet.ipSize)
 
 	// RFC 7714 puts the SRTCP index last; RFC 3711 puts the authentication tag after it.
 	indexOffset := len(packet.payload) - 4
@@ -127,7 +127,7 @@ func (t *downlinkTap) handleRTCP(packet *linkPacket) {
 		indexOffset -= t.keys.GetRTPOverhead()
 	}
 	index := int64(binary.BigEndian.Uint32(packet.payload[indexOffset:]) & math.MaxInt32)
-	if _, err := t.getStream(ssrc).rtcpNonces.add(index, packet.payload); err != nil {
+	if _, err := node.getStream(ssrc).rtcpNonces.add(index, packet.payload); err != nil {
 		t.recorder.addViolation(PromiseDecodability, packet.at, "SRTCP SSRC %#x from %s: %v", ssrc, packet.source, err)
 	}
 
@@ -149,7 +149,8 @@ func (t *downlinkTap) handleRTP(packet *linkPacket) TrafficKind {
 		return TrafficControl
 	}
 	ssrc := t.packet.SSRC
-	node, stream := t.getNode(packet, ssrc), t.getStream(ssrc)
+	node := t.getNode(packet, ssrc)
+	stream := node.getStream(ssrc)
 	isRepeat, err := stream.rtpNonces.add(stream.rtpNonces.unwrapSequence(t.packet.SequenceNumber), packet.payload)
 	if err != nil {
 		t.recorder.addViolation(PromiseDecodability, packet.at, "SRTP SSRC %#x from %s: %v", ssrc, packet.source, err)
@@ -205,18 +206,21 @@ func findPrimaryBlock(payload []byte) (payloadType uint8, block []byte) {
 	return payload[0], payload[1+redundantSize:]
 }
 
-func (t *downlinkTap) getStream(ssrc uint32) *tappedStream {
-	stream := t.streams[ssrc]
-	if stream == nil {
-		stream = &tappedStream{}
-		t.streams[ssrc] = stream
+func (n *nodeTraffic) getStream(ssrc uint32) *tappedStream {
+	index := int(ssrc - n.epoch.GetRTCPSSRC())
+	for index >= len(n.streams) {
+		n.streams = append(n.streams, nil)
 	}
-	return stream
+	if n.streams[index] == nil {
+		n.streams[index] = &tappedStream{}
+	}
+	return n.streams[index]
 }
 
 // getNode returns the state of the epoch that ssrc belongs to, and records a change of path.
 func (t *downlinkTap) getNode(packet *linkPacket, ssrc uint32) *nodeTraffic {
 	record := &t.recorder.record
+	previousAt := record.LastPacketAt
 	record.LastPacketAt = packet.at
 	epoch, _, _ := profile.ParseSSRC(ssrc)
 	for _, node := range slices.Backward(t.nodes) {
@@ -227,7 +231,7 @@ func (t *downlinkTap) getNode(packet *linkPacket, ssrc uint32) *nodeTraffic {
 	node := &nodeTraffic{epoch: epoch, address: packet.source}
 	node.window = bitrateWindow{recorder: t.recorder, node: node}
 	if !t.hasPath || epoch > record.Paths[len(record.Paths)-1].Epoch {
-		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch}), true
+		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt}), true
 		for _, other := range t.nodes {
 			other.isCurrent = false
 		}

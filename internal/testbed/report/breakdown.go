@@ -55,7 +55,7 @@ func (r *Report) addBreakdown(failovers []checker.Failover) {
 	faults := map[*checker.Subject][]time.Duration{}
 	for _, failover := range failovers {
 		faults[failover.Subject] = append(faults[failover.Subject], failover.Fault.At)
-		if movedAt := findMove(failover); movedAt-failover.Fault.At > failoverLength {
+		if movedAt := failover.MovedAt; movedAt-failover.Fault.At > failoverLength {
 			faults[failover.Subject] = append(faults[failover.Subject], movedAt-failoverLength/2)
 		}
 	}
@@ -145,7 +145,10 @@ func (t *CauseTable) describe(text *textBuilder, name string, participantCount i
 	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(t.ByLinks[b].getTotal(), t.ByLinks[a].getTotal()) })
 	keys = keys[:min(len(keys), maxLinkColumns)]
 	slices.Sort(keys)
-	columns := []CauseShares{t.Worst1Percent, t.Mean}
+	header, columns := []string{name + " by cause, %", "worst 1%", "mean"}, []CauseShares{t.Worst1Percent, t.Mean}
+	if len(t.Worst) == 0 {
+		header, columns = slices.Delete(header, 1, 2), columns[1:]
+	}
 	for _, key := range keys {
 		columns = append(columns, t.ByLinks[key])
 	}
@@ -156,7 +159,7 @@ func (t *CauseTable) describe(text *textBuilder, name string, participantCount i
 		}
 		text.addRow(cells...)
 	}
-	text.addRow(append([]string{name + " by cause, %", "worst 1%", "mean"}, keys...)...)
+	text.addRow(append(header, keys...)...)
 	for _, cause := range t.Mean.rank() {
 		addShares(string(cause), func(shares CauseShares) float64 { return shares[cause] })
 	}

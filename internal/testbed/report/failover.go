@@ -9,11 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-const (
-	keyframeRequestWindow = 3 * time.Second
-	// aftermath is how long after a fault, or after its recovery, its effects are attributed to it.
-	aftermath = 5 * time.Second
-)
+const keyframeRequestWindow = 3 * time.Second
 
 // Gaps summarizes the receivers whose forwarding node a fault hit.
 type Gaps struct {
@@ -95,7 +91,7 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 // isExplained reports whether a fault hit the node of a path that ended at endAt.
 func isExplained(subject *checker.Subject, path checker.Path, endAt time.Duration, faults []checker.Fault) bool {
 	return slices.ContainsFunc(faults, func(fault checker.Fault) bool {
-		return fault.HasHit(subject, path.Address) && fault.At <= endAt && path.At < fault.RecoverAt+aftermath
+		return fault.HasHit(subject, path.Address) && fault.At <= endAt && path.At < fault.RecoverAt+checker.Aftermath
 	})
 }
 
@@ -113,16 +109,6 @@ func findProtection(subject *checker.Subject, faults []checker.Fault) (protectio
 	return protection
 }
 
-// findMove returns when the receiver's media first came on a new path after the fault, or scenario.Forever.
-func findMove(failover checker.Failover) time.Duration {
-	for _, path := range failover.Subject.Record.Paths {
-		if path.At > failover.Fault.At && path.At < failover.Fault.RecoverAt+aftermath {
-			return path.At
-		}
-	}
-	return scenario.Forever
-}
-
 func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 	gaps := Gaps{Affected: len(failovers)}
 	var audio, video, requestCounts, standbyDelays samples
@@ -138,7 +124,7 @@ func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 			end, _ := slices.BinarySearch(subject.Record.KeyframeRequests, faultAt+keyframeRequestWindow)
 			requestCounts = append(requestCounts, float64(end-first))
 		}
-		if movedAt := findMove(failover); movedAt < subject.Record.EndAt {
+		if movedAt := failover.MovedAt; movedAt < subject.Record.EndAt {
 			for _, span := range findProtection(subject, faults) {
 				if span.Start >= movedAt {
 					standbyDelays.addMillis(span.Start - faultAt)
@@ -157,9 +143,9 @@ func findLongestAudioGaps(failovers []checker.Failover) map[string]float64 {
 	longest := map[string]float64{}
 	for _, failover := range failovers {
 		subject := failover.Subject
-		window := checker.Span{Start: failover.Fault.At - checker.MediaDeadline, End: failover.Fault.At + aftermath}
-		if movedAt := findMove(failover); movedAt != scenario.Forever {
-			window.End = movedAt + aftermath
+		window := checker.Span{Start: failover.Fault.At - checker.MediaDeadline, End: failover.Fault.At + checker.Aftermath}
+		if movedAt := failover.MovedAt; movedAt != scenario.Forever {
+			window.End = movedAt + checker.Aftermath
 		}
 		window.End = min(window.End, subject.Record.EndAt-checker.MediaDeadline)
 		for _, sender := range subject.Roommates {

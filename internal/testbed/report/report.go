@@ -33,6 +33,7 @@ type Report struct {
 	Links    map[string]*Link `json:"links"`
 	Failover Failover         `json:"failover"`
 	Joins    Joins            `json:"joins"`
+	LipSync  LipSync          `json:"lip_sync"`
 
 	KeyframesPerSenderMinute   *float64 `json:"keyframes_per_sender_minute"`
 	LayerSwitchesPerTileMinute *float64 `json:"layer_switches_per_tile_minute"`

@@ -146,6 +146,17 @@ func TestVideoStall(t *testing.T) {
 	}
 }
 
+func TestSenderStartAndArrivalGapsAreReportedBeside(t *testing.T) {
+	run := newTestRun()
+	run.Records[2].History.AdmissionRequestAt = 10 * time.Second
+	tile := stopTile(run, 1, 0, 11)
+	tile.Heights[0].At, tile.PlayingByArrival = 10*time.Second, checker.Spans{buildSpan(11, 20), buildSpan(23, 200)}
+	stall := Build(run, Driver{}).VideoStall
+	expectFigure(t, "mean", 0, stall.Mean)
+	expectFigure(t, "with sender start", 1.0/292, stall.MeanWithSenderStart)
+	expectFigure(t, "by arrival", 3.0/290, stall.MeanByArrival)
+}
+
 func TestAudioLossReportsSlowLinksApart(t *testing.T) {
 	run := newTestRun()
 	setRate(&run.Plan.Participants[0].Down, 0, 50, 70)

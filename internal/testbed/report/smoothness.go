@@ -24,8 +24,19 @@ type VideoStall struct {
 	Impairment
 	// MeanByArrival is Mean with gaps measured between decode times.
 	MeanByArrival *float64 `json:"mean_by_arrival"`
+	// MeanWithSenderStart is Mean including the first 2 s of each sender, paused or not.
+	MeanWithSenderStart *float64 `json:"mean_with_sender_start"`
 	// PausedShare is the part of the layouts' tile time that was left out as paused.
 	PausedShare *float64 `json:"paused_share"`
+}
+
+// LipSync covers the camera frames of members who are being heard.
+type LipSync struct {
+	// The offset is the error between audio and video when sender reports align them.
+	OffsetP50Millis *float64 `json:"offset_p50_ms"`
+	OffsetP99Millis *float64 `json:"offset_p99_ms"`
+	// PairedShare is the part that came in a slot that a browser synchronizes with the speaker's audio.
+	PairedShare *float64 `json:"paired_share"`
 }
 
 // Link holds the figures of the receivers on one link profile.
@@ -46,12 +57,16 @@ func (r *Report) addSmoothness() {
 	r.VideoStall.Impairment = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) { return m.video.stall, m.video.slowStall })
 	r.AudioLoss = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) { return m.audioLoss, m.slowAudioLoss })
 
-	var arrivalStalls samples
-	var paused, switches, keyframes ratio
+	var arrivalStalls, startStalls samples
+	var offsets checker.DelayHistogram
+	var paused, switches, keyframes, paired ratio
 	byProfile := map[string][]*measurement{}
 	for _, m := range r.measurements {
 		byProfile[m.Profile] = append(byProfile[m.Profile], m)
 		arrivalStalls.addRatio(m.video.arrivalStall)
+		startStalls.addRatio(m.video.startStall)
+		offsets.Merge(&m.Record.LipSync.Offsets)
+		paired.add(ratio{float64(m.Record.LipSync.PairedCount), float64(m.Record.LipSync.FrameCount)})
 		paused.add(ratio{m.video.pausedSeconds, m.video.pausedSeconds + m.video.stall.whole})
 		switches.add(m.video.switches)
 		if m.IsAdmitted() && (m.HasCamera || m.HasScreen) {
@@ -60,6 +75,8 @@ func (r *Report) addSmoothness() {
 	}
 	r.VideoStall.MeanByArrival, r.VideoStall.PausedShare = arrivalStalls.getMean(), paused.getValue()
 	r.LayerSwitchesPerTileMinute, r.KeyframesPerSenderMinute = switches.getValue(), keyframes.getValue()
+	r.VideoStall.MeanWithSenderStart = startStalls.getMean()
+	r.LipSync = LipSync{OffsetP50Millis: getQuantileMillis(&offsets, 0.5), OffsetP99Millis: getQuantileMillis(&offsets, 0.99), PairedShare: paired.getValue()}
 	r.Links = map[string]*Link{}
 	for _, profile := range r.run.Plan.Scenario.Links {
 		r.Links[profile.Name] = summarizeLink(byProfile[profile.Name])
@@ -110,17 +127,17 @@ func summarizeLink(measurements []*measurement) *Link {
 	link := &Link{
 		Participants: len(measurements), VideoStallMean: stalls.getMean(), AudioLossMean: losses.getMean(),
 		QualityMean: qualities.getMean(), QualityP5: qualities.getQuantile(0.05),
-		DelayP95Millis: getDelayP95(&delays), DelayP95MillisBySender: map[string]*float64{},
+		DelayP95Millis: getQuantileMillis(&delays, 0.95), DelayP95MillisBySender: map[string]*float64{},
 		EstimateErrorMedian: estimateErrors.getQuantile(0.5), UnderrunShare: underruns.getValue(),
 	}
 	for profile, histogram := range delaysBySender {
-		link.DelayP95MillisBySender[profile] = getDelayP95(histogram)
+		link.DelayP95MillisBySender[profile] = getQuantileMillis(histogram, 0.95)
 	}
 	return link
 }
 
-func getDelayP95(histogram *checker.DelayHistogram) *float64 {
-	if delay, hasSamples := histogram.GetQuantile(0.95); hasSamples {
+func getQuantileMillis(histogram *checker.DelayHistogram, quantile float64) *float64 {
+	if delay, hasSamples := histogram.GetQuantile(quantile); hasSamples {
 		return new(convertToMillis(delay))
 	}
 	return nil

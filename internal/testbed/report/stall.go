@@ -15,6 +15,8 @@ type videoMeasurement struct {
 	slowStall ratio
 	// arrivalStall is stall with gaps measured between decode times, as if there were no playout buffer.
 	arrivalStall ratio
+	// startStall is stall with the time before each sender is measured.
+	startStall ratio
 	// switches is layer changes over tile minutes.
 	switches ratio
 	// pausedSeconds is the tile time that was left out as paused.
@@ -40,6 +42,8 @@ func measureVideo(subject *checker.Subject, window checker.Span) (result videoMe
 	for index, tile := range subject.Tiles {
 		gaps[index] = findGaps(subject, tile, tile.Playing.Shift(getPlayoutOffset(tile)))
 		arrivalGaps[index] = findGaps(subject, tile, tile.PlayingByArrival)
+		senderStart := window.Intersect(checker.Span{End: min(tile.Sender.Measured.Start, tile.Sender.Measured.End)})
+		result.startStall.add(ratio{getSeconds(gaps[index].Clip(senderStart)), getSeconds(tile.Subscribed.Clip(senderStart))})
 		shown := tile.Subscribed.Clip(window.Intersect(tile.Sender.Measured))
 		result.switches.whole += shown.GetDuration().Minutes()
 		for _, step := range tile.Layers[min(1, len(tile.Layers)):] {
@@ -49,6 +53,7 @@ func measureVideo(subject *checker.Subject, window checker.Span) (result videoMe
 		}
 	}
 	result.countStalls(subject, window, gaps)
+	result.startStall.add(result.stall)
 	var byArrival videoMeasurement
 	byArrival.countStalls(subject, window, arrivalGaps)
 	result.arrivalStall = byArrival.stall

@@ -62,6 +62,8 @@ func (r *Report) describeSmoothness(text *textBuilder) {
 	describeImpairment("Audio loss", r.AudioLoss)
 	text.addLine("Video\t%s keyframes a sender minute, %s layer switches a tile minute, %s of tile time paused",
 		formatFigure("%.1f", r.KeyframesPerSenderMinute, 1), formatFigure("%.1f", r.LayerSwitchesPerTileMinute, 1), formatPercent(r.VideoStall.PausedShare))
+	text.addLine("Lip sync\toffset p50 %s, p99 %s; %s of speakers' frames in a paired slot",
+		formatMillis(r.LipSync.OffsetP50Millis), formatMillis(r.LipSync.OffsetP99Millis), formatPercent(r.LipSync.PairedShare))
 	joins := r.Joins
 	text.addLine("Joins\t%d admitted, %d refused, %d never admitted; p99: ack %s, first audio %s, first video %s\n", joins.Admitted, joins.Refused,
 		joins.NeverAdmitted, formatMillis(joins.AckP99Millis), formatMillis(joins.FirstAudioP99Millis), formatMillis(joins.FirstVideoP99Millis))

@@ -84,10 +84,8 @@ func New(config Config) *Participant {
 			},
 			MaxFrameBytes:    truth.MinVideoFrameSize,
 			AllowsReordering: true,
-			HandleVideoFrame: func(frame *downlink.VideoFrame) {
-				recorder.HandleVideoFrame(frame.Slot, frame.Data, frame.Size, frame.IsPictureEnd)
-			},
-			HandleAudioFrame: func(frame *downlink.AudioFrame) { recorder.HandleAudioFrame(frame.Data) },
+			HandleVideoFrame: recorder.HandleVideoFrame,
+			HandleAudioFrame: recorder.HandleAudioFrame,
 		},
 		HandleEvent: participant.handleEvent,
 	})
