@@ -57,7 +57,11 @@ export async function launchFirefox(scope) {
     extraPrefsFirefox: {
       'media.navigator.streams.fake': true,
       'media.navigator.permission.disabled': true,
+      // Firefox pairs a loopback server only with a loopback candidate. It gathers one only with
+      // this preference, and only for a page that has a capture permission.
       'media.peerconnection.ice.loopback': true,
+      'permissions.default.camera': 1,
+      'permissions.default.microphone': 1,
       'media.peerconnection.ice.obfuscate_host_addresses': false,
     },
   });
