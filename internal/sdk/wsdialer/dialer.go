@@ -4,6 +4,7 @@ package wsdialer
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -21,6 +22,8 @@ const (
 	maxMessageBytes = 16 << 20
 	// maxBacklog bounds the messages of one connection that wait for the event loop.
 	maxBacklog = 64
+	// minCompressedBytes selects answers, which would take half a second on a weak link.
+	minCompressedBytes = 4 << 10
 )
 
 // Dialer implements sdk.Dialer.
@@ -39,7 +42,7 @@ type Dialer struct {
 // ParseURLs converts the base URLs of gateways to the URLs of their signalling endpoints.
 func ParseURLs(baseURLs []string) ([]string, error) {
 	if len(baseURLs) == 0 {
-		return nil, fmt.Errorf("no gateway URL, expected one such as https://calls.example.com")
+		return nil, errors.New("no gateway URL, expected one such as https://calls.example.com")
 	}
 	endpoints := make([]string, len(baseURLs))
 	for index, baseURL := range baseURLs {
@@ -126,7 +129,10 @@ func (c *connection) writeQueue() {
 }
 
 func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, endpoint string, handler sdk.ConnectionHandler) error {
-	socket, _, err := websocket.Dial(ctx, endpoint, &websocket.DialOptions{HTTPClient: dialer.HTTPClient}) //nolint:bodyclose // Dial closes the body.
+	options := &websocket.DialOptions{
+		HTTPClient: dialer.HTTPClient, CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: minCompressedBytes,
+	}
+	socket, _, err := websocket.Dial(ctx, endpoint, options) //nolint:bodyclose // Dial closes the body.
 	if err != nil {
 		return err
 	}

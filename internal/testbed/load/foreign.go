@@ -31,7 +31,7 @@ type ForeignOptions struct {
 // Violations. Its cost counts packets at the generator's sockets.
 func RunForeign(ctx context.Context, plan *scenario.Plan, options ForeignOptions) (*report.Report, error) {
 	// The harness signs a token for each participant, which a foreign client ignores.
-	keyring, err := protocol.NewKeyring(protocol.Key{Secret: make([]byte, 32)})
+	keyring, err := protocol.NewKeyring(protocol.Key{ID: "unused", Secret: make([]byte, 32)})
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func (s *Shard) Set(text string) error {
 	index, indexError := strconv.Atoi(indexText)
 	count, countError := strconv.Atoi(countText)
 	if errors.Join(indexError, countError) != nil || count < 1 || index < 0 || index > count {
-		return fmt.Errorf("expected I/N with N at least 1 and I from 0 to N, such as 2/8")
+		return errors.New("expected I/N with N at least 1 and I from 0 to N, such as 2/8")
 	}
 	*s = Shard{Index: index % count, Count: count}
 	return nil
