@@ -35,8 +35,11 @@ type voiceRecorder struct {
 }
 
 // HandleSpokenFrame records that the participant captured a spoken frame.
+// Only a member's speech is owed to the others.
 func (r *Recorder) HandleSpokenFrame(captureAt time.Duration) {
-	r.record.Spoken.Add(getAudioSpan(captureAt))
+	if captureAt >= r.record.History.JoinAckAt {
+		r.record.Spoken.Add(getAudioSpan(captureAt))
+	}
 }
 
 // HandleEncodedFrame records a video frame that the participant encoded.

@@ -79,11 +79,22 @@ func TestReceiverSideCorruptionIsAViolation(t *testing.T) {
 func TestOnlyOnTimeAudioCounts(t *testing.T) {
 	recorder, loop := newTestRecorder()
 	loop.SetNow(eventloop.Time(second))
-	for _, captureAt := range []time.Duration{620, 580, 600, 600} {
-		recorder.HandleAudioFrame(buildAudioFrame(captureAt * millisecond))
+	for _, captureAt := range []time.Duration{620 * millisecond, 580 * millisecond, 600 * millisecond, 600 * millisecond} {
+		recorder.HandleAudioFrame(buildAudioFrame(captureAt))
 	}
 	if expected, actual := (Spans{{600 * millisecond, 640 * millisecond}}), recorder.Finish().FindVoice(1).OnTime; !slices.Equal(actual, expected) {
 		t.Errorf("OnTime: expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestSpeechCountsFromAdmission(t *testing.T) {
+	recorder, loop := newTestRecorder()
+	recorder.HandleSpokenFrame(0)
+	loop.RunFor(second)
+	recorder.HandleEvent(sdk.Joined{})
+	recorder.HandleSpokenFrame(second)
+	if expected, actual := (Spans{{second, 1020 * millisecond}}), recorder.Finish().Spoken; !slices.Equal(actual, expected) {
+		t.Errorf("Spoken: expected %v, actual %v", expected, actual)
 	}
 }
 

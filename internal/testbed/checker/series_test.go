@@ -66,8 +66,8 @@ func TestArrivalsResolveALateFaultToTheFrame(t *testing.T) {
 
 func TestDelayQuantileRoundsUp(t *testing.T) {
 	var histogram DelayHistogram
-	for index := range time.Duration(100) {
-		histogram.add(index*10*millisecond + 1)
+	for index := range 100 {
+		histogram.add(time.Duration(index)*10*millisecond + 1)
 	}
 	for quantile, expected := range map[float64]time.Duration{0.1: 95 * millisecond, 0.95: 950 * millisecond} {
 		if actual, _ := histogram.GetQuantile(quantile); actual != expected {

@@ -46,8 +46,8 @@ func (r *Recorder) HandleUplinkEntry(payload []byte, estimate bwe.Bitrate) {
 			tap.streams[ssrc] = stream
 		}
 		// Padding repeats the timestamp of the last frame, so only a frame's first packet counts.
-		if step := time.Duration(int32(timestamp - stream.timestamp)); step > 0 {
-			stream.timestamp, stream.captureAt = timestamp, min(now, stream.captureAt+step*time.Second/profile.VideoClockRate)
+		if step := int32(timestamp - stream.timestamp); step > 0 {
+			stream.timestamp, stream.captureAt = timestamp, min(now, stream.captureAt+time.Duration(step)*time.Second/profile.VideoClockRate)
 			raiseMillis(&sample.PacerDelayMillis, now-stream.captureAt)
 		}
 	}

@@ -15,6 +15,7 @@ type Cause string
 // The causes. docs/measurement.md lists the evidence for each.
 const (
 	CauseFailover         Cause = "failover"
+	CauseLateJoin         Cause = "late join"
 	CauseTileStart        Cause = "tile start"
 	CauseSpeechStart      Cause = "speech start"
 	CauseUplinkLoss       Cause = "uplink: loss"
@@ -146,6 +147,8 @@ func (f *causeFinder) explainStall(stall *stall, part checker.Span, wasForwarded
 
 func (f *causeFinder) explainAudioLoss(sender *checker.Subject, part checker.Span, wasForwarded bool) Cause {
 	switch {
+	case isJoining(f.Subject, part.Start) || isJoining(sender, part.Start):
+		return CauseLateJoin
 	case f.isFailover(part.Start):
 		return CauseFailover
 	case wasForwarded && f.isDownlinkCongested(part):
@@ -169,6 +172,12 @@ func (f *causeFinder) explainAudioLoss(sender *checker.Subject, part checker.Spa
 	default:
 		return CauseWithheld
 	}
+}
+
+// isJoining reports whether no node had yet sent the participant any media or feedback.
+func isJoining(subject *checker.Subject, at time.Duration) bool {
+	_, hasPath := subject.FindPath(at)
+	return !hasPath
 }
 
 func (f *causeFinder) isFailover(startAt time.Duration) bool {

@@ -109,7 +109,7 @@ func TestVideoStall(t *testing.T) {
 			tile := stopTile(run, 0, 49, 200)
 			tile.Heights = append(tile.Heights, checker.Step{At: 52 * time.Second})
 		}, 3.0 / 250, CauseDownlinkLoss},
-		"a paused tile that is owed": {func(run *checker.Run) { pauseTile(run, 0, 10, 20) }, 10.0 / 300, CauseDownlinkPaused},
+		"a paused tile that is owed": {func(run *checker.Run) { pauseTile(run, 0, 10, 22) }, 12.0 / 300, CauseDownlinkPaused},
 		"paused tiles are left out down to the owed number": {func(run *checker.Run) {
 			// 500 kbps owes two tiles, until 3 s after it ends.
 			setRate(&run.Plan.Participants[0].Down, 500, 10, 17)

@@ -71,6 +71,9 @@ func (r *Report) describeSmoothness(text *textBuilder) {
 	text.addRow("Link", "members", "stall", "audio loss", "quality", "quality p5", "delay p95", "from same link", "estimate error", "underruns")
 	for _, name := range slices.Sorted(maps.Keys(r.Links)) {
 		link := r.Links[name]
+		if link.Participants == 0 {
+			continue
+		}
 		text.addRow(name, fmt.Sprint(link.Participants), formatPercent(link.VideoStallMean), formatPercent(link.AudioLossMean),
 			formatPercent(link.QualityMean), formatPercent(link.QualityP5), formatMillis(link.DelayP95Millis),
 			formatMillis(link.DelayP95MillisBySender[name]), formatPercent(link.EstimateErrorMedian), formatPercent(link.UnderrunShare))
