@@ -55,17 +55,18 @@ func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
 		}
 		audio, video := findAudioRecovery(subject, fault.At), findVideoRecovery(subject, fault.At)
 		outcome := Failover{Subject: subject, Fault: fault, AudioGap: audio.gap, VideoGap: video.gap, MovedAt: scenario.Forever}
-		err := judgeRecovery(audio, video, subject.findRejoin(fault.At))
+		hasRejoined, err := judgeInterruption(subject, fault.At, audio, video)
+		outcome.HasRejoined = hasRejoined
 		interruptedAt := fault.At
 		if paths := subject.Record.Paths[position+1:]; len(paths) > 0 && paths[0].At < fault.RecoverAt+Aftermath {
 			outcome.MovedAt = paths[0].At
 			// A node that is throttled or cut off from its peers may forward for a while, and fail its receivers later.
 			if lastAt := paths[0].PreviousAt; err == nil && lastAt > min(audio.resumeAt, video.resumeAt) {
 				interruptedAt = lastAt
-				err = judgeRecovery(findAudioRecovery(subject, lastAt), findVideoRecovery(subject, lastAt), subject.findRejoin(fault.At))
+				hasRejoined, err = judgeInterruption(subject, lastAt, findAudioRecovery(subject, lastAt), findVideoRecovery(subject, lastAt))
+				outcome.HasRejoined = outcome.HasRejoined || hasRejoined
 			}
 		}
-		outcome.HasRejoined = subject.findRejoin(fault.At) < interruptedAt+max(Aftermath, audio.gap, video.gap)
 		verdict.Failovers = append(verdict.Failovers, outcome)
 		if err != nil {
 			verdict.add(PromiseFailover, DescribeParticipant(subject.Participant), interruptedAt, "after %s of node %s at %s, %v",
@@ -74,15 +75,28 @@ func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
 	}
 }
 
-func judgeRecovery(audio, video recovery, rejoinAt time.Duration) error {
+// judgeRecovery applies the limits to the part of the clocks that lies in window, which ends with a rejoin.
+func judgeRecovery(audio, video recovery, window Span) error {
 	judge := func(medium string, result recovery, limit time.Duration) error {
-		if elapsed := result.clock.Clip(Span{0, rejoinAt}).GetDuration(); elapsed > limit {
+		if elapsed := result.clock.Clip(window).GetDuration(); elapsed > limit {
 			return fmt.Errorf("%s resumed at %s and a rejoin came at %s: the clock ran for %s, over the limit of %s; %s",
-				medium, formatTime(result.resumeAt), formatTime(rejoinAt), formatTime(elapsed), limit, result.detail)
+				medium, formatTime(result.resumeAt), formatTime(window.End), formatTime(elapsed), limit, result.detail)
 		}
 		return nil
 	}
 	return cmp.Or(judge("audio", audio, maxAudioGap), judge("video", video, maxVideoGap))
+}
+
+// judgeInterruption checks the promise from one instant. A cancelled rejoin
+// restarts the clock, and counts as a rejoin if the promise needed it.
+func judgeInterruption(subject *Subject, at time.Duration, audio, video recovery) (hasRejoined bool, err error) {
+	first, actedAt := subject.findRejoin(at)
+	hasRejoined = actedAt < at+max(Aftermath, audio.gap, video.gap)
+	if err = judgeRecovery(audio, video, Span{at, actedAt}); err == nil || !first.IsCancelled {
+		return hasRejoined, err
+	}
+	err = cmp.Or(judgeRecovery(audio, video, Span{at, first.At}), judgeRecovery(audio, video, Span{first.CancelledAt, actedAt}))
+	return hasRejoined || err == nil, err
 }
 
 // FindPath returns the path on which the participant's media arrived at the given time.
@@ -98,16 +112,23 @@ func (s *Subject) findPathIndex(at time.Duration) int {
 	return sort.Search(len(s.Record.Paths), func(i int) bool { return s.Record.Paths[i].At > at }) - 1
 }
 
-// findRejoin returns the first rejoin that the client acted on and had not
-// completed by the given time, or scenario.Forever.
-func (s *Subject) findRejoin(at time.Duration) time.Duration {
+// findRejoin returns the first rejoin that was neither complete nor cancelled at
+// the given time, and the first of those that the client acted on. Either may be at scenario.Forever.
+func (s *Subject) findRejoin(at time.Duration) (first Rejoin, actedAt time.Duration) {
+	first.At = scenario.Forever
 	earliestAt := max(s.Record.Paths[s.findPathIndex(at)].At, at-Aftermath)
 	for _, rejoin := range s.Record.Rejoins {
-		if rejoin.At >= earliestAt && !rejoin.IsCancelled {
-			return rejoin.At
+		if rejoin.At < earliestAt || rejoin.IsCancelled && rejoin.CancelledAt < at {
+			continue
+		}
+		if rejoin.At < first.At {
+			first = rejoin
+		}
+		if !rejoin.IsCancelled {
+			return first, rejoin.At
 		}
 	}
-	return scenario.Forever
+	return first, scenario.Forever
 }
 
 // GetAudioGap returns the time from the given instant to the receiver's first
@@ -115,7 +136,7 @@ func (s *Subject) findRejoin(at time.Duration) time.Duration {
 // spoke. It is NoGap unless somebody else speaks at that instant.
 func (s *Subject) GetAudioGap(at time.Duration) time.Duration {
 	first := s.Record.AudioArrivals.FindFirstAfter(at)
-	speech := s.GetOthersSpeech(Span{at, min(first.CaptureAt, s.Record.EndAt)})
+	speech := s.getOthersSpeech(Span{at, min(first.CaptureAt, s.Record.EndAt)})
 	switch gap := speech.GetDuration(); {
 	case !speech.Contains(at), first.At == scenario.Forever && gap <= maxAudioGap:
 		return NoGap
@@ -131,7 +152,7 @@ func findAudioRecovery(subject *Subject, faultAt time.Duration) recovery {
 	window := Span{faultAt, min(result.resumeAt, subject.Record.EndAt)}
 	var speakers []int
 	for _, sender := range subject.Roommates {
-		speech := sender.Record.Spoken.Clip(sender.Measured.Intersect(window)).Subtract(sender.excused)
+		speech := sender.Record.Spoken.Clip(sender.connected.Intersect(window)).Subtract(sender.excused)
 		if sender != subject && len(speech) > 0 {
 			result.clock, speakers = result.clock.Unite(speech), append(speakers, sender.Index)
 		}
@@ -148,7 +169,7 @@ func findVideoRecovery(subject *Subject, faultAt time.Duration) recovery {
 	var tiles []recoveringTile
 	edges := []Spans{subject.excused}
 	for _, tile := range subject.Tiles {
-		if tile.IsShown(faultAt) {
+		if tile.IsShown(faultAt) && tile.Sender.connected.Contains(faultAt) {
 			resumeAt := tile.Arrivals.FindFirstAfter(faultAt).At
 			tiles = append(tiles, recoveringTile{tile, resumeAt})
 			edges = append(edges, tile.Sender.excused, Spans{{faultAt, resumeAt}})

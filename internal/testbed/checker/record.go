@@ -106,8 +106,9 @@ type Standby struct {
 type Rejoin struct {
 	At    time.Duration
 	Cause string
-	// IsCancelled means that media resumed before the client acted on it.
+	// IsCancelled means that media resumed, at CancelledAt, before the client could act on it.
 	IsCancelled bool
+	CancelledAt time.Duration
 }
 
 // Voice is the audio received from one sender.

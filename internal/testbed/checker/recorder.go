@@ -94,7 +94,8 @@ func (r *Recorder) HandleEvent(event sdk.Event) {
 	case sdk.Rejoining:
 		record.Rejoins = append(record.Rejoins, Rejoin{At: now, Cause: string(event.Cause)})
 	case sdk.RejoinCancelled:
-		record.Rejoins[len(record.Rejoins)-1].IsCancelled = true
+		last := &record.Rejoins[len(record.Rejoins)-1]
+		last.IsCancelled, last.CancelledAt = true, now
 	default:
 		r.handleRosterEvent(event)
 	}

@@ -160,6 +160,7 @@ func newFailoverRun() *Run {
 	receiver.AudioArrivals = buildArrivals(500 * millisecond)
 	run.Records[1].Spoken = Spans{{5 * second, time.Minute}}
 	for sender := 1; sender <= 2; sender++ {
+		run.Records[sender].Paths = []Path{{At: 4 * second}}
 		receiver.Tiles = append(receiver.Tiles, &Tile{
 			Sender: sender, Source: protocol.SourceCamera, Heights: []Step{{4 * second, 360}}, Arrivals: buildArrivals(500 * millisecond),
 		})
@@ -214,10 +215,23 @@ func TestFailover(t *testing.T) {
 			delayTile(r, 6*second)
 			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 2*second}}
 		}, ""},
-		"cancelled rejoin": {func(r *Run) {
+		"rejoin cancelled as media resumes": {func(r *Run) {
 			delayAudio(r, 2*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, IsCancelled: true}}
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + 2*second}}
+		}, ""},
+		"rejoin cancelled while a tile stays missing": {func(r *Run) {
+			delayTile(r, 6*second)
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + 2*second}}
+		}, "the clock ran for 4.000s"},
+		"rejoin cancelled before the fault": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second, IsCancelled: true, CancelledAt: faultAt - second}}
 		}, "a rejoin came at never"},
+		"senders that never connected": {func(r *Run) {
+			delayAudio(r, time.Hour)
+			delayTile(r, time.Hour)
+			r.Records[1].Paths, r.Records[2].Paths = nil, nil
+		}, ""},
 		"halving of the speaker's link stops the clock": {func(r *Run) { delayAudio(r, 1900*millisecond); r.Plan.Participants[1].Up.Rate = halving }, ""},
 		"halving stops the clock for only a second": {func(r *Run) {
 			delayAudio(r, 2100*millisecond)

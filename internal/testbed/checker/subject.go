@@ -52,6 +52,8 @@ type Subject struct {
 	Roommates []*Subject
 	Tiles     []*TileView
 
+	// connected is the part of Measured since its first media session, outside which it has no media to resume.
+	connected Span
 	// excused holds the times at which its link stops the clock of promise 3.
 	excused Spans
 }
@@ -60,6 +62,9 @@ func newSubject(member *scenario.Participant, record *Record) *Subject {
 	subject := &Subject{Participant: member, Record: record, SlowDown: findSlowSpans(member.Down.Rate), SlowUp: findSlowSpans(member.Up.Rate)}
 	if subject.IsAdmitted() {
 		subject.Measured = Span{record.History.AdmissionRequestAt + JoinGracePeriod, record.EndAt}
+	}
+	if len(record.Paths) > 0 {
+		subject.connected = subject.Measured.Intersect(Span{record.Paths[0].At, scenario.Forever})
 	}
 	subject.excused = subject.SlowDown.Unite(subject.SlowUp).
 		Unite(FindHalvings(member.Down.Rate, halvingExcuse)).Unite(FindHalvings(member.Up.Rate, halvingExcuse))
@@ -77,12 +82,12 @@ func (s *Subject) GetOwedTiles(at time.Duration) int {
 	return max(1, int((rate*7/10-reservedRate)/tileRate))
 }
 
-// GetOthersSpeech returns when any other measured member spoke.
-func (s *Subject) GetOthersSpeech(window Span) Spans {
+// getOthersSpeech returns when any other connected member spoke.
+func (s *Subject) getOthersSpeech(window Span) Spans {
 	var speech Spans
 	for _, sender := range s.Roommates {
 		if sender != s {
-			speech = speech.Unite(sender.Record.Spoken.Clip(sender.Measured.Intersect(window)))
+			speech = speech.Unite(sender.Record.Spoken.Clip(sender.connected.Intersect(window)))
 		}
 	}
 	return speech

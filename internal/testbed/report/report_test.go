@@ -222,6 +222,9 @@ func TestFailoverFigures(t *testing.T) {
 			{CaptureAt: time.Second, At: convertSeconds(1.1)}, {PreviousCaptureAt: convertSeconds(19.9), CaptureAt: convertSeconds(resumeAt - 0.1), At: convertSeconds(resumeAt)},
 		}}
 	}
+	for _, sender := range run.Records[1:] {
+		sender.Paths = []checker.Path{{At: time.Second}}
+	}
 	receiver.AudioArrivals = buildArrivals(20.5)
 	for position, tile := range receiver.Tiles {
 		tile.Arrivals = buildArrivals(21 + float64(position)/10)
