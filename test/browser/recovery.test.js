@@ -20,7 +20,7 @@ test('a call outlives its token', async (context) => {
   const peer = await call.addClient(chromium, 'peer');
 
   const token = execFileSync(buildCommand('cmd/steadycall'), [
-    'token', '--room', call.room, '--identity', 'guest', '--name', 'guest', '--ttl', `${TOKEN_LIFETIME_SECONDS}s`, '--set', `secrets.token_key_files=${cluster.tokenKeyFile}`,
+    'token', '--room', call.room, '--identity', 'guest', '--name', 'guest', '--ttl', `${TOKEN_LIFETIME_SECONDS}s`, '--secrets.token-key-files', cluster.tokenKeyFile,
   ], { encoding: 'utf8' }).trim();
   const expiry = sleep(1000 * (TOKEN_LIFETIME_SECONDS + 1));
   const meetingLink = `${cluster.gatewayUrls[0]}/#token=${token}&gateways=${cluster.gatewayUrls}`;
