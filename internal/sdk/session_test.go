@@ -59,13 +59,6 @@ func newCall(t *testing.T) *call {
 	c.runWithHeartbeats(2*time.Second, true)
 	expectEqual(t, "connected sessions", 1, len(getEvents[SessionConnected](c.fixture)))
 	expectEqual(t, "protection", ProtectionChanged{IsProtected: true, StandbyAddress: c.standby.address}, getEvents[ProtectionChanged](c.fixture)[0])
-	// The feedback of an audio-only sender is too sparse to make the session busy.
-	c.loop.RunEvery(30*time.Millisecond, func() {
-		if !c.owner.isStopped {
-			c.client.watchdog.handlePacket()
-		}
-	})
-	c.runWithHeartbeats(time.Second, true)
 	return c
 }
 
@@ -162,7 +155,7 @@ func TestWatchdogRejoinsWithinOneSecondWhenNoNodeTakesOver(t *testing.T) {
 func TestWatchdogWaitsLongerWhileOwnerIsAlive(t *testing.T) {
 	c := newCall(t)
 	c.owner.isStopped, c.standby.isStopped = true, true
-	c.runWithHeartbeats(idleTimeout-200*time.Millisecond, true)
+	c.runWithHeartbeats(maxSilence-200*time.Millisecond, true)
 	expectEqual(t, "early rejoins", 0, len(getEvents[Rejoining](c.fixture)))
 	c.runWithHeartbeats(400*time.Millisecond, true)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
@@ -207,4 +200,12 @@ func TestLeaveDuringSilenceEndsWatchdog(t *testing.T) {
 	c.client.Leave()
 	c.runWithHeartbeats(2*time.Second, false)
 	expectEqual(t, "rejoins", 0, len(getEvents[Rejoining](c.fixture)))
+}
+
+func TestWatchdogRejoinsWhenOwnerDiesDuringSilence(t *testing.T) {
+	c := newCall(t)
+	c.owner.isStopped = true
+	c.runWithHeartbeats(2*time.Second, true)
+	c.loop.RunFor(silenceTimeout)
+	expectEqual(t, "rejoins", 1, len(getEvents[Rejoining](c.fixture)))
 }

@@ -8,15 +8,13 @@ import (
 )
 
 const (
-	// busyTimeout is the silence after which a busy session is replaced. It must
-	// exceed a takeover on a slow link, and stay under 1 s with the link's delay added.
-	busyTimeout = 800 * time.Millisecond
-	// idleTimeout spans two of the ICE checks that are all an idle session receives.
-	idleTimeout = 6 * time.Second
-	// A session is busy if busyPacketCount packets arrived in the second before
-	// the silence. At lower rates a burst of loss could last busyTimeout.
-	busyPacketCount = 20
-	// pingDelay is the silence after which the client asks the gateway about the owner.
+	// silenceTimeout is the silence after which a session is replaced. A node
+	// sends something every 100 ms. The timeout must exceed a takeover on a slow
+	// link, and stay under 1 s with the link's delay added.
+	silenceTimeout = 800 * time.Millisecond
+	// maxSilence applies while the gateway reports that the owner runs, so that only the path is in doubt.
+	maxSilence = 6 * time.Second
+	// pingDelay is the silence after which the client asks the gateway about the owner, and the time between questions.
 	pingDelay = 400 * time.Millisecond
 	// recoveryDelay is how long media may lag signalling after an outage of the client's link.
 	recoveryDelay = 300 * time.Millisecond
@@ -37,20 +35,17 @@ const (
 )
 
 // watchdog replaces a media session that has gone silent. It uses only signals
-// that the JavaScript SDK has too: packet counts and signalling messages.
+// that the JavaScript SDK has too: packet arrivals and signalling messages.
 type watchdog struct {
-	client *Client
-	timer  *eventloop.Timer
-	// arrivalTimes is a ring of the latest arrivals; arrivalIndex is the oldest.
-	arrivalTimes   [busyPacketCount]eventloop.Time
-	arrivalIndex   int
+	client         *Client
+	timer          *eventloop.Timer
 	lastPacketTime eventloop.Time
 	// The next three fields describe the current silence.
-	hasPinged    bool
-	hasReply     bool
-	isOwnerAlive bool
-	state        rejoinState
-	cause        RejoinCause
+	hasPinged      bool
+	replyTime      eventloop.Time
+	ownerAliveTime eventloop.Time
+	state          rejoinState
+	cause          RejoinCause
 }
 
 func (w *watchdog) initialize(client *Client) {
@@ -74,10 +69,8 @@ func (w *watchdog) handleSessionConnected() {
 // handlePacket records a packet of the node whose offer is applied.
 func (w *watchdog) handlePacket() {
 	w.lastPacketTime = w.client.loop.Now()
-	w.arrivalTimes[w.arrivalIndex] = w.lastPacketTime
-	w.arrivalIndex = (w.arrivalIndex + 1) % busyPacketCount
 	if w.hasPinged && w.state != rejoinRequested {
-		w.hasPinged, w.hasReply, w.isOwnerAlive = false, false, false
+		w.hasPinged, w.replyTime, w.ownerAliveTime = false, 0, 0
 		w.timer.SetAfter(pingDelay)
 		w.cancelRejoin()
 	}
@@ -94,11 +87,13 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	if !w.hasPinged || w.state == rejoinRequested {
 		return
 	}
-	w.hasReply = true
-	if message.Heartbeat != nil {
-		w.isOwnerAlive = message.Heartbeat.IsOwnerAlive
-	}
 	now := w.client.loop.Now()
+	w.replyTime = now
+	if heartbeat := message.Heartbeat; heartbeat != nil && heartbeat.IsOwnerAlive {
+		w.ownerAliveTime = now
+	} else if heartbeat != nil {
+		w.ownerAliveTime = 0
+	}
 	w.timer.SetNoLaterThan(max(w.getDeadline(), now.Add(recoveryDelay)))
 	if now < w.getDeadline() {
 		w.cancelRejoin()
@@ -111,37 +106,29 @@ func (w *watchdog) handleJoined() {
 	}
 }
 
-func (w *watchdog) isBusy() bool {
-	return w.lastPacketTime.Sub(w.arrivalTimes[w.arrivalIndex]) <= time.Second
-}
-
 func (w *watchdog) getDeadline() eventloop.Time {
-	if w.isBusy() && !w.isOwnerAlive {
-		return w.lastPacketTime.Add(busyTimeout)
-	}
-	return w.lastPacketTime.Add(idleTimeout)
+	return min(max(w.lastPacketTime, w.ownerAliveTime).Add(silenceTimeout), w.lastPacketTime.Add(maxSilence))
 }
 
 func (w *watchdog) handleTimer() {
 	now := w.client.loop.Now()
-	pingTime := w.getDeadline().Add(pingDelay - busyTimeout)
 	switch {
 	case w.state != rejoinNone:
 		w.state = rejoinRequested
 		w.sendRejoin()
 	case !w.client.session.isConnected():
 		w.requestRejoin(RejoinConnectFailure, "")
-	case !w.hasPinged && now < pingTime:
-		// An idle session can become busy and then silent before pingTime.
-		w.timer.SetAt(min(pingTime, now.Add(pingDelay)))
+	case now.Sub(w.lastPacketTime) < pingDelay:
+		w.timer.SetAt(w.lastPacketTime.Add(pingDelay))
 	case !w.hasPinged:
 		w.hasPinged = true
 		w.client.signalling.send(pingMessage)
 		// If this timer was late, the process was stalled: wait for the input that queued meanwhile.
-		w.timer.SetAfter(busyTimeout - pingDelay)
+		w.timer.SetAfter(silenceTimeout - pingDelay)
 	case now < w.getDeadline():
-		w.timer.SetAt(w.getDeadline())
-	case w.hasReply:
+		w.client.signalling.send(pingMessage)
+		w.timer.SetAt(min(w.getDeadline(), now.Add(pingDelay)))
+	case now.Sub(w.replyTime) <= pingDelay:
 		w.requestRejoin(RejoinSilence, "")
 	default:
 		w.state, w.cause = rejoinDeferred, RejoinSilence
