@@ -19,6 +19,9 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    errcheck:
+      exclude-functions:
+        - (*github.com/coder/websocket.Conn).CloseNow
     nolintlint:
       require-explanation: true
       require-specific: true

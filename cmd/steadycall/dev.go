@@ -116,7 +116,8 @@ func describeCluster(cluster *devcluster.Cluster) (*clusterDescription, error) {
 
 func (d *clusterDescription) writeText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant.\n\n", d.JoinURL)
+	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant.\n", d.JoinURL)
+	fmt.Fprint(table, "Firefox sends no media over loopback: for it, pass --media-ip with this machine's network address.\n\n")
 	for _, process := range d.Processes {
 		address := map[config.Role]string{config.RoleStore: process.Address, config.RoleGateway: process.URL, config.RoleSFU: process.MediaAddress.String()}[process.Role]
 		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", process.Name, process.PID, address, process.LogFile)

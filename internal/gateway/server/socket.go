@@ -61,7 +61,7 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return // Accept has written the response.
 	}
-	defer func() { _ = webSocket.CloseNow() }()
+	defer webSocket.CloseNow()
 	// The core refuses an oversized message with a protocol error, from its first bytes.
 	webSocket.SetReadLimit(maxDiscardedBytes)
 	client := &socket{webSocket: webSocket}

@@ -1,0 +1,45 @@
+# Prometheus alerting rules. docs/operations.md says what to do about each.
+groups:
+  - name: steadycall
+    rules:
+      - alert: SteadycallProcessDown
+        expr: up{job="steadycall"} == 0 or steadycall_healthy == 0
+        for: 1m
+        labels: {severity: warning}
+      - alert: SteadycallStoreUnavailable
+        expr: max(steadycall_store_reachable) == 0
+        for: 30s
+        labels: {severity: critical}
+      - alert: SteadycallStoreWithoutRedundancy
+        expr: count(steadycall_ready == 1 and steadycall_store_voters) < 3
+        for: 2m
+        labels: {severity: critical}
+      - alert: SteadycallStoreDiskSlow
+        expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+      - alert: SteadycallJoinsRefused
+        expr: sum(increase(steadycall_gateway_errors_total{code="no-capacity"}[5m])) > 0 or sum(increase(steadycall_sfu_refusals_total[5m])) > 10
+        labels: {severity: critical}
+      - alert: SteadycallCapacityLow
+        expr: sum(steadycall_sfu_free_participants) < 0.2 * sum(steadycall_sfu_capacity_participants)
+        for: 10m
+        labels: {severity: warning}
+      - alert: SteadycallCallsUnprotected
+        expr: sum(steadycall_sfu_protected_participants) < 0.95 * sum(steadycall_sfu_participants)
+        for: 5m
+        labels: {severity: warning}
+      - alert: SteadycallRepeatedTakeovers
+        expr: sum(increase(steadycall_sfu_takeovers_total[2m])) > 0
+        for: 10m
+        labels: {severity: warning}
+      - alert: SteadycallSocketOverflow
+        expr: rate(steadycall_sfu_dropped_packets_total{cause="socket_overflow"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+      - alert: SteadycallWebhooksDropped
+        expr: increase(steadycall_webhook_events_total{outcome="dropped"}[10m]) > 0
+        labels: {severity: warning}
+      - alert: SteadycallCertificateExpiring
+        expr: steadycall_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
