@@ -1,0 +1,79 @@
+# How the checker records and judges
+
+## Problem
+
+The checker must judge 200 million packets in a two-minute simulation, hold 72,000 participants in one process, run on many event
+loops that share nothing, and merge records from other machines. It must also be hard to satisfy by accident.
+
+## What is recorded
+
+| Option | Size for 8 tiles and 300 s (arithmetic) | Outcome |
+|---|---|---|
+| Log each frame, judge at the end | 72,000 frames of 16 bytes, over 1 MB a participant | Rejected: about 70 GB at full size. |
+| Compute each metric while recording | A few counters | Rejected: a receiver does not know when a sender was admitted or left, nor which node a fault hit, and the stall causes need the other receivers' view. |
+| Record run lengths and bins, judge at the end | Tens of kB | Chosen. |
+
+Playing time, pauses, speech and received audio are sets of time intervals. Stall and audio loss are then set algebra, exact to
+the frame. Only payload bytes are binned (500 ms), and prorated at the edges of measured time. Promises 2 and 4 need every packet,
+so they are judged while recording.
+
+The first plan was for the driver to tell each recorder about a fault. That fails across machines, and a late notice would shorten
+the measured gap. Recorders now keep every frame near a scheduled fault, and every frame after a gap, which also covers faults that
+are injected from outside.
+
+## Promise 1: Porcupine with a fixed order
+
+A plain set model makes the search exponential: 300 joins that wait out a store outage all overlap. Versions already claim a total
+order, so the model accepts operations only in that order, and Porcupine tests it against real time. That is stricter than
+linearizability. A test with 300 concurrent joins runs in milliseconds, both when it passes and when it fails.
+
+## Promise 4: the node's clock
+
+Windows on the tap's clock would blame the node when the load generator is late and then reads a burst. Windows therefore follow the
+send times in the packets. RTCP and STUN have none, so they wait for the next stamped packet and are placed no later than it. Placing
+them at once would let one late RTCP packet push the window ahead and bunch the following packets. A resent audio packet is a stored
+ciphertext with a stale estimate, which must not be taken as a new one.
+
+## Readings of the definitions
+
+**Gaps in capture time or decode time.** Two frames 33 ms apart can both be on time and still arrive 330 ms apart. The definition
+of "on time" describes a playout buffer, behind which the viewer sees no freeze, so gaps are in capture time. The other reading is
+reported as `mean_by_arrival`. Pause messages are on the receiver's clock; capture times are shifted by the tile's least delay to
+line up with them. Shifting by the full 400 ms would hide the wait before a pause message and add as much after it.
+
+**A sender's first two seconds.** A tile appears with the roster entry, a few round trips before its sender can send. Counting that
+gives about 0.25% stall on the perfect links of node-cost.yaml (28% of tiles, 0.35 s in 40 s), whose criterion is 0.1%. So a
+participant is measured from 2 s after its request as a sender too. The other reading is reported as `mean_with_sender_start`.
+
+**Wrong at first: speech before admission.** Speech counted from the join request. In faults.yaml a joiner who waited for the store
+gave healthy roommates 11 to 13% audio loss, and the fault search reported it as a broken promise 3. Speech now counts from the
+acknowledgement, and for promise 3 from the first media session. The joiner's own loss still counts, under the cause `late join`.
+
+**Wrong at first: cancelled rejoins.** They were ignored, so a pause of the whole cluster for 2.7 s broke promise 3, although each
+watchdog had fired within a second. Letting them end the check would excuse video that never returns. They now restart the clock.
+
+**Too lenient at first: late moves.** A node that is cut off from its peers keeps forwarding, so the first frame after the fault came
+within about 100 ms, and the real interruption went unjudged. The promise is now checked again from the old node's last packet.
+
+## Does it catch real defects?
+
+Unit tests break each promise in each way. In addition, defects were planted in the production code, one at a time, and smoke.yaml
+was run in `sim` with a pause as its fault (36 participants, 30 s).
+
+| Planted defect | Result |
+|---|---|
+| None | No violation; busiest window at 106.4% |
+| Upper temporal layers forwarded without their references | 377 decodability |
+| Layer-sync bit set on every upper frame | 28,982 decodability |
+| TL0PICIDX not advanced at keyframes | 5,634 decodability |
+| 44 header bytes a packet left out of the budget | 7 bitrate; busiest window at 116.6% |
+| The sixth join left out of its store transaction | 6 roster, 2 dropped calls |
+| The sixth join evicts the first member | 6 dropped calls |
+| The standby never suspects the owner | No violation, correctly: all 12 clients were told to rejoin in time. The report shows 12 rejoins and an audio gap of 4.3 s. |
+| Commit callbacks run before the commit | No join completed; the run is reported as invalid. |
+
+## Cost
+
+The first version took about a quarter of the simulator's CPU on a fifth of peak.yaml: the tap 14%, decoded frames 6%, the
+rest 5%. Three map lookups on the packet path were then replaced with an index by SSRC offset and cached pointers. The gain of
+that change was not measured by itself.
