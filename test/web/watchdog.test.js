@@ -7,19 +7,19 @@ const SILENCE_START_MS = 2000;
 
 /**
  * Runs a session that falls silent, and returns how long after that it rejoins, or undefined.
- * @param {{packetIntervalMs?: number, silenceMs?: number, linkOutageMs?: number, isOwnerAlive?: boolean}} scenario
+ * @param {{silenceMs?: number, linkOutageMs?: number, ownerLifetimeMs?: number}} scenario
  */
-function getRejoinDelay({ packetIntervalMs = 100, silenceMs = Infinity, linkOutageMs = 0, isOwnerAlive = false }) {
+function getRejoinDelay({ silenceMs = Infinity, linkOutageMs = 0, ownerLifetimeMs = 0 }) {
   let isPingPending = false;
   const watchdog = new Watchdog(0, () => (isPingPending = true));
   for (let now = 0; now < 20_000; now += POLL_INTERVAL_MS) {
     const elapsedMs = now - SILENCE_START_MS;
     if (isPingPending && elapsedMs >= linkOutageMs) {
       isPingPending = false;
-      watchdog.handleSignalling(now, isOwnerAlive);
+      watchdog.handleSignalling(now, { ownerAlive: elapsedMs < ownerLifetimeMs });
     }
-    const hasReceived = now % packetIntervalMs === 0 && (elapsedMs <= 0 || elapsedMs >= silenceMs);
-    if (watchdog.checkSample({ isConnected: true, hasFailed: false, hasReceived }, now)) return elapsedMs;
+    const hasReceived = elapsedMs <= 0 || elapsedMs >= silenceMs;
+    if (watchdog.checkSample({ isConnected: true, hasFailed: false, hasReceived }, now) === 'media-silence') return elapsedMs;
   }
   return undefined;
 }
@@ -29,9 +29,8 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
   ['waits out a takeover', { silenceMs: 700 }, undefined],
   ["waits out an outage of the client's link", { silenceMs: 5200, linkOutageMs: 5000 }, undefined],
   ['rejoins if only signalling returns from an outage', { linkOutageMs: 5000 }, 5300],
-  ['waits longer while the owner is alive', { isOwnerAlive: true }, 6000],
-  ['tolerates lost packets in an idle session', { packetIntervalMs: 1000, silenceMs: 4000 }, undefined],
-  ['rejoins when an idle session dies', { packetIntervalMs: 1000 }, 6000],
+  ['waits longer while the owner is alive', { ownerLifetimeMs: Infinity }, 6000],
+  ['stops waiting when the owner dies', { ownerLifetimeMs: 2000 }, 2100],
 ])) {
   test(`the watchdog ${name}`, () => assert.equal(getRejoinDelay(scenario), expected));
 }
@@ -39,6 +38,6 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
 test('the watchdog abandons a session that never connects', () => {
   const watchdog = new Watchdog(0, assert.fail);
   const sample = { isConnected: false, hasFailed: false, hasReceived: false };
-  assert.equal(watchdog.checkSample(sample, 4000), undefined);
+  assert.equal(watchdog.checkSample(sample, 4000), 'healthy');
   assert.equal(watchdog.checkSample(sample, 8000), 'connect-failure');
 });

@@ -6,7 +6,7 @@ const MAX_GRID_TILE_COUNT = 16;
 const MAX_THUMBNAIL_COUNT = 7;
 /** A page holds fewer tiles rather than tiles narrower than these. */
 const MIN_GRID_TILE_WIDTH = 170;
-const MIN_THUMBNAIL_WIDTH = 115;
+const MIN_THUMBNAIL_WIDTH = 108;
 const THUMBNAIL_HEIGHT_SHARE = 0.18;
 
 /** @typedef {{width: number, height: number}} Size */

@@ -14,8 +14,8 @@ const REJOIN_INTERVAL_MS = 1000;
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
  * @property {(epoch: number) => void} handleTakeover
- * @property {(sample: PathSample) => void} handleSample
- * @property {(reason: string) => void} handleRejoin The session is abandoned; a new one follows.
+ * @property {(sample: PathSample) => void} handleSample Packets are arriving.
+ * @property {(reason: string) => void} handleInterruption Media has stopped, until the next handleSample.
  * @property {(error: unknown) => void} handleError
  */
 
@@ -48,7 +48,7 @@ export class MediaSupervisor {
 
   /** @param {ServerMessage} message */
   handleMessage({ offer, takeover, revoke, encodings, rejoin, heartbeat }) {
-    this.#watchdog?.handleSignalling(performance.now(), heartbeat?.ownerAlive ?? false);
+    this.#watchdog?.handleSignalling(performance.now(), heartbeat);
     if (offer) this.#handleOffer(offer);
     if (takeover) this.#session?.handleTakeover(takeover.epoch);
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
@@ -100,10 +100,11 @@ export class MediaSupervisor {
   #handleSample(session, sample) {
     const now = performance.now();
     if (sample.remote) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
-    const reason = this.#watchdog?.checkSample(sample, now);
-    if (reason) this.#abandonSession(reason);
+    const verdict = this.#watchdog?.checkSample(sample, now);
+    if (verdict === 'media-silence' || verdict === 'connect-failure') this.#abandonSession(verdict);
     if (!this.#rejoinReason) {
-      this.#handler.handleSample(sample);
+      if (verdict === 'offline') this.#handler.handleInterruption('media-silence');
+      else if (sample.hasReceived) this.#handler.handleSample(sample);
     } else if (now - this.#lastRejoinTime >= REJOIN_INTERVAL_MS) {
       this.#lastRejoinTime = now;
       this.#handler.send({ rejoin: { sessionId: session.id, reason: this.#rejoinReason } });
@@ -117,6 +118,6 @@ export class MediaSupervisor {
   #abandonSession(reason) {
     if (this.#rejoinReason) return;
     this.#rejoinReason = reason || 'requested';
-    this.#handler.handleRejoin(this.#rejoinReason);
+    this.#handler.handleInterruption(this.#rejoinReason);
   }
 }

@@ -5,7 +5,7 @@ const POLL_INTERVAL_MS = 100;
  * @typedef {object} PathSample
  * @property {boolean} isConnected ICE and DTLS have completed.
  * @property {boolean} hasFailed
- * @property {boolean} hasReceived An RTP or RTCP packet has arrived since the previous sample.
+ * @property {boolean} hasReceived A packet other than STUN has arrived since the previous sample.
  * @property {{address: string, port: number}} [remote] The remote end of the selected candidate pair.
  * @property {number} roundTripMs
  */

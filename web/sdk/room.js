@@ -60,13 +60,13 @@ export class Room extends Emitter {
     },
     handleTakeover: (epoch) => this.emit('nodeChanged', epoch),
     handleSample: (sample) => this.#handlePathSample(sample),
-    handleRejoin: (reason) => {
-      this.#isRejoining = true;
+    handleInterruption: (reason) => {
+      this.#isMediaInterrupted = true;
       this.#startReconnecting(reason);
     },
     handleError: (error) => this.emit('error', new SteadycallError('negotiation-failed', String(error))),
   });
-  #isRejoining = false;
+  #isMediaInterrupted = false;
   #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false };
   /** @type {PromiseWithResolvers<void>} */
   #joined = Promise.withResolvers();
@@ -224,9 +224,8 @@ export class Room extends Emitter {
   }
 
   /** @param {PathSample} sample */
-  #handlePathSample({ isConnected, roundTripMs }) {
-    if (!isConnected) return;
-    this.#isRejoining = false;
+  #handlePathSample({ roundTripMs }) {
+    this.#isMediaInterrupted = false;
     this.#finishReconnecting();
     this.#link.roundTripMs = roundTripMs;
     const quality = rateConnection(this.#link);
@@ -243,7 +242,7 @@ export class Room extends Emitter {
   }
 
   #finishReconnecting() {
-    if (this.state !== 'reconnecting' || this.#isRejoining || !this.#membership?.signalling.isJoined) return;
+    if (this.state !== 'reconnecting' || this.#isMediaInterrupted || !this.#membership?.signalling.isJoined) return;
     this.#setState('connected');
     this.emit('reconnected');
   }

@@ -39,7 +39,7 @@ test('a receiver on a stepping, lossy downlink', async (context) => {
 
   const link = await Link.start(context, call.cluster.mediaAddresses, { ...conditions, down: steps.slice(0, 1) });
   const browser = await (flags.firefox ? launchFirefox(context) : launchChromium(context));
-  const receiver = await Client.open(browser, 'receiver', await call.cluster.fetchMeetingLink(call.room, 'receiver'), { link, sources: [] });
+  const receiver = await Client.open(browser, 'receiver', await call.cluster.fetchMeetingLink(call.room, 'receiver'), { link, sources: [], bypassesCsp: true });
   await receiver.page.evaluate(installPayloadCounter);
   await receiver.join();
   const tileKeys = call.getRemoteTiles(receiver);
