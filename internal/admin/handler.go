@@ -68,7 +68,7 @@ type operation struct {
 }
 
 var operations = map[string]operation{
-	"nodes":     {http.MethodGet, nil, func(core *gateway.Gateway, _ []string, done reply) { done(core.ListNodes(), nil) }},
+	"nodes":     {http.MethodGet, nil, listNodes},
 	"takeovers": {http.MethodGet, nil, listTakeovers},
 	"rooms": {http.MethodGet, nil, func(core *gateway.Gateway, _ []string, done reply) {
 		core.ListRooms(forwardTo[[]gateway.RoomSummary](done))
@@ -153,6 +153,18 @@ func (o operation) parseQuery(rawQuery string) ([]string, *protocol.Error) {
 		return nil, newBadRequest("unknown query parameter %q, expected %q", name, o.parameters)
 	}
 	return values, nil
+}
+
+// listNodes sorts by name, and leaves out the last load of a node that is down, whose rooms have moved.
+func listNodes(core *gateway.Gateway, _ []string, done reply) {
+	nodes := core.ListNodes()
+	for index := range nodes {
+		if !nodes[index].IsUp {
+			nodes[index].Load = wire.Load{}
+		}
+	}
+	slices.SortStableFunc(nodes, func(left, right gateway.NodeSummary) int { return strings.Compare(left.Name, right.Name) })
+	done(nodes, nil)
 }
 
 func muteMember(core *gateway.Gateway, values []string, done reply) {
