@@ -69,21 +69,28 @@ func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
 	})
 }
 
-// ListMembers reads the committed members of room, in join order.
-func (g *Gateway) ListMembers(room string, done func([]protocol.Member, *protocol.Error)) {
+// ReadRoster reads the committed roster and change log of room. An absent room is empty.
+func (g *Gateway) ReadRoster(room string, done func(roster.Committed, *protocol.Error)) {
 	g.config.Store.Execute(roster.NewReadTransaction(room), func(result store.Result, err error) {
 		var committed roster.Committed
 		if err == nil {
 			committed, err = roster.ParseCommitted(result)
 		}
-		switch {
-		case err != nil:
-			done(nil, newUnavailable(fmt.Sprintf("read room %q: %v", room, err)))
-		case len(committed.Members) == 0:
-			done(nil, newNotFound("room %q has no members", room))
-		default:
-			done(committed.Members, nil)
+		if err != nil {
+			done(committed, newUnavailable(fmt.Sprintf("read room %q: %v", room, err)))
+			return
 		}
+		done(committed, nil)
+	})
+}
+
+// ListMembers reads the committed members of room, in join order.
+func (g *Gateway) ListMembers(room string, done func([]protocol.Member, *protocol.Error)) {
+	g.ReadRoster(room, func(committed roster.Committed, err *protocol.Error) {
+		if err == nil && len(committed.Members) == 0 {
+			err = newNotFound("room %q has no members", room)
+		}
+		done(committed.Members, err)
 	})
 }
 

@@ -51,8 +51,8 @@ type Peer struct {
 	// IsClosed means that the connection has failed since the latest reply.
 	IsClosed bool
 
-	monitor  *Monitor
-	sendTime eventloop.Time
+	monitor             *Monitor
+	sendTime, closeTime eventloop.Time
 	// unanswered holds the outstanding heartbeats, oldest first.
 	unanswered []heartbeat
 }
@@ -118,7 +118,7 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 func (m *Monitor) HandleDisconnect(address string) {
 	m.finishProbes(func(probe *witnessProbe) bool { return probe.request.Address == address }, wire.VerdictClosed)
 	if peer := m.peers.Get(address); peer != nil && !peer.IsClosed {
-		peer.IsClosed = true
+		peer.IsClosed, peer.closeTime = true, m.loop.Now()
 		peer.SendHeartbeat()
 	}
 }

@@ -23,6 +23,11 @@ type witnessProbe struct {
 
 // HandleWitnessRequest probes the node that request names, and replies to requester.
 func (m *Monitor) HandleWitnessRequest(requester string, request *wire.WitnessRequest) {
+	// Both ends have just lost their connection. A new dial would only be refused, one redial interval later.
+	if peer := m.peers.Get(request.Address); peer != nil && peer.IsClosed && m.loop.Now().Sub(peer.closeTime) < TickInterval {
+		m.network.Send(requester, &wire.Envelope{WitnessReply: &wire.WitnessReply{Request: *request, Verdict: wire.VerdictClosed}})
+		return
+	}
 	probe := &witnessProbe{requester: requester, request: *request, sendTime: m.loop.Now()}
 	probe.timer = m.RunAfter(WitnessTimeout, func() {
 		m.finishProbes(func(other *witnessProbe) bool { return other == probe }, wire.VerdictSilent)
