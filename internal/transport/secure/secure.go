@@ -110,7 +110,7 @@ type StreamIndex struct {
 	Index uint64
 }
 
-// Cipher is the SRTP state of one end of a session. It allocates nothing per packet.
+// Cipher is the SRTP state of one end of a session. With AES-GCM it allocates nothing per packet.
 type Cipher interface {
 	// EncryptRTP encrypts in place and appends the tag, so packet needs
 	// MaxOverhead spare capacity. The caller may repeat an SSRC and sequence

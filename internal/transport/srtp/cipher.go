@@ -1,5 +1,9 @@
-// Package srtp implements secure.Cipher with pion/srtp. It adds what a takeover
-// needs: inbound streams that continue from another node's packet indexes.
+// Package srtp implements secure.Cipher: SRTP and SRTCP (RFC 3711) with AES-GCM
+// (RFC 7714) or AES-CM, on the standard library's primitives. Inbound streams
+// can continue from another node's packet indexes, as a takeover needs.
+//
+// It replaces pion/srtp, whose per-packet bookkeeping cost more than the
+// encryption (journal/media-cost.md). The tests compare every output with pion's.
 package srtp
 
 import (
@@ -7,56 +11,29 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/pion/rtcp"
-	"github.com/pion/rtp"
-	pionsrtp "github.com/pion/srtp/v3"
-
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
-// Replay windows in packets. A larger one accepts later resends of audio and
-// costs one bit per packet and SSRC.
 const (
-	rtpReplayWindow  = 1024
-	rtcpReplayWindow = 128
-)
-
-// maxGuessedSSRCs bounds the unknown SSRCs for which a second rollover counter is tried.
-const maxGuessedSSRCs = 32
-
-const (
-	masterKeySize  = 16
 	rtpHeaderSize  = 12
 	rtcpHeaderSize = 8
+	// encryptedFlag is the top bit of the SRTCP index field.
+	encryptedFlag = 1 << 31
 )
 
-// GetMaterialSize returns the length of secure.Keys.Material for an SRTP profile.
-func GetMaterialSize(profile uint16) (int, error) {
-	switch profile {
-	case secure.ProfileAESGCM:
-		return 2 * (masterKeySize + 12), nil
-	case secure.ProfileAESCM:
-		return 2 * (masterKeySize + 14), nil
-	default:
-		return 0, fmt.Errorf("SRTP profile %#04x is not supported", profile)
-	}
+var (
+	errTruncatedHeader = errors.New("packet is shorter than its header")
+	errIndexExhausted  = errors.New("SRTCP index would repeat")
+)
+
+// flow is RTP or RTCP in one direction.
+type flow struct {
+	transform transform
+	streams   streamTable
 }
 
-type inboundStream struct {
-	secure.StreamIndex
-	// isSynchronized means that a packet has confirmed the rollover counter.
-	isSynchronized bool
-}
-
-type cipher struct {
-	outbound, inbound *pionsrtp.Context
-	streams           []inboundStream
-	guessedSSRCCount  int
-	rtcpSSRCCount     int
-	maxSSRCCount      int
-	// The headers are reused so that parsing does not allocate.
-	rtpHeader  rtp.Header
-	rtcpHeader rtcp.Header
+type sessionCipher struct {
+	outboundRTP, inboundRTP, outboundRTCP, inboundRTCP flow
 }
 
 // NewCipher returns the SRTP state of one end of a session.
@@ -68,136 +45,115 @@ func NewCipher(config secure.CipherConfig) (secure.Cipher, error) {
 	if len(config.Keys.Material) != materialSize {
 		return nil, fmt.Errorf("SRTP keying material has %d bytes, expected %d", len(config.Keys.Material), materialSize)
 	}
-	var inboundOptions []pionsrtp.ContextOption
-	if !config.AcceptsReplays {
-		inboundOptions = append(inboundOptions,
-			pionsrtp.SRTPReplayProtection(rtpReplayWindow), pionsrtp.SRTCPReplayProtection(rtcpReplayWindow))
-	}
 	isServer := config.Role == secure.RoleServer
-	outbound, outboundErr := newContext(config.Keys, isServer)
-	inbound, inboundErr := newContext(config.Keys, !isServer, inboundOptions...)
-	if err := errors.Join(outboundErr, inboundErr); err != nil {
-		return nil, fmt.Errorf("derive SRTP session keys: %w", err)
+	inbound := streamTable{maxCount: config.MaxInboundSSRCs, detectsReplays: !config.AcceptsReplays}
+	c := &sessionCipher{
+		outboundRTP:  flow{transform: newTransform(config.Keys, isServer, labelRTP)},
+		outboundRTCP: flow{transform: newTransform(config.Keys, isServer, labelRTCP)},
+		inboundRTP:   flow{newTransform(config.Keys, !isServer, labelRTP), inbound},
+		inboundRTCP:  flow{newTransform(config.Keys, !isServer, labelRTCP), inbound},
 	}
-	c := &cipher{outbound: outbound, inbound: inbound, maxSSRCCount: config.MaxInboundSSRCs}
-	for _, index := range config.InboundIndexes {
-		c.streams = append(c.streams, inboundStream{StreamIndex: index})
+	for _, restored := range config.InboundIndexes {
+		c.inboundRTP.streams.addStream(stream{ssrc: restored.SSRC, highestIndex: restored.Index})
 	}
 	return c, nil
 }
 
-// newContext splits the material as in RFC 5764: client key, server key, client salt, server salt.
-func newContext(keys secure.Keys, isServerKey bool, options ...pionsrtp.ContextOption) (*pionsrtp.Context, error) {
-	masterKeys, salts := keys.Material[:2*masterKeySize], keys.Material[2*masterKeySize:]
-	key, salt := masterKeys[:masterKeySize], salts[:len(salts)/2]
-	if isServerKey {
-		key, salt = masterKeys[masterKeySize:], salts[len(salts)/2:]
-	}
-	return pionsrtp.CreateContext(key, salt, pionsrtp.ProtectionProfile(keys.Profile), options...)
-}
-
-func (c *cipher) EncryptRTP(packet []byte) ([]byte, error) {
-	return c.outbound.EncryptRTP(packet, packet, &c.rtpHeader)
-}
-
-func (c *cipher) EncryptRTCP(packet []byte) ([]byte, error) {
-	return c.outbound.EncryptRTCP(packet, packet, &c.rtcpHeader)
-}
-
-func (c *cipher) DecryptRTP(scratch, packet []byte) ([]byte, error) {
+// getRTPHeaderSize includes the CSRCs and the extension. It returns 0 for a truncated header.
+func getRTPHeaderSize(packet []byte) int {
 	if len(packet) < rtpHeaderSize {
-		return nil, secure.ErrAuthentication
+		return 0
 	}
-	sequence, ssrc := binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[8:])
-	for i := range c.streams {
-		stream := &c.streams[i]
-		if stream.SSRC != ssrc {
-			continue
+	size := rtpHeaderSize + 4*int(packet[0]&0x0F)
+	if hasExtension := packet[0]&0x10 != 0; hasExtension {
+		if size += 4; size <= len(packet) {
+			size += 4 * int(binary.BigEndian.Uint16(packet[size-2:]))
 		}
-		if !stream.isSynchronized {
-			return c.synchronizeStream(stream, sequence, scratch, packet)
-		}
-		plaintext, err := c.inbound.DecryptRTP(scratch[:0], packet, &c.rtpHeader)
-		if err != nil {
-			return nil, convertError(err)
-		}
-		stream.Index += uint64(max(0, int16(sequence-uint16(stream.Index))))
-		return plaintext, nil
 	}
-	return c.addStream(ssrc, sequence, scratch, packet)
+	if size > len(packet) {
+		return 0
+	}
+	return size
 }
 
-// addStream decrypts the first packet of an SSRC. The stream may have started
-// just before a wrap, so a failure leaves it to synchronizeStream. That makes
-// pion keep state for an unauthenticated SSRC, hence the separate limit.
-func (c *cipher) addStream(ssrc uint32, sequence uint16, scratch, packet []byte) ([]byte, error) {
-	if c.maxSSRCCount > 0 && len(c.streams) >= c.maxSSRCCount {
-		return nil, secure.ErrTooManySSRCs
+func (c *sessionCipher) EncryptRTP(packet []byte) ([]byte, error) {
+	headerSize := getRTPHeaderSize(packet)
+	if headerSize == 0 {
+		return nil, errTruncatedHeader
 	}
-	stream := inboundStream{secure.StreamIndex{SSRC: ssrc, Index: uint64(sequence)}, true}
-	_, wasGuessed := c.inbound.ROC(ssrc)
-	var plaintext []byte
-	err := secure.ErrAuthentication
-	if !wasGuessed {
-		plaintext, err = c.inbound.DecryptRTP(scratch[:0], packet, &c.rtpHeader)
-	}
-	if err != nil && (wasGuessed || c.guessedSSRCCount < maxGuessedSSRCs) {
-		if !wasGuessed {
-			c.guessedSSRCCount++
-		}
-		plaintext, err = c.synchronizeStream(&stream, sequence, scratch, packet)
-	}
-	if err != nil {
-		return nil, secure.ErrAuthentication
-	}
-	c.streams = append(c.streams, stream)
-	return plaintext, nil
+	streams := &c.outboundRTP.streams
+	s := streams.getOrAddStream(binary.BigEndian.Uint32(packet[8:]))
+	index := s.estimateIndex(binary.BigEndian.Uint16(packet[2:]))
+	s.accept(index)
+	return c.outboundRTP.transform.sealRTP(packet, headerSize, s.ssrc, index), nil
 }
 
-// synchronizeStream finds the rollover counter of a stream whose
-// sequence number may have wrapped once since its index was recorded.
-func (c *cipher) synchronizeStream(stream *inboundStream, sequence uint16, scratch, packet []byte) ([]byte, error) {
-	recorded := uint32(stream.Index >> 16)
-	for _, rolloverCount := range [...]uint32{recorded, recorded + 1} {
-		c.inbound.SetROC(stream.SSRC, rolloverCount)
-		if plaintext, err := c.inbound.DecryptRTP(scratch[:0], packet, &c.rtpHeader); err == nil {
-			stream.Index, stream.isSynchronized = uint64(rolloverCount)<<16|uint64(sequence), true
-			return plaintext, nil
-		}
-	}
-	return nil, secure.ErrAuthentication
-}
-
-func (c *cipher) DecryptRTCP(scratch, packet []byte) ([]byte, error) {
+func (c *sessionCipher) EncryptRTCP(packet []byte) ([]byte, error) {
 	if len(packet) < rtcpHeaderSize {
+		return nil, errTruncatedHeader
+	}
+	s := c.outboundRTCP.streams.getOrAddStream(binary.BigEndian.Uint32(packet[4:]))
+	if s.highestIndex+1 >= encryptedFlag {
+		return nil, errIndexExhausted
+	}
+	s.highestIndex++
+	return c.outboundRTCP.transform.sealRTCP(packet, s.ssrc, uint32(s.highestIndex)), nil
+}
+
+func (c *sessionCipher) DecryptRTP(scratch, packet []byte) ([]byte, error) {
+	headerSize := getRTPHeaderSize(packet)
+	if headerSize == 0 {
 		return nil, secure.ErrAuthentication
 	}
-	_, isKnown := c.inbound.Index(binary.BigEndian.Uint32(packet[4:]))
-	if !isKnown && c.maxSSRCCount > 0 && c.rtcpSSRCCount >= c.maxSSRCCount {
-		return nil, secure.ErrTooManySSRCs
-	}
-	plaintext, err := c.inbound.DecryptRTCP(scratch[:0], packet, &c.rtcpHeader)
+	f := &c.inboundRTP
+	s, err := f.streams.findInboundStream(binary.BigEndian.Uint32(packet[8:]))
 	if err != nil {
-		return nil, convertError(err)
+		return nil, err
 	}
-	if !isKnown {
-		c.rtcpSSRCCount++
+	index := s.estimateIndex(binary.BigEndian.Uint16(packet[2:]))
+	if s.isReplay(index) {
+		return nil, secure.ErrReplay
 	}
+	plaintext, ok := f.transform.openRTP(scratch, packet, headerSize, s.ssrc, index)
+	if !ok && !s.hasStarted {
+		// The sequence number may have wrapped since the replica, or before the first packet that arrived.
+		index += 1 << 16
+		plaintext, ok = f.transform.openRTP(scratch, packet, headerSize, s.ssrc, index)
+	}
+	if !ok {
+		return nil, secure.ErrAuthentication
+	}
+	f.streams.acceptInbound(s, index)
 	return plaintext, nil
 }
 
-func (c *cipher) GetInboundIndexes() []secure.StreamIndex {
-	indexes := make([]secure.StreamIndex, 0, len(c.streams))
-	for _, stream := range c.streams {
-		indexes = append(indexes, stream.StreamIndex)
+func (c *sessionCipher) DecryptRTCP(scratch, packet []byte) ([]byte, error) {
+	f := &c.inboundRTCP
+	indexField, ok := f.transform.readRTCPIndexField(packet)
+	if !ok || indexField&encryptedFlag == 0 {
+		return nil, secure.ErrAuthentication
+	}
+	s, err := f.streams.findInboundStream(binary.BigEndian.Uint32(packet[4:]))
+	if err != nil {
+		return nil, err
+	}
+	index := indexField &^ encryptedFlag
+	if s.isReplay(uint64(index)) {
+		return nil, secure.ErrReplay
+	}
+	plaintext, ok := f.transform.openRTCP(scratch, packet, s.ssrc, index)
+	if !ok {
+		return nil, secure.ErrAuthentication
+	}
+	f.streams.acceptInbound(s, uint64(index))
+	return plaintext, nil
+}
+
+func (c *sessionCipher) GetInboundIndexes() []secure.StreamIndex {
+	streams := c.inboundRTP.streams.streams
+	indexes := make([]secure.StreamIndex, len(streams))
+	for i := range streams {
+		indexes[i] = secure.StreamIndex{SSRC: streams[i].ssrc, Index: streams[i].highestIndex}
 	}
 	return indexes
-}
-
-func convertError(err error) error {
-	// pion does not export its replay error.
-	if cause := errors.Unwrap(err); cause != nil && cause.Error() == "duplicated packet" {
-		return secure.ErrReplay
-	}
-	return secure.ErrAuthentication
 }

@@ -11,11 +11,16 @@ import (
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
+func newTestKeys(profile uint16) secure.Keys {
+	size, _ := GetMaterialSize(profile)
+	keys := secure.Keys{Profile: profile, Material: make([]byte, size)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(keys.Material)
+	return keys
+}
+
 func newTestCipher(t testing.TB, profile uint16, config secure.CipherConfig) secure.Cipher {
 	t.Helper()
-	size, _ := GetMaterialSize(profile)
-	config.Keys = secure.Keys{Profile: profile, Material: make([]byte, size)}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(config.Keys.Material)
+	config.Keys = newTestKeys(profile)
 	cipher, err := NewCipher(config)
 	if err != nil {
 		t.Fatal(err)
