@@ -23,6 +23,7 @@ type Options struct {
 	duration   time.Duration
 	roomScale  float64
 	sfuNodes   int
+	noVideo    bool
 	noFaults   bool
 	reportPath string
 	htmlPath   string
@@ -36,6 +37,7 @@ func AddOptions(flags *pflag.FlagSet) *Options {
 	flags.DurationVar(&options.duration, "duration", 0, "replace the scenario's duration")
 	flags.Float64Var(&options.roomScale, "scale", 1, "multiply the room count of each group")
 	flags.IntVar(&options.sfuNodes, "sfu-nodes", 0, "replace the scenario's number of forwarding nodes")
+	flags.BoolVar(&options.noVideo, "no-video", false, "turn off every camera and screen share")
 	flags.BoolVar(&options.noFaults, "no-faults", false, "ignore the scenario's faults")
 	flags.StringVar(&options.reportPath, "report", "", "write the JSON report to this `file`")
 	flags.StringVar(&options.htmlPath, "html", "", "write a self-contained HTML report with plots to this `file`")
@@ -69,6 +71,11 @@ func (o *Options) LoadPlan(path string) (*scenario.Plan, error) {
 		return nil, fmt.Errorf("--scale %g is not positive", o.roomScale)
 	}
 	loaded.ScaleRooms(o.roomScale)
+	if o.noVideo {
+		for _, group := range loaded.Rooms {
+			group.CameraCount, group.ScreenShares = 0, 0
+		}
+	}
 	if o.noFaults {
 		loaded.Faults = nil
 	}

@@ -34,6 +34,7 @@ type meshConnection struct {
 
 // Send implements wire.Network.
 func (i *instance) Send(address string, envelope *wire.Envelope) {
+	i.process.traffic.envelopes++
 	if i.peers[address] == nil {
 		i.dialPeer(address)
 	}

@@ -26,6 +26,7 @@ type process struct {
 	// instance is nil while the process is down, and for store members.
 	instance *instance
 	egress   egressQueue
+	traffic  traffic
 }
 
 // instance is one run of a gateway or forwarding node, from its start to its end.

@@ -119,6 +119,8 @@ func (s *simulation) execute(ctx context.Context) (*checker.Run, error) {
 		s.runWindow(pool, min(s.scheduler.Now().Add(s.window), end))
 	}
 
+	s.logTraffic(s.nodes)
+	s.logTraffic(s.gateways)
 	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
 	for _, room := range s.plan.Rooms {

@@ -122,6 +122,7 @@ func (c *storeClient) selectMember() *process {
 }
 
 func (c *storeClient) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	c.instance.process.traffic.transactions++
 	sim, member, endpoint := c.cluster.sim, c.selectMember(), c.endpoint
 	timeout := c.instance.loop.RunAfter(requestTimeout, func() {
 		c.endpoint = max(c.endpoint, endpoint+1)
@@ -162,6 +163,7 @@ func (c *storeClient) Watch(prefix string, handle func(store.WatchEvent)) (cance
 		if !c.instance.isAlive() {
 			return
 		}
+		c.instance.process.traffic.watchedKeys += len(event.Updated) + len(event.Deleted)
 		events.send(func() {
 			c.instance.handleInput(func() {
 				if !isCancelled {
