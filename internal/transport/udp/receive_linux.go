@@ -10,9 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// receiveBatchSize is the datagrams per recvmmsg call. Larger batches save
-// little and push the buffers out of the cache.
-const receiveBatchSize = 64
+const (
+	// receiveBatchSize is the messages per recvmmsg call. Larger batches save
+	// little and push the buffers out of the cache.
+	receiveBatchSize = 64
+	// receiveBufferSize holds the largest coalesced message. The excess puts the
+	// buffers' first bytes in different cache sets; the rest is rarely touched.
+	receiveBufferSize = 1<<16 + 21*64
+)
 
 // messageHeader is the kernel's struct mmsghdr.
 type messageHeader struct {
@@ -52,19 +57,23 @@ func transferMessages(call uintptr, socket *Socket, headers []messageHeader) (in
 }
 
 type receiver struct {
-	headers [receiveBatchSize]messageHeader
-	vectors [receiveBatchSize]unix.Iovec
-	sources [receiveBatchSize]rawAddress
-	buffers [receiveBatchSize][MaxDatagramSize]byte
+	headers  [receiveBatchSize]messageHeader
+	vectors  [receiveBatchSize]unix.Iovec
+	sources  [receiveBatchSize]rawAddress
+	controls [receiveBatchSize]segmentControl
+	buffers  *[receiveBatchSize][receiveBufferSize]byte
 }
 
 func (r *receiver) prepareHeader(i int) {
-	r.vectors[i] = unix.Iovec{Base: &r.buffers[i][0], Len: MaxDatagramSize}
+	r.vectors[i] = unix.Iovec{Base: &r.buffers[i][0], Len: receiveBufferSize}
 	r.headers[i].Msghdr = unix.Msghdr{Name: &r.sources[i][0], Namelen: uint32(len(r.sources[i])), Iov: &r.vectors[i], Iovlen: 1}
+	r.headers[i].Control = (*byte)(unsafe.Pointer(&r.controls[i]))
+	r.headers[i].SetControllen(unix.CmsgSpace(len(r.controls[i].data)))
 }
 
 func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
-	if r.headers[0].Iov == nil {
+	if r.buffers == nil {
+		r.buffers = new([receiveBatchSize][receiveBufferSize]byte)
 		for i := range r.headers {
 			r.prepareHeader(i)
 		}
@@ -74,9 +83,16 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 		return false
 	}
 	for i := range count {
-		r.headers[i].Namelen = uint32(len(r.sources[i]))
-		if !socket.isClosed {
-			socket.handler(r.sources[i].decode(), r.buffers[i][:r.headers[i].size])
+		source, data := r.sources[i].decode(), r.buffers[i][:r.headers[i].size]
+		segmentSize := len(data)
+		if isCoalesced := r.headers[i].Controllen > 0; isCoalesced {
+			segmentSize = int(binary.NativeEndian.Uint32(r.controls[i].data[:]))
+		}
+		r.prepareHeader(i)
+		for hasSegment := true; hasSegment && !socket.isClosed; hasSegment = len(data) > 0 {
+			size := min(segmentSize, len(data))
+			socket.handler(source, data[:size:size])
+			data = data[size:]
 		}
 	}
 	return count == receiveBatchSize

@@ -3,6 +3,7 @@ package udp
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"strings"
@@ -68,6 +69,39 @@ func TestSendPreservesDatagramBoundariesAndOrder(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestInterleavedSendsReachEachSocketIntactAndInOrder(t *testing.T) {
+	const receiverCount, packetCount = 3, 100
+	runner, random := newTestRunner(t), rand.New(rand.NewPCG(1, 2))
+	sender, _ := runner.Listen(Config{Address: loopback}, nil)
+	var receivers [receiverCount]*Socket
+	var expected [receiverCount][][]byte
+	isCorrect := make(chan bool, packetCount)
+	for i := range receivers {
+		receivers[i], _ = runner.Listen(Config{Address: loopback}, func(_ netip.AddrPort, packet []byte) {
+			isCorrect <- bytes.Equal(packet, expected[i][0])
+			expected[i] = expected[i][1:]
+		})
+	}
+	runner.Post(func() {
+		for number := range packetCount {
+			i, packet := random.IntN(receiverCount), bytes.Repeat([]byte{byte(number)}, 100*(1+random.IntN(3)))
+			expected[i] = append(expected[i], packet)
+			sender.Send(receivers[i].GetAddress(), packet)
+		}
+	})
+	startRunner(t, runner)
+	for count := range packetCount {
+		select {
+		case ok := <-isCorrect:
+			if !ok {
+				t.Fatalf("datagram %d differs from the one sent", count)
+			}
+		case <-time.After(testTimeout):
+			t.Fatalf("only %d of %d datagrams arrived", count, packetCount)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"unsafe"
@@ -11,15 +12,14 @@ import (
 )
 
 const (
-	// maxQueuedMessages and queueSize bound one flush. Larger values save few
-	// system calls and push the queue out of the cache.
+	// maxQueuedMessages bounds one flush. A larger value saves few system calls
+	// and pushes the queue out of the cache.
 	maxQueuedMessages = 128
-	queueSize         = 128 << 10
 	// maxSegments keeps a message of full datagrams under the 64 KiB limit.
 	maxSegments = 31
 )
 
-// message is consecutive datagrams to one destination. All but the last have
+// message is consecutive datagrams of one destination. All but the last have
 // segmentSize bytes, so the kernel takes them through its stack as one packet.
 type message struct {
 	socket       *Socket
@@ -34,40 +34,44 @@ func (m *message) canAppend(socket *Socket, destination netip.AddrPort, size int
 		size > 0 && size <= m.segmentSize && len(m.data) == m.segmentCount*m.segmentSize && m.segmentCount < maxSegments
 }
 
-// segmentControl is a control message of type UDP_SEGMENT.
+// segmentControl is a control message with a segment size: 16 bits for
+// UDP_SEGMENT and 32 bits for UDP_GRO.
 type segmentControl struct {
 	unix.Cmsghdr
-	segmentSize uint16
+	data [4]byte
 }
 
 type sendQueue struct {
 	messageCount int
-	byteCount    int
 	messages     [maxQueuedMessages]message
 	headers      [maxQueuedMessages]messageHeader
 	vectors      [maxQueuedMessages]unix.Iovec
 	destinations [maxQueuedMessages]rawAddress
 	controls     [maxQueuedMessages]segmentControl
-	data         [queueSize]byte
+	// latestIndexes holds the latest message for each low byte of the destination
+	// port. A datagram may join only that one, which keeps each destination's order.
+	latestIndexes [256]uint8
 }
 
 func (s *Socket) enableOffloads() {
 	_, err := unix.GetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.canSegment = err == nil
+	_ = unix.SetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_GRO, 1) // Without it, each datagram arrives alone.
 }
 
 func (q *sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byte) {
-	if q.messageCount == maxQueuedMessages || q.byteCount+len(packet) > queueSize {
-		q.flush()
-	}
-	if q.messageCount == 0 || !q.messages[q.messageCount-1].canAppend(socket, destination, len(packet)) {
-		q.messages[q.messageCount] = message{socket: socket, destination: destination, data: q.data[q.byteCount:q.byteCount], segmentSize: len(packet)}
+	index := &q.latestIndexes[uint8(destination.Port())]
+	if int(*index) >= q.messageCount || !q.messages[*index].canAppend(socket, destination, len(packet)) {
+		if q.messageCount == maxQueuedMessages {
+			q.flush()
+		}
+		*index = uint8(q.messageCount)
+		q.messages[*index] = message{socket: socket, destination: destination, data: q.messages[*index].data[:0], segmentSize: len(packet)}
 		q.messageCount++
 	}
-	last := &q.messages[q.messageCount-1]
-	last.data = append(last.data, packet...)
-	last.segmentCount++
-	q.byteCount += len(packet)
+	latest := &q.messages[*index]
+	latest.data = append(latest.data, packet...)
+	latest.segmentCount++
 }
 
 func (q *sendQueue) flush() {
@@ -86,7 +90,7 @@ func (q *sendQueue) flush() {
 			start++
 		}
 	}
-	q.messageCount, q.byteCount = 0, 0
+	q.messageCount = 0
 }
 
 func (q *sendQueue) prepareHeader(i int) {
@@ -97,7 +101,8 @@ func (q *sendQueue) prepareHeader(i int) {
 	header.Msghdr = unix.Msghdr{Name: &q.destinations[i][0], Namelen: uint32(len(q.destinations[i])), Iov: &q.vectors[i], Iovlen: 1}
 	if m.segmentCount > 1 {
 		control := &q.controls[i]
-		control.Level, control.Type, control.segmentSize = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(m.segmentSize)
+		control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+		binary.NativeEndian.PutUint16(control.data[:], uint16(m.segmentSize))
 		control.SetLen(unix.CmsgLen(2))
 		header.Control = (*byte)(unsafe.Pointer(control))
 		header.SetControllen(unix.CmsgSpace(2))

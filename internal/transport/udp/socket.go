@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MaxDatagramSize is the largest datagram that is received whole. A longer one
-// reaches the handler cut to this size.
+// MaxDatagramSize is the largest datagram that is sent. A longer one may reach
+// the handler cut to this size.
 const MaxDatagramSize = 2048
 
 // Config configures a Socket.
