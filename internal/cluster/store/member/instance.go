@@ -31,7 +31,9 @@ type instance struct {
 	// isJoining is set from the start of a learner until it knows of its promotion.
 	isJoining bool
 	// clientServer is nil until the member serves clients.
-	clientServer  *grpc.Server
+	clientServer *grpc.Server
+	// polledLeader is the state of the leader in the previous poll, if it had one.
+	polledLeader  peerState
 	admission     admission
 	admissionTime time.Time
 }
@@ -79,7 +81,8 @@ func (i *instance) supervise(ctx context.Context) error {
 			}
 		}
 		i.publishState(len(voters))
-		states, _ := i.member.pollStates(ctx)
+		states, pollErr := i.member.pollStates(ctx)
+		i.campaignIfLeaderEnded(ctx, states, pollErr)
 		switch {
 		case i.isCaughtUp && i.isLeader():
 			i.manageMembers(ctx, members, states)
