@@ -84,5 +84,7 @@ test('a receiver on a stepping, lossy downlink', async (context) => {
     'frozen s (browser)': stats.totalFreezesDuration,
     'concealed %': stats.concealedSamples && Number(((100 * stats.concealedSamples) / stats.totalSamplesReceived).toFixed(2)),
   })));
+  const senderStreams = (await Promise.all(call.clients.map((sender) => sender.getStats('outbound-rtp')))).flat();
+  if (senderStreams.some(({ qualityLimitationDurations }) => qualityLimitationDurations?.cpu > 0)) console.log('INVALID: a sender lacked CPU');
   console.log(`reconnections: ${await receiver.getEvents('reconnecting')}`);
 });
