@@ -115,6 +115,8 @@ func (s *Sender) allocateBitrate() (demand bwe.Bitrate) {
 	surplus := max(estimate-audio-cameraMin-screenMin, 0)
 	s.camera.allocateLayers(camera.minBitrate + max(surplus/2, surplus-screenRange).Scale(cameraShare))
 	s.screen.allocateLayers(screen.minBitrate + max(surplus/2, surplus-cameraRange).Scale(screenShare))
+	s.updateStreams(&s.camera)
+	s.updateStreams(&s.screen)
 
 	factor := initialPacingFactor
 	if s.hasFeedback {
@@ -127,6 +129,19 @@ func (s *Sender) allocateBitrate() (demand bwe.Bitrate) {
 	s.pacer.setBitrates(max(estimate, audio+camera.minBitrate+screen.minBitrate).Scale(factor),
 		min(padding, estimate.Scale(s.windowRatio)))
 	return audio + camera.maxBitrate + screen.maxBitrate
+}
+
+// updateStreams stops each stream that has no bitrate, and discards its queued
+// packets. Chromium does so if the layers allocation extension is negotiated, as it is with a node.
+func (s *Sender) updateStreams(source *videoSource) {
+	for index := range source.layers {
+		stream := source.layers[index].stream
+		wasRunning := stream.isRunning
+		if stream.isRunning = source.layers[index].bitrate != 0; wasRunning && !stream.isRunning {
+			s.pacer.discardPackets(stream)
+			source.layers[index].isEncoding = false
+		}
+	}
 }
 
 // allocateLayers fills the active layers to their targets from the lowest, and

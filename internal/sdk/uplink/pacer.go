@@ -109,6 +109,28 @@ func (p *pacer) countQueued(packet *storedPacket, sign int) {
 	p.queueTimeSum += time.Duration(sign) * packet.updateTime.Sub(p.sender.startTime)
 }
 
+// discardPackets removes the stream's queued packets. They have no sequence numbers yet, so this leaves no gap.
+func (p *pacer) discardPackets(stream *stream) {
+	for ; stream.packets.end > stream.nextToSend; stream.packets.end-- {
+		p.countQueued(stream.packets.get(stream.packets.end-1), -1)
+	}
+	stream.protection.Reset()
+	queue := &p.retransmissions
+	end := queue.start
+	for index := queue.start; index < queue.end; index++ {
+		if entry := *queue.get(index); entry.stream == stream {
+			stream.packets.get(entry.sequence).isRetransmissionQueued = false
+		} else {
+			*queue.get(end) = entry
+			end++
+		}
+	}
+	queue.end = end
+	if p.paddingStream == stream && stream.source.layers[0].stream.isRunning {
+		p.paddingStream = stream.source.layers[0].stream
+	}
+}
+
 func (p *pacer) addProbe(probe bwe.Probe) {
 	*p.probes.push() = probeProgress{Probe: probe, creationTime: p.sender.loop.Now()}
 }

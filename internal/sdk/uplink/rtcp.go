@@ -90,7 +90,7 @@ func (s *Sender) handleKeyframeRequest(ssrc uint32) {
 // handleNACK retransmits each packet at most once per RTT.
 func (s *Sender) handleNACK(request *rtppacket.RTCP) {
 	stream := s.findStream(request.MediaSSRC)
-	if stream == nil || stream.source == nil && !s.config.HasAudioNACK {
+	if stream == nil || stream.source == nil && !s.config.HasAudioNACK || stream.source != nil && !stream.isRunning {
 		return
 	}
 	now := s.loop.Now()

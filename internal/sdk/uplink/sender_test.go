@@ -164,6 +164,20 @@ func TestREMBAndEncodingsSteerTheLayers(t *testing.T) {
 	}
 }
 
+func TestStoppedLayerSendsNothingMore(t *testing.T) {
+	u := newFastUplink(Config{})
+	top := u.camera.layers[2].stream
+	u.SendVideo(&VideoFrame{Layer: 2, CaptureTime: u.loop.Now(), SharedData: filler[:]})
+	request := rtppacket.AppendNACK(nil, 1, top.ssrc, []uint16{uint16(top.nextToSend - 1)})
+	u.HandleRTCP(request)
+	u.HandleRTCP(rtppacket.AppendREMB(nil, 1, 250*bwe.Kbps))
+	u.HandleRTCP(request)
+	packets := u.collectPackets(time.Second, func(packet rtppacket.Packet) bool { return u.findStream(packet.SSRC) == top })
+	if len(packets) != 0 || len(u.sent) < 29 {
+		t.Errorf("expected only the lowest layer, actual %d of %d packets from the top layer", len(packets), len(u.sent))
+	}
+}
+
 func TestPLIWithin300MillisIsDiscarded(t *testing.T) {
 	u := newFastUplink(Config{})
 	u.keyframeCount = 0

@@ -53,6 +53,8 @@ type stream struct {
 	source        *videoSource
 	ssrc, rtxSSRC uint32
 	mid, rid      uint8
+	// isRunning is false while a video stream has no bitrate. It then answers no NACK.
+	isRunning bool
 	// MID and RID are sent on each SSRC until a report block names it.
 	isAcknowledged, isRTXAcknowledged bool
 
