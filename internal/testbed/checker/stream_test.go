@@ -294,7 +294,7 @@ func FuzzTap(f *testing.F) {
 		payload = payload[:min(len(payload), 1200)]
 		node := newTestNode(t, secure.ProfileAESGCM)
 		for range 2 {
-			node.send(node.encryptRTP(rtp.Header{SSRC: testEpoch.GetRTCPSSRC() + uint32(ssrcOffset), PayloadType: payloadType | 0x60, Marker: true}, payload))
+			node.send(node.encryptRTP(rtp.Header{SSRC: testEpoch.GetRTCPSSRC() + uint32(ssrcOffset), PayloadType: payloadType & 0x7f, Marker: true}, payload))
 			node.send(payload)
 			node.recorder.HandleLinkExit(payload)
 			node.recorder.HandleUplinkEntry(payload, 0)
