@@ -45,11 +45,15 @@ func ChooseOwner(random *rand.Rand, count int, getLoad func(index int) (load wir
 	return bestIndex
 }
 
+// presenceWeight trades trust in the members seen against trust in the reserved sizes.
+const presenceWeight = 2
+
 // penalty exceeds every difference in load, so it ranks a node after all those without it.
 const penalty = 1e9
 
 func scoreOwner(load wire.Load) float64 {
-	score := float64(load.ReservedCount) / float64(max(load.Capacity, 1))
+	// Members count beyond their reservation, because a room that fills early tends to end up large.
+	score := float64(load.ReservedCount+presenceWeight*load.ParticipantCount) / float64(max(load.Capacity, 1))
 	if load.IsStalling {
 		score += penalty
 	}

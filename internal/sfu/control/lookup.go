@@ -86,6 +86,13 @@ func (l *lookup) queryHolders() {
 	l.timer = l.node.monitor.RunAfter(queryTimeout, l.claimRoom)
 }
 
+// handleQuery stays silent while a worker hangs, as heartbeats do.
+func (n *Node) handleQuery(address, name string) {
+	if !n.workers.isHung() {
+		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: n.getKnownOwner(name)}})
+	}
+}
+
 // handleHolding takes a queried node's answer; owner is zero if it is dead or does not hold the room.
 func (l *lookup) handleHolding(address string, owner roster.Grant) {
 	index := slices.Index(l.queried, address)

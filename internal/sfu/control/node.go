@@ -122,8 +122,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Location != nil:
 		n.yieldRoom(envelope.Location.Room, envelope.Location.Owner)
 	case envelope.Query != nil:
-		holding := &wire.Holding{Room: envelope.Query.Room, Owner: n.getKnownOwner(envelope.Query.Room)}
-		n.send(address, &wire.Envelope{Holding: holding})
+		n.handleQuery(address, envelope.Query.Room)
 	case envelope.Holding != nil:
 		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
 			lookup.handleHolding(address, envelope.Holding.Owner)

@@ -27,11 +27,11 @@ const (
 type workerPool struct {
 	node *Node
 	// replies holds each worker's latest reply, and measured those of measureTime.
-	replies, measured []mediaplane.ProbeReply
-	measureTime       eventloop.Time
-	probeSequence     uint64
-	probeTime         eventloop.Time
-	outstandingCount  int
+	replies, measured           []mediaplane.ProbeReply
+	measureTime                 eventloop.Time
+	probeSequence               uint64
+	probeTime, probeRunningTime eventloop.Time
+	outstandingCount            int
 	// heldReplies holds, by sender, the latest heartbeat that waits for an overdue probe.
 	heldReplies sorted.Map[string, func()]
 
@@ -71,10 +71,15 @@ func (p *workerPool) runIfResponsive(address string, reply func()) {
 	reply()
 }
 
+// isHung reports whether a worker has ignored a probe for as long as a takeover would take.
+func (p *workerPool) isHung() bool {
+	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= suspicionTimeout
+}
+
 // sendProbes also divides the node's egress limit among the workers, by their demand.
 func (p *workerPool) sendProbes() {
 	p.probeSequence++
-	p.probeTime, p.outstandingCount = p.node.loop.Now(), len(p.replies)
+	p.probeTime, p.probeRunningTime, p.outstandingCount = p.node.loop.Now(), p.node.monitor.GetRunningTime(), len(p.replies)
 	var totalDemand bwe.Bitrate
 	for _, reply := range p.replies {
 		totalDemand += reply.EgressDemand

@@ -1,0 +1,215 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// startSurge joins rooms of the given sizes, with each member at a different time within duration.
+func startSurge(c *cluster, prefix string, sizes []int, duration time.Duration, isSignallingOnly bool) (clients []*client) {
+	for index, size := range sizes {
+		for range size {
+			member := c.NewClient(fmt.Sprint(prefix, index))
+			member.Join.IsSignallingOnly = isSignallingOnly
+			// A prime stride scatters a room's members over the duration.
+			c.Loop.RunAfter(time.Duration(len(clients)*7919%10007)*duration/10007, func() { member.Start() })
+			clients = append(clients, member)
+		}
+	}
+	return clients
+}
+
+func listAdmitted(clients []*client) []*client {
+	return slices.DeleteFunc(slices.Clone(clients), func(member *client) bool { return member.MemberID == 0 })
+}
+
+func listParticipantCounts(c *cluster) (counts []int) {
+	for _, node := range c.Nodes {
+		counts = append(counts, node.Node.GetStatus().ParticipantCount)
+	}
+	return counts
+}
+
+func checkRefusals(t *testing.T, clients []*client, resource string) {
+	t.Helper()
+	refusedCount := 0
+	for _, member := range clients {
+		if member.MemberID != 0 {
+			continue
+		}
+		refusedCount++
+		if err := member.Errors[0]; err.Code != protocol.ErrorNoCapacity || err.RetryAfterMillis <= 0 || !strings.Contains(err.Message, resource) {
+			t.Fatalf("refusal is %+v, expected it to name %q and a retry time", err, resource)
+		}
+	}
+	if refusedCount == 0 {
+		t.Fatal("no join was refused")
+	}
+}
+
+// 20,000 people join in 10 s, more than fit, and one node has just started.
+func TestJoinSurgeOnStaleLoadFigures(t *testing.T) {
+	const limit = 1000
+	c := controltest.New(t, controltest.Options{NodeCount: 19, GatewayCount: 4, MaxParticipants: limit})
+	running := startSurge(c, "running-", slices.Repeat([]int{6}, 300), time.Second, true)
+	c.Loop.RunFor(2 * time.Second)
+	c.AddNode()
+	surge := startSurge(c, "surge-", slices.Repeat([]int{5}, 4000), 10*time.Second, true)
+	for range 21 {
+		c.Loop.RunFor(500 * time.Millisecond)
+		counts := listParticipantCounts(c)
+		if slices.Max(counts) > limit || counts[19] > slices.Max(counts[:19])*5/4 {
+			t.Fatalf("participant counts %v pass limit %d or swamp the new node", counts, limit)
+		}
+	}
+	checkRefusals(t, surge, "participant limit")
+	admitted := listAdmitted(surge)
+	if len(admitted) < 12_000 {
+		t.Fatalf("%d joins were admitted, expected at least 12000", len(admitted))
+	}
+	c.CheckRosters(running...)
+	if slices.ContainsFunc(running, func(member *client) bool { return len(member.Errors) > 0 }) {
+		t.Fatal("a running call got an error")
+	}
+}
+
+func TestJoinsToOneRoomShareTransactions(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	writeCount := c.WriteCount
+	clients := startSurge(c, "", []int{300}, 20*time.Millisecond, true)
+	c.Loop.RunFor(200 * time.Millisecond)
+	c.CheckRosters(clients...)
+	if actual := c.WriteCount - writeCount; actual > 20 {
+		t.Fatalf("300 joins took %d writes, expected at most 20", actual)
+	}
+}
+
+func TestFullClusterSurvivesCrash(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 4, MaxParticipants: 60})
+	clients := startSurge(c, "", slices.Repeat([]int{6}, 50), 5*time.Second, false)
+	c.Loop.RunFor(7 * time.Second)
+	checkRefusals(t, clients, "participant limit")
+	admitted := listAdmitted(clients)
+	if len(admitted) < 156 || len(admitted)%6 != 0 {
+		t.Fatalf("%d joins were admitted, expected at least 26 whole rooms", len(admitted))
+	}
+	c.Nodes[0].Kill()
+	waitForMedia(t, c, 200*time.Millisecond, admitted, c.Nodes[0])
+	c.Loop.RunFor(5 * time.Second)
+	checkSessionCount(t, admitted, 1)
+	if counts := listParticipantCounts(c)[1:]; slices.Max(counts) > 66 {
+		t.Fatalf("participant counts %v exceed limit 60 by more than one room", counts)
+	}
+}
+
+func TestAdmissionFollowsMeasuredLoad(t *testing.T) {
+	// Either resource is exhausted by 100 participants.
+	for resource, setCost := range map[string]func(*controltest.Workers){
+		"CPU":    func(w *controltest.Workers) { w.CPUPerSession = 0.01 },
+		"egress": func(w *controltest.Workers) { w.EgressPerSession = 2 * bwe.Mbps },
+	} {
+		t.Run(resource, func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{EgressLimit: 200 * bwe.Mbps})
+			for _, node := range c.Nodes {
+				setCost(node.Workers)
+			}
+			var clients []*client
+			for index := range 50 {
+				clients = append(clients, startSurge(c, fmt.Sprint(index, "-"), []int{6}, 0, false)...)
+				c.Loop.RunFor(500 * time.Millisecond)
+			}
+			checkRefusals(t, clients, resource)
+			// The two survivors of a failure must carry everyone.
+			if count := len(listAdmitted(clients)); count < 140 || count > 200 {
+				t.Fatalf("%d joins were admitted, expected 140 to 200", count)
+			}
+		})
+	}
+}
+
+func TestEgressLimitFollowsWorkerDemand(t *testing.T) {
+	c := controltest.New(t, controltest.Options{WorkerCount: 4, EgressLimit: 100 * bwe.Mbps})
+	c.StartRoom(room, 3)
+	owner, _ := c.GetRoles(room)
+	owner.Workers.EgressPerSession = bwe.Mbps
+	c.Loop.RunFor(time.Second)
+	limits := slices.Sorted(slices.Values(owner.Workers.EgressLimits))
+	if limits[0] == 0 || limits[3] < 95*bwe.Mbps || limits[0]+limits[1]+limits[2]+limits[3] > 100*bwe.Mbps {
+		t.Fatalf("worker limits are %v, expected the busy worker to get most of 100 Mbps", limits)
+	}
+}
+
+func TestOutgrownRoomMovesToEmptierNode(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 60})
+	clients := startSurge(c, "", slices.Repeat([]int{6}, 10), 0, false)
+	c.Loop.RunFor(time.Second)
+	c.AddNode()
+	c.AddNode()
+	c.Loop.RunFor(2 * time.Second)
+	newcomer := c.NewClient("0").Start()
+	waitForMedia(t, c, 5*time.Second, append(clients, newcomer))
+	checkSessionCount(t, clients, 1)
+	checkTakeoverCount(t, c, 0)
+}
+
+func TestSlowClientsDelayNobodyElse(t *testing.T) {
+	for _, size := range []int{100, 300} {
+		c := controltest.New(t, controltest.Options{})
+		var prompt, slow []*client
+		for index := range size {
+			member := c.NewClient(room)
+			if index%10 == 0 {
+				member.AnswerDelay, slow = 10*time.Second, append(slow, member)
+			} else {
+				prompt = append(prompt, member)
+			}
+			member.Start()
+		}
+		waitForMedia(t, c, time.Second, prompt)
+		newcomer := c.NewClient(room)
+		newcomer.Join.Publishing = protocol.Publishing{}
+		newcomer.Start().Publish(protocol.Publishing{Microphone: true})
+		prompt = append(prompt, newcomer)
+		waitForMedia(t, c, 500*time.Millisecond, prompt)
+		c.CheckRosters(prompt...)
+		waitForMedia(t, c, 11*time.Second, slow)
+		c.Loop.RunFor(10 * time.Second)
+		c.WaitUntilProtected(time.Second, room, size+1)
+		checkSessionCount(t, slices.Concat(prompt, slow), 1)
+	}
+}
+
+func TestLoadIsBalancedAndControlTrafficIsFlat(t *testing.T) {
+	// 30 rooms for each node, with a mean size of 6.
+	sizes := []int{2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 6, 6, 8, 8, 8, 12, 12, 12, 18, 30}
+	var messageRates []int
+	for _, nodeCount := range []int{10, 60} {
+		c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: 4, ZoneCount: 3})
+		clients := startSurge(c, "", slices.Repeat(sizes, nodeCount), 10*time.Second, true)
+		c.Loop.RunFor(11 * time.Second)
+		counts := slices.Sorted(slices.Values(listParticipantCounts(c)))
+		if len(listAdmitted(clients)) != len(clients) || counts[nodeCount-1]*10 > counts[nodeCount/2]*13 {
+			t.Errorf("participant counts are %v, expected %d in all and at most 1.3 times the median", counts, len(clients))
+		}
+		sentCount := 0
+		for _, node := range c.Nodes {
+			sentCount -= node.SentCount
+		}
+		c.Loop.RunFor(time.Second)
+		for _, node := range c.Nodes {
+			sentCount += node.SentCount
+		}
+		messageRates = append(messageRates, sentCount/nodeCount)
+		t.Logf("%d nodes: median %d, busiest %d, %d messages a second from each", nodeCount, counts[nodeCount/2], counts[nodeCount-1], sentCount/nodeCount)
+	}
+	if messageRates[1]*10 > messageRates[0]*14 {
+		t.Fatalf("messages a second from each node grew from %d to %d", messageRates[0], messageRates[1])
+	}
+}

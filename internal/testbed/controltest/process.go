@@ -1,0 +1,228 @@
+package controltest
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/sfu/control"
+)
+
+const (
+	networkLatency = 500 * time.Microsecond
+	storeLatency   = 2 * time.Millisecond
+	storeTimeout   = 500 * time.Millisecond
+)
+
+// Process is a gateway or a node, across restarts.
+type Process struct {
+	Address, Zone string
+	// Node and Workers are set for a node, and Gateway for a gateway.
+	Node    *control.Node
+	Workers *Workers
+	Gateway *gateway.Gateway
+	// SentCount counts the envelopes that the process has sent.
+	SentCount int
+	// IsMediaBlocked cuts a node off from its clients.
+	IsMediaBlocked bool
+
+	cluster *Cluster
+	start   func(*instance)
+	// instance is nil while the process is dead.
+	instance                            *instance
+	isPaused                            bool
+	isInboundBlocked, isOutboundBlocked bool
+	blockedPeers                        []*Process
+}
+
+// instance is one start of a Process.
+type instance struct {
+	process *Process
+	loop    *eventloop.Loop
+	handler wire.Handler
+	wake    *eventloop.Timer
+	inbox   []func()
+	// peers are the processes to which it has a connection.
+	peers []*Process
+}
+
+func (c *Cluster) addProcess(address string, start func(*instance)) *Process {
+	p := &Process{Address: address, cluster: c, start: start}
+	c.processes[address] = p
+	p.Restart()
+	return p
+}
+
+// Restart starts a new instance, and kills the running one first.
+func (p *Process) Restart() {
+	p.Kill()
+	// The offset keeps the processes' timers from firing in step.
+	i := &instance{process: p, loop: eventloop.New(p.cluster.Loop.Now().Add(-time.Duration(p.cluster.random.Int64N(int64(50 * time.Millisecond)))))}
+	i.wake = p.cluster.Loop.NewTimer(i.runInputs)
+	p.instance, p.isPaused = i, false
+	p.start(i)
+	i.runInputs()
+}
+
+// Kill ends the process and closes its connections.
+func (p *Process) Kill() {
+	if i := p.instance; i != nil {
+		i.wake.Stop()
+		p.instance = nil
+		for _, peer := range i.peers {
+			p.cluster.sendDisconnect(p, peer)
+		}
+	}
+}
+
+// SetPaused stops or continues the process. Its input waits meanwhile.
+func (p *Process) SetPaused(isPaused bool) {
+	p.isPaused = isPaused
+	p.Run(func() {})
+}
+
+// SetIsolation blocks what the process receives from, or sends to, other processes
+// and the store. Like TCP, the network delivers blocked messages after it heals.
+func (p *Process) SetIsolation(isInboundBlocked, isOutboundBlocked bool) {
+	p.isInboundBlocked, p.isOutboundBlocked = isInboundBlocked, isOutboundBlocked
+}
+
+// SetBlockedPeers blocks the traffic between the process and peers, in both directions.
+func (p *Process) SetBlockedPeers(peers ...*Process) { p.blockedPeers = peers }
+
+// ResetConnection loses the messages in flight between two processes, and tells both.
+func (p *Process) ResetConnection(peer *Process) {
+	for _, ends := range [][2]*Process{{p, peer}, {peer, p}} {
+		p.cluster.getPath(ends[0], ends[1]).queue = nil
+		p.cluster.sendDisconnect(ends[0], ends[1])
+	}
+}
+
+// Run calls callback on the process's loop.
+func (p *Process) Run(callback func()) { p.instance.post(callback) }
+
+// FindRoom returns the status of a room that the node owns.
+func (p *Process) FindRoom(room string) (control.RoomStatus, bool) {
+	if p.instance != nil && !p.isPaused {
+		for _, status := range p.Node.GetStatus().OwnedRooms {
+			if status.Name == room {
+				return status, true
+			}
+		}
+	}
+	return control.RoomStatus{}, false
+}
+
+func (i *instance) isAlive() bool { return i != nil && i.process.instance == i }
+
+func (i *instance) post(callback func()) {
+	if i.isAlive() {
+		i.inbox = append(i.inbox, callback)
+		i.wake.SetNoLaterThan(i.process.cluster.Loop.Now())
+	}
+}
+
+func (i *instance) runInputs() {
+	if i.process.isPaused {
+		return
+	}
+	now, inbox := i.process.cluster.Loop.Now(), i.inbox
+	i.inbox = nil
+	i.loop.SetNow(now)
+	for _, callback := range inbox {
+		callback()
+	}
+	i.loop.RunDue(now)
+	i.wake.SetNoLaterThan(i.loop.GetDeadline())
+}
+
+// path is the ordered one-way channel between two processes.
+type path struct {
+	queue []func()
+	timer *eventloop.Timer
+}
+
+func (c *Cluster) getPath(source, target *Process) *path {
+	p := c.paths[[2]*Process{source, target}]
+	if p == nil {
+		p = &path{}
+		p.timer = c.Loop.NewTimer(func() {
+			if source.isOutboundBlocked || target.isInboundBlocked || slices.Contains(source.blockedPeers, target) || slices.Contains(target.blockedPeers, source) {
+				p.timer.SetAfter(20 * time.Millisecond)
+				return
+			}
+			queue := p.queue
+			p.queue = nil
+			for _, deliver := range queue {
+				deliver()
+			}
+		})
+		c.paths[[2]*Process{source, target}] = p
+	}
+	return p
+}
+
+func (c *Cluster) enqueue(source, target *Process, deliver func()) {
+	p := c.getPath(source, target)
+	p.queue = append(p.queue, deliver)
+	p.timer.SetNoLaterThan(c.Loop.Now().Add(networkLatency))
+}
+
+func (c *Cluster) sendDisconnect(source, target *Process) {
+	receiver := target.instance
+	c.enqueue(source, target, func() { receiver.post(func() { receiver.handler.HandleDisconnect(source.Address) }) })
+}
+
+// Send implements wire.Network.
+func (i *instance) Send(address string, envelope *wire.Envelope) {
+	source, c := i.process, i.process.cluster
+	target := c.processes[address]
+	if target == nil || target == source {
+		c.t.Fatalf("%s sent to address %q", source.Address, address)
+	}
+	source.SentCount++
+	receiver := target.instance
+	c.enqueue(source, target, func() {
+		if !receiver.isAlive() {
+			c.sendDisconnect(target, source)
+			return
+		}
+		if !slices.Contains(receiver.peers, source) {
+			receiver.peers = append(receiver.peers, source)
+		}
+		receiver.post(func() { receiver.handler.HandleEnvelope(source.Address, envelope) })
+	})
+}
+
+// Execute implements store.Store.
+func (i *instance) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	p, c := i.process, i.process.cluster
+	timeout := i.loop.RunAfter(storeTimeout, func() { done(store.Result{}, fmt.Errorf("%w: timeout", store.ErrUnknownOutcome)) })
+	c.Loop.RunAfter(storeLatency, func() {
+		if c.IsStoreDown || p.isOutboundBlocked {
+			return
+		}
+		result := c.Database.Apply(transaction)
+		if result.HasSucceeded && slices.ContainsFunc(transaction.Then, func(o store.Operation) bool { return o.Kind != store.Get }) {
+			c.WriteCount++
+		}
+		if c.AreStoreRepliesLost || p.isInboundBlocked {
+			return
+		}
+		i.post(func() {
+			if timeout.IsSet() {
+				timeout.Stop()
+				done(result, nil)
+			}
+		})
+	})
+}
+
+// Watch implements store.Store.
+func (i *instance) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
+	return i.process.cluster.Database.Watch(prefix, func(event store.WatchEvent) { i.post(func() { handle(event) }) })
+}
