@@ -10,6 +10,7 @@ import { Call } from '../harness/call.js';
 import { Client } from '../harness/client.js';
 import { Cluster } from '../harness/cluster.js';
 import { Link } from '../harness/link.js';
+import { proxyMeetingPage } from './page-proxy.js';
 import { computeStall, cycleRates, getRate, installPayloadCounter, printSmoothness } from './smoothness.js';
 
 const WARM_UP_MS = 10_000;
@@ -39,7 +40,8 @@ test('a receiver on a stepping, lossy downlink', async (context) => {
 
   const link = await Link.start(context, call.cluster.mediaAddresses, { ...conditions, down: steps.slice(0, 1) });
   const browser = await (flags.firefox ? launchFirefox(context) : launchChromium(context));
-  const receiver = await Client.open(browser, 'receiver', await call.cluster.fetchMeetingLink(call.room, 'receiver'), { link, sources: [], bypassesCsp: true });
+  const meetingLink = await proxyMeetingPage(context, await call.cluster.fetchMeetingLink(call.room, 'receiver'));
+  const receiver = await Client.open(browser, 'receiver', meetingLink, { link, sources: [] });
   await receiver.page.evaluate(installPayloadCounter);
   await receiver.join();
   const tileKeys = call.getRemoteTiles(receiver);

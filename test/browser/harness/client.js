@@ -8,7 +8,6 @@ import { waitUntil } from './process.js';
  * @typedef {object} ClientOptions
  * @property {Link} [link]
  * @property {string} [codec]
- * @property {boolean} [bypassesCsp]
  * @property {{height: number, frameRate: number}} [camera]
  * @property {{width: number, height: number}} [viewport]
  * @property {('microphone' | 'camera')[]} [sources] Both by default.
@@ -46,7 +45,6 @@ export class Client {
     const { link, camera = SMALL_CAMERA, viewport = { width: 1024, height: 700 }, sources = ['microphone', 'camera'] } = options;
     const page = await (await browser.createBrowserContext()).newPage();
     const client = new Client(identity, page, sources);
-    if (options.bypassesCsp) await page.setBypassCSP(true);
     await page.setViewport(viewport);
     await page.evaluateOnNewDocument(installProbe, { camera, addresses: link?.addresses ?? {}, signallingDelayMs: (link?.roundTripMs ?? 0) / 2 });
     await page.evaluateOnNewDocument(
