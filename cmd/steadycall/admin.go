@@ -47,7 +47,7 @@ func newAdminCommand() *cobra.Command {
 func newOperationCommand[Reply any](usage, summary string, writeReply func(io.Writer, Reply) error) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: func(command *cobra.Command, arguments []string) error {
 		if len(arguments) != strings.Count(usage, " ") {
-			return fmt.Errorf("%d arguments, expected: %s", len(arguments), command.UseLine())
+			return fmt.Errorf("the arguments are %q, expected: %s", arguments, command.UseLine())
 		}
 		return nil
 	}}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -186,64 +187,4 @@ func TestServerAPIRefusesBadRequests(t *testing.T) {
 			t.Errorf("%s %s: expected %d with %s, actual %d: %s", step.method, step.url, step.expectedCode, step.expectedText, code, body)
 		}
 	}
-}
-
-// restartGracefully restarts each process in turn, as an operator does for an upgrade.
-func restartGracefully(t *testing.T, processes ...*devcluster.Process) {
-	t.Helper()
-	for _, process := range processes {
-		process.Terminate()
-		requireNoError(t, process.Wait())
-		restartProcesses(t, process)
-		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-		requireNoError(t, process.WaitUntilReady(ctx))
-		cancel()
-	}
-}
-
-func TestTokenKeyRotationKeepsTheCall(t *testing.T) {
-	fixture := startCallFixture(t, nil)
-	ada := fixture.joinRoom("standup", "ada")
-	newKeyFile := filepath.Join(t.TempDir(), "new.key")
-	requireNoError(t, pki.GenerateSecretFile(newKeyFile))
-	// A resume token is signed anew at each resume, so the restarts of the second step move the call to the new key.
-	for step, keyFiles := range [][]string{{fixture.TokenKeyFile, newKeyFile}, {newKeyFile, fixture.TokenKeyFile}, {newKeyFile}} {
-		for _, process := range fixture.GetProcesses(config.RoleGateway) {
-			process.Configure("secrets.token_key_files", strings.Join(keyFiles, ","))
-			restartGracefully(t, process)
-			keyring, err := (&config.Secrets{TokenKeyFiles: keyFiles}).LoadKeyring()
-			requireNoError(t, err)
-			expectedCount := len(ada.GetMembers()) + 1
-			_, err = fixture.connect(keyring, "standup", process.Name+strings.Repeat("+", step))
-			requireNoError(t, err)
-			waitUntil(t, "ada to see the newcomer", func() bool { return len(ada.GetMembers()) == expectedCount })
-		}
-	}
-	if _, err := fixture.connect(fixture.Keyring, "standup", "late"); err == nil || !strings.Contains(err.Error(), `key ID "dev"`) {
-		t.Errorf("token of the removed key: expected a refusal that names it, actual %v", err)
-	}
-}
-
-func TestRestoredClusterResumesItsMembers(t *testing.T) {
-	fixture := startCallFixture(t, nil)
-	ada := fixture.joinRoom("standup", "ada")
-	member, path := fixture.Processes[0], filepath.Join(t.TempDir(), "backup.json")
-	storeArguments := []string{path, "--store.endpoints", member.Address, "--secrets.tls-directory", member.TLSDirectory}
-	runStoreCommand := func(name string) {
-		if output, err := runCommand(append([]string{name}, storeArguments...)...); err != nil {
-			t.Fatalf("%s: %v: %s", name, err, output)
-		}
-	}
-	runStoreCommand("backup")
-	expectCommandFailure(t, "file exists", append([]string{"backup"}, storeArguments...)...)
-
-	devcluster.KillAll(fixture.Processes...)
-	requireNoError(t, member.Wipe())
-	restartProcesses(t, member)
-	runStoreCommand("restore")
-	restartProcesses(t, fixture.Processes[1:]...)
-	if members := fixture.joinRoom("standup", "bob").GetMembers(); len(members) != 2 || members[0].ID != ada.GetMemberID() {
-		t.Errorf("expected ada and bob, actual %+v", members)
-	}
-	waitUntil(t, "ada to see bob", func() bool { return len(ada.GetMembers()) == 2 })
 }

@@ -3,6 +3,7 @@ package process
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -10,12 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/devcluster"
 )
 
 var (
 	faultSeed       = flag.Uint64("fault-seed", 1, "seed of TestStoreSurvivesRandomFaults")
 	faultRoundCount = flag.Int("fault-rounds", 4, "rounds of TestStoreSurvivesRandomFaults")
+	compactionDuration = flag.Duration("compaction-duration", 0, "write time of TestCompactionBoundsTheDatabase")
 )
 
 // A plain etcd cluster loses writes here: the damaged member and the lagging one form a quorum that has none of them.
@@ -166,4 +169,31 @@ func TestStoreSurvivesRandomFaults(t *testing.T) {
 		fixture.waitForFullStrength()
 		t.Logf("seed %d, round %d: faults for %s, recovery in %s", *faultSeed, round, healTime.Sub(startTime), time.Since(healTime))
 	}
+}
+
+// Rewrites of 1 MB of keys fill the database with history. Without compaction it would grow by all that is written.
+func TestCompactionBoundsTheDatabase(t *testing.T) {
+	if *compactionDuration == 0 {
+		t.Skip("it takes minutes; set -compaction-duration to 4m or more")
+	}
+	const valueBytes, writeInterval = 100_000, 10 * time.Millisecond
+	fixture := startStoreFixture(t, 3)
+	var writtenBytes, peakBytes int64
+	for endTime := time.Now().Add(*compactionDuration); time.Now().Before(endTime); time.Sleep(writeInterval) {
+		write := store.Operation{Kind: store.Put, Key: fmt.Sprint("large/", writtenBytes/valueBytes%10), Value: make([]byte, valueBytes)}
+		if _, err := fixture.client.Run(store.Transaction{Then: []store.Operation{write}}, writeTimeout); err == nil {
+			writtenBytes += valueBytes
+		}
+		peakBytes = max(peakBytes, getMemberStatus(fixture.members[0]).DatabaseBytes)
+	}
+	t.Logf("wrote %d MB; the database peaked at %d MB", writtenBytes/1e6, peakBytes/1e6)
+	if peakBytes > writtenBytes/2 {
+		t.Error("expected the peak to be under half of what was written")
+	}
+	members, startTime := fixture.waitForFullStrength(), time.Now()
+	restartProcesses(t, members[0])
+	follower := fixture.waitForFullStrength()[1]
+	t.Logf("the leader rejoined in %s", time.Since(startTime))
+	time.Sleep(30 * time.Second)
+	waitUntil(t, "a follower to defragment", func() bool { return getMemberStatus(follower).DatabaseBytes < peakBytes*3/4 })
 }

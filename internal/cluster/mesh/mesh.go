@@ -8,7 +8,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"time"
@@ -66,7 +65,7 @@ type peer struct {
 func Listen(config Config) (*Mesh, error) {
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
-		return nil, fmt.Errorf("listen for cluster connections: %w", err)
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Mesh{config: config, listener: listener, ctx: ctx, cancel: cancel, peers: map[string]*peer{}, failed: map[string]bool{}}, nil
@@ -124,7 +123,7 @@ func (m *Mesh) serveAccepted(socket net.Conn) {
 	accepted := newConnection(m)
 	address, err := accepted.accept(socket)
 	if err != nil {
-		m.config.Logger.Warn("refused a cluster connection", "remote", socket.RemoteAddr(), "error", err)
+		m.config.Logger.Warn("refused a cluster connection", "remote", socket.RemoteAddr().String(), "error", err)
 		return
 	}
 	var source *peer

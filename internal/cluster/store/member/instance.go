@@ -14,6 +14,8 @@ import (
 const (
 	// joinAbortTimeout is how long a learner outlasts the absence of a leader. It spans a few elections.
 	joinAbortTimeout = 3 * time.Second
+	// handoverTimeout bounds the stop of a leader whose successor is stopping too.
+	handoverTimeout = time.Second
 	// A follower defragments once defragmentBytes, and half its database, are
 	// unused. It does not serve meanwhile, so a lower threshold stalls it more often.
 	defragmentBytes = 256 << 20
@@ -41,7 +43,12 @@ type instance struct {
 func (i *instance) close() {
 	i.member.publishState(peerState{}, Status{})
 	// A leader hands over first, which lets the requests in flight complete.
-	i.server.Stop()
+	go i.server.Stop()
+	select {
+	case <-i.server.StopNotify():
+	case <-time.After(handoverTimeout):
+		i.server.HardStop()
+	}
 	if i.clientServer != nil {
 		i.clientServer.Stop()
 	}
