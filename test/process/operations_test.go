@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/curvato/steadycall/client"
 	"github.com/curvato/steadycall/internal/admin"
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/pki"

@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	faultSeed       = flag.Uint64("fault-seed", 1, "seed of TestStoreSurvivesRandomFaults")
-	faultRoundCount = flag.Int("fault-rounds", 4, "rounds of TestStoreSurvivesRandomFaults")
+	faultSeed          = flag.Uint64("fault-seed", 1, "seed of TestStoreSurvivesRandomFaults")
+	faultRoundCount    = flag.Int("fault-rounds", 4, "rounds of TestStoreSurvivesRandomFaults")
 	compactionDuration = flag.Duration("compaction-duration", 0, "write time of TestCompactionBoundsTheDatabase")
 )
 

@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/pki"
 )
 
 // restartInterval lets clients resume, and rooms get new standbys, before the next process stops.
