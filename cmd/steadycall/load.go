@@ -90,7 +90,7 @@ func newLoadCommand() *cobra.Command {
 		}
 		return options.writeReport(command, plan, result)
 	}
-	return command
+	return addCPUProfile(command)
 }
 
 func (o *loadOptions) runLocal(command *cobra.Command, plan *scenario.Plan) (*load.Result, error) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +26,6 @@ func newSimCommand() *cobra.Command {
 	flags.IntVar(&options.ThreadCount, "threads", 0, "number of threads, which does not change the result (default: by scenario size)")
 	flags.StringVar(&options.TracedRoom, "trace-room", "", "log the signalling and worker messages of this `room`, such as meetings-0")
 	logLevel := flags.String("log", "", "print the servers' logs in virtual time, from this `level`: debug, info, warn or error")
-	profilePath := flags.String("cpu-profile", "", "write a pprof CPU profile to this `file`")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := shared.LoadPlan(arguments[0])
@@ -42,17 +40,6 @@ func newSimCommand() *cobra.Command {
 		if *logLevel != "" || options.TracedRoom != "" {
 			options.Log = command.ErrOrStderr()
 		}
-		if *profilePath != "" {
-			file, err := os.Create(*profilePath)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			if err := pprof.StartCPUProfile(file); err != nil {
-				return err
-			}
-			defer pprof.StopCPUProfile()
-		}
 		start := time.Now()
 		run, err := sim.Run(command.Context(), plan, options)
 		if err != nil {
@@ -61,7 +48,7 @@ func newSimCommand() *cobra.Command {
 		command.PrintErrf("Simulated %s in %s.\n", plan.Duration, time.Since(start).Round(100*time.Millisecond))
 		return shared.WriteReport(command.OutOrStdout(), report.Build(run, report.Driver{Name: "sim"}))
 	}
-	return command
+	return addCPUProfile(command)
 }
 
 func newSearchCommand() *cobra.Command {

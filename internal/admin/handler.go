@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
@@ -38,7 +39,10 @@ var pageFiles embed.FS
 
 // Roster is the reply to GET members.
 type Roster struct {
-	Members []protocol.Member `json:"members"`
+	RosterVersion uint64            `json:"rosterVersion"`
+	Members       []protocol.Member `json:"members"`
+	// Changes are the recent changes, in version order.
+	Changes []protocol.RosterChange `json:"changes"`
 }
 
 // Takeover is an element of the reply to GET takeovers.
@@ -74,7 +78,9 @@ var operations = map[string]operation{
 		core.ListRooms(forwardTo[[]gateway.RoomSummary](done))
 	}},
 	"members": {http.MethodGet, []string{"room"}, func(core *gateway.Gateway, values []string, done reply) {
-		core.ListMembers(values[0], func(members []protocol.Member, err *protocol.Error) { done(Roster{members}, err) })
+		core.ReadRoster(values[0], func(committed roster.Committed, err *protocol.Error) {
+			done(Roster{committed.Version, committed.Members, committed.Changes}, err)
+		})
 	}},
 	"quality": {http.MethodGet, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
 		core.GetMemberStats(values[0], values[1], func(stats wire.MemberStats, err *protocol.Error) { done(describeQuality(stats), err) })

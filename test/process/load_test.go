@@ -2,10 +2,14 @@ package process
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/testbed/report"
 )
 
@@ -42,4 +46,38 @@ func TestLoadRefusesInvalidOptions(t *testing.T) {
 	expectCommandFailure(t, "--shard needs --url", "load", smokeScenario, "--shard", "0/2")
 	expectCommandFailure(t, "expected I/N", "load", smokeScenario, "--shard", "3/2")
 	expectCommandFailure(t, "is not a file written by load --records", "merge", smokeScenario, smokeScenario)
+}
+
+// The nodes are failed by the test, so merge has to find the fault in the shards' records.
+func TestShardsMergeIntoOneReportWithExternalFault(t *testing.T) {
+	cluster := startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 1, SFUCount: 2})
+	directory := t.TempDir()
+	scenarioPath := filepath.Join(directory, "pairs.yaml")
+	requireNoError(t, os.WriteFile(scenarioPath, []byte(`
+duration: 12s
+cluster: {sfu_nodes: 2}
+links: {good: {rtt: 20ms, down: {rate: 5Mbps}, up: {rate: 2Mbps}}}
+rooms: [{name: pairs, count: 4, size: 2, links: {good: 1}, join: {start: 0s, over: 1s}}]
+`), 0o600))
+	start := time.Now().Add(3 * time.Second)
+	paths := []string{filepath.Join(directory, "0.records"), filepath.Join(directory, "1.records")}
+	var shards sync.WaitGroup
+	for index, path := range paths {
+		shards.Go(func() {
+			output, err := runCommand("load", scenarioPath, "--url", cluster.GatewayURLs[0], "--secrets.token-key-files", cluster.TokenKeyFile,
+				"--shard", fmt.Sprintf("%d/2", index), "--start-at", start.Format(time.RFC3339Nano), "--records", path, "--fault-at", "6s")
+			if err != nil {
+				t.Errorf("shard %d: %v\n%s", index, err, output)
+			}
+		})
+	}
+	time.Sleep(time.Until(start.Add(7 * time.Second)))
+	findOwner(t, cluster).Kill()
+	shards.Wait()
+	result := runReportCommand(t, "merge", scenarioPath, paths[0], paths[1], "--fault-at", "6s")
+	if result.Participants != 8 || result.Failover.Affected == 0 || result.Failover.SpuriousTakeovers != 0 {
+		t.Errorf("%d participants and failover %+v, expected 8, some affected and no spurious takeover", result.Participants, result.Failover)
+	}
+	expectCommandFailure(t, "both hold shard 0/2", "merge", scenarioPath, paths[0], paths[0])
+	expectCommandFailure(t, "comes from another plan", "merge", scenarioPath, paths[0], paths[1], "--seed", "99")
 }

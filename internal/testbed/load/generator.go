@@ -29,6 +29,8 @@ const (
 	loopTick = time.Millisecond
 	// participantsPerLoop keeps a loop far from saturation. Fewer, fuller loops would use less CPU.
 	participantsPerLoop = 24
+	// mediaWeight is the cost of a participant with media, in signalling-only participants.
+	mediaWeight = 200
 	// socketBufferSize holds a downlink of 20 Mbps during maxLag.
 	socketBufferSize = 1 << 20
 )
@@ -90,8 +92,11 @@ func startGenerator(config generatorConfig) (*generator, error) {
 	for _, room := range config.rooms {
 		members = append(members, room.Members...)
 	}
+	if err := checkFileLimit(config.rooms); err != nil {
+		return nil, err
+	}
 	if config.loopCount == 0 {
-		config.loopCount = min(len(members)/participantsPerLoop+1, max(1, runtime.GOMAXPROCS(0)*3/4))
+		config.loopCount = chooseLoopCount(config.rooms)
 	}
 	certificate, err := dtls.NewCertificate()
 	if err != nil {
@@ -117,6 +122,18 @@ func startGenerator(config generatorConfig) (*generator, error) {
 		return nil, err
 	}
 	return g, nil
+}
+
+func chooseLoopCount(rooms []*scenario.Room) int {
+	weight := 0
+	for _, room := range rooms {
+		if room.IsSignallingOnly {
+			weight += room.Size
+		} else {
+			weight += room.Size * mediaWeight
+		}
+	}
+	return min(weight/(participantsPerLoop*mediaWeight)+1, max(1, runtime.GOMAXPROCS(0)*3/4))
 }
 
 // runOnHosts calls action for each host, on its loop, and waits. A loop stops at its first error.

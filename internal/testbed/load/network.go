@@ -2,19 +2,26 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-// egressBuffer is the length of a capped node's transmit queue.
-const egressBuffer = 50 * time.Millisecond
+const (
+	// egressBuffer is the length of a capped node's transmit queue.
+	egressBuffer = 50 * time.Millisecond
+	// reservedFileCount covers the generator's loops, logs and status requests.
+	reservedFileCount = 200
+)
 
 // serverNetwork emulates the servers' end of the clients' traffic: partitions
 // and the egress cap. The zero value passes everything. The maps do not change during a run.
@@ -98,4 +105,23 @@ func (c gatedConnection) Read(buffer []byte) (int, error) {
 func (c gatedConnection) Write(buffer []byte) (int, error) {
 	c.link.inbound.waitUntilOpen()
 	return c.Conn.Write(buffer)
+}
+
+// checkFileLimit refuses a run whose sockets exceed the process's limit, since failed dials would look like a slow cluster.
+func checkFileLimit(rooms []*scenario.Room) error {
+	fileCount := reservedFileCount
+	for _, room := range rooms {
+		fileCount += room.Size
+		if !room.IsSignallingOnly {
+			fileCount += len(room.Members)
+		}
+	}
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if uint64(fileCount) > limit.Cur {
+		return fmt.Errorf("the run needs %d open files and the limit is %d: raise \"ulimit -n\", or use --scale or --shard", fileCount, limit.Cur)
+	}
+	return nil
 }
