@@ -63,7 +63,7 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	participant.down = netem.NewLink(link)
 
 	link.Link, link.Random = member.Up, config.Plan.Scenario.NewRandom(scenario.StreamLinks, 2*member.Index+1)
-	link.Link.Delay = max(0, link.Link.Delay-config.UplinkTransit)
+	link.Transit = config.UplinkTransit
 	link.Deliver = func(destination netip.AddrPort, packet []byte) {
 		config.Environment.Socket.SendDatagram(destination, packet)
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	Link   scenario.Link
 	Random *rand.Rand
 	Pool   *BufferPool
+	// Transit is the part of Link.Delay that the receiver of Deliver adds itself.
+	Transit time.Duration
 	// Deliver receives each packet that leaves the link, with the address that
 	// was passed to Send. It may modify packet, which is valid during the call.
 	Deliver func(address netip.AddrPort, packet []byte)
@@ -92,17 +94,18 @@ func (l *Link) SendDelayed(address netip.AddrPort, packet []byte, extraDelay tim
 	if parameters.Reorder > 0 && random.Float64() < parameters.Reorder {
 		arrival, queue = arrival.Add(reorderDelay), &l.reordered
 	}
-	queue.pushBack(packetInFlight{arrival, address, l.config.Pool.clonePacket(packet)})
+	queue.pushBack(packetInFlight{arrival, address, l.config.Pool.ClonePacket(packet)})
 	if queue.length == 1 {
 		l.timer.SetNoLaterThan(arrival)
 	}
 }
 
 func (l *Link) drawDelay() time.Duration {
-	if l.config.Link.Jitter == 0 {
-		return l.config.Link.Delay
+	delay := max(0, l.config.Link.Delay-l.config.Transit)
+	if l.config.Link.Jitter > 0 {
+		delay += time.Duration(l.config.Random.Int64N(int64(l.config.Link.Jitter)))
 	}
-	return l.config.Link.Delay + time.Duration(l.config.Random.Int64N(int64(l.config.Link.Jitter)))
+	return delay
 }
 
 func (l *Link) deliverPackets() {
@@ -117,7 +120,7 @@ func (l *Link) deliverPackets() {
 		}
 		packet := queue.popFront()
 		l.config.Deliver(packet.address, packet.data)
-		l.config.Pool.releaseBuffer(packet.data)
+		l.config.Pool.ReleaseBuffer(packet.data)
 	}
 }
 

@@ -10,7 +10,8 @@ const (
 // most recently released buffer is reused first, while it is still in the CPU's cache.
 type BufferPool struct{ small, large [][]byte }
 
-func (p *BufferPool) clonePacket(packet []byte) []byte {
+// ClonePacket returns a copy of packet in a recycled buffer.
+func (p *BufferPool) ClonePacket(packet []byte) []byte {
 	list, capacity := &p.large, largeBufferSize
 	if len(packet) <= smallBufferSize {
 		list, capacity = &p.small, smallBufferSize
@@ -24,7 +25,8 @@ func (p *BufferPool) clonePacket(packet []byte) []byte {
 	return append(buffer, packet...)
 }
 
-func (p *BufferPool) releaseBuffer(buffer []byte) {
+// ReleaseBuffer recycles a result of ClonePacket.
+func (p *BufferPool) ReleaseBuffer(buffer []byte) {
 	if cap(buffer) == smallBufferSize {
 		p.small = append(p.small, buffer[:0])
 	} else {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
@@ -23,6 +24,10 @@ type client struct {
 	member      *scenario.Participant
 	participant *harness.Participant
 	random      *rand.Rand
+	// index is the position in partition.clients.
+	index int
+	// transit is the uplink's propagation delay, but at least one window.
+	transit time.Duration
 	// generation counts the client's address changes.
 	generation uint16
 }
@@ -30,45 +35,58 @@ type client struct {
 func (s *simulation) newClient(member *scenario.Participant, partition *partition) (*client, error) {
 	c := &client{
 		loop: eventloop.New(s.scheduler.Now()), sim: s, partition: partition, member: member, random: rand.New(rand.NewPCG(member.Seed, 1)),
+		index: len(partition.clients), transit: max(member.Up.Delay, s.window),
 	}
 	var err error
 	c.participant, err = harness.NewParticipant(harness.ParticipantConfig{
 		Environment: sdk.Environment{Loop: c.loop, Dialer: c, Socket: c, Crypto: simcrypto.NewSuite(c.loop, c.random)},
 		Start:       startTime, Plan: s.plan, Member: member, Keyring: s.keyring, Pool: &partition.pool,
-		UplinkTransit: s.window, ChangeAddress: func() { c.generation++ },
+		UplinkTransit: c.transit, ChangeAddress: func() { c.generation++ },
 	})
 	return c, err
 }
 
-func (c *client) runWindow(end eventloop.Time) {
-	sortDatagrams(c.inbox)
+// scheduleRun notes an event at the given time. The client runs in the last window
+// before its reaction could reach a server: fewer, longer runs miss the CPU's cache less.
+func (c *client) scheduleRun(eventTime eventloop.Time) {
+	if dueTime := &c.partition.clientDueTimes[c.index]; eventTime != eventloop.Never {
+		*dueTime = min(*dueTime, eventTime.Add(c.transit-c.sim.window))
+	}
+}
+
+func (c *client) runUntil(end eventloop.Time) {
 	for index := range c.inbox {
-		datagram := &c.inbox[index]
-		c.loop.RunUntil(datagram.time)
-		node := c.sim.nodes[datagram.source]
-		isDropped := datagram.generation != c.generation ||
-			node.egress.dropProbability > 0 && c.random.Float64() < node.egress.dropProbability
-		c.participant.HandleEgressDatagram(node.mediaAddress, datagram.data, node.egress.delay, isDropped)
+		sent := &c.inbox[index]
+		c.loop.RunUntil(sent.time)
+		isDropped := sent.generation != c.generation || sent.egress.dropProbability > 0 && c.random.Float64() < sent.egress.dropProbability
+		c.participant.HandleEgressDatagram(encodeAddress(nodeNetwork, int(sent.source), 0), sent.data, sent.egress.delay, isDropped)
+		c.partition.pool.ReleaseBuffer(sent.data)
 	}
 	c.inbox = c.inbox[:0]
 	c.loop.RunUntil(end)
+	c.partition.clientDueTimes[c.index] = eventloop.Never
+	c.scheduleRun(c.loop.GetDeadline())
 }
 
 // SendDatagram implements sdk.Socket.
 func (c *client) SendDatagram(destination netip.AddrPort, payload []byte) {
-	worker := c.partition.workers[decodeIndex(destination)]
-	worker.inbox = append(worker.inbox, datagram{
-		c.loop.Now().Add(c.sim.window), int32(c.member.Index), c.generation, c.partition.uplinkArena.clonePacket(payload),
+	worker, arrival := c.partition.workers[decodeIndex(destination)], c.loop.Now().Add(c.transit)
+	worker.inbox = insertDatagram(worker.inbox, datagram{
+		time: arrival, source: int32(c.member.Index), generation: c.generation, data: c.partition.pool.ClonePacket(payload),
 	})
+	*worker.dueTime = min(*worker.dueTime, arrival)
 }
 
-// postToControlPlane calls deliver in the control plane's phase, one window from now.
+// postToControlPlane calls deliver in the control plane's phase, after the transit.
 func (c *client) postToControlPlane(deliver func()) {
-	c.partition.outbox = append(c.partition.outbox, controlMessage{c.loop.Now().Add(c.sim.window), deliver})
+	c.partition.outbox = append(c.partition.outbox, controlMessage{c.loop.Now().Add(c.transit), deliver})
 }
 
 // postToClient calls deliver on the client's loop, from the control plane's phase.
-func (c *client) postToClient(deliver func()) { c.loop.NewTimer(deliver).SetAt(c.sim.scheduler.Now()) }
+func (c *client) postToClient(deliver func()) {
+	c.loop.NewTimer(deliver).SetAt(c.sim.scheduler.Now())
+	c.scheduleRun(c.sim.scheduler.Now())
+}
 
 // Dial implements sdk.Dialer.
 func (c *client) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {

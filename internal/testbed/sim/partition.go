@@ -43,8 +43,8 @@ type partition struct {
 	workers []*mediaWorker
 	clients []*client
 	pool    netem.BufferPool
-	// The arenas hold the datagrams in the inboxes of workers and of clients.
-	uplinkArena, downlinkArena arena
+	// workerDueTimes and clientDueTimes hold the end of the first window in which each must run.
+	workerDueTimes, clientDueTimes []eventloop.Time
 	// outbox holds the window's messages to the control plane.
 	outbox []controlMessage
 }
@@ -59,23 +59,19 @@ type datagram struct {
 	// source is the index of the sending client or node, and generation that of the client's address.
 	source     int32
 	generation uint16
-	data       []byte
-}
-
-// arena is storage that is recycled as a whole.
-type arena []byte
-
-func (a *arena) clonePacket(packet []byte) []byte {
-	start := len(*a)
-	*a = append(*a, packet...)
-	return (*a)[start:len(*a):len(*a)]
+	// data is from the partition's pool.
+	data []byte
+	// egress is the state of the sending node's queue.
+	egress egressQueue
 }
 
 func (s *simulation) createPartitions() error {
 	nodeCount := s.plan.Scenario.Cluster.SFUNodes
 	count := max(minPartitions, min(len(s.plan.Rooms), maxPartitions, maxTotalWorkers/nodeCount))
 	for range count {
-		s.partitions = append(s.partitions, &partition{workers: make([]*mediaWorker, nodeCount)})
+		s.partitions = append(s.partitions, &partition{
+			workers: make([]*mediaWorker, nodeCount), workerDueTimes: slices.Repeat([]eventloop.Time{eventloop.Never}, nodeCount),
+		})
 	}
 	for _, member := range s.plan.Participants {
 		partition := s.partitions[int(mediaplane.HashRoom(member.Room.Name))%count]
@@ -84,6 +80,7 @@ func (s *simulation) createPartitions() error {
 			return err
 		}
 		s.clients, partition.clients = append(s.clients, client), append(partition.clients, client)
+		partition.clientDueTimes = append(partition.clientDueTimes, 0)
 	}
 	// The largest partitions start first, so that the threads finish together.
 	s.runOrder = slices.Clone(s.partitions)
@@ -101,20 +98,25 @@ func (p *partition) estimateCost() (cost int) {
 }
 
 func (p *partition) runWindow(end eventloop.Time) {
-	for _, worker := range p.workers {
-		if worker != nil {
-			worker.runWindow(end)
+	for index, dueTime := range p.workerDueTimes {
+		if dueTime <= end {
+			p.workers[index].runUntil(end)
 		}
 	}
-	p.uplinkArena = p.uplinkArena[:0]
-	for _, client := range p.clients {
-		client.runWindow(end)
+	for index, dueTime := range p.clientDueTimes {
+		if dueTime <= end {
+			p.clients[index].runUntil(end)
+		}
 	}
-	p.downlinkArena = p.downlinkArena[:0]
 }
 
-func sortDatagrams(datagrams []datagram) {
-	slices.SortStableFunc(datagrams, func(a, b datagram) int { return cmp.Compare(a.time, b.time) })
+// insertDatagram keeps inbox in time order, and in insertion order among equal times.
+func insertDatagram(inbox []datagram, added datagram) []datagram {
+	index := len(inbox)
+	for index > 0 && inbox[index-1].time > added.time {
+		index--
+	}
+	return slices.Insert(inbox, index, added)
 }
 
 func (d *datagram) getClientEndpoint() ice.Endpoint {

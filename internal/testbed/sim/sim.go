@@ -8,6 +8,7 @@
 // earlier phase waits for the next window, which is never longer than a client's
 // one-way delay. Worker i of every node and the clients of its rooms form
 // partition i, so media never crosses partitions, and they run in parallel.
+// A window skips the workers and clients that are not due.
 package sim
 
 import (
@@ -131,7 +132,7 @@ func (s *simulation) execute(ctx context.Context) (*checker.Run, error) {
 	}
 	pool.runTasks(len(s.partitions), func(index int) {
 		for _, client := range s.partitions[index].clients {
-			client.loop.SetNow(s.scheduler.Now())
+			client.runUntil(s.scheduler.Now())
 			run.Records[client.member.Index] = client.participant.Finish()
 		}
 	})

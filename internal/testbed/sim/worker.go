@@ -29,8 +29,10 @@ type mediaWorker struct {
 	partition *partition
 	loop      *eventloop.Loop
 	core      *worker.Worker
-	// inbox holds the datagrams of the coming window; socketBuffer those of a pause.
+	// inbox holds the datagrams on their way; socketBuffer those that arrived during a pause.
 	inbox, socketBuffer []datagram
+	// dueTime points into the partition's workerDueTimes.
+	dueTime *eventloop.Time
 	// egressBytes counts what the worker sent in this window.
 	egressBytes int
 }
@@ -39,7 +41,8 @@ type mediaWorker struct {
 func (i *instance) startWorkers() (fingerprint string) {
 	certificateSeed := i.sim.random.Uint64()
 	for index, partition := range i.sim.partitions {
-		w := &mediaWorker{instance: i, partition: partition, loop: eventloop.New(i.loop.Now())}
+		w := &mediaWorker{instance: i, partition: partition, loop: eventloop.New(i.loop.Now()), dueTime: &partition.workerDueTimes[i.process.index]}
+		*w.dueTime = i.loop.Now()
 		suite := simcrypto.NewSuite(w.loop, rand.New(rand.NewPCG(certificateSeed, 0)))
 		w.core = worker.New(worker.Config{
 			Index: index, Loop: w.loop, Random: i.sim.forkRandom(), Suite: suite, Send: w.sendDatagram, Emit: w.emitEvent,
@@ -59,6 +62,7 @@ func (s workerSet) Send(workerIndex int, command mediaplane.Command) {
 	s.instance.traceWorkerMessage(command)
 	w := s.instance.workers[workerIndex]
 	w.loop.NewTimer(func() { w.core.HandleCommand(command) }).SetAt(s.instance.loop.Now())
+	*w.dueTime = min(*w.dueTime, s.instance.loop.Now())
 }
 
 func (w *mediaWorker) emitEvent(event mediaplane.Event) {
@@ -76,39 +80,50 @@ func (w *mediaWorker) sendDatagram(destination ice.Endpoint, packet []byte) {
 	process, client := w.instance.process, w.instance.sim.clients[decodeIndex(destination.Address)]
 	w.egressBytes += netem.GetIPPacketSize(destination.Address, len(packet))
 	if canReach(process, nil) {
-		client.inbox = append(client.inbox, datagram{
-			w.loop.Now(), int32(process.index), destination.Address.Port() - firstPort, w.partition.downlinkArena.clonePacket(packet),
+		client.inbox = insertDatagram(client.inbox, datagram{
+			time: w.loop.Now(), source: int32(process.index), generation: destination.Address.Port() - firstPort,
+			data: w.partition.pool.ClonePacket(packet), egress: process.egress,
 		})
+		client.scheduleRun(w.loop.Now())
 	}
 }
 
-func (w *mediaWorker) runWindow(end eventloop.Time) {
-	inbox := w.inbox
-	w.inbox = w.inbox[:0]
-	if !w.instance.isAlive() {
-		return
-	}
-	if !canReach(nil, w.instance.process) {
-		inbox = nil
-	}
-	sortDatagrams(inbox)
-	if w.instance.isPaused() {
-		for _, datagram := range inbox[:min(len(inbox), socketBufferPackets-len(w.socketBuffer))] {
-			datagram.data = slices.Clone(datagram.data)
-			w.socketBuffer = append(w.socketBuffer, datagram)
+func (w *mediaWorker) runUntil(end eventloop.Time) {
+	isRunning := w.instance.isAlive() && !w.instance.isPaused()
+	if isRunning {
+		for index := range w.socketBuffer {
+			w.handleDatagram(&w.socketBuffer[index])
 		}
+		w.socketBuffer = nil
+	}
+	isReachable, count := w.instance.isAlive() && canReach(nil, w.instance.process), 0
+	for ; count < len(w.inbox) && w.inbox[count].time <= end; count++ {
+		switch arrived := &w.inbox[count]; {
+		case isReachable && isRunning:
+			w.loop.RunUntil(arrived.time)
+			w.handleDatagram(arrived)
+		case isReachable && len(w.socketBuffer) < socketBufferPackets:
+			w.socketBuffer = append(w.socketBuffer, *arrived)
+		default:
+			w.partition.pool.ReleaseBuffer(arrived.data)
+		}
+	}
+	w.inbox = slices.Delete(w.inbox, 0, count)
+	if !isRunning {
+		// The worker stays due, so that its clock follows the pause.
 		w.loop.SetNow(end)
 		return
 	}
-	for index := range w.socketBuffer {
-		w.core.HandlePacket(w.socketBuffer[index].getClientEndpoint(), w.socketBuffer[index].data)
-	}
-	w.socketBuffer = nil
-	for index := range inbox {
-		w.loop.RunUntil(inbox[index].time)
-		w.core.HandlePacket(inbox[index].getClientEndpoint(), inbox[index].data)
-	}
 	w.loop.RunUntil(end)
+	*w.dueTime = w.loop.GetDeadline()
+	if len(w.inbox) > 0 {
+		*w.dueTime = min(*w.dueTime, w.inbox[0].time)
+	}
+}
+
+func (w *mediaWorker) handleDatagram(arrived *datagram) {
+	w.core.HandlePacket(arrived.getClientEndpoint(), arrived.data)
+	w.partition.pool.ReleaseBuffer(arrived.data)
 }
 
 // traceWorkerMessage logs a command or event of the traced room.
