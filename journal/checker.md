@@ -41,12 +41,14 @@ of "on time" describes a playout buffer, behind which the viewer sees no freeze,
 reported as `mean_by_arrival`. Pause messages are on the receiver's clock; capture times are shifted by the tile's least delay to
 line up with them. Shifting by the full 400 ms would hide the wait before a pause message and add as much after it.
 
-**A sender's first two seconds.** A tile appears with the roster entry, a few round trips before its sender can send. Counting that
-gives about 0.25% stall on the perfect links of node-cost.yaml (28% of tiles, 0.35 s in 40 s), whose criterion is 0.1%. So a
-participant is measured from 2 s after its request as a sender too. The other reading is reported as `mean_with_sender_start`.
+**A sender's first two seconds.** A tile appears with the roster entry, a few round trips before its sender can send. At first a
+sender got the same 2 s as a receiver, because an estimate said that counting them would give 0.25% stall on the perfect links of
+node-cost.yaml, whose criterion is 0.1%. Measured in `sim` on 15 of its rooms, it was 0.08%. So the stricter reading is attainable,
+and it is now the metric. The other is reported as `mean_without_sender_start`. Promise 3 keeps the 2 s: a newcomer has no standby
+yet, and its rejoin is not a failure of the receivers that moved in time.
 
 **Wrong at first: speech before admission.** Speech counted from the join request. In faults.yaml a joiner who waited for the store
-gave healthy roommates 11 to 13% audio loss, and the fault search reported it as a broken promise 3. Speech now counts from the
+was charged to its healthy roommates as audio loss, and the fault search reported it as a broken promise 3. Speech now counts from the
 acknowledgement, and for promise 3 from the first media session. The joiner's own loss still counts, under the cause `late join`.
 
 **Wrong at first: cancelled rejoins.** They were ignored, so a pause of the whole cluster for 2.7 s broke promise 3, although each
@@ -54,6 +56,11 @@ watchdog had fired within a second. Letting them end the check would excuse vide
 
 **Too lenient at first: late moves.** A node that is cut off from its peers keeps forwarding, so the first frame after the fault came
 within about 100 ms, and the real interruption went unjudged. The promise is now checked again from the old node's last packet.
+
+**Not excused: a rejoining sender.** With its node and its gateway both dead, a sender may need over a second to rejoin, while its
+listeners are already on the new owner. The fault search asked for that time to be excused. The promise stops the clock only for
+links, and the listeners do hear nothing, so it stays a violation. The checker counts this class separately, so that a search can
+tell it from new defects.
 
 ## Does it catch real defects?
 

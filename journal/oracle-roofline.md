@@ -20,7 +20,7 @@ It is one policy with perfect knowledge, so its scores are attainable with that 
 
 ## Results
 
-peak.yaml, seed 2, 846 participants, one run each. The share is the part of a weak downlink's known rate that media may use.
+peak.yaml, seed 2, 846 participants, one run each, leaving out each sender's first 2 s. The share is the part of a weak downlink's known rate that media may use.
 
 | Variant | Worst-1% stall | Weak stall | Weak quality | Worst-1% audio loss |
 |---|---|---|---|---|
@@ -47,7 +47,7 @@ Good links had a quality of 95 to 99.6% and a stall of at most 0.03% in every va
 - With no random loss at all, rate collapses alone cost 0.75% on weak links at the goal's quality. The goal of 0.5% is below every
   variant. About 3% is a realistic aim for the worst 1%.
 - The worst participants are of two kinds. In rooms of two or three with both ends weak and far away, a repair on each hop misses
-  400 ms; FEC removes them from the list. In large rooms at 300 to 500 kbps the owed tiles alone fill the link, and redundancy that
+  400 ms; with FEC they no longer led the list. In large rooms at 300 to 500 kbps the owed tiles alone fill the link, and redundancy that
   is not budgeted makes them worse.
 - Wrong guess: that an absolute cap on weak links would beat a share, since the damage of a collapse grows with the rate before it.
   At equal quality the two were about the same.

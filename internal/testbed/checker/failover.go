@@ -3,8 +3,8 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -35,44 +35,68 @@ type Failover struct {
 	MovedAt time.Duration
 }
 
-// recovery is how one medium resumed after a fault.
-type recovery struct {
-	// resumeAt is scenario.Forever if it did not.
-	resumeAt time.Duration
-	gap      time.Duration
-	// clock holds the times before resumeAt that count against the promise.
-	clock Spans
-	// detail says what was missing last.
-	detail string
+// senderExcuse returns the times at which a sender stops the clock.
+type senderExcuse func(sender *Subject) Spans
+
+func excuseLink(sender *Subject) Spans { return sender.excused }
+
+// excuseRejoins only classifies violations. It adds the time from the last packet
+// before each rejoin of the sender until its next path.
+func excuseRejoins(sender *Subject) Spans {
+	excused := slices.Clone(sender.excused)
+	for _, rejoin := range sender.Record.Rejoins {
+		if rejoin.IsCancelled {
+			continue
+		}
+		span := Span{sender.Record.LastPacketAt, scenario.Forever}
+		if paths := sender.Record.Paths[sender.findPathIndex(rejoin.At)+1:]; len(paths) > 0 {
+			span = Span{paths[0].PreviousAt, paths[0].At}
+		}
+		excused.Add(span)
+	}
+	return excused
 }
 
 func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
 	for index := range faults {
 		fault := &faults[index]
-		position := subject.findPathIndex(fault.At)
-		if position < 0 || !fault.HasHit(subject, subject.Record.Paths[position].Address) || fault.At >= subject.Record.EndAt {
+		path, hasPath := subject.FindPath(fault.At)
+		if !hasPath || !fault.HasHit(subject, path.Address) || fault.At >= subject.Record.EndAt {
 			continue
 		}
-		audio, video := findAudioRecovery(subject, fault.At), findVideoRecovery(subject, fault.At)
-		outcome := Failover{Subject: subject, Fault: fault, AudioGap: audio.gap, VideoGap: video.gap, MovedAt: scenario.Forever}
-		hasRejoined, err := judgeInterruption(subject, fault.At, audio, video)
-		outcome.HasRejoined = hasRejoined
-		interruptedAt := fault.At
-		if paths := subject.Record.Paths[position+1:]; len(paths) > 0 && paths[0].At < fault.RecoverAt+Aftermath {
-			outcome.MovedAt = paths[0].At
-			// A node that is throttled or cut off from its peers may forward for a while, and fail its receivers later.
-			if lastAt := paths[0].PreviousAt; err == nil && lastAt > min(audio.resumeAt, video.resumeAt) {
-				interruptedAt = lastAt
-				hasRejoined, err = judgeInterruption(subject, lastAt, findAudioRecovery(subject, lastAt), findVideoRecovery(subject, lastAt))
-				outcome.HasRejoined = outcome.HasRejoined || hasRejoined
-			}
-		}
+		outcome, err := judgeFailover(subject, fault, excuseLink)
 		verdict.Failovers = append(verdict.Failovers, outcome)
-		if err != nil {
-			verdict.add(PromiseFailover, DescribeParticipant(subject.Participant), interruptedAt, "after %s of node %s at %s, %v",
-				fault.Action, subject.Record.Paths[position].Address, formatTime(fault.At), err)
+		if err == nil {
+			continue
 		}
+		if _, remaining := judgeFailover(subject, fault, excuseRejoins); remaining == nil {
+			verdict.RejoiningSenderViolations++
+			err = fmt.Errorf("%w; the missing media was that of a sender who was rejoining", err)
+		}
+		verdict.add(PromiseFailover, DescribeParticipant(subject.Participant), fault.At, "after %s of node %s, %v", fault.Action, path.Address, err)
 	}
+}
+
+func judgeFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome Failover, err error) {
+	audio, video := findAudioRecovery(subject, fault.At, excuse), findVideoRecovery(subject, fault.At, excuse)
+	outcome = Failover{Subject: subject, Fault: fault, AudioGap: audio.gap, VideoGap: video.gap, MovedAt: scenario.Forever}
+	outcome.HasRejoined, err = judgeInterruption(subject, fault.At, audio, video)
+	laterPaths := subject.Record.Paths[subject.findPathIndex(fault.At)+1:]
+	if len(laterPaths) == 0 || laterPaths[0].At >= fault.RecoverAt+Aftermath {
+		return outcome, err
+	}
+	outcome.MovedAt = laterPaths[0].At
+	// A node that is throttled or cut off from its peers may forward for a while, and fail its receivers later.
+	lastAt := laterPaths[0].PreviousAt
+	if err != nil || lastAt <= min(audio.resumeAt, video.resumeAt) {
+		return outcome, err
+	}
+	hasRejoined, err := judgeInterruption(subject, lastAt, findAudioRecovery(subject, lastAt, excuse), findVideoRecovery(subject, lastAt, excuse))
+	outcome.HasRejoined = outcome.HasRejoined || hasRejoined
+	if err != nil {
+		return outcome, fmt.Errorf("whose last packet came at %s, %w", formatTime(lastAt), err)
+	}
+	return outcome, nil
 }
 
 // judgeRecovery applies the limits to the part of the clocks that lies in window, which ends with a rejoin.
@@ -129,106 +153,4 @@ func (s *Subject) findRejoin(at time.Duration) (first Rejoin, actedAt time.Durat
 		}
 	}
 	return first, scenario.Forever
-}
-
-// GetAudioGap returns the time from the given instant to the receiver's first
-// spoken frame that was captured after it, less any time in which nobody else
-// spoke. It is NoGap unless somebody else speaks at that instant.
-func (s *Subject) GetAudioGap(at time.Duration) time.Duration {
-	first := s.Record.AudioArrivals.FindFirstAfter(at)
-	speech := s.getOthersSpeech(Span{at, min(first.CaptureAt, s.Record.EndAt)})
-	switch gap := speech.GetDuration(); {
-	case !speech.Contains(at), first.At == scenario.Forever && gap <= maxAudioGap:
-		return NoGap
-	case first.At == scenario.Forever:
-		return gap
-	default:
-		return gap + first.At - first.CaptureAt
-	}
-}
-
-func findAudioRecovery(subject *Subject, faultAt time.Duration) recovery {
-	result := recovery{resumeAt: subject.Record.AudioArrivals.FindFirstAfter(faultAt).At, gap: subject.GetAudioGap(faultAt)}
-	window := Span{faultAt, min(result.resumeAt, subject.Record.EndAt)}
-	var speakers []int
-	for _, sender := range subject.Roommates {
-		speech := sender.Record.Spoken.Clip(sender.connected.Intersect(window)).Subtract(sender.excused)
-		if sender != subject && len(speech) > 0 {
-			result.clock, speakers = result.clock.Unite(speech), append(speakers, sender.Index)
-		}
-	}
-	result.clock = result.clock.Subtract(subject.excused)
-	result.detail = fmt.Sprintf("participants %v were speaking", speakers)
-	return result
-}
-
-// findVideoRecovery finds the first time at which every unpaused tile, and at
-// least the owed number, has decoded a frame captured after the fault. Only
-// tiles that were shown at the fault take part.
-func findVideoRecovery(subject *Subject, faultAt time.Duration) recovery {
-	var tiles []recoveringTile
-	edges := []Spans{subject.excused}
-	for _, tile := range subject.Tiles {
-		if tile.IsShown(faultAt) && tile.Sender.connected.Contains(faultAt) {
-			resumeAt := tile.Arrivals.FindFirstAfter(faultAt).At
-			tiles = append(tiles, recoveringTile{tile, resumeAt})
-			edges = append(edges, tile.Sender.excused, Spans{{faultAt, resumeAt}})
-		}
-	}
-	result := recovery{resumeAt: scenario.Forever, gap: NoGap}
-	if len(tiles) == 0 {
-		return result
-	}
-	for _, segment := range subject.Partition(Span{faultAt, subject.Record.EndAt}, edges...) {
-		owedCount := subject.GetOwedTiles(segment.Start)
-		if hasResumed(tiles, segment.Start, owedCount, false) {
-			result.resumeAt, result.gap = segment.Start, segment.Start-faultAt
-			return result
-		}
-		if !subject.excused.Contains(segment.Start) && !hasResumed(tiles, segment.Start, owedCount, true) {
-			result.clock.Add(segment)
-			if result.clock.GetDuration() > maxVideoGap && result.detail == "" {
-				result.detail = describeMissingTiles(tiles, segment.Start, owedCount)
-			}
-		}
-	}
-	if gap := subject.Record.EndAt - faultAt; gap > maxVideoGap {
-		result.gap = gap
-	}
-	return result
-}
-
-type recoveringTile struct {
-	*TileView
-	resumeAt time.Duration
-}
-
-// hasResumed applies the definition of resumed video. With excusesSenders, a
-// tile whose sender's link stops the clock counts as resumed.
-func hasResumed(tiles []recoveringTile, at time.Duration, owedCount int, excusesSenders bool) bool {
-	shownCount, resumedCount := 0, 0
-	for _, tile := range tiles {
-		if !tile.IsShown(at) {
-			continue
-		}
-		shownCount++
-		if tile.resumeAt <= at || excusesSenders && tile.Sender.excused.Contains(at) {
-			resumedCount++
-		} else if !tile.Paused.Contains(at) {
-			return false
-		}
-	}
-	return resumedCount >= min(owedCount, shownCount)
-}
-
-func describeMissingTiles(tiles []recoveringTile, at time.Duration, owedCount int) string {
-	var missing []string
-	for _, tile := range tiles {
-		if tile.IsShown(at) && tile.resumeAt > at {
-			missing = append(missing, fmt.Sprintf("%s of %d (paused %t, resumed at %s)",
-				tile.Source, tile.Sender.Index, tile.Paused.Contains(at), formatTime(tile.resumeAt)))
-		}
-	}
-	return fmt.Sprintf("at %s, %d of %d tiles were owed, and missing were: %s",
-		formatTime(at), min(owedCount, len(tiles)), len(tiles), strings.Join(missing, ", "))
 }

@@ -64,6 +64,9 @@ type Verdict struct {
 	Subjects []*Subject
 	// Failovers has one entry for each fault and each receiver that it affected.
 	Failovers []Failover
+	// RejoiningSenderViolations is the part of the failover violations in which the
+	// receiver lacked only the media of senders who were rejoining.
+	RejoiningSenderViolations int
 	// UnreadRooms counts the rooms whose final read failed because the scenario left the store down.
 	UnreadRooms int
 	// LostToLink counts the members who timed out because their own link was down.

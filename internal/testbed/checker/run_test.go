@@ -196,7 +196,7 @@ func TestFailover(t *testing.T) {
 			delayAudio(r, 1500*millisecond)
 			r.Faults[0].At = faultAt - 4*second
 			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt})
-		}, "at 16.000s, audio resumed at 21.500s"},
+		}, "whose last packet came at 20.000s, audio resumed at 21.500s"},
 		"another node failed": {func(r *Run) { delayAudio(r, 2*second); r.Faults[0].MediaAddresses[0] = standbyAddress }, ""},
 		"nobody else speaks": {func(r *Run) {
 			delayAudio(r, 5*second)
@@ -227,6 +227,11 @@ func TestFailover(t *testing.T) {
 			delayAudio(r, 2*second)
 			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second, IsCancelled: true, CancelledAt: faultAt - second}}
 		}, "a rejoin came at never"},
+		"a rejoining speaker is no excuse": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[1].Rejoins = []Rejoin{{At: faultAt + 800*millisecond}}
+			r.Records[1].Paths = append(r.Records[1].Paths, Path{At: faultAt + 1900*millisecond, PreviousAt: faultAt})
+		}, "a sender who was rejoining"},
 		"senders that never connected": {func(r *Run) {
 			delayAudio(r, time.Hour)
 			delayTile(r, time.Hour)

@@ -43,9 +43,10 @@ func GetStallThreshold(source protocol.Source) time.Duration {
 type Subject struct {
 	*scenario.Participant
 	Record *Record
-	// Measured is when the participant is measured, as receiver and as sender.
-	// It is empty if it was never admitted.
+	// Measured is when the participant is measured as a receiver. It is empty if it was never admitted.
 	Measured Span
+	// Sending is when its tiles and speech count at the other members.
+	Sending Span
 	// SlowDown and SlowUp hold the times at which a link direction is under MinMeasuredRate.
 	SlowDown, SlowUp Spans
 	// Roommates lists the room's recorded participants, this one included.
@@ -59,7 +60,7 @@ type Subject struct {
 }
 
 func newSubject(member *scenario.Participant, record *Record) *Subject {
-	subject := &Subject{Participant: member, Record: record, SlowDown: findSlowSpans(member.Down.Rate), SlowUp: findSlowSpans(member.Up.Rate)}
+	subject := &Subject{Participant: member, Record: record, Sending: Span{0, record.EndAt}, SlowDown: findSlowSpans(member.Down.Rate), SlowUp: findSlowSpans(member.Up.Rate)}
 	if subject.IsAdmitted() {
 		subject.Measured = Span{record.History.AdmissionRequestAt + JoinGracePeriod, record.EndAt}
 	}
@@ -108,7 +109,7 @@ func (s *Subject) Partition(window Span, extra ...Spans) []Span {
 		addInstants(step.At, step.At+owedTilesLookback)
 	}
 	for _, tile := range s.Tiles {
-		addInstants(tile.Sender.Measured.Start, tile.Sender.Measured.End)
+		addInstants(tile.Sender.Sending.End)
 		for _, step := range tile.Sender.Up.Rate {
 			addInstants(step.At)
 		}
@@ -161,9 +162,9 @@ func newTileView(tile *Tile, sender *Subject) *TileView {
 	return view
 }
 
-// IsShown reports whether the tile is in the layout and its sender is measured.
+// IsShown reports whether the tile is in the layout and its sender has not left.
 func (v *TileView) IsShown(at time.Duration) bool {
-	return v.Sender.Measured.Contains(at) && v.Subscribed.Contains(at)
+	return v.Sender.Sending.Contains(at) && v.Subscribed.Contains(at)
 }
 
 func findSlowSpans(schedule scenario.RateSchedule) Spans {

@@ -149,7 +149,7 @@ func findLongestAudioGaps(failovers []checker.Failover) map[string]float64 {
 		}
 		window.End = min(window.End, subject.Record.EndAt-checker.MediaDeadline)
 		for _, sender := range subject.Roommates {
-			speech := sender.Record.Spoken.Clip(window.Intersect(sender.Measured).Intersect(subject.Measured))
+			speech := sender.Record.Spoken.Clip(window.Intersect(sender.Sending).Intersect(subject.Measured))
 			if sender == subject || sender.Profile != subject.Profile || len(speech) == 0 {
 				continue
 			}

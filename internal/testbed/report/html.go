@@ -146,7 +146,7 @@ func (r *Report) buildChart(title string, m *measurement) chart {
 
 // buildTileBlocks draws the layers, then the pauses over them, then the stalls.
 func (r *Report) buildTileBlocks(m *measurement, tile *checker.TileView) (blocks []chartBlock) {
-	shown := tile.Subscribed.Clip(m.window.Intersect(tile.Sender.Measured))
+	shown := tile.Subscribed.Clip(m.window.Intersect(tile.Sender.Sending))
 	addBlocks := func(span checker.Span, class, title string) {
 		for _, part := range shown.Clip(span) {
 			blocks = append(blocks, r.buildBlock(part, class, title))

@@ -65,10 +65,10 @@ func measureSubject(subject *checker.Subject) *measurement {
 	return result
 }
 
-// getPairTime returns when both ends are measured, divided by whether either link is slow.
+// getPairTime returns when the receiver is measured and sender has not left, divided by whether either link is slow.
 func (m *measurement) getPairTime(sender *checker.Subject) (normal, slow checker.Spans) {
 	var both checker.Spans
-	both.Add(m.window.Intersect(sender.Measured))
+	both.Add(m.window.Intersect(sender.Sending))
 	normal = both.Subtract(m.SlowDown).Subtract(sender.SlowUp)
 	return normal, both.Subtract(normal)
 }

@@ -55,6 +55,8 @@ type Checks struct {
 	UnobservedPackets int `json:"unobserved_packets"`
 	// UnreadRooms had no final read, because the scenario left the store down.
 	UnreadRooms int `json:"unread_rooms"`
+	// RejoiningSenderViolations is the part of the failover violations that only a sender's slow rejoin caused.
+	RejoiningSenderViolations int `json:"rejoining_sender_violations"`
 	// LostToLink counts members who timed out while their own link was down.
 	LostToLink int `json:"lost_to_link"`
 }
@@ -92,7 +94,7 @@ func Build(run *checker.Run, driver Driver) *Report {
 	report := &Report{
 		Scenario: plan.Scenario.Name, Seed: plan.Scenario.Seed, Driver: driver.Name, DurationSeconds: plan.Duration.Seconds(),
 		Participants: len(verdict.Subjects), Violations: map[string]int{}, ViolationMessages: []string{},
-		Checks: Checks{UnreadRooms: verdict.UnreadRooms, LostToLink: verdict.LostToLink},
+		Checks: Checks{UnreadRooms: verdict.UnreadRooms, LostToLink: verdict.LostToLink, RejoiningSenderViolations: verdict.RejoiningSenderViolations},
 		Cost:   driver.Cost, Generator: driver.Generator, run: run, measurements: measureAll(verdict.Subjects),
 	}
 	for promise := range checker.PromiseCount {

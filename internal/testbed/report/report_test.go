@@ -152,9 +152,9 @@ func TestSenderStartAndArrivalGapsAreReportedBeside(t *testing.T) {
 	tile := stopTile(run, 1, 0, 11)
 	tile.Heights[0].At, tile.PlayingByArrival = 10*time.Second, checker.Spans{buildSpan(11, 20), buildSpan(23, 200)}
 	stall := Build(run, Driver{}).VideoStall
-	expectFigure(t, "mean", 0, stall.Mean)
-	expectFigure(t, "with sender start", 1.0/292, stall.MeanWithSenderStart)
-	expectFigure(t, "by arrival", 3.0/290, stall.MeanByArrival)
+	expectFigure(t, "mean", 1.0/292, stall.Mean)
+	expectFigure(t, "without sender start", 0, stall.MeanWithoutSenderStart)
+	expectFigure(t, "by arrival", 4.0/292, stall.MeanByArrival)
 }
 
 func TestAudioLossReportsSlowLinksApart(t *testing.T) {

@@ -24,8 +24,8 @@ type VideoStall struct {
 	Impairment
 	// MeanByArrival is Mean with gaps measured between decode times.
 	MeanByArrival *float64 `json:"mean_by_arrival"`
-	// MeanWithSenderStart is Mean including the first 2 s of each sender, paused or not.
-	MeanWithSenderStart *float64 `json:"mean_with_sender_start"`
+	// MeanWithoutSenderStart is Mean less the stalls within 2 s of the sender's join request.
+	MeanWithoutSenderStart *float64 `json:"mean_without_sender_start"`
 	// PausedShare is the part of the layouts' tile time that was left out as paused.
 	PausedShare *float64 `json:"paused_share"`
 }
@@ -57,14 +57,14 @@ func (r *Report) addSmoothness() {
 	r.VideoStall.Impairment = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) { return m.video.stall, m.video.slowStall })
 	r.AudioLoss = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) { return m.audioLoss, m.slowAudioLoss })
 
-	var arrivalStalls, startStalls samples
+	var arrivalStalls, settledStalls samples
 	var offsets checker.DelayHistogram
 	var paused, switches, keyframes, paired ratio
 	byProfile := map[string][]*measurement{}
 	for _, m := range r.measurements {
 		byProfile[m.Profile] = append(byProfile[m.Profile], m)
 		arrivalStalls.addRatio(m.video.arrivalStall)
-		startStalls.addRatio(m.video.startStall)
+		settledStalls.addRatio(m.video.settledStall)
 		offsets.Merge(&m.Record.LipSync.Offsets)
 		paired.add(ratio{float64(m.Record.LipSync.PairedCount), float64(m.Record.LipSync.FrameCount)})
 		paused.add(ratio{m.video.pausedSeconds, m.video.pausedSeconds + m.video.stall.whole})
@@ -75,7 +75,7 @@ func (r *Report) addSmoothness() {
 	}
 	r.VideoStall.MeanByArrival, r.VideoStall.PausedShare = arrivalStalls.getMean(), paused.getValue()
 	r.LayerSwitchesPerTileMinute, r.KeyframesPerSenderMinute = switches.getValue(), keyframes.getValue()
-	r.VideoStall.MeanWithSenderStart = startStalls.getMean()
+	r.VideoStall.MeanWithoutSenderStart = settledStalls.getMean()
 	r.LipSync = LipSync{OffsetP50Millis: getQuantileMillis(&offsets, 0.5), OffsetP99Millis: getQuantileMillis(&offsets, 0.99), PairedShare: paired.getValue()}
 	r.Links = map[string]*Link{}
 	for _, profile := range r.run.Plan.Scenario.Links {

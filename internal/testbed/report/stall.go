@@ -15,8 +15,8 @@ type videoMeasurement struct {
 	slowStall ratio
 	// arrivalStall is stall with gaps measured between decode times, as if there were no playout buffer.
 	arrivalStall ratio
-	// startStall is stall with the time before each sender is measured.
-	startStall ratio
+	// settledStall is stall if a tile counts as playing until its sender is measured too.
+	settledStall ratio
 	// switches is layer changes over tile minutes.
 	switches ratio
 	// pausedSeconds is the tile time that was left out as paused.
@@ -38,13 +38,13 @@ type stall struct {
 }
 
 func measureVideo(subject *checker.Subject, window checker.Span) (result videoMeasurement) {
-	gaps, arrivalGaps := make([]checker.Spans, len(subject.Tiles)), make([]checker.Spans, len(subject.Tiles))
+	tileCount := len(subject.Tiles)
+	gaps, arrivalGaps, settledGaps := make([]checker.Spans, tileCount), make([]checker.Spans, tileCount), make([]checker.Spans, tileCount)
 	for index, tile := range subject.Tiles {
 		gaps[index] = findGaps(subject, tile, tile.Playing.Shift(getPlayoutOffset(tile)))
 		arrivalGaps[index] = findGaps(subject, tile, tile.PlayingByArrival)
-		senderStart := window.Intersect(checker.Span{End: min(tile.Sender.Measured.Start, tile.Sender.Measured.End)})
-		result.startStall.add(ratio{getSeconds(gaps[index].Clip(senderStart)), getSeconds(tile.Subscribed.Clip(senderStart))})
-		shown := tile.Subscribed.Clip(window.Intersect(tile.Sender.Measured))
+		settledGaps[index] = gaps[index].Clip(tile.Sender.Measured)
+		shown := tile.Subscribed.Clip(window.Intersect(tile.Sender.Sending))
 		result.switches.whole += shown.GetDuration().Minutes()
 		for _, step := range tile.Layers[min(1, len(tile.Layers)):] {
 			if shown.Contains(step.At) {
@@ -53,10 +53,10 @@ func measureVideo(subject *checker.Subject, window checker.Span) (result videoMe
 		}
 	}
 	result.countStalls(subject, window, gaps)
-	result.startStall.add(result.stall)
-	var byArrival videoMeasurement
+	var byArrival, settled videoMeasurement
 	byArrival.countStalls(subject, window, arrivalGaps)
-	result.arrivalStall = byArrival.stall
+	settled.countStalls(subject, window, settledGaps)
+	result.arrivalStall, result.settledStall = byArrival.stall, settled.stall
 	return result
 }
 
@@ -74,7 +74,7 @@ func getPlayoutOffset(tile *checker.TileView) time.Duration {
 // subscription bound a gap as a frame would.
 func findGaps(subject *checker.Subject, tile *checker.TileView, playing checker.Spans) checker.Spans {
 	// Frames captured after end could still be on time when the recording stops.
-	end := min(subject.Measured.End-checker.GetDeadline(tile.Source), tile.Sender.Measured.End)
+	end := min(subject.Measured.End-checker.GetDeadline(tile.Source), tile.Sender.Sending.End)
 	return slices.DeleteFunc(tile.Subscribed.Clip(checker.Span{End: end}).Subtract(playing), func(gap checker.Span) bool {
 		return gap.GetDuration() <= checker.GetStallThreshold(tile.Source)
 	})
