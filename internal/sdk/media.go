@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -78,18 +79,14 @@ func (m *media) SendRTCP(packet []byte) {
 	}
 }
 
-func (m *media) isSignalled(ssrc []byte) bool {
-	epoch, _, _ := profile.ParseSSRC(binary.BigEndian.Uint32(ssrc))
-	return epoch == m.session.epoch
-}
-
 func (m *media) handleRTP(packet []byte) {
-	if !m.isSignalled(packet[rtpSSRCOffset:]) {
+	epoch, kind, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[rtpSSRCOffset:]))
+	if epoch != m.session.epoch {
 		return
 	}
 	if plaintext, err := m.cipher.DecryptRTP(m.receiveBuffer[:0], packet); err == nil {
 		m.receiver.HandleRTP(plaintext)
-		m.session.client.watchdog.handlePacket()
+		m.session.client.watchdog.handlePacket(kind != profile.StreamRTX)
 	}
 }
 
@@ -100,9 +97,19 @@ func (m *media) handleRTCP(packet []byte) {
 		return
 	}
 	m.sender.HandleRTCP(plaintext)
-	if m.isSignalled(packet[rtcpSSRCOffset:]) {
+	if epoch, _, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[rtcpSSRCOffset:])); epoch == m.session.epoch {
 		m.receiver.HandleRTCP(plaintext)
-		m.session.client.watchdog.handlePacket()
+		m.session.client.watchdog.handlePacket(hasTransportFeedback(plaintext))
+	}
+}
+
+func hasTransportFeedback(compound []byte) bool {
+	for {
+		packet, rest, err := rtppacket.ParseRTCP(compound)
+		if err != nil || packet.Kind == rtppacket.KindTransportFeedback {
+			return err == nil
+		}
+		compound = rest
 	}
 }
 

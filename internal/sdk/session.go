@@ -141,7 +141,7 @@ func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owne
 	s.owner, s.standby = owner, standby
 	s.setEpoch(owner.epoch)
 	if isTakeover {
-		client.emit(TakenOver{Epoch: owner.epoch})
+		s.reportTakeover()
 	}
 	s.updateProtection()
 }
@@ -152,7 +152,7 @@ func (s *session) handleDatagram(source netip.AddrPort, payload []byte) {
 	switch kind := secure.ClassifyPacket(payload); {
 	case kind == secure.PacketSTUN:
 		if p := s.agent.handleSTUN(source, payload); p != nil && p == s.agent.selected && s.isConnected() {
-			s.client.watchdog.handlePacket()
+			s.client.watchdog.handlePacket(false)
 		}
 	case kind == secure.PacketUnknown || !s.agent.acceptData(source):
 	case kind == secure.PacketDTLS:

@@ -209,3 +209,10 @@ func TestWatchdogRejoinsWhenOwnerDiesDuringSilence(t *testing.T) {
 	c.loop.RunFor(silenceTimeout)
 	expectEqual(t, "rejoins", 1, len(getEvents[Rejoining](c.fixture)))
 }
+
+func TestWatchdogRejoinsFromOwnerThatReceivesNothing(t *testing.T) {
+	c := newCall(t)
+	c.handleDatagram = func(netip.AddrPort, []byte) {}
+	c.runWithHeartbeats(time.Second, false)
+	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
+}

@@ -38,8 +38,13 @@ func (s *session) promoteStandby(epoch profile.Epoch) {
 	}
 	s.owner, s.standby = s.standby, node{}
 	s.scheduleApply()
-	s.client.emit(TakenOver{Epoch: epoch})
+	s.reportTakeover()
 	s.updateProtection()
+}
+
+func (s *session) reportTakeover() {
+	s.client.watchdog.takeoverTime, s.client.watchdog.isOwnerDown = s.client.loop.Now(), false
+	s.client.emit(TakenOver{Epoch: s.owner.epoch})
 }
 
 func (s *session) revokeStandby(epoch profile.Epoch) {

@@ -16,6 +16,9 @@ const (
 	maxSilence = 6 * time.Second
 	// pingDelay is the silence after which the client asks the gateway about the owner, and the time between questions.
 	pingDelay = 400 * time.Millisecond
+	// ownerChangePeriod covers the time after a takeover in which a gateway
+	// vouches for no owner. A session that has had no media since is then merely idle.
+	ownerChangePeriod = 3 * time.Second
 	// recoveryDelay is how long media may lag signalling after an outage of the client's link.
 	recoveryDelay = 300 * time.Millisecond
 	// connectTimeout bounds ICE and DTLS for a new session.
@@ -40,10 +43,15 @@ type watchdog struct {
 	client         *Client
 	timer          *eventloop.Timer
 	lastPacketTime eventloop.Time
-	// The next three fields describe the current silence.
+	// lastMediaTime counts only media and transport feedback, which a node that
+	// receives nothing cannot send. Its reports and ICE checks go on.
+	lastMediaTime eventloop.Time
+	takeoverTime  eventloop.Time
+	// The next four fields describe the time since lastMediaTime.
 	hasPinged      bool
 	replyTime      eventloop.Time
 	ownerAliveTime eventloop.Time
+	isOwnerDown    bool
 	state          rejoinState
 	cause          RejoinCause
 }
@@ -60,17 +68,25 @@ func (w *watchdog) handleSessionEnd() {
 }
 
 func (w *watchdog) handleSessionConnected() {
-	w.handlePacket()
+	w.handlePacket(true)
 	if w.state == rejoinNone {
 		w.timer.SetAfter(pingDelay)
 	}
 }
 
 // handlePacket records a packet of the node whose offer is applied.
-func (w *watchdog) handlePacket() {
+func (w *watchdog) handlePacket(isMedia bool) {
 	w.lastPacketTime = w.client.loop.Now()
-	if w.hasPinged && w.state != rejoinRequested {
-		w.hasPinged, w.replyTime, w.ownerAliveTime = false, 0, 0
+	if isMedia {
+		w.lastMediaTime = w.lastPacketTime
+	}
+	if !w.hasPinged || w.state == rejoinRequested {
+		return
+	}
+	if isMedia {
+		w.hasPinged, w.replyTime, w.ownerAliveTime, w.isOwnerDown = false, 0, 0, false
+	}
+	if w.state == rejoinDeferred && w.lastPacketTime < w.getDeadline() {
 		w.timer.SetAfter(pingDelay)
 		w.cancelRejoin()
 	}
@@ -89,10 +105,11 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	}
 	now := w.client.loop.Now()
 	w.replyTime = now
-	if heartbeat := message.Heartbeat; heartbeat != nil && heartbeat.IsOwnerAlive {
-		w.ownerAliveTime = now
-	} else if heartbeat != nil {
-		w.ownerAliveTime = 0
+	if heartbeat := message.Heartbeat; heartbeat != nil {
+		w.ownerAliveTime, w.isOwnerDown = now, false
+		if !heartbeat.IsOwnerAlive {
+			w.ownerAliveTime, w.isOwnerDown = 0, w.lastMediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod
+		}
 	}
 	w.timer.SetNoLaterThan(max(w.getDeadline(), now.Add(recoveryDelay)))
 	if now < w.getDeadline() {
@@ -107,6 +124,9 @@ func (w *watchdog) handleJoined() {
 }
 
 func (w *watchdog) getDeadline() eventloop.Time {
+	if w.isOwnerDown {
+		return w.lastMediaTime.Add(silenceTimeout)
+	}
 	return min(max(w.lastPacketTime, w.ownerAliveTime).Add(silenceTimeout), w.lastPacketTime.Add(maxSilence))
 }
 
@@ -118,8 +138,8 @@ func (w *watchdog) handleTimer() {
 		w.sendRejoin()
 	case !w.client.session.isConnected():
 		w.requestRejoin(RejoinConnectFailure, "")
-	case now.Sub(w.lastPacketTime) < pingDelay:
-		w.timer.SetAt(w.lastPacketTime.Add(pingDelay))
+	case now.Sub(w.lastMediaTime) < pingDelay:
+		w.timer.SetAt(w.lastMediaTime.Add(pingDelay))
 	case !w.hasPinged:
 		w.hasPinged = true
 		w.client.signalling.send(pingMessage)
