@@ -101,11 +101,11 @@ func (h *Header) parseExtension(id int, value []byte) {
 	case id == profile.ExtensionDependencyDescriptor && size > 0:
 		h.DependencyDescriptor = value
 	case id == profile.ExtensionMID:
-		h.MID, isValid = parseDecimal(value)
+		isValid = parseDecimal(value, &h.MID)
 	case id == profile.ExtensionRID:
-		h.RID, isValid = parseDecimal(value)
+		isValid = parseDecimal(value, &h.RID)
 	case id == profile.ExtensionRepairedRID:
-		h.RepairedRID, isValid = parseDecimal(value)
+		isValid = parseDecimal(value, &h.RepairedRID)
 	default:
 		isValid = false
 	}
@@ -187,14 +187,19 @@ func GetHeaderSize(data []byte) (int, error) {
 	return layout.headerSize, err
 }
 
-func parseDecimal(text []byte) (value uint8, isValid bool) {
-	for _, character := range text {
-		if character < '0' || character > '9' {
-			return 0, false
+// parseDecimal stores the value of one or two digits, and leaves result unchanged for any other text.
+func parseDecimal(text []byte, result *uint8) (isValid bool) {
+	var value uint8
+	for index, character := range text {
+		if index == 2 || character < '0' || character > '9' {
+			return false
 		}
 		value = 10*value + character - '0'
 	}
-	return value, len(text) == 1 || len(text) == 2
+	if len(text) > 0 {
+		*result = value
+	}
+	return len(text) > 0
 }
 
 func appendDecimal(buffer []byte, value uint8) []byte {
