@@ -150,7 +150,7 @@ func TestDrainMovesTheRoomAndShowsInMetrics(t *testing.T) {
 	waitUntil(t, "the node to unregister", func() bool { return len(queryAdmin[[]gateway.NodeSummary](fixture, "nodes")) == 2 })
 	expectMetrics(t, owner, "steadycall_sfu_participants 0", "steadycall_ready 0", "steadycall_healthy 1")
 	expectMetrics(t, fixture.Processes[0], "steadycall_store_leader 1", "etcd_server_has_leader 1")
-	expectMetrics(t, fixture.Processes[1], "steadycall_gateway_nodes 2", "steadycall_store_reachable 1")
+	expectMetrics(t, fixture.Processes[1], "steadycall_ready 1", "steadycall_store_reachable 1")
 }
 
 func expectMetrics(t *testing.T, process *devcluster.Process, expectedLines ...string) {
