@@ -248,3 +248,6 @@ func (e *BacklogEstimator) setCapacity(capacity Bitrate) {
 func (e *BacklogEstimator) GetMinRTT() time.Duration {
 	return min(e.rtt, cmp.Or(e.minRTT, 40*time.Millisecond))
 }
+
+// GetJitter returns the queue delay that jitter alone explains.
+func (e *BacklogEstimator) GetJitter() time.Duration { return e.meter.GetJitter() }

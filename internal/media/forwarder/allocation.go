@@ -118,7 +118,7 @@ func (t *tile) getPlayoutDelay() time.Duration {
 	if link := &t.view.participant.downlink; link.isLossy() {
 		delay += 2*link.estimator.GetMinRTT() + playoutMargin
 	}
-	if sender := t.track.sender; sender != nil && sender.steering.lossRate > minRepairedLoss {
+	if sender := t.track.sender; sender != nil && sender.steering.isLossy() {
 		delay += sender.participant.downlink.estimator.GetMinRTT() + playoutMargin/2
 	}
 	return min(delay, maxPlayoutDelay).Round(50 * time.Millisecond)

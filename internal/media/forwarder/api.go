@@ -51,6 +51,9 @@ type Replica struct {
 	TransportSequence uint16
 	// LossRate is the downlink's background loss, as a fraction.
 	LossRate float64
+	// UplinkEstimate is 0 unless the node steers the sender's bitrate.
+	UplinkEstimate bwe.Bitrate
+	UplinkLossRate float64
 	// Encodings is the last steering sent to the client.
 	Encodings protocol.Encodings
 	// IsDominantSpeaker orders the keyframe requests after a takeover.

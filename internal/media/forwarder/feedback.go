@@ -16,18 +16,21 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 		for index := range u.bindings {
 			if stream := u.getStream(&u.bindings[index]); stream != nil && stream.stats.HasNewPackets() {
 				blocks = append(blocks, stream.stats.BuildReportBlock(now, stream.ssrc))
+				if b := &blocks[len(blocks)-1]; u.bindings[index].MediaIndex != profile.MicrophoneIndex {
+					b.TotalLost, b.FractionLost = int32(float64(b.TotalLost)*lossScale), uint8(float64(b.FractionLost)*lossScale)
+				}
 			}
 		}
 		// Even an empty report tells the client's watchdog that the node runs.
 		compound = rtppacket.AppendReceiverReport(compound, ssrc, blocks)
 	}
-	// A clean uplink gets half as many feedback packets.
-	if p.tickCount%2 == 0 || u.steering.isTroubled(now) {
+	// Only a sender that must follow a troubled uplink by itself needs feedback at every tick.
+	if p.tickCount%2 == 0 || !u.recorder.OmitsLosses && u.steering.isActive {
 		for u.recorder.HasFeedback() {
 			compound = u.recorder.AppendFeedback(compound, ssrc, u.feedbackSSRC)
 		}
 	}
-	return u.steering.appendLimit(u.appendNACKs(compound, now), now)
+	return u.steering.appendLimit(u.appendNACKs(compound, now))
 }
 
 // appendNACKs requests the missing packets that a receiver can still use.
@@ -40,19 +43,12 @@ func (u *uplink) appendNACKs(compound []byte, now eventloop.Time) []byte {
 			continue
 		}
 		engine.sequences = stream.missing.AppendDue(now, engine.sequences[:0])
-		if len(engine.sequences) > 0 && u.isWorthRepairing(now, bound) {
+		// Retransmissions of an upper layer would crowd the lowest one off a collapsed uplink.
+		if len(engine.sequences) > 0 && (bound.MediaIndex != profile.CameraIndex || u.steering.canCarryLayer(bound.Layer)) {
 			compound = rtppacket.AppendNACK(compound, u.participant.room.config.Epoch.GetRTCPSSRC(), stream.ssrc, engine.sequences)
 		}
 	}
 	return compound
-}
-
-// isWorthRepairing keeps the retransmissions of upper layers off an uplink that cannot carry them.
-func (u *uplink) isWorthRepairing(now eventloop.Time, bound *binding) bool {
-	if bound.Layer == 0 {
-		return true
-	}
-	return u.steering.canCarryLayer(now, u.tracks[bound.MediaIndex-profile.CameraIndex], bound.Layer)
 }
 
 // sendPLI asks for a keyframe on a layer of source, and reports false if no SSRC is known yet.

@@ -130,8 +130,11 @@ func (p *Participant) GetReplica() Replica {
 		Estimate:          p.downlink.estimator.GetEstimate(),
 		TransportSequence: uint16(p.downlink.history.GetNextSequence()),
 		LossRate:          p.downlink.estimator.GetLossRate(),
-		Encodings:         p.uplink.steering.encodings,
+		Encodings:         p.uplink.encodings.encodings,
 		IsDominantSpeaker: p.room.speakers.dominant == p.config.MemberID,
+	}
+	if steering := &p.uplink.steering; steering.isActive {
+		replica.UplinkEstimate, replica.UplinkLossRate = steering.estimator.GetEstimate(), steering.estimator.GetLossRate()
 	}
 	for index := range p.uplink.bindings {
 		replica.Uplinks = append(replica.Uplinks, p.uplink.bindings[index].UplinkStream)
@@ -144,8 +147,8 @@ func (p *Participant) GetStats() ParticipantStats {
 	stats := ParticipantStats{
 		DownlinkEstimate: p.downlink.estimate,
 		DownlinkLossRate: p.downlink.estimator.GetLossRate(),
-		UplinkBitrate:    p.uplink.steering.meter.GetDeliveryRate(time.Second),
-		UplinkLossRate:   p.uplink.steering.lossRate,
+		UplinkBitrate:    p.uplink.steering.estimator.GetEstimate(),
+		UplinkLossRate:   p.uplink.steering.estimator.GetLossRate(),
 		RTTMillis:        p.getRTT().Milliseconds(),
 	}
 	for _, tile := range p.view.tiles {

@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -10,147 +9,168 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/tune"
-	"github.com/curvato/steadycall/protocol"
 )
 
 var (
-	// uplinkQueueLimit is the queue delay, above jitter, at which a sender is told to slow down.
-	uplinkQueueLimit = tune.D("UPQ", 40)
-	// uplinkShare is the part of a congested uplink's capacity that the sender may use.
-	uplinkShare = tune.F("UPSHARE", 0.75)
-	// uplinkLimitTime is how long a limit outlasts the congestion.
-	uplinkLimitTime = tune.D("UPHOLD", 1000)
+	// uplinkQueueLimit is the queue delay, above jitter, at which an uplink counts as congested.
+	uplinkQueueLimit = tune.D("UPQ", 30)
+	// uplinkShare is the part of the estimate that a sender may use after congestion, and drainShare during it.
+	uplinkShare = tune.F("UPSHARE", 0.85)
+	drainShare  = tune.F("UPDRAIN", 0.55)
+	// After uplinkHoldTime without congestion the limit rises to explorationGain times the estimate.
+	uplinkHoldTime  = tune.D("UPHOLD", 1500)
+	explorationGain = tune.F("UPGAIN", 1.3)
+	mask            = tune.F("MASK", 2)
+	lossScale       = tune.F("RRLOSS", 1)
+	upKey           = tune.F("UPKEY", 1)
+	upCap           = bwe.Bitrate(tune.F("UPCAP", 40000)) * bwe.Kbps
 )
 
-// layerIdleTime is how long a layer stays on after its last tile. Resuming it costs a keyframe.
-const layerIdleTime = 3 * time.Second
+const (
+	// A queue that outlasts maxSteeredQueueTime means that the sender ignores
+	// the limit, or competes with another flow. It then gets the raw feedback for rawFeedbackTime.
+	maxSteeredQueueTime = 2 * time.Second
+	rawFeedbackTime     = 10 * time.Second
+	minUplinkLimit      = 150 * bwe.Kbps
+	// maxReportedGap bounds the packets that one gap in the sequence counts as lost.
+	maxReportedGap = 32
+)
 
-// steering controls what a client sends. The client's own estimator needs
-// several feedback rounds to notice a collapse; the node sees it in the arrivals
-// and caps the sender by REMB at once. It also pauses layers that no tile needs.
+// steering sets the bitrate of a sender whose uplink is lossy or has been congested.
+//
+// A browser's own estimator needs about a second to follow a collapse, tens of
+// seconds to recover, and stays low under random loss. The node sees the same
+// arrivals half a round trip sooner, so it estimates the uplink itself and
+// sends the result by REMB. Its transport feedback then omits losses and queue
+// delay, so that the browser's estimator does not react to them a second time.
 type steering struct {
-	uplink *uplink
+	uplink    *uplink
+	estimator *bwe.BacklogEstimator
+	// results have not been passed to the estimator yet.
+	results   []bwe.PacketResult
+	flushTime eventloop.Time
 
-	meter     bwe.Meter
 	sendTimes rtppacket.Unwrapper
 	sequences rtppacket.Unwrapper
-	lossRate  float64
-	// capacity is the latest measurement, valid until congestionTime + uplinkLimitTime.
-	capacity       bwe.Bitrate
-	congestionTime eventloop.Time
+	// clockOffset maps the sender's send times onto the node's clock.
+	clockOffset time.Duration
+
+	isActive bool
+	// congestionStart is 0 unless a queue stands. congestionTime is when one last did.
+	congestionStart eventloop.Time
+	congestionTime  eventloop.Time
+	rawUntil        eventloop.Time
 	// limit is the value of the latest REMB, which is repeated repeatCount more times.
 	limit       bwe.Bitrate
 	repeatCount int
-
-	encodings protocol.Encodings
-	// neededTimes holds when a tile last needed each layer of each track.
-	neededTimes [2][allocator.LayerCount]eventloop.Time
 }
 
 func (s *steering) initialize(u *uplink, replica *Replica) {
-	s.uplink, s.capacity, s.limit = u, bwe.MaxEstimate, bwe.MaxEstimate
-	s.encodings = protocol.Encodings{
-		Camera: slices.Repeat([]protocol.Encoding{{IsActive: true}}, profile.CameraLayerCount),
-		Screen: slices.Repeat([]protocol.Encoding{{IsActive: true}}, profile.ScreenLayerCount),
-	}
+	s.uplink, s.limit = u, bwe.MaxEstimate
+	s.estimator = bwe.NewBacklogEstimator(2*bwe.Mbps, 0)
 	if replica != nil {
 		// The previous owner may have died with a limit in force.
-		s.encodings, s.repeatCount = replica.Encodings, 4
-	}
-	for index, encodings := range [...][]protocol.Encoding{s.encodings.Camera, s.encodings.Screen} {
-		for layer, encoding := range encodings {
-			if encoding.IsActive {
-				s.neededTimes[index][layer] = u.participant.engine.loop.Now()
-			}
+		s.repeatCount = 4
+		if replica.UplinkEstimate > 0 {
+			s.estimator, s.isActive = bwe.NewBacklogEstimator(replica.UplinkEstimate, replica.UplinkLossRate), true
+			s.congestionTime = u.participant.engine.loop.Now()
+			s.limit = replica.UplinkEstimate.Scale(uplinkShare)
 		}
 	}
 }
 
+func (s *steering) isLossy() bool { return s.estimator.GetLossRate() > minRepairedLoss }
+
+// handlePacket measures a packet that has a transport sequence number, and records it for feedback.
 func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, size int) {
-	highest := s.sequences.GetHighest()
-	lostCount := min(s.sequences.UnwrapSequence(header.TransportSequence)-highest-1, 20)
-	if highest == 0 || lostCount < 0 {
-		return
-	}
-	s.lossRate += (float64(lostCount) - s.lossRate*float64(lostCount+1)) / 500
+	recorder := &s.uplink.recorder
 	if !header.HasExtension(profile.ExtensionAbsoluteSendTime) {
+		s.sequences.UnwrapSequence(header.TransportSequence)
+		recorder.HandlePacket(now, header.TransportSequence)
 		return
 	}
-	sendTime := rtppacket.ConvertToDuration(s.sendTimes.Unwrap(header.AbsoluteSendTime, 24), 1<<18)
-	s.meter.AddArrival(sendTime, time.Duration(now), size, int(lostCount)*size, s.capacity)
-	if s.meter.GetQueueDelay() < s.meter.GetJitter()+uplinkQueueLimit {
+	highest := s.sequences.GetHighest()
+	sequence := s.sequences.UnwrapSequence(header.TransportSequence)
+	sendTime := eventloop.Time(rtppacket.ConvertToDuration(s.sendTimes.Unwrap(header.AbsoluteSendTime, 24), 1<<18))
+	// The send time wraps every 64 s, so a long silence needs a new offset.
+	if now.Sub(s.flushTime) > 20*time.Second {
+		s.clockOffset, highest = now.Sub(sendTime), sequence-1
+	}
+	sendTime = sendTime.Add(s.clockOffset)
+	if isSteered := s.isActive && now > s.rawUntil; isSteered && mask >= 2 {
+		recorder.HandlePacket(sendTime, header.TransportSequence)
+	} else {
+		recorder.HandlePacket(now, header.TransportSequence)
+	}
+	recorder.OmitsLosses = s.isActive && now > s.rawUntil && mask >= 1
+	if sequence <= highest {
 		return
 	}
-	sample, isValid := s.meter.GetSample()
-	if !isValid || sample.SendRate < sample.Capacity.Scale(1.1) {
-		return
+	for range min(sequence-highest-1, maxReportedGap) {
+		s.results = append(s.results, bwe.PacketResult{SendTime: sendTime, Size: size})
 	}
-	s.capacity, s.congestionTime = sample.Capacity, now
-	if limit := max(sample.Capacity.Scale(uplinkShare), bwe.MinEstimate); limit < s.limit.Scale(0.85) {
+	s.results = append(s.results, bwe.PacketResult{SendTime: sendTime, ArrivalTime: time.Duration(now), IsReceived: true, Size: size})
+	if now.Sub(s.flushTime) >= tickInterval || s.isActive && now.Sub(s.flushTime) >= 10*time.Millisecond {
+		s.updateLimit(now)
+	}
+}
+
+func (s *steering) updateLimit(now eventloop.Time) {
+	s.estimator.HandleFeedback(now, s.results)
+	s.results, s.flushTime = s.results[:0], now
+	estimate, queueDelay := s.estimator.GetEstimate(), s.estimator.GetQueueDelay()-s.estimator.GetJitter()
+	switch {
+	case queueDelay < uplinkQueueLimit:
+		s.congestionStart = 0
+	case s.congestionStart == 0:
+		s.congestionStart = now
+	case now.Sub(s.congestionStart) > maxSteeredQueueTime:
+		s.rawUntil = now.Add(rawFeedbackTime)
+	}
+	if s.congestionStart != 0 {
+		s.congestionTime = now
+	}
+	s.isActive = s.isActive || s.isLossy() || queueDelay > 2*uplinkQueueLimit
+	var limit bwe.Bitrate
+	switch {
+	case !s.isActive || now < s.rawUntil:
+		limit = bwe.MaxEstimate
+	case queueDelay > 3*uplinkQueueLimit:
+		limit = estimate.Scale(drainShare)
+	case now.Sub(s.congestionTime) < uplinkHoldTime:
+		limit = estimate.Scale(uplinkShare)
+	default:
+		limit = estimate.Scale(explorationGain)
+	}
+	if s.isActive {
+		limit = min(limit, upCap)
+	}
+	limit = max(limit, minUplinkLimit)
+	if limit > s.limit.Scale(1.1) {
+		s.limit, s.repeatCount = limit, 4
+	} else if limit < s.limit.Scale(0.9) {
 		s.limit, s.repeatCount = limit, 4
 		p := s.uplink.participant
-		p.sendRTCP(s.appendLimit(p.engine.rtcp[:0], now))
+		p.sendRTCP(s.appendLimit(p.engine.rtcp[:0]))
+		if upKey > 0 {
+			s.uplink.tracks[0].updateLayers(now)
+		}
 	}
 }
 
-// isTroubled reports whether the uplink loses packets or was recently congested.
-func (s *steering) isTroubled(now eventloop.Time) bool {
-	return s.lossRate > minRepairedLoss || now.Sub(s.congestionTime) < 10*time.Second
+// canCarryLayer reports whether the sender can still send the layer beside the lower ones.
+func (s *steering) canCarryLayer(layerIndex int) bool {
+	return s.congestionStart == 0 || s.limit >= minLayerLimits[layerIndex]
 }
 
-// canCarryLayer reports whether the layer fits the uplink beside the lower ones.
-func (s *steering) canCarryLayer(_ eventloop.Time, source *track, layerIndex int) bool {
-	var total bwe.Bitrate
-	for index := range layerIndex + 1 {
-		total += source.layers[index].costs[allocator.TemporalCount-1]
-	}
-	return total.Scale(0.6) < s.capacity
-}
+// minLayerLimits are the limits under which a browser turns each camera layer off.
+var minLayerLimits = [allocator.LayerCount]bwe.Bitrate{0, bwe.Bitrate(tune.F("L1MIN", 380)) * bwe.Kbps, bwe.Bitrate(tune.F("L2MIN", 1450)) * bwe.Kbps}
 
-func (s *steering) handleTick(now eventloop.Time) {
-	if s.limit < bwe.MaxEstimate && now.Sub(s.congestionTime) > uplinkLimitTime {
-		s.capacity, s.limit, s.repeatCount = bwe.MaxEstimate, bwe.MaxEstimate, 6
-	}
-	if s.uplink.participant.tickCount%10 == 0 {
-		s.updateEncodings(now)
-	}
-}
-
-func (s *steering) appendLimit(compound []byte, _ eventloop.Time) []byte {
+func (s *steering) appendLimit(compound []byte) []byte {
 	p := s.uplink.participant
-	if s.repeatCount == 0 || !p.isConnected {
+	if s.repeatCount == 0 && (!s.isActive || p.tickCount%10 != 0) || !p.isConnected {
 		return compound
 	}
-	s.repeatCount--
+	s.repeatCount = max(s.repeatCount-1, 0)
 	return rtppacket.AppendREMB(compound, p.room.config.Epoch.GetRTCPSSRC(), s.limit, s.uplink.feedbackSSRC)
-}
-
-// updateEncodings pauses the layers above the largest tile. The lowest layer
-// stays on, so that a new tile starts from its cached chain.
-func (s *steering) updateEncodings(now eventloop.Time) {
-	hasChanged := false
-	for index, encodings := range [...]*[]protocol.Encoding{&s.encodings.Camera, &s.encodings.Screen} {
-		source, neededTimes := s.uplink.tracks[index], &s.neededTimes[index]
-		height := 0
-		for _, tile := range source.tiles {
-			height = max(height, tile.height)
-			if tile.paused == protocol.PauseCodec && !s.encodings.NeedsVP8 {
-				s.encodings.NeedsVP8, hasChanged = true, true
-			}
-		}
-		for layer := range source.findLayer(height) + 1 {
-			neededTimes[layer] = now
-		}
-		for layer, encoding := range *encodings {
-			if isActive := now.Sub(neededTimes[layer]) < layerIdleTime; source.isPublished && isActive != encoding.IsActive {
-				// The previous value belongs to Output and to replicas.
-				*encodings = slices.Clone(*encodings)
-				(*encodings)[layer].IsActive, hasChanged = isActive, true
-			}
-		}
-	}
-	if hasChanged {
-		s.uplink.participant.output.HandleEncodings(s.encodings)
-		s.uplink.participant.output.HandleReplicaChange()
-	}
 }

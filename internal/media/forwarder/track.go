@@ -157,6 +157,9 @@ func (t *track) updateLayers(now eventloop.Time) {
 		if hasLower && !layer.isBroken && !t.isScreen() && layer.getBlockedDuration(now) > max(layerBlockTime, t.layers[0].getBlockedDuration(now)+layerStopTime) {
 			isAvailable = false
 		}
+		if hasLower && isAvailable && upKey > 0 && !t.isScreen() && !t.sender.steering.canCarryLayer(index) {
+			isAvailable = false
+		}
 		isAvailable = isAvailable || index == 0 && t.layers[1].stream == nil && t.layers[2].stream == nil
 		hasChanged = hasChanged || isAvailable != layer.isAvailable
 		hasLower = hasLower || isAvailable

@@ -28,6 +28,7 @@ type uplink struct {
 	feedbackSSRC uint32
 	hasNewLoss   bool
 	steering     steering
+	encodings encodingControl
 }
 
 // binding assigns an SSRC to a stream. An RTX SSRC shares the state of the stream that it repairs.
@@ -43,6 +44,7 @@ func (u *uplink) initialize(p *Participant, replica *Replica) {
 		u.tracks[index].sender = u
 	}
 	u.steering.initialize(u, replica)
+	u.encodings.initialize(u, replica)
 	if replica != nil {
 		for _, stream := range replica.Uplinks {
 			u.bindStream(stream)
@@ -81,7 +83,6 @@ func (u *uplink) handlePacket(data []byte) {
 		return
 	}
 	if packet.HasExtension(profile.ExtensionTransportSequence) {
-		u.recorder.HandlePacket(now, packet.TransportSequence)
 		u.steering.handlePacket(now, &packet.Header, len(data)+p.config.PacketOverhead)
 	}
 	bound := u.findBinding(packet.SSRC)
@@ -197,7 +198,9 @@ func (u *uplink) handleTick(now eventloop.Time) {
 	for _, source := range u.tracks {
 		source.handleTick(now)
 	}
-	u.steering.handleTick(now)
+	if u.participant.tickCount%10 == 0 {
+		u.encodings.updateEncodings(now)
+	}
 }
 
 func (u *uplink) pollKeyframeRequests() {

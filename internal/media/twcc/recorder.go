@@ -32,6 +32,10 @@ const MaxFeedbackSize = 20 + 2*(maxStatusCount/twoBitVectorLength) + 2*maxStatus
 // later ones. A sequence jump beyond the Recorder's capacity, in either
 // direction, restarts it without reporting the gap.
 type Recorder struct {
+	// OmitsLosses leaves missing packets unreported, so that the sender counts
+	// them as neither lost nor received. Each gap ends a feedback packet.
+	OmitsLosses bool
+
 	// The Recorder holds [start, end); [reportStart, end) is not yet reported.
 	start, reportStart, end int64
 	feedbackCount           uint8
@@ -74,6 +78,9 @@ func (r *Recorder) AppendFeedback(buffer []byte, senderSSRC, mediaSSRC uint32) [
 	for *r.getEntry(firstReceived) == 0 {
 		firstReceived++
 	}
+	if r.OmitsLosses {
+		r.reportStart = firstReceived
+	}
 	reference := *r.getEntry(firstReceived) >> referenceShift
 
 	var statusArray [maxStatusCount]status
@@ -82,6 +89,9 @@ func (r *Recorder) AppendFeedback(buffer []byte, senderSSRC, mediaSSRC uint32) [
 	previousTicks := reference << referenceShift
 	for sequence := r.reportStart; sequence < min(r.end, r.reportStart+maxStatusCount); sequence++ {
 		ticks := *r.getEntry(sequence)
+		if ticks == 0 && r.OmitsLosses {
+			break
+		}
 		if ticks == 0 {
 			statuses = append(statuses, statusLost)
 			continue
