@@ -24,6 +24,7 @@ var (
 	assumedQueueLimit = tune.D("QLIMIT", 250)
 	probeInterval     = tune.D("PROBEINT", 700)
 	probeDuration     = tune.D("PROBEDUR", 80)
+	maxBurstGain = tune.F("BURSTGAIN", 3)
 	probeGain         = tune.F("PROBEGAIN", 3)
 )
 
@@ -138,7 +139,8 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 	if sample, isValid := e.meter.GetSample(); isValid {
 		e.handleSample(now, sample)
 	} else if e.meter.runLength == 0 && now > e.policedUntil {
-		e.setCapacity(max(e.capacity, e.meter.GetDeliveryRate(maxSampleSpan)))
+		delivered := e.meter.GetDeliveryRate(maxSampleSpan)
+		e.setCapacity(max(e.capacity, delivered, min(e.meter.GetBurstRate(), delivered.Scale(maxBurstGain))))
 	}
 	if delivered, isExcessive := e.loss.pollExcess(); isExcessive {
 		e.setCapacity(min(e.capacity, delivered))
@@ -164,6 +166,7 @@ func (e *BacklogEstimator) handleSample(now eventloop.Time, sample Sample) {
 		// The queue is not growing, so it does not show that we send too much.
 	case ratio < 1-noise:
 		e.setCapacity(sample.Capacity.Scale(1 + noise/4))
+		e.meter.burstBytes, e.meter.burstSeconds = 0, 0
 		e.weight = sample.Span
 		e.nextProbeTime = max(e.nextProbeTime, now.Add(probeInterval/2))
 	case ratio > 1+noise:

@@ -8,6 +8,9 @@ const (
 	// maxSampleSpan trades the noise of a sample against the time to follow a change.
 	maxSampleSpan = 160 * time.Millisecond
 	minSampleSpan = 30 * time.Millisecond
+	// Packets at most maxBurstGap apart form a burst. burstMemory, in bytes, averages out their jitter.
+	maxBurstGap = time.Millisecond
+	burstMemory = 16_000
 )
 
 // Meter measures a bottleneck from the packets that waited in its queue.
@@ -23,6 +26,9 @@ type Meter struct {
 	// runLength is the number of consecutive latest packets that waited.
 	runLength  int
 	queueDelay time.Duration
+	// burstBytes and burstSeconds are decaying sums over packets that were sent back to back.
+	burstBytes   float64
+	burstSeconds float64
 }
 
 type arrival struct {
@@ -58,6 +64,11 @@ func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes 
 	} else {
 		sample, isValid = m.GetSample()
 		m.runLength = 0
+	}
+	if m.count > 0 && lostBytes == 0 && sendTime-previous.sendTime <= maxBurstGap {
+		decay := 1 - float64(size)/burstMemory
+		m.burstBytes = m.burstBytes*decay + float64(size)
+		m.burstSeconds = m.burstSeconds*decay + max(arrivalTime-previous.arrivalTime, sendTime-previous.sendTime).Seconds()
 	}
 	m.count++
 	*m.getArrival(0) = arrival{sendTime, arrivalTime, int32(size), int32(lostBytes)}
@@ -96,6 +107,12 @@ func (m *Meter) GetSample() (sample Sample, isValid bool) {
 	}
 	sample.SendRate = ComputeBitrate(byteCount+lostBytes, last.sendTime-m.getArrival(age).sendTime)
 	return sample, true
+}
+
+// GetBurstRate returns the mean rate at which recent bursts arrived. Each is
+// too short to measure alone, and jitter biases their mean downwards.
+func (m *Meter) GetBurstRate() Bitrate {
+	return Bitrate(8 * m.burstBytes / (m.burstSeconds + m.baseline.margin.Seconds()/2 + 1e-3))
 }
 
 // GetDeliveryRate returns a lower bound of the capacity: the arrival rate over

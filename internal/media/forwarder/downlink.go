@@ -44,6 +44,8 @@ type downlink struct {
 	estimate bwe.Bitrate
 	// demand is the estimate at which every tile would have its best layer.
 	demand bwe.Bitrate
+	// sendTime is that of the latest RTP or RTCP packet.
+	sendTime eventloop.Time
 
 	repair repairer
 	probe  activeProbe
@@ -217,6 +219,7 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte) *sentPack
 			probe.ID = 0
 		}
 	}
+	d.sendTime = now
 	p.output.SendRTP(header, payload)
 	return &d.repair.packets[sequence%historySize]
 }

@@ -6,14 +6,29 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/allocator"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/tune"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// layerIdleTime is how long a layer stays on after its last tile. Resuming it costs a keyframe.
-const layerIdleTime = 3 * time.Second
+const (
+	// layerIdleTime is how long a layer stays on after its last tile. Resuming it costs a keyframe.
+	layerIdleTime = 3 * time.Second
+	// bitrateSteps is the number of values that a layer's cap can take. Each change is a signalling message.
+	bitrateSteps = 8
+	// screenShare is the part of an uplink that a screen may take from the camera.
+	screenShare = 0.8
+)
 
-// encodingControl tells a client which layers to encode.
+var (
+	// An upper layer starts when startShare of its full bitrate fits the uplink, and stops below stopShare.
+	startShare = tune.F("LSTART", 0.65)
+	stopShare  = tune.F("LSTOP", 0.42)
+)
+
+// encodingControl tells a client which layers to encode, and at what bitrate.
+// It caps the encoders and not the pacer, so frames do not wait at the sender.
 type encodingControl struct {
 	uplink    *uplink
 	encodings protocol.Encodings
@@ -21,50 +36,94 @@ type encodingControl struct {
 	neededTimes [2][allocator.LayerCount]eventloop.Time
 }
 
-func (s *encodingControl) initialize(u *uplink, replica *Replica) {
-	s.uplink = u
-	s.encodings = protocol.Encodings{
+func (c *encodingControl) initialize(u *uplink, replica *Replica) {
+	c.uplink = u
+	c.encodings = protocol.Encodings{
 		Camera: slices.Repeat([]protocol.Encoding{{IsActive: true}}, profile.CameraLayerCount),
 		Screen: slices.Repeat([]protocol.Encoding{{IsActive: true}}, profile.ScreenLayerCount),
 	}
 	if replica != nil {
-		s.encodings = replica.Encodings
+		c.encodings = replica.Encodings
 	}
-	for index, encodings := range [...][]protocol.Encoding{s.encodings.Camera, s.encodings.Screen} {
+	for index, encodings := range [...][]protocol.Encoding{c.encodings.Camera, c.encodings.Screen} {
 		for layer, encoding := range encodings {
 			if encoding.IsActive {
-				s.neededTimes[index][layer] = u.participant.engine.loop.Now()
+				c.neededTimes[index][layer] = u.participant.engine.loop.Now()
 			}
 		}
 	}
 }
 
-// updateEncodings pauses the layers above the largest tile. The lowest layer
-// stays on, so that a new tile starts from its cached chain.
-func (s *encodingControl) updateEncodings(now eventloop.Time) {
-	hasChanged := false
-	for index, encodings := range [...]*[]protocol.Encoding{&s.encodings.Camera, &s.encodings.Screen} {
-		source, neededTimes := s.uplink.tracks[index], &s.neededTimes[index]
+func (c *encodingControl) isCameraLayerActive(layer int) bool { return c.encodings.Camera[layer].IsActive }
+
+// updateDemand notes the layers up to the largest tile of each track.
+func (c *encodingControl) updateDemand(now eventloop.Time) {
+	needsVP8 := c.encodings.NeedsVP8
+	for index, source := range c.uplink.tracks {
 		height := 0
 		for _, tile := range source.tiles {
 			height = max(height, tile.height)
-			if tile.paused == protocol.PauseCodec && !s.encodings.NeedsVP8 {
-				s.encodings.NeedsVP8, hasChanged = true, true
-			}
+			needsVP8 = needsVP8 || tile.paused == protocol.PauseCodec
 		}
 		for layer := range source.findLayer(height) + 1 {
-			neededTimes[layer] = now
+			c.neededTimes[index][layer] = now
 		}
-		for layer, encoding := range *encodings {
-			if isActive := now.Sub(neededTimes[layer]) < layerIdleTime; source.isPublished && isActive != encoding.IsActive {
-				// The previous value belongs to Output and to replicas.
-				*encodings = slices.Clone(*encodings)
-				(*encodings)[layer].IsActive, hasChanged = isActive, true
+	}
+	hasChanged := needsVP8 != c.encodings.NeedsVP8
+	c.encodings.NeedsVP8 = needsVP8
+	if c.fitUplink(now) || hasChanged {
+		c.sendEncodings(now)
+	}
+}
+
+// fitUplink divides the uplink's budget among the needed layers and reports whether any changed.
+func (c *encodingControl) fitUplink(now eventloop.Time) bool {
+	budget := c.uplink.steering.getVideoBudget(now)
+	screenCost, hasScreenChanged := c.fitTrack(now, 1, &c.encodings.Screen, budget.Scale(screenShare))
+	_, hasCameraChanged := c.fitTrack(now, 0, &c.encodings.Camera, budget-screenCost)
+	return hasScreenChanged || hasCameraChanged
+}
+
+// fitTrack fills the layers of one track from the lowest, which stays on so that
+// a new tile starts from its cached chain.
+func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]protocol.Encoding, budget bwe.Bitrate) (cost bwe.Bitrate, hasChanged bool) {
+	source := c.uplink.tracks[index]
+	if !source.isPublished {
+		return 0, false
+	}
+	calmTime := now.Sub(c.uplink.steering.congestionTime)
+	isActive := true
+	for layer, previous := range *encodings {
+		fullBitrate := source.getDefaults()[layer].bitrate
+		share := float64(budget-cost) / float64(fullBitrate)
+		if layer > 0 {
+			isActive = isActive && now.Sub(c.neededTimes[index][layer]) < layerIdleTime &&
+				(previous.IsActive && share >= stopShare || share >= startShare && calmTime > 2*uplinkHoldTime)
+		}
+		next := protocol.Encoding{IsActive: isActive}
+		if isActive {
+			if c.uplink.steering.isDraining() {
+				share *= drainShare
+			}
+			bitrate := fullBitrate.Scale(min(float64(int(max(share, 0.5)*bitrateSteps))/bitrateSteps, 1))
+			if previous.MaxBitrate > 0 && calmTime < uplinkHoldTime {
+				bitrate = min(bitrate, bwe.Bitrate(previous.MaxBitrate))
+			}
+			if cost += bitrate; bitrate < fullBitrate {
+				next.MaxBitrate = int64(bitrate)
 			}
 		}
+		if next != previous {
+			// The previous value belongs to Output and to replicas.
+			*encodings = slices.Clone(*encodings)
+			(*encodings)[layer], hasChanged = next, true
+		}
 	}
-	if hasChanged {
-		s.uplink.participant.output.HandleEncodings(s.encodings)
-		s.uplink.participant.output.HandleReplicaChange()
-	}
+	return cost, hasChanged
+}
+
+func (c *encodingControl) sendEncodings(now eventloop.Time) {
+	c.uplink.participant.output.HandleEncodings(c.encodings)
+	c.uplink.participant.output.HandleReplicaChange()
+	c.uplink.tracks[0].updateLayers(now)
 }

@@ -21,11 +21,12 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 				}
 			}
 		}
-		// Even an empty report tells the client's watchdog that the node runs.
-		compound = rtppacket.AppendReceiverReport(compound, ssrc, blocks)
+		if len(blocks) > 0 {
+			compound = rtppacket.AppendReceiverReport(compound, ssrc, blocks)
+		}
 	}
 	// Only a sender that must follow a troubled uplink by itself needs feedback at every tick.
-	if p.tickCount%2 == 0 || !u.recorder.OmitsLosses && u.steering.isActive {
+	if p.tickCount%2 == 0 || now < u.steering.rawUntil {
 		for u.recorder.HasFeedback() {
 			compound = u.recorder.AppendFeedback(compound, ssrc, u.feedbackSSRC)
 		}
@@ -44,7 +45,7 @@ func (u *uplink) appendNACKs(compound []byte, now eventloop.Time) []byte {
 		}
 		engine.sequences = stream.missing.AppendDue(now, engine.sequences[:0])
 		// Retransmissions of an upper layer would crowd the lowest one off a collapsed uplink.
-		if len(engine.sequences) > 0 && (bound.MediaIndex != profile.CameraIndex || u.steering.canCarryLayer(bound.Layer)) {
+		if len(engine.sequences) > 0 && (bound.MediaIndex != profile.CameraIndex || u.encodings.isCameraLayerActive(bound.Layer)) {
 			compound = rtppacket.AppendNACK(compound, u.participant.room.config.Epoch.GetRTCPSSRC(), stream.ssrc, engine.sequences)
 		}
 	}

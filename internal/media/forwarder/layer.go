@@ -22,8 +22,8 @@ type layerDefaults struct {
 }
 
 var (
-	cameraDefaults = [allocator.LayerCount]layerDefaults{{180, 140 * bwe.Kbps}, {360, 540 * bwe.Kbps}, {720, 1600 * bwe.Kbps}}
-	screenDefaults = [allocator.LayerCount]layerDefaults{{540, 220 * bwe.Kbps}, {1080, 1300 * bwe.Kbps}, {1080, 1300 * bwe.Kbps}}
+	cameraDefaults = [allocator.LayerCount]layerDefaults{{180, 120 * bwe.Kbps}, {360, 500 * bwe.Kbps}, {720, 1500 * bwe.Kbps}}
+	screenDefaults = [allocator.LayerCount]layerDefaults{{540, 200 * bwe.Kbps}, {1080, 1200 * bwe.Kbps}, {1080, 1200 * bwe.Kbps}}
 )
 
 // layer is what a track has learned about one simulcast or spatial layer.
@@ -48,9 +48,10 @@ type layer struct {
 }
 
 func newLayer(defaults layerDefaults) layer {
+	cost := defaults.bitrate.Scale(1.1)
 	return layer{
 		height: defaults.height, frameInterval: 33 * time.Millisecond,
-		costs: [...]bwe.Bitrate{defaults.bitrate.Scale(0.4), defaults.bitrate.Scale(0.6), defaults.bitrate},
+		costs: [...]bwe.Bitrate{cost.Scale(0.4), cost.Scale(0.6), cost},
 	}
 }
 

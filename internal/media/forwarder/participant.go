@@ -12,6 +12,8 @@ import (
 const (
 	// tickInterval paces feedback, repeated NACKs and allocation.
 	tickInterval = 50 * time.Millisecond
+	// keepaliveInterval is the longest silence towards a client, whose watchdog must notice a dead node within a second.
+	keepaliveInterval = 90 * time.Millisecond
 	// maxRTCPSize keeps a compound packet within a 1,280-byte path MTU.
 	maxRTCPSize = 1180
 )
@@ -181,7 +183,11 @@ func (p *Participant) sendReports(now eventloop.Time) {
 	if p.tickCount%20 == 0 {
 		compound = p.view.appendSenderReports(p.audio.appendSenderReports(compound, now), now)
 	}
-	p.sendRTCP(p.uplink.appendReports(compound, now))
+	compound = p.uplink.appendReports(compound, now)
+	if len(compound) == 0 && now.Sub(p.downlink.sendTime) >= keepaliveInterval {
+		compound = rtppacket.AppendReceiverReport(compound, p.room.config.Epoch.GetRTCPSSRC(), nil)
+	}
+	p.sendRTCP(compound)
 }
 
 // sendRTCP sends compound, which is built in the engine's scratch buffer.
@@ -196,6 +202,7 @@ func (p *Participant) sendRTCP(compound []byte) {
 			return
 		}
 		p.downlink.charge(now, size)
+		p.downlink.sendTime = now
 		p.output.SendRTCP(compound[:end])
 		compound = compound[end:]
 	}

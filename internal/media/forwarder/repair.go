@@ -27,6 +27,8 @@ var (
 	fillShare = tune.F("FILL", 0.94)
 	// redundancyAge is the oldest packet that is duplicated before its feedback.
 	redundancyAge = tune.D("REDAGE", 100)
+	urgentAge = tune.D("URGENT", 280)
+ urgentOnly = tune.F("URGENTONLY", 0) > 0
 	duplicateAge  = tune.D("DUPAGE", 300)
 )
 
@@ -170,7 +172,7 @@ func (d *downlink) resendAudio(now eventloop.Time) {
 
 // hasRepairWork reports whether a repair is due or redundancy may be.
 func (d *downlink) hasRepairWork(now eventloop.Time) bool {
-	return d.isLimited() && d.participant.view.allocation.videoCost > 0 || d.repair.getDeadline() <= now
+	return (d.isLimited() || d.isLossy()) && d.participant.view.allocation.videoCost > 0 || d.repair.getDeadline() <= now
 }
 
 // getUsefulFrame returns the frame of a video packet if another copy can still help the receiver.
@@ -246,7 +248,7 @@ func (d *downlink) sendCopy(now eventloop.Time, transportSequence uint16, f *fra
 
 // findRedundancy returns the recent packet whose duplicate is worth most:
 // unacknowledged, of a low temporal layer, and not yet duplicated.
-func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration) (best uint16, bestFrame *frame) {
+func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration, isUrgentOnly bool) (best uint16, bestFrame *frame) {
 	bestRank := 0
 	next := uint16(d.history.GetNextSequence())
 	for sequence := next - 1; next-sequence <= 48; sequence-- {
@@ -258,7 +260,15 @@ func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration) (bes
 			break
 		}
 		if f := d.getUsefulFrame(now, record); f != nil {
-			if rank := f.temporal + 2*int(record.copyCount); bestFrame == nil || rank <= bestRank {
+			rank := f.temporal + 2*int(record.copyCount)
+			// A first repair would be late, or a second one would stall the tile.
+			if rank == 0 && record.sendTime.Sub(f.captureTime)+d.estimator.GetMinRTT()*3/2 > urgentAge {
+				rank = -1
+			}
+			if isUrgentOnly && rank >= 0 {
+				continue
+			}
+			if bestFrame == nil || rank <= bestRank {
 				best, bestFrame, bestRank = sequence, f, rank
 			}
 		}
@@ -268,10 +278,10 @@ func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration) (bes
 
 // sendRedundancy spends budget that no layer can use on duplicates.
 func (d *downlink) sendRedundancy(now eventloop.Time) bool {
-	if !d.isLimited() || d.repair.fill.GetBacklog(now) > burstTime {
+	if d.repair.fill.GetBacklog(now) > burstTime {
 		return false
 	}
-	sequence, f := d.findRedundancy(now, duplicateSpacing/2)
+	sequence, f := d.findRedundancy(now, duplicateSpacing/2, !d.isLimited() || urgentOnly)
 	if f != nil {
 		d.sendCopy(now, sequence, f)
 	}
@@ -280,7 +290,7 @@ func (d *downlink) sendRedundancy(now eventloop.Time) bool {
 
 // sendProbePacket fills a train with duplicates, and with padding if there are none.
 func (d *downlink) sendProbePacket(now eventloop.Time) {
-	if sequence, f := d.findRedundancy(now, 0); f != nil {
+	if sequence, f := d.findRedundancy(now, 0, false); f != nil {
 		d.sendCopy(now, sequence, f)
 	} else {
 		d.sendPadding(now)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
@@ -15,11 +14,13 @@ var (
 	// uplinkQueueLimit is the queue delay, above jitter, at which an uplink counts as congested.
 	uplinkQueueLimit = tune.D("UPQ", 30)
 	// uplinkShare is the part of the estimate that a sender may use after congestion, and drainShare during it.
-	uplinkShare = tune.F("UPSHARE", 0.85)
-	drainShare  = tune.F("UPDRAIN", 0.55)
+	uplinkShare = tune.F("UPSHARE", 0.8)
+	drainShare  = tune.F("UPDRAIN", 0.7)
 	// After uplinkHoldTime without congestion the limit rises to explorationGain times the estimate.
-	uplinkHoldTime  = tune.D("UPHOLD", 1500)
-	explorationGain = tune.F("UPGAIN", 1.3)
+	uplinkHoldTime  = tune.D("UPHOLD", 800)
+	pacingGain = tune.F("UPGAIN", 2)
+ upRepair = tune.F("UPREPAIR", 1)
+	drainPacingGain = tune.F("UPGAIN2", 1.1)
 	mask            = tune.F("MASK", 2)
 	lossScale       = tune.F("RRLOSS", 1)
 	upKey           = tune.F("UPKEY", 1)
@@ -31,7 +32,8 @@ const (
 	// the limit, or competes with another flow. It then gets the raw feedback for rawFeedbackTime.
 	maxSteeredQueueTime = 2 * time.Second
 	rawFeedbackTime     = 10 * time.Second
-	minUplinkLimit      = 150 * bwe.Kbps
+	uplinkAudioBitrate = 60 * bwe.Kbps
+minUplinkLimit      = 250 * bwe.Kbps
 	// maxReportedGap bounds the packets that one gap in the sequence counts as lost.
 	maxReportedGap = 32
 )
@@ -74,7 +76,7 @@ func (s *steering) initialize(u *uplink, replica *Replica) {
 		if replica.UplinkEstimate > 0 {
 			s.estimator, s.isActive = bwe.NewBacklogEstimator(replica.UplinkEstimate, replica.UplinkLossRate), true
 			s.congestionTime = u.participant.engine.loop.Now()
-			s.limit = replica.UplinkEstimate.Scale(uplinkShare)
+			s.limit = replica.UplinkEstimate.Scale(pacingGain)
 		}
 	}
 }
@@ -97,12 +99,12 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 		s.clockOffset, highest = now.Sub(sendTime), sequence-1
 	}
 	sendTime = sendTime.Add(s.clockOffset)
-	if isSteered := s.isActive && now > s.rawUntil; isSteered && mask >= 2 {
+	if now >= s.rawUntil && mask >= 2 {
 		recorder.HandlePacket(sendTime, header.TransportSequence)
 	} else {
 		recorder.HandlePacket(now, header.TransportSequence)
 	}
-	recorder.OmitsLosses = s.isActive && now > s.rawUntil && mask >= 1
+	recorder.OmitsLosses = now >= s.rawUntil && mask >= 1
 	if sequence <= highest {
 		return
 	}
@@ -131,40 +133,39 @@ func (s *steering) updateLimit(now eventloop.Time) {
 		s.congestionTime = now
 	}
 	s.isActive = s.isActive || s.isLossy() || queueDelay > 2*uplinkQueueLimit
-	var limit bwe.Bitrate
-	switch {
-	case !s.isActive || now < s.rawUntil:
-		limit = bwe.MaxEstimate
-	case queueDelay > 3*uplinkQueueLimit:
-		limit = estimate.Scale(drainShare)
-	case now.Sub(s.congestionTime) < uplinkHoldTime:
-		limit = estimate.Scale(uplinkShare)
-	default:
-		limit = estimate.Scale(explorationGain)
+	limit := bwe.MaxEstimate
+	if s.isSteered(now) {
+		gain := pacingGain
+		if s.isDraining() {
+			gain = drainPacingGain
+		}
+		limit = max(estimate.Scale(gain), minUplinkLimit)
 	}
-	if s.isActive {
-		limit = min(limit, upCap)
-	}
-	limit = max(limit, minUplinkLimit)
-	if limit > s.limit.Scale(1.1) {
-		s.limit, s.repeatCount = limit, 4
-	} else if limit < s.limit.Scale(0.9) {
-		s.limit, s.repeatCount = limit, 4
-		p := s.uplink.participant
-		p.sendRTCP(s.appendLimit(p.engine.rtcp[:0]))
-		if upKey > 0 {
-			s.uplink.tracks[0].updateLayers(now)
+	if isLower := limit < s.limit.Scale(0.85); isLower || limit > s.limit.Scale(1.15) {
+		s.limit, s.repeatCount = limit, 3
+		if p := s.uplink.participant; isLower {
+			p.sendRTCP(s.appendLimit(p.engine.rtcp[:0]))
 		}
 	}
+	if encodings := &s.uplink.encodings; s.congestionStart != 0 && encodings.fitUplink(now) {
+		encodings.sendEncodings(now)
+	}
 }
 
-// canCarryLayer reports whether the sender can still send the layer beside the lower ones.
-func (s *steering) canCarryLayer(layerIndex int) bool {
-	return s.congestionStart == 0 || s.limit >= minLayerLimits[layerIndex]
+func (s *steering) isDraining() bool {
+	return s.estimator.GetQueueDelay() > s.estimator.GetJitter()+3*uplinkQueueLimit
 }
 
-// minLayerLimits are the limits under which a browser turns each camera layer off.
-var minLayerLimits = [allocator.LayerCount]bwe.Bitrate{0, bwe.Bitrate(tune.F("L1MIN", 380)) * bwe.Kbps, bwe.Bitrate(tune.F("L2MIN", 1450)) * bwe.Kbps}
+func (s *steering) isSteered(now eventloop.Time) bool { return s.isActive && now >= s.rawUntil }
+
+// getVideoBudget returns the payload bitrate that the sender's encoders may use.
+func (s *steering) getVideoBudget(now eventloop.Time) bwe.Bitrate {
+	if !s.isSteered(now) {
+		return bwe.MaxEstimate
+	}
+	share := uplinkShare - upRepair*s.estimator.GetLossRate()
+	return s.estimator.GetEstimate().Scale(share) - uplinkAudioBitrate
+}
 
 func (s *steering) appendLimit(compound []byte) []byte {
 	p := s.uplink.participant

@@ -60,6 +60,13 @@ func newTrack(room *Room, id protocol.Track) *track {
 
 func (t *track) isScreen() bool { return t.id.Source == protocol.SourceScreen }
 
+func (t *track) getDefaults() *[allocator.LayerCount]layerDefaults {
+	if t.isScreen() {
+		return &screenDefaults
+	}
+	return &cameraDefaults
+}
+
 func (t *track) issueFrameID() frameID {
 	t.lastFrameID++
 	return t.lastFrameID
@@ -67,12 +74,8 @@ func (t *track) issueFrameID() frameID {
 
 // resetLayers forgets the frames and layers of a sender that has stopped or changed.
 func (t *track) resetLayers() {
-	defaults := &cameraDefaults
-	if t.isScreen() {
-		defaults = &screenDefaults
-	}
-	for index := range t.layers {
-		t.layers[index] = newLayer(defaults[index])
+	for index, defaults := range t.getDefaults() {
+		t.layers[index] = newLayer(defaults)
 	}
 	now := t.room.engine.loop.Now()
 	t.cache.dropChain(now)
@@ -157,7 +160,7 @@ func (t *track) updateLayers(now eventloop.Time) {
 		if hasLower && !layer.isBroken && !t.isScreen() && layer.getBlockedDuration(now) > max(layerBlockTime, t.layers[0].getBlockedDuration(now)+layerStopTime) {
 			isAvailable = false
 		}
-		if hasLower && isAvailable && upKey > 0 && !t.isScreen() && !t.sender.steering.canCarryLayer(index) {
+		if hasLower && isAvailable && upKey > 0 && !t.isScreen() && !t.sender.encodings.isCameraLayerActive(index) {
 			isAvailable = false
 		}
 		isAvailable = isAvailable || index == 0 && t.layers[1].stream == nil && t.layers[2].stream == nil

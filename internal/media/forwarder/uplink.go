@@ -198,8 +198,8 @@ func (u *uplink) handleTick(now eventloop.Time) {
 	for _, source := range u.tracks {
 		source.handleTick(now)
 	}
-	if u.participant.tickCount%10 == 0 {
-		u.encodings.updateEncodings(now)
+	if u.participant.tickCount%6 == 0 {
+		u.encodings.updateDemand(now)
 	}
 }
 
