@@ -32,6 +32,8 @@ type Tile struct {
 	CanUpgrade bool
 	// IsLarge marks a screen share or main tile, which is served in full before the others improve.
 	IsLarge bool
+	// IsPreferred marks a screen share or speaker, which displaces other tiles.
+	IsPreferred bool
 	// Target holds the previous target on input, and the new one on output.
 	Target Target
 
@@ -46,6 +48,9 @@ type Budget struct {
 	// Upgrade is the lower limit within which a new layer must fit. The gap is
 	// the hysteresis: a wider one means fewer keyframes and lower quality.
 	Upgrade bwe.Bitrate
+	// Keep bounds the playing tiles at their lowest rate, and Resume bounds them, at half frame rate, when one is added.
+	Keep bwe.Bitrate
+	Resume bwe.Bitrate
 }
 
 // Allocate sets the Target of each tile, given in priority order, and returns
@@ -54,7 +59,17 @@ type Budget struct {
 func Allocate(tiles []Tile, budget Budget) bwe.Bitrate {
 	state := allocation{budget: budget}
 	for index := range tiles {
-		state.admitTile(&tiles[index])
+		if tiles[index].prepare(); tiles[index].IsPreferred {
+			state.admitTile(&tiles[index])
+		}
+	}
+	// A tile that plays is not displaced by one that is paused.
+	for _, wasPlaying := range [...]bool{true, false} {
+		for index := range tiles {
+			if tile := &tiles[index]; !tile.IsPreferred && tile.previousLayer >= 0 == wasPlaying {
+				state.admitTile(tile)
+			}
+		}
 	}
 	for index := range tiles {
 		state.raiseFrameRate(&tiles[index], 1)
@@ -103,28 +118,26 @@ type allocation struct {
 	reserved bwe.Bitrate
 }
 
-// admitTile gives the tile its lowest layer at the lowest frame rate, if that fits.
+// admitTile gives the tile its lowest layer at the lowest frame rate. A playing
+// tile stays while that fits. A paused one resumes only if every tile can have
+// half its frame rate, so that the next dip pauses nothing.
 func (a *allocation) admitTile(tile *Tile) {
-	tile.previousLayer, tile.Target = tile.Target.Layer, Paused
-	tile.baseLayer = 0
-	for tile.baseLayer < LayerCount && tile.Costs[tile.baseLayer][TemporalCount-1] == 0 {
-		tile.baseLayer++
-	}
 	if tile.baseLayer == LayerCount {
 		return
 	}
 	costs := &tile.Costs[tile.baseLayer]
-	required, limit := costs[1], a.budget.Current
-	switch {
-	case a.reserved == 0:
-		required = costs[0]
-	case tile.previousLayer < 0:
-		limit = a.budget.Current.Scale(0.95)
-	default:
-		limit = a.budget.Current.Scale(1.1)
+	if tile.previousLayer < 0 && a.reserved > 0 && !tile.IsPreferred && a.reserved+costs[1] > a.budget.Resume {
+		return
 	}
-	if a.reserved+required <= limit && a.setTarget(tile, Target{Layer: tile.baseLayer}, a.budget.Current) {
+	if a.setTarget(tile, Target{Layer: tile.baseLayer}, a.budget.Keep) {
 		a.reserved += costs[1]
+	}
+}
+
+func (t *Tile) prepare() {
+	t.previousLayer, t.Target, t.baseLayer = t.Target.Layer, Paused, 0
+	for t.baseLayer < LayerCount && t.Costs[t.baseLayer][TemporalCount-1] == 0 {
+		t.baseLayer++
 	}
 }
 

@@ -22,9 +22,9 @@ var (
 	// assumedQueueLimit bounds the wait after a collapse: a drop-tail buffer has
 	// discarded the rest, and a deeper one shows itself in later feedback.
 	assumedQueueLimit = tune.D("QLIMIT", 250)
-	probeInterval     = tune.D("PROBEINT", 700)
-	probeDuration     = tune.D("PROBEDUR", 80)
-	maxBurstGain = tune.F("BURSTGAIN", 3)
+	probeInterval     = tune.D("PROBEINT", 1300)
+	probeDuration     = tune.D("PROBEDUR", 60)
+	maxBurstGain = tune.F("BURSTGAIN", 4)
 	probeGain         = tune.F("PROBEGAIN", 3)
 )
 
@@ -57,6 +57,7 @@ type BacklogEstimator struct {
 	drainTime  eventloop.Time
 	// policedUntil is the end of the caution that follows excessive loss.
 	policedUntil eventloop.Time
+	cutTime eventloop.Time
 	// reactionTime is the last cut; packets sent before it cannot judge it.
 	reactionTime eventloop.Time
 
@@ -164,7 +165,8 @@ func (e *BacklogEstimator) handleSample(now eventloop.Time, sample Sample) {
 	switch {
 	case ratio < 1 && sample.SendRate < sample.Capacity.Scale(1.04):
 		// The queue is not growing, so it does not show that we send too much.
-	case ratio < 1-noise:
+	case ratio < 1-noise && (ratio < 0.5 || now.Sub(e.cutTime) > 500*time.Millisecond || e.weight < maxSampleSpan):
+		e.cutTime = now
 		e.setCapacity(sample.Capacity.Scale(1 + noise/4))
 		e.meter.burstBytes, e.meter.burstSeconds = 0, 0
 		e.weight = sample.Span
@@ -212,7 +214,7 @@ func (e *BacklogEstimator) PollProbe(now eventloop.Time, demand Bitrate) (probe 
 	}
 	return Probe{
 		ID: e.probeID, Bitrate: e.capacity.Scale(probeGain),
-		MinBytes: max(e.capacity.GetBytes(probeDuration), 2500), MinPackets: 5,
+		MinBytes: max(e.capacity.GetBytes(probeDuration), 2000), MinPackets: 4,
 	}, true
 }
 

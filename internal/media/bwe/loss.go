@@ -21,8 +21,9 @@ type lossModel struct {
 	background  float64
 	sampleCount int
 
-	windowStart    eventloop.Time
-	windowEnd      eventloop.Time
+	lastSequence int64
+	lastSendTime eventloop.Time
+	span time.Duration
 	packetCount    int
 	lostCount      int
 	deliveredBytes int
@@ -30,10 +31,11 @@ type lossModel struct {
 
 // addPacket records the outcome of a packet that met no long queue.
 func (l *lossModel) addPacket(result *PacketResult) {
-	if l.packetCount == 0 {
-		l.windowStart = result.SendTime
+	// Packets whose feedback was lost leave a gap that is not part of the span.
+	if l.packetCount > 0 && result.Sequence == l.lastSequence+1 {
+		l.span += result.SendTime.Sub(l.lastSendTime)
 	}
-	l.windowEnd = result.SendTime
+	l.lastSequence, l.lastSendTime = result.Sequence, result.SendTime
 	l.packetCount++
 	if result.IsReceived {
 		l.deliveredBytes += result.Size
@@ -45,13 +47,13 @@ func (l *lossModel) addPacket(result *PacketResult) {
 // pollExcess returns the delivered rate if the window's loss is too high to be
 // background. Otherwise it learns from a window that has ended.
 func (l *lossModel) pollExcess() (delivered Bitrate, isExcessive bool) {
-	span := l.windowEnd.Sub(l.windowStart)
-	if l.packetCount == 0 || span < maxExcessWindow/5 {
+	span := l.span
+	if l.packetCount == 0 || span < maxExcessWindow/4 {
 		return 0, false
 	}
 	// Bursts make the variance of the count about three times its mean.
 	expected := max(l.background, 0.02, 0.1*(1-float64(l.sampleCount)/lossMemory)) * float64(l.packetCount)
-	isExcessive = float64(l.lostCount) > expected+4*math.Sqrt(3*expected)+4
+	isExcessive = float64(l.lostCount) > expected+5*math.Sqrt(3*expected)+8
 	if !isExcessive && span < maxExcessWindow {
 		return 0, false
 	}
@@ -65,4 +67,4 @@ func (l *lossModel) pollExcess() (delivered Bitrate, isExcessive bool) {
 	return delivered, isExcessive
 }
 
-func (l *lossModel) discardWindow() { l.packetCount, l.lostCount, l.deliveredBytes = 0, 0, 0 }
+func (l *lossModel) discardWindow() { l.span, l.packetCount, l.lostCount, l.deliveredBytes = 0, 0, 0, 0 }

@@ -8,9 +8,9 @@ const (
 	// maxSampleSpan trades the noise of a sample against the time to follow a change.
 	maxSampleSpan = 160 * time.Millisecond
 	minSampleSpan = 30 * time.Millisecond
-	// Packets at most maxBurstGap apart form a burst. burstMemory, in bytes, averages out their jitter.
+	// Packets at most maxBurstGap apart form a burst. burstMemory averages out their jitter.
 	maxBurstGap = time.Millisecond
-	burstMemory = 16_000
+	burstMemory = 600 * time.Millisecond
 )
 
 // Meter measures a bottleneck from the packets that waited in its queue.
@@ -65,10 +65,12 @@ func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes 
 		sample, isValid = m.GetSample()
 		m.runLength = 0
 	}
-	if m.count > 0 && lostBytes == 0 && sendTime-previous.sendTime <= maxBurstGap {
-		decay := 1 - float64(size)/burstMemory
-		m.burstBytes = m.burstBytes*decay + float64(size)
-		m.burstSeconds = m.burstSeconds*decay + max(arrivalTime-previous.arrivalTime, sendTime-previous.sendTime).Seconds()
+	if gap := sendTime - previous.sendTime; m.count > 0 && lostBytes == 0 && gap <= maxBurstGap {
+		m.burstBytes += float64(size)
+		m.burstSeconds += max(arrivalTime-previous.arrivalTime, gap).Seconds()
+	} else {
+		decay := max(1-float64(gap)/float64(burstMemory), 0)
+		m.burstBytes, m.burstSeconds = m.burstBytes*decay, m.burstSeconds*decay
 	}
 	m.count++
 	*m.getArrival(0) = arrival{sendTime, arrivalTime, int32(size), int32(lostBytes)}

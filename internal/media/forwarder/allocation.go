@@ -18,6 +18,10 @@ var (
 	// repairFactor is the bytes of repair that each lost byte costs.
 	repairFactor = tune.F("REPAIRFACTOR", 1.3)
 	// upgradeShare is the part of the budget within which a new layer must fit.
+	keepShare = tune.F("KEEP", 0.95)
+ resumeShare = tune.F("RESUME", 0.7)
+ resumeOffset = bwe.Bitrate(tune.F("RESUMEOFF", 70))*bwe.Kbps
+	bridgeShare = tune.F("BRIDGE", 1)
 	upgradeShare = tune.F("UPGRADESHARE", 0.95)
 )
 
@@ -50,6 +54,7 @@ func (v *view) allocate() {
 		state.tiles = append(state.tiles, allocator.Tile{
 			Costs: &t.track.costs, MaxLayer: t.track.findLayer(t.height), Target: t.target,
 			CanUpgrade: now >= t.upgradeTime && now >= link.estimator.GetDrainTime(),
+			IsPreferred: t.track.isScreen() || t.track.id.MemberID == p.room.speakers.dominant,
 			IsLarge:    t.track.isScreen() || t.height >= largeTileHeight,
 		})
 		demand += state.tiles[len(state.tiles)-1].GetDemand()
@@ -58,14 +63,24 @@ func (v *view) allocate() {
 	reserved := p.audio.getBitrate(now) + controlBitrate
 	budget := link.estimate.Scale(share) - reserved
 	link.demand, state.estimate = (demand + reserved).Scale(1/share), link.estimate
-	state.videoCost = allocator.Allocate(state.tiles, allocator.Budget{Current: budget, Upgrade: budget.Scale(upgradeShare)})
+	resume := link.estimate.Scale(resumeShare) - resumeOffset
+	if now < link.estimator.GetDrainTime().Add(500*time.Millisecond) {
+		resume = 0
+	}
+	state.videoCost = allocator.Allocate(state.tiles, allocator.Budget{
+		Current: budget, Upgrade: budget.Scale(upgradeShare),
+		Keep: link.estimate.Scale(share*keepShare) - audioStreamBitrate - controlBitrate, Resume: resume,
+	})
 
-	spare := link.estimate - reserved - state.videoCost
+	spare := link.estimate.Scale(bridgeShare) - reserved - state.videoCost
 	for index, t := range state.order {
 		target := state.tiles[index].Target
 		canBridge := false
-		if t.layer > target.Layer && target.Layer >= 0 {
-			extra := t.track.layers[t.layer].costs[0] - t.track.costs[target.Layer][target.Temporal]
+		if t.layer > target.Layer {
+			extra := t.track.layers[t.layer].costs[0]
+			if target.Layer >= 0 {
+				extra -= t.track.costs[target.Layer][target.Temporal]
+			}
 			if canBridge = extra <= spare; canBridge {
 				spare -= extra
 			}
@@ -74,7 +89,7 @@ func (v *view) allocate() {
 		// A tile stays paused until it has a keyframe to show.
 		if target.Layer < 0 {
 			t.paused = protocol.PauseDownlink
-		} else if t.layer >= 0 {
+		} else if t.hasPicture(now) {
 			t.paused = ""
 		}
 	}

@@ -169,7 +169,8 @@ func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 }
 
 var (
-	temporalBias = tune.D("TBIAS", 25)
+	temporalBias = tune.D("TBIAS", 50)
+ resumeBias = tune.D("RBIAS", 50)
 )
 
 // chooseTile returns the tile whose frame would finish first, favouring base
@@ -183,12 +184,20 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 		if f := t.peekFrame(now); f != nil {
 			remaining := len(f.data) - len(f.data)*t.packetIndex/len(f.packetEnds)
 			finishTime := t.queue[0].queueTime.Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
+			if t.paused != "" && t.target.Layer >= 0 {
+				finishTime = now.Add(resumeBias)
+			}
 			if finishTime < bestTime {
 				best, bestFrame, bestTime = t, f, finishTime
 			}
 		}
 	}
 	return best, bestFrame
+}
+
+// getQueueTime returns how long a new frame would wait behind those already accepted.
+func (d *downlink) getQueueTime(now eventloop.Time) time.Duration {
+	return d.pacer.GetBacklog(now) + d.estimate.GetDuration(d.participant.view.getQueuedBytes())
 }
 
 func (d *downlink) hasHeadroom(now eventloop.Time, size, reserve int) bool {

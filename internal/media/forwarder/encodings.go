@@ -24,6 +24,8 @@ const (
 var (
 	// An upper layer starts when startShare of its full bitrate fits the uplink, and stops below stopShare.
 	startShare = tune.F("LSTART", 0.65)
+	overloadFactor = tune.F("OVERLOAD", 1.3)
+ topLayerDelay = tune.D("TOPDELAY", 15000)
 	stopShare  = tune.F("LSTOP", 0.42)
 )
 
@@ -32,6 +34,11 @@ var (
 type encodingControl struct {
 	uplink    *uplink
 	encodings protocol.Encodings
+	// cost is the payload bitrate of the active layers.
+	cost bwe.Bitrate
+	isOverloaded bool
+	// shortTime is when the uplink last had no room for the top camera layer.
+	shortTime eventloop.Time
 	// neededTimes holds when a tile last needed each layer of each track.
 	neededTimes [2][allocator.LayerCount]eventloop.Time
 }
@@ -56,6 +63,11 @@ func (c *encodingControl) initialize(u *uplink, replica *Replica) {
 
 func (c *encodingControl) isCameraLayerActive(layer int) bool { return c.encodings.Camera[layer].IsActive }
 
+func (c *encodingControl) isHeldToLowestLayer(now eventloop.Time) bool {
+	lowest := c.encodings.Camera[0]
+	return c.uplink.tracks[0].isPublished && !c.isCameraLayerActive(1) && (now.Sub(c.neededTimes[0][1]) < layerIdleTime || lowest.MaxBitrate > 0)
+}
+
 // updateDemand notes the layers up to the largest tile of each track.
 func (c *encodingControl) updateDemand(now eventloop.Time) {
 	needsVP8 := c.encodings.NeedsVP8
@@ -79,8 +91,15 @@ func (c *encodingControl) updateDemand(now eventloop.Time) {
 // fitUplink divides the uplink's budget among the needed layers and reports whether any changed.
 func (c *encodingControl) fitUplink(now eventloop.Time) bool {
 	budget := c.uplink.steering.getVideoBudget(now)
+	// A queue that a keyframe built drains by itself. One that the encoders built needs room.
+	if steering := &c.uplink.steering; steering.isDraining() && (steering.estimator.GetEstimate() < c.cost.Scale(overloadFactor)+uplinkAudioBitrate || c.isOverloaded) {
+		c.isOverloaded, budget = true, budget.Scale(drainShare)
+	} else {
+		c.isOverloaded = false
+	}
 	screenCost, hasScreenChanged := c.fitTrack(now, 1, &c.encodings.Screen, budget.Scale(screenShare))
-	_, hasCameraChanged := c.fitTrack(now, 0, &c.encodings.Camera, budget-screenCost)
+	cameraCost, hasCameraChanged := c.fitTrack(now, 0, &c.encodings.Camera, budget-screenCost)
+	c.cost = screenCost + cameraCost
 	return hasScreenChanged || hasCameraChanged
 }
 
@@ -96,15 +115,18 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 	for layer, previous := range *encodings {
 		fullBitrate := source.getDefaults()[layer].bitrate
 		share := float64(budget-cost) / float64(fullBitrate)
+		if layer == 2 && c.uplink.steering.isSteered(now) {
+			if share < stopShare || c.shortTime == 0 {
+				c.shortTime = now
+			}
+			isActive = isActive && now.Sub(c.shortTime) > topLayerDelay
+		}
 		if layer > 0 {
 			isActive = isActive && now.Sub(c.neededTimes[index][layer]) < layerIdleTime &&
-				(previous.IsActive && share >= stopShare || share >= startShare && calmTime > 2*uplinkHoldTime)
+				(previous.IsActive && share >= stopShare || share >= startShare && calmTime > uplinkHoldTime)
 		}
 		next := protocol.Encoding{IsActive: isActive}
 		if isActive {
-			if c.uplink.steering.isDraining() {
-				share *= drainShare
-			}
 			bitrate := fullBitrate.Scale(min(float64(int(max(share, 0.5)*bitrateSteps))/bitrateSteps, 1))
 			if previous.MaxBitrate > 0 && calmTime < uplinkHoldTime {
 				bitrate = min(bitrate, bwe.Bitrate(previous.MaxBitrate))

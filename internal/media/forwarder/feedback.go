@@ -4,6 +4,7 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/tune"
 )
 
 // appendReports appends the feedback on the uplink that is due at this tick.
@@ -31,6 +32,9 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 			compound = u.recorder.AppendFeedback(compound, ssrc, u.feedbackSSRC)
 		}
 	}
+	if p.tickCount%upProbeTicks == 0 {
+		compound = u.appendProbeRequest(compound, now)
+	}
 	return u.steering.appendLimit(u.appendNACKs(compound, now))
 }
 
@@ -50,6 +54,26 @@ func (u *uplink) appendNACKs(compound []byte, now eventloop.Time) []byte {
 		}
 	}
 	return compound
+}
+
+var (
+	upProbeTicks = int(tune.F("UPPROBE", 14))
+	upProbeCount = int64(tune.F("UPPROBEN", 6))
+)
+
+// appendProbeRequest asks a sender that is held to its lowest layer to repeat
+// its latest packets. They leave as one burst, which measures the uplink; that
+// layer's frames are single packets and measure nothing.
+func (u *uplink) appendProbeRequest(compound []byte, now eventloop.Time) []byte {
+	engine, stream := u.participant.engine, u.streams[0][0]
+	if stream == nil || !u.encodings.isHeldToLowestLayer(now) || now.Sub(u.steering.congestionTime) < uplinkHoldTime {
+		return compound
+	}
+	engine.sequences = engine.sequences[:0]
+	for age := upProbeCount - 1; age >= 0; age-- {
+		engine.sequences = append(engine.sequences, uint16(stream.sequences.GetHighest()-age))
+	}
+	return rtppacket.AppendNACK(compound, u.participant.room.config.Epoch.GetRTCPSSRC(), stream.ssrc, engine.sequences)
 }
 
 // sendPLI asks for a keyframe on a layer of source, and reports false if no SSRC is known yet.

@@ -12,15 +12,16 @@ import (
 
 var (
 	// uplinkQueueLimit is the queue delay, above jitter, at which an uplink counts as congested.
-	uplinkQueueLimit = tune.D("UPQ", 30)
+	uplinkQueueLimit = tune.D("UPQ", 20)
 	// uplinkShare is the part of the estimate that a sender may use after congestion, and drainShare during it.
 	uplinkShare = tune.F("UPSHARE", 0.8)
-	drainShare  = tune.F("UPDRAIN", 0.7)
+	drainShare  = tune.F("UPDRAIN", 0.3)
 	// After uplinkHoldTime without congestion the limit rises to explorationGain times the estimate.
-	uplinkHoldTime  = tune.D("UPHOLD", 800)
+	uplinkHoldTime  = tune.D("UPHOLD", 500)
 	pacingGain = tune.F("UPGAIN", 2)
  upRepair = tune.F("UPREPAIR", 1)
-	drainPacingGain = tune.F("UPGAIN2", 1.1)
+	drainPacingGain = tune.F("UPGAIN2", 1)
+	drainQueue = tune.D("UPDRAINQ", 40)
 	mask            = tune.F("MASK", 2)
 	lossScale       = tune.F("RRLOSS", 1)
 	upKey           = tune.F("UPKEY", 1)
@@ -32,8 +33,8 @@ const (
 	// the limit, or competes with another flow. It then gets the raw feedback for rawFeedbackTime.
 	maxSteeredQueueTime = 2 * time.Second
 	rawFeedbackTime     = 10 * time.Second
-	uplinkAudioBitrate = 60 * bwe.Kbps
-minUplinkLimit      = 250 * bwe.Kbps
+	uplinkAudioBitrate = 70 * bwe.Kbps
+minUplinkLimit      = 280 * bwe.Kbps
 	// maxReportedGap bounds the packets that one gap in the sequence counts as lost.
 	maxReportedGap = 32
 )
@@ -108,10 +109,10 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 	if sequence <= highest {
 		return
 	}
-	for range min(sequence-highest-1, maxReportedGap) {
-		s.results = append(s.results, bwe.PacketResult{SendTime: sendTime, Size: size})
+	for lost := max(highest+1, sequence-maxReportedGap); lost < sequence; lost++ {
+		s.results = append(s.results, bwe.PacketResult{Sequence: lost, SendTime: sendTime, Size: size})
 	}
-	s.results = append(s.results, bwe.PacketResult{SendTime: sendTime, ArrivalTime: time.Duration(now), IsReceived: true, Size: size})
+	s.results = append(s.results, bwe.PacketResult{Sequence: sequence, SendTime: sendTime, ArrivalTime: time.Duration(now), IsReceived: true, Size: size})
 	if now.Sub(s.flushTime) >= tickInterval || s.isActive && now.Sub(s.flushTime) >= 10*time.Millisecond {
 		s.updateLimit(now)
 	}
@@ -153,7 +154,7 @@ func (s *steering) updateLimit(now eventloop.Time) {
 }
 
 func (s *steering) isDraining() bool {
-	return s.estimator.GetQueueDelay() > s.estimator.GetJitter()+3*uplinkQueueLimit
+	return s.estimator.GetQueueDelay() > s.estimator.GetJitter()+drainQueue
 }
 
 func (s *steering) isSteered(now eventloop.Time) bool { return s.isActive && now >= s.rawUntil }

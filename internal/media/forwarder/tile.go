@@ -16,6 +16,10 @@ var (
 	// pacer. Dropping a base-layer frame costs a keyframe.
 	maxQueueTimes = [allocator.TemporalCount]time.Duration{tune.D("QT0", 700), tune.D("QT1", 150), tune.D("QT2", 100)}
 	// maxReplayTime is the link time that a cached chain may take; beyond it a new keyframe is sooner.
+	lingerTime = tune.D("LINGER", 250)
+ resumeReplayTime = tune.D("RESUMEREPLAY", 300)
+ resumeWait = tune.D("RESUMEWAIT", 1000)
+ shedTime = tune.D("SHED", 80)
 	maxReplayTime = tune.D("REPLAY", 120)
 )
 
@@ -38,6 +42,8 @@ type tile struct {
 	upgradeTime    eventloop.Time
 	upgradeBackoff time.Duration
 	switchTime     eventloop.Time
+	// pauseTime is when the target last changed between paused and playing.
+	pauseTime eventloop.Time
 
 	// slot carries the tile; it moves to nextSlot at a keyframe.
 	slot     *videoSlot
@@ -66,6 +72,11 @@ func (t *tile) getState() protocol.TileState {
 	return state
 }
 
+// hasPicture reports whether the frames that the tile is being sent are recent.
+func (t *tile) hasPicture(now eventloop.Time) bool {
+	return t.layer >= 0 && (len(t.queue) == 0 || t.queue[0].getFrame() != nil && !t.queue[0].frame.isKey && now.Sub(t.queue[0].frame.captureTime) < 200*time.Millisecond)
+}
+
 // stopForwarding abandons the current layer: its queue, and the repair of what was sent.
 func (t *tile) stopForwarding() {
 	t.layer = -1
@@ -88,8 +99,12 @@ func (t *tile) dropFrames(start, end int) {
 // setTarget applies an allocation. canBridge permits the present layer's base
 // frames to continue until the keyframe of a lower target arrives.
 func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge bool) {
+	if target.Layer < 0 != (t.target.Layer < 0) {
+		t.pauseTime = now
+	}
 	t.target = target
-	if t.layer > target.Layer && (target.Layer < 0 || !canBridge || !t.track.layers[t.layer].isAvailable) {
+	// A paused tile plays on until the client can have heard of the pause.
+	if t.layer > target.Layer && (target.Layer < 0 && now.Sub(t.pauseTime) > lingerTime || !canBridge || !t.track.layers[t.layer].isAvailable) {
 		t.stopForwarding()
 	}
 	if target.Layer >= 0 && (t.layer < 0 || t.layer > 0 && target.Layer == 0) {
@@ -104,8 +119,12 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 // replayChain starts the lowest layer from the cache, if the link can carry the chain promptly.
 func (t *tile) replayChain(now eventloop.Time) {
 	cache, link := &t.track.cache, &t.view.participant.downlink
+	limit := maxReplayTime
+	if t.paused == protocol.PauseDownlink {
+		limit = resumeReplayTime
+	}
 	if len(cache.chain) == 0 || !t.canDecode(cache.chain[0]) || t.track.layers[0].isBroken || !t.track.layers[0].isAvailable ||
-		link.pacer.GetBacklog(now)+link.estimate.GetDuration(t.view.getQueuedBytes()+cache.chainBytes) > maxReplayTime {
+		link.getQueueTime(now)+link.estimate.GetDuration(cache.chainBytes) > limit {
 		return
 	}
 	t.switchLayer(now, 0)
@@ -119,6 +138,8 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 	switch {
 	case t.target.Layer < 0:
 		return keyframe.None
+	case t.layer < 0 && t.paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < resumeWait:
+		return keyframe.Upgrade
 	case t.layer < 0 || t.layer > t.target.Layer || t.hasPictureLoss ||
 		t.track.sender != nil && t.track.needsKeyframe(now, &t.track.layers[t.layer]):
 		return keyframe.Recovery
@@ -140,6 +161,8 @@ func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 	case f.isKey && (f.layer == t.target.Layer || f.layer < t.target.Layer && (f.layer >= t.layer || t.hasPictureLoss)):
 		t.switchLayer(now, f.layer)
 	case f.layer != t.layer || f.temporal > t.target.Temporal && t.layer >= t.target.Layer || f.temporal > 0 && t.layer > t.target.Layer:
+		return
+	case f.temporal > 0 && !t.track.isScreen() && t.view.participant.downlink.getQueueTime(now)*time.Duration(f.temporal) > 2*shedTime:
 		return
 	}
 	t.enqueueFrame(now, f)
