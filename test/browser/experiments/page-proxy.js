@@ -12,7 +12,7 @@ import { createServer } from 'node:http';
 export async function proxyMeetingPage(scope, meetingLink) {
   const { origin, hash } = new URL(meetingLink);
   const server = createServer(async (request, response) => {
-    const upstream = await fetch(origin + request.url);
+    const upstream = await fetch(origin + request.url).catch(() => new Response(null, { status: 502 }));
     response.writeHead(upstream.status, { 'Content-Type': upstream.headers.get('Content-Type') ?? '' });
     response.end(Buffer.from(await upstream.arrayBuffer()));
   });
