@@ -18,10 +18,10 @@ var (
 	// repairFactor is the bytes of repair that each lost byte costs.
 	repairFactor = tune.F("REPAIRFACTOR", 1.3)
 	// upgradeShare is the part of the budget within which a new layer must fit.
-	keepShare = tune.F("KEEP", 0.95)
- resumeShare = tune.F("RESUME", 0.7)
- resumeOffset = bwe.Bitrate(tune.F("RESUMEOFF", 70))*bwe.Kbps
-	bridgeShare = tune.F("BRIDGE", 1)
+	keepShare    = tune.F("KEEP", 0.75)
+	resumeShare  = tune.F("RESUME", 0.7)
+	resumeOffset = bwe.Bitrate(tune.F("RESUMEOFF", 70)) * bwe.Kbps
+	bridgeShare  = tune.F("BRIDGE", 1)
 	upgradeShare = tune.F("UPGRADESHARE", 0.95)
 )
 
@@ -53,9 +53,9 @@ func (v *view) allocate() {
 	for _, t := range state.order {
 		state.tiles = append(state.tiles, allocator.Tile{
 			Costs: &t.track.costs, MaxLayer: t.track.findLayer(t.height), Target: t.target,
-			CanUpgrade: now >= t.upgradeTime && now >= link.estimator.GetDrainTime(),
+			CanUpgrade:  now >= t.upgradeTime && now >= link.estimator.GetDrainTime(),
 			IsPreferred: t.track.isScreen() || t.track.id.MemberID == p.room.speakers.dominant,
-			IsLarge:    t.track.isScreen() || t.height >= largeTileHeight,
+			IsLarge:     t.track.isScreen() || t.height >= largeTileHeight,
 		})
 		demand += state.tiles[len(state.tiles)-1].GetDemand()
 	}

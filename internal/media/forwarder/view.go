@@ -167,7 +167,7 @@ func (v *view) planMove(t *tile, destination *videoSlot) {
 		t.nextSlot.tile = nil
 	}
 	t.nextSlot, destination.tile = destination, t
-	if t.target.Layer < 0 {
+	if t.layer < 0 {
 		v.completeMove(t)
 	}
 }
