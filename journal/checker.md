@@ -7,11 +7,11 @@ loops that share nothing, and merge records from other machines. It must also be
 
 ## What is recorded
 
-| Option | Size for 8 tiles and 300 s (arithmetic) | Outcome |
+| Option | Size for 8 tiles and 300 s | Outcome |
 |---|---|---|
-| Log each frame, judge at the end | 72,000 frames of 16 bytes, over 1 MB a participant | Rejected: about 70 GB at full size. |
+| Log each frame, judge at the end | 72,000 frames of 16 bytes, over 1 MB a participant by arithmetic | Rejected: about 70 GB at full size. |
 | Compute each metric while recording | A few counters | Rejected: a receiver does not know when a sender was admitted or left, nor which node a fault hit, and the stall causes need the other receivers' view. |
-| Record run lengths and bins, judge at the end | Tens of kB | Chosen. |
+| Record run lengths and bins, judge at the end | 80 kB as gob, measured on peak.yaml, timeline included | Chosen. |
 
 Playing time, pauses, speech and received audio are sets of time intervals. Stall and audio loss are then set algebra, exact to
 the frame. Only payload bytes are binned (500 ms), and prorated at the edges of measured time. Promises 2 and 4 need every packet,
@@ -64,7 +64,8 @@ tell it from new defects.
 
 ## Does it catch real defects?
 
-Unit tests break each promise in each way. In addition, defects were planted in the production code, one at a time, and smoke.yaml
+Unit tests break each promise in each way, and a property test compares stall with a direct evaluation of its definition.
+In addition, defects were planted in the production code, one at a time, and smoke.yaml
 was run in `sim` with a pause as its fault (36 participants, 30 s).
 
 | Planted defect | Result |
@@ -80,6 +81,8 @@ was run in `sim` with a pause as its fault (36 participants, 30 s).
 | Commit callbacks run before the commit | No join completed; the run is reported as invalid. |
 
 ## Cost
+
+Checking and reporting take 1.3 ms of one core for each participant of peak.yaml.
 
 The first version took about a quarter of the simulator's CPU on a fifth of peak.yaml: the tap 14%, decoded frames 6%, the
 rest 5%. Three map lookups on the packet path were then replaced with an index by SSRC offset and cached pointers. The gain of

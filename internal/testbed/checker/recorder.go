@@ -72,7 +72,8 @@ func GetSampleInterval(plan *scenario.Plan) time.Duration {
 func (r *Recorder) Finish() *Record {
 	r.tap.closeSession()
 	r.record.EndAt = min(r.record.EndAt, r.getElapsed(), r.config.Plan.Duration)
-	return &r.record
+	// A pointer into the Recorder would keep its loop and client in memory.
+	return new(r.record)
 }
 
 // HandleEvent records an event of the participant's SDK.
