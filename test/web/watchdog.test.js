@@ -7,9 +7,9 @@ const SILENCE_START_MS = 2000;
 
 /**
  * Runs a session that falls silent, and returns how long after that it rejoins, or undefined.
- * @param {{silenceMs?: number, linkOutageMs?: number, ownerLifetimeMs?: number}} scenario
+ * @param {{silenceMs?: number, linkOutageMs?: number, ownerLifetimeMs?: number, hasReports?: boolean}} scenario
  */
-function getRejoinDelay({ silenceMs = Infinity, linkOutageMs = 0, ownerLifetimeMs = 0 }) {
+function getRejoinDelay({ silenceMs = Infinity, linkOutageMs = 0, ownerLifetimeMs = 0, hasReports = false }) {
   let isPingPending = false;
   const watchdog = new Watchdog(0, () => (isPingPending = true));
   for (let now = 0; now < 20_000; now += POLL_INTERVAL_MS) {
@@ -18,8 +18,9 @@ function getRejoinDelay({ silenceMs = Infinity, linkOutageMs = 0, ownerLifetimeM
       isPingPending = false;
       watchdog.handleSignalling(now, { ownerAlive: elapsedMs < ownerLifetimeMs });
     }
-    const hasReceived = elapsedMs <= 0 || elapsedMs >= silenceMs;
-    if (watchdog.checkSample({ isConnected: true, hasFailed: false, hasReceived }, now) === 'media-silence') return elapsedMs;
+    const hasReceivedMedia = elapsedMs <= 0 || elapsedMs >= silenceMs;
+    const sample = { isConnected: true, hasFailed: false, hasReceived: hasReceivedMedia || hasReports, hasReceivedMedia };
+    if (watchdog.checkSample(sample, now) === 'media-silence') return elapsedMs;
   }
   return undefined;
 }
@@ -30,6 +31,8 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
   ["waits out an outage of the client's link", { silenceMs: 5200, linkOutageMs: 5000 }, undefined],
   ['rejoins if only signalling returns from an outage', { linkOutageMs: 5000 }, 5300],
   ['waits longer while the owner is alive', { ownerLifetimeMs: Infinity }, 6000],
+  ['keeps an idle session', { hasReports: true, ownerLifetimeMs: Infinity }, undefined],
+  ['leaves an owner that sends but does not receive', { hasReports: true }, 900],
   ['stops waiting when the owner dies', { ownerLifetimeMs: 2000 }, 2100],
 ])) {
   test(`the watchdog ${name}`, () => assert.equal(getRejoinDelay(scenario), expected));
@@ -37,7 +40,7 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
 
 test('the watchdog abandons a session that never connects', () => {
   const watchdog = new Watchdog(0, assert.fail);
-  const sample = { isConnected: false, hasFailed: false, hasReceived: false };
+  const sample = { isConnected: false, hasFailed: false, hasReceived: false, hasReceivedMedia: false };
   assert.equal(watchdog.checkSample(sample, 4000), 'healthy');
   assert.equal(watchdog.checkSample(sample, 8000), 'connect-failure');
 });

@@ -80,7 +80,10 @@ export class MediaSupervisor {
     const session = new MediaSession(sessionId, this.cameraCodec, {
       getLocalTrack: this.#handler.getLocalTrack,
       handleReceivers: this.#handler.handleReceivers,
-      handleTakeover: this.#handler.handleTakeover,
+      handleTakeover: (epoch) => {
+        this.#watchdog?.handleTakeover(performance.now());
+        this.#handler.handleTakeover(epoch);
+      },
       handleAnswer: (answer) => this.#handler.send({ answer }),
       handleFailure: (error) => {
         this.#handler.handleError(error);

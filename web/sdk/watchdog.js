@@ -11,6 +11,10 @@ const MAX_SILENCE_MS = 6000;
 const PROBE_INTERVAL_MS = 400;
 /** When a link returns from an outage, signalling can precede media by this long. */
 const RECOVERY_GRACE_MS = 300;
+/** From the gateway's first report that the owner is down, the time that a standby gets to take over. */
+const TAKEOVER_GRACE_MS = 400;
+/** After a takeover, a gateway vouches for no owner for a while. */
+const OWNER_CHANGE_MS = 3000;
 /** Covers ICE and DTLS with several retransmissions. */
 const CONNECT_TIMEOUT_MS = 8000;
 
@@ -24,18 +28,24 @@ const CONNECT_TIMEOUT_MS = 8000;
 export class Watchdog {
   #sendProbe;
   #hasConnected = false;
+  #lastPacketTime;
+  /** Counts RTP only: an owner that receives nothing forwards nothing, but still sends RTCP. */
   #lastMediaTime;
-  /** The remaining fields describe the current silence. */
   #lastProbeTime = -Infinity;
+  #takeoverTime = -Infinity;
+  /** The first gateway message that came well into the current silence. */
   #firstReplyTime = Infinity;
+  /** The last report, in the current silence, that the owner runs. */
   #ownerAliveTime = -Infinity;
+  /** The first of the consecutive reports that the owner is down. */
+  #ownerDownTime = Infinity;
 
   /**
    * @param {number} now
    * @param {() => void} sendProbe Sends a Ping, which the gateway answers with a Heartbeat.
    */
   constructor(now, sendProbe) {
-    this.#lastMediaTime = now;
+    this.#lastPacketTime = this.#lastMediaTime = now;
     this.#sendProbe = sendProbe;
   }
 
@@ -44,34 +54,57 @@ export class Watchdog {
    * @param {{ownerAlive?: boolean}} [heartbeat] The message, if it is a Heartbeat.
    */
   handleSignalling(now, heartbeat) {
-    if (this.#lastProbeTime === -Infinity) return;
+    if (heartbeat) {
+      const isOwnerDown = !heartbeat.ownerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS;
+      this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
+    }
+    if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
     if (heartbeat) this.#ownerAliveTime = heartbeat.ownerAlive ? now : -Infinity;
   }
 
+  /** @param {number} now When the client moved to the standby. */
+  handleTakeover(now) {
+    this.#takeoverTime = now;
+    this.#ownerDownTime = Infinity;
+  }
+
   /**
-   * @param {Pick<PathSample, 'isConnected' | 'hasFailed' | 'hasReceived'>} sample
+   * @param {Omit<PathSample, 'remote' | 'roundTripMs'>} sample
    * @param {number} now
    * @returns {Verdict}
    */
-  checkSample({ isConnected, hasFailed, hasReceived }, now) {
+  checkSample({ isConnected, hasFailed, hasReceived, hasReceivedMedia }, now) {
     if (hasFailed) return 'connect-failure';
+    if (hasReceivedMedia || (isConnected && !this.#hasConnected)) {
+      this.#lastMediaTime = now;
+      this.#ownerDownTime = Infinity;
+    }
     if (isConnected && (hasReceived || !this.#hasConnected)) {
       this.#hasConnected = true;
-      this.#lastMediaTime = now;
-      this.#lastProbeTime = this.#ownerAliveTime = -Infinity;
+      this.#lastPacketTime = now;
+      this.#ownerAliveTime = -Infinity;
       this.#firstReplyTime = Infinity;
     }
-    if (!this.#hasConnected) return now - this.#lastMediaTime >= CONNECT_TIMEOUT_MS ? 'connect-failure' : 'healthy';
+    if (!this.#hasConnected) return now - this.#lastPacketTime >= CONNECT_TIMEOUT_MS ? 'connect-failure' : 'healthy';
 
     if (now - Math.max(this.#lastMediaTime, this.#lastProbeTime) >= PROBE_INTERVAL_MS) {
       this.#lastProbeTime = now;
       this.#sendProbe();
     }
-    const extendedDeadline = Math.max(this.#lastMediaTime, this.#ownerAliveTime) + SILENCE_TIMEOUT_MS;
-    if (now < Math.min(extendedDeadline, this.#lastMediaTime + MAX_SILENCE_MS)) return 'healthy';
-    const wasReplyOnTime = this.#firstReplyTime <= this.#lastMediaTime + SILENCE_TIMEOUT_MS;
-    const isOwnerConfirmationOverdue = this.#ownerAliveTime > -Infinity && now >= extendedDeadline;
-    return !isOwnerConfirmationOverdue && (wasReplyOnTime || now >= this.#firstReplyTime + RECOVERY_GRACE_MS) ? 'media-silence' : 'offline';
+    const isOwnerDeaf = now - this.#lastPacketTime < PROBE_INTERVAL_MS && now - this.#ownerDownTime >= TAKEOVER_GRACE_MS;
+    return isOwnerDeaf && now - this.#lastMediaTime >= SILENCE_TIMEOUT_MS ? 'media-silence' : this.#checkSilence(now);
+  }
+
+  /**
+   * @param {number} now
+   * @returns {Verdict}
+   */
+  #checkSilence(now) {
+    const extendedDeadline = Math.max(this.#lastPacketTime, this.#ownerAliveTime) + SILENCE_TIMEOUT_MS;
+    if (now < Math.min(extendedDeadline, this.#lastPacketTime + MAX_SILENCE_MS)) return 'healthy';
+    const hasGatewayFallenSilent = this.#ownerAliveTime > -Infinity && now >= extendedDeadline;
+    const wasReplyOnTime = this.#firstReplyTime <= this.#lastPacketTime + SILENCE_TIMEOUT_MS;
+    return !hasGatewayFallenSilent && (wasReplyOnTime || now >= this.#firstReplyTime + RECOVERY_GRACE_MS) ? 'media-silence' : 'offline';
   }
 }
