@@ -42,7 +42,6 @@ func newMedia(session *session, keys secure.Keys) (*media, error) {
 	m := &media{session: session, cipher: cipher}
 	uplinkConfig, downlinkConfig := client.config.Uplink, client.config.Downlink
 	// The answer accepts these features in both directions or in neither.
-	uplinkConfig.HasULPFEC = downlinkConfig.Capabilities.HasULPFEC
 	uplinkConfig.HasAudioNACK = downlinkConfig.Capabilities.HasAudioNACK
 	uplinkConfig.HasAudioRED = downlinkConfig.Capabilities.HasAudioRED
 	uplinkConfig.PacketOverhead = keys.GetRTPOverhead() + ipv4Overhead

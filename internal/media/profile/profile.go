@@ -41,6 +41,9 @@ const (
 	// the downlink in EstimateUnit, in force from this packet until the next,
 	// and the node's send time in milliseconds modulo 65536.
 	ExtensionEstimate = 9
+	// ExtensionLayersAllocation is offered on the uplink and never read. With it,
+	// Chromium discards the queued packets of a layer that has stopped.
+	ExtensionLayersAllocation = 10
 )
 
 // EstimateURI names ExtensionEstimate in SDP.

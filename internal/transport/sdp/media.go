@@ -19,6 +19,7 @@ const (
 	uriRID                  = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
 	uriRepairedRID          = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
 	uriDependencyDescriptor = "https://aomediacodec.github.io/av1-rtp-spec/#dependency-descriptor-rtp-header-extension"
+	uriLayersAllocation     = "http://www.webrtc.org/experiments/rtp-hdrext/video-layers-allocation00"
 	uriPlayoutDelay         = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 )
 
@@ -91,6 +92,7 @@ func formatVideo(isUplink bool, capabilities profile.Capabilities) string {
 	if isUplink {
 		video.addExtension(profile.ExtensionRID, uriRID)
 		video.addExtension(profile.ExtensionRepairedRID, uriRepairedRID)
+		video.addExtension(profile.ExtensionLayersAllocation, uriLayersAllocation)
 		feedback = append(feedback, "goog-remb")
 	} else if capabilities.HasPlayoutDelay {
 		video.addExtension(profile.ExtensionPlayoutDelay, uriPlayoutDelay)
@@ -105,7 +107,8 @@ func formatVideo(isUplink bool, capabilities profile.Capabilities) string {
 		video.addCodec(profile.PayloadTypeH264, "H264/90000", "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", feedback...)
 		video.addRTX(profile.PayloadTypeH264RTX, profile.PayloadTypeH264)
 	}
-	if capabilities.HasULPFEC {
+	// A browser spends up to half of its uplink on FEC, which stalls more than it repairs.
+	if capabilities.HasULPFEC && !isUplink {
 		video.addCodec(profile.PayloadTypeVideoRED, "red/90000", "")
 		video.addRTX(profile.PayloadTypeREDRTX, profile.PayloadTypeVideoRED)
 		video.addCodec(profile.PayloadTypeULPFEC, "ulpfec/90000", "")
