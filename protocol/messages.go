@@ -118,7 +118,7 @@ type Sync struct {
 	RosterVersion uint64 `json:"rosterVersion"`
 }
 
-// Ping is sent every second. The gateway closes a connection that is silent for 15 s.
+// Ping is sent at least every 5 s. The gateway closes a connection that is silent for 15 s.
 type Ping struct{}
 
 // Heartbeat answers each Ping, and is sent after a second without one.

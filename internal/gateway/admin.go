@@ -202,6 +202,8 @@ func (c *adminCall) attach() {
 
 func (c *adminCall) detach() { c.isSent = false }
 
+func (c *adminCall) reportOwnerLoss() {}
+
 func (c *adminCall) isAdmitted() bool { return true }
 
 func (c *adminCall) refuse(err *protocol.Error) { c.finish(wire.AdminReply{Error: err}) }

@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -17,6 +18,8 @@ const (
 	// ownerTimeout is how long a connection waits for its room's owner. The client
 	// is then sent to another gateway, in case only this one is cut off.
 	ownerTimeout = 4 * time.Second
+	// isolationTimeout replaces ownerTimeout while no node at all answers this gateway.
+	isolationTimeout = time.Second
 	// unavailableRetryMillis is short because ownerTimeout has already spaced the attempts.
 	unavailableRetryMillis = 250
 )
@@ -41,9 +44,11 @@ type Connection struct {
 	// state is what the next Attach says. Its AttachmentID is 0 while none is outstanding or accepted.
 	state      wire.Attach
 	isAttached bool
-	isClosed   bool
-	limiter    rateLimiter
-	timer      *eventloop.Timer
+	// servedEpoch is that of the owner that last accepted the connection.
+	servedEpoch profile.Epoch
+	isClosed    bool
+	limiter     rateLimiter
+	timer       *eventloop.Timer
 	// inputTime and servedTime are on the monitor's running clock.
 	inputTime, servedTime eventloop.Time
 	heartbeatTime         eventloop.Time
@@ -146,16 +151,18 @@ func newRecord(join *protocol.Join, claims protocol.AccessClaims) roster.Record 
 
 // relayMessage drops a message while no owner is attached; the client repeats it after Joined.
 func (c *Connection) relayMessage(message protocol.ClientMessage) {
-	if message.Answer != nil {
-		c.state.SessionID = max(c.state.SessionID, message.Answer.SessionID)
+	if message.Answer != nil && message.Answer.SessionID > c.state.SessionID {
+		c.state.SessionID, c.state.IsSessionLost = message.Answer.SessionID, false
 	}
-	if message.Rejoin != nil && message.Rejoin.SessionID == c.state.SessionID {
-		c.state.SessionID = 0
+	if message.Rejoin != nil && message.Rejoin.SessionID >= c.state.SessionID {
+		c.state.SessionID, c.state.IsSessionLost = message.Rejoin.SessionID, true
 	}
 	if c.isAttached {
 		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message}})
 	}
 }
+
+func (c *Connection) reportOwnerLoss() { c.sendHeartbeat() }
 
 func (c *Connection) isAdmitted() bool { return c.state.Member.ID != 0 }
 
@@ -163,6 +170,7 @@ func (c *Connection) attach() {
 	if c.state.AttachmentID != 0 {
 		return
 	}
+	c.state.IsSessionLost = c.state.IsSessionLost || c.route.owner.Epoch < c.servedEpoch
 	c.state.AttachmentID, c.state.LinkID, c.state.Epoch = c.gateway.allocateID(), c.route.link.peer.LinkID, c.route.owner.Epoch
 	c.gateway.attachments[c.state.AttachmentID] = c
 	attach := c.state
@@ -182,7 +190,7 @@ func (c *Connection) detach() {
 }
 
 func (c *Connection) handleAttached(joined protocol.Joined) {
-	c.isAttached, c.servedTime = true, c.gateway.monitor.GetRunningTime()
+	c.isAttached, c.servedEpoch, c.servedTime = true, c.state.Epoch, c.gateway.monitor.GetRunningTime()
 	c.state.Member = roster.Record{Member: protocol.Member{ID: joined.MemberID}, RequestID: c.state.Member.RequestID}
 	if joined.Members != nil {
 		c.state.Cursor.RosterVersion = joined.RosterVersion
@@ -230,6 +238,8 @@ func (c *Connection) runTick() {
 	switch {
 	case runningTime.Sub(c.inputTime) >= clientTimeout, c.route == nil && runningTime.Sub(c.servedTime) >= clientTimeout:
 		c.closeSocket()
+	case c.route != nil && runningTime.Sub(max(c.servedTime, c.gateway.replyTime)) >= isolationTimeout:
+		c.refuse(newUnavailable("this gateway reaches no forwarding node"))
 	case c.route != nil && runningTime.Sub(c.servedTime) >= ownerTimeout:
 		c.refuse(newUnavailable(fmt.Sprintf("no forwarding node has served the room for %s; a node or the store is unreachable", ownerTimeout)))
 	case c.gateway.loop.Now().Sub(c.heartbeatTime) >= clientHeartbeatInterval:

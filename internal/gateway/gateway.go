@@ -44,7 +44,10 @@ type Gateway struct {
 	// at random, so that a restarted gateway repeats no ID.
 	lastID          uint64
 	connectionCount int
-	errorCounts     map[protocol.ErrorCode]uint64
+	// directoryTime is that of the latest directory request, and replyTime, on the
+	// monitor's running clock, that of the latest heartbeat reply from any node.
+	directoryTime, replyTime eventloop.Time
+	errorCounts              map[protocol.ErrorCode]uint64
 }
 
 // New starts a Gateway.
@@ -74,12 +77,15 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.HeartbeatReply != nil:
 		g.monitor.HandleReply(address, envelope.HeartbeatReply)
+		g.replyTime = g.monitor.GetRunningTime()
 		if link := g.links.Get(address); link != nil {
 			link.handleReply(envelope.HeartbeatReply)
 		}
 	case envelope.Location != nil:
-		if route := g.routes[envelope.Location.Room]; route != nil {
-			route.handleLocation(address, envelope.Location)
+		g.handleLocation(address, envelope.Location)
+	case envelope.Directory != nil:
+		for index := range envelope.Directory.Locations {
+			g.handleLocation(address, &envelope.Directory.Locations[index])
 		}
 	case envelope.WitnessRequest != nil:
 		g.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
@@ -104,9 +110,9 @@ func (g *Gateway) HandleDisconnect(address string) {
 
 // Status is a snapshot of a Gateway.
 type Status struct {
-	// IsReady means that at least one forwarding node answers.
+	// IsReady means that NodeCount is positive.
 	IsReady bool
-	// NodeCount counts the forwarding nodes that answer.
+	// NodeCount counts the forwarding nodes that answer and are not draining.
 	NodeCount       int
 	ConnectionCount int
 	// ErrorCounts counts the errors that the gateway itself has sent to clients.
@@ -117,7 +123,7 @@ type Status struct {
 func (g *Gateway) GetStatus() Status {
 	status := Status{ConnectionCount: g.connectionCount, ErrorCounts: maps.Clone(g.errorCounts)}
 	for _, link := range g.linkList {
-		if link.peer.IsUp(nodeTimeout) {
+		if link.acceptsRooms() {
 			status.NodeCount++
 		}
 	}

@@ -70,13 +70,15 @@ func (g *Gateway) chooseNode(excluded []*nodeLink) *nodeLink {
 		link := g.linkList[index]
 		load := link.peer.Load
 		load.ReservedCount += link.pendingCount
-		return load, link.peer.IsUp(nodeTimeout) && !load.IsDraining && !slices.Contains(excluded, link)
+		return load, link.acceptsRooms() && !slices.Contains(excluded, link)
 	})
 	if index < 0 {
 		return nil
 	}
 	return g.linkList[index]
 }
+
+func (l *nodeLink) acceptsRooms() bool { return l.peer.IsUp(nodeTimeout) && !l.peer.Load.IsDraining }
 
 func (l *nodeLink) send(envelope *wire.Envelope) {
 	l.gateway.config.Network.Send(l.peer.Address, envelope)
@@ -105,6 +107,9 @@ func (l *nodeLink) updateState() {
 	if isDown := l.peer.IsDown(nodeTimeout); isDown != l.isDown {
 		l.isDown = isDown
 		for _, route := range l.routes.ListValues() {
+			if isDown {
+				route.reportOwnerLoss()
+			}
 			route.advance()
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	locateTimeout = 600 * time.Millisecond
 	// locateRetryInterval is the pause after a Location that did not help.
 	locateRetryInterval = 100 * time.Millisecond
+	// directoryInterval spaces the requests for every node's rooms during a store outage.
+	directoryInterval = time.Second
 	// maxRefusalCount is the number of nodes that must refuse a room before its joins are refused.
 	maxRefusalCount = 4
 	// ownerChangePeriod is how long after a change of owner the clients' media
@@ -29,6 +31,8 @@ type routeUser interface {
 	attach()
 	// detach forgets that the request has been sent.
 	detach()
+	// reportOwnerLoss tells a client, unasked, so that its watchdog works even if its pings are lost.
+	reportOwnerLoss()
 	// isAdmitted is false for a join.
 	isAdmitted() bool
 	refuse(err *protocol.Error)
@@ -100,6 +104,12 @@ func (r *route) advance() {
 	}
 }
 
+func (r *route) reportOwnerLoss() {
+	for _, user := range r.users.ListValues() {
+		user.reportOwnerLoss()
+	}
+}
+
 func (r *route) detachAll() {
 	for _, user := range r.users.ListValues() {
 		user.detach()
@@ -132,12 +142,33 @@ func (r *route) sendLocate() {
 	r.locateTimer.SetAfter(locateTimeout)
 }
 
+func (g *Gateway) handleLocation(address string, location *wire.Location) {
+	if r := g.routes[location.Room]; r != nil {
+		r.handleLocation(address, location)
+	}
+}
+
+// requestDirectory asks every node for its rooms, so that members can resume while the store is down.
+func (g *Gateway) requestDirectory() {
+	if g.loop.Now().Sub(g.directoryTime) < directoryInterval {
+		return
+	}
+	g.directoryTime = g.loop.Now()
+	for _, link := range g.linkList {
+		if !link.isDown {
+			link.send(&wire.Envelope{IsDirectoryRequest: true})
+		}
+	}
+}
+
 func (r *route) handleLocation(address string, location *wire.Location) {
 	isAsked := r.askedLink != nil && r.askedLink.peer.Address == address
 	owner := location.Owner
+	// The epoch can fall once its holder is gone: it may have died before its
+	// claim committed, or the room may have been deleted and created again.
+	isOwnerGone := r.link == nil || isAsked && r.link.peer.IsClosed
 	switch {
-	// After a denial the epoch may fall, because an empty room can be deleted and created again.
-	case owner.Address != "" && (owner.Epoch > r.owner.Epoch || r.link == nil && owner != r.owner):
+	case owner.Address != "" && (owner.Epoch > r.owner.Epoch || isOwnerGone && owner != r.owner):
 		if r.owner.Epoch != 0 {
 			r.ownerChangeTime = r.gateway.loop.Now()
 		}
@@ -152,6 +183,9 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 	case location.Refusal != nil && location.Refusal.Code == protocol.ErrorNoCapacity:
 		r.handleRefusal(location.Refusal)
 	default:
+		if owner.Address == "" {
+			r.gateway.requestDirectory()
+		}
 		r.locateTimer.SetAfter(locateRetryInterval)
 	}
 }

@@ -30,6 +30,9 @@ type Location struct {
 	Refusal *protocol.Error
 }
 
+// Directory lists the rooms that a node owns.
+type Directory struct{ Locations []Location }
+
 // Query asks a node whether it holds Room, before the sender claims it.
 type Query struct{ Room string }
 
@@ -54,6 +57,8 @@ type Attach struct {
 	// Cursor and SessionID are the client's state, for an existing member.
 	Cursor    Cursor
 	SessionID uint64
+	// IsSessionLost means that the client has abandoned that session, or has moved it to a later owner.
+	IsSessionLost bool
 }
 
 // Cursor is how far a client has received the room's ordered messages.

@@ -13,6 +13,9 @@ type Envelope struct {
 	Location *Location
 	Query    *Query
 	Holding  *Holding
+	// IsDirectoryRequest asks a node for its Directory.
+	IsDirectoryRequest bool
+	Directory          *Directory
 
 	Attach   *Attach
 	Attached *Attached

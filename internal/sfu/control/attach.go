@@ -99,7 +99,7 @@ func (m *member) bindAttachment(a *attachment) {
 	if m.attachment != nil {
 		m.attachment.refuse(newStaleAttemptError(m.state.Attempt, request.Attempt))
 	}
-	m.attachment, a.member, a.rosterVersion = a, m, request.Cursor.RosterVersion
+	m.attachment, m.dataGap, a.member, a.rosterVersion = a, dataGap{}, m, request.Cursor.RosterVersion
 	if m.state.Attempt != request.Attempt {
 		m.state.Attempt = request.Attempt
 		m.markChanged(true)
@@ -114,7 +114,7 @@ func (m *member) bindAttachment(a *attachment) {
 		m.sendJoined(false)
 		m.sendMissingChanges()
 	}
-	m.resumeSession(request.SessionID)
+	m.resumeSession(request)
 	if r.speakers != nil {
 		m.send(protocol.ServerMessage{Speakers: r.speakers})
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -15,6 +16,8 @@ const (
 	// plus dataEntryBytes. Past it, a client that resumes late misses the oldest.
 	maxDataLogBytes = 4 << 20
 	dataEntryBytes  = 256
+	// dataGapTimeout exceeds any round trip on which a client keeps its connection.
+	dataGapTimeout = 5 * time.Second
 )
 
 // dataLog retains a room's recent data messages, in index order, for clients that resume.
@@ -65,8 +68,12 @@ func (m *member) handleData(message protocol.Data) {
 	}
 	// A repeat gets its echo from the replay. A message after a gap is repeated, in order, after Joined.
 	if m.state.IsDataSequenceKnown && message.Sequence != m.state.DataSequence+1 {
+		if message.Sequence > m.state.DataSequence && (m.dataGap.sequence == 0 || message.Sequence < m.dataGap.sequence) {
+			m.dataGap = dataGap{message.Sequence, r.node.monitor.GetRunningTime()}
+		}
 		return
 	}
+	m.dataGap = dataGap{}
 	m.state.DataSequence, m.state.IsDataSequenceKnown = message.Sequence, true
 	m.markChanged(true)
 	message.From, message.Index = m.state.Record.ID, r.allocateSerial()
@@ -80,6 +87,22 @@ func (m *member) handleData(message protocol.Data) {
 	} else {
 		standby.afterAck(func(bool) { r.deliverData(&message) })
 	}
+}
+
+// dataGap is the lowest sequence refused for following a gap, and when; zero if there is none.
+type dataGap struct {
+	sequence uint32
+	time     eventloop.Time
+}
+
+// checkDataGap accepts a gap that the client does not fill. An owner that has
+// since died acknowledged those messages, so the client will never repeat them.
+func (m *member) checkDataGap() {
+	if m.attachment == nil || m.dataGap.sequence == 0 || m.room.node.monitor.GetRunningTime().Sub(m.dataGap.time) < dataGapTimeout {
+		return
+	}
+	m.state.DataSequence, m.dataGap = m.dataGap.sequence-1, dataGap{}
+	m.sendJoined(false)
 }
 
 func (r *room) deliverData(message *protocol.Data) {

@@ -86,11 +86,11 @@ func (n *Node) Drain(done func()) {
 
 func (d *drain) advance() {
 	n, now := d.node, d.node.loop.Now()
-	hasTarget := n.peers.chooseStandby() != nil
+	hasTarget := n.peers.hasPossibleTarget()
 	for _, r := range n.rooms.ListValues() {
 		if r.isEmpty() {
 			r.release()
-		} else if r.move == nil && hasTarget {
+		} else if r.move == nil && r.hasLiveStandby() {
 			r.move = &move{startTime: now}
 			r.advanceMove()
 		}

@@ -49,12 +49,6 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 		}
 		link = &gatewayLink{node: n, address: address, id: linkID}
 		n.gateways.Put(address, link)
-		// The gateway may have missed a takeover, which it cannot look up until that is committed.
-		for _, room := range n.rooms.ListValues() {
-			if room.writer == nil {
-				room.sendLocation(address)
-			}
-		}
 	}
 	link.heardTime = n.monitor.GetRunningTime()
 	return link
@@ -103,6 +97,14 @@ func (n *Node) handleAttach(address string, request *wire.Attach) {
 	link.attachments.Put(request.AttachmentID, added)
 	room.attachments[added] = struct{}{}
 	room.handleAttach(added)
+}
+
+func (n *Node) sendDirectory(address string) {
+	directory := &wire.Directory{}
+	for _, room := range n.rooms.ListValues() {
+		directory.Locations = append(directory.Locations, wire.Location{Room: room.key.Name, Owner: n.newGrant(room.key.Epoch)})
+	}
+	n.send(address, &wire.Envelope{Directory: directory})
 }
 
 // denyRoom tells a gateway that this node does not own a room under epoch.

@@ -19,9 +19,11 @@ const memberTimeout = 30 * time.Second
 type member struct {
 	room *room
 	// state is the part that is replicated.
-	state      wire.MemberState
-	attachment *attachment
-	session    *session
+	state         wire.MemberState
+	attachment    *attachment
+	session       *session
+	lastSessionID uint64
+	dataGap       dataGap
 	// presenceTime is when the member last had signalling or media, or when this node took it
 	// over, on the monitor's running clock.
 	presenceTime eventloop.Time
@@ -95,6 +97,7 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 	case message.Rejoin != nil:
 		if m.session != nil && message.Rejoin.SessionID >= m.state.Session.ID {
 			r.logger.Info("client asked to rejoin", "member", m.state.Record.ID, "reason", fmt.Sprintf("%.64s", message.Rejoin.Reason))
+			m.noteClientSession(message.Rejoin.SessionID)
 			m.startSession()
 		}
 	case message.Subscribe != nil:
@@ -102,6 +105,7 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 	case message.Update != nil:
 		r.afterLoad(func() { m.handleUpdate(message.Update) })
 	case message.Leave != nil:
+		m.endSession()
 		r.afterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
 	case message.Sync != nil:
 		m.attachment.rosterVersion = message.Sync.RosterVersion
@@ -155,6 +159,7 @@ func (m *member) runTick() {
 	if r.writer != nil && now.Sub(max(m.presenceTime, r.node.store.failureTime)) > memberTimeout {
 		r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
 	}
+	m.checkDataGap()
 	if m.session != nil {
 		m.session.addStandby()
 	}

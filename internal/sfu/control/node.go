@@ -123,6 +123,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.yieldRoom(envelope.Location.Room, envelope.Location.Owner)
 	case envelope.Query != nil:
 		n.handleQuery(address, envelope.Query.Room)
+	case envelope.IsDirectoryRequest:
+		n.sendDirectory(address)
 	case envelope.Holding != nil:
 		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
 			lookup.handleHolding(address, envelope.Holding.Owner)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -81,6 +82,14 @@ func (s *peerSet) chooseStandby() *registry.Node {
 		}
 	}
 	return best
+}
+
+// hasPossibleTarget reports whether some peer could take a room, now or after a silence.
+func (s *peerSet) hasPossibleTarget() bool {
+	return slices.ContainsFunc(s.candidates, func(candidate *registry.Node) bool {
+		peer := s.node.monitor.GetPeer(candidate.Address)
+		return !peer.Load.IsDraining && (!peer.IsClosed || s.node.store.hasRecentlyFailed())
+	})
 }
 
 // addAssigned changes the participants that the standby at address covers.

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -54,6 +56,11 @@ type observedStore struct {
 	monitor *liveness.Monitor
 	// failureTime is on the monitor's running clock.
 	failureTime eventloop.Time
+}
+
+// hasRecentlyFailed reports a failure since the cleanup scan last sampled the store.
+func (s *observedStore) hasRecentlyFailed() bool {
+	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanupInterval+time.Second
 }
 
 func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {

@@ -74,6 +74,8 @@ func (r *room) appointStandby(chosen *registry.Node) {
 			r.logger.Info("standby replaced", "previous", previous.grant.Address, "standby", link.grant.Address)
 			r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
 			r.broadcast(r.members.ListValues(), protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(previous.grant.Epoch)}}, wire.Cursor{})
+			// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
+			r.lastSerial = max(r.lastSerial, uint64(previous.grant.Epoch)<<serialBits|1<<(serialBits-1))
 			r.standby = nil
 			previous.release()
 		}

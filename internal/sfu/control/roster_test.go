@@ -164,11 +164,21 @@ func TestStoreOutageTimesNobodyOut(t *testing.T) {
 	c.Loop.RunFor(time.Second)
 	c.IsStoreDown = true
 	for _, gateway := range c.Gateways {
-		gateway.Restart()
+		gateway.Kill()
 	}
 	c.Loop.RunFor(2 * time.Minute)
 	c.IsStoreDown = false
+	c.Gateways[0].Restart()
 	checkRoomWorks(t, c, []*client{member})
+}
+
+func TestMembersResumeAtAnotherGatewayDuringStoreOutage(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 20})
+	member := c.StartRoom(room, 1)[0]
+	c.IsStoreDown = true
+	member.GetGateway().Kill()
+	member.SendData("text")
+	c.WaitUntil(time.Second, "the data message is echoed", func() bool { return len(member.Data) == 1 })
 }
 
 func TestSameIdentityReplacesOlderMember(t *testing.T) {

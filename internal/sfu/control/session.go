@@ -23,6 +23,8 @@ const (
 	moveTimeout = 2 * time.Second
 	// settleDelay keeps the next ICE restart clear of the keyframes after a takeover.
 	settleDelay = 500 * time.Millisecond
+	// maxClientSessionID leaves space below the protocol's limit of 2^53.
+	maxClientSessionID = 1 << 52
 )
 
 // session signals one media session. Its replicated part is member.state.Session.
@@ -59,7 +61,8 @@ func (m *member) startSession() {
 		r.node.rejoinCount++
 	}
 	m.stopSession()
-	m.state.Session = wire.SessionState{ID: r.allocateSerial(), LocalFingerprint: r.node.config.Fingerprint}
+	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)
+	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint}
 	s := m.newSession()
 	s.startGeneration()
 	s.sendOffer(nil)
@@ -94,19 +97,25 @@ func (m *member) stopSession() {
 	}
 }
 
-// resumeSession continues, repeats or replaces the session of a client that has
-// just attached. clientSessionID is the one that the client has answered, or 0.
-func (m *member) resumeSession(clientSessionID uint64) {
-	s := m.session
+// noteClientSession keeps new IDs above the client's, which may come from a
+// later owner that died before its claim committed. A false one harms only that client.
+func (m *member) noteClientSession(id uint64) {
+	m.lastSessionID = max(m.lastSessionID, min(id, maxClientSessionID))
+}
+
+// resumeSession continues, repeats or replaces the session of a client that has just attached.
+func (m *member) resumeSession(request *wire.Attach) {
+	s, clientSessionID := m.session, request.SessionID
+	m.noteClientSession(clientSessionID)
 	switch {
 	case m.state.Record.IsSignallingOnly:
-	case s != nil && clientSessionID == s.state.ID:
+	case s != nil && clientSessionID == s.state.ID && !request.IsSessionLost:
 		s.repeatState()
 	default:
 		if clientSessionID != 0 {
 			m.send(protocol.ServerMessage{Rejoin: &protocol.Rejoin{SessionID: clientSessionID, Reason: "the room's owner does not hold this session"}})
 		}
-		if s != nil && s.state.RemoteFingerprint == "" {
+		if s != nil && s.state.RemoteFingerprint == "" && s.state.ID > clientSessionID {
 			s.repeatState()
 		} else {
 			m.startSession()
@@ -163,8 +172,12 @@ func (s *session) addStandby() {
 	// The standby must know the credentials before the client's first check reaches it.
 	generation := s.state.ICE.Generation
 	standby.afterAck(func(isAcknowledged bool) {
-		if isAcknowledged && s.member.session == s && s.state.ICE.Generation == generation {
+		switch {
+		case s.member.session != s || s.state.ICE.Generation != generation:
+		case isAcknowledged:
 			s.sendOffer(standby)
+		default:
+			s.restartTime = 0
 		}
 	})
 }

@@ -348,3 +348,44 @@ func TestDrainOfEveryNodeEndsPromptly(t *testing.T) {
 	}
 	c.WaitUntil(2*time.Second, "every drain is done", func() bool { return drainedCount == len(c.Nodes) })
 }
+
+// The standby takes over without the store, issues a session and acknowledges
+// data, and dies. The old owner never heard of it, and keeps the room.
+func TestOwnerOutlivesUncommittedSuccessor(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	owner, standby := c.GetRoles(room)
+	c.IsStoreDown = true
+	owner.SetIsolation(true, true)
+	waitForMedia(t, c, time.Second, clients, owner)
+	c.Loop.RunFor(100 * time.Millisecond)
+	clients[0].Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: 1 << 40}})
+	clients[0].SendData("first")
+	c.Loop.RunFor(time.Second)
+	standby.ResetConnection(owner)
+	standby.Kill()
+	owner.SetIsolation(false, false)
+	c.IsStoreDown = false
+	waitForMedia(t, c, 2*time.Second, clients, standby)
+	clients[0].SendData("second")
+	c.WaitUntil(7*time.Second, "the second message arrives", func() bool { return len(clients[1].Data) == 2 })
+	if actual, _ := c.GetRoles(room); actual != owner || clients[1].Data[1].Index <= clients[1].Data[0].Index {
+		t.Fatalf("owner is %s with data %+v, expected %s and rising indexes", actual.Address, clients[1].Data, owner.Address)
+	}
+	checkRoomWorks(t, c, clients)
+}
+
+func TestDrainWaitsForSilentPeers(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 2})
+	clients := c.StartRoom(room, 2)
+	owner, standby := c.GetRoles(room)
+	standby.SetPaused(true)
+	c.Loop.RunFor(time.Second)
+	isDrained := false
+	owner.Run(func() { owner.Node.Drain(func() { isDrained = true }) })
+	c.Loop.RunAfter(6*time.Second, func() { standby.SetPaused(false) })
+	c.WaitUntil(10*time.Second, "the drain is done", func() bool { return isDrained })
+	owner.Kill()
+	waitForMedia(t, c, 0, clients, owner)
+	checkSessionCount(t, clients, 1)
+}
