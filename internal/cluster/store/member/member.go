@@ -135,10 +135,13 @@ func (m *Member) runIdentity(ctx context.Context) error {
 		running, err = m.startAlone(best)
 	} else {
 		m.config.Logger.Info("joining the store as a learner")
+		if err := m.disk.removeGenerationsExcept(best.directory); err != nil {
+			return err
+		}
 		running, err = m.startLearner(initialCluster)
 		if err != nil && !errors.Is(err, syscall.EADDRINUSE) {
 			m.config.Logger.Warn("cannot join the store; waiting for a new admission", "error", err)
-			return m.disk.removeGenerationsExcept(best.directory)
+			return nil
 		}
 	}
 	if err != nil {

@@ -1,0 +1,56 @@
+# A store member never resumes its Raft identity
+
+## Problem
+
+Raft assumes that a disk never forgets. A member that returns from a wiped or rolled-back disk breaks that, and a stale disk
+looks healthy from inside. To confirm it on our own store, I patched the member to restart the ordinary way, and ran this sequence
+under four writers: save one follower's disk, kill the other follower, write, kill the rest, roll the saved disk back, start both followers.
+They elected a leader, and **109 acknowledged writes were gone, in 3 of 3 runs**.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Restart under the old identity | The loss above. |
+| Keep the identity, but withhold votes until caught up | Not built. Embedded etcd has no hook on outgoing Raft messages, and the leader's record of the follower's log would be ahead of the log. |
+| After a total outage, start all under their old identities and let only the best log campaign | Not built. An empty disk has no identity to start under, and a stale one may hold an identity that was since removed. |
+| **New identity at every start; with no quorum, wait for all and force a cluster of one from the best log** | Chosen. One path covers first start, restart, wipe, rollback, corruption, and a change of the member list. |
+
+Members only publish their state and poll each other's. I first sketched a join request to the leader, and dropped it: a request
+delayed by a partition could remove an identity that had started in the meantime. The leader now reads the membership before it
+polls, so it can only remove an identity whose process it has afterwards seen waiting.
+
+## What went wrong on the way
+
+- **`ForceNewCluster` alone loses acknowledged writes.** It cuts the log at the saved commit index, which a follower writes lazily.
+  With the leader's disk wiped in a power loss, it lost 3 or 4 writes in 5 of 10 runs. The member now moves the commit index to its
+  last entry first; no run has lost a write since. Committing the tail is safe, since those writes had an unknown outcome.
+- **A cluster of one acknowledges from one disk.** So etcd gets no client listener, and the member opens its own once a majority
+  of the configured members vote. For the same reason a joining member keeps its old data until then.
+- **Rejoins took 6.7 s under writes and 0.9 s when idle.** I suspected the test relays; they were innocent. etcd signals readiness when
+  it applies its own "publish" entry. When that entry arrived inside the snapshot, nothing applied it, and etcd waited 6 s to retry.
+  Using a linearizable read as the signal brought five of six recoveries under writes to 0.7 to 1.9 s. The sixth took 3.2 s, probably
+  because Raft dropped the new leader's first membership change; I cut that timeout from 2 s to 1 s without measuring it apart.
+- **My first test proved nothing.** It made the lagging member lag by isolation, and passed on the unsafe restart too: the relay delivered
+  the held log entries after the heal, as TCP would. Only running the test against the unsafe variant showed that.
+- Stopping all members at once took 6.1 s, because the leader tried to hand over to a member that was stopping. A 1 s bound made it 1.2 s.
+
+## Results
+
+Three members on loopback, on a shared and busy 32-core machine.
+
+| Case | Result |
+|---|---|
+| 120 random rounds (seeds 2 to 4) of repeated crashes, one damaged disk and one-way isolation | No acknowledged write lost. Back to three voters in 1.5 s at the median, 2.4 s at p90, 5.3 s at worst. |
+| Kill all, restart all | Three voters after 1.7 to 1.9 s. |
+| 1,200 MB of overwrites in 4 minutes | The database peaked at 390 MB, and a follower defragmented afterwards. The leader, restarted at that size, voted again after 3.5 s. |
+
+    go test ./test/process -run RandomFaults -fault-seed 2 -fault-rounds 40 -v
+    go test ./test/process -run Compaction -compaction-duration 4m -v
+
+These "power losses" are SIGKILL, which keeps unsynced pages.
+
+## Cost
+
+Every restart copies the database. And with one member of three down, the restart of a second stops the store until the first is back,
+where plain etcd would resume. That is the price of the guarantee: the two present members cannot prove that they hold every write.
