@@ -8,7 +8,10 @@ import (
 )
 
 const (
-	pingInterval = time.Second
+	// pingInterval is a third of the silence after which a gateway closes the
+	// connection. Pings are most of an idle member's cost to a gateway.
+	pingInterval  = 5 * time.Second
+	checkInterval = time.Second
 	// signallingTimeout spans three heartbeats. Lower values replace healthy
 	// connections on lossy links; higher ones delay roster events after a gateway hangs.
 	signallingTimeout = 3 * time.Second
@@ -31,9 +34,10 @@ type signalling struct {
 	mayHaveJoined   bool
 	backoff         time.Duration
 	dialTime        eventloop.Time
+	pingTime        eventloop.Time
 	lastMessageTime eventloop.Time
 	dialTimer       *eventloop.Timer
-	pingTimer       *eventloop.Timer
+	checkTimer      *eventloop.Timer
 }
 
 // connectionHandler discards the input of connections that were replaced.
@@ -63,7 +67,7 @@ func (s *signalling) initialize(client *Client) {
 	s.client = client
 	s.backoff = minBackoff
 	s.dialTimer = client.loop.NewTimer(s.dial)
-	s.pingTimer = client.loop.NewTimer(s.handlePingTimer)
+	s.checkTimer = client.loop.NewTimer(s.handleCheckTimer)
 }
 
 func (s *signalling) dial() {
@@ -72,9 +76,10 @@ func (s *signalling) dial() {
 		return
 	}
 	s.attempt++
-	s.dialTime, s.lastMessageTime = client.loop.Now(), client.loop.Now()
+	now := client.loop.Now()
+	s.dialTime, s.pingTime, s.lastMessageTime = now, now, now
 	s.connection = client.environment.Dialer.Dial(s.attempt, connectionHandler{s, s.attempt})
-	s.pingTimer.SetAfter(pingInterval)
+	s.checkTimer.SetAfter(checkInterval)
 	message := client.buildFirstMessage(s.attempt)
 	s.connection.Send(message)
 	if message.Join != nil {
@@ -92,14 +97,17 @@ func (s *signalling) send(message *protocol.ClientMessage) {
 
 var pingMessage = &protocol.ClientMessage{Ping: &protocol.Ping{}}
 
-func (s *signalling) handlePingTimer() {
+func (s *signalling) handleCheckTimer() {
 	now := s.client.loop.Now()
 	if now.Sub(s.lastMessageTime) >= signallingTimeout || !s.isAttached && now.Sub(s.dialTime) >= attachTimeout {
 		s.reconnect(0)
 		return
 	}
-	s.connection.Send(pingMessage)
-	s.pingTimer.SetAfter(pingInterval)
+	if now.Sub(s.pingTime) >= pingInterval {
+		s.pingTime = now
+		s.connection.Send(pingMessage)
+	}
+	s.checkTimer.SetAfter(checkInterval)
 }
 
 func (s *signalling) markAttached() {
@@ -133,5 +141,5 @@ func (s *signalling) stop() {
 	}
 	s.connection, s.isAttached = nil, false
 	s.dialTimer.Stop()
-	s.pingTimer.Stop()
+	s.checkTimer.Stop()
 }

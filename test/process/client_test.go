@@ -172,7 +172,7 @@ func TestInvalidInputIsRefusedAndDisturbsNoCall(t *testing.T) {
 		}
 	}
 	for message, expected := range map[string]protocol.ErrorCode{
-		`{"join": `: protocol.ErrorBadRequest, `{"join": {"name": "` + strings.Repeat("x", 1<<20) + `"}}`: protocol.ErrorTooLarge,
+		`{"join":`: protocol.ErrorBadRequest, `{"join": {"name": "` + strings.Repeat("x", 1<<20) + `"}}`: protocol.ErrorTooLarge,
 	} {
 		if refusal := sendRawMessage(t, cluster.GatewayURLs[0], message); refusal.Code != expected || refusal.Message == "" {
 			t.Errorf("message of %d bytes: expected code %s, actual %+v", len(message), expected, refusal)

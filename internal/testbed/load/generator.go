@@ -27,8 +27,8 @@ import (
 const (
 	// loopTick batches a loop's timers and system calls. It adds up to this much to each emulated delay.
 	loopTick = time.Millisecond
-	// participantsPerLoop keeps a loop far from saturation. Fewer, fuller loops would use less CPU.
-	participantsPerLoop = 24
+	// participantsPerLoop fills about a third of a core. Fuller loops batch better, but fall behind sooner.
+	participantsPerLoop = 40
 	// mediaWeight is the cost of a participant with media, in signalling-only participants.
 	mediaWeight = 200
 	// socketBufferSize holds a downlink of 20 Mbps during maxLag.

@@ -16,6 +16,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+const maxShardCount = 10_000
+
 // RemoteOptions configure RunRemote.
 type RemoteOptions struct {
 	// URLs are the base URLs of the cluster's gateways.
@@ -38,8 +40,8 @@ func (s *Shard) Set(text string) error {
 	indexText, countText, _ := strings.Cut(text, "/")
 	index, indexError := strconv.Atoi(indexText)
 	count, countError := strconv.Atoi(countText)
-	if errors.Join(indexError, countError) != nil || count < 1 || index < 0 || index > count {
-		return errors.New("expected I/N with N at least 1 and I from 0 to N, such as 2/8")
+	if errors.Join(indexError, countError) != nil || count < 1 || count > maxShardCount || index < 0 || index > count {
+		return fmt.Errorf("expected I/N with N from 1 to %d and I from 0 to N, such as 2/8", maxShardCount)
 	}
 	*s = Shard{Index: index % count, Count: count}
 	return nil
