@@ -193,6 +193,8 @@ type DropCounters struct {
 	Duplicate uint64
 	// NotForwarding counts media that reached a standby, or preceded the keys.
 	NotForwarding uint64
+	// RateLimited counts packets beyond a sender's bitrate limit.
+	RateLimited uint64
 	// UnsafeToSend counts outgoing packets that could have reused an SRTP nonce. Any is a bug.
 	UnsafeToSend uint64
 }

@@ -26,7 +26,7 @@ import (
 const (
 	// tick is the least time between a worker's passes. A longer one saves
 	// wake-ups and system calls, and adds half of itself to the mean delay.
-	tick = 2 * time.Millisecond
+	tick = 4 * time.Millisecond
 	// DefaultBufferSize holds the keyframes of about 30 senders at once.
 	DefaultBufferSize = 4 << 20
 )

@@ -44,9 +44,12 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 	// The client has the keys, so it needs no further DTLS flight.
 	s.closeHandshake()
 	s.agent.HandleMedia(source)
-	if kind == secure.PacketRTP {
+	switch {
+	case !s.limiter.admitPacket(s.worker.config.Loop.Now(), len(packet)):
+		s.worker.totals.Dropped.RateLimited++
+	case kind == secure.PacketRTP:
 		s.participant.HandleRTP(plaintext)
-	} else {
+	default:
 		s.participant.HandleRTCP(plaintext)
 	}
 }

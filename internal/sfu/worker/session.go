@@ -39,6 +39,7 @@ type session struct {
 	nonces       *nonceGuard
 	participant  *forwarder.Participant
 	isConnected  bool
+	limiter      senderLimiter
 	replicaTimer *eventloop.Timer
 }
 
