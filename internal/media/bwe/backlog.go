@@ -24,7 +24,7 @@ var (
 	assumedQueueLimit = tune.D("QLIMIT", 250)
 	probeInterval     = tune.D("PROBEINT", 1300)
 	probeDuration     = tune.D("PROBEDUR", 60)
-	maxBurstGain = tune.F("BURSTGAIN", 4)
+	maxBurstGain      = tune.F("BURSTGAIN", 4)
 	probeGain         = tune.F("PROBEGAIN", 3)
 )
 
@@ -47,9 +47,10 @@ type BacklogEstimator struct {
 	// weight is the span of the samples that agree with capacity.
 	weight time.Duration
 
-	rtt       time.Duration
-	minRTT    time.Duration
-	lostBytes int
+	rtt          time.Duration
+	minRTT       time.Duration
+	lostBytes    int
+	lastSequence int64
 	// pendingBytes were sent after the latest reported packet.
 	pendingBytes int
 	// queueStart is when the current standing queue was first reported.
@@ -57,7 +58,8 @@ type BacklogEstimator struct {
 	drainTime  eventloop.Time
 	// policedUntil is the end of the caution that follows excessive loss.
 	policedUntil eventloop.Time
-	cutTime eventloop.Time
+	policedTime  time.Duration
+	cutTime      eventloop.Time
 	// reactionTime is the last cut; packets sent before it cannot judge it.
 	reactionTime eventloop.Time
 
@@ -117,6 +119,12 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 	var lastSendTime eventloop.Time
 	for index := range results {
 		result := &results[index]
+		// The packets of a lost report used the link for a time that no sample may include.
+		if result.Sequence != e.lastSequence+1 {
+			e.meter.BreakRun()
+			e.train.packetCount = 0
+		}
+		e.lastSequence = result.Sequence
 		if e.meter.GetQueueDelay() > e.meter.GetJitter()+60*time.Millisecond {
 			e.loss.discardWindow()
 		} else if result.SendTime > e.reactionTime && result.ProbeID == 0 {
@@ -139,13 +147,18 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 	e.updateRTT(now.Sub(lastSendTime))
 	if sample, isValid := e.meter.GetSample(); isValid {
 		e.handleSample(now, sample)
-	} else if e.meter.runLength == 0 && now > e.policedUntil {
+	} else if e.meter.GetQueueDelay() <= e.meter.GetJitter() && now > e.policedUntil {
 		delivered := e.meter.GetDeliveryRate(maxSampleSpan)
 		e.setCapacity(max(e.capacity, delivered, min(e.meter.GetBurstRate(), delivered.Scale(maxBurstGain))))
 	}
 	if delivered, isExcessive := e.loss.pollExcess(); isExcessive {
 		e.setCapacity(min(e.capacity, delivered))
-		e.reactionTime, e.policedUntil = now, now.Add(5*time.Second)
+		// A policer passes a probe on its burst allowance, so probing backs off while the loss recurs.
+		if e.policedTime *= 2; now.Sub(e.policedUntil) > 5*time.Second {
+			e.policedTime = time.Second
+		}
+		e.reactionTime, e.policedUntil = now, now.Add(min(e.policedTime, 8*time.Second))
+		e.policedTime = e.policedUntil.Sub(now)
 	}
 	e.updateDrainTime(now, lastSendTime)
 }

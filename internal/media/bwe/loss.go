@@ -12,7 +12,9 @@ const (
 	lossMemory = 800
 	// maxBackgroundLoss keeps a policer's drops from being learned as background.
 	maxBackgroundLoss = 0.15
-	maxExcessWindow   = time.Second
+	// minOutage without a delivery is an outage, which says nothing about loss or rate.
+	minOutage       = 200 * time.Millisecond
+	maxExcessWindow = time.Second
 )
 
 // lossModel separates a link's random loss from the loss that overload causes
@@ -21,9 +23,10 @@ type lossModel struct {
 	background  float64
 	sampleCount int
 
-	lastSequence int64
-	lastSendTime eventloop.Time
-	span time.Duration
+	deliveryTime   eventloop.Time
+	lastSequence   int64
+	lastSendTime   eventloop.Time
+	span           time.Duration
 	packetCount    int
 	lostCount      int
 	deliveredBytes int
@@ -39,8 +42,9 @@ func (l *lossModel) addPacket(result *PacketResult) {
 	l.packetCount++
 	if result.IsReceived {
 		l.deliveredBytes += result.Size
-	} else {
-		l.lostCount++
+		l.deliveryTime = result.SendTime
+	} else if l.lostCount++; result.SendTime.Sub(l.deliveryTime) > minOutage {
+		l.discardWindow()
 	}
 }
 
@@ -67,4 +71,6 @@ func (l *lossModel) pollExcess() (delivered Bitrate, isExcessive bool) {
 	return delivered, isExcessive
 }
 
-func (l *lossModel) discardWindow() { l.span, l.packetCount, l.lostCount, l.deliveredBytes = 0, 0, 0, 0 }
+func (l *lossModel) discardWindow() {
+	l.span, l.packetCount, l.lostCount, l.deliveredBytes = 0, 0, 0, 0
+}

@@ -1,6 +1,10 @@
 package bwe
 
-import "time"
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/tune"
+)
 
 const (
 	// arrivalCount bounds the packets that one sample spans.
@@ -13,6 +17,8 @@ const (
 	burstMemory = 600 * time.Millisecond
 )
 
+var spanFactor = tune.F("SPANF", 2)
+
 // Meter measures a bottleneck from the packets that waited in its queue.
 //
 // A packet waited if it reached the bottleneck, by its send time plus the
@@ -24,8 +30,9 @@ type Meter struct {
 	arrivals [arrivalCount]arrival
 	count    int
 	// runLength is the number of consecutive latest packets that waited.
-	runLength  int
-	queueDelay time.Duration
+	runLength   int
+	isRunBroken bool
+	queueDelay  time.Duration
 	// burstBytes and burstSeconds are decaying sums over packets that were sent back to back.
 	burstBytes   float64
 	burstSeconds float64
@@ -59,7 +66,9 @@ func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes 
 	// Only a small packet's delay is free of serialization time.
 	m.baseline.addDelay(arrivalTime, delay-min(capacity.GetDuration(size)/2, 2*time.Millisecond))
 	m.queueDelay = max(delay-capacity.GetDuration(size)-m.baseline.minimum, 0)
-	if m.count > 0 && previous.arrivalTime-sendTime-m.baseline.minimum > m.baseline.margin {
+	if m.isRunBroken {
+		m.isRunBroken, lostBytes = false, size
+	} else if m.count > 0 && previous.arrivalTime-sendTime-m.baseline.minimum > m.baseline.margin {
 		m.runLength++
 	} else {
 		sample, isValid = m.GetSample()
@@ -76,6 +85,9 @@ func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes 
 	*m.getArrival(0) = arrival{sendTime, arrivalTime, int32(size), int32(lostBytes)}
 	return sample, isValid
 }
+
+// BreakRun declares that unreported packets precede the next one.
+func (m *Meter) BreakRun() { m.runLength, m.isRunBroken = 0, true }
 
 // GetQueueDelay returns the time that the latest packet spent queued, jitter included.
 func (m *Meter) GetQueueDelay() time.Duration { return m.queueDelay }
@@ -98,7 +110,7 @@ func (m *Meter) GetSample() (sample Sample, isValid bool) {
 			adjacentSpan += packet.arrivalTime - previous.arrivalTime
 		}
 	}
-	if age < 2 || sample.Span < max(minSampleSpan, 2*m.baseline.margin) {
+	if age < 2 || sample.Span < max(minSampleSpan, time.Duration(spanFactor*float64(m.baseline.margin))) {
 		return Sample{}, false
 	}
 	sample.Capacity = ComputeBitrate(byteCount, sample.Span)

@@ -190,7 +190,7 @@ func (a *audioSlots) sendFrame(now eventloop.Time, index int, f *audioFrame) {
 	*stored = audioPacket{sequence: sequence, data: data, captureTime: f.captureTime, copyCount: len(copies)}
 	slot.highestSequence, slot.timeline.latest = max(slot.highestSequence, sequence), max(slot.timeline.latest, timestamp)
 	slot.timeline.countPacket(now, len(f.data))
-	*p.downlink.sendRTP(now, data, nil) = sentPacket{kind: sentAudio, slot: uint8(index), sequence: uint16(sequence)}
+	p.downlink.sendRTP(now, data, nil, &sentPacket{kind: sentAudio, slot: uint8(index), sequence: uint16(sequence)})
 }
 
 // collectCopies fills the end of storage with the frames just before f.

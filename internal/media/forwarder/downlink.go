@@ -45,7 +45,8 @@ type downlink struct {
 	// demand is the estimate at which every tile would have its best layer.
 	demand bwe.Bitrate
 	// sendTime is that of the latest RTP or RTCP packet.
-	sendTime eventloop.Time
+	sendTime     eventloop.Time
+	feedbackTime eventloop.Time
 
 	repair repairer
 	probe  activeProbe
@@ -91,6 +92,8 @@ func (d *downlink) handleFeedback(body []byte) {
 		p.engine.Counters.MalformedPackets++
 		return
 	}
+	d.feedbackTime = now
+	previousDrainTime := d.estimator.GetDrainTime()
 	d.estimator.SetPendingBytes(d.history.GetBytesInFlight())
 	d.estimator.HandleFeedback(now, results)
 	d.updateEstimate()
@@ -100,6 +103,9 @@ func (d *downlink) handleFeedback(body []byte) {
 	}
 	for index := range results {
 		d.handleResult(now, &results[index])
+	}
+	if blind > 0 && d.estimator.GetDrainTime() > previousDrainTime && len(results) > 0 {
+		d.repairOverflow(now, &results[len(results)-1])
 	}
 }
 
@@ -154,7 +160,8 @@ func (d *downlink) sendPackets() {
 
 // getSendTime returns when the next video packet may leave.
 func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
-	if d.history.GetBytesInFlight() > d.estimator.GetWindow() {
+	// A collapse leaves many dropped packets in flight, so the window binds only without feedback.
+	if d.history.GetBytesInFlight() > d.estimator.GetWindow() && now.Sub(d.feedbackTime) > 4*tickInterval {
 		d.probe.ID = 0
 		return now.Add(tickInterval)
 	}
@@ -170,7 +177,7 @@ func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 
 var (
 	temporalBias = tune.D("TBIAS", 50)
- resumeBias = tune.D("RBIAS", 50)
+	resumeBias   = tune.D("RBIAS", 50)
 )
 
 // chooseTile returns the tile whose frame would finish first, favouring base
@@ -214,8 +221,8 @@ func (d *downlink) addExtensions(now eventloop.Time, header *rtppacket.Header) {
 	}
 }
 
-// sendRTP sends a packet and returns its record in the history, for the caller to fill.
-func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte) *sentPacket {
+// sendRTP sends a packet and stores its record.
+func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte, record *sentPacket) {
 	p := d.participant
 	size := len(header) + len(payload) + p.config.PacketOverhead
 	d.limiter.ReportEstimate(now, d.estimate)
@@ -230,7 +237,8 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte) *sentPack
 	}
 	d.sendTime = now
 	p.output.SendRTP(header, payload)
-	return &d.repair.packets[sequence%historySize]
+	record.firstSendTime, record.size = now, uint16(size)
+	d.repair.packets[sequence%historySize] = *record
 }
 
 func (d *downlink) charge(now eventloop.Time, size int) {

@@ -24,11 +24,11 @@ var (
 	repairDeadline = tune.D("REPAIRDEADLINE", 420)
 	// fillShare is the part of the estimate up to which a limited link is filled
 	// with redundancy, which also keeps testing the estimate.
-	fillShare = tune.F("FILL", 0.94)
+	fillShare = tune.F("FILL", 0.98)
 	// redundancyAge is the oldest packet that is duplicated before its feedback.
 	redundancyAge = tune.D("REDAGE", 100)
-	urgentAge = tune.D("URGENT", 280)
- urgentOnly = tune.F("URGENTONLY", 0) > 0
+	urgentAge     = tune.D("URGENT", 280)
+	urgentOnly    = tune.F("URGENTONLY", 0) > 0
 	duplicateAge  = tune.D("DUPAGE", 300)
 )
 
@@ -45,9 +45,11 @@ const (
 type sentPacket struct {
 	frame frameHandle
 	// sendTime and latestCopy describe the packet's most recent transmission.
-	sendTime  eventloop.Time
-	timestamp uint32
-	numbering frameNumbering
+	sendTime      eventloop.Time
+	firstSendTime eventloop.Time
+	size          uint16
+	timestamp     uint32
+	numbering     frameNumbering
 	// sequence is the RTP sequence number or, for sentCopy, the original's transport sequence number.
 	sequence    uint16
 	latestCopy  uint16
@@ -116,6 +118,26 @@ func (d *downlink) handleResult(now eventloop.Time, result *bwe.PacketResult) {
 		record.isDelivered = true
 	case record.latestCopy == uint16(result.Sequence):
 		d.requestVideo(now, record, sequence)
+	}
+}
+
+var blind = tune.D("BLIND", 260)
+
+// repairOverflow repeats, without waiting for their feedback, the base-layer
+// packets that were sent into a queue which a collapse had probably filled.
+// That feedback is a whole queue away.
+func (d *downlink) repairOverflow(now eventloop.Time, latest *bwe.PacketResult) {
+	departureTime := latest.SendTime.Add(d.estimator.GetQueueDelay())
+	for sequence := uint16(latest.Sequence) + 1; ; sequence++ {
+		record := d.findPacket(sequence)
+		if record == nil {
+			return
+		}
+		if departureTime.Sub(record.firstSendTime) < blind {
+			departureTime = max(departureTime, record.firstSendTime).Add(d.estimate.GetDuration(int(record.size)) * 9 / 10)
+		} else if f := d.getUsefulFrame(now, record); f != nil && f.temporal == 0 && f.layer <= d.participant.view.slots[record.slot].tile.target.Layer {
+			d.requestVideo(now, record, sequence)
+		}
 	}
 }
 
@@ -243,7 +265,7 @@ func (d *downlink) sendCopy(now eventloop.Time, transportSequence uint16, f *fra
 	record.copyCount++
 	record.sendTime, record.latestCopy = now, uint16(d.history.GetNextSequence())
 	header, payload := d.buildVideoHeader(now, record, f, true), f.getPayload(int(record.packetIndex))
-	*d.sendRTP(now, header, payload) = sentPacket{kind: sentCopy, sequence: transportSequence}
+	d.sendRTP(now, header, payload, &sentPacket{kind: sentCopy, sequence: transportSequence})
 }
 
 // findRedundancy returns the recent packet whose duplicate is worth most:

@@ -74,7 +74,7 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 	}
 	payload := f.getPayload(t.packetIndex)
 	slot.timeline.countPacket(now, len(payload))
-	*d.sendRTP(now, d.buildVideoHeader(now, &record, f, false), payload) = record
+	d.sendRTP(now, d.buildVideoHeader(now, &record, f, false), payload, &record)
 	t.advancePacket(f)
 }
 
@@ -119,5 +119,5 @@ func (d *downlink) sendPadding(now eventloop.Time) {
 	}
 	d.addExtensions(now, &header)
 	p.engine.header = header.Append(p.engine.header[:0])
-	*d.sendRTP(now, p.engine.header, padding) = sentPacket{kind: sentPadding}
+	d.sendRTP(now, p.engine.header, padding, &sentPacket{kind: sentPadding})
 }

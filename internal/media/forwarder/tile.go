@@ -16,11 +16,11 @@ var (
 	// pacer. Dropping a base-layer frame costs a keyframe.
 	maxQueueTimes = [allocator.TemporalCount]time.Duration{tune.D("QT0", 700), tune.D("QT1", 150), tune.D("QT2", 100)}
 	// maxReplayTime is the link time that a cached chain may take; beyond it a new keyframe is sooner.
-	lingerTime = tune.D("LINGER", 250)
- resumeReplayTime = tune.D("RESUMEREPLAY", 300)
- resumeWait = tune.D("RESUMEWAIT", 1000)
- shedTime = tune.D("SHED", 80)
-	maxReplayTime = tune.D("REPLAY", 120)
+	lingerTime       = tune.D("LINGER", 250)
+	resumeReplayTime = tune.D("RESUMEREPLAY", 300)
+	resumeWait       = tune.D("RESUMEWAIT", 1000)
+	shedTime         = tune.D("SHED", 80)
+	maxReplayTime    = tune.D("REPLAY", 120)
 )
 
 // sentWindow is the span of frame IDs within which a reference can be checked.
@@ -80,20 +80,20 @@ func (t *tile) hasPicture(now eventloop.Time) bool {
 // stopForwarding abandons the current layer: its queue, and the repair of what was sent.
 func (t *tile) stopForwarding() {
 	t.layer = -1
-	t.dropFrames(0, len(t.queue))
+	t.dropFrames(len(t.queue))
 	if t.slot != nil {
 		t.slot.generation++
 	}
 }
 
-func (t *tile) dropFrames(start, end int) {
-	for _, queued := range t.queue[start:end] {
+func (t *tile) dropFrames(count int) {
+	for _, queued := range t.queue[:count] {
 		t.queuedBytes -= queued.size
 	}
-	if start == 0 && end > 0 {
+	if count > 0 {
 		t.packetIndex = 0
 	}
-	t.queue = slices.Delete(t.queue, start, end)
+	t.queue = slices.Delete(t.queue, 0, count)
 }
 
 // setTarget applies an allocation. canBridge permits the present layer's base
@@ -202,7 +202,7 @@ func (t *tile) peekFrame(now eventloop.Time) *frame {
 			return f
 		}
 		isChainBroken := f == nil || f.temporal == 0
-		t.dropFrames(0, 1)
+		t.dropFrames(1)
 		if isChainBroken && !t.dropUntilKeyframe() {
 			t.stopForwarding()
 		}
@@ -221,7 +221,7 @@ func (t *tile) isOverdue(now eventloop.Time, f *frame) bool {
 // dropUntilKeyframe reports whether the queue holds a keyframe, and if so drops the frames before it.
 func (t *tile) dropUntilKeyframe() bool {
 	index := slices.IndexFunc(t.queue, func(queued queuedFrame) bool { return queued.getFrame() != nil && queued.frame.isKey })
-	t.dropFrames(0, max(index, 0))
+	t.dropFrames(max(index, 0))
 	return index >= 0
 }
 
@@ -241,6 +241,6 @@ func (t *tile) advancePacket(f *frame) {
 	}
 	if t.packetIndex++; t.packetIndex == len(f.packetEnds) {
 		t.sentIDs[f.id%sentWindow] = f.id
-		t.dropFrames(0, 1)
+		t.dropFrames(1)
 	}
 }
