@@ -55,10 +55,9 @@ func (v *videoSource) setEncodings(encodings []protocol.Encoding) {
 		if v.Codec == codec.VP9 {
 			// A spatial layer needs the one below, and has libwebrtc's minimum for scalable coding.
 			layer.isActive = layer.isActive && (index == 0 || v.layers[index-1].isActive)
-			// A browser changes its scalability mode to pause a layer, which restarts the encoder.
-			v.needsKeyframe = v.needsKeyframe || layer.isActive != wasActive
 			limits.minBitrate = max(bwe.Bitrate(600*math.Sqrt(float64(config.Width*config.Height)))-95*bwe.Kbps, minBitrate)
 		}
+		v.isRestarting = v.isRestarting || layer.isActive != wasActive && v.pictureCount > 0
 		layer.minBitrate = min(limits.minBitrate, layer.maxBitrate)
 		layer.targetBitrate = min(limits.targetBitrate, layer.maxBitrate)
 	}

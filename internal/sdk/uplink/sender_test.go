@@ -159,8 +159,8 @@ func TestREMBAndEncodingsSteerTheLayers(t *testing.T) {
 	u.HandleRTCP(rtppacket.AppendREMB(nil, 1, 100*bwe.Mbps))
 	u.SetEncodings(protocol.Encodings{Camera: []protocol.Encoding{{IsActive: true}, {IsActive: true, MaxBitrate: 300_000}, {}}})
 	u.loop.RunFor(100 * time.Millisecond)
-	if expected := [...]bwe.Bitrate{120 * bwe.Kbps, 300 * bwe.Kbps, 0}; u.target.Bitrates != expected || u.keyframeCount != 1 {
-		t.Errorf("expected %v after one keyframe, actual %v after %d", expected, u.target.Bitrates, u.keyframeCount)
+	if expected := [...]bwe.Bitrate{120 * bwe.Kbps, 300 * bwe.Kbps, 0}; u.target.Bitrates != expected || u.keyframeCount != 2 {
+		t.Errorf("expected %v after a keyframe for the restart and one for the resumed layer, actual %v after %d", expected, u.target.Bitrates, u.keyframeCount)
 	}
 }
 

@@ -40,7 +40,10 @@ type videoSource struct {
 	isPublished bool
 	layers      []videoLayer
 
-	needsKeyframe       bool
+	needsKeyframe bool
+	// isRestarting means that the set of active layers has changed. Chromium then
+	// encodes one key picture of the running layers, and another when a new layer joins.
+	isRestarting        bool
 	keyframeRequestTime eventloop.Time
 	pictureCount        int
 	lastPictureTime     eventloop.Time
@@ -84,6 +87,9 @@ func (s *Sender) PollEncoderTarget(source protocol.Source) EncoderTarget {
 	target := EncoderTarget{Codec: video.Codec}
 	for index := range video.layers {
 		layer := &video.layers[index]
+		if video.isRestarting && !layer.isEncoding {
+			continue
+		}
 		// Like libvpx, the encoder keys all layers when one resumes.
 		video.needsKeyframe = video.needsKeyframe || layer.bitrate != 0 && !layer.isEncoding
 		layer.isEncoding = layer.bitrate != 0
@@ -91,6 +97,7 @@ func (s *Sender) PollEncoderTarget(source protocol.Source) EncoderTarget {
 			target.Bitrates[index] = layer.compensateOvershoot(elapsed)
 		}
 	}
+	video.needsKeyframe, video.isRestarting = video.needsKeyframe || video.isRestarting, false
 	target.IsKeyframe = video.needsKeyframe
 	// The congestion window drops at most every second picture.
 	reduction := 1 - s.windowRatio
