@@ -54,8 +54,9 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 func DrawSchedule(seed uint64) Schedule {
 	random := (&scenario.Scenario{Seed: seed}).NewRandom(scenario.StreamSearch, 0)
 	schedule := Schedule{
-		Seed:    seed,
-		Cluster: fmt.Sprintf("{sfu_nodes: %d, zones: %d}", drawOne(random, 2, 3, 3, 4, 5), drawOne(random, 1, 2, 3)),
+		Seed: seed,
+		Cluster: fmt.Sprintf("{sfu_nodes: %d, zones: %d, node_max_participants: %d}",
+			drawOne(random, 2, 3, 3, 4, 5), drawOne(random, 1, 2, 3), drawOne(random, 0, 0, 0, 5)),
 	}
 	drawRoom := func(name, timing string) string {
 		return fmt.Sprintf("{name: %s, size: %d, cameras: %d, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1}, %s}",

@@ -39,15 +39,17 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 		}
 	}
 	for _, room := range plan.Rooms {
-		divergence = errors.Join(divergence, checkRoomState(room, plan, owned[room.Name], standbyCounts[room.Name], run.FinalRosters[room.Index]))
+		divergence = errors.Join(divergence, checkRoomState(run, room, owned[room.Name], standbyCounts[room.Name]))
 	}
 	return run, divergence, nil
 }
 
-func checkRoomState(room *scenario.Room, plan *scenario.Plan, owners []control.RoomStatus, standbyCount int, final checker.FinalRoster) error {
-	expectedCount := 0
+func checkRoomState(run *checker.Run, room *scenario.Room, owners []control.RoomStatus, standbyCount int) error {
+	expectedCount, final := 0, run.FinalRosters[room.Index]
 	for _, member := range room.Members {
-		if member.LeaveAt == plan.Duration {
+		history := &run.Records[member.Index].History
+		isRefused := run.Plan.Scenario.Cluster.NodeMaxParticipants > 0 && history.RefusalCount > 0 && history.JoinAckAt == scenario.Forever
+		if member.LeaveAt == run.Plan.Duration && !isRefused {
 			expectedCount++
 		}
 	}
