@@ -216,3 +216,13 @@ func TestWatchdogRejoinsFromOwnerThatReceivesNothing(t *testing.T) {
 	c.runWithHeartbeats(time.Second, false)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
 }
+
+func TestRejoinTakesAnotherGatewayWhenBothAreSilent(t *testing.T) {
+	c := newCall(t)
+	c.owner.isStopped = true
+	c.loop.RunFor(silenceTimeout + pingDelay + 50*time.Millisecond)
+	expectEqual(t, "connection count", 2, len(c.connections))
+	c.acknowledgeJoin()
+	c.loop.RunFor(recoveryDelay)
+	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
+}

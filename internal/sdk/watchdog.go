@@ -104,12 +104,16 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		return
 	}
 	now := w.client.loop.Now()
+	wasUnanswered := now.Sub(w.replyTime) > pingDelay
 	w.replyTime = now
 	if heartbeat := message.Heartbeat; heartbeat != nil {
 		w.ownerAliveTime, w.isOwnerDown = now, false
 		if !heartbeat.IsOwnerAlive {
 			w.ownerAliveTime, w.isOwnerDown = 0, w.lastMediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod
 		}
+	}
+	if w.state == rejoinDeferred && wasUnanswered {
+		w.timer.SetAfter(recoveryDelay)
 	}
 	w.timer.SetNoLaterThan(max(w.getDeadline(), now.Add(recoveryDelay)))
 	if now < w.getDeadline() {
@@ -124,7 +128,7 @@ func (w *watchdog) handleJoined() {
 }
 
 func (w *watchdog) getDeadline() eventloop.Time {
-	if w.isOwnerDown {
+	if w.isOwnerDown || w.client.loop.Now().Sub(w.replyTime) >= silenceTimeout {
 		return w.lastMediaTime.Add(silenceTimeout)
 	}
 	return min(max(w.lastPacketTime, w.ownerAliveTime).Add(silenceTimeout), w.lastPacketTime.Add(maxSilence))
@@ -133,6 +137,11 @@ func (w *watchdog) getDeadline() eventloop.Time {
 func (w *watchdog) handleTimer() {
 	now := w.client.loop.Now()
 	switch {
+	case w.state == rejoinDeferred && now.Sub(w.replyTime) > pingDelay:
+		// The gateway may have failed together with the owner.
+		if w.client.signalling.isAttached {
+			w.client.signalling.reconnect(0)
+		}
 	case w.state != rejoinNone:
 		w.state = rejoinRequested
 		w.sendRejoin()
@@ -152,6 +161,7 @@ func (w *watchdog) handleTimer() {
 		w.requestRejoin(RejoinSilence, "")
 	default:
 		w.state, w.cause = rejoinDeferred, RejoinSilence
+		w.timer.SetAfter(pingDelay)
 		w.client.emit(Rejoining{SessionID: w.client.session.id, Cause: RejoinSilence})
 	}
 }
