@@ -18,6 +18,9 @@ const (
 	// ownerTimeout is how long a connection waits for its room's owner. The client
 	// is then sent to another gateway, in case only this one is cut off.
 	ownerTimeout = 4 * time.Second
+	// commitTimeout applies while the owner answers. Another gateway would not
+	// help then, and each reconnection adds to an overload.
+	commitTimeout = 8 * time.Second
 	// isolationTimeout replaces ownerTimeout while no node at all answers this gateway.
 	isolationTimeout = time.Second
 	// unavailableRetryMillis is short because ownerTimeout has already spaced the attempts.
@@ -240,8 +243,10 @@ func (c *Connection) runTick() {
 		c.closeSocket()
 	case c.route != nil && runningTime.Sub(max(c.servedTime, c.gateway.replyTime)) >= isolationTimeout:
 		c.refuse(newUnavailable("this gateway reaches no forwarding node"))
-	case c.route != nil && runningTime.Sub(c.servedTime) >= ownerTimeout:
-		c.refuse(newUnavailable(fmt.Sprintf("no forwarding node has served the room for %s; a node or the store is unreachable", ownerTimeout)))
+	case c.route != nil && !c.route.isUsable() && runningTime.Sub(c.servedTime) >= ownerTimeout:
+		c.refuse(newUnavailable(fmt.Sprintf("no owner of the room was reached for %s; a node or the store is unreachable", ownerTimeout)))
+	case c.route != nil && runningTime.Sub(c.servedTime) >= commitTimeout:
+		c.refuse(newUnavailable(fmt.Sprintf("the room's owner could not commit for %s; the store is unreachable or overloaded", commitTimeout)))
 	case c.gateway.loop.Now().Sub(c.heartbeatTime) >= clientHeartbeatInterval:
 		c.sendHeartbeat()
 	}

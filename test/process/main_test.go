@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -47,7 +47,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 // startCluster fails the test if a process ends by itself, and prints the logs of a failed test.
-func startCluster(t *testing.T, options devcluster.Options) *devcluster.Cluster {
+func startCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
 	options.Executable, options.WorkerCount = executable, 1
 	options.HandleExit = func(process *devcluster.Process, cause error) { t.Errorf("%s ended: %v", process.Name, cause) }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
@@ -36,6 +38,8 @@ type Client struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
+	// Reads have their own batches, which need no entry in the log.
+	reads, writes *batcher
 }
 
 // Open returns a Client, which connects in the background.
@@ -46,6 +50,10 @@ func Open(config Config) (*Client, error) {
 	}
 	client := &Client{config: config, selector: selector}
 	client.ctx, client.cancel = context.WithCancel(requireLeader(context.Background()))
+	send := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+		return client.sendRequest(request, requestTimeout)
+	}
+	client.reads, client.writes = &batcher{send: send, post: config.Post}, &batcher{send: send, post: config.Post}
 	client.running.Go(func() { selector.run(client.ctx) })
 	return client, nil
 }
@@ -62,24 +70,33 @@ func (c *Client) IsConnected() bool { return c.selector.isConnected() }
 
 // Execute implements store.Store.
 func (c *Client) Execute(transaction store.Transaction, done func(store.Result, error)) {
-	go func() {
-		result, err := c.Run(transaction, requestTimeout)
-		c.config.Post(func() { done(result, err) })
-	}()
+	if isReadOnly(transaction) {
+		c.reads.enqueue(transaction, done)
+	} else {
+		c.writes.enqueue(transaction, done)
+	}
 }
 
 // Run is a blocking Execute, for callers without an event loop. It is safe for concurrent use.
 func (c *Client) Run(transaction store.Transaction, timeout time.Duration) (store.Result, error) {
+	response, err := c.sendRequest(encodeTransaction(transaction), timeout)
+	if err != nil {
+		return store.Result{}, err
+	}
+	return decodeResult(response, response.Header.Revision), nil
+}
+
+func (c *Client) sendRequest(request *pb.TxnRequest, timeout time.Duration) (*pb.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	selected, err := c.selector.waitForSelection(ctx)
 	if err != nil {
-		return store.Result{}, fmt.Errorf("%w: %w", store.ErrUnknownOutcome, err)
+		return nil, fmt.Errorf("%w: %w", store.ErrUnknownOutcome, err)
 	}
-	response, err := selected.endpoint.kv.Txn(ctx, encodeTransaction(transaction))
+	response, err := selected.endpoint.kv.Txn(ctx, request)
 	if err != nil {
 		selected.reportFailure()
-		return store.Result{}, fmt.Errorf("%w: member %s: %w", store.ErrUnknownOutcome, selected.endpoint.address, err)
+		return nil, fmt.Errorf("%w: member %s: %w", store.ErrUnknownOutcome, selected.endpoint.address, err)
 	}
-	return decodeResult(response), nil
+	return response, nil
 }
