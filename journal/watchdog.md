@@ -1,0 +1,43 @@
+# The client's watchdog
+
+## Problem
+
+If no standby takes a session over, the client must be told to rejoin within 1 s of the failure. The servers cannot always
+do that: the owner, its standby and the client's gateway can fail together. But the only symptom that a browser has is
+silence, and silence has innocent causes: a burst of loss, an outage of the client's own link, or a room in which
+nobody speaks. A needless rejoin costs a handshake and restarts both bandwidth estimates, on the link that can least afford it.
+
+## What was tried, in order
+
+The evidence is `steadycall search`, which simulates random fault schedules, and unit tests against a real media worker.
+The servers changed between the counts below, so only the pairs marked "same build" show one change's own gain.
+
+1. **Timeout only, rejected on paper.** 800 ms of silence, then rejoin. It replaces the session after every outage of the
+   client's own link, where waiting is faster.
+2. **Rejoin only if the gateway is heard, rejected on paper.** At 8% loss the gateway's reply is often one TCP retransmission
+   late, which would miss the 1 s. So the decision and the request are separate: `Rejoining` is emitted on time, the request
+   waits for a sign of the gateway, and `RejoinCancelled` follows if media returns first. Twelve rooms on recorded cellular
+   links for 120 s had no rejoin with the final rule.
+3. **Busy and idle sessions.** 800 ms if 20 packets had arrived in the last second, else 6 s, because with bursts of mean length 2
+   a sparse flow loses 800 ms of packets too often. A heartbeat that vouches for the owner also gave 6 s, for the case that
+   the last speaker simply stops. The wrong guess was that an idle client has nothing to lose: the search showed speakers in audio-only
+   rooms, who receive almost nothing, waiting 2.3 to 2.8 s once somebody else spoke. The split was removed, and a
+   voucher now lasts only 800 ms. That fixed three of the five saved schedules (same build).
+4. **An owner that sends but receives nothing** was the other two. Its reports and ICE checks kept resetting the timer.
+   Now only media and transport feedback stop the pings, and a heartbeat that does not vouch for the owner sets the deadline from the last media.
+   A first version ignored such heartbeats for 3 s after a takeover, when a gateway vouches for nobody. A schedule with a second
+   failure 180 ms after a takeover broke that, so the exception now ends with the first media from the new owner.
+5. **No gateway answers either.** Applying the media deadline then too took the search from 25 to 13 failures in 1,500 (same build).
+   The price is an occasional cancelled `Rejoining` in a silent room on a lossy link. The client also dials another
+   gateway 400 ms later, instead of after the 3 s signalling timeout.
+
+One crash was found by the search and not by the unit tests: a leave during a silence left the timer armed.
+
+## Pair selection
+
+The Go client copies libwebrtc's order, in which a pair's writable and receiving states outrank its nomination. After a long outage a browser can
+therefore select the standby although nothing was taken over, and later return. Both SDKs keep the owner's offer beside the
+held one, and apply whichever matches the selected address.
+
+The Go client differs in one way: it keeps one socket and one pair for each remote address across ICE restarts, where
+Chromium gathers new ports. The browser tests cover that difference.
