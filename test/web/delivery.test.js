@@ -41,7 +41,8 @@ test('an oversized data message is refused and uses no sequence number', () => {
   /** @type {(number | undefined)[]} */
   const sentSequences = [];
   const exchange = new DataExchange(({ data }) => sentSequences.push(data?.sequence));
-  assert.throws(() => exchange.sendData({ text: 'é'.repeat(16_385) }), { code: 'too-large', message: /32770 bytes/ });
+  assert.throws(() => exchange.sendData({ text: 'é'.repeat(16_385) }), { code: 'too-large', message: /text is 32770/ });
+  assert.throws(() => exchange.sendData({ text: '', topic: 'x'.repeat(129) }), { code: 'too-large', message: /topic is 129/ });
   assert.throws(() => exchange.sendData({ text: '\0'.repeat(20_000) }), { code: 'too-large', message: /encoded message/ });
   void exchange.sendData({ text: 'a' });
   assert.deepEqual(sentSequences, [1]);

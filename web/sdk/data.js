@@ -1,15 +1,35 @@
 /** @import { Data, SendMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
-import { MAX_DATA_BYTES, MAX_MESSAGE_BYTES } from './protocol.js';
+import { MAX_DATA_BYTES, MAX_MESSAGE_BYTES, MAX_RECIPIENT_COUNT, MAX_TOPIC_BYTES } from './protocol.js';
+
+/** Data takes 30 of the gateway's 50 rate units a second, and half of its burst. Other messages need the rest. */
+const UNIT_INTERVAL_MS = 1000 / 30;
+const BURST_UNITS = 100;
+const BYTES_PER_UNIT = 2048;
 
 /** @param {string} text */
 const countBytes = (text) => new TextEncoder().encode(text).length;
+
+/**
+ * The server would refuse the message, and then every later one for the gap in the sequence.
+ * @param {string} quantity
+ * @param {number} value
+ * @param {number} limit
+ */
+function checkLimit(quantity, value, limit) {
+  if (value > limit) throw new SteadycallError('too-large', `${quantity} is ${value}; the limit is ${limit}`);
+}
 
 /** Sends data messages until the server echoes them, and filters repeated deliveries. */
 export class DataExchange {
   #send;
   #nextSequence = 1;
-  /** @type {Map<number, {data: Data, resolve: () => void, reject: (error: Error) => void}>} */
+  #lastSentSequence = 0;
+  /** When the rate limit's token bucket will be full again. */
+  #refillTime = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #pacingTimer;
+  /** @type {Map<number, {data: Data, cost: number, resolve: () => void, reject: (error: Error) => void}>} */
   #pendingBySequence = new Map();
   /** @type {Map<number, number>} */
   #lastSequenceBySender = new Map();
@@ -26,23 +46,38 @@ export class DataExchange {
    */
   sendData(content) {
     const data = { ...content, sequence: this.#nextSequence };
-    const textBytes = countBytes(data.text);
     const messageBytes = countBytes(JSON.stringify({ data }));
-    if (textBytes > MAX_DATA_BYTES) {
-      throw new SteadycallError('too-large', `text has ${textBytes} bytes; the limit is ${MAX_DATA_BYTES}`);
-    }
-    if (messageBytes > MAX_MESSAGE_BYTES) {
-      throw new SteadycallError('too-large', `the encoded message has ${messageBytes} bytes; the limit is ${MAX_MESSAGE_BYTES}`);
-    }
+    checkLimit('the byte count of text', countBytes(data.text), MAX_DATA_BYTES);
+    checkLimit('the byte count of topic', countBytes(data.topic ?? ''), MAX_TOPIC_BYTES);
+    checkLimit('the length of to', data.to?.length ?? 0, MAX_RECIPIENT_COUNT);
+    checkLimit('the byte count of the encoded message', messageBytes, MAX_MESSAGE_BYTES);
     this.#nextSequence++;
     return new Promise((resolve, reject) => {
-      this.#pendingBySequence.set(data.sequence, { data, resolve, reject });
-      this.#send({ data });
+      this.#pendingBySequence.set(data.sequence, { data, cost: 1 + Math.floor(messageBytes / BYTES_PER_UNIT), resolve, reject });
+      this.#sendQueued();
     });
   }
 
   resendPending() {
-    for (const { data } of this.#pendingBySequence.values()) this.#send({ data });
+    this.#lastSentSequence = 0;
+    this.#sendQueued();
+  }
+
+  /** Sends the unsent messages in order, as fast as the rate limit allows. */
+  #sendQueued() {
+    clearTimeout(this.#pacingTimer);
+    for (const { data, cost } of this.#pendingBySequence.values()) {
+      if (data.sequence <= this.#lastSentSequence) continue;
+      const now = performance.now();
+      const delayMs = this.#refillTime - now - BURST_UNITS * UNIT_INTERVAL_MS;
+      if (delayMs > 0) {
+        this.#pacingTimer = setTimeout(() => this.#sendQueued(), delayMs);
+        return;
+      }
+      this.#refillTime = Math.max(this.#refillTime, now) + cost * UNIT_INTERVAL_MS;
+      this.#lastSentSequence = data.sequence;
+      this.#send({ data });
+    }
   }
 
   /** @param {Data} echo */

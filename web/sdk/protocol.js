@@ -4,6 +4,8 @@
 export const SIGNALLING_PATH = '/v1/signal';
 export const MAX_MESSAGE_BYTES = 64 << 10;
 export const MAX_DATA_BYTES = 32 << 10;
+export const MAX_TOPIC_BYTES = 128;
+export const MAX_RECIPIENT_COUNT = 1000;
 
 /** The m-line index of each uplink. */
 export const UPLINK_INDEXES = { microphone: 0, camera: 1, screen: 2 };

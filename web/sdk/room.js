@@ -49,7 +49,7 @@ export class Room extends Emitter {
   #membership;
   /** @type {SendMessage} */
   #send = (message) => this.#membership?.send(message);
-  #members = new RemoteMembers(this.#send, this);
+  #members = new RemoteMembers((message) => this.localParticipant.rights.subscribe && this.#send(message), this);
   #audio = new AudioPlayer((canPlay) => this.emit('audioPlaybackChanged', canPlay));
   #media = new MediaSupervisor({
     send: this.#send,
@@ -137,6 +137,7 @@ export class Room extends Emitter {
   async sendData(text, { topic, to } = {}) {
     if (!this.#membership || this.#hasEnded) throw new SteadycallError('disconnected', 'the room is not connected');
     if (!this.localParticipant.rights.data) throw new SteadycallError('forbidden', 'the token lacks the right to send data');
+    if (typeof text !== 'string') throw new SteadycallError('bad-request', `text is of type ${typeof text}, expected a string`);
     if (to?.length !== 0) await this.#membership.data.sendData({ text, topic, to: to?.map(({ id }) => id) });
   }
 
@@ -164,7 +165,7 @@ export class Room extends Emitter {
     const ownMember = members?.find(({ id }) => id === memberId);
     if (ownMember) local.setMember(ownMember);
     if (members) this.#members.replaceMembers(members.filter((member) => member !== ownMember));
-    if (rights.subscribe) this.#members.subscriber.sendSubscription();
+    this.#members.subscriber.sendSubscription();
     if (this.state === 'connecting') {
       this.#setState('connected');
       this.#joined.resolve();

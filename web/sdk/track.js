@@ -43,8 +43,9 @@ export class Track {
     if (track ? track === previous && !this.#isFrozen : this.#isFrozen) return;
     this.#isFrozen = !track;
     if (track && track !== previous) {
-      this.#stream.addTrack(track);
+      // Firefox renders an added track only if the stream has no other.
       if (previous) this.#stream.removeTrack(previous);
+      this.#stream.addTrack(track);
     }
     for (const element of this.attachedElements) {
       if (!track) {

@@ -40,6 +40,14 @@ export class Cluster {
   }
 
   /**
+   * @param {string} room
+   * @param {string} identity
+   */
+  async fetchToken(room, identity) {
+    return String(new URLSearchParams((await this.fetchMeetingLink(room, identity)).split('#')[1]).get('token'));
+  }
+
+  /**
    * Waits until `memberCount` members of a room are connected to its standby, and returns the owner.
    * @param {string} room
    * @param {number} memberCount
@@ -73,6 +81,17 @@ export class Cluster {
     /** @type {RoomStatus[]} */
     const rooms = (await response.json()).SFU.OwnedRooms ?? [];
     return rooms.find(({ Name }) => Name === room);
+  }
+
+  /**
+   * Calls the server API.
+   * @param {string} operation
+   * @param {Record<string, string>} parameters
+   */
+  async postOperation(operation, parameters) {
+    const url = `${this.gatewayUrls[0]}/v1/admin/${operation}?${new URLSearchParams(parameters)}`;
+    const response = await fetch(url, { method: 'POST', headers: { Authorization: `Bearer ${this.adminToken}` } });
+    if (!response.ok) throw new Error(`${operation} failed with status ${response.status}: ${await response.text()}`);
   }
 
   /**

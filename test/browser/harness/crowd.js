@@ -11,7 +11,7 @@ import WebSocket from 'ws';
  * @param {string} identity Also the display name.
  */
 export async function joinWithoutMedia(scope, cluster, room, identity) {
-  const token = new URLSearchParams((await cluster.fetchMeetingLink(room, identity)).split('#')[1]).get('token');
+  const token = await cluster.fetchToken(room, identity);
   const socket = new WebSocket(`${cluster.processes.findLast(({ url }) => url)?.url}/v1/signal`);
   const send = (/** @type {object} */ message) => socket.send(JSON.stringify(message));
   await once(socket, 'open');
