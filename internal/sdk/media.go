@@ -44,6 +44,7 @@ func newMedia(session *session, keys secure.Keys) (*media, error) {
 	// The answer accepts these features in both directions or in neither.
 	uplinkConfig.HasAudioNACK = downlinkConfig.Capabilities.HasAudioNACK
 	uplinkConfig.HasAudioRED = downlinkConfig.Capabilities.HasAudioRED
+	uplinkConfig.StartBitrate = profile.UplinkStartKbps * bwe.Kbps
 	uplinkConfig.PacketOverhead = keys.GetRTPOverhead() + ipv4Overhead
 	if session.selectedAddress.Addr().Is6() {
 		uplinkConfig.PacketOverhead = keys.GetRTPOverhead() + ipv6Overhead

@@ -90,7 +90,6 @@ func (c *baseCodec) needsEveryPacket() bool { return c.kind == videocodec.H264 }
 
 // isRTXPayloadType reports whether payloadType carries retransmissions of video.
 func isRTXPayloadType(payloadType uint8) bool {
-	original := videocodec.GetOriginalPayloadType(payloadType)
-	_, isVideo := videocodec.ParsePayloadType(original)
-	return isVideo || original == profile.PayloadTypeVideoRED
+	_, isVideo := videocodec.ParsePayloadType(videocodec.GetOriginalPayloadType(payloadType))
+	return isVideo
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/tune"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -21,12 +20,22 @@ const (
 	screenShare = 0.8
 )
 
-var (
-	// An upper layer starts when startShare of its full bitrate fits the uplink, and stops below stopShare.
-	startShare = tune.F("LSTART", 0.65)
-	overloadFactor = tune.F("OVERLOAD", 1.3)
- topLayerDelay = tune.D("TOPDELAY", 15000)
-	stopShare  = tune.F("LSTOP", 0.42)
+const (
+	// An upper layer starts when startShare of its full bitrate fits the uplink
+	// and calmTime has passed without a queue. It stops below stopShare. An
+	// earlier start raises both quality and stall.
+	startShare = 0.6
+	stopShare  = 0.42
+	calmTime   = 500 * time.Millisecond
+	// minLayerShare of its full bitrate is the lowest cap of an active layer.
+	minLayerShare = 0.5
+	// topLayerDelay keeps the top camera layer off on an uplink that swings: a
+	// collapse under it fills the link's queue before the sender can react.
+	topLayerDelay = 15 * time.Second
+	// A queue is the encoders' doing, and not a keyframe's, if the estimate is below
+	// overloadFactor times their bitrate. They then get drainShare of their budget until it is gone.
+	overloadFactor = 1.15
+	drainShare     = 0.3
 )
 
 // encodingControl tells a client which layers to encode, and at what bitrate.
@@ -36,8 +45,10 @@ type encodingControl struct {
 	encodings protocol.Encodings
 	// cost is the payload bitrate of the active layers.
 	cost bwe.Bitrate
+	// isOverloaded means that the encoders are cut back until the queue that they built has drained.
 	isOverloaded bool
-	// shortTime is when the uplink last had no room for the top camera layer.
+	// shortTime is when the uplink last had no room for the top camera layer,
+	// or 0 if that has never coincided with a queue.
 	shortTime eventloop.Time
 	// neededTimes holds when a tile last needed each layer of each track.
 	neededTimes [2][allocator.LayerCount]eventloop.Time
@@ -51,6 +62,9 @@ func (c *encodingControl) initialize(u *uplink, replica *Replica) {
 	}
 	if replica != nil {
 		c.encodings = replica.Encodings
+		if replica.UplinkEstimate > 0 && !c.isCameraLayerActive(profile.CameraLayerCount-1) {
+			c.shortTime = u.participant.engine.loop.Now()
+		}
 	}
 	for index, encodings := range [...][]protocol.Encoding{c.encodings.Camera, c.encodings.Screen} {
 		for layer, encoding := range encodings {
@@ -61,8 +75,16 @@ func (c *encodingControl) initialize(u *uplink, replica *Replica) {
 	}
 }
 
-func (c *encodingControl) isCameraLayerActive(layer int) bool { return c.encodings.Camera[layer].IsActive }
+func (c *encodingControl) isCameraLayerActive(layer int) bool {
+	return c.encodings.Camera[layer].IsActive
+}
 
+func (c *encodingControl) isCalm(now eventloop.Time) bool {
+	steering := &c.uplink.steering
+	return !steering.isSteered(now) || now.Sub(steering.congestionTime) > calmTime
+}
+
+// isHeldToLowestLayer reports whether the uplink, and not the demand, limits the camera to its lowest layer.
 func (c *encodingControl) isHeldToLowestLayer(now eventloop.Time) bool {
 	lowest := c.encodings.Camera[0]
 	return c.uplink.tracks[0].isPublished && !c.isCameraLayerActive(1) && (now.Sub(c.neededTimes[0][1]) < layerIdleTime || lowest.MaxBitrate > 0)
@@ -90,12 +112,12 @@ func (c *encodingControl) updateDemand(now eventloop.Time) {
 
 // fitUplink divides the uplink's budget among the needed layers and reports whether any changed.
 func (c *encodingControl) fitUplink(now eventloop.Time) bool {
-	budget := c.uplink.steering.getVideoBudget(now)
-	// A queue that a keyframe built drains by itself. One that the encoders built needs room.
-	if steering := &c.uplink.steering; steering.isDraining() && (steering.estimator.GetEstimate() < c.cost.Scale(overloadFactor)+uplinkAudioBitrate || c.isOverloaded) {
-		c.isOverloaded, budget = true, budget.Scale(drainShare)
-	} else {
-		c.isOverloaded = false
+	steering := &c.uplink.steering
+	budget := steering.getVideoBudget(now)
+	c.isOverloaded = steering.isSteered(now) && steering.isDraining() &&
+		(c.isOverloaded || steering.estimator.GetEstimate() < c.cost.Scale(overloadFactor)+uplinkAudioBitrate)
+	if c.isOverloaded {
+		budget = budget.Scale(drainShare)
 	}
 	screenCost, hasScreenChanged := c.fitTrack(now, 1, &c.encodings.Screen, budget.Scale(screenShare))
 	cameraCost, hasCameraChanged := c.fitTrack(now, 0, &c.encodings.Camera, budget-screenCost)
@@ -110,25 +132,25 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 	if !source.isPublished {
 		return 0, false
 	}
-	calmTime := now.Sub(c.uplink.steering.congestionTime)
+	isCalm := c.isCalm(now)
 	isActive := true
 	for layer, previous := range *encodings {
 		fullBitrate := source.getDefaults()[layer].bitrate
 		share := float64(budget-cost) / float64(fullBitrate)
-		if layer == 2 && c.uplink.steering.isSteered(now) {
-			if share < stopShare || c.shortTime == 0 {
+		if layer == profile.CameraLayerCount-1 {
+			if share < stopShare && (c.shortTime != 0 || c.uplink.steering.isDraining()) {
 				c.shortTime = now
 			}
 			isActive = isActive && now.Sub(c.shortTime) > topLayerDelay
 		}
 		if layer > 0 {
 			isActive = isActive && now.Sub(c.neededTimes[index][layer]) < layerIdleTime &&
-				(previous.IsActive && share >= stopShare || share >= startShare && calmTime > uplinkHoldTime)
+				(previous.IsActive && share >= stopShare || share >= startShare && isCalm)
 		}
 		next := protocol.Encoding{IsActive: isActive}
 		if isActive {
-			bitrate := fullBitrate.Scale(min(float64(int(max(share, 0.5)*bitrateSteps))/bitrateSteps, 1))
-			if previous.MaxBitrate > 0 && calmTime < uplinkHoldTime {
+			bitrate := fullBitrate.Scale(min(float64(int(max(share, minLayerShare)*bitrateSteps))/bitrateSteps, 1))
+			if previous.MaxBitrate > 0 && !isCalm {
 				bitrate = min(bitrate, bwe.Bitrate(previous.MaxBitrate))
 			}
 			if cost += bitrate; bitrate < fullBitrate {

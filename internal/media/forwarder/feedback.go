@@ -4,22 +4,26 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/tune"
+)
+
+const (
+	// reportTicks separates receiver reports.
+	reportTicks = 10
+	// More frequent or longer probes find a recovered uplink sooner, and take more of one that has not recovered.
+	probeRequestTicks   = 10
+	probeRequestPackets = 6
 )
 
 // appendReports appends the feedback on the uplink that is due at this tick.
 func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 	p := u.participant
 	ssrc := p.room.config.Epoch.GetRTCPSSRC()
-	if p.tickCount%10 == 0 {
+	if p.tickCount%reportTicks == 0 {
 		var storage [1 + 2*profile.CameraLayerCount]rtppacket.ReportBlock
 		blocks := storage[:0]
 		for index := range u.bindings {
 			if stream := u.getStream(&u.bindings[index]); stream != nil && stream.stats.HasNewPackets() {
 				blocks = append(blocks, stream.stats.BuildReportBlock(now, stream.ssrc))
-				if b := &blocks[len(blocks)-1]; u.bindings[index].MediaIndex != profile.MicrophoneIndex {
-					b.TotalLost, b.FractionLost = int32(float64(b.TotalLost)*lossScale), uint8(float64(b.FractionLost)*lossScale)
-				}
 			}
 		}
 		if len(blocks) > 0 {
@@ -32,7 +36,7 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 			compound = u.recorder.AppendFeedback(compound, ssrc, u.feedbackSSRC)
 		}
 	}
-	if p.tickCount%upProbeTicks == 0 {
+	if p.tickCount%probeRequestTicks == 0 {
 		compound = u.appendProbeRequest(compound, now)
 	}
 	return u.steering.appendLimit(u.appendNACKs(compound, now))
@@ -56,21 +60,16 @@ func (u *uplink) appendNACKs(compound []byte, now eventloop.Time) []byte {
 	return compound
 }
 
-var (
-	upProbeTicks = int(tune.F("UPPROBE", 14))
-	upProbeCount = int64(tune.F("UPPROBEN", 6))
-)
-
 // appendProbeRequest asks a sender that is held to its lowest layer to repeat
 // its latest packets. They leave as one burst, which measures the uplink; that
 // layer's frames are single packets and measure nothing.
 func (u *uplink) appendProbeRequest(compound []byte, now eventloop.Time) []byte {
 	engine, stream := u.participant.engine, u.streams[0][0]
-	if stream == nil || !u.encodings.isHeldToLowestLayer(now) || now.Sub(u.steering.congestionTime) < uplinkHoldTime {
+	if stream == nil || !u.encodings.isHeldToLowestLayer(now) || !u.encodings.isCalm(now) {
 		return compound
 	}
 	engine.sequences = engine.sequences[:0]
-	for age := upProbeCount - 1; age >= 0; age-- {
+	for age := int64(probeRequestPackets - 1); age >= 0; age-- {
 		engine.sequences = append(engine.sequences, uint16(stream.sequences.GetHighest()-age))
 	}
 	return rtppacket.AppendNACK(compound, u.participant.room.config.Epoch.GetRTCPSSRC(), stream.ssrc, engine.sequences)

@@ -5,17 +5,14 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	videocodec "github.com/curvato/steadycall/internal/media/codec"
-	"github.com/curvato/steadycall/internal/media/fec"
 	"github.com/curvato/steadycall/internal/media/nack"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/tune"
 )
 
 // maxHoldTime bounds how long a decodable frame waits for the repair of earlier
 // frames that it does not need. Waiting keeps the frame rate and delays every receiver.
-var maxHoldTime = tune.D("HOLD", 60)
+const maxHoldTime = 60 * time.Millisecond
 
 // layerTimeout is the silence after which a spatial layer no longer keeps missing packets requested.
 const layerTimeout = 500 * time.Millisecond
@@ -54,9 +51,7 @@ type videoStream struct {
 	// assemblers has one entry for each spatial layer seen, so that a loss in one does not hold up another.
 	assemblers []assembler
 	holdTimer  *eventloop.Timer
-	// fec exists once the sender has sent a repair packet.
-	fec *fec.Decoder
-	// info is scratch space for handleMedia.
+	// info is scratch space for handlePacket.
 	info packetInfo
 }
 
@@ -81,40 +76,8 @@ func (s *videoStream) discardFrames() {
 	}
 }
 
-// handlePacket takes a packet of the stream. data is the packet as it arrived,
-// or nil for a retransmission.
-func (s *videoStream) handlePacket(now eventloop.Time, packet *rtppacket.Packet, data []byte) error {
-	if packet.PayloadType != profile.PayloadTypeVideoRED || len(packet.Payload) == 0 {
-		return s.handleMedia(now, packet)
-	}
-	var isValid bool
-	if packet.PayloadType, packet.Payload, isValid = red.ParseVideo(packet.Payload); !isValid {
-		return red.ErrTruncated
-	}
-	var err error
-	if packet.PayloadType == profile.PayloadTypeULPFEC {
-		if s.fec == nil {
-			s.fec = &fec.Decoder{}
-		}
-		err = s.fec.AddRepair(&packet.Header, packet.Payload)
-		packet.Payload = nil
-	} else if s.fec != nil && data != nil {
-		err = s.fec.AddMedia(data)
-	}
-	for err == nil {
-		if err = s.handleMedia(now, packet); err != nil || s.fec == nil {
-			break
-		}
-		recovered := s.fec.RecoverPacket()
-		if recovered == nil {
-			break
-		}
-		err = packet.Parse(recovered)
-	}
-	return err
-}
-
-func (s *videoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) error {
+// handlePacket takes an original or retransmitted packet of the stream.
+func (s *videoStream) handlePacket(now eventloop.Time, packet *rtppacket.Packet) error {
 	sequence := s.sequences.UnwrapSequence(packet.Sequence)
 	outcome := s.missing.HandlePacket(now, sequence)
 	if outcome == nack.AfterGap {

@@ -160,7 +160,7 @@ func (t *track) updateLayers(now eventloop.Time) {
 		if hasLower && !layer.isBroken && !t.isScreen() && layer.getBlockedDuration(now) > max(layerBlockTime, t.layers[0].getBlockedDuration(now)+layerStopTime) {
 			isAvailable = false
 		}
-		if hasLower && isAvailable && upKey > 0 && !t.isScreen() && !t.sender.encodings.isCameraLayerActive(index) {
+		if hasLower && isAvailable && !t.isScreen() && !t.sender.encodings.isCameraLayerActive(index) {
 			isAvailable = false
 		}
 		isAvailable = isAvailable || index == 0 && t.layers[1].stream == nil && t.layers[2].stream == nil

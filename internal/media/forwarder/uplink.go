@@ -28,7 +28,7 @@ type uplink struct {
 	feedbackSSRC uint32
 	hasNewLoss   bool
 	steering     steering
-	encodings encodingControl
+	encodings    encodingControl
 }
 
 // binding assigns an SSRC to a stream. An RTX SSRC shares the state of the stream that it repairs.
@@ -92,7 +92,7 @@ func (u *uplink) handlePacket(data []byte) {
 			return
 		}
 	}
-	if u.dispatchPacket(now, bound, packet, data) != nil {
+	if u.dispatchPacket(now, bound, packet) != nil {
 		counters.MalformedPackets++
 	}
 	if u.hasNewLoss {
@@ -101,20 +101,20 @@ func (u *uplink) handlePacket(data []byte) {
 	}
 }
 
-func (u *uplink) dispatchPacket(now eventloop.Time, bound *binding, packet *rtppacket.Packet, data []byte) error {
+func (u *uplink) dispatchPacket(now eventloop.Time, bound *binding, packet *rtppacket.Packet) error {
 	if bound.MediaIndex == profile.MicrophoneIndex {
 		return u.microphone.handlePacket(now, packet)
 	}
 	stream := u.streams[bound.MediaIndex-profile.CameraIndex][bound.Layer]
 	if !bound.IsRTX {
 		stream.stats.HandlePacket(now, packet.Sequence, packet.Timestamp, profile.VideoClockRate)
-		return stream.handlePacket(now, packet, data)
+		return stream.handlePacket(now, packet)
 	}
 	if stream == nil || !packet.UnwrapRTX() {
 		return nil
 	}
 	packet.PayloadType = videocodec.GetOriginalPayloadType(packet.PayloadType)
-	return stream.handlePacket(now, packet, nil)
+	return stream.handlePacket(now, packet)
 }
 
 func (u *uplink) findBinding(ssrc uint32) *binding {

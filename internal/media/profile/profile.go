@@ -46,6 +46,10 @@ const (
 	ExtensionLayersAllocation = 10
 )
 
+// UplinkStartKbps is the offer's x-google-start-bitrate, enough for two camera
+// layers. From Chromium's default of 300, a sender whose first probes are lost needs 15 s to get there.
+const UplinkStartKbps = 1000
+
 // EstimateURI names ExtensionEstimate in SDP.
 const EstimateURI = "urn:steadycall:rtp-hdrext:estimate"
 

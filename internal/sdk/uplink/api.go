@@ -51,10 +51,11 @@ type Config struct {
 	Camera, Screen VideoConfig
 	// PacketOverhead is the bytes that IP, UDP and SRTP add to each packet.
 	PacketOverhead int
-	// HasULPFEC, HasAudioRED and HasAudioNACK say what the offer enables on the uplink m-lines.
-	HasULPFEC    bool
+	// HasAudioRED and HasAudioNACK say what the offer enables on the uplink m-lines.
 	HasAudioRED  bool
 	HasAudioNACK bool
+	// StartBitrate is the first estimate, which an offer can set; 0 means libwebrtc's default.
+	StartBitrate bwe.Bitrate
 	// OmitsAudioTransportSequence leaves audio out of congestion control, for a server that offers it no transport feedback.
 	OmitsAudioTransportSequence bool
 	// InitialCounters applies to every stream; nil draws random values.

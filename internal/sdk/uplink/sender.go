@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -14,10 +15,10 @@ import (
 
 // These are libwebrtc's defaults.
 const (
-	startBitrate    = 300 * bwe.Kbps
-	minBitrate      = 30 * bwe.Kbps
-	defaultRTT      = 100 * time.Millisecond
-	processInterval = 25 * time.Millisecond
+	defaultStartBitrate = 300 * bwe.Kbps
+	minBitrate          = 30 * bwe.Kbps
+	defaultRTT          = 100 * time.Millisecond
+	processInterval     = 25 * time.Millisecond
 )
 
 // Sender is the uplink of one media session.
@@ -40,7 +41,6 @@ type Sender struct {
 
 	rtt         time.Duration
 	hasFeedback bool
-	loss        lossFilter
 	// windowRatio is the share of the estimate that the congestion window allows.
 	windowRatio float64
 
@@ -53,7 +53,7 @@ func New(loop *eventloop.Loop, random *rand.Rand, config Config, output Output) 
 	s := &Sender{
 		loop: loop, random: random, config: config, output: output, startTime: loop.Now(),
 		history:   twcc.NewHistory(1),
-		estimator: gcc.New(gcc.Config{StartBitrate: startBitrate, MinBitrate: minBitrate}),
+		estimator: gcc.New(gcc.Config{StartBitrate: cmp.Or(config.StartBitrate, defaultStartBitrate), MinBitrate: minBitrate}),
 		rtt:       defaultRTT, windowRatio: 1,
 	}
 	s.audio.stream = s.addStream(profile.MicrophoneIndex, profile.AudioClockRate)

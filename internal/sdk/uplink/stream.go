@@ -6,7 +6,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/codec"
-	"github.com/curvato/steadycall/internal/media/fec"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
@@ -26,13 +25,10 @@ type storedPacket struct {
 	// dependencyDescriptor is empty for VP8.
 	dependencyDescriptor []byte
 	// updateTime is when the packet was queued, and later when it was last sent.
-	updateTime  eventloop.Time
-	timestamp   uint32
-	payloadType uint8
-	marker      bool
-	isKeyframe  bool
-	// isProtected marks a packet that FEC covers, and isRepair an FEC packet.
-	isProtected, isRepair  bool
+	updateTime             eventloop.Time
+	timestamp              uint32
+	payloadType            uint8
+	marker                 bool
 	isRetransmitted        bool
 	isRetransmissionQueued bool
 }
@@ -69,13 +65,11 @@ type stream struct {
 	timestampOffset uint32
 	pictureID       uint16
 	tl0Index        uint8
-	protection      fec.Encoder
 
 	packetCount, octetCount uint32
 	reportedOctetCount      uint32
 	lastReportTime          eventloop.Time
 	nextReportTime          eventloop.Time
-	lastBlock               rtppacket.ReportBlock
 }
 
 func (s *Sender) addStream(mid int, clockRate int64) *stream {
@@ -175,16 +169,12 @@ func (s *Sender) sendQueuedPacket(stream *stream) int {
 	header := s.newHeader(stream, false)
 	packet.fillHeader(&header)
 	header.Sequence, header.PayloadType = uint16(stream.nextToSend), packet.payloadType
-	prefix := append(header.Append(s.buffer[:0]), packet.head...)
-	size := s.sendPacket(append(prefix, packet.tail...))
+	size := s.sendPacket(append(append(header.Append(s.buffer[:0]), packet.head...), packet.tail...))
 	packet.updateTime = s.loop.Now()
 	stream.countPacket(packet.getPayloadSize())
-	stream.source.countBytes(size, packet.getPayloadSize(), packet.isRepair)
+	stream.source.countBytes(size, packet.getPayloadSize(), false)
 	stream.updatePaddingPacket(packet)
 	stream.nextToSend++
-	if packet.isProtected {
-		s.protectPacket(stream, prefix, *packet)
-	}
 	return size
 }
 
@@ -197,8 +187,8 @@ func (s *stream) countPacket(payloadSize int) {
 func (s *stream) updatePaddingPacket(packet *storedPacket) {
 	const maxAge, sizeTolerance = 100, 100
 	current := s.getSentPacket(s.paddingSequence)
-	if !packet.isRepair && (current == nil || s.nextToSend-s.paddingSequence > maxAge ||
-		packet.getPayloadSize()+sizeTolerance > current.getPayloadSize()) {
+	if current == nil || s.nextToSend-s.paddingSequence > maxAge ||
+		packet.getPayloadSize()+sizeTolerance > current.getPayloadSize() {
 		s.paddingSequence = s.nextToSend
 	}
 }

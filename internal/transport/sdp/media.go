@@ -89,22 +89,25 @@ func formatVideo(isUplink bool, capabilities profile.Capabilities) string {
 	video := section{kind: "video"}
 	video.addExtensions(isUplink, capabilities)
 	feedback := []string{"transport-cc", "nack", "nack pli"}
+	var parameters []string
+	formatParameters := func(specific ...string) string { return strings.Join(append(specific, parameters...), ";") }
 	if isUplink {
 		video.addExtension(profile.ExtensionRID, uriRID)
 		video.addExtension(profile.ExtensionRepairedRID, uriRepairedRID)
 		video.addExtension(profile.ExtensionLayersAllocation, uriLayersAllocation)
 		feedback = append(feedback, "goog-remb")
+		parameters = []string{fmt.Sprintf("x-google-start-bitrate=%d", profile.UplinkStartKbps)}
 	} else if capabilities.HasPlayoutDelay {
 		video.addExtension(profile.ExtensionPlayoutDelay, uriPlayoutDelay)
 	}
-	video.addCodec(profile.PayloadTypeVP8, "VP8/90000", "", feedback...)
+	video.addCodec(profile.PayloadTypeVP8, "VP8/90000", formatParameters(), feedback...)
 	video.addRTX(profile.PayloadTypeVP8RTX, profile.PayloadTypeVP8)
 	if capabilities.HasVP9 {
-		video.addCodec(profile.PayloadTypeVP9, "VP9/90000", "profile-id=0", feedback...)
+		video.addCodec(profile.PayloadTypeVP9, "VP9/90000", formatParameters("profile-id=0"), feedback...)
 		video.addRTX(profile.PayloadTypeVP9RTX, profile.PayloadTypeVP9)
 	}
 	if capabilities.HasH264 {
-		video.addCodec(profile.PayloadTypeH264, "H264/90000", "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", feedback...)
+		video.addCodec(profile.PayloadTypeH264, "H264/90000", formatParameters("level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f"), feedback...)
 		video.addRTX(profile.PayloadTypeH264RTX, profile.PayloadTypeH264)
 	}
 	// A browser spends up to half of its uplink on FEC, which stalls more than it repairs.
