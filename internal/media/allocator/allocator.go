@@ -48,8 +48,10 @@ type Budget struct {
 	// Upgrade is the lower limit within which a new layer must fit. The gap is
 	// the hysteresis: a wider one means fewer keyframes and lower quality.
 	Upgrade bwe.Bitrate
+	// FrameRate is the higher limit for upper temporal layers, which the pacer can drop at no cost.
+	FrameRate bwe.Bitrate
 	// Keep bounds the playing tiles at their lowest rate, and Resume bounds them, at half frame rate, when one is added.
-	Keep bwe.Bitrate
+	Keep   bwe.Bitrate
 	Resume bwe.Bitrate
 }
 
@@ -88,6 +90,12 @@ func Allocate(tiles []Tile, budget Budget) bwe.Bitrate {
 	for layer := 1; layer < LayerCount; layer++ {
 		for index := range tiles {
 			state.upgradeLayer(&tiles[index], layer)
+		}
+	}
+	state.budget.Current = budget.FrameRate
+	for temporal := 1; temporal < TemporalCount; temporal++ {
+		for index := range tiles {
+			state.raiseFrameRate(&tiles[index], temporal)
 		}
 	}
 	return state.total
@@ -167,7 +175,7 @@ func (a *allocation) upgradeLayer(tile *Tile, maxLayer int) {
 	}
 	for layer := min(maxLayer, tile.MaxLayer); layer > tile.Target.Layer; layer-- {
 		if a.setTarget(tile, Target{layer, TemporalCount - 1}, a.budget.Upgrade) ||
-			a.setTarget(tile, Target{layer, 1}, a.budget.Upgrade.Scale(0.9)) {
+			a.setTarget(tile, Target{layer, 1}, a.budget.Upgrade) {
 			return
 		}
 	}

@@ -18,6 +18,10 @@ func newTiles(maxLayer int, previous ...Target) []Tile {
 	return tiles
 }
 
+func newBudget(current, upgrade bwe.Bitrate) Budget {
+	return Budget{Current: current, Upgrade: upgrade, FrameRate: current, Keep: current, Resume: upgrade}
+}
+
 func getTargets(tiles []Tile) (targets []Target) {
 	for _, tile := range tiles {
 		targets = append(targets, tile.Target)
@@ -36,17 +40,21 @@ func TestAllocate(t *testing.T) {
 		adjust   func(tiles []Tile)
 		expected []Target
 	}{
-		{"stops at the tile's size", newTiles(1, Paused, Paused), Budget{9000, 9000}, nil, []Target{medium, medium}},
-		{"upgrades in priority order", newTiles(1, low, low), Budget{650, 650}, nil, []Target{medium, low}},
-		{"upgrades only within the lower budget", newTiles(1, low, low), Budget{650, 400}, nil, []Target{low, low}},
-		{"halves the frame rate before it needs a keyframe", newTiles(1, medium, medium), Budget{620, 500}, nil, []Target{{1, 1}, {1, 1}}},
-		{"lowers the frame rate before it pauses", newTiles(1, low, low), Budget{150, 150}, nil, []Target{{0, 1}, {0, 1}}},
-		{"pauses the last tile first", newTiles(1, low, low), Budget{60, 60}, nil, []Target{{0, 0}, Paused}},
-		{"serves a large tile in full", newTiles(2, low, low, low), Budget{1800, 1800},
+		{"stops at the tile's size", newTiles(1, Paused, Paused), newBudget(9000, 9000), nil, []Target{medium, medium}},
+		{"upgrades in priority order", newTiles(1, low, low), newBudget(650, 650), nil, []Target{medium, low}},
+		{"upgrades only within the lower budget", newTiles(1, low, low), newBudget(650, 400), nil, []Target{low, low}},
+		{"halves the frame rate before it needs a keyframe", newTiles(1, medium, medium), newBudget(620, 500), nil, []Target{{1, 1}, {1, 1}}},
+		{"lowers the frame rate before it pauses", newTiles(1, low, low), newBudget(150, 150), nil, []Target{{0, 1}, {0, 1}}},
+		{"pauses the last tile first", newTiles(1, low, low), newBudget(60, 60), nil, []Target{{0, 0}, Paused}},
+		{"resumes a tile only if all can have half their frame rate", newTiles(0, low, Paused), newBudget(130, 130), nil, []Target{low, Paused}},
+		{"keeps a playing tile ahead of a paused one", newTiles(0, Paused, low), newBudget(80, 80), nil, []Target{Paused, {0, 1}}},
+		{"lets the speaker displace a playing tile", newTiles(0, low, Paused), newBudget(80, 80),
+			func(tiles []Tile) { tiles[1].IsPreferred = true }, []Target{Paused, {0, 1}}},
+		{"serves a large tile in full", newTiles(2, low, low, low), newBudget(1800, 1800),
 			func(tiles []Tile) { tiles[0].IsLarge = true }, []Target{{2, 2}, low, low}},
-		{"leaves a layer that the sender stopped", newTiles(1, medium), Budget{9000, 9000},
+		{"leaves a layer that the sender stopped", newTiles(1, medium), newBudget(9000, 9000),
 			func(tiles []Tile) { tiles[0].Costs = &withoutMedium }, []Target{low}},
-		{"honours backoff", newTiles(1, low), Budget{9000, 9000},
+		{"honours backoff", newTiles(1, low), newBudget(9000, 9000),
 			func(tiles []Tile) { tiles[0].CanUpgrade = false }, []Target{low}},
 	} {
 		if test.adjust != nil {
@@ -63,7 +71,7 @@ func TestAllocateFitsBudgetAndSettles(t *testing.T) {
 	tiles := newTiles(2, slices.Repeat([]Target{Paused}, 8)...)
 	for range 2000 {
 		current := bwe.Bitrate(random.IntN(1 << (6 + random.IntN(8))))
-		budget := Budget{current, current.Scale(0.9)}
+		budget := newBudget(current, current.Scale(0.9))
 		var layers [2][]int
 		for round := range 4 {
 			if total := Allocate(tiles, budget); total > current {

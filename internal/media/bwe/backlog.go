@@ -22,7 +22,7 @@ var (
 	// assumedQueueLimit bounds the wait after a collapse: a drop-tail buffer has
 	// discarded the rest, and a deeper one shows itself in later feedback.
 	assumedQueueLimit = tune.D("QLIMIT", 250)
-	probeInterval     = tune.D("PROBEINT", 1300)
+	probeInterval     = tune.D("PROBEINT", 1000)
 	probeDuration     = tune.D("PROBEDUR", 60)
 	maxBurstGain      = tune.F("BURSTGAIN", 4)
 	probeGain         = tune.F("PROBEGAIN", 3)
@@ -54,8 +54,9 @@ type BacklogEstimator struct {
 	// pendingBytes were sent after the latest reported packet.
 	pendingBytes int
 	// queueStart is when the current standing queue was first reported.
-	queueStart eventloop.Time
-	drainTime  eventloop.Time
+	queueStart    eventloop.Time
+	standingQueue time.Duration
+	drainTime     eventloop.Time
 	// policedUntil is the end of the caution that follows excessive loss.
 	policedUntil eventloop.Time
 	policedTime  time.Duration
@@ -105,6 +106,9 @@ func (e *BacklogEstimator) GetRTT() time.Duration { return e.rtt }
 // GetQueueDelay returns the queue that the latest reported packet met.
 func (e *BacklogEstimator) GetQueueDelay() time.Duration { return e.meter.GetQueueDelay() }
 
+// GetStandingQueue returns the least queue delay, beyond jitter, of the packets in the latest feedback.
+func (e *BacklogEstimator) GetStandingQueue() time.Duration { return e.standingQueue }
+
 // GetDrainTime returns the time until which video should wait for the link's queue to drain.
 func (e *BacklogEstimator) GetDrainTime() eventloop.Time { return e.drainTime }
 
@@ -117,6 +121,7 @@ func (e *BacklogEstimator) SetPendingBytes(byteCount int) { e.pendingBytes = byt
 // HandleFeedback implements Estimator.
 func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketResult) {
 	var lastSendTime eventloop.Time
+	minQueueDelay := unknownDelay
 	for index := range results {
 		result := &results[index]
 		// The packets of a lost report used the link for a time that no sample may include.
@@ -140,6 +145,7 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 			e.handleSample(now, sample)
 		}
 		e.lostBytes, lastSendTime = 0, result.SendTime
+		minQueueDelay = min(minQueueDelay, e.meter.GetQueueDelay())
 	}
 	if lastSendTime == 0 {
 		return
@@ -161,6 +167,10 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 		e.policedTime = e.policedUntil.Sub(now)
 	}
 	e.updateDrainTime(now, lastSendTime)
+	e.standingQueue = 0
+	if now.Sub(e.queueStart) < maxDrainTime {
+		e.standingQueue = max(minQueueDelay-e.meter.GetJitter(), 0)
+	}
 }
 
 func (e *BacklogEstimator) updateRTT(sample time.Duration) {

@@ -14,15 +14,16 @@ import (
 var (
 	// mediaShare is the part of the estimate for audio and delta frames on a
 	// clean link. The rest absorbs keyframes and the variation of frame sizes.
-	mediaShare = tune.F("MEDIASHARE", 0.92)
+	mediaShare = tune.F("MEDIASHARE", 0.86)
 	// repairFactor is the bytes of repair that each lost byte costs.
 	repairFactor = tune.F("REPAIRFACTOR", 1.3)
 	// upgradeShare is the part of the budget within which a new layer must fit.
-	keepShare    = tune.F("KEEP", 0.75)
-	resumeShare  = tune.F("RESUME", 0.7)
-	resumeOffset = bwe.Bitrate(tune.F("RESUMEOFF", 70)) * bwe.Kbps
-	bridgeShare  = tune.F("BRIDGE", 1)
-	upgradeShare = tune.F("UPGRADESHARE", 0.95)
+	keepShare      = tune.F("KEEP", 0.7)
+	resumeShare    = tune.F("RESUME", 0.64)
+	resumeOffset   = bwe.Bitrate(tune.F("RESUMEOFF", 70)) * bwe.Kbps
+	bridgeShare    = tune.F("BRIDGE", 1)
+	frameRateShare = tune.F("TSHARE", 0.18)
+	upgradeShare   = tune.F("UPGRADESHARE", 0.95)
 )
 
 const (
@@ -69,7 +70,7 @@ func (v *view) allocate() {
 	}
 	state.videoCost = allocator.Allocate(state.tiles, allocator.Budget{
 		Current: budget, Upgrade: budget.Scale(upgradeShare),
-		Keep: link.estimate.Scale(share*keepShare) - audioStreamBitrate - controlBitrate, Resume: resume,
+		Keep: link.estimate.Scale(share*keepShare) - audioStreamBitrate - controlBitrate, Resume: resume, FrameRate: budget + link.estimate.Scale(frameRateShare),
 	})
 
 	spare := link.estimate.Scale(bridgeShare) - reserved - state.videoCost

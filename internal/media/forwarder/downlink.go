@@ -93,7 +93,6 @@ func (d *downlink) handleFeedback(body []byte) {
 		return
 	}
 	d.feedbackTime = now
-	previousDrainTime := d.estimator.GetDrainTime()
 	d.estimator.SetPendingBytes(d.history.GetBytesInFlight())
 	d.estimator.HandleFeedback(now, results)
 	d.updateEstimate()
@@ -103,9 +102,6 @@ func (d *downlink) handleFeedback(body []byte) {
 	}
 	for index := range results {
 		d.handleResult(now, &results[index])
-	}
-	if blind > 0 && d.estimator.GetDrainTime() > previousDrainTime && len(results) > 0 {
-		d.repairOverflow(now, &results[len(results)-1])
 	}
 }
 
@@ -176,6 +172,7 @@ func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 }
 
 var (
+	netQ         = tune.F("NETQ", 1)
 	temporalBias = tune.D("TBIAS", 50)
 	resumeBias   = tune.D("RBIAS", 50)
 )
@@ -204,7 +201,7 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 
 // getQueueTime returns how long a new frame would wait behind those already accepted.
 func (d *downlink) getQueueTime(now eventloop.Time) time.Duration {
-	return d.pacer.GetBacklog(now) + d.estimate.GetDuration(d.participant.view.getQueuedBytes())
+	return time.Duration(netQ*float64(d.estimator.GetStandingQueue())) + d.pacer.GetBacklog(now) + d.estimate.GetDuration(d.participant.view.getQueuedBytes())
 }
 
 func (d *downlink) hasHeadroom(now eventloop.Time, size, reserve int) bool {
@@ -237,7 +234,6 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte, record *s
 	}
 	d.sendTime = now
 	p.output.SendRTP(header, payload)
-	record.firstSendTime, record.size = now, uint16(size)
 	d.repair.packets[sequence%historySize] = *record
 }
 

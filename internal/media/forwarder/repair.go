@@ -29,7 +29,8 @@ var (
 	redundancyAge = tune.D("REDAGE", 100)
 	urgentAge     = tune.D("URGENT", 280)
 	urgentOnly    = tune.F("URGENTONLY", 0) > 0
-	duplicateAge  = tune.D("DUPAGE", 300)
+	fillQueue     = tune.D("FILLQ", 60)
+	duplicateAge  = tune.D("DUPAGE", 200)
 )
 
 type sentKind uint8
@@ -45,11 +46,9 @@ const (
 type sentPacket struct {
 	frame frameHandle
 	// sendTime and latestCopy describe the packet's most recent transmission.
-	sendTime      eventloop.Time
-	firstSendTime eventloop.Time
-	size          uint16
-	timestamp     uint32
-	numbering     frameNumbering
+	sendTime  eventloop.Time
+	timestamp uint32
+	numbering frameNumbering
 	// sequence is the RTP sequence number or, for sentCopy, the original's transport sequence number.
 	sequence    uint16
 	latestCopy  uint16
@@ -118,26 +117,6 @@ func (d *downlink) handleResult(now eventloop.Time, result *bwe.PacketResult) {
 		record.isDelivered = true
 	case record.latestCopy == uint16(result.Sequence):
 		d.requestVideo(now, record, sequence)
-	}
-}
-
-var blind = tune.D("BLIND", 260)
-
-// repairOverflow repeats, without waiting for their feedback, the base-layer
-// packets that were sent into a queue which a collapse had probably filled.
-// That feedback is a whole queue away.
-func (d *downlink) repairOverflow(now eventloop.Time, latest *bwe.PacketResult) {
-	departureTime := latest.SendTime.Add(d.estimator.GetQueueDelay())
-	for sequence := uint16(latest.Sequence) + 1; ; sequence++ {
-		record := d.findPacket(sequence)
-		if record == nil {
-			return
-		}
-		if departureTime.Sub(record.firstSendTime) < blind {
-			departureTime = max(departureTime, record.firstSendTime).Add(d.estimate.GetDuration(int(record.size)) * 9 / 10)
-		} else if f := d.getUsefulFrame(now, record); f != nil && f.temporal == 0 && f.layer <= d.participant.view.slots[record.slot].tile.target.Layer {
-			d.requestVideo(now, record, sequence)
-		}
 	}
 }
 
@@ -300,7 +279,7 @@ func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration, isUr
 
 // sendRedundancy spends budget that no layer can use on duplicates.
 func (d *downlink) sendRedundancy(now eventloop.Time) bool {
-	if d.repair.fill.GetBacklog(now) > burstTime {
+	if d.repair.fill.GetBacklog(now) > burstTime || d.estimator.GetStandingQueue() > fillQueue {
 		return false
 	}
 	sequence, f := d.findRedundancy(now, duplicateSpacing/2, !d.isLimited() || urgentOnly)

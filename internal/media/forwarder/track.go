@@ -202,8 +202,11 @@ func (t *track) handleTick(now eventloop.Time) {
 		layer := &t.layers[index]
 		t.hasKeyframeRequest = t.hasKeyframeRequest || layer.isAvailable && t.needsKeyframe(now, layer)
 	}
+	t.hasKeyframeRequest = t.hasKeyframeRequest || sched > 0
 	t.pollKeyframeRequest(now)
 }
+
+var sched = tune.D("SCHED", 0)
 
 // needsKeyframe reports whether repair can no longer be expected to continue the layer.
 func (t *track) needsKeyframe(now eventloop.Time, layer *layer) bool {
@@ -218,6 +221,9 @@ func (t *track) pollKeyframeRequest(now eventloop.Time) {
 		return
 	}
 	urgency, layerIndex := keyframe.None, 0
+	if sched > 0 && len(t.tiles) > 0 && (len(t.cache.chain) == 0 || now.Sub(t.cache.chain[0].captureTime) > sched) {
+		urgency = keyframe.Recovery
+	}
 	for _, tile := range t.tiles {
 		if tileUrgency := tile.getKeyframeUrgency(now); tileUrgency > urgency {
 			urgency, layerIndex = tileUrgency, tile.target.Layer
