@@ -97,8 +97,8 @@ func (f *fixture) expectPathAfter(duration time.Duration, expected Path) {
 func TestOwnerNominatesOnlyUntilAcknowledged(t *testing.T) {
 	f := newConnectedOwner(t)
 	f.expectPathAfter(time.Minute, Path{1, StateNominated, firstAddress, true})
-	if len(f.nominations) != 1 || f.checkCount < 25 || f.checkCount > 31 {
-		t.Errorf("expected 1 nomination and a check every 2 s, actual %d and %d checks", len(f.nominations), f.checkCount)
+	if len(f.nominations) > 3 || f.checkCount < 25 || f.checkCount > 33 {
+		t.Errorf("expected nominations for one round trip and a check every 2 s, actual %d and %d checks", len(f.nominations), f.checkCount)
 	}
 }
 
@@ -144,8 +144,8 @@ func TestStandbyNominatesOnlyAfterPromotion(t *testing.T) {
 	f.isUnreachable[firstAddress] = true
 	f.agent.StartNominating()
 	f.expectPathAfter(199*time.Millisecond, Path{Generation: 2, State: StateChecked})
-	if len(f.nominations) != 4 {
-		t.Errorf("expected a nomination every 50 ms since the promotion, actual %d", len(f.nominations))
+	if len(f.nominations) != 10 {
+		t.Errorf("expected a nomination every 20 ms since the promotion, actual %d", len(f.nominations))
 	}
 	f.agent.HandleMedia(firstAddress)
 	f.expectPathAfter(0, Path{2, StateNominated, firstAddress, true})

@@ -12,7 +12,7 @@ const (
 	keepaliveInterval = 2 * time.Second
 	// urgentRetryInterval applies to the first urgentPeriod of a nomination or
 	// an on-demand check. Each lost one adds this much to a failover gap.
-	urgentRetryInterval = 50 * time.Millisecond
+	urgentRetryInterval = 20 * time.Millisecond
 	urgentPeriod        = time.Second
 	retryInterval       = 250 * time.Millisecond
 	// slowRetryInterval applies once a check has been unanswered for silenceTimeout.
