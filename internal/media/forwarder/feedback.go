@@ -30,16 +30,34 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 			compound = rtppacket.AppendReceiverReport(compound, ssrc, blocks)
 		}
 	}
-	// Only a sender that must follow a troubled uplink by itself needs feedback at every tick.
-	if p.tickCount%2 == 0 || now < u.steering.rawUntil {
+	if p.tickCount%u.getFeedbackTicks(now) == 0 {
 		for u.recorder.HasFeedback() {
 			compound = u.recorder.AppendFeedback(compound, ssrc, u.feedbackSSRC)
+			// libwebrtc reads only the last transport feedback packet of a datagram.
+			if u.recorder.HasFeedback() {
+				p.sendRTCP(compound)
+				compound = compound[:0]
+			}
 		}
 	}
 	if p.tickCount%probeRequestTicks == 0 {
 		compound = u.appendProbeRequest(compound, now)
 	}
 	return u.steering.appendLimit(u.appendNACKs(compound, now))
+}
+
+// getFeedbackTicks returns the interval of transport feedback.
+func (u *uplink) getFeedbackTicks(now eventloop.Time) int {
+	switch {
+	case now < u.steering.rawUntil:
+		// The sender must follow a troubled uplink by itself.
+		return 1
+	case u.encodings.isHeldToLowestLayer(now):
+		// Chromium forgets acknowledged packets, and appendProbeRequest needs it to hold several.
+		return probeRequestTicks / 2
+	default:
+		return 2
+	}
 }
 
 // appendNACKs requests the missing packets that a receiver can still use.

@@ -23,7 +23,7 @@ const (
 	probeTimeout = 5 * time.Second
 )
 
-type retransmission struct {
+type packetReference struct {
 	stream   *stream
 	sequence int64
 }
@@ -49,7 +49,7 @@ type pacer struct {
 	mediaDebt, paddingDebt float64
 	debtTime               eventloop.Time
 
-	retransmissions ring[retransmission]
+	retransmissions ring[packetReference]
 	// queuedCount, queuedSize and queueTimeSum cover first transmissions.
 	queuedCount, queuedSize int
 	queueTimeSum            time.Duration

@@ -18,11 +18,13 @@ const (
 )
 
 // HandleRTCP takes a compound RTCP packet. It stops at the first malformed packet.
+// Like libwebrtc, it reads only the last transport feedback packet for one of its SSRCs.
 func (s *Sender) HandleRTCP(compound []byte) {
+	var feedback []byte
 	for len(compound) > 0 {
 		packet, rest, err := rtppacket.ParseRTCP(compound)
 		if err != nil {
-			return
+			break
 		}
 		compound = rest
 		switch packet.Kind {
@@ -31,7 +33,9 @@ func (s *Sender) HandleRTCP(compound []byte) {
 				s.handleReportBlock(packet.GetReportBlock(index))
 			}
 		case rtppacket.KindTransportFeedback:
-			s.handleTransportFeedback(&packet)
+			if s.findStream(packet.MediaSSRC) != nil {
+				feedback = packet.Body
+			}
 		case rtppacket.KindNACK:
 			s.handleNACK(&packet)
 		case rtppacket.KindPLI:
@@ -45,16 +49,14 @@ func (s *Sender) HandleRTCP(compound []byte) {
 			s.allocateBitrate()
 		}
 	}
-}
-
-// handleTransportFeedback, like libwebrtc, ignores feedback whose media SSRC is not one of the Sender's.
-func (s *Sender) handleTransportFeedback(packet *rtppacket.RTCP) {
-	if s.findStream(packet.MediaSSRC) == nil {
-		return
-	}
-	if results, err := s.history.HandleFeedback(packet.Body); err == nil && len(results) > 0 {
+	if results, err := s.history.HandleFeedback(feedback); err == nil && len(results) > 0 {
 		s.hasFeedback = true
 		s.estimator.HandleFeedback(s.loop.Now(), results)
+		for index := range results {
+			if results[index].IsReceived {
+				s.handleDelivery(results[index].Sequence)
+			}
+		}
 	}
 }
 
@@ -95,7 +97,7 @@ func (s *Sender) handleNACK(request *rtppacket.RTCP) {
 		sequence := rtppacket.UnwrapSequence(stream.nextToSend, wrapped)
 		packet := stream.getSentPacket(sequence)
 		switch {
-		case packet == nil || packet.isRetransmissionQueued:
+		case packet == nil || packet.isDelivered || packet.isRetransmissionQueued:
 		case packet.isRetransmitted && now.Sub(packet.updateTime) < s.rtt:
 		case stream.source == nil:
 			// The bytes are identical, because other bytes under the same SRTP index would reuse a nonce.
@@ -103,7 +105,7 @@ func (s *Sender) handleNACK(request *rtppacket.RTCP) {
 			s.sendUntracked(packet.head)
 		default:
 			packet.isRetransmissionQueued = true
-			*s.pacer.retransmissions.push() = retransmission{stream, sequence}
+			*s.pacer.retransmissions.push() = packetReference{stream, sequence}
 			s.pacer.scheduleSend()
 		}
 	}

@@ -36,6 +36,7 @@ type Sender struct {
 	screen       videoSource
 	pacer        pacer
 	history      *twcc.History
+	tracked      [256]trackedPacket
 	estimator    *gcc.Estimator
 	processTimer *eventloop.Timer
 

@@ -33,6 +33,7 @@ type testUplink struct {
 	recorder      twcc.Recorder
 	sent          []rtppacket.Packet
 	keepsPackets  bool
+	dropsPackets  bool
 	target        EncoderTarget
 	keyframeCount int
 	frame         VideoFrame
@@ -92,7 +93,9 @@ func (u *testUplink) SendRTP(data []byte) {
 		u.sent = append(u.sent, rtppacket.Packet{})
 		_ = u.sent[len(u.sent)-1].Parse(slices.Clone(data))
 	}
-	u.link.Send(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 1), data)
+	if !u.dropsPackets {
+		u.link.Send(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 1), data)
+	}
 }
 
 func (u *testUplink) SendRTCP([]byte) {}
@@ -204,6 +207,7 @@ func TestMIDAndRIDEndAtTheFirstReport(t *testing.T) {
 
 func TestNACKIsAnsweredOncePerRTT(t *testing.T) {
 	u := newFastUplink(Config{})
+	u.dropsPackets = true
 	original := u.collectPackets(100*time.Millisecond, func(packet rtppacket.Packet) bool { return packet.SSRC == u.getSSRC() })[0]
 	for _, expected := range []int{1, 0, 1} {
 		u.HandleRTCP(rtppacket.AppendNACK(nil, 1, u.getSSRC(), []uint16{original.Sequence}))
@@ -214,6 +218,15 @@ func TestNACKIsAnsweredOncePerRTT(t *testing.T) {
 		if len(copies) != expected {
 			t.Errorf("expected %d retransmissions, actual %d", expected, len(copies))
 		}
+	}
+}
+
+func TestAcknowledgedPacketIsNotRetransmitted(t *testing.T) {
+	u := newFastUplink(Config{})
+	original := u.collectPackets(300*time.Millisecond, func(packet rtppacket.Packet) bool { return packet.SSRC == u.getSSRC() })[0]
+	u.HandleRTCP(rtppacket.AppendNACK(nil, 1, u.getSSRC(), []uint16{original.Sequence}))
+	if copies := u.collectPackets(time.Second, func(packet rtppacket.Packet) bool { return packet.PayloadType == profile.PayloadTypeVP8RTX }); len(copies) != 0 {
+		t.Errorf("expected no retransmission, actual %d", len(copies))
 	}
 }
 

@@ -25,10 +25,12 @@ type storedPacket struct {
 	// dependencyDescriptor is empty for VP8.
 	dependencyDescriptor []byte
 	// updateTime is when the packet was queued, and later when it was last sent.
-	updateTime             eventloop.Time
-	timestamp              uint32
-	payloadType            uint8
-	marker                 bool
+	updateTime  eventloop.Time
+	timestamp   uint32
+	payloadType uint8
+	marker      bool
+	// isDelivered means that transport feedback has acknowledged a copy. libwebrtc then forgets the packet.
+	isDelivered            bool
 	isRetransmitted        bool
 	isRetransmissionQueued bool
 }
@@ -166,6 +168,7 @@ func (s *Sender) newHeader(stream *stream, isRTX bool) rtppacket.Header {
 // sendQueuedPacket sends the video stream's next packet and returns its size on the link.
 func (s *Sender) sendQueuedPacket(stream *stream) int {
 	packet := stream.packets.get(stream.nextToSend)
+	s.trackDelivery(stream, stream.nextToSend)
 	header := s.newHeader(stream, false)
 	packet.fillHeader(&header)
 	header.Sequence, header.PayloadType = uint16(stream.nextToSend), packet.payloadType
@@ -196,6 +199,7 @@ func (s *stream) updatePaddingPacket(packet *storedPacket) {
 // sendRTX sends a stored video packet on the RTX SSRC and returns its size on the link.
 func (s *Sender) sendRTX(stream *stream, sequence int64) int {
 	packet := stream.packets.get(sequence)
+	s.trackDelivery(stream, sequence)
 	header := s.newHeader(stream, true)
 	packet.fillHeader(&header)
 	header.PayloadType = codec.GetRTXPayloadType(packet.payloadType)
@@ -215,6 +219,26 @@ func (s *Sender) sendPadding(stream *stream, targetSize int) int {
 	header.Timestamp, header.PaddingSize = s.getTimestamp(stream, s.loop.Now()), maxPaddingSize
 	header.PayloadType = codec.GetRTXPayloadType(stream.source.Codec.GetPayloadType())
 	return s.sendPacket(rtppacket.AppendPadding(header.Append(s.buffer[:0]), maxPaddingSize))
+}
+
+// trackedPacket names the video packet that a transport sequence number carried.
+type trackedPacket struct {
+	packetReference
+	transportSequence int64
+}
+
+// trackDelivery records what the next transport sequence number carries.
+func (s *Sender) trackDelivery(stream *stream, sequence int64) {
+	next := s.history.GetNextSequence()
+	s.tracked[next%int64(len(s.tracked))] = trackedPacket{packetReference{stream, sequence}, next}
+}
+
+func (s *Sender) handleDelivery(transportSequence int64) {
+	if tracked := &s.tracked[transportSequence%int64(len(s.tracked))]; tracked.transportSequence == transportSequence {
+		if packet := tracked.stream.getSentPacket(tracked.sequence); packet != nil {
+			packet.isDelivered = true
+		}
+	}
 }
 
 // sendPacket sends a packet whose header came from newHeader, and returns its size on the link.
