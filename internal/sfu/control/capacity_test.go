@@ -213,3 +213,15 @@ func TestLoadIsBalancedAndControlTrafficIsFlat(t *testing.T) {
 		t.Fatalf("messages a second from each node grew from %d to %d", messageRates[0], messageRates[1])
 	}
 }
+
+func TestOvercommittedStandbyIsRelievedByNewNode(t *testing.T) {
+	c := controltest.New(t, controltest.Options{MaxParticipants: 60})
+	startSurge(c, "", slices.Repeat([]int{6}, 16), 5*time.Second, false)
+	c.Loop.RunFor(7 * time.Second)
+	c.Nodes[0].Kill()
+	c.Loop.RunFor(3 * time.Second)
+	c.Nodes[0].Restart()
+	c.WaitUntil(15*time.Second, "both survivors can inherit from any peer", func() bool {
+		return !slices.ContainsFunc(c.Nodes[1:], func(node *process) bool { return node.Node.GetStatus().Load.GetFreeCount() < 0 })
+	})
+}

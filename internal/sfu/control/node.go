@@ -99,6 +99,7 @@ func New(config Config) *Node {
 	n.peers = &peerSet{node: n, assignedCounts: map[string]int{}}
 	n.registry = registry.Watch(n.store, n.logger, n.handleRegistryChange)
 	n.loop.RunEvery(maintenanceInterval, n.runMaintenance)
+	n.loop.RunEvery(improvementInterval, n.improveOneStandby)
 	n.startCleanup()
 	return n
 }

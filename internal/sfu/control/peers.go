@@ -19,6 +19,8 @@ const (
 	// standbyTimeout is the silence after which a standby is replaced. It is well
 	// above suspicionTimeout, because a replacement costs every client an ICE restart.
 	standbyTimeout = 600 * time.Millisecond
+	// improvementInterval spaces the voluntary changes of standby, so that at most one room is unprotected by them.
+	improvementInterval = time.Second
 )
 
 // peerSet is the bounded set of nodes among which this node chooses standbys.
@@ -82,6 +84,16 @@ func (s *peerSet) chooseStandby() *registry.Node {
 		}
 	}
 	return best
+}
+
+func (n *Node) improveOneStandby() {
+	if best := n.peers.chooseStandby(); best != nil {
+		for _, r := range n.rooms.ListValues() {
+			if r.improveStandby(best) {
+				return
+			}
+		}
+	}
 }
 
 // hasPossibleTarget reports whether some peer could take a room, now or after a silence.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
@@ -15,6 +16,7 @@ import (
 type standbyLink struct {
 	room                      *room
 	grant                     roster.Grant
+	zone                      string
 	candidates                []mediaplane.Candidate
 	peer                      *liveness.Peer
 	isDeclined, needsSnapshot bool
@@ -57,11 +59,32 @@ func (r *room) checkStandby() {
 	}
 }
 
+// improveStandby replaces a working standby that shares this node's zone or is
+// overcommitted, if best does not have that defect, and reports whether it did.
+// Nothing less justifies it, because the room is unprotected during the ICE restart.
+func (r *room) improveStandby(best *registry.Node) bool {
+	n, current := r.node, r.standby
+	if r.writer == nil || r.appointed != nil || r.move != nil || !r.hasLiveStandby() || best.Address == current.grant.Address {
+		return false
+	}
+	assignedCounts, bestLoad := n.peers.assignedCounts, n.monitor.GetPeer(best.Address).Load
+	isCurrentInZone, isBestInZone := current.zone == n.self.Zone, best.Zone == n.self.Zone
+	hasMoreSpace := !placement.CanInherit(current.peer.Load, assignedCounts[current.grant.Address]) &&
+		placement.CanInherit(bestLoad, assignedCounts[best.Address]+2*r.reservedCount)
+	isBetter := isCurrentInZone && !isBestInZone || isCurrentInZone == isBestInZone && hasMoreSpace
+	if !isBetter || bestLoad.IsStalling {
+		return false
+	}
+	r.appointStandby(best)
+	return true
+}
+
 // appointStandby commits a new grant. The previous standby is released only
 // after that commit, so that it can still take over during a store outage.
 func (r *room) appointStandby(chosen *registry.Node) {
 	link := &standbyLink{
-		room: r, grant: r.writer.StageStandby(chosen.Address, chosen.Incarnation), candidates: chosen.Candidates, needsSnapshot: true,
+		room: r, grant: r.writer.StageStandby(chosen.Address, chosen.Incarnation),
+		zone: chosen.Zone, candidates: chosen.Candidates, needsSnapshot: true,
 	}
 	link.timer = r.node.loop.NewTimer(link.sendChanges)
 	r.appointed = link

@@ -389,3 +389,21 @@ func TestDrainWaitsForSilentPeers(t *testing.T) {
 	waitForMedia(t, c, 0, clients, owner)
 	checkSessionCount(t, clients, 1)
 }
+
+func TestStandbyReturnsToAnotherZoneAfterItsOutage(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 2})
+	clients := c.StartRoom(room, 2)
+	owner, _ := c.GetRoles(room)
+	otherZone := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node.Zone == owner.Zone })
+	for _, change := range []func(*process){(*process).Kill, (*process).Restart} {
+		for _, node := range otherZone {
+			change(node)
+		}
+		c.Loop.RunFor(3 * time.Second)
+		c.WaitUntilProtected(0, room, 2)
+	}
+	if _, standby := c.GetRoles(room); standby.Zone == owner.Zone {
+		t.Fatalf("standby %s is still in the owner's zone %s", standby.Address, owner.Zone)
+	}
+	checkSessionCount(t, clients, 1)
+}
