@@ -35,7 +35,7 @@ var burstTime = tune.D("BURST", 15)
 // downlink paces everything that one receiver is sent, within its estimate.
 type downlink struct {
 	participant *Participant
-	estimator   *comparedEstimator
+	estimator   *bwe.BacklogEstimator
 	history     *twcc.History
 	pacer       pacer.Pacer
 	limiter     pacer.Limiter
@@ -67,9 +67,9 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 	d.participant = p
 	d.timer = p.engine.loop.NewTimer(d.sendPackets)
 	if replica == nil {
-		d.estimator, d.history = newComparedEstimator(initialEstimate, 0), twcc.NewHistory(1)
+		d.estimator, d.history = bwe.NewBacklogEstimator(initialEstimate, 0), twcc.NewHistory(1)
 	} else {
-		d.estimator = newComparedEstimator(replica.Estimate.Scale(0.9), replica.LossRate)
+		d.estimator = bwe.NewBacklogEstimator(replica.Estimate.Scale(0.9), replica.LossRate)
 		d.history = twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
 	}
 	d.updateEstimate()
@@ -224,7 +224,6 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte, record *s
 	size := len(header) + len(payload) + p.config.PacketOverhead
 	d.limiter.ReportEstimate(now, d.estimate)
 	d.charge(now, size)
-	d.estimator.HandleSent(now, size)
 	sequence := d.history.AddPacket(now, size, d.probe.ID)
 	if probe := &d.probe; probe.ID != 0 {
 		probe.pacer.Charge(now, size, probe.Bitrate)
