@@ -80,6 +80,7 @@ type testClient struct {
 	decoded  map[frameKey]bool
 	// audioClockErrors are the capture times by sender reports less the true ones.
 	audioClockErrors []time.Duration
+	fecCount         int
 	pliCount         int
 }
 
@@ -167,7 +168,13 @@ func (c *testClient) SendRTCP(compound []byte) {
 // nodeOutput is the forwarder's side of a client.
 type nodeOutput struct{ client *testClient }
 
-func (o nodeOutput) SendRTP(header, payload []byte)   { o.SendRTCP(slices.Concat(header, payload)) }
+func (o nodeOutput) SendRTP(header, payload []byte) {
+	if header[1] == profile.PayloadTypeVideoRED && header[len(header)-1] == profile.PayloadTypeULPFEC {
+		o.client.fecCount++
+	}
+	o.SendRTCP(slices.Concat(header, payload))
+}
+
 func (o nodeOutput) SendRTCP(packet []byte)           { o.client.sendPacket(o.client.down, packet) }
 func (o nodeOutput) HandleSlots(slots protocol.Slots) { o.client.slots = slots }
 func (o nodeOutput) HandleReplicaChange()             {}

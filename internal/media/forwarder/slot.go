@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
@@ -24,6 +25,7 @@ type videoSlot struct {
 	index int
 	tile  *tile
 
+	protector   protector
 	timeline    slotTimeline
 	numbering   frameNumbering
 	sequence    uint16
@@ -63,6 +65,7 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 			t.view.completeMove(t)
 		}
 		t.slot.beginFrame(now, f)
+		d.planProtection(now, t.slot, f)
 	}
 	slot := t.slot
 	slot.sequence++
@@ -74,8 +77,14 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 	}
 	payload := f.getPayload(t.packetIndex)
 	slot.timeline.countPacket(now, len(payload))
-	d.sendRTP(now, d.buildVideoHeader(now, &record, f, false), payload, &record)
-	t.advancePacket(f)
+	header := d.buildVideoHeader(now, &record, f, false)
+	if slot.protector.repairCount > 0 {
+		slot.protector.encoder.AddPacket(header, payload)
+	}
+	d.sendRTP(now, header, payload, &record)
+	if t.advancePacket(f); t.packetIndex == 0 {
+		d.sendProtection(now, slot)
+	}
 }
 
 // buildVideoHeader returns everything that precedes the payload of a packet or of its retransmission.
@@ -98,6 +107,8 @@ func (d *downlink) buildVideoHeader(now eventloop.Time, record *sentPacket, f *f
 		slot.rtxSequence++
 		header.SSRC, header.Sequence, header.PayloadType = epoch.GetRTXSSRC(slot.index), slot.rtxSequence, rtxType
 		prefix = binary.BigEndian.AppendUint16(d.rtxPrefix[:0], record.sequence)
+	} else if slot.protector.repairCount > 0 {
+		header.PayloadType, prefix = profile.PayloadTypeVideoRED, red.AppendPrefix(d.rtxPrefix[:0], mediaType)
 	}
 	p.engine.header = codec.appendHeader(p.engine.header[:0], header, prefix, f, int(record.packetIndex), record.numbering)
 	return p.engine.header
