@@ -1,0 +1,213 @@
+package process
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func listenUDP(t *testing.T, ip string) (*net.UDPConn, netip.AddrPort) {
+	t.Helper()
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(ip)})
+	if err != nil {
+		t.Skipf("address %s is unavailable: %v", ip, err)
+	}
+	t.Cleanup(func() { _ = socket.Close() })
+	return socket, socket.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+// portForwarder is a NAT in front of one node, on a path with an MTU of 1,280 bytes and 4% downlink loss.
+type portForwarder struct{ forwardedCount, oversizedCount atomic.Int64 }
+
+// start returns the outside address, which is IPv6.
+func (f *portForwarder) start(t *testing.T, inside netip.AddrPort) netip.AddrPort {
+	const maxDatagramSize, lossInterval = 1280 - 40 - 8, 25
+	outside, address := listenUDP(t, "::1")
+	forwardReplies := func(mapping *net.UDPConn, destination netip.AddrPort) {
+		buffer := make([]byte, 65536)
+		for size, err := mapping.Read(buffer); err == nil; size, err = mapping.Read(buffer) {
+			if size > maxDatagramSize {
+				f.oversizedCount.Add(1)
+			} else if f.forwardedCount.Add(1)%lossInterval != 0 {
+				_, _ = outside.WriteToUDPAddrPort(buffer[:size], destination)
+			}
+		}
+	}
+	go func() {
+		mappings, buffer := map[netip.AddrPort]*net.UDPConn{}, make([]byte, maxDatagramSize)
+		for {
+			size, source, err := outside.ReadFromUDPAddrPort(buffer)
+			if err == nil && mappings[source] == nil {
+				if mappings[source], err = net.ListenUDP("udp", &net.UDPAddr{IP: inside.Addr().AsSlice()}); err == nil {
+					mapping := mappings[source]
+					context.AfterFunc(t.Context(), func() { _ = mapping.Close() })
+					go forwardReplies(mapping, source)
+				}
+			}
+			if err != nil {
+				return
+			}
+			_, _ = mappings[source].WriteToUDPAddrPort(buffer[:size], inside)
+		}
+	}()
+	return address
+}
+
+// hideAddresses returns the URL of a proxy for gatewayURL whose clients cannot reach the hidden media addresses.
+func hideAddresses(t *testing.T, gatewayURL string, hidden []netip.AddrPort) string {
+	formatCandidate := func(address netip.AddrPort) string { return fmt.Sprintf("%s %d typ", address.Addr(), address.Port()) }
+	var replacements []string
+	for _, address := range hidden {
+		_, unanswered := listenUDP(t, "127.0.0.1")
+		replacements = append(replacements, formatCandidate(address), formatCandidate(unanswered))
+	}
+	replacer := strings.NewReplacer(replacements...)
+	copyMessages := func(destination, source *websocket.Conn) {
+		defer destination.CloseNow()
+		source.SetReadLimit(-1)
+		for {
+			kind, message, err := source.Read(t.Context())
+			if err != nil || destination.Write(t.Context(), kind, []byte(replacer.Replace(string(message)))) != nil {
+				return
+			}
+		}
+	}
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		gateway, _, err := websocket.Dial(t.Context(), gatewayURL+request.URL.Path, nil) //nolint:bodyclose // Dial closes the body.
+		if err != nil {
+			return
+		}
+		if member, err := websocket.Accept(writer, request, nil); err == nil {
+			go copyMessages(member, gateway)
+			copyMessages(gateway, member)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+// cameraMember sends small delta frames and keyframes of keyframeSize bytes, and counts what it receives.
+type cameraMember struct {
+	*client.Room
+
+	keyframeSize, sentKeyframeCount                     atomic.Int64
+	frameCount, lastKeyframeSize, dataSize, rejoinCount atomic.Int64
+}
+
+func connectCamera(t *testing.T, cluster *devcluster.Cluster, url, identity string, keyframeSize int64) *cameraMember {
+	t.Helper()
+	m := &cameraMember{}
+	m.keyframeSize.Store(keyframeSize)
+	var err error
+	m.Room, err = client.Connect(t.Context(), client.Options{
+		URLs: []string{url}, Token: signRoomToken(t, cluster, identity, time.Hour), Publishing: protocol.Publishing{Camera: true},
+		Camera: client.VideoConfig{Layers: []client.Layer{{Width: 320, Height: 180, MaxBitrate: 2_500_000}}},
+		HandleEvent: func(_ *client.Room, event client.Event) {
+			switch event := event.(type) {
+			case client.DataReceived:
+				m.dataSize.Store(int64(len(event.Data.Text)))
+			case client.Rejoining:
+				m.rejoinCount.Add(1)
+			}
+		},
+		HandleVideoFrame: func(_ *client.Room, frame *client.ReceivedVideo) {
+			if m.frameCount.Add(1); frame.IsKeyframe {
+				m.lastKeyframeSize.Store(int64(len(frame.Data)))
+			}
+		},
+	})
+	requireNoError(t, err)
+	t.Cleanup(m.Close)
+	go m.sendFrames()
+	return m
+}
+
+func (m *cameraMember) sendFrames() {
+	for range time.Tick(33 * time.Millisecond) {
+		target, err := m.PollEncoderTarget(protocol.SourceCamera)
+		if err != nil {
+			return
+		}
+		if target.IsDropped || target.Bitrates[0] == 0 {
+			continue
+		}
+		data := bytes.Repeat([]byte{0x11}, 2300)
+		if target.IsKeyframe {
+			m.sentKeyframeCount.Add(1)
+			data = make([]byte, m.keyframeSize.Load())
+			copy(data, binary.LittleEndian.AppendUint32([]byte{0x10, 0, 0, 0x9d, 0x01, 0x2a}, 180<<16|320))
+		}
+		_ = m.SendVideo(client.VideoFrame{Source: protocol.SourceCamera, IsKeyframe: target.IsKeyframe, CaptureTime: client.ReadClock(), Data: data})
+	}
+}
+
+// subscribeInRing makes each member watch the next one.
+func subscribeInRing(t *testing.T, members []*cameraMember) {
+	t.Helper()
+	for index, member := range members {
+		track := protocol.Track{MemberID: members[(index+1)%len(members)].GetMemberID(), Source: protocol.SourceCamera}
+		requireNoError(t, member.Subscribe(protocol.Tile{Track: track, Height: 180}))
+	}
+}
+
+func waitForFrames(t *testing.T, members []*cameraMember, frameCount int64) {
+	t.Helper()
+	for _, member := range members {
+		member.frameCount.Store(0)
+	}
+	for index, member := range members {
+		waitUntil(t, fmt.Sprint(frameCount, " frames at member ", index), func() bool { return member.frameCount.Load() >= frameCount })
+	}
+}
+
+func TestInsideAndOutsideClientsOfNATSurviveCrashWithinSmallMTU(t *testing.T) {
+	const keyframeSize, dataSize = 11_520, 20_000
+	cluster := startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 1, SFUCount: 2})
+	var forwarder portForwarder
+	var inside, outside []netip.AddrPort
+	for index, node := range cluster.GetProcesses(config.RoleSFU) {
+		inside, outside = append(inside, node.MediaAddress), append(outside, forwarder.start(t, node.MediaAddress))
+		node.Configure("sfu.media_advertise", fmt.Sprint(outside[index], ",", inside[index]))
+		restartGracefully(t, node)
+	}
+	members := []*cameraMember{
+		connectCamera(t, cluster, hideAddresses(t, cluster.GatewayURLs[0], outside), "inside", keyframeSize),
+		connectCamera(t, cluster, hideAddresses(t, cluster.GatewayURLs[0], inside), "outside", keyframeSize),
+	}
+	subscribeInRing(t, members)
+	waitForFrames(t, members, 60)
+	owner := findOwner(t, cluster)
+	var retransmissionCount uint64
+	waitUntil(t, "two protected members", func() bool {
+		status, err := owner.GetStatus(t.Context())
+		requireNoError(t, err)
+		retransmissionCount = status.SFU.Workers[0].Forwarding.Retransmissions
+		return status.SFU.OwnedRooms[0].ProtectedCount == len(members)
+	})
+	owner.Kill()
+	waitForFrames(t, members, 60)
+	requireNoError(t, members[0].SendData("file", strings.Repeat("x", dataSize)))
+	waitUntil(t, "the data message", func() bool { return members[1].dataSize.Load() == dataSize })
+	if oversizedCount := forwarder.oversizedCount.Load(); oversizedCount > 0 || retransmissionCount == 0 {
+		t.Errorf("%d oversized datagrams and %d retransmissions, expected none and some", oversizedCount, retransmissionCount)
+	}
+	if rejoinCount := members[0].rejoinCount.Load() + members[1].rejoinCount.Load(); rejoinCount > 0 {
+		t.Errorf("%d rejoins, expected none", rejoinCount)
+	}
+}
