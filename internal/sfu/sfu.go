@@ -4,6 +4,8 @@ package sfu
 import (
 	"context"
 	"fmt"
+	"os"
+	"runtime/debug"
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/media/bwe"
@@ -15,8 +17,14 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+// gcPercent trades collections for memory. They are cheap, because most of the heap is frame buffers without pointers.
+const gcPercent = 30
+
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	settings := &process.Config.SFU
 	candidates, err := listCandidates(settings)
 	if err != nil {
