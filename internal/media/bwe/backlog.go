@@ -25,6 +25,10 @@ var (
 	probeInterval     = tune.D("PROBEINT", 1000)
 	probeDuration     = tune.D("PROBEDUR", 60)
 	maxBurstGain      = tune.F("BURSTGAIN", 4)
+	sharedOverload    = tune.F("SHAREDOVER", 1.2)
+	sharedHoldTime    = tune.D("SHAREDHOLD", 4000)
+	deepQueueDelay    = tune.D("DEEPQ", 500)
+	fairShare         = tune.F("FAIR", 0.55)
 	probeGain         = tune.F("PROBEGAIN", 3)
 )
 
@@ -54,9 +58,12 @@ type BacklogEstimator struct {
 	// pendingBytes were sent after the latest reported packet.
 	pendingBytes int
 	// queueStart is when the current standing queue was first reported.
-	queueStart    eventloop.Time
-	standingQueue time.Duration
-	drainTime     eventloop.Time
+	queueStart     eventloop.Time
+	peakCapacity   Bitrate
+	peakQueueDelay time.Duration
+	sharedUntil    eventloop.Time
+	standingQueue  time.Duration
+	drainTime      eventloop.Time
 	// policedUntil is the end of the caution that follows excessive loss.
 	policedUntil eventloop.Time
 	policedTime  time.Duration
@@ -167,8 +174,13 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 		e.policedTime = e.policedUntil.Sub(now)
 	}
 	e.updateDrainTime(now, lastSendTime)
+	if now < e.sharedUntil {
+		e.setCapacity(min(e.capacity, e.peakCapacity.Scale(fairShare)))
+	} else {
+		e.peakCapacity = max(e.capacity, e.peakCapacity.Scale(0.997))
+	}
 	e.standingQueue = 0
-	if now.Sub(e.queueStart) < maxDrainTime {
+	if e.queueStart != 0 && now >= e.sharedUntil {
 		e.standingQueue = max(minQueueDelay-e.meter.GetJitter(), 0)
 	}
 }
@@ -185,8 +197,12 @@ func (e *BacklogEstimator) handleSample(now eventloop.Time, sample Sample) {
 	// Jitter moves both ends of the span.
 	noise := 0.03 + float64(e.meter.GetJitter())/2/float64(sample.Span)
 	ratio := float64(sample.Capacity) / float64(e.capacity)
+	overload := 1.04
+	if now < e.sharedUntil {
+		overload = sharedOverload + noise
+	}
 	switch {
-	case ratio < 1 && sample.SendRate < sample.Capacity.Scale(1.04):
+	case ratio < 1 && sample.SendRate < sample.Capacity.Scale(overload):
 		// The queue is not growing, so it does not show that we send too much.
 	case ratio < 1-noise && (ratio < 0.5 || now.Sub(e.cutTime) > 500*time.Millisecond || e.weight < maxSampleSpan):
 		e.cutTime = now
@@ -207,13 +223,18 @@ func (e *BacklogEstimator) handleSample(now eventloop.Time, sample Sample) {
 func (e *BacklogEstimator) updateDrainTime(now, lastSendTime eventloop.Time) {
 	queueDelay := e.meter.GetQueueDelay()
 	if queueDelay < e.meter.GetJitter()+20*time.Millisecond {
-		e.queueStart = 0
+		e.queueStart, e.peakQueueDelay = 0, 0
 		return
 	}
 	if e.queueStart == 0 {
 		e.queueStart = now
 	}
-	if now.Sub(e.queueStart) > maxDrainTime || lastSendTime < e.drainTime && queueDelay < 2*assumedQueueLimit {
+	// A queue of ours falls once we send less than the link delivers.
+	if now.Sub(e.queueStart) > maxDrainTime && queueDelay > e.peakQueueDelay/2 && queueDelay < deepQueueDelay {
+		e.sharedUntil = now.Add(sharedHoldTime)
+	}
+	e.peakQueueDelay = max(e.peakQueueDelay, queueDelay)
+	if now < e.sharedUntil && queueDelay < deepQueueDelay || lastSendTime < e.drainTime && queueDelay < 2*assumedQueueLimit {
 		return
 	}
 	predicted := queueDelay + e.capacity.GetDuration(e.pendingBytes) - now.Sub(lastSendTime)
@@ -226,7 +247,7 @@ func (e *BacklogEstimator) updateDrainTime(now, lastSendTime eventloop.Time) {
 // PollProbe implements Estimator.
 func (e *BacklogEstimator) PollProbe(now eventloop.Time, demand Bitrate) (probe Probe, isDue bool) {
 	if now < e.nextProbeTime || e.GetEstimate() >= min(demandHeadroom*demand, MaxEstimate.Scale(0.8)) || now < e.policedUntil ||
-		e.queueStart != 0 && now.Sub(e.queueStart) < maxDrainTime {
+		now.Sub(e.queueStart) < maxDrainTime && now >= e.sharedUntil {
 		return Probe{}, false
 	}
 	e.probeID++

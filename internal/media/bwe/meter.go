@@ -60,7 +60,9 @@ type Sample struct {
 func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes int, capacity Bitrate) (sample Sample, isValid bool) {
 	previous := m.getArrival(0)
 	if m.count > 0 && (arrivalTime < previous.arrivalTime || sendTime < previous.sendTime) {
-		return Sample{}, false // Reordered packets say nothing about the queue.
+		// A reordered packet used the link, but its timing says nothing about the queue.
+		previous.size += int32(size)
+		return Sample{}, false
 	}
 	delay := arrivalTime - sendTime
 	// Only a small packet's delay is free of serialization time.

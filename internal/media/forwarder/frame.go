@@ -124,7 +124,7 @@ type framePool struct {
 }
 
 // maxPooledBytes bounds each size class, so that a keyframe storm's memory is returned.
-const maxPooledBytes = 2 << 20
+const maxPooledBytes = 128 << 10
 
 func (p *framePool) getFrame() *frame {
 	if last := len(p.frames) - 1; last >= 0 {
