@@ -25,7 +25,8 @@ func RunGroup(ctx context.Context, runners []*Runner) {
 	reservedCount := 0
 	for ctx.Err() == nil {
 		assignments := packRunners(runners)
-		if runners[0].tick > 0 {
+		// The reservation only grows, because each change stops the world.
+		if runners[0].tick > 0 && len(assignments) > reservedCount {
 			reserveProcessors(len(assignments) - reservedCount)
 			reservedCount = len(assignments)
 		}
