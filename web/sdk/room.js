@@ -61,6 +61,7 @@ export class Room extends Emitter {
     handleTakeover: (epoch) => this.emit('nodeChanged', epoch),
     handleSample: (sample) => this.#handlePathSample(sample),
     handleInterruption: (reason) => {
+      if (!this.#isMediaInterrupted) this.#membership?.signalling.suspectGateway();
       this.#isMediaInterrupted = true;
       this.#startReconnecting(reason);
     },

@@ -5,6 +5,8 @@ import { SIGNALLING_PATH } from './protocol.js';
 const PING_INTERVAL_MS = 1000;
 /** Three missed heartbeats. A lower value abandons connections that are only retransmitting. */
 const SILENCE_TIMEOUT_MS = 3000;
+/** Applies while media is interrupted too. It must cover a round trip. */
+const SUSPECT_TIMEOUT_MS = 500;
 /** The back-off doubles from the minimum. A higher maximum delays the return after an outage. */
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 3000;
@@ -83,6 +85,13 @@ export class Signalling {
     if (this.#isJoined) this.#socket?.send(JSON.stringify(message));
   }
 
+  /** Moves to the next gateway unless this one is heard soon. It may have failed together with the room's nodes. */
+  suspectGateway() {
+    if (!this.#isJoined) return;
+    this.send({ ping: {} });
+    this.#restartSilenceTimer(SUSPECT_TIMEOUT_MS);
+  }
+
   /** Closes the connection and cancels any retry. */
   close() {
     clearTimeout(this.#silenceTimer);
@@ -115,12 +124,12 @@ export class Signalling {
     this.#handler.handleMessage(message);
   }
 
-  #restartSilenceTimer() {
+  #restartSilenceTimer(timeoutMs = SILENCE_TIMEOUT_MS) {
     clearTimeout(this.#silenceTimer);
     this.#silenceTimer = setTimeout(() => {
-      const message = `no message from ${this.#socket?.url} for ${SILENCE_TIMEOUT_MS} ms`;
+      const message = `no message from ${this.#socket?.url} for ${timeoutMs} ms`;
       this.#scheduleRetry(new SteadycallError('unreachable', message));
-    }, SILENCE_TIMEOUT_MS);
+    }, timeoutMs);
   }
 
   /**
