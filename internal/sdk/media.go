@@ -42,6 +42,7 @@ func newMedia(session *session, keys secure.Keys) (*media, error) {
 	m := &media{session: session, cipher: cipher}
 	uplinkConfig, downlinkConfig := client.config.Uplink, client.config.Downlink
 	// The answer accepts these features in both directions or in neither.
+	uplinkConfig.HasULPFEC = downlinkConfig.Capabilities.HasULPFEC
 	uplinkConfig.HasAudioNACK = downlinkConfig.Capabilities.HasAudioNACK
 	uplinkConfig.HasAudioRED = downlinkConfig.Capabilities.HasAudioRED
 	uplinkConfig.StartBitrate = profile.UplinkStartKbps * bwe.Kbps

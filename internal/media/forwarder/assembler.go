@@ -20,7 +20,7 @@ type assembler struct {
 	spare   []*assembly
 	// committedSequence is the last packet of the last frame that was forwarded or skipped.
 	committedSequence int64
-	// emptySequences are later packets that carry none of the layer: padding and other spatial layers.
+	// emptySequences are later packets that carry none of the layer: padding, FEC and other spatial layers.
 	emptySequences []int64
 	pendingBytes   int
 	// packetTime is the arrival of the layer's latest packet.

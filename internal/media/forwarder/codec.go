@@ -90,6 +90,7 @@ func (c *baseCodec) needsEveryPacket() bool { return c.kind == videocodec.H264 }
 
 // isRTXPayloadType reports whether payloadType carries retransmissions of video.
 func isRTXPayloadType(payloadType uint8) bool {
-	_, isVideo := videocodec.ParsePayloadType(videocodec.GetOriginalPayloadType(payloadType))
-	return isVideo
+	original := videocodec.GetOriginalPayloadType(payloadType)
+	_, isVideo := videocodec.ParsePayloadType(original)
+	return isVideo || original == profile.PayloadTypeVideoRED
 }

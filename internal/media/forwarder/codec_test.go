@@ -86,8 +86,9 @@ func linkVP9Layers(packet *rtppacket.Packet) {
 }
 
 func (v *senderVariant) addSender(call *testCall, counters *uplink.Counters, up scenario.Link) *testEncoder {
+	// FEC protects the original bytes, so a rewriting sender has none.
 	sender := call.addSender(uplink.Config{
-		Camera: uplink.VideoConfig{Codec: v.codec}, InitialCounters: counters,
+		Camera: uplink.VideoConfig{Codec: v.codec}, HasULPFEC: v.rewritePacket == nil, InitialCounters: counters,
 	}, up)
 	sender.isFullSVC = v.isFullSVC
 	if v.rewritePacket == nil {

@@ -38,6 +38,15 @@ const (
 	drainShare     = 0.3
 )
 
+// A sender may use FEC once its budget has been fecRoomFactor times its encoders'
+// bitrate for fecDelay. It keeps FEC on for 10 s after the last reported loss,
+// through any collapse, so an uplink that has collapsed waits for swingingFECDelay.
+const (
+	fecRoomFactor    = 1.3
+	fecDelay         = 4 * time.Second
+	swingingFECDelay = 20 * time.Second
+)
+
 // encodingControl tells a client which layers to encode, and at what bitrate.
 // It caps the encoders and not the pacer, so frames do not wait at the sender.
 type encodingControl struct {
@@ -50,12 +59,14 @@ type encodingControl struct {
 	// shortTime is when the uplink last had no room for the top camera layer,
 	// or 0 if that has never coincided with a queue.
 	shortTime eventloop.Time
+	// tightTime is when the uplink last had no room for FEC.
+	tightTime eventloop.Time
 	// neededTimes holds when a tile last needed each layer of each track.
 	neededTimes [2][allocator.LayerCount]eventloop.Time
 }
 
 func (c *encodingControl) initialize(u *uplink, replica *Replica) {
-	c.uplink = u
+	c.uplink, c.tightTime = u, u.participant.engine.loop.Now()
 	c.encodings = protocol.Encodings{
 		Camera: slices.Repeat([]protocol.Encoding{{IsActive: true}}, profile.CameraLayerCount),
 		Screen: slices.Repeat([]protocol.Encoding{{IsActive: true}}, profile.ScreenLayerCount),
@@ -82,6 +93,13 @@ func (c *encodingControl) isCameraLayerActive(layer int) bool {
 func (c *encodingControl) isCalm(now eventloop.Time) bool {
 	steering := &c.uplink.steering
 	return !steering.isSteered(now) || now.Sub(steering.congestionTime) > calmTime
+}
+
+func (c *encodingControl) hasRoomForFEC(now eventloop.Time) bool {
+	if c.shortTime == 0 {
+		return now.Sub(c.tightTime) > fecDelay
+	}
+	return now.Sub(c.tightTime) > swingingFECDelay
 }
 
 // isHeldToLowestLayer reports whether the uplink, and not the demand, limits the camera to its lowest layer.
@@ -122,6 +140,9 @@ func (c *encodingControl) fitUplink(now eventloop.Time) bool {
 	screenCost, hasScreenChanged := c.fitTrack(now, 1, &c.encodings.Screen, budget.Scale(screenShare))
 	cameraCost, hasCameraChanged := c.fitTrack(now, 0, &c.encodings.Camera, budget-screenCost)
 	c.cost = screenCost + cameraCost
+	if budget < c.cost.Scale(fecRoomFactor) || c.isHeldToLowestLayer(now) {
+		c.tightTime = now
+	}
 	return hasScreenChanged || hasCameraChanged
 }
 

@@ -23,7 +23,7 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 		blocks := storage[:0]
 		for index := range u.bindings {
 			if stream := u.getStream(&u.bindings[index]); stream != nil && stream.stats.HasNewPackets() {
-				blocks = append(blocks, stream.stats.BuildReportBlock(now, stream.ssrc))
+				blocks = append(blocks, u.buildReportBlock(now, stream))
 			}
 		}
 		if len(blocks) > 0 {
@@ -44,6 +44,21 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 		compound = u.appendProbeRequest(compound, now)
 	}
 	return u.steering.appendLimit(u.appendNACKs(compound, now))
+}
+
+// buildReportBlock shows loss only to a sender that has room for FEC, since a
+// browser answers any reported loss with FEC on up to half of its uplink. A
+// voice without RED always sees its loss, which turns on Opus's own redundancy.
+func (u *uplink) buildReportBlock(now eventloop.Time, stream *incomingStream) rtppacket.ReportBlock {
+	block := stream.stats.BuildReportBlock(now, stream.ssrc)
+	needsOpusFEC := stream == &u.microphone.incomingStream && !u.participant.config.Capabilities.HasAudioRED
+	if needsOpusFEC || u.encodings.hasRoomForFEC(now) {
+		stream.reportedLostCount += block.TotalLost - stream.lostCount
+	} else {
+		block.FractionLost = 0
+	}
+	stream.lostCount, block.TotalLost = block.TotalLost, stream.reportedLostCount
+	return block
 }
 
 // getFeedbackTicks returns the interval of transport feedback.

@@ -17,7 +17,7 @@ func recordUplink(t testing.TB, video codec.Video) []byte {
 	var script []byte
 	call := newTestCall(t)
 	layers := []uplink.Layer{{Width: 320, Height: 180, MaxBitrate: 30 * bwe.Kbps}, {Width: 640, Height: 360, MaxBitrate: 30 * bwe.Kbps}}
-	sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: video, Layers: layers}}, goodLink)
+	sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: video, Layers: layers}, HasULPFEC: video == codec.VP8}, goodLink)
 	sender.interceptRTP = func(packet []byte) []byte {
 		if len(script) < 3000 {
 			script = append(binary.BigEndian.AppendUint16(script, uint16(len(packet))), packet...)

@@ -5,8 +5,10 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	videocodec "github.com/curvato/steadycall/internal/media/codec"
+	"github.com/curvato/steadycall/internal/media/fec"
 	"github.com/curvato/steadycall/internal/media/nack"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
@@ -24,6 +26,8 @@ type incomingStream struct {
 	stats     rtppacket.ReceiveStats
 	sequences rtppacket.Unwrapper
 	missing   nack.Generator
+	// lostCount is the cumulative loss at the last receiver report, and reportedLostCount what reports have shown of it.
+	lostCount, reportedLostCount int32
 }
 
 func newIncomingStream(sender *uplink, ssrc uint32, clockRate int64, maxRepairAge time.Duration) incomingStream {
@@ -51,7 +55,9 @@ type videoStream struct {
 	// assemblers has one entry for each spatial layer seen, so that a loss in one does not hold up another.
 	assemblers []assembler
 	holdTimer  *eventloop.Timer
-	// info is scratch space for handlePacket.
+	// fec exists once the sender has sent a repair packet.
+	fec *fec.Decoder
+	// info is scratch space for handleMedia.
 	info packetInfo
 }
 
@@ -76,8 +82,40 @@ func (s *videoStream) discardFrames() {
 	}
 }
 
-// handlePacket takes an original or retransmitted packet of the stream.
-func (s *videoStream) handlePacket(now eventloop.Time, packet *rtppacket.Packet) error {
+// handlePacket takes a packet of the stream. data is the packet as it arrived,
+// or nil for a retransmission.
+func (s *videoStream) handlePacket(now eventloop.Time, packet *rtppacket.Packet, data []byte) error {
+	if packet.PayloadType != profile.PayloadTypeVideoRED || len(packet.Payload) == 0 {
+		return s.handleMedia(now, packet)
+	}
+	var isValid bool
+	if packet.PayloadType, packet.Payload, isValid = red.ParseVideo(packet.Payload); !isValid {
+		return red.ErrTruncated
+	}
+	var err error
+	if packet.PayloadType == profile.PayloadTypeULPFEC {
+		if s.fec == nil {
+			s.fec = &fec.Decoder{}
+		}
+		err = s.fec.AddRepair(&packet.Header, packet.Payload)
+		packet.Payload = nil
+	} else if s.fec != nil && data != nil {
+		err = s.fec.AddMedia(data)
+	}
+	for err == nil {
+		if err = s.handleMedia(now, packet); err != nil || s.fec == nil {
+			break
+		}
+		recovered := s.fec.RecoverPacket()
+		if recovered == nil {
+			break
+		}
+		err = packet.Parse(recovered)
+	}
+	return err
+}
+
+func (s *videoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) error {
 	sequence := s.sequences.UnwrapSequence(packet.Sequence)
 	outcome := s.missing.HandlePacket(now, sequence)
 	if outcome == nack.AfterGap {

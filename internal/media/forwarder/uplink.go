@@ -92,7 +92,7 @@ func (u *uplink) handlePacket(data []byte) {
 			return
 		}
 	}
-	if u.dispatchPacket(now, bound, packet) != nil {
+	if u.dispatchPacket(now, bound, packet, data) != nil {
 		counters.MalformedPackets++
 	}
 	if u.hasNewLoss {
@@ -101,20 +101,20 @@ func (u *uplink) handlePacket(data []byte) {
 	}
 }
 
-func (u *uplink) dispatchPacket(now eventloop.Time, bound *binding, packet *rtppacket.Packet) error {
+func (u *uplink) dispatchPacket(now eventloop.Time, bound *binding, packet *rtppacket.Packet, data []byte) error {
 	if bound.MediaIndex == profile.MicrophoneIndex {
 		return u.microphone.handlePacket(now, packet)
 	}
 	stream := u.streams[bound.MediaIndex-profile.CameraIndex][bound.Layer]
 	if !bound.IsRTX {
 		stream.stats.HandlePacket(now, packet.Sequence, packet.Timestamp, profile.VideoClockRate)
-		return stream.handlePacket(now, packet)
+		return stream.handlePacket(now, packet, data)
 	}
 	if stream == nil || !packet.UnwrapRTX() {
 		return nil
 	}
 	packet.PayloadType = videocodec.GetOriginalPayloadType(packet.PayloadType)
-	return stream.handlePacket(now, packet)
+	return stream.handlePacket(now, packet, nil)
 }
 
 func (u *uplink) findBinding(ssrc uint32) *binding {

@@ -17,7 +17,7 @@ const (
 	// A layer that is off restarts at this multiple of its minimum rate.
 	cameraHysteresis = 1.2
 	screenHysteresis = 1.35
-	// Retransmissions take at most maxRepairShare from the encoder's rate.
+	// Retransmissions and FEC take at most maxRepairShare from the encoder's rate.
 	maxRepairShare = 0.5
 	usageInterval  = 500 * time.Millisecond
 )
@@ -175,7 +175,7 @@ type usageMeter struct {
 	overheadShare     float64
 }
 
-// countBytes records a sent packet. isRepair marks a retransmission.
+// countBytes records a sent packet. isRepair covers retransmissions and FEC.
 func (v *videoSource) countBytes(size, payloadSize int, isRepair bool) {
 	counts := &v.usage.current
 	counts.totalSize += size

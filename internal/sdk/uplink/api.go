@@ -51,7 +51,8 @@ type Config struct {
 	Camera, Screen VideoConfig
 	// PacketOverhead is the bytes that IP, UDP and SRTP add to each packet.
 	PacketOverhead int
-	// HasAudioRED and HasAudioNACK say what the offer enables on the uplink m-lines.
+	// HasULPFEC, HasAudioRED and HasAudioNACK say what the offer enables on the uplink m-lines.
+	HasULPFEC    bool
 	HasAudioRED  bool
 	HasAudioNACK bool
 	// StartBitrate is the first estimate, which an offer can set; 0 means libwebrtc's default.

@@ -114,6 +114,7 @@ func (p *pacer) discardPackets(stream *stream) {
 	for ; stream.packets.end > stream.nextToSend; stream.packets.end-- {
 		p.countQueued(stream.packets.get(stream.packets.end-1), -1)
 	}
+	stream.protection.Reset()
 	queue := &p.retransmissions
 	end := queue.start
 	for index := queue.start; index < queue.end; index++ {

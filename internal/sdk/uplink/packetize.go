@@ -1,18 +1,19 @@
 package uplink
 
 import (
+	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/codec/dependency"
 	"github.com/curvato/steadycall/internal/media/codec/h264"
 	"github.com/curvato/steadycall/internal/media/codec/vp8"
 	"github.com/curvato/steadycall/internal/media/codec/vp9"
+	"github.com/curvato/steadycall/internal/media/fec"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
 // maxHeaderSize covers the extension block with transport sequence number, absolute send time, MID and RID.
 const maxHeaderSize = rtppacket.FixedHeaderSize + 16
-
-// maxPayloadSize keeps a packet and its retransmission within maxPacketSize.
-const maxPayloadSize = maxPacketSize - maxHeaderSize - rtppacket.RTXHeaderSize
 
 // frameSplitter cuts a frame into fragments whose sizes differ by at most one byte.
 type frameSplitter struct {
@@ -33,10 +34,25 @@ func (f *frameSplitter) moveFragment(packet *storedPacket) {
 	f.remainingCount--
 }
 
-// beginVideoPacket pushes a packet of frame that lacks only its payload.
+// getPayloadCapacity returns the payload size that keeps a packet, its
+// retransmission and its FEC packets within maxPacketSize.
+func (s *Sender) getPayloadCapacity(extraHeaderSize int) int {
+	capacity := maxPacketSize - maxHeaderSize - extraHeaderSize - rtppacket.RTXHeaderSize
+	if s.config.HasULPFEC {
+		capacity -= red.PrimaryHeaderSize + fec.MaxHeaderSize + maxHeaderSize - rtppacket.FixedHeaderSize
+	}
+	return capacity
+}
+
+// beginVideoPacket pushes a packet of frame that lacks only its codec payload.
 func (s *Sender) beginVideoPacket(stream *stream, frame *VideoFrame) *storedPacket {
 	packet := s.pushPacket(stream, s.getTimestamp(stream, frame.CaptureTime))
-	packet.payloadType = stream.source.Codec.GetPayloadType()
+	packet.payloadType, packet.isKeyframe = stream.source.Codec.GetPayloadType(), frame.IsKeyframe
+	// Like libwebrtc, the sender does not combine FEC with NACK for H.264.
+	if s.config.HasULPFEC && stream.source.Codec != codec.H264 {
+		packet.head = red.AppendPrefix(packet.head, packet.payloadType)
+		packet.payloadType, packet.isProtected = profile.PayloadTypeVideoRED, frame.TemporalLayer == 0
+	}
 	return packet
 }
 
@@ -51,7 +67,7 @@ func (s *Sender) packetizeVP8(stream *stream, frame *VideoFrame) {
 		HasTL0Index: true, TL0Index: stream.tl0Index,
 		HasTemporalLayer: true, TemporalLayer: uint8(frame.TemporalLayer), IsLayerSync: frame.IsLayerSync || frame.IsKeyframe,
 	}
-	splitter := newFrameSplitter(frame.Data, frame.SharedData, maxPayloadSize-vp8.MaxDescriptorSize)
+	splitter := newFrameSplitter(frame.Data, frame.SharedData, s.getPayloadCapacity(0)-vp8.MaxDescriptorSize)
 	for splitter.remainingCount > 0 {
 		packet := s.beginVideoPacket(stream, frame)
 		packet.head = descriptor.Append(packet.head)
@@ -126,7 +142,7 @@ func (s *Sender) packetizeVP9(video *videoSource, frame *VideoFrame) {
 			resolutions = append(resolutions, vp9.Resolution{Width: uint16(layer.Width), Height: uint16(layer.Height)})
 		}
 	}
-	splitter := newFrameSplitter(frame.Data, frame.SharedData, maxPayloadSize-dependencies.getMaxSize()-vp9.MaxDescriptorSize)
+	splitter := newFrameSplitter(frame.Data, frame.SharedData, s.getPayloadCapacity(dependencies.getMaxSize())-vp9.MaxDescriptorSize)
 	for splitter.remainingCount > 0 {
 		packet := s.beginVideoPacket(stream, frame)
 		descriptor.IsFrameEnd = splitter.remainingCount == 1
@@ -140,7 +156,7 @@ func (s *Sender) packetizeVP9(video *videoSource, frame *VideoFrame) {
 
 func (s *Sender) packetizeH264(video *videoSource, frame *VideoFrame) {
 	dependencies := video.numberFrame(frame, 0)
-	packetizer := h264.NewPacketizer(frame.Data, maxPayloadSize-dependencies.getMaxSize())
+	packetizer := h264.NewPacketizer(frame.Data, s.getPayloadCapacity(dependencies.getMaxSize()))
 	for packetizer.HasPayload() {
 		packet := s.beginVideoPacket(video.layers[frame.Layer].stream, frame)
 		packet.head = packetizer.AppendPayload(packet.head)

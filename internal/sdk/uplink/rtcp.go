@@ -72,7 +72,11 @@ func (s *Sender) handleReportBlock(block rtppacket.ReportBlock) {
 	if rtt, isValid := block.GetRTT(s.loop.Now()); isValid {
 		s.rtt = rtt
 	}
-	stream.isAcknowledged = true
+	if stream.isAcknowledged {
+		s.loss.addReport(s.loop.Now(), int(int32(block.HighestSequence-stream.lastBlock.HighestSequence)),
+			int(block.TotalLost-stream.lastBlock.TotalLost))
+	}
+	stream.isAcknowledged, stream.lastBlock = true, block
 }
 
 func (s *Sender) handleKeyframeRequest(ssrc uint32) {
@@ -97,7 +101,7 @@ func (s *Sender) handleNACK(request *rtppacket.RTCP) {
 		sequence := rtppacket.UnwrapSequence(stream.nextToSend, wrapped)
 		packet := stream.getSentPacket(sequence)
 		switch {
-		case packet == nil || packet.isDelivered || packet.isRetransmissionQueued:
+		case packet == nil || packet.isRepair || packet.isDelivered || packet.isRetransmissionQueued:
 		case packet.isRetransmitted && now.Sub(packet.updateTime) < s.rtt:
 		case stream.source == nil:
 			// The bytes are identical, because other bytes under the same SRTP index would reuse a nonce.

@@ -42,6 +42,7 @@ type Sender struct {
 
 	rtt         time.Duration
 	hasFeedback bool
+	loss        lossFilter
 	// windowRatio is the share of the estimate that the congestion window allows.
 	windowRatio float64
 

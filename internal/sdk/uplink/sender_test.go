@@ -230,6 +230,25 @@ func TestAcknowledgedPacketIsNotRetransmitted(t *testing.T) {
 	}
 }
 
+func TestFECStartsWithReportedLoss(t *testing.T) {
+	u := newFastUplink(Config{HasULPFEC: true})
+	isRepair := func(packet rtppacket.Packet) bool {
+		payloadType, _, _ := red.ParseVideo(packet.Payload)
+		return packet.PayloadType == profile.PayloadTypeVideoRED && payloadType == profile.PayloadTypeULPFEC
+	}
+	u.sendReport(rtppacket.ReportBlock{})
+	before := len(u.collectPackets(time.Second, isRepair))
+	u.sendReport(rtppacket.ReportBlock{HighestSequence: 100, TotalLost: 5})
+	if after := len(u.collectPackets(time.Second, isRepair)); before != 0 || after < 80 {
+		t.Errorf("expected no FEC packet and then one or more for each of 90 frames, actual %d and %d", before, after)
+	}
+	for _, packet := range u.sent {
+		if size := packet.HeaderSize + len(packet.Payload); size > maxPacketSize {
+			t.Fatalf("packet size %d exceeds %d", size, maxPacketSize)
+		}
+	}
+}
+
 func TestAudioRepeatsThePreviousFrameAndResendsIdenticalBytes(t *testing.T) {
 	u := newFastUplink(Config{HasAudioRED: true, HasAudioNACK: true})
 	u.sent = nil
@@ -248,7 +267,7 @@ func TestAudioRepeatsThePreviousFrameAndResendsIdenticalBytes(t *testing.T) {
 }
 
 func TestSteadyStateDoesNotAllocate(t *testing.T) {
-	u := newFastUplink(Config{})
+	u := newFastUplink(Config{HasULPFEC: true})
 	u.keepsPackets = false
 	u.loop.RunFor(20 * time.Second)
 	if count := testing.AllocsPerRun(10, func() { u.loop.RunFor(time.Second) }); count != 0 {
@@ -257,7 +276,7 @@ func TestSteadyStateDoesNotAllocate(t *testing.T) {
 }
 
 func FuzzHandleRTCP(f *testing.F) {
-	config := Config{InitialCounters: &Counters{}}
+	config := Config{HasULPFEC: true, InitialCounters: &Counters{}}
 	ssrc := newTestUplink(config, 0, scenario.RateStep{}).getSSRC()
 	var recorder twcc.Recorder
 	for sequence := range uint16(20) {

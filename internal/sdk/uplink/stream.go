@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/codec"
+	"github.com/curvato/steadycall/internal/media/fec"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
@@ -29,6 +30,9 @@ type storedPacket struct {
 	timestamp   uint32
 	payloadType uint8
 	marker      bool
+	isKeyframe  bool
+	// isProtected marks a packet that FEC covers, and isRepair an FEC packet.
+	isProtected, isRepair bool
 	// isDelivered means that transport feedback has acknowledged a copy. libwebrtc then forgets the packet.
 	isDelivered            bool
 	isRetransmitted        bool
@@ -67,11 +71,13 @@ type stream struct {
 	timestampOffset uint32
 	pictureID       uint16
 	tl0Index        uint8
+	protection      fec.Encoder
 
 	packetCount, octetCount uint32
 	reportedOctetCount      uint32
 	lastReportTime          eventloop.Time
 	nextReportTime          eventloop.Time
+	lastBlock               rtppacket.ReportBlock
 }
 
 func (s *Sender) addStream(mid int, clockRate int64) *stream {
@@ -172,12 +178,16 @@ func (s *Sender) sendQueuedPacket(stream *stream) int {
 	header := s.newHeader(stream, false)
 	packet.fillHeader(&header)
 	header.Sequence, header.PayloadType = uint16(stream.nextToSend), packet.payloadType
-	size := s.sendPacket(append(append(header.Append(s.buffer[:0]), packet.head...), packet.tail...))
+	prefix := append(header.Append(s.buffer[:0]), packet.head...)
+	size := s.sendPacket(append(prefix, packet.tail...))
 	packet.updateTime = s.loop.Now()
 	stream.countPacket(packet.getPayloadSize())
-	stream.source.countBytes(size, packet.getPayloadSize(), false)
+	stream.source.countBytes(size, packet.getPayloadSize(), packet.isRepair)
 	stream.updatePaddingPacket(packet)
 	stream.nextToSend++
+	if packet.isProtected {
+		s.protectPacket(stream, prefix, *packet)
+	}
 	return size
 }
 
@@ -190,8 +200,8 @@ func (s *stream) countPacket(payloadSize int) {
 func (s *stream) updatePaddingPacket(packet *storedPacket) {
 	const maxAge, sizeTolerance = 100, 100
 	current := s.getSentPacket(s.paddingSequence)
-	if current == nil || s.nextToSend-s.paddingSequence > maxAge ||
-		packet.getPayloadSize()+sizeTolerance > current.getPayloadSize() {
+	if !packet.isRepair && (current == nil || s.nextToSend-s.paddingSequence > maxAge ||
+		packet.getPayloadSize()+sizeTolerance > current.getPayloadSize()) {
 		s.paddingSequence = s.nextToSend
 	}
 }

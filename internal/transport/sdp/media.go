@@ -110,8 +110,7 @@ func formatVideo(isUplink bool, capabilities profile.Capabilities) string {
 		video.addCodec(profile.PayloadTypeH264, "H264/90000", formatParameters("level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f"), feedback...)
 		video.addRTX(profile.PayloadTypeH264RTX, profile.PayloadTypeH264)
 	}
-	// A browser spends up to half of its uplink on FEC, which stalls more than it repairs.
-	if capabilities.HasULPFEC && !isUplink {
+	if capabilities.HasULPFEC {
 		video.addCodec(profile.PayloadTypeVideoRED, "red/90000", "")
 		video.addRTX(profile.PayloadTypeREDRTX, profile.PayloadTypeVideoRED)
 		video.addCodec(profile.PayloadTypeULPFEC, "ulpfec/90000", "")
