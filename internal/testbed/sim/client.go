@@ -91,7 +91,10 @@ func (c *client) postToClient(deliver func()) {
 // Dial implements sdk.Dialer.
 func (c *client) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
 	connection := &signallingConnection{client: c, handler: handler}
-	destination := c.sim.gateways[(c.member.Index+int(attempt))%len(c.sim.gateways)]
+	// Each client has its own stride, so that a dead gateway's clients spread over all the others.
+	count := len(c.sim.gateways)
+	stride := 1 + c.member.Index/count%max(1, count-1)
+	destination := c.sim.gateways[(c.member.Index+int(attempt)*stride)%count]
 	c.postToControlPlane(func() {
 		connection.traceMessage("dials", []byte(destination.name))
 		connection.socket = c.sim.connect(nil, destination, 0, func(accepted *socket) {
