@@ -75,8 +75,8 @@ rooms: [{name: pairs, count: 4, size: 2, links: {good: 1}, join: {start: 0s, ove
 	findOwner(t, cluster).Kill()
 	shards.Wait()
 	result := runReportCommand(t, "merge", scenarioPath, paths[0], paths[1], "--fault-at", "6s")
-	if result.Participants != 8 || result.Failover.Affected == 0 || result.Failover.SpuriousTakeovers != 0 {
-		t.Errorf("%d participants and failover %+v, expected 8, some affected and no spurious takeover", result.Participants, result.Failover)
+	if result.Participants != 8 || result.Failover.Affected == 0 || len(result.Failover.Faults) != 1 || result.Failover.SpuriousTakeovers != 0 {
+		t.Errorf("%d participants and failover %+v, expected 8, some affected by one fault, and no spurious takeover", result.Participants, result.Failover)
 	}
 	expectCommandFailure(t, "both hold shard 0/2", "merge", scenarioPath, paths[0], paths[0])
 	expectCommandFailure(t, "comes from another plan", "merge", scenarioPath, paths[0], paths[1], "--seed", "99")

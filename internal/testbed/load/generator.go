@@ -69,7 +69,8 @@ type generatorLoop struct {
 	hosts  []*host
 
 	start           eventloop.Time
-	activity        activity
+	mediaActivity   activity
+	audioActivity   activity
 	receivedPackets int
 	sentPackets     int
 	// dialError is the latest failure of a signalling connection.
@@ -110,7 +111,7 @@ func startGenerator(config generatorConfig) (*generator, error) {
 			g.close()
 			return nil, err
 		}
-		g.loops = append(g.loops, &generatorLoop{runner: runner, crypto: dtls.NewSuite(certificate, runner.Post), activity: activity{}})
+		g.loops = append(g.loops, &generatorLoop{runner: runner, crypto: dtls.NewSuite(certificate, runner.Post), mediaActivity: activity{}, audioActivity: activity{}})
 		g.running.Go(func() { runner.Run(ctx) })
 	}
 	for index, member := range members {
@@ -256,8 +257,8 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 	}
 	now := h.loop.runner.Loop.Now()
 	h.loop.receivedPackets++
-	if h.config.recordsSilences && secure.ClassifyPacket(payload) >= secure.PacketRTP {
-		h.loop.activity.markBin(source, int(now.Sub(h.loop.start)/activityBin), int(h.config.plan.Duration/activityBin))
+	if h.config.recordsSilences {
+		h.loop.recordActivity(source, payload, h.config.plan.Duration)
 	}
 	switch node := h.config.network.nodes[source]; {
 	case node == nil:

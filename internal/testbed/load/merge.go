@@ -19,7 +19,8 @@ type Part struct {
 	RoomIndexes []int
 	// StartTime is time 0 of the plan on the shard's own clock.
 	StartTime time.Time
-	Silences  []Silence
+	// Silences lack all media, RTCP included; AudioSilences lack audio.
+	Silences, AudioSilences []Silence
 }
 
 // computePlanDigest tells apart the plans of different scenarios, seeds and options.

@@ -109,7 +109,8 @@ func RunRemote(ctx context.Context, plan *scenario.Plan, options RemoteOptions) 
 	if err != nil {
 		return nil, err
 	}
-	part := Part{Shard: options.Shard, StartTime: start.ToStandard(), Silences: generator.collectSilences()}
+	part := Part{Shard: options.Shard, StartTime: start.ToStandard()}
+	part.Silences, part.AudioSilences = generator.collectSilences(result.Records)
 	for _, room := range generator.config.rooms {
 		part.RoomIndexes = append(part.RoomIndexes, room.Index)
 	}

@@ -53,9 +53,9 @@ type FaultOutcome struct {
 func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 	failures := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return failover.Fault.IsDrain() })
 	summary := Failover{Gaps: summarizeGaps(failures, run.Faults), Faults: []FaultOutcome{}}
-	for index := range run.Faults {
-		fault := &run.Faults[index]
-		affected := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return failover.Fault != fault })
+	for _, entries := range groupFaults(run.Faults) {
+		fault := entries[0]
+		affected := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return !slices.Contains(entries, failover.Fault) })
 		summary.Faults = append(summary.Faults, FaultOutcome{
 			AtSeconds: fault.At.Seconds(), Action: fault.Action, Target: fault.Target, Nodes: fault.Nodes,
 			Gaps: summarizeGaps(affected, run.Faults), LongestAudioGapMillis: findLongestAudioGaps(affected),
@@ -86,6 +86,22 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 	}
 	summary.SpuriousTakeovers, summary.UnprotectedShare = len(spurious), unprotected.getValue()
 	return summary
+}
+
+// groupFaults joins the entries in which several shards recorded one fault. faults is in time order.
+func groupFaults(faults []checker.Fault) (groups [][]*checker.Fault) {
+	for index := range faults {
+		fault := &faults[index]
+		groupIndex := slices.IndexFunc(groups, func(entries []*checker.Fault) bool {
+			return fault.RoomIndexes != nil && slices.Equal(entries[0].Nodes, fault.Nodes) && fault.At-entries[0].At < checker.Aftermath
+		})
+		if groupIndex < 0 {
+			groups = append(groups, []*checker.Fault{fault})
+		} else {
+			groups[groupIndex] = append(groups[groupIndex], fault)
+		}
+	}
+	return groups
 }
 
 // isExplained reports whether a fault hit the node of a path that ended at endAt.

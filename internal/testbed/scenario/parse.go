@@ -144,6 +144,7 @@ func (s *Scenario) readRoomGroup(v value, index int) *RoomGroup {
 		"keyframe_requesters": assign(&group.KeyframeRequesters, readMemberCount),
 		"codec":               assign(&group.Codec, newEnumReader(CodecVP8, CodecVP9SVC)),
 		"view":                assign(&group.View, newEnumReader(ViewGrid, ViewSpeaker)),
+		"max_tile_height":     assign(&group.MaxTileHeight, newIntegerReader(180, 1080)),
 		"speaker_turn":        assign(&group.SpeakerTurn, newRangeReader(newDurationReader(minPeriod))),
 		"links":               func(v value) { group.Links = readWeighted(v, s.findLinkProfile) },
 		"join": func(v value) {

@@ -37,6 +37,8 @@ type Room struct {
 	Name  string
 	Codec Codec
 	View  View
+	// MaxTileHeight is as in RoomGroup.
+	MaxTileHeight int
 	// Size is the planned number of simultaneous members.
 	Size             int
 	IsSignallingOnly bool
@@ -169,7 +171,7 @@ type planBuilder struct {
 func (b *planBuilder) addRoom(group *RoomGroup, index int, random *rand.Rand) error {
 	room := &Room{
 		Index: len(b.plan.Rooms), Name: fmt.Sprintf("%s-%d", group.Name, index), Codec: group.Codec,
-		View: group.View, Size: drawWeighted(random, group.Sizes), IsSignallingOnly: group.IsSignallingOnly,
+		View: group.View, MaxTileHeight: group.MaxTileHeight, Size: drawWeighted(random, group.Sizes), IsSignallingOnly: group.IsSignallingOnly,
 	}
 	b.plan.Rooms = append(b.plan.Rooms, room)
 	cameraCount := group.CameraCount

@@ -108,10 +108,12 @@ type RoomGroup struct {
 	KeyframeRequesters int
 	Codec              Codec
 	View               View
-	SpeakerTurn        Range[time.Duration]
-	Links              []Weighted[*LinkProfile]
-	JoinStart          time.Duration
-	JoinOver           time.Duration
+	// MaxTileHeight caps the height that members subscribe to; zero means no cap.
+	MaxTileHeight int
+	SpeakerTurn   Range[time.Duration]
+	Links         []Weighted[*LinkProfile]
+	JoinStart     time.Duration
+	JoinOver      time.Duration
 	// Stay is the time until a member leaves; zero means to the end.
 	Stay             Range[time.Duration]
 	IsReplacing      bool

@@ -25,6 +25,8 @@ const (
 // shows the most recent speakers, and then the earliest members.
 type layout struct {
 	view scenario.View
+	// maxHeight caps every tile; zero means no cap.
+	maxHeight int
 	// speakers lists the dominant speakers, the most recent last.
 	speakers []protocol.MemberID
 }
@@ -37,6 +39,7 @@ func (l *layout) handleSpeaker(dominant protocol.MemberID) {
 func (l *layout) selectTiles(members []protocol.Member, self protocol.MemberID) []checker.ShownTile {
 	var tiles []checker.ShownTile
 	addTile := func(member protocol.Member, source protocol.Source, height int) {
+		height = min(height, cmp.Or(l.maxHeight, height))
 		track := protocol.Track{MemberID: member.ID, Source: source}
 		tiles = append(tiles, checker.ShownTile{Tile: protocol.Tile{Track: track, Height: height}, Identity: member.Identity})
 	}

@@ -52,3 +52,11 @@ func TestSelectTiles(t *testing.T) {
 		}
 	}
 }
+
+func TestMaxHeightCapsTiles(t *testing.T) {
+	view := layout{view: scenario.ViewGrid, maxHeight: 360}
+	tiles := view.selectTiles([]protocol.Member{{ID: 2, Publishing: protocol.Publishing{Camera: true}}}, 1)
+	if len(tiles) != 1 || tiles[0].Height != 360 {
+		t.Errorf("tiles: expected one of height 360, actual %+v", tiles)
+	}
+}

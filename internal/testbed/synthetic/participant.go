@@ -63,7 +63,7 @@ func New(config Config) *Participant {
 	recorder := checker.NewRecorder(checker.RecorderConfig{
 		Loop: environment.Loop, Start: config.Start, Plan: config.Plan, Member: member, Crypto: environment.Crypto,
 	})
-	participant := &Participant{config: config, recorder: recorder, layout: layout{view: member.Room.View}}
+	participant := &Participant{config: config, recorder: recorder, layout: layout{view: member.Room.View, maxHeight: member.Room.MaxTileHeight}}
 	environment.Socket = recordingSocket{participant}
 	if config.NewClient == nil {
 		config.NewClient = func(environment sdk.Environment, config sdk.Config) Client { return sdk.New(environment, config) }
