@@ -128,7 +128,7 @@ type allocation struct {
 
 // admitTile gives the tile its lowest layer at the lowest frame rate. A playing
 // tile stays while that fits. A paused one resumes only if every tile can have
-// half its frame rate, so that the next dip pauses nothing.
+// half its frame rate, so that the next dip pauses nothing. The first needs no margin.
 func (a *allocation) admitTile(tile *Tile) {
 	if tile.baseLayer == LayerCount {
 		return
@@ -137,7 +137,11 @@ func (a *allocation) admitTile(tile *Tile) {
 	if tile.previousLayer < 0 && a.reserved > 0 && !tile.IsPreferred && a.reserved+costs[1] > a.budget.Resume {
 		return
 	}
-	if a.setTarget(tile, Target{Layer: tile.baseLayer}, a.budget.Keep) {
+	limit := a.budget.Keep
+	if a.reserved == 0 {
+		limit = a.budget.FrameRate
+	}
+	if a.setTarget(tile, Target{Layer: tile.baseLayer}, limit) {
 		a.reserved += costs[1]
 	}
 }

@@ -56,17 +56,3 @@ type Probe struct {
 	MinBytes   int
 	MinPackets int
 }
-
-// Estimator is a send-side bandwidth estimator.
-type Estimator interface {
-	// HandleSent records a packet of size bytes that left the pacer.
-	HandleSent(now eventloop.Time, size int)
-	// HandleFeedback takes the results of one feedback packet, in sequence order.
-	HandleFeedback(now eventloop.Time, results []PacketResult)
-	// GetEstimate returns the capacity of the link, counting whole IP packets.
-	GetEstimate() Bitrate
-	// GetWindow returns the limit on unacknowledged bytes.
-	GetWindow() int
-	// PollProbe returns a Probe that is due. demand is the bitrate that the sender could use.
-	PollProbe(now eventloop.Time, demand Bitrate) (probe Probe, isDue bool)
-}

@@ -3,8 +3,6 @@ package bwe
 import (
 	"math"
 	"time"
-
-	"github.com/curvato/steadycall/internal/tune"
 )
 
 const (
@@ -15,8 +13,6 @@ const (
 	delayBinCount = 20
 	unknownDelay  = time.Duration(math.MaxInt64)
 )
-
-var marginFactor = tune.F("MARGINF", 2)
 
 // delayBaseline learns the one-way delay and the jitter of a path with an empty queue.
 type delayBaseline struct {
@@ -71,5 +67,5 @@ func (d *delayBaseline) recompute() {
 			}
 		}
 	}
-	d.margin = min(time.Duration(float64(jitter)*marginFactor)+4*time.Millisecond, 100*time.Millisecond)
+	d.margin = min(2*jitter+5*time.Millisecond, 100*time.Millisecond)
 }

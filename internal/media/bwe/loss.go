@@ -12,6 +12,10 @@ const (
 	lossMemory = 800
 	// maxBackgroundLoss keeps a policer's drops from being learned as background.
 	maxBackgroundLoss = 0.15
+	// Behind overflowQueueDelay of queue, a loss may be an overflow, which the meter handles.
+	overflowQueueDelay = 60 * time.Millisecond
+	minPolicedTime     = time.Second
+	maxPolicedTime     = 8 * time.Second
 	// minOutage without a delivery is an outage, which says nothing about loss or rate.
 	minOutage       = 200 * time.Millisecond
 	maxExcessWindow = time.Second
@@ -22,6 +26,11 @@ const (
 type lossModel struct {
 	background  float64
 	sampleCount int
+	// excessTime is the last excess, which packets sent before it cannot repeat.
+	excessTime eventloop.Time
+	// policedUntil ends the policedTime that follows it, in which the capacity is not raised.
+	policedUntil eventloop.Time
+	policedTime  time.Duration
 
 	deliveryTime   eventloop.Time
 	lastSequence   int64
@@ -34,6 +43,9 @@ type lossModel struct {
 
 // addPacket records the outcome of a packet that met no long queue.
 func (l *lossModel) addPacket(result *PacketResult) {
+	if result.SendTime < l.excessTime {
+		return
+	}
 	// Packets whose feedback was lost leave a gap that is not part of the span.
 	if l.packetCount > 0 && result.Sequence == l.lastSequence+1 {
 		l.span += result.SendTime.Sub(l.lastSendTime)
@@ -50,7 +62,7 @@ func (l *lossModel) addPacket(result *PacketResult) {
 
 // pollExcess returns the delivered rate if the window's loss is too high to be
 // background. Otherwise it learns from a window that has ended.
-func (l *lossModel) pollExcess() (delivered Bitrate, isExcessive bool) {
+func (l *lossModel) pollExcess(now eventloop.Time) (delivered Bitrate, isExcessive bool) {
 	span := l.span
 	if l.packetCount == 0 || span < maxExcessWindow/4 {
 		return 0, false
@@ -61,7 +73,13 @@ func (l *lossModel) pollExcess() (delivered Bitrate, isExcessive bool) {
 	if !isExcessive && span < maxExcessWindow {
 		return 0, false
 	}
-	if !isExcessive {
+	if isExcessive {
+		// A policer passes a probe on its burst allowance, so probing backs off while the loss recurs.
+		if l.policedTime = min(2*l.policedTime, maxPolicedTime); now.Sub(l.policedUntil) > maxPolicedTime/2 {
+			l.policedTime = minPolicedTime
+		}
+		l.excessTime, l.policedUntil = now, now.Add(l.policedTime)
+	} else {
 		l.sampleCount = min(l.sampleCount+l.packetCount, max(lossMemory, l.packetCount))
 		l.background += (float64(l.lostCount) - l.background*float64(l.packetCount)) / float64(l.sampleCount)
 		l.background = min(l.background, maxBackgroundLoss)

@@ -1,10 +1,6 @@
 package bwe
 
-import (
-	"time"
-
-	"github.com/curvato/steadycall/internal/tune"
-)
+import "time"
 
 const (
 	// arrivalCount bounds the packets that one sample spans.
@@ -17,22 +13,21 @@ const (
 	burstMemory = 600 * time.Millisecond
 )
 
-var spanFactor = tune.F("SPANF", 2)
-
-// Meter measures a bottleneck from the packets that waited in its queue.
+// meter measures a bottleneck from the packets that waited in its queue.
 //
 // A packet waited if it reached the bottleneck, by its send time plus the
 // path's base delay, before the previous packet left. While packets wait the
 // link is busy, so their arrival rate is its capacity, whether the queue comes
 // from a keyframe, a probe or a collapse, and whatever the random loss.
-type Meter struct {
+type meter struct {
 	baseline delayBaseline
 	arrivals [arrivalCount]arrival
 	count    int
 	// runLength is the number of consecutive latest packets that waited.
 	runLength   int
 	isRunBroken bool
-	queueDelay  time.Duration
+	// queueDelay is the time that the latest packet spent queued, jitter included.
+	queueDelay time.Duration
 	// burstBytes and burstSeconds are decaying sums over packets that were sent back to back.
 	burstBytes   float64
 	burstSeconds float64
@@ -46,26 +41,27 @@ type arrival struct {
 	lostBytes int32
 }
 
-// Sample is one measurement of a busy link.
-type Sample struct {
-	Capacity Bitrate
-	// SendRate is the rate at which the same packets were sent.
-	SendRate Bitrate
-	Span     time.Duration
+// sample is one measurement of a busy link.
+type sample struct {
+	capacity Bitrate
+	// sendRate is the rate at which the same packets were sent.
+	sendRate Bitrate
+	span     time.Duration
 }
 
-// AddArrival records a packet. capacity is the current belief, and lostBytes
+// addArrival records a packet. capacity is the current belief, and lostBytes
 // were sent since the previous arrival and are missing. If the packet ends a
-// run of waiting packets, AddArrival returns the run's Sample.
-func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes int, capacity Bitrate) (sample Sample, isValid bool) {
+// run of waiting packets, addArrival returns the run's sample.
+func (m *meter) addArrival(result *PacketResult, lostBytes int, capacity Bitrate) (measured sample, isValid bool) {
+	sendTime, arrivalTime, size := time.Duration(result.SendTime), result.ArrivalTime, result.Size
 	previous := m.getArrival(0)
 	if m.count > 0 && (arrivalTime < previous.arrivalTime || sendTime < previous.sendTime) {
 		// A reordered packet used the link, but its timing says nothing about the queue.
 		previous.size += int32(size)
-		return Sample{}, false
+		return sample{}, false
 	}
 	delay := arrivalTime - sendTime
-	// Only a small packet's delay is free of serialization time.
+	// capacity may be stale, so only a little serialization time is taken off the baseline.
 	m.baseline.addDelay(arrivalTime, delay-min(capacity.GetDuration(size)/2, 2*time.Millisecond))
 	m.queueDelay = max(delay-capacity.GetDuration(size)-m.baseline.minimum, 0)
 	if m.isRunBroken {
@@ -73,7 +69,7 @@ func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes 
 	} else if m.count > 0 && previous.arrivalTime-sendTime-m.baseline.minimum > m.baseline.margin {
 		m.runLength++
 	} else {
-		sample, isValid = m.GetSample()
+		measured, isValid = m.getSample()
 		m.runLength = 0
 	}
 	if gap := sendTime - previous.sendTime; m.count > 0 && lostBytes == 0 && gap <= maxBurstGap {
@@ -85,26 +81,22 @@ func (m *Meter) AddArrival(sendTime, arrivalTime time.Duration, size, lostBytes 
 	}
 	m.count++
 	*m.getArrival(0) = arrival{sendTime, arrivalTime, int32(size), int32(lostBytes)}
-	return sample, isValid
+	return measured, isValid
 }
 
-// BreakRun declares that unreported packets precede the next one.
-func (m *Meter) BreakRun() { m.runLength, m.isRunBroken = 0, true }
+// breakRun declares that unreported packets precede the next one.
+func (m *meter) breakRun() { m.runLength, m.isRunBroken = 0, true }
 
-// GetQueueDelay returns the time that the latest packet spent queued, jitter included.
-func (m *Meter) GetQueueDelay() time.Duration { return m.queueDelay }
+func (m *meter) forgetBursts() { m.burstBytes, m.burstSeconds = 0, 0 }
 
-// GetJitter returns the queue delay that jitter alone explains.
-func (m *Meter) GetJitter() time.Duration { return m.baseline.margin }
-
-// GetSample measures the run of waiting packets that ends with the latest one.
-func (m *Meter) GetSample() (sample Sample, isValid bool) {
+// getSample measures the run of waiting packets that ends with the latest one.
+func (m *meter) getSample() (measured sample, isValid bool) {
 	last := m.getArrival(0)
 	var byteCount, lostBytes, adjacentBytes, age int
 	var adjacentSpan time.Duration
-	for ; age < min(m.runLength, arrivalCount-1) && (sample.Span < maxSampleSpan || age < 3); age++ {
+	for ; age < min(m.runLength, arrivalCount-1) && (measured.span < maxSampleSpan || age < 3); age++ {
 		packet, previous := m.getArrival(age), m.getArrival(age+1)
-		sample.Span = last.arrivalTime - previous.arrivalTime
+		measured.span = last.arrivalTime - previous.arrivalTime
 		byteCount += int(packet.size)
 		lostBytes += int(packet.lostBytes)
 		if packet.lostBytes == 0 {
@@ -112,28 +104,28 @@ func (m *Meter) GetSample() (sample Sample, isValid bool) {
 			adjacentSpan += packet.arrivalTime - previous.arrivalTime
 		}
 	}
-	if age < 2 || sample.Span < max(minSampleSpan, time.Duration(spanFactor*float64(m.baseline.margin))) {
-		return Sample{}, false
+	if age < 2 || measured.span < max(minSampleSpan, 2*m.baseline.margin) {
+		return sample{}, false
 	}
-	sample.Capacity = ComputeBitrate(byteCount, sample.Span)
+	measured.capacity = ComputeBitrate(byteCount, measured.span)
 	// A packet lost after the bottleneck leaves a gap that is not idle time.
 	if lostBytes > 0 && adjacentSpan >= minSampleSpan {
-		adjacent := min(ComputeBitrate(adjacentBytes, adjacentSpan), ComputeBitrate(byteCount+lostBytes, sample.Span))
-		sample.Capacity = max(sample.Capacity, adjacent)
+		adjacent := min(ComputeBitrate(adjacentBytes, adjacentSpan), ComputeBitrate(byteCount+lostBytes, measured.span))
+		measured.capacity = max(measured.capacity, adjacent)
 	}
-	sample.SendRate = ComputeBitrate(byteCount+lostBytes, last.sendTime-m.getArrival(age).sendTime)
-	return sample, true
+	measured.sendRate = ComputeBitrate(byteCount+lostBytes, last.sendTime-m.getArrival(age).sendTime)
+	return measured, true
 }
 
-// GetBurstRate returns the mean rate at which recent bursts arrived. Each is
+// getBurstRate returns the mean rate at which recent bursts arrived. Each is
 // too short to measure alone, and jitter biases their mean downwards.
-func (m *Meter) GetBurstRate() Bitrate {
+func (m *meter) getBurstRate() Bitrate {
 	return Bitrate(8 * m.burstBytes / (m.burstSeconds + m.baseline.margin.Seconds()/2 + 1e-3))
 }
 
-// GetDeliveryRate returns a lower bound of the capacity: the arrival rate over
+// getDeliveryRate returns a lower bound of the capacity: the arrival rate over
 // at least the latest span, or 0 if too few packets have arrived.
-func (m *Meter) GetDeliveryRate(span time.Duration) Bitrate {
+func (m *meter) getDeliveryRate(span time.Duration) Bitrate {
 	last := m.getArrival(0)
 	byteCount := 0
 	for age := range min(m.count, arrivalCount) - 1 {
@@ -146,6 +138,6 @@ func (m *Meter) GetDeliveryRate(span time.Duration) Bitrate {
 	return 0
 }
 
-func (m *Meter) getArrival(age int) *arrival {
+func (m *meter) getArrival(age int) *arrival {
 	return &m.arrivals[(m.count-age)&(arrivalCount-1)]
 }

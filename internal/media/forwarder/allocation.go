@@ -7,26 +7,27 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/tune"
 	"github.com/curvato/steadycall/protocol"
 )
 
-var (
-	// mediaShare is the part of the estimate for audio and delta frames on a
-	// clean link. The rest absorbs keyframes and the variation of frame sizes.
-	mediaShare = tune.F("MEDIASHARE", 0.86)
-	// repairFactor is the bytes of repair that each lost byte costs.
-	repairFactor = tune.F("REPAIRFACTOR", 1.3)
-	// upgradeShare is the part of the budget within which a new layer must fit.
-	keepShare      = tune.F("KEEP", 0.7)
-	resumeShare    = tune.F("RESUME", 0.64)
-	resumeOffset   = bwe.Bitrate(tune.F("RESUMEOFF", 70)) * bwe.Kbps
-	bridgeShare    = tune.F("BRIDGE", 1)
-	frameRateShare = tune.F("TSHARE", 0.18)
-	upgradeShare   = tune.F("UPGRADESHARE", 0.95)
-)
-
+// The shares are parts of the estimate. journal/allocation.md has their effects.
 const (
+	// mediaShare is for audio and the layers that a tile cannot leave without a
+	// keyframe. Each point more gains about half a point of quality and adds stalls.
+	mediaShare = 0.86
+	// repairFactor is the bytes of repair that each lost byte takes from mediaShare.
+	repairFactor = 1.3
+	// frameRateShare more goes to upper temporal layers, which the pacer sheds when it must.
+	frameRateShare = 0.18
+	// upgradeMargin is the part of the budget within which a new layer must fit.
+	upgradeMargin = 0.95
+	// The playing tiles may need keepMargin of the budget at their lowest frame
+	// rate. With more, keyframes and repairs find no room and every tile stalls.
+	keepMargin = 0.7
+	// A paused tile resumes if all fit, at half frame rate, in resumeShare less one
+	// speaker, and the link's queue has been drained for resumeDelay.
+	resumeShare = 0.64
+	resumeDelay = 500 * time.Millisecond
 	// controlBitrate covers RTCP and STUN.
 	controlBitrate = 14 * bwe.Kbps
 	// largeTileHeight, in pixels, makes a tile the main one of its layout.
@@ -54,7 +55,7 @@ func (v *view) allocate() {
 	for _, t := range state.order {
 		state.tiles = append(state.tiles, allocator.Tile{
 			Costs: &t.track.costs, MaxLayer: t.track.findLayer(t.height), Target: t.target,
-			CanUpgrade:  now >= t.upgradeTime && now >= link.estimator.GetDrainTime(),
+			CanUpgrade:  now >= max(t.upgradeTime, link.estimator.GetDrainTime(), link.upgradeTime),
 			IsPreferred: t.track.isScreen() || t.track.id.MemberID == p.room.speakers.dominant,
 			IsLarge:     t.track.isScreen() || t.height >= largeTileHeight,
 		})
@@ -62,18 +63,10 @@ func (v *view) allocate() {
 	}
 	share := mediaShare - repairFactor*link.estimator.GetLossRate()
 	reserved := p.audio.getBitrate(now) + controlBitrate
-	budget := link.estimate.Scale(share) - reserved
 	link.demand, state.estimate = (demand + reserved).Scale(1/share), link.estimate
-	resume := link.estimate.Scale(resumeShare) - resumeOffset
-	if now < link.estimator.GetDrainTime().Add(500*time.Millisecond) {
-		resume = 0
-	}
-	state.videoCost = allocator.Allocate(state.tiles, allocator.Budget{
-		Current: budget, Upgrade: budget.Scale(upgradeShare),
-		Keep: link.estimate.Scale(share*keepShare) - audioStreamBitrate - controlBitrate, Resume: resume, FrameRate: budget + link.estimate.Scale(frameRateShare),
-	})
+	state.videoCost = allocator.Allocate(state.tiles, link.getVideoBudget(now, share, reserved))
 
-	spare := link.estimate.Scale(bridgeShare) - reserved - state.videoCost
+	spare := link.estimate - reserved - state.videoCost
 	for index, t := range state.order {
 		target := state.tiles[index].Target
 		canBridge := false
@@ -95,6 +88,18 @@ func (v *view) allocate() {
 		}
 	}
 	v.reportStates()
+}
+
+func (d *downlink) getVideoBudget(now eventloop.Time, share float64, reserved bwe.Bitrate) allocator.Budget {
+	budget := allocator.Budget{Current: d.estimate.Scale(share) - reserved}
+	budget.Upgrade = budget.Current.Scale(upgradeMargin)
+	budget.FrameRate = budget.Current + d.estimate.Scale(frameRateShare)
+	// The number of tiles ignores how many people speak, which changes too often.
+	budget.Keep = d.estimate.Scale(share*keepMargin) - audioStreamBitrate - controlBitrate
+	if now >= d.estimator.GetDrainTime().Add(resumeDelay) {
+		budget.Resume = d.estimate.Scale(resumeShare) - audioStreamBitrate
+	}
+	return budget
 }
 
 // orderTiles lists the tiles that can play: screens, then the dominant speaker,
@@ -126,21 +131,3 @@ func (t *tile) pause(now eventloop.Time, reason protocol.PauseReason) {
 	t.paused = reason
 	t.setTarget(now, allocator.Paused, false)
 }
-
-// getPlayoutDelay returns the jitter buffer delay that hides repair on the
-// sender's link and the receiver's. Clean links need none.
-func (t *tile) getPlayoutDelay() time.Duration {
-	var delay time.Duration
-	if link := &t.view.participant.downlink; link.isLossy() {
-		delay += 2*link.estimator.GetMinRTT() + playoutMargin
-	}
-	if sender := t.track.sender; sender != nil && sender.steering.isLossy() {
-		delay += sender.participant.downlink.estimator.GetMinRTT() + playoutMargin/2
-	}
-	return min(delay, maxPlayoutDelay).Round(50 * time.Millisecond)
-}
-
-var (
-	playoutMargin   = tune.D("PLAYOUTMARGIN", 100)
-	maxPlayoutDelay = tune.D("PLAYOUTMAX", 350)
-)

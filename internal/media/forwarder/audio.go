@@ -8,24 +8,21 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/tune"
 )
 
 const (
 	// audioStreamBitrate is one speaker with packet headers, and redundancyBitrate one RED copy.
 	audioStreamBitrate = 64 * bwe.Kbps
 	redundancyBitrate  = 34 * bwe.Kbps
+	// A speaker gets one RED copy from oneCopyEstimate of the link, and two from twoCopyEstimate.
+	oneCopyEstimate = 200 * bwe.Kbps
+	twoCopyEstimate = 700 * bwe.Kbps
 	// maxAudioGap is the most missing frames that keep their sequence numbers on the downlink.
 	maxAudioGap = 16
 	// audioRepairAge is the age beyond which a jitter buffer has given up on a frame.
 	audioRepairAge = 400 * time.Millisecond
 	// maxRedundancyBytes keeps a RED packet within the path MTU.
 	maxRedundancyBytes = 1100
-)
-
-var (
-	oneCopyEstimate = bwe.Bitrate(tune.F("RED1", 200)) * bwe.Kbps
-	twoCopyEstimate = bwe.Bitrate(tune.F("RED2", 700)) * bwe.Kbps
 )
 
 // audioSlots forwards the loudest sources to one receiver.

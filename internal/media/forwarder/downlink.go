@@ -9,7 +9,6 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/media/twcc"
-	"github.com/curvato/steadycall/internal/tune"
 )
 
 const (
@@ -27,10 +26,18 @@ const (
 	// feedbackTimeout releases the window of a receiver that stopped reporting, one window each time.
 	feedbackTimeout = time.Second
 	pacerResolution = time.Millisecond
+	// burstTime is how much may leave at once. Whole frames are cheaper to send, and add that much queue.
+	burstTime = 15 * time.Millisecond
+	// A receiver that has reported nothing for silenceThreshold gets at most a round trip and windowTime of its estimate.
+	silenceThreshold = 4 * tickInterval
+	windowTime       = 450 * time.Millisecond
+	minWindow        = 16_000
+	// temporalBias delays each temporal layer behind the one below, and resumeBias a paused tile behind the playing ones.
+	temporalBias = 50 * time.Millisecond
+	resumeBias   = 200 * time.Millisecond
+	// takeoverCaution keeps a lossy link on the lowest layers while every tile's keyframe arrives at once.
+	takeoverCaution = time.Second
 )
-
-// burstTime is how much may leave at once. Whole frames are cheaper to send, and add that much queue.
-var burstTime = tune.D("BURST", 15)
 
 // downlink paces everything that one receiver is sent, within its estimate.
 type downlink struct {
@@ -42,6 +49,10 @@ type downlink struct {
 	timer       *eventloop.Timer
 	// estimate is the estimator's, capped by the receiver's share of the node's egress.
 	estimate bwe.Bitrate
+	// settledEstimate follows a fall at once and a rise slowly. A standby starts from it.
+	settledEstimate bwe.Bitrate
+	// upgradeTime is the earliest upgrade of any tile.
+	upgradeTime eventloop.Time
 	// demand is the estimate at which every tile would have its best layer.
 	demand bwe.Bitrate
 	// sendTime is that of the latest RTP or RTCP packet.
@@ -71,8 +82,12 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 	} else {
 		d.estimator = bwe.NewBacklogEstimator(replica.Estimate.Scale(0.9), replica.LossRate)
 		d.history = twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
+		if d.isLossy() {
+			d.upgradeTime = p.engine.loop.Now().Add(takeoverCaution)
+		}
 	}
 	d.updateEstimate()
+	d.settledEstimate = d.estimate
 }
 
 func (d *downlink) updateEstimate() {
@@ -80,6 +95,10 @@ func (d *downlink) updateEstimate() {
 }
 
 func (d *downlink) isLossy() bool { return d.estimator.GetLossRate() > minRepairedLoss }
+
+func (d *downlink) isSilent(now eventloop.Time) bool {
+	return now.Sub(d.feedbackTime) > silenceThreshold
+}
 
 // isLimited reports whether the link, and not the layout, bounds the quality.
 func (d *downlink) isLimited() bool { return d.demand > d.estimate }
@@ -107,10 +126,11 @@ func (d *downlink) handleFeedback(body []byte) {
 
 func (d *downlink) handleTick(now eventloop.Time) {
 	d.updateEstimate()
+	d.settledEstimate = min(d.estimate, d.settledEstimate.Scale(1.04))
 	d.history.ExpireBefore(now.Add(-feedbackTimeout - d.estimator.GetMinRTT()))
 	p := d.participant
 	if p.isConnected && d.probe.ID == 0 && len(p.view.allocation.order) > 0 && d.estimate < p.engine.receiverLimit &&
-		d.pacer.GetBacklog(now) <= 2*burstTime && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
+		d.pacer.GetBacklog(now) <= 2*burstTime && now >= d.upgradeTime.Add(-takeoverCaution/2) && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
 		if probe, isDue := d.estimator.PollProbe(now, d.demand); isDue {
 			d.probe = activeProbe{Probe: probe}
 		}
@@ -157,7 +177,7 @@ func (d *downlink) sendPackets() {
 // getSendTime returns when the next video packet may leave.
 func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 	// A collapse leaves many dropped packets in flight, so the window binds only without feedback.
-	if d.history.GetBytesInFlight() > d.estimator.GetWindow() && now.Sub(d.feedbackTime) > 4*tickInterval {
+	if d.isSilent(now) && d.history.GetBytesInFlight() > max(d.estimate.GetBytes(d.estimator.GetMinRTT()+windowTime), minWindow) {
 		d.probe.ID = 0
 		return now.Add(tickInterval)
 	}
@@ -171,12 +191,6 @@ func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 	return now.Add(d.pacer.GetBacklog(now) - burstTime)
 }
 
-var (
-	netQ         = tune.F("NETQ", 1)
-	temporalBias = tune.D("TBIAS", 50)
-	resumeBias   = tune.D("RBIAS", 50)
-)
-
 // chooseTile returns the tile whose frame would finish first, favouring base
 // temporal layers, so that one large keyframe does not stall the other tiles.
 func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame) {
@@ -189,7 +203,7 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 			remaining := len(f.data) - len(f.data)*t.packetIndex/len(f.packetEnds)
 			finishTime := t.queue[0].queueTime.Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
 			if t.paused != "" && t.target.Layer >= 0 {
-				finishTime = now.Add(resumeBias)
+				finishTime = t.queue[0].queueTime.Add(resumeBias)
 			}
 			if finishTime < bestTime {
 				best, bestFrame, bestTime = t, f, finishTime
@@ -201,7 +215,7 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 
 // getQueueTime returns how long a new frame would wait behind those already accepted.
 func (d *downlink) getQueueTime(now eventloop.Time) time.Duration {
-	return time.Duration(netQ*float64(d.estimator.GetStandingQueue())) + d.pacer.GetBacklog(now) + d.estimate.GetDuration(d.participant.view.getQueuedBytes())
+	return d.estimator.GetStandingQueue() + d.pacer.GetBacklog(now) + d.estimate.GetDuration(d.participant.view.getQueuedBytes())
 }
 
 func (d *downlink) hasHeadroom(now eventloop.Time, size, reserve int) bool {

@@ -12,6 +12,8 @@ import (
 const (
 	// tickInterval paces feedback, repeated NACKs and allocation.
 	tickInterval = 50 * time.Millisecond
+	// stallThreshold is the shortest pause of this node after which a standby takes over.
+	stallThreshold = 200 * time.Millisecond
 	// keepaliveInterval is the longest silence towards a client, whose watchdog must notice a dead node within a second.
 	keepaliveInterval = 90 * time.Millisecond
 	// maxRTCPSize keeps a compound packet within a 1,280-byte path MTU.
@@ -27,6 +29,8 @@ type Participant struct {
 	isConnected bool
 	timer       *eventloop.Timer
 	tickCount   int
+	// tickTime is that of the latest tick, and stallEndTime that of the latest very late one.
+	tickTime, stallEndTime eventloop.Time
 
 	uplink   uplink
 	downlink downlink
@@ -36,7 +40,7 @@ type Participant struct {
 
 // AddParticipant adds a session whose SRTP keys are known. The member must not have another.
 func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Participant {
-	p := &Participant{engine: r.engine, room: r, config: config, output: output}
+	p := &Participant{engine: r.engine, room: r, config: config, output: output, tickTime: r.engine.loop.Now()}
 	p.config.Replica = nil
 	p.audio.participant = p
 	p.downlink.initialize(p, config.Replica)
@@ -129,7 +133,7 @@ func (p *Participant) ChargeControlBytes(size int) { p.downlink.charge(p.engine.
 func (p *Participant) GetReplica() Replica {
 	replica := Replica{
 		Tiles:             slices.Clone(p.view.states),
-		Estimate:          p.downlink.estimator.GetEstimate(),
+		Estimate:          min(p.downlink.estimator.GetEstimate(), p.downlink.settledEstimate),
 		TransportSequence: uint16(p.downlink.history.GetNextSequence()),
 		LossRate:          p.downlink.estimator.GetLossRate(),
 		Encodings:         p.uplink.encodings.encodings,
@@ -165,8 +169,18 @@ func (p *Participant) GetStats() ParticipantStats {
 
 func (p *Participant) getRTT() time.Duration { return p.downlink.estimator.GetRTT() }
 
+// hasJustStalled reports whether the loop has just woken from a pause, during
+// which a standby may have taken over. If so, the room is about to be closed.
+func (p *Participant) hasJustStalled(now eventloop.Time) bool {
+	return now.Sub(p.tickTime) > stallThreshold || now.Sub(p.stallEndTime) < tickInterval
+}
+
 func (p *Participant) handleTick() {
 	now := p.engine.loop.Now()
+	if now.Sub(p.tickTime) > stallThreshold {
+		p.stallEndTime = now
+	}
+	p.tickTime = now
 	p.timer.SetAt(alignTime(now.Add(tickInterval-2*time.Millisecond), 5*time.Millisecond))
 	p.tickCount++
 	p.uplink.handleTick(now)

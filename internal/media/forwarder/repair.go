@@ -8,7 +8,6 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/pacer"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/tune"
 )
 
 const (
@@ -17,20 +16,12 @@ const (
 	// duplicateSpacing separates two copies of a packet, so that one burst of loss rarely takes both.
 	duplicateSpacing = 12 * time.Millisecond
 	maxCopyCount     = 10
-)
-
-var (
 	// repairDeadline is the age at which a frame that no base-layer frame depends on is of no use.
-	repairDeadline = tune.D("REPAIRDEADLINE", 420)
-	// fillShare is the part of the estimate up to which a limited link is filled
-	// with redundancy, which also keeps testing the estimate.
-	fillShare = tune.F("FILL", 0.98)
-	// redundancyAge is the oldest packet that is duplicated before its feedback.
-	redundancyAge = tune.D("REDAGE", 100)
-	urgentAge     = tune.D("URGENT", 280)
-	urgentOnly    = tune.F("URGENTONLY", 0) > 0
-	fillQueue     = tune.D("FILLQ", 60)
-	duplicateAge  = tune.D("DUPAGE", 200)
+	repairDeadline = 420 * time.Millisecond
+	// A base-layer packet is resent twice if one more round would take its frame past duplicateAge.
+	duplicateAge = 200 * time.Millisecond
+	// maxDuplicateQueue is the queue in the link from which a duplicate only delays other packets.
+	maxDuplicateQueue = 60 * time.Millisecond
 )
 
 type sentKind uint8
@@ -228,7 +219,7 @@ func (d *downlink) sendRepair(now eventloop.Time) bool {
 	d.participant.engine.Counters.Retransmissions++
 	d.sendCopy(now, request.sequence, f)
 	// When a further round would be late, a base-layer packet is sent twice.
-	if !request.isDuplicate && f.temporal == 0 && d.isLossy() && d.estimator.GetQueueDelay() < 60*time.Millisecond &&
+	if !request.isDuplicate && f.temporal == 0 && d.isLossy() && d.estimator.GetQueueDelay() < maxDuplicateQueue &&
 		now.Sub(f.captureTime)+d.estimator.GetRTT()*3/2 > duplicateAge {
 		request.dueTime, request.isDuplicate = now.Add(duplicateSpacing), true
 	} else {
@@ -245,55 +236,4 @@ func (d *downlink) sendCopy(now eventloop.Time, transportSequence uint16, f *fra
 	record.sendTime, record.latestCopy = now, uint16(d.history.GetNextSequence())
 	header, payload := d.buildVideoHeader(now, record, f, true), f.getPayload(int(record.packetIndex))
 	d.sendRTP(now, header, payload, &sentPacket{kind: sentCopy, sequence: transportSequence})
-}
-
-// findRedundancy returns the recent packet whose duplicate is worth most:
-// unacknowledged, of a low temporal layer, and not yet duplicated.
-func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration, isUrgentOnly bool) (best uint16, bestFrame *frame) {
-	bestRank := 0
-	next := uint16(d.history.GetNextSequence())
-	for sequence := next - 1; next-sequence <= 48; sequence-- {
-		record := d.findPacket(sequence)
-		if record.kind != sentVideo || record.isQueued || now.Sub(record.sendTime) < minAge {
-			continue
-		}
-		if record.copyCount == 0 && now.Sub(record.sendTime) > redundancyAge {
-			break
-		}
-		if f := d.getUsefulFrame(now, record); f != nil {
-			rank := f.temporal + 2*int(record.copyCount)
-			// A first repair would be late, or a second one would stall the tile.
-			if rank == 0 && record.sendTime.Sub(f.captureTime)+d.estimator.GetMinRTT()*3/2 > urgentAge {
-				rank = -1
-			}
-			if isUrgentOnly && rank >= 0 {
-				continue
-			}
-			if bestFrame == nil || rank <= bestRank {
-				best, bestFrame, bestRank = sequence, f, rank
-			}
-		}
-	}
-	return best, bestFrame
-}
-
-// sendRedundancy spends budget that no layer can use on duplicates.
-func (d *downlink) sendRedundancy(now eventloop.Time) bool {
-	if d.repair.fill.GetBacklog(now) > burstTime || d.estimator.GetStandingQueue() > fillQueue {
-		return false
-	}
-	sequence, f := d.findRedundancy(now, duplicateSpacing/2, !d.isLimited() || urgentOnly)
-	if f != nil {
-		d.sendCopy(now, sequence, f)
-	}
-	return f != nil
-}
-
-// sendProbePacket fills a train with duplicates, and with padding if there are none.
-func (d *downlink) sendProbePacket(now eventloop.Time) {
-	if sequence, f := d.findRedundancy(now, 0, false); f != nil {
-		d.sendCopy(now, sequence, f)
-	} else {
-		d.sendPadding(now)
-	}
 }

@@ -15,6 +15,9 @@ const (
 	slotHistorySize = 512
 	// minTimestampStep separates frames that were captured before one already sent.
 	minTimestampStep = 9
+	// playoutMargin covers the detection of a loss. Lip sync delays audio too, so maxPlayoutDelay keeps the call conversational.
+	playoutMargin   = 100 * time.Millisecond
+	maxPlayoutDelay = 350 * time.Millisecond
 	// playoutDelayCeiling leaves the receiver free to buffer more than the minimum.
 	playoutDelayCeiling = 2 * time.Second
 )
@@ -56,6 +59,19 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frame) {
 		s.playoutDelay = uint16(s.tile.getPlayoutDelay() / rtppacket.PlayoutDelayUnit)
 		s.hasPlayoutDelay = s.hasPlayoutDelay || s.playoutDelay > 0
 	}
+}
+
+// getPlayoutDelay returns the jitter buffer delay that hides repair on the
+// sender's link and the receiver's. Clean links need none.
+func (t *tile) getPlayoutDelay() time.Duration {
+	var delay time.Duration
+	if link := &t.view.participant.downlink; link.isLossy() {
+		delay += 2*link.estimator.GetMinRTT() + playoutMargin
+	}
+	if sender := t.track.sender; sender != nil && sender.steering.isLossy() {
+		delay += sender.participant.downlink.estimator.GetMinRTT() + playoutMargin/2
+	}
+	return min(delay, maxPlayoutDelay).Round(50 * time.Millisecond)
 }
 
 // sendMedia sends the next packet of f, the first frame in the queue of t.

@@ -7,24 +7,27 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/keyframe"
-	"github.com/curvato/steadycall/internal/tune"
 	"github.com/curvato/steadycall/protocol"
 )
 
-var (
-	// maxQueueTimes is how long a frame of each temporal layer may wait for the
-	// pacer. Dropping a base-layer frame costs a keyframe.
-	maxQueueTimes = [allocator.TemporalCount]time.Duration{tune.D("QT0", 700), tune.D("QT1", 150), tune.D("QT2", 100)}
-	// maxReplayTime is the link time that a cached chain may take; beyond it a new keyframe is sooner.
-	lingerTime       = tune.D("LINGER", 250)
-	resumeReplayTime = tune.D("RESUMEREPLAY", 300)
-	resumeWait       = tune.D("RESUMEWAIT", 1000)
-	shedTime         = tune.D("SHED", 80)
-	maxReplayTime    = tune.D("REPLAY", 120)
-)
+// maxQueueTimes is how long a frame of each temporal layer may wait for the
+// pacer. Dropping a base-layer frame costs a keyframe.
+var maxQueueTimes = [allocator.TemporalCount]time.Duration{700 * time.Millisecond, 150 * time.Millisecond, 100 * time.Millisecond}
 
-// sentWindow is the span of frame IDs within which a reference can be checked.
-const sentWindow = 256
+const (
+	// shedTime of queue refuses the top temporal layer, and twice that the middle one.
+	shedTime = 80 * time.Millisecond
+	// maxReplayTime is the link time that a cached chain may take; beyond it a new
+	// keyframe is sooner. A paused tile is in no hurry and may take resumeReplayTime.
+	maxReplayTime    = 120 * time.Millisecond
+	resumeReplayTime = 300 * time.Millisecond
+	// resumeWait is how long a paused tile waits for a shared keyframe before it demands one.
+	resumeWait = time.Second
+	// lingerTime lets the notice of a pause reach the client before the picture stops.
+	lingerTime = 250 * time.Millisecond
+	// sentWindow is the span of frame IDs within which a reference can be checked.
+	sentWindow = 256
+)
 
 // tile forwards one track to one receiver.
 type tile struct {
@@ -169,7 +172,7 @@ func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 	t.view.participant.downlink.sendPackets()
 }
 
-// switchLayer prepares for a keyframe of layer, which makes the queued frames unnecessary.
+// switchLayer prepares for a keyframe of layer. A lower layer abandons the present one.
 func (t *tile) switchLayer(now eventloop.Time, layer int) {
 	if layer < t.layer {
 		t.stopForwarding()

@@ -6,23 +6,22 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/keyframe"
-	"github.com/curvato/steadycall/internal/tune"
 	"github.com/curvato/steadycall/protocol"
 )
 
-var (
+const (
 	// layerStopTime is how far a layer may fall behind the others before it counts
 	// as turned off. A shorter time shortens that stall and mistakes loss for it.
-	layerStopTime = tune.D("LAYERSTOP", 140)
+	layerStopTime = 140 * time.Millisecond
 	// layerBlockTime is how long an upper layer may wait for repairs before its receivers leave it.
-	layerBlockTime = tune.D("LAYERBLOCK", 350)
-	// Each keyframe costs every receiver of the track, so a larger audience gets fewer.
-	keyframeInterval         = tune.D("KEYINT", 1300)
+	layerBlockTime = 350 * time.Millisecond
+	// Each keyframe costs every receiver of the track, so a large audience gets fewer.
+	keyframeInterval         = 1300 * time.Millisecond
 	audienceKeyframeInterval = 2200 * time.Millisecond
-)
-
-const (
-	largeAudienceSize = 32
+	largeAudienceSize        = 32
+	// A frame of largeFrameSize bytes gets maxKeyframeTransferTime to complete before it is requested again.
+	largeFrameSize          = 16 << 10
+	maxKeyframeTransferTime = time.Second
 	// silenceTime without packets makes a camera's tiles report a paused sender.
 	silenceTime = 1500 * time.Millisecond
 	// speakerHeadStart delays other senders' keyframes after a takeover.
@@ -202,11 +201,27 @@ func (t *track) handleTick(now eventloop.Time) {
 		layer := &t.layers[index]
 		t.hasKeyframeRequest = t.hasKeyframeRequest || layer.isAvailable && t.needsKeyframe(now, layer)
 	}
-	t.hasKeyframeRequest = t.hasKeyframeRequest || sched > 0
 	t.pollKeyframeRequest(now)
 }
 
-var sched = tune.D("SCHED", 0)
+// isKeyframeArriving reports whether a keyframe, or a large frame whose first
+// packet is missing, is still being received or repaired. Another would queue behind it.
+func (t *track) isKeyframeArriving(now eventloop.Time) bool {
+	for index := range t.layers {
+		layer := &t.layers[index]
+		if !layer.isAvailable || layer.stream == nil || layer.getBlockedDuration(now) > maxKeyframeTransferTime {
+			continue
+		}
+		for _, assembler := range layer.stream.assemblers {
+			for _, pending := range assembler.pending {
+				if f := pending.frame; pending.completionTime == 0 && (f.isKey || !pending.hasFirst) && len(f.data) > largeFrameSize {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
 
 // needsKeyframe reports whether repair can no longer be expected to continue the layer.
 func (t *track) needsKeyframe(now eventloop.Time, layer *layer) bool {
@@ -220,17 +235,18 @@ func (t *track) pollKeyframeRequest(now eventloop.Time) {
 		now.Sub(t.room.openTime) < speakerHeadStart && t.room.speakers.dominant != t.id.MemberID {
 		return
 	}
-	urgency, layerIndex := keyframe.None, 0
-	if sched > 0 && len(t.tiles) > 0 && (len(t.cache.chain) == 0 || now.Sub(t.cache.chain[0].captureTime) > sched) {
-		urgency = keyframe.Recovery
+	// A superseded owner must not add its requests to the new owner's.
+	if t.sender.participant.hasJustStalled(now) || !t.isScreen() && now.Sub(t.packetTime) > stallThreshold {
+		return
 	}
+	urgency, layerIndex := keyframe.None, 0
 	for _, tile := range t.tiles {
 		if tileUrgency := tile.getKeyframeUrgency(now); tileUrgency > urgency {
 			urgency, layerIndex = tileUrgency, tile.target.Layer
 		}
 	}
 	t.hasKeyframeRequest = urgency != keyframe.None
-	if now >= t.keyframes.GetRequestTime(urgency) && t.sender.sendPLI(t, layerIndex) {
+	if now >= t.keyframes.GetRequestTime(urgency) && !t.isKeyframeArriving(now) && t.sender.sendPLI(t, layerIndex) {
 		t.keyframes.HandleRequestSent(now, t.sender.participant.getRTT())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -57,7 +58,11 @@ func (v *view) setTiles(requested []protocol.Tile) {
 			previous = slices.Delete(previous, index, index+1)
 		} else {
 			t = &tile{view: v, track: p.room.acquireTrack(request.Track), layer: -1}
-			t.target.Layer = -1
+			t.target = allocator.Paused
+			// A tile that the previous owner played keeps its claim on the link.
+			if slices.ContainsFunc(v.inherited, func(state protocol.TileState) bool { return state.Track == request.Track && state.Paused == "" }) {
+				t.target = allocator.Target{}
+			}
 			t.track.tiles = append(t.track.tiles, t)
 		}
 		t.height = request.Height

@@ -40,7 +40,7 @@ type Config struct {
 	HasPeriodicProbing bool
 }
 
-// Estimator implements bwe.Estimator.
+// Estimator estimates a sender's link from transport feedback.
 type Estimator struct {
 	// Config.HasPeriodicProbing may change at any time.
 	Config
@@ -64,8 +64,6 @@ type Estimator struct {
 	lastBackoffTime  eventloop.Time
 	received         []bwe.PacketResult
 }
-
-var _ bwe.Estimator = (*Estimator)(nil)
 
 // New returns an Estimator at config.StartBitrate.
 func New(config Config) *Estimator {

@@ -1,0 +1,93 @@
+package bwe
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// probeInterval trades the time to find headroom against the queue that each train builds.
+	probeInterval = time.Second
+	// A train carries probeDuration of the capacity, at probeGain times its rate.
+	probeDuration = 60 * time.Millisecond
+	probeGain     = 3
+	// A train must outlast jitter and survive the loss of a packet.
+	minProbeBytes   = 2000
+	minProbePackets = 4
+	// demandHeadroom is the multiple of demand up to which probing continues, so
+	// that keyframes pass without delay.
+	demandHeadroom = 2.2
+	// Under starvedCapacity a train displaces no video, so trains are twice as frequent.
+	starvedCapacity = 250 * Kbps
+)
+
+// prober schedules packet trains and measures their arrival.
+type prober struct {
+	id       int
+	nextTime eventloop.Time
+	// train accumulates the received packets of probe id.
+	train train
+}
+
+type train struct {
+	firstSend, lastSend       eventloop.Time
+	firstArrival, lastArrival time.Duration
+	packetCount               int
+	// byteCount omits the first packet, whose transfer precedes the span.
+	byteCount int
+	// expectedBytes is the size of the whole train, and isComplete means that a later packet has arrived.
+	expectedBytes int
+	isComplete    bool
+}
+
+func (p *prober) pollProbe(now eventloop.Time, capacity, demand Bitrate) (probe Probe, isDue bool) {
+	if now < p.nextTime || capacity >= min(demand.Scale(demandHeadroom), MaxEstimate) {
+		return Probe{}, false
+	}
+	interval := probeInterval
+	if capacity > demand.Scale(1.45) {
+		interval *= 4
+	} else if capacity < starvedCapacity {
+		interval /= 2
+	}
+	p.id++
+	p.nextTime, p.train = now.Add(interval), train{expectedBytes: max(capacity.GetBytes(probeDuration), minProbeBytes)}
+	return Probe{ID: p.id, Bitrate: probeGain * capacity, MinBytes: p.train.expectedBytes, MinPackets: minProbePackets}, true
+}
+
+// postpone keeps trains away from a link that has just collapsed.
+func (p *prober) postpone(now eventloop.Time) { p.nextTime = max(p.nextTime, now.Add(probeInterval/2)) }
+
+func (p *prober) breakTrain() { p.train.packetCount, p.train.byteCount = 0, 0 }
+
+func (p *prober) handleArrival(result *PacketResult) {
+	train := &p.train
+	if result.ProbeID == 0 || result.ProbeID != p.id {
+		train.isComplete = train.packetCount > 0
+		return
+	}
+	if train.packetCount == 0 {
+		train.firstSend, train.firstArrival, train.lastArrival = result.SendTime, result.ArrivalTime, result.ArrivalTime
+	} else {
+		train.byteCount += result.Size
+	}
+	train.packetCount++
+	train.lastSend, train.lastArrival = result.SendTime, max(train.lastArrival, result.ArrivalTime)
+}
+
+// pollTrainRate returns, once, the rate at which the latest train arrived, and
+// otherwise 0. On an idle link no later packet marks the train's end, so most of
+// it is enough. A large gain is followed up at once.
+func (p *prober) pollTrainRate(now eventloop.Time, capacity Bitrate, jitter time.Duration) Bitrate {
+	train := &p.train
+	if train.packetCount < minProbePackets-1 || !train.isComplete && train.byteCount < train.expectedBytes*2/3 {
+		return 0
+	}
+	rate := ComputeBitrate(train.byteCount, max(train.lastArrival-train.firstArrival+jitter/3, train.lastSend.Sub(train.firstSend)))
+	if rate > capacity.Scale(1.5) {
+		p.nextTime = now
+	}
+	p.breakTrain()
+	return rate
+}

@@ -1,0 +1,68 @@
+package forwarder
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// fillShare is the part of the estimate up to which a limited link is filled
+	// with duplicates, which also keeps testing the estimate.
+	fillShare = 0.98
+	// A packet is duplicated within redundancyAge and redundancySpan packets; later, feedback is about as soon.
+	redundancyAge  = 100 * time.Millisecond
+	redundancySpan = 48
+	// A base-layer packet whose first repair would take its frame past urgentAge is duplicated on any lossy link.
+	urgentAge = 280 * time.Millisecond
+)
+
+// findRedundancy returns the recent packet whose duplicate is worth most:
+// unacknowledged, of a low temporal layer, and not yet duplicated.
+func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration, isUrgentOnly bool) (best uint16, bestFrame *frame) {
+	bestRank := 0
+	next := uint16(d.history.GetNextSequence())
+	for sequence := next - 1; next-sequence <= redundancySpan; sequence-- {
+		record := d.findPacket(sequence)
+		if record.kind != sentVideo || record.isQueued || now.Sub(record.sendTime) < minAge {
+			continue
+		}
+		if record.copyCount == 0 && now.Sub(record.sendTime) > redundancyAge {
+			break
+		}
+		if f := d.getUsefulFrame(now, record); f != nil {
+			rank := f.temporal + 2*int(record.copyCount)
+			if rank == 0 && record.sendTime.Sub(f.captureTime)+d.estimator.GetMinRTT()*3/2 > urgentAge {
+				rank = -1
+			}
+			if isUrgentOnly && rank >= 0 {
+				continue
+			}
+			if bestFrame == nil || rank <= bestRank {
+				best, bestFrame, bestRank = sequence, f, rank
+			}
+		}
+	}
+	return best, bestFrame
+}
+
+// sendRedundancy spends budget that no layer can use on duplicates.
+func (d *downlink) sendRedundancy(now eventloop.Time) bool {
+	if d.repair.fill.GetBacklog(now) > burstTime || d.isSilent(now) || d.estimator.GetStandingQueue() > maxDuplicateQueue {
+		return false
+	}
+	sequence, f := d.findRedundancy(now, duplicateSpacing/2, !d.isLimited())
+	if f != nil {
+		d.sendCopy(now, sequence, f)
+	}
+	return f != nil
+}
+
+// sendProbePacket fills a train with duplicates, and with padding if there are none.
+func (d *downlink) sendProbePacket(now eventloop.Time) {
+	if sequence, f := d.findRedundancy(now, 0, false); f != nil {
+		d.sendCopy(now, sequence, f)
+	} else {
+		d.sendPadding(now)
+	}
+}
