@@ -80,6 +80,23 @@ func TestJoinSurgeOnStaleLoadFigures(t *testing.T) {
 	}
 }
 
+func TestSizeHintKeepsCapacityForLateMembers(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 60})
+	first := c.NewClient(room)
+	first.Claims.SizeHint = 30
+	first.Start()
+	c.Loop.RunFor(time.Minute)
+	others := startSurge(c, "", slices.Repeat([]int{6}, 10), time.Second, true)
+	c.Loop.RunFor(2 * time.Second)
+	for range 29 {
+		c.NewClient(room).Start()
+	}
+	c.Loop.RunFor(time.Second)
+	if len(first.Members) != 30 || len(listAdmitted(others)) != 30 {
+		t.Fatalf("hinted room has %d members and the others %d, expected 30 and 30", len(first.Members), len(listAdmitted(others)))
+	}
+}
+
 func TestJoinsToOneRoomShareTransactions(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	writeCount := c.WriteCount
@@ -187,30 +204,11 @@ func TestSlowClientsDelayNobodyElse(t *testing.T) {
 }
 
 func TestLoadIsBalancedAndControlTrafficIsFlat(t *testing.T) {
-	// 30 rooms for each node, with a mean size of 6.
-	sizes := []int{2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 6, 6, 8, 8, 8, 12, 12, 12, 18, 30}
-	var messageRates []int
-	for _, nodeCount := range []int{10, 60} {
-		c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: 4, ZoneCount: 3})
-		clients := startSurge(c, "", slices.Repeat(sizes, nodeCount), 10*time.Second, true)
-		c.Loop.RunFor(11 * time.Second)
-		counts := slices.Sorted(slices.Values(listParticipantCounts(c)))
-		if len(listAdmitted(clients)) != len(clients) || counts[nodeCount-1]*10 > counts[nodeCount/2]*13 {
-			t.Errorf("participant counts are %v, expected %d in all and at most 1.3 times the median", counts, len(clients))
-		}
-		sentCount := 0
-		for _, node := range c.Nodes {
-			sentCount -= node.SentCount
-		}
-		c.Loop.RunFor(time.Second)
-		for _, node := range c.Nodes {
-			sentCount += node.SentCount
-		}
-		messageRates = append(messageRates, sentCount/nodeCount)
-		t.Logf("%d nodes: median %d, busiest %d, %d messages a second from each", nodeCount, counts[nodeCount/2], counts[nodeCount-1], sentCount/nodeCount)
-	}
-	if messageRates[1]*10 > messageRates[0]*14 {
-		t.Fatalf("messages a second from each node grew from %d to %d", messageRates[0], messageRates[1])
+	smallImbalance, smallRate := measureCluster(t, 20, false)
+	largeImbalance, largeRate := measureCluster(t, 60, false)
+	if max(smallImbalance, largeImbalance) > 1.3 || largeRate > 1.1*smallRate {
+		t.Fatalf("20 and 60 nodes: busiest over median %.2f and %.2f, expected at most 1.3; %.0f and %.0f messages a second, expected no growth",
+			smallImbalance, largeImbalance, smallRate, largeRate)
 	}
 }
 

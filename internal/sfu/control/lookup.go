@@ -27,8 +27,6 @@ type lookup struct {
 	// queried are the addresses whose Holding is outstanding.
 	queried []string
 	timer   *eventloop.Timer
-	// reservedCount is the capacity held for the room during its claim.
-	reservedCount int
 }
 
 // handleLocate replies to the gateway at address, unless address is empty.
@@ -117,23 +115,21 @@ func (l *lookup) claimRoom() {
 		l.finish(wire.Location{})
 		return
 	}
+	expectedCount := 0
 	if l.header.MemberCount == 0 && !l.request.IsAdmitted {
 		capacity := n.workers.getResources().GetRoomCapacity()
-		expectedCount := placement.GetExpectedSize(l.request.SizeHint, capacity.Count)
+		expectedCount = placement.GetExpectedSize(l.request.SizeHint, capacity.Count)
 		if refusal := capacity.Admit(n.getLoad(), expectedCount); refusal != nil {
 			n.refusalCount++
 			l.finish(wire.Location{Refusal: refusal})
 			return
 		}
-		l.reservedCount = expectedCount
-		n.reservedCount += expectedCount
 	}
+	n.reservedCount += expectedCount
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
 	grant := n.newGrant(l.header.LastEpoch + 1)
 	roster.Claim(n.loop, n.store, l.header, grant, func(writer *roster.Writer, err error) {
-		n.reservedCount -= l.reservedCount
-		expectedCount := l.reservedCount
-		l.reservedCount = 0
+		n.reservedCount -= expectedCount
 		switch {
 		case errors.Is(err, roster.ErrConflict):
 			l.readHeader()
@@ -143,7 +139,7 @@ func (l *lookup) claimRoom() {
 		default:
 			n.yieldRoom(l.request.Room, grant)
 			if !l.finishIfHeld() {
-				n.openClaimedRoom(l.header, grant, writer, expectedCount)
+				n.openClaimedRoom(l.header, grant, writer).reserveGrowth(expectedCount, l.request.SizeHint > 0)
 				l.finish(wire.Location{Owner: grant})
 			}
 		}

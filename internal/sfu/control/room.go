@@ -14,8 +14,10 @@ import (
 
 const (
 	roomTickInterval = time.Second
-	// growthPeriod is how long a new room keeps capacity for its expected size.
-	growthPeriod = 30 * time.Second
+	// A new room keeps capacity for its expected size for growthPeriod, or for
+	// hintedGrowthPeriod if that size is from a token and so is more than a guess.
+	growthPeriod       = 30 * time.Second
+	hintedGrowthPeriod = 2 * time.Minute
 	// emptyTimeout is how long an empty room keeps its owner, for a member who reloads the page.
 	emptyTimeout = 5 * time.Second
 	// serialBits is the width of the counter in session IDs and data indexes. The
@@ -56,7 +58,7 @@ type room struct {
 	// participantCount and reservedCount are the room's part of the node's sums.
 	participantCount, reservedCount int
 	expectedCount                   int
-	openTime, occupiedTime          eventloop.Time
+	growthEndTime, occupiedTime     eventloop.Time
 	timer                           *eventloop.Timer
 	isClosed                        bool
 }
@@ -65,7 +67,7 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 	r := &room{
 		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
 		attachments: map[*attachment]struct{}{}, lastSerial: uint64(key.Epoch) << serialBits,
-		openTime: n.loop.Now(), occupiedTime: n.loop.Now(),
+		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(),
 	}
 	r.timer = n.loop.RunEvery(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
@@ -73,9 +75,8 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 }
 
 // openClaimedRoom starts to own a room without inheriting any session. previous is the header before the claim.
-func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer, expectedCount int) {
+func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer) *room {
 	r := n.addRoom(mediaplane.RoomKey{Name: previous.Room, Epoch: grant.Epoch})
-	r.expectedCount = expectedCount
 	r.sendCommand(mediaplane.OpenRoom{Room: r.key})
 	if previous.MemberCount > 0 {
 		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
@@ -83,6 +84,16 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
+	return r
+}
+
+// reserveGrowth keeps capacity for a new room to reach expectedCount.
+func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
+	r.expectedCount = expectedCount
+	if isHinted {
+		r.growthEndTime = r.node.loop.Now().Add(hintedGrowthPeriod)
+	}
+	r.updateCounts()
 }
 
 // installWriter reconciles the room with its committed roster, and runs what waited for that.
@@ -164,7 +175,7 @@ func (r *room) updateCounts() {
 
 func (r *room) runTick() {
 	now := r.node.loop.Now()
-	if now.Sub(r.openTime) > growthPeriod {
+	if now > r.growthEndTime || r.participantCount >= r.expectedCount {
 		r.expectedCount = 0
 	}
 	r.updateCounts()

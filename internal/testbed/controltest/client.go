@@ -114,6 +114,9 @@ func (c *Client) GetGateway() *Process {
 	return c.cluster.Gateways[c.gatewayIndex%len(c.cluster.Gateways)]
 }
 
+// GetPendingCount returns the number of unacknowledged requests.
+func (c *Client) GetPendingCount() int { return len(c.pending) }
+
 // Publish requests an update.
 func (c *Client) Publish(publishing protocol.Publishing) {
 	c.updateSequence++
