@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -112,11 +111,7 @@ func (c *Cluster) read(v value) {
 
 func (s *Scenario) readRoomGroups(v value) {
 	for index, item := range v.listItems() {
-		group := s.readRoomGroup(item, index)
-		if slices.ContainsFunc(s.Rooms, func(other *RoomGroup) bool { return other.Name == group.Name }) {
-			item.fail("duplicate name %q", group.Name)
-		}
-		s.Rooms = append(s.Rooms, group)
+		s.Rooms = append(s.Rooms, s.readRoomGroup(item, index))
 	}
 	if len(s.Rooms) == 0 {
 		v.fail("expected at least one room group")

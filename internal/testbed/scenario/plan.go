@@ -151,12 +151,15 @@ func (s *Scenario) BuildPlan() (*Plan, error) {
 			}
 		}
 	}
+	// Groups of one name number their rooms consecutively.
+	roomCounts := map[string]int{}
 	for groupIndex, group := range s.Rooms {
 		for index := range group.Count {
-			if err := builder.addRoom(group, index, s.NewRandom(streamRoom, groupIndex<<24|index)); err != nil {
+			if err := builder.addRoom(group, roomCounts[group.Name]+index, s.NewRandom(streamRoom, groupIndex<<24|index)); err != nil {
 				return nil, err
 			}
 		}
+		roomCounts[group.Name] += group.Count
 	}
 	builder.addFaults()
 	return builder.plan, nil

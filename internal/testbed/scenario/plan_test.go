@@ -119,3 +119,9 @@ rooms: [{size: 1, links: a}], faults: [{at: 8s, action: isolate, target: "client
 	checkEqual(t, "uplink", RateSchedule{{0, bwe.Mbps}, {8 * time.Second, 0}, {10 * time.Second, bwe.Mbps}}, plan.Participants[0].Up.Rate)
 	checkEqual(t, "server faults", 0, len(plan.Faults))
 }
+
+func TestGroupsOfOneNameGetDistinctRooms(t *testing.T) {
+	plan := mustBuildPlan(t, mustParse(t, `{duration: 9s, links: {a: {rtt: 20ms, down: {rate: 1Mbps}, up: {rate: 1Mbps}}},
+rooms: [{name: team, size: 1, links: a}, {name: team, size: 2, links: a}]}`))
+	checkEqual(t, "names", []string{"team-0", "team-1"}, []string{plan.Rooms[0].Name, plan.Rooms[1].Name})
+}
