@@ -21,6 +21,12 @@ func (t Time) Add(duration time.Duration) Time { return t + Time(duration) }
 // Sub returns the duration from earlier to t.
 func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier) }
 
+// RoundUp returns the first multiple of interval that is not before t. Timers
+// with rounded deadlines fire together, which saves wake-ups and system calls.
+func (t Time) RoundUp(interval time.Duration) Time {
+	return (t + Time(interval) - 1) / Time(interval) * Time(interval)
+}
+
 // ToStandard converts t to a time.Time.
 func (t Time) ToStandard() time.Time { return time.Unix(0, int64(t)) }
 

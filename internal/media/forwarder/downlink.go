@@ -154,7 +154,7 @@ func (d *downlink) sendPackets() {
 			return
 		}
 		if deadline := d.getSendTime(now); deadline > now {
-			d.timer.SetAt(alignTime(deadline, pacerResolution))
+			d.timer.SetAt(deadline.RoundUp(pacerResolution))
 			return
 		}
 		switch {
@@ -168,7 +168,7 @@ func (d *downlink) sendPackets() {
 		case d.probe.ID != 0:
 			d.sendProbePacket(now)
 		case !d.sendRedundancy(now):
-			d.timer.SetAt(min(d.repair.getDeadline(), alignTime(now.Add(duplicateSpacing), pacerResolution)))
+			d.timer.SetAt(min(d.repair.getDeadline(), now.Add(duplicateSpacing).RoundUp(pacerResolution)))
 			return
 		}
 	}
@@ -195,10 +195,7 @@ func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 // temporal layers, so that one large keyframe does not stall the other tiles.
 func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame) {
 	bestTime := eventloop.Never
-	for _, t := range d.participant.view.tiles {
-		if len(t.queue) == 0 {
-			continue
-		}
+	for _, t := range d.participant.view.getQueuedTiles() {
 		if f := t.peekFrame(now); f != nil {
 			remaining := len(f.data) - len(f.data)*t.packetIndex/len(f.packetEnds)
 			finishTime := t.queue[0].queueTime.Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
@@ -215,7 +212,7 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 
 // getQueueTime returns how long a new frame would wait behind those already accepted.
 func (d *downlink) getQueueTime(now eventloop.Time) time.Duration {
-	return d.estimator.GetStandingQueue() + d.pacer.GetBacklog(now) + d.estimate.GetDuration(d.participant.view.getQueuedBytes())
+	return d.estimator.GetStandingQueue() + d.pacer.GetBacklog(now) + d.estimate.GetDuration(d.participant.view.queuedBytes)
 }
 
 func (d *downlink) hasHeadroom(now eventloop.Time, size, reserve int) bool {

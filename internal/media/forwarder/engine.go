@@ -2,7 +2,6 @@ package forwarder
 
 import (
 	"slices"
-	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
@@ -70,12 +69,6 @@ func (e *Engine) collectDemands() []bwe.Bitrate {
 		}
 	}
 	return e.demands
-}
-
-// alignTime rounds deadline up to a multiple of interval, so that the timers of
-// many participants fire, and their packets leave, in one pass of the loop.
-func alignTime(deadline eventloop.Time, interval time.Duration) eventloop.Time {
-	return (deadline + eventloop.Time(interval) - 1) / eventloop.Time(interval) * eventloop.Time(interval)
 }
 
 func removeElement[T comparable](elements []T, element T) []T {

@@ -181,7 +181,7 @@ func (p *Participant) handleTick() {
 		p.stallEndTime = now
 	}
 	p.tickTime = now
-	p.timer.SetAt(alignTime(now.Add(tickInterval-2*time.Millisecond), 5*time.Millisecond))
+	p.timer.SetAt(now.Add(tickInterval - 2*time.Millisecond).RoundUp(5 * time.Millisecond))
 	p.tickCount++
 	p.uplink.handleTick(now)
 	p.sendReports(now)

@@ -32,7 +32,7 @@ func (s *speakerSet) addSource(source *microphone) {
 	if !source.isListed {
 		source.isListed = true
 		s.sources = append(s.sources, source)
-		s.timer.SetNoLaterThan(s.room.engine.loop.Now().Add(speakerInterval))
+		s.timer.SetNoLaterThan(s.room.engine.loop.Now().RoundUp(speakerInterval))
 	}
 }
 
@@ -58,7 +58,7 @@ func (s *speakerSet) update() {
 		s.room.config.HandleSpeakers(s.reported)
 	}
 	if len(s.sources) > 0 {
-		s.timer.SetAfter(speakerInterval)
+		s.timer.SetAt((now + 1).RoundUp(speakerInterval))
 	}
 }
 

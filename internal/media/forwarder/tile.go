@@ -92,6 +92,7 @@ func (t *tile) stopForwarding() {
 func (t *tile) dropFrames(count int) {
 	for _, queued := range t.queue[:count] {
 		t.queuedBytes -= queued.size
+		t.view.queuedBytes -= queued.size
 	}
 	if count > 0 {
 		t.packetIndex = 0
@@ -193,6 +194,8 @@ func (t *tile) switchLayer(now eventloop.Time, layer int) {
 func (t *tile) enqueueFrame(now eventloop.Time, f *frame) {
 	t.queue = append(t.queue, queuedFrame{f.getHandle(), now, len(f.data)})
 	t.queuedBytes += len(f.data)
+	t.view.queuedBytes += len(f.data)
+	t.view.latestQueued[0] = t
 }
 
 // peekFrame returns the frame whose packet is next, or nil. It drops frames

@@ -17,7 +17,10 @@ const maxTileCount = 2 * protocol.MaxVideoSlots
 type view struct {
 	participant *Participant
 	tiles       []*tile
-	slots       []*videoSlot
+	// queuedBytes is the sum over tiles, and latestQueued the tile that last got a frame.
+	queuedBytes  int
+	latestQueued [1]*tile
+	slots        []*videoSlot
 	// states is what the client was last told.
 	states []protocol.TileState
 	// inherited is the previous owner's assignment of slots.
@@ -216,12 +219,17 @@ func (v *view) handlePictureLoss(ssrc uint32) {
 	}
 }
 
-func (v *view) getQueuedBytes() int {
-	byteCount := 0
-	for _, t := range v.tiles {
-		byteCount += t.queuedBytes
+// getQueuedTiles includes every tile with a queue. On a link with spare capacity
+// that is at most the latest one, and reading the others would cost a cache miss each.
+func (v *view) getQueuedTiles() []*tile {
+	switch {
+	case v.queuedBytes == 0:
+		return nil
+	case v.queuedBytes == v.latestQueued[0].queuedBytes:
+		return v.latestQueued[:]
+	default:
+		return v.tiles
 	}
-	return byteCount
 }
 
 func (v *view) appendSenderReports(compound []byte, now eventloop.Time) []byte {

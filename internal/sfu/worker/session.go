@@ -15,6 +15,8 @@ import (
 const (
 	// replicaInterval bounds the age of a standby's estimate and packet indexes.
 	replicaInterval = time.Second
+	// replicaResolution makes many replicas share one wake-up of the control loop.
+	replicaResolution = 200 * time.Millisecond
 	// maxUplinkSSRCs allows for Firefox, which sends RTCP from one SSRC per m-line.
 	maxUplinkSSRCs = 256
 )
@@ -188,7 +190,7 @@ func (s *session) HandleEncodings(encodings protocol.Encodings) {
 func (s *session) HandleReplicaChange() { s.replicaTimer.SetNoLaterThan(s.worker.config.Loop.Now()) }
 
 func (s *session) emitReplica() {
-	s.replicaTimer.SetAfter(replicaInterval)
+	s.replicaTimer.SetAt(s.worker.config.Loop.Now().Add(replicaInterval - replicaResolution + 1).RoundUp(replicaResolution))
 	s.worker.config.Emit(mediaplane.ReplicaChanged{Key: s.description.Key, Replica: &mediaplane.Replica{
 		SRTPProfile:    s.keys.Profile,
 		KeyingMaterial: s.keys.Material,

@@ -13,7 +13,7 @@ import (
 const (
 	// receiveBatchSize is the messages per recvmmsg call. Larger batches save
 	// little and push the buffers out of the cache.
-	receiveBatchSize = 64
+	receiveBatchSize = 32
 	// receiveBufferSize holds the largest coalesced message. The excess puts the
 	// buffers' first bytes in different cache sets; the rest is rarely touched.
 	receiveBufferSize = 1<<16 + 21*64
