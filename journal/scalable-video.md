@@ -26,7 +26,7 @@ once the round trip exceeds the hold time. This was seen on paper, before any ru
 assembler, to which the packets of other layers are padding. `TestLostPacketDelaysOnlyItsSpatialLayer` holds that in place.
 
 `TestFramesStayDecodableOnLossyLinks` (5% loss in bursts of two and 1% reordering on both links, 60 ms RTT each, 20 s) gave
-29.3 to 29.9 frames a second and no key picture for each of the seven sender variants that ran at the time.
+29.3 to 29.9 frames a second and no key picture for each of seven sender variants.
 
 ## Where references come from
 

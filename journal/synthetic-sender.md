@@ -51,6 +51,16 @@ on the code path of the video layers allocation extension. Offering that extensi
 Reading the extension would tell the node sooner that a layer has stopped. That cause was 0.08% of tile time in the same
 simulation, so it was not built.
 
+## Three more corrections
+
+Steering the uplink (see uplink-steering.md) exposed behaviour that the first comparison could not show. The model had been kinder in each.
+
+| Chromium | How it showed | Effect of the correction in simulation |
+|---|---|---|
+| Encodes a key picture whenever the set of active layers changes, and a second when a new layer joins | `keyFramesEncoded` rose with no PLI | 5 to 10 keyframes a sender minute; stall unchanged |
+| Reads only the last transport feedback packet of a datagram | An estimate stuck at 1.5 times too small an acknowledged rate | None, once the node sent one in each |
+| Forgets a packet once transport feedback acknowledges it | In the source | About 1 point of quality, until the node's probes allowed for it |
+
 ## Known differences
 
 - libvpx drops frames when it cannot make them small enough: Chromium fell to 4 to 20 frames a second at 30 to 50 kbps of video.

@@ -53,12 +53,6 @@ func (e *Encoder) AddPacket(header, payload []byte) bool {
 	return true
 }
 
-// GetRepairSize returns the number of bytes that AppendRepair appends.
-func (e *Encoder) GetRepairSize(index, repairCount int) int {
-	headerSize, bodySize := e.getSizes(getMask(len(e.packets), repairCount, index))
-	return headerSize + bodySize
-}
-
 func (e *Encoder) getSizes(mask uint64) (headerSize, bodySize int) {
 	headerSize = maskOffset + shortMaskBits/8
 	for ; mask != 0; mask &= mask - 1 {

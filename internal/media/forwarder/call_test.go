@@ -16,6 +16,7 @@ import (
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -117,7 +118,7 @@ func (c *testCall) newLink(link scenario.Link, handleRTP, handleRTCP func([]byte
 	return netem.NewLink(netem.Config{
 		Loop: c.loop, Start: testStartTime, Link: link, Random: c.random, Pool: &netem.BufferPool{},
 		Deliver: func(_ netip.AddrPort, packet []byte) {
-			if rtppacket.IsRTCP(packet) {
+			if secure.ClassifyPacket(packet) == secure.PacketRTCP {
 				handleRTCP(packet)
 			} else {
 				handleRTP(packet)

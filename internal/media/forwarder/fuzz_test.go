@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -45,7 +46,7 @@ func FuzzUplink(f *testing.F) {
 		receiver.acceptsAnyMedia = true
 		for len(script) > 2 {
 			end := min(2+int(binary.BigEndian.Uint16(script))%maxRTPSize, len(script))
-			if packet := script[2:end]; rtppacket.IsRTCP(packet) {
+			if packet := script[2:end]; secure.ClassifyPacket(packet) == secure.PacketRTCP {
 				sender.participant.HandleRTCP(packet)
 				receiver.participant.HandleRTCP(packet)
 			} else {

@@ -11,9 +11,6 @@ import (
 
 // Config limits the requests for one missing packet.
 type Config struct {
-	// InitialDelay precedes the first request. It trades repair time against
-	// requests for packets that were only reordered.
-	InitialDelay time.Duration
 	// RetryInterval separates requests; it is usually the round-trip time.
 	RetryInterval time.Duration
 	// MaxRequestCount and MaxAge, from the detection of the loss, end the requests.
@@ -87,16 +84,6 @@ func (g *Generator) findPacket(sequence int64) (index int, isMissing bool) {
 	})
 }
 
-// GetFirstRequestTime returns when a missing packet was requested, if exactly
-// once. Called before HandlePacket for a retransmission, it yields an unambiguous RTT sample.
-func (g *Generator) GetFirstRequestTime(sequence int64) (requestTime eventloop.Time, isRequestedOnce bool) {
-	index, isMissing := g.findPacket(sequence)
-	if !isMissing {
-		return 0, false
-	}
-	return g.missing[index].lastRequestTime, g.missing[index].requestCount == 1
-}
-
 // DiscardBelow stops requesting packets whose number is below sequence.
 func (g *Generator) DiscardBelow(sequence int64) {
 	if len(g.missing) > 0 && g.missing[0].sequence < sequence {
@@ -119,7 +106,7 @@ func (g *Generator) GetDeadline() eventloop.Time {
 
 func (g *Generator) getDueTime(packet *missingPacket) eventloop.Time {
 	if packet.requestCount == 0 {
-		return packet.detectionTime.Add(g.InitialDelay)
+		return packet.detectionTime
 	}
 	return packet.lastRequestTime.Add(g.RetryInterval)
 }

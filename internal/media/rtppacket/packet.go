@@ -69,9 +69,6 @@ type Packet struct {
 	Payload []byte
 }
 
-// IsRTCP distinguishes RTCP from RTP on a multiplexed port (RFC 5761).
-func IsRTCP(data []byte) bool { return len(data) >= 2 && data[1] >= 192 && data[1] <= 223 }
-
 // Parse overwrites p with the packet in data. Unknown extensions are skipped.
 func (p *Packet) Parse(data []byte) error {
 	layout, err := parseLayout(data)
@@ -126,12 +123,6 @@ func (h *Header) Append(buffer []byte) []byte {
 		buffer = h.appendExtensions(buffer)
 	}
 	return buffer
-}
-
-// GetSize returns the number of bytes that Append appends.
-func (h *Header) GetSize() int {
-	var scratch [128]byte
-	return len(h.Append(scratch[:0]))
 }
 
 // AppendPadding appends size bytes of RTP padding; size is at least 1.

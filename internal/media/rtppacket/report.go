@@ -7,9 +7,6 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// MaxReportBlocks is the most blocks that one report can hold.
-const MaxReportBlocks = 31
-
 const (
 	senderInfoSize   = 20
 	reportBlockSize  = 24
@@ -87,7 +84,7 @@ func AppendSenderReport(buffer []byte, ssrc uint32, info SenderInfo) []byte {
 	return FinishRTCP(appendWords(buffer, info.Timestamp, info.PacketCount, info.OctetCount), start)
 }
 
-// AppendReceiverReport appends a receiver report with at most MaxReportBlocks blocks.
+// AppendReceiverReport appends a receiver report with at most 31 blocks.
 func AppendReceiverReport(buffer []byte, senderSSRC uint32, blocks []ReportBlock) []byte {
 	start := len(buffer)
 	buffer = beginRTCP(buffer, KindReceiverReport|RTCPKind(len(blocks)), senderSSRC)

@@ -5,8 +5,8 @@ func UnwrapSequence(reference int64, sequence uint16) int64 {
 	return reference + int64(int16(sequence-uint16(reference)))
 }
 
-// UnwrapBits returns the number nearest to reference whose low bitCount bits are value.
-func UnwrapBits(reference int64, value uint32, bitCount int) int64 {
+// unwrapBits returns the number nearest to reference whose low bitCount bits are value.
+func unwrapBits(reference int64, value uint32, bitCount int) int64 {
 	shift := 64 - bitCount
 	return reference + (int64(value)-reference)<<shift>>shift
 }
@@ -26,7 +26,7 @@ func (u *Unwrapper) Unwrap(value uint32, bitCount int) int64 {
 	if u.highest == 0 {
 		u.highest = 1<<bitCount + int64(value)
 	}
-	unwrapped := UnwrapBits(u.highest, value, bitCount)
+	unwrapped := unwrapBits(u.highest, value, bitCount)
 	u.highest = max(u.highest, unwrapped)
 	return unwrapped
 }

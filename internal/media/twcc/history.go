@@ -52,14 +52,6 @@ func (h *History) GetNextSequence() int64 { return h.next }
 // GetBytesInFlight returns the size of the packets above the highest reported number.
 func (h *History) GetBytesInFlight() int { return h.bytesInFlight }
 
-// GetOldestSendTime returns the send time of the oldest packet in flight, or eventloop.Never.
-func (h *History) GetOldestSendTime() eventloop.Time {
-	if h.flightStart == h.next {
-		return eventloop.Never
-	}
-	return h.getPacket(h.flightStart).sendTime
-}
-
 // AddPacket records an IP packet of size bytes and returns its unwrapped number.
 func (h *History) AddPacket(now eventloop.Time, size, probeID int) int64 {
 	if capacity := len(h.packets); h.next-h.start == int64(capacity) {
@@ -80,7 +72,7 @@ func (h *History) AddPacket(now eventloop.Time, size, probeID int) int64 {
 // ExpireBefore removes packets sent before sendTime from the bytes in flight.
 // Later feedback can still report them.
 func (h *History) ExpireBefore(sendTime eventloop.Time) {
-	for h.GetOldestSendTime() < sendTime {
+	for h.flightStart < h.next && h.getPacket(h.flightStart).sendTime < sendTime {
 		h.releaseBelow(h.flightStart + 1)
 	}
 }
