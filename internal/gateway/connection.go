@@ -49,9 +49,11 @@ type Connection struct {
 	isAttached bool
 	// servedEpoch is that of the owner that last accepted the connection.
 	servedEpoch profile.Epoch
-	isClosed    bool
-	limiter     rateLimiter
-	timer       *eventloop.Timer
+	// heldAnswer arrived too late for the Attach, whose owner must still learn the client's session.
+	heldAnswer *protocol.Answer
+	isClosed   bool
+	limiter    rateLimiter
+	timer      *eventloop.Timer
 	// inputTime and servedTime are on the monitor's running clock.
 	inputTime, servedTime eventloop.Time
 	heartbeatTime         eventloop.Time
@@ -162,6 +164,8 @@ func (c *Connection) relayMessage(message protocol.ClientMessage) {
 	}
 	if c.isAttached {
 		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message}})
+	} else if message.Answer != nil {
+		c.heldAnswer = message.Answer
 	}
 }
 
@@ -202,6 +206,10 @@ func (c *Connection) handleAttached(joined protocol.Joined) {
 		Room: joined.Room, MemberID: joined.MemberID, RequestID: c.state.Member.RequestID, Rights: joined.Rights,
 	})
 	c.socket.Send(protocol.ServerMessage{Joined: &joined}.Encode())
+	if answer := c.heldAnswer; answer != nil {
+		c.heldAnswer = nil
+		c.relayMessage(protocol.ClientMessage{Answer: answer})
+	}
 }
 
 func (c *Connection) handleDelivery(delivery *wire.Delivery) {

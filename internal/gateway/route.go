@@ -16,6 +16,9 @@ const (
 	locateTimeout = 600 * time.Millisecond
 	// locateRetryInterval is the pause after a Location that did not help.
 	locateRetryInterval = 100 * time.Millisecond
+	// announcementDelay is how long a standby has to announce its takeover of a
+	// crashed owner. Without it every gateway would look up every affected room.
+	announcementDelay = 75 * time.Millisecond
 	// directoryInterval spaces the requests for every node's rooms during a store outage.
 	directoryInterval = time.Second
 	// maxRefusalCount is the number of nodes that must refuse a room before its joins are refused.
@@ -107,6 +110,9 @@ func (r *route) advance() {
 func (r *route) reportOwnerLoss() {
 	for _, user := range r.users.ListValues() {
 		user.reportOwnerLoss()
+	}
+	if r.link.peer.IsClosed {
+		r.locateTimer.SetAfter(announcementDelay)
 	}
 }
 

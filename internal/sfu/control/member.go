@@ -90,10 +90,11 @@ func (m *member) isProtected() bool {
 func (m *member) handleRequest(message *protocol.ClientMessage) {
 	r := m.room
 	switch {
-	case message.Answer != nil:
-		if m.session != nil {
-			m.session.handleAnswer(message.Answer)
-		}
+	case message.Answer != nil && m.session != nil && message.Answer.SessionID > m.state.Session.ID:
+		m.noteClientSession(message.Answer.SessionID)
+		m.replaceSession("the client answered an offer of another owner")
+	case message.Answer != nil && m.session != nil:
+		m.session.handleAnswer(message.Answer)
 	case message.Rejoin != nil:
 		if m.session != nil && message.Rejoin.SessionID >= m.state.Session.ID {
 			r.logger.Info("client asked to rejoin", "member", m.state.Record.ID, "reason", fmt.Sprintf("%.64s", message.Rejoin.Reason))

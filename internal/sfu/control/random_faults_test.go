@@ -53,7 +53,12 @@ func applyRandomFault(c *cluster, random *rand.Rand) (undo func()) {
 // Overlapping faults, far denser than any real cluster's, must leave every
 // client with the committed roster, media from the only owner, and a standby.
 func TestRandomFaultSchedulesConverge(t *testing.T) {
+	// In this schedule a client answers one owner's offer while it is attached to the next.
+	seeds := []uint64{4621}
 	for seed := range *scheduleCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 2))

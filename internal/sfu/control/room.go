@@ -20,6 +20,9 @@ const (
 	hintedGrowthPeriod = 2 * time.Minute
 	// emptyTimeout is how long an empty room keeps its owner, for a member who reloads the page.
 	emptyTimeout = 5 * time.Second
+	// verifyInterval spaces the writes by which an owner without clients learns
+	// whether they have gone to a later owner that could not tell it.
+	verifyInterval = 3 * time.Second
 	// serialBits is the width of the counter in session IDs and data indexes. The
 	// epoch above it makes both rise across owners without a write to the store.
 	serialBits = 30
@@ -59,15 +62,17 @@ type room struct {
 	participantCount, reservedCount int
 	expectedCount                   int
 	growthEndTime, occupiedTime     eventloop.Time
-	timer                           *eventloop.Timer
-	isClosed                        bool
+	// attachedTime is when the room last had a client, or verified its ownership for lack of one.
+	attachedTime eventloop.Time
+	timer        *eventloop.Timer
+	isClosed     bool
 }
 
 func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 	r := &room{
 		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
 		attachments: map[*attachment]struct{}{}, lastSerial: uint64(key.Epoch) << serialBits,
-		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(),
+		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
 	r.timer = n.loop.RunEvery(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
@@ -185,6 +190,12 @@ func (r *room) runTick() {
 	}
 	if r.standby != nil {
 		r.standby.sendChanges()
+	}
+	if len(r.attachments) > 0 {
+		r.attachedTime = now
+	} else if r.writer != nil && !r.isEmpty() && now.Sub(r.attachedTime) >= verifyInterval {
+		r.attachedTime = now
+		r.writer.StageHeader()
 	}
 	if !r.isEmpty() {
 		r.occupiedTime = now

@@ -407,3 +407,15 @@ func TestStandbyReturnsToAnotherZoneAfterItsOutage(t *testing.T) {
 	}
 	checkSessionCount(t, clients, 1)
 }
+
+func TestOwnerThatWasNeverToldFindsItselfFenced(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	owner, standby := c.GetRoles(room)
+	others := slices.DeleteFunc(slices.Concat(c.Nodes, c.Gateways), func(p *process) bool { return p == owner })
+	owner.SetBlockedPeers(others...)
+	waitForMedia(t, c, time.Second, clients, owner)
+	c.WaitUntil(10*time.Second, "only the new owner lists the room", func() bool {
+		return slices.Equal(c.ListOwners(room), []*process{standby})
+	})
+}
