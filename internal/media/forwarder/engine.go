@@ -18,6 +18,7 @@ type Engine struct {
 	pool  framePool
 	// receiverLimit is each receiver's fair share of the egress limit.
 	receiverLimit bwe.Bitrate
+	lastDemand    bwe.Bitrate
 
 	// Scratch space, valid within one call.
 	packet    rtppacket.Packet
@@ -38,6 +39,12 @@ func NewEngine(loop *eventloop.Loop) *Engine {
 func (e *Engine) SetEgressLimit(limit bwe.Bitrate) {
 	fairShare := bwe.MaxEstimate
 	if limit > 0 {
+		// limit follows the demand of the last call. After a takeover or a first join it
+		// is far too low, and the gradual rise would prolong that for seconds.
+		previousDemand := e.lastDemand
+		if e.lastDemand = e.GetEgressDemand(); e.lastDemand > previousDemand.Scale(1.25) {
+			return
+		}
 		demands := e.collectDemands()
 		slices.Sort(demands)
 		for index, demand := range demands {
