@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -32,6 +33,8 @@ const (
 	silenceThreshold = 4 * tickInterval
 	windowTime       = 450 * time.Millisecond
 	minWindow        = 16_000
+	// Video that has been withheld for withholdNoticeTime is reported as paused.
+	withholdNoticeTime = 500 * time.Millisecond
 	// temporalBias delays each temporal layer behind the one below, and resumeBias a paused tile behind the playing ones.
 	temporalBias = 50 * time.Millisecond
 	resumeBias   = 200 * time.Millisecond
@@ -58,6 +61,8 @@ type downlink struct {
 	// sendTime is that of the latest RTP or RTCP packet.
 	sendTime     eventloop.Time
 	feedbackTime eventloop.Time
+	// withholdTime is when video was first withheld for lack of feedback, or 0.
+	withholdTime eventloop.Time
 
 	repair repairer
 	probe  activeProbe
@@ -100,6 +105,10 @@ func (d *downlink) isSilent(now eventloop.Time) bool {
 	return now.Sub(d.feedbackTime) > silenceThreshold
 }
 
+func (d *downlink) isWithholdingVideo(now eventloop.Time) bool {
+	return d.withholdTime != 0 && now.Sub(d.withholdTime) > withholdNoticeTime
+}
+
 // isLimited reports whether the link, and not the layout, bounds the quality.
 func (d *downlink) isLimited() bool { return d.demand > d.estimate }
 
@@ -111,7 +120,7 @@ func (d *downlink) handleFeedback(body []byte) {
 		p.engine.Counters.MalformedPackets++
 		return
 	}
-	d.feedbackTime = now
+	d.feedbackTime, d.withholdTime = now, 0
 	d.estimator.SetPendingBytes(d.history.GetBytesInFlight())
 	d.estimator.HandleFeedback(now, results)
 	d.updateEstimate()
@@ -178,7 +187,7 @@ func (d *downlink) sendPackets() {
 func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 	// A collapse leaves many dropped packets in flight, so the window binds only without feedback.
 	if d.isSilent(now) && d.history.GetBytesInFlight() > max(d.estimate.GetBytes(d.estimator.GetMinRTT()+windowTime), minWindow) {
-		d.probe.ID = 0
+		d.probe.ID, d.withholdTime = 0, cmp.Or(d.withholdTime, now)
 		return now.Add(tickInterval)
 	}
 	if deficit := maxPacketSize + d.participant.config.PacketOverhead + audioReserve - d.limiter.GetHeadroom(now); deficit > 0 {

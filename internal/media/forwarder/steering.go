@@ -17,6 +17,8 @@ const (
 	drainingQueueDelay  = 20 * time.Millisecond
 	// activatingQueueDelay starts the steering of an uplink that loses no packets.
 	activatingQueueDelay = 40 * time.Millisecond
+	// standingQueueDelay is a queue that the steering is expected to drain.
+	standingQueueDelay = 60 * time.Millisecond
 )
 
 const (
@@ -33,7 +35,7 @@ const (
 	// lowest one, because a browser paces video at that rate less its audio.
 	minUplinkLimit = 280 * bwe.Kbps
 
-	// A queue that outlasts maxSteeredQueueTime means that the sender ignores
+	// A standing queue that outlasts maxSteeredQueueTime means that the sender ignores
 	// the limit, or competes with another flow. It then gets the raw feedback for rawFeedbackTime.
 	maxSteeredQueueTime = 2 * time.Second
 	rawFeedbackTime     = 10 * time.Second
@@ -45,7 +47,8 @@ const (
 	lossMemoryPackets   = 500
 	// steeredUpdateInterval trades the time to notice a collapse against CPU.
 	steeredUpdateInterval = 10 * time.Millisecond
-	// maxSendTimeGap is a silence that the 64 s range of the absolute send time cannot span safely.
+	// The absolute send time wraps after sendTimePeriod, so it cannot safely span a silence of maxSendTimeGap.
+	sendTimePeriod = 64 * time.Second
 	maxSendTimeGap = 20 * time.Second
 	// Each new limit is sent limitRepeatCount times, since REMB is not acknowledged.
 	limitRepeatCount = 3
@@ -67,16 +70,18 @@ type steering struct {
 
 	sendTimes rtppacket.Unwrapper
 	sequences rtppacket.Unwrapper
-	// clockOffset maps the sender's send times onto the node's clock.
-	clockOffset time.Duration
+	// clockOffset maps the sender's send times onto the node's clock, and feedbackOffset
+	// maps that onto the clock of the feedback. Their sum is a whole number of send time
+	// periods, so the next owner continues this clock. A step in it would read as a queue.
+	clockOffset, feedbackOffset time.Duration
 	// recentLossCount decays over lossMemoryPackets. Unlike the estimator's loss rate, it includes a policer's drops.
 	recentLossCount float64
 
 	isActive bool
-	// congestionStart is 0 unless a queue stands. congestionTime is when one last did.
-	congestionStart eventloop.Time
-	congestionTime  eventloop.Time
-	rawUntil        eventloop.Time
+	// standingStart is 0 unless there is a standing queue. congestionTime is when there last was any queue.
+	standingStart  eventloop.Time
+	congestionTime eventloop.Time
+	rawUntil       eventloop.Time
 	// limit is the value of the latest REMB, which is repeated repeatCount more times.
 	limit       bwe.Bitrate
 	repeatCount int
@@ -120,12 +125,13 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 	sendTime := eventloop.Time(rtppacket.ConvertToDuration(s.sendTimes.Unwrap(header.AbsoluteSendTime, 24), 1<<18))
 	if now.Sub(s.updateTime) > maxSendTimeGap {
 		s.clockOffset, highest = now.Sub(sendTime), sequence-1
+		s.feedbackOffset = s.clockOffset.Round(sendTimePeriod) - s.clockOffset
 	}
 	sendTime = sendTime.Add(s.clockOffset)
 	if recorder.OmitsLosses = now >= s.rawUntil; recorder.OmitsLosses {
-		recorder.HandlePacket(sendTime, header.TransportSequence)
+		recorder.HandlePacket(sendTime.Add(s.feedbackOffset), header.TransportSequence)
 	} else {
-		recorder.HandlePacket(now, header.TransportSequence)
+		recorder.HandlePacket(now.Add(s.feedbackOffset), header.TransportSequence)
 	}
 	if sequence <= highest {
 		return
@@ -147,13 +153,15 @@ func (s *steering) updateEstimate(now eventloop.Time) {
 	s.results, s.updateTime = s.results[:0], now
 	s.isActive = s.isActive || s.recentLossCount > activatingLossCount || s.getQueueDelay() > activatingQueueDelay
 	switch {
-	case s.getQueueDelay() < congestedQueueDelay:
-		s.congestionStart = 0
-		return
-	case s.congestionStart == 0:
-		s.congestionStart = now
-	case now.Sub(s.congestionStart) > maxSteeredQueueTime:
+	case s.getQueueDelay() < standingQueueDelay:
+		s.standingStart = 0
+	case s.standingStart == 0:
+		s.standingStart = now
+	case now.Sub(s.standingStart) > maxSteeredQueueTime:
 		s.rawUntil = now.Add(rawFeedbackTime)
+	}
+	if s.getQueueDelay() < congestedQueueDelay {
+		return
 	}
 	s.congestionTime = now
 	if encodings := &s.uplink.encodings; encodings.fitUplink(now) {

@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // startSteeredCall returns a sender on the given uplink, and a receiver that shows it at height.
@@ -84,5 +85,22 @@ func TestLayersThatNoTileNeedsArePaused(t *testing.T) {
 	receiver.expectLayer(2*time.Second, 0, frameRate-1)
 	if sender.numbers[1] != before[1] || sender.numbers[2] != before[2] {
 		t.Errorf("expected no frame of layers 1 and 2, actual counts %v after %v", sender.numbers, before)
+	}
+}
+
+func TestReceiverWithoutFeedbackIsToldOfThePause(t *testing.T) {
+	call := newTestCall(t)
+	receiver := call.addReceiver(call.addSender(uplink.Config{}, goodLink).testClient, 360, newLink(bwe.Mbps, 0), allCapabilities)
+	receiver.call.loop.RunFor(5 * time.Second)
+	receiver.dropsRTCP = true
+	receiver.call.loop.RunFor(4 * time.Second)
+	if actual := receiver.slots.Tiles[0].Paused; actual != protocol.PauseDownlink {
+		t.Errorf("expected pause reason %q, actual %q", protocol.PauseDownlink, actual)
+	}
+	receiver.dropsRTCP = false
+	receiver.call.loop.RunFor(4 * time.Second)
+	receiver.expectLayer(time.Second, 1, frameRate-1)
+	if actual := receiver.slots.Tiles[0].Paused; actual != "" {
+		t.Errorf("expected no pause reason, actual %q", actual)
 	}
 }

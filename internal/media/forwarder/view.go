@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -187,6 +188,11 @@ func (v *view) completeMove(t *tile) {
 
 // reportStates tells the client the state of its tiles, if that has changed.
 func (v *view) reportStates() {
+	if v.participant.downlink.isWithholdingVideo(v.participant.engine.loop.Now()) {
+		for _, t := range v.tiles {
+			t.paused = cmp.Or(t.paused, protocol.PauseDownlink)
+		}
+	}
 	if slices.EqualFunc(v.tiles, v.states, func(t *tile, state protocol.TileState) bool { return t.getState() == state }) {
 		return
 	}
