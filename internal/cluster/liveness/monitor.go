@@ -130,14 +130,15 @@ func (m *Monitor) runTick() {
 	if lateness > stallThreshold {
 		m.lastStallTime = now
 	}
-	m.nextTick = now.Add(TickInterval)
+	// On a grid, the heartbeats of a node's peers arrive together and share a wake-up.
+	m.nextTick = now.Add(TickInterval / 2).RoundUp(TickInterval)
 	m.timer.SetAt(m.nextTick)
 	for _, peer := range m.peers.ListValues() {
 		interval := peer.Interval
 		if peer.GetDelay() > backoffDelay {
 			interval = max(interval, backoffInterval)
 		}
-		if now.Sub(peer.sendTime) >= interval {
+		if now.Sub(peer.sendTime) >= interval-TickInterval/2 {
 			peer.SendHeartbeat()
 		}
 	}

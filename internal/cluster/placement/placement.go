@@ -95,15 +95,12 @@ func hashAddress(address string) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-// CanInherit reports whether a node would stay within its capacity after taking over count participants.
-func CanInherit(load wire.Load, count int) bool { return load.ReservedCount+count <= load.Capacity }
-
 // ScoreStandby ranks a peer as the standby of a room; the lowest wins.
 // assignedCount is the participants that it already stands by for on this
-// owner's behalf. That term dominates, so that a failure is spread evenly.
+// owner's behalf, so the score is the peer's load after this owner's failure.
 func ScoreStandby(load wire.Load, assignedCount int, isSameZone bool) float64 {
-	score := float64(assignedCount) + float64(load.ReservedCount)/4
-	if !CanInherit(load, assignedCount+1) {
+	score := float64(load.ReservedCount + assignedCount)
+	if load.ReservedCount+assignedCount >= load.Capacity {
 		score += penalty
 	}
 	if load.IsStalling {

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -28,7 +29,7 @@ func BenchmarkClusterSize(b *testing.B) {
 // BenchmarkJoinSignalling measures a join up to its protection: gateway, owner,
 // standby and in-memory store together, plus the scripted client's SDP and JSON.
 func BenchmarkJoinSignalling(b *testing.B) {
-	c := controltest.New(b, controltest.Options{})
+	c := controltest.New(b, controltest.Options{MaxParticipants: math.MaxInt32})
 	for index := 0; b.Loop(); index++ {
 		member := c.NewClient(fmt.Sprint(index / 6))
 		member.Join.VideoSlots = protocol.DefaultVideoSlots

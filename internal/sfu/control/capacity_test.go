@@ -223,3 +223,20 @@ func TestOvercommittedStandbyIsRelievedByNewNode(t *testing.T) {
 		return !slices.ContainsFunc(c.Nodes[1:], func(node *process) bool { return node.Node.GetStatus().Load.GetFreeCount() < 0 })
 	})
 }
+
+func TestRepeatedFailuresDoNotConcentrateRooms(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 5})
+	clients := startSurge(c, "", slices.Repeat([]int{4}, 100), 2*time.Second, true)
+	for range 6 {
+		c.Loop.RunFor(10 * time.Second)
+		counts := listParticipantCounts(c)
+		if slices.Max(counts) > 120 {
+			t.Fatalf("participant counts are %v, expected at most 1.2 times the 100 of four equal nodes", counts)
+		}
+		busiest := c.Nodes[slices.Index(counts, slices.Max(counts))]
+		busiest.Kill()
+		c.Loop.RunFor(2 * time.Second)
+		busiest.Restart()
+	}
+	c.CheckRosters(clients...)
+}

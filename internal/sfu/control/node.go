@@ -75,6 +75,9 @@ type Node struct {
 	// participantCount and reservedCount are the sums over rooms.
 	participantCount, reservedCount int
 
+	maintenanceTimer *eventloop.Timer
+	// heardTime is that of the latest message from any process, on the monitor's running clock.
+	heardTime     eventloop.Time
 	isRegistering bool
 	drain         *drain
 	takeovers     takeoverLog
@@ -98,14 +101,14 @@ func New(config Config) *Node {
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: map[string]int{}}
 	n.registry = registry.Watch(n.store, n.logger, n.handleRegistryChange)
-	n.loop.RunEvery(maintenanceInterval, n.runMaintenance)
-	n.loop.RunEvery(improvementInterval, n.improveOneStandby)
+	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startCleanup()
 	return n
 }
 
 // HandleEnvelope implements wire.Handler.
 func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
+	n.heardTime = n.monitor.GetRunningTime()
 	switch {
 	case envelope.Heartbeat != nil:
 		n.handleHeartbeat(address, envelope.Heartbeat)
@@ -210,6 +213,7 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 }
 
 func (n *Node) runMaintenance() {
+	n.maintenanceTimer.SetAt(n.loop.Now().Add(maintenanceInterval / 2).RoundUp(maintenanceInterval))
 	n.workers.measureLoad()
 	n.peers.updateWatches()
 	n.checkGateways()
@@ -219,6 +223,8 @@ func (n *Node) runMaintenance() {
 	}
 	if n.drain != nil {
 		n.drain.advance()
+	} else {
+		n.peers.rebalance()
 	}
 }
 

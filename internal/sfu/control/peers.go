@@ -19,8 +19,11 @@ const (
 	// standbyTimeout is the silence after which a standby is replaced. It is well
 	// above suspicionTimeout, because a replacement costs every client an ICE restart.
 	standbyTimeout = 600 * time.Millisecond
-	// improvementInterval spaces the voluntary changes of standby, so that at most one room is unprotected by them.
-	improvementInterval = time.Second
+	// A working standby is replaced only for a gain of minRebalanceGain participants
+	// and rebalanceGainShare of the node's own. Lower values balance better, and more
+	// often leave a room unprotected for the length of an ICE restart.
+	minRebalanceGain   = 12
+	rebalanceGainShare = 0.25
 )
 
 // peerSet is the bounded set of nodes among which this node chooses standbys.
@@ -86,12 +89,29 @@ func (s *peerSet) chooseStandby() *registry.Node {
 	return best
 }
 
-func (n *Node) improveOneStandby() {
-	if best := n.peers.chooseStandby(); best != nil {
-		for _, r := range n.rooms.ListValues() {
-			if r.improveStandby(best) {
-				return
-			}
+// rebalance moves the standby of at most one room to the best peer, if its present
+// one shares this node's zone, lacks capacity, or would end up much busier after
+// a takeover. So the next failure fills a node that has returned empty. The rooms
+// themselves stay, because moving one costs its clients as much as a failure does.
+func (s *peerSet) rebalance() {
+	n := s.node
+	best := s.chooseStandby()
+	if best == nil || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsStalling {
+		return
+	}
+	getScore := func(address, zone string, addedCount int) float64 {
+		load := n.monitor.GetPeer(address).Load
+		load.IsStalling = false
+		return placement.ScoreStandby(load, s.assignedCounts[address]+addedCount, zone == n.self.Zone)
+	}
+	for _, r := range n.rooms.ListValues() {
+		if r.writer == nil || r.appointed != nil || r.move != nil || !r.hasLiveStandby() {
+			continue
+		}
+		gain := getScore(r.standby.grant.Address, r.standby.zone, -1) - getScore(best.Address, best.Zone, r.reservedCount)
+		if gain > max(minRebalanceGain, rebalanceGainShare*float64(n.reservedCount)) {
+			r.appointStandby(best)
+			return
 		}
 	}
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
-	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
@@ -44,39 +43,21 @@ func (l *standbyLink) hasFailed() bool {
 }
 
 // checkStandby appoints a standby if the room needs one and a peer is available.
-// A silent standby is kept while there is no other: it may be this node that is cut off.
+// A silent standby is kept while there is no other.
 func (r *room) checkStandby() {
 	current := r.standby
 	if current != nil && current.hasFailed() {
 		current.releaseWaiters()
 	}
 	isAdequate := current != nil && !current.hasFailed() && !current.peer.Load.IsDraining
-	if isAdequate || r.writer == nil || r.appointed != nil || r.participantCount == 0 {
+	// A node that hears nobody must not revoke the grant that is about to replace it.
+	isDeaf := current != nil && r.node.monitor.GetRunningTime().Sub(r.node.heardTime) > standbyTimeout/2
+	if isAdequate || isDeaf || r.writer == nil || r.appointed != nil || r.participantCount == 0 {
 		return
 	}
 	if chosen := r.node.peers.chooseStandby(); chosen != nil {
 		r.appointStandby(chosen)
 	}
-}
-
-// improveStandby replaces a working standby that shares this node's zone or is
-// overcommitted, if best does not have that defect, and reports whether it did.
-// Nothing less justifies it, because the room is unprotected during the ICE restart.
-func (r *room) improveStandby(best *registry.Node) bool {
-	n, current := r.node, r.standby
-	if r.writer == nil || r.appointed != nil || r.move != nil || !r.hasLiveStandby() || best.Address == current.grant.Address {
-		return false
-	}
-	assignedCounts, bestLoad := n.peers.assignedCounts, n.monitor.GetPeer(best.Address).Load
-	isCurrentInZone, isBestInZone := current.zone == n.self.Zone, best.Zone == n.self.Zone
-	hasMoreSpace := !placement.CanInherit(current.peer.Load, assignedCounts[current.grant.Address]) &&
-		placement.CanInherit(bestLoad, assignedCounts[best.Address]+2*r.reservedCount)
-	isBetter := isCurrentInZone && !isBestInZone || isCurrentInZone == isBestInZone && hasMoreSpace
-	if !isBetter || bestLoad.IsStalling {
-		return false
-	}
-	r.appointStandby(best)
-	return true
 }
 
 // appointStandby commits a new grant. The previous standby is released only

@@ -74,7 +74,7 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 		attachments: map[*attachment]struct{}{}, lastSerial: uint64(key.Epoch) << serialBits,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
-	r.timer = n.loop.RunEvery(roomTickInterval, r.runTick)
+	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
 }
@@ -180,6 +180,8 @@ func (r *room) updateCounts() {
 
 func (r *room) runTick() {
 	now := r.node.loop.Now()
+	// On a grid, the replications of many rooms share a write and a wake-up.
+	r.timer.SetAt(now.Add(roomTickInterval - maintenanceInterval + 1).RoundUp(maintenanceInterval))
 	if now > r.growthEndTime || r.participantCount >= r.expectedCount {
 		r.expectedCount = 0
 	}

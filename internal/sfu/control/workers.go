@@ -60,7 +60,7 @@ func (p *workerPool) sendCommand(room string, command mediaplane.Command) {
 // runIfResponsive calls reply at once unless a probe is overdue, and otherwise
 // when every worker has answered. So a hung worker silences the whole node.
 func (p *workerPool) runIfResponsive(address string, reply func()) {
-	isOverdue := p.node.loop.Now().Sub(p.probeTime) >= liveness.TickInterval
+	isOverdue := p.node.loop.Now().Sub(p.probeTime) >= liveness.TickInterval/2
 	if isOverdue && p.outstandingCount > 0 {
 		p.heldReplies.Put(address, reply)
 		return
@@ -118,7 +118,7 @@ func (p *workerPool) measureLoad() {
 		copy(p.measured, p.replies)
 		p.measureTime = p.probeTime
 	}
-	if p.outstandingCount == 0 && p.node.loop.Now().Sub(p.probeTime) >= maintenanceInterval {
+	if p.outstandingCount == 0 && p.node.loop.Now().Sub(p.probeTime) >= maintenanceInterval/2 {
 		p.sendProbes()
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// maxBatchSize bounds both the transactions in a batch and the operations in
 	// each, because etcd applies its limit to the sum of the two.
 	maxBatchSize = store.MaxOperations / 2
+	// maxBatchBytes keeps a batch well under etcd's default request limit of 1.5 MiB.
+	maxBatchBytes = 512 << 10
 	// maxInFlight is the number of concurrent requests of one batcher. More would
 	// shorten the queueing at moderate load, and make smaller batches at high load.
 	maxInFlight = 2
@@ -77,7 +79,7 @@ func (b *batcher) takeBatch() []queuedTransaction {
 // countIndependent returns how many leading transactions, at least one, can share
 // a request. etcd evaluates all nested conditions first, and refuses a repeated write.
 func countIndependent(queue []queuedTransaction) int {
-	usedKeys := map[string]int{}
+	usedKeys, byteCount := map[string]int{}, 0
 	for index, queued := range queue[:min(len(queue), maxBatchSize)] {
 		isIndependent := max(len(queued.If), len(queued.Then), len(queued.Else)) <= maxBatchSize
 		useKey := func(key string) {
@@ -90,12 +92,13 @@ func countIndependent(queue []queuedTransaction) int {
 			useKey(condition.Key)
 		}
 		for _, operation := range slices.Concat(queued.Then, queued.Else) {
+			byteCount += len(operation.Key) + len(operation.Value)
 			if operation.Kind != store.Get {
 				useKey(operation.Key)
 				isIndependent = isIndependent && operation.End == ""
 			}
 		}
-		if !isIndependent {
+		if !isIndependent || byteCount > maxBatchBytes {
 			return max(1, index)
 		}
 	}

@@ -16,6 +16,7 @@ func TestCountIndependentStopsAtWhatEtcdCannotNest(t *testing.T) {
 	a, b := newUpdate("a", "a"), newUpdate("b", "b")
 	large := queuedTransaction{Transaction: store.Transaction{Then: make([]store.Operation, maxBatchSize+1)}}
 	rangeDelete := queuedTransaction{Transaction: store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: "0", End: "z"}}}}
+	longValue := queuedTransaction{Transaction: store.Transaction{Then: []store.Operation{{Kind: store.Put, Value: make([]byte, maxBatchBytes)}}}}
 	var many []queuedTransaction
 	for index := range 2 * maxBatchSize {
 		many = append(many, newUpdate(fmt.Sprint(index), fmt.Sprint(index)))
@@ -28,6 +29,7 @@ func TestCountIndependentStopsAtWhatEtcdCannotNest(t *testing.T) {
 		"condition on written key":  {[]queuedTransaction{a, newUpdate("a", "c")}, 1},
 		"large transaction first":   {[]queuedTransaction{large, a}, 1},
 		"large transaction later":   {[]queuedTransaction{a, b, large}, 2},
+		"too many bytes":            {[]queuedTransaction{a, longValue}, 1},
 		"range delete":              {[]queuedTransaction{rangeDelete, a}, 1},
 		"more than one batch holds": {many, maxBatchSize},
 	} {

@@ -1,0 +1,79 @@
+# Deciding that an owner has failed
+
+## Problem
+
+A standby must take a room within about 250 ms of a hang, because 1.5 round trips of a 160 ms link and some loss use
+the rest of a 600 ms gap. It must also never take a room because of its own deafness or pause. The starting design asked
+for heartbeats, a witness and a fresh client response; done one after another they take 250 + 150 + 160 ms.
+
+## Decisions
+
+**Request and reply, not pushed heartbeats.** An owner that can send and cannot receive would keep pushing heartbeats
+while its calls are silent. A reply proves both directions, needs no subscription state, and its echoed send time makes
+a reply that was queued in a healed TCP connection harmless. It costs twice the messages. Rejected on paper, not measured.
+
+**Witnesses probe on demand.** Standing witnesses would need 50 ms heartbeats from every gateway to every node. Instead
+the standby asks after one missed heartbeat, the witness sends one probe and waits 140 ms, and the client checks run at
+the same time. Both finish inside the 200 ms timeout, so they add nothing to the gap.
+
+**One running clock.** Every timeout that blames a peer is measured on a clock that stops while the measuring process is
+late for its own tick. That replaced separate "discount my stall" rules in the monitor, the witness, the recovery query,
+the gateway's client timeout and the member timeout. A grant's expiry alone uses real time, since a paused standby may
+have been replaced.
+
+**Closed connections skip the wait.** If the standby and a witness both see a close, there is nothing to steal.
+
+**The highest promoted epoch wins, even if its grant was revoked.** The starting design has the takeover compare-and-swap
+on its grant, and lose if the old owner has replaced the standby meanwhile. But by then the clients have followed a higher
+nomination and will not come back, so losing means a rejoin for all of them. An epoch is used by one process only, so
+letting it win is safe. The cost is that a removal must wait out a replaced standby's 3 s grant before it is confirmed.
+
+**Damping is for each room.** A node-wide longer timeout after a wrong suspicion would have left the remaining rooms of
+a throttled node on it. Only the rooms that just moved get 450 ms.
+
+## Measurements
+
+`steadycall sim scenarios/repeated-failover.yaml`, 95 participants of whom a third are on weak links, about 1,280 gaps
+for each seed. Each row changes one thing.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| A witness that has just seen the close answers without dialling again | Crash to takeover, in the traces read | 1 ms or 51 ms, by a race | 1 ms |
+| Nomination retries every 20 ms instead of 50 | Audio gap p99 after a hang, seeds 1 to 3 | 642, 608, 667 ms | 574, 554, 558 ms |
+| No keyframe request from a node that has just stalled, or whose sender is silent | Most requests to a sender in 3 s: hang | 4, 4, 4 | 4, 3, 3 |
+| | The same, owner cut off from its peers | 5, 6 | 4, 4 |
+
+Shortening the 200 ms timeout was the obvious way to the 600 ms goal and was not needed. The tail was burst loss of the
+nomination, which costs one retry interval for each lost packet. The timeout stays where a 200 ms pause of a virtual
+machine usually moves nothing.
+
+The keyframe requests were a surprise: the new owner kept to its limit, and the extra ones came from the *old* owner, on
+waking or on seeing its uplinks stop. One request that it sent just before failing can still make a fourth.
+
+## What the fault searches found
+
+The 25 scripted fault tests found one defect: a node with a hung worker still answered the recovery query, so nobody
+claimed its rooms. Random schedules found the rest, all from one wrong assumption, that epochs only ever rise for a client.
+A standby can take over without the store, serve for a second and die, and the old owner then keeps the room.
+
+| Finding | Fix |
+|---|---|
+| The client held a session ID above the surviving owner's, and ignored its offers for ever | New IDs start above the one that the client names |
+| The same with an answer that arrived between two attachments (1 schedule in 10,000) | The gateway holds that answer, and the owner replaces the session |
+| The gateway would not follow a lower epoch | It does once the higher one's connection is closed, and marks the session lost |
+| The dead owner had acknowledged data, so the survivor waited for a sequence that would never be repeated | A gap that stays open for 5 s is accepted |
+| An owner that nobody told, and that had nothing to write, kept a room for 30 s | An owner without clients rewrites the header every 3 s |
+| A drain gave up within a second because its peers were briefly silent | It waits unless every peer is draining or closed |
+
+After these, `go test ./internal/sfu/control -run RandomFault -schedules 10000` passed. Each schedule has about 20
+overlapping faults in 10 s.
+
+## Not done
+
+A session that is in mid ICE restart at a takeover rejoins, although the new owner has its keys and could restart ICE
+instead. That would save the DTLS handshake, but on a weak link it takes about as long as the 1 s in which the client must
+otherwise be told to rejoin, and it covers only 0.4 s of a session's life.
+
+A zone that is cut off from the store as a whole, with its own gateway and with its clients still reachable, can take over
+rooms whose owners are alive on the other side. The rooms are then split until the partition heals. A majority of witnesses
+would prevent that, and would also prevent takeovers in the smallest clusters.
