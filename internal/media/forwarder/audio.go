@@ -163,6 +163,7 @@ func (a *audioSlots) sendFrame(now eventloop.Time, index int, f *audioFrame) {
 	if sequence <= stored.sequence {
 		return
 	}
+	p.downlink.flushBatch()
 	timestamp := f.timestamp + slot.timeline.offset
 	header := rtppacket.Header{
 		SSRC: p.room.config.Epoch.GetAudioSSRC(index), Sequence: uint16(sequence), Timestamp: uint32(timestamp),

@@ -45,6 +45,7 @@ const (
 // downlink paces everything that one receiver is sent, within its estimate.
 type downlink struct {
 	participant *Participant
+	batch       frameBatch
 	estimator   *bwe.BacklogEstimator
 	history     *twcc.History
 	pacer       pacer.Pacer
@@ -97,6 +98,7 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 
 func (d *downlink) updateEstimate() {
 	d.estimate = min(d.estimator.GetEstimate(), d.participant.engine.receiverLimit)
+	d.updateBatching()
 }
 
 func (d *downlink) isLossy() bool { return d.estimator.GetLossRate() > minRepairedLoss }
@@ -156,6 +158,11 @@ func (d *downlink) sendPackets() {
 		return
 	}
 	d.resendAudio(now)
+	if now < d.batch.deadline && d.probe.ID == 0 && !d.hasRepairWork(now) {
+		d.timer.SetAt(min(d.batch.deadline, d.repair.getDeadline()))
+		return
+	}
+	d.batch.deadline = 0
 	for {
 		t, f := d.chooseTile(now)
 		if f == nil && d.probe.ID == 0 && !d.hasRepairWork(now) {
@@ -210,6 +217,10 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 			finishTime := t.queue[0].queueTime.Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
 			if t.paused != "" && t.target.Layer >= 0 {
 				finishTime = t.queue[0].queueTime.Add(resumeBias)
+			}
+			if d.batch.isEnabled && !f.isKey {
+				// Every frame leaves at once, so only the order of packet sizes matters.
+				finishTime = eventloop.Time(-f.packetEnds[0])
 			}
 			if finishTime < bestTime {
 				best, bestFrame, bestTime = t, f, finishTime

@@ -18,26 +18,30 @@ type Engine struct {
 	pool  framePool
 	// receiverLimit is each receiver's fair share of the egress limit.
 	receiverLimit bwe.Bitrate
-	lastDemand    bwe.Bitrate
+	// hasSpareEgress permits padding.
+	hasSpareEgress bool
+	lastDemand     bwe.Bitrate
 
 	// Scratch space, valid within one call.
-	packet    rtppacket.Packet
-	header    []byte
-	rtcp      []byte
-	sequences []uint16
-	redBlocks []red.Block
-	demands   []bwe.Bitrate
+	packet        rtppacket.Packet
+	header        []byte
+	rtcp          []byte
+	paddedPayload []byte
+	sequences     []uint16
+	redBlocks     []red.Block
+	demands       []bwe.Bitrate
 }
 
 // NewEngine returns an Engine that sets its timers on loop.
 func NewEngine(loop *eventloop.Loop) *Engine {
-	return &Engine{loop: loop, receiverLimit: bwe.MaxEstimate}
+	return &Engine{loop: loop, receiverLimit: bwe.MaxEstimate, hasSpareEgress: true}
 }
 
 // SetEgressLimit divides limit among the receivers, max-min fairly, by their
 // present demands; 0 means no limit. Call it several times a second.
 func (e *Engine) SetEgressLimit(limit bwe.Bitrate) {
 	fairShare := bwe.MaxEstimate
+	e.hasSpareEgress = limit == 0 || limit >= e.lastDemand.Scale(batchHeadroom)
 	if limit > 0 {
 		// limit follows the demand of the last call. After a takeover or a first join it
 		// is far too low, and the gradual rise would prolong that for seconds.

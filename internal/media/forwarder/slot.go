@@ -96,6 +96,8 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 	header := d.buildVideoHeader(now, &record, f, false)
 	if slot.protector.repairCount > 0 {
 		slot.protector.encoder.AddPacket(header, payload)
+	} else if d.batch.isEnabled {
+		payload = d.padToSegment(now, header, payload)
 	}
 	d.sendRTP(now, header, payload, &record)
 	if t.advancePacket(f); t.packetIndex == 0 {

@@ -170,7 +170,7 @@ func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 		return
 	}
 	t.enqueueFrame(now, f)
-	t.view.participant.downlink.sendPackets()
+	t.view.participant.downlink.handleQueuedFrame(now, f)
 }
 
 // switchLayer prepares for a keyframe of layer. A lower layer abandons the present one.

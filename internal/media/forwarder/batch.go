@@ -1,0 +1,75 @@
+package forwarder
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+)
+
+const (
+	// maxBatchDelay is just over one audio frame, so that audio normally ends a
+	// batch. A longer delay saves more CPU and adds half of itself to the video delay.
+	maxBatchDelay = 24 * time.Millisecond
+	// batchHeadroom is the ratio of estimate to demand, and of the node's egress
+	// limit to its demand, from which bursts and padding displace no media.
+	batchHeadroom = 1.3
+	// usesBatching is off until its effect on cost and smoothness has been measured.
+	usesBatching = false
+)
+
+// frameBatch holds back the frames of a receiver whose link is clean and has
+// capacity to spare. They leave together, largest packets first and padded to
+// equal sizes, followed by the next audio packet. The kernel takes such a run as
+// one segmented datagram, which costs little more than a single packet.
+// journal/media-cost.md has the gain, and the price in delay and padding.
+type frameBatch struct {
+	// isEnabled follows the state of the link.
+	isEnabled bool
+	// deadline is when the held frames leave; it is 0 if none is held.
+	deadline eventloop.Time
+	// segmentSize is the size of the video packet that was sent at segmentTime.
+	segmentSize int
+	segmentTime eventloop.Time
+}
+
+func (d *downlink) updateBatching() {
+	d.batch.isEnabled = usesBatching && d.participant.engine.hasSpareEgress && !d.isLossy() && d.estimate >= d.demand.Scale(batchHeadroom)
+}
+
+// handleQueuedFrame sends or holds the frame that a tile has just accepted.
+func (d *downlink) handleQueuedFrame(now eventloop.Time, f *frame) {
+	isOnlyFrame := d.participant.view.queuedBytes == len(f.data)
+	switch batch := &d.batch; {
+	case !batch.isEnabled || f.isKey || batch.deadline == 0 && !isOnlyFrame:
+		batch.deadline = 0
+		d.sendPackets()
+	case batch.deadline == 0:
+		batch.deadline = now.Add(maxBatchDelay)
+		d.timer.SetNoLaterThan(batch.deadline)
+	}
+}
+
+// flushBatch sends the held frames, if any.
+func (d *downlink) flushBatch() {
+	if d.batch.deadline != 0 {
+		d.batch.deadline = 0
+		d.sendPackets()
+	}
+}
+
+// padToSegment returns the payload with the padding that makes the packet as
+// large as the one before it, if that is possible, and marks the header.
+func (d *downlink) padToSegment(now eventloop.Time, header, payload []byte) []byte {
+	const paddingFlag = 0x20
+	batch, size := &d.batch, len(header)+len(payload)
+	paddingSize := batch.segmentSize - size
+	if batch.segmentTime != now || paddingSize <= 0 || paddingSize > maxPaddingSize {
+		batch.segmentSize, batch.segmentTime = size, now
+		return payload
+	}
+	header[0] |= paddingFlag
+	engine := d.participant.engine
+	engine.paddedPayload = rtppacket.AppendPadding(append(engine.paddedPayload[:0], payload...), uint8(paddingSize))
+	return engine.paddedPayload
+}
