@@ -155,3 +155,12 @@ links: {lossy: {rtt: 80ms, loss: %d%%, down: {rate: 5Mbps}, up: {rate: 8Mbps}}}}
 		}
 	}
 }
+
+func TestTakeoverOnCappedNodeGetsItsEgressShare(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, `{duration: 20s, cluster: {sfu_nodes: 3, node_egress: 20Mbps}, links: {good: `+goodLink+`},
+rooms: [{count: 6, size: 5, links: good}], faults: [{at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	if result.Failover.Affected == 0 {
+		t.Error("the fault affected nobody")
+	}
+}
