@@ -80,11 +80,10 @@ func (v *view) allocate() {
 			}
 		}
 		t.setTarget(now, target, canBridge)
-		// A tile stays paused until it has a keyframe to show.
 		if target.Layer < 0 {
-			t.paused = protocol.PauseDownlink
-		} else if t.hasPicture(now) {
-			t.paused = ""
+			t.paused, t.pictureTime = protocol.PauseDownlink, 0
+		} else if t.paused != "" {
+			t.pollResume(now)
 		}
 	}
 	v.reportStates()
@@ -128,6 +127,16 @@ func (v *view) orderTiles(now eventloop.Time) {
 }
 
 func (t *tile) pause(now eventloop.Time, reason protocol.PauseReason) {
-	t.paused = reason
+	t.paused, t.pictureTime = reason, 0
 	t.setTarget(now, allocator.Paused, false)
+}
+
+// pollResume ends a pause once the client's jitter buffer can have shown a picture.
+func (t *tile) pollResume(now eventloop.Time) {
+	if t.pictureTime == 0 && t.hasPicture(now) {
+		t.pictureTime = now
+	}
+	if t.pictureTime != 0 && now.Sub(t.pictureTime) >= t.getPlayoutDelay() {
+		t.paused = ""
+	}
 }

@@ -215,7 +215,7 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 		if f := t.peekFrame(now); f != nil {
 			remaining := len(f.data) - len(f.data)*t.packetIndex/len(f.packetEnds)
 			finishTime := t.queue[0].queueTime.Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
-			if t.paused != "" && t.target.Layer >= 0 {
+			if t.paused != "" && t.pictureTime == 0 && t.target.Layer >= 0 {
 				finishTime = t.queue[0].queueTime.Add(resumeBias)
 			}
 			if d.batch.isEnabled && !f.isKey {

@@ -47,6 +47,8 @@ type tile struct {
 	switchTime     eventloop.Time
 	// pauseTime is when the target last changed between paused and playing.
 	pauseTime eventloop.Time
+	// pictureTime is when a paused tile was first sent recent frames again, or 0.
+	pictureTime eventloop.Time
 
 	// slot carries the tile; it moves to nextSlot at a keyframe.
 	slot     *videoSlot
