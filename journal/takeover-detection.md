@@ -68,6 +68,10 @@ A standby can take over without the store, serve for a second and die, and the o
 After these, `go test ./internal/sfu/control -run RandomFault -schedules 10000` passed. Each schedule has about 20
 overlapping faults in 10 s.
 
+A run on separate machines then found a fault that no scenario had: an owner cut off from its clients only. It answered
+every heartbeat, so 39 of 41 receivers had a 9 s gap. Making such a node stop answering was rejected, because an outage of
+all its clients looks the same from inside. It reports the silence instead, and the standby, which can ask the same clients, decides.
+
 ## Not done
 
 A session that is in mid ICE restart at a takeover rejoins, although the new owner has its keys and could restart ICE

@@ -18,7 +18,7 @@ import (
 const sampleCount = 4
 
 // ChooseOwner returns the index of the best of a few random nodes among count,
-// or -1 if none is eligible. It keeps looking while every node seen is full or stalling.
+// or -1 if none is eligible. It keeps looking while every node seen is full or degraded.
 func ChooseOwner(random *rand.Rand, count int, getLoad func(index int) (load wire.Load, isEligible bool)) int {
 	bestIndex, bestScore, seenCount := -1, 0.0, 0
 	// swapped holds the moved elements of a Fisher-Yates shuffle of the indexes.
@@ -54,7 +54,7 @@ const penalty = 1e9
 func scoreOwner(load wire.Load) float64 {
 	// Members count beyond their reservation, because a room that fills early tends to end up large.
 	score := float64(load.ReservedCount+presenceWeight*load.ParticipantCount) / float64(max(load.Capacity, 1))
-	if load.IsStalling {
+	if load.IsDegraded() {
 		score += penalty
 	}
 	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
@@ -103,7 +103,7 @@ func ScoreStandby(load wire.Load, assignedCount int, isSameZone bool) float64 {
 	if load.ReservedCount+assignedCount >= load.Capacity {
 		score += penalty
 	}
-	if load.IsStalling {
+	if load.IsDegraded() {
 		score += 2 * penalty
 	}
 	if isSameZone {

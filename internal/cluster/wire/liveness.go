@@ -34,7 +34,12 @@ type Load struct {
 	IsDraining bool `json:"draining"`
 	// IsStalling means that the process was recently kept from running.
 	IsStalling bool `json:"stalling"`
+	// IsMediaSilent means that no datagram arrives from any client, although some should.
+	IsMediaSilent bool `json:"mediaSilent"`
 }
+
+// IsDegraded reports whether the node should get new work only as a last resort.
+func (l Load) IsDegraded() bool { return l.IsStalling || l.IsMediaSilent }
 
 // GetFreeCount returns the participants that the node has room for; it may be negative.
 func (l Load) GetFreeCount() int { return l.Capacity - l.ReservedCount - l.InheritedCount }

@@ -30,7 +30,7 @@ func (r *room) moveIfOutgrown() {
 		return
 	}
 	// The standby's free count has already set the room aside, as part of InheritedCount.
-	if load := r.standby.peer.Load; !load.IsDraining && !load.IsStalling && load.GetFreeCount() > 2*r.participantCount {
+	if load := r.standby.peer.Load; !load.IsDraining && !load.IsDegraded() && load.GetFreeCount() > 2*r.participantCount {
 		r.move = &move{startTime: r.node.loop.Now()}
 	}
 }

@@ -66,6 +66,7 @@ type Node struct {
 	registry *registry.View
 	workers  *workerPool
 	peers    *peerSet
+	silence  silenceDetector
 
 	rooms        sorted.Map[string, *room]
 	standbyRooms sorted.Map[string, *standbyRoom]
@@ -98,6 +99,7 @@ func New(config Config) *Node {
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.checkOwners)
 	n.store = &observedStore{Store: config.Store, monitor: n.monitor}
+	n.silence.node = n
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: map[string]int{}}
 	n.registry = registry.Watch(n.store, n.logger, n.handleRegistryChange)
@@ -206,8 +208,7 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		}
 	case mediaplane.ClientsResponded:
 		if standby := n.getStandbyRoom(event.Room); standby != nil {
-			standby.responseTime = n.loop.Now()
-			standby.watch.checkOwner()
+			standby.handleClientResponse()
 		}
 	}
 }

@@ -96,11 +96,12 @@ func (s *peerSet) chooseStandby() *registry.Node {
 func (s *peerSet) rebalance() {
 	n := s.node
 	best := s.chooseStandby()
-	if best == nil || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsStalling {
+	if best == nil || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}
 	getScore := func(address, zone string, addedCount int) float64 {
 		load := n.monitor.GetPeer(address).Load
+		// A stall usually passes, and a replacement would add to the overload behind it.
 		load.IsStalling = false
 		return placement.ScoreStandby(load, s.assignedCounts[address]+addedCount, zone == n.self.Zone)
 	}

@@ -220,6 +220,7 @@ func (r *room) release() {
 // yield ends the tenure in favour of owner, which is zero if it is unknown.
 func (r *room) yield(owner roster.Grant) {
 	r.logger.Info("room yielded", "owner", owner.Address, "ownerEpoch", owner.Epoch)
+	r.node.silence.handleRoomLoss()
 	if r.writer != nil {
 		r.writer.Close()
 	}

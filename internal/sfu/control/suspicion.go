@@ -29,6 +29,9 @@ const (
 	evidenceLifetime = time.Second
 	// grantLifetime is how long after its last contact with the owner a standby may take over.
 	grantLifetime = 3 * time.Second
+	// silenceMargin lets the same client's packets reach the owner, and show in its
+	// heartbeat reply, when it was the client's link that had failed.
+	silenceMargin = 100 * time.Millisecond
 	// witnessCount is the number of gateways, and of peers, that are asked.
 	witnessCount = 2
 )
@@ -42,6 +45,8 @@ type ownerWatch struct {
 	startTime     eventloop.Time
 
 	inquiryTime eventloop.Time
+	// These are the latest client check and the first response during the owner's media silence, or 0.
+	silenceCheckTime, silenceResponseTime eventloop.Time
 	// verdictTimes holds, by verdict, the request time of the latest one.
 	verdictTimes [wire.VerdictClosed + 1]eventloop.Time
 }
@@ -81,6 +86,7 @@ func (w *ownerWatch) checkOwner() {
 	}
 	// Two closed connections mean that no process is left to take the rooms from.
 	isDead := peer.IsClosed && w.hasVerdict(wire.VerdictClosed)
+	hasLostClients := w.hasLostClients()
 	isWitnessed := w.hasVerdict(wire.VerdictSilent) || w.hasVerdict(wire.VerdictClosed)
 	for _, s := range w.rooms.ListValues() {
 		// These ages include this node's own pauses, during which it may have been replaced.
@@ -90,7 +96,7 @@ func (w *ownerWatch) checkOwner() {
 		}
 		hasRestarted := peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation
 		switch {
-		case isDead || hasRestarted:
+		case isDead || hasRestarted || hasLostClients:
 			s.promote(false)
 		case !isSuspected:
 		case isWitnessed && peer.GetDelay() >= s.getSuspicionTimeout() && s.canReachClients():
@@ -100,6 +106,31 @@ func (w *ownerWatch) checkOwner() {
 			s.sendCommand(mediaplane.CheckClients{Room: s.key})
 		}
 	}
+}
+
+// hasLostClients reports whether the owner still hears no client silenceMargin after one has answered this node.
+func (w *ownerWatch) hasLostClients() bool {
+	peer, now := w.peer, w.node.loop.Now()
+	switch {
+	case !peer.Load.IsMediaSilent || peer.AnsweredTime < w.startTime:
+		w.silenceCheckTime, w.silenceResponseTime = 0, 0
+	case w.silenceResponseTime != 0:
+		return peer.AnsweredTime.Sub(w.silenceResponseTime) >= silenceMargin
+	case now.Sub(w.silenceCheckTime) >= evidenceLifetime/2:
+		w.silenceCheckTime = now
+		for _, s := range w.rooms.ListValues() {
+			s.sendCommand(mediaplane.CheckClients{Room: s.key})
+		}
+	}
+	return false
+}
+
+func (s *standbyRoom) handleClientResponse() {
+	s.responseTime = s.node.loop.Now()
+	if w := s.watch; w.silenceCheckTime != 0 && w.silenceResponseTime == 0 {
+		w.silenceResponseTime = s.responseTime
+	}
+	s.watch.checkOwner()
 }
 
 func (s *standbyRoom) getSuspicionTimeout() time.Duration {

@@ -177,6 +177,35 @@ func TestStandbyThatCannotReachClientsTakesNothing(t *testing.T) {
 	checkTakeoverCount(t, c, 0)
 }
 
+func TestOwnerThatLosesOnlyItsClientsIsReplacedAndAvoided(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 3)
+	c.Loop.RunFor(time.Second)
+	owner, _ := c.GetRoles(room)
+	owner.IsMediaBlocked = true
+	waitForMedia(t, c, 600*time.Millisecond, clients, owner)
+	c.WaitUntilProtected(3*time.Second, room, 3)
+	for index := range 10 {
+		c.StartRoom(fmt.Sprint(index), 2)
+	}
+	checkSessionCount(t, clients, 1)
+	checkTakeoverCount(t, c, 1)
+}
+
+func TestOutageOfEveryClientMovesNoRoom(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 3)
+	for duration := 100 * time.Millisecond; duration < 8*time.Second; duration = duration * 3 / 2 {
+		for _, isOffline := range []bool{true, false} {
+			for _, member := range clients {
+				member.IsOffline = isOffline
+			}
+			c.Loop.RunFor(duration)
+		}
+	}
+	checkTakeoverCount(t, c, 0)
+}
+
 func TestCutOffGatewayMovesNoRoom(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 4)

@@ -98,6 +98,11 @@ func (p *workerPool) handleProbeReply(reply mediaplane.ProbeReply) {
 	if p.outstandingCount--; p.outstandingCount > 0 {
 		return
 	}
+	var packetCount uint64
+	for _, reply := range p.replies {
+		packetCount += reply.PacketsIn
+	}
+	p.node.silence.handlePacketCount(packetCount)
 	for _, heldReply := range p.heldReplies.ListValues() {
 		heldReply()
 	}
@@ -151,7 +156,7 @@ func (n *Node) getLoad() wire.Load {
 	load := wire.Load{
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount,
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
-		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(),
+		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.silence.isSilent(),
 	}
 	for _, watch := range n.ownerWatches.ListValues() {
 		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)

@@ -98,7 +98,7 @@ type PutSession struct {
 // RemoveSession ends a session.
 type RemoveSession struct{ Key SessionKey }
 
-// CheckClients makes a standby check every session of the room at once, with
+// CheckClients makes a node check every session of the room at once, with
 // fast retries for one second. The first response yields ClientsResponded.
 type CheckClients struct{ Room RoomKey }
 

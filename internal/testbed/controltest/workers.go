@@ -146,6 +146,7 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 			continue
 		}
 		session.responseTime = now
+		w.totals[room.workerIndex].PacketsIn++
 		if room.isChecking {
 			room.isChecking = false
 			w.emit(mediaplane.ClientsResponded{Room: room.key})
