@@ -271,5 +271,4 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte, record *s
 func (d *downlink) charge(now eventloop.Time, size int) {
 	d.pacer.Charge(now, size, d.estimate)
 	d.limiter.Charge(now, size)
-	d.repair.fill.Charge(now, size, d.estimate.Scale(fillShare))
 }

@@ -40,7 +40,7 @@ type protector struct {
 func (d *downlink) planProtection(now eventloop.Time, slot *videoSlot, f *frame) {
 	protector, packetCount := &slot.protector, len(f.packetEnds)
 	protector.repairCount = 0
-	if f.temporal > 0 || !d.isLossy() || d.estimator.GetMinRTT() < minProtectedRTT || d.repair.fill.GetBacklog(now) > maxProtectionBacklog ||
+	if f.temporal > 0 || !d.isLossy() || d.estimator.GetMinRTT() < minProtectedRTT || d.pacer.GetBacklog(now) > maxProtectionBacklog ||
 		!d.participant.config.Capabilities.HasULPFEC || f.codec.needsEveryPacket() || packetCount < minProtectedPackets || packetCount > maxProtectedPackets {
 		return
 	}

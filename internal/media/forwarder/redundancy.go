@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// fillShare is the part of the estimate up to which a limited link is filled
-	// with duplicates, which also keeps testing the estimate.
-	fillShare = 0.98
+	// A limited link is filled to its estimate with duplicates, which also keeps
+	// testing the estimate, unless maxFillQueue already stands.
+	maxFillQueue = 100 * time.Millisecond
 	// A packet is duplicated within redundancyAge and redundancySpan packets; later, feedback is about as soon.
 	redundancyAge  = 100 * time.Millisecond
 	redundancySpan = 48
@@ -48,7 +48,7 @@ func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration, isUr
 
 // sendRedundancy spends budget that no layer can use on duplicates.
 func (d *downlink) sendRedundancy(now eventloop.Time) bool {
-	if d.repair.fill.GetBacklog(now) > burstTime || d.isSilent(now) || d.estimator.GetStandingQueue() > maxDuplicateQueue {
+	if d.isSilent(now) || d.estimator.GetStandingQueue() > maxFillQueue {
 		return false
 	}
 	sequence, f := d.findRedundancy(now, duplicateSpacing/2, !d.isLimited())

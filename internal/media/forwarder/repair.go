@@ -6,7 +6,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/media/pacer"
 	"github.com/curvato/steadycall/internal/media/profile"
 )
 
@@ -58,8 +57,6 @@ type repairer struct {
 	packets [historySize]sentPacket
 	video   []repairRequest
 	audio   []repairRequest
-	// fill drains at the rate up to which redundancy is added.
-	fill pacer.Pacer
 }
 
 type repairRequest struct {
