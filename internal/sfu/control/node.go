@@ -116,7 +116,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleHeartbeat(address, envelope.Heartbeat)
 	case envelope.HeartbeatReply != nil:
 		n.monitor.HandleReply(address, envelope.HeartbeatReply)
-		n.handlePeerReply(address)
+		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
 	case envelope.WitnessRequest != nil:
 		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
 	case envelope.WitnessReply != nil:

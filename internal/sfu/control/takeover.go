@@ -91,8 +91,15 @@ func (r *room) claimHeader() {
 	})
 }
 
-// handlePeerReply damps the rooms that were just taken from a peer that turns out to be alive.
-func (n *Node) handlePeerReply(address string) {
+// handlePeerReply acts on a reported media silence, and damps the rooms that
+// were just taken from a peer that turns out to be healthy.
+func (n *Node) handlePeerReply(address string, load wire.Load) {
+	if load.IsMediaSilent {
+		if watch := n.ownerWatches.Get(address); watch != nil {
+			watch.checkOwner()
+		}
+		return
+	}
 	now := n.loop.Now()
 	if now.Sub(n.takeoverTime) > revivalPeriod {
 		return
