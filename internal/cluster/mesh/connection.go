@@ -33,6 +33,8 @@ const (
 type frame struct {
 	Address  string
 	Envelope *wire.Envelope
+	// Compressed, if set, replaces the envelope's Delivery.Payload or Answer.SDP.
+	Compressed []byte
 }
 
 // connection is one TLS connection and its send queue, which accepts envelopes before the dial completes.
@@ -114,8 +116,10 @@ func (c *connection) readFrame() (frame, error) {
 	if err := c.socket.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
 		return received, err
 	}
-	err := c.decoder.Decode(&received)
-	return received, err
+	if err := c.decoder.Decode(&received); err != nil {
+		return received, err
+	}
+	return received, received.decompress()
 }
 
 func (c *connection) readFrames(handle func(*wire.Envelope)) error {
@@ -156,7 +160,7 @@ func (c *connection) writeFrames() error {
 			c.mutex.Unlock()
 		}
 		for _, envelope := range batch {
-			if err := c.encoder.Encode(frame{Envelope: envelope}); err != nil {
+			if err := c.encoder.Encode(newFrame(envelope)); err != nil {
 				return err
 			}
 		}
