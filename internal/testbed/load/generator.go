@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	participantsPerLoop = 40
 	// mediaWeight is the cost of a participant with media, in signalling-only participants.
 	mediaWeight = 200
+	// gcPercent spends memory on fewer collections, each of which delays the loops.
+	gcPercent = 400
 	// socketBufferSize holds a downlink of 20 Mbps during maxLag.
 	socketBufferSize = 1 << 20
 )
@@ -99,6 +102,7 @@ func startGenerator(config generatorConfig) (*generator, error) {
 	if config.loopCount == 0 {
 		config.loopCount = chooseLoopCount(config.rooms)
 	}
+	debug.SetGCPercent(gcPercent)
 	certificate, err := dtls.NewCertificate()
 	if err != nil {
 		return nil, err
