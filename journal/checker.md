@@ -87,3 +87,11 @@ Checking and reporting take 1.3 ms of one core for each participant of peak.yaml
 The first version took about a quarter of the simulator's CPU on a fifth of peak.yaml: the tap 14%, decoded frames 6%, the
 rest 5%. Three map lookups on the packet path were then replaced with an index by SSRC offset and cached pointers. The gain of
 that change was not measured by itself.
+
+## Loss of a session's first packets
+
+A run on 260 machines reported one undecodable stream: "sequence 4 does not continue the frame of its predecessor", at the
+start of a session, on a generator that had lost 1,311 packets before its links. The tap saw gaps in the transport-wide sequence only
+after its first packet, so it blamed the node when the first three were lost. A session's numbering starts at 1, and the tap now
+expects that. Two new test cases cover it: lost first packets, and a first frame that really is no keyframe. The record does not hold
+that client's first sequence number, so the cause is inferred.

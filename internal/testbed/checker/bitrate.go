@@ -40,7 +40,9 @@ type nodeTraffic struct {
 	streams []*tappedStream
 
 	hasSequence, hasInvalidEstimate bool
-	nextSequence                    uint16
+	// isFirst marks the node that began the session. Only its first transport-wide sequence number is known.
+	isFirst      bool
+	nextSequence uint16
 	// gapCount counts the gaps in the transport-wide sequence, where packets were lost before the link.
 	gapCount int
 }
@@ -50,7 +52,7 @@ func (n *nodeTraffic) addPacket(packet *linkPacket, header *rtp.Header) {
 	if extension := header.GetExtension(profile.ExtensionTransportSequence); len(extension) >= 2 {
 		sequence := binary.BigEndian.Uint16(extension)
 		missingCount := int16(sequence - n.nextSequence)
-		if n.hasSequence && missingCount > 0 {
+		if (n.hasSequence || n.isFirst) && missingCount > 0 {
 			n.gapCount++
 			recorder.record.UnobservedPackets += int(missingCount)
 		}

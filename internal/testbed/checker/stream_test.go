@@ -133,6 +133,14 @@ func TestDecodability(t *testing.T) {
 			s.omitsLastPacket = true
 			s.forward(2, 4, 8, 9, 10, 11)
 		}, ""},
+		"loss of a session's first packets before the link": {func(s *testSlot) {
+			s.transportSequence, s.isLostBeforeLink = 1, true
+			s.forward(0, 1, 2, 3, 4, 5)
+		}, ""},
+		"a session's first frame is not a keyframe": {func(s *testSlot) {
+			s.transportSequence = 1
+			s.forward(1)
+		}, "keyframe"},
 		"loss before the link": {func(s *testSlot) {
 			s.forward(0, 1, 2, 3)
 			s.isLostBeforeLink = true
