@@ -72,6 +72,13 @@ A run on separate machines then found a fault that no scenario had: an owner cut
 every heartbeat, so 39 of 41 receivers had a 9 s gap. Making such a node stop answering was rejected, because an outage of
 all its clients looks the same from inside. It reports the silence instead, and the standby, which can ask the same clients, decides.
 
+The worst finding came from 60 real 2-core machines with 11,389 participants. One crash of a 129-room node cascaded: 45
+healthy nodes lost their rooms within 5 s. Each heir sent all its ICE restarts at once, about 70 KB each, its heartbeat
+replies queued behind them, and six of eight heirs were taken over 0.72 s after their own takeover, which is the settle
+delay plus the timeout. No simulation showed it, since control messages cost no CPU or bandwidth there, and damping only
+looked backward, at takeovers already known to be needless. Restarts are now paced for the whole node, and the longer timeout
+also applies to an owner that is absorbing a takeover or has recently answered late.
+
 ## Not done
 
 A session that is in mid ICE restart at a takeover rejoins, although the new owner has its keys and could restart ICE

@@ -17,6 +17,9 @@ const (
 	// stallThreshold is the lateness of a tick that marks this process as stalling, for stallMemory.
 	stallThreshold = 150 * time.Millisecond
 	stallMemory    = 2 * time.Second
+	// A reply that takes slowDelay marks its sender as slow, for slowMemory.
+	slowDelay  = 100 * time.Millisecond
+	slowMemory = 3 * time.Second
 	// A peer that has been silent for backoffDelay gets a heartbeat only every backoffInterval.
 	backoffDelay    = time.Second
 	backoffInterval = 500 * time.Millisecond
@@ -53,6 +56,7 @@ type Peer struct {
 
 	monitor             *Monitor
 	sendTime, closeTime eventloop.Time
+	slowUntil           eventloop.Time
 	// unanswered holds the outstanding heartbeats, oldest first.
 	unanswered []heartbeat
 }
@@ -107,6 +111,9 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	peer := m.peers.Get(address)
 	if peer == nil {
 		return
+	}
+	if delay := peer.GetDelay(); delay >= slowDelay && delay < backoffDelay && !peer.IsClosed {
+		peer.slowUntil = m.loop.Now().Add(slowMemory)
 	}
 	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
 	for len(peer.unanswered) > 0 && peer.unanswered[0].sendTime <= reply.SendTime {
@@ -164,6 +171,9 @@ func (p *Peer) GetDelay() time.Duration {
 	}
 	return p.monitor.GetRunningTime().Sub(p.unanswered[0].runningTime)
 }
+
+// IsSlow reports whether a recent reply was late, as those of a loaded node are.
+func (p *Peer) IsSlow() bool { return p.monitor.loop.Now() < p.slowUntil }
 
 // IsDown reports whether the connection has failed or a reply is timeout late.
 func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDelay() >= timeout }

@@ -34,6 +34,8 @@ type Load struct {
 	IsDraining bool `json:"draining"`
 	// IsStalling means that the process was recently kept from running.
 	IsStalling bool `json:"stalling"`
+	// IsRecovering means that the node is absorbing a takeover, and may answer late.
+	IsRecovering bool `json:"recovering"`
 	// IsMediaSilent means that no datagram arrives from any client, although some should.
 	IsMediaSilent bool `json:"mediaSilent"`
 }

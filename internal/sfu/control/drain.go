@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -38,6 +39,10 @@ func (r *room) moveIfOutgrown() {
 func (r *room) advanceMove() {
 	if r.move == nil {
 		return
+	}
+	// The wait in this node's own restart queue is not held against a client.
+	if !r.move.isSent && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.session != nil && m.session.isQueued }) {
+		r.move.startTime = r.node.loop.Now()
 	}
 	age := r.node.loop.Now().Sub(r.move.startTime)
 	if age > abortTimeout {

@@ -66,6 +66,7 @@ type Node struct {
 	registry *registry.View
 	workers  *workerPool
 	peers    *peerSet
+	restarts *restartQueue
 	silence  silenceDetector
 
 	rooms        sorted.Map[string, *room]
@@ -99,7 +100,7 @@ func New(config Config) *Node {
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.checkOwners)
 	n.store = &observedStore{Store: config.Store, monitor: n.monitor}
-	n.silence.node = n
+	n.silence.node, n.restarts = n, newRestartQueue(n)
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: map[string]int{}}
 	n.registry = registry.Watch(n.store, n.logger, n.handleRegistryChange)

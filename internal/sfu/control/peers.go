@@ -96,7 +96,7 @@ func (s *peerSet) chooseStandby() *registry.Node {
 func (s *peerSet) rebalance() {
 	n := s.node
 	best := s.chooseStandby()
-	if best == nil || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
+	if best == nil || len(n.restarts.sessions) > 0 || n.isRecovering() || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}
 	getScore := func(address, zone string, addedCount int) float64 {

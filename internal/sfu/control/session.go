@@ -36,6 +36,7 @@ type session struct {
 	// pendingOffer is the offer that has been sent and not answered.
 	pendingOffer *protocol.Offer
 	restartTime  eventloop.Time
+	isQueued     bool
 	// isNominated means that the client has ever acknowledged this node's nomination.
 	isNominated, isPathAlive, isStandbyChecked bool
 	// isInherited means that the session was taken over and has not had an ICE restart since.
@@ -154,18 +155,25 @@ func (s *session) startGeneration() {
 	s.sendToWorker()
 }
 
-// addStandby starts the ICE restart that adds the room's standby, if it is due and possible.
+// addStandby queues the ICE restart that adds the room's standby, if it is due and possible.
 func (s *session) addStandby() {
+	if s.needsRestart() {
+		s.member.room.node.restarts.enqueue(s)
+	}
+}
+
+func (s *session) needsRestart() bool {
 	r := s.member.room
 	now := r.node.loop.Now()
 	if !r.hasLiveStandby() || !s.isPathAlive || !s.isNominated || s.state.Replica == nil || s.pendingOffer != nil ||
 		s.member.attachment == nil || now.Sub(r.takeoverTime) < settleDelay {
-		return
+		return false
 	}
-	standby := r.standby
-	if s.state.StandbyEpoch == standby.grant.Epoch && (s.isStandbyChecked || now.Sub(s.restartTime) < restartInterval) {
-		return
-	}
+	return s.state.StandbyEpoch != r.standby.grant.Epoch || !s.isStandbyChecked && now.Sub(s.restartTime) >= restartInterval
+}
+
+func (s *session) restartICE() {
+	standby := s.member.room.standby
 	s.state.StandbyEpoch = standby.grant.Epoch
 	s.startGeneration()
 	s.member.markChanged(true)

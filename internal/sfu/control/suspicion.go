@@ -20,8 +20,8 @@ const (
 	// suspicionTimeout is the larger part of the gap after a hang. A shorter one
 	// would move rooms on the 200 ms pauses of a busy virtual machine.
 	suspicionTimeout = 200 * time.Millisecond
-	// dampedTimeout applies after a needless takeover, and while this node itself
-	// stalls. It stops a cascade under overload, and still keeps a gap under 1 s.
+	// dampedTimeout applies after a needless takeover, and while either node shows
+	// overload. It stops a cascade under overload, and still keeps a gap under 1 s.
 	dampedTimeout = 450 * time.Millisecond
 	// inquiryInterval is the time between rounds of witness requests.
 	inquiryInterval = liveness.WitnessTimeout + 60*time.Millisecond
@@ -134,7 +134,7 @@ func (s *standbyRoom) handleClientResponse() {
 }
 
 func (s *standbyRoom) getSuspicionTimeout() time.Duration {
-	if s.isDamped || s.node.monitor.IsStalling() {
+	if owner := s.watch.peer; s.isDamped || s.node.monitor.IsStalling() || owner.Load.IsRecovering || owner.Load.IsStalling || owner.IsSlow() {
 		return dampedTimeout
 	}
 	return suspicionTimeout

@@ -348,6 +348,38 @@ func TestNeedlessTakeoverDampsTheNext(t *testing.T) {
 	waitForMedia(t, c, 600*time.Millisecond, clients, owner)
 }
 
+func TestSlowOwnerGetsLongerTimeout(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 2)
+	owner, _ := c.GetRoles(room)
+	for _, duration := range []time.Duration{170 * time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond} {
+		owner.SetPaused(true)
+		c.Loop.RunFor(duration)
+		owner.SetPaused(false)
+		c.Loop.RunFor(time.Second)
+	}
+	checkTakeoverCount(t, c, 0)
+}
+
+func TestICERestartsArePacedAfterTakeover(t *testing.T) {
+	const memberCount = 100
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, memberCount)
+	owner, standby := c.GetRoles(room)
+	owner.Kill()
+	waitForMedia(t, c, 200*time.Millisecond, clients, owner)
+	protectedCount := 0
+	for range 30 {
+		c.Loop.RunFor(100 * time.Millisecond)
+		status, _ := standby.FindRoom(room)
+		if status.ProtectedCount > protectedCount+10 {
+			t.Fatalf("%d clients were protected within 100 ms, expected at most 10", status.ProtectedCount-protectedCount)
+		}
+		protectedCount = status.ProtectedCount
+	}
+	c.WaitUntilProtected(0, room, memberCount)
+}
+
 func TestRollingDrainDropsNoSession(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := slices.Concat(c.StartRoom(room, 3), c.StartRoom("a", 3), c.StartRoom("b", 3), c.StartRoom("c", 3))
