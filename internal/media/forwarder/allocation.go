@@ -64,7 +64,7 @@ func (v *view) allocate() {
 	share := mediaShare - repairFactor*link.estimator.GetLossRate()
 	reserved := p.audio.getBitrate(now) + controlBitrate
 	link.demand, state.estimate = (demand + reserved).Scale(1/share), link.estimate
-	state.videoCost = allocator.Allocate(state.tiles, link.getVideoBudget(now, share, reserved))
+	state.videoCost = allocator.Allocate(state.tiles, v.widenAfterTakeover(now, link.getVideoBudget(now, share, reserved)))
 
 	spare := link.estimate - reserved - state.videoCost
 	for index, t := range state.order {

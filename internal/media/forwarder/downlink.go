@@ -53,8 +53,6 @@ type downlink struct {
 	timer       *eventloop.Timer
 	// estimate is the estimator's, capped by the receiver's share of the node's egress.
 	estimate bwe.Bitrate
-	// settledEstimate follows a fall at once and a rise slowly. A standby starts from it.
-	settledEstimate bwe.Bitrate
 	// upgradeTime is the earliest upgrade of any tile.
 	upgradeTime eventloop.Time
 	// demand is the estimate at which every tile would have its best layer.
@@ -86,14 +84,13 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 	if replica == nil {
 		d.estimator, d.history = bwe.NewBacklogEstimator(initialEstimate, 0), twcc.NewHistory(1)
 	} else {
-		d.estimator = bwe.NewBacklogEstimator(replica.Estimate.Scale(0.9), replica.LossRate)
+		d.estimator = bwe.NewBacklogEstimator(replica.Estimate, replica.LossRate)
 		d.history = twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
 		if d.isLossy() {
 			d.upgradeTime = p.engine.loop.Now().Add(takeoverCaution)
 		}
 	}
 	d.updateEstimate()
-	d.settledEstimate = d.estimate
 }
 
 func (d *downlink) updateEstimate() {
@@ -137,7 +134,6 @@ func (d *downlink) handleFeedback(body []byte) {
 
 func (d *downlink) handleTick(now eventloop.Time) {
 	d.updateEstimate()
-	d.settledEstimate = min(d.estimate, d.settledEstimate.Scale(1.04))
 	d.history.ExpireBefore(now.Add(-feedbackTimeout - d.estimator.GetMinRTT()))
 	p := d.participant
 	if p.isConnected && d.probe.ID == 0 && len(p.view.allocation.order) > 0 && d.estimate < p.engine.receiverLimit &&

@@ -133,7 +133,7 @@ func (p *Participant) ChargeControlBytes(size int) { p.downlink.charge(p.engine.
 func (p *Participant) GetReplica() Replica {
 	replica := Replica{
 		Tiles:             slices.Clone(p.view.states),
-		Estimate:          min(p.downlink.estimator.GetEstimate(), p.downlink.settledEstimate),
+		Estimate:          p.downlink.estimator.GetEstimate(),
 		TransportSequence: uint16(p.downlink.history.GetNextSequence()),
 		LossRate:          p.downlink.estimator.GetLossRate(),
 		Encodings:         p.uplink.encodings.encodings,

@@ -14,6 +14,13 @@ import (
 // maxTileCount bounds a subscription, including the tiles that get no slot.
 const maxTileCount = 2 * protocol.MaxVideoSlots
 
+// For restorationTime after a takeover, the tiles at their lowest frame rate may
+// take restorationShare of the estimate. More restores more tiles, and delays each.
+const (
+	restorationTime  = 2500 * time.Millisecond
+	restorationShare = 0.6
+)
+
 // view holds a receiver's tiles and the video slots that carry them.
 type view struct {
 	participant *Participant
@@ -26,6 +33,8 @@ type view struct {
 	states []protocol.TileState
 	// inherited is the previous owner's assignment of slots.
 	inherited []protocol.TileState
+	// takeoverTime is 0 unless the session continues a previous owner's.
+	takeoverTime eventloop.Time
 
 	allocation allocation
 }
@@ -36,8 +45,21 @@ func (v *view) initialize(p *Participant, replica *Replica) {
 		v.slots = append(v.slots, &videoSlot{index: index})
 	}
 	if replica != nil {
-		v.inherited = replica.Tiles
+		v.inherited, v.takeoverTime = replica.Tiles, p.engine.loop.Now()
 	}
+}
+
+// widenAfterTakeover lets more tiles start while a new owner restores the
+// pictures. A tile that the usual margins kept paused would miss the keyframes
+// that every sender is sending anyway, and then wait for seconds.
+func (v *view) widenAfterTakeover(now eventloop.Time, budget allocator.Budget) allocator.Budget {
+	if now.Sub(v.takeoverTime) < restorationTime {
+		estimate := v.participant.downlink.estimate
+		budget.Keep = max(budget.Keep, estimate.Scale(restorationShare)-audioStreamBitrate)
+		// Resume counts a tile at half its frame rate, which costs 1.5 times its lowest.
+		budget.Resume = max(budget.Resume, budget.Keep.Scale(1.5))
+	}
+	return budget
 }
 
 func (v *view) close() {
