@@ -31,3 +31,32 @@ Two seeds of 106 participants, half on weak downlinks, with lossy but fast uplin
 Browsers synchronize fixed pairs of slots, and there are three audio slots. An audio slot for every tile would need no moves, but
 39 m-lines would slow the offer that is applied at takeover; this was not measured. We move the speaker's tile at a shared keyframe
 instead. On `peak.yaml`, 88% of speakers' frames are in a paired slot, with an offset of 5 ms.
+
+## The tail of the video gap at a takeover
+
+The median gap was about 430 ms, but single receivers took 2 to 5 s, and on lossy links about one in 1,000 broke the 3 s limit. The test
+was `peak.yaml`'s links and room sizes in 12 rooms, with a node killed every 10 s: about 2,900 affected receivers over 10 seeds.
+
+The guess was a lost PLI against the limit of three requests. Timelines of the worst receivers showed that only near 1.1 s. The long gaps had two other causes.
+
+- The sender's own estimate fell to about 130 kbps and its pacer held 2 s of video. The new owner had measured its own clock offset for
+  the transport feedback, and the sender read the step as a queue. Both owners now round the offset to whole periods of the absolute send time.
+- The new owner started from a deliberately low estimate and paused tiles, which then missed the keyframes that every sender was sending,
+  and needed the resume margin to come back. It now starts from the last estimate, and for 2.5 s admits any tiles that fit 60% of it at
+  their lowest frame rate.
+
+| Variant | p99 | Maximum | Gaps over 1.2 s | Violations | Mean stall |
+|---|---|---|---|---|---|
+| Before the clock fix (an earlier commit) | 1,239 ms | 5,611 ms | 37 | 1 | 3.62% |
+| With it, at that commit | 1,197 ms | 3,877 ms | 27 | 1 | 3.35% |
+| With it, at the commit of the rows below | 1,257 ms | 4,492 ms | 33 | 3 | 3.36% |
+| And the unreduced estimate | 1,242 ms | 1,943 ms | 36 | 0 | 3.45% |
+| And, instead, the wider admission | 1,190 ms | 2,447 ms | 26 | 0 | 3.43% |
+| Both (chosen) | 1,138 ms | 1,359 ms | 11 | 0 | 3.51% |
+| Both, admitting up to 68% | 1,298 ms | 2,005 ms | 38 | 0 | 3.57% |
+| Ten new seeds, neither | 1,133 ms | 2,825 ms | 20 | 0 | 3.20% |
+| Ten new seeds, both | 1,101 ms | 1,981 ms | 11 | 0 | 3.28% |
+
+One slow sender delays a whole room, so the counts are noisy; the maximum is the clear gain. Probing 200 ms after the takeover instead of
+500 ms made the tail worse (p99 1,467 ms). With `keyframe-storm.yaml`'s rooms the maximum fell from 3,588 to 1,860 ms and the p99 stayed at
+1.2 s. Most of what remains there is a link that collapses within a second of the fault.
