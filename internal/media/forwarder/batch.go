@@ -11,11 +11,11 @@ const (
 	// maxBatchDelay is just over one audio frame, so that audio normally ends a
 	// batch. A longer delay saves more CPU and adds half of itself to the video delay.
 	maxBatchDelay = 24 * time.Millisecond
+	// maxBatchedAge excludes frames that the uplink has already delayed.
+	maxBatchedAge = 70 * time.Millisecond
 	// batchHeadroom is the ratio of estimate to demand, and of the node's egress
 	// limit to its demand, from which bursts and padding displace no media.
 	batchHeadroom = 1.3
-	// usesBatching is off until its effect on cost and smoothness has been measured.
-	usesBatching = false
 )
 
 // frameBatch holds back the frames of a receiver whose link is clean and has
@@ -34,14 +34,16 @@ type frameBatch struct {
 }
 
 func (d *downlink) updateBatching() {
-	d.batch.isEnabled = usesBatching && d.participant.engine.hasSpareEgress && !d.isLossy() && d.estimate >= d.demand.Scale(batchHeadroom)
+	d.batch.isEnabled = d.participant.engine.hasSpareEgress && !d.isLossy() && d.estimate >= d.demand.Scale(batchHeadroom)
 }
 
 // handleQueuedFrame sends or holds the frame that a tile has just accepted.
 func (d *downlink) handleQueuedFrame(now eventloop.Time, f *frame) {
+	sender := f.stream.track.sender
+	isUrgent := f.isKey || now.Sub(f.captureTime) > maxBatchedAge || sender == nil || sender.steering.isLossy()
 	isOnlyFrame := d.participant.view.queuedBytes == len(f.data)
 	switch batch := &d.batch; {
-	case !batch.isEnabled || f.isKey || batch.deadline == 0 && !isOnlyFrame:
+	case !batch.isEnabled || isUrgent || batch.deadline == 0 && !isOnlyFrame:
 		batch.deadline = 0
 		d.sendPackets()
 	case batch.deadline == 0:
