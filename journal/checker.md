@@ -53,6 +53,7 @@ acknowledgement, and for promise 3 from the first media session. The joiner's ow
 
 **Wrong at first: cancelled rejoins.** They were ignored, so a pause of the whole cluster for 2.7 s broke promise 3, although each
 watchdog had fired within a second. Letting them end the check would excuse video that never returns. They now restart the clock.
+At first only the earliest did, so a client that was told again 0.8 s after a cancellation counted as never told; now each one does.
 
 **Too lenient at first: late moves.** A node that is cut off from its peers keeps forwarding, so the first frame after the fault came
 within about 100 ms, and the real interruption went unjudged. The promise is now checked again from the old node's last packet.

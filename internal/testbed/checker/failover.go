@@ -114,12 +114,15 @@ func judgeRecovery(audio, video recovery, window Span) error {
 // judgeInterruption checks the promise from one instant. A cancelled rejoin
 // restarts the clock, and counts as a rejoin if the promise needed it.
 func judgeInterruption(subject *Subject, at time.Duration, audio, video recovery) (hasRejoined bool, err error) {
-	first, actedAt := subject.findRejoin(at)
+	cancelled, actedAt := subject.findRejoins(at)
 	hasRejoined = actedAt < at+max(Aftermath, audio.gap, video.gap)
-	if err = judgeRecovery(audio, video, Span{at, actedAt}); err == nil || !first.IsCancelled {
-		return hasRejoined, err
+	if judgeRecovery(audio, video, Span{at, actedAt}) == nil {
+		return hasRejoined, nil
 	}
-	err = cmp.Or(judgeRecovery(audio, video, Span{at, first.At}), judgeRecovery(audio, video, Span{first.CancelledAt, actedAt}))
+	for _, rejoin := range cancelled {
+		err, at = cmp.Or(err, judgeRecovery(audio, video, Span{at, rejoin.At})), rejoin.CancelledAt
+	}
+	err = cmp.Or(err, judgeRecovery(audio, video, Span{at, actedAt}))
 	return hasRejoined || err == nil, err
 }
 
@@ -136,21 +139,18 @@ func (s *Subject) findPathIndex(at time.Duration) int {
 	return sort.Search(len(s.Record.Paths), func(i int) bool { return s.Record.Paths[i].At > at }) - 1
 }
 
-// findRejoin returns the first rejoin that was neither complete nor cancelled at
-// the given time, and the first of those that the client acted on. Either may be at scenario.Forever.
-func (s *Subject) findRejoin(at time.Duration) (first Rejoin, actedAt time.Duration) {
-	first.At = scenario.Forever
+// findRejoins considers the rejoins that were neither complete nor cancelled at the given time. It
+// returns when the client first acted on one, or scenario.Forever, and those that it cancelled before.
+func (s *Subject) findRejoins(at time.Duration) (cancelled []Rejoin, actedAt time.Duration) {
 	earliestAt := max(s.Record.Paths[s.findPathIndex(at)].At, at-Aftermath)
 	for _, rejoin := range s.Record.Rejoins {
 		if rejoin.At < earliestAt || rejoin.IsCancelled && rejoin.CancelledAt < at {
 			continue
 		}
-		if rejoin.At < first.At {
-			first = rejoin
-		}
 		if !rejoin.IsCancelled {
-			return first, rejoin.At
+			return cancelled, rejoin.At
 		}
+		cancelled = append(cancelled, rejoin)
 	}
-	return first, scenario.Forever
+	return cancelled, scenario.Forever
 }

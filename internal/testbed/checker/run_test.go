@@ -223,6 +223,13 @@ func TestFailover(t *testing.T) {
 			delayTile(r, 6*second)
 			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + 2*second}}
 		}, "the clock ran for 4.000s"},
+		"second rejoin too long after a cancelled one": {func(r *Run) {
+			delayAudio(r, 4*second)
+			r.Records[0].Rejoins = []Rejoin{
+				{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + second},
+				{At: faultAt + 2500*millisecond, IsCancelled: true, CancelledAt: faultAt + 4*second},
+			}
+		}, "the clock ran for 1.500s"},
 		"rejoin cancelled before the fault": {func(r *Run) {
 			delayAudio(r, 2*second)
 			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second, IsCancelled: true, CancelledAt: faultAt - second}}

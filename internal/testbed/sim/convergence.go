@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // RunToConvergence is Run for a plan whose faults, joins and leaves end well
@@ -45,22 +47,27 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 }
 
 func checkRoomState(run *checker.Run, room *scenario.Room, owners []control.RoomStatus, standbyCount int) error {
-	expectedCount, final := 0, run.FinalRosters[room.Index]
+	expectedCount, absentCount, final := 0, 0, run.FinalRosters[room.Index]
 	for _, member := range room.Members {
 		history := &run.Records[member.Index].History
 		isRefused := run.Plan.Scenario.Cluster.NodeMaxParticipants > 0 && history.RefusalCount > 0 && history.JoinAckAt == scenario.Forever
 		if member.LeaveAt == run.Plan.Duration && !isRefused {
 			expectedCount++
 		}
+		// A delayed join may commit after its client has given up. That member leaves by timeout, maybe after the run.
+		if member.LeaveAt < run.Plan.Duration && history.JoinAckAt == scenario.Forever &&
+			slices.ContainsFunc(final.Members, func(committed protocol.Member) bool { return committed.Identity == member.Identity }) {
+			absentCount++
+		}
 	}
 	switch {
-	case len(final.Members) != expectedCount:
+	case len(final.Members) != expectedCount+absentCount:
 		return fmt.Errorf("room %s has %d committed members, expected %d", room.Name, len(final.Members), expectedCount)
 	case expectedCount == 0:
 		return nil
 	case len(owners) != 1 || standbyCount != 1:
 		return fmt.Errorf("room %s has %d owners and %d standbys, expected one of each", room.Name, len(owners), standbyCount)
-	case owners[0].ParticipantCount != expectedCount || owners[0].ProtectedCount != expectedCount:
+	case owners[0].ParticipantCount != len(final.Members) || owners[0].ProtectedCount != expectedCount:
 		return fmt.Errorf("owner of room %s has %d members, %d of them protected, expected %d",
 			room.Name, owners[0].ParticipantCount, owners[0].ProtectedCount, expectedCount)
 	}
