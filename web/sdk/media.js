@@ -103,7 +103,7 @@ export class MediaSupervisor {
   #handleSample(session, sample) {
     const now = performance.now();
     if (sample.remote) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
-    const verdict = this.#watchdog?.checkSample(sample, now);
+    const verdict = this.#watchdog?.checkSample(sample, sample.time);
     if (verdict === 'media-silence' || verdict === 'connect-failure') this.#abandonSession(verdict);
     if (!this.#rejoinReason) {
       if (verdict === 'offline') this.#handler.handleInterruption('media-silence');

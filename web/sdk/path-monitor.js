@@ -3,6 +3,7 @@ const POLL_INTERVAL_MS = 100;
 
 /**
  * @typedef {object} PathSample
+ * @property {number} time When the statistics were requested. On a busy CPU they arrive much later.
  * @property {boolean} isConnected ICE and DTLS have completed.
  * @property {boolean} hasFailed
  * @property {boolean} hasReceived A packet other than STUN has arrived since the previous sample.
@@ -21,12 +22,14 @@ export async function monitorPath(connection, handleSample) {
   let previousBytes = 0;
   let previousPacketCount = 0;
   while (isOpen()) {
+    const time = performance.now();
     const report = await connection.getStats();
     if (!isOpen()) return;
     const pair = findSelectedPair(report);
     const bytesReceived = pair?.bytesReceived ?? 0;
     const packetCount = [...report.values()].reduce((sum, stats) => sum + ((stats.type === 'inbound-rtp' && stats.packetsReceived) || 0), 0);
     handleSample({
+      time,
       isConnected: connection.connectionState === 'connected',
       hasFailed: connection.connectionState === 'failed',
       hasReceived: bytesReceived > 0 && bytesReceived !== previousBytes,

@@ -9,7 +9,7 @@ import { configureSenders } from './senders.js';
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(answer: Answer) => void} handleAnswer
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
- * @property {(epoch: number) => void} handleTakeover The standby's offer has been applied.
+ * @property {(epoch: number) => void} handleTakeover The standby's offer is about to be applied.
  * @property {(error: unknown) => void} handleFailure The session cannot continue.
  */
 
@@ -139,9 +139,9 @@ export class MediaSession {
     const hasMoved = standby && (standby.epoch === this.#announcedEpoch || standby.addresses.includes(this.#selectedAddress));
     const offer = hasMoved ? standby : this.#offer;
     if (!offer || offer.epoch === this.#appliedEpoch) return;
+    if (hasMoved) this.#handler.handleTakeover(offer.epoch);
     await this.#negotiate(offer.sdp);
     this.#appliedEpoch = offer.epoch;
-    if (hasMoved) this.#handler.handleTakeover(offer.epoch);
   }
 
   /**

@@ -63,14 +63,14 @@ export class Watchdog {
     if (heartbeat) this.#ownerAliveTime = heartbeat.ownerAlive ? now : -Infinity;
   }
 
-  /** @param {number} now When the client moved to the standby. */
+  /** @param {number} now When the client began to move to the standby. */
   handleTakeover(now) {
     this.#takeoverTime = now;
     this.#ownerDownTime = Infinity;
   }
 
   /**
-   * @param {Omit<PathSample, 'remote' | 'roundTripMs'>} sample
+   * @param {Omit<PathSample, 'time' | 'remote' | 'roundTripMs'>} sample
    * @param {number} now
    * @returns {Verdict}
    */
