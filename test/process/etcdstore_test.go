@@ -70,7 +70,12 @@ func TestWatchFollowsChangesThroughPausesAndPowerLoss(t *testing.T) {
 	})()
 	previousKey := "watched/none"
 	replaceKey := func(key string) {
-		transaction := store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: previousKey}, {Kind: store.Put, Key: key}}}
+		// An attempt that a paused member holds may commit much later. The marker makes it change nothing then.
+		marker := "done/" + key
+		transaction := store.Transaction{
+			If:   []store.Condition{{Key: marker}},
+			Then: []store.Operation{{Kind: store.Delete, Key: previousKey}, {Kind: store.Put, Key: key}, {Kind: store.Put, Key: marker}},
+		}
 		previousKey = key
 		waitUntil(t, "a write of "+key, func() bool {
 			_, err := fixture.client.Run(transaction, writeTimeout)
