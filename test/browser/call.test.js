@@ -4,13 +4,16 @@ import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
 import { Link } from './harness/link.js';
 
+/** The smallest camera with two simulcast layers, 144p and 288p, so that three clients fit 2 cores. */
+const camera = { height: 288, frameRate: 10 };
+
 test('three Chromium participants', async (context) => {
   const call = new Call(await Cluster.start(context, '--sfus', '4'));
-  const chromium = await launchChromium(context);
+  const chromium = await launchChromium(context, camera);
   const link = await Link.start(context, call.cluster.mediaAddresses, { roundTripMs: 40 });
-  await call.addClient(chromium, 'ada');
-  await call.addClient(chromium, 'bao');
-  const shapedClient = await call.addClient(chromium, 'cyd', { link });
+  await call.addClient(chromium, 'ada', { camera });
+  await call.addClient(chromium, 'bao', { camera });
+  const shapedClient = await call.addClient(chromium, 'cyd', { camera, link });
 
   await context.test('decode each other', () => call.waitForMedia());
 

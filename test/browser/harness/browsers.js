@@ -5,7 +5,7 @@ import { delimiter, join } from 'node:path';
 import puppeteer from 'puppeteer-core';
 import { writeSpeechFile, writeVideoFile } from './capture-files.js';
 
-/** Two simulcast layers at a low frame rate, so that a call of three fits 2 cores. */
+/** Two simulcast layers at a low frame rate, so that a call fits 2 cores. */
 export const SMALL_CAMERA = { height: 360, frameRate: 10 };
 export const FULL_CAMERA = { height: 720, frameRate: 30 };
 
