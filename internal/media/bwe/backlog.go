@@ -186,6 +186,9 @@ func (e *BacklogEstimator) updateRTT(sample time.Duration) {
 	e.minRTT = min(e.minRTT+100*time.Microsecond, sample)
 }
 
+// HastenProbes makes probes more frequent until deadline.
+func (e *BacklogEstimator) HastenProbes(deadline eventloop.Time) { e.prober.urgentUntil = deadline }
+
 // PollProbe returns a Probe that is due. demand is the bitrate that the sender could use.
 func (e *BacklogEstimator) PollProbe(now eventloop.Time, demand Bitrate) (probe Probe, isDue bool) {
 	if now < e.loss.policedUntil || e.queue.isDraining(now) {

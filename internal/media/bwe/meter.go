@@ -64,11 +64,12 @@ func (m *meter) addArrival(result *PacketResult, lostBytes int, capacity Bitrate
 	// capacity may be stale, so only a little serialization time is taken off the baseline.
 	m.baseline.addDelay(arrivalTime, delay-min(capacity.GetDuration(size)/2, 2*time.Millisecond))
 	m.queueDelay = max(delay-capacity.GetDuration(size)-m.baseline.minimum, 0)
-	if m.isRunBroken {
+	switch {
+	case m.isRunBroken:
 		m.isRunBroken, lostBytes = false, size
-	} else if m.count > 0 && previous.arrivalTime-sendTime-m.baseline.minimum > m.baseline.margin {
+	case m.count > 0 && previous.arrivalTime-sendTime-m.baseline.minimum > m.baseline.margin:
 		m.runLength++
-	} else {
+	default:
 		measured, isValid = m.getSample()
 		m.runLength = 0
 	}

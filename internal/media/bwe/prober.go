@@ -18,14 +18,15 @@ const (
 	// demandHeadroom is the multiple of demand up to which probing continues, so
 	// that keyframes pass without delay.
 	demandHeadroom = 2.2
-	// Under starvedCapacity a train displaces no video, so trains are twice as frequent.
+	// Under starvedCapacity a train displaces no video, so trains are three times as frequent.
 	starvedCapacity = 250 * Kbps
 )
 
 // prober schedules packet trains and measures their arrival.
 type prober struct {
-	id       int
-	nextTime eventloop.Time
+	id          int
+	nextTime    eventloop.Time
+	urgentUntil eventloop.Time
 	// train accumulates the received packets of probe id.
 	train train
 }
@@ -48,8 +49,8 @@ func (p *prober) pollProbe(now eventloop.Time, capacity, demand Bitrate) (probe 
 	interval := probeInterval
 	if capacity > demand.Scale(1.45) {
 		interval *= 4
-	} else if capacity < starvedCapacity {
-		interval /= 2
+	} else if capacity < starvedCapacity || now < p.urgentUntil {
+		interval /= 3
 	}
 	p.id++
 	p.nextTime, p.train = now.Add(interval), train{expectedBytes: max(capacity.GetBytes(probeDuration), minProbeBytes)}

@@ -55,8 +55,9 @@ func (v *view) allocate() {
 	for _, t := range state.order {
 		state.tiles = append(state.tiles, allocator.Tile{
 			Costs: &t.track.costs, MaxLayer: t.track.findLayer(t.height), Target: t.target,
-			CanUpgrade:  now >= max(t.upgradeTime, link.estimator.GetDrainTime(), link.upgradeTime),
-			IsPreferred: t.track.isScreen() || t.track.id.MemberID == p.room.speakers.dominant,
+			CanUpgrade: now >= max(t.upgradeTime, link.estimator.GetDrainTime(), link.upgradeTime),
+			// A paused speaker displaces a tile only once it can start from a short chain.
+			IsPreferred: t.track.isScreen() || t.isSpeaker() && (t.target.Layer >= 0 || t.canReplayChain(now)),
 			IsLarge:     t.track.isScreen() || t.height >= largeTileHeight,
 		})
 		demand += state.tiles[len(state.tiles)-1].GetDemand()
@@ -117,7 +118,7 @@ func (v *view) orderTiles(now eventloop.Time) {
 		case source.isScreen():
 			order = slices.Insert(order, screenCount, t)
 			screenCount++
-		case source.id.MemberID == p.room.speakers.dominant:
+		case t.isSpeaker():
 			order = slices.Insert(order, screenCount, t)
 		default:
 			order = append(order, t)

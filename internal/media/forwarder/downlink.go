@@ -13,13 +13,16 @@ import (
 )
 
 const (
-	initialEstimate = 800 * bwe.Kbps
+	initialEstimate = 550 * bwe.Kbps
 	// takeoverSequenceJump passes every transport sequence number that the
 	// previous owner can have used since its last replica.
 	takeoverSequenceJump = 8000
 	// The limiter's last bytes are kept for STUN, and the ones before for audio and RTCP.
 	controlReserve = 400
 	audioReserve   = 2500
+	// Duplicates leave twice probeRoom of the limiter's bytes, so that a slow link
+	// still has room for the probe that could raise its estimate.
+	probeRoom = 2500
 	// maxPacketSize is the largest RTP packet.
 	maxPacketSize = 1200
 	// minRepairedLoss is the loss rate above which a link gets redundancy.
@@ -86,6 +89,8 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 	} else {
 		d.estimator = bwe.NewBacklogEstimator(replica.Estimate, replica.LossRate)
 		d.history = twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
+		// A live old owner still sends for a while, which looks like a collapse.
+		d.estimator.HastenProbes(p.engine.loop.Now().Add(restorationTime))
 		if d.isLossy() {
 			d.upgradeTime = p.engine.loop.Now().Add(takeoverCaution)
 		}

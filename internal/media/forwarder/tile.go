@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/allocator"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/keyframe"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -17,6 +18,8 @@ var maxQueueTimes = [allocator.TemporalCount]time.Duration{700 * time.Millisecon
 const (
 	// shedTime of queue refuses the top temporal layer, and twice that the middle one.
 	shedTime = 80 * time.Millisecond
+	// Under starvedEstimate, upper temporal layers leave room for a probe too.
+	starvedEstimate = 250 * bwe.Kbps
 	// maxReplayTime is the link time that a cached chain may take; beyond it a new
 	// keyframe is sooner. A paused tile is in no hurry and may take resumeReplayTime.
 	maxReplayTime    = 120 * time.Millisecond
@@ -113,7 +116,7 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 	if t.layer > target.Layer && (target.Layer < 0 && now.Sub(t.pauseTime) > lingerTime || !canBridge || !t.track.layers[t.layer].isAvailable) {
 		t.stopForwarding()
 	}
-	if target.Layer >= 0 && (t.layer < 0 || t.layer > 0 && target.Layer == 0) {
+	if target.Layer >= 0 && (t.layer < 0 || t.layer > 0 && target.Layer == 0) && t.canReplayChain(now) {
 		t.replayChain(now)
 	}
 	if t.getKeyframeUrgency(now) != keyframe.None {
@@ -122,26 +125,30 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 	}
 }
 
-// replayChain starts the lowest layer from the cache, if the link can carry the chain promptly.
-func (t *tile) replayChain(now eventloop.Time) {
+// canReplayChain reports whether the link can carry the cached chain promptly.
+func (t *tile) canReplayChain(now eventloop.Time) bool {
 	cache, link := &t.track.cache, &t.view.participant.downlink
 	limit := maxReplayTime
 	if t.paused == protocol.PauseDownlink {
 		limit = resumeReplayTime
 	}
-	if len(cache.chain) == 0 || !t.canDecode(cache.chain[0]) || t.track.layers[0].isBroken || !t.track.layers[0].isAvailable ||
-		link.getQueueTime(now)+link.estimate.GetDuration(cache.chainBytes) > limit {
-		return
-	}
+	return len(cache.chain) > 0 && t.canDecode(cache.chain[0]) && !t.track.layers[0].isBroken && t.track.layers[0].isAvailable &&
+		link.getQueueTime(now)+link.estimate.GetDuration(cache.chainBytes) <= limit
+}
+
+// replayChain starts the lowest layer from the cache.
+func (t *tile) replayChain(now eventloop.Time) {
 	t.switchLayer(now, 0)
-	for _, f := range cache.chain {
+	for _, f := range t.track.cache.chain {
 		t.enqueueFrame(now, f)
 	}
-	link.timer.SetNoLaterThan(now)
+	t.view.participant.downlink.timer.SetNoLaterThan(now)
 }
 
 func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 	switch {
+	case t.target.Layer < 0 && t.paused == protocol.PauseDownlink && t.isSpeaker() && t.view.allocation.videoCost > 0:
+		return keyframe.Upgrade
 	case t.target.Layer < 0:
 		return keyframe.None
 	case t.layer < 0 && t.paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < resumeWait:
@@ -156,6 +163,8 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 	}
 }
 
+func (t *tile) isSpeaker() bool { return t.track.id.MemberID == t.track.room.speakers.dominant }
+
 func (t *tile) canDecode(f *frame) bool {
 	return f.codec.isSupported(t.view.participant.config.Capabilities)
 }
@@ -167,6 +176,8 @@ func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 	case f.isKey && (f.layer == t.target.Layer || f.layer < t.target.Layer && (f.layer >= t.layer || t.hasPictureLoss)):
 		t.switchLayer(now, f.layer)
 	case f.layer != t.layer || f.temporal > t.target.Temporal && t.layer >= t.target.Layer || f.temporal > 0 && t.layer > t.target.Layer:
+		return
+	case f.temporal > 0 && t.view.participant.downlink.estimate < starvedEstimate && !t.view.participant.downlink.hasHeadroom(now, probeRoom, audioReserve):
 		return
 	case f.temporal > 0 && !t.track.isScreen() && t.view.participant.downlink.getQueueTime(now)*time.Duration(f.temporal) > 2*shedTime:
 		return

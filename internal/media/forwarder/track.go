@@ -242,7 +242,7 @@ func (t *track) pollKeyframeRequest(now eventloop.Time) {
 	urgency, layerIndex := keyframe.None, 0
 	for _, tile := range t.tiles {
 		if tileUrgency := tile.getKeyframeUrgency(now); tileUrgency > urgency {
-			urgency, layerIndex = tileUrgency, tile.target.Layer
+			urgency, layerIndex = tileUrgency, max(tile.target.Layer, 0)
 		}
 	}
 	t.hasKeyframeRequest = urgency != keyframe.None
