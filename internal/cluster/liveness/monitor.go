@@ -17,6 +17,9 @@ const (
 	// stallThreshold is the lateness of a tick that marks this process as stalling, for stallMemory.
 	stallThreshold = 150 * time.Millisecond
 	stallMemory    = 2 * time.Second
+	// A process is starved after streakLength stalls, each within streakInterval of the last.
+	streakLength   = 4
+	streakInterval = time.Second
 	// A reply that takes slowDelay marks its sender as slow, for slowMemory.
 	slowDelay  = 100 * time.Millisecond
 	slowMemory = 3 * time.Second
@@ -37,6 +40,7 @@ type Monitor struct {
 	// stalledTime is the total lateness of ticks.
 	stalledTime   time.Duration
 	lastStallTime eventloop.Time
+	streakCount   int
 }
 
 // Peer is the state of one watched node.
@@ -103,6 +107,11 @@ func (m *Monitor) IsStalling() bool {
 	return now.Sub(m.nextTick) > stallThreshold || m.lastStallTime != 0 && now.Sub(m.lastStallTime) < stallMemory
 }
 
+// IsStarved reports whether this process keeps being stalled.
+func (m *Monitor) IsStarved() bool {
+	return m.streakCount >= streakLength && m.loop.Now().Sub(m.lastStallTime) <= streakInterval
+}
+
 // HandleReply takes a HeartbeatReply from address.
 func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	m.finishProbes(func(probe *witnessProbe) bool {
@@ -135,7 +144,10 @@ func (m *Monitor) runTick() {
 	lateness := now.Sub(m.nextTick)
 	m.stalledTime += lateness
 	if lateness > stallThreshold {
-		m.lastStallTime = now
+		if now.Sub(m.lastStallTime) > streakInterval {
+			m.streakCount = 0
+		}
+		m.lastStallTime, m.streakCount = now, m.streakCount+1
 	}
 	// On a grid, the heartbeats of a node's peers arrive together and share a wake-up.
 	m.nextTick = now.Add(TickInterval / 2).RoundUp(TickInterval)

@@ -36,6 +36,20 @@ func (r *room) moveIfOutgrown() {
 	}
 }
 
+// shedRoom starts to move one room of a starved node, whose pauses may be too short for a takeover.
+func (n *Node) shedRoom() {
+	for _, r := range n.rooms.ListValues() {
+		if r.move != nil || !r.hasLiveStandby() {
+			continue
+		}
+		if load := r.standby.peer.Load; !load.IsDraining && !load.IsDegraded() && !load.IsRecovering && load.GetFreeCount() >= 0 {
+			r.move = &move{startTime: n.loop.Now()}
+			r.advanceMove()
+			return
+		}
+	}
+}
+
 func (r *room) advanceMove() {
 	if r.move == nil {
 		return

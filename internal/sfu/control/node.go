@@ -223,9 +223,12 @@ func (n *Node) runMaintenance() {
 		room.checkStandby()
 		room.advanceMove()
 	}
-	if n.drain != nil {
+	switch {
+	case n.drain != nil:
 		n.drain.advance()
-	} else {
+	case n.monitor.IsStarved():
+		n.shedRoom()
+	default:
 		n.peers.rebalance()
 	}
 }

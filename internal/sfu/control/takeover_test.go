@@ -361,6 +361,24 @@ func TestSlowOwnerGetsLongerTimeout(t *testing.T) {
 	checkTakeoverCount(t, c, 0)
 }
 
+// The pauses are too short for a takeover, and never end.
+func TestStarvedOwnerHandsItsRoomsOver(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	owner, standby := c.GetRoles(room)
+	for step := range 8 {
+		owner.SetPaused(true)
+		c.Loop.RunFor(time.Duration(min(170+130*step, 300)) * time.Millisecond)
+		owner.SetPaused(false)
+		c.Loop.RunFor(100 * time.Millisecond)
+	}
+	if count := standby.Node.GetStatus().HandoverCount; count != 1 {
+		t.Fatalf("standby received %d rooms, expected 1", count)
+	}
+	checkTakeoverCount(t, c, 0)
+	checkSessionCount(t, clients, 1)
+}
+
 func TestICERestartsArePacedAfterTakeover(t *testing.T) {
 	const memberCount = 100
 	c := controltest.New(t, controltest.Options{})
