@@ -11,11 +11,18 @@ import { waitUntil } from './harness/process.js';
  */
 const waitForCodec = (client, mimeType) =>
   waitUntil(`${client.identity} decodes ${mimeType}`, async () => {
-    const codecIds = (await client.getStats('codec')).filter((codec) => codec.mimeType === mimeType).map(({ id }) => id);
-    return (await client.getStats('inbound-rtp')).some(({ codecId, framesDecoded }) => codecIds.includes(codecId) && framesDecoded > 0);
+    const codecIds = (await client.getStats('codec'))
+      .filter((codec) => codec.mimeType === mimeType)
+      .map(({ id }) => id);
+    return (await client.getStats('inbound-rtp')).some(
+      ({ codecId, framesDecoded }) => codecIds.includes(codecId) && framesDecoded > 0,
+    );
   });
 
-for (const [codec, mimeType] of [['vp9', 'video/VP9'], ['h264', 'video/H264']]) {
+for (const [codec, mimeType] of [
+  ['vp9', 'video/VP9'],
+  ['h264', 'video/H264'],
+]) {
   test(`a call in ${codec}`, async (context) => {
     const call = new Call(await Cluster.start(context));
     const chromium = await launchChromium(context);

@@ -28,12 +28,17 @@ async function saveScreenshot(page, name) {
  * @param {Page} page
  */
 const assertFitsWindow = (page) =>
-  waitUntil('the page fits the window', () =>
-    page.$$eval('html, .tile, .control, .panel', (elements) =>
-      elements.every((element) => {
-        const { left, top, right, bottom } = element.getBoundingClientRect();
-        return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight;
-      })), 3000);
+  waitUntil(
+    'the page fits the window',
+    () =>
+      page.$$eval('html, .tile, .control, .panel', (elements) =>
+        elements.every((element) => {
+          const { left, top, right, bottom } = element.getBoundingClientRect();
+          return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight;
+        }),
+      ),
+    3000,
+  );
 
 for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChromium, Firefox: launchFirefox })) {
   test(`the meeting page in ${browserName}`, async (context) => {
@@ -42,14 +47,19 @@ for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChro
     const browser = await launchBrowser(context);
     const peer = await call.addClient(await launchChromium(context), 'Bao Tran');
     const link = await Link.start(context, cluster.mediaAddresses, {});
-    const user = await Client.open(browser, 'Ada', await cluster.fetchMeetingLink(call.room, 'Ada'), { link, viewport: { width: 1280, height: 720 } });
+    const user = await Client.open(browser, 'Ada', await cluster.fetchMeetingLink(call.room, 'Ada'), {
+      link,
+      viewport: { width: 1280, height: 720 },
+    });
     const { page } = user;
     const peerTile = '.tile[data-identity="Bao Tran"]';
     call.clients.push(user);
 
     await context.test('previews the camera and joins by keyboard', async () => {
       await user.waitForPreview();
-      await page.waitForFunction(() => document.querySelector('video')?.videoWidth && document.querySelector('[data-kind=videoinput] option'));
+      await page.waitForFunction(
+        () => document.querySelector('video')?.videoWidth && document.querySelector('[data-kind=videoinput] option'),
+      );
       await saveScreenshot(page, `${browserName}-prejoin`);
       await page.keyboard.press('Enter');
       await call.waitForMedia();
@@ -71,7 +81,9 @@ for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChro
       await peer.page.waitForSelector('#unread-count::-p-text(1)');
       assert.equal(await peer.page.$eval('.message p', ({ textContent }) => textContent), MARKUP);
       await peer.page.evaluate(() => probe.room.sendData('x'.repeat(20_000), { topic: 'chat' }));
-      await page.waitForFunction(() => document.querySelector('.message:nth-child(2) p')?.textContent?.length === 20_000);
+      await page.waitForFunction(
+        () => document.querySelector('.message:nth-child(2) p')?.textContent?.length === 20_000,
+      );
       await assertFitsWindow(page);
       await page.keyboard.press('Escape');
       assert.equal(await page.evaluate(() => document.activeElement?.ariaLabel), 'Chat');
@@ -98,21 +110,28 @@ for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChro
 
     await context.test(`pages through ${MEMBER_COUNT} members, and receives only the visible ones`, async () => {
       await joinWithoutMedia(context, cluster, call.room, MARKUP);
-      for (let count = 3; count < MEMBER_COUNT; count++) await joinWithoutMedia(context, cluster, call.room, `Member ${count}`);
+      for (let count = 3; count < MEMBER_COUNT; count++)
+        await joinWithoutMedia(context, cluster, call.room, `Member ${count}`);
       await page.keyboard.press('p');
       await page.waitForSelector(`#people-title::-p-text(${MEMBER_COUNT})`);
       await page.waitForSelector('#page-number::-p-text(1 / 19)');
       await user.waitForVideo('Bao Tran/camera', (height) => height <= 180);
       await saveScreenshot(page, `${browserName}-crowd`);
       await page.keyboard.type('<IMG');
-      assert.deepEqual(await page.$$eval('#people-list li:not([hidden]) bdi', (rows) => rows.map(({ textContent }) => textContent)), [MARKUP]);
+      assert.deepEqual(
+        await page.$$eval('#people-list li:not([hidden]) bdi', (rows) => rows.map(({ textContent }) => textContent)),
+        [MARKUP],
+      );
       await page.keyboard.press('Escape');
 
       await page.click('#next-page');
       let previousFrameCount = -1;
       await waitUntil('no video arrives for 1 s', async () => {
         await new Promise((resolve) => setTimeout(resolve, 1000));
-        const frameCount = (await user.getStats('inbound-rtp')).reduce((sum, { framesReceived = 0 }) => sum + framesReceived, 0);
+        const frameCount = (await user.getStats('inbound-rtp')).reduce(
+          (sum, { framesReceived = 0 }) => sum + framesReceived,
+          0,
+        );
         return previousFrameCount === (previousFrameCount = frameCount);
       });
       await page.keyboard.press('g');
@@ -124,7 +143,12 @@ for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChro
 
     await context.test('fits a phone', async () => {
       await page.setViewport({ width: 360, height: 700 });
-      for (const [key, name] of [['Escape', 'speaker'], ['g', 'grid'], ['d', 'settings'], ['c', 'chat']]) {
+      for (const [key, name] of [
+        ['Escape', 'speaker'],
+        ['g', 'grid'],
+        ['d', 'settings'],
+        ['c', 'chat'],
+      ]) {
         await page.keyboard.press(/** @type {import('puppeteer-core').KeyInput} */ (key));
         await assertFitsWindow(page);
         await saveScreenshot(page, `${browserName}-phone-${name}`);

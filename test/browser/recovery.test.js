@@ -19,9 +19,23 @@ test('a call outlives its token', async (context) => {
   const link = await Link.start(context, cluster.mediaAddresses, { roundTripMs: 60 });
   const peer = await call.addClient(chromium, 'peer');
 
-  const token = execFileSync(buildCommand('cmd/steadycall'), [
-    'token', '--room', call.room, '--identity', 'guest', '--name', 'guest', '--ttl', `${TOKEN_LIFETIME_SECONDS}s`, '--secrets.token-key-files', cluster.tokenKeyFile,
-  ], { encoding: 'utf8' }).trim();
+  const token = execFileSync(
+    buildCommand('cmd/steadycall'),
+    [
+      'token',
+      '--room',
+      call.room,
+      '--identity',
+      'guest',
+      '--name',
+      'guest',
+      '--ttl',
+      `${TOKEN_LIFETIME_SECONDS}s`,
+      '--secrets.token-key-files',
+      cluster.tokenKeyFile,
+    ],
+    { encoding: 'utf8' },
+  ).trim();
   const expiry = sleep(1000 * (TOKEN_LIFETIME_SECONDS + 1));
   const meetingLink = `${cluster.gatewayUrls[0]}/#token=${token}&gateways=${cluster.gatewayUrls}`;
   const guest = await (await Client.open(chromium, 'guest', meetingLink, { link })).join();
@@ -37,7 +51,16 @@ test('a call outlives its token', async (context) => {
   });
 
   await context.test('heavy loss, a collapsed link and an outage cause no rejoin', async () => {
-    await link.setConditions({ roundTripMs: 60, loss: 0.15, down: [[0, 5000], [2000, 100], [5000, 0], [7000, 5000]] });
+    await link.setConditions({
+      roundTripMs: 60,
+      loss: 0.15,
+      down: [
+        [0, 5000],
+        [2000, 100],
+        [5000, 0],
+        [7000, 5000],
+      ],
+    });
     await sleep(8000);
     await link.setConditions({ roundTripMs: 60 });
     await call.waitForMedia();
@@ -48,13 +71,18 @@ test('a call outlives its token', async (context) => {
     const gateway = cluster.processes.find(({ url }) => url === cluster.gatewayUrls[0]);
     assert.ok(gateway);
     const faultTime = cluster.failProcess(gateway, 'SIGSTOP');
-    const deliveries = [guest, peer].map(({ page }) => page.evaluate(() => Promise.all(['1', '2', '3'].map((text) => probe.room.sendData(text)))));
+    const deliveries = [guest, peer].map(({ page }) =>
+      page.evaluate(() => Promise.all(['1', '2', '3'].map((text) => probe.room.sendData(text)))),
+    );
     const sendAsVisitor = await joinWithoutMedia(context, cluster, call.room, 'visitor');
     await joinWithoutMedia(context, cluster, call.room, 'latecomer');
     sendAsVisitor({ leave: {} });
     await guest.page.waitForSelector('#reconnecting:not([hidden])');
     await Promise.all(deliveries);
-    await waitUntil('the guest has caught up', async () => (await guest.getEvents('participantDisconnected')).length > 0);
+    await waitUntil(
+      'the guest has caught up',
+      async () => (await guest.getEvents('participantDisconnected')).length > 0,
+    );
 
     assert.deepEqual(await guest.getEvents('participantConnected'), ['peer', 'visitor', 'latecomer']);
     assert.deepEqual(await guest.getEvents('participantDisconnected'), ['visitor requested']);
@@ -62,7 +90,12 @@ test('a call outlives its token', async (context) => {
       await waitUntil('the messages have arrived', async () => (await client.getEvents('dataReceived')).length >= 3);
       assert.deepEqual(await client.getEvents('dataReceived'), ['1', '2', '3']);
     }
-    assert.ok((await guest.getFrames('peer/camera', faultTime)).some(({ time }) => time > faultTime + 1000 && time < faultTime + 2000), 'video plays meanwhile');
+    assert.ok(
+      (await guest.getFrames('peer/camera', faultTime)).some(
+        ({ time }) => time > faultTime + 1000 && time < faultTime + 2000,
+      ),
+      'video plays meanwhile',
+    );
     await call.assertUninterrupted();
   });
 
@@ -81,9 +114,12 @@ test('a call outlives its token', async (context) => {
     const faultTime = cluster.failProcess(owner, 'SIGKILL');
     cluster.failProcess(standby, 'SIGKILL');
     for (const client of call.clients) {
-      context.diagnostic(`rejoin of ${client.identity}: ${JSON.stringify(await client.measureGaps(faultTime, call.getRemoteTiles(client)))}`);
+      context.diagnostic(
+        `rejoin of ${client.identity}: ${JSON.stringify(await client.measureGaps(faultTime, call.getRemoteTiles(client)))}`,
+      );
       const events = await client.page.evaluate(() => probe.events);
-      const delayMs = (events.find(({ name, time }) => name === 'reconnecting' && time >= faultTime)?.time ?? Infinity) - faultTime;
+      const delayMs =
+        (events.find(({ name, time }) => name === 'reconnecting' && time >= faultTime)?.time ?? Infinity) - faultTime;
       assert.ok(delayMs <= 1000, `${client.identity} decided to rejoin after ${delayMs} ms`);
     }
     await call.waitForMedia();

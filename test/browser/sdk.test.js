@@ -24,7 +24,8 @@ async function joinGreySenders(tokens, greyStep) {
     const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
     context.fillStyle = `rgb(${Array(3).fill(greyStep * (index + 1))})`;
     setInterval(() => context.fillRect(0, 0, canvas.width, canvas.height), 66);
-    navigator.mediaDevices.getUserMedia = async (constraints) => (constraints?.video ? canvas.captureStream() : getUserMedia(constraints));
+    navigator.mediaDevices.getUserMedia = async (constraints) =>
+      constraints?.video ? canvas.captureStream() : getUserMedia(constraints);
     const room = new Room();
     await room.localParticipant.setCameraEnabled(true);
     await room.connect(location.origin, token, { videoSlots: 1 });
@@ -38,10 +39,14 @@ async function joinGreySenders(tokens, greyStep) {
  * @param {number} greyStep
  */
 function recordPictures(greyStep) {
-  const context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(1, 1).getContext('2d', { willReadFrequently: true }));
+  const context = /** @type {OffscreenCanvasRenderingContext2D} */ (
+    new OffscreenCanvas(1, 1).getContext('2d', { willReadFrequently: true })
+  );
   const record = { pictures: new Set(), slots: new Set() };
   const sampleTiles = () => {
-    for (const video of /** @type {NodeListOf<HTMLVideoElement>} */ (document.querySelectorAll('.playing[data-identity^=sender] video'))) {
+    for (const video of /** @type {NodeListOf<HTMLVideoElement>} */ (
+      document.querySelectorAll('.playing[data-identity^=sender] video')
+    )) {
       context.clearRect(0, 0, 1, 1);
       context.drawImage(video, 0, 0, 1, 1);
       const level = Math.round(context.getImageData(0, 0, 1, 1).data[0] / greyStep);
@@ -69,13 +74,27 @@ for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChro
     const record = await receiver.page.evaluateHandle(recordPictures, GREY_STEP);
 
     for (const speakerIndex of [4, 3, 0, 2, 1]) {
-      await rooms.evaluate((all, speaker) => Promise.all(all.map((room, index) => room.localParticipant.setMicrophoneEnabled(index === speaker))), speakerIndex);
-      await receiver.page.waitForFunction((identity) => probe.room.dominantSpeaker?.identity === identity, {}, identities[speakerIndex]);
+      await rooms.evaluate(
+        (all, speaker) =>
+          Promise.all(all.map((room, index) => room.localParticipant.setMicrophoneEnabled(index === speaker))),
+        speakerIndex,
+      );
+      await receiver.page.waitForFunction(
+        (identity) => probe.room.dominantSpeaker?.identity === identity,
+        {},
+        identities[speakerIndex],
+      );
       await waitForTiles();
     }
-    const { pictures, bindingCount } = await record.evaluate((value) => ({ pictures: [...value.pictures].sort(), bindingCount: value.slots.size }));
+    const { pictures, bindingCount } = await record.evaluate((value) => ({
+      pictures: [...value.pictures].sort(),
+      bindingCount: value.slots.size,
+    }));
     assert.ok(bindingCount > SENDER_COUNT, 'no tile changed its slot');
-    assert.deepEqual(pictures, identities.map((identity) => `${identity} shows ${identity}`));
+    assert.deepEqual(
+      pictures,
+      identities.map((identity) => `${identity} shows ${identity}`),
+    );
   });
 }
 
@@ -85,13 +104,19 @@ test('a member', async (context) => {
   const ada = await call.addClient(chromium, 'ada', { sources: ['microphone'] });
   const bao = await call.addClient(chromium, 'bao', { sources: [] });
 
-  await context.test("sends a burst of data beyond the gateway's rate limit, in order and without reconnecting", async () => {
-    const texts = Array.from({ length: 260 }, (_, index) => String(index));
-    await ada.page.evaluate((all) => Promise.all(all.map((text) => probe.room.sendData(text))), texts);
-    await waitUntil('the burst has arrived', async () => (await bao.getEvents('dataReceived')).length >= texts.length);
-    assert.deepEqual(await bao.getEvents('dataReceived'), texts);
-    assert.deepEqual(await ada.getEvents('reconnecting'), []);
-  });
+  await context.test(
+    "sends a burst of data beyond the gateway's rate limit, in order and without reconnecting",
+    async () => {
+      const texts = Array.from({ length: 260 }, (_, index) => String(index));
+      await ada.page.evaluate((all) => Promise.all(all.map((text) => probe.room.sendData(text))), texts);
+      await waitUntil(
+        'the burst has arrived',
+        async () => (await bao.getEvents('dataReceived')).length >= texts.length,
+      );
+      assert.deepEqual(await bao.getEvents('dataReceived'), texts);
+      assert.deepEqual(await ada.getEvents('reconnecting'), []);
+    },
+  );
 
   await context.test("obeys an administrator's mute, and can unmute", async () => {
     await call.cluster.postOperation('mute', { room: call.room, identity: 'ada', sources: 'microphone' });

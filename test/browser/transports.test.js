@@ -31,8 +31,12 @@ function restrictTransport(transport) {
 function createTLSSettings(scope) {
   const directory = mkdtempSync(join(tmpdir(), 'steadycall-tls-'));
   scope.after(() => rmSync(directory, { recursive: true }));
-  const options = '-x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -addext subjectAltName=DNS:localhost';
-  execFileSync('openssl', ['req', ...options.split(' '), '-keyout', 'key.pem', '-out', 'cert.pem'], { cwd: directory, stdio: 'pipe' });
+  const options =
+    '-x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -addext subjectAltName=DNS:localhost';
+  execFileSync('openssl', ['req', ...options.split(' '), '-keyout', 'key.pem', '-out', 'cert.pem'], {
+    cwd: directory,
+    stdio: 'pipe',
+  });
   return `sfu.tls_cert_file=${join(directory, 'cert.pem')},sfu.tls_key_file=${join(directory, 'key.pem')}`;
 }
 
@@ -42,21 +46,29 @@ function createTLSSettings(scope) {
  */
 async function getTransport(client) {
   const [transport] = await client.getStats('transport');
-  const pair = (await client.getStats('candidate-pair')).find(({ id, selected }) => selected || id === transport?.selectedCandidatePairId);
+  const pair = (await client.getStats('candidate-pair')).find(
+    ({ id, selected }) => selected || id === transport?.selectedCandidatePairId,
+  );
   const candidate = (await client.getStats('local-candidate')).find(({ id }) => id === pair?.localCandidateId);
   return candidate?.relayProtocol ?? candidate?.protocol;
 }
 
 for (const transport of ['tcp', 'tls']) {
   test(`with UDP blocked, Chromium and Firefox hold a call over ${transport} through a crash`, async (context) => {
-    const call = new Call(await Cluster.start(context, ...(transport === 'tls' ? ['--set', createTLSSettings(context)] : [])));
-    for (const [identity, browser] of Object.entries({ chromium: await launchChromium(context), firefox: await launchFirefox(context) })) {
+    const call = new Call(
+      await Cluster.start(context, ...(transport === 'tls' ? ['--set', createTLSSettings(context)] : [])),
+    );
+    for (const [identity, browser] of Object.entries({
+      chromium: await launchChromium(context),
+      firefox: await launchFirefox(context),
+    })) {
       const client = await Client.open(browser, identity, await call.cluster.fetchMeetingLink(call.room, identity));
       await client.page.evaluate(restrictTransport, transport);
       call.clients.push(await client.join());
     }
     await call.waitForMedia();
     await call.assertTakeover(context, 'SIGKILL');
-    for (const client of call.clients) assert.equal(await getTransport(client), transport, `transport of ${client.identity}`);
+    for (const client of call.clients)
+      assert.equal(await getTransport(client), transport, `transport of ${client.identity}`);
   });
 }

@@ -12,7 +12,10 @@ test('roster changes are delivered once and in order, and a gap is requested onc
   const sent = [];
   /** @type {number[]} */
   const delivered = [];
-  const roster = new RosterSequencer((message) => sent.push(message), ({ version }) => delivered.push(version));
+  const roster = new RosterSequencer(
+    (message) => sent.push(message),
+    ({ version }) => delivered.push(version),
+  );
   roster.handleChanges(createChanges(1, 2));
   roster.handleChanges(createChanges(2, 5, 6));
   assert.deepEqual(sent, [{ sync: { rosterVersion: 2 } }]);
@@ -42,14 +45,26 @@ test('an oversized data message is refused and uses no sequence number', () => {
   const sentSequences = [];
   const exchange = new DataExchange(({ data }) => sentSequences.push(data?.sequence));
   assert.throws(() => exchange.sendData({ text: 'é'.repeat(16_385) }), { code: 'too-large', message: /text is 32770/ });
-  assert.throws(() => exchange.sendData({ text: '', topic: 'x'.repeat(129) }), { code: 'too-large', message: /topic is 129/ });
-  assert.throws(() => exchange.sendData({ text: '\0'.repeat(20_000) }), { code: 'too-large', message: /encoded message/ });
+  assert.throws(() => exchange.sendData({ text: '', topic: 'x'.repeat(129) }), {
+    code: 'too-large',
+    message: /topic is 129/,
+  });
+  assert.throws(() => exchange.sendData({ text: '\0'.repeat(20_000) }), {
+    code: 'too-large',
+    message: /encoded message/,
+  });
   void exchange.sendData({ text: 'a' });
   assert.deepEqual(sentSequences, [1]);
 });
 
 test('a repeated data message is delivered once for each sender', () => {
   const exchange = new DataExchange(assert.fail.bind(null, 'nothing is sent'));
-  const actual = [[7, 1], [7, 1], [8, 1], [7, 3], [7, 2]].map(([senderId, sequence]) => exchange.acceptDelivery(senderId, sequence));
+  const actual = [
+    [7, 1],
+    [7, 1],
+    [8, 1],
+    [7, 3],
+    [7, 2],
+  ].map(([senderId, sequence]) => exchange.acceptDelivery(senderId, sequence));
   assert.deepEqual(actual, [true, false, true, true, false]);
 });

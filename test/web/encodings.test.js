@@ -12,19 +12,36 @@ for (const { captureHeight, requested, expectedHeights } of [
   { captureHeight: 720, requested: [false, false, false], expectedHeights: [] },
 ]) {
   test(`a ${captureHeight}p camera steered to [${requested}] encodes [${expectedHeights}]`, () => {
-    const encodings = computeEncodings('camera', captureHeight, requested.map((active) => ({ active })));
-    assert.deepEqual(encodings.filter(({ active }) => active).map((layer) => captureHeight / layer.scaleResolutionDownBy), expectedHeights);
+    const encodings = computeEncodings(
+      'camera',
+      captureHeight,
+      requested.map((active) => ({ active })),
+    );
+    assert.deepEqual(
+      encodings.filter(({ active }) => active).map((layer) => captureHeight / layer.scaleResolutionDownBy),
+      expectedHeights,
+    );
   });
 }
 
 test("a steered bitrate replaces the layer's default", () => {
-  const encodings = computeEncodings('screen', 1080, [{ active: true, maxBitrate: 90_000 }, { active: true, maxBitrate: 0 }]);
-  assert.deepEqual(encodings.map(({ maxBitrate }) => maxBitrate), [90_000, 1_200_000]);
+  const encodings = computeEncodings('screen', 1080, [
+    { active: true, maxBitrate: 90_000 },
+    { active: true, maxBitrate: 0 },
+  ]);
+  assert.deepEqual(
+    encodings.map(({ maxBitrate }) => maxBitrate),
+    [90_000, 1_200_000],
+  );
 });
 
 test('paused layers are marked in their own m-line only', () => {
-  const createOffer = (/** @type {string} */ rids) => `v=0\r\nm=audio\r\nm=video\r\na=simulcast:recv ${rids}\r\nm=video\r\na=simulcast:recv 0;1\r\n`;
-  assert.equal(markPausedLayers(createOffer('0;1;2'), (mediaIndex, rid) => mediaIndex !== 1 || rid === '0'), createOffer('0;~1;~2'));
+  const createOffer = (/** @type {string} */ rids) =>
+    `v=0\r\nm=audio\r\nm=video\r\na=simulcast:recv ${rids}\r\nm=video\r\na=simulcast:recv 0;1\r\n`;
+  assert.equal(
+    markPausedLayers(createOffer('0;1;2'), (mediaIndex, rid) => mediaIndex !== 1 || rid === '0'),
+    createOffer('0;~1;~2'),
+  );
 });
 
 test('audio NACK is added once, and only beside audio RED', () => {

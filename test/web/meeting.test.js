@@ -29,9 +29,17 @@ test('a speaker replaces the lowest-ranked tile of the first page, and no other 
 test("a meeting link yields the token's claims and each gateway once", () => {
   const claims = { room: 'café?', sub: 'ada', rights: { publish: false } };
   const token = `a.${Buffer.from(JSON.stringify(claims)).toString('base64url')}.c`;
-  assert.deepEqual(parseMeetingLink(`https://b.test/#token=${token}&gateways=https://a.test,https://b.test&codec=VP9`), {
-    token, gatewayUrls: ['https://b.test', 'https://a.test'], room: 'café?', videoCodec: 'vp9', name: '', canPublish: false,
-  });
+  assert.deepEqual(
+    parseMeetingLink(`https://b.test/#token=${token}&gateways=https://a.test,https://b.test&codec=VP9`),
+    {
+      token,
+      gatewayUrls: ['https://b.test', 'https://a.test'],
+      room: 'café?',
+      videoCodec: 'vp9',
+      name: '',
+      canPublish: false,
+    },
+  );
 });
 
 test('a damaged meeting link names its defect', () => {

@@ -21,12 +21,23 @@ test('the packed SDK installs, imports and type-checks in another project', (con
   const directory = mkdtempSync(join(tmpdir(), 'steadycall-package-'));
   context.after(() => rmSync(directory, { recursive: true }));
   /** @type {(executable: string, ...parameters: string[]) => string} */
-  const runCommand = (executable, ...parameters) => execFileSync(executable, parameters, { cwd: directory, encoding: 'utf8' }).trim();
+  const runCommand = (executable, ...parameters) =>
+    execFileSync(executable, parameters, { cwd: directory, encoding: 'utf8' }).trim();
   writeFileSync(join(directory, 'package.json'), '{"type": "module"}');
   writeFileSync(join(directory, 'consumer.ts'), CONSUMER);
 
   const archive = runCommand('npm', 'pack', '--silent', join(REPOSITORY_DIRECTORY, 'web/sdk'));
   runCommand('npm', 'install', '--offline', '--no-audit', `./${archive}`);
-  runCommand(join(REPOSITORY_DIRECTORY, 'node_modules/.bin/tsc'), '--strict', '--noEmit', '--module', 'nodenext', 'consumer.ts');
-  assert.equal(runCommand('node', '--input-type=module', '-e', "console.log((await import('@curvato/steadycall')).Room.name)"), 'Room');
+  runCommand(
+    join(REPOSITORY_DIRECTORY, 'node_modules/.bin/tsc'),
+    '--strict',
+    '--noEmit',
+    '--module',
+    'nodenext',
+    'consumer.ts',
+  );
+  assert.equal(
+    runCommand('node', '--input-type=module', '-e', "console.log((await import('@curvato/steadycall')).Room.name)"),
+    'Room',
+  );
 });

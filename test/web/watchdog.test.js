@@ -19,7 +19,12 @@ function getRejoinDelay({ silenceMs = Infinity, linkOutageMs = 0, ownerLifetimeM
       watchdog.handleSignalling(now, { ownerAlive: elapsedMs < ownerLifetimeMs });
     }
     const hasReceivedMedia = elapsedMs <= 0 || elapsedMs >= silenceMs;
-    const sample = { isConnected: true, hasFailed: false, hasReceived: hasReceivedMedia || hasReports, hasReceivedMedia };
+    const sample = {
+      isConnected: true,
+      hasFailed: false,
+      hasReceived: hasReceivedMedia || hasReports,
+      hasReceivedMedia,
+    };
     if (watchdog.checkSample(sample, now) === 'media-silence') return elapsedMs;
   }
   return undefined;

@@ -46,7 +46,8 @@ export function bindShortcuts() {
   document.addEventListener('keydown', (event) => {
     const isTyping = event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement;
     const button = buttonsByKey.get(event.key.toUpperCase());
-    if (!button?.checkVisibility() || isTyping || event.repeat || event.ctrlKey || event.metaKey || event.altKey) return;
+    if (!button?.checkVisibility() || isTyping || event.repeat || event.ctrlKey || event.metaKey || event.altKey)
+      return;
     event.preventDefault();
     button.click();
   });

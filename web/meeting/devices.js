@@ -36,7 +36,9 @@ export class Devices {
 
   /** Opens the devices that were on when this browser last used the page. */
   async restoreChoices() {
-    const sources = /** @type {const} */ (['microphone', 'camera']).filter((source) => localStorage.getItem(source) !== 'off');
+    const sources = /** @type {const} */ (['microphone', 'camera']).filter(
+      (source) => localStorage.getItem(source) !== 'off',
+    );
     await Promise.all(sources.map((source) => this.#setEnabled(source, true)));
     const outputId = localStorage.getItem('audiooutput');
     if (outputId && (await listDevices('audiooutput')).some(({ deviceId }) => deviceId === outputId)) {
@@ -61,7 +63,8 @@ export class Devices {
       const constraints = isEnabled && kind ? { deviceId: await getDeviceConstraint(kind) } : undefined;
       await this.#room.localParticipant.setSourceEnabled(source, isEnabled, constraints);
     } catch (error) {
-      const isPickerCancelled = source === 'screen' && error instanceof DOMException && error.name === 'NotAllowedError';
+      const isPickerCancelled =
+        source === 'screen' && error instanceof DOMException && error.name === 'NotAllowedError';
       if (!isPickerCancelled) this.#showError(describeCaptureError(source, error));
     }
   }
@@ -74,7 +77,10 @@ export class Devices {
     localStorage.setItem(kind, deviceId);
     const source = SOURCES_BY_KIND[kind];
     if (source) await this.#setEnabled(source, this.#room.localParticipant.publishing[source]);
-    else await this.#room.setAudioOutputDevice(deviceId).catch(({ message }) => this.#showError(`The speaker cannot be used: ${message}`));
+    else
+      await this.#room
+        .setAudioOutputDevice(deviceId)
+        .catch(({ message }) => this.#showError(`The speaker cannot be used: ${message}`));
   }
 
   async #render() {
@@ -91,8 +97,11 @@ export class Devices {
       const kind = menu.dataset.kind ?? '';
       const devices = await listDevices(kind);
       const source = SOURCES_BY_KIND[kind];
-      const selectedId = (source && tracks.get(source)?.mediaStreamTrack?.getSettings().deviceId) ?? localStorage.getItem(kind);
-      menu.replaceChildren(...devices.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === selectedId)));
+      const selectedId =
+        (source && tracks.get(source)?.mediaStreamTrack?.getSettings().deviceId) ?? localStorage.getItem(kind);
+      menu.replaceChildren(
+        ...devices.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === selectedId)),
+      );
       menu.parentElement?.toggleAttribute('hidden', devices.length === 0);
     }
   }

@@ -55,7 +55,10 @@ export function showScreen(visibleId) {
  * @param {Participant} participant
  */
 export function renderAvatar(root, { id, name }) {
-  const initials = name.trim().split(/\s+/, 2).map(([firstCharacter]) => firstCharacter);
+  const initials = name
+    .trim()
+    .split(/\s+/, 2)
+    .map(([firstCharacter]) => firstCharacter);
   setText('.avatar', initials.join('').toUpperCase(), root);
   getElement('.avatar', HTMLElement, root).style.setProperty('--hue', String((id * 137) % 360));
 }

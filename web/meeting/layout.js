@@ -35,7 +35,10 @@ export function fitTiles(tileCount, area) {
  */
 export function getPageSize(stage, hasFeaturedTile) {
   if (hasFeaturedTile) {
-    return Math.max(1, Math.min(MAX_THUMBNAIL_COUNT, Math.floor((stage.width + TILE_GAP) / (MIN_THUMBNAIL_WIDTH + TILE_GAP))));
+    return Math.max(
+      1,
+      Math.min(MAX_THUMBNAIL_COUNT, Math.floor((stage.width + TILE_GAP) / (MIN_THUMBNAIL_WIDTH + TILE_GAP))),
+    );
   }
   let tileCount = MAX_GRID_TILE_COUNT;
   while (tileCount > 1 && fitTiles(tileCount, stage).width < MIN_GRID_TILE_WIDTH) tileCount--;
@@ -69,6 +72,7 @@ export function promoteToFirstPage(items, pageSize, getRank) {
   const highestHidden = entries.slice(pageSize).sort((a, b) => b.rank - a.rank || a.index - b.index);
   lowestVisible.forEach((visible, index) => {
     const hidden = highestHidden[index];
-    if (hidden?.rank > visible.rank) [items[visible.index], items[hidden.index]] = [items[hidden.index], items[visible.index]];
+    if (hidden?.rank > visible.rank)
+      [items[visible.index], items[hidden.index]] = [items[hidden.index], items[visible.index]];
   });
 }

@@ -35,7 +35,9 @@ export function parseMeetingLink(href) {
 function decodeClaims(token) {
   try {
     const payload = atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/'));
-    return Object(JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (character) => character.charCodeAt(0)))));
+    return Object(
+      JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (character) => character.charCodeAt(0)))),
+    );
   } catch (cause) {
     throw new Error('The token in the address is damaged. Check that the whole link was copied.', { cause });
   }

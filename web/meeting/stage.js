@@ -28,8 +28,14 @@ export class Stage {
   constructor(room) {
     this.#room = room;
     for (const event of /** @type {const} */ ([
-      'participantConnected', 'participantUpdated', 'participantDisconnected', 'localTrackChanged', 'trackPaused', 'trackResumed',
-    ])) room.on(event, this.#scheduleRender);
+      'participantConnected',
+      'participantUpdated',
+      'participantDisconnected',
+      'localTrackChanged',
+      'trackPaused',
+      'trackResumed',
+    ]))
+      room.on(event, this.#scheduleRender);
     room.on('activeSpeakersChanged', (_, dominantSpeaker) => this.#handleDominantSpeaker(dominantSpeaker));
     new ResizeObserver(this.#scheduleRender).observe(this.#element);
 
@@ -75,11 +81,15 @@ export class Stage {
 
   #findFeaturedFeed() {
     const remoteFeeds = this.#feeds.filter(({ participant }) => participant !== this.#room.localParticipant);
-    const feed = this.#feeds.find(({ key }) => key === this.#pinnedKey) ?? remoteFeeds.findLast(({ source }) => source === 'screen');
+    const feed =
+      this.#feeds.find(({ key }) => key === this.#pinnedKey) ??
+      remoteFeeds.findLast(({ source }) => source === 'screen');
     if (feed || !this.#isSpeakerView) return feed;
-    return remoteFeeds.find(({ participant }) => participant === this.#remoteSpeaker)
-      ?? remoteFeeds.find(({ participant }) => participant.isCameraEnabled)
-      ?? remoteFeeds.at(0);
+    return (
+      remoteFeeds.find(({ participant }) => participant === this.#remoteSpeaker) ??
+      remoteFeeds.find(({ participant }) => participant.isCameraEnabled) ??
+      remoteFeeds.at(0)
+    );
   }
 
   /**

@@ -35,7 +35,13 @@ export class Tile {
   render({ isFeatured, isPinned }) {
     const { participant, source } = this.#feed;
     const isLocal = participant instanceof LocalParticipant;
-    this.setTrack(isLocal ? participant.tracks.get(source) : participant instanceof RemoteParticipant ? participant.videoTracks.get(source) : undefined);
+    this.setTrack(
+      isLocal
+        ? participant.tracks.get(source)
+        : participant instanceof RemoteParticipant
+          ? participant.videoTracks.get(source)
+          : undefined,
+    );
 
     const label = participant.name + (source === 'screen' ? ' (screen)' : isLocal ? ' (you)' : '');
     setText('bdi', label, this.element);

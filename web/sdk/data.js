@@ -53,7 +53,12 @@ export class DataExchange {
     checkLimit('the byte count of the encoded message', messageBytes, MAX_MESSAGE_BYTES);
     this.#nextSequence++;
     return new Promise((resolve, reject) => {
-      this.#pendingBySequence.set(data.sequence, { data, cost: 1 + Math.floor(messageBytes / BYTES_PER_UNIT), resolve, reject });
+      this.#pendingBySequence.set(data.sequence, {
+        data,
+        cost: 1 + Math.floor(messageBytes / BYTES_PER_UNIT),
+        resolve,
+        reject,
+      });
       this.#sendQueued();
     });
   }

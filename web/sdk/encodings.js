@@ -30,7 +30,9 @@ const MIN_LAYER_FILL = 0.75;
  */
 export function computeEncodings(source, captureHeight, steering) {
   const layers = LAYERS[source];
-  const filledCount = layers.filter((layer) => source === 'screen' || captureHeight >= layer.height * MIN_LAYER_FILL).length;
+  const filledCount = layers.filter(
+    (layer) => source === 'screen' || captureHeight >= layer.height * MIN_LAYER_FILL,
+  ).length;
   const topIndex = Math.max(0, filledCount - 1);
   const isRequested = layers.map((_, index) => steering[index]?.active ?? true);
   return layers.map((layer, index) => ({
@@ -48,7 +50,13 @@ export function computeEncodings(source, captureHeight, steering) {
  * @param {ReturnType<typeof computeEncodings>} simulcast
  */
 export function mergeSpatialLayers(simulcast) {
-  const layers = simulcast.slice(0, Math.max(0, simulcast.findLastIndex(({ active }) => active)) + 1);
+  const layers = simulcast.slice(
+    0,
+    Math.max(
+      0,
+      simulcast.findLastIndex(({ active }) => active),
+    ) + 1,
+  );
   const merged = {
     ...layers[layers.length - 1],
     maxBitrate: Math.round(VP9_BITRATE_SHARE * layers.reduce((sum, { maxBitrate }) => sum + maxBitrate, 0)),

@@ -16,7 +16,10 @@ const DEFAULT_CONSTRAINTS = {
  */
 async function captureTrack(source, constraints) {
   if (!navigator.mediaDevices) {
-    throw new SteadycallError('forbidden', `capturing the ${source} needs a page on https or localhost, not ${location.origin}`);
+    throw new SteadycallError(
+      'forbidden',
+      `capturing the ${source} needs a page on https or localhost, not ${location.origin}`,
+    );
   }
   const stream = await (source === 'screen'
     ? navigator.mediaDevices.getDisplayMedia({ video: constraints })
@@ -88,7 +91,8 @@ export class LocalParticipant extends Participant {
    */
   setSourceEnabled(source, isEnabled, constraints) {
     const change = async () => {
-      if (isEnabled && !this.rights.publish) throw new SteadycallError('forbidden', 'the token lacks the right to publish');
+      if (isEnabled && !this.rights.publish)
+        throw new SteadycallError('forbidden', 'the token lacks the right to publish');
       Object.assign(this.#constraints[source], constraints);
       if (!isEnabled) this.#setTrack(source, null);
       else if (constraints || !this.tracks.has(source)) await this.#openDevice(source);

@@ -46,7 +46,9 @@ export class Membership {
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join('-');
     this.signalling = new Signalling(gatewayUrls, {
       createFirstMessage: (attempt) =>
-        this.#resumeToken ? this.#createResume(attempt) : { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } },
+        this.#resumeToken
+          ? this.#createResume(attempt)
+          : { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } },
       handleMessage: (message) => this.#handleMessage(message),
       handleInterruption: handler.handleInterruption,
       handleRefusal: (error) => this.#handleRefusal(error),
@@ -67,13 +69,23 @@ export class Membership {
   close() {
     clearTimeout(this.#resendTimer);
     this.signalling.close();
-    this.data.rejectPending(new SteadycallError('disconnected', 'the room disconnected before the message was acknowledged'));
+    this.data.rejectPending(
+      new SteadycallError('disconnected', 'the room disconnected before the message was acknowledged'),
+    );
   }
 
   /** @param {number} attempt */
   #createResume(attempt) {
     const sessionId = this.#handler.getSessionId();
-    return { resume: { resumeToken: this.#resumeToken, attempt, rosterVersion: this.#roster.version, sessionId, dataIndex: this.#dataIndex } };
+    return {
+      resume: {
+        resumeToken: this.#resumeToken,
+        attempt,
+        rosterVersion: this.#roster.version,
+        sessionId,
+        dataIndex: this.#dataIndex,
+      },
+    };
   }
 
   /** @param {ServerMessage} message */
@@ -106,7 +118,8 @@ export class Membership {
 
   /** @param {RosterChange} change */
   #handleRosterChange(change) {
-    const followsOwnUpdates = this.#acknowledgedSequence === this.#updateSequence && change.version > this.#acknowledgedVersion;
+    const followsOwnUpdates =
+      this.#acknowledgedSequence === this.#updateSequence && change.version > this.#acknowledgedVersion;
     if (change.member.id !== this.memberId) this.#handler.handleRosterChange(change);
     else if (change.kind === 'leave') this.#endWithLeave(change.reason ?? 'requested');
     else if (followsOwnUpdates) this.#handler.handleServerUpdate(change.member.publishing);

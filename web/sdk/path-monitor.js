@@ -27,7 +27,10 @@ export async function monitorPath(connection, handleSample) {
     if (!isOpen()) return;
     const pair = findSelectedPair(report);
     const bytesReceived = pair?.bytesReceived ?? 0;
-    const packetCount = [...report.values()].reduce((sum, stats) => sum + ((stats.type === 'inbound-rtp' && stats.packetsReceived) || 0), 0);
+    const packetCount = [...report.values()].reduce(
+      (sum, stats) => sum + ((stats.type === 'inbound-rtp' && stats.packetsReceived) || 0),
+      0,
+    );
     handleSample({
       time,
       isConnected: connection.connectionState === 'connected',

@@ -95,24 +95,34 @@ export class Room extends Emitter {
    * @param {ConnectOptions} [options]
    */
   async connect(url, token, { timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS, name, videoCodec = 'vp8', videoSlots } = {}) {
-    if (this.#membership || this.#hasEnded) throw new SteadycallError('bad-request', 'a Room connects only once; create a new Room');
-    if (!VIDEO_CODECS.includes(videoCodec)) throw new SteadycallError('bad-request', `videoCodec "${videoCodec}" is not one of ${VIDEO_CODECS.join(', ')}`);
+    if (this.#membership || this.#hasEnded)
+      throw new SteadycallError('bad-request', 'a Room connects only once; create a new Room');
+    if (!VIDEO_CODECS.includes(videoCodec))
+      throw new SteadycallError('bad-request', `videoCodec "${videoCodec}" is not one of ${VIDEO_CODECS.join(', ')}`);
     this.#media.cameraCodec = videoCodec;
-    let lastCause = new SteadycallError('unreachable', `no gateway acknowledged the join within timeoutMs ${timeoutMs}`);
-    this.#membership = new Membership([url].flat(), { token, name, videoSlots }, {
-      getPublishing: () => this.localParticipant.publishing,
-      getSessionId: () => this.#media.sessionId,
-      handleJoined: (joined) => this.#handleJoined(joined),
-      handleRosterChange: (change) => this.#handleRosterChange(change),
-      handleServerUpdate: (publishing) => this.#handleServerUpdate(publishing),
-      handleData: ({ from = 0, text, topic = '' }) => this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) }),
-      handleMessage: (message) => this.#handleMessage(message),
-      handleInterruption: (cause) => {
-        lastCause = cause;
-        this.#startReconnecting('signalling-lost');
+    let lastCause = new SteadycallError(
+      'unreachable',
+      `no gateway acknowledged the join within timeoutMs ${timeoutMs}`,
+    );
+    this.#membership = new Membership(
+      [url].flat(),
+      { token, name, videoSlots },
+      {
+        getPublishing: () => this.localParticipant.publishing,
+        getSessionId: () => this.#media.sessionId,
+        handleJoined: (joined) => this.#handleJoined(joined),
+        handleRosterChange: (change) => this.#handleRosterChange(change),
+        handleServerUpdate: (publishing) => this.#handleServerUpdate(publishing),
+        handleData: ({ from = 0, text, topic = '' }) =>
+          this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) }),
+        handleMessage: (message) => this.#handleMessage(message),
+        handleInterruption: (cause) => {
+          lastCause = cause;
+          this.#startReconnecting('signalling-lost');
+        },
+        handleEnd: (reason, error) => this.#end(reason, error),
       },
-      handleEnd: (reason, error) => this.#end(reason, error),
-    });
+    );
     this.#membership.signalling.open();
     this.#setState('connecting');
     const timer = setTimeout(() => this.#end('timeout', lastCause), timeoutMs);
@@ -121,7 +131,8 @@ export class Room extends Emitter {
 
   /** Releases the devices and leaves the room. Resolves when the leave is committed, or after 3 s. */
   async disconnect() {
-    const end = () => this.#end('requested', new SteadycallError('disconnected', 'disconnect() was called during connect()'));
+    const end = () =>
+      this.#end('requested', new SteadycallError('disconnected', 'disconnect() was called during connect()'));
     if (!this.#membership?.memberId) return end();
     this.#membership.requestLeave();
     this.#media.close();
@@ -137,8 +148,10 @@ export class Room extends Emitter {
    */
   async sendData(text, { topic, to } = {}) {
     if (!this.#membership || this.#hasEnded) throw new SteadycallError('disconnected', 'the room is not connected');
-    if (!this.localParticipant.rights.data) throw new SteadycallError('forbidden', 'the token lacks the right to send data');
-    if (typeof text !== 'string') throw new SteadycallError('bad-request', `text is of type ${typeof text}, expected a string`);
+    if (!this.localParticipant.rights.data)
+      throw new SteadycallError('forbidden', 'the token lacks the right to send data');
+    if (typeof text !== 'string')
+      throw new SteadycallError('bad-request', `text is of type ${typeof text}, expected a string`);
     if (to?.length !== 0) await this.#membership.data.sendData({ text, topic, to: to?.map(({ id }) => id) });
   }
 
@@ -210,7 +223,8 @@ export class Room extends Emitter {
    */
   #handleSpeakers(activeIds, dominantId) {
     /** @param {number} id */
-    const findParticipant = (id) => (id === this.localParticipant.id ? this.localParticipant : this.remoteParticipants.get(id));
+    const findParticipant = (id) =>
+      id === this.localParticipant.id ? this.localParticipant : this.remoteParticipants.get(id);
     for (const speaker of this.activeSpeakers) speaker.isSpeaking = false;
     this.activeSpeakers = activeIds.flatMap((id) => findParticipant(id) ?? []);
     for (const speaker of this.activeSpeakers) speaker.isSpeaking = true;

@@ -10,7 +10,11 @@ export function markPausedLayers(offerSdp, isActive) {
   const [session, ...sections] = offerSdp.split(/^(?=m=)/m);
   const markSection = (/** @type {string} */ section, /** @type {number} */ mediaIndex) =>
     section.replace(/(?<=^a=simulcast:recv )\S+/m, (rids) =>
-      rids.split(';').map((rid) => (isActive(mediaIndex, rid) ? rid : `~${rid}`)).join(';'));
+      rids
+        .split(';')
+        .map((rid) => (isActive(mediaIndex, rid) ? rid : `~${rid}`))
+        .join(';'),
+    );
   return session + sections.map(markSection).join('');
 }
 
@@ -39,5 +43,9 @@ export function removeDependencyDescriptor(offerSdp) {
  * @returns {RTCIceServer[]}
  */
 export function getRelayServers(offerSdp) {
-  return (offerSdp.match(/(?<=^a=x-relay:)\S+/gm) ?? []).map((urls) => ({ urls, username: 'steadycall', credential: 'steadycall' }));
+  return (offerSdp.match(/(?<=^a=x-relay:)\S+/gm) ?? []).map((urls) => ({
+    urls,
+    username: 'steadycall',
+    credential: 'steadycall',
+  }));
 }

@@ -17,7 +17,13 @@ export async function configureSenders(connection, getLocalTrack, steering, came
     const sender = connection.getSenders()[UPLINK_INDEXES[source]];
     const track = getLocalTrack(source);
     if (track && source !== 'microphone') {
-      await configureLayers(sender, source, track, steering, source === 'camera' && !steering.needsVp8 ? cameraCodec : 'vp8');
+      await configureLayers(
+        sender,
+        source,
+        track,
+        steering,
+        source === 'camera' && !steering.needsVp8 ? cameraCodec : 'vp8',
+      );
     }
     if (sender.track !== track) await sender.replaceTrack(track);
   }
@@ -33,9 +39,10 @@ export async function configureSenders(connection, getLocalTrack, steering, came
 async function configureLayers(sender, source, track, steering, preferredCodec) {
   const { width = Infinity, height = Infinity } = track.getSettings();
   const parameters = sender.getParameters();
-  const findCodec = (/** @type {VideoCodec} */ name) => parameters.codecs.find(({ mimeType }) => mimeType.toLowerCase() === `video/${name}`);
+  const findCodec = (/** @type {VideoCodec} */ name) =>
+    parameters.codecs.find(({ mimeType }) => mimeType.toLowerCase() === `video/${name}`);
   const codec = findCodec(preferredCodec) ?? findCodec('vp8');
-  const isScalable = codec === findCodec('vp9') && await supportsSpatialLayers();
+  const isScalable = codec === findCodec('vp9') && (await supportsSpatialLayers());
   const simulcast = computeEncodings(source, Math.min(width, height), steering[source] ?? []);
   const layers = isScalable ? mergeSpatialLayers(simulcast) : simulcast;
   parameters.encodings.forEach((encoding, index) => Object.assign(encoding, layers[index], { codec }));
@@ -44,6 +51,16 @@ async function configureLayers(sender, source, track, steering, preferredCodec) 
 
 /** A browser without spatial layers sends VP9 as simulcast. */
 async function supportsSpatialLayers() {
-  const video = { contentType: 'video/VP9', scalabilityMode: 'L3T3_KEY', width: 1280, height: 720, bitrate: 1_500_000, framerate: 30 };
-  return navigator.mediaCapabilities.encodingInfo({ type: 'webrtc', video }).then(({ supported }) => supported, () => false);
+  const video = {
+    contentType: 'video/VP9',
+    scalabilityMode: 'L3T3_KEY',
+    width: 1280,
+    height: 720,
+    bitrate: 1_500_000,
+    framerate: 30,
+  };
+  return navigator.mediaCapabilities.encodingInfo({ type: 'webrtc', video }).then(
+    ({ supported }) => supported,
+    () => false,
+  );
 }

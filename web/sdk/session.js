@@ -92,7 +92,8 @@ export class MediaSession {
   /** Sends the handler's current local tracks. */
   updateSenders() {
     this.#enqueue(async () => {
-      if (this.#offer) await configureSenders(this.connection, this.#handler.getLocalTrack, this.#steering, this.#cameraCodec);
+      if (this.#offer)
+        await configureSenders(this.connection, this.#handler.getLocalTrack, this.#steering, this.#cameraCodec);
     });
   }
 
@@ -136,7 +137,8 @@ export class MediaSession {
   /** Applies the offer of whichever node now sends the media. Only the SSRCs change, so no answer is sent. */
   async #followOwner() {
     const standby = this.#standby;
-    const hasMoved = standby && (standby.epoch === this.#announcedEpoch || standby.addresses.includes(this.#selectedAddress));
+    const hasMoved =
+      standby && (standby.epoch === this.#announcedEpoch || standby.addresses.includes(this.#selectedAddress));
     const offer = hasMoved ? standby : this.#offer;
     if (!offer || offer.epoch === this.#appliedEpoch) return;
     if (hasMoved) this.#handler.handleTakeover(offer.epoch);
@@ -151,9 +153,16 @@ export class MediaSession {
   async #negotiate(offerSdp) {
     const { connection } = this;
     const senders = connection.getSenders();
-    const sdp = markPausedLayers(offerSdp, (mediaIndex, rid) => senders[mediaIndex]?.getParameters().encodings[Number(rid)]?.active ?? true);
-    await connection.setRemoteDescription({ type: 'offer', sdp: this.#cameraCodec === 'vp8' ? removeDependencyDescriptor(sdp) : sdp });
-    for (const transceiver of connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX)) transceiver.direction = 'sendonly';
+    const sdp = markPausedLayers(
+      offerSdp,
+      (mediaIndex, rid) => senders[mediaIndex]?.getParameters().encodings[Number(rid)]?.active ?? true,
+    );
+    await connection.setRemoteDescription({
+      type: 'offer',
+      sdp: this.#cameraCodec === 'vp8' ? removeDependencyDescriptor(sdp) : sdp,
+    });
+    for (const transceiver of connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX))
+      transceiver.direction = 'sendonly';
     const answerSdp = acceptAudioNack((await connection.createAnswer()).sdp ?? '');
     await connection.setLocalDescription({ type: 'answer', sdp: answerSdp });
     return answerSdp;

@@ -47,6 +47,9 @@ export class SlotRouter {
       isPending ||= slot && !isConfirmed && !track.pauseReason;
     }
     clearTimeout(this.#pollTimer);
-    this.#pollTimer = setTimeout(() => this.#routeTracks(), isPending ? PENDING_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS);
+    this.#pollTimer = setTimeout(
+      () => this.#routeTracks(),
+      isPending ? PENDING_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS,
+    );
   }
 }

@@ -89,7 +89,12 @@ export class Subscriber {
     }
     return [...heights]
       .map(([{ memberId, source }, height]) => ({ memberId, source, height }))
-      .sort((a, b) => Number(b.source === 'screen') - Number(a.source === 'screen') || b.height - a.height || a.memberId - b.memberId)
+      .sort(
+        (a, b) =>
+          Number(b.source === 'screen') - Number(a.source === 'screen') ||
+          b.height - a.height ||
+          a.memberId - b.memberId,
+      )
       .slice(0, MAX_TILE_COUNT);
   }
 }

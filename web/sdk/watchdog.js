@@ -92,7 +92,8 @@ export class Watchdog {
       this.#lastProbeTime = now;
       this.#sendProbe();
     }
-    const isOwnerDeaf = now - this.#lastPacketTime < PROBE_INTERVAL_MS && now - this.#ownerDownTime >= TAKEOVER_GRACE_MS;
+    const isOwnerDeaf =
+      now - this.#lastPacketTime < PROBE_INTERVAL_MS && now - this.#ownerDownTime >= TAKEOVER_GRACE_MS;
     return isOwnerDeaf && now - this.#lastMediaTime >= SILENCE_TIMEOUT_MS ? 'media-silence' : this.#checkSilence(now);
   }
 
@@ -105,6 +106,8 @@ export class Watchdog {
     if (now < Math.min(extendedDeadline, this.#lastPacketTime + MAX_SILENCE_MS)) return 'healthy';
     const hasGatewayFallenSilent = this.#ownerAliveTime > -Infinity && now >= extendedDeadline;
     const wasReplyOnTime = this.#firstReplyTime <= this.#lastPacketTime + SILENCE_TIMEOUT_MS;
-    return !hasGatewayFallenSilent && (wasReplyOnTime || now >= this.#firstReplyTime + RECOVERY_GRACE_MS) ? 'media-silence' : 'offline';
+    return !hasGatewayFallenSilent && (wasReplyOnTime || now >= this.#firstReplyTime + RECOVERY_GRACE_MS)
+      ? 'media-silence'
+      : 'offline';
   }
 }

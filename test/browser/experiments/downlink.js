@@ -34,7 +34,10 @@ test('a receiver on a stepping, lossy downlink', async (context) => {
   const call = new Call(await Cluster.start(context));
   const senders = await launchChromium(context, FULL_CAMERA);
   for (const index of [1, 2, 3, 4]) {
-    const sender = await call.addClient(senders, `sender-${index}`, { camera: FULL_CAMERA, sources: index === 1 ? ['microphone', 'camera'] : ['camera'] });
+    const sender = await call.addClient(senders, `sender-${index}`, {
+      camera: FULL_CAMERA,
+      sources: index === 1 ? ['microphone', 'camera'] : ['camera'],
+    });
     await sender.page.evaluate(() => document.getElementById('stage')?.toggleAttribute('hidden')); // Senders subscribe to no video.
   }
 
@@ -46,17 +49,27 @@ test('a receiver on a stepping, lossy downlink', async (context) => {
   await receiver.join();
   const tileKeys = call.getRemoteTiles(receiver);
   for (const tile of tileKeys) await receiver.waitForVideo(tile);
-  await receiver.page.$$eval('.tile video', (videos, height) => {
-    for (const { style } of videos) Object.assign(style, { width: `${(height * 16) / 9}px`, height: `${height}px` });
-  }, Number(flags['tile-height']));
+  await receiver.page.$$eval(
+    '.tile video',
+    (videos, height) => {
+      for (const { style } of videos) Object.assign(style, { width: `${(height * 16) / 9}px`, height: `${height}px` });
+    },
+    Number(flags['tile-height']),
+  );
   await sleep(WARM_UP_MS);
 
   await link.setConditions({ ...conditions, down: steps });
   const startTime = Date.now();
   await sleep(durationMs);
 
-  const record = await receiver.page.evaluate(() => ({ frames: probe.frames, events: probe.events, payloads: probe.payloads }));
-  const memberIds = await Promise.all(call.clients.map(({ page }) => page.evaluate(() => String(probe.room.localParticipant.id))));
+  const record = await receiver.page.evaluate(() => ({
+    frames: probe.frames,
+    events: probe.events,
+    payloads: probe.payloads,
+  }));
+  const memberIds = await Promise.all(
+    call.clients.map(({ page }) => page.evaluate(() => String(probe.room.localParticipant.id))),
+  );
   const tiles = tileKeys.map((key, index) => ({
     frameTimes: record.frames[key].map(({ time }) => time - startTime),
     pauseChanges: record.events
@@ -73,20 +86,29 @@ test('a receiver on a stepping, lossy downlink', async (context) => {
       return `${frames.at(-1)?.height ?? 0}p@${2 * frames.length}`.padStart(8);
     });
     const { stalledShare, pausedShare } = computeStall(tiles, steps, durationMs, isIncluded);
-    console.log(`${(start / 1000).toFixed(1)} s link ${getRate(steps, start)} payload ${kbps.toFixed(0)} kbps`.padEnd(36), ...pictures,
-      ` paused ${pausedShare.toFixed(2)} frozen ${stalledShare.toFixed(2)}`);
+    console.log(
+      `${(start / 1000).toFixed(1)} s link ${getRate(steps, start)} payload ${kbps.toFixed(0)} kbps`.padEnd(36),
+      ...pictures,
+      ` paused ${pausedShare.toFixed(2)} frozen ${stalledShare.toFixed(2)}`,
+    );
   }
   printSmoothness(tiles, payloads, steps, durationMs);
-  console.table((await receiver.getStats('inbound-rtp')).filter(({ packetsReceived }) => packetsReceived > 0).map((stats) => ({
-    kind: stats.kind,
-    packets: stats.packetsReceived,
-    retransmitted: stats.retransmittedPacketsReceived,
-    PLIs: stats.pliCount,
-    'buffer ms': Math.round((1000 * stats.jitterBufferDelay) / stats.jitterBufferEmittedCount),
-    'frozen s (browser)': stats.totalFreezesDuration,
-    'concealed %': stats.concealedSamples && Number(((100 * stats.concealedSamples) / stats.totalSamplesReceived).toFixed(2)),
-  })));
+  console.table(
+    (await receiver.getStats('inbound-rtp'))
+      .filter(({ packetsReceived }) => packetsReceived > 0)
+      .map((stats) => ({
+        kind: stats.kind,
+        packets: stats.packetsReceived,
+        retransmitted: stats.retransmittedPacketsReceived,
+        PLIs: stats.pliCount,
+        'buffer ms': Math.round((1000 * stats.jitterBufferDelay) / stats.jitterBufferEmittedCount),
+        'frozen s (browser)': stats.totalFreezesDuration,
+        'concealed %':
+          stats.concealedSamples && Number(((100 * stats.concealedSamples) / stats.totalSamplesReceived).toFixed(2)),
+      })),
+  );
   const senderStreams = (await Promise.all(call.clients.map((sender) => sender.getStats('outbound-rtp')))).flat();
-  if (senderStreams.some(({ qualityLimitationDurations }) => qualityLimitationDurations?.cpu > 0)) console.log('INVALID: a sender lacked CPU');
+  if (senderStreams.some(({ qualityLimitationDurations }) => qualityLimitationDurations?.cpu > 0))
+    console.log('INVALID: a sender lacked CPU');
   console.log(`reconnections: ${await receiver.getEvents('reconnecting')}`);
 });

@@ -17,7 +17,10 @@ const OWED_WINDOW_MS = 3000;
  * @returns {RateSteps}
  */
 export function cycleRates(rates, stepMs, durationMs) {
-  return Array.from({ length: Math.ceil(durationMs / stepMs) }, (_, index) => [index * stepMs, rates[index % rates.length]]);
+  return Array.from({ length: Math.ceil(durationMs / stepMs) }, (_, index) => [
+    index * stepMs,
+    rates[index % rates.length],
+  ]);
 }
 
 /**
@@ -33,7 +36,10 @@ export const getRate = (steps, time) => (steps.findLast(([start]) => start <= ti
  */
 function getStalls({ frameTimes, pauseChanges }, durationMs) {
   const boundaries = [0, ...frameTimes, ...pauseChanges.map(({ time }) => time), durationMs].sort((a, b) => a - b);
-  return boundaries.slice(1).map((end, index) => ({ start: boundaries[index], end })).filter(({ start, end }) => end - start > STALL_THRESHOLD_MS);
+  return boundaries
+    .slice(1)
+    .map((end, index) => ({ start: boundaries[index], end }))
+    .filter(({ start, end }) => end - start > STALL_THRESHOLD_MS);
 }
 
 /**
@@ -49,11 +55,17 @@ export function computeStall(tiles, steps, durationMs, isIncluded = () => true) 
   const totals = { stalled: 0, expected: 0, paused: 0, all: 0 };
   for (let time = 0; time < durationMs; time += SAMPLE_INTERVAL_MS) {
     if (!isIncluded(time)) continue;
-    const recentRates = steps.filter(([start]) => start <= time && start > time - OWED_WINDOW_MS).map(([, kbps]) => kbps);
+    const recentRates = steps
+      .filter(([start]) => start <= time && start > time - OWED_WINDOW_MS)
+      .map(([, kbps]) => kbps);
     const lowestKbps = Math.min(getRate(steps, time - OWED_WINDOW_MS), ...recentRates);
     const owedCount = Math.min(tiles.length, Math.max(1, Math.floor((0.7 * lowestKbps - 100) / 100)));
-    const unpaused = tiles.filter(({ pauseChanges }) => !pauseChanges.findLast((change) => change.time <= time)?.isPaused);
-    const playingCount = unpaused.filter((tile) => !stallsByTile.get(tile)?.some(({ start, end }) => start <= time && time < end)).length;
+    const unpaused = tiles.filter(
+      ({ pauseChanges }) => !pauseChanges.findLast((change) => change.time <= time)?.isPaused,
+    );
+    const playingCount = unpaused.filter(
+      (tile) => !stallsByTile.get(tile)?.some(({ start, end }) => start <= time && time < end),
+    ).length;
     const expectedCount = Math.max(owedCount, unpaused.length);
     totals.stalled += expectedCount - playingCount;
     totals.expected += expectedCount;
@@ -77,7 +89,8 @@ export function installPayloadCounter() {
           const data = new Uint8Array(frame.data);
           let bytes = data.length;
           if (mimeType === 'audio/red') {
-            for (let offset = 0; data[offset] & 0x80; offset += 4) bytes -= 4 + (((data[offset + 2] & 3) << 8) | data[offset + 3]);
+            for (let offset = 0; data[offset] & 0x80; offset += 4)
+              bytes -= 4 + (((data[offset + 2] & 3) << 8) | data[offset + 3]);
           }
           const key = `${synchronizationSource}/${rtpTimestamp}/${frame.getMetadata().spatialIndex}`;
           if (!seenFrames.has(key)) postMessage({ time: Date.now(), bytes, isKeyframe: frame.type === 'key' });
@@ -112,7 +125,11 @@ export function printSmoothness(tiles, payloads, steps, durationMs) {
   const summarize = (isIncluded) => {
     const { stalledShare, pausedShare } = computeStall(tiles, steps, durationMs, isIncluded);
     const included = payloads.filter(({ time }) => time >= 0 && time < durationMs && isIncluded(time));
-    const capacityBits = steps.reduce((sum, [start, kbps], index) => sum + (isIncluded(start) ? kbps * ((steps[index + 1]?.[0] ?? durationMs) - start) : 0), 0);
+    const capacityBits = steps.reduce(
+      (sum, [start, kbps], index) =>
+        sum + (isIncluded(start) ? kbps * ((steps[index + 1]?.[0] ?? durationMs) - start) : 0),
+      0,
+    );
     return {
       frozen: formatShare(stalledShare),
       paused: formatShare(pausedShare),
@@ -120,6 +137,9 @@ export function printSmoothness(tiles, payloads, steps, durationMs) {
       keyframes: included.filter(({ isKeyframe }) => isKeyframe).length,
     };
   };
-  const rows = [...new Set(steps.map(([, kbps]) => kbps))].map((kbps) => [`${kbps} kbps`, summarize((time) => getRate(steps, time) === kbps)]);
+  const rows = [...new Set(steps.map(([, kbps]) => kbps))].map((kbps) => [
+    `${kbps} kbps`,
+    summarize((time) => getRate(steps, time) === kbps),
+  ]);
   console.table(Object.fromEntries([...rows, ['whole run', summarize(() => true)]]));
 }

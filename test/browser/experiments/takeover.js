@@ -20,8 +20,15 @@ test('gaps after the owner fails', async (context) => {
   const faultCount = Number(flags.faults);
   const call = new Call(await Cluster.start(context, '--sfus', String(faultCount + 2)));
   const chromium = await launchChromium(context, FULL_CAMERA);
-  for (const [identity, browser] of Object.entries({ 'chromium-1': chromium, 'chromium-2': chromium, firefox: await launchFirefox(context) })) {
-    const link = await Link.start(context, call.cluster.mediaAddresses, { roundTripMs: Number(flags['round-trip-ms']), loss: Number(flags.loss) });
+  for (const [identity, browser] of Object.entries({
+    'chromium-1': chromium,
+    'chromium-2': chromium,
+    firefox: await launchFirefox(context),
+  })) {
+    const link = await Link.start(context, call.cluster.mediaAddresses, {
+      roundTripMs: Number(flags['round-trip-ms']),
+      loss: Number(flags.loss),
+    });
     await call.addClient(browser, identity, { link, camera: FULL_CAMERA });
   }
 
@@ -33,8 +40,14 @@ test('gaps after the owner fails', async (context) => {
     samples.push(...(await call.failOwner(index % 2 ? 'SIGSTOP' : 'SIGKILL')));
   }
   for (const { identity, page } of call.clients) {
-    const listGaps = (/** @type {'audioMs' | 'videoMs'} */ key) => samples.filter((sample) => sample.identity === identity).map((sample) => sample[key]).join(' ');
+    const listGaps = (/** @type {'audioMs' | 'videoMs'} */ key) =>
+      samples
+        .filter((sample) => sample.identity === identity)
+        .map((sample) => sample[key])
+        .join(' ');
     const rejoinCount = await page.evaluate(() => probe.connections.length - 1);
-    console.log(`${identity}: ${rejoinCount} rejoins\n  audio gaps (ms): ${listGaps('audioMs')}\n  video gaps (ms): ${listGaps('videoMs')}`);
+    console.log(
+      `${identity}: ${rejoinCount} rejoins\n  audio gaps (ms): ${listGaps('audioMs')}\n  video gaps (ms): ${listGaps('videoMs')}`,
+    );
   }
 });

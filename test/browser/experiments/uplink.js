@@ -39,16 +39,27 @@ test('a sender on a stepping, lossy uplink', async (context) => {
   for (let time = 0; time < durationMs; time += SAMPLE_INTERVAL_MS) {
     await sleep(startTime + time + SAMPLE_INTERVAL_MS - Date.now());
     const streams = await sender.getStats('outbound-rtp');
-    const estimate = (await sender.getStats('candidate-pair')).find((pair) => pair.availableOutgoingBitrate)?.availableOutgoingBitrate;
-    const layers = streams.filter(({ mid }) => mid === '1').sort((a, b) => a.rid - b.rid).map((stream) => {
-      const getIncrease = (/** @type {string} */ key) => stream[key] - (previousStreams.find(({ id }) => id === stream.id)?.[key] ?? 0);
-      const getKbps = (/** @type {string} */ key) => Math.round((8 * getIncrease(key)) / SAMPLE_INTERVAL_MS);
-      const frameRate = (1000 * getIncrease('framesEncoded')) / SAMPLE_INTERVAL_MS;
-      const pacerMs = Math.round((1000 * getIncrease('totalPacketSendDelay')) / (getIncrease('packetsSent') || 1));
-      const keyframeMark = getIncrease('keyFramesEncoded') ? ' key' : '';
-      return `| ${stream.frameHeight ?? 0}p@${frameRate} ${getKbps('bytesSent')} kbps (rtx ${getKbps('retransmittedBytesSent')}) pacer ${pacerMs} ms${keyframeMark}`.padEnd(48);
-    });
-    console.log(`${(time / 1000).toFixed(1)} s link ${getRate(steps, time)} estimate ${Math.round(estimate / 1000)}`.padEnd(32), ...layers);
+    const estimate = (await sender.getStats('candidate-pair')).find(
+      (pair) => pair.availableOutgoingBitrate,
+    )?.availableOutgoingBitrate;
+    const layers = streams
+      .filter(({ mid }) => mid === '1')
+      .sort((a, b) => a.rid - b.rid)
+      .map((stream) => {
+        const getIncrease = (/** @type {string} */ key) =>
+          stream[key] - (previousStreams.find(({ id }) => id === stream.id)?.[key] ?? 0);
+        const getKbps = (/** @type {string} */ key) => Math.round((8 * getIncrease(key)) / SAMPLE_INTERVAL_MS);
+        const frameRate = (1000 * getIncrease('framesEncoded')) / SAMPLE_INTERVAL_MS;
+        const pacerMs = Math.round((1000 * getIncrease('totalPacketSendDelay')) / (getIncrease('packetsSent') || 1));
+        const keyframeMark = getIncrease('keyFramesEncoded') ? ' key' : '';
+        return `| ${stream.frameHeight ?? 0}p@${frameRate} ${getKbps('bytesSent')} kbps (rtx ${getKbps('retransmittedBytesSent')}) pacer ${pacerMs} ms${keyframeMark}`.padEnd(
+          48,
+        );
+      });
+    console.log(
+      `${(time / 1000).toFixed(1)} s link ${getRate(steps, time)} estimate ${Math.round(estimate / 1000)}`.padEnd(32),
+      ...layers,
+    );
     previousStreams = streams;
   }
   const frameTimes = (await receiver.getFrames('sender/camera', startTime)).map(({ time }) => time - startTime);

@@ -14,7 +14,9 @@ export const FULL_CAMERA = { height: 720, frameRate: 30 };
  * @param {string[]} names
  */
 function findExecutable(variable, names) {
-  const candidates = (process.env.PATH ?? '').split(delimiter).flatMap((directory) => names.map((name) => join(directory, name)));
+  const candidates = (process.env.PATH ?? '')
+    .split(delimiter)
+    .flatMap((directory) => names.map((name) => join(directory, name)));
   const path = process.env[variable] ?? candidates.find((candidate) => existsSync(candidate));
   if (!path) throw new Error(`none of ${names.join(', ')} is on PATH; install one or set ${variable}`);
   return path;

@@ -26,7 +26,12 @@ export class Call {
    * @param {ClientOptions} [options]
    */
   async addClient(browser, identity, options) {
-    const client = await Client.open(browser, identity, await this.cluster.fetchMeetingLink(this.room, identity), options);
+    const client = await Client.open(
+      browser,
+      identity,
+      await this.cluster.fetchMeetingLink(this.room, identity),
+      options,
+    );
     this.clients.push(client);
     return client.join();
   }
@@ -38,10 +43,12 @@ export class Call {
 
   /** Waits until every client sees and hears every other. */
   async waitForMedia() {
-    await Promise.all(this.clients.flatMap((client) => [
-      client.waitForAudio(this.clients.length - 1),
-      ...this.getRemoteTiles(client).map((tile) => client.waitForVideo(tile)),
-    ]));
+    await Promise.all(
+      this.clients.flatMap((client) => [
+        client.waitForAudio(this.clients.length - 1),
+        ...this.getRemoteTiles(client).map((tile) => client.waitForVideo(tile)),
+      ]),
+    );
   }
 
   /**
@@ -51,10 +58,12 @@ export class Call {
   async failOwner(signal) {
     const owner = await this.cluster.waitUntilProtected(this.room, this.clients.length);
     const faultTime = this.cluster.failProcess(owner, signal);
-    return Promise.all(this.clients.map(async (client) => ({
-      identity: client.identity,
-      ...(await client.measureGaps(faultTime, this.getRemoteTiles(client))),
-    })));
+    return Promise.all(
+      this.clients.map(async (client) => ({
+        identity: client.identity,
+        ...(await client.measureGaps(faultTime, this.getRemoteTiles(client))),
+      })),
+    );
   }
 
   /**
@@ -75,7 +84,11 @@ export class Call {
   /** Asserts that no client has rejoined or had an error. */
   async assertUninterrupted() {
     for (const client of this.clients) {
-      assert.deepEqual([...client.pageErrors, ...(await client.getEvents('error'))], [], `errors of ${client.identity}`);
+      assert.deepEqual(
+        [...client.pageErrors, ...(await client.getEvents('error'))],
+        [],
+        `errors of ${client.identity}`,
+      );
       const connectionCount = await client.page.evaluate(() => probe.connections.length);
       assert.equal(connectionCount, 1, `${client.identity} rejoined: ${await client.getEvents('reconnecting')}`);
     }

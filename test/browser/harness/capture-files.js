@@ -20,7 +20,9 @@ export function writeSpeechFile(path) {
   const header = Buffer.from('RIFF....WAVEfmt ....................data....');
   header.writeUInt32LE(36 + samples.byteLength, 4);
   // Chunk size; PCM and one channel; sample rate; byte rate; block size and bits per sample.
-  [16, 1 | (1 << 16), SAMPLE_RATE, 2 * SAMPLE_RATE, 2 | (16 << 16)].forEach((value, index) => header.writeUInt32LE(value, 16 + 4 * index));
+  [16, 1 | (1 << 16), SAMPLE_RATE, 2 * SAMPLE_RATE, 2 | (16 << 16)].forEach((value, index) =>
+    header.writeUInt32LE(value, 16 + 4 * index),
+  );
   header.writeUInt32LE(samples.byteLength, 40);
   writeFileSync(path, Buffer.concat([header, Buffer.from(samples.buffer)]));
 }
@@ -42,7 +44,10 @@ export function writeVideoFile(path, { height, frameRate }) {
       const offset = 0.03 * Math.sin(phase + 5 * y);
       for (let column = 0; column < width; column++) {
         const x = column / height + offset;
-        frame[row * width + column] = 128 + 50 * Math.sin(14 * x + phase) * Math.cos(11 * y) + 14 * Math.sin(90 * x * (1 + y / 2)) * Math.sin(70 * y + phase);
+        frame[row * width + column] =
+          128 +
+          50 * Math.sin(14 * x + phase) * Math.cos(11 * y) +
+          14 * Math.sin(90 * x * (1 + y / 2)) * Math.sin(70 * y + phase);
       }
     }
     chunks.push(Buffer.from('FRAME\n'), frame);

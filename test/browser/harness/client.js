@@ -42,11 +42,20 @@ export class Client {
    * @param {ClientOptions} [options]
    */
   static async open(browser, identity, url, options = {}) {
-    const { link, camera = SMALL_CAMERA, viewport = { width: 1024, height: 700 }, sources = ['microphone', 'camera'] } = options;
+    const {
+      link,
+      camera = SMALL_CAMERA,
+      viewport = { width: 1024, height: 700 },
+      sources = ['microphone', 'camera'],
+    } = options;
     const page = await (await browser.createBrowserContext()).newPage();
     const client = new Client(identity, page, sources);
     await page.setViewport(viewport);
-    await page.evaluateOnNewDocument(installProbe, { camera, addresses: link?.addresses ?? {}, signallingDelayMs: (link?.roundTripMs ?? 0) / 2 });
+    await page.evaluateOnNewDocument(installProbe, {
+      camera,
+      addresses: link?.addresses ?? {},
+      signallingDelayMs: (link?.roundTripMs ?? 0) / 2,
+    });
     await page.evaluateOnNewDocument(
       (disabledSources) => disabledSources.forEach((source) => (localStorage[source] ??= 'off')),
       ['microphone', 'camera'].filter((source) => !sources.some((enabled) => enabled === source)),
@@ -59,7 +68,8 @@ export class Client {
   async waitForPreview() {
     await this.page.evaluate(recordRoomEvents);
     await this.page.evaluate(recordPlayback);
-    for (const source of this.#sources) await this.page.waitForSelector(`#prejoin [data-source=${source}][aria-pressed=true]`);
+    for (const source of this.#sources)
+      await this.page.waitForSelector(`#prejoin [data-source=${source}][aria-pressed=true]`);
   }
 
   /** Joins from the pre-join screen. */
@@ -75,7 +85,9 @@ export class Client {
    * @param {string} name
    */
   async getEvents(name) {
-    return (await this.page.evaluate(() => probe.events)).filter((event) => event.name === name).map(({ detail }) => detail);
+    return (await this.page.evaluate(() => probe.events))
+      .filter((event) => event.name === name)
+      .map(({ detail }) => detail);
   }
 
   /**
@@ -84,7 +96,11 @@ export class Client {
    * @param {number} startTime
    */
   getFrames(tile, startTime) {
-    return this.page.evaluate((key, start) => (probe.frames[key] ?? []).filter(({ time }) => time >= start), tile, startTime);
+    return this.page.evaluate(
+      (key, start) => (probe.frames[key] ?? []).filter(({ time }) => time >= start),
+      tile,
+      startTime,
+    );
   }
 
   /**
@@ -138,15 +154,23 @@ export class Client {
    */
   measureGaps(faultTime, tiles) {
     return waitUntil(`${this.identity} plays media of the new owner`, () =>
-      this.page.evaluate((start, keys) => {
-        // The inverse of profile.Epoch's SSRC functions.
-        const getEpoch = (/** @type {number} */ ssrc) => Math.floor((ssrc - 2 ** 28) / 128);
-        const audio = Object.entries(probe.firstAudioTimes).map(([ssrc, time]) => ({ ssrc: Number(ssrc), time }));
-        const oldEpoch = Math.max(...audio.filter(({ time }) => time < start).map(({ ssrc }) => getEpoch(ssrc)));
-        const getGap = (/** @type {{ssrc: number, time: number}[]} */ samples) =>
-          Math.min(...samples.filter(({ ssrc }) => getEpoch(ssrc) > oldEpoch).map(({ time }) => time - start));
-        const gaps = { audioMs: getGap(audio), videoMs: Math.max(...keys.map((key) => getGap(probe.frames[key] ?? []))) };
-        return gaps.audioMs < Infinity && gaps.videoMs < Infinity ? gaps : undefined;
-      }, faultTime, tiles));
+      this.page.evaluate(
+        (start, keys) => {
+          // The inverse of profile.Epoch's SSRC functions.
+          const getEpoch = (/** @type {number} */ ssrc) => Math.floor((ssrc - 2 ** 28) / 128);
+          const audio = Object.entries(probe.firstAudioTimes).map(([ssrc, time]) => ({ ssrc: Number(ssrc), time }));
+          const oldEpoch = Math.max(...audio.filter(({ time }) => time < start).map(({ ssrc }) => getEpoch(ssrc)));
+          const getGap = (/** @type {{ssrc: number, time: number}[]} */ samples) =>
+            Math.min(...samples.filter(({ ssrc }) => getEpoch(ssrc) > oldEpoch).map(({ time }) => time - start));
+          const gaps = {
+            audioMs: getGap(audio),
+            videoMs: Math.max(...keys.map((key) => getGap(probe.frames[key] ?? []))),
+          };
+          return gaps.audioMs < Infinity && gaps.videoMs < Infinity ? gaps : undefined;
+        },
+        faultTime,
+        tiles,
+      ),
+    );
   }
 }

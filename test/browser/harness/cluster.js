@@ -22,7 +22,11 @@ export class Cluster {
    * @param {string[]} flags
    */
   static async start(scope, ...flags) {
-    const description = await startProcess(scope, buildCommand('cmd/steadycall'), ['dev', '--json', ...flags]).readJson();
+    const description = await startProcess(scope, buildCommand('cmd/steadycall'), [
+      'dev',
+      '--json',
+      ...flags,
+    ]).readJson();
     return /** @type {Cluster} */ (Object.assign(new Cluster(), description));
   }
 

@@ -24,6 +24,7 @@ export async function joinWithoutMedia(scope, cluster, room, identity) {
       const { joined, error } = JSON.parse(String(text));
       if (joined) resolve(joined);
       if (error) reject(new Error(`${identity} was refused: ${error.message}`));
-    }));
+    }),
+  );
   return send;
 }

@@ -25,7 +25,9 @@
  * @param {ProbeSettings} settings
  */
 export function installProbe({ camera, addresses, signallingDelayMs }) {
-  window.probe = /** @type {Probe} */ (/** @type {unknown} */ ({ connections: [], sockets: [], events: [], frames: {}, firstAudioTimes: {} }));
+  window.probe = /** @type {Probe} */ (
+    /** @type {unknown} */ ({ connections: [], sockets: [], events: [], frames: {}, firstAudioTimes: {} })
+  );
   window.RTCPeerConnection = class extends RTCPeerConnection {
     /** @param {RTCConfiguration} [configuration] */
     constructor(configuration) {
@@ -37,7 +39,10 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
   /** @param {string} text */
   const rewriteAddresses = (text) =>
     text // Nothing listens on the relay's TCP ports, so TCP candidates do not bypass it.
-      .replace(/(127\.0\.0\.1)([ :])(\d+)/g, (match, ip, separator, port) => addresses[`${ip}:${port}`]?.replace(':', separator) ?? match);
+      .replace(
+        /(127\.0\.0\.1)([ :])(\d+)/g,
+        (match, ip, separator, port) => addresses[`${ip}:${port}`]?.replace(':', separator) ?? match,
+      );
   /** @param {() => void} action */
   const runAfterDelay = (action) => (signallingDelayMs ? setTimeout(action, signallingDelayMs) : action());
   window.WebSocket = class extends WebSocket {
@@ -77,7 +82,14 @@ export async function recordRoomEvents() {
   const emit = room.emit.bind(room);
   probe.room = room;
   room.emit = (/** @type {string} */ name, /** @type {any[]} */ ...values) => {
-    const detail = values.map((value) => value?.identity ?? value?.message ?? value?.text ?? value?.memberId ?? (Array.isArray(value) ? value.length : value));
+    const detail = values.map(
+      (value) =>
+        value?.identity ??
+        value?.message ??
+        value?.text ??
+        value?.memberId ??
+        (Array.isArray(value) ? value.length : value),
+    );
     probe.events.push({ time: Date.now(), name, detail: detail.join(' ') });
     emit(name, ...values);
   };
@@ -85,7 +97,10 @@ export async function recordRoomEvents() {
 
 /** Records every frame that a remote tile presents, and the first playout of each audio SSRC. */
 export function recordPlayback() {
-  const getReceivers = () => probe.connections.flatMap((connection) => (connection.signalingState === 'closed' ? [] : connection.getReceivers()));
+  const getReceivers = () =>
+    probe.connections.flatMap((connection) =>
+      connection.signalingState === 'closed' ? [] : connection.getReceivers(),
+    );
   const observedVideos = new WeakSet();
 
   /**
@@ -96,7 +111,8 @@ export function recordPlayback() {
     video.requestVideoFrameCallback((_, { height }) => {
       const track = /** @type {MediaStream | null} */ (video.srcObject)?.getVideoTracks()[0];
       const receiver = getReceivers().find((candidate) => candidate.track === track);
-      if (receiver) frames.push({ time: Date.now(), height, ssrc: receiver.getSynchronizationSources()[0]?.source ?? 0 });
+      if (receiver)
+        frames.push({ time: Date.now(), height, ssrc: receiver.getSynchronizationSources()[0]?.source ?? 0 });
       recordFrames(video, frames);
     });
 

@@ -21,7 +21,10 @@ const executablesByPackage = new Map();
 export function buildCommand(packagePath) {
   const executable = join(REPOSITORY_DIRECTORY, 'bin', packagePath.replaceAll('/', '-'));
   if (!executablesByPackage.has(packagePath)) {
-    execFileSync('go', ['build', '-o', executable, `./${packagePath}`], { cwd: REPOSITORY_DIRECTORY, stdio: 'inherit' });
+    execFileSync('go', ['build', '-o', executable, `./${packagePath}`], {
+      cwd: REPOSITORY_DIRECTORY,
+      stdio: 'inherit',
+    });
     executablesByPackage.set(packagePath, executable);
   }
   return executable;
