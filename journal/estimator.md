@@ -48,6 +48,10 @@ GCC wins on a steady policer, where our probes pass on the burst allowance and t
 - **An outage counted as a policer** and blocked probes for 5 s. The fault search found it as three violations of promise 3.
 - **A train was evaluated only at the next ordinary packet,** and an idle link has none: a paused receiver stayed at 140 kbps on
   a 1 Mbps link. Also found as a violation of promise 3.
+- **Bytes without a transport sequence number were invisible.** On a 435 kbps link, audio resends and RTCP made the estimate 190 to
+  250 kbps. They now count as part of the next packet. On links of 130 to 700 kbps, worst-1% stall went from 20.8 to 15.9%, and the error from 13 to 10%.
+- **Duplicates used all of the limiter's allowance,** so under about 300 kbps no probe had room. They now leave 5 KB. Stall on a link that steps
+  between 200 and 700 kbps went from 4.1 to 2.9%.
 - **Reordered packets were left out of the byte count.** Counting them took quality with 10% reordering from 53 to 65%, and
   the error from 21 to 11%.
 - **A TCP flow starved the call** (RFC 8867 case 5.6: 13% stall, 16% quality), since every sample behind its queue is our own

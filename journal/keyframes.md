@@ -60,3 +60,9 @@ The guess was a lost PLI against the limit of three requests. Timelines of the w
 One slow sender delays a whole room, so the counts are noisy; the maximum is the clear gain. Probing 200 ms after the takeover instead of
 500 ms made the tail worse (p99 1,467 ms). With `keyframe-storm.yaml`'s rooms the maximum fell from 3,588 to 1,860 ms and the p99 stayed at
 1.2 s. Most of what remains there is a link that collapses within a second of the fault.
+
+## Where the limit gave way to the promise
+
+Three requests in 3 s is a goal; video within 3 s is a promise. With a takeover every 7 s on lossy links, a sender's three requests
+sometimes all failed, and the fourth came at 3.1 s. A source with no decodable layer is now asked every 900 ms, and a tile that has waited long
+accepts a longer cached chain. Together with counting untracked bytes (estimator.md), 11 violations in 16 seeds became 0 in 20.

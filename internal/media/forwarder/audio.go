@@ -231,7 +231,7 @@ func (a *audioSlots) resendPacket(now eventloop.Time, index int, sequence uint16
 	p := a.participant
 	stored := a.slots[index].findPacket(sequence)
 	if stored == nil || stored.isDelivered || now.Sub(stored.resendTime) < duplicateSpacing ||
-		now.Sub(stored.captureTime)+p.downlink.estimator.GetMinRTT()/2 > audioRepairAge ||
+		now.Sub(stored.captureTime)+p.downlink.estimator.GetMinRTT()/2+p.downlink.estimator.GetStandingQueue() > audioRepairAge ||
 		!p.downlink.hasHeadroom(now, len(stored.data), audioReserve/2) {
 		return
 	}

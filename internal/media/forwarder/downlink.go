@@ -57,7 +57,9 @@ type downlink struct {
 	// estimate is the estimator's, capped by the receiver's share of the node's egress.
 	estimate bwe.Bitrate
 	// upgradeTime is the earliest upgrade of any tile.
-	upgradeTime eventloop.Time
+	upgradeTime    eventloop.Time
+	untrackedBytes int
+	untrackedTime  eventloop.Time
 	// demand is the estimate at which every tile would have its best layer.
 	demand bwe.Bitrate
 	// sendTime is that of the latest RTP or RTCP packet.
@@ -255,8 +257,8 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte, record *s
 	p := d.participant
 	size := len(header) + len(payload) + p.config.PacketOverhead
 	d.limiter.ReportEstimate(now, d.estimate)
-	d.charge(now, size)
-	sequence := d.history.AddPacket(now, size, d.probe.ID)
+	d.chargeBudget(now, size)
+	sequence := d.history.AddPacket(now, d.takeUntrackedBytes(now)+size, d.probe.ID)
 	if probe := &d.probe; probe.ID != 0 {
 		probe.pacer.Charge(now, size, probe.Bitrate)
 		probe.MinBytes -= size
@@ -269,7 +271,24 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte, record *s
 	d.repair.packets[sequence%historySize] = *record
 }
 
+// charge counts a packet that transport feedback does not cover: RTCP, STUN or an audio resend.
 func (d *downlink) charge(now eventloop.Time, size int) {
+	d.untrackedBytes = d.takeUntrackedBytes(now) + size
+	d.untrackedTime = now
+	d.chargeBudget(now, size)
+}
+
+// takeUntrackedBytes returns the untracked bytes that are just ahead of the next
+// packet. They count as part of it, or a slow link would measure slower still.
+func (d *downlink) takeUntrackedBytes(now eventloop.Time) int {
+	byteCount := d.untrackedBytes
+	if d.untrackedBytes = 0; now.Sub(d.untrackedTime) > tickInterval {
+		return 0
+	}
+	return min(byteCount, maxPacketSize)
+}
+
+func (d *downlink) chargeBudget(now eventloop.Time, size int) {
 	d.pacer.Charge(now, size, d.estimate)
 	d.limiter.Charge(now, size)
 }

@@ -24,6 +24,8 @@ const (
 	// keyframe is sooner. A paused tile is in no hurry and may take resumeReplayTime.
 	maxReplayTime    = 120 * time.Millisecond
 	resumeReplayTime = 300 * time.Millisecond
+	// A tile that still has no keyframe accepts half its wait so far, up to longestReplayTime.
+	longestReplayTime = 500 * time.Millisecond
 	// resumeWait is how long a paused tile waits for a shared keyframe before it demands one.
 	resumeWait = time.Second
 	// lingerTime lets the notice of a pause reach the client before the picture stops.
@@ -47,6 +49,7 @@ type tile struct {
 	// upgradeTime is the earliest next upgrade, and upgradeBackoff the wait after one that fails.
 	upgradeTime    eventloop.Time
 	upgradeBackoff time.Duration
+	stopTime       eventloop.Time
 	switchTime     eventloop.Time
 	// pauseTime is when the target last changed between paused and playing.
 	pauseTime eventloop.Time
@@ -87,7 +90,7 @@ func (t *tile) hasPicture(now eventloop.Time) bool {
 
 // stopForwarding abandons the current layer: its queue, and the repair of what was sent.
 func (t *tile) stopForwarding() {
-	t.layer = -1
+	t.layer, t.stopTime = -1, t.view.participant.engine.loop.Now()
 	t.dropFrames(len(t.queue))
 	if t.slot != nil {
 		t.slot.generation++
@@ -131,6 +134,9 @@ func (t *tile) canReplayChain(now eventloop.Time) bool {
 	limit := maxReplayTime
 	if t.paused == protocol.PauseDownlink {
 		limit = resumeReplayTime
+	}
+	if t.layer < 0 && t.target.Layer >= 0 {
+		limit = max(limit, min(now.Sub(max(t.stopTime, t.pauseTime))/2, longestReplayTime))
 	}
 	return len(cache.chain) > 0 && t.canDecode(cache.chain[0]) && !t.track.layers[0].isBroken && t.track.layers[0].isAvailable &&
 		link.getQueueTime(now)+link.estimate.GetDuration(cache.chainBytes) <= limit

@@ -231,7 +231,7 @@ func (t *track) needsKeyframe(now eventloop.Time, layer *layer) bool {
 // pollKeyframeRequest merges the needs of all tiles into at most one PLI.
 func (t *track) pollKeyframeRequest(now eventloop.Time) {
 	if !t.hasKeyframeRequest || t.sender == nil || !t.isPublished || !t.sender.participant.isConnected ||
-		now < t.keyframes.GetRequestTime(keyframe.Recovery) ||
+		now < t.keyframes.GetRequestTime(keyframe.Outage) ||
 		now.Sub(t.room.openTime) < speakerHeadStart && t.room.speakers.dominant != t.id.MemberID {
 		return
 	}
@@ -244,6 +244,9 @@ func (t *track) pollKeyframeRequest(now eventloop.Time) {
 		if tileUrgency := tile.getKeyframeUrgency(now); tileUrgency > urgency {
 			urgency, layerIndex = tileUrgency, max(tile.target.Layer, 0)
 		}
+	}
+	if urgency == keyframe.Recovery && t.needsKeyframe(now, &t.layers[0]) {
+		urgency = keyframe.Outage
 	}
 	t.hasKeyframeRequest = urgency != keyframe.None
 	if now >= t.keyframes.GetRequestTime(urgency) && !t.isKeyframeArriving(now) && t.sender.sendPLI(t, layerIndex) {

@@ -250,14 +250,13 @@ func (v *view) handlePictureLoss(ssrc uint32) {
 // getQueuedTiles includes every tile with a queue. On a link with spare capacity
 // that is at most the latest one, and reading the others would cost a cache miss each.
 func (v *view) getQueuedTiles() []*tile {
-	switch {
-	case v.queuedBytes == 0:
+	if v.queuedBytes == 0 {
 		return nil
-	case v.queuedBytes == v.latestQueued[0].queuedBytes:
-		return v.latestQueued[:]
-	default:
-		return v.tiles
 	}
+	if v.queuedBytes == v.latestQueued[0].queuedBytes {
+		return v.latestQueued[:]
+	}
+	return v.tiles
 }
 
 func (v *view) appendSenderReports(compound []byte, now eventloop.Time) []byte {

@@ -18,6 +18,8 @@ const (
 	Upgrade
 	// Recovery starts or repairs a picture.
 	Recovery
+	// Outage means that the source has no decodable layer for anyone.
+	Outage
 )
 
 const (
@@ -30,6 +32,8 @@ const (
 	// A sender gets at most burstLimit requests in any burstWindow, retries included.
 	burstLimit  = 3
 	burstWindow = 3100 * time.Millisecond
+	// outageSpacing overrides those limits, since video must return within 3 s of a takeover even if three requests fail.
+	outageSpacing = 900 * time.Millisecond
 )
 
 // Scheduler spaces the requests to one source. Every keyframe, requested or
@@ -50,6 +54,8 @@ type Scheduler struct {
 func (s *Scheduler) GetRequestTime(urgency Urgency) eventloop.Time {
 	earliest := max(s.retryTime, s.requestTimes[0].Add(burstWindow), s.requestTimes[burstLimit-1].Add(minSpacing))
 	switch urgency {
+	case Outage:
+		return min(s.GetRequestTime(Recovery), max(s.retryTime, s.requestTimes[burstLimit-1].Add(outageSpacing)))
 	case Recovery:
 		return max(earliest, s.budgetTime.Add(-recoveryCredit*s.Interval))
 	case Upgrade:

@@ -48,3 +48,10 @@ func TestUpgradesLeaveBudgetForRecovery(t *testing.T) {
 		t.Errorf("wait for recovery: expected %v, actual %v", minSpacing, wait)
 	}
 }
+
+func TestOutageRetriesAfterThreeFailedRequests(t *testing.T) {
+	times := requestContinuously(&Scheduler{Interval: 2 * time.Second}, Outage, false)
+	if wait := times[3].Sub(times[2]); wait != outageSpacing {
+		t.Errorf("wait for the fourth request: expected %v, actual %v", outageSpacing, wait)
+	}
+}
