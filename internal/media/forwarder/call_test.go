@@ -81,8 +81,10 @@ type testClient struct {
 	decoded  map[frameKey]bool
 	// audioClockErrors are the capture times by sender reports less the true ones.
 	audioClockErrors []time.Duration
-	fecCount         int
-	pliCount         int
+	// audioCounts is the number of frames received from each member.
+	audioCounts map[protocol.MemberID]int
+	fecCount    int
+	pliCount    int
 }
 
 type clientConfig struct {
@@ -93,7 +95,7 @@ type clientConfig struct {
 
 func (c *testCall) addClient(config clientConfig) *testClient {
 	c.members++
-	client := &testClient{call: c, id: protocol.MemberID(c.members), decoded: map[frameKey]bool{}}
+	client := &testClient{call: c, id: protocol.MemberID(c.members), decoded: map[frameKey]bool{}, audioCounts: map[protocol.MemberID]int{}}
 	client.participant = c.room.AddParticipant(forwarder.ParticipantConfig{
 		MemberID: client.id, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true},
 		VideoSlots: 2, Capabilities: config.capabilities, PacketOverhead: packetOverhead,
@@ -208,6 +210,7 @@ func (c *testClient) handleVideoFrame(frame *downlink.VideoFrame) {
 }
 
 func (c *testClient) handleAudioFrame(frame *downlink.AudioFrame) {
+	c.audioCounts[frame.MemberID]++
 	if frame.CaptureTime != 0 && !c.acceptsAnyMedia {
 		c.audioClockErrors = append(c.audioClockErrors, frame.CaptureTime.Sub(parseAudioCaptureTime(frame.Data)))
 	}
