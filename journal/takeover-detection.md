@@ -63,6 +63,7 @@ A standby can take over without the store, serve for a second and die, and the o
 | The gateway would not follow a lower epoch | It does once the higher one's connection is closed, and marks the session lost |
 | The dead owner had acknowledged data, so the survivor waited for a sequence that would never be repeated | A gap that stays open for 5 s is accepted |
 | An owner that nobody told, and that had nothing to write, kept a room for 30 s | An owner without clients rewrites the header every 3 s |
+| A client that had moved to the dead node was reassured by heartbeats about the survivor | Heartbeats name their epoch |
 | A drain gave up within a second because its peers were briefly silent | It waits unless every peer is draining or closed |
 
 After these, `go test ./internal/sfu/control -run RandomFault -schedules 10000` passed. Each schedule has about 20
@@ -79,11 +80,19 @@ delay plus the timeout. No simulation showed it, since control messages cost no 
 looked backward, at takeovers already known to be needless. Restarts are now paced for the whole node, and the longer timeout
 also applies to an owner that is absorbing a takeover or has recently answered late.
 
+With that change, and with large messages compressed between nodes, the same run had no cascade and no rejoin.
+
+## A session in mid ICE restart
+
+The first version made such a session rejoin at a takeover, reasoning that the window is only 0.4 s of its life. That
+was wrong once standbys were rebalanced, which opens the window for a whole room without any fault. A single crash
+then caught a speaker in it, and the listeners had a 1.2 s gap. Now the new owner continues any session whose keys it has:
+the gateway repeats the client's last answer, and a client that has none gets an offer with the new owner's candidates. In
+the run that showed it, rejoins went from 2 of 34 to none, and the longest audio gap from 1,432 to 403 ms.
+
 ## Not done
 
-A session that is in mid ICE restart at a takeover rejoins, although the new owner has its keys and could restart ICE
-instead. That would save the DTLS handshake, but on a weak link it takes about as long as the 1 s in which the client must
-otherwise be told to rejoin, and it covers only 0.4 s of a session's life.
+An owner whose outgoing media alone is blocked is not replaced: it still hears its clients.
 
 A zone that is cut off from the store as a whole, with its own gateway and with its clients still reachable, can take over
 rooms whose owners are alive on the other side. The rooms are then split until the partition heals. A majority of witnesses

@@ -129,6 +129,8 @@ type Heartbeat struct {
 	// IsOwnerAlive means that the room's owner answers the gateway and has not
 	// just changed, so that a silence on the media path is not a node failure.
 	IsOwnerAlive bool `json:"ownerAlive,omitempty"`
+	// Epoch is that owner's. IsOwnerAlive says nothing about a later one to which the client has moved.
+	Epoch uint32 `json:"epoch,omitempty"`
 }
 
 // Data is an application message. It is delivered once and in order for each

@@ -23,6 +23,8 @@ const (
 	commitTimeout = 8 * time.Second
 	// isolationTimeout replaces ownerTimeout while no node at all answers this gateway.
 	isolationTimeout = time.Second
+	// answerRetention outlasts a takeover. An answer is about 30 KB.
+	answerRetention = time.Second
 	// unavailableRetryMillis is short because ownerTimeout has already spaced the attempts.
 	unavailableRetryMillis = 250
 )
@@ -49,8 +51,9 @@ type Connection struct {
 	isAttached bool
 	// servedEpoch is that of the owner that last accepted the connection.
 	servedEpoch profile.Epoch
-	// heldAnswer arrived too late for the Attach, whose owner must still learn the client's session.
-	heldAnswer *protocol.Answer
+	// lastAnswer is repeated to the next owner, in case the last one died before it could use it.
+	lastAnswer *protocol.Answer
+	answerTime eventloop.Time
 	isClosed   bool
 	limiter    rateLimiter
 	timer      *eventloop.Timer
@@ -156,6 +159,9 @@ func newRecord(join *protocol.Join, claims protocol.AccessClaims) roster.Record 
 
 // relayMessage drops a message while no owner is attached; the client repeats it after Joined.
 func (c *Connection) relayMessage(message protocol.ClientMessage) {
+	if message.Answer != nil {
+		c.lastAnswer, c.answerTime = message.Answer, c.gateway.loop.Now()
+	}
 	if message.Answer != nil && message.Answer.SessionID > c.state.SessionID {
 		c.state.SessionID, c.state.IsSessionLost = message.Answer.SessionID, false
 	}
@@ -164,8 +170,6 @@ func (c *Connection) relayMessage(message protocol.ClientMessage) {
 	}
 	if c.isAttached {
 		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message}})
-	} else if message.Answer != nil {
-		c.heldAnswer = message.Answer
 	}
 }
 
@@ -206,9 +210,8 @@ func (c *Connection) handleAttached(joined protocol.Joined) {
 		Room: joined.Room, MemberID: joined.MemberID, RequestID: c.state.Member.RequestID, Rights: joined.Rights,
 	})
 	c.socket.Send(protocol.ServerMessage{Joined: &joined}.Encode())
-	if answer := c.heldAnswer; answer != nil {
-		c.heldAnswer = nil
-		c.relayMessage(protocol.ClientMessage{Answer: answer})
+	if c.lastAnswer != nil {
+		c.relayMessage(protocol.ClientMessage{Answer: c.lastAnswer})
 	}
 }
 
@@ -237,7 +240,9 @@ func (c *Connection) closeSocket() {
 
 func (c *Connection) sendHeartbeat() {
 	c.heartbeatTime = c.gateway.loop.Now()
-	heartbeat := &protocol.Heartbeat{RosterVersion: c.state.Cursor.RosterVersion, IsOwnerAlive: c.isAttached && c.route.isOwnerAlive()}
+	heartbeat := &protocol.Heartbeat{
+		RosterVersion: c.state.Cursor.RosterVersion, IsOwnerAlive: c.isAttached && c.route.isOwnerAlive(), Epoch: uint32(c.servedEpoch),
+	}
 	c.socket.Send(protocol.ServerMessage{Heartbeat: heartbeat}.Encode())
 }
 
@@ -245,6 +250,9 @@ func (c *Connection) runTick() {
 	runningTime := c.gateway.monitor.GetRunningTime()
 	if c.isAttached && c.route.isUsable() {
 		c.servedTime = runningTime
+		if c.gateway.loop.Now().Sub(c.answerTime) > answerRetention {
+			c.lastAnswer = nil
+		}
 	}
 	switch {
 	case runningTime.Sub(c.inputTime) >= clientTimeout, c.route == nil && runningTime.Sub(c.servedTime) >= clientTimeout:

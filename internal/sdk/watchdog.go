@@ -108,7 +108,7 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	w.replyTime = now
 	if heartbeat := message.Heartbeat; heartbeat != nil {
 		w.ownerAliveTime, w.isOwnerDown = now, false
-		if !heartbeat.IsOwnerAlive {
+		if session := w.client.session; !heartbeat.IsOwnerAlive || session != nil && heartbeat.Epoch < uint32(session.owner.epoch) {
 			w.ownerAliveTime, w.isOwnerDown = 0, w.lastMediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -110,4 +111,20 @@ func ScoreStandby(load wire.Load, assignedCount int, isSameZone bool) float64 {
 		score += 4 * penalty
 	}
 	return score
+}
+
+// A working standby is replaced only for a gain of minGain participants and
+// minGainShare of its owner's. Lower values balance better, and cause more ICE restarts.
+const (
+	minGain      = 12
+	minGainShare = 0.25
+)
+
+// IsWorthReplacing compares the scores of a room's standby and of another peer,
+// for an owner of ownerCount participants. Unless the standby has a defect that
+// the peer lacks, the peer must be underloaded: no busier after a takeover than the owner is now.
+func IsWorthReplacing(standbyScore, peerScore float64, ownerCount int) bool {
+	gain := standbyScore - peerScore
+	isUnderloaded := math.Mod(peerScore, penalty) <= float64(ownerCount)
+	return gain > penalty/2 || isUnderloaded && gain > max(minGain, minGainShare*float64(ownerCount))
 }

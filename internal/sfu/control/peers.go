@@ -19,11 +19,6 @@ const (
 	// standbyTimeout is the silence after which a standby is replaced. It is well
 	// above suspicionTimeout, because a replacement costs every client an ICE restart.
 	standbyTimeout = 600 * time.Millisecond
-	// A working standby is replaced only for a gain of minRebalanceGain participants
-	// and rebalanceGainShare of the node's own. Lower values balance better, and more
-	// often leave a room unprotected for the length of an ICE restart.
-	minRebalanceGain   = 12
-	rebalanceGainShare = 0.25
 )
 
 // peerSet is the bounded set of nodes among which this node chooses standbys.
@@ -90,9 +85,9 @@ func (s *peerSet) chooseStandby() *registry.Node {
 }
 
 // rebalance moves the standby of at most one room to the best peer, if its present
-// one shares this node's zone, lacks capacity, or would end up much busier after
-// a takeover. So the next failure fills a node that has returned empty. The rooms
-// themselves stay, because moving one costs its clients as much as a failure does.
+// one shares this node's zone, lacks capacity, or if the best is underloaded.
+// So the next failure fills a node that has returned empty. The rooms themselves
+// stay, because moving one costs its clients as much as a failure does.
 func (s *peerSet) rebalance() {
 	n := s.node
 	best := s.chooseStandby()
@@ -109,8 +104,8 @@ func (s *peerSet) rebalance() {
 		if r.writer == nil || r.appointed != nil || r.move != nil || !r.hasLiveStandby() {
 			continue
 		}
-		gain := getScore(r.standby.grant.Address, r.standby.zone, -1) - getScore(best.Address, best.Zone, r.reservedCount)
-		if gain > max(minRebalanceGain, rebalanceGainShare*float64(n.reservedCount)) {
+		currentScore, bestScore := getScore(r.standby.grant.Address, r.standby.zone, -1), getScore(best.Address, best.Zone, r.reservedCount)
+		if placement.IsWorthReplacing(currentScore, bestScore, n.reservedCount) {
 			r.appointStandby(best)
 			return
 		}

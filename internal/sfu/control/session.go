@@ -65,7 +65,7 @@ func (m *member) startSession() {
 	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)
 	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint}
 	s := m.newSession()
-	s.startGeneration()
+	s.startGeneration(false)
 	s.sendOffer(nil)
 }
 
@@ -142,13 +142,13 @@ func (s *session) repeatState() {
 }
 
 // startGeneration creates ICE credentials. They reach the worker before any offer names them.
-func (s *session) startGeneration() {
+func (s *session) startGeneration(isNominationHeld bool) {
 	r, previous := s.member.room, s.state.ICE
 	if previous.RemoteUsername != "" {
 		previous.IsNominationHeld = false
 		s.previousICE = append(s.previousICE, previous)
 	}
-	s.state.ICE = mediaplane.ICEGeneration{Generation: previous.Generation + 1, IsNominationHeld: previous.Generation > 0}
+	s.state.ICE = mediaplane.ICEGeneration{Generation: previous.Generation + 1, IsNominationHeld: isNominationHeld}
 	s.state.ICE.LocalUsername, s.state.ICE.LocalPassword = ice.NewCredentials(mediaplane.HashRoom(r.key.Name), r.node.config.Random)
 	s.isStandbyChecked, s.restartTime = false, r.node.loop.Now()
 	s.holdTimer.Stop()
@@ -175,7 +175,7 @@ func (s *session) needsRestart() bool {
 func (s *session) restartICE() {
 	standby := s.member.room.standby
 	s.state.StandbyEpoch = standby.grant.Epoch
-	s.startGeneration()
+	s.startGeneration(true)
 	s.member.markChanged(true)
 	// The standby must know the credentials before the client's first check reaches it.
 	generation := s.state.ICE.Generation
@@ -229,8 +229,10 @@ func (s *session) handleAnswer(answer *protocol.Answer) {
 		state.RemoteFingerprint, state.Capabilities = parsed.Fingerprint, parsed.Capabilities
 	}
 	s.sendToWorker()
-	if state.ICE.IsNominationHeld {
+	if state.Replica != nil {
 		s.member.markChanged(true)
+	}
+	if state.ICE.IsNominationHeld {
 		s.holdTimer.SetAfter(holdTimeout)
 		s.addStandby()
 	}
@@ -276,6 +278,7 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous := s.state.Replica
 	s.state.Replica = replica
 	if previous == nil {
+		s.member.markChanged(true)
 		s.addStandby()
 		return
 	}

@@ -145,7 +145,7 @@ func (s *standbyRoom) canReachClients() bool {
 	if s.node.loop.Now().Sub(s.responseTime) < evidenceLifetime {
 		return true
 	}
-	return !slices.ContainsFunc(s.members.ListValues(), s.isTransferable)
+	return !slices.ContainsFunc(s.members.ListValues(), s.isCheckable)
 }
 
 // askWitnesses asks a few gateways and peers, chosen at random among those that answer.

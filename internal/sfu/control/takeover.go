@@ -15,9 +15,31 @@ const (
 	dampedPeriod  = 30 * time.Second
 )
 
-// isTransferable reports whether this node can continue the member's session.
-func (s *standbyRoom) isTransferable(state *wire.MemberState) bool {
+// isCheckable reports whether the member has answered an offer that lists this node.
+func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
 	return s.isOffered(state) && state.Session.ICE.RemoteUsername != ""
+}
+
+// inheritSession continues the member's session if both ends have its keys. A
+// client that has not answered an offer with this node in it gets one now, which
+// costs one round trip and saves the handshake. Any other client rejoins.
+func (m *member) inheritSession() {
+	state, epoch := &m.state.Session, m.room.key.Epoch
+	if state.Replica == nil || state.StandbyEpoch == 0 && len(state.Replica.Media.Uplinks) == 0 {
+		*state = wire.SessionState{}
+		return
+	}
+	s := m.newSession()
+	s.isInherited = true
+	s.moveTimer.SetAfter(moveTimeout)
+	if state.StandbyEpoch != epoch {
+		state.StandbyEpoch, state.ICE.RemoteUsername = epoch, ""
+		s.startGeneration(false)
+	}
+	// A client that already has the old owner's offer of this generation repeats its answer.
+	if state.ICE.RemoteUsername == "" {
+		s.sendOffer(nil)
+	}
 }
 
 // promote makes this node the owner. Media and signalling continue at once;
@@ -35,16 +57,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	for _, state := range s.members.ListValues() {
 		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime()}
 		r.members.Put(state.Record.ID, m)
-		if s.isTransferable(state) {
-			inherited := m.newSession()
-			inherited.isInherited = true
-			inherited.moveTimer.SetAfter(moveTimeout)
-			continue
-		}
-		if s.isOffered(state) {
-			r.sendCommand(mediaplane.RemoveSession{Key: newSessionKey(s.key, state)})
-		}
-		m.state.Session = wire.SessionState{}
+		m.inheritSession()
 	}
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.updateCounts()

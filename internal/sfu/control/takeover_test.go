@@ -293,6 +293,26 @@ func TestCrashAtEveryStepOfReplacingStandby(t *testing.T) {
 		waitForMedia(t, c, 900*time.Millisecond, clients, owner)
 		c.WaitUntilProtected(3*time.Second, room, 2)
 		checkRoomWorks(t, c, clients)
+		// Until the next maintenance, at most 200 ms later, there is no standby.
+		if delay > 210*time.Millisecond {
+			checkSessionCount(t, clients, 1)
+		}
+	}
+}
+
+// The new owner dies at each step of adding its own standby, for a client that answers slowly.
+func TestSecondCrashBeforeProtectionNeedsNoRejoin(t *testing.T) {
+	for delay := 20 * time.Millisecond; delay < 900*time.Millisecond; delay += 15 * time.Millisecond {
+		c := controltest.New(t, controltest.Options{NodeCount: 4})
+		clients := c.StartRoom(room, 2)
+		clients[0].AnswerDelay = 150 * time.Millisecond
+		owner, standby := c.GetRoles(room)
+		owner.Kill()
+		c.Loop.RunFor(delay)
+		standby.Kill()
+		waitForMedia(t, c, 400*time.Millisecond, clients, owner, standby)
+		c.WaitUntilProtected(3*time.Second, room, 2)
+		checkSessionCount(t, clients, 1)
 	}
 }
 
