@@ -146,6 +146,9 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	c.signalling.markAttached()
 	c.repeatRequests()
 	c.watchdog.handleJoined()
+	if c.session != nil {
+		c.session.hasJoinedSinceTakeover = true
+	}
 	if isFirst {
 		c.roster.reset(joined.Members, joined.RosterVersion)
 		c.emit(Joined{

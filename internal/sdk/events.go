@@ -105,6 +105,8 @@ const (
 	RejoinServer RejoinCause = "server"
 	// RejoinSilence is the watchdog: nothing arrives on the selected pair.
 	RejoinSilence RejoinCause = "media-silence"
+	// RejoinOwnerLost is an offer from an owner that preceded the session's.
+	RejoinOwnerLost RejoinCause = "owner-lost"
 	// RejoinConnectFailure is a failed or timed out ICE or DTLS handshake.
 	RejoinConnectFailure RejoinCause = "connect-failure"
 )

@@ -31,6 +31,8 @@ type session struct {
 	epoch       profile.Epoch
 	applyTimer  *eventloop.Timer
 	isProtected bool
+	// hasJoinedSinceTakeover tells the current owner's offers from those that were in flight at the takeover.
+	hasJoinedSinceTakeover bool
 }
 
 // node is a forwarding node whose offer the client has.
@@ -61,6 +63,10 @@ func (c *Client) handleMediaMessage(message *protocol.ServerMessage) {
 
 func (c *Client) handleOffer(offer *protocol.Offer) {
 	current := c.session
+	if current != nil && current.isOwnerReplaced(offer) {
+		c.watchdog.requestRejoin(RejoinOwnerLost, "")
+		return
+	}
 	if c.config.IsSignallingOnly || c.requests.isLeaving || current != nil && current.isStale(offer) {
 		return
 	}
@@ -96,6 +102,12 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 	if c.session == next {
 		next.applyOffer(offer, &description, owner, standby)
 	}
+}
+
+// isOwnerReplaced reports whether the room has returned to an earlier owner,
+// because the node that took over died before its claim was committed.
+func (s *session) isOwnerReplaced(offer *protocol.Offer) bool {
+	return s.hasJoinedSinceTakeover && offer.SessionID == s.id && profile.Epoch(offer.Epoch) < s.owner.epoch
 }
 
 func (s *session) isStale(offer *protocol.Offer) bool {
@@ -151,7 +163,7 @@ func (s *session) isConnected() bool { return s.media != nil }
 func (s *session) handleDatagram(source netip.AddrPort, payload []byte) {
 	switch kind := secure.ClassifyPacket(payload); {
 	case kind == secure.PacketSTUN:
-		if p := s.agent.handleSTUN(source, payload); p != nil && p == s.agent.selected && s.isConnected() {
+		if p := s.agent.handleSTUN(source, payload); p != nil && s.isConnected() && slices.Contains(s.owner.addresses, source) {
 			s.client.watchdog.handlePacket(false)
 		}
 	case kind == secure.PacketUnknown || !s.agent.acceptData(source):

@@ -226,3 +226,14 @@ func TestRejoinTakesAnotherGatewayWhenBothAreSilent(t *testing.T) {
 	c.loop.RunFor(recoveryDelay)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
 }
+
+func TestOfferOfEarlierOwnerCausesRejoinOnlyAfterJoined(t *testing.T) {
+	c := newCall(t)
+	c.receive(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: 2}})
+	offer := protocol.ServerMessage{Offer: &protocol.Offer{SessionID: 1, Generation: 3, Epoch: 1}}
+	c.receive(offer)
+	expectEqual(t, "rejoin requests after an offer in flight", 0, c.getRejoinRequestCount())
+	c.acknowledgeJoin()
+	c.receive(offer)
+	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
+}

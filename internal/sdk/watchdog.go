@@ -100,7 +100,7 @@ func (w *watchdog) cancelRejoin() {
 }
 
 func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
-	if !w.hasPinged || w.state == rejoinRequested {
+	if !w.hasPinged || w.state == rejoinRequested || message.Error != nil {
 		return
 	}
 	now := w.client.loop.Now()
