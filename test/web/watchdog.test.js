@@ -49,3 +49,12 @@ test('the watchdog abandons a session that never connects', () => {
   assert.equal(watchdog.checkSample(sample, 4000), 'healthy');
   assert.equal(watchdog.checkSample(sample, 8000), 'connect-failure');
 });
+
+test('the watchdog ignores a report that the previous owner is alive', () => {
+  const watchdog = new Watchdog(0, () => {});
+  const silence = { isConnected: true, hasFailed: false, hasReceived: false, hasReceivedMedia: false };
+  watchdog.checkSample(silence, 0);
+  watchdog.handleTakeover(0, 2);
+  watchdog.handleSignalling(500, { ownerAlive: true, epoch: 1 });
+  assert.equal(watchdog.checkSample(silence, 800), 'media-silence');
+});

@@ -81,7 +81,7 @@ export class MediaSupervisor {
       getLocalTrack: this.#handler.getLocalTrack,
       handleReceivers: this.#handler.handleReceivers,
       handleTakeover: (epoch) => {
-        this.#watchdog?.handleTakeover(performance.now());
+        this.#watchdog?.handleTakeover(performance.now(), epoch);
         this.#handler.handleTakeover(epoch);
       },
       handleAnswer: (answer) => this.#handler.send({ answer }),

@@ -68,7 +68,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {{dominant: number, active: number[] | null}} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]
- * @property {{rosterVersion: number, ownerAlive?: boolean}} [heartbeat]
+ * @property {{rosterVersion: number, ownerAlive?: boolean, epoch?: number}} [heartbeat]
  * @property {ServerError} [error]
  */
 

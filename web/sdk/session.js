@@ -9,7 +9,7 @@ import { configureSenders } from './senders.js';
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(answer: Answer) => void} handleAnswer
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
- * @property {(epoch: number) => void} handleTakeover The standby's offer is about to be applied.
+ * @property {(epoch: number) => void} handleTakeover A new owner's offer is about to be applied.
  * @property {(error: unknown) => void} handleFailure The session cannot continue.
  */
 
@@ -112,6 +112,7 @@ export class MediaSession {
   /** @param {Offer} offer */
   async #applyOffer(offer) {
     const isFirstOffer = !this.#offer;
+    if (!isFirstOffer && offer.epoch > this.#appliedEpoch) this.#handler.handleTakeover(offer.epoch);
     const iceServers = getRelayServers(offer.sdp);
     if (iceServers.length > 0) this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
     this.#answerSdp = await this.#negotiate(offer.sdp);

@@ -33,6 +33,7 @@ export class Watchdog {
   #lastMediaTime;
   #lastProbeTime = -Infinity;
   #takeoverTime = -Infinity;
+  #takeoverEpoch = 0;
   /** The first gateway message that came well into the current silence. */
   #firstReplyTime = Infinity;
   /** The last report, in the current silence, that the owner runs. */
@@ -51,20 +52,25 @@ export class Watchdog {
 
   /**
    * @param {number} now
-   * @param {{ownerAlive?: boolean}} [heartbeat] The message, if it is a Heartbeat.
+   * @param {{ownerAlive?: boolean, epoch?: number}} [heartbeat] The message, if it is a Heartbeat.
    */
   handleSignalling(now, heartbeat) {
+    const isOwnerAlive = heartbeat?.ownerAlive && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     if (heartbeat) {
-      const isOwnerDown = !heartbeat.ownerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS;
+      const isOwnerDown = !isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS;
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
     }
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
-    if (heartbeat) this.#ownerAliveTime = heartbeat.ownerAlive ? now : -Infinity;
+    if (heartbeat) this.#ownerAliveTime = isOwnerAlive ? now : -Infinity;
   }
 
-  /** @param {number} now When the client began to move to the standby. */
-  handleTakeover(now) {
+  /**
+   * @param {number} now When the client began to move to a new owner.
+   * @param {number} epoch That owner's. A gateway's report about an earlier owner no longer counts.
+   */
+  handleTakeover(now, epoch) {
+    this.#takeoverEpoch = epoch;
     this.#takeoverTime = now;
     this.#ownerDownTime = Infinity;
   }
