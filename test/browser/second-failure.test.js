@@ -1,0 +1,31 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { launchChromium, launchFirefox } from './harness/browsers.js';
+import { Call } from './harness/call.js';
+import { Cluster } from './harness/cluster.js';
+
+/** The new owner has replicated to its own standby by then, and offers it to the clients only after 500 ms. */
+const SECOND_FAILURE_DELAY_MS = 300;
+
+test('a standby that no client has been offered continues the sessions by an ICE restart', async (context) => {
+  const cluster = await Cluster.start(context);
+  const call = new Call(cluster);
+  await call.addClient(await launchChromium(context), 'chromium');
+  await call.addClient(await launchFirefox(context), 'firefox');
+  await call.waitForMedia();
+
+  const owner = await cluster.waitUntilProtected(call.room, 2);
+  const standby = await cluster.findStandby(owner, call.room);
+  cluster.failProcess(owner, 'SIGKILL');
+  await sleep(SECOND_FAILURE_DELAY_MS);
+  const faultTime = cluster.failProcess(standby, 'SIGKILL');
+  for (const client of call.clients) {
+    const { audioMs, videoMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
+    const summary = `${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms`;
+    context.diagnostic(summary);
+    assert.ok(audioMs <= 1000 && videoMs <= 3000, summary);
+  }
+  await call.waitForMedia();
+  await call.assertUninterrupted();
+});
