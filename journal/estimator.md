@@ -75,3 +75,10 @@ The noise between runs is about 0.15. The baselines differ because the rows come
 
 A token bucket does not keep it: a burst that was legal at 5 Mbps shares a window with the 300 kbps that follow. The limiter
 assumes that the estimate may fall to its floor at any moment, which reduces to one sliding minimum. No run has shown a window above 108.5%.
+
+## Stalled hosts
+
+On separate machines, receivers on fast links sometimes had tiles paused while their node was short of CPU. We guessed that single
+pauses in delivery were being read as collapses, and wrote a filter for them. A test with pauses of 40 to 150 ms passed without
+it: the packet after a pause has not waited behind its predecessor, so no sample contains the gap. The test stayed and the filter
+did not. A node that falls behind for longer is a real bottleneck, and the estimate is right to fall.

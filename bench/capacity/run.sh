@@ -11,7 +11,7 @@ go build -o "$binary" ./cmd/steadycall
 # Prints the process IDs of the forwarding nodes that process $1 has started.
 list_nodes() { pgrep -P "$1" -f ' sfu( |$)' || true; }
 
-# Runs load with NODE_COUNT nodes, each confined to its own CORE_COUNT cores.
+# Runs load with SFU_COUNT nodes, each confined to its own CORE_COUNT cores.
 run_pinned() {
   local label=$1 node_count=$2 core_count=$3 first_core=0
   shift 3

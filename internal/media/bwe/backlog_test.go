@@ -26,6 +26,8 @@ type path struct {
 	demand    bwe.Bitrate
 	// feedbackLoss is the share of feedback packets that are lost.
 	feedbackLoss float64
+	// pauseEnd holds back arrivals, as a stalled host or a radio does.
+	pauseEnd eventloop.Time
 
 	sent          []bwe.PacketResult
 	reportedCount int
@@ -43,7 +45,7 @@ func newPath(link scenario.Link, demand bwe.Bitrate) *path {
 		Loop: p.loop, Start: startTime, Link: link, Random: random, Pool: &netem.BufferPool{},
 		Deliver: func(address netip.AddrPort, _ []byte) {
 			result := &p.sent[address.Port()]
-			result.IsReceived, result.ArrivalTime = true, time.Duration(p.loop.Now())
+			result.IsReceived, result.ArrivalTime = true, time.Duration(max(p.loop.Now(), p.pauseEnd))
 			p.receivedCount = max(p.receivedCount, int(address.Port())+1)
 		},
 	})
@@ -119,6 +121,20 @@ func TestRandomLossIsLearnedAndDoesNotLowerEstimate(t *testing.T) {
 	}
 	if actual := p.estimator.GetLossRate(); actual < 0.05 || actual > 0.11 {
 		t.Errorf("GetLossRate: expected about 0.08, actual %.3f", actual)
+	}
+}
+
+func TestPausesOfFastLinkAreNotACollapse(t *testing.T) {
+	const demand = 1500 * bwe.Kbps
+	p, random := newPath(scenario.Link{Rate: newSteps(20 * bwe.Mbps)}, demand), rand.New(rand.NewPCG(1, 1))
+	p.loop.RunFor(3 * time.Second)
+	p.loop.RunEvery(10*time.Millisecond, func() {
+		if now := p.loop.Now(); now > p.pauseEnd && random.IntN(20) == 0 {
+			p.pauseEnd = now.Add(time.Duration(40+random.IntN(110)) * time.Millisecond)
+		}
+	})
+	for elapsed := 3 * time.Second; elapsed < 30*time.Second && !t.Failed(); elapsed += 50 * time.Millisecond {
+		p.expectEstimate(t, elapsed, demand, 0.8, 15)
 	}
 }
 
