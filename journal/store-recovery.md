@@ -42,6 +42,7 @@ Three members on loopback, on a shared and busy 32-core machine.
 | Case | Result |
 |---|---|
 | 120 random rounds (seeds 2 to 4) of repeated crashes, one damaged disk and one-way isolation | No acknowledged write lost. Back to three voters in 1.5 s at the median, 2.4 s at p90, 5.3 s at worst. |
+| 120 more (seeds 5 and 6), with the immediate election of store-failover.md | None lost. 1.4 s, 2.5 s and 4.9 s. |
 | Kill all, restart all | Three voters after 1.7 to 1.9 s. |
 | 1,200 MB of overwrites in 4 minutes | The database peaked at 390 MB, and a follower defragmented afterwards. The leader, restarted at that size, voted again after 3.5 s. |
 
