@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
@@ -22,7 +23,7 @@ type (
 	Bitrate = bwe.Bitrate
 	// Time is an instant in nanoseconds since the Unix epoch, on a clock that never decreases.
 	Time = eventloop.Time
-	// VideoConfig has the codec and the simulcast layers of a source, lowest first. The zero codec is VP8.
+	// VideoConfig has the VP8 simulcast layers of a source, lowest first.
 	VideoConfig = uplink.VideoConfig
 	// Layer is the size and the highest bitrate of one layer.
 	Layer = uplink.Layer
@@ -45,6 +46,9 @@ func validateVideo(camera, screen VideoConfig) error {
 	if len(camera.Layers) > profile.CameraLayerCount || len(screen.Layers) > profile.ScreenLayerCount {
 		return fmt.Errorf("%d camera layers and %d screen layers exceed the limits of %d and %d",
 			len(camera.Layers), len(screen.Layers), profile.CameraLayerCount, profile.ScreenLayerCount)
+	}
+	if camera.Codec != codec.VP8 || screen.Codec != codec.VP8 {
+		return fmt.Errorf("codecs %d and %d are not both VP8, the zero value", camera.Codec, screen.Codec)
 	}
 	for _, layer := range slices.Concat(camera.Layers, screen.Layers) {
 		if layer.Width <= 0 || layer.Height <= 0 || layer.MaxBitrate <= 0 {
