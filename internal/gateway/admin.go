@@ -161,14 +161,21 @@ func (g *Gateway) callOwner(request wire.AdminRequest, done func(wire.AdminReply
 }
 
 func (g *Gateway) callNode(name string, action wire.AdminAction, done func(wire.AdminReply)) {
+	var addresses []string
 	for _, node := range g.registry.ListNodes() {
 		if node.Name == name || node.Address == name {
-			request := g.startCall(wire.AdminRequest{Action: action}, done).request
-			g.config.Network.Send(node.Address, &wire.Envelope{AdminRequest: &request})
-			return
+			addresses = append(addresses, node.Address)
 		}
 	}
-	done(wire.AdminReply{Error: newNotFound("no registered node has the name or address %q", name)})
+	switch len(addresses) {
+	case 0:
+		done(wire.AdminReply{Error: newNotFound("no registered node has the name or address %q", name)})
+	case 1:
+		request := g.startCall(wire.AdminRequest{Action: action}, done).request
+		g.config.Network.Send(addresses[0], &wire.Envelope{AdminRequest: &request})
+	default:
+		done(wire.AdminReply{Error: newBadRequest("%d nodes have the name %q; use one of the addresses %q", len(addresses), name, addresses)})
+	}
 }
 
 // adminCall is an AdminRequest in progress. With a route, it is repeated to each new owner.

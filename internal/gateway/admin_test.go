@@ -110,6 +110,14 @@ func TestDrainNodeMovesListedRoom(t *testing.T) {
 	})
 }
 
+func TestDrainNodeRefusesAmbiguousName(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeName: "host"})
+	c.StartRoom(room, 1)
+	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.DrainNode("host", done) }); code != protocol.ErrorBadRequest {
+		t.Errorf("code is %q, expected %s", code, protocol.ErrorBadRequest)
+	}
+}
+
 func TestAdminErrorsNameTheirKind(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 1)

@@ -1,7 +1,6 @@
 package sdk
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -100,11 +99,10 @@ func (c *Client) validateData(data *protocol.Data) error {
 	case len(c.requests.pendingData) >= maxPendingData:
 		return ErrDataBacklog
 	}
-	encoded, err := json.Marshal(protocol.ClientMessage{Data: data})
-	if len(encoded) > protocol.MaxMessageBytes {
+	if encoded := (protocol.ClientMessage{Data: data}).Encode(); len(encoded) > protocol.MaxMessageBytes {
 		return fmt.Errorf("the message has %d bytes as JSON, the limit is %d", len(encoded), protocol.MaxMessageBytes)
 	}
-	return err
+	return nil
 }
 
 // repeatRequests marks every unacknowledged request as unsent.

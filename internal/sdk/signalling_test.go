@@ -107,6 +107,12 @@ func TestDataIsPacedAndLeaveFollowsIt(t *testing.T) {
 	expectEqual(t, "leaves", 1, len(getSent(f, getLeave)))
 }
 
+func TestSendDataAcceptsMarkupOfTheMaximumSize(t *testing.T) {
+	if err := newJoinedFixture(t).client.SendData("", strings.Repeat("<", protocol.MaxDataBytes), nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSendDataRefusesWhatTheServerWould(t *testing.T) {
 	f := newJoinedFixture(t)
 	for name, text := range map[string]string{"long": strings.Repeat("x", protocol.MaxDataBytes+1), "escaped": strings.Repeat("\x01", protocol.MaxDataBytes)} {

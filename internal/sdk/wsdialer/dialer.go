@@ -121,9 +121,7 @@ func (c *connection) takeQueue() []*protocol.ClientMessage {
 func (c *connection) writeQueue() {
 	for queue := c.takeQueue(); len(queue) > 0; queue = c.takeQueue() {
 		for _, message := range queue {
-			if encoded, err := json.Marshal(message); err == nil {
-				_ = c.socket.Write(context.Background(), websocket.MessageText, encoded)
-			}
+			_ = c.socket.Write(context.Background(), websocket.MessageText, message.Encode())
 		}
 	}
 }

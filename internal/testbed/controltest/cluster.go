@@ -30,6 +30,8 @@ type Options struct {
 	MaxParticipants                                 int
 	EgressLimit                                     bwe.Bitrate
 	Seed                                            uint64
+	// NodeName names every node; if it is empty, each node's address is its name.
+	NodeName string
 }
 
 // Cluster is a set of processes, their store and their clients.
@@ -90,7 +92,7 @@ func (c *Cluster) AddNode() *Process {
 		p.Zone, p.Workers = zone, newWorkers(i, max(1, c.options.WorkerCount))
 		p.Node = control.New(control.Config{
 			Loop: i.loop, Network: i, Store: i, Workers: p.Workers, Random: c.forkRandom(), Logger: slog.New(slog.DiscardHandler),
-			Name: p.Address, Address: p.Address, Zone: zone, Fingerprint: fingerprint,
+			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
 			HandleRoomEvent: func(event control.RoomEvent) { c.Events = append(c.Events, event) },

@@ -36,13 +36,7 @@ func (c *Cluster) Dial(target *Process) *Socket {
 }
 
 // Send sends message.
-func (s *Socket) Send(message protocol.ClientMessage) {
-	text, err := json.Marshal(message)
-	if err != nil {
-		s.cluster.t.Fatal(err)
-	}
-	s.SendText(string(text))
-}
+func (s *Socket) Send(message protocol.ClientMessage) { s.SendText(string(message.Encode())) }
 
 // SendText sends text as it is.
 func (s *Socket) SendText(text string) {

@@ -118,10 +118,7 @@ type signallingConnection struct {
 }
 
 func (c *signallingConnection) Send(message *protocol.ClientMessage) {
-	text, err := json.Marshal(message)
-	if err != nil {
-		panic(err)
-	}
+	text := message.Encode()
 	c.client.postToControlPlane(func() {
 		c.traceMessage("sends", text)
 		c.socket.send(func() { c.gateway.HandleMessage(text) })

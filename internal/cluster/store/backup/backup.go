@@ -62,10 +62,13 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	keyCount = len(saved.Values)
 	for _, entry := range entries {
 		if value, isSaved := saved.Values[entry.Key]; !isSaved || !bytes.Equal(value, entry.Value) {
 			return 0, fmt.Errorf("the store is not empty: key %q differs from the backup", entry.Key)
 		}
+		// Rewriting an equal value would change its revision, which fences a running room's owner.
+		delete(saved.Values, entry.Key)
 	}
 	var writes []store.Operation
 	for key, value := range saved.Values {
@@ -76,5 +79,5 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 			return 0, fmt.Errorf("the restore is incomplete, run it again: %w", err)
 		}
 	}
-	return len(writes), nil
+	return keyCount, nil
 }

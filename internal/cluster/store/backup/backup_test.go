@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -35,6 +36,17 @@ func TestRestoreCompletesAnInterruptedRestore(t *testing.T) {
 	}
 	if saveToString(t, target) != expected {
 		t.Error("the restored store differs from the original")
+	}
+}
+
+func TestRestoreKeepsTheRevisionsOfEqualKeys(t *testing.T) {
+	target := newExecutor(5, "live")
+	expected, _ := readEntries(target)
+	if _, err := Restore(target, strings.NewReader(saveToString(t, target))); err != nil {
+		t.Fatal(err)
+	}
+	if actual, _ := readEntries(target); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("entries are %v, expected %v", actual, expected)
 	}
 }
 
