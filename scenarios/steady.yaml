@@ -1,4 +1,4 @@
-# Twenty minutes at 80% of the admission limit, with churn and no fault: any takeover is spurious.
+# Twenty minutes with churn and no fault, on a cluster that is full: any takeover is spurious.
 name: steady
 seed: 12
 duration: 20m
