@@ -33,6 +33,10 @@ Hashing rooms over several etcd clusters was the alternative. It is still possib
 The node must approve anyway, so the gateway asks a node to *locate* the room, and that one path covers lookup, creation,
 a released room and recovery from the loss of both nodes. The gateway reads no room from the store.
 
+One race showed only on real processes, as a few joins in each surge that hung for 5 s. A node read a header whose owner had
+not yet seen its own claim commit; that owner denied the room, and the gateway ignored the same grant from then on. It now
+tries a denied owner again after 100 ms, and the test fixture delays store replies at random.
+
 **Load travels in heartbeat replies.** Load in the registry would be watched by every process, and so grow with the
 square of the cluster. The registry changes only when a node starts or stops, and needs no leases.
 

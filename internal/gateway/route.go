@@ -50,6 +50,7 @@ type route struct {
 	// link is nil before the owner is known, and after it has denied the room.
 	link            *nodeLink
 	ownerChangeTime eventloop.Time
+	denialTime      eventloop.Time
 	sizeHint        int
 	// askedLink is the recipient of the outstanding Locate, and refusingLinks those that were full.
 	askedLink     *nodeLink
@@ -183,9 +184,14 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		r.locateTimer.Stop()
 		r.advance()
 	case r.link != nil && address == r.owner.Address && location.DeniedEpoch == r.owner.Epoch:
+		r.denialTime = r.gateway.loop.Now()
 		r.setLink(nil)
 		r.advance()
 	case !isAsked || r.isUsable():
+	case r.link == nil && owner.Address != "" && r.gateway.loop.Now().Sub(r.denialTime) >= locateRetryInterval:
+		// An owner denies a room that another node has read from the store before the owner saw its own claim commit.
+		r.setLink(r.gateway.openLink(owner.Address))
+		r.advance()
 	case location.Refusal != nil && location.Refusal.Code == protocol.ErrorNoCapacity:
 		r.handleRefusal(location.Refusal)
 	default:

@@ -80,6 +80,19 @@ func TestJoinSurgeOnStaleLoadFigures(t *testing.T) {
 	}
 }
 
+// A node can read a room's header before its owner has learned that the claim committed.
+func TestSlowStoreRepliesStrandNoJoin(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 6, GatewayCount: 4})
+	c.StoreReplyJitter = 50 * time.Millisecond
+	clients := startSurge(c, "", slices.Repeat([]int{4}, 200), 100*time.Millisecond, true)
+	c.Loop.RunFor(time.Second)
+	c.CheckRosters(clients...)
+	if count := len(listAdmitted(clients)); count != len(clients) {
+		t.Fatalf("%d of %d joins were acknowledged within 1 s", count, len(clients))
+	}
+	checkTakeoverCount(t, c, 0)
+}
+
 func TestSizeHintKeepsCapacityForLateMembers(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 60})
 	first := c.NewClient(room)

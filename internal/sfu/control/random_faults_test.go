@@ -63,6 +63,7 @@ func TestRandomFaultSchedulesConverge(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 2))
 			c := controltest.New(t, controltest.Options{NodeCount: 2 + random.IntN(4), ZoneCount: 1 + random.IntN(3), Seed: seed})
+			c.StoreReplyJitter = time.Duration(seed%3) * 20 * time.Millisecond
 			rooms := map[string][]*client{"0": c.StartRoom("0", 2), "1": c.StartRoom("1", 2), "2": nil}
 			for range 100 {
 				name := fmt.Sprint(random.IntN(len(rooms)))

@@ -45,6 +45,8 @@ type Cluster struct {
 	// IsStoreDown makes every transaction time out without effect. With
 	// AreStoreRepliesLost they take effect and time out.
 	IsStoreDown, AreStoreRepliesLost bool
+	// StoreReplyJitter is the longest random delay between a transaction and its reply.
+	StoreReplyJitter time.Duration
 	// WriteCount counts the transactions that changed the store.
 	WriteCount int
 	// Events holds what the nodes reported through HandleRoomEvent.

@@ -213,11 +213,13 @@ func (i *instance) Execute(transaction store.Transaction, done func(store.Result
 		if c.AreStoreRepliesLost || p.isInboundBlocked {
 			return
 		}
-		i.post(func() {
-			if timeout.IsSet() {
-				timeout.Stop()
-				done(result, nil)
-			}
+		c.Loop.RunAfter(time.Duration(c.random.Int64N(int64(c.StoreReplyJitter)+1)), func() {
+			i.post(func() {
+				if timeout.IsSet() {
+					timeout.Stop()
+					done(result, nil)
+				}
+			})
 		})
 	})
 }
