@@ -20,7 +20,8 @@ const (
 	restartInterval = 15 * time.Second
 	// moveTimeout is how long a client has to acknowledge a takeover. It is a
 	// backstop: the client's watchdog is faster, and can tell a slow link from a dead one.
-	moveTimeout = 2 * time.Second
+	// A shorter one replaces the sessions of clients whose own link is out for a few seconds.
+	moveTimeout = 10 * time.Second
 	// settleDelay keeps the next ICE restart clear of the keyframes after a takeover.
 	settleDelay = 500 * time.Millisecond
 	// maxClientSessionID leaves space below the protocol's limit of 2^53.

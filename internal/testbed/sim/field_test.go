@@ -56,6 +56,13 @@ faults: [{at: 10s, action: pause, target: "sfu:busiest", recover_after: 20s}]}`)
 	}
 }
 
+func TestTakeoverDuringClientOutageNeedsNoRejoin(t *testing.T) {
+	t.Parallel()
+	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 1, links: good}],
+faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	checkNoRejoin(t, verdict)
+}
+
 func TestOfflineMembersCatchUpWithTheRoster(t *testing.T) {
 	t.Parallel()
 	run := runScenario(t, `{duration: 60s, links: {good: `+goodLink+`},
