@@ -26,6 +26,8 @@ const (
 	// fairShare is the part of a link that is claimed against a competing flow.
 	// More keeps the queue full, and frames late.
 	fairShare = 0.55
+	// peakDecay, for each feedback, forgets the link's own capacity over minutes, so that the share does not compound.
+	peakDecay = 0.9998
 	// cutSettlingTime after a cut, further low samples are averaged in.
 	cutSettlingTime = 500 * time.Millisecond
 )
@@ -125,7 +127,7 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 	if e.queue.handleReport(now, report); e.queue.isShared(now) {
 		e.setCapacity(min(e.capacity, e.peakCapacity.Scale(fairShare)))
 	} else {
-		e.peakCapacity = max(e.capacity, e.peakCapacity.Scale(0.997))
+		e.peakCapacity = max(e.capacity, e.peakCapacity.Scale(peakDecay))
 	}
 }
 

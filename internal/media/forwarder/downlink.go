@@ -115,6 +115,11 @@ func (d *downlink) isWithholdingVideo(now eventloop.Time) bool {
 	return d.withholdTime != 0 && now.Sub(d.withholdTime) > withholdNoticeTime
 }
 
+// getProbeDemand covers two overlapping speakers with redundancy, even in a call without video.
+func (d *downlink) getProbeDemand() bwe.Bitrate {
+	return max(d.demand, 2*(audioStreamBitrate+redundancyBitrate))
+}
+
 // isLimited reports whether the link, and not the layout, bounds the quality.
 func (d *downlink) isLimited() bool { return d.demand > d.estimate }
 
@@ -143,9 +148,9 @@ func (d *downlink) handleTick(now eventloop.Time) {
 	d.updateEstimate()
 	d.history.ExpireBefore(now.Add(-feedbackTimeout - d.estimator.GetMinRTT()))
 	p := d.participant
-	if p.isConnected && d.probe.ID == 0 && len(p.view.allocation.order) > 0 && d.estimate < p.engine.receiverLimit &&
+	if p.isConnected && d.probe.ID == 0 && len(p.view.slots) > 0 && d.estimate < p.engine.receiverLimit &&
 		d.pacer.GetBacklog(now) <= 2*burstTime && now >= d.upgradeTime.Add(-takeoverCaution/2) && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
-		if probe, isDue := d.estimator.PollProbe(now, d.demand); isDue {
+		if probe, isDue := d.estimator.PollProbe(now, d.getProbeDemand()); isDue {
 			d.probe = activeProbe{Probe: probe}
 		}
 	}
