@@ -52,7 +52,7 @@ The figure is the busiest node over the median; the goal is 1.3.
 
 Without hints, most rooms are placed before their size shows. A room that fills early tends to be large, which is why
 counting those present helps. More samples were expected to help and did not, in the one run made: what remains is the
-unknown size, not the choice. Without hints the goal is just missed at 400 nodes. Moving rooms to even it out was rejected,
+unknown size, not the choice. Without hints the goal is missed at 400 nodes; a later run there gave 1.40, and 1.08 with hints. Moving rooms to even it out was rejected,
 because each move costs a gap and a keyframe.
 
 **Control traffic** was 347 messages a second from each node at 10 nodes, where a node has fewer than 8 peers in other
