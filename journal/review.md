@@ -9,6 +9,7 @@ A reviewer who wrote none of the code used the product from its documents, and r
 | `admin drain NAME` emptied an arbitrary node | Three nodes on one host share the default name | An ambiguous name is refused, with the addresses |
 | `restore` on a running cluster moved every room | It rewrote equal keys, so each owner failed its next comparison | Equal keys are skipped |
 | The Go SDK refused 11 KB of markup, under a limit of 32 KiB | JSON escaped `<` to six bytes | Messages are encoded without HTML escapes |
+| `dev` printed no address that `admin rooms` shows, so the owner's process ID could not be found | It printed the media address | It prints the cluster address |
 | A takeover during a client's own outage cost it a rejoin | See below | `moveTimeout` from 2 s to 10 s |
 
 The new owner replaced the session of any client that had not moved within 2 s. That is too late for the 1 s promise, which the

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -119,8 +120,8 @@ func (d *clusterDescription) writeText(output io.Writer) error {
 	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant.\n", d.JoinURL)
 	fmt.Fprint(table, "Firefox sends no media over loopback: for it, pass --media-ip with this machine's network address.\n\n")
 	for _, process := range d.Processes {
-		address := map[config.Role]string{config.RoleStore: process.Address, config.RoleGateway: process.URL, config.RoleSFU: process.MediaAddress.String()}[process.Role]
-		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", process.Name, process.PID, address, process.LogFile)
+		// A node's cluster address is the one by which 'admin rooms' names an owner.
+		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", process.Name, process.PID, cmp.Or(process.URL, process.Address), process.LogFile)
 	}
 	fmt.Fprintf(table, "\nStatus page: %sadmin\n\nFor the token and admin commands:\n  export STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES=%s\n", d.JoinURL, d.GatewayURLs[0], d.TokenKeyFile)
 	fmt.Fprintln(table, "\nPress Ctrl-C to stop every process.")

@@ -17,7 +17,7 @@ const (
 	// pingDelay is the silence after which the client asks the gateway about the owner, and the time between questions.
 	pingDelay = 400 * time.Millisecond
 	// ownerChangePeriod covers the time after a takeover in which a gateway
-	// vouches for no owner. A session that has had no media since is then merely idle.
+	// reports no owner as alive. A session that has had no media since is then merely idle.
 	ownerChangePeriod = 3 * time.Second
 	// recoveryDelay is how long media may lag signalling after an outage of the client's link.
 	recoveryDelay = 300 * time.Millisecond

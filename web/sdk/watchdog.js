@@ -5,7 +5,7 @@
  * this is the longest silence that keeps a rejoin within 1 s of a node failure.
  */
 const SILENCE_TIMEOUT_MS = 800;
-/** The longest silence while the gateway vouches for the owner, as on a collapsed link or after a change of address. */
+/** The longest silence while the gateway reports the owner as alive, as on a collapsed link or after a change of address. */
 const MAX_SILENCE_MS = 6000;
 /** The gateway is pinged at this interval during a silence. The rest of the timeout must cover a round trip. */
 const PROBE_INTERVAL_MS = 400;
@@ -13,7 +13,7 @@ const PROBE_INTERVAL_MS = 400;
 const RECOVERY_GRACE_MS = 300;
 /** From the gateway's first report that the owner is down, the time that a standby gets to take over. */
 const TAKEOVER_GRACE_MS = 400;
-/** After a takeover, a gateway vouches for no owner for a while. */
+/** After a takeover, a gateway reports no owner as alive for a while. */
 const OWNER_CHANGE_MS = 3000;
 /** Covers ICE and DTLS with several retransmissions. */
 const CONNECT_TIMEOUT_MS = 8000;

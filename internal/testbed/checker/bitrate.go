@@ -168,7 +168,7 @@ func (w *bitrateWindow) close() {
 	w.addBytes(max(w.tick+1, windowMillis), 0)
 }
 
-// checkWindow judges the window that ends with the current tick. Overrunning
+// checkWindow checks the window that ends with the current tick. Overrunning
 // windows that overlap count as one violation.
 func (w *bitrateWindow) checkWindow() {
 	if w.tick < windowMillis-1 {

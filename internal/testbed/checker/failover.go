@@ -101,14 +101,14 @@ func judgeFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome
 
 // judgeRecovery applies the limits to the part of the clocks that lies in window, which ends with a rejoin.
 func judgeRecovery(audio, video recovery, window Span) error {
-	judge := func(medium string, result recovery, limit time.Duration) error {
+	checkRecovery := func(medium string, result recovery, limit time.Duration) error {
 		if elapsed := result.clock.Clip(window).GetDuration(); elapsed > limit {
 			return fmt.Errorf("%s resumed at %s and a rejoin came at %s: the clock ran for %s, over the limit of %s; %s",
 				medium, formatTime(result.resumeAt), formatTime(window.End), formatTime(elapsed), limit, result.detail)
 		}
 		return nil
 	}
-	return cmp.Or(judge("audio", audio, maxAudioGap), judge("video", video, maxVideoGap))
+	return cmp.Or(checkRecovery("audio", audio, maxAudioGap), checkRecovery("video", video, maxVideoGap))
 }
 
 // judgeInterruption checks the promise from one instant. A cancelled rejoin

@@ -11,7 +11,7 @@ import (
 )
 
 // uplinkTap derives the state of a participant's uplink from the clear headers
-// of the packets that enter it. It explains stalls and judges nothing.
+// of the packets that enter it. It explains stalls and checks no promise.
 type uplinkTap struct {
 	// drainedAt is when a drop-tail queue at the true rate would be empty.
 	drainedAt time.Duration

@@ -134,7 +134,7 @@ func getTileDemand(tile *checker.TileView, segment checker.Span) (demand bwe.Bit
 	return demand
 }
 
-// measureEstimate judges the windows in which the receiver wants more than its estimate.
+// measureEstimate measures the windows in which the receiver's demand exceeds its estimate.
 func (m *measurement) measureEstimate() {
 	for _, window := range m.Record.Windows {
 		span := checker.Span{Start: window.EndAt - checker.WindowLength, End: window.EndAt}
