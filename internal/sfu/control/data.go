@@ -66,9 +66,13 @@ func (m *member) handleData(message protocol.Data) {
 		m.sendError(protocol.ErrorForbidden, "the token does not have the data right")
 		return
 	}
-	// A repeat gets its echo from the replay. A message after a gap is repeated, in order, after Joined.
+	if m.state.IsDataSequenceKnown && message.Sequence <= m.state.DataSequence {
+		m.acknowledgeRepeat(message)
+		return
+	}
+	// A message after a gap is repeated, in order, after Joined.
 	if m.state.IsDataSequenceKnown && message.Sequence != m.state.DataSequence+1 {
-		if message.Sequence > m.state.DataSequence && (m.dataGap.sequence == 0 || message.Sequence < m.dataGap.sequence) {
+		if m.dataGap.sequence == 0 || message.Sequence < m.dataGap.sequence {
 			m.dataGap = dataGap{message.Sequence, r.node.monitor.GetRunningTime()}
 		}
 		return
@@ -86,6 +90,17 @@ func (m *member) handleData(message protocol.Data) {
 		r.deliverData(&message)
 	} else {
 		standby.afterAck(func(bool) { r.deliverData(&message) })
+	}
+}
+
+// acknowledgeRepeat echoes an accepted message, unless the replay or its pending delivery does.
+func (m *member) acknowledgeRepeat(message protocol.Data) {
+	message.From, message.Index = m.state.Record.ID, 0
+	cursor := m.attachment.request.Cursor.DataIndex
+	if !slices.ContainsFunc(m.room.data.entries, func(entry dataEntry) bool {
+		return entry.message.From == message.From && entry.message.Sequence == message.Sequence && entry.message.Index > cursor
+	}) {
+		m.send(protocol.ServerMessage{Data: &message})
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	moveTimeout = 10 * time.Second
 	// settleDelay keeps the next ICE restart clear of the keyframes after a takeover.
 	settleDelay = 500 * time.Millisecond
+	// takeoverGenerationJump passes the generations that a superseded owner may still have offered.
+	takeoverGenerationJump = 100
 	// maxClientSessionID leaves space below the protocol's limit of 2^53.
 	maxClientSessionID = 1 << 52
 )
@@ -149,7 +151,11 @@ func (s *session) startGeneration(isNominationHeld bool) {
 		previous.IsNominationHeld = false
 		s.previousICE = append(s.previousICE, previous)
 	}
-	s.state.ICE = mediaplane.ICEGeneration{Generation: previous.Generation + 1, IsNominationHeld: isNominationHeld}
+	generation := previous.Generation + 1
+	if s.isInherited {
+		generation += takeoverGenerationJump
+	}
+	s.state.ICE = mediaplane.ICEGeneration{Generation: generation, IsNominationHeld: isNominationHeld}
 	s.state.ICE.LocalUsername, s.state.ICE.LocalPassword = ice.NewCredentials(mediaplane.HashRoom(r.key.Name), r.node.config.Random)
 	s.isStandbyChecked, s.restartTime = false, r.node.loop.Now()
 	s.holdTimer.Stop()

@@ -196,7 +196,7 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	case message.Rejoin != nil:
 		c.RejoinTime = c.heardTime
 	case message.Data != nil:
-		c.Data, c.dataIndex = append(c.Data, *message.Data), message.Data.Index
+		c.Data, c.dataIndex = append(c.Data, *message.Data), max(c.dataIndex, message.Data.Index)
 		c.pending = slices.DeleteFunc(c.pending, func(m protocol.ClientMessage) bool {
 			return m.Data != nil && message.Data.From == c.MemberID && m.Data.Sequence <= message.Data.Sequence
 		})
