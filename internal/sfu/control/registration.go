@@ -10,7 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// registrationDelay lets the registry's watch show a write before it is judged lost.
+// registrationDelay lets the registry's watch show a write before it counts as lost.
 const registrationDelay = 10 * roster.RetryInterval
 
 func (n *Node) isRegistered() bool {

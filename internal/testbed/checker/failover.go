@@ -20,7 +20,7 @@ const (
 	Aftermath = 5 * time.Second
 )
 
-// NoGap is the gap of a receiver that had nothing to resume, or that left before it could be judged.
+// NoGap is the gap of a receiver that had nothing to resume, or that left before it could be checked.
 const NoGap time.Duration = -1
 
 // Failover is the effect of one fault on one receiver whose forwarding node it hit.
@@ -64,12 +64,12 @@ func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
 		if !hasPath || !fault.HasHit(subject, path.Address) || fault.At >= subject.Record.EndAt {
 			continue
 		}
-		outcome, err := judgeFailover(subject, fault, excuseLink)
+		outcome, err := evaluateFailover(subject, fault, excuseLink)
 		verdict.Failovers = append(verdict.Failovers, outcome)
 		if err == nil {
 			continue
 		}
-		if _, remaining := judgeFailover(subject, fault, excuseRejoins); remaining == nil {
+		if _, remaining := evaluateFailover(subject, fault, excuseRejoins); remaining == nil {
 			verdict.RejoiningSenderViolations++
 			err = fmt.Errorf("%w; the missing media was that of a sender who was rejoining", err)
 		}
@@ -77,10 +77,10 @@ func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
 	}
 }
 
-func judgeFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome Failover, err error) {
+func evaluateFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome Failover, err error) {
 	audio, video := findAudioRecovery(subject, fault.At, excuse), findVideoRecovery(subject, fault.At, excuse)
 	outcome = Failover{Subject: subject, Fault: fault, AudioGap: audio.gap, VideoGap: video.gap, MovedAt: scenario.Forever}
-	outcome.HasRejoined, err = judgeInterruption(subject, fault.At, audio, video)
+	outcome.HasRejoined, err = checkInterruption(subject, fault.At, audio, video)
 	laterPaths := subject.Record.Paths[subject.findPathIndex(fault.At)+1:]
 	if len(laterPaths) == 0 || laterPaths[0].At >= fault.RecoverAt+Aftermath {
 		return outcome, err
@@ -91,7 +91,7 @@ func judgeFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome
 	if err != nil || lastAt <= min(audio.resumeAt, video.resumeAt) {
 		return outcome, err
 	}
-	hasRejoined, err := judgeInterruption(subject, lastAt, findAudioRecovery(subject, lastAt, excuse), findVideoRecovery(subject, lastAt, excuse))
+	hasRejoined, err := checkInterruption(subject, lastAt, findAudioRecovery(subject, lastAt, excuse), findVideoRecovery(subject, lastAt, excuse))
 	outcome.HasRejoined = outcome.HasRejoined || hasRejoined
 	if err != nil {
 		return outcome, fmt.Errorf("whose last packet came at %s, %w", formatTime(lastAt), err)
@@ -99,30 +99,30 @@ func judgeFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome
 	return outcome, nil
 }
 
-// judgeRecovery applies the limits to the part of the clocks that lies in window, which ends with a rejoin.
-func judgeRecovery(audio, video recovery, window Span) error {
-	checkRecovery := func(medium string, result recovery, limit time.Duration) error {
+// checkRecovery applies the limits to the part of the clocks that lies in window, which ends with a rejoin.
+func checkRecovery(audio, video recovery, window Span) error {
+	checkMedium := func(medium string, result recovery, limit time.Duration) error {
 		if elapsed := result.clock.Clip(window).GetDuration(); elapsed > limit {
 			return fmt.Errorf("%s resumed at %s and a rejoin came at %s: the clock ran for %s, over the limit of %s; %s",
 				medium, formatTime(result.resumeAt), formatTime(window.End), formatTime(elapsed), limit, result.detail)
 		}
 		return nil
 	}
-	return cmp.Or(checkRecovery("audio", audio, maxAudioGap), checkRecovery("video", video, maxVideoGap))
+	return cmp.Or(checkMedium("audio", audio, maxAudioGap), checkMedium("video", video, maxVideoGap))
 }
 
-// judgeInterruption checks the promise from one instant. A cancelled rejoin
+// checkInterruption checks the promise from one instant. A cancelled rejoin
 // restarts the clock, and counts as a rejoin if the promise needed it.
-func judgeInterruption(subject *Subject, at time.Duration, audio, video recovery) (hasRejoined bool, err error) {
+func checkInterruption(subject *Subject, at time.Duration, audio, video recovery) (hasRejoined bool, err error) {
 	cancelled, actedAt := subject.findRejoins(at)
 	hasRejoined = actedAt < at+max(Aftermath, audio.gap, video.gap)
-	if judgeRecovery(audio, video, Span{at, actedAt}) == nil {
+	if checkRecovery(audio, video, Span{at, actedAt}) == nil {
 		return hasRejoined, nil
 	}
 	for _, rejoin := range cancelled {
-		err, at = cmp.Or(err, judgeRecovery(audio, video, Span{at, rejoin.At})), rejoin.CancelledAt
+		err, at = cmp.Or(err, checkRecovery(audio, video, Span{at, rejoin.At})), rejoin.CancelledAt
 	}
-	err = cmp.Or(err, judgeRecovery(audio, video, Span{at, actedAt}))
+	err = cmp.Or(err, checkRecovery(audio, video, Span{at, actedAt}))
 	return hasRejoined || err == nil, err
 }
 

@@ -188,7 +188,7 @@ func TestQuality(t *testing.T) {
 	}
 }
 
-func TestEstimateIsJudgedWhileDemandExceedsIt(t *testing.T) {
+func TestEstimateIsMeasuredWhileDemandExceedsIt(t *testing.T) {
 	run := newTestRun()
 	setRate(&run.Plan.Participants[0].Down, 1000, 1, 200)
 	for index, kbps := range [][2]bwe.Bitrate{{100, 2000}, {890, 1000}, {810, 900}, {700, 700}, {1200, 1200}, {1400, 1400}} {
