@@ -6,9 +6,10 @@ import "time"
 // one thread. It is not safe for concurrent use. Timers with equal deadlines
 // fire in the order in which they were set.
 type Loop struct {
-	now      Time
-	heap     []heapEntry
-	setCount uint64
+	now        Time
+	inputDelay time.Duration
+	heap       []heapEntry
+	setCount   uint64
 }
 
 type heapEntry struct {
@@ -26,6 +27,13 @@ func New(now Time) *Loop { return &Loop{now: now} }
 
 // Now returns the time of the event that is being handled.
 func (l *Loop) Now() Time { return l.now }
+
+// SetInputDelay tells the loop how long the datagram that is handled next waited in a buffer.
+func (l *Loop) SetInputDelay(delay time.Duration) { l.inputDelay = delay }
+
+// GetArrivalTime returns when the datagram that is being handled reached this
+// host. Unlike Now, it does not make a busy loop look like a congested link.
+func (l *Loop) GetArrivalTime() Time { return l.now.Add(-l.inputDelay) }
 
 // SetNow advances the clock without firing timers. An earlier time is ignored.
 func (l *Loop) SetNow(now Time) { l.now = max(l.now, now) }

@@ -115,11 +115,11 @@ func (s *steering) isSteered(now eventloop.Time) bool { return s.isActive && now
 // handlePacket measures a packet that has a transport sequence number, and
 // records it for feedback. A sender without send times is not steered.
 func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, size int) {
-	recorder := &s.uplink.recorder
+	recorder, arrivalTime := &s.uplink.recorder, s.uplink.participant.engine.loop.GetArrivalTime()
 	highest := s.sequences.GetHighest()
 	sequence := s.sequences.UnwrapSequence(header.TransportSequence)
 	if !header.HasExtension(profile.ExtensionAbsoluteSendTime) {
-		recorder.HandlePacket(now, header.TransportSequence)
+		recorder.HandlePacket(arrivalTime, header.TransportSequence)
 		return
 	}
 	sendTime := eventloop.Time(rtppacket.ConvertToDuration(s.sendTimes.Unwrap(header.AbsoluteSendTime, 24), 1<<18))
@@ -131,7 +131,7 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 	if recorder.OmitsLosses = now >= s.rawUntil; recorder.OmitsLosses {
 		recorder.HandlePacket(sendTime.Add(s.feedbackOffset), header.TransportSequence)
 	} else {
-		recorder.HandlePacket(now.Add(s.feedbackOffset), header.TransportSequence)
+		recorder.HandlePacket(arrivalTime.Add(s.feedbackOffset), header.TransportSequence)
 	}
 	if sequence <= highest {
 		return
@@ -141,7 +141,7 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 		s.results = append(s.results, bwe.PacketResult{Sequence: lost, SendTime: sendTime, Size: size})
 		s.recentLossCount++
 	}
-	s.results = append(s.results, bwe.PacketResult{Sequence: sequence, SendTime: sendTime, ArrivalTime: time.Duration(now), IsReceived: true, Size: size})
+	s.results = append(s.results, bwe.PacketResult{Sequence: sequence, SendTime: sendTime, ArrivalTime: time.Duration(arrivalTime), IsReceived: true, Size: size})
 	if elapsed := now.Sub(s.updateTime); elapsed >= tickInterval || s.isActive && elapsed >= steeredUpdateInterval {
 		s.updateEstimate(now)
 		s.updateLimit(now)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/worker"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
@@ -77,7 +78,7 @@ func (h *shard) redirect(shardIndex int, source ice.Endpoint, packet []byte) boo
 	if shardIndex == h.index {
 		return false
 	}
-	h.server.shards[shardIndex].enqueue(source, packet)
+	h.server.shards[shardIndex].enqueue(source, h.runner.Loop.GetArrivalTime(), packet)
 	return true
 }
 
@@ -128,12 +129,13 @@ type packetBatch struct {
 }
 
 type queuedPacket struct {
-	source ice.Endpoint
-	size   int
+	source      ice.Endpoint
+	arrivalTime eventloop.Time
+	size        int
 }
 
 // enqueue copies a datagram for the shard's worker. It is safe for concurrent use.
-func (h *shard) enqueue(source ice.Endpoint, packet []byte) {
+func (h *shard) enqueue(source ice.Endpoint, arrivalTime eventloop.Time, packet []byte) {
 	h.inbox.mutex.Lock()
 	defer h.inbox.mutex.Unlock()
 	batch := &h.inbox.filling
@@ -141,7 +143,7 @@ func (h *shard) enqueue(source ice.Endpoint, packet []byte) {
 		h.queueDropCount.Add(1)
 		return
 	}
-	batch.data, batch.packets = append(batch.data, packet...), append(batch.packets, queuedPacket{source, len(packet)})
+	batch.data, batch.packets = append(batch.data, packet...), append(batch.packets, queuedPacket{source, arrivalTime, len(packet)})
 	if len(batch.packets) == 1 {
 		h.runner.Post(h.drainInbox)
 	}
@@ -152,8 +154,10 @@ func (h *shard) drainInbox() {
 	box.mutex.Lock()
 	box.draining, box.filling = box.filling, packetBatch{box.draining.data[:0], box.draining.packets[:0]}
 	box.mutex.Unlock()
-	data := box.draining.data
+	data, loop := box.draining.data, h.runner.Loop
+	defer loop.SetInputDelay(0)
 	for _, packet := range box.draining.packets {
+		loop.SetInputDelay(max(loop.Now().Sub(packet.arrivalTime), 0))
 		h.worker.HandlePacket(packet.source, data[:packet.size])
 		data = data[packet.size:]
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
 
@@ -19,5 +20,5 @@ func (s *Server) startStreams(ctx context.Context, group *sync.WaitGroup) {
 // handleStreamPacket passes a connection's first check to worker 0, which redirects it by its room.
 func (s *Server) handleStreamPacket(source ice.Endpoint, packet []byte) {
 	shardIndex, _ := s.routes.findShard(source)
-	s.shards[shardIndex].enqueue(source, packet)
+	s.shards[shardIndex].enqueue(source, eventloop.ReadClock(), packet)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // receiveBatchSize is how many datagrams share one reading of the clock.
@@ -23,6 +25,7 @@ func waitUntilReadable(descriptors []unix.PollFd, timeout time.Duration) {
 type receiver struct{ buffer [MaxDatagramSize]byte }
 
 func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
+	socket.runner.Loop.SetNow(eventloop.ReadClock())
 	for range receiveBatchSize {
 		size, source, err := unix.Recvfrom(socket.descriptor, r.buffer[:], 0)
 		if err != nil {

@@ -3,11 +3,15 @@
 package udp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -17,6 +21,8 @@ const (
 	// receiveBufferSize holds the largest coalesced message. The excess puts the
 	// buffers' first bytes in different cache sets; the rest is rarely touched.
 	receiveBufferSize = 1<<16 + 21*64
+	// maxInputDelay rejects a timestamp that is missing or precedes a step of the wall clock.
+	maxInputDelay = time.Second
 )
 
 // messageHeader is the kernel's struct mmsghdr.
@@ -56,11 +62,30 @@ func transferMessages(call uintptr, socket *Socket, headers []messageHeader) (in
 	return int(count), errno
 }
 
+// receivedControls has room for a timestamp and a segment size, in words for alignment.
+type receivedControls [8]uint64
+
+// parse returns 0 for whatever the first size bytes do not state.
+func (c *receivedControls) parse(size int) (wallNanos int64, segmentSize int) {
+	for offset := 0; offset+unix.SizeofCmsghdr <= size; {
+		header := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(c), offset))
+		data := unsafe.Add(unsafe.Pointer(header), unix.CmsgLen(0))
+		switch {
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
+			wallNanos = (*unix.Timespec)(data).Nano()
+		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO:
+			segmentSize = int(*(*int32)(data))
+		}
+		offset += unix.CmsgSpace(int(header.Len) - unix.CmsgLen(0))
+	}
+	return wallNanos, segmentSize
+}
+
 type receiver struct {
 	headers  [receiveBatchSize]messageHeader
 	vectors  [receiveBatchSize]unix.Iovec
 	sources  [receiveBatchSize]rawAddress
-	controls [receiveBatchSize]segmentControl
+	controls [receiveBatchSize]receivedControls
 	buffers  *[receiveBatchSize][receiveBufferSize]byte
 }
 
@@ -68,7 +93,7 @@ func (r *receiver) prepareHeader(i int) {
 	r.vectors[i] = unix.Iovec{Base: &r.buffers[i][0], Len: receiveBufferSize}
 	r.headers[i].Msghdr = unix.Msghdr{Name: &r.sources[i][0], Namelen: uint32(len(r.sources[i])), Iov: &r.vectors[i], Iovlen: 1}
 	r.headers[i].Control = (*byte)(unsafe.Pointer(&r.controls[i]))
-	r.headers[i].SetControllen(unix.CmsgSpace(len(r.controls[i].data)))
+	r.headers[i].SetControllen(int(unsafe.Sizeof(r.controls[i])))
 }
 
 func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
@@ -82,12 +107,18 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 	if errno != 0 {
 		return false
 	}
+	loop, wallNow := socket.runner.Loop, time.Now().UnixNano()
+	loop.SetNow(eventloop.ReadClock())
+	defer loop.SetInputDelay(0)
 	for i := range count {
 		source, data := r.sources[i].decode(), r.buffers[i][:r.headers[i].size]
-		segmentSize := len(data)
-		if isCoalesced := r.headers[i].Controllen > 0; isCoalesced {
-			segmentSize = int(binary.NativeEndian.Uint32(r.controls[i].data[:]))
+		wallNanos, segmentSize := r.controls[i].parse(int(r.headers[i].Controllen))
+		segmentSize = cmp.Or(segmentSize, len(data))
+		inputDelay := time.Duration(wallNow - wallNanos)
+		if inputDelay < 0 || inputDelay > maxInputDelay {
+			inputDelay = 0
 		}
+		loop.SetInputDelay(inputDelay)
 		r.prepareHeader(i)
 		for hasSegment := true; hasSegment && !socket.isClosed; hasSegment = len(data) > 0 {
 			size := min(segmentSize, len(data))

@@ -101,8 +101,10 @@ func (r *Runner) runPass(start eventloop.Time, readable []*Socket) (didWork bool
 	}
 	r.Loop.SetNow(start)
 	for _, socket := range readable {
-		for i := 0; i < maxBatchesPerPass && !socket.isClosed && r.batches.receiver.receiveBatch(socket); i++ {
-			r.Loop.SetNow(eventloop.ReadClock())
+		for range maxBatchesPerPass {
+			if socket.isClosed || !r.batches.receiver.receiveBatch(socket) {
+				break
+			}
 		}
 	}
 	for _, callback := range r.running {

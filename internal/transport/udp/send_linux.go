@@ -34,11 +34,10 @@ func (m *message) canAppend(socket *Socket, destination netip.AddrPort, size int
 		size > 0 && size <= m.segmentSize && len(m.data) == m.segmentCount*m.segmentSize && m.segmentCount < maxSegments
 }
 
-// segmentControl is a control message with a segment size: 16 bits for
-// UDP_SEGMENT and 32 bits for UDP_GRO.
+// segmentControl is a control message of type UDP_SEGMENT.
 type segmentControl struct {
 	unix.Cmsghdr
-	data [4]byte
+	data [2]byte
 }
 
 type sendQueue struct {
@@ -56,7 +55,8 @@ type sendQueue struct {
 func (s *Socket) enableOffloads() {
 	_, err := unix.GetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.canSegment = err == nil
-	_ = unix.SetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_GRO, 1) // Without it, each datagram arrives alone.
+	_ = unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without it, the input delay is 0.
+	_ = unix.SetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_GRO, 1)           // Without it, each datagram arrives alone.
 }
 
 func (q *sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byte) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 )
 
 func TestSteeringSelectsSocketBySource(t *testing.T) {
@@ -66,4 +67,23 @@ func TestDropCountReportsFullReceiveBuffer(t *testing.T) {
 		t.Errorf("granted %d of %d bytes, dropped %d of %d datagrams", granted, bufferSize, dropCount, sentCount)
 	}
 	startRunner(t, runner)
+}
+
+func TestArrivalTimeExcludesWaitInSocketBuffer(t *testing.T) {
+	const wait = 30 * time.Millisecond
+	runner, client, delays := newTestRunner(t), listenStandard(t, loopback), make(chan time.Duration, 1)
+	socket, err := runner.Listen(Config{Address: loopback}, func(netip.AddrPort, []byte) {
+		delays <- runner.Loop.Now().Sub(runner.Loop.GetArrivalTime())
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The kernel turns timestamps on asynchronously.
+	time.Sleep(10 * wait)
+	_, _ = client.WriteToUDPAddrPort([]byte{0}, socket.GetAddress())
+	time.Sleep(wait)
+	startRunner(t, runner)
+	if actual := <-delays; actual < wait {
+		t.Errorf("expected an input delay of at least %v, actual %v", wait, actual)
+	}
 }
