@@ -52,3 +52,17 @@ Steadycall had two nodes of one worker, standby duty included.
 
 The ratios are 3.6, 4.6 and 4.4. Against LiveKit's best row with usable quality, 89 a core, the ratio is 2.3. Neither server was under the
 0.1% stall that the cost figure's definition asks for, and a busy machine may hurt a server of many goroutines more than one of two threads.
+
+## Second comparison, at f4441d3
+
+The same, for 45 s, with four servers at once and a load average of 22 to 25. Each cell has seeds 31, 32 and 33. With three threads LiveKit
+is near saturation, which is its cheapest point with usable quality at this size.
+
+| Server | A core | µs a packet | Thousand packets a second | MB each | Stall, % | Quality, % | Delay p95, ms |
+|---|---|---|---|---|---|---|---|
+| f4441d3 | 258, 262, 268 | 7.1, 7.0, 6.8 | 99, 99, 99 | 1.08, 1.05, 1.06 | 0.11, 0.14, 0.12 | 99, 99, 99 | 80, 85, 80 |
+| `baseline` | 191, 192, 197 | 9.5, 9.5, 9.2 | 99, 99, 99 | 1.36, 1.37, 1.35 | 0.10, 0.12, 0.11 | 99, 99, 99 | 65, 65, 65 |
+| LiveKit, `GOMAXPROCS=3` | 64, 62, 63 | 30, 30, 30 | 94, 93, 94 | 10.1, 9.2, 8.8 | 0.30, 0.84, 0.27 | 93, 90, 94 | 120, 105, 85 |
+| LiveKit, `GOMAXPROCS=4` | 54, 55, 52 | 34, 35, 35 | 95, 94, 95 | 9.2, 8.8, 9.0 | 0.26, 0.33, 0.21 | 96, 94, 96 | 80, 75, 70 |
+
+The ratios to the better LiveKit are 4.0, 4.2 and 4.3, and to `baseline` 1.35, 1.36 and 1.36. That gain came with 15 to 20 ms more delay. Stall is still just over 0.1%.

@@ -51,6 +51,8 @@ The maxima over 5 s were a bug that the simulator did not show. A node could rea
 the room, and the gateway ignored every later answer that named the same owner. With 3,900 joins in half a second, two runs had 2 and 4 such joins, and four runs
 with a gateway that asks the same owner again had none.
 
+With that fix, at f4441d3 on a shared machine, 19,726 joins in 10 s had p99 97 ms, and 97 and 630 ms in two runs with the leader killed. No join was refused, and the longest took 782 ms.
+
 ## Fault scenarios on real processes
 
 Full size, on the quiet machine, one run for each row.

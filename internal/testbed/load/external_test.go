@@ -11,8 +11,8 @@ import (
 
 func TestNamedFaultIsDatedByTheSilenceOfItsNode(t *testing.T) {
 	node, other := netip.MustParseAddrPort("192.0.2.1:7000"), netip.MustParseAddrPort("192.0.2.2:7000")
-	newSilence := func(address netip.AddrPort, startMillis, endMillis time.Duration) Silence {
-		return Silence{address, checker.Span{Start: startMillis * time.Millisecond, End: endMillis * time.Millisecond}}
+	newSilence := func(address netip.AddrPort, startMillis, endMillis int) Silence {
+		return Silence{address, checker.Span{Start: time.Duration(startMillis) * time.Millisecond, End: time.Duration(endMillis) * time.Millisecond}}
 	}
 	crash, audioStop, uplinkOutage := newSilence(node, 40_020, 60_000), newSilence(node, 40_000, 60_000), newSilence(node, 38_000, 38_700)
 	for name, test := range map[string]struct {
@@ -37,8 +37,8 @@ func TestNamedFaultIsDatedByTheSilenceOfItsNode(t *testing.T) {
 func TestSilenceEndsWhenItsNodeBecomesStandby(t *testing.T) {
 	node := netip.MustParseAddrPort("192.0.2.1:7000")
 	record := &checker.Record{}
-	for _, second := range []time.Duration{10, 55, 70} {
-		record.Standbys = append(record.Standbys, checker.Standby{Span: checker.Span{Start: second * time.Second}, Address: node})
+	for _, start := range []time.Duration{10 * time.Second, 55 * time.Second, 70 * time.Second} {
+		record.Standbys = append(record.Standbys, checker.Standby{Span: checker.Span{Start: start}, Address: node})
 	}
 	silences := endAtStandbyDuty([]Silence{{node, checker.Span{Start: 40 * time.Second, End: 200 * time.Second}}}, []*checker.Record{record})
 	if silences[0].End != 55*time.Second {
