@@ -53,7 +53,7 @@ for experiment in "$@"; do
     scaling-[1248]) run_pinned "$experiment" 1 "${experiment#*-}" scenarios/node-cost.yaml --scale "$(awk "BEGIN {print ${experiment#*-} * 0.45}")" ;;
     rooms-*) run_pinned "$experiment" 2 2 scenarios/node-cost.yaml --scale "$(awk "BEGIN {print ${experiment#*-} / 50}")" ;;
     all-hands) run_pinned "$experiment" 2 2 scenarios/all-hands.yaml ;;
-    small-rooms | large-room | steady | churn | join-burst) run_pinned "$experiment" 2 4 "$scenarios/$experiment.yaml" ;;
+    small-rooms | medium-room | large-room | steady | churn | join-burst) run_pinned "$experiment" 2 4 "$scenarios/$experiment.yaml" ;;
     idle) measure_idle ;;
     *) echo "unknown experiment $experiment; see docs/performance.md" >&2; exit 2 ;;
   esac
