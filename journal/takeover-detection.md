@@ -64,6 +64,8 @@ A standby can take over without the store, serve for a second and die, and the o
 | The dead owner had acknowledged data, so the survivor waited for a sequence that would never be repeated | A gap that stays open for 5 s is accepted |
 | An owner that nobody told, and that had nothing to write, kept a room for 30 s | An owner without clients rewrites the header every 3 s |
 | A client that had moved to the dead node was reassured by heartbeats about the survivor | Heartbeats name their epoch |
+| Two owners offered the same ICE generation, and the client answered both with one answer | A new owner jumps the generation by 100 |
+| A sender whose cursor came from the dead node never got its echo | A repeat that the replay does not cover is echoed directly |
 | A drain gave up within a second because its peers were briefly silent | It waits unless every peer is draining or closed |
 
 After these, `go test ./internal/sfu/control -run RandomFault -schedules 10000` passed. Each schedule has about 20
