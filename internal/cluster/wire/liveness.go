@@ -38,10 +38,12 @@ type Load struct {
 	IsRecovering bool `json:"recovering"`
 	// IsMediaSilent means that no datagram arrives from any client, although some should.
 	IsMediaSilent bool `json:"mediaSilent"`
+	// IsUnreliable means that a room was recently taken from this process as if it had failed.
+	IsUnreliable bool `json:"unreliable"`
 }
 
 // IsDegraded reports whether the node should get new work only as a last resort.
-func (l Load) IsDegraded() bool { return l.IsStalling || l.IsMediaSilent }
+func (l Load) IsDegraded() bool { return l.IsStalling || l.IsMediaSilent || l.IsUnreliable }
 
 // GetFreeCount returns the participants that the node has room for; it may be negative.
 func (l Load) GetFreeCount() int { return l.Capacity - l.ReservedCount - l.InheritedCount }

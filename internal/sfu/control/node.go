@@ -85,8 +85,10 @@ type Node struct {
 	takeovers     takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
-	refusalCount uint64
-	rejoinCount  uint64
+	// unreliableUntil ends the unreliablePeriod after this node last lost a room unplanned.
+	unreliableUntil eventloop.Time
+	refusalCount    uint64
+	rejoinCount     uint64
 }
 
 // New starts a Node, which registers itself in the store.

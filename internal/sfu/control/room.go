@@ -227,6 +227,8 @@ func (r *room) yield(owner roster.Grant) {
 	var closeDelay time.Duration
 	if r.move != nil && r.move.isSent {
 		closeDelay = handoverOverlap
+	} else {
+		r.node.unreliableUntil = r.node.loop.Now().Add(unreliablePeriod)
 	}
 	r.close(owner, closeDelay)
 }

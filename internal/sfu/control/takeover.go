@@ -13,6 +13,9 @@ const (
 	// room then uses dampedTimeout for dampedPeriod.
 	revivalPeriod = time.Second
 	dampedPeriod  = 30 * time.Second
+	// unreliablePeriod is how long a node that was taken over alive gets new work last. It is now the
+	// emptiest node, and would attract rooms and standby duty. A longer period idles a node after one pause.
+	unreliablePeriod = 2 * time.Minute
 )
 
 // isCheckable reports whether the member has answered an offer that lists this node.

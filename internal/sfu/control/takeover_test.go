@@ -129,6 +129,28 @@ func TestWokenOwnerServesNoSecondCopy(t *testing.T) {
 	checkSessionCount(t, clients, 1)
 }
 
+func TestNodeThatWasTakenOverAliveGetsNewWorkLast(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 3)
+	paused, _ := c.GetRoles(room)
+	paused.SetPaused(true)
+	waitForMedia(t, c, time.Second, clients, paused)
+	paused.SetPaused(false)
+	c.Loop.RunFor(10 * time.Second)
+	for index := range 6 {
+		name := fmt.Sprint("new-", index)
+		c.StartRoom(name, 3)
+		if owner, standby := c.GetRoles(name); owner == paused || standby == paused {
+			t.Fatalf("room %s has owner %s and standby %s, expected neither to be %s", name, owner.Address, standby.Address, paused.Address)
+		}
+	}
+	c.Loop.RunFor(2 * time.Minute)
+	c.StartRoom("late", 3)
+	if owner, _ := c.GetRoles("late"); owner != paused {
+		t.Errorf("owner after the period: expected the empty node %s, actual %s", paused.Address, owner.Address)
+	}
+}
+
 func TestFaultyStandbyTakesNothing(t *testing.T) {
 	for _, fault := range ownerFaults {
 		for _, duration := range []time.Duration{400 * time.Millisecond, 2 * time.Second, 8 * time.Second} {

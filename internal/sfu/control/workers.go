@@ -157,6 +157,7 @@ func (n *Node) getLoad() wire.Load {
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount,
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
 		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.silence.isSilent(),
+		IsUnreliable: n.loop.Now() < n.unreliableUntil,
 		IsRecovering: n.isRecovering(),
 	}
 	for _, watch := range n.ownerWatches.ListValues() {
