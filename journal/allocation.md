@@ -64,3 +64,16 @@ compared with capture time, although the frames before it were still being shown
 
 - Feedback on request, which would save up to 25 ms of each reaction. Browsers do not offer it by default.
 - A second slot that always carries a large tile's lowest layer, so that a collapse needs no keyframe. It costs about 50 kbps a tile.
+
+## Found by scenarios that nobody tuned for
+
+| Case | Change | Before, after |
+|---|---|---|
+| A screen share on a steady 600 kbps link left no room for the owed cameras | A tile with one frame rate needs less margin | Stall 34.7, 13.1% |
+| The same: each large screen frame held up the cameras for a second | Waiting earns at most 120 ms of priority | 13.1, 10.5% |
+| 80 ms of jitter on a 1.5 Mbps link hid every probe | Trains last twice the jitter margin | Quality 36, 43% |
+| A call without video never probed, so the second speaker was withheld after a dip | Probe up to two speakers | Worst-1% audio loss 0.54, 0.05% |
+| 500 random scenarios with up to 300 ms RTT, 10% loss, 1 s queues and 150 kbps | The first three rows; pausing the tiles of a sender whose frames do not decode; no second screen keyframe while one can be in transit | Scenarios that break promise 3: 19, 15 |
+
+Those 15 are still violations. The ones that we read are a screen keyframe that a 300 kbps uplink cannot carry in 3 s, or audio behind a 1 s
+queue or a 300 ms round trip with 10% loss. Telling such a client to rejoin would satisfy the promise's wording and make its call worse, so we do not.

@@ -196,7 +196,7 @@ func (e *BacklogEstimator) PollProbe(now eventloop.Time, demand Bitrate) (probe 
 	if now < e.loss.policedUntil || e.queue.isDraining(now) {
 		return Probe{}, false
 	}
-	return e.prober.pollProbe(now, e.capacity, demand)
+	return e.prober.pollProbe(now, e.capacity, demand, e.GetJitter())
 }
 
 func (e *BacklogEstimator) setCapacity(capacity Bitrate) {

@@ -42,7 +42,7 @@ type train struct {
 	isComplete    bool
 }
 
-func (p *prober) pollProbe(now eventloop.Time, capacity, demand Bitrate) (probe Probe, isDue bool) {
+func (p *prober) pollProbe(now eventloop.Time, capacity, demand Bitrate, jitter time.Duration) (probe Probe, isDue bool) {
 	if now < p.nextTime || capacity >= min(demand.Scale(demandHeadroom), MaxEstimate) {
 		return Probe{}, false
 	}
@@ -53,7 +53,7 @@ func (p *prober) pollProbe(now eventloop.Time, capacity, demand Bitrate) (probe 
 		interval /= 3
 	}
 	p.id++
-	p.nextTime, p.train = now.Add(interval), train{expectedBytes: max(capacity.GetBytes(probeDuration), minProbeBytes)}
+	p.nextTime, p.train = now.Add(interval), train{expectedBytes: max(capacity.GetBytes(max(probeDuration, 2*jitter)), minProbeBytes)}
 	return Probe{ID: p.id, Bitrate: probeGain * capacity, MinBytes: p.train.expectedBytes, MinPackets: minProbePackets}, true
 }
 

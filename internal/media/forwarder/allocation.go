@@ -111,7 +111,7 @@ func (v *view) orderTiles(now eventloop.Time) {
 		switch source := t.track; {
 		case t.slot == nil:
 			t.pause(now, protocol.PauseNoSlot)
-		case source.isSilent(now):
+		case source.isSilent(now) || source.isStalled(now):
 			t.pause(now, protocol.PauseSender)
 		case source.codec != nil && !source.codec.isSupported(p.config.Capabilities):
 			t.pause(now, protocol.PauseCodec)

@@ -41,6 +41,8 @@ const (
 	// temporalBias delays each temporal layer behind the one below, and resumeBias a paused tile behind the playing ones.
 	temporalBias = 50 * time.Millisecond
 	resumeBias   = 200 * time.Millisecond
+	// maxSeniority bounds the priority that waiting earns, so that small frames pass a large one.
+	maxSeniority = 120 * time.Millisecond
 	// takeoverCaution keeps a lossy link on the lowest layers while every tile's keyframe arrives at once.
 	takeoverCaution = time.Second
 )
@@ -222,7 +224,7 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 	for _, t := range d.participant.view.getQueuedTiles() {
 		if f := t.peekFrame(now); f != nil {
 			remaining := len(f.data) - len(f.data)*t.packetIndex/len(f.packetEnds)
-			finishTime := t.queue[0].queueTime.Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
+			finishTime := max(t.queue[0].queueTime, now.Add(-maxSeniority)).Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
 			if t.paused != "" && t.pictureTime == 0 && t.target.Layer >= 0 {
 				finishTime = t.queue[0].queueTime.Add(resumeBias)
 			}

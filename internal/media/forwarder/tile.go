@@ -155,6 +155,8 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 	switch {
 	case t.target.Layer < 0 && t.paused == protocol.PauseDownlink && t.isSpeaker() && t.view.allocation.videoCost > 0:
 		return keyframe.Upgrade
+	case t.paused == protocol.PauseSender && t.track.isStalled(now):
+		return keyframe.Recovery
 	case t.target.Layer < 0:
 		return keyframe.None
 	case t.layer < 0 && t.paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < resumeWait:

@@ -39,11 +39,14 @@ type track struct {
 
 	layers [allocator.LayerCount]layer
 	// costs is zero for each layer that is not available.
-	costs       allocator.Costs
-	codec       codec
-	packetTime  eventloop.Time
-	lastFrameID frameID
-	cache       frameCache
+	costs      allocator.Costs
+	codec      codec
+	packetTime eventloop.Time
+	frameTime  eventloop.Time
+	// keyframeSize is that of the lowest layer's latest keyframe, in bytes.
+	keyframeSize int
+	lastFrameID  frameID
+	cache        frameCache
 
 	keyframes keyframe.Scheduler
 	// hasKeyframeRequest means that a tile may be waiting for a keyframe.
@@ -98,6 +101,12 @@ func (t *track) isSilent(now eventloop.Time) bool {
 	return (!t.isScreen() || !t.isPublished) && now.Sub(t.packetTime) > silenceTime
 }
 
+// isStalled reports whether packets have long arrived without yielding a frame.
+// Its tiles then pause, so that a slow receiver spends its link on other senders.
+func (t *track) isStalled(now eventloop.Time) bool {
+	return t.layers[0].isAvailable && t.layers[0].getBlockedDuration(now) > silenceTime && now.Sub(t.frameTime) > silenceTime
+}
+
 // handlePacket notes a packet of a frame that has not been committed yet.
 func (t *track) handlePacket(now eventloop.Time, stream *videoStream, info *packetInfo) {
 	if !t.isPublished {
@@ -112,7 +121,7 @@ func (t *track) handlePacket(now eventloop.Time, stream *videoStream, info *pack
 	}
 	t.codec, t.packetTime, layer.packetTime = stream.codec, now, now
 	if info.isKey {
-		t.keyframes.HandleKeyframeStart(now, 2*t.sender.participant.getRTT()+100*time.Millisecond)
+		t.keyframes.HandleKeyframeStart(now, 2*t.sender.participant.getRTT()+100*time.Millisecond+t.getScreenTransferTime())
 	}
 }
 
@@ -135,7 +144,10 @@ func (t *track) handleFrame(now eventloop.Time, f *frame) {
 		maxGap = 5 * time.Second
 	}
 	layer.measureFrame(f, maxGap)
-	layer.blockedTime, layer.isBroken = 0, false
+	layer.blockedTime, layer.isBroken, t.frameTime = 0, false, now
+	if f.isKey && f.layer == 0 {
+		t.keyframeSize = len(f.data)
+	}
 	if f.layer == 0 || !layer.isAvailable {
 		t.updateLayers(now)
 	}
@@ -223,6 +235,15 @@ func (t *track) isKeyframeArriving(now eventloop.Time) bool {
 	return false
 }
 
+// getScreenTransferTime returns how long a screen's keyframe takes on the sender's
+// uplink. A request within that time would only queue a second one behind it.
+func (t *track) getScreenTransferTime() time.Duration {
+	if !t.isScreen() {
+		return 0
+	}
+	return t.sender.steering.estimator.GetEstimate().GetDuration(max(t.keyframeSize, 2*largeFrameSize))
+}
+
 // needsKeyframe reports whether repair can no longer be expected to continue the layer.
 func (t *track) needsKeyframe(now eventloop.Time, layer *layer) bool {
 	return layer.isBroken || layer.getBlockedDuration(now) > 250*time.Millisecond+2*t.sender.participant.getRTT()
@@ -250,6 +271,6 @@ func (t *track) pollKeyframeRequest(now eventloop.Time) {
 	}
 	t.hasKeyframeRequest = urgency != keyframe.None
 	if now >= t.keyframes.GetRequestTime(urgency) && !t.isKeyframeArriving(now) && t.sender.sendPLI(t, layerIndex) {
-		t.keyframes.HandleRequestSent(now, t.sender.participant.getRTT())
+		t.keyframes.HandleRequestSent(now, t.sender.participant.getRTT()+t.getScreenTransferTime())
 	}
 }
