@@ -9,11 +9,13 @@ const camera = { height: 288, frameRate: 10 };
 
 test('three Chromium participants', async (context) => {
   const call = new Call(await Cluster.start(context, '--sfus', '4'));
-  const chromium = await launchChromium(context, camera);
+  const chromium = await launchChromium(context, camera, ['--fake-vsync-rate=20', '--window-size=320,240']);
   const link = await Link.start(context, call.cluster.mediaAddresses, { roundTripMs: 40 });
   await call.addClient(chromium, 'ada', { camera });
   await call.addClient(chromium, 'bao', { camera });
   const shapedClient = await call.addClient(chromium, 'cyd', { camera, link });
+  // Software compositing would take a quarter of 2 cores. Transparent tiles still decode and present every frame.
+  for (const { page } of call.clients) await page.evaluate(() => (document.body.style.opacity = '0'));
 
   await context.test('decode each other', () => call.waitForMedia());
 

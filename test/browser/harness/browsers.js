@@ -25,8 +25,9 @@ function findExecutable(variable, names) {
 /**
  * @param {Scope} scope
  * @param {{height: number, frameRate: number}} camera
+ * @param {string[]} extraFlags
  */
-export async function launchChromium(scope, camera = SMALL_CAMERA) {
+export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = []) {
   const directory = mkdtempSync(join(tmpdir(), 'steadycall-capture-'));
   scope.after(() => rmSync(directory, { recursive: true }));
   writeSpeechFile(join(directory, 'speech.wav'));
@@ -43,6 +44,7 @@ export async function launchChromium(scope, camera = SMALL_CAMERA) {
       '--disable-component-update',
       '--disable-gpu',
       '--ignore-certificate-errors',
+      ...extraFlags,
       ...(process.getuid?.() === 0 ? ['--no-sandbox'] : []),
     ],
   });
