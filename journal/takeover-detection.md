@@ -92,9 +92,14 @@ then caught a speaker in it, and the listeners had a 1.2 s gap. Now the new owne
 the gateway repeats the client's last answer, and a client that has none gets an offer with the new owner's candidates. In
 the run that showed it, rejoins went from 2 of 34 to none, and the longest audio gap from 1,432 to 403 ms.
 
-## Not done
+## Blocked in one direction
 
-An owner whose outgoing media alone is blocked is not replaced: it still hears its clients.
+An owner whose outgoing media alone is blocked still hears its clients, so a second detector watches transport feedback
+and ICE responses. In simulation it moved all of about 470 affected clients, with an audio gap p99 of 862 to 963 ms. But on
+nodes with one or two clients, on links with outages, up to 300 ms of delay and 15% loss, it caused 7 needless takeovers in
+8 runs. It therefore applies only from eight sessions, and 14 such runs then had none.
+
+## Not done
 
 A zone that is cut off from the store as a whole, with its own gateway and with its clients still reachable, can take over
 rooms whose owners are alive on the other side. The rooms are then split until the partition heals. A majority of witnesses

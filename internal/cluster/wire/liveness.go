@@ -36,7 +36,7 @@ type Load struct {
 	IsStalling bool `json:"stalling"`
 	// IsRecovering means that the node is absorbing a takeover, and may answer late.
 	IsRecovering bool `json:"recovering"`
-	// IsMediaSilent means that no datagram arrives from any client, although some should.
+	// IsMediaSilent means that no datagram, or no acknowledgement, arrives from any client.
 	IsMediaSilent bool `json:"mediaSilent"`
 	// IsUnreliable means that a room was recently taken from this process as if it had failed.
 	IsUnreliable bool `json:"unreliable"`

@@ -75,6 +75,8 @@ type Counters struct {
 	UnauthorizedPackets uint64
 	KeyframeRequests    uint64
 	Retransmissions     uint64
+	// FeedbackPackets counts the transport-wide feedback received.
+	FeedbackPackets uint64
 }
 
 // ParticipantStats explains one participant's quality.

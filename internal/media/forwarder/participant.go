@@ -107,6 +107,7 @@ func (p *Participant) HandleRTCP(compound []byte) {
 		compound = rest
 		switch packet.Kind {
 		case rtppacket.KindTransportFeedback:
+			p.engine.Counters.FeedbackPackets++
 			p.downlink.handleFeedback(packet.Body)
 		case rtppacket.KindNACK:
 			p.engine.sequences = packet.AppendNACKSequences(p.engine.sequences[:0])

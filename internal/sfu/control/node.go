@@ -67,7 +67,8 @@ type Node struct {
 	workers  *workerPool
 	peers    *peerSet
 	restarts *restartQueue
-	silence  silenceDetector
+	// inboundSilence watches all datagrams, and outboundSilence only those that acknowledge the node's own.
+	inboundSilence, outboundSilence silenceDetector
 
 	rooms        sorted.Map[string, *room]
 	standbyRooms sorted.Map[string, *standbyRoom]
@@ -102,7 +103,9 @@ func New(config Config) *Node {
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.checkOwners)
 	n.store = &observedStore{Store: config.Store, monitor: n.monitor}
-	n.silence.node, n.restarts = n, newRestartQueue(n)
+	n.inboundSilence = silenceDetector{node: n, minSessionCount: 1}
+	n.outboundSilence = silenceDetector{node: n, minSessionCount: minOutboundSessions}
+	n.restarts = newRestartQueue(n)
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: map[string]int{}}
 	n.registry = registry.Watch(n.store, n.logger, n.handleRegistryChange)

@@ -220,7 +220,8 @@ func (r *room) release() {
 // yield ends the tenure in favour of owner, which is zero if it is unknown.
 func (r *room) yield(owner roster.Grant) {
 	r.logger.Info("room yielded", "owner", owner.Address, "ownerEpoch", owner.Epoch)
-	r.node.silence.handleRoomLoss()
+	r.node.inboundSilence.handleRoomLoss()
+	r.node.outboundSilence.handleRoomLoss()
 	if r.writer != nil {
 		r.writer.Close()
 	}

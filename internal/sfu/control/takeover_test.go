@@ -214,6 +214,17 @@ func TestOwnerThatLosesOnlyItsClientsIsReplacedAndAvoided(t *testing.T) {
 	checkTakeoverCount(t, c, 1)
 }
 
+func TestOwnerWhoseMediaReachesNoClientIsReplaced(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 8)
+	c.Loop.RunFor(time.Second)
+	owner, _ := c.GetRoles(room)
+	owner.IsEgressBlocked = true
+	waitForMedia(t, c, 600*time.Millisecond, clients, owner)
+	c.WaitUntilProtected(3*time.Second, room, 8)
+	checkSessionCount(t, clients, 1)
+}
+
 func TestOutageOfEveryClientMovesNoRoom(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)

@@ -98,11 +98,13 @@ func (p *workerPool) handleProbeReply(reply mediaplane.ProbeReply) {
 	if p.outstandingCount--; p.outstandingCount > 0 {
 		return
 	}
-	var packetCount uint64
+	var packetCount, acknowledgementCount uint64
 	for _, reply := range p.replies {
 		packetCount += reply.PacketsIn
+		acknowledgementCount += reply.CheckResponses + reply.Forwarding.FeedbackPackets
 	}
-	p.node.silence.handlePacketCount(packetCount)
+	p.node.inboundSilence.handlePacketCount(packetCount)
+	p.node.outboundSilence.handlePacketCount(acknowledgementCount)
 	for _, heldReply := range p.heldReplies.ListValues() {
 		heldReply()
 	}
@@ -156,7 +158,7 @@ func (n *Node) getLoad() wire.Load {
 	load := wire.Load{
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount,
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
-		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.silence.isSilent(),
+		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.inboundSilence.isSilent() || n.outboundSilence.isSilent(),
 		IsUnreliable: n.loop.Now() < n.unreliableUntil,
 		IsRecovering: n.isRecovering(),
 	}

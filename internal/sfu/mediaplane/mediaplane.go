@@ -177,8 +177,10 @@ type ProbeReply struct {
 	PacketsOut uint64
 	BytesIn    uint64
 	BytesOut   uint64
-	Dropped    DropCounters
-	Forwarding forwarder.Counters
+	// CheckResponses counts the clients' responses to ICE checks.
+	CheckResponses uint64
+	Dropped        DropCounters
+	Forwarding     forwarder.Counters
 	// EgressDemand is what the worker's receivers would take with no EgressLimit.
 	EgressDemand bwe.Bitrate
 }

@@ -84,6 +84,7 @@ func (r *room) checkClients() {
 }
 
 func (r *room) handleClientResponse() {
+	r.worker.totals.CheckResponses++
 	if r.isCheckingClients {
 		r.isCheckingClients = false
 		r.worker.config.Emit(mediaplane.ClientsResponded{Room: r.key})

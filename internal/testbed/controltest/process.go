@@ -27,8 +27,8 @@ type Process struct {
 	Gateway *gateway.Gateway
 	// SentCount counts the envelopes that the process has sent.
 	SentCount int
-	// IsMediaBlocked cuts a node off from its clients.
-	IsMediaBlocked bool
+	// IsMediaBlocked cuts a node off from its clients, and IsEgressBlocked only what it sends them.
+	IsMediaBlocked, IsEgressBlocked bool
 
 	cluster *Cluster
 	start   func(*instance)

@@ -145,8 +145,12 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 		if generation.RemoteUsername == "" || client == nil || process.IsMediaBlocked || !client.canReach(session.Key) {
 			continue
 		}
-		session.responseTime = now
 		w.totals[room.workerIndex].PacketsIn++
+		if process.IsEgressBlocked {
+			continue
+		}
+		session.responseTime = now
+		w.totals[room.workerIndex].CheckResponses++
 		if room.isChecking {
 			room.isChecking = false
 			w.emit(mediaplane.ClientsResponded{Room: room.key})
