@@ -12,10 +12,12 @@ const (
 	// governorInterval is long enough to ignore a keyframe burst. A longer one
 	// lets the socket overflow, which loses audio, before video is reduced.
 	governorInterval = 500 * time.Millisecond
-	// Above overloadUtilization the limit falls by governorDecrease in each
-	// interval, and below recoveryUtilization it rises by governorIncrease.
+	// A worker is overloaded if it is this busy and its socket overflows. From
+	// minOverloadCount such intervals in a row the limit falls; in any other it
+	// rises. Utilization alone must not trigger it: a limited receiver costs
+	// more CPU for each packet, so an early limit sustains itself.
 	overloadUtilization = 0.93
-	recoveryUtilization = 0.8
+	minOverloadCount    = 3
 	governorDecrease    = 0.85
 	governorIncrease    = 1.08
 	// minGovernedEgress is the egress below which a busy worker is starved of CPU by something else.
@@ -27,9 +29,10 @@ const (
 // overload: a room grows on one worker, and members turn cameras on.
 type governor struct {
 	// limit is 0 if there is none.
-	limit        bwe.Bitrate
-	previous     mediaplane.ProbeReply
-	previousTime eventloop.Time
+	limit         bwe.Bitrate
+	overloadCount int
+	previous      mediaplane.ProbeReply
+	previousTime  eventloop.Time
 }
 
 // applyLimit lowers the probe's limit to the governor's.
@@ -47,14 +50,17 @@ func (g *governor) handleReply(now eventloop.Time, reply mediaplane.ProbeReply) 
 	}
 	utilization := (reply.BusyTime - g.previous.BusyTime).Seconds() / elapsed.Seconds()
 	egress := bwe.Bitrate(float64(reply.BytesOut-g.previous.BytesOut) * 8 / elapsed.Seconds())
+	if g.overloadCount++; utilization <= overloadUtilization || reply.Dropped.SocketOverflow == g.previous.Dropped.SocketOverflow {
+		g.overloadCount = 0
+	}
 	g.previous, g.previousTime = reply, now
 	switch {
-	case utilization > overloadUtilization && egress > minGovernedEgress:
+	case g.overloadCount >= minOverloadCount && egress > minGovernedEgress:
 		if g.limit == 0 {
 			g.limit = egress
 		}
 		g.limit = max(g.limit.Scale(governorDecrease), minGovernedEgress)
-	case utilization > recoveryUtilization:
+	case g.overloadCount > 0:
 	case g.limit > reply.EgressDemand:
 		g.limit = 0
 	default:

@@ -16,10 +16,14 @@ func TestGovernorLimitsEgressOnlyDuringOverload(t *testing.T) {
 	var reply mediaplane.ProbeReply
 	now := eventloop.Time(time.Hour)
 	for _, phase := range []struct{ demand, minLimit, maxLimit bwe.Bitrate }{
-		{700 * bwe.Mbps, 0, 0}, {2500 * bwe.Mbps, 600 * bwe.Mbps, 750 * bwe.Mbps}, {400 * bwe.Mbps, 0, 0},
+		{790 * bwe.Mbps, 0, 0}, {2500 * bwe.Mbps, 600 * bwe.Mbps, 900 * bwe.Mbps}, {400 * bwe.Mbps, 0, 0},
 	} {
 		for range 100 {
-			egress := min(phase.demand, capacity, cmp.Or(g.applyLimit(mediaplane.Probe{}).EgressLimit, capacity))
+			egress := min(phase.demand, cmp.Or(g.applyLimit(mediaplane.Probe{}).EgressLimit, phase.demand))
+			if egress > capacity {
+				egress = capacity
+				reply.Dropped.SocketOverflow++
+			}
 			now, reply.EgressDemand = now.Add(probeInterval), phase.demand
 			reply.BytesOut += uint64(egress.GetBytes(probeInterval))
 			reply.BusyTime += time.Duration(float64(probeInterval) * float64(egress) / float64(capacity))
