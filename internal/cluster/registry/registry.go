@@ -25,9 +25,14 @@ type Node struct {
 	Revision int64 `json:"-"`
 }
 
-// NewPutTransaction returns the transaction that registers node.
-func NewPutTransaction(node Node) store.Transaction {
-	return store.Transaction{Then: []store.Operation{schema.NewPut(schema.GetNodeKey(node.Address), node)}}
+// NewPutTransaction returns the transaction that registers node in place of known, which may be nil.
+// It does nothing if the caller's view is behind, because every write goes to every process.
+func NewPutTransaction(node Node, known *Node) store.Transaction {
+	condition := store.Condition{Key: schema.GetNodeKey(node.Address)}
+	if known != nil {
+		condition.Revision = known.Revision
+	}
+	return store.Transaction{If: []store.Condition{condition}, Then: []store.Operation{schema.NewPut(condition.Key, node)}}
 }
 
 // NewDeleteTransaction returns the transaction that removes node unless it has registered again.

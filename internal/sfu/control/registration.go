@@ -39,7 +39,7 @@ func (n *Node) registerSelf() {
 		return
 	}
 	n.isRegistering = true
-	n.store.Execute(registry.NewPutTransaction(n.self), func(_ store.Result, err error) {
+	n.store.Execute(registry.NewPutTransaction(n.self, n.registry.GetNode(n.self.Address)), func(_ store.Result, err error) {
 		if err != nil {
 			n.logger.Warn("registration failed", "error", err)
 		}

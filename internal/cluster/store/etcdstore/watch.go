@@ -3,6 +3,7 @@ package etcdstore
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,8 +12,15 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-// watchRetryInterval spaces the snapshots of a watch that keeps failing.
-const watchRetryInterval = 100 * time.Millisecond
+// A watch restarts with a snapshot, after a random delay within a window. Every process loses
+// its member at once, and their snapshots together can delay the probes that restart them again.
+// A wider window leaves a view stale for longer.
+const (
+	minWatchRetryWindow = 100 * time.Millisecond
+	maxWatchRetryWindow = 30 * time.Second
+	// watchRetryWindowPerEntry sets the window from the latest snapshot; one that fails doubles it.
+	watchRetryWindowPerEntry = 10 * time.Millisecond
+)
 
 // Watch implements store.Store.
 func (c *Client) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
@@ -25,10 +33,17 @@ func (c *Client) Watch(prefix string, handle func(store.WatchEvent)) (cancel fun
 		})
 	}
 	go func() {
-		for ctx.Err() == nil {
-			err := c.watchMember(ctx, prefix, report)
+		for window := minWatchRetryWindow; ctx.Err() == nil; {
+			window *= 2
+			err := c.watchMember(ctx, prefix, func(event store.WatchEvent) {
+				if event.IsSnapshot {
+					window = time.Duration(len(event.Updated)) * watchRetryWindowPerEntry
+				}
+				report(event)
+			})
+			window = min(max(window, minWatchRetryWindow), maxWatchRetryWindow)
 			c.config.Logger.Debug("store watch ended", "prefix", prefix, "error", err)
-			time.Sleep(watchRetryInterval)
+			sleep(ctx, rand.N(window))
 		}
 	}()
 	return cancel
