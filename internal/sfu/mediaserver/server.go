@@ -61,13 +61,12 @@ type Server struct {
 
 // shard is one worker with its event loop and socket.
 type shard struct {
-	server   *Server
-	index    int
-	runner   *udp.Runner
-	socket   *udp.Socket
-	worker   *worker.Worker
-	inbox    inbox
-	governor governor
+	server *Server
+	index  int
+	runner *udp.Runner
+	socket *udp.Socket
+	worker *worker.Worker
+	inbox  inbox
 	// queueDropCount counts datagrams that found the inbox or a connection's queue full.
 	queueDropCount atomic.Uint64
 }
@@ -163,12 +162,7 @@ func (s *Server) GetCount() int { return len(s.shards) }
 // Send queues a command for a worker. It never blocks.
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {
 	h := s.shards[workerIndex]
-	h.runner.Post(func() {
-		if probe, isProbe := command.(mediaplane.Probe); isProbe {
-			command = h.governor.applyLimit(probe)
-		}
-		h.worker.HandleCommand(command)
-	})
+	h.runner.Post(func() { h.worker.HandleCommand(command) })
 }
 
 func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {
@@ -187,7 +181,6 @@ func (h *shard) emit(event mediaplane.Event) {
 	if reply, isReply := event.(mediaplane.ProbeReply); isReply {
 		reply.BusyTime = h.runner.GetBusyTime()
 		reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.queueDropCount.Load()
-		h.governor.handleReply(h.runner.Loop.Now(), reply)
 		event = reply
 	}
 	h.server.config.Emit(event)
