@@ -38,7 +38,7 @@ context for each connection, and would put users' text and SRTP keys into one.
 
 ## 2. The weakest node became everyone's standby
 
-At 400 nodes (b7f57dd) about twenty machines lost 30 to 69% of their CPU time, and were taken over again and again. One of them, once emptied,
+At 400 nodes (b7f57dd) 22 machines that lost 30 to 69% of their CPU time were taken over, some again and again. One of them, once emptied,
 was the least loaded peer of all its neighbours. Standby rebalancing gave it 219 rooms; the median was 25. When the 127-room node crashed, it inherited 27 rooms and was
 itself taken over 0.8 s later, before those had new standbys everywhere. 155 of the 795 clients rejoined, and 29 violations of promise 3 were counted.
 
