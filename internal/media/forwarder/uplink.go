@@ -26,9 +26,11 @@ type uplink struct {
 	recorder twcc.Recorder
 	// feedbackSSRC is any SSRC that the client sends on.
 	feedbackSSRC uint32
-	hasNewLoss   bool
-	steering     steering
-	encodings    encodingControl
+	// unidentifiedCount counts the media packets with neither a known SSRC nor a MID.
+	unidentifiedCount int
+	hasNewLoss        bool
+	steering          steering
+	encodings         encodingControl
 }
 
 // binding assigns an SSRC to a stream. An RTX SSRC shares the state of the stream that it repairs.
@@ -71,6 +73,22 @@ func (u *uplink) getSendTime(now eventloop.Time) eventloop.Time {
 	return now.Add(-u.participant.downlink.estimator.GetMinRTT() / 2)
 }
 
+// isPrimaryMedia excludes padding and retransmissions, which a browser may send on SSRCs that it never names.
+func isPrimaryMedia(packet *rtppacket.Packet) bool {
+	switch packet.PayloadType {
+	case profile.PayloadTypeVP8RTX, profile.PayloadTypeVP9RTX, profile.PayloadTypeH264RTX, profile.PayloadTypeREDRTX:
+		return false
+	}
+	return len(packet.Payload) > 0
+}
+
+// HasUnidentifiedMedia reports that the client sends a stream that it named only to an
+// earlier owner, which failed before replicating that. Only a new session names it again.
+func (p *Participant) HasUnidentifiedMedia() bool {
+	const minPackets = 10
+	return p.uplink.unidentifiedCount >= minPackets
+}
+
 func (u *uplink) handlePacket(data []byte) {
 	p := u.participant
 	now, packet, counters := p.engine.loop.Now(), &p.engine.packet, &p.engine.Counters
@@ -89,6 +107,9 @@ func (u *uplink) handlePacket(data []byte) {
 	if bound == nil {
 		if bound = u.learnBinding(&packet.Header); bound == nil {
 			counters.UnknownSSRCPackets++
+			if isPrimaryMedia(packet) && !packet.HasExtension(profile.ExtensionMID) {
+				u.unidentifiedCount++
+			}
 			return
 		}
 	}

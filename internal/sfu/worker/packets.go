@@ -49,6 +49,9 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 		s.worker.totals.Dropped.RateLimited++
 	case kind == secure.PacketRTP:
 		s.participant.HandleRTP(plaintext)
+		if s.isInherited && !s.hasFailed && s.participant.HasUnidentifiedMedia() {
+			s.fail(errors.New("the previous owner did not replicate an uplink SSRC"))
+		}
 	default:
 		s.participant.HandleRTCP(plaintext)
 	}
