@@ -58,7 +58,7 @@ server that sends no segmented datagrams gains nothing from it.
 merge, and a segment cost 1.3 µs. That missed two things. With GRO a segment is almost free. And audio already wakes each receiver
 every 20 ms, so frames can wait for it. Loopback packets fell from 4.75 to 3.35 million a run. The price is 3.7% more bytes on loopback,
 both directions counted, and a p95 delay of 80 instead of 65 ms. Batching every frame raised the stall of good links in the simulated peak from 0.28% to
-0.31% and 0.32%, so frames that are late or come from a lossy sender now leave at once. It is off for any link that is lossy or short of capacity, and for a node near its egress limit.
+0.31% and 0.32%, so frames that are late or come from a lossy sender now leave at once. That left 0.32% against 0.30% and 0.28% against 0.24% on two new seeds, with weak links and the worst 1% unchanged. It is off for any link that is lossy or short of capacity, and for a node near its egress limit.
 
 ## What did not work
 
@@ -72,10 +72,33 @@ both directions counted, and a p95 delay of 80 instead of 65 ms. Batching every 
 
 AF_XDP and io_uring were not tried. AF_XDP needs privileges and does not apply to loopback.
 
+## A busy worker looked like a bad uplink
+
+With a node confined to one core at about 65% load, quality was 69%, 80% and 56% although no packet was lost. The node timed
+uplink packets when it read them, so a wait in the socket buffer read as a queue on the sender's link, and upper layers stayed off.
+With kernel receive timestamps (`SO_TIMESTAMPNS`) the same runs gave 97%, 99% and 98%. The 8 ms tick above was tried before this fix.
+
+## A CPU governor, removed
+
+A saturated worker loses audio along with video. Commits 040fa74 and 413193d turned CPU shortage into an egress limit; 1eb0bbc removed that again. One run each:
+
+| Trigger | 600 participants on 2 cores: stall, quality, audio loss | One room of 1,000: audio loss (generator behind) |
+|---|---|---|
+| None | 7.8%, 55%, 1.3% | 94% |
+| 93% utilization | 38%, 15%, 0.4% | 11% |
+| That, and socket overflow for 1.5 s | 19%, 27%, 1.5% | 18% |
+
+We had assumed that fewer bits mean less CPU. But a limited receiver is no longer batched, and its packets cost 9 to 10 µs
+instead of 4.5, so the limit sustained itself. The same trap exists without a governor: once a worker saturates, its delay lowers the
+estimates, batching stops, and the worker stays saturated. One node carried 540 participants on 2 cores at 99% quality, while
+nodes with 450 and standby duty fell to 59%. The likely trigger is the join phase, in which every sender still sends three layers; we did not confirm it.
+The next step is to make a CPU-limited worker batch more, not less, and to shed frames per second instead of bits.
+
 ## Memory and joins
 
 Frame buffers are over half of the heap. `GOGC=30` lowered resident memory from 1.08 to 0.97 MB a participant at no measurable CPU cost,
 because those buffers hold no pointers. A smaller frame pool alone changed nothing; with both it is 0.89 MB.
 
 P-256 instead of X25519 cut both ends of a DTLS handshake from 1.08 to 0.84 ms. Go generates an X25519 key with a full scalar multiplication. Building an offer and
-parsing its answer take 37 µs, from templates and a line scanner.
+parsing its answer take 37 µs, from templates and a line scanner. Yet a join and a leave cost the two nodes 9 ms when they arrive one by one. A profile of a
+join surge was spread over DTLS, the encoding and encryption of 80 KB of offers, and thread wake-ups. That was not optimized.
