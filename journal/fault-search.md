@@ -8,7 +8,7 @@ in the overlaps.
 ## Design
 
 A schedule is an ordinary scenario file, so a finding replays with `steadycall sim` and needs no tooling of its own. Media is kept
-light by slow links and at most one camera a room, not by a special client: a schedule costs about 0.2 s of CPU. Gaps between
+light by slow links and at most one camera a room, not by a special client: a schedule costs about 0.15 s of CPU. Gaps between
 faults are drawn from 100 ms, 1 s and 5 s scales, so that most second faults land inside the first one's takeover or ICE restart.
 Fault lengths cluster near the suspicion timeout for the same reason.
 
@@ -30,7 +30,23 @@ Minimization drops faults and rooms one at a time while the kind of failure stay
 | A takeover that never committed left a client with a session ID above the surviving owner's; it ignored every offer for ever | control | Allocate above the client's ID |
 | A drain gave up within a second when its peers were briefly silent | control | Wait for them |
 | After 0.5 s without feedback the estimate sat at its floor for 5 s: a probe on an idle link was never evaluated | estimator | Evaluate a train when its feedback arrives |
-| A claim that committed late hid the first owner from the second claimant, and the first kept an empty copy of the room | control | It rereads the header |
+| A claim that committed late hid the first owner from the second claimant, and the first kept an empty copy of the room | control | It rewrites the header while no client is attached |
+| A client that had moved to an uncommitted epoch dropped the surviving owner's offers, while that owner's ICE checks fed its watchdog | clients, gateway | A heartbeat vouches for an epoch |
+| An owner that was cut off from its standby acknowledged a new uplink SSRC; the sender stopped naming it, and the next owner never identified it | forwarder | An inherited session that gets unidentified media is told to rejoin |
 
 The failure rate fell from 20% of the first 100 schedules to 10% after the two panics, 4% after the checker and idle-session fixes,
 and 1.6% after the rest.
+
+## What remains
+
+Two runs of 10,000 schedules, on different seeds, failed 128 and 153. Each found one new way to lose media for good, which the 6,000
+earlier schedules had not, so a third run should be expected to find another. The rest are late recoveries under several faults.
+They are not fixed. A checker option that excused a rejoining speaker was rejected, because those listeners do hear nothing; the
+search counts that class apart instead.
+
+The second run was worse outside that class: 106 against 64. Between the two, a new owner began to continue sessions by ICE restart
+where it had told them to rejoin, and such a speaker no longer falls in the class. That this explains the rise is a guess.
+
+Outside the search, a scenario with a tight `node_egress` showed that a worker got almost none of the cap after a takeover, since shares
+followed the previous demand: video returned after 7.5 s, and after 1.0 s with the fix. A run of `full-peak.yaml` without video
+showed that calls without tiles never probed, which cost the worst members 8% of their audio.

@@ -39,6 +39,9 @@ Under oversubscription the barrier still hurts, since a preempted partition hold
 at a load average of 50. The caller of the pool works too and never waits for a helper that has not started, so a run degrades
 towards one thread and not below. For tuning on a busy machine, several seeds at `--scale 0.15 --threads 1` gave the most samples.
 
+The whole of `peak.yaml` took 276 s at a load average of 60 to 70, and 125 s as the average fell from 29 to 13, for 1,280 and 1,390
+CPU-seconds. It was never timed on an idle machine. All 300 clients of `all-hands.yaml` are in one partition, so it uses one core.
+
 ## Link emulator
 
 The whole rate schedule is drawn in advance, so a packet's departure time is computed when it is queued, across later rate
