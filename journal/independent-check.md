@@ -43,3 +43,66 @@ In the split of the servers (run B), each side took over rooms of the other with
 a shard cannot date a fault of a node that keeps some of that shard's rooms.
 
 The runs on 60 and 400 nodes are in [scale.md](scale.md).
+
+## Final check, after the last fixes
+
+By a second reviewer, who wrote none of the servers or checkers apart from the small fixes in [review.md](review.md). Each run was made once, on
+seeds not used before. `sim` ran at fbb2ad2. `load` ran at 7f10e97 on one machine, with half the rooms because another measurement shared it; the generator kept up.
+Commit 90b01bf changed the uplink code afterwards, and is not covered.
+
+| Driver | Scenario | Seeds | Participants | Violations | Highest 2 s window |
+|---|---|---|---|---|---|
+| `sim` | faults.yaml | 60311, 60312 | 1,139 and 876 | 0 | 107.2% |
+| `sim` | faults.yaml | 60313 | 1,124 | **1 of promise 3** | 107.3% |
+| `sim` | overload.yaml | 60311 to 60313 | 390, of whom 216 were refused | 0 | 107.2% |
+| `sim` | The churn scenario below | 60311 to 60313 | 1,570 to 1,940 | 0 | 107.0% |
+| `load` | faults.yaml, `--scale 0.5` | 60314 | 484 | 0 | 106.6% |
+
+**The violation is open.** After the `throttle` at 80 s, the weak receiver `steady-9.0` was owed 5 of its 15 tiles. Its video was back after 3.78 s, and it was not told to rejoin.
+`steadycall sim scenarios/faults.yaml --seed 60313` repeats it. Seeds 9101 to 9103 of all three scenarios had passed at 040fa74.
+
+| Promise | Evidence that the checker reads | Seen to fail on real records | Result |
+|---|---|---|---|
+| 1, roster | Each client's requests, acknowledgements and changes, and a final read; Porcupine | Yes, when `load` wiped every store disk | Held; no room unread |
+| 2, decodability | Decrypted packets as they enter the link; none was unobserved | No, only in its unit tests | Held |
+| 3, failover | Each affected receiver's frames and rejoins | Yes | Broken once in 4,611 receivers affected by a failure |
+| 4, bitrate | Bytes entering the link, and the estimate in each packet | No, only in its unit tests | Held |
+| 5, dropped calls | Each admitted client's outcome | Yes, when the only node stayed down | Held |
+
+The goals for a single failure, and the documents' claims, in the four runs of faults.yaml:
+
+| Goal or claim | Result |
+|---|---|
+| Under 1% rejoin | Met: none after a single failure or a zone's. When three of six nodes died at once, 23 to 54 receivers rejoined. |
+| Audio gap p99 of 600 ms | Missed in 3 of the faults, with 616 to 740 ms |
+| Video gap p99 of 1.2 s | Missed in about half of the faults, mostly with 1.2 to 1.7 s |
+| At most 3 keyframe requests | Missed in every run, with 4. The churn scenario reached 5. |
+| A new standby in 3 s | Met, except while the store is down and after `isolate-inbound`, where it took 7 to 9 s, about the length of the fault |
+| A drain loses under 100 ms of audio on good links | Met in three runs, with 60 ms; 160 ms on seed 60312 |
+| No takeover without a fault | Met |
+| A room fails over while the store is down | Met, with no rejoin |
+
+```yaml
+name: churn
+duration: 120s
+cluster: {sfu_nodes: 5, zones: 3, gateways: 3}
+links:
+  good: {rtt: [20ms, 60ms], down: {rate: 20Mbps}, up: {rate: 8Mbps}}
+  weak:
+    rtt: [60ms, 160ms]
+    jitter: 10ms
+    reorder: 1%
+    loss: [2%, 8%]
+    burst_length: 2
+    down: &swing {swing: {min: 300kbps, max: 5Mbps, every: [2s, 8s]}}
+    up: *swing
+rooms:
+  - {name: brief, count: 12, size: {2: 50, 6: 50}, links: {good: 67, weak: 33}, stay: [1s, 12s], replace: true}
+  - {name: talks, count: 4, size: 8, codec: vp9-svc, view: speaker, screen_shares: 1, links: {good: 67, weak: 33}, stay: [10s, 40s], replace: true}
+  - {name: lobby, size: 60, cameras: 4, links: {good: 67, weak: 33}, stay: [3s, 20s], replace: true}
+faults:
+  - {at: 12s, action: kill, target: "sfu:busiest", recover_after: 4s, every: 24s}
+  - {at: 24s, action: pause, target: "sfu:busiest", recover_after: 3s, every: 24s}
+  - {at: 18s, action: wipe, target: "store:leader", recover_after: 2s, every: 36s}
+  - {at: 30s, action: kill, target: "gateway:busiest", recover_after: 3s, every: 36s}
+```
