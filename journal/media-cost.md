@@ -102,3 +102,20 @@ because those buffers hold no pointers. A smaller frame pool alone changed nothi
 P-256 instead of X25519 cut both ends of a DTLS handshake from 1.08 to 0.84 ms. Go generates an X25519 key with a full scalar multiplication. Building an offer and
 parsing its answer take 37 µs, from templates and a line scanner. Yet a join and a leave cost the two nodes 9 ms when they arrive one by one. A profile of a
 join surge was spread over DTLS, the encoding and encryption of 80 KB of offers, and thread wake-ups. That was not optimized.
+
+## Shedding frames
+
+`all-hands.yaml` on real processes once had 36% stall and 19% audio loss, while `sim` had 2%. Its one worker was saturated whenever the links
+were fast, and the socket dropped the senders' packets. Lossy receivers are never batched, and a lower estimate barely lowers their packet count,
+since a thumbnail's frame is one packet. So an overloaded worker now drops the top temporal layer and stops duplicates, and leaves the estimates alone.
+
+| Run | Without: stall, audio loss, quality | With |
+|---|---|---|
+| `all-hands.yaml`, seed 301, side by side | 3.2%, 0.45%, 37% | 2.0%, 0.23%, 32% |
+| `scaling-1`, on a shared machine where it overloads | 9.9%, 3.1%, 52% | 8.4%, 2.8%, 36%; and 8.9%, 2.5%, 47% |
+
+The 36% run was not reproduced, so we have not shown that shedding prevents it. It helps at the edge and not beyond it, and it raised the
+all-hands' underruns from 0.6% to 32%.
+
+We first lowered admission from 600 to 300 a worker. Two tests failed rightly: a one-core node then refused the 301st member of an all-hands, and
+a join at the target's density. The limit is 400, the measured figure for a core.

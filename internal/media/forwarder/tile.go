@@ -185,6 +185,8 @@ func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 		t.switchLayer(now, f.layer)
 	case f.layer != t.layer || f.temporal > t.target.Temporal && t.layer >= t.target.Layer || f.temporal > 0 && t.layer > t.target.Layer:
 		return
+	case f.temporal > 1 && t.view.participant.engine.isOverloaded:
+		return
 	case f.temporal > 0 && t.view.participant.downlink.estimate < starvedEstimate && !t.view.participant.downlink.hasHeadroom(now, probeRoom, audioReserve):
 		return
 	case f.temporal > 0 && !t.track.isScreen() && t.view.participant.downlink.getQueueTime(now)*time.Duration(f.temporal) > 2*shedTime:

@@ -61,12 +61,13 @@ type Server struct {
 
 // shard is one worker with its event loop and socket.
 type shard struct {
-	server *Server
-	index  int
-	runner *udp.Runner
-	socket *udp.Socket
-	worker *worker.Worker
-	inbox  inbox
+	server   *Server
+	index    int
+	runner   *udp.Runner
+	socket   *udp.Socket
+	worker   *worker.Worker
+	inbox    inbox
+	overload overloadDetector
 	// queueDropCount counts datagrams that found the inbox or a connection's queue full.
 	queueDropCount atomic.Uint64
 }
@@ -162,7 +163,12 @@ func (s *Server) GetCount() int { return len(s.shards) }
 // Send queues a command for a worker. It never blocks.
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {
 	h := s.shards[workerIndex]
-	h.runner.Post(func() { h.worker.HandleCommand(command) })
+	h.runner.Post(func() {
+		if _, isProbe := command.(mediaplane.Probe); isProbe {
+			h.worker.SetOverloaded(h.overload.handleBusyTime(h.runner.Loop.Now(), h.runner.GetBusyTime()))
+		}
+		h.worker.HandleCommand(command)
+	})
 }
 
 func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {

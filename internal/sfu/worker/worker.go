@@ -148,3 +148,6 @@ func (w *Worker) send(destination ice.Endpoint, packet []byte) {
 	w.totals.BytesOut += uint64(len(packet))
 	w.config.Send(destination, packet)
 }
+
+// SetOverloaded tells the forwarder whether the worker's loop is out of CPU.
+func (w *Worker) SetOverloaded(isOverloaded bool) { w.engine.SetOverloaded(isOverloaded) }
