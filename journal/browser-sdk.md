@@ -52,3 +52,8 @@ a fake device with the prompt disabled does not count as one. The preference tog
 
 The server accepts only the next sequence number, so one refused message would block all later ones, and a burst beyond the rate
 limit would close the connection. The SDK therefore checks every limit before it assigns a number, and paces messages below the gateway's rate.
+
+## The tests' cameras
+
+To fit 2 cores, the three-client fault test had been cut from 360p at 15 fps to 288p at 10 fps, with less rendering, on every machine. That eased
+a test after it had failed. Its original workload is back on machines with 4 cores or more. The other browser tests still use 10 fps, not the first 15.
