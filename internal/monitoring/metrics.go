@@ -16,6 +16,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store/member"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
@@ -90,6 +91,16 @@ func (w metricWriter) writeFlag(name, help string, isSet bool) {
 	w.write(name, help, value)
 }
 
+func (w metricWriter) writeHistogram(name, help string, histogram *latency.Histogram) {
+	buckets := map[float64]uint64{}
+	var count uint64
+	for index, bucketCount := range histogram.Counts[:latency.BoundCount] {
+		count += bucketCount
+		buckets[latency.GetBound(index).Seconds()] = count
+	}
+	w.metrics <- prometheus.MustNewConstHistogram(prometheus.NewDesc("steadycall_"+name, help, nil, w.labels), histogram.GetCount(), histogram.Sum.Seconds(), buckets)
+}
+
 // wordBoundary matches the positions at which a Go name's words start, except the first.
 var wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])|([A-Z])([A-Z][a-z])`)
 
@@ -139,6 +150,7 @@ func (w metricWriter) writeNode(status *control.Status) {
 
 func (w metricWriter) writeWorker(worker *mediaplane.ProbeReply) {
 	w.write("sfu_busy_seconds_total", "Time that the worker has spent not waiting.", worker.BusyTime.Seconds())
+	w.writeHistogram("sfu_residence_seconds", "Time from a datagram's arrival until what it caused was sent, without pacing.", &worker.ResidenceTimes)
 	w.write("sfu_received_packets_total", "Datagrams received.", float64(worker.PacketsIn))
 	w.write("sfu_sent_packets_total", "Datagrams sent.", float64(worker.PacketsOut))
 	w.write("sfu_received_bytes_total", "Bytes received.", float64(worker.BytesIn))

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -172,11 +173,13 @@ type ProbeReply struct {
 	WorkerIndex int
 	Sequence    uint64
 	// BusyTime is the time that the worker's loop has spent not waiting.
-	BusyTime   time.Duration
-	PacketsIn  uint64
-	PacketsOut uint64
-	BytesIn    uint64
-	BytesOut   uint64
+	BusyTime time.Duration
+	// ResidenceTimes holds the time from each datagram's arrival at the host until what it caused was sent.
+	ResidenceTimes latency.Histogram
+	PacketsIn      uint64
+	PacketsOut     uint64
+	BytesIn        uint64
+	BytesOut       uint64
 	// CheckResponses counts the clients' responses to ICE checks.
 	CheckResponses uint64
 	Dropped        DropCounters

@@ -159,6 +159,7 @@ func (h *shard) drainInbox() {
 	for _, packet := range box.draining.packets {
 		loop.SetInputDelay(max(loop.Now().Sub(packet.arrivalTime), 0))
 		h.worker.HandlePacket(packet.source, data[:packet.size])
+		h.runner.RecordArrival(packet.arrivalTime)
 		data = data[packet.size:]
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/worker"
 	"github.com/curvato/steadycall/internal/transport/dtls"
@@ -68,6 +69,8 @@ type shard struct {
 	worker   *worker.Worker
 	inbox    inbox
 	overload overloadDetector
+	// residenceTimes is written by the runner.
+	residenceTimes latency.Histogram
 	// queueDropCount counts datagrams that found the inbox or a connection's queue full.
 	queueDropCount atomic.Uint64
 }
@@ -125,6 +128,7 @@ func (s *Server) addShard() error {
 		Emit:   h.emit,
 		Router: h,
 	})
+	runner.MeasureResidence(&h.residenceTimes)
 	s.shards = append(s.shards, h)
 	if h.index == 0 {
 		h.socket, err = runner.Listen(udp.Config{Address: s.config.UDPAddress, BufferSize: s.config.BufferSize}, h.handleDatagram)
@@ -185,7 +189,7 @@ func (h *shard) send(destination ice.Endpoint, packet []byte) {
 
 func (h *shard) emit(event mediaplane.Event) {
 	if reply, isReply := event.(mediaplane.ProbeReply); isReply {
-		reply.BusyTime = h.runner.GetBusyTime()
+		reply.BusyTime, reply.ResidenceTimes = h.runner.GetBusyTime(), h.residenceTimes
 		reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.queueDropCount.Load()
 		event = reply
 	}

@@ -24,7 +24,7 @@ type Config struct {
 	Suite  secure.Suite
 	// Send transmits one datagram, which is valid only during the call.
 	Send func(destination ice.Endpoint, packet []byte)
-	// Emit receives events as values. The driver fills in ProbeReply's BusyTime and SocketOverflow.
+	// Emit receives events as values. The driver fills in ProbeReply's BusyTime, ResidenceTimes and SocketOverflow.
 	Emit func(event mediaplane.Event)
 	// Router is needed only by a node with several workers.
 	Router Router

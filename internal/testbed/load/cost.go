@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -25,6 +26,8 @@ type NodeSample struct {
 	Packets       uint64
 	Participants  int
 	ResidentBytes int64
+	// ResidenceTimes is cumulative, and empty if the server does not measure it.
+	ResidenceTimes latency.Histogram
 }
 
 // getWarmupTime returns when every room is at its full size and bitrate, but at most half of the run.
@@ -51,6 +54,7 @@ func newNodeSample(status *monitoring.Status) NodeSample {
 	sample := NodeSample{CPUTime: status.CPUTime, Participants: status.SFU.ParticipantCount, ResidentBytes: status.ResidentBytes}
 	for _, worker := range status.SFU.Workers {
 		sample.Packets += worker.PacketsIn + worker.PacketsOut
+		sample.ResidenceTimes.AddInterval(&latency.Histogram{}, &worker.ResidenceTimes)
 	}
 	return sample
 }
@@ -67,8 +71,9 @@ func measureCost(ctx context.Context, start eventloop.Time, readSamples func() [
 
 // costMeter sums each node's intervals between two consecutive answers.
 type costMeter struct {
-	previous     []NodeSample
-	previousTime eventloop.Time
+	previous       []NodeSample
+	previousTime   eventloop.Time
+	residenceTimes latency.Histogram
 
 	seconds, cpuSeconds, participantSeconds, residentByteSeconds, packets float64
 }
@@ -84,6 +89,7 @@ func (m *costMeter) addSamples(now eventloop.Time, samples []NodeSample) {
 			continue
 		}
 		m.cpuSeconds += (after.CPUTime - before.CPUTime).Seconds()
+		m.residenceTimes.AddInterval(&before.ResidenceTimes, &after.ResidenceTimes)
 		m.packets += float64(after.Packets - before.Packets)
 		m.participantSeconds += seconds * float64(before.Participants+after.Participants) / 2
 		m.residentByteSeconds += seconds * float64(before.ResidentBytes+after.ResidentBytes) / 2
@@ -97,7 +103,16 @@ func (m *costMeter) getCost() *report.Cost {
 		CPUNanosPerPacket:      divide(m.cpuSeconds*1e9, m.packets),
 		RSSBytesPerParticipant: divide(m.residentByteSeconds, m.participantSeconds),
 		PacketsPerSecond:       divide(m.packets, m.seconds),
+		ResidenceP50Millis:     m.getResidenceMillis(0.5),
+		ResidenceP99Millis:     m.getResidenceMillis(0.99),
 	}
+}
+
+func (m *costMeter) getResidenceMillis(share float64) *float64 {
+	if duration, ok := m.residenceTimes.GetQuantile(share); ok {
+		return new(duration.Seconds() * 1000)
+	}
+	return nil
 }
 
 // divide returns nil for a figure with no samples.

@@ -76,6 +76,9 @@ type Cost struct {
 	CPUNanosPerPacket      *float64 `json:"cpu_ns_per_packet"`
 	RSSBytesPerParticipant *float64 `json:"rss_bytes_per_participant"`
 	PacketsPerSecond       *float64 `json:"packets_per_second"`
+	// The residence time of a packet runs from its arrival at a node until what it caused was sent, without pacing.
+	ResidenceP50Millis *float64 `json:"residence_p50_ms"`
+	ResidenceP99Millis *float64 `json:"residence_p99_ms"`
 }
 
 // Generator says whether the load generator kept up with real time.

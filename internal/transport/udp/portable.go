@@ -31,7 +31,8 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 		if err != nil {
 			return false
 		}
-		if socket.handler(convertFromSockaddr(source), r.buffer[:size]); socket.isClosed {
+		socket.handler(convertFromSockaddr(source), r.buffer[:size])
+		if socket.runner.RecordArrival(socket.runner.Loop.Now()); socket.isClosed {
 			return false
 		}
 	}
@@ -39,13 +40,13 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 }
 
 // sendQueue sends each datagram at once.
-type sendQueue struct{}
+type sendQueue struct{ arrivalLog }
 
 func (*sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byte) {
 	socket.sendUnbatched(destination, packet)
 }
 
-func (*sendQueue) flush() {}
+func (q *sendQueue) flush() { q.recordDeparture() }
 
 func (*Socket) enableOffloads()             {}
 func (*Socket) getReceiveDropCount() uint64 { return 0 }

@@ -86,6 +86,7 @@ type receiver struct {
 	vectors  [receiveBatchSize]unix.Iovec
 	sources  [receiveBatchSize]rawAddress
 	controls [receiveBatchSize]receivedControls
+	messages [receiveBatchSize]Datagram
 	buffers  *[receiveBatchSize][receiveBufferSize]byte
 }
 
@@ -111,7 +112,13 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 	loop.SetNow(eventloop.ReadClock())
 	defer loop.SetInputDelay(0)
 	for i := range count {
-		source, data := r.sources[i].decode(), r.buffers[i][:r.headers[i].size]
+		r.messages[i] = Datagram{r.sources[i].decode(), r.buffers[i][:r.headers[i].size]}
+	}
+	if socket.prefetch != nil {
+		socket.prefetch(r.messages[:count])
+	}
+	for i := range count {
+		source, data := r.messages[i].Source, r.messages[i].Data
 		wallNanos, segmentSize := r.controls[i].parse(int(r.headers[i].Controllen))
 		segmentSize = cmp.Or(segmentSize, len(data))
 		inputDelay := time.Duration(wallNow - wallNanos)
@@ -123,6 +130,7 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 		for hasSegment := true; hasSegment && !socket.isClosed; hasSegment = len(data) > 0 {
 			size := min(segmentSize, len(data))
 			socket.handler(source, data[:size:size])
+			socket.runner.RecordArrival(loop.GetArrivalTime())
 			data = data[size:]
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/latency"
 )
 
 const (
@@ -35,6 +36,8 @@ type Runner struct {
 	running  []func()
 	batches  *batches
 	busyTime time.Duration
+	// residenceTimes is nil unless they are measured.
+	residenceTimes *latency.Histogram
 	// load is the recent share of time spent in passes, as of loadTime.
 	load     float64
 	loadTime eventloop.Time

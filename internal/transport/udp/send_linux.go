@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	// maxQueuedMessages bounds one flush. A larger value saves few system calls
-	// and pushes the queue out of the cache.
+	// maxQueuedMessages and maxQueuedBytes bound one flush. Larger values save few
+	// system calls, delay the first datagram and push the queue out of the cache.
 	maxQueuedMessages = 128
+	maxQueuedBytes    = 64 << 10
+	// flushReserve is the storage in which no message starts, so that a flush rarely splits one.
+	flushReserve = 12 << 10
 	// maxSegments keeps a message of full datagrams under the 64 KiB limit.
 	maxSegments = 31
 )
@@ -41,7 +44,12 @@ type segmentControl struct {
 }
 
 type sendQueue struct {
+	arrivalLog
+
 	messageCount int
+	// storage holds the messages' data in its first byteCount bytes.
+	storage      [maxQueuedBytes]byte
+	byteCount    int
 	messages     [maxQueuedMessages]message
 	headers      [maxQueuedMessages]messageHeader
 	vectors      [maxQueuedMessages]unix.Iovec
@@ -61,17 +69,32 @@ func (s *Socket) enableOffloads() {
 
 func (q *sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byte) {
 	index := &q.latestIndexes[uint8(destination.Port())]
-	if int(*index) >= q.messageCount || !q.messages[*index].canAppend(socket, destination, len(packet)) {
-		if q.messageCount == maxQueuedMessages {
+	latest := &q.messages[*index]
+	if int(*index) >= q.messageCount || !latest.canAppend(socket, destination, len(packet)) || !q.moveToEnd(latest, len(packet)) {
+		if q.messageCount == maxQueuedMessages || q.byteCount+len(packet) > maxQueuedBytes-flushReserve {
 			q.flush()
 		}
 		*index = uint8(q.messageCount)
-		q.messages[*index] = message{socket: socket, destination: destination, data: q.messages[*index].data[:0], segmentSize: len(packet)}
+		latest = &q.messages[*index]
+		*latest = message{socket: socket, destination: destination, data: q.storage[q.byteCount:q.byteCount], segmentSize: len(packet)}
 		q.messageCount++
 	}
-	latest := &q.messages[*index]
 	latest.data = append(latest.data, packet...)
 	latest.segmentCount++
+	q.byteCount += len(packet)
+}
+
+// moveToEnd makes m the last message in the storage, and reports false if size more bytes would not fit.
+func (q *sendQueue) moveToEnd(m *message, size int) bool {
+	if cap(m.data)-len(m.data) == maxQueuedBytes-q.byteCount {
+		return q.byteCount+size <= maxQueuedBytes
+	}
+	if q.byteCount+len(m.data)+size > maxQueuedBytes {
+		return false
+	}
+	m.data = append(q.storage[q.byteCount:q.byteCount], m.data...)
+	q.byteCount += len(m.data)
+	return true
 }
 
 func (q *sendQueue) flush() {
@@ -90,7 +113,8 @@ func (q *sendQueue) flush() {
 			start++
 		}
 	}
-	q.messageCount = 0
+	q.messageCount, q.byteCount = 0, 0
+	q.recordDeparture()
 }
 
 func (q *sendQueue) prepareHeader(i int) {

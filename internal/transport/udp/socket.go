@@ -27,12 +27,19 @@ type Config struct {
 // Handler receives one datagram, which it may modify and must not retain.
 type Handler func(source netip.AddrPort, packet []byte)
 
+// Datagram is a received datagram, or several of one source that the kernel has coalesced.
+type Datagram struct {
+	Source netip.AddrPort
+	Data   []byte
+}
+
 // Socket is a UDP socket of one Runner.
 type Socket struct {
 	runner     *Runner
 	config     Config
 	descriptor int
 	handler    Handler
+	prefetch   func([]Datagram)
 	isClosed   bool
 	// canSegment means that the kernel splits a send into equal datagrams.
 	canSegment    bool
@@ -145,6 +152,10 @@ func convertFromSockaddr(address unix.Sockaddr) netip.AddrPort {
 		return netip.AddrPort{}
 	}
 }
+
+// SetPrefetcher shows each batch to prefetch, read-only, before the handler gets
+// it. On a system without batches, prefetch is never called.
+func (s *Socket) SetPrefetcher(prefetch func(batch []Datagram)) { s.prefetch = prefetch }
 
 // GetAddress returns the bound address. It is safe for concurrent use.
 func (s *Socket) GetAddress() netip.AddrPort { return s.config.Address }

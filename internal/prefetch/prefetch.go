@@ -1,0 +1,47 @@
+// Package prefetch asks the CPU to load memory into its cache ahead of use.
+// It never changes a result, and any address is safe, nil included.
+//
+// A loaded node touches each session every few milliseconds, by which time its
+// state has left the cache and the TLB. Following a chain of pointers then costs
+// one memory latency for each, while independent prefetches overlap and cost
+// about a fifteenth of that (journal/media-cost.md).
+//
+// Callers therefore prefetch for a group of packets or receivers in stages. Stage
+// 0 of an object reads none of it, and each later stage reads only what earlier
+// stages have requested. A stage that an object does not have is ignored.
+package prefetch
+
+import (
+	"reflect"
+	"unsafe"
+)
+
+// Object prefetches *pointer.
+func Object[T any](pointer *T) {
+	requestRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+}
+
+// Fields prefetches the fields of one struct from *first up to, and excluding, *end.
+func Fields[F, E any](first *F, end *E) {
+	start := uintptr(unsafe.Pointer(first))
+	requestRange(start, uintptr(unsafe.Pointer(end))-start)
+}
+
+// Slice prefetches the elements.
+func Slice[T any](elements []T) {
+	if len(elements) > 0 {
+		requestRange(uintptr(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	}
+}
+
+// Spare prefetches the memory to which the next count elements would be appended.
+func Spare[T any](elements []T, count int) {
+	Slice(elements[len(elements):min(len(elements)+count, cap(elements))])
+}
+
+// Target prefetches the object to which the pointer in an interface value refers.
+func Target(pointer any) {
+	if value := reflect.ValueOf(pointer); value.Kind() == reflect.Pointer {
+		requestRange(uintptr(value.UnsafePointer()), value.Type().Elem().Size())
+	}
+}
