@@ -55,7 +55,7 @@ func newTransport(environment sdk.Environment, config *sdk.Config, handleError f
 		environment: environment, config: config, handleError: handleError, microphoneSSRC: environment.Random.Uint32() | 1,
 		aliases: aliases{toAlias: map[uint32]uint32{}, toRemote: map[uint32]uint32{}},
 	}
-	t.localUsername, t.localPassword = ice.NewCredentials(0, environment.Random)
+	t.localUsername, t.localPassword = ice.NewCredentials(environment.Random)
 	t.checkTimer = environment.Loop.NewTimer(t.sendCheck)
 	return t
 }

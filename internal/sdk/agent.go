@@ -39,7 +39,7 @@ func newAgent(environment *Environment, handleChange func()) *agent {
 // restart applies the credentials and candidates of an offer, and returns new
 // local credentials. The selected pair carries media meanwhile.
 func (a *agent) restart(offer *sdp.Offer) (username, password string) {
-	username, password = ice.NewCredentials(0, a.environment.Random)
+	username, password = ice.NewCredentials(a.environment.Random)
 	if len(a.generations) == maxGenerations {
 		a.generations = slices.Delete(a.generations, 0, 1)
 	}

@@ -86,7 +86,7 @@ func (c *call) newNode(epoch profile.Epoch) *testNode {
 
 func (c *call) sendOffer(nodes ...*testNode) {
 	generation := mediaplane.ICEGeneration{Generation: uint32(len(nodes))}
-	generation.LocalUsername, generation.LocalPassword = ice.NewCredentials(0, c.random)
+	generation.LocalUsername, generation.LocalPassword = ice.NewCredentials(c.random)
 	config := sdp.OfferConfig{
 		Transport: sdp.Transport{Username: generation.LocalUsername, Password: generation.LocalPassword, Fingerprint: c.owner.suite.GetFingerprint()},
 		SessionID: 1, Generation: generation.Generation, Epoch: 1, VideoSlots: protocol.DefaultVideoSlots,

@@ -29,6 +29,8 @@ type RoomConfig struct {
 	Epoch profile.Epoch
 	// HandleSpeakers is called when the speakers change, and owns its argument.
 	HandleSpeakers func(speakers protocol.Speakers)
+	// SendRelay passes a batch to Room.HandleRelay of every other partition, in order. Only a spread room calls it.
+	SendRelay func(batch *RelayBatch)
 }
 
 // ParticipantConfig configures a Participant.

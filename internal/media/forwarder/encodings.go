@@ -112,12 +112,9 @@ func (c *encodingControl) isHeldToLowestLayer(now eventloop.Time) bool {
 func (c *encodingControl) updateDemand(now eventloop.Time) {
 	needsVP8 := c.encodings.NeedsVP8
 	for index, source := range c.uplink.tracks {
-		height := 0
-		for _, tile := range source.tiles {
-			height = max(height, tile.height)
-			needsVP8 = needsVP8 || tile.paused == protocol.PauseCodec
-		}
-		for layer := range source.findLayer(height) + 1 {
+		demand := source.measureRoomDemand(now)
+		needsVP8 = needsVP8 || demand.needsVP8
+		for layer := range demand.topLayer + 1 {
 			c.neededTimes[index][layer] = now
 		}
 	}
@@ -190,5 +187,6 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 func (c *encodingControl) sendEncodings(now eventloop.Time) {
 	c.uplink.participant.output.HandleEncodings(c.encodings)
 	c.uplink.participant.output.HandleReplicaChange()
+	c.uplink.relayState()
 	c.uplink.tracks[0].updateLayers(now)
 }

@@ -40,6 +40,7 @@ type Participant struct {
 
 // AddParticipant adds a session whose SRTP keys are known. The member must not have another.
 func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Participant {
+	r.relay.removeMirror(config.MemberID)
 	p := &Participant{engine: r.engine, room: r, config: config, output: output, tickTime: r.engine.loop.Now()}
 	p.config.Replica = nil
 	p.audio.participant = p
@@ -52,6 +53,7 @@ func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Particip
 	p.timer = r.engine.loop.NewTimer(p.handleTick)
 	p.timer.SetAfter(tickInterval)
 	r.participants = append(r.participants, p)
+	p.uplink.updateRelaying(p.tickTime)
 	return p
 }
 
@@ -61,6 +63,7 @@ func (p *Participant) Remove() {
 	p.room.participants = removeElement(p.room.participants, p)
 	p.view.close()
 	p.uplink.close()
+	p.uplink.stopRelaying()
 	p.timer.Stop()
 	p.downlink.timer.Stop()
 }
@@ -84,6 +87,7 @@ func (p *Participant) SetPublishing(publishing protocol.Publishing) {
 	p.uplink.microphone.isPublished = canPublish && publishing.Microphone
 	p.uplink.tracks[0].setPublished(canPublish && publishing.Camera)
 	p.uplink.tracks[1].setPublished(canPublish && publishing.Screen)
+	p.uplink.relayState()
 }
 
 // SetSubscription replaces the tiles that the member shows.
@@ -184,6 +188,9 @@ func (p *Participant) handleTick() {
 	p.tickTime = now
 	p.timer.SetAt(now.Add(tickInterval - 2*time.Millisecond).RoundUp(5 * time.Millisecond))
 	p.tickCount++
+	if p.room.relay.isSpread {
+		p.uplink.updateRelaying(now)
+	}
 	p.uplink.handleTick(now)
 	p.sendReports(now)
 	if p.tickCount%2 == 0 {

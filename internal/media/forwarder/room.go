@@ -5,7 +5,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Room forwards media between its participants. Only an owner has one.
+// Room forwards media between its participants. Only an owner has one. A large
+// room has one on each of several event loops; see Spread.
 type Room struct {
 	engine       *Engine
 	config       RoomConfig
@@ -14,6 +15,7 @@ type Room struct {
 	// tracks outlive their sender's session while anyone subscribes, so a sender's rejoin keeps every tile.
 	tracks   map[protocol.Track]*track
 	speakers speakerSet
+	relay    relay
 }
 
 // NewRoom returns an empty Room.
@@ -29,6 +31,7 @@ func (r *Room) Close() {
 	for len(r.participants) > 0 {
 		r.participants[len(r.participants)-1].Remove()
 	}
+	r.relay.close()
 	r.speakers.timer.Stop()
 	r.engine.rooms = removeElement(r.engine.rooms, r)
 }
@@ -36,6 +39,7 @@ func (r *Room) Close() {
 func (r *Room) acquireTrack(id protocol.Track) *track {
 	if r.tracks[id] == nil {
 		r.tracks[id] = newTrack(r, id)
+		r.relay.scheduleTick()
 	}
 	return r.tracks[id]
 }

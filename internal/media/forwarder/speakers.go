@@ -29,7 +29,7 @@ type speakerSet struct {
 }
 
 func (s *speakerSet) addSource(source *microphone) {
-	if !source.isListed {
+	if !source.isListed && !s.room.relay.isFollower {
 		source.isListed = true
 		s.sources = append(s.sources, source)
 		s.timer.SetNoLaterThan(s.room.engine.loop.Now().RoundUp(speakerInterval))

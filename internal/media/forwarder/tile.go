@@ -122,10 +122,7 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 	if target.Layer >= 0 && (t.layer < 0 || t.layer > 0 && target.Layer == 0) && t.canReplayChain(now) {
 		t.replayChain(now)
 	}
-	if t.getKeyframeUrgency(now) != keyframe.None {
-		t.track.hasKeyframeRequest = true
-		t.track.pollKeyframeRequest(now)
-	}
+	t.track.requestKeyframe(now, t.getKeyframeUrgency(now))
 }
 
 // canReplayChain reports whether the link can carry the cached chain promptly.

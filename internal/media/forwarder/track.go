@@ -205,7 +205,9 @@ func (t *track) handleTick(now eventloop.Time) {
 		return
 	}
 	t.keyframes.Interval = keyframeInterval
-	if len(t.tiles) > largeAudienceSize {
+	remoteDemand := t.getRemoteDemand()
+	t.hasKeyframeRequest = t.hasKeyframeRequest || remoteDemand.urgency != keyframe.None
+	if len(t.tiles)+remoteDemand.tileCount > largeAudienceSize {
 		t.keyframes.Interval = audienceKeyframeInterval
 	}
 	t.updateLayers(now)
@@ -260,12 +262,8 @@ func (t *track) pollKeyframeRequest(now eventloop.Time) {
 	if t.sender.participant.hasJustStalled(now) || !t.isScreen() && now.Sub(t.packetTime) > stallThreshold {
 		return
 	}
-	urgency, layerIndex := keyframe.None, 0
-	for _, tile := range t.tiles {
-		if tileUrgency := tile.getKeyframeUrgency(now); tileUrgency > urgency {
-			urgency, layerIndex = tileUrgency, max(tile.target.Layer, 0)
-		}
-	}
+	demand := t.measureRoomDemand(now)
+	urgency, layerIndex := demand.urgency, demand.keyframeLayer
 	if urgency == keyframe.Recovery && t.needsKeyframe(now, &t.layers[0]) {
 		urgency = keyframe.Outage
 	}

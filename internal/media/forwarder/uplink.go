@@ -31,6 +31,9 @@ type uplink struct {
 	hasNewLoss        bool
 	steering          steering
 	encodings         encodingControl
+	// relayEndTime is 0 unless the room's other partitions mirror this uplink, and isMirror marks such a copy.
+	relayEndTime eventloop.Time
+	isMirror     bool
 }
 
 // binding assigns an SSRC to a stream. An RTX SSRC shares the state of the stream that it repairs.
@@ -116,6 +119,7 @@ func (u *uplink) handlePacket(data []byte) {
 	if u.dispatchPacket(now, bound, packet, data) != nil {
 		counters.MalformedPackets++
 	}
+	u.relayPacket(now, data)
 	if u.hasNewLoss {
 		u.hasNewLoss = false
 		p.sendRTCP(u.appendNACKs(p.engine.rtcp[:0], now))
@@ -169,6 +173,7 @@ func (u *uplink) learnBinding(header *rtppacket.Header) *binding {
 	}
 	u.bindStream(stream)
 	u.participant.output.HandleReplicaChange()
+	u.relayState()
 	return &u.bindings[len(u.bindings)-1]
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/allocator"
+	"github.com/curvato/steadycall/internal/media/keyframe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -242,8 +243,7 @@ func (v *view) handlePictureLoss(ssrc uint32) {
 	slot := v.findSlot(ssrc)
 	if slot != nil && slot.tile != nil && now.Sub(slot.keyframeTime) > 2*v.participant.getRTT()+100*time.Millisecond {
 		slot.tile.hasPictureLoss = true
-		slot.tile.track.hasKeyframeRequest = true
-		slot.tile.track.pollKeyframeRequest(now)
+		slot.tile.track.requestKeyframe(now, keyframe.Recovery)
 	}
 }
 

@@ -173,6 +173,7 @@ func (r *room) updateCounts() {
 	n.participantCount += participantCount - r.participantCount
 	n.reservedCount += reservedCount - r.reservedCount
 	r.participantCount, r.reservedCount = participantCount, reservedCount
+	n.workers.setExpectedCount(r.key, r.expectedCount)
 	if r.standby != nil {
 		r.standby.setAssignedCount(max(1, reservedCount))
 	}
@@ -274,7 +275,7 @@ func (r *room) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope
 func (r *room) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
 
 func (r *room) sendCommand(command mediaplane.Command) {
-	r.node.workers.sendCommand(r.key.Name, command)
+	r.node.workers.sendCommand(command)
 }
 
 func (r *room) allocateSerial() uint64 {

@@ -156,7 +156,7 @@ func (s *session) startGeneration(isNominationHeld bool) {
 		generation += takeoverGenerationJump
 	}
 	s.state.ICE = mediaplane.ICEGeneration{Generation: generation, IsNominationHeld: isNominationHeld}
-	s.state.ICE.LocalUsername, s.state.ICE.LocalPassword = ice.NewCredentials(mediaplane.HashRoom(r.key.Name), r.node.config.Random)
+	s.state.ICE.LocalUsername, s.state.ICE.LocalPassword = ice.NewCredentials(r.node.config.Random)
 	s.isStandbyChecked, s.restartTime = false, r.node.loop.Now()
 	s.holdTimer.Stop()
 	s.sendToWorker()

@@ -82,6 +82,7 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
 	s.watch.reservedCount += message.ReservedCount - s.reservedCount
 	s.reservedCount = message.ReservedCount
+	s.node.workers.setExpectedCount(s.key, s.reservedCount)
 	if message.IsSnapshot {
 		s.resetToSnapshot(message)
 	}
@@ -172,5 +173,5 @@ func (s *standbyRoom) close() {
 }
 
 func (s *standbyRoom) sendCommand(command mediaplane.Command) {
-	s.node.workers.sendCommand(s.key.Name, command)
+	s.node.workers.sendCommand(command)
 }

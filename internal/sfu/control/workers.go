@@ -23,7 +23,7 @@ const (
 	statsTimeout    = time.Second
 )
 
-// workerPool probes the media workers and measures their load.
+// workerPool assigns sessions to the media workers, probes them and measures their load.
 type workerPool struct {
 	node *Node
 	// replies holds each worker's latest reply, and measured those of measureTime.
@@ -35,6 +35,10 @@ type workerPool struct {
 	// heldReplies holds, by sender, the latest heartbeat that waits for an overdue probe.
 	heldReplies sorted.Map[string, func()]
 
+	// tenures lists two of a room while they overlap.
+	tenures map[string][]*tenure
+	loads   []workerLoad
+
 	utilization, egress, activeCount float64
 
 	statsCallbacks map[uint64]func(forwarder.ParticipantStats)
@@ -45,16 +49,13 @@ func newWorkerPool(node *Node) *workerPool {
 	count := node.config.Workers.GetCount()
 	pool := &workerPool{
 		node: node, replies: make([]mediaplane.ProbeReply, count), measured: make([]mediaplane.ProbeReply, count),
+		tenures: map[string][]*tenure{}, loads: make([]workerLoad, count),
 		measureTime: node.loop.Now(), statsCallbacks: map[uint64]func(forwarder.ParticipantStats){},
 	}
 	for index := range pool.replies {
 		pool.replies[index].WorkerIndex = index
 	}
 	return pool
-}
-
-func (p *workerPool) sendCommand(room string, command mediaplane.Command) {
-	p.node.config.Workers.Send(int(mediaplane.HashRoom(room))%len(p.replies), command)
 }
 
 // runIfResponsive calls reply at once unless a probe is overdue, and otherwise
@@ -113,13 +114,14 @@ func (p *workerPool) handleProbeReply(reply mediaplane.ProbeReply) {
 
 func (p *workerPool) measureLoad() {
 	if elapsed := p.probeTime.Sub(p.measureTime).Seconds(); elapsed > 0 && p.outstandingCount == 0 {
-		var busyTime time.Duration
+		p.utilization = 0
 		var byteCount uint64
 		for index, reply := range p.replies {
-			busyTime += reply.BusyTime - p.measured[index].BusyTime
+			load := &p.loads[index]
+			load.utilization += loadSmoothing * (min(1, (reply.BusyTime-p.measured[index].BusyTime).Seconds()/elapsed) - load.utilization)
+			p.utilization += load.utilization / float64(len(p.loads))
 			byteCount += reply.BytesOut - p.measured[index].BytesOut
 		}
-		p.utilization += loadSmoothing * (min(1, busyTime.Seconds()/elapsed/float64(len(p.replies))) - p.utilization)
 		p.egress += loadSmoothing * (float64(byteCount)*8/elapsed - p.egress)
 		p.activeCount += loadSmoothing * (float64(p.node.participantCount) - p.activeCount)
 		copy(p.measured, p.replies)
@@ -143,7 +145,7 @@ func (p *workerPool) queryStats(key mediaplane.SessionKey, done func(forwarder.P
 	p.lastStatsID++
 	id := p.lastStatsID
 	p.statsCallbacks[id] = done
-	p.sendCommand(key.Room.Name, mediaplane.QueryStats{Key: key, RequestID: id})
+	p.sendCommand(mediaplane.QueryStats{Key: key, RequestID: id})
 	p.node.loop.RunAfter(statsTimeout, func() { p.handleStats(mediaplane.SessionStats{RequestID: id}) })
 }
 

@@ -4,7 +4,6 @@
 package mediaplane
 
 import (
-	"hash/crc32"
 	"time"
 
 	"github.com/curvato/steadycall/internal/latency"
@@ -16,14 +15,15 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// HashRoom returns the hash that selects a room's worker: HashRoom % worker count.
-// Each local ICE username fragment starts with it, as four hexadecimal digits,
-// so that any node can route a first STUN request.
-func HashRoom(room string) uint16 { return uint16(crc32.ChecksumIEEE([]byte(room))) }
+// PartitionSize is the number of sessions for which a room may take one more
+// worker. A smaller one balances workers better, and relays more packets between them.
+const PartitionSize = 32
 
 // Workers is the control loop's view of the media workers.
 type Workers interface {
 	GetCount() int
+	// ListEligible returns the workers that may serve room. The caller must not modify the result.
+	ListEligible(room string) []int
 	Send(workerIndex int, command Command)
 }
 
@@ -65,11 +65,24 @@ type Replica struct {
 // UplinkIndex is the rollover counter and sequence number of one uplink SSRC.
 type UplinkIndex = secure.StreamIndex
 
-// OpenRoom starts a tenure. A RoomKey is opened at most once in a cluster's life.
+// OpenRoom starts a tenure on one worker. A RoomKey is opened on one node only, and once on a worker.
 // A standby answers and sends ICE checks, and sends no media.
 type OpenRoom struct {
 	Room      RoomKey
 	IsStandby bool
+}
+
+// SpreadRoom lists the workers that have a partition of a room. The list only grows.
+type SpreadRoom struct {
+	Room          RoomKey
+	WorkerIndexes []int
+}
+
+// Relay carries media and demand from one worker of a spread room to another. The control loop never sees it.
+type Relay struct {
+	Room        RoomKey
+	SourceIndex int
+	Batch       *forwarder.RelayBatch
 }
 
 // PromoteRoom makes a standby the owner: it nominates every session that has a
@@ -100,7 +113,7 @@ type PutSession struct {
 type RemoveSession struct{ Key SessionKey }
 
 // CheckClients makes a node check every session of the room at once, with
-// fast retries for one second. The first response yields ClientsResponded.
+// fast retries for one second. Each worker's first response yields ClientsResponded.
 type CheckClients struct{ Room RoomKey }
 
 // Probe yields ProbeReply, which proves that the worker's loop runs.
@@ -212,6 +225,8 @@ type SessionStats struct {
 }
 
 func (OpenRoom) isCommand()      {}
+func (SpreadRoom) isCommand()    {}
+func (Relay) isCommand()         {}
 func (PromoteRoom) isCommand()   {}
 func (CloseRoom) isCommand()     {}
 func (PutSession) isCommand()    {}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/worker"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
@@ -20,11 +21,12 @@ const (
 	maxInboxBytes = 4 << 20
 )
 
-// routeTable says which worker serves each endpoint. Workers read it only for
+// routeTable says which worker serves each endpoint and ICE username. Workers read it only for
 // datagrams that the kernel delivered to the wrong socket.
 type routeTable struct {
-	mutex   sync.RWMutex
-	entries map[ice.Endpoint]routeEntry
+	mutex                  sync.RWMutex
+	entries                map[ice.Endpoint]routeEntry
+	shardIndexesByUsername map[string]int
 	// changed signals that the endpoints with media have changed.
 	changed chan struct{}
 }
@@ -35,7 +37,7 @@ type routeEntry struct {
 }
 
 func newRouteTable() routeTable {
-	return routeTable{entries: map[ice.Endpoint]routeEntry{}, changed: make(chan struct{}, 1)}
+	return routeTable{entries: map[ice.Endpoint]routeEntry{}, shardIndexesByUsername: map[string]int{}, changed: make(chan struct{}, 1)}
 }
 
 // SetRoute implements worker.Router.
@@ -56,9 +58,30 @@ func (h *shard) SetRoute(endpoint ice.Endpoint, route worker.Route) {
 	}
 }
 
-// RedirectByRoom implements worker.Router.
-func (h *shard) RedirectByRoom(roomHash uint16, source ice.Endpoint, packet []byte) bool {
-	return h.redirect(int(roomHash)%len(h.server.shards), source, packet)
+// SetUsername implements worker.Router.
+func (h *shard) SetUsername(username string, isPresent bool) {
+	table := &h.server.routes
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if isPresent {
+		table.shardIndexesByUsername[username] = h.index
+	} else if table.shardIndexesByUsername[username] == h.index {
+		delete(table.shardIndexesByUsername, username)
+	}
+}
+
+// SendRelay implements worker.Router.
+func (h *shard) SendRelay(workerIndex int, command mediaplane.Command) {
+	h.server.Send(workerIndex, command)
+}
+
+// RedirectByUsername implements worker.Router.
+func (h *shard) RedirectByUsername(username []byte, source ice.Endpoint, packet []byte) bool {
+	table := &h.server.routes
+	table.mutex.RLock()
+	shardIndex, isKnown := table.shardIndexesByUsername[string(username)]
+	table.mutex.RUnlock()
+	return isKnown && h.redirect(shardIndex, source, packet)
 }
 
 // RedirectBySource implements worker.Router.

@@ -53,11 +53,12 @@ type Config struct {
 
 // Server implements mediaplane.Workers. Its methods are safe for concurrent use.
 type Server struct {
-	config      Config
-	certificate *dtls.Certificate
-	shards      []*shard
-	routes      routeTable
-	streams     *stream.Server
+	config       Config
+	certificate  *dtls.Certificate
+	shards       []*shard
+	shardIndexes []int
+	routes       routeTable
+	streams      *stream.Server
 }
 
 // shard is one worker with its event loop and socket.
@@ -129,7 +130,7 @@ func (s *Server) addShard() error {
 		Router: h,
 	})
 	runner.MeasureResidence(&h.residenceTimes)
-	s.shards = append(s.shards, h)
+	s.shards, s.shardIndexes = append(s.shards, h), append(s.shardIndexes, h.index)
 	if h.index == 0 {
 		h.socket, err = runner.Listen(udp.Config{Address: s.config.UDPAddress, BufferSize: s.config.BufferSize}, h.handleDatagram)
 	} else {
@@ -163,6 +164,9 @@ func (s *Server) GetUDPAddress() netip.AddrPort { return s.shards[0].socket.GetA
 
 // GetCount returns the number of workers.
 func (s *Server) GetCount() int { return len(s.shards) }
+
+// ListEligible returns every worker.
+func (s *Server) ListEligible(string) []int { return s.shardIndexes }
 
 // Send queues a command for a worker. It never blocks.
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {

@@ -89,8 +89,15 @@ func TestEveryWorkerCarriesCallsOverUDPAndTCP(t *testing.T) {
 				}
 			},
 		})
-		workerIndex := int(mediaplane.HashRoom(room.Name)) % server.GetCount()
+		// Every second room has its two clients on different workers.
+		firstIndex := i / 2 % workerCount
+		workerIndex := (firstIndex + i%4/3) % workerCount
 		server.Send(workerIndex, mediaplane.OpenRoom{Room: room})
+		if workerIndex != firstIndex {
+			spread := mediaplane.SpreadRoom{Room: room, WorkerIndexes: []int{firstIndex, workerIndex}}
+			server.Send(firstIndex, spread)
+			server.Send(workerIndex, spread)
+		}
 		server.Send(workerIndex, client.Description)
 	}
 	runUntilCleanup(t, runner.Run)

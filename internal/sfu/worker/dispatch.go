@@ -47,8 +47,7 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packet []byte) (isRedirected bool) {
 	sessions := w.sessionsByUsername[string(request.LocalUsername)]
 	if len(sessions) == 0 {
-		roomHash, ok := ice.ParseRoomHash(request.LocalUsername)
-		return w.countUnlessRedirected(ok && w.config.Router.RedirectByRoom(roomHash, source, packet))
+		return w.countUnlessRedirected(w.config.Router.RedirectByUsername(request.LocalUsername, source, packet))
 	}
 	s := slices.MaxFunc(sessions, func(first, second *session) int { return cmp.Compare(first.room.key.Epoch, second.room.key.Epoch) })
 	if !s.agent.HandleRequest(source, request) {
@@ -79,5 +78,8 @@ func (w *Worker) replaceUsernames(s *session, previous, next []ice.Generation) {
 	}
 	for _, generation := range next {
 		w.sessionsByUsername[generation.LocalUsername] = append(w.sessionsByUsername[generation.LocalUsername], s)
+	}
+	for _, generation := range slices.Concat(previous, next) {
+		w.config.Router.SetUsername(generation.LocalUsername, len(w.sessionsByUsername[generation.LocalUsername]) > 0)
 	}
 }

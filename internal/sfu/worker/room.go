@@ -18,6 +18,8 @@ type room struct {
 	sessions          []*session
 	sessionsByMember  map[protocol.MemberID]*session
 	isCheckingClients bool
+	// workerIndexes is empty unless the room is spread.
+	workerIndexes []int
 }
 
 func newRoom(w *Worker, command mediaplane.OpenRoom) *room {
@@ -40,9 +42,27 @@ func (r *room) promote() {
 		HandleSpeakers: func(speakers protocol.Speakers) {
 			r.worker.config.Emit(mediaplane.SpeakersChanged{Room: r.key, Speakers: speakers})
 		},
+		SendRelay: r.sendRelay,
 	})
+	r.setWorkers(r.workerIndexes)
 	for _, s := range r.sessions {
 		s.continueFromReplica()
+	}
+}
+
+func (r *room) setWorkers(workerIndexes []int) {
+	if r.workerIndexes = workerIndexes; r.isOwner() && len(workerIndexes) > 0 {
+		r.media.Spread(workerIndexes[0] != r.worker.config.Index)
+	}
+}
+
+func (r *room) sendRelay(batch *forwarder.RelayBatch) {
+	config := &r.worker.config
+	var command mediaplane.Command = mediaplane.Relay{Room: r.key, SourceIndex: config.Index, Batch: batch}
+	for _, index := range r.workerIndexes {
+		if index != config.Index {
+			config.Router.SendRelay(index, command)
+		}
 	}
 }
 

@@ -34,9 +34,13 @@ type Config struct {
 type Router interface {
 	// SetRoute reports what this worker expects from endpoint.
 	SetRoute(endpoint ice.Endpoint, route Route)
-	// RedirectByRoom and RedirectBySource offer a datagram that belongs to no
+	// SetUsername reports whether this worker has a session with a local ICE username fragment.
+	SetUsername(username string, isPresent bool)
+	// SendRelay queues a command for another worker, in order.
+	SendRelay(workerIndex int, command mediaplane.Command)
+	// RedirectByUsername and RedirectBySource offer a datagram that belongs to no
 	// session of this worker, and report whether another worker took a copy.
-	RedirectByRoom(roomHash uint16, source ice.Endpoint, packet []byte) bool
+	RedirectByUsername(username []byte, source ice.Endpoint, packet []byte) bool
 	RedirectBySource(source ice.Endpoint, packet []byte) bool
 }
 
@@ -52,9 +56,11 @@ const (
 
 type singleWorkerRouter struct{}
 
-func (singleWorkerRouter) SetRoute(ice.Endpoint, Route)                     {}
-func (singleWorkerRouter) RedirectByRoom(uint16, ice.Endpoint, []byte) bool { return false }
-func (singleWorkerRouter) RedirectBySource(ice.Endpoint, []byte) bool       { return false }
+func (singleWorkerRouter) SetRoute(ice.Endpoint, Route)                         {}
+func (singleWorkerRouter) SetUsername(string, bool)                             {}
+func (singleWorkerRouter) SendRelay(int, mediaplane.Command)                    {}
+func (singleWorkerRouter) RedirectByUsername([]byte, ice.Endpoint, []byte) bool { return false }
+func (singleWorkerRouter) RedirectBySource(ice.Endpoint, []byte) bool           { return false }
 
 // Worker holds the rooms of one event loop.
 type Worker struct {
@@ -93,6 +99,12 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 	case mediaplane.OpenRoom:
 		if w.rooms[command.Room] == nil {
 			w.rooms[command.Room] = newRoom(w, command)
+		}
+	case mediaplane.SpreadRoom:
+		w.withRoom(command.Room, func(r *room) { r.setWorkers(command.WorkerIndexes) })
+	case mediaplane.Relay:
+		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
+			r.media.HandleRelay(command.SourceIndex, command.Batch)
 		}
 	case mediaplane.PromoteRoom:
 		w.withRoom(command.Room, (*room).promote)

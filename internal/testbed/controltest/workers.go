@@ -33,13 +33,18 @@ type Workers struct {
 
 	instance *instance
 	rooms    []*workerRoom
-	opened   map[mediaplane.RoomKey]bool
+	opened   map[partitionKey]bool
 	totals   []mediaplane.ProbeReply
 }
 
+type partitionKey struct {
+	key         mediaplane.RoomKey
+	workerIndex int
+}
+
 type workerRoom struct {
-	key                   mediaplane.RoomKey
-	workerIndex           int
+	partitionKey
+
 	isStandby, isChecking bool
 	sessions              sorted.Map[protocol.MemberID, *workerSession]
 }
@@ -53,7 +58,7 @@ type workerSession struct {
 
 func newWorkers(i *instance, count int) *Workers {
 	w := &Workers{
-		instance: i, opened: map[mediaplane.RoomKey]bool{},
+		instance: i, opened: map[partitionKey]bool{},
 		totals: make([]mediaplane.ProbeReply, count), EgressLimits: make([]bwe.Bitrate, count),
 	}
 	i.loop.RunEvery(mediaRoundTrip, w.runChecks)
@@ -62,6 +67,25 @@ func newWorkers(i *instance, count int) *Workers {
 
 // GetCount implements mediaplane.Workers.
 func (w *Workers) GetCount() int { return len(w.totals) }
+
+// ListEligible implements mediaplane.Workers.
+func (w *Workers) ListEligible(string) (workerIndexes []int) {
+	for index := range w.totals {
+		workerIndexes = append(workerIndexes, index)
+	}
+	return workerIndexes
+}
+
+// CountSessions returns each worker's number of standby or owned sessions.
+func (w *Workers) CountSessions(isStandby bool) []int {
+	counts := make([]int, len(w.totals))
+	for _, room := range w.rooms {
+		if room.isStandby == isStandby {
+			counts[room.workerIndex] += room.sessions.GetCount()
+		}
+	}
+	return counts
+}
 
 // HasSession reports whether the node, as owner or standby, could send media to client.
 func (w *Workers) HasSession(client *Client) bool {
@@ -77,27 +101,28 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 	}
 	switch command := command.(type) {
 	case mediaplane.OpenRoom:
-		if w.opened[command.Room] {
+		partition := partitionKey{command.Room, workerIndex}
+		if w.opened[partition] {
 			w.instance.process.cluster.t.Fatalf("room %v is opened twice", command.Room)
 		}
-		w.opened[command.Room] = true
-		w.rooms = append(w.rooms, &workerRoom{key: command.Room, workerIndex: workerIndex, isStandby: command.IsStandby})
+		w.opened[partition] = true
+		w.rooms = append(w.rooms, &workerRoom{partitionKey: partition, isStandby: command.IsStandby})
 	case mediaplane.PromoteRoom:
-		w.getRoom(command.Room).isStandby = false
+		w.getRoom(workerIndex, command.Room).isStandby = false
 	case mediaplane.CloseRoom:
-		room := w.getRoom(command.Room)
+		room := w.getRoom(workerIndex, command.Room)
 		w.rooms = slices.DeleteFunc(w.rooms, func(other *workerRoom) bool { return other == room })
 	case mediaplane.CheckClients:
-		w.getRoom(command.Room).isChecking = true
+		w.getRoom(workerIndex, command.Room).isChecking = true
 	case mediaplane.PutSession:
-		sessions := &w.getRoom(command.Key.Room).sessions
+		sessions := &w.getRoom(workerIndex, command.Key.Room).sessions
 		if session := sessions.Get(command.Key.MemberID); session != nil && session.Key == command.Key {
 			session.PutSession = command
 		} else {
 			sessions.Put(command.Key.MemberID, &workerSession{PutSession: command})
 		}
 	case mediaplane.RemoveSession:
-		w.getRoom(command.Key.Room).sessions.Delete(command.Key.MemberID)
+		w.getRoom(workerIndex, command.Key.Room).sessions.Delete(command.Key.MemberID)
 	case mediaplane.QueryStats:
 		w.emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: forwarder.ParticipantStats{RTTMillis: mediaRoundTrip.Milliseconds()}})
 	case mediaplane.Probe:
@@ -107,8 +132,8 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 	}
 }
 
-func (w *Workers) getRoom(key mediaplane.RoomKey) *workerRoom {
-	index := slices.IndexFunc(w.rooms, func(room *workerRoom) bool { return room.key == key })
+func (w *Workers) getRoom(workerIndex int, key mediaplane.RoomKey) *workerRoom {
+	index := slices.IndexFunc(w.rooms, func(room *workerRoom) bool { return room.partitionKey == partitionKey{key, workerIndex} })
 	if index < 0 {
 		w.instance.process.cluster.t.Fatalf("%s has a command for room %v, which is not open", w.instance.process.Address, key)
 	}

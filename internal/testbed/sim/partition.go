@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"hash/crc32"
 	"net/netip"
 	"slices"
 
@@ -18,6 +19,8 @@ const (
 	minPartitions   = 2
 	maxPartitions   = 64
 	maxTotalWorkers = 6400
+	// maxPartitionWorkers bounds the workers of one node over which a large room is spread.
+	maxPartitionWorkers = 4
 )
 
 // The first bytes of the simulated addresses.
@@ -37,12 +40,15 @@ func decodeIndex(address netip.AddrPort) int {
 	return int(bytes[1])<<16 | int(bytes[2])<<8 | int(bytes[3])
 }
 
-// partition is one worker of every node, and the clients of the rooms that hash to it.
+// partition is the clients of the rooms that hash to it, and some workers of every node:
+// one, unless a room is large enough to be spread.
 type partition struct {
 	// workers is indexed by node; an element is nil until the node first starts.
 	workers []*mediaWorker
-	clients []*client
-	pool    netem.BufferPool
+	// workerIndexes are the workers, of each node, that an element of workers drives.
+	workerIndexes []int
+	clients       []*client
+	pool          netem.BufferPool
 	// workerDueTimes and clientDueTimes hold the end of the first window in which each must run.
 	workerDueTimes, clientDueTimes []eventloop.Time
 	// outbox holds the window's messages to the control plane.
@@ -74,7 +80,7 @@ func (s *simulation) createPartitions() error {
 		})
 	}
 	for _, member := range s.plan.Participants {
-		partition := s.partitions[int(mediaplane.HashRoom(member.Room.Name))%count]
+		partition := s.getPartition(member.Room.Name)
 		client, err := s.newClient(member, partition)
 		if err != nil {
 			return err
@@ -82,10 +88,29 @@ func (s *simulation) createPartitions() error {
 		s.clients, partition.clients = append(s.clients, client), append(partition.clients, client)
 		partition.clientDueTimes = append(partition.clientDueTimes, 0)
 	}
+	s.numberWorkers()
 	// The largest partitions start first, so that the threads finish together.
 	s.runOrder = slices.Clone(s.partitions)
 	slices.SortStableFunc(s.runOrder, func(a, b *partition) int { return cmp.Compare(b.estimateCost(), a.estimateCost()) })
 	return nil
+}
+
+func (s *simulation) getPartition(room string) *partition {
+	return s.partitions[int(uint16(crc32.ChecksumIEEE([]byte(room))))%len(s.partitions)]
+}
+
+func (s *simulation) numberWorkers() {
+	nextIndex := 0
+	for _, p := range s.partitions {
+		largestSize := 1
+		for _, client := range p.clients {
+			largestSize = max(largestSize, client.member.Room.Size)
+		}
+		for range min(1+(largestSize-1)/mediaplane.PartitionSize, maxPartitionWorkers) {
+			p.workerIndexes = append(p.workerIndexes, nextIndex)
+			nextIndex++
+		}
+	}
 }
 
 // estimateCost approximates the number of forwarded streams.

@@ -42,7 +42,8 @@ type instance struct {
 	handler wire.Handler
 	gateway *gateway.Gateway
 	node    *control.Node
-	workers []*mediaWorker
+	// routers is indexed by worker.
+	routers []*router
 	// sockets lists the open TCP connections, to peers and clients, oldest first.
 	sockets         []*socket
 	peers           map[string]*meshPeer

@@ -6,8 +6,8 @@
 // control loops and store) on one thread; then the media workers; then the
 // clients. A message to a later phase arrives within the same window. One to an
 // earlier phase waits for the next window, which is never longer than a client's
-// one-way delay. Worker i of every node and the clients of its rooms form
-// partition i, so media never crosses partitions, and they run in parallel.
+// one-way delay. The clients of some rooms and the workers that may serve them form
+// a partition, so media never crosses partitions, and they run in parallel.
 // A window skips the workers and clients that are not due.
 package sim
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -23,12 +24,14 @@ const (
 	socketBufferPackets = 2048
 )
 
-// mediaWorker drives one production worker inside a partition.
+// mediaWorker drives a node's production workers inside one partition, on one loop.
 type mediaWorker struct {
 	instance  *instance
 	partition *partition
 	loop      *eventloop.Loop
-	core      *worker.Worker
+	routes    routeTable
+	// firstCore receives every datagram.
+	firstCore *worker.Worker
 	// inbox holds the datagrams on their way; socketBuffer those that arrived during a pause.
 	inbox, socketBuffer []datagram
 	// dueTime points into the partition's workerDueTimes.
@@ -40,14 +43,19 @@ type mediaWorker struct {
 // startWorkers creates the instance's workers and returns their certificate's fingerprint.
 func (i *instance) startWorkers() (fingerprint string) {
 	certificateSeed := i.sim.random.Uint64()
-	for index, partition := range i.sim.partitions {
+	for _, partition := range i.sim.partitions {
 		w := &mediaWorker{instance: i, partition: partition, loop: eventloop.New(i.loop.Now()), dueTime: &partition.workerDueTimes[i.process.index]}
 		*w.dueTime = i.loop.Now()
 		suite := simcrypto.NewSuite(w.loop, rand.New(rand.NewPCG(certificateSeed, 0)))
-		w.core = worker.New(worker.Config{
-			Index: index, Loop: w.loop, Random: i.sim.forkRandom(), Suite: suite, Send: w.sendDatagram, Emit: w.emitEvent,
-		})
-		i.workers, partition.workers[i.process.index] = append(i.workers, w), w
+		w.routes = routeTable{map[ice.Endpoint]*router{}, map[string]*router{}}
+		for _, index := range partition.workerIndexes {
+			r := &router{host: w}
+			r.core = worker.New(worker.Config{
+				Index: index, Loop: w.loop, Random: i.sim.forkRandom(), Suite: suite, Send: w.sendDatagram, Emit: w.emitEvent, Router: r,
+			})
+			i.routers, w.firstCore = append(i.routers, r), cmp.Or(w.firstCore, r.core)
+		}
+		partition.workers[i.process.index] = w
 		fingerprint = suite.GetFingerprint()
 	}
 	return fingerprint
@@ -56,12 +64,18 @@ func (i *instance) startWorkers() (fingerprint string) {
 // workerSet implements mediaplane.Workers.
 type workerSet struct{ instance *instance }
 
-func (s workerSet) GetCount() int { return len(s.instance.workers) }
+func (s workerSet) GetCount() int { return len(s.instance.routers) }
+
+// ListEligible keeps a room's media inside the partition of its clients.
+func (s workerSet) ListEligible(room string) []int {
+	return s.instance.sim.getPartition(room).workerIndexes
+}
 
 func (s workerSet) Send(workerIndex int, command mediaplane.Command) {
 	s.instance.traceWorkerMessage(command)
-	w := s.instance.workers[workerIndex]
-	w.loop.NewTimer(func() { w.core.HandleCommand(command) }).SetAt(s.instance.loop.Now())
+	destination := s.instance.routers[workerIndex]
+	w := destination.host
+	w.loop.NewTimer(func() { destination.core.HandleCommand(command) }).SetAt(s.instance.loop.Now())
 	*w.dueTime = min(*w.dueTime, s.instance.loop.Now())
 }
 
@@ -122,7 +136,7 @@ func (w *mediaWorker) runUntil(end eventloop.Time) {
 }
 
 func (w *mediaWorker) handleDatagram(arrived *datagram) {
-	w.core.HandlePacket(arrived.getClientEndpoint(), arrived.data)
+	w.firstCore.HandlePacket(arrived.getClientEndpoint(), arrived.data)
 	w.partition.pool.ReleaseBuffer(arrived.data)
 }
 

@@ -229,13 +229,6 @@ func TestPairCountIsBounded(t *testing.T) {
 	}
 }
 
-func TestCredentialsCarryRoomHash(t *testing.T) {
-	username, _ := NewCredentials(0x0A5F, rand.New(rand.NewPCG(1, 2)))
-	if actual, ok := ParseRoomHash([]byte(username)); !ok || actual != 0x0A5F {
-		t.Errorf("ParseRoomHash(%q): actual %#x, ok %t", username, actual, ok)
-	}
-}
-
 func FuzzDecode(f *testing.F) {
 	var codec Codec
 	f.Add(slices.Clone(codec.EncodeRequest(Request{LocalUsername: "a", RemoteUsername: "b", RemotePassword: "c", Nomination: 1})))

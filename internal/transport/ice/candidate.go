@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"strconv"
 
 	"github.com/curvato/steadycall/internal/media/profile"
 )
@@ -64,20 +63,7 @@ type Generation struct {
 	IsNominationHeld bool
 }
 
-const roomHashDigits = 4
-
-// NewCredentials returns a username fragment that starts with roomHash, and a
-// password of 128 random bits. A client passes any roomHash.
-func NewCredentials(roomHash uint16, random *rand.Rand) (username, password string) {
-	return fmt.Sprintf("%04x%012x", roomHash, random.Uint64()>>16),
-		fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
-}
-
-// ParseRoomHash returns the roomHash with which a username fragment was created.
-func ParseRoomHash(username []byte) (roomHash uint16, ok bool) {
-	if len(username) < roomHashDigits {
-		return 0, false
-	}
-	value, err := strconv.ParseUint(string(username[:roomHashDigits]), 16, 16)
-	return uint16(value), err == nil
+// NewCredentials returns a username fragment of 64 random bits and a password of 128.
+func NewCredentials(random *rand.Rand) (username, password string) {
+	return fmt.Sprintf("%016x", random.Uint64()), fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
 }

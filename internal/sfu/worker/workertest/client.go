@@ -47,8 +47,8 @@ type Client struct {
 
 // NewClient starts a Client on config.Loop.
 func NewClient(config Config) *Client {
-	memberID, roomHash := config.Key.MemberID, mediaplane.HashRoom(config.Key.Room.Name)
-	username, password := ice.NewCredentials(roomHash, rand.New(rand.NewPCG(uint64(memberID), config.Key.SessionID)))
+	memberID := config.Key.MemberID
+	username, password := ice.NewCredentials(rand.New(rand.NewPCG(uint64(memberID), config.Key.SessionID)))
 	c := &Client{config: config, Description: mediaplane.PutSession{
 		Key:               config.Key,
 		Rights:            protocol.Rights{CanPublish: true, CanSubscribe: true},

@@ -1,0 +1,193 @@
+package forwarder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/keyframe"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// relayChunkSize is the bytes of relayed packets that share one allocation.
+const relayChunkSize = 64 << 10
+
+// RelayBatch is what one partition of a room sends to all the others. It is
+// immutable once sent, so they may read it on any thread.
+type RelayBatch struct {
+	entries []relayEntry
+	// demands replaces the partition's previous list, unless it is nil. It is in track order.
+	demands []trackDemand
+	// dominant is 0 unless the dominant speaker has changed.
+	dominant protocol.MemberID
+}
+
+// relayEntry holds the state of a sender, one of its decrypted RTP packets, or neither if its relaying has ended.
+type relayEntry struct {
+	memberID protocol.MemberID
+	state    *senderState
+	packet   []byte
+}
+
+// relay joins the partitions of a room whose sessions are on several event
+// loops. Each partition is a Room. It broadcasts the packets of its senders that
+// are audible or shown elsewhere, and what its own tiles need from the others.
+// journal/room-partitions.md compares the alternatives.
+type relay struct {
+	room *Room
+	// isSpread means that other partitions exist. The first partition chooses the speakers, and the others are followers.
+	isSpread, isFollower bool
+	tickTimer            *eventloop.Timer
+	flushTimer           *eventloop.Timer
+
+	entries []relayEntry
+	chunk   []byte
+	// sentDemands and sharedDominant are what the other partitions know.
+	sentDemands, demands []trackDemand
+	hasNewDemands        bool
+	sharedDominant       protocol.MemberID
+
+	// peerDemands has the latest list of each other partition, and remoteDemands their sum for each track.
+	peerDemands   map[int][]trackDemand
+	remoteDemands map[protocol.Track]trackDemand
+	// mirrors is in creation order, which keeps outputs deterministic.
+	mirrors         []*mirror
+	mirrorsByMember map[protocol.MemberID]*mirror
+}
+
+// Spread declares that the room has other partitions, which RoomConfig.SendRelay reaches.
+// Exactly one of them is not a follower.
+func (r *Room) Spread(isFollower bool) {
+	if relay := &r.relay; !relay.isSpread {
+		*relay = newRelay(r, isFollower)
+		relay.tickTimer, relay.flushTimer = r.engine.loop.NewTimer(relay.handleTick), r.engine.loop.NewTimer(relay.flushBatch)
+		relay.repeatState()
+	}
+}
+
+func newRelay(room *Room, isFollower bool) relay {
+	return relay{
+		room: room, isSpread: true, isFollower: isFollower,
+		peerDemands: map[int][]trackDemand{}, remoteDemands: map[protocol.Track]trackDemand{}, mirrorsByMember: map[protocol.MemberID]*mirror{},
+	}
+}
+
+// HandleRelay takes a batch from the partition with the given index. One that precedes Spread is ignored.
+func (r *Room) HandleRelay(partitionIndex int, batch *RelayBatch) {
+	relay := &r.relay
+	if !relay.isSpread {
+		return
+	}
+	if _, isKnown := relay.peerDemands[partitionIndex]; !isKnown {
+		relay.peerDemands[partitionIndex] = nil
+		relay.repeatState()
+	}
+	if batch.dominant != 0 {
+		r.speakers.dominant, relay.sharedDominant = batch.dominant, batch.dominant
+	}
+	for index := range batch.entries {
+		relay.handleEntry(partitionIndex, &batch.entries[index])
+	}
+	if batch.demands != nil {
+		relay.handleDemands(partitionIndex, batch.demands)
+	}
+}
+
+// repeatState sends everything that a new partition has missed.
+func (r *relay) repeatState() {
+	r.hasNewDemands = true
+	if !r.isFollower {
+		r.sharedDominant = 0
+	}
+	for _, p := range r.room.participants {
+		p.uplink.relayState()
+	}
+	r.scheduleTick()
+}
+
+func (r *relay) close() {
+	if r.isSpread {
+		for len(r.mirrors) > 0 {
+			r.removeMirror(r.mirrors[0].config.MemberID)
+		}
+		r.tickTimer.Stop()
+		r.flushTimer.Stop()
+	}
+}
+
+// scheduleTick reports a new demand without waiting for the next tick.
+func (r *relay) scheduleTick() {
+	if r.isSpread {
+		r.tickTimer.SetNoLaterThan(r.room.engine.loop.Now())
+	}
+}
+
+func (r *relay) handleTick() {
+	now := r.room.engine.loop.Now()
+	r.tickTimer.SetAt((now + 1).RoundUp(tickInterval))
+	for _, m := range r.mirrors {
+		m.handleTick(now)
+	}
+	r.demands = r.demands[:0]
+	for _, source := range r.room.tracks {
+		if len(source.tiles) > 0 && !source.hasLocalSender() {
+			demand := source.measureDemand(now)
+			r.demands, source.hasKeyframeRequest = append(r.demands, demand), demand.urgency != keyframe.None
+		}
+	}
+	slices.SortFunc(r.demands, func(first, second trackDemand) int {
+		return cmp.Or(cmp.Compare(first.id.MemberID, second.id.MemberID), cmp.Compare(first.id.Source, second.id.Source))
+	})
+	r.hasNewDemands = r.hasNewDemands || !slices.Equal(r.demands, r.sentDemands)
+	r.flushBatch()
+}
+
+func (r *relay) handleDemands(partitionIndex int, demands []trackDemand) {
+	r.peerDemands[partitionIndex] = demands
+	clear(r.remoteDemands)
+	for _, index := range slices.Sorted(maps.Keys(r.peerDemands)) {
+		for _, demand := range r.peerDemands[index] {
+			r.remoteDemands[demand.id] = demand.merge(r.remoteDemands[demand.id])
+		}
+	}
+	now := r.room.engine.loop.Now()
+	for _, demand := range demands {
+		if source := r.room.tracks[demand.id]; source != nil && source.hasLocalSender() {
+			source.sender.extendRelaying(now)
+			source.requestKeyframe(now, demand.urgency)
+		}
+	}
+}
+
+// addEntry queues an entry. The timer merges those of one loop pass.
+func (r *relay) addEntry(entry relayEntry) {
+	if entry.packet != nil {
+		if len(entry.packet) > cap(r.chunk)-len(r.chunk) {
+			r.chunk = make([]byte, 0, relayChunkSize)
+		}
+		start := len(r.chunk)
+		r.chunk = append(r.chunk, entry.packet...)
+		entry.packet = slices.Clip(r.chunk[start:])
+	}
+	r.entries = append(r.entries, entry)
+	r.flushTimer.SetNoLaterThan(r.room.engine.loop.Now())
+}
+
+func (r *relay) flushBatch() {
+	dominant := r.room.speakers.dominant
+	if len(r.entries) == 0 && !r.hasNewDemands && dominant == r.sharedDominant {
+		return
+	}
+	batch := &RelayBatch{entries: slices.Clone(r.entries)}
+	clear(r.entries)
+	r.entries = r.entries[:0]
+	if r.hasNewDemands {
+		r.sentDemands, r.hasNewDemands = append([]trackDemand{}, r.demands...), false
+		batch.demands = r.sentDemands
+	}
+	if dominant != r.sharedDominant {
+		batch.dominant, r.sharedDominant = dominant, dominant
+	}
+	r.room.config.SendRelay(batch)
+}

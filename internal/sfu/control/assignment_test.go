@@ -1,0 +1,57 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+)
+
+func expectBalance(t *testing.T, label string, counts []int, maxDifference int) {
+	t.Helper()
+	if slices.Min(counts) == 0 || slices.Max(counts)-slices.Min(counts) > maxDifference {
+		t.Errorf("%s sessions of each worker: expected a difference of at most %d, actual %v", label, maxDifference, counts)
+	}
+}
+
+func TestRoomsAreAssignedToWorkersByLoad(t *testing.T) {
+	const roomSize = 6
+	c := controltest.New(t, controltest.Options{NodeCount: 2, WorkerCount: 4})
+	clients := startSurge(c, "", slices.Repeat([]int{roomSize}, 48), time.Second, false)
+	waitForMedia(t, c, 10*time.Second, clients)
+	c.Loop.RunFor(5 * time.Second)
+	for _, node := range c.Nodes {
+		owned, total := node.Workers.CountSessions(false), node.Workers.CountSessions(true)
+		expectBalance(t, "owned", owned, roomSize)
+		for index := range total {
+			total[index] += owned[index]
+		}
+		expectBalance(t, "owned and standby", total, 2*roomSize)
+	}
+}
+
+func TestSizeHintReservesWorker(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 2})
+	first := c.NewClient("hinted")
+	first.Claims.SizeHint = 30
+	waitForMedia(t, c, 5*time.Second, []*client{first.Start()})
+	waitForMedia(t, c, 5*time.Second, startSurge(c, "small", []int{6, 6, 6, 6}, time.Second, false))
+	if actual := slices.Sorted(slices.Values(c.Nodes[0].Workers.CountSessions(false))); !slices.Equal(actual, []int{1, 24}) {
+		t.Errorf("sessions of each worker: expected [1 24], actual %v", actual)
+	}
+}
+
+func TestLargeRoomIsSpreadOnOwnerAndStandby(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 2, WorkerCount: 4})
+	clients := c.StartRoom(room, 200)
+	c.Loop.RunFor(5 * time.Second)
+	owner, standby := c.GetRoles(room)
+	expectBalance(t, "owned", owner.Workers.CountSessions(false), 2)
+	expectBalance(t, "standby", standby.Workers.CountSessions(true), 2)
+	owner.Kill()
+	c.Loop.RunFor(time.Second)
+	waitForMedia(t, c, time.Second, clients)
+	checkSessionCount(t, clients, 1)
+	expectBalance(t, "inherited", standby.Workers.CountSessions(false), 2)
+}
