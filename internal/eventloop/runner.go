@@ -7,19 +7,34 @@ import (
 )
 
 // Runner drives a Loop in real time and runs functions that other goroutines post.
+//
+// A pass runs the posted functions and then the due timers, so a timeout never
+// overtakes input that has arrived. Passes never overlap, but any goroutine may
+// run one: waking another thread costs more than handling a typical message.
 type Runner struct {
 	// Loop may be used before Run starts, and afterwards only from posted
 	// functions and timers.
 	Loop *Loop
 
+	// wake makes Run start a pass, as wakeTimer does at wakeTime.
+	wake      chan struct{}
+	wakeTimer *time.Timer
+
 	mutex  sync.Mutex
 	posted []func()
-	wake   chan struct{}
+	// isIdle means that Run has started and not returned, and that no pass is running.
+	isIdle bool
+	// needsPass means that Run was woken during another goroutine's pass.
+	needsPass bool
+
+	// The goroutine that runs a pass owns the remaining fields.
+	running, afterPass []func()
+	wakeTime           Time
 }
 
 // NewRunner returns a Runner with a new Loop.
 func NewRunner() *Runner {
-	return &Runner{Loop: New(ReadClock()), wake: make(chan struct{}, 1)}
+	return &Runner{Loop: New(ReadClock()), wake: make(chan struct{}, 1), wakeTimer: time.NewTimer(0)}
 }
 
 // Post queues callback to run on the loop, in posting order. It never blocks,
@@ -28,35 +43,84 @@ func (r *Runner) Post(callback func()) {
 	r.mutex.Lock()
 	r.posted = append(r.posted, callback)
 	r.mutex.Unlock()
+	r.wakeRun()
+}
+
+// PostAndRun is Post, except that the caller runs one pass itself if the loop is idle.
+func (r *Runner) PostAndRun(callback func()) {
+	r.mutex.Lock()
+	r.posted = append(r.posted, callback)
+	r.runPassAndUnlock()
+}
+
+// AfterPass runs callback, which must not block, off the loop once the current pass has ended.
+// It may be called only from the loop. The callbacks of different passes can overlap.
+func (r *Runner) AfterPass(callback func()) { r.afterPass = append(r.afterPass, callback) }
+
+// Run handles posted functions and timers until ctx ends. No pass runs after it has returned.
+func (r *Runner) Run(ctx context.Context) {
+	defer r.wakeTimer.Stop()
+	r.mutex.Lock()
+	r.isIdle = true
+	for ctx.Err() == nil {
+		r.runPassAndUnlock()
+		select {
+		case <-ctx.Done():
+		case <-r.wake:
+		case <-r.wakeTimer.C:
+		}
+		r.mutex.Lock()
+	}
+	for !r.isIdle {
+		r.needsPass = true
+		r.mutex.Unlock()
+		<-r.wake
+		r.mutex.Lock()
+	}
+	r.isIdle = false
+	r.mutex.Unlock()
+}
+
+func (r *Runner) wakeRun() {
 	select {
 	case r.wake <- struct{}{}:
 	default:
 	}
 }
 
-// Run handles posted functions and timers until ctx ends. Posted functions run
-// before due timers, so a timeout never overtakes input that has arrived.
-func (r *Runner) Run(ctx context.Context) {
-	wakeTimer := time.NewTimer(0)
-	defer wakeTimer.Stop()
-	var batch []func()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-r.wake:
-		case <-wakeTimer.C:
-		}
-		now := ReadClock()
-		r.mutex.Lock()
-		batch, r.posted = r.posted, batch[:0]
+// runPassAndUnlock runs a pass, or leaves it to Run if one is running. It needs the mutex.
+func (r *Runner) runPassAndUnlock() {
+	if !r.isIdle {
+		r.needsPass = true
 		r.mutex.Unlock()
-		r.Loop.SetNow(now)
-		for _, callback := range batch {
-			callback()
-		}
-		clear(batch)
-		r.Loop.RunDue(now)
-		wakeTimer.Reset(r.Loop.GetDeadline().Sub(ReadClock()))
+		return
+	}
+	now := ReadClock()
+	r.isIdle, r.needsPass = false, false
+	r.running, r.posted = r.posted, r.running[:0]
+	r.mutex.Unlock()
+
+	r.Loop.SetNow(now)
+	for _, callback := range r.running {
+		callback()
+	}
+	clear(r.running)
+	r.Loop.RunDue(now)
+	if deadline := r.Loop.GetDeadline(); deadline != r.wakeTime || deadline.Sub(now) < time.Millisecond {
+		r.wakeTime = deadline
+		r.wakeTimer.Reset(deadline.Sub(ReadClock()))
+	}
+	afterPass := r.afterPass
+	r.afterPass = nil
+
+	r.mutex.Lock()
+	r.isIdle = true
+	needsPass := r.needsPass
+	r.mutex.Unlock()
+	if needsPass {
+		r.wakeRun()
+	}
+	for _, callback := range afterPass {
+		callback()
 	}
 }

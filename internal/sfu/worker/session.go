@@ -34,6 +34,7 @@ type session struct {
 
 	handshake    secure.Handshake
 	earlyPackets [][]byte
+	flight       flightRepeater
 
 	// The remaining fields are set once an owner has the keys.
 	keys         secure.Keys

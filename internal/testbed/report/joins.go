@@ -1,6 +1,10 @@
 package report
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -19,6 +23,32 @@ type Joins struct {
 	AckMaxMillis        *float64 `json:"ack_max_ms"`
 	FirstAudioP99Millis *float64 `json:"first_audio_p99_ms"`
 	FirstVideoP99Millis *float64 `json:"first_video_p99_ms"`
+}
+
+// JoinPeriod summarizes the joins of the rooms whose groups have the same "join" setting, such as a surge.
+type JoinPeriod struct {
+	StartSeconds float64 `json:"start_s"`
+	EndSeconds   float64 `json:"end_s"`
+	Joins
+}
+
+func summarizeJoinPeriods(subjects []*checker.Subject) []JoinPeriod {
+	subjectsByPeriod := map[scenario.Interval][]*checker.Subject{}
+	for _, subject := range subjects {
+		subjectsByPeriod[subject.Room.JoinPeriod] = append(subjectsByPeriod[subject.Room.JoinPeriod], subject)
+	}
+	periods := []JoinPeriod{}
+	for _, period := range slices.SortedFunc(maps.Keys(subjectsByPeriod), func(a, b scenario.Interval) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
+	}) {
+		periods = append(periods, JoinPeriod{period.Start.Seconds(), period.End.Seconds(), summarizeJoins(subjectsByPeriod[period])})
+	}
+	return periods
+}
+
+func (j *Joins) formatSummary() string {
+	return fmt.Sprintf("%d admitted, %d refused, %d never admitted; p99: ack %s, first audio %s, first video %s",
+		j.Admitted, j.Refused, j.NeverAdmitted, formatMillis(j.AckP99Millis), formatMillis(j.FirstAudioP99Millis), formatMillis(j.FirstVideoP99Millis))
 }
 
 func summarizeJoins(subjects []*checker.Subject) (joins Joins) {

@@ -34,6 +34,8 @@ type Report struct {
 	Failover Failover         `json:"failover"`
 	Joins    Joins            `json:"joins"`
 	LipSync  LipSync          `json:"lip_sync"`
+	// JoinPeriods divides Joins, in order of time.
+	JoinPeriods []JoinPeriod `json:"join_periods"`
 
 	KeyframesPerSenderMinute   *float64 `json:"keyframes_per_sender_minute"`
 	LayerSwitchesPerTileMinute *float64 `json:"layer_switches_per_tile_minute"`
@@ -120,6 +122,7 @@ func Build(run *checker.Run, driver Driver) *Report {
 	report.addSmoothness()
 	report.addBreakdown(verdict.Failovers)
 	report.Failover, report.Joins = summarizeFailover(run, verdict), summarizeJoins(verdict.Subjects)
+	report.JoinPeriods = summarizeJoinPeriods(verdict.Subjects)
 	return report
 }
 

@@ -64,9 +64,13 @@ func (r *Report) describeSmoothness(text *textBuilder) {
 		formatFigure("%.1f", r.KeyframesPerSenderMinute, 1), formatFigure("%.1f", r.LayerSwitchesPerTileMinute, 1), formatPercent(r.VideoStall.PausedShare))
 	text.addLine("Lip sync\toffset p50 %s, p99 %s; %s of speakers' frames in a paired slot",
 		formatMillis(r.LipSync.OffsetP50Millis), formatMillis(r.LipSync.OffsetP99Millis), formatPercent(r.LipSync.PairedShare))
-	joins := r.Joins
-	text.addLine("Joins\t%d admitted, %d refused, %d never admitted; p99: ack %s, first audio %s, first video %s\n", joins.Admitted, joins.Refused,
-		joins.NeverAdmitted, formatMillis(joins.AckP99Millis), formatMillis(joins.FirstAudioP99Millis), formatMillis(joins.FirstVideoP99Millis))
+	text.addLine("Joins\t%s", r.Joins.formatSummary())
+	if len(r.JoinPeriods) > 1 {
+		for _, period := range r.JoinPeriods {
+			text.addLine("  %g-%g s\t%s", period.StartSeconds, period.EndSeconds, period.formatSummary())
+		}
+	}
+	text.addLine("")
 
 	text.addRow("Link", "members", "stall", "audio loss", "quality", "quality p5", "delay p95", "from same link", "estimate error", "underruns")
 	for _, name := range slices.Sorted(maps.Keys(r.Links)) {

@@ -42,6 +42,8 @@ type Room struct {
 	// Size is the planned number of simultaneous members.
 	Size             int
 	IsSignallingOnly bool
+	// JoinPeriod is when the first Size members arrive.
+	JoinPeriod Interval
 	// Members lists everyone who ever joins, replacements included.
 	Members []*Participant
 }
@@ -175,6 +177,7 @@ func (b *planBuilder) addRoom(group *RoomGroup, index int, random *rand.Rand) er
 	room := &Room{
 		Index: len(b.plan.Rooms), Name: fmt.Sprintf("%s-%d", group.Name, index), Codec: group.Codec,
 		View: group.View, MaxTileHeight: group.MaxTileHeight, Size: drawWeighted(random, group.Sizes), IsSignallingOnly: group.IsSignallingOnly,
+		JoinPeriod: Interval{group.JoinStart, group.JoinStart + group.JoinOver},
 	}
 	b.plan.Rooms = append(b.plan.Rooms, room)
 	cameraCount := group.CameraCount
