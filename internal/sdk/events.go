@@ -105,6 +105,8 @@ const (
 	RejoinServer RejoinCause = "server"
 	// RejoinSilence is the watchdog: nothing arrives on the selected pair.
 	RejoinSilence RejoinCause = "media-silence"
+	// RejoinRecoveryTimeout is a takeover that has not restored audio within 1 s or video within 3 s.
+	RejoinRecoveryTimeout RejoinCause = "recovery-timeout"
 	// RejoinOwnerLost is an offer from an owner that preceded the session's.
 	RejoinOwnerLost RejoinCause = "owner-lost"
 	// RejoinConnectFailure is a failed or timed out ICE or DTLS handshake.

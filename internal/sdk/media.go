@@ -88,6 +88,9 @@ func (m *media) handleRTP(packet []byte) {
 	if plaintext, err := m.cipher.DecryptRTP(m.receiveBuffer[:0], packet); err == nil {
 		m.receiver.HandleRTP(plaintext)
 		m.session.client.watchdog.handlePacket(kind != profile.StreamRTX)
+		if kind == profile.StreamAudio {
+			m.session.client.recovery.handleAudioPacket(epoch == m.session.owner.epoch)
+		}
 	}
 }
 

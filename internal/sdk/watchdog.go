@@ -94,7 +94,7 @@ func (w *watchdog) handlePacket(isMedia bool) {
 
 func (w *watchdog) cancelRejoin() {
 	if w.state == rejoinDeferred {
-		w.state = rejoinNone
+		w.state, w.client.recovery.restartTime = rejoinNone, w.client.loop.Now()
 		w.client.emit(RejoinCancelled{})
 	}
 }
@@ -157,13 +157,30 @@ func (w *watchdog) handleTimer() {
 	case now < w.getDeadline():
 		w.client.signalling.send(pingMessage)
 		w.timer.SetAt(min(w.getDeadline(), now.Add(pingDelay)))
-	case now.Sub(w.replyTime) <= pingDelay:
-		w.requestRejoin(RejoinSilence, "")
 	default:
-		w.state, w.cause = rejoinDeferred, RejoinSilence
-		w.timer.SetAfter(pingDelay)
-		w.client.emit(Rejoining{SessionID: w.client.session.id, Cause: RejoinSilence})
+		w.abandonSilentSession(RejoinSilence)
 	}
+}
+
+func (w *watchdog) handleRecoveryTimeout() {
+	if w.client.loop.Now().Sub(w.lastPacketTime) < pingDelay/2 {
+		w.requestRejoin(RejoinRecoveryTimeout, "")
+		return
+	}
+	w.hasPinged = true
+	w.client.signalling.send(pingMessage)
+	w.abandonSilentSession(RejoinRecoveryTimeout)
+}
+
+// abandonSilentSession defers the request if the gateway is silent too.
+func (w *watchdog) abandonSilentSession(cause RejoinCause) {
+	if w.client.loop.Now().Sub(w.replyTime) <= pingDelay {
+		w.requestRejoin(cause, "")
+		return
+	}
+	w.state, w.cause = rejoinDeferred, cause
+	w.timer.SetAfter(pingDelay)
+	w.client.emit(Rejoining{SessionID: w.client.session.id, Cause: cause})
 }
 
 // requestRejoin asks for a new session. The current one stays until its offer arrives.

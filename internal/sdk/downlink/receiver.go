@@ -90,6 +90,11 @@ func (r *Receiver) RequestKeyframes() {
 	}
 }
 
+// HasPicture reports whether the video slot has delivered a frame in this epoch.
+func (r *Receiver) HasPicture(slot int) bool {
+	return slot >= 0 && slot < len(r.videoSlots) && r.videoSlots[slot] != nil && r.videoSlots[slot].frames.hasDeliveredFrame()
+}
+
 // findSlot returns the slot that ssrc belongs to, creating it if needed. At most one result is not nil.
 func (r *Receiver) findSlot(ssrc uint32) (audio *audioSlot, video *videoSlot) {
 	switch epoch, kind, index := profile.ParseSSRC(ssrc); {

@@ -115,8 +115,8 @@ func (m *member) bindAttachment(a *attachment) {
 		m.sendMissingChanges()
 	}
 	m.resumeSession(request)
-	if r.speakers != nil {
-		m.send(protocol.ServerMessage{Speakers: r.speakers})
+	if r.speakers.reported != nil {
+		m.send(protocol.ServerMessage{Speakers: r.speakers.reported})
 	}
 	m.replayData(request.Cursor.DataIndex)
 }

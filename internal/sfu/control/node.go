@@ -209,8 +209,7 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		}
 	case mediaplane.SpeakersChanged:
 		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
-			room.speakers = &event.Speakers
-			room.broadcast(room.members.ListValues(), protocol.ServerMessage{Speakers: room.speakers}, wire.Cursor{})
+			room.handleSpeakers(event.Speakers)
 		}
 	case mediaplane.ClientsResponded:
 		if standby := n.getStandbyRoom(event.Room); standby != nil {

@@ -150,7 +150,7 @@ func (l *standbyLink) sendChanges() {
 	l.sequence++
 	message := &wire.Replication{
 		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.grant, Sequence: l.sequence,
-		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, Data: l.unsentData,
+		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, Data: l.unsentData, Speakers: r.speakers.reported,
 		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.isSent,
 	}
 	if l.needsSnapshot {

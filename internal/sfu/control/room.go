@@ -42,7 +42,7 @@ type room struct {
 	// loadedVersion is the roster version at this node's claim.
 	loadedVersion uint64
 	attachments   map[*attachment]struct{}
-	speakers      *protocol.Speakers
+	speakers      speakerList
 	data          dataLog
 	lastSerial    uint64
 	// isReplacing means that the last reported change was a leave that a join will follow.

@@ -20,6 +20,7 @@ type standbyRoom struct {
 	rosterVersion uint64
 	members       sorted.Map[protocol.MemberID, *wire.MemberState]
 	data          dataLog
+	speakers      *protocol.Speakers
 	reservedCount int
 	isDamped      bool
 	// checkedPaths holds the clients that this node can reach.
@@ -81,7 +82,7 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
 	s.watch.reservedCount += message.ReservedCount - s.reservedCount
-	s.reservedCount = message.ReservedCount
+	s.reservedCount, s.speakers = message.ReservedCount, message.Speakers
 	s.node.workers.setExpectedCount(s.key, s.reservedCount)
 	if message.IsSnapshot {
 		s.resetToSnapshot(message)

@@ -63,6 +63,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		m.inheritSession()
 	}
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
+	r.inheritSpeakers(s.speakers)
 	r.updateCounts()
 	r.announceOwnership()
 	r.sendLocation(s.owner.Address)
