@@ -89,6 +89,8 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.WitnessRequest != nil:
 		g.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
+	case envelope.Alert != nil:
+		g.handleAlert(envelope.Alert)
 	case envelope.AdminReply != nil:
 		if call := g.adminCalls[envelope.AdminReply.ID]; call != nil {
 			call.finish(*envelope.AdminReply)

@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -17,6 +18,11 @@ const (
 	// its owner and standby have both hung. A takeover does not depend on them.
 	heartbeatInterval = 200 * time.Millisecond
 	nodeTimeout       = 250 * time.Millisecond
+	// maxLoadAge is the age up to which a node's load is preferred for placement. Among
+	// many gateways, older figures would send a surge to nodes that have filled meanwhile.
+	maxLoadAge = 300 * time.Millisecond
+	// pendingDivisor discounts the participants that a node's load does not show yet, whose number is mostly a guess.
+	pendingDivisor = 4
 	// unregisterDelay is how long a dead node stays in the registry. A node that
 	// is removed while it runs registers again.
 	unregisterDelay = time.Minute
@@ -32,6 +38,10 @@ type nodeLink struct {
 	isDown bool
 	// hasBeenReset means that routes must attach again when the node next replies.
 	hasBeenReset bool
+	// needsAlert means that the gateways take turns at this node, and that none has reported its present silence.
+	needsAlert bool
+	// alertTime is that of the latest alert about the node. A reply to an earlier heartbeat does not refute it.
+	alertTime eventloop.Time
 	// pendingCount is the participants sent to the node that its Load does not show yet.
 	pendingCount    int
 	unregisterCount int
@@ -47,8 +57,8 @@ func (g *Gateway) openLink(address string) *nodeLink {
 	return link
 }
 
-func (g *Gateway) handleRegistryChange() {
-	for _, node := range g.registry.ListNodes() {
+func (g *Gateway) handleRegistryChange(updated []*registry.Node) {
+	for _, node := range updated {
 		if link := g.openLink(node.Address); link.peer.IsClosed && link.incarnation != node.Incarnation {
 			link.peer.SendHeartbeat()
 		}
@@ -56,6 +66,7 @@ func (g *Gateway) handleRegistryChange() {
 }
 
 func (g *Gateway) checkLinks() {
+	g.checkSlots()
 	for _, link := range g.linkList {
 		link.updateState()
 		if link.isDown {
@@ -66,11 +77,12 @@ func (g *Gateway) checkLinks() {
 
 // chooseNode returns the node that should locate or own a room, or nil.
 func (g *Gateway) chooseNode(excluded []*nodeLink) *nodeLink {
-	index := placement.ChooseOwner(g.config.Random, len(g.linkList), func(index int) (wire.Load, bool) {
+	index := placement.ChooseOwner(g.config.Random, len(g.linkList), func(index int) (placement.Candidate, bool) {
 		link := g.linkList[index]
-		load := link.peer.Load
-		load.ReservedCount += link.pendingCount
-		return load, link.acceptsRooms() && !slices.Contains(excluded, link)
+		candidate := placement.Candidate{Load: link.peer.Load, IsStale: g.loop.Now().Sub(link.peer.AnsweredTime) > maxLoadAge}
+		candidate.Load.ReservedCount += link.pendingCount
+		candidate.Load.HintedCount += link.pendingCount / pendingDivisor
+		return candidate, link.acceptsRooms() && !slices.Contains(excluded, link)
 	})
 	if index < 0 {
 		return nil
@@ -82,6 +94,8 @@ func (l *nodeLink) acceptsRooms() bool { return l.peer.IsUp(nodeTimeout) && !l.p
 
 func (l *nodeLink) send(envelope *wire.Envelope) {
 	l.gateway.config.Network.Send(l.peer.Address, envelope)
+	// No other gateway would notice that only this path has failed.
+	l.skipSlot()
 }
 
 func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
@@ -89,6 +103,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 		l.resetID()
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
+	l.scheduleSlot(reply)
 	if l.hasBeenReset {
 		l.hasBeenReset, l.isDown = false, true
 	}

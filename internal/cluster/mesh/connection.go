@@ -18,10 +18,6 @@ const (
 	// connectTimeout bounds a dial with its TLS handshake. A shorter one reconnects
 	// sooner after a partition, and fails more often on an overloaded host.
 	connectTimeout = 2 * time.Second
-	// A connection that is silent for idleTimeout is closed, so that TCP's
-	// retransmission backoff cannot delay the recovery from a partition.
-	keepaliveInterval = time.Second
-	idleTimeout       = 5 * time.Second
 	// maxQueuedEnvelopes bounds the memory held for a peer that does not read.
 	maxQueuedEnvelopes = 1 << 17
 	// maxPostedEnvelopes bounds one peer's backlog on the loop; beyond it, TCP pushes back.
@@ -29,7 +25,7 @@ const (
 	bufferBytes        = 16 << 10
 )
 
-// frame is the unit on the wire. The dialler's first frame has only Address, and a keepalive is empty.
+// frame is the unit on the wire. The dialler's first frame has only Address.
 type frame struct {
 	Address  string
 	Envelope *wire.Envelope
@@ -80,6 +76,8 @@ func (c *connection) dial(address string) error {
 // accept completes the handshake and returns the dialler's advertised address.
 func (c *connection) accept(socket net.Conn) (string, error) {
 	c.attach(tls.Server(socket, c.mesh.config.TLS))
+	timeout := time.AfterFunc(idleTimeout, func() { c.cancel(errIdle) })
+	defer timeout.Stop()
 	first, err := c.readFrame()
 	if err == nil && first.Address == "" {
 		err = errors.New("first frame has no address")
@@ -113,9 +111,6 @@ func (c *connection) run(handle func(*wire.Envelope)) error {
 
 func (c *connection) readFrame() (frame, error) {
 	var received frame
-	if err := c.socket.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return received, err
-	}
 	if err := c.decoder.Decode(&received); err != nil {
 		return received, err
 	}
@@ -145,15 +140,11 @@ func (c *connection) readFrames(handle func(*wire.Envelope)) error {
 }
 
 func (c *connection) writeFrames() error {
-	keepalive := time.NewTicker(keepaliveInterval)
-	defer keepalive.Stop()
 	var batch []*wire.Envelope
 	for {
 		select {
 		case <-c.ctx.Done():
 			return nil
-		case <-keepalive.C:
-			batch = append(batch[:0], nil)
 		case <-c.wake:
 			c.mutex.Lock()
 			batch, c.queue = c.queue, batch[:0]

@@ -2,6 +2,7 @@
 //
 // Two processes share one connection, opened by whichever sends first. If both
 // dial at once, each sends on its own connection and reads from the other's.
+// There are no keepalives: a connection lasts as long as the peer uses it.
 package mesh
 
 import (
@@ -20,11 +21,18 @@ const (
 	// redialInterval spaces the dials to one address after a failure. A shorter
 	// one finds a restarted peer sooner and spends more on a dead one.
 	redialInterval = 50 * time.Millisecond
+	// A peer that sends nothing for idleTimeout is disconnected. That frees the connections
+	// of one-off requests, and keeps TCP's retransmission backoff from delaying the recovery
+	// from a partition. It must exceed the longest heartbeat interval.
+	idleTimeout = 5 * time.Second
 	// acceptRetryInterval spaces Accept calls that fail, as when file descriptors run out.
 	acceptRetryInterval = 100 * time.Millisecond
 )
 
-var errReplaced = errors.New("peer opened a new connection")
+var (
+	errReplaced = errors.New("peer opened a new connection")
+	errIdle     = errors.New("peer sent nothing for " + idleTimeout.String())
+)
 
 // Config configures a Mesh.
 type Config struct {
@@ -59,6 +67,11 @@ type peer struct {
 	sending, accepted *connection
 	// receiving carries the peer's messages, from the first one on.
 	receiving *connection
+	// receiveTime is that of the peer's latest message, or of the connection's start.
+	receiveTime eventloop.Time
+	// sendTime is that of the latest message to the peer.
+	sendTime  eventloop.Time
+	idleTimer *eventloop.Timer
 }
 
 // Listen opens the listening socket. Nothing is accepted before Start.
@@ -87,15 +100,29 @@ func (m *Mesh) Close() error {
 func (m *Mesh) Send(address string, envelope *wire.Envelope) {
 	target := m.peers[address]
 	if target == nil {
-		target = &peer{address: address, sending: newConnection(m)}
-		m.peers[address] = target
+		target = m.addPeer(address, newConnection(m))
 		var delay time.Duration
 		if m.failed[address] {
 			delay = redialInterval
 		}
 		go m.dialPeer(target, target.sending, delay)
 	}
+	target.sendTime = m.config.Runner.Loop.Now()
 	target.sending.enqueue(envelope)
+}
+
+func (m *Mesh) addPeer(address string, sending *connection) *peer {
+	loop := m.config.Runner.Loop
+	added := &peer{address: address, sending: sending, receiveTime: loop.Now()}
+	added.idleTimer = loop.RunAfter(idleTimeout, func() {
+		if deadline := added.receiveTime.Add(idleTimeout); loop.Now() < deadline {
+			added.idleTimer.SetAt(deadline)
+		} else {
+			m.disconnect(added, errIdle)
+		}
+	})
+	m.peers[address] = added
+	return added
 }
 
 func (m *Mesh) dialPeer(target *peer, dialled *connection, delay time.Duration) {
@@ -139,8 +166,7 @@ func (m *Mesh) adoptConnection(address string, accepted *connection) *peer {
 	}
 	source := m.peers[address]
 	if source == nil {
-		source = &peer{address: address, sending: accepted}
-		m.peers[address] = source
+		source = m.addPeer(address, accepted)
 	}
 	source.accepted, source.receiving = accepted, accepted
 	return source
@@ -153,7 +179,7 @@ func (m *Mesh) handleEnvelope(source *peer, from *connection, envelope *wire.Env
 		// The peer has abandoned this connection, and later messages may have overtaken this one.
 		m.disconnect(source, errReplaced)
 	default:
-		source.receiving = from
+		source.receiving, source.receiveTime = from, m.config.Runner.Loop.Now()
 		m.handler.HandleEnvelope(source.address, envelope)
 	}
 }
@@ -163,12 +189,14 @@ func (m *Mesh) disconnect(lost *peer, cause error) {
 		return
 	}
 	delete(m.peers, lost.address)
+	lost.idleTimer.Stop()
 	lost.sending.cancel(cause)
 	if lost.accepted != nil {
 		lost.accepted.cancel(cause)
 	}
 	level := slog.LevelInfo
-	if m.failed[lost.address] || lost.receiving == nil && !isConfigurationError(cause) {
+	isUnused := m.config.Runner.Loop.Now().Sub(max(lost.sendTime, lost.receiveTime)) > idleTimeout/2
+	if isUnused || m.failed[lost.address] || lost.receiving == nil && !isConfigurationError(cause) {
 		level = slog.LevelDebug
 	}
 	m.config.Logger.Log(m.ctx, level, "cluster connection ended", "peer", lost.address, "error", cause)

@@ -158,3 +158,26 @@ func TestFullQueueDisconnects(t *testing.T) {
 	}
 	node.expectDisconnect(silent.Addr().String())
 }
+
+func TestOnlyUnusedConnectionsAreClosed(t *testing.T) {
+	t.Parallel()
+	tlsConfig := newClusterTLS(t)
+	node, used, unused := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
+	// If both ends dial, each connection carries one direction only.
+	exchangeMessages := func(number uint64) {
+		node.send(used.address, newNumberedEnvelope(number))
+		used.send(node.address, newNumberedEnvelope(number))
+		used.expectNumber(node.address, number)
+		node.expectNumber(used.address, number)
+	}
+	exchangeMessages(0)
+	used.send(unused.address, newNumberedEnvelope(1))
+	unused.expectNumber(used.address, 1)
+	for range 4 {
+		time.Sleep(idleTimeout / 5)
+		exchangeMessages(2)
+	}
+	used.expectDisconnect(unused.address)
+	unused.expectDisconnect(used.address)
+	exchangeMessages(3)
+}

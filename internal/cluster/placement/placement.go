@@ -4,13 +4,12 @@ package placement
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
@@ -18,9 +17,16 @@ import (
 // better, and send more of a surge to the one node that every gateway sees as emptiest.
 const sampleCount = 4
 
+// Candidate is what a gateway knows about a node.
+type Candidate struct {
+	Load wire.Load
+	// IsStale means that Load is too old to compare with that of other nodes.
+	IsStale bool
+}
+
 // ChooseOwner returns the index of the best of a few random nodes among count,
-// or -1 if none is eligible. It keeps looking while every node seen is full or degraded.
-func ChooseOwner(random *rand.Rand, count int, getLoad func(index int) (load wire.Load, isEligible bool)) int {
+// or -1 if none is eligible. It keeps looking while every node seen is stale, full or degraded.
+func ChooseOwner(random *rand.Rand, count int, getCandidate func(index int) (candidate Candidate, isEligible bool)) int {
 	bestIndex, bestScore, seenCount := -1, 0.0, 0
 	// swapped holds the moved elements of a Fisher-Yates shuffle of the indexes.
 	swapped := map[int]int{}
@@ -34,32 +40,38 @@ func ChooseOwner(random *rand.Rand, count int, getLoad func(index int) (load wir
 		drawn := position + random.IntN(count-position)
 		index := getElement(drawn)
 		swapped[drawn] = getElement(position)
-		load, isEligible := getLoad(index)
+		candidate, isEligible := getCandidate(index)
 		if !isEligible {
 			continue
 		}
-		seenCount++
-		if score := scoreOwner(load); bestIndex < 0 || score < bestScore {
+		if !candidate.IsStale {
+			seenCount++
+		}
+		if score := scoreOwner(candidate); bestIndex < 0 || score < bestScore {
 			bestIndex, bestScore = index, score
 		}
 	}
 	return bestIndex
 }
 
-// presenceWeight trades trust in the members seen against trust in the reserved sizes.
-const presenceWeight = 2
+// presenceWeight trades trust in the members seen or announced against trust in the default size of a room.
+const presenceWeight = 8
 
 // penalty exceeds every difference in load, so it ranks a node after all those without it.
 const penalty = 1e9
 
-func scoreOwner(load wire.Load) float64 {
+func scoreOwner(candidate Candidate) float64 {
+	load := candidate.Load
 	// Members count beyond their reservation, because a room that fills early tends to end up large.
-	score := float64(load.ReservedCount+presenceWeight*load.ParticipantCount) / float64(max(load.Capacity, 1))
-	if load.IsDegraded() {
+	score := float64(load.ReservedCount+presenceWeight*(load.ParticipantCount+load.HintedCount)) / float64(max(load.Capacity, 1))
+	if candidate.IsStale {
 		score += penalty
 	}
-	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
+	if load.IsDegraded() {
 		score += 2 * penalty
+	}
+	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
+		score += 4 * penalty
 	}
 	return score
 }
@@ -72,10 +84,10 @@ func OrderPeers(self registry.Node, nodes []*registry.Node) []*registry.Node {
 		node *registry.Node
 		rank uint64
 	}
-	origin := hashAddress(self.Address)
+	origin := schema.HashAddress(self.Address)
 	ranked := make([]rankedNode, 0, len(nodes))
 	for _, node := range nodes {
-		rank := (hashAddress(node.Address) - origin) >> 1
+		rank := (schema.HashAddress(node.Address) - origin) >> 1
 		if node.Zone == self.Zone {
 			rank |= 1 << 63
 		}
@@ -89,11 +101,6 @@ func OrderPeers(self registry.Node, nodes []*registry.Node) []*registry.Node {
 		peers[index] = ranked[index].node
 	}
 	return peers
-}
-
-func hashAddress(address string) uint64 {
-	digest := sha256.Sum256([]byte(address))
-	return binary.BigEndian.Uint64(digest[:])
 }
 
 // ScoreStandby ranks a peer as the standby of a room; the lowest wins.

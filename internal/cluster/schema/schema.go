@@ -2,6 +2,8 @@
 package schema
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -18,6 +20,7 @@ const FormatVersion = 1
 // reach another's keys.
 const (
 	NodePrefix   = "/steadycall/nodes/"
+	ringPrefix   = "/steadycall/ring/"
 	HeaderPrefix = "/steadycall/rooms/"
 	rosterPrefix = "/steadycall/rosters/"
 )
@@ -28,6 +31,25 @@ const BucketCount = 1 << 12
 
 // GetNodeKey returns the key of the node with the given cluster address.
 func GetNodeKey(address string) string { return NodePrefix + url.PathEscape(address) }
+
+// MaxCellDepth is the number of bits of a node's ring position that its ring key spells out.
+const MaxCellDepth = 16
+
+// HashAddress returns the position on the hash ring of the node with the given cluster address.
+func HashAddress(address string) uint64 {
+	digest := sha256.Sum256([]byte(address))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// GetCellPrefix returns the prefix of the ring keys whose positions share their first depth bits with that of address.
+func GetCellPrefix(address string, depth int) string {
+	return ringPrefix + fmt.Sprintf("%064b", HashAddress(address))[:depth]
+}
+
+// GetRingKey returns the key of the copy of a node's record that is ordered by ring position.
+func GetRingKey(address string) string {
+	return GetCellPrefix(address, MaxCellDepth) + "/" + url.PathEscape(address)
+}
 
 // GetBucketKey returns the first key of a bucket; for BucketCount, the end of the last.
 func GetBucketKey(bucket int) string { return fmt.Sprintf("%s%04x/", HeaderPrefix, bucket) }

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/curvato/steadycall/internal/eventloop"
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
 
 // Heartbeat asks a node for a HeartbeatReply. The round trip proves that the
 // node can both receive and send.
@@ -20,13 +24,22 @@ type HeartbeatReply struct {
 	// BrokenLinkID repeats the Heartbeat's LinkID if the node has dropped that link.
 	BrokenLinkID uint64
 	Load         Load
+	// SlotDelay is the time until a gateway's next heartbeat is due. It is 0 unless the
+	// node has so many gateways that they take turns, and must send each other Alerts.
+	SlotDelay time.Duration
 }
+
+// Alert names nodes whose heartbeat reply to one gateway is late. That gateway
+// sends it to a few other nodes, which pass it to all their gateways.
+type Alert struct{ Addresses []string }
 
 // Load is a node's own account of its capacity, in participants.
 type Load struct {
 	ParticipantCount int `json:"participantCount"`
 	// ReservedCount is ParticipantCount plus the expected growth of young rooms.
 	ReservedCount int `json:"reservedCount"`
+	// HintedCount is the part of that growth that size hints announce.
+	HintedCount int `json:"hintedCount"`
 	// InheritedCount is the most that the failure of one peer would add.
 	InheritedCount int `json:"inheritedCount"`
 	// Capacity follows from the configured limit and the measured CPU and egress.

@@ -8,6 +8,7 @@ type Envelope struct {
 	HeartbeatReply *HeartbeatReply
 	WitnessRequest *WitnessRequest
 	WitnessReply   *WitnessReply
+	Alert          *Alert
 
 	Locate   *Locate
 	Location *Location

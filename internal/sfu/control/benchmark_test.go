@@ -43,7 +43,7 @@ func BenchmarkJoinSignalling(b *testing.B) {
 // measureCluster joins 30 rooms for each node, with a mean size of 6, in 10 s.
 func measureCluster(t testing.TB, nodeCount int, hasHints bool) (imbalance, messageRate float64) {
 	sizes := []int{2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 6, 6, 8, 8, 8, 12, 12, 12, 18, 30}
-	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: 4, ZoneCount: 3})
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: max(4, nodeCount/20), ZoneCount: 3})
 	clients := startSurge(c, "", slices.Repeat(sizes, nodeCount), 10*time.Second, true)
 	for first := 0; hasHints && first < len(clients); {
 		for _, size := range sizes {

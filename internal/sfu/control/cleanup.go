@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -25,12 +24,12 @@ const (
 func (n *Node) startCleanup() {
 	step := 0
 	n.loop.RunEvery(cleanupInterval, func() {
-		nodes := n.registry.ListNodes()
-		index := slices.IndexFunc(nodes, func(node *registry.Node) bool { return node.Address == n.self.Address })
 		step = (step + 1) % cleanupStepCount
-		getBucket := func(part int) int { return part * schema.BucketCount / (max(1, len(nodes)) * cleanupStepCount) }
-		part := max(0, index)*cleanupStepCount + step
-		roster.ListHeaders(n.store, getBucket(part), max(getBucket(part)+1, getBucket(part+1)), func(headers []roster.Header, err error) {
+		first, last := n.registry.GetRingShare()
+		getBucket := func(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
+		bucketCount := getBucket(last) + 1 - getBucket(first)
+		start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
+		roster.ListHeaders(n.store, start, max(start+1, end), func(headers []roster.Header, err error) {
 			if err != nil {
 				n.logger.Warn("room scan failed", "error", err)
 			}
@@ -42,17 +41,29 @@ func (n *Node) startCleanup() {
 func (n *Node) cleanRooms(headers []roster.Header) {
 	var expired []roster.Header
 	for _, header := range headers {
-		age, owner := n.loop.Now().Sub(header.WriteTime), n.registry.GetNode(header.Owner.Address)
-		switch {
+		switch age := n.loop.Now().Sub(header.WriteTime); {
 		case header.Owner.Address == "":
 			if age > roster.Retention {
 				expired = append(expired, header)
 			}
-		case age > orphanAge && (owner == nil || owner.Incarnation != header.Owner.Incarnation):
-			n.handleLocate("", &wire.Locate{Room: header.Room, LostEpoch: header.Owner.Epoch, IsAdmitted: true})
+		case age > orphanAge:
+			n.adoptIfOrphaned(header)
 		}
 	}
 	n.deleteRooms(expired)
+}
+
+// adoptIfOrphaned claims a room whose owner is not registered. After a failure the next scan repeats it.
+func (n *Node) adoptIfOrphaned(header roster.Header) {
+	isOwner := func(node *registry.Node) bool { return node != nil && node.Incarnation == header.Owner.Incarnation }
+	if isOwner(n.registry.GetNode(header.Owner.Address)) {
+		return
+	}
+	registry.ReadNode(n.store, header.Owner.Address, func(node *registry.Node, err error) {
+		if err == nil && !isOwner(node) {
+			n.handleLocate("", &wire.Locate{Room: header.Room, LostEpoch: header.Owner.Epoch, IsAdmitted: true})
+		}
+	})
 }
 
 // deleteRooms deletes one room at a time. After a failure the next scan finds the rest.

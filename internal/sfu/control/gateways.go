@@ -16,6 +16,14 @@ const (
 	gatewayTimeout = 5 * time.Second
 	// gatewayMemory is how long a broken link is remembered, for a gateway that was only paused.
 	gatewayMemory = 10 * time.Minute
+	// More than maxUnscheduledGateways take turns, so that one heartbeat arrives every slotInterval.
+	// A longer slotInterval saves heartbeats, and delays the gateways' detection of a hang by as much.
+	maxUnscheduledGateways = 2
+	slotInterval           = 100 * time.Millisecond
+	// maxSlotPeriod keeps each gateway's heartbeats well within gatewayTimeout.
+	maxSlotPeriod = 2 * time.Second
+	// minSlotDelay lets a heartbeat that is a tick early count for its slot.
+	minSlotDelay = 75 * time.Millisecond
 )
 
 // gatewayLink is one link ID of one gateway, and the client connections that it carries.
@@ -60,9 +68,26 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		reply.BrokenLinkID = heartbeat.LinkID
 	}
 	n.workers.runIfResponsive(address, func() {
-		reply.Load = n.getLoad()
+		reply.Load, reply.SlotDelay = n.getLoad(), n.getSlotDelay(address)
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})
 	})
+}
+
+// getSlotDelay returns the time until the turn of the gateway at address, or 0 if it has none.
+func (n *Node) getSlotDelay(address string) time.Duration {
+	gateway := n.gateways.Get(address)
+	if gateway == nil {
+		return 0
+	}
+	links := slices.DeleteFunc(n.gateways.ListValues(), func(link *gatewayLink) bool { return link.isBroken })
+	index := slices.Index(links, gateway)
+	if index < 0 || len(links) <= maxUnscheduledGateways {
+		return 0
+	}
+	period := min(time.Duration(len(links))*slotInterval, maxSlotPeriod)
+	// The node's own phase spreads one gateway's heartbeats to all nodes over the period.
+	offset := period*time.Duration(index)/time.Duration(len(links)) + time.Duration(n.self.Incarnation%uint64(period))
+	return n.loop.Now().Add(minSlotDelay - offset).RoundUp(period).Add(offset).Sub(n.loop.Now())
 }
 
 func (n *Node) checkGateways() {

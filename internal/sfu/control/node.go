@@ -75,8 +75,8 @@ type Node struct {
 	ownerWatches sorted.Map[string, *ownerWatch]
 	gateways     sorted.Map[string, *gatewayLink]
 	lookups      map[string]*lookup
-	// participantCount and reservedCount are the sums over rooms.
-	participantCount, reservedCount int
+	// participantCount, reservedCount and hintedCount are the sums over rooms.
+	participantCount, reservedCount, hintedCount int
 
 	maintenanceTimer *eventloop.Timer
 	// heardTime is that of the latest message from any process, on the monitor's running clock.
@@ -108,7 +108,7 @@ func New(config Config) *Node {
 	n.restarts = newRestartQueue(n)
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: map[string]int{}}
-	n.registry = registry.Watch(n.store, n.logger, n.handleRegistryChange)
+	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startCleanup()
 	return n
@@ -129,6 +129,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		if watch := n.ownerWatches.Get(envelope.WitnessReply.Request.Address); watch != nil {
 			watch.handleVerdict(envelope.WitnessReply)
 		}
+	case envelope.Alert != nil:
+		n.sendToGateways(envelope)
 	case envelope.Locate != nil:
 		n.handleLocate(address, envelope.Locate)
 	case envelope.Location != nil:

@@ -24,7 +24,7 @@ const (
 // peerSet is the bounded set of nodes among which this node chooses standbys.
 type peerSet struct {
 	node *Node
-	// ordered is every other node, most preferred first, and candidates the prefix of it that is watched.
+	// ordered is every other node of the cell, most preferred first, and candidates the prefix of it that is watched.
 	ordered, candidates []*registry.Node
 	isOrderStale        bool
 	// assignedCounts holds, by address, the participants that each standby covers.

@@ -18,7 +18,7 @@ func (n *Node) isRegistered() bool {
 	return record != nil && record.Incarnation == n.self.Incarnation
 }
 
-func (n *Node) handleRegistryChange() {
+func (n *Node) handleRegistryChange([]*registry.Node) {
 	n.registerSelf()
 	n.peers.isOrderStale = true
 	// A large cluster changes often, and waits for the next maintenance.
@@ -39,7 +39,7 @@ func (n *Node) registerSelf() {
 		return
 	}
 	n.isRegistering = true
-	n.store.Execute(registry.NewPutTransaction(n.self, n.registry.GetNode(n.self.Address)), func(_ store.Result, err error) {
+	n.store.Execute(n.registry.NewPutTransaction(n.self), func(_ store.Result, err error) {
 		if err != nil {
 			n.logger.Warn("registration failed", "error", err)
 		}

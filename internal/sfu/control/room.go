@@ -58,10 +58,11 @@ type room struct {
 	takeoverTime  eventloop.Time
 	dampedUntil   eventloop.Time
 
-	// participantCount and reservedCount are the room's part of the node's sums.
-	participantCount, reservedCount int
-	expectedCount                   int
-	growthEndTime, occupiedTime     eventloop.Time
+	// participantCount, reservedCount and hintedCount are the room's part of the node's sums.
+	participantCount, reservedCount, hintedCount int
+	isHinted                                     bool
+	expectedCount                                int
+	growthEndTime, occupiedTime                  eventloop.Time
 	// attachedTime is when the room last had a client, or verified its ownership for lack of one.
 	attachedTime eventloop.Time
 	timer        *eventloop.Timer
@@ -94,7 +95,7 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 
 // reserveGrowth keeps capacity for a new room to reach expectedCount.
 func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
-	r.expectedCount = expectedCount
+	r.expectedCount, r.isHinted = expectedCount, isHinted
 	if isHinted {
 		r.growthEndTime = r.node.loop.Now().Add(hintedGrowthPeriod)
 	}
@@ -174,6 +175,10 @@ func (r *room) updateCounts() {
 	n.reservedCount += reservedCount - r.reservedCount
 	r.participantCount, r.reservedCount = participantCount, reservedCount
 	n.workers.setExpectedCount(r.key, r.expectedCount)
+	if r.isHinted {
+		n.hintedCount += reservedCount - participantCount - r.hintedCount
+		r.hintedCount = reservedCount - participantCount
+	}
 	if r.standby != nil {
 		r.standby.setAssignedCount(max(1, reservedCount))
 	}

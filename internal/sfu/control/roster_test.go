@@ -219,8 +219,8 @@ func TestStoreReturnsToItsInitialSize(t *testing.T) {
 	c.Nodes[1].Restart()
 	c.Nodes[2].Restart()
 	c.Loop.RunFor(roster.Retention + 5*time.Minute)
-	if count := c.Database.GetKeyCount(); count != 2 {
-		t.Fatalf("store has %d keys, expected only those of 2 live nodes", count)
+	if count := c.Database.GetKeyCount(); count != 4 {
+		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes", count)
 	}
 }
 

@@ -158,7 +158,7 @@ func (p *workerPool) handleStats(event mediaplane.SessionStats) {
 
 func (n *Node) getLoad() wire.Load {
 	load := wire.Load{
-		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount,
+		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, HintedCount: n.hintedCount,
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
 		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.inboundSilence.isSilent() || n.outboundSilence.isSilent(),
 		IsUnreliable: n.loop.Now() < n.unreliableUntil,

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -11,10 +9,9 @@ import (
 
 // The timeouts of package mesh, whose connection rules this file models.
 const (
-	meshKeepaliveInterval = time.Second
-	meshConnectTimeout    = 2 * time.Second
-	meshIdleTimeout       = 5 * time.Second
-	meshRedialInterval    = 50 * time.Millisecond
+	meshConnectTimeout = 2 * time.Second
+	meshIdleTimeout    = 5 * time.Second
+	meshRedialInterval = 50 * time.Millisecond
 )
 
 // meshPeer is an instance's connections to one address. There are two if both ends dialled at once.
@@ -23,13 +20,14 @@ type meshPeer struct {
 	connections []*meshConnection
 	// receiving carries the peer's messages, from the first one on.
 	receiving *meshConnection
+	// idleTimer disconnects the peer at deadline, which each of its messages extends.
+	idleTimer *eventloop.Timer
+	deadline  eventloop.Time
 }
 
 type meshConnection struct {
 	socket *socket
 	remote *meshConnection
-	// deadline is when the connection closes unless it carries a message or keepalive.
-	deadline eventloop.Time
 }
 
 // Send implements wire.Network.
@@ -43,8 +41,13 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 }
 
 func (i *instance) dialPeer(address string) {
-	local := &meshConnection{deadline: i.loop.Now().Add(meshConnectTimeout)}
+	local := &meshConnection{}
 	local.remote = &meshConnection{remote: local}
+	connectTimer := i.loop.RunAfter(meshConnectTimeout, func() {
+		if peer := i.peers[address]; peer != nil && peer.connections[0] == local {
+			i.disconnectPeer(address)
+		}
+	})
 	delay := max(0, i.disconnectTimes[address].Add(meshRedialInterval).Sub(i.loop.Now()))
 	i.addConnection(address, local, i.sim.connect(i.process, i.sim.processesByName[address], delay, func(accepted *socket) {
 		acceptor := accepted.instance
@@ -54,8 +57,7 @@ func (i *instance) dialPeer(address string) {
 		}
 		acceptor.addConnection(i.process.name, local.remote, accepted)
 		acceptor.peers[i.process.name].receiving = local.remote
-		local.remote.extendDeadline()
-		accepted.send(local.extendDeadline)
+		accepted.send(connectTimer.Stop)
 	}))
 }
 
@@ -63,13 +65,21 @@ func (i *instance) addConnection(address string, connection *meshConnection, soc
 	connection.socket = socket
 	socket.handleClose = func() { i.disconnectPeer(address) }
 	if i.peers[address] == nil {
-		i.peers[address] = &meshPeer{}
+		i.addPeer(address)
 	}
 	i.peers[address].connections = append(i.peers[address].connections, connection)
 }
 
-func (c *meshConnection) extendDeadline() {
-	c.deadline = c.socket.sim.scheduler.Now().Add(meshIdleTimeout)
+func (i *instance) addPeer(address string) {
+	peer := &meshPeer{deadline: i.loop.Now().Add(meshIdleTimeout)}
+	peer.idleTimer = i.loop.RunAfter(meshIdleTimeout, func() {
+		if i.loop.Now() < peer.deadline {
+			peer.idleTimer.SetAt(peer.deadline)
+		} else {
+			i.disconnectPeer(address)
+		}
+	})
+	i.peers[address] = peer
 }
 
 func (i *instance) receiveEnvelope(address string, connection *meshConnection, envelope *wire.Envelope) {
@@ -78,8 +88,7 @@ func (i *instance) receiveEnvelope(address string, connection *meshConnection, e
 		i.disconnectPeer(address)
 		return
 	}
-	peer.receiving = connection
-	connection.extendDeadline()
+	peer.receiving, peer.deadline = connection, i.loop.Now().Add(meshIdleTimeout)
 	i.handler.HandleEnvelope(address, envelope)
 }
 
@@ -87,19 +96,8 @@ func (i *instance) disconnectPeer(address string) {
 	for _, connection := range i.peers[address].connections {
 		connection.socket.close()
 	}
+	i.peers[address].idleTimer.Stop()
 	delete(i.peers, address)
 	i.disconnectTimes[address] = i.loop.Now()
 	i.handler.HandleDisconnect(address)
-}
-
-func (i *instance) closeSilentPeers() {
-	for _, address := range slices.Sorted(maps.Keys(i.peers)) {
-		for _, connection := range i.peers[address].connections {
-			if i.loop.Now() >= connection.deadline {
-				i.disconnectPeer(address)
-				break
-			}
-			connection.socket.send(connection.remote.extendDeadline)
-		}
-	}
 }

@@ -102,7 +102,6 @@ func (s *simulation) startInstance(process *process) {
 		})
 		i.handler = i.node
 	}
-	i.loop.RunEvery(meshKeepaliveInterval, i.closeSilentPeers)
 	i.wakeTimer.SetAt(i.loop.GetDeadline())
 }
 

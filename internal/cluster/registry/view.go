@@ -1,0 +1,140 @@
+package registry
+
+import (
+	"log/slog"
+	"math"
+	"math/bits"
+
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/store"
+)
+
+// A cell is the nodes whose ring positions share their first depth bits. At depth 0 it is the whole registry.
+const (
+	// A cell of fewer than minCellSize nodes is widened, and one is halved if splitCellSize nodes
+	// remain. Larger cells are more likely to span all zones, and cost more watch traffic.
+	minCellSize   = 24
+	splitCellSize = 32
+	// initialDepth makes the first snapshot small in a cluster of up to about 10,000 nodes.
+	initialDepth = 8
+)
+
+// View is a process's copy of the registry, or of one cell. It keeps its content during a store outage.
+type View struct {
+	source       store.Store
+	logger       *slog.Logger
+	handleChange func(updated []*Node)
+	// address is that of the node whose cell this is, or empty for the whole registry.
+	address string
+	// nodes holds, by key, the cell at depth.
+	nodes       sorted.Map[string, *Node]
+	depth       int
+	cancelWatch func()
+}
+
+// Watch returns a View of all nodes, and calls handleChange after each change with the records that were written.
+func Watch(source store.Store, logger *slog.Logger, handleChange func(updated []*Node)) *View {
+	view := &View{source: source, logger: logger, handleChange: handleChange, cancelWatch: func() {}}
+	view.watchDepth(0)
+	return view
+}
+
+// WatchCell is Watch for the cell of the node at address: a few dozen nodes, whatever the size of the cluster.
+func WatchCell(source store.Store, logger *slog.Logger, address string, handleChange func(updated []*Node)) *View {
+	view := &View{source: source, logger: logger, handleChange: handleChange, address: address, cancelWatch: func() {}}
+	view.watchDepth(initialDepth)
+	return view
+}
+
+// GetNode returns the node with the given cluster address, or nil if the View lacks it.
+func (v *View) GetNode(address string) *Node { return v.nodes.Get(v.getKey(address)) }
+
+// ListNodes returns the nodes in key order.
+func (v *View) ListNodes() []*Node { return v.nodes.ListValues() }
+
+// GetRingShare returns the first and last position of the node's part of the ring. Two neighbors
+// divide it at the first bit in which their positions differ, so the parts cover it whatever their depths.
+func (v *View) GetRingShare() (first, last uint64) {
+	position := schema.HashAddress(v.address)
+	getSuffixMask := func(depth int) uint64 { return math.MaxUint64 >> depth }
+	first, last = position&^getSuffixMask(v.depth), position|getSuffixMask(v.depth)
+	for _, node := range v.ListNodes() {
+		other := schema.HashAddress(node.Address)
+		if mask := getSuffixMask(bits.LeadingZeros64(other^position) + 1); other < position {
+			first = max(first, position&^mask)
+		} else if other > position {
+			last = min(last, position|mask)
+		}
+	}
+	return first, last
+}
+
+func (v *View) getKey(address string) string {
+	if v.depth == 0 {
+		return schema.GetNodeKey(address)
+	}
+	return schema.GetRingKey(address)
+}
+
+// watchDepth replaces the watch. The content stays until the new one's snapshot.
+func (v *View) watchDepth(depth int) {
+	prefix := schema.NodePrefix
+	if depth > 0 {
+		prefix = schema.GetCellPrefix(v.address, depth)
+	}
+	v.cancelWatch()
+	isCancelled := false
+	cancel := v.source.Watch(prefix, func(event store.WatchEvent) {
+		if !isCancelled {
+			v.handleEvent(depth, event)
+		}
+	})
+	v.cancelWatch = func() {
+		isCancelled = true
+		cancel()
+	}
+}
+
+func (v *View) handleEvent(depth int, event store.WatchEvent) {
+	if event.IsSnapshot {
+		if count := len(event.Updated); depth > 0 && count < minCellSize {
+			// Each bit less doubles the expected count.
+			v.watchDepth(max(0, depth-bits.Len(uint(minCellSize/(count+1))|1)))
+			return
+		}
+		v.nodes, v.depth = sorted.Map[string, *Node]{}, depth
+	}
+	for _, key := range event.Deleted {
+		v.nodes.Delete(key)
+	}
+	var updated []*Node
+	for _, entry := range event.Updated {
+		node, err := decodeNode(entry)
+		if err != nil {
+			v.logger.Error("node record is ignored", "error", err)
+			continue
+		}
+		v.nodes.Put(entry.Key, node)
+		updated = append(updated, node)
+	}
+	switch {
+	case v.address == "":
+	case depth > 0 && len(event.Deleted) > 0 && v.nodes.GetCount() < minCellSize:
+		v.watchDepth(depth - 1)
+	case depth < schema.MaxCellDepth && v.countSubcell() >= splitCellSize:
+		v.watchDepth(depth + 1)
+	}
+	v.handleChange(updated)
+}
+
+// countSubcell returns the size of the node's cell at the next depth.
+func (v *View) countSubcell() (count int) {
+	position := schema.HashAddress(v.address)
+	for _, node := range v.ListNodes() {
+		if node.HasRingKey && bits.LeadingZeros64(schema.HashAddress(node.Address)^position) > v.depth {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+// A node with many gateways gives each a slot for its heartbeats, so that their total
+// does not grow. The gateway whose slot follows a failure alerts the others. Each then
+// returns to heartbeatInterval and judges the node itself, so a wrong alert costs one heartbeat.
+const (
+	// alertDelay is the lateness of a reply that causes an alert, at the tick after its heartbeat.
+	alertDelay = liveness.TickInterval / 2
+	// isolationDelay is the silence of all nodes after which a gateway waits for no slot, since no alert would reach it.
+	isolationDelay = heartbeatInterval - liveness.TickInterval
+	// relayCount is the number of nodes that pass an alert on, since some may have failed too.
+	relayCount = 3
+)
+
+// checkSlots alerts the other gateways to the nodes that have just become late.
+func (g *Gateway) checkSlots() {
+	silence := g.monitor.GetRunningTime().Sub(g.replyTime)
+	if silence >= isolationDelay-liveness.TickInterval && len(g.linkList) > 0 {
+		// The slots of all nodes may merely have left a gap.
+		slices.MaxFunc(g.linkList, func(a, b *nodeLink) int { return cmp.Compare(a.peer.Interval, b.peer.Interval) }).skipSlot()
+	}
+	var addresses []string
+	var excluded []*nodeLink
+	for _, link := range g.linkList {
+		isLate := link.peer.IsDown(alertDelay)
+		if isLate || silence >= isolationDelay {
+			link.skipSlot()
+		}
+		if isLate && link.needsAlert {
+			link.needsAlert = false
+			addresses, excluded = append(addresses, link.peer.Address), append(excluded, link)
+		}
+	}
+	if len(addresses) == 0 {
+		return
+	}
+	envelope := &wire.Envelope{Alert: &wire.Alert{Addresses: addresses}}
+	for range relayCount {
+		if relay := g.chooseNode(excluded); relay != nil {
+			relay.send(envelope)
+			excluded = append(excluded, relay)
+		}
+	}
+}
+
+func (g *Gateway) handleAlert(alert *wire.Alert) {
+	for _, address := range alert.Addresses {
+		if link := g.links.Get(address); link != nil {
+			link.needsAlert, link.alertTime = false, g.loop.Now()
+			link.skipSlot()
+		}
+	}
+}
+
+func (l *nodeLink) scheduleSlot(reply *wire.HeartbeatReply) {
+	l.peer.Interval, l.needsAlert = heartbeatInterval, reply.SlotDelay > 0
+	if reply.SlotDelay > 0 && reply.SendTime >= l.alertTime {
+		l.peer.Interval = reply.SlotDelay
+	}
+}
+
+// skipSlot returns to heartbeatInterval until the node's next reply.
+func (l *nodeLink) skipSlot() {
+	if l.peer.Interval <= heartbeatInterval {
+		return
+	}
+	l.peer.Interval = heartbeatInterval
+	if l.peer.GetDelay() == 0 && l.gateway.loop.Now().Sub(l.peer.AnsweredTime) >= heartbeatInterval {
+		l.peer.SendHeartbeat()
+	}
+}
