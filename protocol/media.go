@@ -91,6 +91,8 @@ const (
 	PauseNoSlot PauseReason = "no-slot"
 	// PauseCodec means that the receiver did not negotiate the sender's codec.
 	PauseCodec PauseReason = "codec"
+	// PauseOverload means that the node lacks the CPU to forward the tile.
+	PauseOverload PauseReason = "overload"
 )
 
 // TileState is the forwarding state of one subscribed tile.

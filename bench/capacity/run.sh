@@ -1,34 +1,57 @@
 #!/usr/bin/env bash
-# Runs the capacity experiments of docs/performance.md. Needs Linux and 32 otherwise idle cores.
-# Usage: bench/capacity/run.sh EXPERIMENT...
+# Runs the capacity experiments of docs/performance.md. Needs Linux and a range of otherwise idle cores:
+# all of the machine's, or those given by taskset. The nodes get the first cores, and the generator the rest.
+# Usage: [STEADYCALL=BINARY] [LOAD_FLAGS=FLAGS] bench/capacity/run.sh EXPERIMENT...
+#   single-CORES-ROOMS       six-person rooms on one node, with no standby
+#   paired-CORES-ROOMS       two nodes, each the owner of ROOMS six-person rooms and the other's standby
+#   takeover-CORES-ROOMS     the same, and one node is killed at 18 s
+#   audience-CORES-ROOMS-SIZE  rooms of SIZE with up to 8 cameras in speaker view, on one node
+#   all-hands, join-burst, steady, churn, idle
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 directory=$(mktemp -d)
 trap 'rm -r "$directory"' EXIT
-binary=$directory/steadycall
-go build -o "$binary" ./cmd/steadycall
+binary=${STEADYCALL:-$directory/steadycall}
+[ -n "${STEADYCALL:-}" ] || go build -o "$binary" ./cmd/steadycall
+IFS=- read -r first_core last_core < <(awk '/^Cpus_allowed_list/ {print $2}' /proc/self/status)
 
 # Prints the process IDs of the forwarding nodes that process $1 has started.
 list_nodes() { pgrep -P "$1" -f ' sfu( |$)' || true; }
 
-# Runs load with SFU_COUNT nodes, each confined to its own CORE_COUNT cores.
+# Writes a scenario with the room group $1 and the faults $2 on node-cost.yaml's links, and prints its path.
+# It lifts the participant limit, which is derived from these experiments.
+write_scenario() {
+  cat >"$directory/scenario.yaml" <<YAML
+name: capacity
+seed: 5
+duration: 30s
+cluster: {node_max_participants: 100000}
+links: {good: {rtt: [20ms, 60ms], down: {rate: 20Mbps}, up: {rate: 8Mbps}}}
+rooms: [{$1, links: good, join: {over: 8s}}]
+faults: [${2:-}]
+YAML
+  echo "$directory/scenario.yaml"
+}
+
+# Runs load with NODE_COUNT nodes, each confined to its own CORE_COUNT cores.
 run_pinned() {
-  local label=$1 node_count=$2 core_count=$3 first_core=0
+  local label=$1 node_count=$2 core_count=$3 next_core=$first_core
   shift 3
-  taskset -c "$((node_count * core_count))-31" "$binary" load --sfu-nodes "$node_count" --workers "$core_count" --no-faults --duration 30s "$@" \
-    >"$directory/log" 2>&1 &
+  # shellcheck disable=SC2086 # LOAD_FLAGS is a list of words.
+  taskset -c "$((first_core + node_count * core_count))-$last_core" \
+    "$binary" load --sfu-nodes "$node_count" --workers "$core_count" "$@" ${LOAD_FLAGS:-} >"$directory/log" 2>&1 &
   local load_pid=$!
   until [ "$(list_nodes $load_pid | wc -l)" = "$node_count" ]; do
     kill -0 $load_pid || { cat "$directory/log"; exit 1; }
     sleep 0.05
   done
   for node_pid in $(list_nodes $load_pid); do
-    taskset -apc "$first_core-$((first_core + core_count - 1))" "$node_pid" >/dev/null
-    first_core=$((first_core + core_count))
+    taskset -apc "$next_core-$((next_core + core_count - 1))" "$node_pid" >/dev/null
+    next_core=$((next_core + core_count))
   done
   wait $load_pid || true
   echo "== $label"
-  grep -E '^(good|shifting)  |^Joins|^Cost|^FAIL|spurious' "$directory/log" | tr -s ' '
+  grep -E '^(good|burst|shifting)  |^Joins|^Cost|^Failover|^FAIL|spurious' "$directory/log" | tr -s ' '
 }
 
 measure_idle() {
@@ -47,14 +70,16 @@ measure_idle() {
   wait $dev_pid || true
 }
 
-scenarios=bench/capacity
 for experiment in "$@"; do
+  IFS=- read -r _ cores rooms size <<<"$experiment"
   case $experiment in
-    scaling-[1248]) run_pinned "$experiment" 1 "${experiment#*-}" scenarios/node-cost.yaml --scale "$(awk "BEGIN {print ${experiment#*-} * 0.45}")" ;;
-    rooms-*) run_pinned "$experiment" 2 2 scenarios/node-cost.yaml --scale "$(awk "BEGIN {print ${experiment#*-} / 50}")" ;;
-    all-hands) run_pinned "$experiment" 2 2 scenarios/all-hands.yaml ;;
-    small-rooms | medium-room | large-room | steady | churn | join-burst) run_pinned "$experiment" 2 4 "$scenarios/$experiment.yaml" ;;
+    single-*) run_pinned "$experiment" 1 "$cores" "$(write_scenario "count: $rooms, size: 6")" ;;
+    paired-*) run_pinned "$experiment" 2 "$cores" "$(write_scenario "count: $((2 * rooms)), size: 6")" ;;
+    takeover-*) run_pinned "$experiment" 2 "$cores" "$(write_scenario "count: $((2 * rooms)), size: 6" '{at: 18s, action: kill, target: "sfu:busiest"}')" ;;
+    audience-*) run_pinned "$experiment" 1 "$cores" "$(write_scenario "count: $rooms, size: $size, cameras: $((size < 8 ? size : 8)), view: speaker")" ;;
+    all-hands) run_pinned "$experiment" 2 2 scenarios/all-hands.yaml --duration 30s --no-faults ;;
+    steady | churn | join-burst) run_pinned "$experiment" 2 4 "bench/capacity/$experiment.yaml" ;;
     idle) measure_idle ;;
-    *) echo "unknown experiment $experiment; see docs/performance.md" >&2; exit 2 ;;
+    *) echo "unknown experiment $experiment; see the top of $0" >&2; exit 2 ;;
   esac
 done

@@ -6,10 +6,11 @@ import "time"
 // one thread. It is not safe for concurrent use. Timers with equal deadlines
 // fire in the order in which they were set.
 type Loop struct {
-	now        Time
-	inputDelay time.Duration
-	heap       []heapEntry
-	setCount   uint64
+	now           Time
+	inputDelay    time.Duration
+	departureTime Time
+	heap          []heapEntry
+	setCount      uint64
 }
 
 type heapEntry struct {
@@ -34,6 +35,13 @@ func (l *Loop) SetInputDelay(delay time.Duration) { l.inputDelay = delay }
 // GetArrivalTime returns when the datagram that is being handled reached this
 // host. Unlike Now, it does not make a busy loop look like a congested link.
 func (l *Loop) GetArrivalTime() Time { return l.now.Add(-l.inputDelay) }
+
+// SetDepartureTime tells the loop when its driver last passed datagrams to the kernel.
+func (l *Loop) SetDepartureTime(departureTime Time) { l.departureTime = departureTime }
+
+// GetDepartureTime returns when a datagram that is sent next leaves this host. Unlike
+// Now, it advances during a long event, whose duration would look like a queue on the link.
+func (l *Loop) GetDepartureTime() Time { return max(l.now, l.departureTime) }
 
 // SetNow advances the clock without firing timers. An earlier time is ignored.
 func (l *Loop) SetNow(now Time) { l.now = max(l.now, now) }

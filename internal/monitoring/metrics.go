@@ -150,6 +150,7 @@ func (w metricWriter) writeNode(status *control.Status) {
 
 func (w metricWriter) writeWorker(worker *mediaplane.ProbeReply) {
 	w.write("sfu_busy_seconds_total", "Time that the worker has spent not waiting.", worker.BusyTime.Seconds())
+	w.write("sfu_shedding_level", "Video quality given up for lack of CPU, from 0 (none) to 8 (audio only).", worker.SheddingLevel)
 	w.writeHistogram("sfu_residence_seconds", "Time from a datagram's arrival until what it caused was sent, without pacing.", &worker.ResidenceTimes)
 	w.write("sfu_received_packets_total", "Datagrams received.", float64(worker.PacketsIn))
 	w.write("sfu_sent_packets_total", "Datagrams sent.", float64(worker.PacketsOut))

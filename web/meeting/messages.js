@@ -8,6 +8,7 @@ export const PAUSE_MESSAGES = {
   sender: 'Waiting for their video',
   'no-slot': 'Too many videos on screen',
   codec: 'Your browser cannot play this video',
+  overload: 'Paused because the server is busy',
 };
 
 export const QUALITY_MESSAGES = { good: 'Good connection', fair: 'Fair connection', poor: 'Poor connection' };

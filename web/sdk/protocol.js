@@ -20,7 +20,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{id: number, identity: string, name?: string, publishing: Publishing}} Member */
 /** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended'} LeaveReason */
 /** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason}} RosterChange */
-/** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec'} PauseReason */
+/** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
 /** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */

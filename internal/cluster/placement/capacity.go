@@ -31,7 +31,7 @@ type Resources struct {
 	MaxParticipants int
 	// ActiveCount is the number of participants that caused the measured use.
 	ActiveCount int
-	// CPUUtilization is the workers' mean busy share.
+	// CPUUtilization is the workers' mean busy share, plus what their shedding saves.
 	CPUUtilization float64
 	// EgressLimit is 0 if there is none.
 	Egress, EgressLimit bwe.Bitrate

@@ -54,7 +54,7 @@ func (v *view) allocate() {
 	var demand bwe.Bitrate
 	for _, t := range state.order {
 		state.tiles = append(state.tiles, allocator.Tile{
-			Costs: &t.track.costs, MaxLayer: t.track.findLayer(t.height), Target: t.target,
+			Costs: &t.track.costs, MaxLayer: t.getMaxLayer(), Target: t.target,
 			CanUpgrade: now >= max(t.upgradeTime, link.estimator.GetDrainTime(), link.upgradeTime),
 			// A paused speaker displaces a tile only once it can start from a short chain.
 			IsPreferred: t.track.isScreen() || t.isSpeaker() && (t.target.Layer >= 0 || t.canReplayChain(now)),
@@ -124,7 +124,11 @@ func (v *view) orderTiles(now eventloop.Time) {
 			order = append(order, t)
 		}
 	}
-	v.allocation.order = order
+	playingCount := len(order) - int(p.getShedding().pausedShare*float64(len(order)))
+	for _, t := range order[playingCount:] {
+		t.pause(now, protocol.PauseOverload)
+	}
+	v.allocation.order = order[:playingCount]
 }
 
 func (t *tile) pause(now eventloop.Time, reason protocol.PauseReason) {

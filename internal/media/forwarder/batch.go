@@ -34,13 +34,16 @@ type frameBatch struct {
 }
 
 func (d *downlink) updateBatching() {
-	d.batch.isEnabled = d.participant.engine.hasSpareEgress && !d.isLossy() && d.estimate >= d.demand.Scale(batchHeadroom)
+	p := d.participant
+	d.batch.isEnabled = p.getShedding().savesPackets || p.engine.hasSpareEgress && !d.isLossy() && d.estimate >= d.demand.Scale(batchHeadroom)
 }
 
 // handleQueuedFrame sends or holds the frame that a tile has just accepted.
 func (d *downlink) handleQueuedFrame(now eventloop.Time, f *frame) {
 	sender := f.stream.track.sender
 	isUrgent := f.isKey || now.Sub(f.captureTime) > maxBatchedAge || sender == nil || sender.steering.isLossy()
+	// A backlog makes every frame old, and sending each at once would add to it.
+	isUrgent = isUrgent && (f.isKey || !d.participant.getShedding().savesPackets)
 	isOnlyFrame := d.participant.view.queuedBytes == len(f.data)
 	switch batch := &d.batch; {
 	case !batch.isEnabled || isUrgent || batch.deadline == 0 && !isOnlyFrame:

@@ -70,17 +70,3 @@ func TestEgressLimitIsSharedFairly(t *testing.T) {
 		receiver.expectLayer(time.Second, 2, 28)
 	}
 }
-
-func TestOverloadHalvesTheFrameRate(t *testing.T) {
-	call := newTestCall(t)
-	receiver := call.addReceiver(call.addSender(uplink.Config{}, goodLink).testClient, 360, goodLink, allCapabilities)
-	call.loop.RunFor(4 * time.Second)
-	call.engine.SetOverloaded(true)
-	call.loop.RunFor(time.Second)
-	if count := len(receiver.collectPictures(2 * time.Second)); count != frameRate {
-		t.Errorf("pictures in 2 s of overload: expected %d, actual %d", frameRate, count)
-	}
-	call.engine.SetOverloaded(false)
-	call.loop.RunFor(time.Second)
-	receiver.expectLayer(time.Second, 1, 28)
-}

@@ -31,7 +31,7 @@ func (d trackDemand) merge(other trackDemand) trackDemand {
 func (t *track) measureDemand(now eventloop.Time) trackDemand {
 	demand := trackDemand{id: t.id}
 	for _, tile := range t.tiles {
-		tileDemand := trackDemand{tileCount: 1, topLayer: t.findLayer(tile.height), needsVP8: tile.paused == protocol.PauseCodec}
+		tileDemand := trackDemand{tileCount: 1, topLayer: tile.getMaxLayer(), needsVP8: tile.paused == protocol.PauseCodec}
 		if t.hasKeyframeRequest {
 			tileDemand.urgency, tileDemand.keyframeLayer = tile.getKeyframeUrgency(now), max(tile.target.Layer, 0)
 		}

@@ -265,7 +265,7 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte, record *s
 	size := len(header) + len(payload) + p.config.PacketOverhead
 	d.limiter.ReportEstimate(now, d.estimate)
 	d.chargeBudget(now, size)
-	sequence := d.history.AddPacket(now, d.takeUntrackedBytes(now)+size, d.probe.ID)
+	sequence := d.history.AddPacket(p.engine.loop.GetDepartureTime(), d.takeUntrackedBytes(now)+size, d.probe.ID)
 	if probe := &d.probe; probe.ID != 0 {
 		probe.pacer.Charge(now, size, probe.Bitrate)
 		probe.MinBytes -= size

@@ -9,7 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
-// Engine holds what the rooms of one event loop share: buffers, counters and the egress budget.
+// Engine holds what the rooms of one event loop share: buffers, counters, and the egress and CPU budgets.
 type Engine struct {
 	Counters Counters
 
@@ -21,7 +21,9 @@ type Engine struct {
 	// hasSpareEgress permits padding.
 	hasSpareEgress bool
 	lastDemand     bwe.Bitrate
-	isOverloaded   bool
+	load           loadController
+	// openedCount is the number of rooms so far.
+	openedCount int
 
 	// Scratch space, valid within one call.
 	packet        rtppacket.Packet
@@ -63,10 +65,6 @@ func (e *Engine) SetEgressLimit(limit bwe.Bitrate) {
 	// The share falls at once and rises gradually, so that receivers do not all upgrade together.
 	e.receiverLimit = min(fairShare, e.receiverLimit.Scale(1.02)) / bwe.Kbps * bwe.Kbps
 }
-
-// SetOverloaded halves the frame rate and stops duplicates while the loop is out
-// of CPU. Cost follows packets, not bits, so a lower estimate would not help.
-func (e *Engine) SetOverloaded(isOverloaded bool) { e.isOverloaded = isOverloaded }
 
 // GetEgressDemand returns what the receivers would take with no egress limit.
 func (e *Engine) GetEgressDemand() bwe.Bitrate {

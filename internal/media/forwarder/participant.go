@@ -29,6 +29,9 @@ type Participant struct {
 	isConnected bool
 	timer       *eventloop.Timer
 	tickCount   int
+	// sheddingIndex selects one of sheddingSteps.
+	sheddingIndex  int
+	sheddingOffset float64
 	// tickTime is that of the latest tick, and stallEndTime that of the latest very late one.
 	tickTime, stallEndTime eventloop.Time
 
@@ -42,7 +45,8 @@ type Participant struct {
 func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Participant {
 	r.relay.removeMirror(config.MemberID)
 	p := &Participant{engine: r.engine, room: r, config: config, output: output, tickTime: r.engine.loop.Now()}
-	p.config.Replica = nil
+	p.config.Replica, p.sheddingOffset = nil, r.getSheddingOffset()
+	p.updateShedding()
 	p.audio.participant = p
 	p.downlink.initialize(p, config.Replica)
 	p.view.initialize(p, config.Replica)
@@ -102,6 +106,7 @@ func (p *Participant) HandleRTP(packet []byte) { p.uplink.handlePacket(packet) }
 
 // HandleRTCP takes one decrypted compound RTCP packet, which it does not retain.
 func (p *Participant) HandleRTCP(compound []byte) {
+	p.engine.load.handleInputDelay(p.engine.loop.Now().Sub(p.engine.loop.GetArrivalTime()))
 	for len(compound) > 0 {
 		packet, rest, err := rtppacket.ParseRTCP(compound)
 		if err != nil {
@@ -188,6 +193,7 @@ func (p *Participant) handleTick() {
 	p.tickTime = now
 	p.timer.SetAt(now.Add(tickInterval - 2*time.Millisecond).RoundUp(5 * time.Millisecond))
 	p.tickCount++
+	p.updateShedding()
 	if p.room.relay.isSpread {
 		p.uplink.updateRelaying(now)
 	}

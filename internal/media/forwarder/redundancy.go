@@ -48,7 +48,7 @@ func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration, isUr
 
 // sendRedundancy spends budget that no layer can use on duplicates.
 func (d *downlink) sendRedundancy(now eventloop.Time) bool {
-	if d.participant.engine.isOverloaded || d.isSilent(now) || !d.hasHeadroom(now, 2*probeRoom, audioReserve) || d.estimator.GetStandingQueue() > maxFillQueue {
+	if d.participant.getShedding().savesPackets || d.isSilent(now) || !d.hasHeadroom(now, 2*probeRoom, audioReserve) || d.estimator.GetStandingQueue() > maxFillQueue {
 		return false
 	}
 	sequence, f := d.findRedundancy(now, duplicateSpacing/2, !d.isLimited())

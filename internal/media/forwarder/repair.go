@@ -161,7 +161,7 @@ func (d *downlink) resendAudio(now eventloop.Time) {
 
 // hasRepairWork reports whether a repair is due or redundancy may be.
 func (d *downlink) hasRepairWork(now eventloop.Time) bool {
-	return !d.participant.engine.isOverloaded && (d.isLimited() || d.isLossy()) && d.participant.view.allocation.videoCost > 0 || d.repair.getDeadline() <= now
+	return !d.participant.getShedding().savesPackets && (d.isLimited() || d.isLossy()) && d.participant.view.allocation.videoCost > 0 || d.repair.getDeadline() <= now
 }
 
 // getUsefulFrame returns the frame of a video packet if another copy can still help the receiver.

@@ -10,6 +10,7 @@ import (
 type Room struct {
 	engine       *Engine
 	config       RoomConfig
+	serial       int
 	openTime     eventloop.Time
 	participants []*Participant
 	// tracks outlive their sender's session while anyone subscribes, so a sender's rejoin keeps every tile.
@@ -20,7 +21,8 @@ type Room struct {
 
 // NewRoom returns an empty Room.
 func (e *Engine) NewRoom(config RoomConfig) *Room {
-	room := &Room{engine: e, config: config, openTime: e.loop.Now(), tracks: map[protocol.Track]*track{}}
+	e.openedCount++
+	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.loop.Now(), tracks: map[protocol.Track]*track{}}
 	room.speakers = speakerSet{room: room, timer: e.loop.NewTimer(room.speakers.update)}
 	e.rooms = append(e.rooms, room)
 	return room

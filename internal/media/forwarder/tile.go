@@ -135,7 +135,7 @@ func (t *tile) canReplayChain(now eventloop.Time) bool {
 	if t.layer < 0 && t.target.Layer >= 0 {
 		limit = max(limit, min(now.Sub(max(t.stopTime, t.pauseTime))/2, longestReplayTime))
 	}
-	return len(cache.chain) > 0 && t.canDecode(cache.chain[0]) && !t.track.layers[0].isBroken && t.track.layers[0].isAvailable &&
+	return len(cache.chain) > 0 && t.canAffordReplay() && t.canDecode(cache.chain[0]) && !t.track.layers[0].isBroken && t.track.layers[0].isAvailable &&
 		link.getQueueTime(now)+link.estimate.GetDuration(cache.chainBytes) <= limit
 }
 
@@ -182,7 +182,7 @@ func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 		t.switchLayer(now, f.layer)
 	case f.layer != t.layer || f.temporal > t.target.Temporal && t.layer >= t.target.Layer || f.temporal > 0 && t.layer > t.target.Layer:
 		return
-	case f.temporal > 1 && t.view.participant.engine.isOverloaded:
+	case f.temporal > t.getMaxTemporal():
 		return
 	case f.temporal > 0 && t.view.participant.downlink.estimate < starvedEstimate && !t.view.participant.downlink.hasHeadroom(now, probeRoom, audioReserve):
 		return

@@ -30,11 +30,12 @@ type partition struct {
 type workerLoad struct {
 	// ownedCount includes expected sessions.
 	ownedCount, standbyCount int
-	utilization              float64
+	// cpuDemand is the utilization that full quality would need.
+	utilization, cpuDemand float64
 }
 
 // getScore ranks a worker for a new session; the lowest wins. The counts follow
-// a surge at once, and the utilization corrects for calls of unequal cost. Owned
+// a surge at once, and the CPU demand corrects for calls of unequal cost. Owned
 // sessions are balanced by themselves, and standby sessions as after a takeover.
 func (l *workerLoad) getScore(isStandby bool) float64 {
 	const idleStandbyWeight = 0.05
@@ -42,7 +43,7 @@ func (l *workerLoad) getScore(isStandby bool) float64 {
 	if isStandby {
 		standbyWeight = 1
 	}
-	return (float64(l.ownedCount)+standbyWeight*float64(l.standbyCount))/placement.DefaultParticipantsPerWorker + l.utilization
+	return (float64(l.ownedCount)+standbyWeight*float64(l.standbyCount))/placement.DefaultParticipantsPerWorker + l.cpuDemand
 }
 
 // sendCommand sends a command to the workers that hold its room or session, and assigns those that are new.

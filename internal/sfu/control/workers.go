@@ -20,7 +20,9 @@ const (
 	loadSmoothing = 0.1
 	// idleEgressShare is the part of the egress limit that is split evenly, so that a new room can start.
 	idleEgressShare = 0.02
-	statsTimeout    = time.Second
+	// utilizationPerSheddingStep is about what one step saves. Without it, a worker that sheds would seem to have capacity.
+	utilizationPerSheddingStep = 0.15
+	statsTimeout               = time.Second
 )
 
 // workerPool assigns sessions to the media workers, probes them and measures their load.
@@ -39,7 +41,7 @@ type workerPool struct {
 	tenures map[string][]*tenure
 	loads   []workerLoad
 
-	utilization, egress, activeCount float64
+	utilization, cpuDemand, egress, activeCount float64
 
 	statsCallbacks map[uint64]func(forwarder.ParticipantStats)
 	lastStatsID    uint64
@@ -114,12 +116,14 @@ func (p *workerPool) handleProbeReply(reply mediaplane.ProbeReply) {
 
 func (p *workerPool) measureLoad() {
 	if elapsed := p.probeTime.Sub(p.measureTime).Seconds(); elapsed > 0 && p.outstandingCount == 0 {
-		p.utilization = 0
+		p.utilization, p.cpuDemand = 0, 0
 		var byteCount uint64
 		for index, reply := range p.replies {
 			load := &p.loads[index]
 			load.utilization += loadSmoothing * (min(1, (reply.BusyTime-p.measured[index].BusyTime).Seconds()/elapsed) - load.utilization)
+			load.cpuDemand = load.utilization + utilizationPerSheddingStep*reply.SheddingLevel
 			p.utilization += load.utilization / float64(len(p.loads))
+			p.cpuDemand += load.cpuDemand / float64(len(p.loads))
 			byteCount += reply.BytesOut - p.measured[index].BytesOut
 		}
 		p.egress += loadSmoothing * (float64(byteCount)*8/elapsed - p.egress)
@@ -135,7 +139,7 @@ func (p *workerPool) measureLoad() {
 func (p *workerPool) getResources() placement.Resources {
 	return placement.Resources{
 		MaxParticipants: cmp.Or(p.node.config.MaxParticipants, placement.DefaultParticipantsPerWorker*len(p.replies)),
-		ActiveCount:     int(p.activeCount), CPUUtilization: p.utilization,
+		ActiveCount:     int(p.activeCount), CPUUtilization: p.cpuDemand,
 		Egress: bwe.Bitrate(p.egress), EgressLimit: p.node.config.EgressLimit,
 	}
 }

@@ -199,6 +199,8 @@ type ProbeReply struct {
 	Forwarding     forwarder.Counters
 	// EgressDemand is what the worker's receivers would take with no EgressLimit.
 	EgressDemand bwe.Bitrate
+	// SheddingLevel is 0 unless the worker lowers video quality for lack of CPU. At 8 it forwards only audio.
+	SheddingLevel float64
 }
 
 // DropCounters count the datagrams that a worker discarded, by cause.

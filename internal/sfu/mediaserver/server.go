@@ -63,13 +63,12 @@ type Server struct {
 
 // shard is one worker with its event loop and socket.
 type shard struct {
-	server   *Server
-	index    int
-	runner   *udp.Runner
-	socket   *udp.Socket
-	worker   *worker.Worker
-	inbox    inbox
-	overload overloadDetector
+	server *Server
+	index  int
+	runner *udp.Runner
+	socket *udp.Socket
+	worker *worker.Worker
+	inbox  inbox
 	// residenceTimes is written by the runner.
 	residenceTimes latency.Histogram
 	// queueDropCount counts datagrams that found the inbox or a connection's queue full.
@@ -121,13 +120,14 @@ func (s *Server) addShard() error {
 	_, _ = cryptorand.Read(seed[:]) // Never fails.
 	h := &shard{server: s, index: len(s.shards), runner: runner}
 	h.worker = worker.New(worker.Config{
-		Index:  h.index,
-		Loop:   runner.Loop,
-		Random: rand.New(rand.NewChaCha8(seed)),
-		Suite:  dtls.NewSuite(s.certificate, runner.Post),
-		Send:   h.send,
-		Emit:   h.emit,
-		Router: h,
+		Index:        h.index,
+		Loop:         runner.Loop,
+		Random:       rand.New(rand.NewChaCha8(seed)),
+		Suite:        dtls.NewSuite(s.certificate, runner.Post),
+		Send:         h.send,
+		Emit:         h.emit,
+		Router:       h,
+		ReadBusyTime: runner.GetBusyTime,
 	})
 	runner.MeasureResidence(&h.residenceTimes)
 	s.shards, s.shardIndexes = append(s.shards, h), append(s.shardIndexes, h.index)
@@ -171,12 +171,7 @@ func (s *Server) ListEligible(string) []int { return s.shardIndexes }
 // Send queues a command for a worker. It never blocks.
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {
 	h := s.shards[workerIndex]
-	h.runner.Post(func() {
-		if _, isProbe := command.(mediaplane.Probe); isProbe {
-			h.worker.SetOverloaded(h.overload.handleBusyTime(h.runner.Loop.Now(), h.runner.GetBusyTime()))
-		}
-		h.worker.HandleCommand(command)
-	})
+	h.runner.Post(func() { h.worker.HandleCommand(command) })
 }
 
 func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {
@@ -193,7 +188,7 @@ func (h *shard) send(destination ice.Endpoint, packet []byte) {
 
 func (h *shard) emit(event mediaplane.Event) {
 	if reply, isReply := event.(mediaplane.ProbeReply); isReply {
-		reply.BusyTime, reply.ResidenceTimes = h.runner.GetBusyTime(), h.residenceTimes
+		reply.ResidenceTimes = h.residenceTimes
 		reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.queueDropCount.Load()
 		event = reply
 	}

@@ -5,6 +5,7 @@ package worker
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/forwarder"
@@ -24,8 +25,10 @@ type Config struct {
 	Suite  secure.Suite
 	// Send transmits one datagram, which is valid only during the call.
 	Send func(destination ice.Endpoint, packet []byte)
-	// Emit receives events as values. The driver fills in ProbeReply's BusyTime, ResidenceTimes and SocketOverflow.
+	// Emit receives events as values. The driver fills in ProbeReply's ResidenceTimes and SocketOverflow.
 	Emit func(event mediaplane.Event)
+	// ReadBusyTime returns the time that the loop has spent not waiting.
+	ReadBusyTime func() time.Duration
 	// Router is needed only by a node with several workers.
 	Router Router
 }
@@ -82,9 +85,11 @@ func New(config Config) *Worker {
 	if config.Router == nil {
 		config.Router = singleWorkerRouter{}
 	}
+	engine := forwarder.NewEngine(config.Loop)
+	engine.EnableShedding(config.ReadBusyTime)
 	return &Worker{
 		config:             config,
-		engine:             forwarder.NewEngine(config.Loop),
+		engine:             engine,
 		rooms:              map[mediaplane.RoomKey]*room{},
 		sessionsByUsername: map[string][]*session{},
 		sessionsByEndpoint: map[ice.Endpoint]*session{},
@@ -128,6 +133,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		reply := w.totals
 		reply.WorkerIndex, reply.Sequence = w.config.Index, command.Sequence
 		reply.Forwarding, reply.EgressDemand = w.engine.Counters, w.engine.GetEgressDemand()
+		reply.BusyTime, reply.SheddingLevel = w.config.ReadBusyTime(), w.engine.UpdateShedding()
 		w.config.Emit(reply)
 	}
 }
@@ -161,5 +167,5 @@ func (w *Worker) send(destination ice.Endpoint, packet []byte) {
 	w.config.Send(destination, packet)
 }
 
-// SetOverloaded tells the forwarder whether the worker's loop is out of CPU.
-func (w *Worker) SetOverloaded(isOverloaded bool) { w.engine.SetOverloaded(isOverloaded) }
+// GetPacketCount returns the number of datagrams received and sent.
+func (w *Worker) GetPacketCount() uint64 { return w.totals.PacketsIn + w.totals.PacketsOut }

@@ -68,8 +68,9 @@ func newFixture() *fixture {
 		node := &testNode{address: netip.MustParseAddrPort(address)}
 		node.Worker = New(Config{
 			Loop: f.loop, Random: random, Suite: testSuite{simcrypto.NewSuite(f.loop, random)},
-			Send: func(destination ice.Endpoint, packet []byte) { f.sendPacket(node.address, destination.Address, packet) },
-			Emit: func(event mediaplane.Event) { node.events = append(node.events, event) },
+			ReadBusyTime: func() time.Duration { return 0 },
+			Send:         func(destination ice.Endpoint, packet []byte) { f.sendPacket(node.address, destination.Address, packet) },
+			Emit:         func(event mediaplane.Event) { node.events = append(node.events, event) },
 		})
 		node.HandleCommand(command)
 		f.hosts[node.address] = func(source netip.AddrPort, packet []byte) { node.HandlePacket(ice.Endpoint{Address: source}, packet) }

@@ -21,6 +21,16 @@ type routeTable struct {
 type router struct {
 	host *mediaWorker
 	core *worker.Worker
+	// busyTime is the modelled cost of the core's first chargedCount packets.
+	busyTime     time.Duration
+	chargedCount uint64
+}
+
+func (r *router) readBusyTime() time.Duration {
+	packetCount := r.core.GetPacketCount()
+	r.busyTime += time.Duration(packetCount-r.chargedCount) * r.host.instance.sim.cpuPerPacket
+	r.chargedCount = packetCount
+	return r.busyTime
 }
 
 func (r *router) SetRoute(endpoint ice.Endpoint, route worker.Route) {

@@ -58,11 +58,12 @@ type Options struct {
 
 // simulation is the state of one run. Partitions only read it.
 type simulation struct {
-	plan    *scenario.Plan
-	options Options
-	logger  *slog.Logger
-	keyring *protocol.Keyring
-	window  time.Duration
+	plan         *scenario.Plan
+	options      Options
+	logger       *slog.Logger
+	keyring      *protocol.Keyring
+	window       time.Duration
+	cpuPerPacket time.Duration
 	// scheduler orders every event of the control plane.
 	scheduler *eventloop.Loop
 	random    *rand.Rand
@@ -90,7 +91,7 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 		return nil, err
 	}
 	s := &simulation{
-		plan: plan, options: options, keyring: keyring, window: maxWindow, processesByName: map[string]*process{},
+		plan: plan, options: options, keyring: keyring, window: maxWindow, cpuPerPacket: defaultCPUPerPacket, processesByName: map[string]*process{},
 		scheduler: eventloop.New(startTime.Add(-bootTime)), random: plan.Scenario.NewRandom(scenario.StreamServers, 0),
 	}
 	for _, member := range plan.Participants {

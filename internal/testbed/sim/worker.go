@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// cpuPerPacket is the processing time that a worker reports. It takes no virtual time.
-	cpuPerPacket = 3 * time.Microsecond
+	// defaultCPUPerPacket is the processing time that a worker reports. It takes no virtual time.
+	defaultCPUPerPacket = 3 * time.Microsecond
 	// socketBufferPackets is how many datagrams wait for a paused worker.
 	socketBufferPackets = 2048
 )
@@ -52,6 +52,7 @@ func (i *instance) startWorkers() (fingerprint string) {
 			r := &router{host: w}
 			r.core = worker.New(worker.Config{
 				Index: index, Loop: w.loop, Random: i.sim.forkRandom(), Suite: suite, Send: w.sendDatagram, Emit: w.emitEvent, Router: r,
+				ReadBusyTime: r.readBusyTime,
 			})
 			i.routers, w.firstCore = append(i.routers, r), cmp.Or(w.firstCore, r.core)
 		}
@@ -80,10 +81,6 @@ func (s workerSet) Send(workerIndex int, command mediaplane.Command) {
 }
 
 func (w *mediaWorker) emitEvent(event mediaplane.Event) {
-	if reply, isReply := event.(mediaplane.ProbeReply); isReply {
-		reply.BusyTime = time.Duration(reply.PacketsIn+reply.PacketsOut) * cpuPerPacket
-		event = reply
-	}
 	w.partition.outbox = append(w.partition.outbox, controlMessage{w.loop.Now(), func() {
 		w.instance.traceWorkerMessage(event)
 		w.instance.handleInput(func() { w.instance.node.HandleEvent(event) })

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -73,6 +75,7 @@ func (q *sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byt
 	if int(*index) >= q.messageCount || !latest.canAppend(socket, destination, len(packet)) || !q.moveToEnd(latest, len(packet)) {
 		if q.messageCount == maxQueuedMessages || q.byteCount+len(packet) > maxQueuedBytes-flushReserve {
 			q.flush()
+			socket.runner.Loop.SetDepartureTime(eventloop.ReadClock())
 		}
 		*index = uint8(q.messageCount)
 		latest = &q.messages[*index]

@@ -1,0 +1,152 @@
+package forwarder
+
+import (
+	"math"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/allocator"
+)
+
+// sheddingStep is what one receiver gives up while its loop is short of CPU.
+// Cost follows packets, not bits, so a lower estimate would not help.
+type sheddingStep struct {
+	// savesPackets batches frames on any link, and sends no duplicates.
+	savesPackets bool
+	// droppedTemporalCount and droppedLayerCount are taken from the top.
+	droppedTemporalCount, droppedLayerCount int
+	// pausedShare is the part of the tiles that is paused, last tile first.
+	pausedShare float64
+}
+
+// sheddingSteps is in order of the quality lost for the CPU saved. No step touches audio.
+var sheddingSteps = [...]sheddingStep{
+	{},
+	{true, 0, 0, 0},
+	{true, 1, 0, 0},
+	{true, 1, 1, 0},
+	{true, 1, 2, 0},
+	{true, 2, 2, 0},
+	{true, 2, 2, 0.4},
+	{true, 2, 2, 0.8},
+	{true, 2, 2, 1},
+}
+
+const (
+	// loadInterval is the period of the controller. A longer one lets the socket overflow, which loses audio.
+	loadInterval = 100 * time.Millisecond
+	// The level rises above highUtilization and falls below lowUtilization. A
+	// narrower band gives more quality, and switches layers more often.
+	highUtilization = 0.92
+	lowUtilization  = 0.82
+	// The rates are in steps a second: at full utilization, with a backlog, and at a utilization of 0.
+	riseRate        = 1.5
+	backlogRiseRate = 6
+	fallRate        = 4
+	// maxStandingDelay is a wait in the socket buffer that only a backlog imposes on every packet of an interval.
+	maxStandingDelay = 10 * time.Millisecond
+	// Above smoothLevel tiles are paused, so the level rises by pauseCaution of
+	// the rate, which gives the senders time to stop their upper layers.
+	smoothLevel  = 5
+	pauseCaution = 0.2
+	// A receiver that saves packets replays a cached chain of at most sheddingChainLength frames, since a
+	// keyframe is fewer packets. A sender that does stops a layer after sheddingLayerIdleTime without a tile.
+	sheddingChainLength   = 6
+	sheddingLayerIdleTime = 500 * time.Millisecond
+	// stepHysteresis keeps a receiver from alternating between two steps.
+	stepHysteresis = 0.25
+)
+
+// loadController holds a loop just under saturation. Its level is fractional:
+// at 2.5, about half of the receivers are at step 2 and the others at step 3.
+// journal/overload.md has the measurements.
+type loadController struct {
+	readBusyTime func() time.Duration
+	level        float64
+	sampleTime   eventloop.Time
+	busyTime     time.Duration
+	// standingDelay is the least time that a packet of this interval waited for the loop, or -1 before the first.
+	standingDelay time.Duration
+}
+
+// EnableShedding makes the Engine lower video quality while its loop is short
+// of CPU. readBusyTime returns the time that the loop has spent not waiting.
+func (e *Engine) EnableShedding(readBusyTime func() time.Duration) {
+	e.load.readBusyTime = readBusyTime
+}
+
+// UpdateShedding returns the shedding level: 0 at full quality, and 8 with audio only.
+func (e *Engine) UpdateShedding() float64 {
+	c, now := &e.load, e.loop.Now()
+	elapsed := now.Sub(c.sampleTime)
+	if elapsed < loadInterval || c.readBusyTime == nil {
+		return c.level
+	}
+	busyTime := c.readBusyTime()
+	utilization := min((busyTime-c.busyTime).Seconds()/elapsed.Seconds(), 1)
+	switch {
+	case utilization < lowUtilization:
+		c.level -= fallRate * (lowUtilization - utilization) / lowUtilization * elapsed.Seconds()
+	case utilization > highUtilization:
+		rate := riseRate * (utilization - highUtilization) / (1 - highUtilization)
+		if c.standingDelay > maxStandingDelay {
+			rate = backlogRiseRate
+		}
+		if c.level > smoothLevel {
+			rate *= pauseCaution
+		}
+		// One long pause of the process is no evidence of a lasting shortage.
+		c.level += rate * min(elapsed, 2*loadInterval).Seconds()
+	}
+	c.level = min(max(c.level, 0), float64(len(sheddingSteps)-1))
+	c.sampleTime, c.busyTime, c.standingDelay = now, busyTime, -1
+	return c.level
+}
+
+func (c *loadController) handleInputDelay(delay time.Duration) {
+	if c.standingDelay < 0 || delay < c.standingDelay {
+		c.standingDelay = delay
+	}
+}
+
+// getSheddingOffset returns the fraction of a step by which the next
+// participant sheds early. The members of a small room shed together, because
+// a sender stops a layer only when its last receiver has left it.
+func (r *Room) getSheddingOffset() float64 {
+	const memberSpacing = 0.01
+	_, fraction := math.Modf(float64(r.serial)*math.Phi + float64(len(r.participants))*memberSpacing)
+	return fraction * (1 - stepHysteresis)
+}
+
+func (p *Participant) updateShedding() {
+	level := p.engine.UpdateShedding() + p.sheddingOffset
+	p.sheddingIndex = min(max(p.sheddingIndex, int(level)), int(level+stepHysteresis), len(sheddingSteps)-1)
+}
+
+func (p *Participant) getShedding() *sheddingStep { return &sheddingSteps[p.sheddingIndex] }
+
+// getLayerIdleTime returns how long a layer of the sender stays on after its last tile.
+func (p *Participant) getLayerIdleTime() time.Duration {
+	if p.getShedding().savesPackets {
+		return sheddingLayerIdleTime
+	}
+	return layerIdleTime
+}
+
+func (t *tile) canAffordReplay() bool {
+	return !t.view.participant.getShedding().savesPackets || len(t.track.cache.chain) <= sheddingChainLength
+}
+
+// getMaxLayer returns the highest layer that the tile can use and the loop can afford.
+func (t *tile) getMaxLayer() int {
+	return min(t.track.findLayer(t.height), allocator.LayerCount-1-t.view.participant.getShedding().droppedLayerCount)
+}
+
+// getMaxTemporal returns the highest temporal layer that the loop can afford. A screen's base layer alone would stall.
+func (t *tile) getMaxTemporal() int {
+	droppedCount := t.view.participant.getShedding().droppedTemporalCount
+	if droppedCount > 1 && t.track.isScreen() {
+		droppedCount = 1
+	}
+	return allocator.TemporalCount - 1 - droppedCount
+}

@@ -1,0 +1,66 @@
+package forwarder_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// busyClock reports a busy time that grows at a chosen utilization.
+type busyClock struct {
+	utilization float64
+	busyTime    time.Duration
+}
+
+func (c *testCall) startBusyClock() *busyClock {
+	clock := &busyClock{}
+	c.loop.RunEvery(time.Millisecond, func() { clock.busyTime += time.Duration(clock.utilization * float64(time.Millisecond)) })
+	c.engine.EnableShedding(func() time.Duration { return clock.busyTime })
+	return clock
+}
+
+func TestSheddingLowersFrameRateThenLayerThenPausesAndRecovers(t *testing.T) {
+	call := newTestCall(t)
+	clock := call.startBusyClock()
+	receiver := call.addReceiver(call.addSender(uplink.Config{}, goodLink).testClient, 720, goodLink, allCapabilities)
+	// saturateUntil then holds the level, with a utilization inside the controller's dead band.
+	saturateUntil := func(level float64) {
+		for clock.utilization = 1; call.engine.UpdateShedding() < level; {
+			call.loop.RunFor(10 * time.Millisecond)
+		}
+		clock.utilization = 0.87
+		call.loop.RunFor(4 * time.Second)
+	}
+	saturateUntil(0)
+	receiver.expectLayer(2*time.Second, 2, 28)
+	for _, step := range []struct {
+		level            float64
+		layer, frameRate int
+	}{{2, 2, 15}, {3, 1, 15}, {4, 0, 15}, {5, 0, 7}} {
+		saturateUntil(step.level)
+		receiver.expectLayer(2*time.Second, step.layer, float64(step.frameRate))
+		if actual := len(receiver.collectPictures(time.Second)); actual > step.frameRate+1 {
+			t.Errorf("frame rate at level %g: expected %d, actual %d", step.level, step.frameRate, actual)
+		}
+	}
+	saturateUntil(8)
+	if count := len(receiver.collectPictures(time.Second)); count != 0 || receiver.slots.Tiles[0].Paused != protocol.PauseOverload {
+		t.Errorf("level 8: expected no picture and the pause reason %q, actual %d and %q", protocol.PauseOverload, count, receiver.slots.Tiles[0].Paused)
+	}
+	clock.utilization = 0.3
+	call.loop.RunFor(12 * time.Second)
+	receiver.expectLayer(2*time.Second, 2, 28)
+}
+
+func TestShortSaturationKeepsTheLayer(t *testing.T) {
+	call := newTestCall(t)
+	clock := call.startBusyClock()
+	receiver := call.addReceiver(call.addSender(uplink.Config{}, goodLink).testClient, 720, goodLink, allCapabilities)
+	call.loop.RunFor(5 * time.Second)
+	for _, utilization := range []float64{1, 0.5, 0.5, 1, 0.5, 0.5} {
+		clock.utilization = utilization
+		receiver.expectLayer(400*time.Millisecond, 2, 27)
+	}
+}
