@@ -70,7 +70,7 @@ func (m *recoveryMonitor) handleTakeover() {
 	if m.speechTime != 0 {
 		lastTime = m.audioTime
 	}
-	failureTime := max(lastTime, client.loop.Now().Add(-silenceTimeout)).Add(-client.getOneWayDelay())
+	failureTime := max(lastTime, client.loop.Now().Add(-audioRecoveryTimeout)).Add(-client.getOneWayDelay())
 	if !m.isVideoPending {
 		m.videoFailureTime, m.previousTiles = failureTime, m.tiles
 	}
@@ -78,6 +78,12 @@ func (m *recoveryMonitor) handleTakeover() {
 		m.audioFailureTime = failureTime
 	}
 	m.isAudioPending, m.isVideoPending = true, true
+	m.timer.SetAfter(recoveryCheckInterval)
+}
+
+// handleRejoinCancelled restarts the deadlines. What ended the silence may be a node that has been replaced.
+func (m *recoveryMonitor) handleRejoinCancelled() {
+	m.restartTime, m.isAudioPending = m.client.loop.Now(), m.client.session.isConnected()
 	m.timer.SetAfter(recoveryCheckInterval)
 }
 

@@ -163,8 +163,8 @@ func (s *session) isConnected() bool { return s.media != nil }
 func (s *session) handleDatagram(source netip.AddrPort, payload []byte) {
 	switch kind := secure.ClassifyPacket(payload); {
 	case kind == secure.PacketSTUN:
-		if p := s.agent.handleSTUN(source, payload); p != nil && s.isConnected() && slices.Contains(s.owner.addresses, source) {
-			s.client.watchdog.handlePacket(false)
+		if p := s.agent.handleSTUN(source, payload); p != nil && slices.Contains(s.owner.addresses, source) {
+			s.client.watchdog.handlePacket(!s.isConnected())
 		}
 	case kind == secure.PacketUnknown || !s.agent.acceptData(source):
 	case kind == secure.PacketDTLS:
@@ -194,7 +194,7 @@ func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
 		s.client.watchdog.requestRejoin(RejoinConnectFailure, err.Error())
 		return
 	}
-	s.client.watchdog.handleSessionConnected()
+	s.client.watchdog.handlePacket(true)
 	s.client.emit(SessionConnected{SessionID: s.id, SRTPProfile: keys.Profile, KeyingMaterial: keys.Material})
 	s.updateProtection()
 }

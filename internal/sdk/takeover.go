@@ -45,7 +45,7 @@ func (s *session) promoteStandby(epoch profile.Epoch) {
 func (s *session) reportTakeover() {
 	s.hasJoinedSinceTakeover = false
 	s.client.recovery.handleTakeover()
-	s.client.watchdog.takeoverTime, s.client.watchdog.isOwnerDown = s.client.loop.Now(), false
+	s.client.watchdog.handleTakeover()
 	s.client.emit(TakenOver{Epoch: s.owner.epoch})
 }
 

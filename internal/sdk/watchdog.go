@@ -10,12 +10,14 @@ import (
 const (
 	// silenceTimeout is the silence after which a session is replaced. A node
 	// sends something every 100 ms. The timeout must exceed a takeover on a slow
-	// link, and stay under 1 s with the link's delay added.
-	silenceTimeout = 800 * time.Millisecond
+	// link, and stay under 1 s with the link's delay and queue added.
+	silenceTimeout = 700 * time.Millisecond
 	// maxSilence applies while the gateway reports that the owner runs, so that only the path is in doubt.
 	maxSilence = 6 * time.Second
-	// pingDelay is the silence after which the client asks the gateway about the owner, and the time between questions.
-	pingDelay = 400 * time.Millisecond
+	// pingDelay is the silence after which the client asks the gateway about the owner. The reply
+	// has replyTimeout to arrive, which is also the time between questions.
+	pingDelay    = 300 * time.Millisecond
+	replyTimeout = silenceTimeout - pingDelay
 	// ownerChangePeriod covers the time after a takeover in which a gateway
 	// reports no owner as alive. A session that has had no media since is then merely idle.
 	ownerChangePeriod = 3 * time.Second
@@ -45,8 +47,9 @@ type watchdog struct {
 	lastPacketTime eventloop.Time
 	// lastMediaTime counts only media and transport feedback, which a node that
 	// receives nothing cannot send. Its reports and ICE checks go on.
-	lastMediaTime eventloop.Time
-	takeoverTime  eventloop.Time
+	lastMediaTime   eventloop.Time
+	takeoverTime    eventloop.Time
+	connectDeadline eventloop.Time
 	// The next four fields describe the time since lastMediaTime.
 	hasPinged      bool
 	replyTime      eventloop.Time
@@ -60,18 +63,15 @@ func (w *watchdog) initialize(client *Client) {
 	*w = watchdog{client: client, timer: client.loop.NewTimer(w.handleTimer)}
 }
 
-func (w *watchdog) handleSessionStart() { w.timer.SetAfter(connectTimeout) }
+func (w *watchdog) handleSessionStart() {
+	w.connectDeadline = w.client.loop.Now().Add(connectTimeout)
+	w.handlePacket(true)
+	w.timer.SetAfter(pingDelay)
+}
 
 func (w *watchdog) handleSessionEnd() {
 	*w = watchdog{client: w.client, timer: w.timer}
 	w.timer.Stop()
-}
-
-func (w *watchdog) handleSessionConnected() {
-	w.handlePacket(true)
-	if w.state == rejoinNone {
-		w.timer.SetAfter(pingDelay)
-	}
 }
 
 // handlePacket records a packet of the node whose offer is applied.
@@ -92,9 +92,12 @@ func (w *watchdog) handlePacket(isMedia bool) {
 	}
 }
 
+func (w *watchdog) handleTakeover() { w.takeoverTime, w.isOwnerDown = w.client.loop.Now(), false }
+
 func (w *watchdog) cancelRejoin() {
 	if w.state == rejoinDeferred {
-		w.state, w.client.recovery.restartTime = rejoinNone, w.client.loop.Now()
+		w.state = rejoinNone
+		w.client.recovery.handleRejoinCancelled()
 		w.client.emit(RejoinCancelled{})
 	}
 }
@@ -104,11 +107,14 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		return
 	}
 	now := w.client.loop.Now()
-	wasUnanswered := now.Sub(w.replyTime) > pingDelay
+	wasUnanswered := now.Sub(w.replyTime) > replyTimeout
 	w.replyTime = now
-	if heartbeat := message.Heartbeat; heartbeat != nil {
+	if session, heartbeat := w.client.session, message.Heartbeat; !session.isConnected() {
+		// A handshake may be silent for long, and a gateway that runs has it replaced if the owner fails.
+		w.ownerAliveTime = now
+	} else if heartbeat != nil {
 		w.ownerAliveTime, w.isOwnerDown = now, false
-		if session := w.client.session; !heartbeat.IsOwnerAlive || session != nil && heartbeat.Epoch < uint32(session.owner.epoch) {
+		if !heartbeat.IsOwnerAlive || heartbeat.Epoch < uint32(session.owner.epoch) {
 			w.ownerAliveTime, w.isOwnerDown = 0, w.lastMediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod
 		}
 	}
@@ -128,16 +134,18 @@ func (w *watchdog) handleJoined() {
 }
 
 func (w *watchdog) getDeadline() eventloop.Time {
+	deadline := min(max(w.lastPacketTime, w.ownerAliveTime).Add(silenceTimeout), w.lastPacketTime.Add(maxSilence))
 	if w.isOwnerDown || w.client.loop.Now().Sub(w.replyTime) >= silenceTimeout {
-		return w.lastMediaTime.Add(silenceTimeout)
+		deadline = w.lastMediaTime.Add(silenceTimeout)
 	}
-	return min(max(w.lastPacketTime, w.ownerAliveTime).Add(silenceTimeout), w.lastPacketTime.Add(maxSilence))
+	// A takeover that is under way is sooner than a rejoin. The recovery monitor bounds the wait if somebody speaks.
+	return max(deadline, w.takeoverTime.Add(replyTimeout))
 }
 
 func (w *watchdog) handleTimer() {
 	now := w.client.loop.Now()
 	switch {
-	case w.state == rejoinDeferred && now.Sub(w.replyTime) > pingDelay:
+	case w.state == rejoinDeferred && now.Sub(w.replyTime) > replyTimeout:
 		// The gateway may have failed together with the owner.
 		if w.client.signalling.isAttached {
 			w.client.signalling.reconnect(0)
@@ -145,7 +153,7 @@ func (w *watchdog) handleTimer() {
 	case w.state != rejoinNone:
 		w.state = rejoinRequested
 		w.sendRejoin()
-	case !w.client.session.isConnected():
+	case !w.client.session.isConnected() && now >= w.connectDeadline:
 		w.requestRejoin(RejoinConnectFailure, "")
 	case now.Sub(w.lastMediaTime) < pingDelay:
 		w.timer.SetAt(w.lastMediaTime.Add(pingDelay))
@@ -153,17 +161,17 @@ func (w *watchdog) handleTimer() {
 		w.hasPinged = true
 		w.client.signalling.send(pingMessage)
 		// If this timer was late, the process was stalled: wait for the input that queued meanwhile.
-		w.timer.SetAfter(silenceTimeout - pingDelay)
+		w.timer.SetAfter(replyTimeout)
 	case now < w.getDeadline():
 		w.client.signalling.send(pingMessage)
-		w.timer.SetAt(min(w.getDeadline(), now.Add(pingDelay)))
+		w.timer.SetAt(min(w.getDeadline(), now.Add(replyTimeout)))
 	default:
 		w.abandonSilentSession(RejoinSilence)
 	}
 }
 
 func (w *watchdog) handleRecoveryTimeout() {
-	if w.client.loop.Now().Sub(w.lastPacketTime) < pingDelay/2 {
+	if w.client.loop.Now().Sub(w.lastPacketTime) < pingDelay {
 		w.requestRejoin(RejoinRecoveryTimeout, "")
 		return
 	}
@@ -174,7 +182,7 @@ func (w *watchdog) handleRecoveryTimeout() {
 
 // abandonSilentSession defers the request if the gateway is silent too.
 func (w *watchdog) abandonSilentSession(cause RejoinCause) {
-	if w.client.loop.Now().Sub(w.replyTime) <= pingDelay {
+	if w.client.loop.Now().Sub(w.replyTime) <= replyTimeout {
 		w.requestRejoin(cause, "")
 		return
 	}
