@@ -2,6 +2,7 @@ package forwarder_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,20 @@ func TestLoudestThreeAreForwarded(t *testing.T) {
 	speakers[1].up.Close()
 	speakers[1].interceptRTP, speakers[1].dropsRTCP = func([]byte) []byte { return nil }, true
 	listener.expectAudio(3, 4)
+}
+
+func TestSpeakersAreHeardAmongManyOpenMicrophones(t *testing.T) {
+	call := newTestCall(t)
+	levels := slices.Repeat([]uint8{60}, 20)
+	for index := range levels {
+		call.addSpeaker(&levels[index], goodLink)
+	}
+	listener := call.addClient(clientConfig{up: goodLink, down: goodLink})
+	call.loop.RunFor(time.Second)
+	levels[17], levels[18], levels[19] = 30, 30, 30
+	listener.expectAudio(18, 19, 20)
+	levels[19], levels[10] = 60, 30
+	listener.expectAudio(11, 18, 19)
 }
 
 func TestAudioIsRepairedOnBothHops(t *testing.T) {

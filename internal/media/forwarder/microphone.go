@@ -60,6 +60,7 @@ func (m *microphone) close() {
 	}
 	room := m.participant.room
 	room.speakers.removeSource(m)
+	room.audible.removeSource(m)
 	for _, receiver := range room.participants {
 		receiver.audio.removeSource(m)
 	}
@@ -104,7 +105,7 @@ func (m *microphone) handleFrame(now eventloop.Time, sequence, timestamp int64, 
 		return
 	}
 	*stored = audioFrame{sequence, timestamp, m.clock.getCaptureTime(timestamp), hasMarker, append(stored.data[:0], data...)}
-	if !m.isAudible(now) {
+	if !m.isAudible(now) || !m.participant.room.audible.admitSource(now, m) {
 		return
 	}
 	for _, receiver := range m.participant.room.participants {

@@ -67,7 +67,7 @@ func (u *uplink) relayPacket(now eventloop.Time, data []byte) {
 	if !p.room.relay.isSpread {
 		return
 	}
-	if u.microphone.isAudible(now) {
+	if u.microphone.isAudible(now) && slices.Contains(p.room.audible.sources, &u.microphone) {
 		u.extendRelaying(now)
 	}
 	if u.relayEndTime != 0 {

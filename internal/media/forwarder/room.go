@@ -16,6 +16,7 @@ type Room struct {
 	// tracks outlive their sender's session while anyone subscribes, so a sender's rejoin keeps every tile.
 	tracks   map[protocol.Track]*track
 	speakers speakerSet
+	audible  audibleSet
 	relay    relay
 }
 
