@@ -45,3 +45,17 @@ func Target(pointer any) {
 		requestRange(uintptr(value.UnsafePointer()), value.Type().Elem().Size())
 	}
 }
+
+// maxRingCount keeps a backlog from displacing everything else that was prefetched.
+const maxRingCount = 64
+
+// Ring prefetches count entries, from the one with the given sequence number, of a ring whose length is a power of two.
+func Ring[T any](ring []T, sequence, count int64) {
+	start := int(sequence) & (len(ring) - 1)
+	end := start + int(min(max(count, 0), maxRingCount))
+	Slice(ring[start:min(end, len(ring))])
+	Slice(ring[:min(max(end-len(ring), 0), start)])
+}
+
+// Head prefetches the first cache line of *pointer.
+func Head[T any](pointer *T) { requestRange(uintptr(unsafe.Pointer(pointer)), 1) }

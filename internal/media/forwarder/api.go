@@ -16,6 +16,8 @@ type Output interface {
 	// The packets of one frame arrive consecutively, in non-increasing size.
 	SendRTP(header, payload []byte)
 	SendRTCP(packet []byte)
+	// Prefetch runs one stage, of 0 to 3, for an imminent SendRTP or SendRTCP; see package prefetch.
+	Prefetch(stage int, isRTCP bool)
 	// HandleSlots and HandleEncodings own their arguments.
 	HandleSlots(slots protocol.Slots)
 	HandleEncodings(encodings protocol.Encodings)

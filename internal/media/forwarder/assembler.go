@@ -17,7 +17,6 @@ const (
 type assembler struct {
 	pool    *framePool
 	pending []*assembly
-	spare   []*assembly
 	// committedSequence is the last packet of the last frame that was forwarded or skipped.
 	committedSequence int64
 	// emptySequences are later packets that carry none of the layer: padding, FEC and other spatial layers.
@@ -101,8 +100,8 @@ func (a *assembler) findAssembly(sequence, timestamp int64) *assembly {
 		}
 	}
 	var created *assembly
-	if last := len(a.spare) - 1; last >= 0 {
-		created, a.spare = a.spare[last], a.spare[:last]
+	if last := len(a.pool.assemblies) - 1; last >= 0 {
+		created, a.pool.assemblies = a.pool.assemblies[last], a.pool.assemblies[:last]
 	} else {
 		created = &assembly{}
 	}
@@ -156,6 +155,6 @@ func (a *assembler) removeFirst() *frame {
 	first := a.pending[0]
 	a.pending = slices.Delete(a.pending, 0, 1)
 	a.pendingBytes -= len(first.frame.data)
-	a.spare = append(a.spare, first)
+	a.pool.assemblies = append(a.pool.assemblies, first)
 	return first.frame
 }

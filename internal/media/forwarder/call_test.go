@@ -171,6 +171,8 @@ func (c *testClient) SendRTCP(compound []byte) {
 // nodeOutput is the forwarder's side of a client.
 type nodeOutput struct{ client *testClient }
 
+func (nodeOutput) Prefetch(int, bool) {}
+
 func (o nodeOutput) SendRTP(header, payload []byte) {
 	if header[1] == profile.PayloadTypeVideoRED && header[len(header)-1] == profile.PayloadTypeULPFEC {
 		o.client.fecCount++

@@ -51,13 +51,12 @@ const (
 type downlink struct {
 	participant *Participant
 	batch       frameBatch
-	estimator   *bwe.BacklogEstimator
-	history     *twcc.History
 	pacer       pacer.Pacer
-	limiter     pacer.Limiter
-	timer       *eventloop.Timer
+	timer       eventloop.Timer
 	// estimate is the estimator's, capped by the receiver's share of the node's egress.
 	estimate bwe.Bitrate
+	history  twcc.History
+	limiter  pacer.Limiter
 	// upgradeTime is the earliest upgrade of any tile.
 	upgradeTime    eventloop.Time
 	untrackedBytes int
@@ -70,12 +69,9 @@ type downlink struct {
 	// withholdTime is when video was first withheld for lack of feedback, or 0.
 	withholdTime eventloop.Time
 
-	repair repairer
-	probe  activeProbe
-
-	// Scratch space for buildVideoHeader.
-	header    rtppacket.Header
-	rtxPrefix [rtppacket.RTXHeaderSize]byte
+	probe     activeProbe
+	repair    repairer
+	estimator bwe.BacklogEstimator
 }
 
 // activeProbe is the rest of a packet train; its ID is 0 between trains.
@@ -87,12 +83,12 @@ type activeProbe struct {
 
 func (d *downlink) initialize(p *Participant, replica *Replica) {
 	d.participant = p
-	d.timer = p.engine.loop.NewTimer(d.sendPackets)
+	d.timer = *p.engine.loop.NewTimer(d.handleTimer)
 	if replica == nil {
-		d.estimator, d.history = bwe.NewBacklogEstimator(initialEstimate, 0), twcc.NewHistory(1)
+		d.estimator, d.history = *bwe.NewBacklogEstimator(initialEstimate, 0), *twcc.NewHistory(1)
 	} else {
-		d.estimator = bwe.NewBacklogEstimator(replica.Estimate, replica.LossRate)
-		d.history = twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
+		d.estimator = *bwe.NewBacklogEstimator(replica.Estimate, replica.LossRate)
+		d.history = *twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
 		// A live old owner still sends for a while, which looks like a collapse.
 		d.estimator.HastenProbes(p.engine.loop.Now().Add(restorationTime))
 		if d.isLossy() {
@@ -156,6 +152,11 @@ func (d *downlink) handleTick(now eventloop.Time) {
 			d.probe = activeProbe{Probe: probe}
 		}
 	}
+	d.sendPackets()
+}
+
+func (d *downlink) handleTimer() {
+	prefetchSends([]*Participant{d.participant}, nil)
 	d.sendPackets()
 }
 

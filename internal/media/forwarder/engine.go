@@ -28,6 +28,8 @@ type Engine struct {
 	// Scratch space, valid within one call.
 	packet        rtppacket.Packet
 	header        []byte
+	videoHeader   rtppacket.Header
+	payloadPrefix [rtppacket.RTXHeaderSize]byte
 	rtcp          []byte
 	paddedPayload []byte
 	sequences     []uint16

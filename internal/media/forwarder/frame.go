@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/codec/vp8"
 	"github.com/curvato/steadycall/internal/media/codec/vp9"
+	"github.com/curvato/steadycall/internal/prefetch"
 )
 
 const (
@@ -41,6 +42,8 @@ type frame struct {
 	// captureTime is on the node's clock.
 	captureTime eventloop.Time
 	expiryTime  eventloop.Time
+	// prefetchTime is when data was last prefetched.
+	prefetchTime eventloop.Time
 
 	data []byte
 	// packetEnds are the offsets in data at which the outgoing payloads end.
@@ -119,12 +122,20 @@ func (h frameHandle) getFrame() *frame {
 
 // framePool recycles frames, and their buffers by power-of-two size.
 type framePool struct {
-	frames  []*frame
-	buffers [21][][]byte
+	frames     []*frame
+	assemblies []*assembly
+	buffers    [sizeClassCount][][]byte
+	// usedCounts holds the buffers of each size class that are not in the pool.
+	usedCounts [sizeClassCount]int
 }
 
-// maxPooledBytes bounds each size class, so that a keyframe storm's memory is returned.
-const maxPooledBytes = 128 << 10
+const (
+	sizeClassCount = 21
+	// A size class keeps minPooledBytes, and one buffer for every pooledDivisor in use. That
+	// absorbs the variation of steady traffic, and returns the memory of a keyframe storm.
+	minPooledBytes = 128 << 10
+	pooledDivisor  = 8
+)
 
 func (p *framePool) getFrame() *frame {
 	if last := len(p.frames) - 1; last >= 0 {
@@ -137,6 +148,8 @@ func (p *framePool) getFrame() *frame {
 
 func (p *framePool) putFrame(f *frame) {
 	p.putBuffer(f.data)
+	prefetch.Spare(f.data[:0], maxPayloadSize)
+	prefetch.Slice(f.packetEnds)
 	*f = frame{generation: f.generation + 1, packetEnds: f.packetEnds[:0], dependencyDescriptor: f.dependencyDescriptor[:0], vp9Parts: f.vp9Parts[:0]}
 	p.frames = append(p.frames, f)
 }
@@ -147,10 +160,14 @@ func (p *framePool) growBuffer(buffer []byte, size int) []byte {
 		return buffer
 	}
 	class := bits.Len(uint(max(size, 512) - 1))
+	p.usedCounts[class]++
 	var grown []byte
 	if last := len(p.buffers[class]) - 1; last >= 0 {
 		grown, p.buffers[class][last] = p.buffers[class][last], nil
 		p.buffers[class] = p.buffers[class][:last]
+		if last > 0 {
+			prefetch.Spare(p.buffers[class][last-1], maxPayloadSize)
+		}
 	} else {
 		grown = make([]byte, 0, 1<<class)
 	}
@@ -160,7 +177,12 @@ func (p *framePool) growBuffer(buffer []byte, size int) []byte {
 }
 
 func (p *framePool) putBuffer(buffer []byte) {
-	if class := bits.Len(uint(cap(buffer))) - 1; class > 0 && len(p.buffers[class])<<class < maxPooledBytes {
+	if cap(buffer) == 0 {
+		return
+	}
+	class := bits.Len(uint(cap(buffer))) - 1
+	p.usedCounts[class]--
+	if len(p.buffers[class]) < (minPooledBytes-1)>>class+1+p.usedCounts[class]/pooledDivisor {
 		p.buffers[class] = append(p.buffers[class], buffer[:0])
 	}
 }

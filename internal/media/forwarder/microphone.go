@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -108,9 +109,15 @@ func (m *microphone) handleFrame(now eventloop.Time, sequence, timestamp int64, 
 	if !m.isAudible(now) || !m.participant.room.audible.admitSource(now, m) {
 		return
 	}
-	for _, receiver := range m.participant.room.participants {
-		if receiver != m.participant && receiver.isConnected && receiver.config.Rights.CanSubscribe {
-			receiver.audio.forwardFrame(now, m, stored)
+	for receivers := range slices.Chunk(m.participant.room.participants, prefetchGroupSize) {
+		prefetchSends(receivers, m)
+		for _, receiver := range receivers {
+			if receiver == m.participant {
+				// The speaker's frames leave while their data is in the cache.
+				receiver.downlink.flushBatch()
+			} else if receiver.isConnected && receiver.config.Rights.CanSubscribe {
+				receiver.audio.forwardFrame(now, m, stored)
+			}
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (r *relay) addMirror(partitionIndex int, memberID protocol.MemberID) *mirro
 	m := &mirror{partitionIndex: partitionIndex}
 	m.engine, m.room = r.room.engine, r.room
 	m.config = ParticipantConfig{MemberID: memberID, Rights: protocol.Rights{CanPublish: true}}
-	m.downlink.estimator = bwe.NewBacklogEstimator(initialEstimate, 0)
+	m.downlink.estimator = *bwe.NewBacklogEstimator(initialEstimate, 0)
 	m.uplink.isMirror = true
 	m.uplink.initialize(&m.Participant, nil)
 	r.mirrors, r.mirrorsByMember[memberID] = append(r.mirrors, m), m

@@ -35,10 +35,11 @@ type Participant struct {
 	// tickTime is that of the latest tick, and stallEndTime that of the latest very late one.
 	tickTime, stallEndTime eventloop.Time
 
-	uplink   uplink
+	// The order of these fields and of their own keeps the frequently used ones contiguous, for prefetching.
+	view     view
 	downlink downlink
 	audio    audioSlots
-	view     view
+	uplink   uplink
 }
 
 // AddParticipant adds a session whose SRTP keys are known. The member must not have another.
@@ -186,6 +187,7 @@ func (p *Participant) hasJustStalled(now eventloop.Time) bool {
 }
 
 func (p *Participant) handleTick() {
+	p.prefetchTick()
 	now := p.engine.loop.Now()
 	if now.Sub(p.tickTime) > stallThreshold {
 		p.stallEndTime = now

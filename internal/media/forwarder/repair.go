@@ -54,9 +54,9 @@ type sentPacket struct {
 // repairer chooses what to send again. Transport feedback drives it, since that
 // reports a loss in any stream at the next packet; NACKs cover lost feedback.
 type repairer struct {
-	packets [historySize]sentPacket
 	video   []repairRequest
 	audio   []repairRequest
+	packets [historySize]sentPacket
 }
 
 type repairRequest struct {

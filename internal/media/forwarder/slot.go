@@ -28,7 +28,6 @@ type videoSlot struct {
 	index int
 	tile  *tile
 
-	protector   protector
 	timeline    slotTimeline
 	numbering   frameNumbering
 	sequence    uint16
@@ -39,6 +38,7 @@ type videoSlot struct {
 	// playoutDelay is in rtppacket.PlayoutDelayUnit.
 	playoutDelay    uint16
 	hasPlayoutDelay bool
+	protector       protector
 	// transportSequences maps the slot's sequence numbers to the downlink's history.
 	transportSequences [slotHistorySize]uint16
 }
@@ -110,7 +110,7 @@ func (d *downlink) buildVideoHeader(now eventloop.Time, record *sentPacket, f *f
 	p := d.participant
 	slot, epoch, codec := p.view.slots[record.slot], p.room.config.Epoch, f.codec
 	mediaType, rtxType := codec.getPayloadTypes()
-	header := &d.header
+	header := &p.engine.videoHeader
 	*header = rtppacket.Header{
 		SSRC: epoch.GetVideoSSRC(slot.index), Sequence: record.sequence, Timestamp: record.timestamp, PayloadType: mediaType,
 		HasCSRC: f.isKey, CSRC: uint32(f.stream.track.id.MemberID),
@@ -124,9 +124,9 @@ func (d *downlink) buildVideoHeader(now eventloop.Time, record *sentPacket, f *f
 	if isRTX {
 		slot.rtxSequence++
 		header.SSRC, header.Sequence, header.PayloadType = epoch.GetRTXSSRC(slot.index), slot.rtxSequence, rtxType
-		prefix = binary.BigEndian.AppendUint16(d.rtxPrefix[:0], record.sequence)
+		prefix = binary.BigEndian.AppendUint16(p.engine.payloadPrefix[:0], record.sequence)
 	} else if slot.protector.repairCount > 0 {
-		header.PayloadType, prefix = profile.PayloadTypeVideoRED, red.AppendPrefix(d.rtxPrefix[:0], mediaType)
+		header.PayloadType, prefix = profile.PayloadTypeVideoRED, red.AppendPrefix(p.engine.payloadPrefix[:0], mediaType)
 	}
 	p.engine.header = codec.appendHeader(p.engine.header[:0], header, prefix, f, int(record.packetIndex), record.numbering)
 	return p.engine.header

@@ -62,8 +62,7 @@ const (
 // Its transport feedback omits losses and queue delay, so that the browser's
 // estimator does not react to them a second time.
 type steering struct {
-	uplink    *uplink
-	estimator *bwe.BacklogEstimator
+	uplink *uplink
 	// results have not been passed to the estimator since updateTime.
 	results    []bwe.PacketResult
 	updateTime eventloop.Time
@@ -85,18 +84,20 @@ type steering struct {
 	// limit is the value of the latest REMB, which is repeated repeatCount more times.
 	limit       bwe.Bitrate
 	repeatCount int
+
+	estimator bwe.BacklogEstimator
 }
 
 func (s *steering) initialize(u *uplink, replica *Replica) {
 	s.uplink, s.limit = u, bwe.MaxEstimate
-	s.estimator = bwe.NewBacklogEstimator(initialUplinkEstimate, 0)
+	s.estimator = *bwe.NewBacklogEstimator(initialUplinkEstimate, 0)
 	if replica == nil {
 		return
 	}
 	// The previous owner may have died with a limit in force.
 	s.repeatCount = limitRepeatCount
 	if replica.UplinkEstimate > 0 {
-		s.estimator, s.isActive = bwe.NewBacklogEstimator(replica.UplinkEstimate, replica.UplinkLossRate), true
+		s.estimator, s.isActive = *bwe.NewBacklogEstimator(replica.UplinkEstimate, replica.UplinkLossRate), true
 		s.congestionTime = u.participant.engine.loop.Now()
 		s.limit = max(replica.UplinkEstimate.Scale(pacingGain), minUplinkLimit)
 	}
@@ -142,10 +143,15 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 		s.recentLossCount++
 	}
 	s.results = append(s.results, bwe.PacketResult{Sequence: sequence, SendTime: sendTime, ArrivalTime: time.Duration(arrivalTime), IsReceived: true, Size: size})
-	if elapsed := now.Sub(s.updateTime); elapsed >= tickInterval || s.isActive && elapsed >= steeredUpdateInterval {
+	if s.isUpdateDue(now) {
 		s.updateEstimate(now)
 		s.updateLimit(now)
 	}
+}
+
+func (s *steering) isUpdateDue(now eventloop.Time) bool {
+	elapsed := now.Sub(s.updateTime)
+	return elapsed >= tickInterval || s.isActive && elapsed >= steeredUpdateInterval
 }
 
 func (s *steering) updateEstimate(now eventloop.Time) {

@@ -36,9 +36,11 @@ const (
 
 // tile forwards one track to one receiver.
 type tile struct {
-	view   *view
-	track  *track
-	height int
+	view *view
+	// receiver is view.participant, without a cache miss on view.
+	receiver *Participant
+	track    *track
+	height   int
 
 	target allocator.Target
 	paused protocol.PauseReason

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -152,8 +153,11 @@ func (t *track) handleFrame(now eventloop.Time, f *frame) {
 		t.updateLayers(now)
 	}
 	t.cache.addFrame(now, f)
-	for _, tile := range t.tiles {
-		tile.offerFrame(now, f)
+	for tiles := range slices.Chunk(t.tiles, prefetchGroupSize) {
+		prefetchOffers(tiles, f)
+		for _, tile := range tiles {
+			tile.offerFrame(now, f)
+		}
 	}
 }
 

@@ -18,22 +18,22 @@ var errUnknownPayloadType = errors.New("payload type was not offered")
 type uplink struct {
 	participant *Participant
 	bindings    []binding
-	microphone  microphone
 	// tracks and streams are indexed by camera and screen, then by simulcast layer.
-	tracks   [2]*track
-	streams  [2][profile.CameraLayerCount]*videoStream
-	clock    senderClock
-	recorder twcc.Recorder
+	tracks  [2]*track
+	streams [2][profile.CameraLayerCount]*videoStream
+	clock   senderClock
 	// feedbackSSRC is any SSRC that the client sends on.
 	feedbackSSRC uint32
 	// unidentifiedCount counts the media packets with neither a known SSRC nor a MID.
 	unidentifiedCount int
 	hasNewLoss        bool
-	steering          steering
 	encodings         encodingControl
 	// relayEndTime is 0 unless the room's other partitions mirror this uplink, and isMirror marks such a copy.
 	relayEndTime eventloop.Time
 	isMirror     bool
+	steering     steering
+	microphone   microphone
+	recorder     twcc.Recorder
 }
 
 // binding assigns an SSRC to a stream. An RTX SSRC shares the state of the stream that it repairs.

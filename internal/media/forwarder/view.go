@@ -84,7 +84,7 @@ func (v *view) setTiles(requested []protocol.Tile) {
 			t = previous[index]
 			previous = slices.Delete(previous, index, index+1)
 		} else {
-			t = &tile{view: v, track: p.room.acquireTrack(request.Track), layer: -1}
+			t = &tile{view: v, receiver: p, track: p.room.acquireTrack(request.Track), layer: -1}
 			t.target = allocator.Paused
 			// A tile that the previous owner played keeps its claim on the link.
 			if slices.ContainsFunc(v.inherited, func(state protocol.TileState) bool { return state.Track == request.Track && state.Paused == "" }) {

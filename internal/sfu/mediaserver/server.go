@@ -136,6 +136,9 @@ func (s *Server) addShard() error {
 	} else {
 		h.socket, err = runner.ListenShared(s.shards[0].socket, h.handleDatagram)
 	}
+	if err == nil {
+		h.socket.SetPrefetcher(h.prefetchBatch)
+	}
 	return err
 }
 
@@ -172,6 +175,13 @@ func (s *Server) ListEligible(string) []int { return s.shardIndexes }
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {
 	h := s.shards[workerIndex]
 	h.runner.Post(func() { h.worker.HandleCommand(command) })
+}
+
+func (h *shard) prefetchBatch(batch []udp.Datagram) {
+	for _, datagram := range batch {
+		h.worker.ExpectPacket(ice.Endpoint{Address: datagram.Source}, datagram.Data)
+	}
+	h.worker.PrefetchExpected()
 }
 
 func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {

@@ -16,8 +16,9 @@ const audioHistorySize = 256
 // kept apart by their epochs' SSRCs.
 type nonceGuard struct {
 	epoch      profile.Epoch
-	audio      [profile.AudioSlotCount]audioHistory
+	audio      [profile.AudioSlotCount]sequenceTracker
 	video, rtx [protocol.MaxVideoSlots]sequenceTracker
+	sentAudio  [profile.AudioSlotCount][audioHistorySize]sentAudio
 }
 
 type sequenceTracker struct {
@@ -34,11 +35,6 @@ func (t *sequenceTracker) advance(sequence uint16) bool {
 	return true
 }
 
-type audioHistory struct {
-	sequenceTracker
-	sent [audioHistorySize]sentAudio
-}
-
 type sentAudio struct {
 	isSet    bool
 	sequence uint16
@@ -46,11 +42,11 @@ type sentAudio struct {
 	tagSuffix uint32
 }
 
-// admit accepts a new sequence number, a recent one that was skipped, and an identical resend.
-func (h *audioHistory) admit(packet sentAudio) bool {
-	entry := &h.sent[packet.sequence%audioHistorySize]
-	if !h.advance(packet.sequence) {
-		if h.highest-packet.sequence >= audioHistorySize {
+// admitAudio accepts a new sequence number, a recent one that was skipped, and an identical resend.
+func (g *nonceGuard) admitAudio(slot int, packet sentAudio) bool {
+	tracker, entry := &g.audio[slot], &g.sentAudio[slot][packet.sequence%audioHistorySize]
+	if !tracker.advance(packet.sequence) {
+		if tracker.highest-packet.sequence >= audioHistorySize {
 			return false
 		}
 		if entry.isSet && entry.sequence == packet.sequence {
@@ -72,7 +68,7 @@ func (g *nonceGuard) admitRTP(packet []byte) bool {
 	case kind == profile.StreamRTX && slot < len(g.rtx):
 		return g.rtx[slot].advance(sequence)
 	case kind == profile.StreamAudio && slot < len(g.audio):
-		return g.audio[slot].admit(sentAudio{true, sequence, binary.BigEndian.Uint32(packet[len(packet)-4:])})
+		return g.admitAudio(slot, sentAudio{true, sequence, binary.BigEndian.Uint32(packet[len(packet)-4:])})
 	default:
 		return false
 	}

@@ -23,26 +23,26 @@ const (
 
 // session is one client's transport on this node.
 type session struct {
-	worker      *Worker
-	room        *room
-	description mediaplane.PutSession
+	// Each packet touches the fields before description.
+	worker *Worker
+	agent  *ice.Agent
+	path   ice.Path
 	// isInherited means that another node did, or was doing, the handshake.
 	isInherited bool
 	hasFailed   bool
-	agent       *ice.Agent
-	path        ice.Path
+	isConnected bool
+	handshake   secure.Handshake
+	limiter     senderLimiter
+	// cipher, nonces, participant and keys are set once an owner has the keys.
+	cipher      secure.Cipher
+	nonces      *nonceGuard
+	participant *forwarder.Participant
 
-	handshake    secure.Handshake
+	description  mediaplane.PutSession
+	room         *room
+	keys         secure.Keys
 	earlyPackets [][]byte
 	flight       flightRepeater
-
-	// The remaining fields are set once an owner has the keys.
-	keys         secure.Keys
-	cipher       secure.Cipher
-	nonces       *nonceGuard
-	participant  *forwarder.Participant
-	isConnected  bool
-	limiter      senderLimiter
 	replicaTimer *eventloop.Timer
 }
 

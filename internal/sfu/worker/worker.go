@@ -76,6 +76,7 @@ type Worker struct {
 	sessionsByEndpoint map[ice.Endpoint]*session
 	totals             mediaplane.ProbeReply
 	codec              ice.Codec
+	lookahead          lookahead
 	receiveBuffer      []byte
 	sendBuffer         []byte
 }

@@ -75,3 +75,5 @@ func (c *cipher) removeTrailer(packet []byte, trailerSize, minContentSize int) (
 }
 
 func (*cipher) GetInboundIndexes() []secure.StreamIndex { return nil }
+
+func (*cipher) Prefetch(int, secure.Flow, uint32) {}

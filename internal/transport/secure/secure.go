@@ -110,6 +110,20 @@ type StreamIndex struct {
 	Index uint64
 }
 
+// Flow is one protocol in one direction.
+type Flow uint8
+
+// The flows.
+const (
+	InboundRTP Flow = iota
+	InboundRTCP
+	OutboundRTP
+	OutboundRTCP
+)
+
+// PrefetchStageCount is the number of stages of Cipher.Prefetch.
+const PrefetchStageCount = 3
+
 // Cipher is the SRTP state of one end of a session. With AES-GCM it allocates nothing per packet.
 type Cipher interface {
 	// EncryptRTP encrypts in place and appends the tag, so packet needs
@@ -125,4 +139,7 @@ type Cipher interface {
 	DecryptRTCP(scratch, packet []byte) ([]byte, error)
 	// GetInboundIndexes returns a copy of the inbound RTP streams' indexes.
 	GetInboundIndexes() []StreamIndex
+	// Prefetch runs one of PrefetchStageCount stages for a packet of flow; see package prefetch.
+	// ssrc is needed only for an inbound packet.
+	Prefetch(stage int, flow Flow, ssrc uint32)
 }

@@ -1,0 +1,25 @@
+package bwe
+
+import "github.com/curvato/steadycall/internal/prefetch"
+
+// PrefetchOutputs prefetches what the loss rate, queue and round-trip getters read.
+func (e *BacklogEstimator) PrefetchOutputs() {
+	prefetch.Object(&e.loss.background)
+	prefetch.Object(&e.queue)
+	prefetch.Fields(&e.rtt, &e.lastSequence)
+}
+
+// PrefetchModel prefetches what HandleFeedback touches, in stages 0 and 1.
+func (e *BacklogEstimator) PrefetchModel(stage int) {
+	// recentCount is the arrivals that a typical delivery rate spans.
+	const recentCount = 48
+	switch m := &e.meter; stage {
+	case 0:
+		prefetch.Fields(&m.baseline.binIndex, &m.arrivals)
+		prefetch.Fields(&m.count, &e.pendingBytes)
+	case 1:
+		prefetch.Object(&m.baseline.bins[m.baseline.binIndex%delayBinCount])
+		next := m.count & (arrivalCount - 1)
+		prefetch.Slice(m.arrivals[max(next-recentCount/2, 0):min(next+recentCount/2, arrivalCount)])
+	}
+}

@@ -1,0 +1,93 @@
+package worker
+
+import (
+	"encoding/binary"
+
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/prefetch"
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/secure"
+)
+
+// lookahead holds the packets that have been announced and not yet prefetched.
+type lookahead struct {
+	sessions []*session
+	packets  []forwarder.ExpectedPacket
+}
+
+// ExpectPacket announces a datagram that HandlePacket will get after the next PrefetchExpected.
+// Both are optional and only save CPU time.
+func (w *Worker) ExpectPacket(source ice.Endpoint, packet []byte) {
+	const headerSize, markerFlag = 12, 0x80
+	kind := secure.ClassifyPacket(packet)
+	if kind != secure.PacketRTP && kind != secure.PacketRTCP || len(packet) < headerSize {
+		return
+	}
+	s := w.sessionsByEndpoint[source]
+	if s == nil {
+		return
+	}
+	prefetch.Fields(s, &s.description)
+	expected := forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[8:]), HasMarker: packet[1]&markerFlag != 0}
+	if kind == secure.PacketRTCP {
+		expected = forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[4:]), IsRTCP: true}
+	}
+	l := &w.lookahead
+	if last := len(l.sessions) - 1; last >= 0 && l.sessions[last] == s && l.packets[last].SSRC == expected.SSRC && l.packets[last].IsRTCP == expected.IsRTCP {
+		l.packets[last].HasMarker = l.packets[last].HasMarker || expected.HasMarker
+		return
+	}
+	l.sessions, l.packets = append(l.sessions, s), append(l.packets, expected)
+}
+
+// PrefetchExpected loads the state that the announced packets will touch into the CPU's cache.
+func (w *Worker) PrefetchExpected() {
+	l, count := &w.lookahead, 0
+	for index, s := range l.sessions {
+		if s.participant != nil {
+			l.sessions[count], l.packets[count] = s, l.packets[index]
+			l.packets[count].Participant = s.participant
+			count++
+		}
+	}
+	for stage := range secure.PrefetchStageCount {
+		for index, s := range l.sessions[:count] {
+			flow := secure.InboundRTP
+			if l.packets[index].IsRTCP {
+				flow = secure.InboundRTCP
+			}
+			s.cipher.Prefetch(stage, flow, l.packets[index].SSRC)
+			s.agent.PrefetchMedia(stage)
+		}
+	}
+	forwarder.PrefetchPackets(l.packets[:count])
+	clear(l.sessions)
+	clear(l.packets)
+	l.sessions, l.packets = l.sessions[:0], l.packets[:0]
+}
+
+// Prefetch implements forwarder.Output.
+func (s *session) Prefetch(stage int, isRTCP bool) {
+	switch {
+	case stage == 0:
+		prefetch.Fields(s, &s.description)
+	case isRTCP:
+		s.cipher.Prefetch(stage-1, secure.OutboundRTCP, 0)
+	default:
+		s.cipher.Prefetch(stage-1, secure.OutboundRTP, 0)
+		s.nonces.prefetchTrackers(stage - 1)
+	}
+}
+
+func (g *nonceGuard) prefetchTrackers(stage int) {
+	switch stage {
+	case 0:
+		prefetch.Fields(g, &g.sentAudio)
+	case 1:
+		for slot, tracker := range g.audio {
+			if tracker.hasStarted {
+				prefetch.Object(&g.sentAudio[slot][(tracker.highest+1)%audioHistorySize])
+			}
+		}
+	}
+}
