@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/role"
@@ -20,11 +22,15 @@ import (
 // gcPercent trades collections for memory. They are cheap, because most of the heap is frame buffers without pointers.
 const gcPercent = 30
 
+// heapBytesPerCore holds the participants that a core can carry. Memory beyond it is only slower.
+const heapBytesPerCore = 512 << 20
+
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	hugepage.ReserveHeap(heapBytesPerCore * uint64(runtime.GOMAXPROCS(0)))
 	settings := &process.Config.SFU
 	candidates, err := listCandidates(settings)
 	if err != nil {

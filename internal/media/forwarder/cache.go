@@ -35,6 +35,15 @@ func (c *frameCache) addFrame(now eventloop.Time, f *frame) {
 	c.recent = append(c.recent, f)
 }
 
+// discardIfUnused recycles the frame that was just added if no tile took it, while its
+// buffer is still in the CPU's cache. A VP9 frame stays, as part of the layers above it.
+func (c *frameCache) discardIfUnused(f *frame) {
+	if last := len(c.recent) - 1; !f.wasQueued && len(f.vp9Parts) == 0 && last >= 0 && c.recent[last] == f {
+		c.recent = c.recent[:last]
+		c.pool.putFrame(f)
+	}
+}
+
 // dropChain lets the chain expire; a replay may still be in a queue.
 func (c *frameCache) dropChain(now eventloop.Time) {
 	for _, f := range c.chain {

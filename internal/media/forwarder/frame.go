@@ -50,6 +50,8 @@ type frame struct {
 	packetEnds []int32
 	// generation changes when the frame is recycled, which invalidates each frameHandle.
 	generation uint32
+	// wasQueued means that some tile has accepted the frame.
+	wasQueued bool
 
 	// dependencyDescriptor is from the first packet, and number is the frame number in it, or 0.
 	dependencyDescriptor []byte

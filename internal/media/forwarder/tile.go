@@ -214,6 +214,7 @@ func (t *tile) switchLayer(now eventloop.Time, layer int) {
 }
 
 func (t *tile) enqueueFrame(now eventloop.Time, f *frame) {
+	f.wasQueued = true
 	t.queue = append(t.queue, queuedFrame{f.getHandle(), now, len(f.data)})
 	t.queuedBytes += len(f.data)
 	t.view.queuedBytes += len(f.data)

@@ -159,6 +159,7 @@ func (t *track) handleFrame(now eventloop.Time, f *frame) {
 			tile.offerFrame(now, f)
 		}
 	}
+	t.cache.discardIfUnused(f)
 }
 
 // updateLayers learns from the packets which layers exist. The lowest one that

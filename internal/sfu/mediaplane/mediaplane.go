@@ -154,7 +154,7 @@ type PathChanged struct {
 }
 
 // ReplicaChanged carries an owner's session state: when the handshake
-// completes, at once after a change that a standby needs, and every second.
+// completes, at once after a change that a standby needs, and otherwise every 1 to 5 s.
 type ReplicaChanged struct {
 	Key     SessionKey
 	Replica *Replica

@@ -2,9 +2,7 @@ package worker
 
 import (
 	"slices"
-	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
@@ -12,14 +10,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-const (
-	// replicaInterval bounds the age of a standby's estimate and packet indexes.
-	replicaInterval = time.Second
-	// replicaResolution makes many replicas share one wake-up of the control loop.
-	replicaResolution = 200 * time.Millisecond
-	// maxUplinkSSRCs allows for Firefox, which sends RTCP from one SSRC per m-line.
-	maxUplinkSSRCs = 256
-)
+// maxUplinkSSRCs allows for Firefox, which sends RTCP from one SSRC per m-line.
+const maxUplinkSSRCs = 256
 
 // session is one client's transport on this node.
 type session struct {
@@ -43,13 +35,13 @@ type session struct {
 	keys         secure.Keys
 	earlyPackets [][]byte
 	flight       flightRepeater
-	replicaTimer *eventloop.Timer
+	replicator   replicator
 }
 
 func newSession(r *room, key mediaplane.SessionKey) *session {
 	config := &r.worker.config
 	s := &session{worker: r.worker, room: r, description: mediaplane.PutSession{Key: key}, isInherited: !r.isOwner()}
-	s.replicaTimer = config.Loop.NewTimer(s.emitReplica)
+	s.replicator.timer = config.Loop.NewTimer(s.pollReplica)
 	s.agent = ice.NewAgent(ice.AgentConfig{
 		Loop: config.Loop, Random: config.Random, Codec: &r.worker.codec, Epoch: key.Room.Epoch, Listener: s,
 	})
@@ -64,7 +56,7 @@ func (s *session) close() {
 		s.participant.Remove()
 	}
 	s.closeHandshake()
-	s.replicaTimer.Stop()
+	s.replicator.timer.Stop()
 	s.agent.Close()
 	s.worker.replaceUsernames(s, s.description.ICE, nil)
 }
@@ -185,19 +177,6 @@ func (s *session) HandleSlots(slots protocol.Slots) {
 // HandleEncodings implements forwarder.Output.
 func (s *session) HandleEncodings(encodings protocol.Encodings) {
 	s.worker.config.Emit(mediaplane.EncodingsChanged{Key: s.description.Key, Encodings: encodings})
-}
-
-// HandleReplicaChange implements forwarder.Output. The timer merges the changes of one loop pass.
-func (s *session) HandleReplicaChange() { s.replicaTimer.SetNoLaterThan(s.worker.config.Loop.Now()) }
-
-func (s *session) emitReplica() {
-	s.replicaTimer.SetAt(s.worker.config.Loop.Now().Add(replicaInterval - replicaResolution + 1).RoundUp(replicaResolution))
-	s.worker.config.Emit(mediaplane.ReplicaChanged{Key: s.description.Key, Replica: &mediaplane.Replica{
-		SRTPProfile:    s.keys.Profile,
-		KeyingMaterial: s.keys.Material,
-		UplinkIndexes:  s.cipher.GetInboundIndexes(),
-		Media:          s.participant.GetReplica(),
-	}})
 }
 
 func (s *session) getStats() forwarder.ParticipantStats {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -34,6 +35,8 @@ const (
 	mediaWeight = 200
 	// gcPercent spends memory on fewer collections, each of which delays the loops.
 	gcPercent = 400
+	// heapBytesPerParticipant includes the growth that gcPercent allows.
+	heapBytesPerParticipant = 4 << 20
 	// socketBufferSize holds a downlink of 20 Mbps during maxLag.
 	socketBufferSize = 1 << 20
 )
@@ -103,6 +106,7 @@ func startGenerator(config generatorConfig) (*generator, error) {
 		config.loopCount = chooseLoopCount(config.rooms)
 	}
 	debug.SetGCPercent(gcPercent)
+	hugepage.ReserveHeap(uint64(len(members)) * heapBytesPerParticipant)
 	certificate, err := dtls.NewCertificate()
 	if err != nil {
 		return nil, err

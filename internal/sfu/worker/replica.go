@@ -1,0 +1,72 @@
+package worker
+
+import (
+	"math"
+	"reflect"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
+
+const (
+	// replicaInterval bounds how long a standby's estimate can be wrong.
+	replicaInterval = time.Second
+	// replicaResolution makes many replicas share one wake-up of the control loop.
+	replicaResolution = 200 * time.Millisecond
+	// A replica costs the two nodes as much CPU as about 30 packets, so one that says
+	// nothing new is sent only after maxReplicaAge, or after maxReplicaPackets of the
+	// downlink. Both stay far below what the sequence numbers of a takeover tolerate.
+	maxReplicaAge     = 5 * time.Second
+	maxReplicaPackets = 1500
+	// Smaller changes of an estimate and of a loss rate are within their own noise.
+	estimateTolerance = 0.1
+	lossTolerance     = 0.004
+)
+
+// replicator decides when a session's state goes to the standby.
+type replicator struct {
+	timer    *eventloop.Timer
+	isUrgent bool
+	sent     forwarder.Replica
+	sendTime eventloop.Time
+}
+
+// HandleReplicaChange implements forwarder.Output. The timer merges the changes of one loop pass.
+func (s *session) HandleReplicaChange() {
+	s.replicator.isUrgent = true
+	s.replicator.timer.SetNoLaterThan(s.worker.config.Loop.Now())
+}
+
+func (s *session) pollReplica() {
+	r, now := &s.replicator, s.worker.config.Loop.Now()
+	r.timer.SetAt(now.Add(replicaInterval - replicaResolution + 1).RoundUp(replicaResolution))
+	media := s.participant.GetReplica()
+	if !r.isUrgent && now.Sub(r.sendTime) < maxReplicaAge && isEquivalent(r.sent, media) {
+		return
+	}
+	r.isUrgent, r.sent, r.sendTime = false, media, now
+	s.worker.config.Emit(mediaplane.ReplicaChanged{Key: s.description.Key, Replica: &mediaplane.Replica{
+		SRTPProfile:    s.keys.Profile,
+		KeyingMaterial: s.keys.Material,
+		UplinkIndexes:  s.cipher.GetInboundIndexes(),
+		Media:          media,
+	}})
+}
+
+// isEquivalent reports whether a takeover from sent would be as good as one from current.
+func isEquivalent(sent, current forwarder.Replica) bool {
+	isNear := func(first, second bwe.Bitrate) bool {
+		return max(first, second) <= min(first, second).Scale(1+estimateTolerance)
+	}
+	if !isNear(sent.Estimate, current.Estimate) || !isNear(sent.UplinkEstimate, current.UplinkEstimate) ||
+		max(math.Abs(sent.LossRate-current.LossRate), math.Abs(sent.UplinkLossRate-current.UplinkLossRate)) > lossTolerance ||
+		current.TransportSequence-sent.TransportSequence > maxReplicaPackets {
+		return false
+	}
+	current.Estimate, current.UplinkEstimate, current.TransportSequence = sent.Estimate, sent.UplinkEstimate, sent.TransportSequence
+	current.LossRate, current.UplinkLossRate = sent.LossRate, sent.UplinkLossRate
+	return reflect.DeepEqual(sent, current)
+}
