@@ -28,8 +28,9 @@ type Runner struct {
 	needsPass bool
 
 	// The goroutine that runs a pass owns the remaining fields.
-	running, afterPass []func()
-	wakeTime           Time
+	running    []func()
+	collectors []func() func()
+	wakeTime   Time
 }
 
 // NewRunner returns a Runner with a new Loop.
@@ -53,9 +54,9 @@ func (r *Runner) PostAndRun(callback func()) {
 	r.runPassAndUnlock()
 }
 
-// AfterPass runs callback, which must not block, off the loop once the current pass has ended.
-// It may be called only from the loop. The callbacks of different passes can overlap.
-func (r *Runner) AfterPass(callback func()) { r.afterPass = append(r.afterPass, callback) }
+// AtPassEnd calls collect on the loop, after the current pass's timers. The function that it returns then
+// runs off the loop, possibly during later passes, and must not block. Call AtPassEnd only from the loop.
+func (r *Runner) AtPassEnd(collect func() func()) { r.collectors = append(r.collectors, collect) }
 
 // Run handles posted functions and timers until ctx ends. No pass runs after it has returned.
 func (r *Runner) Run(ctx context.Context) {
@@ -106,12 +107,15 @@ func (r *Runner) runPassAndUnlock() {
 	}
 	clear(r.running)
 	r.Loop.RunDue(now)
-	if deadline := r.Loop.GetDeadline(); deadline != r.wakeTime || deadline.Sub(now) < time.Millisecond {
+	if deadline := r.Loop.GetDeadline(); deadline != r.wakeTime {
 		r.wakeTime = deadline
 		r.wakeTimer.Reset(deadline.Sub(ReadClock()))
 	}
-	afterPass := r.afterPass
-	r.afterPass = nil
+	afterPass := make([]func(), 0, 1)
+	for _, collect := range r.collectors {
+		afterPass = append(afterPass, collect())
+	}
+	r.collectors = r.collectors[:0]
 
 	r.mutex.Lock()
 	r.isIdle = true

@@ -5,15 +5,28 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"github.com/curvato/steadycall/internal/config"
 )
+
+// collectorSettings trade memory for CPU time. A loaded forwarding node can collect
+// often, because most of its heap is frame buffers without pointers.
+var collectorSettings = map[config.Role]struct {
+	percent        int
+	minGrowthBytes uint64
+}{
+	config.RoleSFU:     {30, 32 << 20},
+	config.RoleGateway: {100, 128 << 20},
+	config.RoleStore:   {100, 256 << 20},
+}
 
 // minLiveBytes is the heap size below which the Go runtime scales its target as if the heap had this size.
 const minLiveBytes = 4 << 20
 
-// TuneCollector lets the heap grow between two collections by percent, or by minGrowthBytes if
+// tuneCollector lets the heap grow between two collections by percent, or by minGrowthBytes if
 // that is more. A collection has a fixed cost, which a small heap would otherwise pay many times
 // a second during a surge of joins. The GOGC variable takes precedence.
-func TuneCollector(percent int, minGrowthBytes uint64) {
+func tuneCollector(percent int, minGrowthBytes uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -26,5 +39,5 @@ func TuneCollector(percent int, minGrowthBytes uint64) {
 	}
 	debug.SetGCPercent(max(percent, int(100*minGrowthBytes/max(liveBytes, minLiveBytes))))
 	// The cleanup of an unreachable object runs after the next collection.
-	runtime.AddCleanup(new(*int), func(struct{}) { TuneCollector(percent, minGrowthBytes) }, struct{}{})
+	runtime.AddCleanup(new(*int), func(struct{}) { tuneCollector(percent, minGrowthBytes) }, struct{}{})
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"syscall"
@@ -17,6 +16,7 @@ import (
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -50,12 +50,13 @@ func LoadProcess(role config.Role, settings *config.Config) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	tuneCollector(collectorSettings[role].percent, collectorSettings[role].minGrowthBytes)
 	return &Process{Role: role, Config: settings, Logger: settings.NewLogger(os.Stderr), Identity: identity, Keyring: keyring}, nil
 }
 
 // ServeHTTP serves handler at address, the value of key, until the server is closed. tlsConfig may be nil.
 func (p *Process) ServeHTTP(key, address string, tlsConfig *tls.Config, handler http.Handler) (*http.Server, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := tcp.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}

@@ -4,9 +4,7 @@ package sfu
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/hugepage"
@@ -19,17 +17,11 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// gcPercent trades collections for memory. They are cheap, because most of the heap is frame buffers without pointers.
-const gcPercent = 30
-
 // heapBytesPerCore holds the participants that a core can carry. Memory beyond it is only slower.
 const heapBytesPerCore = 512 << 20
 
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	hugepage.ReserveHeap(heapBytesPerCore * uint64(runtime.GOMAXPROCS(0)))
 	settings := &process.Config.SFU
 	candidates, err := listCandidates(settings)

@@ -12,17 +12,19 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/transport/tcp"
 )
 
 const (
 	// connectTimeout bounds a dial with its TLS handshake. A shorter one reconnects
 	// sooner after a partition, and fails more often on an overloaded host.
 	connectTimeout = 2 * time.Second
-	// maxQueuedEnvelopes bounds the memory held for a peer that does not read.
+	// maxQueuedEnvelopes bounds the memory held during a dial, and maxBacklogBytes that for a peer that does not read.
 	maxQueuedEnvelopes = 1 << 17
-	// maxPostedEnvelopes bounds one peer's backlog on the loop; beyond it, TCP pushes back.
-	maxPostedEnvelopes = 1024
-	bufferBytes        = 16 << 10
+	maxBacklogBytes    = 64 << 20
+	// maxPostedReads bounds one peer's backlog on the loop, in reads of bufferBytes; beyond it, TCP pushes back.
+	maxPostedReads = 16
+	bufferBytes    = 16 << 10
 )
 
 // frame is the unit on the wire. The dialler's first frame has only Address.
@@ -39,43 +41,53 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	socket  *tls.Conn
 	writer  *bufio.Writer
 	encoder *gob.Encoder
 	decoder *gob.Decoder
 
+	// The reading goroutine owns received, the envelopes that are decoded and not yet posted.
+	socket   *tls.Conn
+	received []*wire.Envelope
+	handle   func(*wire.Envelope)
+	posted   chan struct{}
+
 	mutex sync.Mutex
 	queue []*wire.Envelope
-	wake  chan struct{}
+	// isFlushing means that a call of flush is due or running. The first is made by run.
+	isFlushing bool
 }
 
 func newConnection(mesh *Mesh) *connection {
 	ctx, cancel := context.WithCancelCause(mesh.ctx)
-	return &connection{mesh: mesh, ctx: ctx, cancel: cancel, wake: make(chan struct{}, 1)}
+	return &connection{mesh: mesh, ctx: ctx, cancel: cancel, posted: make(chan struct{}, maxPostedReads), isFlushing: true}
 }
 
-func (c *connection) attach(socket *tls.Conn) {
-	c.socket = socket
-	c.writer = bufio.NewWriterSize(socket, bufferBytes)
+// attach starts TLS on socket with tls.Client or tls.Server.
+func (c *connection) attach(socket *tcp.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn) {
+	c.socket = startTLS(tcp.NewBufferedConn(socket, maxBacklogBytes), c.mesh.config.TLS)
+	c.writer = bufio.NewWriterSize(c.socket, bufferBytes)
 	c.encoder = gob.NewEncoder(c.writer)
-	c.decoder = gob.NewDecoder(bufio.NewReaderSize(socket, bufferBytes))
-	// Closing the TCP socket directly cannot block on a peer that does not read.
-	context.AfterFunc(c.ctx, func() { _ = socket.NetConn().Close() })
+	c.decoder = gob.NewDecoder(bufio.NewReaderSize(c, bufferBytes))
+	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 }
 
 func (c *connection) dial(address string) error {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: c.mesh.config.TLS}
-	socket, err := dialer.DialContext(c.ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
+	defer cancel()
+	socket, err := tcp.Dial(ctx, address)
 	if err != nil {
 		return err
 	}
-	c.attach(socket.(*tls.Conn))
+	c.attach(socket, tls.Client)
+	if err := c.socket.HandshakeContext(ctx); err != nil {
+		return err
+	}
 	return c.encoder.Encode(frame{Address: c.mesh.config.Address})
 }
 
 // accept completes the handshake and returns the dialler's advertised address.
 func (c *connection) accept(socket net.Conn) (string, error) {
-	c.attach(tls.Server(socket, c.mesh.config.TLS))
+	c.attach(socket.(*tcp.Conn), tls.Server)
 	timeout := time.AfterFunc(idleTimeout, func() { c.cancel(errIdle) })
 	defer timeout.Stop()
 	first, err := c.readFrame()
@@ -88,25 +100,77 @@ func (c *connection) accept(socket net.Conn) (string, error) {
 	return first.Address, err
 }
 
-func (c *connection) enqueue(envelope *wire.Envelope) {
+// enqueue reports whether the caller must arrange a call of flush.
+func (c *connection) enqueue(envelope *wire.Envelope) (needsFlush bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.queue) == maxQueuedEnvelopes {
 		c.cancel(fmt.Errorf("send queue exceeds %d envelopes", maxQueuedEnvelopes))
-		return
+		return false
 	}
 	c.queue = append(c.queue, envelope)
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	needsFlush, c.isFlushing = !c.isFlushing, true
+	return needsFlush
+}
+
+// flush writes the queue without blocking. What is queued meanwhile is left to a new goroutine.
+func (c *connection) flush() {
+	c.mutex.Lock()
+	batch := c.queue
+	c.queue = nil
+	c.mutex.Unlock()
+	if err := c.writeFrames(batch); err != nil {
+		c.cancel(err)
+		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isFlushing = len(c.queue) > 0; c.isFlushing {
+		go c.flush()
+	}
+}
+
+func (c *connection) writeFrames(envelopes []*wire.Envelope) error {
+	for _, envelope := range envelopes {
+		if err := c.encoder.Encode(newFrame(envelope)); err != nil {
+			return err
+		}
+	}
+	return c.writer.Flush()
 }
 
 // run exchanges frames until the connection ends, and returns the cause. It calls handle on the loop.
 func (c *connection) run(handle func(*wire.Envelope)) error {
-	go func() { c.cancel(c.writeFrames()) }()
-	c.cancel(c.readFrames(handle))
+	c.handle = handle
+	go c.flush()
+	for c.ctx.Err() == nil {
+		received, err := c.readFrame()
+		if err != nil {
+			c.cancel(err)
+		} else if received.Envelope != nil {
+			c.received = append(c.received, received.Envelope)
+		}
+	}
 	return context.Cause(c.ctx)
+}
+
+// Read is the decoder's source. It first posts the envelopes of the previous read, so that they share a pass.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if envelopes := c.received; len(envelopes) > 0 {
+		c.received = nil
+		select {
+		case c.posted <- struct{}{}:
+		case <-c.ctx.Done():
+			return 0, c.ctx.Err()
+		}
+		c.mesh.config.Runner.PostAndRun(func() {
+			<-c.posted
+			for _, envelope := range envelopes {
+				c.handle(envelope)
+			}
+		})
+	}
+	return c.socket.Read(buffer)
 }
 
 func (c *connection) readFrame() (frame, error) {
@@ -115,49 +179,4 @@ func (c *connection) readFrame() (frame, error) {
 		return received, err
 	}
 	return received, received.decompress()
-}
-
-func (c *connection) readFrames(handle func(*wire.Envelope)) error {
-	posted := make(chan struct{}, maxPostedEnvelopes)
-	for {
-		received, err := c.readFrame()
-		if err != nil {
-			return err
-		}
-		if received.Envelope == nil {
-			continue
-		}
-		select {
-		case posted <- struct{}{}:
-		case <-c.ctx.Done():
-			return nil
-		}
-		c.mesh.config.Runner.Post(func() {
-			<-posted
-			handle(received.Envelope)
-		})
-	}
-}
-
-func (c *connection) writeFrames() error {
-	var batch []*wire.Envelope
-	for {
-		select {
-		case <-c.ctx.Done():
-			return nil
-		case <-c.wake:
-			c.mutex.Lock()
-			batch, c.queue = c.queue, batch[:0]
-			c.mutex.Unlock()
-		}
-		for _, envelope := range batch {
-			if err := c.encoder.Encode(newFrame(envelope)); err != nil {
-				return err
-			}
-		}
-		clear(batch)
-		if err := c.writer.Flush(); err != nil {
-			return err
-		}
-	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/transport/tcp"
 )
 
 const (
@@ -25,6 +26,9 @@ const (
 	// of one-off requests, and keeps TCP's retransmission backoff from delaying the recovery
 	// from a partition. It must exceed the longest heartbeat interval.
 	idleTimeout = 5 * time.Second
+	// maxInlineEnvelopes is the most that the goroutine of a pass writes by itself. That saves
+	// a thread's wake-up for each connection, and delays that goroutine's next input.
+	maxInlineEnvelopes = 8
 	// acceptRetryInterval spaces Accept calls that fail, as when file descriptors run out.
 	acceptRetryInterval = 100 * time.Millisecond
 )
@@ -58,6 +62,7 @@ type Mesh struct {
 	peers   map[string]*peer
 	// failed holds the addresses that disconnected within the last redialInterval.
 	failed map[string]bool
+	output *passOutput
 }
 
 // peer is the state between two HandleDisconnect calls for one address.
@@ -76,7 +81,7 @@ type peer struct {
 
 // Listen opens the listening socket. Nothing is accepted before Start.
 func Listen(config Config) (*Mesh, error) {
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listener, err := tcp.Listen(config.ListenAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +113,35 @@ func (m *Mesh) Send(address string, envelope *wire.Envelope) {
 		go m.dialPeer(target, target.sending, delay)
 	}
 	target.sendTime = m.config.Runner.Loop.Now()
-	target.sending.enqueue(envelope)
+	if m.output == nil {
+		m.output = &passOutput{}
+		m.config.Runner.AtPassEnd(m.takeOutput)
+	}
+	m.output.envelopeCount++
+	if target.sending.enqueue(envelope) {
+		m.output.connections = append(m.output.connections, target.sending)
+	}
+}
+
+// passOutput is what one pass of the loop has sent.
+type passOutput struct {
+	connections   []*connection
+	envelopeCount int
+}
+
+// takeOutput returns the function that flushes the pass's connections.
+func (m *Mesh) takeOutput() func() {
+	output := m.output
+	m.output = nil
+	return func() {
+		for _, unflushed := range output.connections {
+			if output.envelopeCount <= maxInlineEnvelopes {
+				unflushed.flush()
+			} else {
+				go unflushed.flush()
+			}
+		}
+	}
 }
 
 func (m *Mesh) addPeer(address string, sending *connection) *peer {

@@ -98,7 +98,7 @@ func (n *testNode) expectDisconnect(address string) {
 }
 
 func TestSimultaneousDialsKeepOrderInBothDirections(t *testing.T) {
-	const messageCount = 3 * maxPostedEnvelopes
+	const messageCount = 3 * maxPostedReads * bufferBytes / 16
 	tlsConfig := newClusterTLS(t)
 	first, second := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
 	for number := range uint64(messageCount) {

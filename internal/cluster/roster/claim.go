@@ -18,16 +18,19 @@ func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant,
 	claimed.Owner, claimed.Standby = owner, Grant{}
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	put := schema.NewPut(schema.GetHeaderKey(header.Room), claimed)
-	transaction := store.Transaction{
-		If:   newHeaderCondition(header),
-		Then: append([]store.Operation{put}, newReadOperations(header.Room)...),
+	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{put}}
+	// A roster is deleted together with its header, so a room without one has nothing to load.
+	isNew := header.Revision == 0
+	if !isNew {
+		transaction.Then = append(transaction.Then, newReadOperations(header.Room)...)
 	}
 	target.Execute(transaction, func(result store.Result, err error) {
 		if err == nil && !result.HasSucceeded {
 			err = ErrConflict
 		}
-		var stored storedRoom
-		if err == nil {
+		claimed.Revision = result.Revision
+		stored := storedRoom{header: claimed}
+		if err == nil && !isNew {
 			stored, err = parseRoom(result.Entries[1:])
 		}
 		if err != nil {

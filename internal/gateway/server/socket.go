@@ -67,19 +67,21 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	client := &socket{webSocket: webSocket}
 	client.ctx, client.abort = context.WithCancel(h.ctx)
 	defer client.abort()
+	// One registration for the connection is much cheaper than a context for each read and write.
+	context.AfterFunc(client.ctx, func() { _ = webSocket.CloseNow() })
 
 	var attached connection
 	h.post(func() { attached = h.accept(client) })
 	defer h.post(func() { attached.HandleClose() })
 	// One message at a time is on the loop, so a fast sender only fills its own TCP window.
-	handled := make(chan struct{}, 1)
+	unhandled := make(chan struct{}, 1)
 	client.readMessages(func(message []byte) {
-		h.post(func() {
-			attached.HandleMessage(message)
-			handled <- struct{}{}
-		})
 		select {
-		case <-handled:
+		case unhandled <- struct{}{}:
+			h.post(func() {
+				attached.HandleMessage(message)
+				<-unhandled
+			})
 		case <-client.ctx.Done():
 		}
 	})
@@ -101,7 +103,7 @@ type socket struct {
 
 func (s *socket) readMessages(handle func(message []byte)) {
 	for s.ctx.Err() == nil {
-		_, reader, err := s.webSocket.Reader(s.ctx)
+		_, reader, err := s.webSocket.Reader(context.Background())
 		if err != nil {
 			return
 		}
@@ -160,7 +162,7 @@ func (s *socket) writeQueue() {
 			}
 			return
 		}
-		if s.webSocket.Write(s.ctx, websocket.MessageText, message) != nil {
+		if s.webSocket.Write(context.Background(), websocket.MessageText, message) != nil {
 			s.abort()
 			return
 		}

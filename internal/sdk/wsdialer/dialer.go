@@ -3,7 +3,6 @@ package wsdialer
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -134,7 +133,8 @@ func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, endpoi
 	if err != nil {
 		return err
 	}
-	defer socket.CloseNow()
+	// Dial's goroutine cancels ctx when it ends. One registration is much cheaper than a context for each read.
+	context.AfterFunc(ctx, func() { _ = socket.CloseNow() })
 	socket.SetReadLimit(maxMessageBytes)
 	c.mutex.Lock()
 	c.socket = socket
@@ -142,12 +142,12 @@ func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, endpoi
 	c.mutex.Unlock()
 	backlog := make(chan struct{}, maxBacklog)
 	for {
-		_, encoded, err := socket.Read(ctx)
+		_, encoded, err := socket.Read(context.Background())
 		if err != nil {
 			return fmt.Errorf("read from %s: %w", endpoint, err)
 		}
-		message := &protocol.ServerMessage{}
-		if err := json.Unmarshal(encoded, message); err != nil {
+		message, err := protocol.DecodeServerMessage(encoded)
+		if err != nil {
 			return fmt.Errorf("decode message from %s: %w", endpoint, err)
 		}
 		select {

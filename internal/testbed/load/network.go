@@ -1,10 +1,8 @@
 package load
 
 import (
-	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -78,18 +76,6 @@ func (q *egressQueue) admitPacket(now eventloop.Time, size int) (delay time.Dura
 	}
 	q.lastDeparture = departure
 	return departure.Sub(now), false
-}
-
-func (n *serverNetwork) newHTTPClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
-			if link := n.gateways[address]; err == nil && link != nil {
-				return gatedConnection{connection, link}, nil
-			}
-			return connection, err
-		},
-	}}
 }
 
 type gatedConnection struct {

@@ -2,11 +2,10 @@
 package tcp
 
 import (
-	"errors"
+	"context"
 	"io"
 	"net"
 	"os"
-	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -16,16 +15,46 @@ import (
 // process costs as much as the call itself.
 type Conn struct {
 	net.Conn
-	raw syscall.RawConn
-	// writeMutex keeps the parts of one Write together.
-	writeMutex sync.Mutex
+	socket *net.TCPConn
+	raw    syscall.RawConn
 }
 
-// NewConn wraps connection, which must be an open *net.TCPConn.
-func NewConn(connection net.Conn) *Conn {
-	raw, _ := connection.(*net.TCPConn).SyscallConn() // It fails only for the zero value.
-	return &Conn{Conn: connection, raw: raw}
+// Dial connects to address, without TCP keepalives: each protocol above has its own timeouts.
+func Dial(ctx context.Context, address string) (*Conn, error) {
+	connection, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(connection), nil
 }
+
+// Listen returns a listener whose connections are *Conn, without TCP keepalives.
+func Listen(address string) (net.Listener, error) {
+	opened, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener{opened}, nil
+}
+
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return newConn(connection), nil
+}
+
+func newConn(connection net.Conn) *Conn {
+	socket := connection.(*net.TCPConn)
+	raw, _ := socket.SyscallConn() // It fails only for the zero value.
+	return &Conn{Conn: socket, socket: socket, raw: raw}
+}
+
+// CloseWrite lets an HTTP server deliver a response before it closes a connection with unread input.
+func (c *Conn) CloseWrite() error { return c.socket.CloseWrite() }
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (byteCount int, err error) {
@@ -51,9 +80,7 @@ func (c *Conn) Read(buffer []byte) (byteCount int, err error) {
 // Write implements net.Conn.
 func (c *Conn) Write(data []byte) (int, error) { return c.writeBytes(data, true) }
 
-// WriteAvailable writes as much of data as the socket's buffer takes without waiting.
-func (c *Conn) WriteAvailable(data []byte) (int, error) { return c.writeBytes(data, false) }
-
+// writeBytes stops at a full socket buffer unless isBlocking.
 func (c *Conn) writeBytes(data []byte, isBlocking bool) (writtenCount int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Write(func(descriptor uintptr) bool {
@@ -76,20 +103,8 @@ func transferBytes(call, descriptor uintptr, buffer []byte) (int, syscall.Errno)
 		if errno == 0 {
 			return int(byteCount), 0
 		}
-		if !errors.Is(errno, syscall.EINTR) {
+		if errno != syscall.EINTR {
 			return 0, errno
 		}
 	}
-}
-
-// Listener accepts connections as Conns.
-type Listener struct{ net.Listener }
-
-// Accept implements net.Listener.
-func (l Listener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return NewConn(connection), nil
 }

@@ -18,6 +18,10 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
+// FlowControlBytes is the HTTP/2 window at both ends. It is fixed, because gRPC sizes
+// an adaptive one with a ping and a window update for almost every request.
+const FlowControlBytes = 4 << 20
+
 const (
 	// healthCheckInterval is how soon an idle client leaves a silent member, at one read for each interval.
 	healthCheckInterval = 2 * time.Second
@@ -71,6 +75,8 @@ func newSelector(config Config) (*selector, error) {
 		connection, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)),
 			grpc.WithNoProxy(),
+			grpc.WithStaticStreamWindowSize(FlowControlBytes),
+			grpc.WithStaticConnWindowSize(FlowControlBytes),
 			grpc.WithIdleTimeout(0),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
@@ -27,6 +28,8 @@ const (
 	databaseQuotaBytes = 8 << 30
 	// maxRequestBytes leaves room for store.MaxOperations large records.
 	maxRequestBytes = 8 << 20
+	// streamWorkerCount goroutines keep their grown stacks between requests. Further requests, and watches beyond it, get new ones.
+	streamWorkerCount = 256
 )
 
 func getRaftURL(address string) url.URL {
@@ -112,6 +115,8 @@ func (i *instance) serveClients() error {
 	tlsConfig := i.member.config.Identity.NewTLSConfig()
 	tlsConfig.NextProtos = []string{"h2"}
 	server := v3rpc.Server(i.server, tlsConfig, nil,
+		grpc.StaticStreamWindowSize(etcdstore.FlowControlBytes), grpc.StaticConnWindowSize(etcdstore.FlowControlBytes),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
 	i.clientServer = server
