@@ -35,23 +35,17 @@ YAML
 
 # Runs load with NODE_COUNT nodes, each confined to its own CORE_COUNT cores.
 run_pinned() {
-  local label=$1 node_count=$2 core_count=$3 next_core=$first_core
+  local label=$1 node_count=$2 core_count=$3 next_core=$first_core node_cores=()
   shift 3
-  # shellcheck disable=SC2086 # LOAD_FLAGS is a list of words.
-  taskset -c "$((first_core + node_count * core_count))-$last_core" \
-    "$binary" load --sfu-nodes "$node_count" --workers "$core_count" "$@" ${LOAD_FLAGS:-} >"$directory/log" 2>&1 &
-  local load_pid=$!
-  until [ "$(list_nodes $load_pid | wc -l)" = "$node_count" ]; do
-    kill -0 $load_pid || { cat "$directory/log"; exit 1; }
-    sleep 0.05
-  done
-  for node_pid in $(list_nodes $load_pid); do
-    taskset -apc "$next_core-$((next_core + core_count - 1))" "$node_pid" >/dev/null
+  for _ in $(seq "$node_count"); do
+    node_cores+=(--node-cores "$next_core-$((next_core + core_count - 1))")
     next_core=$((next_core + core_count))
   done
-  wait $load_pid || true
+  # shellcheck disable=SC2086 # LOAD_FLAGS is a list of words.
+  taskset -c "$next_core-$last_core" "$binary" load --sfu-nodes "$node_count" --workers "$core_count" "${node_cores[@]}" "$@" ${LOAD_FLAGS:-} \
+    >"$directory/log" 2>&1 || true
   echo "== $label"
-  grep -E '^(good|burst|shifting)  |^Joins|^Cost|^Failover|^FAIL|spurious' "$directory/log" | tr -s ' '
+  grep -E '^(good|burst|shifting)  |^Joins|^Cost|^In node|^Failover|^FAIL|^Error|spurious' "$directory/log" | tr -s ' '
 }
 
 measure_idle() {

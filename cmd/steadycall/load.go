@@ -65,6 +65,7 @@ func newLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	options := &loadOptions{reportOptions: addReportOptions(flags), secrets: addConfigFlags(command, "secrets.token_key_files")}
 	flags.UintVar(&options.local.LoopCount, "loops", 0, "number of generator threads (default: by participant count)")
+	flags.StringSliceVar(&options.local.Cluster.NodeCores, "node-cores", nil, "confine the local forwarding nodes to these `ranges` of cores, in turn: 0-1,2-3 (needs taskset)")
 	flags.IntVar(&options.local.Cluster.WorkerCount, "workers", 0, "media workers of each local forwarding node (default: the product's)")
 	flags.StringVar(&options.local.Cluster.LogDirectory, "log-directory", "", "keep the logs of the local cluster in this `directory`")
 	flags.StringToStringVar(&options.local.Cluster.Settings, "set", nil, "configuration `key=value` for every process of the local cluster")
@@ -72,7 +73,7 @@ func newLoadCommand() *cobra.Command {
 	flags.Var(&options.remote.Shard, "shard", "run only this part of the rooms")
 	flags.StringVar(&options.startTime, "start-at", "", "start at this `time`: RFC 3339 or Unix seconds")
 	flags.StringVar(&options.recordsPath, "records", "", "write the records to this `file`, for the merge command")
-	for _, localFlag := range []string{"workers", "log-directory", "set", "sfu-nodes"} {
+	for _, localFlag := range []string{"workers", "node-cores", "log-directory", "set", "sfu-nodes"} {
 		command.MarkFlagsMutuallyExclusive("url", localFlag)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -44,6 +44,8 @@ type Options struct {
 	NodeMaxParticipants int
 	NodeEgress          bwe.Bitrate
 	WorkerCount         int
+	// NodeCores, if not empty, lists cores or ranges, such as "4-7", to which the SFUs are confined in turn. It needs Linux's taskset.
+	NodeCores []string
 	// MediaIP is the address on which the SFUs receive media; the zero value means 127.0.0.1.
 	MediaIP netip.Addr
 	// MediaAdvertise, if not empty, has the advertised media address of each SFU.
@@ -226,6 +228,9 @@ func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress 
 	if c.options.Settings["sfu.tls_cert_file"] != "" {
 		process.settings["sfu.tls_listen"] = ports.getAddress(tlsPortOffset)
 		process.settings["sfu.tls_advertise"] = fmt.Sprintf("localhost:%d", ports.first+tlsPortOffset)
+	}
+	if len(c.options.NodeCores) > 0 {
+		process.launcher = []string{"taskset", "--cpu-list", c.options.NodeCores[index%len(c.options.NodeCores)]}
 	}
 	if len(c.options.MediaAdvertise) > 0 {
 		process.settings["sfu.media_advertise"] = c.options.MediaAdvertise[index]

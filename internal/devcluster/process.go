@@ -40,6 +40,8 @@ type Process struct {
 	TLSDirectory  string
 
 	cluster *Cluster
+	// launcher is a command that executes the process, or empty.
+	launcher []string
 	// clusterListenAddress differs from Address if a relay is in front of the process.
 	clusterListenAddress string
 
@@ -130,7 +132,8 @@ func (p *Process) newCommand(log io.Writer) *exec.Cmd {
 	for _, key := range slices.Sorted(maps.Keys(p.settings)) {
 		arguments = append(arguments, "--"+strings.ReplaceAll(key, "_", "-")+"="+p.settings[key])
 	}
-	command := exec.Command(p.cluster.options.Executable, arguments...)
+	arguments = slices.Concat(p.launcher, []string{p.cluster.options.Executable}, arguments)
+	command := exec.Command(arguments[0], arguments[1:]...)
 	// The settings of another cluster in the user's environment must not reach this one.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, config.EnvironmentPrefix) })
 	// In its own process group, a child does not receive the terminal's Ctrl-C,
