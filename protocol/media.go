@@ -2,7 +2,7 @@ package protocol
 
 // Offer starts or renegotiates a media session. A new SessionID replaces the
 // peer connection. Within a session each further Offer is an ICE restart that
-// adds a standby. A client ignores an Offer whose (SessionID, Generation) is
+// adds standbys. A client ignores an Offer whose (SessionID, Generation) is
 // lower than the last one, and repeats its Answer to an equal one.
 type Offer struct {
 	// SessionID rises with each session of a member and stays below 2^53.
@@ -13,6 +13,8 @@ type Offer struct {
 	Epoch   uint32        `json:"epoch"`
 	SDP     string        `json:"sdp"`
 	Standby *StandbyOffer `json:"standby,omitempty"`
+	// SecondStandby is set only together with Standby.
+	SecondStandby *SecondStandby `json:"secondStandby,omitempty"`
 }
 
 // StandbyOffer is held by the client and applied, without sending an Answer,
@@ -23,6 +25,14 @@ type StandbyOffer struct {
 	SDP   string `json:"sdp"`
 	// Addresses are the standby's candidates, as "ip:port".
 	Addresses []string `json:"addresses"`
+}
+
+// SecondStandby is held and applied like a StandbyOffer. Its SDP is that of the
+// Offer with SSRCOffset added to every SSRC, and its session version raised by the difference of the epochs.
+type SecondStandby struct {
+	Epoch      uint32   `json:"epoch"`
+	SSRCOffset uint32   `json:"ssrcOffset"`
+	Addresses  []string `json:"addresses"`
 }
 
 // Answer replies to the Offer with the same SessionID and Generation.
@@ -37,7 +47,7 @@ type Takeover struct {
 	Epoch uint32 `json:"epoch"`
 }
 
-// Revoke tells the client to discard the StandbyOffer of Epoch.
+// Revoke tells the client to discard the StandbyOffer or SecondStandby of Epoch.
 type Revoke struct {
 	Epoch uint32 `json:"epoch"`
 }

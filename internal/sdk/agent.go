@@ -46,7 +46,12 @@ func (a *agent) restart(offer *sdp.Offer) (username, password string) {
 	a.generations = append(a.generations, ice.Generation{
 		LocalUsername: username, LocalPassword: password, RemoteUsername: offer.Username, RemotePassword: offer.Password,
 	})
-	a.pairs = slices.DeleteFunc(a.pairs, func(p *pair) bool { return p != a.selected })
+	// A pair with an unchanged priority leads to the same standby, and stays usable during the restart.
+	a.pairs = slices.DeleteFunc(a.pairs, func(p *pair) bool {
+		return p != a.selected && !slices.ContainsFunc(offer.Candidates, func(candidate sdp.OfferedCandidate) bool {
+			return candidate.Address == p.address && candidate.Priority == p.priority
+		})
+	})
 	for _, candidate := range offer.Candidates {
 		if candidate.Protocol == ice.ProtocolUDP && a.findPair(candidate.Address) == nil {
 			a.pairs = append(a.pairs, &pair{address: candidate.Address, priority: candidate.Priority})

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -25,12 +26,12 @@ type session struct {
 	media *media
 
 	owner node
-	// standby has epoch 0 while no offer is held.
-	standby node
+	// standbys are those whose offers are held, in epoch order.
+	standbys []node
 	// epoch selects the SSRCs that the client accepts.
-	epoch       profile.Epoch
-	applyTimer  *eventloop.Timer
-	isProtected bool
+	epoch      profile.Epoch
+	applyTimer *eventloop.Timer
+	protection ProtectionChanged
 	// hasJoinedSinceTakeover tells the current owner's offers from those that were in flight at the takeover.
 	hasJoinedSinceTakeover bool
 }
@@ -74,13 +75,13 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 		c.signalling.send(&protocol.ClientMessage{Answer: current.answer})
 		return
 	}
-	description, owner, standby, err := parseOffer(offer)
+	description, owner, standbys, err := parseOffer(offer)
 	if err != nil {
 		c.closeWithError(&protocol.Error{Code: protocol.ErrorBadRequest, Message: "invalid offer: " + err.Error(), IsFatal: true})
 		return
 	}
 	if current != nil && offer.SessionID == current.id {
-		current.applyOffer(offer, &description, owner, standby)
+		current.applyOffer(offer, &description, owner, standbys)
 		return
 	}
 	if current != nil {
@@ -95,12 +96,12 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 	next.applyTimer = c.loop.NewTimer(next.applySelectedOffer)
 	c.session = next
 	c.watchdog.handleSessionStart()
-	if current != nil && current.isProtected {
+	if current != nil && current.protection.IsProtected {
 		c.emit(ProtectionChanged{})
 	}
 	c.emit(SessionStarted{SessionID: offer.SessionID, Epoch: owner.epoch, Addresses: owner.addresses})
 	if c.session == next {
-		next.applyOffer(offer, &description, owner, standby)
+		next.applyOffer(offer, &description, owner, standbys)
 	}
 }
 
@@ -116,32 +117,34 @@ func (s *session) isStale(offer *protocol.Offer) bool {
 }
 
 // parseOffer takes each epoch from the SSRCs in the SDP, as a browser does.
-func parseOffer(offer *protocol.Offer) (description sdp.Offer, owner, standby node, err error) {
-	if offer.Standby != nil {
-		held, err := sdp.ParseOffer(offer.Standby.SDP)
-		if err != nil {
-			return description, owner, standby, err
-		}
-		standby.epoch = held.Epoch
-		for _, text := range offer.Standby.Addresses {
-			address, err := netip.ParseAddrPort(text)
-			if err != nil {
-				return description, owner, standby, err
-			}
-			standby.addresses = append(standby.addresses, address)
-		}
-	}
+func parseOffer(offer *protocol.Offer) (description sdp.Offer, owner node, standbys []node, err error) {
 	description, err = sdp.ParseOffer(offer.SDP)
 	owner.epoch = description.Epoch
 	for _, candidate := range description.Candidates {
-		if !slices.Contains(standby.addresses, candidate.Address) {
-			owner.addresses = append(owner.addresses, candidate.Address)
-		}
+		owner.addresses = append(owner.addresses, candidate.Address)
 	}
-	return description, owner, standby, err
+	addStandby := func(epoch profile.Epoch, addresses []string) {
+		standby := node{epoch: epoch}
+		for _, text := range addresses {
+			address, addressErr := netip.ParseAddrPort(text)
+			standby.addresses, err = append(standby.addresses, address), cmp.Or(err, addressErr)
+		}
+		owner.addresses = slices.DeleteFunc(owner.addresses, func(address netip.AddrPort) bool { return slices.Contains(standby.addresses, address) })
+		standbys = append(standbys, standby)
+	}
+	if offer.Standby != nil {
+		held, heldErr := sdp.ParseOffer(offer.Standby.SDP)
+		err = cmp.Or(err, heldErr)
+		addStandby(held.Epoch, offer.Standby.Addresses)
+	}
+	if second := offer.SecondStandby; second != nil {
+		epoch, _, _ := profile.ParseSSRC(owner.epoch.GetRTCPSSRC() + second.SSRCOffset)
+		addStandby(epoch, second.Addresses)
+	}
+	return description, owner, standbys, err
 }
 
-func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owner, standby node) {
+func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owner node, standbys []node) {
 	client := s.client
 	username, password := s.agent.restart(description)
 	s.answer = &protocol.Answer{SessionID: s.id, Generation: offer.Generation, SDP: sdp.BuildAnswer(sdp.Answer{
@@ -150,7 +153,7 @@ func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owne
 	}, description.VideoSlots)}
 	client.signalling.send(&protocol.ClientMessage{Answer: s.answer})
 	isTakeover := owner.epoch > s.owner.epoch
-	s.owner, s.standby = owner, standby
+	s.owner, s.standbys = owner, standbys
 	s.setEpoch(owner.epoch)
 	if isTakeover {
 		s.reportTakeover()

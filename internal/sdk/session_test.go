@@ -190,7 +190,7 @@ func TestRevokedOfferIsNotApplied(t *testing.T) {
 	c.receive(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: 2}})
 	c.runWithHeartbeats(time.Second, true)
 	expectEqual(t, "epoch", 1, c.client.session.epoch)
-	expectEqual(t, "is protected", false, c.client.session.isProtected)
+	expectEqual(t, "is protected", false, c.client.session.protection.IsProtected)
 }
 
 func TestLeaveDuringSilenceEndsWatchdog(t *testing.T) {

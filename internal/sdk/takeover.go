@@ -21,9 +21,7 @@ func (s *session) handleAgentChange() {
 	if s.handshake == nil {
 		s.startHandshake()
 	}
-	if s.standby.epoch != 0 && profile.Epoch(selected.nomination) == s.standby.epoch {
-		s.promoteStandby(s.standby.epoch)
-	}
+	s.promoteStandby(profile.Epoch(selected.nomination))
 	if selected.address != s.selectedAddress && s.client.session == s {
 		s.selectedAddress = selected.address
 		s.scheduleApply()
@@ -32,11 +30,16 @@ func (s *session) handleAgentChange() {
 	s.updateProtection()
 }
 
+func (s *session) findStandby(epoch profile.Epoch) int {
+	return slices.IndexFunc(s.standbys, func(standby node) bool { return standby.epoch == epoch })
+}
+
 func (s *session) promoteStandby(epoch profile.Epoch) {
-	if epoch == 0 || epoch != s.standby.epoch {
+	index := s.findStandby(epoch)
+	if index < 0 {
 		return
 	}
-	s.owner, s.standby = s.standby, node{}
+	s.owner, s.standbys = s.standbys[index], s.standbys[index+1:]
 	s.scheduleApply()
 	s.reportTakeover()
 	s.updateProtection()
@@ -50,8 +53,8 @@ func (s *session) reportTakeover() {
 }
 
 func (s *session) revokeStandby(epoch profile.Epoch) {
-	if epoch == s.standby.epoch {
-		s.standby = node{}
+	if index := s.findStandby(epoch); index >= 0 {
+		s.standbys = slices.Delete(s.standbys, index, index+1)
 		s.scheduleApply()
 		s.updateProtection()
 	}
@@ -66,11 +69,13 @@ func (s *session) scheduleApply() {
 // applySelectedOffer follows the selected pair in both directions: after an
 // outage of its own link, ICE can select the standby although it has not taken over.
 func (s *session) applySelectedOffer() {
-	if slices.Contains(s.standby.addresses, s.selectedAddress) {
-		s.setEpoch(s.standby.epoch)
-	} else {
-		s.setEpoch(s.owner.epoch)
+	epoch := s.owner.epoch
+	for _, standby := range s.standbys {
+		if slices.Contains(standby.addresses, s.selectedAddress) {
+			epoch = standby.epoch
+		}
 	}
+	s.setEpoch(epoch)
 }
 
 func (s *session) setEpoch(epoch profile.Epoch) {
@@ -80,16 +85,21 @@ func (s *session) setEpoch(epoch profile.Epoch) {
 	s.epoch = epoch
 }
 
-func (s *session) updateProtection() {
-	var event ProtectionChanged
-	for _, address := range s.standby.addresses {
-		if p := s.agent.findPair(address); s.isConnected() && p != nil && p.isWritable(s.client.loop.Now()) {
-			event = ProtectionChanged{IsProtected: true, StandbyAddress: address}
-			break
+// getProtection names the first standby to which the client has a writable pair.
+func (s *session) getProtection() ProtectionChanged {
+	for _, standby := range s.standbys {
+		for _, address := range standby.addresses {
+			if p := s.agent.findPair(address); s.isConnected() && p != nil && p.isWritable(s.client.loop.Now()) {
+				return ProtectionChanged{IsProtected: true, StandbyAddress: address}
+			}
 		}
 	}
-	if event.IsProtected != s.isProtected && s.client.session == s {
-		s.isProtected = event.IsProtected
-		s.client.emit(event)
+	return ProtectionChanged{}
+}
+
+func (s *session) updateProtection() {
+	if protection := s.getProtection(); protection != s.protection && s.client.session == s {
+		s.protection = protection
+		s.client.emit(protection)
 	}
 }

@@ -13,7 +13,7 @@ import { buildCommand, waitUntil } from './harness/process.js';
 const TOKEN_LIFETIME_SECONDS = 8;
 
 test('a call outlives its token', async (context) => {
-  const cluster = await Cluster.start(context, '--sfus', '4');
+  const cluster = await Cluster.start(context, '--sfus', '5', '--sfus', '4');
   const call = new Call(cluster);
   const chromium = await launchChromium(context);
   const link = await Link.start(context, cluster.mediaAddresses, { roundTripMs: 60 });
@@ -108,11 +108,11 @@ test('a call outlives its token', async (context) => {
     assert.deepEqual(await peer.getEvents('participantDisconnected'), ['visitor requested']);
   });
 
-  await context.test('the clients rejoin when the owner and the standby die together', async () => {
+  await context.test('the clients rejoin when the owner and its standbys die together', async () => {
     const owner = await cluster.waitUntilProtected(call.room, 2);
-    const standby = await cluster.findStandby(owner, call.room);
+    const standbys = await cluster.waitForStandbys(call.room, 2);
     const faultTime = cluster.failProcess(owner, 'SIGKILL');
-    cluster.failProcess(standby, 'SIGKILL');
+    for (const standby of standbys) cluster.failProcess(standby, 'SIGKILL');
     for (const client of call.clients) {
       context.diagnostic(
         `rejoin of ${client.identity}: ${JSON.stringify(await client.measureGaps(faultTime, call.getRemoteTiles(client)))}`,

@@ -5,21 +5,26 @@ import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
 
-/** The new owner has replicated to its own standby by then, and offers it to the clients only after 500 ms. */
+/** The new owner has appointed a further standby by then, and offers it to the clients only after 500 ms. */
 const SECOND_FAILURE_DELAY_MS = 300;
 
-test('a standby that no client has been offered continues the sessions by an ICE restart', async (context) => {
-  const cluster = await Cluster.start(context);
+/**
+ * Kills a room's owner, and shortly afterwards its first `standbyCount` standbys.
+ * @param {import('node:test').TestContext} context
+ * @param {number} standbyCount
+ */
+async function checkSuccessiveFailures(context, standbyCount) {
+  const cluster = await Cluster.start(context, '--sfus', '4');
   const call = new Call(cluster);
   await call.addClient(await launchChromium(context), 'chromium');
   await call.addClient(await launchFirefox(context), 'firefox');
   await call.waitForMedia();
 
   const owner = await cluster.waitUntilProtected(call.room, 2);
-  const standby = await cluster.findStandby(owner, call.room);
+  const standbys = (await cluster.waitForStandbys(call.room, 2)).slice(0, standbyCount);
   cluster.failProcess(owner, 'SIGKILL');
   await sleep(SECOND_FAILURE_DELAY_MS);
-  const faultTime = cluster.failProcess(standby, 'SIGKILL');
+  const [faultTime] = standbys.reverse().map((standby) => cluster.failProcess(standby, 'SIGKILL'));
   for (const client of call.clients) {
     const { audioMs, videoMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
     const summary = `${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms`;
@@ -28,4 +33,9 @@ test('a standby that no client has been offered continues the sessions by an ICE
   }
   await call.waitForMedia();
   await call.assertUninterrupted();
-});
+}
+
+test('the second standby continues the sessions without a new offer', (context) => checkSuccessiveFailures(context, 1));
+
+test('a standby that no client has been offered continues the sessions by an ICE restart', (context) =>
+  checkSuccessiveFailures(context, 2));

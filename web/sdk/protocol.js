@@ -26,7 +26,9 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
 /** @typedef {Record<VideoSource, Encoding[] | null> & {needsVp8?: boolean}} Encodings */
 /** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */
-/** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string, standby?: StandbyOffer}} Offer */
+/** @typedef {{epoch: number, ssrcOffset: number, addresses: string[]}} SecondStandby */
+/** @typedef {{standby?: StandbyOffer, secondStandby?: SecondStandby}} Standbys */
+/** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string} & Standbys} Offer */
 /** @typedef {{sessionId: number, generation: number, sdp: string}} Answer */
 /** @typedef {{sessionId: number, reason: string}} Rejoin */
 /** @typedef {{from?: number, index?: number, sequence: number, to?: number[], topic?: string, text: string}} Data */

@@ -1,4 +1,5 @@
 // What the SDK reads from and edits in the session descriptions.
+/** @import { Offer, StandbyOffer } from './protocol.js' */
 
 /**
  * Marks the inactive simulcast layers as paused in an offer. Chromium resets each encoding's
@@ -48,4 +49,19 @@ export function getRelayServers(offerSdp) {
     username: 'steadycall',
     credential: 'steadycall',
   }));
+}
+
+/**
+ * Returns the offers to hold, in epoch order. The second standby's SDP follows from the owner's.
+ * @param {Offer} offer
+ * @returns {StandbyOffer[]}
+ */
+export function listStandbyOffers({ epoch, sdp, standby, secondStandby }) {
+  if (!standby) return [];
+  if (!secondStandby) return [standby];
+  const addOffset = (/** @type {string} */ ssrc) => String(Number(ssrc) + secondStandby.ssrcOffset);
+  const secondSdp = sdp
+    .replace(/^(o=\S+ \d+ )(\d+)/m, (_, prefix, version) => prefix + (Number(version) + secondStandby.epoch - epoch))
+    .replace(/^a=ssrc(:\d+|-group:.*)/gm, (attribute) => attribute.replace(/\d+/g, addOffset));
+  return [standby, { epoch: secondStandby.epoch, sdp: secondSdp, addresses: secondStandby.addresses }];
 }

@@ -1,7 +1,13 @@
 /** @import { VideoCodec } from './encodings.js' */
 /** @import { Answer, Encodings, Offer, Source, StandbyOffer } from './protocol.js' */
 import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
-import { acceptAudioNack, getRelayServers, markPausedLayers, removeDependencyDescriptor } from './sdp.js';
+import {
+  acceptAudioNack,
+  getRelayServers,
+  listStandbyOffers,
+  markPausedLayers,
+  removeDependencyDescriptor,
+} from './sdp.js';
 import { configureSenders } from './senders.js';
 
 /**
@@ -24,8 +30,11 @@ export class MediaSession {
   #lastGeneration = -1;
   /** @type {Offer | undefined} */
   #offer;
-  /** @type {StandbyOffer | undefined} */
-  #standby;
+  /**
+   * The held offers, in epoch order.
+   * @type {StandbyOffer[]}
+   */
+  #standbys = [];
   #answerSdp = '';
   /** The epoch whose SSRCs the connection expects. */
   #appliedEpoch = 0;
@@ -66,7 +75,7 @@ export class MediaSession {
   /** @param {number} epoch */
   handleRevoke(epoch) {
     this.#enqueue(() => {
-      if (this.#standby?.epoch === epoch) this.#standby = undefined;
+      this.#standbys = this.#standbys.filter((standby) => standby.epoch !== epoch);
       return this.#followOwner();
     });
   }
@@ -117,7 +126,7 @@ export class MediaSession {
     if (iceServers.length > 0) this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
     this.#answerSdp = await this.#negotiate(offer.sdp);
     this.#offer = offer;
-    this.#standby = offer.standby;
+    this.#standbys = listStandbyOffers(offer);
     this.#appliedEpoch = offer.epoch;
     if (!isFirstOffer) return;
 
@@ -137,12 +146,12 @@ export class MediaSession {
 
   /** Applies the offer of whichever node now sends the media. Only the SSRCs change, so no answer is sent. */
   async #followOwner() {
-    const standby = this.#standby;
-    const hasMoved =
-      standby && (standby.epoch === this.#announcedEpoch || standby.addresses.includes(this.#selectedAddress));
-    const offer = hasMoved ? standby : this.#offer;
+    const standby = this.#standbys.findLast(
+      ({ epoch, addresses }) => epoch === this.#announcedEpoch || addresses.includes(this.#selectedAddress),
+    );
+    const offer = standby ?? this.#offer;
     if (!offer || offer.epoch === this.#appliedEpoch) return;
-    if (hasMoved) this.#handler.handleTakeover(offer.epoch);
+    if (standby) this.#handler.handleTakeover(offer.epoch);
     await this.#negotiate(offer.sdp);
     this.#appliedEpoch = offer.epoch;
   }

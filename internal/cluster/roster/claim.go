@@ -11,11 +11,14 @@ import (
 // ErrConflict is the result of a Claim whose header has changed since it was read.
 var ErrConflict = errors.New("room header has changed")
 
-// Claim makes owner the owner of the room, with no standby, unless header has
-// changed. It loads the roster in the same transaction, and does not retry.
+// Claim makes owner the owner of the room, unless header has changed. Only a standby that
+// ranked after it remains. It loads the roster in the same transaction, and does not retry.
 func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {
 	claimed := header
-	claimed.Owner, claimed.Standby = owner, Grant{}
+	claimed.Owner, claimed.Standby, claimed.SecondStandby = owner, Grant{}, Grant{}
+	if owner == header.Standby {
+		claimed.Standby = header.SecondStandby
+	}
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	put := schema.NewPut(schema.GetHeaderKey(header.Room), claimed)
 	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{put}}

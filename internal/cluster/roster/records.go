@@ -7,6 +7,7 @@ package roster
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -35,6 +36,8 @@ type Header struct {
 	// Owner.Epoch never decreases. It is kept when an empty room is released.
 	Owner   Grant `json:"owner"`
 	Standby Grant `json:"standby"`
+	// SecondStandby ranks after Standby.
+	SecondStandby Grant `json:"secondStandby,omitzero"`
 	// LastEpoch is the highest epoch granted.
 	LastEpoch   profile.Epoch  `json:"lastEpoch"`
 	Version     uint64         `json:"version"`
@@ -42,6 +45,11 @@ type Header struct {
 	WriteTime   eventloop.Time `json:"writeTime"`
 	// Revision is that of the header's key, or 0 if the room does not exist.
 	Revision int64 `json:"-"`
+}
+
+// ListHolders returns the grants of the owner and the standbys that the room has.
+func (h Header) ListHolders() []Grant {
+	return slices.DeleteFunc([]Grant{h.Owner, h.Standby, h.SecondStandby}, func(grant Grant) bool { return grant.Address == "" })
 }
 
 // Record is one member. Its ID is the version of its join.

@@ -74,19 +74,22 @@ func (w *Writer) StageLeave(id protocol.MemberID, reason protocol.LeaveReason) {
 	}
 }
 
-// StageStandby grants a new epoch to a process, in place of any earlier standby.
-// The grant may be used only after its commit.
-func (w *Writer) StageStandby(address string, incarnation uint64) Grant {
+// IssueGrant gives a new epoch to a process. The grant may be used only after StageStandbys has committed it.
+func (w *Writer) IssueGrant(address string, incarnation uint64) Grant {
 	w.stagedHeader.LastEpoch++
-	w.stagedHeader.Standby = Grant{address, incarnation, w.stagedHeader.LastEpoch}
+	return Grant{address, incarnation, w.stagedHeader.LastEpoch}
+}
+
+// StageStandbys replaces the room's standbys. second is zero if there is only one.
+func (w *Writer) StageStandbys(first, second Grant) {
+	w.stagedHeader.Standby, w.stagedHeader.SecondStandby = first, second
 	w.StageHeader()
-	return w.stagedHeader.Standby
 }
 
 // StageRelease leaves an empty room without an owner. Nothing may be staged after it.
 func (w *Writer) StageRelease() {
-	w.stagedHeader.Owner, w.stagedHeader.Standby = Grant{Epoch: w.header.Owner.Epoch}, Grant{}
-	w.StageHeader()
+	w.stagedHeader.Owner = Grant{Epoch: w.header.Owner.Epoch}
+	w.StageStandbys(Grant{}, Grant{})
 }
 
 // StageHeader forces a write, whose commit proves that this Writer still owns the room.

@@ -7,12 +7,28 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Replication carries a room's state from its owner to its standby, on a change
+// MaxStandbys is the number of standbys that a room has, if there are enough nodes. The second
+// keeps the clients protected through a takeover, and while the first fails or is replaced.
+const MaxStandbys = 2
+
+// Standby is a node that holds a standby's grant. A lower epoch ranks first.
+type Standby struct {
+	roster.Grant
+	Zone       string
+	Candidates []mediaplane.Candidate
+}
+
+// Replication carries a room's state from its owner to one standby, on a change
 // and at least every second. The first one for a grant has Sequence 1 and is a snapshot.
+// A snapshot from a later owner continues the grant under that owner.
 type Replication struct {
 	Room           string
 	Owner, Standby roster.Grant
-	Sequence       uint64
+	// OtherStandby is the room's other standby, unless it has none that answers.
+	OtherStandby *Standby
+	Sequence     uint64
+	// LastSerial is the owner's latest session ID or data index.
+	LastSerial uint64
 	// IsSnapshot means that Members and Data replace the standby's state.
 	IsSnapshot    bool
 	RosterVersion uint64
@@ -28,6 +44,11 @@ type Replication struct {
 	IsHandover bool
 	// IsReleased ends the standby's duty.
 	IsReleased bool
+}
+
+// IsSecond reports whether the recipient ranks after OtherStandby.
+func (r *Replication) IsSecond() bool {
+	return r.OtherStandby != nil && r.OtherStandby.Epoch < r.Standby.Epoch
 }
 
 // MemberState is what a standby needs to serve one member without the store.
@@ -51,10 +72,12 @@ type SessionState struct {
 	LocalFingerprint  string
 	RemoteFingerprint string
 	Capabilities      profile.Capabilities
-	// ICE is the newest generation, whose offer lists the standby of StandbyEpoch.
-	ICE          mediaplane.ICEGeneration
-	StandbyEpoch profile.Epoch
-	Replica      *mediaplane.Replica
+	// ICE is the newest generation, whose offer lists the standbys of StandbyEpochs.
+	ICE           mediaplane.ICEGeneration
+	StandbyEpochs []profile.Epoch
+	// PreviousICE holds the generations before ICE that may still carry media.
+	PreviousICE []mediaplane.ICEGeneration
+	Replica     *mediaplane.Replica
 }
 
 // ReplicationAck answers a Replication.

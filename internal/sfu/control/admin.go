@@ -129,13 +129,7 @@ func (r *room) afterRemoval(callback func()) {
 	}
 	// The write also proves that no later owner has the member.
 	r.writer.StageHeader()
-	r.writer.AfterCommit(func() {
-		if r.standby == nil {
-			waitForExpiry(true)
-		} else {
-			r.standby.afterAck(waitForExpiry)
-		}
-	})
+	r.writer.AfterCommit(func() { r.afterReplication(waitForExpiry) })
 }
 
 func (m *member) queryStats(done func(wire.MemberStats)) {

@@ -47,7 +47,7 @@ func (r *room) handleAttach(a *attachment) {
 		}
 		id = r.writer.StageJoin(*request)
 		r.updateCounts()
-		r.checkStandby()
+		r.checkStandbys()
 	}
 	r.writer.AfterCommit(func() {
 		if member := r.members.Get(id); member == nil {

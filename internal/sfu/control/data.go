@@ -82,15 +82,10 @@ func (m *member) handleData(message protocol.Data) {
 	m.markChanged(true)
 	message.From, message.Index = m.state.Record.ID, r.allocateSerial()
 	r.data.appendMessage(r.node.loop.Now(), message)
-	standby := r.standby
-	if standby != nil && !standby.isDeclined {
-		standby.appendData(message)
+	for _, link := range r.standbys {
+		link.appendData(message)
 	}
-	if standby == nil || standby.hasFailed() && len(standby.waiters) == 0 {
-		r.deliverData(&message)
-	} else {
-		standby.afterAck(func(bool) { r.deliverData(&message) })
-	}
+	r.afterReplication(func(bool) { r.deliverData(&message) })
 }
 
 // acknowledgeRepeat echoes an accepted message, unless the replay or its pending delivery does.

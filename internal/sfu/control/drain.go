@@ -22,16 +22,24 @@ const (
 // move is a planned takeover of a room that this node owns.
 type move struct {
 	startTime eventloop.Time
-	isSent    bool
+	// target is the standby that has been told to take over, or nil.
+	target *standbyLink
+}
+
+// getMoveTarget returns the first standby that could take the room and keep it, or nil.
+func (r *room) getMoveTarget() *standbyLink {
+	for _, link := range r.standbys {
+		if link.isLive() && !link.peer.Load.IsDraining && !link.peer.IsDown(suspicionTimeout) {
+			return link
+		}
+	}
+	return nil
 }
 
 // moveIfOutgrown moves a room that was refused a member, if its standby can hold it with space to grow.
 func (r *room) moveIfOutgrown() {
-	if r.move != nil || !r.hasLiveStandby() {
-		return
-	}
 	// The standby's free count has already set the room aside, as part of InheritedCount.
-	if load := r.standby.peer.Load; !load.IsDraining && !load.IsDegraded() && load.GetFreeCount() > 2*r.participantCount {
+	if link := r.getMoveTarget(); r.move == nil && link != nil && !link.peer.Load.IsDegraded() && link.peer.Load.GetFreeCount() > 2*r.participantCount {
 		r.move = &move{startTime: r.node.loop.Now()}
 	}
 }
@@ -39,10 +47,11 @@ func (r *room) moveIfOutgrown() {
 // shedRoom starts to move one room of a starved node, whose pauses may be too short for a takeover.
 func (n *Node) shedRoom() {
 	for _, r := range n.rooms.ListValues() {
-		if r.move != nil || !r.hasLiveStandby() {
+		link := r.getMoveTarget()
+		if r.move != nil || link == nil {
 			continue
 		}
-		if load := r.standby.peer.Load; !load.IsDraining && !load.IsDegraded() && !load.IsRecovering && load.GetFreeCount() >= 0 {
+		if load := link.peer.Load; !load.IsDegraded() && !load.IsRecovering && load.GetFreeCount() >= 0 {
 			r.move = &move{startTime: n.loop.Now()}
 			r.advanceMove()
 			return
@@ -55,7 +64,7 @@ func (r *room) advanceMove() {
 		return
 	}
 	// The wait in this node's own restart queue is not held against a client.
-	if !r.move.isSent && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.session != nil && m.session.isQueued }) {
+	if r.move.target == nil && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.session != nil && m.session.isQueued }) {
 		r.move.startTime = r.node.loop.Now()
 	}
 	age := r.node.loop.Now().Sub(r.move.startTime)
@@ -64,16 +73,17 @@ func (r *room) advanceMove() {
 		r.runDeferred()
 		return
 	}
-	if r.move.isSent || !r.hasLiveStandby() || r.standby.peer.Load.IsDraining || r.appointed != nil {
+	link := r.getMoveTarget()
+	if link == nil || r.appointed != nil {
 		return
 	}
-	for _, member := range r.members.ListValues() {
-		if age < protectionTimeout && member.session != nil && (!member.isProtected() || len(member.session.previousICE) > 0) {
+	for _, m := range r.members.ListValues() {
+		if link != r.move.target && age < protectionTimeout && m.session != nil && (!link.hasChecked(m) || len(m.state.Session.PreviousICE) > 0) {
 			return
 		}
 	}
-	r.move.isSent = true
-	r.standby.sendChanges()
+	r.move.target = link
+	link.sendChanges()
 }
 
 // drain is the state of a node that is giving up its rooms.
@@ -109,7 +119,7 @@ func (d *drain) advance() {
 	for _, r := range n.rooms.ListValues() {
 		if r.isEmpty() {
 			r.release()
-		} else if r.move == nil && r.hasLiveStandby() {
+		} else if r.move == nil && r.getMoveTarget() != nil {
 			r.move = &move{startTime: now}
 			r.advanceMove()
 		}

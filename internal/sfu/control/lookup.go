@@ -11,13 +11,13 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// queryTimeout is how long an owner and its standby may take to answer before
+// queryTimeout is how long an owner and its standbys may take to answer before
 // their room is claimed, which makes every client rejoin. It outlasts the pauses
 // of a throttled node, and still lets the rejoin be announced within a second.
 const queryTimeout = 350 * time.Millisecond
 
 // lookup answers Locate for a room that this node does not hold. It reads the
-// header, and claims the room if it is new, released, or lost with both its nodes.
+// header, and claims the room if it is new, released, or lost with all its nodes.
 type lookup struct {
 	node    *Node
 	request wire.Locate
@@ -71,8 +71,8 @@ func (l *lookup) readHeader() {
 
 // queryHolders checks the gateway's suspicion, so that one cut-off gateway cannot move a room.
 func (l *lookup) queryHolders() {
-	for _, address := range []string{l.header.Owner.Address, l.header.Standby.Address} {
-		if address != "" && address != l.node.self.Address {
+	for _, holder := range l.header.ListHolders() {
+		if address := holder.Address; address != l.node.self.Address {
 			l.queried = append(l.queried, address)
 			l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
 		}

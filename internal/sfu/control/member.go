@@ -67,8 +67,8 @@ func (m *member) remove() {
 
 // markChanged schedules the member's replication: at once if isUrgent, and otherwise within a second.
 func (m *member) markChanged(isUrgent bool) {
-	if m.room.standby != nil {
-		m.room.standby.markChanged(m.state.Record.ID, isUrgent)
+	for _, link := range m.room.standbys {
+		link.markChanged(m.state.Record.ID, isUrgent)
 	}
 }
 
@@ -84,7 +84,7 @@ func (m *member) sendError(code protocol.ErrorCode, message string) {
 }
 
 func (m *member) isProtected() bool {
-	return m.room.hasLiveStandby() && m.session != nil && m.session.isStandbyChecked
+	return slices.ContainsFunc(m.room.standbys, func(link *standbyLink) bool { return link.isLive() && link.canReach(m) })
 }
 
 func (m *member) handleRequest(message *protocol.ClientMessage) {
@@ -162,6 +162,6 @@ func (m *member) runTick() {
 	}
 	m.checkDataGap()
 	if m.session != nil {
-		m.session.addStandby()
+		m.session.addStandbys()
 	}
 }

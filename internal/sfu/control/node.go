@@ -86,6 +86,8 @@ type Node struct {
 	takeovers     takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
+	// inheritedCount counts the members of that takeover and of those just before it.
+	inheritedCount int
 	// unreliableUntil ends the unreliablePeriod after this node last lost a room unplanned.
 	unreliableUntil eventloop.Time
 	refusalCount    uint64
@@ -107,7 +109,7 @@ func New(config Config) *Node {
 	n.outboundSilence = silenceDetector{node: n, minSessionCount: minOutboundSessions}
 	n.restarts = newRestartQueue(n)
 	n.workers = newWorkerPool(n)
-	n.peers = &peerSet{node: n, assignedCounts: map[string]int{}}
+	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}}
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startCleanup()
@@ -160,8 +162,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 			standby.handleAck(envelope.ReplicationAck)
 		}
 	case envelope.StandbyPath != nil:
-		if key := envelope.StandbyPath.Key.Room; n.getStandbyLink(key.Name, key.Epoch) != nil {
-			n.rooms.Get(key.Name).handleStandbyPath(envelope.StandbyPath)
+		if standby := n.getStandbyLink(envelope.StandbyPath.Key.Room.Name, envelope.StandbyPath.Key.Room.Epoch); standby != nil {
+			standby.handlePath(envelope.StandbyPath)
 		}
 	case envelope.AdminRequest != nil:
 		n.handleAdminRequest(address, envelope.AdminRequest)
@@ -226,7 +228,7 @@ func (n *Node) runMaintenance() {
 	n.peers.updateWatches()
 	n.checkGateways()
 	for _, room := range n.rooms.ListValues() {
-		room.checkStandby()
+		room.checkStandbys()
 		room.advanceMove()
 	}
 	switch {
@@ -269,8 +271,12 @@ func (n *Node) getStandbyRoom(key mediaplane.RoomKey) *standbyRoom {
 }
 
 func (n *Node) getStandbyLink(name string, epoch profile.Epoch) *standbyLink {
-	if room := n.rooms.Get(name); room != nil && room.standby != nil && room.standby.grant.Epoch == epoch {
-		return room.standby
+	if room := n.rooms.Get(name); room != nil {
+		for _, link := range room.standbys {
+			if link.Epoch == epoch {
+				return link
+			}
+		}
 	}
 	return nil
 }

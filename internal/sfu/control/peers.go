@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
 const (
@@ -27,8 +28,8 @@ type peerSet struct {
 	// ordered is every other node of the cell, most preferred first, and candidates the prefix of it that is watched.
 	ordered, candidates []*registry.Node
 	isOrderStale        bool
-	// assignedCounts holds, by address, the participants that each standby covers.
-	assignedCounts map[string]int
+	// assignedCounts holds, by rank and address, the participants that each standby covers.
+	assignedCounts [wire.MaxStandbys]map[string]int
 }
 
 // updateWatches extends candidates past unusable nodes, and sets every heartbeat interval.
@@ -54,8 +55,16 @@ func (s *peerSet) updateWatches() {
 			usableCount++
 		}
 	}
-	for address := range s.assignedCounts {
-		intervals[address] = standbyHeartbeatInterval
+	// A takeover must not wait for a connection to the next standby.
+	for _, standby := range n.standbyRooms.ListValues() {
+		if other := standby.otherStandby; other != nil && !standby.isSecond && intervals[other.Address] == 0 {
+			intervals[other.Address] = n.monitor.Watch(other.Address, idleHeartbeatInterval, 0).Interval
+		}
+	}
+	for _, counts := range s.assignedCounts {
+		for address := range counts {
+			intervals[address] = standbyHeartbeatInterval
+		}
 	}
 	for _, watch := range n.ownerWatches.ListValues() {
 		intervals[watch.peer.Address] = liveness.TickInterval
@@ -67,16 +76,22 @@ func (s *peerSet) updateWatches() {
 	}
 }
 
-// chooseStandby returns the best live candidate, or nil.
-func (s *peerSet) chooseStandby() *registry.Node {
+// chooseStandby returns the best live candidate for the rank after the standbys in earlier, or nil.
+func (s *peerSet) chooseStandby(earlier []wire.Standby) *registry.Node {
 	var best *registry.Node
 	var bestScore float64
 	for _, candidate := range s.candidates {
 		peer := s.node.monitor.GetPeer(candidate.Address)
-		if peer.IsDown(suspicionTimeout) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
+		isTaken, isSameZone := false, candidate.Zone == s.node.self.Zone
+		for _, standby := range earlier {
+			// Data messages wait for each standby, so a stalling peer serves only a room that has no other.
+			isTaken = isTaken || standby.Address == candidate.Address || peer.Load.IsStalling
+			isSameZone = isSameZone || standby.Zone == candidate.Zone
+		}
+		if isTaken || peer.IsDown(suspicionTimeout) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
 			continue
 		}
-		score := placement.ScoreStandby(peer.Load, s.assignedCounts[candidate.Address], candidate.Zone == s.node.self.Zone)
+		score := placement.ScoreStandby(peer.Load, s.assignedCounts[len(earlier)][candidate.Address], isSameZone)
 		if best == nil || score < bestScore {
 			best, bestScore = candidate, score
 		}
@@ -84,31 +99,42 @@ func (s *peerSet) chooseStandby() *registry.Node {
 	return best
 }
 
-// rebalance moves the standby of at most one room to the best peer, if its present
+// rebalance makes the best peer the first standby of at most one room, if its present
 // one shares this node's zone, lacks capacity, or if the best is underloaded.
 // So the next failure fills a node that has returned empty. The rooms themselves
 // stay, because moving one costs its clients as much as a failure does.
 func (s *peerSet) rebalance() {
 	n := s.node
-	best := s.chooseStandby()
-	if best == nil || len(n.restarts.sessions) > 0 || n.isRecovering() || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
+	best := s.chooseStandby(nil)
+	if best == nil || len(n.restarts.sessions) > 0 || n.hasRecentTakeover() || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}
 	getScore := func(address, zone string, addedCount int) float64 {
 		load := n.monitor.GetPeer(address).Load
 		// A stall usually passes, and a replacement would add to the overload behind it.
 		load.IsStalling = false
-		return placement.ScoreStandby(load, s.assignedCounts[address]+addedCount, zone == n.self.Zone)
+		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == n.self.Zone)
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.writer == nil || r.appointed != nil || r.move != nil || !r.hasLiveStandby() {
+		first := r.getLiveStandby()
+		if r.writer == nil || r.appointed != nil || r.move != nil || first == nil || first.rank != 0 {
 			continue
 		}
-		currentScore, bestScore := getScore(r.standby.grant.Address, r.standby.zone, -1), getScore(best.Address, best.Zone, r.reservedCount)
-		if placement.IsWorthReplacing(currentScore, bestScore, n.reservedCount) {
-			r.appointStandby(best)
-			return
+		if !placement.IsWorthReplacing(getScore(first.Address, first.Zone, -1), getScore(best.Address, best.Zone, r.reservedCount), n.reservedCount) {
+			continue
 		}
+		// The best peer takes the second rank, and moves up when it can reach the clients.
+		switch last := r.standbys[len(r.standbys)-1]; {
+		case last.Address == best.Address && last.isLive():
+			first.retire()
+			r.updateStandbyLoads()
+		case last.isCoveredBy([]*standbyLink{first}):
+			first.retire()
+			r.appointStandbys([]*standbyLink{first}, best)
+		default:
+			continue
+		}
+		return
 	}
 }
 
@@ -120,9 +146,10 @@ func (s *peerSet) hasPossibleTarget() bool {
 	})
 }
 
-// addAssigned changes the participants that the standby at address covers.
-func (s *peerSet) addAssigned(address string, count int) {
-	if s.assignedCounts[address] += count; s.assignedCounts[address] == 0 {
-		delete(s.assignedCounts, address)
+// addAssigned changes the participants that the standby at address covers in rank.
+func (s *peerSet) addAssigned(rank int, address string, count int) {
+	counts := s.assignedCounts[rank]
+	if counts[address] += count; counts[address] == 0 {
+		delete(counts, address)
 	}
 }

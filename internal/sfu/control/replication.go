@@ -1,31 +1,39 @@
 package control
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/cluster/liveness"
-	"github.com/curvato/steadycall/internal/cluster/registry"
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
 )
 
+// secondStandbyInterval spaces the routine changes, which are estimates and packet indexes, for the
+// standby of the second rank. A longer one saves CPU, and gives a double failure an older estimate.
+const secondStandbyInterval = 5 * time.Second
+
 // standbyLink is the owner's side of the replication to one standby.
 type standbyLink struct {
+	wire.Standby
 	room                      *room
-	grant                     roster.Grant
-	zone                      string
-	candidates                []mediaplane.Candidate
 	peer                      *liveness.Peer
 	isDeclined, needsSnapshot bool
-	assignedCount             int
+	// rank and assignedCount are the room's part of the peer's load.
+	rank, assignedCount int
+	// retirementTime is when its replacement was first requested, or 0.
+	retirementTime eventloop.Time
+	// paths holds the standby's latest report on each client.
+	paths map[protocol.MemberID]*wire.StandbyPath
 
 	sequence, ackedSequence, snapshotSequence uint64
 	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
-	unsentData                                []protocol.Data
-	waiters                                   []ackWaiter
-	timer                                     *eventloop.Timer
+	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
+	changeDueTime eventloop.Time
+	unsentData    []protocol.Data
+	waiters       []ackWaiter
+	timer         *eventloop.Timer
 }
 
 type ackWaiter struct {
@@ -33,85 +41,45 @@ type ackWaiter struct {
 	callback func(isAcknowledged bool)
 }
 
-// hasLiveStandby reports whether the standby holds the room and answers.
-func (r *room) hasLiveStandby() bool {
-	return r.standby != nil && r.standby.ackedSequence > 0 && !r.standby.hasFailed()
+func (r *room) newStandbyLink(standby wire.Standby) *standbyLink {
+	link := &standbyLink{Standby: standby, room: r, needsSnapshot: true, paths: map[protocol.MemberID]*wire.StandbyPath{}}
+	link.timer = r.node.loop.NewTimer(link.sendChanges)
+	return link
 }
+
+// isLive reports whether the standby holds the room and answers.
+func (l *standbyLink) isLive() bool { return l.ackedSequence > 0 && !l.hasFailed() }
 
 func (l *standbyLink) hasFailed() bool {
-	return l.isDeclined || l.peer.IsDown(standbyTimeout) || l.peer.Incarnation != l.grant.Incarnation
+	return l.isDeclined || l.peer.IsDown(standbyTimeout) || l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation
 }
 
-// checkStandby appoints a standby if the room needs one and a peer is available.
-// A silent standby is kept while there is no other.
-func (r *room) checkStandby() {
-	current := r.standby
-	if current != nil && current.hasFailed() {
-		current.releaseWaiters()
-	}
-	isAdequate := current != nil && !current.hasFailed() && !current.peer.Load.IsDraining
-	// A node that hears nobody must not revoke the grant that is about to replace it.
-	isDeaf := current != nil && r.node.monitor.GetRunningTime().Sub(r.node.heardTime) > standbyTimeout/2
-	if isAdequate || isDeaf || r.writer == nil || r.appointed != nil || r.participantCount == 0 {
-		return
-	}
-	if chosen := r.node.peers.chooseStandby(); chosen != nil {
-		r.appointStandby(chosen)
+// canReach reports whether the standby has a checked path to the member's session, under any ICE generation.
+func (l *standbyLink) canReach(m *member) bool {
+	path := l.paths[m.state.Record.ID]
+	return path != nil && path.IsChecked && path.Key.SessionID == m.state.Session.ID
+}
+
+// hasChecked reports whether that path is of the session's newest generation.
+func (l *standbyLink) hasChecked(m *member) bool {
+	return l.canReach(m) && l.paths[m.state.Record.ID].Generation == m.state.Session.ICE.Generation
+}
+
+func (l *standbyLink) handlePath(path *wire.StandbyPath) {
+	if s := l.room.getSession(path.Key); s != nil {
+		l.paths[path.Key.MemberID] = path
+		s.releaseNominationIfChecked()
 	}
 }
 
-// appointStandby commits a new grant. The previous standby is released only
-// after that commit, so that it can still take over during a store outage.
-func (r *room) appointStandby(chosen *registry.Node) {
-	link := &standbyLink{
-		room: r, grant: r.writer.StageStandby(chosen.Address, chosen.Incarnation),
-		zone: chosen.Zone, candidates: chosen.Candidates, needsSnapshot: true,
-	}
-	link.timer = r.node.loop.NewTimer(link.sendChanges)
-	r.appointed = link
-	link.setAssignedCount(max(1, r.reservedCount))
-	r.writer.AfterCommit(func() {
-		if r.isClosed {
-			return
-		}
-		if previous := r.standby; previous != nil {
-			r.logger.Info("standby replaced", "previous", previous.grant.Address, "standby", link.grant.Address)
-			r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
-			r.broadcast(r.members.ListValues(), protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(previous.grant.Epoch)}}, wire.Cursor{})
-			// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
-			r.lastSerial = max(r.lastSerial, uint64(previous.grant.Epoch)<<serialBits|1<<(serialBits-1))
-			r.standby = nil
-			previous.release()
-		}
-		for _, member := range r.members.ListValues() {
-			if member.session != nil {
-				member.session.isStandbyChecked = false
-			}
-		}
-		if r.move != nil {
-			r.move.isSent = false
-		}
-		link.peer = r.node.monitor.Watch(link.grant.Address, standbyHeartbeatInterval, 0)
-		r.standby, r.appointed = link, nil
-		link.sendChanges()
-	})
-}
-
-// dropStandby ends the replication of a room that closes.
-func (r *room) dropStandby() {
-	if r.appointed != nil {
-		r.appointed.setAssignedCount(0)
-	}
-	if link := r.standby; link != nil {
-		r.standby, link.waiters = nil, nil
-		link.release()
-	}
+func (l *standbyLink) stop() {
+	l.timer.Stop()
+	l.setLoad(0, 0)
 }
 
 func (l *standbyLink) release() {
-	l.timer.Stop()
-	l.setAssignedCount(0)
-	l.room.node.send(l.grant.Address, &wire.Envelope{Replication: &wire.Replication{Room: l.room.key.Name, Standby: l.grant, IsReleased: true}})
+	l.stop()
+	l.room.node.send(l.Address, &wire.Envelope{Replication: &wire.Replication{Room: l.room.key.Name, Standby: l.Grant, IsReleased: true}})
 	l.releaseWaiters()
 }
 
@@ -123,22 +91,46 @@ func (l *standbyLink) releaseWaiters() {
 	}
 }
 
-func (l *standbyLink) setAssignedCount(count int) {
-	l.room.node.peers.addAssigned(l.grant.Address, count-l.assignedCount)
-	l.assignedCount = count
+func (l *standbyLink) setLoad(rank, count int) {
+	l.room.node.peers.addAssigned(l.rank, l.Address, -l.assignedCount)
+	l.room.node.peers.addAssigned(rank, l.Address, count)
+	l.rank, l.assignedCount = rank, count
 }
 
 func (l *standbyLink) markChanged(id protocol.MemberID, isUrgent bool) {
 	l.changedIDs.Put(id, id)
 	if isUrgent {
+		l.changeDueTime = 0
 		l.timer.SetNoLaterThan(l.room.node.loop.Now())
 	}
 }
 
-// afterAck calls callback once the standby has the room's present state, or has failed.
-func (l *standbyLink) afterAck(callback func(isAcknowledged bool)) {
-	l.waiters = append(l.waiters, ackWaiter{l.sequence + 1, callback})
-	l.timer.SetNoLaterThan(l.room.node.loop.Now())
+// afterReplication calls callback once each standby has the room's present state, or has
+// failed. Callbacks run in the order of the calls.
+func (r *room) afterReplication(callback func(isAcknowledged bool)) {
+	pendingCount, hasEveryAck := 1, true
+	handleResult := func(isAcknowledged bool) {
+		hasEveryAck = hasEveryAck && isAcknowledged
+		if pendingCount--; pendingCount == 0 {
+			callback(hasEveryAck)
+		}
+	}
+	for _, link := range r.standbys {
+		pendingCount++
+		if link.hasFailed() && len(link.waiters) == 0 {
+			handleResult(false)
+			continue
+		}
+		link.waiters = append(link.waiters, ackWaiter{link.sequence + 1, handleResult})
+		link.timer.SetNoLaterThan(r.node.loop.Now())
+	}
+	handleResult(true)
+}
+
+func (r *room) sendReplication() {
+	for _, link := range r.standbys {
+		link.sendChanges()
+	}
 }
 
 func (l *standbyLink) sendChanges() {
@@ -149,9 +141,15 @@ func (l *standbyLink) sendChanges() {
 	}
 	l.sequence++
 	message := &wire.Replication{
-		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.grant, Sequence: l.sequence,
-		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, Data: l.unsentData, Speakers: r.speakers.reported,
-		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.isSent,
+		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.Grant, Sequence: l.sequence,
+		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, Data: l.unsentData,
+		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
+		LastSerial: r.lastSerial, Speakers: r.speakers.reported,
+	}
+	for _, other := range r.standbys {
+		if other != l && !other.hasFailed() {
+			message.OtherStandby = new(other.Standby)
+		}
 	}
 	if l.needsSnapshot {
 		l.needsSnapshot, l.snapshotSequence, message.Data = false, l.sequence, r.data.listMessages()
@@ -159,15 +157,24 @@ func (l *standbyLink) sendChanges() {
 			l.changedIDs.Put(member.state.Record.ID, member.state.Record.ID)
 		}
 	}
+	if message.IsSnapshot || message.IsHandover || !message.IsSecond() || r.node.loop.Now() >= l.changeDueTime {
+		l.takeChanges(message)
+	}
+	l.unsentData = nil
+	r.node.send(l.Address, &wire.Envelope{Replication: message})
+}
+
+func (l *standbyLink) takeChanges(message *wire.Replication) {
 	for _, id := range l.changedIDs.ListValues() {
-		if member := r.members.Get(id); member != nil {
+		if member := l.room.members.Get(id); member != nil {
 			message.Members = append(message.Members, member.state)
 		} else {
 			message.RemovedIDs = append(message.RemovedIDs, id)
+			delete(l.paths, id)
 		}
 	}
-	l.changedIDs, l.unsentData = sorted.Map[protocol.MemberID, protocol.MemberID]{}, nil
-	r.node.send(l.grant.Address, &wire.Envelope{Replication: message})
+	l.changedIDs = sorted.Map[protocol.MemberID, protocol.MemberID]{}
+	l.changeDueTime = l.room.node.loop.Now().Add(secondStandbyInterval)
 }
 
 func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
@@ -189,22 +196,22 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 			callback(true)
 		}
 		if isFirst {
-			r.addStandbyToSessions()
+			r.addStandbysToSessions()
 		}
 	}
 }
 
-func (r *room) addStandbyToSessions() {
+func (r *room) addStandbysToSessions() {
 	for _, member := range r.members.ListValues() {
 		if member.session != nil {
-			member.session.addStandby()
+			member.session.addStandbys()
 		}
 	}
 }
 
 // appendData queues a data message. While the connection is closed, a later snapshot carries it instead.
 func (l *standbyLink) appendData(message protocol.Data) {
-	if l.peer.IsClosed {
+	if l.isDeclined || l.peer.IsClosed {
 		l.needsSnapshot = true
 		return
 	}

@@ -12,8 +12,8 @@ const (
 	// once after a takeover, they delay heartbeat replies enough to cause the next one.
 	restartSpacing    = 16 * time.Millisecond
 	minRestartSpacing = 2 * time.Millisecond
-	// A node reports that it is recovering for recoveryPeriod after a takeover,
-	// and while more than backlogThreshold restarts wait.
+	// A node reports that it is recovering for recoveryPeriod after it took over more than
+	// backlogThreshold members, and while that many restarts wait. Fewer cannot delay its replies.
 	recoveryPeriod   = 3 * time.Second
 	backlogThreshold = 16
 )
@@ -55,6 +55,8 @@ func (q *restartQueue) startNext() {
 	}
 }
 
+func (n *Node) hasRecentTakeover() bool { return n.loop.Now().Sub(n.takeoverTime) < recoveryPeriod }
+
 func (n *Node) isRecovering() bool {
-	return len(n.restarts.sessions) > backlogThreshold || n.loop.Now().Sub(n.takeoverTime) < recoveryPeriod
+	return len(n.restarts.sessions) > backlogThreshold || n.hasRecentTakeover() && n.inheritedCount > backlogThreshold
 }

@@ -48,8 +48,8 @@ type room struct {
 	// isReplacing means that the last reported change was a leave that a join will follow.
 	isReplacing bool
 
-	// appointed replaces standby once its grant is committed.
-	standby, appointed *standbyLink
+	// standbys is in epoch order. appointed replaces it once the new grants are committed.
+	standbys, appointed []*standbyLink
 	// grantExpiryTime is when the last replaced standby can no longer take over.
 	grantExpiryTime eventloop.Time
 	move            *move
@@ -106,13 +106,16 @@ func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
 func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced = r.handleCommit, r.yield
-	for _, superseded := range []roster.Grant{previous.Owner, previous.Standby} {
-		if superseded.Address != "" && superseded.Address != r.node.self.Address {
+	for _, superseded := range previous.ListHolders() {
+		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
+			continue
+		}
+		if superseded.Address != r.node.self.Address {
 			r.sendLocation(superseded.Address)
 		}
-	}
-	if previous.Standby.Address != "" && previous.Standby.Epoch != r.key.Epoch {
-		r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
+		if superseded != previous.Owner {
+			r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
+		}
 	}
 	for _, record := range writer.Committed.ListRecords() {
 		r.putMember(record)
@@ -125,7 +128,7 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	}
 	r.updateCounts()
 	r.runDeferred()
-	r.checkStandby()
+	r.checkStandbys()
 }
 
 // afterLoad calls callback once the roster can be written.
@@ -179,9 +182,7 @@ func (r *room) updateCounts() {
 		n.hintedCount += reservedCount - participantCount - r.hintedCount
 		r.hintedCount = reservedCount - participantCount
 	}
-	if r.standby != nil {
-		r.standby.setAssignedCount(max(1, reservedCount))
-	}
+	r.updateStandbyLoads()
 }
 
 func (r *room) runTick() {
@@ -196,9 +197,7 @@ func (r *room) runTick() {
 	for _, member := range r.members.ListValues() {
 		member.runTick()
 	}
-	if r.standby != nil {
-		r.standby.sendChanges()
-	}
+	r.sendReplication()
 	if len(r.attachments) > 0 {
 		r.attachedTime = now
 	} else if r.writer != nil && !r.isEmpty() && now.Sub(r.attachedTime) >= verifyInterval {
@@ -232,7 +231,7 @@ func (r *room) yield(owner roster.Grant) {
 		r.writer.Close()
 	}
 	var closeDelay time.Duration
-	if r.move != nil && r.move.isSent {
+	if r.move != nil && r.move.target != nil {
 		closeDelay = handoverOverlap
 	} else {
 		r.node.unreliableUntil = r.node.loop.Now().Add(unreliablePeriod)
@@ -245,7 +244,7 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true
 	r.timer.Stop()
-	r.dropStandby()
+	r.dropStandbys(owner)
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)
 	for _, member := range r.members.ListValues() {

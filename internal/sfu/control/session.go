@@ -7,25 +7,15 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/sdp"
 	"github.com/curvato/steadycall/protocol"
 )
 
 const (
-	// holdTimeout bounds the wait for the standby's check before a new ICE
-	// generation is nominated. Media flows on the old generation meanwhile.
-	holdTimeout = 2 * time.Second
-	// restartInterval spaces the ICE restarts for a client that its standby cannot reach.
-	restartInterval = 15 * time.Second
 	// moveTimeout is how long a client has to acknowledge a takeover. It is a
 	// backstop: the client's watchdog is faster, and can tell a slow link from a dead one.
 	// A shorter one replaces the sessions of clients whose own link is out for a few seconds.
 	moveTimeout = 10 * time.Second
-	// settleDelay keeps the next ICE restart clear of the keyframes after a takeover.
-	settleDelay = 500 * time.Millisecond
-	// takeoverGenerationJump passes the generations that a superseded owner may still have offered.
-	takeoverGenerationJump = 100
 	// maxClientSessionID leaves space below the protocol's limit of 2^53.
 	maxClientSessionID = 1 << 52
 )
@@ -34,14 +24,14 @@ const (
 type session struct {
 	member *member
 	state  *wire.SessionState
-	// previousICE holds the generations before state.ICE that may still carry media.
-	previousICE []mediaplane.ICEGeneration
+	// generationJump is added to the number of the next generation.
+	generationJump uint32
 	// pendingOffer is the offer that has been sent and not answered.
 	pendingOffer *protocol.Offer
 	restartTime  eventloop.Time
 	isQueued     bool
 	// isNominated means that the client has ever acknowledged this node's nomination.
-	isNominated, isPathAlive, isStandbyChecked bool
+	isNominated, isPathAlive bool
 	// isInherited means that the session was taken over and has not had an ICE restart since.
 	isInherited          bool
 	holdTimer, moveTimer *eventloop.Timer
@@ -68,8 +58,8 @@ func (m *member) startSession() {
 	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)
 	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint}
 	s := m.newSession()
-	s.startGeneration(false)
-	s.sendOffer(nil)
+	s.startGeneration(nil, false)
+	s.sendOffer()
 }
 
 // replaceSession tells the client to rejoin. A detached one is told when it attaches.
@@ -141,83 +131,7 @@ func (s *session) repeatState() {
 	if s.encodings != nil {
 		m.send(protocol.ServerMessage{Encodings: s.encodings})
 	}
-	s.addStandby()
-}
-
-// startGeneration creates ICE credentials. They reach the worker before any offer names them.
-func (s *session) startGeneration(isNominationHeld bool) {
-	r, previous := s.member.room, s.state.ICE
-	if previous.RemoteUsername != "" {
-		previous.IsNominationHeld = false
-		s.previousICE = append(s.previousICE, previous)
-	}
-	generation := previous.Generation + 1
-	if s.isInherited {
-		generation += takeoverGenerationJump
-	}
-	s.state.ICE = mediaplane.ICEGeneration{Generation: generation, IsNominationHeld: isNominationHeld}
-	s.state.ICE.LocalUsername, s.state.ICE.LocalPassword = ice.NewCredentials(r.node.config.Random)
-	s.isStandbyChecked, s.restartTime = false, r.node.loop.Now()
-	s.holdTimer.Stop()
-	s.sendToWorker()
-}
-
-// addStandby queues the ICE restart that adds the room's standby, if it is due and possible.
-func (s *session) addStandby() {
-	if s.needsRestart() {
-		s.member.room.node.restarts.enqueue(s)
-	}
-}
-
-func (s *session) needsRestart() bool {
-	r := s.member.room
-	now := r.node.loop.Now()
-	if !r.hasLiveStandby() || !s.isPathAlive || !s.isNominated || s.state.Replica == nil || s.pendingOffer != nil ||
-		s.member.attachment == nil || now.Sub(r.takeoverTime) < settleDelay {
-		return false
-	}
-	return s.state.StandbyEpoch != r.standby.grant.Epoch || !s.isStandbyChecked && now.Sub(s.restartTime) >= restartInterval
-}
-
-func (s *session) restartICE() {
-	standby := s.member.room.standby
-	s.state.StandbyEpoch = standby.grant.Epoch
-	s.startGeneration(true)
-	s.member.markChanged(true)
-	// The standby must know the credentials before the client's first check reaches it.
-	generation := s.state.ICE.Generation
-	standby.afterAck(func(isAcknowledged bool) {
-		switch {
-		case s.member.session != s || s.state.ICE.Generation != generation:
-		case isAcknowledged:
-			s.sendOffer(standby)
-		default:
-			s.restartTime = 0
-		}
-	})
-}
-
-// sendOffer offers the newest generation, with the candidates of standby unless that is nil.
-func (s *session) sendOffer(standby *standbyLink) {
-	r, state := s.member.room, s.state
-	config := sdp.OfferConfig{
-		Transport: sdp.Transport{Username: state.ICE.LocalUsername, Password: state.ICE.LocalPassword, Fingerprint: state.LocalFingerprint},
-		SessionID: state.ID, Generation: state.ICE.Generation, Epoch: r.key.Epoch, VideoSlots: s.member.state.Record.VideoSlots,
-		Nodes: []sdp.Node{{Epoch: r.key.Epoch, Candidates: r.node.self.Candidates}},
-	}
-	offer := &protocol.Offer{SessionID: state.ID, Generation: state.ICE.Generation, Epoch: uint32(r.key.Epoch)}
-	if standby != nil {
-		config.Nodes = append(config.Nodes, sdp.Node{Epoch: standby.grant.Epoch, Candidates: standby.candidates})
-		standbyConfig := config
-		standbyConfig.Epoch = standby.grant.Epoch
-		offer.Standby = &protocol.StandbyOffer{Epoch: uint32(standby.grant.Epoch), SDP: sdp.BuildOffer(standbyConfig)}
-		for _, candidate := range standby.candidates {
-			offer.Standby.Addresses = append(offer.Standby.Addresses, candidate.Address.String())
-		}
-	}
-	offer.SDP = sdp.BuildOffer(config)
-	s.pendingOffer = offer
-	s.member.send(protocol.ServerMessage{Offer: offer})
+	s.addStandbys()
 }
 
 func (s *session) handleAnswer(answer *protocol.Answer) {
@@ -241,25 +155,8 @@ func (s *session) handleAnswer(answer *protocol.Answer) {
 	}
 	if state.ICE.IsNominationHeld {
 		s.holdTimer.SetAfter(holdTimeout)
-		s.addStandby()
-	}
-}
-
-func (s *session) releaseNomination() {
-	s.holdTimer.Stop()
-	if s.state.ICE.IsNominationHeld {
-		s.state.ICE.IsNominationHeld = false
-		s.sendToWorker()
-	}
-}
-
-func (r *room) handleStandbyPath(path *wire.StandbyPath) {
-	s := r.getSession(path.Key)
-	if s == nil || path.Generation != s.state.ICE.Generation {
-		return
-	}
-	if s.isStandbyChecked = path.IsChecked; path.IsChecked {
-		s.releaseNomination()
+		s.releaseNominationIfChecked()
+		s.addStandbys()
 	}
 }
 
@@ -273,13 +170,14 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 		s.isNominated = true
 		s.member.noteSpeakerConnected()
 		s.moveTimer.Stop()
-		kept := slices.DeleteFunc(slices.Clone(s.previousICE), func(g mediaplane.ICEGeneration) bool { return g.Generation < event.Generation })
-		if len(kept) < len(s.previousICE) {
-			s.previousICE = kept
+		kept := slices.DeleteFunc(slices.Clone(s.state.PreviousICE), func(g mediaplane.ICEGeneration) bool { return g.Generation < event.Generation })
+		if len(kept) < len(s.state.PreviousICE) {
+			s.state.PreviousICE = kept
+			s.member.markChanged(false)
 			s.sendToWorker()
 		}
 	}
-	s.addStandby()
+	s.addStandbys()
 }
 
 func (s *session) handleReplica(replica *mediaplane.Replica) {
@@ -288,7 +186,7 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 	if previous == nil {
 		s.member.noteSpeakerConnected()
 		s.member.markChanged(true)
-		s.addStandby()
+		s.addStandbys()
 		return
 	}
 	hasSameSlot := func(a, b protocol.TileState) bool { return a.Track == b.Track && a.Slot == b.Slot }
@@ -297,9 +195,7 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 }
 
 func (s *session) sendToWorker() {
-	command := newPutSession(s.member.room.key, &s.member.state)
-	command.ICE = slices.Concat(s.previousICE, command.ICE)
-	s.member.room.sendCommand(command)
+	s.member.room.sendCommand(newPutSession(s.member.room.key, &s.member.state))
 }
 
 func newSessionKey(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.SessionKey {
@@ -309,7 +205,7 @@ func newSessionKey(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.
 func newPutSession(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.PutSession {
 	return mediaplane.PutSession{
 		Key: newSessionKey(room, state), Rights: state.Record.Rights, VideoSlots: state.Record.VideoSlots,
-		ICE: []mediaplane.ICEGeneration{state.Session.ICE}, RemoteFingerprint: state.Session.RemoteFingerprint,
+		ICE: append(slices.Clip(state.Session.PreviousICE), state.Session.ICE), RemoteFingerprint: state.Session.RemoteFingerprint,
 		Capabilities: state.Session.Capabilities, Publishing: state.Record.Publishing, Subscription: state.Subscription,
 		Replica: state.Session.Replica,
 	}

@@ -68,7 +68,7 @@ func (r *room) reportSpeakers() {
 	}
 	list.reported = speakers
 	r.broadcast(r.members.ListValues(), protocol.ServerMessage{Speakers: speakers}, wire.Cursor{})
-	if r.standby != nil {
-		r.standby.timer.SetNoLaterThan(r.node.loop.Now())
+	for _, link := range r.standbys {
+		link.timer.SetNoLaterThan(r.node.loop.Now())
 	}
 }

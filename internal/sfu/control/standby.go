@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -15,33 +17,44 @@ type standbyRoom struct {
 	key   mediaplane.RoomKey
 	owner roster.Grant
 	watch *ownerWatch
+	// otherStandby takes over before this node if isSecond, and otherwise becomes its standby. It may be nil.
+	otherStandby *wire.Standby
+	isSecond     bool
 
 	sequence      uint64
+	lastSerial    uint64
 	rosterVersion uint64
 	members       sorted.Map[protocol.MemberID, *wire.MemberState]
 	data          dataLog
 	speakers      *protocol.Speakers
-	reservedCount int
-	isDamped      bool
+	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
+	reservedCount, inheritedCount int
+	isDamped                      bool
 	// checkedPaths holds the clients that this node can reach.
 	checkedPaths sorted.Map[protocol.MemberID, *wire.StandbyPath]
 
 	openTime, replicationTime eventloop.Time
 	// checkTime and responseTime are those of the latest CheckClients and ClientsResponded.
 	checkTime, responseTime eventloop.Time
+	// failureTime is when the evidence of the owner's failure became complete, on the monitor's running clock, or 0.
+	failureTime eventloop.Time
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {
 	key := mediaplane.RoomKey{Name: message.Room, Epoch: message.Standby.Epoch}
-	if message.IsReleased {
-		if s := n.getStandbyRoom(key); s != nil {
+	switch s := n.getStandbyRoom(key); {
+	case message.IsReleased:
+		if s != nil && s.owner.Address == address {
 			s.close()
 		}
 		return
+	case s != nil && message.IsSnapshot && message.Owner.Epoch > s.owner.Epoch:
+		s.unregister()
+		s.register(message.Owner)
 	}
 	n.yieldRoom(message.Room, message.Owner)
-	if room := n.rooms.Get(message.Room); room != nil {
-		room.sendLocation(address)
+	if owner := n.getKnownOwner(message.Room); owner.Epoch > message.Owner.Epoch {
+		n.send(address, &wire.Envelope{Location: &wire.Location{Room: message.Room, Owner: owner}})
 		return
 	}
 	// Only a grant's first message opens it, so a grant that has been closed is never used again.
@@ -57,7 +70,8 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		ack.NeedsSnapshot = true
 	default:
 		s.applyReplication(message)
-		if message.IsHandover && n.drain == nil {
+		// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
+		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.AnsweredTime) < suspicionTimeout {
 			s.promote(true)
 			return
 		}
@@ -72,17 +86,33 @@ func (n *Node) openStandbyRoom(key mediaplane.RoomKey, owner roster.Grant) {
 		}
 		previous.close()
 	}
-	s := &standbyRoom{node: n, key: key, owner: owner, openTime: n.loop.Now(), watch: n.watchOwner(owner.Address)}
-	n.standbyRooms.Put(key.Name, s)
-	s.watch.rooms.Put(key.Name, s)
+	s := &standbyRoom{node: n, key: key}
+	s.register(owner)
 	s.sendCommand(mediaplane.OpenRoom{Room: key, IsStandby: true})
+}
+
+// register adds the replica to the node, and watches owner for it.
+func (s *standbyRoom) register(owner roster.Grant) {
+	s.owner, s.watch, s.openTime, s.failureTime = owner, s.node.watchOwner(owner.Address), s.node.loop.Now(), 0
+	s.node.standbyRooms.Put(s.key.Name, s)
+	s.watch.rooms.Put(s.key.Name, s)
+}
+
+func (s *standbyRoom) setInheritedCount(count int) {
+	s.watch.reservedCount += count - s.inheritedCount
+	s.inheritedCount = count
 }
 
 func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
-	s.watch.reservedCount += message.ReservedCount - s.reservedCount
-	s.reservedCount, s.speakers = message.ReservedCount, message.Speakers
+	s.speakers = message.Speakers
+	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
+	if s.isSecond {
+		s.setInheritedCount(0)
+	} else {
+		s.setInheritedCount(s.reservedCount)
+	}
 	s.node.workers.setExpectedCount(s.key, s.reservedCount)
 	if message.IsSnapshot {
 		s.resetToSnapshot(message)
@@ -117,18 +147,14 @@ func (s *standbyRoom) resetToSnapshot(message *wire.Replication) {
 
 // isOffered reports whether the member's newest offer lists this node.
 func (s *standbyRoom) isOffered(state *wire.MemberState) bool {
-	return state != nil && state.Session.StandbyEpoch == s.key.Epoch
+	return state != nil && slices.Contains(state.Session.StandbyEpochs, s.key.Epoch)
 }
 
 func (s *standbyRoom) putMember(state wire.MemberState) {
 	id := state.Record.ID
 	state.Session.ICE.IsNominationHeld = false
-	if previous := s.members.Get(id); s.isOffered(previous) {
-		if previous.Session.ID != state.Session.ID {
-			s.removeMember(id)
-		} else if previous.Session.ICE.Generation != state.Session.ICE.Generation {
-			s.checkedPaths.Delete(id)
-		}
+	if previous := s.members.Get(id); s.isOffered(previous) && (previous.Session.ID != state.Session.ID || !s.isOffered(&state)) {
+		s.removeMember(id)
 	}
 	s.members.Put(id, &state)
 	if s.isOffered(&state) {
@@ -146,7 +172,7 @@ func (s *standbyRoom) removeMember(id protocol.MemberID) {
 
 func (s *standbyRoom) handlePathChange(event mediaplane.PathChanged) {
 	state := s.members.Get(event.Key.MemberID)
-	if state == nil || state.Session.ID != event.Key.SessionID || state.Session.ICE.Generation != event.Generation {
+	if state == nil || state.Session.ID != event.Key.SessionID {
 		return
 	}
 	path := &wire.StandbyPath{Key: event.Key, Generation: event.Generation, IsChecked: event.State == mediaplane.PathChecked}
@@ -162,7 +188,7 @@ func (s *standbyRoom) handlePathChange(event mediaplane.PathChanged) {
 func (s *standbyRoom) unregister() {
 	s.node.standbyRooms.Delete(s.key.Name)
 	s.watch.rooms.Delete(s.key.Name)
-	s.watch.reservedCount -= s.reservedCount
+	s.setInheritedCount(0)
 	if s.watch.rooms.GetCount() == 0 {
 		s.node.ownerWatches.Delete(s.owner.Address)
 	}

@@ -42,7 +42,7 @@ type Status struct {
 type RoomStatus struct {
 	Name  string
 	Epoch profile.Epoch
-	// OwnerAddress and StandbyAddress are cluster addresses. StandbyAddress is empty if there is no live standby.
+	// OwnerAddress and StandbyAddress are cluster addresses. StandbyAddress is that of the first live standby, or empty.
 	OwnerAddress     string
 	StandbyAddress   string
 	ParticipantCount int
@@ -81,8 +81,8 @@ func (n *Node) GetStatus() Status {
 		roomStatus := RoomStatus{
 			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.members.GetCount(),
 		}
-		if room.hasLiveStandby() {
-			roomStatus.StandbyAddress = room.standby.grant.Address
+		if link := room.getLiveStandby(); link != nil {
+			roomStatus.StandbyAddress = link.Address
 		}
 		for _, member := range room.members.ListValues() {
 			if member.isProtected() {

@@ -23,6 +23,9 @@ const (
 	// dampedTimeout applies after a needless takeover, and while either node shows
 	// overload. It stops a cascade under overload, and still keeps a gap under 1 s.
 	dampedTimeout = 450 * time.Millisecond
+	// successionDelay is how long the second standby waits for the first to take over. It adds to the gap
+	// when both the owner and the first have failed. With a shorter one, a busy first standby would cause two moves.
+	successionDelay = 150 * time.Millisecond
 	// inquiryInterval is the time between rounds of witness requests.
 	inquiryInterval = liveness.WitnessTimeout + 60*time.Millisecond
 	// evidenceLifetime is how long a verdict or a client's response counts.
@@ -95,16 +98,27 @@ func (w *ownerWatch) checkOwner() {
 			continue
 		}
 		hasRestarted := peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation
-		switch {
-		case isDead || hasRestarted || hasLostClients:
-			s.promote(false)
-		case !isSuspected:
-		case isWitnessed && peer.GetDelay() >= s.getSuspicionTimeout() && s.canReachClients():
-			s.promote(false)
-		case now.Sub(s.checkTime) >= evidenceLifetime/2:
+		isSilent := isSuspected && isWitnessed && peer.GetDelay() >= s.getSuspicionTimeout() && s.canReachClients()
+		if isDead || hasRestarted || hasLostClients || isSilent {
+			s.handleOwnerFailure()
+			continue
+		}
+		s.failureTime = 0
+		if isSuspected && now.Sub(s.checkTime) >= evidenceLifetime/2 {
 			s.checkTime = now
 			s.sendCommand(mediaplane.CheckClients{Room: s.key})
 		}
+	}
+}
+
+// handleOwnerFailure takes the room over, unless the first standby still has time to do so.
+func (s *standbyRoom) handleOwnerFailure() {
+	now := s.node.monitor.GetRunningTime()
+	if s.failureTime == 0 {
+		s.failureTime = now
+	}
+	if !s.isSecond || now.Sub(s.failureTime) >= successionDelay {
+		s.promote(false)
 	}
 }
 

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
@@ -16,32 +18,35 @@ const (
 	// unreliablePeriod is how long a node that was taken over alive gets new work last. It is now the
 	// emptiest node, and would attract rooms and standby duty. A longer period idles a node after one pause.
 	unreliablePeriod = 2 * time.Minute
+	// serialJump and generationsPerEpoch pass the serials and ICE generations that a superseded owner may still issue.
+	serialJump          = 1 << 20
+	generationsPerEpoch = 100
 )
 
 // isCheckable reports whether the member has answered an offer that lists this node.
 func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
-	return s.isOffered(state) && state.Session.ICE.RemoteUsername != ""
+	return s.isOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.checkedPaths.Get(state.Record.ID) != nil)
 }
 
 // inheritSession continues the member's session if both ends have its keys. A
 // client that has not answered an offer with this node in it gets one now, which
 // costs one round trip and saves the handshake. Any other client rejoins.
-func (m *member) inheritSession() {
+func (m *member) inheritSession(previousEpoch profile.Epoch) {
 	state, epoch := &m.state.Session, m.room.key.Epoch
-	if state.Replica == nil || state.StandbyEpoch == 0 && len(state.Replica.Media.Uplinks) == 0 {
+	if state.Replica == nil || len(state.StandbyEpochs) == 0 && len(state.Replica.Media.Uplinks) == 0 {
 		*state = wire.SessionState{}
 		return
 	}
 	s := m.newSession()
-	s.isInherited = true
+	s.isInherited, s.generationJump = true, generationsPerEpoch*uint32(epoch-previousEpoch)
 	s.moveTimer.SetAfter(moveTimeout)
-	if state.StandbyEpoch != epoch {
-		state.StandbyEpoch, state.ICE.RemoteUsername = epoch, ""
-		s.startGeneration(false)
+	if !slices.Contains(state.StandbyEpochs, epoch) {
+		state.ICE.RemoteUsername, state.PreviousICE = "", nil
+		s.startGeneration(m.room.standbys, false)
 	}
 	// A client that already has the old owner's offer of this generation repeats its answer.
 	if state.ICE.RemoteUsername == "" {
-		s.sendOffer(nil)
+		s.sendOffer()
 	}
 }
 
@@ -52,25 +57,37 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	s.unregister()
 	r := n.addRoom(s.key)
 	r.rosterVersion, r.data, r.expectedCount = s.rosterVersion, s.data, s.reservedCount
+	r.lastSerial = max(r.lastSerial, s.lastSerial+serialJump)
 	r.data.deliveredIndex = r.lastSerial
+	if s.otherStandby != nil && !s.isSecond {
+		r.adoptStandby(*s.otherStandby)
+	}
 	r.takeoverTime = now
 	if !isPlanned {
+		if !n.hasRecentTakeover() {
+			n.inheritedCount = 0
+		}
 		r.previousOwner, n.takeoverTime = s.owner.Address, now
+		n.inheritedCount += s.members.GetCount()
 	}
 	for _, state := range s.members.ListValues() {
 		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime()}
 		r.members.Put(state.Record.ID, m)
-		m.inheritSession()
+		m.inheritSession(s.owner.Epoch)
 	}
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.inheritSpeakers(s.speakers)
 	r.updateCounts()
+	r.sendReplication()
 	r.announceOwnership()
 	r.sendLocation(s.owner.Address)
+	if s.isSecond {
+		r.sendLocation(s.otherStandby.Address)
+	}
 	r.claimHeader()
 	n.loop.RunAfter(settleDelay, func() {
 		if !r.isClosed {
-			r.addStandbyToSessions()
+			r.addStandbysToSessions()
 		}
 	})
 	n.takeovers.addTakeover(Takeover{Time: now, Room: s.key.Name, Epoch: s.key.Epoch, PreviousOwner: s.owner.Address, IsPlanned: isPlanned})

@@ -190,8 +190,10 @@ func TestWitnessPreventsTakeoverWhenOnlyTheStandbyLostTheOwner(t *testing.T) {
 func TestStandbyThatCannotReachClientsTakesNothing(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 3)
-	owner, standby := c.GetRoles(room)
-	standby.IsMediaBlocked = true
+	owner, _ := c.GetRoles(room)
+	for _, standby := range c.ListStandbys(room) {
+		standby.IsMediaBlocked = true
+	}
 	owner.SetPaused(true)
 	c.Loop.RunFor(time.Second)
 	owner.SetPaused(false)
@@ -269,21 +271,23 @@ func TestLostMessagesAreRepaired(t *testing.T) {
 	checkSessionCount(t, clients, 1)
 }
 
-func TestClientsRejoinWithinOneSecondWhenBothNodesFail(t *testing.T) {
+func TestClientsRejoinWithinOneSecondWhenEveryHolderFails(t *testing.T) {
 	for _, fault := range ownerFaults {
 		t.Run(fault.name, func(t *testing.T) {
-			c := controltest.New(t, controltest.Options{NodeCount: 4})
+			c := controltest.New(t, controltest.Options{NodeCount: 5})
 			clients := c.StartRoom(room, 4)
-			owner, standby := c.GetRoles(room)
+			holders := append(c.ListOwners(room), c.ListStandbys(room)...)
 			version := c.ReadRoster(room).Version
-			fault.apply(owner)
-			fault.apply(standby)
+			for _, holder := range holders {
+				fault.apply(holder)
+			}
 			c.WaitUntil(time.Second, "every client is told to rejoin", func() bool {
 				return !slices.ContainsFunc(clients, func(client *client) bool { return client.RejoinTime == 0 })
 			})
 			c.Loop.RunFor(5 * time.Second)
-			fault.undo(owner)
-			fault.undo(standby)
+			for _, holder := range holders {
+				fault.undo(holder)
+			}
 			c.Loop.RunFor(time.Second)
 			c.WaitUntilProtected(time.Second, room, 4)
 			if actual := c.ReadRoster(room).Version; actual != version {
@@ -434,21 +438,23 @@ func TestStarvedOwnerHandsItsRoomsOver(t *testing.T) {
 
 func TestICERestartsArePacedAfterTakeover(t *testing.T) {
 	const memberCount = 100
-	c := controltest.New(t, controltest.Options{})
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := c.StartRoom(room, memberCount)
-	owner, standby := c.GetRoles(room)
+	owner, _ := c.GetRoles(room)
 	owner.Kill()
 	waitForMedia(t, c, 200*time.Millisecond, clients, owner)
 	protectedCount := 0
 	for range 30 {
 		c.Loop.RunFor(100 * time.Millisecond)
-		status, _ := standby.FindRoom(room)
+		status, _ := c.ListStandbys(room)[1].FindStandbyRoom(room)
 		if status.ProtectedCount > protectedCount+10 {
 			t.Fatalf("%d clients were protected within 100 ms, expected at most 10", status.ProtectedCount-protectedCount)
 		}
 		protectedCount = status.ProtectedCount
 	}
-	c.WaitUntilProtected(0, room, memberCount)
+	if protectedCount != memberCount {
+		t.Fatalf("the new standby reaches %d clients, expected %d", protectedCount, memberCount)
+	}
 }
 
 func TestRollingDrainDropsNoSession(t *testing.T) {
@@ -484,9 +490,10 @@ func TestDrainOfEveryNodeEndsPromptly(t *testing.T) {
 // The standby takes over without the store, issues a session and acknowledges
 // data, and dies. The old owner never heard of it, and keeps the room.
 func TestOwnerOutlivesUncommittedSuccessor(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)
+	secondStandby := c.ListStandbys(room)[1]
 	c.IsStoreDown = true
 	owner.SetIsolation(true, true)
 	waitForMedia(t, c, time.Second, clients, owner)
@@ -494,8 +501,10 @@ func TestOwnerOutlivesUncommittedSuccessor(t *testing.T) {
 	clients[0].Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: 1 << 40}})
 	clients[0].SendData("first")
 	c.Loop.RunFor(time.Second)
-	standby.ResetConnection(owner)
-	standby.Kill()
+	for _, node := range []*process{secondStandby, standby} {
+		node.ResetConnection(owner)
+		node.Kill()
+	}
 	owner.SetIsolation(false, false)
 	c.IsStoreDown = false
 	waitForMedia(t, c, 2*time.Second, clients, standby)

@@ -258,7 +258,8 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 // canReach reports whether the client answers the checks of the node that holds key.
 func (c *Client) canReach(key mediaplane.SessionKey) bool {
 	epoch := uint32(key.Room.Epoch)
-	isListed := epoch == c.offer.Epoch || c.offer.Standby != nil && epoch == c.offer.Standby.Epoch
+	isListed := epoch == c.offer.Epoch || c.offer.Standby != nil && epoch == c.offer.Standby.Epoch ||
+		c.offer.SecondStandby != nil && epoch == c.offer.SecondStandby.Epoch
 	return isListed && key.SessionID == c.offer.SessionID && !c.IsOffline && !c.HasLeft
 }
 

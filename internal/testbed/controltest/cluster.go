@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
@@ -147,6 +149,21 @@ func (c *Cluster) GetRoles(room string) (owner, standby *Process) {
 	}
 	status, _ := owners[0].FindRoom(room)
 	return owners[0], c.processes[status.StandbyAddress]
+}
+
+// ListStandbys returns the running nodes that hold a replica of room, first rank first.
+func (c *Cluster) ListStandbys(room string) []*Process {
+	byEpoch := map[profile.Epoch]*Process{}
+	for _, node := range c.Nodes {
+		if status, isFound := node.FindStandbyRoom(room); isFound {
+			byEpoch[status.Epoch] = node
+		}
+	}
+	var standbys []*Process
+	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
+		standbys = append(standbys, byEpoch[epoch])
+	}
+	return standbys
 }
 
 // WaitUntilProtected waits until room has one owner, and memberCount members that are all protected.

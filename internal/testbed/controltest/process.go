@@ -107,11 +107,25 @@ func (p *Process) Run(callback func()) { p.instance.post(callback) }
 
 // FindRoom returns the status of a room that the node owns.
 func (p *Process) FindRoom(room string) (control.RoomStatus, bool) {
-	if p.instance != nil && !p.isPaused {
-		for _, status := range p.Node.GetStatus().OwnedRooms {
-			if status.Name == room {
-				return status, true
-			}
+	return findRoomStatus(p.getStatus().OwnedRooms, room)
+}
+
+// FindStandbyRoom returns the status of a room of which the node holds a replica.
+func (p *Process) FindStandbyRoom(room string) (control.RoomStatus, bool) {
+	return findRoomStatus(p.getStatus().StandbyRooms, room)
+}
+
+func (p *Process) getStatus() control.Status {
+	if p.instance == nil || p.isPaused {
+		return control.Status{}
+	}
+	return p.Node.GetStatus()
+}
+
+func findRoomStatus(statuses []control.RoomStatus, room string) (control.RoomStatus, bool) {
+	for _, status := range statuses {
+		if status.Name == room {
+			return status, true
 		}
 	}
 	return control.RoomStatus{}, false

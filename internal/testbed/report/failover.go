@@ -142,8 +142,8 @@ func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 		}
 		if movedAt := failover.MovedAt; movedAt < subject.Record.EndAt {
 			for _, span := range findProtection(subject, faults) {
-				if span.Start >= movedAt {
-					standbyDelays.addMillis(span.Start - faultAt)
+				if span.End > movedAt {
+					standbyDelays.addMillis(max(span.Start, movedAt) - faultAt)
 					break
 				}
 			}

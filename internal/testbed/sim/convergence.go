@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -23,7 +24,7 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 	if run, err = s.execute(ctx); err != nil {
 		return nil, nil, err
 	}
-	owned, standbyCounts := map[string][]control.RoomStatus{}, map[string]int{}
+	owned, replicas := map[string][]control.RoomStatus{}, map[string][]control.RoomStatus{}
 	for _, node := range s.nodes {
 		if node.instance == nil {
 			divergence = errors.Join(divergence, fmt.Errorf("%s is down", node.name))
@@ -37,16 +38,16 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 			owned[room.Name] = append(owned[room.Name], room)
 		}
 		for _, room := range status.StandbyRooms {
-			standbyCounts[room.Name]++
+			replicas[room.Name] = append(replicas[room.Name], room)
 		}
 	}
 	for _, room := range plan.Rooms {
-		divergence = errors.Join(divergence, checkRoomState(run, room, owned[room.Name], standbyCounts[room.Name]))
+		divergence = errors.Join(divergence, checkRoomState(run, room, owned[room.Name], replicas[room.Name], min(wire.MaxStandbys, len(s.nodes)-1)))
 	}
 	return run, divergence, nil
 }
 
-func checkRoomState(run *checker.Run, room *scenario.Room, owners []control.RoomStatus, standbyCount int) error {
+func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []control.RoomStatus, expectedStandbyCount int) error {
 	expectedCount, absentCount, final := 0, 0, run.FinalRosters[room.Index]
 	for _, member := range room.Members {
 		history := &run.Records[member.Index].History
@@ -65,11 +66,16 @@ func checkRoomState(run *checker.Run, room *scenario.Room, owners []control.Room
 		return fmt.Errorf("room %s has %d committed members, expected %d", room.Name, len(final.Members), expectedCount)
 	case expectedCount == 0:
 		return nil
-	case len(owners) != 1 || standbyCount != 1:
-		return fmt.Errorf("room %s has %d owners and %d standbys, expected one of each", room.Name, len(owners), standbyCount)
+	case len(owners) != 1 || len(standbys) != expectedStandbyCount:
+		return fmt.Errorf("room %s has %d owners and %d standbys, expected 1 and %d", room.Name, len(owners), len(standbys), expectedStandbyCount)
 	case owners[0].ParticipantCount != len(final.Members) || owners[0].ProtectedCount != expectedCount:
 		return fmt.Errorf("owner of room %s has %d members, %d of them protected, expected %d",
 			room.Name, owners[0].ParticipantCount, owners[0].ProtectedCount, expectedCount)
+	}
+	for _, standby := range standbys {
+		if standby.ProtectedCount != expectedCount {
+			return fmt.Errorf("standby %s of room %s reaches %d members, expected %d", standby.StandbyAddress, room.Name, standby.ProtectedCount, expectedCount)
+		}
 	}
 	return nil
 }

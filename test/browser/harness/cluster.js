@@ -2,7 +2,7 @@
 import { buildCommand, startProcess, waitUntil } from './process.js';
 
 /** @typedef {{name: string, role: string, pid: number, address: string, statusUrl: string, url?: string, mediaAddress?: string}} ClusterProcess */
-/** @typedef {{Name: string, StandbyAddress: string, ProtectedCount: number}} RoomStatus */
+/** @typedef {{Name: string, Epoch: number, ProtectedCount: number}} RoomStatus */
 
 /** A `steadycall dev` cluster of real processes. */
 export class Cluster {
@@ -59,31 +59,37 @@ export class Cluster {
   waitUntilProtected(room, memberCount) {
     return waitUntil(`${memberCount} members of room ${room} are protected`, async () => {
       for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
-        if ((await this.#fetchOwnedRoom(node, room))?.ProtectedCount === memberCount) return node;
+        if ((await this.#fetchRoom(node, room))?.ProtectedCount === memberCount) return node;
       }
       return undefined;
     });
   }
 
   /**
-   * @param {ClusterProcess} owner
+   * Waits until both standbys of a room reach `memberCount` members, and returns them, first rank first.
    * @param {string} room
+   * @param {number} memberCount
    */
-  async findStandby(owner, room) {
-    const status = await this.#fetchOwnedRoom(owner, room);
-    const standby = this.processes.find(({ address }) => address === status?.StandbyAddress);
-    if (!standby) throw new Error(`room ${room} has no standby`);
-    return standby;
+  waitForStandbys(room, memberCount) {
+    return waitUntil(`two standbys reach ${memberCount} members of room ${room}`, async () => {
+      const standbys = [];
+      for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
+        const status = await this.#fetchRoom(node, room, 'StandbyRooms');
+        if (status?.ProtectedCount === memberCount) standbys.push({ node, epoch: status.Epoch });
+      }
+      return standbys.length === 2 ? standbys.sort((a, b) => a.epoch - b.epoch).map(({ node }) => node) : undefined;
+    });
   }
 
   /**
    * @param {ClusterProcess} node
    * @param {string} room
+   * @param {'OwnedRooms' | 'StandbyRooms'} list
    */
-  async #fetchOwnedRoom(node, room) {
+  async #fetchRoom(node, room, list = 'OwnedRooms') {
     const response = await fetch(node.statusUrl, { headers: { Authorization: `Bearer ${this.adminToken}` } });
     /** @type {RoomStatus[]} */
-    const rooms = (await response.json()).SFU.OwnedRooms ?? [];
+    const rooms = (await response.json()).SFU[list] ?? [];
     return rooms.find(({ Name }) => Name === room);
   }
 
