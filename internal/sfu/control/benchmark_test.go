@@ -26,6 +26,37 @@ func BenchmarkClusterSize(b *testing.B) {
 	}
 }
 
+// BenchmarkTenTimesTarget fills 4,000 nodes with 720,000 members, and then kills ten nodes and hangs ten.
+// It takes a quarter of an hour.
+func BenchmarkTenTimesTarget(b *testing.B) {
+	const nodeCount, failedCount = 4000, 20
+	for b.Loop() {
+		c, clients := startFullCluster(b, nodeCount, true)
+		b.ReportMetric(getImbalance(c), "busiest/median")
+		b.ReportMetric(measureMessageRate(c), "messages/node/s")
+		failed, roomCount := c.Nodes[:failedCount], 0
+		for index, node := range failed {
+			roomCount += len(node.Node.GetStatus().OwnedRooms)
+			if index%2 == 0 {
+				node.Kill()
+			} else {
+				node.SetPaused(true)
+			}
+		}
+		c.Nodes = c.Nodes[failedCount:]
+		c.Loop.RunFor(time.Second)
+		memberCount := 0
+		for _, count := range listParticipantCounts(c) {
+			memberCount += count
+		}
+		if memberCount != len(clients) || c.CountTakeovers() > uint64(roomCount) {
+			b.Fatalf("%d members after %d takeovers, expected %d after at most %d", memberCount, c.CountTakeovers(), len(clients), roomCount)
+		}
+		c.CheckRosters(clients...)
+		b.ReportMetric(float64(c.CountTakeovers()), "takeovers")
+	}
+}
+
 // BenchmarkJoinSignalling measures a join up to its protection: gateway, owner,
 // standby and in-memory store together, plus the scripted client's SDP and JSON.
 func BenchmarkJoinSignalling(b *testing.B) {
@@ -40,10 +71,15 @@ func BenchmarkJoinSignalling(b *testing.B) {
 	}
 }
 
-// measureCluster joins 30 rooms for each node, with a mean size of 6, in 10 s.
 func measureCluster(t testing.TB, nodeCount int, hasHints bool) (imbalance, messageRate float64) {
+	c, _ := startFullCluster(t, nodeCount, hasHints)
+	return getImbalance(c), measureMessageRate(c)
+}
+
+// startFullCluster joins 30 rooms for each node, with a mean size of 6, in 10 s.
+func startFullCluster(t testing.TB, nodeCount int, hasHints bool) (*cluster, []*client) {
 	sizes := []int{2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 6, 6, 8, 8, 8, 12, 12, 12, 18, 30}
-	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: max(4, nodeCount/20), ZoneCount: 3})
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: min(max(4, nodeCount/20), 40), ZoneCount: 3})
 	clients := startSurge(c, "", slices.Repeat(sizes, nodeCount), 10*time.Second, true)
 	for first := 0; hasHints && first < len(clients); {
 		for _, size := range sizes {
@@ -57,13 +93,22 @@ func measureCluster(t testing.TB, nodeCount int, hasHints bool) (imbalance, mess
 	if count := len(listAdmitted(clients)); count != len(clients) {
 		t.Fatalf("%d of %d joins were admitted", count, len(clients))
 	}
+	return c, clients
+}
+
+// measureMessageRate returns the messages that a node sends in a second, on average.
+func measureMessageRate(c *cluster) (rate float64) {
 	for _, node := range c.Nodes {
 		node.SentCount = 0
 	}
 	c.Loop.RunFor(time.Second)
 	for _, node := range c.Nodes {
-		messageRate += float64(node.SentCount) / float64(nodeCount)
+		rate += float64(node.SentCount) / float64(len(c.Nodes))
 	}
+	return rate
+}
+
+func getImbalance(c *cluster) float64 {
 	counts := slices.Sorted(slices.Values(listParticipantCounts(c)))
-	return float64(counts[nodeCount-1]) / float64(counts[nodeCount/2]), messageRate
+	return float64(counts[len(counts)-1]) / float64(counts[len(counts)/2])
 }
