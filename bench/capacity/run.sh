@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the capacity experiments of docs/performance.md. Needs Linux and a range of otherwise idle cores:
 # all of the machine's, or those given by taskset. The nodes get the first cores, and the generator the rest.
-# Usage: [STEADYCALL=BINARY] [LOAD_FLAGS=FLAGS] bench/capacity/run.sh EXPERIMENT...
+# Usage: [STEADYCALL=BINARY] [LOAD_FLAGS=FLAGS] [JOIN_TIME=8s] bench/capacity/run.sh EXPERIMENT...
 #   single-CORES-ROOMS       six-person rooms on one node, with no standby
 #   paired-CORES-ROOMS       two nodes, each the owner of ROOMS six-person rooms and the other's standby
 #   takeover-CORES-ROOMS     the same, and one node is killed at 18 s
@@ -27,7 +27,7 @@ seed: 5
 duration: 30s
 cluster: {node_max_participants: 100000}
 links: {good: {rtt: [20ms, 60ms], down: {rate: 20Mbps}, up: {rate: 8Mbps}}}
-rooms: [{$1, links: good, join: {over: 8s}}]
+rooms: [{$1, links: good, join: {over: ${JOIN_TIME:-8s}}}]
 faults: [${2:-}]
 YAML
   echo "$directory/scenario.yaml"
@@ -45,7 +45,7 @@ run_pinned() {
   taskset -c "$next_core-$last_core" "$binary" load --sfu-nodes "$node_count" --workers "$core_count" "${node_cores[@]}" "$@" ${LOAD_FLAGS:-} \
     >"$directory/log" 2>&1 || true
   echo "== $label"
-  grep -E '^(good|burst|shifting)  |^Joins|^Cost|^In node|^Failover|^FAIL|^Error|spurious' "$directory/log" | tr -s ' '
+  grep -E '^(good|burst|shifting)  |^Joins|^Cost|^In node|^Failover|^Generator.*true|^FAIL|^Error|spurious' "$directory/log" | tr -s ' '
 }
 
 measure_idle() {

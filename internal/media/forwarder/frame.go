@@ -50,6 +50,8 @@ type frame struct {
 	packetEnds []int32
 	// generation changes when the frame is recycled, which invalidates each frameHandle.
 	generation uint32
+	// poolIndex is the frame's index in framePool.all.
+	poolIndex uint32
 	// wasQueued means that some tile has accepted the frame.
 	wasQueued bool
 
@@ -122,8 +124,21 @@ func (h frameHandle) getFrame() *frame {
 	return h.frame
 }
 
+// frameToken is a frameHandle without a pointer. Each receiver holds a thousand
+// of them, and pointers there were most of the garbage collector's work.
+type frameToken struct{ poolIndex, generation uint32 }
+
+func (f *frame) getToken() frameToken { return frameToken{f.poolIndex, f.generation} }
+
+// findFrame returns nil if the frame has expired.
+func (p *framePool) findFrame(token frameToken) *frame {
+	return frameHandle{p.all[token.poolIndex], token.generation}.getFrame()
+}
+
 // framePool recycles frames, and their buffers by power-of-two size.
 type framePool struct {
+	// all lists every frame, and frames the unused ones.
+	all        []*frame
 	frames     []*frame
 	assemblies []*assembly
 	buffers    [sizeClassCount][][]byte
@@ -145,14 +160,19 @@ func (p *framePool) getFrame() *frame {
 		p.frames = p.frames[:last]
 		return recycled
 	}
-	return &frame{}
+	created := &frame{poolIndex: uint32(len(p.all))}
+	p.all = append(p.all, created)
+	return created
 }
 
 func (p *framePool) putFrame(f *frame) {
 	p.putBuffer(f.data)
 	prefetch.Spare(f.data[:0], maxPayloadSize)
 	prefetch.Slice(f.packetEnds)
-	*f = frame{generation: f.generation + 1, packetEnds: f.packetEnds[:0], dependencyDescriptor: f.dependencyDescriptor[:0], vp9Parts: f.vp9Parts[:0]}
+	*f = frame{
+		generation: f.generation + 1, poolIndex: f.poolIndex,
+		packetEnds: f.packetEnds[:0], dependencyDescriptor: f.dependencyDescriptor[:0], vp9Parts: f.vp9Parts[:0],
+	}
 	p.frames = append(p.frames, f)
 }
 

@@ -34,7 +34,7 @@ const (
 
 // sentPacket is the record of one transport sequence number.
 type sentPacket struct {
-	frame frameHandle
+	frame frameToken
 	// sendTime and latestCopy describe the packet's most recent transmission.
 	sendTime  eventloop.Time
 	timestamp uint32
@@ -173,7 +173,7 @@ func (d *downlink) getUsefulFrame(now eventloop.Time, record *sentPacket) *frame
 	if record.generation != slot.generation || slot.tile == nil {
 		return nil
 	}
-	f := record.frame.getFrame()
+	f := d.participant.engine.pool.findFrame(record.frame)
 	if f == nil || record.copyCount >= maxCopyCount {
 		return nil
 	}
@@ -212,7 +212,7 @@ func (d *downlink) sendRepair(now eventloop.Time) bool {
 	}
 	request := &d.repair.video[best]
 	record := d.findPacket(request.sequence)
-	f := record.frame.getFrame()
+	f := d.participant.engine.pool.findFrame(record.frame)
 	d.participant.engine.Counters.Retransmissions++
 	d.sendCopy(now, request.sequence, f)
 	// When a further round would be late, a base-layer packet is sent twice.

@@ -35,23 +35,29 @@ var sheddingSteps = [...]sheddingStep{
 const (
 	// loadInterval is the period of the controller. A longer one lets the socket overflow, which loses audio.
 	loadInterval = 100 * time.Millisecond
+	// utilizationSmoothing is the weight of each interval. A higher one takes a garbage collection for an overload.
+	utilizationSmoothing = 0.15
 	// The level rises above highUtilization and falls below lowUtilization. A
 	// narrower band gives more quality, and switches layers more often.
 	highUtilization = 0.92
-	lowUtilization  = 0.82
-	// The rates are in steps a second: at full utilization, with a backlog, and at a utilization of 0.
-	riseRate        = 1.5
+	lowUtilization  = 0.84
+	// The rates are in steps a second: at a utilization of 1 and of 0, and after backlogRampTime of backlog.
+	riseRate        = 1
+	fallRate        = 2.5
 	backlogRiseRate = 6
-	fallRate        = 4
+	backlogRampTime = 500 * time.Millisecond
 	// maxStandingDelay is a wait in the socket buffer that only a backlog imposes on every packet of an interval.
 	maxStandingDelay = 10 * time.Millisecond
-	// Above smoothLevel tiles are paused, so the level rises by pauseCaution of
-	// the rate, which gives the senders time to stop their upper layers.
-	smoothLevel  = 5
-	pauseCaution = 0.2
+	// Tiles pause soon above cautionLevel, so the level rises by only cautionShare
+	// of the rate there. That gives the senders time to stop their upper layers.
+	cautionLevel = 4.25
+	cautionShare = 0.15
 	// A receiver that saves packets replays a cached chain of at most sheddingChainLength frames, since a
-	// keyframe is fewer packets. A sender that does stops a layer after sheddingLayerIdleTime without a tile.
-	sheddingChainLength   = 6
+	// keyframe is fewer packets.
+	sheddingChainLength = 6
+	// Above busyUtilization a sender stops a layer after sheddingLayerIdleTime without a tile.
+	// That saves most in a surge of joins, and costs a keyframe if the layer is needed again.
+	busyUtilization       = 0.6
 	sheddingLayerIdleTime = 500 * time.Millisecond
 	// stepHysteresis keeps a receiver from alternating between two steps.
 	stepHysteresis = 0.25
@@ -65,8 +71,11 @@ type loadController struct {
 	level        float64
 	sampleTime   eventloop.Time
 	busyTime     time.Duration
+	utilization  float64
 	// standingDelay is the least time that a packet of this interval waited for the loop, or -1 before the first.
-	standingDelay time.Duration
+	standingDelay, previousDelay time.Duration
+	// backlogTime is how long the standing delay has exceeded maxStandingDelay.
+	backlogTime time.Duration
 }
 
 // EnableShedding makes the Engine lower video quality while its loop is short
@@ -84,23 +93,35 @@ func (e *Engine) UpdateShedding() float64 {
 	}
 	busyTime := c.readBusyTime()
 	utilization := min((busyTime-c.busyTime).Seconds()/elapsed.Seconds(), 1)
-	switch {
-	case utilization < lowUtilization:
-		c.level -= fallRate * (lowUtilization - utilization) / lowUtilization * elapsed.Seconds()
-	case utilization > highUtilization:
-		rate := riseRate * (utilization - highUtilization) / (1 - highUtilization)
-		if c.standingDelay > maxStandingDelay {
-			rate = backlogRiseRate
-		}
-		if c.level > smoothLevel {
-			rate *= pauseCaution
-		}
-		// One long pause of the process is no evidence of a lasting shortage.
-		c.level += rate * min(elapsed, 2*loadInterval).Seconds()
+	// One long pause of the process is no evidence of a lasting shortage.
+	step := min(elapsed, 2*loadInterval)
+	c.utilization += utilizationSmoothing * float64(step) / float64(loadInterval) * (utilization - c.utilization)
+	if c.backlogTime += step; c.standingDelay <= maxStandingDelay {
+		c.backlogTime = 0
 	}
-	c.level = min(max(c.level, 0), float64(len(sheddingSteps)-1))
+	c.level = min(max(c.level+c.getRate()*step.Seconds(), 0), float64(len(sheddingSteps)-1))
+	c.previousDelay = c.standingDelay
 	c.sampleTime, c.busyTime, c.standingDelay = now, busyTime, -1
 	return c.level
+}
+
+// getRate returns the change of the level, in steps a second.
+func (c *loadController) getRate() float64 {
+	const drainingRatio = 0.8
+	var rate float64
+	switch {
+	case c.backlogTime > 0 && float64(c.standingDelay) > drainingRatio*float64(c.previousDelay):
+		rate = backlogRiseRate * min(float64(c.backlogTime)/float64(backlogRampTime), 1)
+	case c.backlogTime > 0:
+	case c.utilization > highUtilization:
+		rate = riseRate * (c.utilization - highUtilization) / (1 - highUtilization)
+	case c.utilization < lowUtilization:
+		return -fallRate * (lowUtilization - c.utilization) / lowUtilization
+	}
+	if c.level > cautionLevel {
+		return rate * cautionShare
+	}
+	return rate
 }
 
 func (c *loadController) handleInputDelay(delay time.Duration) {
@@ -127,7 +148,7 @@ func (p *Participant) getShedding() *sheddingStep { return &sheddingSteps[p.shed
 
 // getLayerIdleTime returns how long a layer of the sender stays on after its last tile.
 func (p *Participant) getLayerIdleTime() time.Duration {
-	if p.getShedding().savesPackets {
+	if p.getShedding().savesPackets || p.engine.load.utilization > busyUtilization {
 		return sheddingLayerIdleTime
 	}
 	return layerIdleTime

@@ -26,6 +26,8 @@ type NodeSample struct {
 	Packets       uint64
 	Participants  int
 	ResidentBytes int64
+	// SheddingLevel is the mean over the workers.
+	SheddingLevel float64
 	// ResidenceTimes is cumulative, and empty if the server does not measure it.
 	ResidenceTimes latency.Histogram
 }
@@ -54,6 +56,7 @@ func newNodeSample(status *monitoring.Status) NodeSample {
 	sample := NodeSample{CPUTime: status.CPUTime, Participants: status.SFU.ParticipantCount, ResidentBytes: status.ResidentBytes}
 	for _, worker := range status.SFU.Workers {
 		sample.Packets += worker.PacketsIn + worker.PacketsOut
+		sample.SheddingLevel += worker.SheddingLevel / float64(len(status.SFU.Workers))
 		sample.ResidenceTimes.AddInterval(&latency.Histogram{}, &worker.ResidenceTimes)
 	}
 	return sample
@@ -76,6 +79,7 @@ type costMeter struct {
 	residenceTimes latency.Histogram
 
 	seconds, cpuSeconds, participantSeconds, residentByteSeconds, packets float64
+	nodeSeconds, sheddingLevelSeconds                                     float64
 }
 
 func (m *costMeter) addSamples(now eventloop.Time, samples []NodeSample) {
@@ -92,6 +96,7 @@ func (m *costMeter) addSamples(now eventloop.Time, samples []NodeSample) {
 		m.residenceTimes.AddInterval(&before.ResidenceTimes, &after.ResidenceTimes)
 		m.packets += float64(after.Packets - before.Packets)
 		m.participantSeconds += seconds * float64(before.Participants+after.Participants) / 2
+		m.nodeSeconds, m.sheddingLevelSeconds = m.nodeSeconds+seconds, m.sheddingLevelSeconds+seconds*after.SheddingLevel
 		m.residentByteSeconds += seconds * float64(before.ResidentBytes+after.ResidentBytes) / 2
 	}
 	m.previous, m.previousTime = samples, now
@@ -103,6 +108,7 @@ func (m *costMeter) getCost() *report.Cost {
 		CPUNanosPerPacket:      divide(m.cpuSeconds*1e9, m.packets),
 		RSSBytesPerParticipant: divide(m.residentByteSeconds, m.participantSeconds),
 		PacketsPerSecond:       divide(m.packets, m.seconds),
+		SheddingLevel:          divide(m.sheddingLevelSeconds, m.nodeSeconds),
 		ResidenceP50Millis:     m.getResidenceMillis(0.5),
 		ResidenceP99Millis:     m.getResidenceMillis(0.99),
 	}

@@ -78,6 +78,8 @@ type Cost struct {
 	CPUNanosPerPacket      *float64 `json:"cpu_ns_per_packet"`
 	RSSBytesPerParticipant *float64 `json:"rss_bytes_per_participant"`
 	PacketsPerSecond       *float64 `json:"packets_per_second"`
+	// SheddingLevel is the workers' mean. Above 0 they lacked CPU, and the other figures are not for full quality.
+	SheddingLevel *float64 `json:"shedding_level"`
 	// The residence time of a packet runs from its arrival at a node until what it caused was sent, without pacing.
 	ResidenceP50Millis *float64 `json:"residence_p50_ms"`
 	ResidenceP99Millis *float64 `json:"residence_p99_ms"`

@@ -116,7 +116,8 @@ func (r *Report) describeResources(text *textBuilder) {
 		text.addLine("Cost\t%s participants a core, %s µs a packet, %s packets a second, %s MB a participant",
 			formatFigure("%.0f", cost.ParticipantsPerCore, 1), formatFigure("%.2f", cost.CPUNanosPerPacket, 1e-3),
 			formatFigure("%.0f", cost.PacketsPerSecond, 1), formatFigure("%.2f", cost.RSSBytesPerParticipant, 1e-6))
-		text.addLine("In node\tp50 %s ms, p99 %s ms, without pacing", formatFigure("%.1f", cost.ResidenceP50Millis, 1), formatFigure("%.1f", cost.ResidenceP99Millis, 1))
+		text.addLine("In node\tp50 %s ms, p99 %s ms, without pacing; shedding level %s",
+			formatFigure("%.1f", cost.ResidenceP50Millis, 1), formatFigure("%.1f", cost.ResidenceP99Millis, 1), formatFigure("%.2f", cost.SheddingLevel, 1))
 	}
 	if generator := r.Generator; generator != nil {
 		text.addLine("Generator\tlag p99 %.1f ms, max %.1f ms, %d socket drops, fell behind: %t",
