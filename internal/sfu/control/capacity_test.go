@@ -253,3 +253,22 @@ func TestRepeatedFailuresDoNotConcentrateRooms(t *testing.T) {
 	}
 	c.CheckRosters(clients...)
 }
+
+func TestLargeNodeSpreadsItsStandbysOverMorePeers(t *testing.T) {
+	const roomCount, roomSize, maxInheritedCount = 120, 6, 60
+	c := controltest.New(t, controltest.Options{NodeCount: 25, GatewayCount: 1, MaxParticipants: 2000})
+	// A gateway that reaches only one node places every room there.
+	c.Gateways[0].SetBlockedPeers(c.Nodes[1:]...)
+	c.Loop.RunFor(time.Second)
+	clients := startSurge(c, "", slices.Repeat([]int{roomSize}, roomCount), 20*time.Second, true)
+	c.Loop.RunFor(21 * time.Second)
+	c.Gateways[0].SetBlockedPeers()
+	c.Loop.RunFor(2 * time.Second)
+	c.Nodes[0].Kill()
+	c.Nodes = c.Nodes[1:]
+	c.Loop.RunFor(time.Second)
+	c.CheckRosters(clients...)
+	if count := slices.Max(listParticipantCounts(c)); count == 0 || count > maxInheritedCount {
+		t.Fatalf("one peer inherited %d of %d participants, expected at most %d", count, len(clients), maxInheritedCount)
+	}
+}

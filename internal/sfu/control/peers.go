@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// peerCount is the number of live peers over which a node spreads its standbys.
-	// More peers share a failure more thinly, and each costs 20 heartbeats a second.
-	peerCount = 8
+	// A node spreads its standbys over one live peer for each participantsPerPeer, within these limits. More
+	// peers share a failure more thinly, which lets small nodes absorb a large one. Each costs 20 heartbeats a second.
+	minPeerCount, maxPeerCount = 8, 20
+	participantsPerPeer        = 40
 	// The heartbeat intervals to a node's standbys, and to peers with no duty.
 	standbyHeartbeatInterval = 200 * time.Millisecond
 	idleHeartbeatInterval    = time.Second
@@ -42,7 +43,7 @@ func (s *peerSet) updateWatches() {
 	usableCount := 0
 	s.candidates = nil
 	for index, candidate := range s.ordered {
-		if usableCount == peerCount {
+		if usableCount == min(max(n.reservedCount/participantsPerPeer, minPeerCount), maxPeerCount) {
 			break
 		}
 		s.candidates = s.ordered[:index+1]

@@ -22,7 +22,7 @@ func (n *Node) handleRegistryChange([]*registry.Node) {
 	n.registerSelf()
 	n.peers.isOrderStale = true
 	// A large cluster changes often, and waits for the next maintenance.
-	if len(n.peers.candidates) < peerCount {
+	if len(n.peers.candidates) < minPeerCount {
 		n.peers.updateWatches()
 	}
 	for _, candidate := range n.peers.candidates {
