@@ -13,7 +13,7 @@ import { buildCommand, waitUntil } from './harness/process.js';
 const TOKEN_LIFETIME_SECONDS = 8;
 
 test('a call outlives its token', async (context) => {
-  const cluster = await Cluster.start(context, '--sfus', '5', '--sfus', '4');
+  const cluster = await Cluster.start(context, '--sfus', '5');
   const call = new Call(cluster);
   const chromium = await launchChromium(context);
   const link = await Link.start(context, cluster.mediaAddresses, { roundTripMs: 60 });
