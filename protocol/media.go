@@ -125,6 +125,9 @@ type Speakers struct {
 	// Dominant is the latest member to speak for a sustained time, or 0.
 	Dominant MemberID   `json:"dominant"`
 	Active   []MemberID `json:"active"`
+	// IsIncomplete means that some member with a microphone has not reached the
+	// room's new owner yet, so that a speaker may be unlisted and inaudible.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 }
 
 // Encoding steers one simulcast layer of a sender.

@@ -26,7 +26,6 @@ type Client struct {
 	roster     roster
 	requests   requests
 	watchdog   watchdog
-	recovery   recoveryMonitor
 
 	memberID    protocol.MemberID
 	rights      protocol.Rights
@@ -44,7 +43,6 @@ func New(environment Environment, config Config) *Client {
 	client := &Client{environment: environment, config: config, loop: environment.Loop, publishing: config.Publishing}
 	client.signalling.initialize(client)
 	client.watchdog.initialize(client)
-	client.recovery.initialize(client)
 	client.requests.flushTimer = client.loop.NewTimer(client.flushRequests)
 	return client
 }
@@ -133,10 +131,10 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	case message.Data != nil:
 		c.handleData(*message.Data)
 	case message.Slots != nil:
-		c.recovery.tiles = message.Slots.Tiles
+		c.watchdog.recovery.tiles = message.Slots.Tiles
 		c.emit(SlotsChanged{Slots: *message.Slots})
 	case message.Speakers != nil:
-		c.recovery.handleSpeakers(message.Speakers)
+		c.watchdog.recovery.handleSpeakers(message.Speakers)
 		c.emit(SpeakersChanged{Speakers: *message.Speakers})
 	default:
 		c.handleMediaMessage(message)

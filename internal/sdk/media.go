@@ -88,9 +88,6 @@ func (m *media) handleRTP(packet []byte) {
 	if plaintext, err := m.cipher.DecryptRTP(m.receiveBuffer[:0], packet); err == nil {
 		m.receiver.HandleRTP(plaintext)
 		m.session.client.watchdog.handlePacket(kind != profile.StreamRTX)
-		if kind == profile.StreamAudio {
-			m.session.client.recovery.handleAudioPacket(epoch == m.session.owner.epoch)
-		}
 	}
 }
 
@@ -144,6 +141,9 @@ func (c *Client) SendVideo(frame *uplink.VideoFrame) {
 func (c *Client) SendAudio(frame *uplink.AudioFrame) {
 	if sender := c.getSender(); sender != nil {
 		sender.SendAudio(frame)
+		if frame.Level <= profile.SpeechLevel && c.publishing.Microphone {
+			c.watchdog.recovery.speech.ownTime = c.loop.Now()
+		}
 	}
 }
 

@@ -14,113 +14,133 @@ const (
 	// more sessions that were about to recover.
 	audioRecoveryTimeout = 940 * time.Millisecond
 	videoRecoveryTimeout = 2900 * time.Millisecond
-	// speechOnsetTimeout is how long the audio of a newly listed speaker may lag the listing.
-	speechOnsetTimeout    = 300 * time.Millisecond
-	recoveryCheckInterval = 50 * time.Millisecond
+	// speechTimeout is how long audio may be absent after another member is listed
+	// as speaking, or after the client's own speech while the list is incomplete.
+	speechTimeout = 300 * time.Millisecond
 )
 
-// recoveryMonitor replaces a session in which a takeover has not restored the
-// media in time. The watchdog covers only sessions that receive nothing.
-type recoveryMonitor struct {
+// recovery tracks the media that a session is missing since a sign of failure.
+type recovery struct {
 	client *Client
-	timer  *eventloop.Timer
-	// speechTime is since when another member has been listed as speaking, or 0.
-	speechTime eventloop.Time
-	audioTime  eventloop.Time
-	// restartTime is when an outage of the client's own link last ended.
-	restartTime eventloop.Time
-	tiles       []protocol.TileState
-
-	// The remaining fields describe the pending recovery.
+	// audioFailureTime and videoFailureTime are 0 unless that medium has yet to resume.
 	audioFailureTime, videoFailureTime eventloop.Time
-	isAudioPending, isVideoPending     bool
-	previousTiles                      []protocol.TileState
+	// suspicionTime is the latest sign of failure. Earlier reports of the server no longer explain a silence.
+	suspicionTime        eventloop.Time
+	tiles, previousTiles []protocol.TileState
+	speech               speechState
 }
 
-func (m *recoveryMonitor) initialize(client *Client) {
-	*m = recoveryMonitor{client: client, timer: client.loop.NewTimer(m.checkRecovery)}
+// speechState outlasts a session.
+type speechState struct {
+	// othersTime is since when another member has been listed as speaking, or 0.
+	othersTime eventloop.Time
+	// ownTime is when the client last sent speech.
+	ownTime eventloop.Time
+	// reportTime is when the list was last known to be current.
+	reportTime   eventloop.Time
+	isIncomplete bool
 }
 
-func (m *recoveryMonitor) handleSessionEnd() {
-	*m = recoveryMonitor{client: m.client, timer: m.timer, speechTime: m.speechTime}
-	m.timer.Stop()
-}
-
-func (m *recoveryMonitor) handleSpeakers(speakers *protocol.Speakers) {
-	if !slices.ContainsFunc(speakers.Active, func(id protocol.MemberID) bool { return id != m.client.memberID }) {
-		m.speechTime = 0
-	} else if m.speechTime == 0 {
-		m.speechTime = m.client.loop.Now()
+func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
+	now, speech := r.client.loop.Now(), &r.speech
+	speech.reportTime, speech.isIncomplete = now, speakers.IsIncomplete
+	if !slices.ContainsFunc(speakers.Active, func(id protocol.MemberID) bool { return id != r.client.memberID }) {
+		speech.othersTime = 0
+	} else if speech.othersTime == 0 {
+		speech.othersTime = now
 	}
 }
 
-func (m *recoveryMonitor) handleAudioPacket(isFromOwner bool) {
-	m.audioTime = m.client.loop.Now()
-	m.isAudioPending = m.isAudioPending && !isFromOwner
+// pollAudio ignores speech that may have come from the previous owner.
+func (r *recovery) pollAudio() {
+	if r.client.session.media.receiver.GetSpeechTime() > r.suspicionTime.Add(maxApplyDelay) {
+		r.audioFailureTime = 0
+	}
 }
 
-// handleTakeover keeps the deadline of a medium that is still missing after an earlier takeover.
-func (m *recoveryMonitor) handleTakeover() {
-	client := m.client
-	if !client.session.isConnected() {
-		return
+// estimateFailureTime takes the arrival of the last media. An owner that receives
+// nothing stops its audio at once, and its video only when the queue is empty.
+func (r *recovery) estimateFailureTime(mediaTime eventloop.Time) eventloop.Time {
+	if r.speech.othersTime != 0 {
+		mediaTime = r.client.session.media.receiver.GetSpeechTime()
 	}
-	// An owner that receives nothing stops its audio at once, and its video when the queue is empty.
-	lastTime := client.watchdog.lastMediaTime
-	if m.speechTime != 0 {
-		lastTime = m.audioTime
-	}
-	failureTime := max(lastTime, client.loop.Now().Add(-audioRecoveryTimeout)).Add(-client.getOneWayDelay())
-	if !m.isVideoPending {
-		m.videoFailureTime, m.previousTiles = failureTime, m.tiles
-	}
-	if !m.isAudioPending || m.speechTime == 0 {
-		m.audioFailureTime = failureTime
-	}
-	m.isAudioPending, m.isVideoPending = true, true
-	m.timer.SetAfter(recoveryCheckInterval)
+	return max(mediaTime, r.client.loop.Now().Add(-silenceTimeout)).Add(-r.client.getSender().GetRTT() / 2)
 }
 
-// handleRejoinCancelled restarts the deadlines. What ended the silence may be a node that has been replaced.
-func (m *recoveryMonitor) handleRejoinCancelled() {
-	m.restartTime, m.isAudioPending = m.client.loop.Now(), m.client.session.isConnected()
-	m.timer.SetAfter(recoveryCheckInterval)
+// expectAudio keeps the deadline of audio that is missing since an earlier failure.
+func (r *recovery) expectAudio(failureTime eventloop.Time) {
+	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never {
+		r.audioFailureTime = failureTime
+	}
+	r.suspicionTime = r.client.loop.Now()
 }
 
-func (m *recoveryMonitor) checkRecovery() {
-	now, audioStartTime := m.client.loop.Now(), max(m.audioFailureTime, m.restartTime)
-	m.isVideoPending = m.isVideoPending && m.isVideoMissing()
-	deadline := eventloop.Never
-	if m.isAudioPending && m.speechTime != 0 {
-		deadline = max(audioStartTime.Add(audioRecoveryTimeout), m.speechTime.Add(speechOnsetTimeout))
+func (r *recovery) handleSilence(mediaTime eventloop.Time) {
+	if r.speech.othersTime != 0 || r.speech.isIncomplete {
+		r.expectAudio(r.estimateFailureTime(mediaTime))
 	}
-	if m.isVideoPending {
-		deadline = min(deadline, max(m.videoFailureTime, m.restartTime).Add(videoRecoveryTimeout))
+}
+
+func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
+	failureTime := r.estimateFailureTime(mediaTime)
+	r.expectAudio(failureTime)
+	if r.videoFailureTime == 0 {
+		r.videoFailureTime, r.previousTiles = failureTime, r.tiles
 	}
-	switch {
-	case m.client.watchdog.state != rejoinNone:
-		m.timer.SetAfter(recoveryCheckInterval)
-	case now >= deadline:
-		m.timer.SetAfter(recoveryCheckInterval)
-		m.client.watchdog.handleRecoveryTimeout()
-	case deadline != eventloop.Never || m.isAudioPending && now.Sub(audioStartTime) < videoRecoveryTimeout:
-		m.timer.SetAt(min(deadline, now.Add(recoveryCheckInterval)))
-	default:
-		m.isAudioPending = false
+}
+
+// restartDeadlines follows an outage that may have been the client's own. Audio is
+// expected again, since what ended the outage may be a node that has been replaced.
+func (r *recovery) restartDeadlines() {
+	now := r.client.loop.Now()
+	r.audioFailureTime, r.suspicionTime = now, now
+	if r.videoFailureTime != 0 {
+		r.videoFailureTime = now
 	}
+}
+
+// pollDeadline returns when the session counts as failed, or eventloop.Never.
+func (r *recovery) pollDeadline() eventloop.Time {
+	r.pollAudio()
+	if r.videoFailureTime != 0 && r.isVideoMissing() {
+		return min(r.getAudioDeadline(), r.videoFailureTime.Add(videoRecoveryTimeout))
+	}
+	r.videoFailureTime = 0
+	deadline := r.getAudioDeadline()
+	if deadline == eventloop.Never && r.client.loop.Now().Sub(r.audioFailureTime) > videoRecoveryTimeout {
+		r.audioFailureTime = 0
+	}
+	return deadline
+}
+
+func (r *recovery) isPending() bool { return r.audioFailureTime != 0 || r.videoFailureTime != 0 }
+
+// getAudioDeadline accepts silence only if the owner has confirmed it, or while the client itself speaks.
+func (r *recovery) getAudioDeadline() eventloop.Time {
+	speech, onsetTime := &r.speech, eventloop.Never
+	if speech.isIncomplete || speech.reportTime < r.suspicionTime {
+		onsetTime = speech.ownTime
+	}
+	if speech.othersTime != 0 {
+		onsetTime = min(onsetTime, speech.othersTime)
+	}
+	if r.audioFailureTime == 0 || onsetTime == eventloop.Never || !r.client.rights.CanSubscribe {
+		return eventloop.Never
+	}
+	return max(r.audioFailureTime.Add(audioRecoveryTimeout), onsetTime.Add(speechTimeout))
 }
 
 // isVideoMissing reports whether a tile of the time before the takeover lacks a
 // picture for a reason other than the client's own link, or all of them do.
-func (m *recoveryMonitor) isVideoMissing() bool {
-	session := m.client.session
+func (r *recovery) isVideoMissing() bool {
+	session := r.client.session
 	hasPlayed, hasPicture := false, false
-	for _, tile := range m.tiles {
-		index := slices.IndexFunc(m.previousTiles, func(previous protocol.TileState) bool { return previous.Track == tile.Track })
+	for _, tile := range r.tiles {
+		index := slices.IndexFunc(r.previousTiles, func(previous protocol.TileState) bool { return previous.Track == tile.Track })
 		if index < 0 {
 			continue
 		}
-		wasPlaying := m.previousTiles[index].Paused == ""
+		wasPlaying := r.previousTiles[index].Paused == ""
 		hasPlayed = hasPlayed || wasPlaying
 		if session.epoch == session.owner.epoch && session.media.receiver.HasPicture(tile.Slot) {
 			hasPicture = true
@@ -130,6 +150,3 @@ func (m *recoveryMonitor) isVideoMissing() bool {
 	}
 	return hasPlayed && !hasPicture
 }
-
-// getOneWayDelay estimates how long the last packet of a failed node was in flight.
-func (c *Client) getOneWayDelay() time.Duration { return c.session.media.sender.GetRTT() / 2 }

@@ -209,7 +209,6 @@ func (c *Client) closeSession() {
 	}
 	c.session = nil
 	c.watchdog.handleSessionEnd()
-	c.recovery.handleSessionEnd()
 	session.agent.checkTimer.Stop()
 	session.applyTimer.Stop()
 	if session.handshake != nil {

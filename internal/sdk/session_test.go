@@ -220,10 +220,10 @@ func TestWatchdogRejoinsFromOwnerThatReceivesNothing(t *testing.T) {
 func TestRejoinTakesAnotherGatewayWhenBothAreSilent(t *testing.T) {
 	c := newCall(t)
 	c.owner.isStopped = true
-	c.loop.RunFor(silenceTimeout + pingDelay + 50*time.Millisecond)
+	c.loop.RunFor(silenceTimeout + probeInterval + 100*time.Millisecond)
 	expectEqual(t, "connection count", 2, len(c.connections))
 	c.acknowledgeJoin()
-	c.loop.RunFor(recoveryDelay)
+	c.loop.RunFor(recoveryDelay + pollInterval)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
 }
 

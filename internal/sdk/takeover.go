@@ -47,7 +47,6 @@ func (s *session) promoteStandby(epoch profile.Epoch) {
 
 func (s *session) reportTakeover() {
 	s.hasJoinedSinceTakeover = false
-	s.client.recovery.handleTakeover()
 	s.client.watchdog.handleTakeover()
 	s.client.emit(TakenOver{Epoch: s.owner.epoch})
 }

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -14,18 +15,25 @@ const (
 	silenceTimeout = 700 * time.Millisecond
 	// maxSilence applies while the gateway reports that the owner runs, so that only the path is in doubt.
 	maxSilence = 6 * time.Second
-	// pingDelay is the silence after which the client asks the gateway about the owner. The reply
-	// has replyTimeout to arrive, which is also the time between questions.
-	pingDelay    = 300 * time.Millisecond
-	replyTimeout = silenceTimeout - pingDelay
+	// replyTimeout is how long before a deadline the client starts to ping the gateway, every probeInterval.
+	replyTimeout  = 400 * time.Millisecond
+	probeInterval = silenceTimeout - replyTimeout
+	// A gateway may report a failed owner as alive for staleReportPeriod. Such a
+	// report extends the silence to staleReportTimeout only.
+	staleReportPeriod  = 600 * time.Millisecond
+	staleReportTimeout = 900 * time.Millisecond
 	// ownerChangePeriod covers the time after a takeover in which a gateway
 	// reports no owner as alive. A session that has had no media since is then merely idle.
 	ownerChangePeriod = 3 * time.Second
 	// recoveryDelay is how long media may lag signalling after an outage of the client's link.
 	recoveryDelay = 300 * time.Millisecond
+	// takeoverDelay postpones a request after a takeover, which then restores media sooner than a rejoin would.
+	takeoverDelay = 500 * time.Millisecond
 	// connectTimeout bounds ICE and DTLS for a new session.
 	connectTimeout      = 5 * time.Second
 	rejoinRetryInterval = 2 * time.Second
+	// pollInterval applies while media is missing.
+	pollInterval = 50 * time.Millisecond
 )
 
 // rejoinState is the progress of a rejoin.
@@ -33,97 +41,94 @@ type rejoinState uint8
 
 const (
 	rejoinNone rejoinState = iota
-	// rejoinDeferred waits for proof that the client's own link works.
+	// rejoinDeferred waits for proof that the client's own link works, or for a takeover that is under way.
 	rejoinDeferred
 	// rejoinRequested waits for the offer of a new session.
 	rejoinRequested
 )
 
-// watchdog replaces a media session that has gone silent. It uses only signals
-// that the JavaScript SDK has too: packet arrivals and signalling messages.
+// watchdog replaces a media session that has gone silent, or whose media a takeover
+// has not restored. It uses only signals that the JavaScript SDK has too.
 type watchdog struct {
-	client         *Client
-	timer          *eventloop.Timer
-	lastPacketTime eventloop.Time
-	// lastMediaTime counts only media and transport feedback, which a node that
-	// receives nothing cannot send. Its reports and ICE checks go on.
-	lastMediaTime   eventloop.Time
-	takeoverTime    eventloop.Time
+	client   *Client
+	timer    *eventloop.Timer
+	recovery recovery
+
 	connectDeadline eventloop.Time
-	// The next four fields describe the time since lastMediaTime.
-	hasPinged      bool
-	replyTime      eventloop.Time
-	ownerAliveTime eventloop.Time
-	isOwnerDown    bool
-	state          rejoinState
-	cause          RejoinCause
+	packetTime      eventloop.Time
+	// mediaTime counts only media and transport feedback, which a node that
+	// receives nothing cannot send. Its reports and ICE checks go on.
+	mediaTime    eventloop.Time
+	takeoverTime eventloop.Time
+	// pollTime is when the timer is due.
+	pollTime eventloop.Time
+
+	// probeTime is that of the latest ping, and unansweredTime that of the first since replyTime, or 0.
+	probeTime, unansweredTime, replyTime eventloop.Time
+	// ownerAliveTime and ownerDownTime are those of the gateway's latest report. One of them is 0.
+	ownerAliveTime, ownerDownTime eventloop.Time
+
+	state rejoinState
+	cause RejoinCause
+	// requestTime is the earliest time of the next rejoin request.
+	requestTime eventloop.Time
 }
 
 func (w *watchdog) initialize(client *Client) {
-	*w = watchdog{client: client, timer: client.loop.NewTimer(w.handleTimer)}
+	*w = watchdog{client: client, timer: client.loop.NewTimer(w.handleTimer), recovery: recovery{client: client}}
 }
 
 func (w *watchdog) handleSessionStart() {
-	w.connectDeadline = w.client.loop.Now().Add(connectTimeout)
-	w.handlePacket(true)
-	w.timer.SetAfter(pingDelay)
+	now := w.client.loop.Now()
+	w.connectDeadline, w.packetTime, w.mediaTime = now.Add(connectTimeout), now, now
+	w.schedulePoll(now.Add(probeInterval))
 }
 
 func (w *watchdog) handleSessionEnd() {
-	*w = watchdog{client: w.client, timer: w.timer}
+	*w = watchdog{client: w.client, timer: w.timer, recovery: recovery{client: w.client, speech: w.recovery.speech}}
 	w.timer.Stop()
 }
 
 // handlePacket records a packet of the node whose offer is applied.
 func (w *watchdog) handlePacket(isMedia bool) {
-	w.lastPacketTime = w.client.loop.Now()
-	if isMedia {
-		w.lastMediaTime = w.lastPacketTime
+	now := w.client.loop.Now()
+	if w.state == rejoinDeferred && now.Sub(w.packetTime) >= replyTimeout && w.client.session.isConnected() {
+		w.recovery.restartDeadlines()
 	}
-	if !w.hasPinged || w.state == rejoinRequested {
-		return
-	}
-	if isMedia {
-		w.hasPinged, w.replyTime, w.ownerAliveTime, w.isOwnerDown = false, 0, 0, false
-	}
-	if w.state == rejoinDeferred && w.lastPacketTime < w.getDeadline() {
-		w.timer.SetAfter(pingDelay)
-		w.cancelRejoin()
+	if w.packetTime = now; isMedia {
+		w.mediaTime = now
 	}
 }
 
-func (w *watchdog) handleTakeover() { w.takeoverTime, w.isOwnerDown = w.client.loop.Now(), false }
-
-func (w *watchdog) cancelRejoin() {
-	if w.state == rejoinDeferred {
-		w.state = rejoinNone
-		w.client.recovery.handleRejoinCancelled()
-		w.client.emit(RejoinCancelled{})
+func (w *watchdog) handleTakeover() {
+	w.takeoverTime, w.ownerDownTime = w.client.loop.Now(), 0
+	if w.state != rejoinRequested {
+		w.requestTime = w.takeoverTime.Add(takeoverDelay)
+	}
+	if w.client.session.isConnected() {
+		w.recovery.handleTakeover(w.mediaTime)
+		w.schedulePoll(w.takeoverTime)
 	}
 }
 
 func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
-	if !w.hasPinged || w.state == rejoinRequested || message.Error != nil {
+	now, session := w.client.loop.Now(), w.client.session
+	if session == nil || message.Error != nil {
 		return
 	}
-	now := w.client.loop.Now()
-	wasUnanswered := now.Sub(w.replyTime) > replyTimeout
-	w.replyTime = now
-	if session, heartbeat := w.client.session, message.Heartbeat; !session.isConnected() {
+	if w.state == rejoinDeferred && now.Sub(w.replyTime) > replyTimeout {
+		w.requestTime = max(w.requestTime, now.Add(recoveryDelay))
+	}
+	w.replyTime, w.unansweredTime = now, 0
+	switch heartbeat := message.Heartbeat; {
+	case !session.isConnected():
 		// A handshake may be silent for long, and a gateway that runs has it replaced if the owner fails.
-		w.ownerAliveTime = now
-	} else if heartbeat != nil {
-		w.ownerAliveTime, w.isOwnerDown = now, false
-		if !heartbeat.IsOwnerAlive || heartbeat.Epoch < uint32(session.owner.epoch) {
-			w.ownerAliveTime, w.isOwnerDown = 0, w.lastMediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod
-		}
-	}
-	if w.state == rejoinDeferred && wasUnanswered {
-		w.timer.SetAfter(recoveryDelay)
-	}
-	w.timer.SetNoLaterThan(max(w.getDeadline(), now.Add(recoveryDelay)))
-	if now < w.getDeadline() {
-		w.cancelRejoin()
+		w.ownerAliveTime, w.ownerDownTime = now, 0
+	case heartbeat == nil:
+	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
+		w.ownerAliveTime, w.ownerDownTime, w.recovery.speech.reportTime = now, 0, now
+	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod:
+		w.ownerAliveTime, w.ownerDownTime = 0, now
 	}
 }
 
@@ -133,69 +138,107 @@ func (w *watchdog) handleJoined() {
 	}
 }
 
-func (w *watchdog) getDeadline() eventloop.Time {
-	deadline := min(max(w.lastPacketTime, w.ownerAliveTime).Add(silenceTimeout), w.lastPacketTime.Add(maxSilence))
-	if w.isOwnerDown || w.client.loop.Now().Sub(w.replyTime) >= silenceTimeout {
-		deadline = w.lastMediaTime.Add(silenceTimeout)
+func (w *watchdog) getSilenceDeadline(now eventloop.Time) eventloop.Time {
+	deadline := w.packetTime.Add(silenceTimeout)
+	switch probeStart := w.mediaTime.Add(probeInterval); {
+	case w.ownerDownTime > probeStart || w.replyTime < probeStart:
+		deadline = w.mediaTime.Add(silenceTimeout)
+	case w.replyTime < w.mediaTime.Add(staleReportPeriod) && w.ownerAliveTime > probeStart:
+		deadline = w.mediaTime.Add(staleReportTimeout)
+	case now.Sub(w.replyTime) >= silenceTimeout:
+		deadline = now
+	default:
+		deadline = min(max(deadline, w.ownerAliveTime.Add(silenceTimeout)), w.packetTime.Add(maxSilence), w.replyTime.Add(silenceTimeout))
 	}
-	// A takeover that is under way is sooner than a rejoin. The recovery monitor bounds the wait if somebody speaks.
-	return max(deadline, w.takeoverTime.Add(replyTimeout))
+	// A takeover that is under way is sooner than a rejoin. The recovery deadline bounds that wait.
+	return max(deadline, w.takeoverTime.Add(silenceTimeout))
+}
+
+func (w *watchdog) getDeadline(now eventloop.Time) (eventloop.Time, RejoinCause) {
+	deadline, cause := w.getSilenceDeadline(now), RejoinSilence
+	if !w.client.session.isConnected() {
+		if w.connectDeadline < deadline {
+			return w.connectDeadline, RejoinConnectFailure
+		}
+		return deadline, cause
+	}
+	if now.Sub(w.mediaTime) >= probeInterval && w.probeTime < w.mediaTime {
+		w.recovery.handleSilence(w.mediaTime)
+	}
+	if recoveryDeadline := w.recovery.pollDeadline(); recoveryDeadline < deadline {
+		return recoveryDeadline, RejoinRecoveryTimeout
+	}
+	return deadline, cause
+}
+
+func (w *watchdog) schedulePoll(at eventloop.Time) {
+	w.pollTime = at
+	w.timer.SetAt(at)
 }
 
 func (w *watchdog) handleTimer() {
 	now := w.client.loop.Now()
+	// After a stall of this process, the input that queued meanwhile comes first.
+	hasStalled := now.Sub(w.pollTime) > 2*pollInterval
+	deadline, cause := w.getDeadline(now)
+	isSuspect := w.state != rejoinNone || deadline.Sub(now) <= replyTimeout || now.Sub(w.mediaTime) >= probeInterval
+	if isSuspect {
+		w.probeGateway(now)
+	}
+	next := w.mediaTime.Add(probeInterval)
+	if isSuspect || w.recovery.isPending() {
+		next = now.Add(pollInterval)
+	}
+	if deadline > now {
+		next = min(next, deadline)
+	}
+	w.schedulePoll(next)
+	if !hasStalled {
+		w.advanceRejoin(now, now >= deadline, cause)
+	}
+}
+
+func (w *watchdog) probeGateway(now eventloop.Time) {
+	signalling := &w.client.signalling
 	switch {
-	case w.state == rejoinDeferred && now.Sub(w.replyTime) > replyTimeout:
+	case !signalling.isAttached:
+		w.unansweredTime = 0
+	case w.state != rejoinNone && w.unansweredTime != 0 && now.Sub(w.unansweredTime) >= silenceTimeout:
 		// The gateway may have failed together with the owner.
-		if w.client.signalling.isAttached {
-			w.client.signalling.reconnect(0)
+		signalling.reconnect(0)
+	case now.Sub(w.probeTime) >= probeInterval:
+		w.probeTime, w.unansweredTime = now, cmp.Or(w.unansweredTime, now)
+		signalling.send(pingMessage)
+	}
+}
+
+// advanceRejoin emits its event last, since the handler may end the session.
+func (w *watchdog) advanceRejoin(now eventloop.Time, isOverdue bool, cause RejoinCause) {
+	canRequest := now.Sub(w.replyTime) <= replyTimeout && now >= w.requestTime
+	switch {
+	case w.client.session == nil:
+	case w.state == rejoinRequested:
+		if now >= w.requestTime {
+			w.sendRejoin()
 		}
-	case w.state != rejoinNone:
-		w.state = rejoinRequested
-		w.sendRejoin()
-	case !w.client.session.isConnected() && now >= w.connectDeadline:
-		w.requestRejoin(RejoinConnectFailure, "")
-	case now.Sub(w.lastMediaTime) < pingDelay:
-		w.timer.SetAt(w.lastMediaTime.Add(pingDelay))
-	case !w.hasPinged:
-		w.hasPinged = true
-		w.client.signalling.send(pingMessage)
-		// If this timer was late, the process was stalled: wait for the input that queued meanwhile.
-		w.timer.SetAfter(replyTimeout)
-	case now < w.getDeadline():
-		w.client.signalling.send(pingMessage)
-		w.timer.SetAt(min(w.getDeadline(), now.Add(replyTimeout)))
-	default:
-		w.abandonSilentSession(RejoinSilence)
-	}
-}
-
-func (w *watchdog) handleRecoveryTimeout() {
-	if w.client.loop.Now().Sub(w.lastPacketTime) < pingDelay {
-		w.requestRejoin(RejoinRecoveryTimeout, "")
-		return
-	}
-	w.hasPinged = true
-	w.client.signalling.send(pingMessage)
-	w.abandonSilentSession(RejoinRecoveryTimeout)
-}
-
-// abandonSilentSession defers the request if the gateway is silent too.
-func (w *watchdog) abandonSilentSession(cause RejoinCause) {
-	if w.client.loop.Now().Sub(w.replyTime) <= replyTimeout {
+	case isOverdue && canRequest:
 		w.requestRejoin(cause, "")
-		return
+	case isOverdue && w.state == rejoinNone:
+		w.state = rejoinDeferred
+		w.client.emit(Rejoining{SessionID: w.client.session.id, Cause: cause})
+	case !isOverdue && w.state == rejoinDeferred && now.Sub(max(w.mediaTime, w.ownerAliveTime)) < probeInterval:
+		w.state = rejoinNone
+		if w.client.session.isConnected() {
+			w.recovery.restartDeadlines()
+		}
+		w.client.emit(RejoinCancelled{})
 	}
-	w.state, w.cause = rejoinDeferred, cause
-	w.timer.SetAfter(pingDelay)
-	w.client.emit(Rejoining{SessionID: w.client.session.id, Cause: cause})
 }
 
 // requestRejoin asks for a new session. The current one stays until its offer arrives.
 func (w *watchdog) requestRejoin(cause RejoinCause, reason string) {
 	previous := w.state
-	w.state, w.cause = rejoinRequested, cause
-	w.timer.SetAfter(rejoinRetryInterval)
+	w.state, w.cause, w.requestTime = rejoinRequested, cause, w.client.loop.Now().Add(rejoinRetryInterval)
 	if cause != RejoinServer {
 		w.sendRejoin()
 	}
@@ -205,6 +248,6 @@ func (w *watchdog) requestRejoin(cause RejoinCause, reason string) {
 }
 
 func (w *watchdog) sendRejoin() {
-	w.timer.SetAfter(rejoinRetryInterval)
+	w.requestTime = w.client.loop.Now().Add(rejoinRetryInterval)
 	w.client.signalling.send(&protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: w.client.session.id, Reason: string(w.cause)}})
 }

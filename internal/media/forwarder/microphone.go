@@ -14,9 +14,8 @@ import (
 const (
 	// audioHistorySize is the number of frames, 20 ms each, kept for redundancy and repair.
 	audioHistorySize = 32
-	// Audio levels are in -dBov. Anything up to audibleLevel is forwarded; up to speechLevel it counts as speaking.
+	// Audio levels are in -dBov. Anything up to audibleLevel is forwarded.
 	audibleLevel = 70
-	speechLevel  = 50
 	silentLevel  = 127
 	// hangoverTime keeps a source forwarded through the pauses within speech.
 	hangoverTime      = 500 * time.Millisecond
@@ -133,14 +132,14 @@ func (m *microphone) getFrame(sequence int64) *audioFrame {
 func (m *microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 	level := packet.AudioLevel
 	if !packet.HasExtension(profile.ExtensionAudioLevel) {
-		level = speechLevel
+		level = profile.SpeechLevel
 	}
 	if !m.isPublished || level > audibleLevel {
 		return
 	}
 	loudness, previous := float64(silentLevel-level), m.getLoudness(now)
 	m.loudness, m.audibleTime = max(loudness, previous+(loudness-previous)/16), now
-	if level <= speechLevel {
+	if level <= profile.SpeechLevel {
 		if now.Sub(m.speechTime) > hangoverTime {
 			m.speechStart = now
 		}

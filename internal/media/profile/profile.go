@@ -19,6 +19,9 @@ const (
 	PayloadTypeULPFEC   = 118
 )
 
+// SpeechLevel is the quietest audio level, in -dBov, that counts as speaking.
+const SpeechLevel = 50
+
 // RTP clock rates in hertz.
 const (
 	AudioClockRate = 48000

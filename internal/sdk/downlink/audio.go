@@ -18,13 +18,16 @@ const (
 	// Duplicates are detected for audioHistoryLength frames of minAudioFrameTicks (10 ms).
 	audioHistoryLength = 128
 	minAudioFrameTicks = profile.AudioClockRate / 100
+	// maxSpeechFrameGap (100 ms) distinguishes speech from the comfort noise of DTX.
+	maxSpeechFrameGap = 10 * minAudioFrameTicks
 )
 
 type audioSlot struct {
 	stream
-	timestamps rtppacket.Unwrapper
-	delivered  [audioHistoryLength]int64
-	blocks     []red.Block
+	timestamps    rtppacket.Unwrapper
+	delivered     [audioHistoryLength]int64
+	blocks        []red.Block
+	lastTimestamp int64
 }
 
 func newAudioSlot(r *Receiver, index int) *audioSlot {
@@ -66,10 +69,19 @@ func (a *audioSlot) deliverFrame(packet *rtppacket.Packet, timestamp uint32, dat
 	unwrapped := a.timestamps.UnwrapTimestamp(timestamp)
 	entry := &a.delivered[unwrapped/minAudioFrameTicks%audioHistoryLength]
 	isExpired := *entry-unwrapped >= minAudioFrameTicks
-	if *entry == unwrapped || isExpired || len(data) == 0 || r.config.HandleAudioFrame == nil {
+	if *entry == unwrapped || isExpired || len(data) == 0 {
 		return
 	}
 	*entry = unwrapped
+	if unwrapped > a.lastTimestamp {
+		if unwrapped-a.lastTimestamp <= maxSpeechFrameGap {
+			r.speechTime = r.loop.Now()
+		}
+		a.lastTimestamp = unwrapped
+	}
+	if r.config.HandleAudioFrame == nil {
+		return
+	}
 	r.audioFrame = AudioFrame{
 		Slot: a.index, MemberID: protocol.MemberID(packet.CSRC),
 		Timestamp: timestamp, CaptureTime: a.getCaptureTime(timestamp), Data: data,

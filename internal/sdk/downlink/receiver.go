@@ -37,6 +37,7 @@ type Receiver struct {
 	feedbackTimer  *eventloop.Timer
 	lastMediaSSRC  uint32
 	nextReportTime eventloop.Time
+	speechTime     eventloop.Time
 
 	packet     rtppacket.Packet
 	payloads   payloadParser
@@ -94,6 +95,9 @@ func (r *Receiver) RequestKeyframes() {
 func (r *Receiver) HasPicture(slot int) bool {
 	return slot >= 0 && slot < len(r.videoSlots) && r.videoSlots[slot] != nil && r.videoSlots[slot].frames.hasDeliveredFrame()
 }
+
+// GetSpeechTime returns when continuous audio last arrived, or 0.
+func (r *Receiver) GetSpeechTime() eventloop.Time { return r.speechTime }
 
 // findSlot returns the slot that ssrc belongs to, creating it if needed. At most one result is not nil.
 func (r *Receiver) findSlot(ssrc uint32) (audio *audioSlot, video *videoSlot) {

@@ -90,6 +90,9 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
+	if previous.MemberCount > 0 {
+		r.inheritSpeakers(nil)
+	}
 	return r
 }
 

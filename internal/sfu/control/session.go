@@ -168,7 +168,6 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 		return
 	case mediaplane.PathNominated:
 		s.isNominated = true
-		s.member.noteSpeakerConnected()
 		s.moveTimer.Stop()
 		kept := slices.DeleteFunc(slices.Clone(s.state.PreviousICE), func(g mediaplane.ICEGeneration) bool { return g.Generation < event.Generation })
 		if len(kept) < len(s.state.PreviousICE) {
@@ -184,7 +183,6 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous := s.state.Replica
 	s.state.Replica = replica
 	if previous == nil {
-		s.member.noteSpeakerConnected()
 		s.member.markChanged(true)
 		s.addStandbys()
 		return

@@ -5,23 +5,28 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
 const (
-	// speakerCheckInterval exceeds the time in which a worker reports a speaker who has connected.
-	speakerCheckInterval = 120 * time.Millisecond
-	// inheritedSpeakerLifetime bounds the listing of a speaker who does not return.
-	inheritedSpeakerLifetime = 3 * time.Second
+	// senderCheckInterval is how late the clients may learn that every sender has moved.
+	senderCheckInterval = 50 * time.Millisecond
+	// senderTimeout ends the wait for a member who has probably vanished. Until
+	// then, the clients of a silent room may rejoin.
+	senderTimeout = 5 * time.Second
 )
 
-// speakerList is what a room's clients are told about who speaks. A new owner
-// lists the previous owner's speakers until it receives their media, so that a
-// client can distinguish missing audio from a pause in the conversation.
+// speakerList is what a room's clients are told about who speaks. After a
+// takeover it lets them distinguish missing audio from a pause in the conversation.
 type speakerList struct {
-	detected     protocol.Speakers
+	detected protocol.Speakers
+	// awaitedIDs are the inherited members with a microphone whose media cannot arrive yet.
+	awaitedIDs  []protocol.MemberID
+	waitEndTime eventloop.Time
+	// inheritedIDs were speaking at the takeover, and stay listed while they are awaited.
 	inheritedIDs []protocol.MemberID
-	// reported is nil until there has been a speaker.
+	// reported is nil until there has been a speaker or a takeover.
 	reported *protocol.Speakers
 }
 
@@ -30,40 +35,47 @@ func (r *room) handleSpeakers(detected protocol.Speakers) {
 	r.reportSpeakers()
 }
 
+// inheritSpeakers takes the previous owner's last report, which may be nil.
 func (r *room) inheritSpeakers(previous *protocol.Speakers) {
-	if previous == nil {
+	list := &r.speakers
+	if previous != nil {
+		list.detected.Dominant, list.inheritedIDs = previous.Dominant, previous.Active
+	}
+	for _, m := range r.members.ListValues() {
+		list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
+	}
+	list.waitEndTime = r.node.loop.Now().Add(senderTimeout)
+	r.checkAwaitedSenders()
+}
+
+func (r *room) checkAwaitedSenders() {
+	if r.isClosed {
 		return
 	}
-	r.speakers = speakerList{detected: protocol.Speakers{Dominant: previous.Dominant}, inheritedIDs: slices.Clone(previous.Active), reported: previous}
-	for _, id := range previous.Active {
-		r.node.loop.RunAfter(inheritedSpeakerLifetime, func() { r.removeInheritedSpeaker(id) })
-	}
-}
-
-// noteSpeakerConnected ends the inherited listing of a member whose media can now arrive.
-func (m *member) noteSpeakerConnected() {
-	r, id := m.room, m.state.Record.ID
-	if s := m.session; s.isNominated && s.state.Replica != nil && slices.Contains(r.speakers.inheritedIDs, id) {
-		r.node.loop.RunAfter(speakerCheckInterval, func() { r.removeInheritedSpeaker(id) })
-	}
-}
-
-func (r *room) removeInheritedSpeaker(id protocol.MemberID) {
-	if !r.isClosed {
-		r.speakers.inheritedIDs = slices.DeleteFunc(r.speakers.inheritedIDs, func(other protocol.MemberID) bool { return other == id })
-		r.reportSpeakers()
+	list := &r.speakers
+	list.awaitedIDs = slices.DeleteFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
+		m := r.members.Get(id)
+		return m == nil || r.node.loop.Now() >= list.waitEndTime || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
+			m.session != nil && m.session.isNominated && m.state.Session.Replica != nil
+	})
+	r.reportSpeakers()
+	if len(list.awaitedIDs) > 0 {
+		r.node.loop.RunAfter(senderCheckInterval, r.checkAwaitedSenders)
 	}
 }
 
 func (r *room) reportSpeakers() {
 	list := &r.speakers
-	speakers := &protocol.Speakers{Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...)}
+	speakers := &protocol.Speakers{
+		Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...), IsIncomplete: len(list.awaitedIDs) > 0,
+	}
 	for _, id := range list.inheritedIDs {
-		if !slices.Contains(speakers.Active, id) && r.members.Get(id) != nil {
+		if slices.Contains(list.awaitedIDs, id) && !slices.Contains(speakers.Active, id) {
 			speakers.Active = append(speakers.Active, id)
 		}
 	}
-	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant && slices.Equal(previous.Active, speakers.Active) {
+	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant &&
+		previous.IsIncomplete == speakers.IsIncomplete && slices.Equal(previous.Active, speakers.Active) {
 		return
 	}
 	list.reported = speakers

@@ -139,10 +139,14 @@ func (s *Subject) findPathIndex(at time.Duration) int {
 	return sort.Search(len(s.Record.Paths), func(i int) bool { return s.Record.Paths[i].At > at }) - 1
 }
 
-// findRejoins considers the rejoins that were neither complete nor cancelled at the given time. It
-// returns when the client first acted on one, or scenario.Forever, and those that it cancelled before.
+// findRejoins considers the rejoins that had neither yielded a new session nor been cancelled at the given time.
+// It returns when the client first acted on one, or scenario.Forever, and those that it cancelled before.
 func (s *Subject) findRejoins(at time.Duration) (cancelled []Rejoin, actedAt time.Duration) {
-	earliestAt := max(s.Record.Paths[s.findPathIndex(at)].At, at-Aftermath)
+	index := s.findPathIndex(at)
+	for s.Record.Paths[index].IsTakeover {
+		index--
+	}
+	earliestAt := s.Record.Paths[index].At
 	for _, rejoin := range s.Record.Rejoins {
 		if rejoin.At < earliestAt || rejoin.IsCancelled && rejoin.CancelledAt < at {
 			continue

@@ -156,7 +156,7 @@ func newFailoverRun() *Run {
 	run := newRosterRun(3)
 	run.Faults = []Fault{{At: faultAt, RecoverAt: scenario.Forever, Action: "kill", MediaAddresses: []netip.AddrPort{ownerAddress}}}
 	receiver := run.Records[0]
-	receiver.Paths = []Path{{second, ownerAddress, 1, 0}}
+	receiver.Paths = []Path{{At: second, Address: ownerAddress, Epoch: 1}}
 	receiver.AudioArrivals = buildArrivals(500 * millisecond)
 	run.Records[1].Spoken = Spans{{5 * second, time.Minute}}
 	for sender := 1; sender <= 2; sender++ {
@@ -195,7 +195,7 @@ func TestFailover(t *testing.T) {
 		"media fails some time after the fault": {func(r *Run) {
 			delayAudio(r, 1500*millisecond)
 			r.Faults[0].At = faultAt - 4*second
-			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt})
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt, true})
 		}, "whose last packet came at 20.000s, audio resumed at 21.500s"},
 		"another node failed": {func(r *Run) { delayAudio(r, 2*second); r.Faults[0].MediaAddresses[0] = standbyAddress }, ""},
 		"nobody else speaks": {func(r *Run) {
@@ -233,6 +233,16 @@ func TestFailover(t *testing.T) {
 		"rejoin cancelled before the fault": {func(r *Run) {
 			delayAudio(r, 2*second)
 			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second, IsCancelled: true, CancelledAt: faultAt - second}}
+		}, "a rejoin came at never"},
+		"rejoin pending since before a takeover": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 8*second}}
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress, IsTakeover: true})
+		}, ""},
+		"rejoin complete before the fault": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second}}
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress})
 		}, "a rejoin came at never"},
 		"a rejoining speaker is no excuse": {func(r *Run) {
 			delayAudio(r, 2*second)

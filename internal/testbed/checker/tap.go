@@ -231,7 +231,7 @@ func (t *downlinkTap) getNode(packet *linkPacket, ssrc uint32) *nodeTraffic {
 	node := &nodeTraffic{epoch: epoch, address: packet.source, isFirst: len(t.nodes) == 0, nextSequence: 1}
 	node.window = bitrateWindow{recorder: t.recorder, node: node}
 	if !t.hasPath || epoch > record.Paths[len(record.Paths)-1].Epoch {
-		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt}), true
+		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt, t.hasPath}), true
 		for _, other := range t.nodes {
 			other.isCurrent = false
 		}
