@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -53,16 +52,17 @@ func (g *Gateway) ListNodes() []NodeSummary {
 // ListRooms reads the rooms that have members, in name order. Like every method
 // below it calls done exactly once, with ErrorNotFound or ErrorUnavailable on failure.
 func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
-	roster.ListHeaders(g.config.Store, 0, schema.BucketCount, func(headers []roster.Header, err error) {
-		if err != nil {
-			done(nil, newUnavailable("read rooms: "+err.Error()))
-			return
-		}
-		summaries := []RoomSummary{}
+	summaries := []RoomSummary{}
+	roster.ScanHeaders(g.config.Store, func(headers []roster.Header) {
 		for _, h := range headers {
 			if h.MemberCount > 0 {
 				summaries = append(summaries, RoomSummary{h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address})
 			}
+		}
+	}, func(err error) {
+		if err != nil {
+			done(nil, newUnavailable("read rooms: "+err.Error()))
+			return
 		}
 		slices.SortFunc(summaries, func(a, b RoomSummary) int { return strings.Compare(a.Name, b.Name) })
 		done(summaries, nil)

@@ -84,7 +84,7 @@ func expectLeave(t *testing.T, room *client.Room, expectedReason protocol.LeaveR
 	}
 }
 
-func fetchText(t *testing.T, method, url, token string) (statusCode int, body string) {
+func fetchText(t testing.TB, method, url, token string) (statusCode int, body string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
 	requireNoError(t, err)

@@ -14,7 +14,10 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-const joinsPerRoom = 6
+const (
+	joinsPerRoom = 6
+	requestID    = "0123456789abcdef0123456789abcdef"
+)
 
 // loopStore runs the callbacks of a Store on a Runner.
 type loopStore struct {
@@ -42,7 +45,7 @@ func (s loopStore) fillRoom(room string, done func()) {
 			var joinNext func()
 			joinNext = func() {
 				if count := writer.Committed.GetMemberCount(); count < joinsPerRoom {
-					writer.StageJoin(roster.Record{Member: protocol.Member{Identity: fmt.Sprint("user-", count)}, RequestID: room})
+					writer.StageJoin(roster.Record{Member: protocol.Member{Identity: fmt.Sprint("user-", count), Name: "Firstname Lastname"}, RequestID: requestID})
 					writer.AfterCommit(joinNext)
 				} else {
 					done()

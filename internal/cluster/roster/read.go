@@ -8,6 +8,13 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+const (
+	// headersPerPage take about 5 ms to decode. Larger pages make a scan faster, and delay the loop's other work.
+	headersPerPage = 1000
+	// firstPageBucketCount holds headersPerPage at 128,000 rooms. Each page's density sizes the next.
+	firstPageBucketCount = 32
+)
+
 // Committed is a room's roster as the store holds it.
 type Committed struct {
 	Version uint64
@@ -58,6 +65,26 @@ func ListHeaders(source store.Store, firstBucket, endBucket int, done func([]Hea
 		}
 		done(headers, err)
 	})
+}
+
+// ScanHeaders passes every header to visit, in pages that neither outlast the
+// store's deadline nor stall the loop. The pages are read at different instants.
+func ScanHeaders(source store.Store, visit func([]Header), done func(error)) {
+	var readPage func(firstBucket, bucketCount int)
+	readPage = func(firstBucket, bucketCount int) {
+		endBucket := min(firstBucket+bucketCount, schema.BucketCount)
+		ListHeaders(source, firstBucket, endBucket, func(headers []Header, err error) {
+			if err == nil {
+				visit(headers)
+			}
+			if err != nil || endBucket == schema.BucketCount {
+				done(err)
+				return
+			}
+			readPage(endBucket, max(1, bucketCount*headersPerPage/(len(headers)+1)))
+		})
+	}
+	readPage(0, firstPageBucketCount)
 }
 
 // NewDeleteTransaction returns the transaction that deletes a room unless header has changed.

@@ -42,6 +42,8 @@ type Replication struct {
 	IsDamped bool
 	// IsHandover makes the standby take the room over now.
 	IsHandover bool
+	// IsAckOptional means that the owner needs a ReplicationAck only if the message cannot be applied.
+	IsAckOptional bool
 	// IsReleased ends the standby's duty.
 	IsReleased bool
 }

@@ -29,7 +29,8 @@ func (n *Node) startCleanup() {
 		getBucket := func(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
 		bucketCount := getBucket(last) + 1 - getBucket(first)
 		start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
-		roster.ListHeaders(n.store, start, max(start+1, end), func(headers []roster.Header, err error) {
+		// In a large cluster the range of most steps is empty, and the read only samples the store's health.
+		roster.ListHeaders(n.store, start, end, func(headers []roster.Header, err error) {
 			if err != nil {
 				n.logger.Warn("room scan failed", "error", err)
 			}

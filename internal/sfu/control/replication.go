@@ -161,6 +161,7 @@ func (l *standbyLink) sendChanges() {
 		l.takeChanges(message)
 	}
 	l.unsentData = nil
+	message.IsAckOptional = l.ackedSequence > 0 && len(l.waiters) == 0
 	r.node.send(l.Address, &wire.Envelope{Replication: message})
 }
 

@@ -75,6 +75,9 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 			s.promote(true)
 			return
 		}
+		if message.IsAckOptional {
+			return
+		}
 	}
 	n.send(address, &wire.Envelope{ReplicationAck: ack})
 }

@@ -79,30 +79,52 @@ func (b *batcher) takeBatch() []queuedTransaction {
 // countIndependent returns how many leading transactions, at least one, can share
 // a request. etcd evaluates all nested conditions first, and refuses a repeated write.
 func countIndependent(queue []queuedTransaction) int {
-	usedKeys, byteCount := map[string]int{}, 0
+	var used keySet
+	byteCount := 0
 	for index, queued := range queue[:min(len(queue), maxBatchSize)] {
-		isIndependent := max(len(queued.If), len(queued.Then), len(queued.Else)) <= maxBatchSize
-		useKey := func(key string) {
-			if user, isUsed := usedKeys[key]; isUsed && user != index {
-				isIndependent = false
-			}
-			usedKeys[key] = index
-		}
+		// A condition's key counts as written, because no other transaction may write it.
+		var writes []store.Operation
 		for _, condition := range queued.If {
-			useKey(condition.Key)
+			writes = append(writes, store.Operation{Key: condition.Key})
 		}
-		for _, operation := range slices.Concat(queued.Then, queued.Else) {
-			byteCount += len(operation.Key) + len(operation.Value)
-			if operation.Kind != store.Get {
-				useKey(operation.Key)
-				isIndependent = isIndependent && operation.End == ""
+		for _, branch := range [][]store.Operation{queued.Then, queued.Else} {
+			for _, operation := range branch {
+				byteCount += len(operation.Key) + len(operation.Value)
+				if operation.Kind != store.Get {
+					writes = append(writes, operation)
+				}
 			}
 		}
-		if !isIndependent || byteCount > maxBatchBytes {
+		if max(len(queued.If), len(queued.Then), len(queued.Else)) > maxBatchSize || byteCount > maxBatchBytes || slices.ContainsFunc(writes, used.hasOverlap) {
 			return max(1, index)
+		}
+		for _, write := range writes {
+			used.addKeys(write)
 		}
 	}
 	return min(len(queue), maxBatchSize)
+}
+
+// keySet is a set of keys and key ranges.
+type keySet struct {
+	// keys is sorted.
+	keys   []string
+	ranges []store.Operation
+}
+
+func (s *keySet) addKeys(operation store.Operation) {
+	index, _ := slices.BinarySearch(s.keys, operation.Key)
+	s.keys = slices.Insert(s.keys, index, operation.Key)
+	if operation.End != "" {
+		s.ranges = append(s.ranges, operation)
+	}
+}
+
+// hasOverlap relies on keys holding the start of each range: of two ranges that overlap, one contains the other's start.
+func (s *keySet) hasOverlap(operation store.Operation) bool {
+	index, isFound := slices.BinarySearch(s.keys, operation.Key)
+	return isFound || index < len(s.keys) && s.keys[index] < operation.End ||
+		slices.ContainsFunc(s.ranges, func(used store.Operation) bool { return used.Key <= operation.Key && operation.Key < used.End })
 }
 
 func (b *batcher) runBatch(batch []queuedTransaction) {

@@ -15,7 +15,9 @@ func TestCountIndependentStopsAtWhatEtcdCannotNest(t *testing.T) {
 	}
 	a, b := newUpdate("a", "a"), newUpdate("b", "b")
 	large := queuedTransaction{Transaction: store.Transaction{Then: make([]store.Operation, maxBatchSize+1)}}
-	rangeDelete := queuedTransaction{Transaction: store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: "0", End: "z"}}}}
+	newDelete := func(key, end string) queuedTransaction {
+		return queuedTransaction{Transaction: store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: key, End: end}}}}
+	}
 	longValue := queuedTransaction{Transaction: store.Transaction{Then: []store.Operation{{Kind: store.Put, Value: make([]byte, maxBatchBytes)}}}}
 	var many []queuedTransaction
 	for index := range 2 * maxBatchSize {
@@ -30,7 +32,10 @@ func TestCountIndependentStopsAtWhatEtcdCannotNest(t *testing.T) {
 		"large transaction first":   {[]queuedTransaction{large, a}, 1},
 		"large transaction later":   {[]queuedTransaction{a, b, large}, 2},
 		"too many bytes":            {[]queuedTransaction{a, longValue}, 1},
-		"range delete":              {[]queuedTransaction{rangeDelete, a}, 1},
+		"key in an earlier range":   {[]queuedTransaction{newDelete("0", "z"), a}, 1},
+		"range over an earlier key": {[]queuedTransaction{a, b, newDelete("aa", "c")}, 2},
+		"overlapping ranges":        {[]queuedTransaction{newDelete("c", "e"), newDelete("b", "d")}, 1},
+		"disjoint ranges":           {[]queuedTransaction{newDelete("0", "a"), a, newDelete("aa", "b"), b}, 4},
 		"more than one batch holds": {many, maxBatchSize},
 	} {
 		if actual := countIndependent(test.queue); actual != test.expected {
