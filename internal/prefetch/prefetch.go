@@ -57,5 +57,6 @@ func Ring[T any](ring []T, sequence, count int64) {
 	Slice(ring[:min(max(end-len(ring), 0), start)])
 }
 
-// Head prefetches the first cache line of *pointer.
-func Head[T any](pointer *T) { requestRange(uintptr(unsafe.Pointer(pointer)), 1) }
+// Prefix prefetches the first size bytes of *pointer. Taking the address of a
+// field would read the object, as a nil check, and so wait for it.
+func Prefix[T any](pointer *T, size uintptr) { requestRange(uintptr(unsafe.Pointer(pointer)), size) }

@@ -4,15 +4,21 @@ import "github.com/curvato/steadycall/internal/prefetch"
 
 // PrefetchOutputs prefetches what the loss rate, queue and round-trip getters read.
 func (e *BacklogEstimator) PrefetchOutputs() {
-	prefetch.Object(&e.loss.background)
-	prefetch.Object(&e.queue)
-	prefetch.Fields(&e.rtt, &e.lastSequence)
+	// The comparison replaces the compiler's nil check, which would read e.
+	if e != nil {
+		prefetch.Object(&e.loss.background)
+		prefetch.Object(&e.queue)
+		prefetch.Fields(&e.rtt, &e.lastSequence)
+	}
 }
 
 // PrefetchModel prefetches what HandleFeedback touches, in stages 0 and 1.
 func (e *BacklogEstimator) PrefetchModel(stage int) {
 	// recentCount is the arrivals that a typical delivery rate spans.
 	const recentCount = 48
+	if e == nil {
+		return
+	}
 	switch m := &e.meter; stage {
 	case 0:
 		prefetch.Fields(&m.baseline.binIndex, &m.arrivals)

@@ -163,7 +163,6 @@ func (a *audioSlots) sendFrame(now eventloop.Time, index int, f *audioFrame) {
 	if sequence <= stored.sequence {
 		return
 	}
-	p.downlink.flushBatch()
 	timestamp := f.timestamp + slot.timeline.offset
 	header := rtppacket.Header{
 		SSRC: p.room.config.Epoch.GetAudioSSRC(index), Sequence: uint16(sequence), Timestamp: uint32(timestamp),
@@ -172,7 +171,10 @@ func (a *audioSlots) sendFrame(now eventloop.Time, index int, f *audioFrame) {
 	}
 	p.downlink.addExtensions(now, &header)
 	var storage [2]red.Block
-	copies := slot.collectCopies(storage[:a.getCopyCount(a.countActive(now))], f)
+	var copies []red.Block
+	if p.downlink.isLossy() {
+		copies = slot.collectCopies(storage[:a.getCopyCount(a.countActive(now))], f)
+	}
 	if len(copies) > 0 {
 		header.PayloadType = profile.PayloadTypeAudioRED
 	}

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -26,8 +27,8 @@ const (
 type frameBatch struct {
 	// isEnabled follows the state of the link.
 	isEnabled bool
-	// deadline is when the held frames leave; it is 0 if none is held.
-	deadline eventloop.Time
+	// isHolding means that the queued frames wait for the room's next audio frame or batchTimer.
+	isHolding bool
 	// segmentSize is the size of the video packet that was sent at segmentTime.
 	segmentSize int
 	segmentTime eventloop.Time
@@ -46,21 +47,61 @@ func (d *downlink) handleQueuedFrame(now eventloop.Time, f *frame) {
 	isUrgent = isUrgent && (f.isKey || !d.participant.getShedding().savesPackets)
 	isOnlyFrame := d.participant.view.queuedBytes == len(f.data)
 	switch batch := &d.batch; {
-	case !batch.isEnabled || isUrgent || batch.deadline == 0 && !isOnlyFrame:
-		batch.deadline = 0
+	case !batch.isEnabled || isUrgent || !batch.isHolding && !isOnlyFrame:
+		batch.isHolding = false
 		d.sendPackets()
-	case batch.deadline == 0:
-		batch.deadline = now.Add(maxBatchDelay)
-		d.timer.SetNoLaterThan(batch.deadline)
+	case !batch.isHolding:
+		batch.isHolding = true
+		if timer := &d.participant.room.batchTimer; !timer.IsSet() {
+			timer.SetAfter(maxBatchDelay)
+		}
+	}
+}
+
+func (r *Room) flushBatches() {
+	for receivers := range slices.Chunk(r.participants, prefetchGroupSize) {
+		prefetchSends(receivers, nil)
+		for _, receiver := range receivers {
+			receiver.downlink.flushBatch()
+		}
 	}
 }
 
 // flushBatch sends the held frames, if any.
 func (d *downlink) flushBatch() {
-	if d.batch.deadline != 0 {
-		d.batch.deadline = 0
+	if d.batch.isHolding {
+		d.batch.isHolding = false
+		d.chooseCuts()
 		d.sendPackets()
 	}
+}
+
+// chooseCuts gives a frame one more packet if its packets would otherwise be
+// too large for the smallest ones to be padded to. A packet costs far less than a datagram.
+func (d *downlink) chooseCuts() {
+	tiles, smallestSize := d.participant.view.getQueuedTiles(), maxPayloadSize
+	for _, t := range tiles {
+		if f := t.getUnstartedFrame(); f != nil {
+			smallestSize = min(smallestSize, len(f.getPayload(cutFewest, 0)))
+		}
+	}
+	for _, t := range tiles {
+		f := t.getUnstartedFrame()
+		if f == nil || !f.isCutFreely || len(f.getPayload(cutFewest, 0)) <= smallestSize+maxPaddingSize {
+			continue
+		}
+		if size := len(f.getPayload(cutFiner, 0)); max(size-smallestSize, smallestSize-size) <= maxPaddingSize {
+			t.queue[0].cut = cutFiner
+		}
+	}
+}
+
+// getUnstartedFrame returns the first queued frame, or nil if there is none or some of it has left.
+func (t *tile) getUnstartedFrame() *frame {
+	if len(t.queue) == 0 || t.packetIndex > 0 {
+		return nil
+	}
+	return t.queue[0].getFrame()
 }
 
 // padToSegment returns the payload with the padding that makes the packet as

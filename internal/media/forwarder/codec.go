@@ -19,7 +19,7 @@ type codec interface {
 	commitFrame(f *frame, result resolution)
 	// numberFrame advances a slot's numbering to its next frame, f.
 	numberFrame(f *frame, numbering *frameNumbering)
-	// appendHeader completes header for one packet of f and appends it, then
+	// appendHeader completes header, but for its marker, for one packet of f and appends it, then
 	// prefix, then the payload descriptor.
 	appendHeader(buffer []byte, header *rtppacket.Header, prefix []byte, f *frame, packetIndex int, numbering frameNumbering) []byte
 	// getPayloadTypes returns the payload types of the codec and of its retransmissions.

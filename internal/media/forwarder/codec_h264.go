@@ -78,6 +78,5 @@ func (c *h264Codec) commitFrame(f *frame, result resolution) {
 func (*h264Codec) numberFrame(*frame, *frameNumbering) {}
 
 func (*h264Codec) appendHeader(buffer []byte, header *rtppacket.Header, prefix []byte, f *frame, packetIndex int, _ frameNumbering) []byte {
-	header.Marker = packetIndex == len(f.packetEnds)-1
 	return append(header.Append(buffer), prefix...)
 }

@@ -94,6 +94,7 @@ func (c *vp8Codec) commitFrame(f *frame, result resolution) {
 	}
 	if result.isDecodable {
 		f.appendPackets(0, maxPayloadSize)
+		f.isCutFreely = len(f.packetEnds) <= maxRecutPackets
 	}
 }
 
@@ -105,7 +106,6 @@ func (*vp8Codec) numberFrame(f *frame, numbering *frameNumbering) {
 }
 
 func (*vp8Codec) appendHeader(buffer []byte, header *rtppacket.Header, prefix []byte, f *frame, packetIndex int, numbering frameNumbering) []byte {
-	header.Marker = packetIndex == len(f.packetEnds)-1
 	descriptor := vp8.Descriptor{
 		IsFrameStart: packetIndex == 0, IsNonReference: f.vp8.IsNonReference,
 		HasPictureID: true, PictureID: numbering.pictureID,

@@ -205,7 +205,6 @@ func (*vp9Codec) appendHeader(buffer []byte, header *rtppacket.Header, prefix []
 	descriptor.PictureID, descriptor.TemporalLayer = numbering.pictureID, uint8(f.temporal)
 	descriptor.IsFrameStart, descriptor.IsFrameEnd = packetIndex == partStart, packetIndex == part.packetEnd-1
 	descriptor.IsNotInterLayerReference = partIndex == len(f.vp9Parts)-1
-	header.Marker = packetIndex == len(f.packetEnds)-1
 
 	var resolutions [allocator.LayerCount]vp9.Resolution
 	resolutionCount := 0

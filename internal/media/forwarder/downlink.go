@@ -169,11 +169,11 @@ func (d *downlink) sendPackets() {
 		return
 	}
 	d.resendAudio(now)
-	if now < d.batch.deadline && d.probe.ID == 0 && !d.hasRepairWork(now) {
-		d.timer.SetAt(min(d.batch.deadline, d.repair.getDeadline()))
+	if d.batch.isHolding && d.probe.ID == 0 && !d.hasRepairWork(now) {
+		d.timer.SetAt(d.repair.getDeadline())
 		return
 	}
-	d.batch.deadline = 0
+	d.batch.isHolding = false
 	for {
 		t, f := d.chooseTile(now)
 		if f == nil && d.probe.ID == 0 && !d.hasRepairWork(now) {
@@ -224,14 +224,14 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 	bestTime := eventloop.Never
 	for _, t := range d.participant.view.getQueuedTiles() {
 		if f := t.peekFrame(now); f != nil {
-			remaining := len(f.data) - len(f.data)*t.packetIndex/len(f.packetEnds)
+			remaining := len(f.data) - len(f.data)*t.packetIndex/f.getPacketCount(t.queue[0].cut)
 			finishTime := max(t.queue[0].queueTime, now.Add(-maxSeniority)).Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
 			if t.paused != "" && t.pictureTime == 0 && t.target.Layer >= 0 {
 				finishTime = t.queue[0].queueTime.Add(resumeBias)
 			}
 			if d.batch.isEnabled && !f.isKey {
 				// Every frame leaves at once, so only the order of packet sizes matters.
-				finishTime = eventloop.Time(-f.packetEnds[0])
+				finishTime = eventloop.Time(-len(f.getPayload(t.queue[0].cut, 0)))
 			}
 			if finishTime < bestTime {
 				best, bestFrame, bestTime = t, f, finishTime

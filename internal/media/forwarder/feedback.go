@@ -9,6 +9,8 @@ import (
 const (
 	// reportTicks separates receiver reports.
 	reportTicks = 10
+	// For rampTicks a new sender gets prompt feedback, on which its estimate rises.
+	rampTicks = 100
 	// More frequent or longer probes find a recovered uplink sooner, and take more of one that has not recovered.
 	probeRequestTicks   = 10
 	probeRequestPackets = 6
@@ -70,6 +72,9 @@ func (u *uplink) getFeedbackTicks(now eventloop.Time) int {
 	case u.encodings.isHeldToLowestLayer(now):
 		// Chromium forgets acknowledged packets, and appendProbeRequest needs it to hold several.
 		return probeRequestTicks / 2
+	case !u.steering.isActive && u.participant.tickCount > rampTicks:
+		// The node itself reacts to the first loss or queue, so this feedback only acknowledges.
+		return reportTicks / 2
 	default:
 		return 2
 	}

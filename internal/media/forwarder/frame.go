@@ -20,6 +20,8 @@ const (
 	// header with its extensions, the payload descriptor and the RTX header.
 	maxPayloadSize = 1152
 	maxReferences  = 4
+	// maxRecutPackets excludes frames whose packet size one more packet barely changes.
+	maxRecutPackets = 8
 )
 
 // frameID numbers the decodable frames of one track, from 1.
@@ -52,6 +54,8 @@ type frame struct {
 	generation uint32
 	// poolIndex is the frame's index in framePool.all.
 	poolIndex uint32
+	// isCutFreely means that a packet may end at any byte of data.
+	isCutFreely bool
 	// wasQueued means that some tile has accepted the frame.
 	wasQueued bool
 
@@ -90,7 +94,23 @@ func (f *frame) addReference(id frameID) bool {
 	return true
 }
 
-func (f *frame) getPayload(index int) []byte {
+// frameCut is one way of dividing a frame into packets.
+type frameCut uint8
+
+const (
+	// cutFewest follows packetEnds.
+	cutFewest frameCut = iota
+	// cutFiner has one more packet. It needs isCutFreely.
+	cutFiner
+)
+
+func (f *frame) getPacketCount(cut frameCut) int { return len(f.packetEnds) + int(cut) }
+
+func (f *frame) getPayload(cut frameCut, index int) []byte {
+	if cut == cutFiner {
+		size := (len(f.data) + len(f.packetEnds)) / (len(f.packetEnds) + 1)
+		return f.data[index*size : min((index+1)*size, len(f.data))]
+	}
 	start := int32(0)
 	if index > 0 {
 		start = f.packetEnds[index-1]

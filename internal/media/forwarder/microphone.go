@@ -108,13 +108,12 @@ func (m *microphone) handleFrame(now eventloop.Time, sequence, timestamp int64, 
 	if !m.isAudible(now) || !m.participant.room.audible.admitSource(now, m) {
 		return
 	}
+	m.participant.room.batchTimer.Stop()
 	for receivers := range slices.Chunk(m.participant.room.participants, prefetchGroupSize) {
 		prefetchSends(receivers, m)
 		for _, receiver := range receivers {
-			if receiver == m.participant {
-				// The speaker's frames leave while their data is in the cache.
-				receiver.downlink.flushBatch()
-			} else if receiver.isConnected && receiver.config.Rights.CanSubscribe {
+			receiver.downlink.flushBatch()
+			if receiver != m.participant && receiver.isConnected && receiver.config.Rights.CanSubscribe {
 				receiver.audio.forwardFrame(now, m, stored)
 			}
 		}

@@ -1,8 +1,12 @@
 package forwarder
 
 import (
+	"unsafe"
+
 	"github.com/curvato/steadycall/internal/prefetch"
 )
+
+// Some pointers in this file are compared with nil only to replace the compiler's nil check, which would read the object.
 
 const (
 	// prefetchGroupSize is the receivers whose cache misses overlap. The state of a much larger group would not fit the cache.
@@ -13,7 +17,7 @@ const (
 
 func prefetchTiles(tiles []*tile) {
 	for _, t := range tiles {
-		prefetch.Fields(t, &t.sentIDs)
+		prefetch.Prefix(t, unsafe.Offsetof(t.sentIDs))
 	}
 }
 
@@ -21,7 +25,7 @@ func prefetchTiles(tiles []*tile) {
 func prefetchOffers(tiles []*tile, f *frame) {
 	prefetchTiles(tiles)
 	for _, t := range tiles {
-		if p := t.receiver; t.layer == f.layer {
+		if p := t.receiver; t.layer == f.layer && p != nil {
 			prefetch.Spare(t.queue, 1)
 			prefetch.Object(&p.engine)
 			prefetch.Fields(&p.view, &p.view.slots)
@@ -33,8 +37,10 @@ func prefetchOffers(tiles []*tile, f *frame) {
 
 // prefetchSendState is stage 0 of everything that sends to p.
 func (p *Participant) prefetchSendState() {
-	prefetch.Fields(p, &p.downlink.repair.packets)
-	p.downlink.estimator.PrefetchOutputs()
+	if p != nil {
+		prefetch.Fields(p, &p.downlink.repair.packets)
+		p.downlink.estimator.PrefetchOutputs()
+	}
 }
 
 // prefetchSends prefetches what sending their queued frames, and a frame of
@@ -42,12 +48,11 @@ func (p *Participant) prefetchSendState() {
 func prefetchSends(receivers []*Participant, speaker *microphone) {
 	for _, p := range receivers {
 		p.prefetchSendState()
-		if speaker != nil {
+		if speaker != nil && p != nil {
 			for index := range p.audio.slots {
 				slot := &p.audio.slots[index]
 				prefetch.Fields(slot, &slot.packets)
 			}
-			prefetch.Object(&p.audio.participant)
 		}
 	}
 	for _, p := range receivers {
@@ -57,7 +62,6 @@ func prefetchSends(receivers []*Participant, speaker *microphone) {
 		prefetch.Ring(d.repair.packets[:], d.history.GetNextSequence(), burstPacketCount)
 		if p.view.queuedBytes > 0 {
 			prefetch.Slice(p.view.tiles)
-			prefetch.Slice(p.view.slots)
 		}
 		prefetch.Object(p.audio.getNextPacket(speaker))
 	}
@@ -101,10 +105,11 @@ func (t *tile) prefetchQueue(stage int) {
 	switch slot := t.slot; stage {
 	case 0:
 		prefetch.Object(&t.queue[0])
-		prefetch.Fields(slot, &slot.transportSequences)
+		prefetch.Prefix(slot, unsafe.Offsetof(slot.transportSequences))
 	case 1:
 		prefetch.Object(t.queue[0].frame)
-		prefetch.Object(&slot.transportSequences[slot.sequence%slotHistorySize])
+		prefetch.Object(&slot.transportSequences[(slot.sequence+1)%slotHistorySize])
+		prefetch.Object(&t.receiver.view.slots[slot.index])
 	case 2:
 		f := t.queue[0].frame
 		prefetch.Object(&t.sentIDs[f.id%sentWindow])

@@ -39,6 +39,10 @@ func PrefetchPackets(packets []ExpectedPacket) {
 
 func (e *ExpectedPacket) prefetchParticipant() {
 	p := e.Participant
+	// The comparison replaces the compiler's nil check, which would read p.
+	if p == nil {
+		return
+	}
 	if e.IsRTCP {
 		p.prefetchSendState()
 		p.downlink.estimator.PrefetchModel(0)
@@ -136,7 +140,11 @@ func (p *Participant) prefetchTick() {
 	u.recorder.Prefetch(0)
 	p.downlink.estimator.PrefetchModel(0)
 
-	isReporting := p.tickCount%2 == 1
+	isAllocating, isReporting := p.tickCount%2 == 1, (p.tickCount+1)%u.getFeedbackTicks(p.engine.loop.Now()) == 0
+	if isReporting {
+		u.recorder.Prefetch(1)
+		p.output.Prefetch(0, true)
+	}
 	prefetch.Slice(u.bindings)
 	p.downlink.history.PrefetchNext(1)
 	for index, source := range u.tracks {
@@ -147,31 +155,33 @@ func (p *Participant) prefetchTick() {
 			}
 		}
 	}
-	if isReporting {
-		u.recorder.Prefetch(1)
+	if isAllocating {
 		prefetch.Slice(p.view.tiles)
 		prefetch.Slice(p.view.states)
 		prefetch.Slice(p.view.allocation.order)
 		prefetch.Slice(p.view.allocation.tiles)
 		prefetch.Object(p.room)
-		p.output.Prefetch(0, true)
 	}
 
 	expiring := u.tracks[0].cache.recent
 	prefetch.Slice(expiring)
-	if isReporting {
+	if isAllocating {
 		prefetchTiles(p.view.tiles)
+	}
+	if isReporting {
 		p.output.Prefetch(1, true)
 	}
 
 	for _, f := range expiring[:min(len(expiring), expiringFrameCount)] {
 		prefetch.Object(f)
 	}
-	if isReporting {
+	if isAllocating {
 		for _, t := range p.view.tiles {
 			prefetch.Object(t.track)
-			prefetch.Head(t.slot)
+			prefetch.Prefix(t.slot, 1)
 		}
+	}
+	if isReporting {
 		p.output.Prefetch(2, true)
 		p.output.Prefetch(3, true)
 	}

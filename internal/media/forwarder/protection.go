@@ -37,15 +37,15 @@ type protector struct {
 // planProtection chooses the FEC of a frame whose first packet is next. Only
 // base-layer frames on a long, lossy link get any. H.264 gets none, since its
 // receiver would wait for a lost FEC packet.
-func (d *downlink) planProtection(now eventloop.Time, slot *videoSlot, f *frame) {
-	protector, packetCount := &slot.protector, len(f.packetEnds)
+func (d *downlink) planProtection(now eventloop.Time, slot *videoSlot, f *frame, cut frameCut) {
+	protector, packetCount := &slot.protector, f.getPacketCount(cut)
 	protector.repairCount = 0
 	if f.temporal > 0 || !d.isLossy() || d.estimator.GetMinRTT() < minProtectedRTT || d.pacer.GetBacklog(now) > maxProtectionBacklog ||
 		!d.participant.config.Capabilities.HasULPFEC || f.codec.needsEveryPacket() || packetCount < minProtectedPackets || packetCount > maxProtectedPackets {
 		return
 	}
 	for index := range packetCount {
-		if len(f.getPayload(index)) > maxProtectedPayloadSize {
+		if len(f.getPayload(cut, index)) > maxProtectedPayloadSize {
 			return
 		}
 	}

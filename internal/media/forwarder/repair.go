@@ -45,6 +45,7 @@ type sentPacket struct {
 	packetIndex uint16
 	generation  uint16
 	kind        sentKind
+	cut         frameCut
 	slot        uint8
 	copyCount   uint8
 	isDelivered bool
@@ -231,6 +232,6 @@ func (d *downlink) sendCopy(now eventloop.Time, transportSequence uint16, f *fra
 	record := d.findPacket(transportSequence)
 	record.copyCount++
 	record.sendTime, record.latestCopy = now, uint16(d.history.GetNextSequence())
-	header, payload := d.buildVideoHeader(now, record, f, true), f.getPayload(int(record.packetIndex))
+	header, payload := d.buildVideoHeader(now, record, f, true), f.getPayload(record.cut, int(record.packetIndex))
 	d.sendRTP(now, header, payload, &sentPacket{kind: sentCopy, sequence: transportSequence})
 }

@@ -18,6 +18,8 @@ type Room struct {
 	speakers speakerSet
 	audible  audibleSet
 	relay    relay
+	// batchTimer sends the frames that are held for the participants, unless audio comes first.
+	batchTimer eventloop.Timer
 }
 
 // NewRoom returns an empty Room.
@@ -25,6 +27,7 @@ func (e *Engine) NewRoom(config RoomConfig) *Room {
 	e.openedCount++
 	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.loop.Now(), tracks: map[protocol.Track]*track{}}
 	room.speakers = speakerSet{room: room, timer: e.loop.NewTimer(room.speakers.update)}
+	room.batchTimer = *e.loop.NewTimer(room.flushBatches)
 	e.rooms = append(e.rooms, room)
 	return room
 }
@@ -36,6 +39,7 @@ func (r *Room) Close() {
 	}
 	r.relay.close()
 	r.speakers.timer.Stop()
+	r.batchTimer.Stop()
 	r.engine.rooms = removeElement(r.engine.rooms, r)
 }
 

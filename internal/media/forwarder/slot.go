@@ -76,22 +76,23 @@ func (t *tile) getPlayoutDelay() time.Duration {
 
 // sendMedia sends the next packet of f, the first frame in the queue of t.
 func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
+	cut := t.queue[0].cut
 	if t.packetIndex == 0 {
 		if f.isKey && t.nextSlot != nil {
 			t.view.completeMove(t)
 		}
 		t.slot.beginFrame(now, f)
-		d.planProtection(now, t.slot, f)
+		d.planProtection(now, t.slot, f, cut)
 	}
 	slot := t.slot
 	slot.sequence++
 	slot.transportSequences[slot.sequence%slotHistorySize] = uint16(d.history.GetNextSequence())
 	record := sentPacket{
-		kind: sentVideo, slot: uint8(slot.index), sequence: slot.sequence, generation: slot.generation,
+		kind: sentVideo, cut: cut, slot: uint8(slot.index), sequence: slot.sequence, generation: slot.generation,
 		frame: f.getToken(), packetIndex: uint16(t.packetIndex), timestamp: uint32(slot.timeline.latest), numbering: slot.numbering,
 		sendTime: now, latestCopy: uint16(d.history.GetNextSequence()),
 	}
-	payload := f.getPayload(t.packetIndex)
+	payload := f.getPayload(cut, t.packetIndex)
 	slot.timeline.countPacket(now, len(payload))
 	header := d.buildVideoHeader(now, &record, f, false)
 	if slot.protector.repairCount > 0 {
@@ -113,7 +114,10 @@ func (d *downlink) buildVideoHeader(now eventloop.Time, record *sentPacket, f *f
 	header := &p.engine.videoHeader
 	*header = rtppacket.Header{
 		SSRC: epoch.GetVideoSSRC(slot.index), Sequence: record.sequence, Timestamp: record.timestamp, PayloadType: mediaType,
-		HasCSRC: f.isKey, CSRC: uint32(f.stream.track.id.MemberID),
+		Marker: int(record.packetIndex) == f.getPacketCount(record.cut)-1,
+	}
+	if f.isKey {
+		header.HasCSRC, header.CSRC = true, uint32(f.stream.track.id.MemberID)
 	}
 	d.addExtensions(now, header)
 	if f.temporal == 0 && slot.hasPlayoutDelay {

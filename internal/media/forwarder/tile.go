@@ -75,6 +75,8 @@ type queuedFrame struct {
 
 	queueTime eventloop.Time
 	size      int
+	// cut is fixed once the frame's first packet has left.
+	cut frameCut
 }
 
 func (t *tile) getState() protocol.TileState {
@@ -215,7 +217,7 @@ func (t *tile) switchLayer(now eventloop.Time, layer int) {
 
 func (t *tile) enqueueFrame(now eventloop.Time, f *frame) {
 	f.wasQueued = true
-	t.queue = append(t.queue, queuedFrame{f.getHandle(), now, len(f.data)})
+	t.queue = append(t.queue, queuedFrame{frameHandle: f.getHandle(), queueTime: now, size: len(f.data)})
 	t.queuedBytes += len(f.data)
 	t.view.queuedBytes += len(f.data)
 	t.view.latestQueued[0] = t
@@ -240,11 +242,8 @@ func (t *tile) peekFrame(now eventloop.Time) *frame {
 }
 
 func (t *tile) isOverdue(now eventloop.Time, f *frame) bool {
-	limit := maxQueueTimes[f.temporal]
-	if t.track.isScreen() {
-		limit += 600 * time.Millisecond
-	}
-	return now.Sub(t.queue[0].queueTime) > limit
+	excess := now.Sub(t.queue[0].queueTime) - maxQueueTimes[f.temporal]
+	return excess > 0 && (!t.track.isScreen() || excess > 600*time.Millisecond)
 }
 
 // dropUntilKeyframe reports whether the queue holds a keyframe, and if so drops the frames before it.
@@ -268,7 +267,7 @@ func (t *tile) advancePacket(f *frame) {
 	if t.packetIndex == 0 && f.isKey {
 		clear(t.sentIDs[:])
 	}
-	if t.packetIndex++; t.packetIndex == len(f.packetEnds) {
+	if t.packetIndex++; t.packetIndex == f.getPacketCount(t.queue[0].cut) {
 		t.sentIDs[f.id%sentWindow] = f.id
 		t.dropFrames(1)
 	}

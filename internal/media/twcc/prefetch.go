@@ -1,6 +1,10 @@
 package twcc
 
-import "github.com/curvato/steadycall/internal/prefetch"
+import (
+	"unsafe"
+
+	"github.com/curvato/steadycall/internal/prefetch"
+)
 
 // PrefetchNext prefetches the entries of the next count packets.
 func (h *History) PrefetchNext(count int) { prefetch.Ring(h.packets, h.next, int64(count)) }
@@ -16,7 +20,7 @@ func (h *History) GetFlightStart() int64 { return h.flightStart }
 // Prefetch prefetches the Recorder's header in stage 0, and its latest entries in stage 1.
 func (r *Recorder) Prefetch(stage int) {
 	if stage == 0 {
-		prefetch.Fields(r, &r.arrivalTicks)
+		prefetch.Prefix(r, unsafe.Offsetof(r.arrivalTicks))
 	} else {
 		prefetch.Ring(r.arrivalTicks[:], r.reportStart, r.end-r.reportStart+1)
 	}

@@ -30,7 +30,7 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 	if kind == secure.PacketSTUN && message.Kind == ice.MessageRequest {
 		return w.dispatchRequest(source, message, packet)
 	}
-	s := w.sessionsByEndpoint[source]
+	s := w.endpoints.findSession(source)
 	switch {
 	case s == nil:
 		return w.countUnlessRedirected(w.config.Router.RedirectBySource(source, packet))
@@ -52,8 +52,8 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 	s := slices.MaxFunc(sessions, func(first, second *session) int { return cmp.Compare(first.room.key.Epoch, second.room.key.Epoch) })
 	if !s.agent.HandleRequest(source, request) {
 		w.totals.Dropped.Authentication++
-	} else if w.sessionsByEndpoint[source] != s {
-		w.sessionsByEndpoint[source] = s
+	} else if w.endpoints.findSession(source) != s {
+		w.endpoints.setSession(source, s)
 		s.reportRoute(source)
 	}
 	return false

@@ -15,7 +15,9 @@ const audioHistorySize = 256
 // does not rest on the forwarder alone. Other nodes share the key, and are
 // kept apart by their epochs' SSRCs.
 type nonceGuard struct {
-	epoch      profile.Epoch
+	epoch profile.Epoch
+	// audioSlot is that of the latest audio packet, as a hint for prefetching.
+	audioSlot  int
 	audio      [profile.AudioSlotCount]sequenceTracker
 	video, rtx [protocol.MaxVideoSlots]sequenceTracker
 	sentAudio  [profile.AudioSlotCount][audioHistorySize]sentAudio
@@ -44,6 +46,7 @@ type sentAudio struct {
 
 // admitAudio accepts a new sequence number, a recent one that was skipped, and an identical resend.
 func (g *nonceGuard) admitAudio(slot int, packet sentAudio) bool {
+	g.audioSlot = slot
 	tracker, entry := &g.audio[slot], &g.sentAudio[slot][packet.sequence%audioHistorySize]
 	if !tracker.advance(packet.sequence) {
 		if tracker.highest-packet.sequence >= audioHistorySize {

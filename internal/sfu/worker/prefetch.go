@@ -2,12 +2,15 @@ package worker
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/prefetch"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
+
+const hotSessionSize = unsafe.Offsetof(session{}.description)
 
 // lookahead holds the packets that have been announced and not yet prefetched.
 type lookahead struct {
@@ -23,11 +26,11 @@ func (w *Worker) ExpectPacket(source ice.Endpoint, packet []byte) {
 	if kind != secure.PacketRTP && kind != secure.PacketRTCP || len(packet) < headerSize {
 		return
 	}
-	s := w.sessionsByEndpoint[source]
+	s := w.endpoints.guessSession(source)
 	if s == nil {
 		return
 	}
-	prefetch.Fields(s, &s.description)
+	prefetch.Prefix(s, hotSessionSize)
 	expected := forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[8:]), HasMarker: packet[1]&markerFlag != 0}
 	if kind == secure.PacketRTCP {
 		expected = forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[4:]), IsRTCP: true}
@@ -56,7 +59,7 @@ func (w *Worker) PrefetchExpected() {
 			if l.packets[index].IsRTCP {
 				flow = secure.InboundRTCP
 			}
-			s.cipher.Prefetch(stage, flow, l.packets[index].SSRC)
+			s.cipher.Prefetch(stage, flow)
 			s.agent.PrefetchMedia(stage)
 		}
 	}
@@ -70,11 +73,11 @@ func (w *Worker) PrefetchExpected() {
 func (s *session) Prefetch(stage int, isRTCP bool) {
 	switch {
 	case stage == 0:
-		prefetch.Fields(s, &s.description)
+		prefetch.Prefix(s, hotSessionSize)
 	case isRTCP:
-		s.cipher.Prefetch(stage-1, secure.OutboundRTCP, 0)
+		s.cipher.Prefetch(stage-1, secure.OutboundRTCP)
 	default:
-		s.cipher.Prefetch(stage-1, secure.OutboundRTP, 0)
+		s.cipher.Prefetch(stage-1, secure.OutboundRTP)
 		s.nonces.prefetchTrackers(stage - 1)
 	}
 }
@@ -82,12 +85,8 @@ func (s *session) Prefetch(stage int, isRTCP bool) {
 func (g *nonceGuard) prefetchTrackers(stage int) {
 	switch stage {
 	case 0:
-		prefetch.Fields(g, &g.sentAudio)
+		prefetch.Prefix(g, unsafe.Offsetof(g.sentAudio))
 	case 1:
-		for slot, tracker := range g.audio {
-			if tracker.hasStarted {
-				prefetch.Object(&g.sentAudio[slot][(tracker.highest+1)%audioHistorySize])
-			}
-		}
+		prefetch.Object(&g.sentAudio[g.audioSlot][(g.audio[g.audioSlot].highest+1)%audioHistorySize])
 	}
 }

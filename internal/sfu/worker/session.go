@@ -17,8 +17,10 @@ const maxUplinkSSRCs = 256
 type session struct {
 	// Each packet touches the fields before description.
 	worker *Worker
-	agent  *ice.Agent
-	path   ice.Path
+	// cachedEndpoint belongs to endpointTable.
+	cachedEndpoint ice.Endpoint
+	agent          *ice.Agent
+	path           ice.Path
 	// isInherited means that another node did, or was doing, the handshake.
 	isInherited bool
 	hasFailed   bool
@@ -153,7 +155,7 @@ func (s *session) HandlePathChange(path ice.Path) {
 
 func (s *session) reportRoute(endpoint ice.Endpoint) {
 	switch {
-	case s.worker.sessionsByEndpoint[endpoint] != s:
+	case s.worker.endpoints.findSession(endpoint) != s:
 	case endpoint == s.path.Selected:
 		s.worker.config.Router.SetRoute(endpoint, RouteMedia)
 	default:
@@ -163,8 +165,8 @@ func (s *session) reportRoute(endpoint ice.Endpoint) {
 
 // HandleEndpointRemoval implements ice.Listener.
 func (s *session) HandleEndpointRemoval(endpoint ice.Endpoint) {
-	if s.worker.sessionsByEndpoint[endpoint] == s {
-		delete(s.worker.sessionsByEndpoint, endpoint)
+	if s.worker.endpoints.findSession(endpoint) == s {
+		s.worker.endpoints.setSession(endpoint, nil)
 		s.worker.config.Router.SetRoute(endpoint, RouteNone)
 	}
 }

@@ -72,8 +72,7 @@ type Worker struct {
 	rooms  map[mediaplane.RoomKey]*room
 	// sessionsByUsername lists several sessions while two tenures of a room overlap.
 	sessionsByUsername map[string][]*session
-	// sessionsByEndpoint holds the session that each endpoint last sent an authentic check to.
-	sessionsByEndpoint map[ice.Endpoint]*session
+	endpoints          endpointTable
 	totals             mediaplane.ProbeReply
 	codec              ice.Codec
 	lookahead          lookahead
@@ -93,7 +92,7 @@ func New(config Config) *Worker {
 		engine:             engine,
 		rooms:              map[mediaplane.RoomKey]*room{},
 		sessionsByUsername: map[string][]*session{},
-		sessionsByEndpoint: map[ice.Endpoint]*session{},
+		endpoints:          endpointTable{sessions: map[ice.Endpoint]*session{}},
 		receiveBuffer:      make([]byte, 0, MaxPacketSize),
 		sendBuffer:         make([]byte, 0, 2*MaxPacketSize),
 	}

@@ -192,8 +192,8 @@ func TestRemovalFreesEverything(t *testing.T) {
 	f.owner.HandleCommand(mediaplane.CloseRoom{Room: ownerRoom})
 	f.owner.events = nil
 	f.loop.RunFor(time.Minute)
-	if w := f.owner; len(w.rooms)+len(w.sessionsByUsername)+len(w.sessionsByEndpoint)+len(w.events) != 0 {
-		t.Errorf("left over: rooms %v, usernames %v, endpoints %v, events %v", w.rooms, w.sessionsByUsername, w.sessionsByEndpoint, w.events)
+	if w := f.owner; len(w.rooms)+len(w.sessionsByUsername)+len(w.endpoints.sessions)+len(w.events) != 0 {
+		t.Errorf("left over: rooms %v, usernames %v, endpoints %v, events %v", w.rooms, w.sessionsByUsername, w.endpoints.sessions, w.events)
 	}
 }
 

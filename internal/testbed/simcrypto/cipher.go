@@ -76,4 +76,4 @@ func (c *cipher) removeTrailer(packet []byte, trailerSize, minContentSize int) (
 
 func (*cipher) GetInboundIndexes() []secure.StreamIndex { return nil }
 
-func (*cipher) Prefetch(int, secure.Flow, uint32) {}
+func (*cipher) Prefetch(int, secure.Flow) {}

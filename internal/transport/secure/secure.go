@@ -140,6 +140,5 @@ type Cipher interface {
 	// GetInboundIndexes returns a copy of the inbound RTP streams' indexes.
 	GetInboundIndexes() []StreamIndex
 	// Prefetch runs one of PrefetchStageCount stages for a packet of flow; see package prefetch.
-	// ssrc is needed only for an inbound packet.
-	Prefetch(stage int, flow Flow, ssrc uint32)
+	Prefetch(stage int, flow Flow)
 }

@@ -33,7 +33,7 @@ type flow struct {
 }
 
 type sessionCipher struct {
-	outboundRTP, inboundRTP, outboundRTCP, inboundRTCP flow
+	flows [secure.OutboundRTCP + 1]flow
 }
 
 // NewCipher returns the SRTP state of one end of a session.
@@ -47,14 +47,14 @@ func NewCipher(config secure.CipherConfig) (secure.Cipher, error) {
 	}
 	isServer := config.Role == secure.RoleServer
 	inbound := streamTable{maxCount: config.MaxInboundSSRCs, detectsReplays: !config.AcceptsReplays}
-	c := &sessionCipher{
-		outboundRTP:  flow{transform: newTransform(config.Keys, isServer, labelRTP)},
-		outboundRTCP: flow{transform: newTransform(config.Keys, isServer, labelRTCP)},
-		inboundRTP:   flow{newTransform(config.Keys, !isServer, labelRTP), inbound},
-		inboundRTCP:  flow{newTransform(config.Keys, !isServer, labelRTCP), inbound},
-	}
+	c := &sessionCipher{[...]flow{
+		secure.OutboundRTP:  {transform: newTransform(config.Keys, isServer, labelRTP)},
+		secure.OutboundRTCP: {transform: newTransform(config.Keys, isServer, labelRTCP)},
+		secure.InboundRTP:   {newTransform(config.Keys, !isServer, labelRTP), inbound},
+		secure.InboundRTCP:  {newTransform(config.Keys, !isServer, labelRTCP), inbound},
+	}}
 	for _, restored := range config.InboundIndexes {
-		c.inboundRTP.streams.addStream(stream{ssrc: restored.SSRC, highestIndex: restored.Index})
+		c.flows[secure.InboundRTP].streams.addStream(stream{ssrc: restored.SSRC, highestIndex: restored.Index})
 	}
 	return c, nil
 }
@@ -81,23 +81,23 @@ func (c *sessionCipher) EncryptRTP(packet []byte) ([]byte, error) {
 	if headerSize == 0 {
 		return nil, errTruncatedHeader
 	}
-	streams := &c.outboundRTP.streams
+	streams := &c.flows[secure.OutboundRTP].streams
 	s := streams.getOrAddStream(binary.BigEndian.Uint32(packet[8:]))
 	index := s.estimateIndex(binary.BigEndian.Uint16(packet[2:]))
 	s.accept(index)
-	return c.outboundRTP.transform.sealRTP(packet, headerSize, s.ssrc, index), nil
+	return c.flows[secure.OutboundRTP].transform.sealRTP(packet, headerSize, s.ssrc, index), nil
 }
 
 func (c *sessionCipher) EncryptRTCP(packet []byte) ([]byte, error) {
 	if len(packet) < rtcpHeaderSize {
 		return nil, errTruncatedHeader
 	}
-	s := c.outboundRTCP.streams.getOrAddStream(binary.BigEndian.Uint32(packet[4:]))
+	s := c.flows[secure.OutboundRTCP].streams.getOrAddStream(binary.BigEndian.Uint32(packet[4:]))
 	if s.highestIndex+1 >= encryptedFlag {
 		return nil, errIndexExhausted
 	}
 	s.highestIndex++
-	return c.outboundRTCP.transform.sealRTCP(packet, s.ssrc, uint32(s.highestIndex)), nil
+	return c.flows[secure.OutboundRTCP].transform.sealRTCP(packet, s.ssrc, uint32(s.highestIndex)), nil
 }
 
 func (c *sessionCipher) DecryptRTP(scratch, packet []byte) ([]byte, error) {
@@ -105,7 +105,7 @@ func (c *sessionCipher) DecryptRTP(scratch, packet []byte) ([]byte, error) {
 	if headerSize == 0 {
 		return nil, secure.ErrAuthentication
 	}
-	f := &c.inboundRTP
+	f := &c.flows[secure.InboundRTP]
 	s, err := f.streams.findInboundStream(binary.BigEndian.Uint32(packet[8:]))
 	if err != nil {
 		return nil, err
@@ -128,7 +128,7 @@ func (c *sessionCipher) DecryptRTP(scratch, packet []byte) ([]byte, error) {
 }
 
 func (c *sessionCipher) DecryptRTCP(scratch, packet []byte) ([]byte, error) {
-	f := &c.inboundRTCP
+	f := &c.flows[secure.InboundRTCP]
 	indexField, ok := f.transform.readRTCPIndexField(packet)
 	if !ok || indexField&encryptedFlag == 0 {
 		return nil, secure.ErrAuthentication
@@ -150,7 +150,7 @@ func (c *sessionCipher) DecryptRTCP(scratch, packet []byte) ([]byte, error) {
 }
 
 func (c *sessionCipher) GetInboundIndexes() []secure.StreamIndex {
-	streams := c.inboundRTP.streams.streams
+	streams := c.flows[secure.InboundRTP].streams.streams
 	indexes := make([]secure.StreamIndex, len(streams))
 	for i := range streams {
 		indexes[i] = secure.StreamIndex{SSRC: streams[i].ssrc, Index: streams[i].highestIndex}

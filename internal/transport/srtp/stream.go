@@ -9,9 +9,7 @@ const replayWindowSize = 1024
 // replayWindow has one bit for each recent index, modulo its size.
 type replayWindow [replayWindowSize / 64]uint64
 
-func (w *replayWindow) locateBit(index uint64) (word *uint64, mask uint64) {
-	return &w[index%replayWindowSize/64], 1 << (index % 64)
-}
+func getWordIndex(index uint64) uint64 { return index % replayWindowSize / 64 }
 
 // stream is the packet index of one SSRC.
 type stream struct {
@@ -21,6 +19,15 @@ type stream struct {
 	highestIndex uint64
 	// window is nil if replays are not detected.
 	window *replayWindow
+	// currentWord stands for the window's word of highestIndex, so that packets in order rarely touch the window.
+	currentWord uint64
+}
+
+func (s *stream) locateBit(index uint64) (word *uint64, mask uint64) {
+	if getWordIndex(index) == getWordIndex(s.highestIndex) {
+		return &s.currentWord, 1 << (index % 64)
+	}
+	return &s.window[getWordIndex(index)], 1 << (index % 64)
 }
 
 // estimateIndex extends a sequence number with the most likely rollover counter.
@@ -36,20 +43,23 @@ func (s *stream) isReplay(index uint64) bool {
 	if s.window == nil || !s.hasStarted || index > s.highestIndex {
 		return false
 	}
-	word, mask := s.window.locateBit(index)
+	word, mask := s.locateBit(index)
 	return s.highestIndex-index >= replayWindowSize || *word&mask != 0
 }
 
 func (s *stream) accept(index uint64) {
 	if s.window != nil {
 		for skipped := s.highestIndex + 1; skipped < min(index, s.highestIndex+1+replayWindowSize); skipped++ {
-			word, mask := s.window.locateBit(skipped)
+			word, mask := s.locateBit(skipped)
 			*word &^= mask
 		}
-		word, mask := s.window.locateBit(index)
+		word, mask := s.locateBit(index)
 		*word |= mask
 	}
 	if !s.hasStarted || index > s.highestIndex {
+		if previous, next := getWordIndex(s.highestIndex), getWordIndex(index); s.window != nil && previous != next {
+			s.window[previous], s.currentWord = s.currentWord, s.window[next]
+		}
 		s.hasStarted, s.highestIndex = true, index
 	}
 }
