@@ -62,6 +62,8 @@ type Replica struct {
 	Encodings protocol.Encodings
 	// IsDominantSpeaker orders the keyframe requests after a takeover.
 	IsDominantSpeaker bool
+	// IsOffline means that the client has stopped sending.
+	IsOffline bool
 }
 
 // UplinkStream binds an SSRC of the client, which stops sending MID and RID once acknowledged.

@@ -27,6 +27,7 @@ type Participant struct {
 	config      ParticipantConfig
 	output      Output
 	isConnected bool
+	presence    presence
 	timer       *eventloop.Timer
 	tickCount   int
 	// sheddingIndex selects one of sheddingSteps.
@@ -52,6 +53,7 @@ func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Particip
 	p.downlink.initialize(p, config.Replica)
 	p.view.initialize(p, config.Replica)
 	p.uplink.initialize(p, config.Replica)
+	p.presence.isOffline = config.Replica != nil && config.Replica.IsOffline
 	if config.Replica != nil && config.Replica.IsDominantSpeaker {
 		r.speakers.dominant = config.MemberID
 	}
@@ -103,10 +105,14 @@ func (p *Participant) SetSubscription(subscription protocol.Subscription) {
 }
 
 // HandleRTP takes one decrypted RTP packet, which it does not retain.
-func (p *Participant) HandleRTP(packet []byte) { p.uplink.handlePacket(packet) }
+func (p *Participant) HandleRTP(packet []byte) {
+	p.presence.silentTicks = 0
+	p.uplink.handlePacket(packet)
+}
 
 // HandleRTCP takes one decrypted compound RTCP packet, which it does not retain.
 func (p *Participant) HandleRTCP(compound []byte) {
+	p.presence.silentTicks = 0
 	p.engine.load.handleInputDelay(p.engine.loop.Now().Sub(p.engine.loop.GetArrivalTime()))
 	for len(compound) > 0 {
 		packet, rest, err := rtppacket.ParseRTCP(compound)
@@ -148,6 +154,7 @@ func (p *Participant) GetReplica() Replica {
 		TransportSequence: uint16(p.downlink.history.GetNextSequence()),
 		LossRate:          p.downlink.estimator.GetLossRate(),
 		Encodings:         p.uplink.encodings.encodings,
+		IsOffline:         p.presence.isOffline,
 		IsDominantSpeaker: p.room.speakers.dominant == p.config.MemberID,
 	}
 	if steering := &p.uplink.steering; steering.isActive {
@@ -195,6 +202,7 @@ func (p *Participant) handleTick() {
 	p.tickTime = now
 	p.timer.SetAt(now.Add(tickInterval - 2*time.Millisecond).RoundUp(5 * time.Millisecond))
 	p.tickCount++
+	p.updatePresence()
 	p.updateShedding()
 	if p.room.relay.isSpread {
 		p.uplink.updateRelaying(now)

@@ -99,7 +99,7 @@ func (t *track) setPublished(isPublished bool) {
 
 // isSilent reports whether the sender sends no video. An idle screen sends none and stays visible.
 func (t *track) isSilent(now eventloop.Time) bool {
-	return (!t.isScreen() || !t.isPublished) && now.Sub(t.packetTime) > silenceTime
+	return (!t.isScreen() || !t.isPublished) && now.Sub(t.packetTime) > silenceTime || t.sender != nil && t.sender.participant.presence.isOffline
 }
 
 // isStalled reports whether packets have long arrived without yielding a frame.

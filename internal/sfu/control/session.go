@@ -188,7 +188,7 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 		return
 	}
 	hasSameSlot := func(a, b protocol.TileState) bool { return a.Track == b.Track && a.Slot == b.Slot }
-	s.member.markChanged(!slices.Equal(previous.Media.Uplinks, replica.Media.Uplinks) ||
+	s.member.markChanged(!slices.Equal(previous.Media.Uplinks, replica.Media.Uplinks) || previous.Media.IsOffline != replica.Media.IsOffline ||
 		!slices.EqualFunc(previous.Media.Tiles, replica.Media.Tiles, hasSameSlot))
 }
 

@@ -21,7 +21,8 @@ const (
 // takeover it lets them distinguish missing audio from a pause in the conversation.
 type speakerList struct {
 	detected protocol.Speakers
-	// awaitedIDs are the inherited members with a microphone whose media cannot arrive yet.
+	// awaitedIDs are the inherited members with a microphone whose media cannot arrive yet,
+	// less those that were already offline.
 	awaitedIDs  []protocol.MemberID
 	waitEndTime eventloop.Time
 	// inheritedIDs were speaking at the takeover, and stay listed while they are awaited.
@@ -42,7 +43,9 @@ func (r *room) inheritSpeakers(previous *protocol.Speakers) {
 		list.detected.Dominant, list.inheritedIDs = previous.Dominant, previous.Active
 	}
 	for _, m := range r.members.ListValues() {
-		list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
+		if replica := m.state.Session.Replica; replica == nil || !replica.Media.IsOffline {
+			list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
+		}
 	}
 	list.waitEndTime = r.node.loop.Now().Add(senderTimeout)
 	r.checkAwaitedSenders()
