@@ -41,7 +41,7 @@ func BenchmarkLargeRoster(b *testing.B) {
 		result := run()
 		b.Logf("%s: %v, in %s", description, result, time.Since(startTime).Round(time.Millisecond))
 	}
-	logDuration("fill", func() any { fillRooms(b, cluster, *largeRoomCount); return *largeRoomCount * joinsPerRoom })
+	logDuration("fill", func() any { fillRooms(b, cluster, 4, *largeRoomCount); return *largeRoomCount * joinsPerRoom })
 	client, err := cluster.OpenStore()
 	requireNoError(b, err)
 	defer client.Close()
@@ -105,7 +105,7 @@ func measureJoins(node loopStore, prefix string, run func()) string {
 	close(isDone)
 	remaining.Wait()
 	slices.Sort(durations)
-	return fmt.Sprintf("a room's 8 successive transactions take p50 %s, p99 %s, at most %s",
+	return fmt.Sprintf("a room's 14 successive transactions take p50 %s, p99 %s, at most %s",
 		durations[len(durations)/2], durations[len(durations)*99/100], durations[len(durations)-1])
 }
 

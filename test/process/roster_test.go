@@ -46,7 +46,8 @@ func (s loopStore) fillRoom(room string, done func()) {
 			joinNext = func() {
 				if count := writer.Committed.GetMemberCount(); count < joinsPerRoom {
 					writer.StageJoin(roster.Record{Member: protocol.Member{Identity: fmt.Sprint("user-", count), Name: "Firstname Lastname"}, RequestID: requestID})
-					writer.AfterCommit(joinNext)
+					// Each member's gateway has some node look the room up.
+					writer.AfterCommit(func() { roster.ReadHeader(s, room, func(roster.Header, error) { joinNext() }) })
 				} else {
 					done()
 				}
@@ -56,12 +57,12 @@ func (s loopStore) fillRoom(room string, done func()) {
 	})
 }
 
-// fillRooms fills rooms "0" to roomCount-1 from four nodes, each with 200 rooms in progress.
-func fillRooms(t testing.TB, cluster *devcluster.Cluster, roomCount int) {
+// fillRooms fills rooms "0" to roomCount-1 from nodeCount nodes, with 800 rooms in progress.
+func fillRooms(t testing.TB, cluster *devcluster.Cluster, nodeCount, roomCount int) {
 	var startedCount atomic.Int64
 	var remaining sync.WaitGroup
 	remaining.Add(roomCount)
-	for range 4 {
+	for range nodeCount {
 		client, err := cluster.OpenStore()
 		if err != nil {
 			t.Fatal(err)
@@ -77,7 +78,7 @@ func fillRooms(t testing.TB, cluster *devcluster.Cluster, roomCount int) {
 				})
 			}
 		}
-		for range 200 {
+		for range 800 / nodeCount {
 			node.runner.Post(fillNext)
 		}
 		go node.runner.Run(t.Context())
@@ -88,7 +89,7 @@ func fillRooms(t testing.TB, cluster *devcluster.Cluster, roomCount int) {
 func TestBatchedRosterWritesAllCommit(t *testing.T) {
 	const roomCount = 300
 	cluster := startCluster(t, devcluster.Options{StoreCount: 1})
-	fillRooms(t, cluster, roomCount)
+	fillRooms(t, cluster, 40, roomCount)
 	client, err := cluster.OpenStore()
 	requireNoError(t, err)
 	defer client.Close()
@@ -104,10 +105,17 @@ func TestBatchedRosterWritesAllCommit(t *testing.T) {
 }
 
 // BenchmarkRosterJoins finds the join rate that a three-member store sustains. One iteration is one room.
+// Few nodes batch their own transactions; with many, only the store can.
 func BenchmarkRosterJoins(b *testing.B) {
+	for _, nodeCount := range []int{4, 400} {
+		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) { measureJoinRate(b, nodeCount) })
+	}
+}
+
+func measureJoinRate(b *testing.B, nodeCount int) {
 	cluster := startCluster(b, devcluster.Options{StoreCount: 3})
 	b.ResetTimer()
-	fillRooms(b, cluster, b.N)
+	fillRooms(b, cluster, nodeCount, b.N)
 	b.StopTimer()
 	var cpuTime time.Duration
 	for _, member := range cluster.Processes {
