@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -48,6 +49,44 @@ func TestEtcdAgreesWithMemoryStore(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Members batch the transactions of different clients. Of those that compare one revision, only one may succeed.
+func TestConcurrentClientsLoseNoIncrement(t *testing.T) {
+	t.Parallel()
+	const clientCount, keyCount, incrementCount = 24, 6, 10
+	cluster := startCluster(t, devcluster.Options{StoreCount: 1})
+	var clients sync.WaitGroup
+	var values sync.Map
+	for index := range clientCount {
+		client, err := cluster.OpenStore()
+		requireNoError(t, err)
+		defer client.Close()
+		clients.Go(func() {
+			seen := store.Entry{Key: fmt.Sprint("counter/", index%keyCount)}
+			for successCount := 0; successCount < incrementCount; {
+				next := append(slices.Clone(seen.Value), '+')
+				result, err := client.Run(store.Transaction{
+					If:   []store.Condition{{Key: seen.Key, Revision: seen.Revision}},
+					Then: []store.Operation{{Kind: store.Put, Key: seen.Key, Value: next}}, Else: []store.Operation{{Kind: store.Get, Key: seen.Key}},
+				}, waitTimeout)
+				switch {
+				case err != nil:
+					t.Error(err)
+					return
+				case result.HasSucceeded:
+					if _, isRepeated := values.LoadOrStore(seen.Key+string(next), true); isRepeated {
+						t.Errorf("two clients raised %s to %d", seen.Key, len(next))
+					}
+					seen.Value, seen.Revision = next, result.Revision
+					successCount++
+				default:
+					seen = result.Entries[0][0]
+				}
+			}
+		})
+	}
+	clients.Wait()
 }
 
 func TestWatchFollowsChangesThroughPausesAndPowerLoss(t *testing.T) {

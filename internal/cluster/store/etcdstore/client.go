@@ -53,7 +53,8 @@ func Open(config Config) (*Client, error) {
 	send := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 		return client.sendRequest(request, requestTimeout)
 	}
-	client.reads, client.writes = &batcher{send: send, post: config.Post}, &batcher{send: send, post: config.Post}
+	client.reads = &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
+	client.writes = &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
 	client.running.Go(func() { selector.run(client.ctx) })
 	return client, nil
 }
@@ -70,11 +71,17 @@ func (c *Client) IsConnected() bool { return c.selector.isConnected() }
 
 // Execute implements store.Store.
 func (c *Client) Execute(transaction store.Transaction, done func(store.Result, error)) {
-	if isReadOnly(transaction) {
-		c.reads.enqueue(transaction, done)
-	} else {
-		c.writes.enqueue(transaction, done)
+	request, queue := encodeTransaction(transaction), c.writes
+	if isReadOnly(request) {
+		queue = c.reads
 	}
+	queue.enqueue(request, func(response *pb.TxnResponse, err error) {
+		var result store.Result
+		if err == nil {
+			result = decodeResult(response)
+		}
+		c.config.Post(func() { done(result, err) })
+	})
 }
 
 // Run is a blocking Execute, for callers without an event loop. It is safe for concurrent use.
@@ -83,7 +90,7 @@ func (c *Client) Run(transaction store.Transaction, timeout time.Duration) (stor
 	if err != nil {
 		return store.Result{}, err
 	}
-	return decodeResult(response, response.Header.Revision), nil
+	return decodeResult(response), nil
 }
 
 func (c *Client) sendRequest(request *pb.TxnRequest, timeout time.Duration) (*pb.TxnResponse, error) {

@@ -37,8 +37,8 @@ func encodeOperations(operations []store.Operation) []*pb.RequestOp {
 	return requests
 }
 
-func decodeResult(response *pb.TxnResponse, revision int64) store.Result {
-	result := store.Result{HasSucceeded: response.Succeeded, Revision: revision, Entries: make([][]store.Entry, len(response.Responses))}
+func decodeResult(response *pb.TxnResponse) store.Result {
+	result := store.Result{HasSucceeded: response.Succeeded, Revision: response.Header.Revision, Entries: make([][]store.Entry, len(response.Responses))}
 	for index, operation := range response.Responses {
 		result.Entries[index] = decodeEntries(operation.GetResponseRange().GetKvs()...)
 	}

@@ -66,7 +66,7 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 	etcdConfig.MaxLearners = len(m.config.Endpoints)
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
 	etcdConfig.QuotaBackendBytes = databaseQuotaBytes
-	etcdConfig.MaxRequestBytes = maxRequestBytes
+	etcdConfig.MaxRequestBytes, etcdConfig.MaxTxnOps = maxRequestBytes, etcdstore.MemberMaxOperations
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger))
 	return etcdConfig, nil
 }
@@ -114,7 +114,7 @@ func (i *instance) serveClients() error {
 	}
 	tlsConfig := i.member.config.Identity.NewTLSConfig()
 	tlsConfig.NextProtos = []string{"h2"}
-	server := v3rpc.Server(i.server, tlsConfig, nil,
+	server := v3rpc.Server(i.server, tlsConfig, etcdstore.NewBatchInterceptor(v3rpc.NewQuotaKVServer(i.server)),
 		grpc.StaticStreamWindowSize(etcdstore.FlowControlBytes), grpc.StaticConnWindowSize(etcdstore.FlowControlBytes),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),

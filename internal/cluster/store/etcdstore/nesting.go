@@ -1,0 +1,94 @@
+package etcdstore
+
+import (
+	"bytes"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// keyRange is [key, end), or only key if end is empty.
+type keyRange struct{ key, end []byte }
+
+// footprint is what a transaction needs of a batch.
+type footprint struct {
+	// writes includes the keys of conditions, because no other transaction may write them.
+	writes    []keyRange
+	byteCount int
+}
+
+// addTransaction returns the operations that request counts toward etcd's limit.
+func (f *footprint) addTransaction(request *pb.TxnRequest) int {
+	for _, condition := range request.Compare {
+		f.writes = append(f.writes, keyRange{condition.Key, condition.RangeEnd})
+	}
+	nestedCount := 0
+	for _, branch := range [][]*pb.RequestOp{request.Success, request.Failure} {
+		for _, operation := range branch {
+			switch operation := operation.Request.(type) {
+			case *pb.RequestOp_RequestRange:
+				f.byteCount += len(operation.RequestRange.Key)
+			case *pb.RequestOp_RequestPut:
+				f.byteCount += len(operation.RequestPut.Key) + len(operation.RequestPut.Value)
+				f.writes = append(f.writes, keyRange{key: operation.RequestPut.Key})
+			case *pb.RequestOp_RequestDeleteRange:
+				f.byteCount += len(operation.RequestDeleteRange.Key)
+				f.writes = append(f.writes, keyRange{operation.RequestDeleteRange.Key, operation.RequestDeleteRange.RangeEnd})
+			case *pb.RequestOp_RequestTxn:
+				nestedCount = max(nestedCount, f.addTransaction(operation.RequestTxn))
+			}
+		}
+	}
+	return max(len(request.Compare), len(request.Success), len(request.Failure)) + nestedCount
+}
+
+// countIndependent returns how many leading transactions, from one to maxCount, can share a request, if each
+// may have maxCount operations. etcd evaluates all nested conditions first, and refuses a repeated write.
+func countIndependent(queue []queuedRequest, maxCount int) int {
+	var used keySet
+	var needed footprint
+	for index, queued := range queue[:min(len(queue), maxCount)] {
+		needed.writes = needed.writes[:0]
+		if needed.addTransaction(queued.TxnRequest) > maxCount || needed.byteCount > maxBatchBytes || slices.ContainsFunc(needed.writes, used.hasOverlap) {
+			return max(1, index)
+		}
+		for _, write := range needed.writes {
+			used.addRange(write)
+		}
+	}
+	return min(len(queue), maxCount)
+}
+
+// keySet is a set of keys and key ranges.
+type keySet struct {
+	// keys is sorted.
+	keys   [][]byte
+	ranges []keyRange
+}
+
+func (s *keySet) addRange(added keyRange) {
+	index, _ := slices.BinarySearchFunc(s.keys, added.key, bytes.Compare)
+	s.keys = slices.Insert(s.keys, index, added.key)
+	if len(added.end) > 0 {
+		s.ranges = append(s.ranges, added)
+	}
+}
+
+// hasOverlap relies on keys holding the start of each range: of two ranges that overlap, one contains the other's start.
+func (s *keySet) hasOverlap(other keyRange) bool {
+	index, isFound := slices.BinarySearchFunc(s.keys, other.key, bytes.Compare)
+	return isFound || index < len(s.keys) && other.contains(s.keys[index]) ||
+		slices.ContainsFunc(s.ranges, func(used keyRange) bool { return used.contains(other.key) })
+}
+
+func (r keyRange) contains(key []byte) bool {
+	return bytes.Compare(r.key, key) <= 0 && bytes.Compare(key, r.end) < 0
+}
+
+func isReadOnly(request *pb.TxnRequest) bool {
+	mayWrite := func(operation *pb.RequestOp) bool {
+		nested := operation.GetRequestTxn()
+		return operation.GetRequestRange() == nil && (nested == nil || !isReadOnly(nested))
+	}
+	return !slices.ContainsFunc(request.Success, mayWrite) && !slices.ContainsFunc(request.Failure, mayWrite)
+}
