@@ -3,6 +3,7 @@
 # all of the machine's, or those given by taskset. The nodes get the first cores, and the generator the rest.
 # Usage: [STEADYCALL=BINARY] [LOAD_FLAGS=FLAGS] [JOIN_TIME=8s] bench/capacity/run.sh EXPERIMENT...
 #   single-CORES-ROOMS       six-person rooms on one node, with no standby
+#   separate-CORES-ROOMS     the same load on CORES unrelated one-core nodes at once, which shows what the machine allows
 #   paired-CORES-ROOMS       two nodes, each the owner of ROOMS six-person rooms and the other's standby
 #   takeover-CORES-ROOMS     the same, and one node is killed at 18 s
 #   audience-CORES-ROOMS-SIZE  rooms of SIZE with up to 8 cameras in speaker view, on one node
@@ -48,6 +49,19 @@ run_pinned() {
   grep -E '^(good|burst|shifting)  |^Joins|^Cost|^In node|^Failover|^Generator.*true|^FAIL|^Error|spurious' "$directory/log" | tr -s ' '
 }
 
+# Runs one load command for each of CORE_COUNT one-core nodes, at the same time and on the cores of run_pinned.
+run_separate() {
+  local label=$1 core_count=$2 scenario=$3
+  for index in $(seq 0 $((core_count - 1))); do
+    # shellcheck disable=SC2086 # LOAD_FLAGS is a list of words.
+    taskset -c "$((first_core + core_count))-$last_core" "$binary" load "$scenario" --sfu-nodes 1 --node-cores $((first_core + index)) \
+      --loops $(((last_core - first_core + 1 - core_count) * 3 / 4 / core_count)) ${LOAD_FLAGS:-} >"$directory/log$index" 2>&1 &
+  done
+  wait
+  echo "== $label"
+  grep -hE '^good  |^Cost|^FAIL|^Error' "$directory"/log?* | tr -s ' '
+}
+
 measure_idle() {
   local seconds=20
   "$binary" dev --set sfu.workers=8 >/dev/null 2>&1 &
@@ -68,6 +82,7 @@ for experiment in "$@"; do
   IFS=- read -r _ cores rooms size <<<"$experiment"
   case $experiment in
     single-*) run_pinned "$experiment" 1 "$cores" "$(write_scenario "count: $rooms, size: 6")" ;;
+    separate-*) run_separate "$experiment" "$cores" "$(write_scenario "count: $((rooms / cores)), size: 6")" ;;
     paired-*) run_pinned "$experiment" 2 "$cores" "$(write_scenario "count: $((2 * rooms)), size: 6")" ;;
     takeover-*) run_pinned "$experiment" 2 "$cores" "$(write_scenario "count: $((2 * rooms)), size: 6" '{at: 18s, action: kill, target: "sfu:busiest"}')" ;;
     audience-*) run_pinned "$experiment" 1 "$cores" "$(write_scenario "count: $rooms, size: $size, cameras: $((size < 8 ? size : 8)), view: speaker")" ;;

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -113,7 +114,9 @@ func startGenerator(config generatorConfig) (*generator, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	g := &generator{config: config, httpClient: config.network.newHTTPClient(), stop: stop}
-	for range config.loopCount {
+	presenters := listPresenters(config.rooms)
+	presenterLoopCount := (len(presenters) + participantsPerLoop - 1) / participantsPerLoop
+	for range config.loopCount + presenterLoopCount {
 		runner, err := udp.NewRunner(loopTick)
 		if err != nil {
 			g.close()
@@ -123,7 +126,10 @@ func startGenerator(config generatorConfig) (*generator, error) {
 		g.running.Go(func() { runner.Run(ctx) })
 	}
 	for index, member := range members {
-		loop := g.loops[index%len(g.loops)]
+		loop := g.loops[index%config.loopCount]
+		if presenterIndex := slices.Index(presenters, member); presenterIndex >= 0 {
+			loop = g.loops[config.loopCount+presenterIndex%presenterLoopCount]
+		}
 		loop.hosts = append(loop.hosts, &host{member: member, loop: loop, config: &g.config})
 	}
 	if err := g.runOnHosts((*host).openSocket); err != nil {
@@ -131,6 +137,19 @@ func startGenerator(config generatorConfig) (*generator, error) {
 		return nil, err
 	}
 	return g, nil
+}
+
+// listPresenters returns the cameras of large rooms that have few. They get loops of their own: an audience
+// receives each frame at one instant, which would delay their packets as a queue on their uplinks does.
+func listPresenters(rooms []*scenario.Room) (presenters []*scenario.Participant) {
+	const minViewersPerCamera = 8
+	for _, room := range rooms {
+		cameras := slices.DeleteFunc(slices.Clone(room.Members), func(member *scenario.Participant) bool { return !member.HasCamera })
+		if room.Size > participantsPerLoop && len(room.Members) >= minViewersPerCamera*len(cameras) {
+			presenters = append(presenters, cameras...)
+		}
+	}
+	return presenters
 }
 
 func chooseLoopCount(rooms []*scenario.Room) int {
