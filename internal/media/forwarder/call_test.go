@@ -1,6 +1,7 @@
 package forwarder_test
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -75,6 +76,8 @@ type testClient struct {
 	dropsRTCP    bool
 	// acceptsAnyMedia turns off the checks of received frames.
 	acceptsAnyMedia bool
+	// ignoresReferences is for a client with several tiles, since decoded follows only one.
+	ignoresReferences bool
 
 	slots    protocol.Slots
 	pictures []receivedPicture
@@ -107,7 +110,13 @@ func (c *testCall) addClient(config clientConfig) *testClient {
 		HandleVideoFrame: client.handleVideoFrame, HandleAudioFrame: client.handleAudioFrame,
 	}, client.sender, client)
 	client.receiver.SetEpoch(testEpoch)
-	client.up = c.newLink(config.up, client.participant.HandleRTP, client.participant.HandleRTCP)
+	client.up = c.newLink(config.up, func(packet []byte) {
+		forwarder.PrefetchPackets([]forwarder.ExpectedPacket{{Participant: client.participant, SSRC: binary.BigEndian.Uint32(packet[8:]), HasMarker: packet[1] >= 0x80}})
+		client.participant.HandleRTP(packet)
+	}, func(compound []byte) {
+		forwarder.PrefetchPackets([]forwarder.ExpectedPacket{{Participant: client.participant, IsRTCP: true}})
+		client.participant.HandleRTCP(compound)
+	})
 	client.down = c.newLink(config.down, client.receiver.HandleRTP, func(compound []byte) {
 		client.sender.HandleRTCP(compound)
 		client.receiver.HandleRTCP(compound)
@@ -201,7 +210,7 @@ func (c *testClient) handleVideoFrame(frame *downlink.VideoFrame) {
 		clear(c.decoded)
 	}
 	for _, reference := range tag.getReferences() {
-		if !c.decoded[reference] {
+		if !c.decoded[reference] && !c.ignoresReferences {
 			c.call.t.Fatalf("frame %+v was delivered without its reference %+v", tag, reference)
 		}
 	}

@@ -65,15 +65,16 @@ func (u *uplink) buildReportBlock(now eventloop.Time, stream *incomingStream) rt
 
 // getFeedbackTicks returns the interval of transport feedback.
 func (u *uplink) getFeedbackTicks(now eventloop.Time) int {
-	switch {
+	switch link := &u.participant.downlink; {
 	case now < u.steering.rawUntil:
 		// The sender must follow a troubled uplink by itself.
 		return 1
 	case u.encodings.isHeldToLowestLayer(now):
 		// Chromium forgets acknowledged packets, and appendProbeRequest needs it to hold several.
 		return probeRequestTicks / 2
-	case !u.steering.isActive && u.participant.tickCount > rampTicks:
-		// The node itself reacts to the first loss or queue, so this feedback only acknowledges.
+	case !u.steering.isActive && !link.isLossy() && link.history.GetBytesInFlight() > 0 && u.participant.tickCount > rampTicks:
+		// The node itself reacts to the first loss or queue, so this feedback only
+		// acknowledges. The client's watchdog needs it only while no media arrives.
 		return reportTicks / 2
 	default:
 		return 2

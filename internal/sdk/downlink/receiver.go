@@ -128,7 +128,7 @@ func (r *Receiver) HandleRTP(data []byte) {
 		return
 	}
 	if packet.HasExtension(profile.ExtensionTransportSequence) {
-		r.recorder.HandlePacket(r.loop.Now(), packet.TransportSequence)
+		r.recorder.HandlePacket(r.loop.GetArrivalTime(), packet.TransportSequence)
 		r.lastMediaSSRC = packet.SSRC
 	}
 	if audio != nil {

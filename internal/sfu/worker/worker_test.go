@@ -73,7 +73,11 @@ func newFixture() *fixture {
 			Emit:         func(event mediaplane.Event) { node.events = append(node.events, event) },
 		})
 		node.HandleCommand(command)
-		f.hosts[node.address] = func(source netip.AddrPort, packet []byte) { node.HandlePacket(ice.Endpoint{Address: source}, packet) }
+		f.hosts[node.address] = func(source netip.AddrPort, packet []byte) {
+			node.ExpectPacket(ice.Endpoint{Address: source}, packet)
+			node.PrefetchExpected()
+			node.HandlePacket(ice.Endpoint{Address: source}, packet)
+		}
 		return node
 	}
 	f.owner = addNode("192.0.2.1:1", mediaplane.OpenRoom{Room: ownerRoom})

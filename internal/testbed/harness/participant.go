@@ -32,6 +32,8 @@ type ParticipantConfig struct {
 	Pool *netem.BufferPool
 	// UplinkTransit is the part of the uplink's delay that the raw network adds itself.
 	UplinkTransit time.Duration
+	// DeliveryWindow is that of the downlink; see netem.Config.
+	DeliveryWindow time.Duration
 	// ChangeAddress moves Environment.Socket to a new address, at each of Member.AddressChanges.
 	ChangeAddress func()
 	// NewClient is as in synthetic.Config.
@@ -60,10 +62,11 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	link := netem.Config{Loop: environment.Loop, Start: config.Start, Pool: config.Pool}
 	link.Link, link.Random = member.Down, config.Plan.Scenario.NewRandom(scenario.StreamLinks, 2*member.Index)
 	link.Deliver = func(source netip.AddrPort, packet []byte) { participant.client.HandleDatagram(source, packet) }
+	link.DeliveryWindow = config.DeliveryWindow
 	participant.down = netem.NewLink(link)
 
 	link.Link, link.Random = member.Up, config.Plan.Scenario.NewRandom(scenario.StreamLinks, 2*member.Index+1)
-	link.Transit = config.UplinkTransit
+	link.Transit, link.DeliveryWindow = config.UplinkTransit, 0
 	link.Deliver = func(destination netip.AddrPort, packet []byte) {
 		config.Environment.Socket.SendDatagram(destination, packet)
 	}

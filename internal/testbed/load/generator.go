@@ -30,6 +30,11 @@ import (
 const (
 	// loopTick batches a loop's timers and system calls. It adds up to this much to each emulated delay.
 	loopTick = time.Millisecond
+	// receiveInterval is between two polls of a loop's sockets. A packet enters its link as of its
+	// kernel timestamp, so this delays only links that are shorter than the interval.
+	receiveInterval = 3500 * time.Microsecond
+	// deliveryWindow covers a node's burst on a fast link. It adds up to this much to a frame's measured delay.
+	deliveryWindow = 4 * time.Millisecond
 	// participantsPerLoop fills about a third of a core. Fuller loops batch better, but fall behind sooner.
 	participantsPerLoop = 40
 	// mediaWeight is the cost of a participant with media, in signalling-only participants.
@@ -122,6 +127,7 @@ func startGenerator(config generatorConfig) (*generator, error) {
 			g.close()
 			return nil, err
 		}
+		runner.SetReceiveInterval(receiveInterval)
 		g.loops = append(g.loops, &generatorLoop{runner: runner, crypto: dtls.NewSuite(certificate, runner.Post), mediaActivity: activity{}, audioActivity: activity{}})
 		g.running.Go(func() { runner.Run(ctx) })
 	}
@@ -213,7 +219,7 @@ func (g *generator) schedule(start eventloop.Time) error {
 			h.loop.start = start
 			config := harness.ParticipantConfig{
 				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: dialer, Socket: h, Crypto: h.loop.crypto},
-				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool,
+				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool, DeliveryWindow: deliveryWindow,
 				ChangeAddress: func() { h.err = errors.Join(h.err, h.openSocket()) },
 			}
 			if g.config.newClient != nil {

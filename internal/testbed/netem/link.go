@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/prefetch"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
@@ -34,6 +35,9 @@ type Config struct {
 	Pool   *BufferPool
 	// Transit is the part of Link.Delay that the receiver of Deliver adds itself.
 	Transit time.Duration
+	// DeliveryWindow is how long a packet may wait for those just behind it, so that a burst is
+	// handled while the receiver's state is in the CPU's cache. Loop.GetArrivalTime stays exact.
+	DeliveryWindow time.Duration
 	// Deliver receives each packet that leaves the link, with the address that
 	// was passed to Send. It may modify packet, which is valid during the call.
 	Deliver func(address netip.AddrPort, packet []byte)
@@ -41,10 +45,10 @@ type Config struct {
 
 // Link is one direction of an access link. It allocates nothing in the steady state.
 type Link struct {
-	config      Config
-	bottleneck  bottleneck
-	loss        lossModel
-	lastArrival time.Duration
+	config                 Config
+	bottleneck             bottleneck
+	loss                   lossModel
+	lastEntry, lastArrival time.Duration
 	// Arrival times rise within each of these queues.
 	ordered, reordered fifo[packetInFlight]
 	timer              *eventloop.Timer
@@ -80,12 +84,20 @@ func (l *Link) Close() {
 func (l *Link) getElapsed() time.Duration { return l.config.Loop.Now().Sub(l.config.Start) }
 
 // Send copies a UDP payload into the link. address is the remote end.
-func (l *Link) Send(address netip.AddrPort, packet []byte) { l.SendDelayed(address, packet, 0) }
+func (l *Link) Send(address netip.AddrPort, packet []byte) {
+	l.enter(l.getElapsed(), address, packet, 0)
+}
 
-// SendDelayed is Send with the extra queueing delay of another hop.
+// SendDelayed is Send for the datagram that the loop is handling, as of its
+// arrival at this host and with the extra queueing delay of another hop.
 func (l *Link) SendDelayed(address netip.AddrPort, packet []byte, extraDelay time.Duration) {
+	l.enter(l.config.Loop.GetArrivalTime().Sub(l.config.Start), address, packet, extraDelay)
+}
+
+func (l *Link) enter(entry time.Duration, address netip.AddrPort, packet []byte, extraDelay time.Duration) {
+	l.lastEntry = max(l.lastEntry, entry)
 	parameters, random := &l.config.Link, l.config.Random
-	departure, isAdmitted := l.bottleneck.admitPacket(l.getElapsed(), GetIPPacketSize(address, len(packet)))
+	departure, isAdmitted := l.bottleneck.admitPacket(l.lastEntry, GetIPPacketSize(address, len(packet)))
 	if !isAdmitted || l.loss.drawLoss(random) {
 		return
 	}
@@ -97,6 +109,8 @@ func (l *Link) SendDelayed(address netip.AddrPort, packet []byte, extraDelay tim
 	queue.pushBack(packetInFlight{arrival, address, l.config.Pool.ClonePacket(packet)})
 	if queue.length == 1 {
 		l.timer.SetNoLaterThan(arrival)
+	} else if l.config.DeliveryWindow > 0 && l.reordered.length == 0 && arrival.Sub(queue.getFront().arrival) <= l.config.DeliveryWindow {
+		l.timer.SetAt(arrival)
 	}
 }
 
@@ -115,13 +129,29 @@ func (l *Link) deliverPackets() {
 			queue = &l.reordered
 		}
 		if arrival := queue.getFront().arrival; arrival > l.config.Loop.Now() {
-			l.timer.SetAt(arrival)
+			l.timer.SetAt(l.findBurstEnd(arrival))
 			return
 		}
 		packet := queue.popFront()
+		if queue.length > 0 && queue.getFront().arrival <= l.config.Loop.Now() {
+			prefetch.Slice(queue.getFront().data)
+		}
+		if l.config.DeliveryWindow > 0 {
+			l.config.Loop.SetInputDelay(l.config.Loop.Now().Sub(packet.arrival))
+		}
 		l.config.Deliver(packet.address, packet.data)
+		l.config.Loop.SetInputDelay(0)
 		l.config.Pool.ReleaseBuffer(packet.data)
 	}
+}
+
+// findBurstEnd returns the last arrival within DeliveryWindow of the first.
+func (l *Link) findBurstEnd(first eventloop.Time) eventloop.Time {
+	end := first
+	for index := 0; index < l.ordered.length && l.ordered.get(index).arrival.Sub(first) <= l.config.DeliveryWindow; index++ {
+		end = l.ordered.get(index).arrival
+	}
+	return end
 }
 
 // lossModel is a two-state Gilbert model that loses every packet in its bad state.

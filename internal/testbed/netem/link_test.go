@@ -147,3 +147,26 @@ func TestSendDoesNotAllocate(t *testing.T) {
 		t.Errorf("expected no allocation, actual %g a packet", allocations)
 	}
 }
+
+func TestDeliveryWindowKeepsArrivalTimes(t *testing.T) {
+	link := newTestLink(scenario.Link{Delay: 100 * ms, Queue: time.Second, Rate: newConstantRate(10 * bwe.Mbps)})
+	var deliveries []time.Duration
+	link.config.DeliveryWindow = 2500 * time.Microsecond
+	link.config.Deliver = func(netip.AddrPort, []byte) {
+		link.arrivals = append(link.arrivals, time.Duration(link.loop.GetArrivalTime()).Round(time.Microsecond))
+		deliveries = append(deliveries, time.Duration(link.loop.Now()).Round(time.Microsecond))
+	}
+	// The packets have waited 3 ms in a socket.
+	link.loop.RunFor(3 * ms)
+	link.loop.SetInputDelay(3 * ms)
+	for range 5 {
+		link.SendDelayed(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 1), link.packet, 0)
+	}
+	link.loop.RunFor(time.Second)
+	if expected := []time.Duration{101 * ms, 102 * ms, 103 * ms, 104 * ms, 105 * ms}; !slices.Equal(link.arrivals, expected) {
+		t.Errorf("arrivals: expected %v, actual %v", expected, link.arrivals)
+	}
+	if expected := []time.Duration{103 * ms, 103 * ms, 103 * ms, 105 * ms, 105 * ms}; !slices.Equal(deliveries, expected) {
+		t.Errorf("deliveries: expected %v, actual %v", expected, deliveries)
+	}
+}

@@ -46,11 +46,13 @@ func (f *fifo[T]) pushBack(item T) {
 		copy(ring[copy(ring, f.ring[f.head:]):], f.ring[:f.head])
 		f.ring, f.head = ring, 0
 	}
-	f.ring[(f.head+f.length)&(len(f.ring)-1)] = item
+	*f.get(f.length) = item
 	f.length++
 }
 
 func (f *fifo[T]) getFront() *T { return &f.ring[f.head] }
+
+func (f *fifo[T]) get(index int) *T { return &f.ring[(f.head+index)&(len(f.ring)-1)] }
 
 func (f *fifo[T]) popFront() T {
 	item := f.ring[f.head]

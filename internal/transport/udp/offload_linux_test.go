@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/curvato/steadycall/internal/latency"
 )
 
 func TestSteeringSelectsSocketBySource(t *testing.T) {
@@ -82,8 +84,15 @@ func TestArrivalTimeExcludesWaitInSocketBuffer(t *testing.T) {
 	time.Sleep(10 * wait)
 	_, _ = client.WriteToUDPAddrPort([]byte{0}, socket.GetAddress())
 	time.Sleep(wait)
+	var residenceTimes latency.Histogram
+	runner.MeasureResidence(&residenceTimes)
 	startRunner(t, runner)
 	if actual := <-delays; actual < wait {
 		t.Errorf("expected an input delay of at least %v, actual %v", wait, actual)
+	}
+	readings := make(chan latency.Histogram)
+	runner.Post(func() { readings <- residenceTimes })
+	if actual := <-readings; actual.GetCount() != 1 || actual.Sum < wait {
+		t.Errorf("expected one residence time of at least %v, actual %+v", wait, actual)
 	}
 }

@@ -30,8 +30,8 @@ const (
 type Runner struct {
 	Loop *eventloop.Loop
 
-	tick    time.Duration
-	sockets []*Socket
+	tick, receiveInterval time.Duration
+	sockets               []*Socket
 	// running holds the posted functions of the current pass.
 	running  []func()
 	batches  *batches
@@ -85,6 +85,10 @@ func (r *Runner) Post(callback func()) {
 		_, _ = unix.Write(r.wakeWriter, []byte{0}) // The pipe holds at most this byte.
 	}
 }
+
+// SetReceiveInterval makes a ticking Runner leave at least interval between two
+// reads of its sockets, which pays if it has many. Loop.GetArrivalTime stays exact.
+func (r *Runner) SetReceiveInterval(interval time.Duration) { r.receiveInterval = interval }
 
 // GetBusyTime returns the time that the Runner has spent in passes.
 func (r *Runner) GetBusyTime() time.Duration { return r.busyTime }

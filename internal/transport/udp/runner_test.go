@@ -73,6 +73,7 @@ func TestSendPreservesDatagramBoundariesAndOrder(t *testing.T) {
 }
 
 func TestInterleavedSendsReachEachSocketIntactAndInOrder(t *testing.T) {
+	// Interleaving moves messages within the queue's storage, so these fill it several times.
 	const receiverCount, packetCount = 3, 100
 	runner, random := newTestRunner(t), rand.New(rand.NewPCG(1, 2))
 	sender, _ := runner.Listen(Config{Address: loopback}, nil)
@@ -87,7 +88,7 @@ func TestInterleavedSendsReachEachSocketIntactAndInOrder(t *testing.T) {
 	}
 	runner.Post(func() {
 		for number := range packetCount {
-			i, packet := random.IntN(receiverCount), bytes.Repeat([]byte{byte(number)}, 100*(1+random.IntN(3)))
+			i, packet := random.IntN(receiverCount), bytes.Repeat([]byte{byte(number)}, 1000+100*random.IntN(2))
 			expected[i] = append(expected[i], packet)
 			sender.Send(receivers[i].GetAddress(), packet)
 		}

@@ -23,6 +23,8 @@ type thread struct {
 	runners     []*Runner
 	descriptors []unix.PollFd
 	readable    []*Socket
+	// pollTime is the earliest next check of the sockets.
+	pollTime eventloop.Time
 }
 
 // run returns when ctx ends. It calls repack if the Runners need more threads.
@@ -63,7 +65,10 @@ func (t *thread) listSockets() {
 
 func (t *thread) runPasses(now eventloop.Time) (didWork bool) {
 	t.listSockets()
-	pollWithoutBlocking(t.descriptors)
+	if now >= t.pollTime {
+		t.pollTime = now.Add(t.runners[0].receiveInterval)
+		pollWithoutBlocking(t.descriptors)
+	}
 	results := t.descriptors
 	for _, r := range t.runners {
 		t.readable = t.readable[:0]
@@ -80,6 +85,7 @@ func (t *thread) runPasses(now eventloop.Time) (didWork bool) {
 }
 
 func (t *thread) waitForEvent() {
+	t.pollTime = 0
 	t.listSockets()
 	now := eventloop.ReadClock()
 	deadline := now.Add(maxWait)
