@@ -33,6 +33,10 @@ groups:
         expr: sum(increase(steadycall_sfu_takeovers_total[2m])) > 0
         for: 10m
         labels: {severity: warning}
+      - alert: SteadycallNodeOverloaded
+        expr: steadycall_sfu_shedding_level >= 1
+        for: 5m
+        labels: {severity: warning}
       - alert: SteadycallSocketOverflow
         expr: rate(steadycall_sfu_dropped_packets_total{cause="socket_overflow"}[5m]) > 1
         for: 5m

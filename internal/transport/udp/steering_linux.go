@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -41,7 +42,12 @@ func (s *Socket) SetSteering(socketIndexes map[netip.AddrPort]int) error {
 	}
 	slices.SortFunc(ranges, func(first, second keyRange) int { return cmp.Compare(first.firstKey, second.firstKey) })
 	ranges = slices.CompactFunc(ranges, func(first, second keyRange) bool { return first.socketIndex == second.socketIndex })
-	program := appendSearch(slices.Clone(loadKey), ranges[:min(len(ranges), maxSteeringRanges)])
+	if len(ranges) > maxSteeringRanges {
+		// For an index out of range the kernel hashes, so that no one socket gets all the remaining sources.
+		ranges = ranges[:maxSteeringRanges]
+		ranges[maxSteeringRanges-1].socketIndex = math.MaxUint32
+	}
+	program := appendSearch(slices.Clone(loadKey), ranges)
 	filter := unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}
 	if err := unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &filter); err != nil {
 		return fmt.Errorf("attach a steering program of %d instructions (limited by net.core.optmem_max): %w", len(program), err)
