@@ -25,7 +25,9 @@ type recovery struct {
 	// audioFailureTime and videoFailureTime are 0 unless that medium has yet to resume.
 	audioFailureTime, videoFailureTime eventloop.Time
 	// suspicionTime is the latest sign of failure. Earlier reports of the server no longer explain a silence.
-	suspicionTime        eventloop.Time
+	suspicionTime eventloop.Time
+	// trustTime is from when a report that the owner is alive ends the wait for audio.
+	trustTime            eventloop.Time
 	tiles, previousTiles []protocol.TileState
 	speech               speechState
 }
@@ -36,7 +38,7 @@ type speechState struct {
 	othersTime eventloop.Time
 	// ownTime is when the client last sent speech.
 	ownTime eventloop.Time
-	// reportTime is when the list was last known to be current.
+	// reportTime is when the list arrived.
 	reportTime   eventloop.Time
 	isIncomplete bool
 }
@@ -76,14 +78,31 @@ func (r *recovery) expectAudio(failureTime eventloop.Time) {
 }
 
 func (r *recovery) handleSilence(mediaTime eventloop.Time) {
-	if r.speech.othersTime != 0 || r.speech.isIncomplete {
-		r.expectAudio(r.estimateFailureTime(mediaTime))
+	if r.speech.othersTime == 0 && !r.speech.isIncomplete {
+		return
 	}
+	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never {
+		r.trustTime = mediaTime.Add(staleReportPeriod)
+	}
+	r.expectAudio(r.estimateFailureTime(mediaTime))
+}
+
+// handleOwnerAlive ends the wait unless there was a takeover: audio that a running owner does not deliver is the fault of a link.
+func (r *recovery) handleOwnerAlive() {
+	if r.client.loop.Now() >= r.trustTime {
+		r.audioFailureTime = 0
+	}
+}
+
+// canTrustOwner reports whether a report that the owner is alive would end the wait.
+func (r *recovery) canTrustOwner() bool {
+	return r.trustTime != eventloop.Never && r.videoFailureTime == 0
 }
 
 func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 	failureTime := r.estimateFailureTime(mediaTime)
 	r.expectAudio(failureTime)
+	r.trustTime = eventloop.Never
 	if r.videoFailureTime == 0 {
 		r.videoFailureTime, r.previousTiles = failureTime, r.tiles
 	}
@@ -93,7 +112,7 @@ func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 // expected again, since what ended the outage may be a node that has been replaced.
 func (r *recovery) restartDeadlines() {
 	now := r.client.loop.Now()
-	r.audioFailureTime, r.suspicionTime = now, now
+	r.audioFailureTime, r.suspicionTime, r.trustTime = now, now, now
 	if r.videoFailureTime != 0 {
 		r.videoFailureTime = now
 	}

@@ -126,7 +126,8 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		w.ownerAliveTime, w.ownerDownTime = now, 0
 	case heartbeat == nil:
 	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
-		w.ownerAliveTime, w.ownerDownTime, w.recovery.speech.reportTime = now, 0, now
+		w.ownerAliveTime, w.ownerDownTime = now, 0
+		w.recovery.handleOwnerAlive()
 	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod:
 		w.ownerAliveTime, w.ownerDownTime = 0, now
 	}
@@ -215,6 +216,9 @@ func (w *watchdog) probeGateway(now eventloop.Time) {
 // advanceRejoin emits its event last, since the handler may end the session.
 func (w *watchdog) advanceRejoin(now eventloop.Time, isOverdue bool, cause RejoinCause) {
 	canRequest := now.Sub(w.replyTime) <= replyTimeout && now >= w.requestTime
+	if cause == RejoinRecoveryTimeout && w.recovery.canTrustOwner() && now.Sub(w.ownerAliveTime) < silenceTimeout {
+		canRequest = false
+	}
 	switch {
 	case w.client.session == nil:
 	case w.state == rejoinRequested:

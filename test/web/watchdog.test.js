@@ -1,9 +1,20 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { Recovery } from '../../web/sdk/recovery.js';
 import { Watchdog } from '../../web/sdk/watchdog.js';
 
 const POLL_INTERVAL_MS = 100;
 const SILENCE_START_MS = 2000;
+const SILENCE = {
+  isConnected: true,
+  hasFailed: false,
+  hasReceived: false,
+  hasReceivedMedia: false,
+  hasReceivedSpeech: false,
+  hasSentSpeech: false,
+  pictures: [],
+  roundTripMs: 0,
+};
 
 /**
  * Runs a session that falls silent, and returns how long after that it rejoins, or undefined.
@@ -11,7 +22,7 @@ const SILENCE_START_MS = 2000;
  */
 function getRejoinDelay({ silenceMs = Infinity, linkOutageMs = 0, ownerLifetimeMs = 0, hasReports = false }) {
   let isPingPending = false;
-  const watchdog = new Watchdog(0, () => (isPingPending = true));
+  const watchdog = new Watchdog(0, () => (isPingPending = true), new Recovery());
   for (let now = 0; now < 20_000; now += POLL_INTERVAL_MS) {
     const elapsedMs = now - SILENCE_START_MS;
     if (isPingPending && elapsedMs >= linkOutageMs) {
@@ -19,42 +30,85 @@ function getRejoinDelay({ silenceMs = Infinity, linkOutageMs = 0, ownerLifetimeM
       watchdog.handleSignalling(now, { ownerAlive: elapsedMs < ownerLifetimeMs });
     }
     const hasReceivedMedia = elapsedMs <= 0 || elapsedMs >= silenceMs;
-    const sample = {
-      isConnected: true,
-      hasFailed: false,
-      hasReceived: hasReceivedMedia || hasReports,
+    const hasReceived = hasReceivedMedia || hasReports;
+    const verdict = watchdog.checkSample({
+      ...SILENCE,
+      time: now,
+      hasReceived,
       hasReceivedMedia,
-    };
-    if (watchdog.checkSample(sample, now) === 'media-silence') return elapsedMs;
+      hasReceivedSpeech: hasReceivedMedia,
+    });
+    if (verdict && !verdict.isDeferred) return elapsedMs;
   }
   return undefined;
 }
 
 for (const [name, scenario, expected] of /** @type {const} */ ([
-  ['rejoins within 1 s of a node failure', {}, 800],
+  ['rejoins within 1 s of a node failure', {}, 700],
   ['waits out a takeover', { silenceMs: 700 }, undefined],
   ["waits out an outage of the client's link", { silenceMs: 5200, linkOutageMs: 5000 }, undefined],
   ['rejoins if only signalling returns from an outage', { linkOutageMs: 5000 }, 5300],
   ['waits longer while the owner is alive', { ownerLifetimeMs: Infinity }, 6000],
   ['keeps an idle session', { hasReports: true, ownerLifetimeMs: Infinity }, undefined],
-  ['leaves an owner that sends but does not receive', { hasReports: true }, 900],
-  ['stops waiting when the owner dies', { ownerLifetimeMs: 2000 }, 2100],
+  ['leaves an owner that sends but does not receive', { hasReports: true }, 800],
+  ['stops waiting when the owner dies', { ownerLifetimeMs: 2000 }, 2200],
 ])) {
   test(`the watchdog ${name}`, () => assert.equal(getRejoinDelay(scenario), expected));
 }
 
 test('the watchdog abandons a session that never connects', () => {
-  const watchdog = new Watchdog(0, assert.fail);
-  const sample = { isConnected: false, hasFailed: false, hasReceived: false, hasReceivedMedia: false };
-  assert.equal(watchdog.checkSample(sample, 4000), 'healthy');
-  assert.equal(watchdog.checkSample(sample, 8000), 'connect-failure');
+  const watchdog = new Watchdog(0, () => {}, new Recovery());
+  const check = (/** @type {number} */ time) => watchdog.checkSample({ ...SILENCE, time, isConnected: false });
+  assert.deepEqual(check(700), { reason: 'media-silence', isDeferred: true });
+  watchdog.handleSignalling(3900);
+  assert.equal(check(4000), undefined);
+  assert.deepEqual(check(8000), { reason: 'connect-failure', isDeferred: false });
 });
 
 test('the watchdog ignores a report that the previous owner is alive', () => {
-  const watchdog = new Watchdog(0, () => {});
-  const silence = { isConnected: true, hasFailed: false, hasReceived: false, hasReceivedMedia: false };
-  watchdog.checkSample(silence, 0);
+  const watchdog = new Watchdog(0, () => {}, new Recovery());
+  watchdog.checkSample({ ...SILENCE, time: 0 });
   watchdog.handleTakeover(0, 2);
   watchdog.handleSignalling(500, { ownerAlive: true, epoch: 1 });
-  assert.equal(watchdog.checkSample(silence, 800), 'media-silence');
+  assert.deepEqual(watchdog.checkSample({ ...SILENCE, time: 800 }), { reason: 'media-silence', isDeferred: false });
 });
+
+/**
+ * Runs a session that is taken over 200 ms after a failure at time 0 and then receives packets.
+ * Returns the time of its rejoin, or undefined.
+ * @param {{speakers?: object, sample?: object, paused?: 'downlink', canSubscribe?: boolean}} scenario
+ */
+function getRecoveryRejoinTime({ speakers, sample, paused, canSubscribe = true }) {
+  const recovery = new Recovery();
+  const watchdog = new Watchdog(0, () => {}, recovery);
+  const self = { id: 1, canSubscribe };
+  const tile = /** @type {const} */ ({ memberId: 2, source: 'camera', slot: 0 });
+  const playing = { ...SILENCE, hasReceived: true, hasReceivedMedia: true, hasReceivedSpeech: true };
+  recovery.handleSpeakers(0, { dominant: 2, active: [2] }, self);
+  recovery.handleTiles([tile]);
+  watchdog.checkSample({ ...playing, time: 0, pictures: [{ slot: 0, ssrc: 10 }] });
+  watchdog.handleTakeover(200, 2);
+  recovery.handleSpeakers(200, { dominant: 2, active: [2], ...speakers }, self);
+  recovery.handleTiles([{ ...tile, paused }]);
+  for (let time = 250; time < 10_000; time += 50) {
+    watchdog.handleSignalling(time);
+    const verdict = watchdog.checkSample({ ...playing, time, pictures: [{ slot: 0, ssrc: 20 }], ...sample });
+    if (verdict) return time;
+  }
+  return undefined;
+}
+
+const NO_SPEECH = { hasReceivedSpeech: false };
+const INCOMPLETE = { active: [], incomplete: true };
+for (const [name, scenario, expected] of /** @type {const} */ ([
+  ['keeps a session whose media is back', {}, undefined],
+  ['rejoins if a listed speaker is inaudible', { sample: NO_SPEECH }, 850],
+  ['accepts a silence that the owner confirms', { sample: NO_SPEECH, speakers: { active: [] } }, undefined],
+  ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: INCOMPLETE }, 850],
+  ['does not interrupt a speaker', { sample: { ...NO_SPEECH, hasSentSpeech: true }, speakers: INCOMPLETE }, undefined],
+  ['expects no audio without the right to it', { sample: NO_SPEECH, canSubscribe: false }, undefined],
+  ['rejoins if a tile has only its old picture', { sample: { pictures: [{ slot: 0, ssrc: 10 }] } }, 2800],
+  ['rejoins if no tile is back', { sample: { pictures: [] }, paused: 'downlink' }, 2800],
+])) {
+  test(`after a takeover the watchdog ${name}`, () => assert.equal(getRecoveryRejoinTime(scenario), expected));
+}

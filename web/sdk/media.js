@@ -2,6 +2,7 @@
 /** @import { Offer, SendMessage, ServerMessage, Source } from './protocol.js' */
 /** @import { PathSample } from './path-monitor.js' */
 import { monitorPath } from './path-monitor.js';
+import { Recovery } from './recovery.js';
 import { MediaSession } from './session.js';
 import { Watchdog } from './watchdog.js';
 
@@ -28,6 +29,8 @@ export class MediaSupervisor {
   #session;
   /** @type {Watchdog | undefined} */
   #watchdog;
+  #recovery = new Recovery();
+  #self = { id: 0, canSubscribe: true };
   /** Why the current session is abandoned, or the empty string. */
   #rejoinReason = '';
   #lastRejoinTime = -Infinity;
@@ -47,12 +50,19 @@ export class MediaSupervisor {
   }
 
   /** @param {ServerMessage} message */
-  handleMessage({ offer, takeover, revoke, encodings, rejoin, heartbeat }) {
+  handleMessage({ offer, takeover, revoke, encodings, rejoin, heartbeat, joined, speakers, slots }) {
+    if (joined) this.#self = { id: joined.memberId, canSubscribe: joined.rights.subscribe };
     this.#watchdog?.handleSignalling(performance.now(), heartbeat);
     if (offer) this.#handleOffer(offer);
-    if (takeover) this.#session?.handleTakeover(takeover.epoch);
+    if (takeover) {
+      // The session applies it later, possibly after the new owner's list of speakers has arrived.
+      this.#watchdog?.handleTakeover(performance.now(), takeover.epoch);
+      this.#session?.handleTakeover(takeover.epoch);
+    }
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
     if (encodings) this.#session?.handleEncodings(encodings);
+    if (speakers) this.#recovery.handleSpeakers(performance.now(), speakers, this.#self);
+    if (slots) this.#recovery.handleTiles(slots.tiles ?? []);
     if (rejoin && rejoin.sessionId === this.#session?.id) {
       this.#lastRejoinTime = performance.now();
       this.#abandonSession(rejoin.reason);
@@ -92,7 +102,7 @@ export class MediaSupervisor {
     });
     this.#session = session;
     this.#rejoinReason = '';
-    this.#watchdog = new Watchdog(performance.now(), () => this.#handler.send({ ping: {} }));
+    this.#watchdog = new Watchdog(performance.now(), () => this.#handler.send({ ping: {} }), this.#recovery);
     void monitorPath(session.connection, (sample) => this.#handleSample(session, sample));
   }
 
@@ -103,15 +113,16 @@ export class MediaSupervisor {
   #handleSample(session, sample) {
     const now = performance.now();
     if (sample.remote) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
-    const verdict = this.#watchdog?.checkSample(sample, sample.time);
-    if (verdict === 'media-silence' || verdict === 'connect-failure') this.#abandonSession(verdict);
+    const verdict = this.#watchdog?.checkSample(sample);
+    if (verdict && !verdict.isDeferred) this.#abandonSession(verdict.reason);
     if (!this.#rejoinReason) {
-      if (verdict === 'offline') this.#handler.handleInterruption('media-silence');
+      if (verdict) this.#handler.handleInterruption(verdict.reason);
       else if (sample.hasReceived) this.#handler.handleSample(sample);
     } else if (now - this.#lastRejoinTime >= REJOIN_INTERVAL_MS) {
       this.#lastRejoinTime = now;
       this.#handler.send({ rejoin: { sessionId: session.id, reason: this.#rejoinReason } });
     }
+    return this.#watchdog?.isUrgent ?? false;
   }
 
   /**

@@ -1,5 +1,9 @@
+import { FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
+
 /** Adds half its value to Firefox's takeover gap. Each poll costs a getStats call. */
 const POLL_INTERVAL_MS = 100;
+/** Packets of one stream in one sample. The comfort noise of DTX has fewer. */
+const MIN_SPEECH_PACKETS = 2;
 
 /**
  * @typedef {object} PathSample
@@ -8,6 +12,9 @@ const POLL_INTERVAL_MS = 100;
  * @property {boolean} hasFailed
  * @property {boolean} hasReceived A packet other than STUN has arrived since the previous sample.
  * @property {boolean} hasReceivedMedia The same for an RTP packet.
+ * @property {boolean} hasReceivedSpeech The same for continuous audio.
+ * @property {boolean} hasSentSpeech
+ * @property {{slot: number, ssrc: number}[]} pictures The video streams that have decoded a frame.
  * @property {{address: string, port: number}} [remote] The remote end of the selected candidate pair.
  * @property {number} roundTripMs
  */
@@ -15,34 +22,46 @@ const POLL_INTERVAL_MS = 100;
 /**
  * Samples the network path of a peer connection until the connection is closed.
  * @param {RTCPeerConnection} connection
- * @param {(sample: PathSample) => void} handleSample
+ * @param {(sample: PathSample) => boolean} handleSample Returns whether a deadline is near.
  */
 export async function monitorPath(connection, handleSample) {
   const isOpen = () => connection.signalingState !== 'closed';
   let previousBytes = 0;
-  let previousPacketCount = 0;
+  /** @type {Map<string, number>} */
+  let previousCounts = new Map();
   while (isOpen()) {
     const time = performance.now();
     const report = await connection.getStats();
     if (!isOpen()) return;
     const pair = findSelectedPair(report);
     const bytesReceived = pair?.bytesReceived ?? 0;
-    const packetCount = [...report.values()].reduce(
-      (sum, stats) => sum + ((stats.type === 'inbound-rtp' && stats.packetsReceived) || 0),
-      0,
-    );
-    handleSample({
+    const streams = [...report.values()].filter(({ type }) => type === 'inbound-rtp' || type === 'outbound-rtp');
+    const counts = new Map(streams.map((stats) => [stats.id, stats.packetsReceived ?? stats.packetsSent ?? 0]));
+    /** @type {(type: string, minCount: number, kind?: string) => boolean} */
+    const hasNewPackets = (type, minCount, kind) =>
+      streams.some(
+        (stats) =>
+          stats.type === type &&
+          stats.kind === (kind ?? stats.kind) &&
+          counts.get(stats.id) - (previousCounts.get(stats.id) ?? 0) >= minCount,
+      );
+    const isUrgent = handleSample({
       time,
       isConnected: connection.connectionState === 'connected',
       hasFailed: connection.connectionState === 'failed',
       hasReceived: bytesReceived > 0 && bytesReceived !== previousBytes,
-      hasReceivedMedia: packetCount > previousPacketCount,
+      hasReceivedMedia: hasNewPackets('inbound-rtp', 1),
+      hasReceivedSpeech: hasNewPackets('inbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
+      hasSentSpeech: hasNewPackets('outbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
+      pictures: streams
+        .filter(({ framesDecoded }) => framesDecoded > 0)
+        .map(({ mid, ssrc }) => ({ slot: Number(mid) - FIRST_VIDEO_SLOT_INDEX, ssrc })),
       remote: pair && report.get(pair.remoteCandidateId),
       roundTripMs: (pair?.currentRoundTripTime ?? 0) * 1000,
     });
     previousBytes = bytesReceived;
-    previousPacketCount = packetCount;
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    previousCounts = counts;
+    await new Promise((resolve) => setTimeout(resolve, isUrgent ? POLL_INTERVAL_MS / 2 : POLL_INTERVAL_MS));
   }
 }
 

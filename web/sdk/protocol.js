@@ -57,6 +57,8 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {number} rosterVersion
  */
 
+/** @typedef {{dominant: number, active: number[] | null, incomplete?: boolean}} Speakers */
+
 /**
  * @typedef {object} ServerMessage
  * @property {Joined} [joined]
@@ -67,7 +69,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {{epoch: number}} [revoke]
  * @property {Rejoin} [rejoin]
  * @property {{tiles: TileState[] | null, downlinkBitrate: number}} [slots]
- * @property {{dominant: number, active: number[] | null}} [speakers]
+ * @property {Speakers} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]
  * @property {{rosterVersion: number, ownerAlive?: boolean, epoch?: number}} [heartbeat]

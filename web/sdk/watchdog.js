@@ -1,32 +1,41 @@
 /** @import { PathSample } from './path-monitor.js' */
+/** @import { Recovery } from './recovery.js' */
 
 /**
  * A node sends each client a packet at least every 100 ms. With the polling delay,
  * this is the longest silence that keeps a rejoin within 1 s of a node failure.
  */
-const SILENCE_TIMEOUT_MS = 800;
+const SILENCE_TIMEOUT_MS = 700;
 /** The longest silence while the gateway reports the owner as alive, as on a collapsed link or after a change of address. */
 const MAX_SILENCE_MS = 6000;
 /** The gateway is pinged at this interval during a silence. The rest of the timeout must cover a round trip. */
-const PROBE_INTERVAL_MS = 400;
+const PROBE_INTERVAL_MS = 300;
+const REPLY_TIMEOUT_MS = SILENCE_TIMEOUT_MS - PROBE_INTERVAL_MS;
 /** When a link returns from an outage, signalling can precede media by this long. */
 const RECOVERY_GRACE_MS = 300;
 /** From the gateway's first report that the owner is down, the time that a standby gets to take over. */
 const TAKEOVER_GRACE_MS = 400;
+/** A takeover that is under way restores media sooner than a rejoin would. */
+const TAKEOVER_DELAY_MS = 500;
 /** After a takeover, a gateway reports no owner as alive for a while. */
 const OWNER_CHANGE_MS = 3000;
 /** Covers ICE and DTLS with several retransmissions. */
 const CONNECT_TIMEOUT_MS = 8000;
 
 /**
- * `offline` means that the gateway is silent too. The client's own link is then the
- * likely cause, and a rejoin would only prolong the outage. The last two call for a rejoin.
- * @typedef {'healthy' | 'offline' | 'media-silence' | 'connect-failure'} Verdict
+ * Why a session is overdue. The rejoin is deferred while a takeover is under way, and while the gateway
+ * is silent too: the client's own link is then the likely cause, and a rejoin would only prolong the outage.
+ * @typedef {{reason: 'media-silence' | 'recovery-timeout' | 'connect-failure', isDeferred: boolean}} Verdict
  */
 
 /** Decides when a media session is dead. All times are in milliseconds on one monotonic clock. */
 export class Watchdog {
   #sendProbe;
+  #recovery;
+  #isDeferred = false;
+  #isOwnerReportedAlive = false;
+  #lastSampleTime;
+  #lastReplyTime = -Infinity;
   #hasConnected = false;
   #lastPacketTime;
   /** Counts RTP only: an owner that receives nothing forwards nothing, but still sends RTCP. */
@@ -44,10 +53,18 @@ export class Watchdog {
   /**
    * @param {number} now
    * @param {() => void} sendProbe Sends a Ping, which the gateway answers with a Heartbeat.
+   * @param {Recovery} recovery
    */
-  constructor(now, sendProbe) {
-    this.#lastPacketTime = this.#lastMediaTime = now;
+  constructor(now, sendProbe, recovery) {
+    this.#lastSampleTime = this.#lastPacketTime = this.#lastMediaTime = now;
     this.#sendProbe = sendProbe;
+    this.#recovery = recovery;
+    recovery.handleSessionStart();
+  }
+
+  /** Whether a deadline may be near. */
+  get isUrgent() {
+    return this.#recovery.isPending || this.#lastSampleTime - this.#lastPacketTime >= PROBE_INTERVAL_MS;
   }
 
   /**
@@ -56,6 +73,9 @@ export class Watchdog {
    */
   handleSignalling(now, heartbeat) {
     const isOwnerAlive = heartbeat?.ownerAlive && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
+    this.#lastReplyTime = now;
+    if (isOwnerAlive) this.#recovery.handleOwnerAlive(now);
+    if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
     if (heartbeat) {
       const isOwnerDown = !isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS;
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
@@ -70,50 +90,97 @@ export class Watchdog {
    * @param {number} epoch That owner's. A gateway's report about an earlier owner no longer counts.
    */
   handleTakeover(now, epoch) {
+    if (epoch <= this.#takeoverEpoch) return;
     this.#takeoverEpoch = epoch;
     this.#takeoverTime = now;
+    if (this.#hasConnected) this.#recovery.handleTakeover(now, this.#lastMediaTime);
     this.#ownerDownTime = Infinity;
   }
 
   /**
-   * @param {Omit<PathSample, 'time' | 'remote' | 'roundTripMs'>} sample
-   * @param {number} now
-   * @returns {Verdict}
+   * @param {PathSample} sample
+   * @returns {Verdict | undefined}
    */
-  checkSample({ isConnected, hasFailed, hasReceived, hasReceivedMedia }, now) {
-    if (hasFailed) return 'connect-failure';
+  checkSample(sample) {
+    const now = sample.time;
+    if (sample.hasFailed) return { reason: 'connect-failure', isDeferred: false };
+    this.#recordSample(sample);
+    const verdict = this.#hasConnected ? this.#checkMedia(now) : this.#checkHandshake(now);
+    if (this.#isDeferred && !verdict && this.#hasConnected) this.#recovery.restartDeadlines(now);
+    this.#isDeferred = verdict?.isDeferred ?? false;
+    return verdict;
+  }
+
+  /** @param {PathSample} sample */
+  #recordSample(sample) {
+    const { time: now, isConnected, hasReceived, hasReceivedMedia } = sample;
+    this.#recovery.handleSample(sample, this.#lastSampleTime);
+    this.#lastSampleTime = now;
     if (hasReceivedMedia || (isConnected && !this.#hasConnected)) {
       this.#lastMediaTime = now;
       this.#ownerDownTime = Infinity;
     }
     if (isConnected && (hasReceived || !this.#hasConnected)) {
+      if (this.#isDeferred && now - this.#lastPacketTime >= REPLY_TIMEOUT_MS) this.#recovery.restartDeadlines(now);
       this.#hasConnected = true;
       this.#lastPacketTime = now;
       this.#ownerAliveTime = -Infinity;
       this.#firstReplyTime = Infinity;
     }
-    if (!this.#hasConnected) return now - this.#lastPacketTime >= CONNECT_TIMEOUT_MS ? 'connect-failure' : 'healthy';
+  }
 
-    if (now - Math.max(this.#lastMediaTime, this.#lastProbeTime) >= PROBE_INTERVAL_MS) {
-      this.#lastProbeTime = now;
-      this.#sendProbe();
-    }
-    const isOwnerDeaf =
-      now - this.#lastPacketTime < PROBE_INTERVAL_MS && now - this.#ownerDownTime >= TAKEOVER_GRACE_MS;
-    return isOwnerDeaf && now - this.#lastMediaTime >= SILENCE_TIMEOUT_MS ? 'media-silence' : this.#checkSilence(now);
+  /**
+   * A handshake may be silent for long, and a gateway that runs has it replaced if the owner fails.
+   * @param {number} now
+   * @returns {Verdict | undefined}
+   */
+  #checkHandshake(now) {
+    if (now - this.#lastPacketTime >= CONNECT_TIMEOUT_MS) return { reason: 'connect-failure', isDeferred: false };
+    if (now - this.#lastMediaTime >= PROBE_INTERVAL_MS) this.#probeGateway(now);
+    const isGatewaySilent = now - Math.max(this.#lastReplyTime, this.#lastPacketTime) >= SILENCE_TIMEOUT_MS;
+    return isGatewaySilent ? { reason: 'media-silence', isDeferred: true } : undefined;
+  }
+
+  /** @param {number} now */
+  #probeGateway(now) {
+    if (now - this.#lastProbeTime < PROBE_INTERVAL_MS) return;
+    this.#lastProbeTime = now;
+    this.#sendProbe();
   }
 
   /**
    * @param {number} now
-   * @returns {Verdict}
+   * @returns {Verdict | undefined}
+   */
+  #checkMedia(now) {
+    const isSilent = now - this.#lastMediaTime >= PROBE_INTERVAL_MS;
+    if (isSilent && this.#lastProbeTime < this.#lastMediaTime) this.#recovery.handleSilence(now, this.#lastMediaTime);
+    if (isSilent || this.#recovery.deadline - now <= REPLY_TIMEOUT_MS) this.#probeGateway(now);
+    const sinceTakeoverMs = now - this.#takeoverTime;
+    const silence = sinceTakeoverMs < SILENCE_TIMEOUT_MS ? undefined : this.#checkSilence(now);
+    if (silence || now < this.#recovery.deadline) return silence;
+    const isDeferred =
+      now - this.#lastReplyTime > REPLY_TIMEOUT_MS ||
+      sinceTakeoverMs < TAKEOVER_DELAY_MS ||
+      (this.#isOwnerReportedAlive && this.#recovery.canTrustOwner);
+    return { reason: 'recovery-timeout', isDeferred };
+  }
+
+  /**
+   * @param {number} now
+   * @returns {Verdict | undefined}
    */
   #checkSilence(now) {
+    const isOwnerDeaf =
+      now - this.#lastPacketTime < PROBE_INTERVAL_MS && now - this.#ownerDownTime >= TAKEOVER_GRACE_MS;
+    if (isOwnerDeaf && now - this.#lastMediaTime >= SILENCE_TIMEOUT_MS) {
+      return { reason: 'media-silence', isDeferred: false };
+    }
     const extendedDeadline = Math.max(this.#lastPacketTime, this.#ownerAliveTime) + SILENCE_TIMEOUT_MS;
-    if (now < Math.min(extendedDeadline, this.#lastPacketTime + MAX_SILENCE_MS)) return 'healthy';
+    if (now < Math.min(extendedDeadline, this.#lastPacketTime + MAX_SILENCE_MS)) return undefined;
     const hasGatewayFallenSilent = this.#ownerAliveTime > -Infinity && now >= extendedDeadline;
     const wasReplyOnTime = this.#firstReplyTime <= this.#lastPacketTime + SILENCE_TIMEOUT_MS;
-    return !hasGatewayFallenSilent && (wasReplyOnTime || now >= this.#firstReplyTime + RECOVERY_GRACE_MS)
-      ? 'media-silence'
-      : 'offline';
+    const isLinkProven = wasReplyOnTime || now >= this.#firstReplyTime + RECOVERY_GRACE_MS;
+    return { reason: 'media-silence', isDeferred: hasGatewayFallenSilent || !isLinkProven };
   }
 }

@@ -1,0 +1,172 @@
+/** @import { PathSample } from './path-monitor.js' */
+/** @import { Speakers, TileState } from './protocol.js' */
+
+/**
+ * These timeouts count from the estimated instant of the failure. They are the promised 1 s and 3 s,
+ * less the polling delays. Lower values replace more sessions that were about to recover.
+ */
+const AUDIO_TIMEOUT_MS = 850;
+const VIDEO_TIMEOUT_MS = 2800;
+/** How long audio may be absent after another member is listed, or after own speech while the list is incomplete. */
+const SPEECH_TIMEOUT_MS = 300;
+/** A gateway may report a failed owner as alive for this long. */
+const STALE_REPORT_MS = 600;
+/** Older media stopped for a reason other than this failure. */
+const MAX_FAILURE_AGE_MS = 700;
+
+/** Tracks the media that a session is missing since a sign of failure. Times are in milliseconds. */
+export class Recovery {
+  /** These two are Infinity unless that medium has yet to resume. */
+  #audioFailureTime = Infinity;
+  #videoFailureTime = Infinity;
+  /** The latest sign of failure. Earlier reports of the server no longer explain a silence. */
+  #suspicionTime = -Infinity;
+  /** From when a report that the owner is alive ends the wait for audio. */
+  #trustTime = Infinity;
+  #speechTime = -Infinity;
+  #ownSpeechTime = -Infinity;
+  /** Since when another member has been listed as speaking. */
+  #othersTime = Infinity;
+  /** When the list of speakers arrived. */
+  #reportTime = -Infinity;
+  #isListIncomplete = false;
+  #canSubscribe = true;
+  #roundTripMs = 0;
+  /** @type {TileState[]} */
+  #tiles = [];
+  /** @type {TileState[]} */
+  #previousTiles = [];
+  /** @type {PathSample['pictures']} */
+  #pictures = [];
+  /** @type {Set<number>} */
+  #previousSsrcs = new Set();
+
+  get isPending() {
+    return Math.min(this.#audioFailureTime, this.#videoFailureTime) < Infinity;
+  }
+
+  /** Whether a report that the owner is alive would end the wait. */
+  get canTrustOwner() {
+    return this.#trustTime < Infinity && this.#videoFailureTime === Infinity;
+  }
+
+  /** When the session counts as failed. */
+  get deadline() {
+    return Math.min(this.#getAudioDeadline(), this.#videoFailureTime + VIDEO_TIMEOUT_MS);
+  }
+
+  /** Forgets the previous session's media. The list of speakers stays valid. */
+  handleSessionStart() {
+    this.#audioFailureTime = this.#videoFailureTime = Infinity;
+    this.#tiles = [];
+  }
+
+  /**
+   * @param {number} now
+   * @param {Speakers} speakers
+   * @param {{id: number, canSubscribe: boolean}} self
+   */
+  handleSpeakers(now, { active, incomplete = false }, self) {
+    this.#reportTime = now;
+    this.#isListIncomplete = incomplete;
+    this.#canSubscribe = self.canSubscribe;
+    this.#othersTime = active?.some((id) => id !== self.id) ? Math.min(this.#othersTime, now) : Infinity;
+  }
+
+  /** @param {TileState[]} tiles */
+  handleTiles(tiles) {
+    this.#tiles = tiles;
+  }
+
+  /**
+   * Without a takeover, audio that a running owner does not deliver is the fault of a link.
+   * @param {number} now When a gateway reported the current owner as alive.
+   */
+  handleOwnerAlive(now) {
+    if (now >= this.#trustTime) this.#audioFailureTime = Infinity;
+  }
+
+  /**
+   * @param {number} now
+   * @param {number} mediaTime When media last arrived.
+   */
+  handleSilence(now, mediaTime) {
+    if (this.#othersTime === Infinity && !this.#isListIncomplete) return;
+    if (this.#getAudioDeadline() === Infinity) this.#trustTime = mediaTime + STALE_REPORT_MS;
+    this.#expectAudio(now, mediaTime);
+  }
+
+  /**
+   * @param {number} now
+   * @param {number} mediaTime When media last arrived.
+   */
+  handleTakeover(now, mediaTime) {
+    const failureTime = this.#expectAudio(now, mediaTime);
+    this.#trustTime = Infinity;
+    this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
+    if (this.#videoFailureTime < Infinity) return;
+    this.#videoFailureTime = failureTime;
+    this.#previousTiles = this.#tiles;
+  }
+
+  /**
+   * Follows an outage that may have been the client's own. Audio is expected
+   * again, since what ended the outage may be a node that has been replaced.
+   * @param {number} now
+   */
+  restartDeadlines(now) {
+    this.#audioFailureTime = this.#suspicionTime = this.#trustTime = now;
+    if (this.#videoFailureTime < Infinity) this.#videoFailureTime = now;
+  }
+
+  /**
+   * @param {PathSample} sample
+   * @param {number} previousTime That of the previous sample.
+   */
+  handleSample({ time, hasReceivedSpeech, hasSentSpeech, pictures, roundTripMs }, previousTime) {
+    this.#pictures = pictures;
+    this.#roundTripMs = roundTripMs;
+    if (hasSentSpeech) this.#ownSpeechTime = time;
+    if (hasReceivedSpeech) this.#speechTime = time;
+    const isExplained = this.#getAudioDeadline() === Infinity && time - this.#audioFailureTime > VIDEO_TIMEOUT_MS;
+    if (isExplained || (hasReceivedSpeech && previousTime > this.#suspicionTime)) this.#audioFailureTime = Infinity;
+    if (this.#videoFailureTime < Infinity && !this.#isVideoMissing()) this.#videoFailureTime = Infinity;
+  }
+
+  /**
+   * Returns the estimated instant of the failure. Audio that is missing since an earlier one keeps its deadline.
+   * @param {number} now
+   * @param {number} mediaTime
+   */
+  #expectAudio(now, mediaTime) {
+    // An owner that receives nothing stops its audio at once, and its video only when the queue is empty.
+    const lastTime = this.#othersTime < Infinity ? this.#speechTime : mediaTime;
+    const failureTime = Math.max(lastTime, now - MAX_FAILURE_AGE_MS) - this.#roundTripMs / 2;
+    if (this.#getAudioDeadline() === Infinity) this.#audioFailureTime = failureTime;
+    this.#suspicionTime = now;
+    return failureTime;
+  }
+
+  /** Accepts silence only if the owner has confirmed it, or while the client itself speaks. */
+  #getAudioDeadline() {
+    const isUnconfirmed = this.#isListIncomplete || this.#reportTime < this.#suspicionTime;
+    const onsetTime = Math.min(this.#othersTime, isUnconfirmed ? this.#ownSpeechTime : Infinity);
+    if (!this.#canSubscribe) return Infinity;
+    return Math.max(this.#audioFailureTime + AUDIO_TIMEOUT_MS, onsetTime + SPEECH_TIMEOUT_MS);
+  }
+
+  /** Whether a tile from before the takeover lacks a picture for a reason other than the downlink, or all of them do. */
+  #isVideoMissing() {
+    let hasPlayed = false;
+    let hasPicture = false;
+    for (const { memberId, source, slot, paused } of this.#tiles) {
+      const previous = this.#previousTiles.find((tile) => tile.memberId === memberId && tile.source === source);
+      if (!previous) continue;
+      hasPlayed ||= !previous.paused;
+      if (this.#pictures.some((picture) => picture.slot === slot && !this.#previousSsrcs.has(picture.ssrc))) {
+        hasPicture = true;
+      } else if (!paused || (paused === 'sender' && !previous.paused)) return true;
+    }
+    return hasPlayed && !hasPicture;
+  }
+}
