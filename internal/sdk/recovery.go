@@ -26,6 +26,8 @@ type recovery struct {
 	audioFailureTime, videoFailureTime eventloop.Time
 	// suspicionTime is the latest sign of failure. Earlier reports of the server no longer explain a silence.
 	suspicionTime eventloop.Time
+	// wasSpeechHeard means that the failure interrupted another member.
+	wasSpeechHeard bool
 	// trustTime is from when a report that the owner is alive ends the wait for audio.
 	trustTime            eventloop.Time
 	tiles, previousTiles []protocol.TileState
@@ -60,31 +62,30 @@ func (r *recovery) pollAudio() {
 	}
 }
 
-// estimateFailureTime takes the arrival of the last media. An owner that receives
-// nothing stops its audio at once, and its video only when the queue is empty.
-func (r *recovery) estimateFailureTime(mediaTime eventloop.Time) eventloop.Time {
-	if r.speech.othersTime != 0 {
-		mediaTime = r.client.session.media.receiver.GetSpeechTime()
-	}
-	return max(mediaTime, r.client.loop.Now().Add(-silenceTimeout)).Add(-r.client.getSender().GetRTT() / 2)
+// hasHeardSpeech reports whether somebody was speaking when the media stopped at mediaTime.
+func (r *recovery) hasHeardSpeech(mediaTime eventloop.Time) bool {
+	return mediaTime.Sub(r.client.session.media.receiver.GetSpeechTime()) < speechTimeout
 }
 
-// expectAudio keeps the deadline of audio that is missing since an earlier failure.
-func (r *recovery) expectAudio(failureTime eventloop.Time) {
-	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never {
-		r.audioFailureTime = failureTime
+// expectAudio returns the estimated instant of the failure. Audio that is missing since an earlier one keeps its deadline.
+func (r *recovery) expectAudio(mediaTime, trustTime eventloop.Time) eventloop.Time {
+	now, wasSpeechHeard := r.client.loop.Now(), r.hasHeardSpeech(mediaTime)
+	// An owner that receives nothing stops its audio at once, and its video only when the queue is empty.
+	if wasSpeechHeard {
+		mediaTime = r.client.session.media.receiver.GetSpeechTime()
 	}
-	r.suspicionTime = r.client.loop.Now()
+	failureTime := max(mediaTime, now.Add(-silenceTimeout)).Add(-r.client.getSender().GetRTT() / 2)
+	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never {
+		r.audioFailureTime, r.wasSpeechHeard, r.trustTime = failureTime, wasSpeechHeard, trustTime
+	}
+	r.suspicionTime, r.trustTime = now, max(r.trustTime, trustTime)
+	return failureTime
 }
 
 func (r *recovery) handleSilence(mediaTime eventloop.Time) {
-	if r.speech.othersTime == 0 && !r.speech.isIncomplete {
-		return
+	if r.speech.othersTime != 0 || r.speech.isIncomplete || r.hasHeardSpeech(mediaTime) {
+		r.expectAudio(mediaTime, mediaTime.Add(staleReportPeriod))
 	}
-	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never {
-		r.trustTime = mediaTime.Add(staleReportPeriod)
-	}
-	r.expectAudio(r.estimateFailureTime(mediaTime))
 }
 
 // handleOwnerAlive ends the wait unless there was a takeover: audio that a running owner does not deliver is the fault of a link.
@@ -100,9 +101,7 @@ func (r *recovery) canTrustOwner() bool {
 }
 
 func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
-	failureTime := r.estimateFailureTime(mediaTime)
-	r.expectAudio(failureTime)
-	r.trustTime = eventloop.Never
+	failureTime := r.expectAudio(mediaTime, eventloop.Never)
 	if r.videoFailureTime == 0 {
 		r.videoFailureTime, r.previousTiles = failureTime, r.tiles
 	}
@@ -134,11 +133,13 @@ func (r *recovery) pollDeadline() eventloop.Time {
 
 func (r *recovery) isPending() bool { return r.audioFailureTime != 0 || r.videoFailureTime != 0 }
 
-// getAudioDeadline accepts silence only if the owner has confirmed it, or while the client itself speaks.
+// getAudioDeadline accepts silence only if the owner has confirmed it, or while the client itself is the only speaker.
 func (r *recovery) getAudioDeadline() eventloop.Time {
 	speech, onsetTime := &r.speech, eventloop.Never
 	if speech.isIncomplete || speech.reportTime < r.suspicionTime {
-		onsetTime = speech.ownTime
+		if onsetTime = speech.ownTime; r.wasSpeechHeard {
+			onsetTime = 0
+		}
 	}
 	if speech.othersTime != 0 {
 		onsetTime = min(onsetTime, speech.othersTime)

@@ -29,7 +29,9 @@ const (
 	recoveryDelay = 300 * time.Millisecond
 	// takeoverDelay postpones a request after a takeover, which then restores media sooner than a rejoin would.
 	takeoverDelay = 500 * time.Millisecond
-	// connectTimeout bounds ICE and DTLS for a new session.
+	// connectTimeout bounds ICE and DTLS for a new session. It and the wait for a gateway
+	// double with each failed attempt, up to maxBackoffShift times, so that a slow link connects in the end.
+	maxBackoffShift     = 2
 	connectTimeout      = 5 * time.Second
 	rejoinRetryInterval = 2 * time.Second
 	// pollInterval applies while media is missing.
@@ -68,6 +70,9 @@ type watchdog struct {
 	// ownerAliveTime and ownerDownTime are those of the gateway's latest report. One of them is 0.
 	ownerAliveTime, ownerDownTime eventloop.Time
 
+	// connectFailureCount and redialCount are those since media last arrived in a connected session.
+	connectFailureCount, redialCount int
+
 	state rejoinState
 	cause RejoinCause
 	// requestTime is the earliest time of the next rejoin request.
@@ -80,12 +85,18 @@ func (w *watchdog) initialize(client *Client) {
 
 func (w *watchdog) handleSessionStart() {
 	now := w.client.loop.Now()
-	w.connectDeadline, w.packetTime, w.mediaTime = now.Add(connectTimeout), now, now
+	w.connectDeadline, w.packetTime, w.mediaTime = now.Add(connectTimeout<<min(w.connectFailureCount, maxBackoffShift)), now, now
 	w.schedulePoll(now.Add(probeInterval))
 }
 
 func (w *watchdog) handleSessionEnd() {
-	*w = watchdog{client: w.client, timer: w.timer, recovery: recovery{client: w.client, speech: w.recovery.speech}}
+	if w.cause == RejoinConnectFailure {
+		w.connectFailureCount++
+	}
+	*w = watchdog{
+		client: w.client, timer: w.timer, recovery: recovery{client: w.client, speech: w.recovery.speech},
+		connectFailureCount: w.connectFailureCount, redialCount: w.redialCount,
+	}
 	w.timer.Stop()
 }
 
@@ -185,6 +196,8 @@ func (w *watchdog) handleTimer() {
 	isSuspect := w.state != rejoinNone || deadline.Sub(now) <= replyTimeout || now.Sub(w.mediaTime) >= probeInterval
 	if isSuspect {
 		w.probeGateway(now)
+	} else if w.client.session.isConnected() {
+		w.connectFailureCount, w.redialCount = 0, 0
 	}
 	next := w.mediaTime.Add(probeInterval)
 	if isSuspect || w.recovery.isPending() {
@@ -204,8 +217,9 @@ func (w *watchdog) probeGateway(now eventloop.Time) {
 	switch {
 	case !signalling.isAttached:
 		w.unansweredTime = 0
-	case w.state != rejoinNone && w.unansweredTime != 0 && now.Sub(w.unansweredTime) >= silenceTimeout:
+	case w.state != rejoinNone && w.unansweredTime != 0 && now.Sub(w.unansweredTime) >= silenceTimeout<<min(w.redialCount, maxBackoffShift):
 		// The gateway may have failed together with the owner.
+		w.redialCount++
 		signalling.reconnect(0)
 	case now.Sub(w.probeTime) >= probeInterval:
 		w.probeTime, w.unansweredTime = now, cmp.Or(w.unansweredTime, now)

@@ -76,9 +76,9 @@ test('the watchdog ignores a report that the previous owner is alive', () => {
 /**
  * Runs a session that is taken over 200 ms after a failure at time 0 and then receives packets.
  * Returns the time of its rejoin, or undefined.
- * @param {{speakers?: object, sample?: object, paused?: 'downlink', canSubscribe?: boolean}} scenario
+ * @param {{speakers?: object, sample?: object, paused?: 'downlink', canSubscribe?: boolean, isSpeaker?: boolean}} scenario
  */
-function getRecoveryRejoinTime({ speakers, sample, paused, canSubscribe = true }) {
+function getRecoveryRejoinTime({ speakers, sample, paused, canSubscribe = true, isSpeaker = false }) {
   const recovery = new Recovery();
   const watchdog = new Watchdog(0, () => {}, recovery);
   const self = { id: 1, canSubscribe };
@@ -86,13 +86,19 @@ function getRecoveryRejoinTime({ speakers, sample, paused, canSubscribe = true }
   const playing = { ...SILENCE, hasReceived: true, hasReceivedMedia: true, hasReceivedSpeech: true };
   recovery.handleSpeakers(0, { dominant: 2, active: [2] }, self);
   recovery.handleTiles([tile]);
-  watchdog.checkSample({ ...playing, time: 0, pictures: [{ slot: 0, ssrc: 10 }] });
+  watchdog.checkSample({ ...playing, time: 0, hasReceivedSpeech: !isSpeaker, pictures: [{ slot: 0, ssrc: 10 }] });
   watchdog.handleTakeover(200, 2);
   recovery.handleSpeakers(200, { dominant: 2, active: [2], ...speakers }, self);
   recovery.handleTiles([{ ...tile, paused }]);
   for (let time = 250; time < 10_000; time += 50) {
     watchdog.handleSignalling(time);
-    const verdict = watchdog.checkSample({ ...playing, time, pictures: [{ slot: 0, ssrc: 20 }], ...sample });
+    const verdict = watchdog.checkSample({
+      ...playing,
+      time,
+      pictures: [{ slot: 0, ssrc: 20 }],
+      hasSentSpeech: isSpeaker,
+      ...sample,
+    });
     if (verdict) return time;
   }
   return undefined;
@@ -105,7 +111,7 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
   ['rejoins if a listed speaker is inaudible', { sample: NO_SPEECH }, 850],
   ['accepts a silence that the owner confirms', { sample: NO_SPEECH, speakers: { active: [] } }, undefined],
   ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: INCOMPLETE }, 850],
-  ['does not interrupt a speaker', { sample: { ...NO_SPEECH, hasSentSpeech: true }, speakers: INCOMPLETE }, undefined],
+  ['does not interrupt a speaker', { sample: NO_SPEECH, isSpeaker: true, speakers: INCOMPLETE }, undefined],
   ['expects no audio without the right to it', { sample: NO_SPEECH, canSubscribe: false }, undefined],
   ['rejoins if a tile has only its old picture', { sample: { pictures: [{ slot: 0, ssrc: 10 }] } }, 2800],
   ['rejoins if no tile is back', { sample: { pictures: [] }, paused: 'downlink' }, 2800],

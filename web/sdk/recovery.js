@@ -23,6 +23,8 @@ export class Recovery {
   #suspicionTime = -Infinity;
   /** From when a report that the owner is alive ends the wait for audio. */
   #trustTime = Infinity;
+  /** The failure interrupted another member. */
+  #wasSpeechHeard = false;
   #speechTime = -Infinity;
   #ownSpeechTime = -Infinity;
   /** Since when another member has been listed as speaking. */
@@ -91,9 +93,9 @@ export class Recovery {
    * @param {number} mediaTime When media last arrived.
    */
   handleSilence(now, mediaTime) {
-    if (this.#othersTime === Infinity && !this.#isListIncomplete) return;
-    if (this.#getAudioDeadline() === Infinity) this.#trustTime = mediaTime + STALE_REPORT_MS;
-    this.#expectAudio(now, mediaTime);
+    if (this.#othersTime < Infinity || this.#isListIncomplete || this.#hasHeardSpeech(mediaTime)) {
+      this.#expectAudio(now, mediaTime, mediaTime + STALE_REPORT_MS);
+    }
   }
 
   /**
@@ -101,8 +103,7 @@ export class Recovery {
    * @param {number} mediaTime When media last arrived.
    */
   handleTakeover(now, mediaTime) {
-    const failureTime = this.#expectAudio(now, mediaTime);
-    this.#trustTime = Infinity;
+    const failureTime = this.#expectAudio(now, mediaTime, Infinity);
     this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
     if (this.#videoFailureTime < Infinity) return;
     this.#videoFailureTime = failureTime;
@@ -137,20 +138,33 @@ export class Recovery {
    * Returns the estimated instant of the failure. Audio that is missing since an earlier one keeps its deadline.
    * @param {number} now
    * @param {number} mediaTime
+   * @param {number} trustTime
    */
-  #expectAudio(now, mediaTime) {
+  #expectAudio(now, mediaTime, trustTime) {
+    const wasSpeechHeard = this.#hasHeardSpeech(mediaTime);
     // An owner that receives nothing stops its audio at once, and its video only when the queue is empty.
-    const lastTime = this.#othersTime < Infinity ? this.#speechTime : mediaTime;
+    const lastTime = wasSpeechHeard ? this.#speechTime : mediaTime;
     const failureTime = Math.max(lastTime, now - MAX_FAILURE_AGE_MS) - this.#roundTripMs / 2;
-    if (this.#getAudioDeadline() === Infinity) this.#audioFailureTime = failureTime;
+    if (this.#getAudioDeadline() === Infinity) {
+      this.#audioFailureTime = failureTime;
+      this.#wasSpeechHeard = wasSpeechHeard;
+      this.#trustTime = trustTime;
+    }
+    this.#trustTime = Math.max(this.#trustTime, trustTime);
     this.#suspicionTime = now;
     return failureTime;
   }
 
-  /** Accepts silence only if the owner has confirmed it, or while the client itself speaks. */
+  /** @param {number} mediaTime When the media stopped. */
+  #hasHeardSpeech(mediaTime) {
+    return mediaTime - this.#speechTime < SPEECH_TIMEOUT_MS;
+  }
+
+  /** Accepts silence only if the owner has confirmed it, or while the client itself is the only speaker. */
   #getAudioDeadline() {
     const isUnconfirmed = this.#isListIncomplete || this.#reportTime < this.#suspicionTime;
-    const onsetTime = Math.min(this.#othersTime, isUnconfirmed ? this.#ownSpeechTime : Infinity);
+    const ownTurnTime = this.#wasSpeechHeard ? -Infinity : this.#ownSpeechTime;
+    const onsetTime = Math.min(this.#othersTime, isUnconfirmed ? ownTurnTime : Infinity);
     if (!this.#canSubscribe) return Infinity;
     return Math.max(this.#audioFailureTime + AUDIO_TIMEOUT_MS, onsetTime + SPEECH_TIMEOUT_MS);
   }

@@ -35,7 +35,6 @@ type Replication struct {
 	Members       []MemberState
 	RemovedIDs    []protocol.MemberID
 	Data          []protocol.Data
-	Speakers      *protocol.Speakers
 	// ReservedCount is the capacity that the standby keeps for the room.
 	ReservedCount int
 	// IsDamped asks for a longer suspicion timeout, because the room has just moved needlessly.

@@ -91,7 +91,7 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 	}
 	r.installWriter(previous, writer)
 	if previous.MemberCount > 0 {
-		r.inheritSpeakers(nil)
+		r.awaitSenders()
 	}
 	return r
 }

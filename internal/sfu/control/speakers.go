@@ -25,8 +25,6 @@ type speakerList struct {
 	// less those that were already offline.
 	awaitedIDs  []protocol.MemberID
 	waitEndTime eventloop.Time
-	// inheritedIDs were speaking at the takeover, and stay listed while they are awaited.
-	inheritedIDs []protocol.MemberID
 	// reported is nil until there has been a speaker or a takeover.
 	reported *protocol.Speakers
 }
@@ -36,15 +34,16 @@ func (r *room) handleSpeakers(detected protocol.Speakers) {
 	r.reportSpeakers()
 }
 
-// inheritSpeakers takes the previous owner's last report, which may be nil.
-func (r *room) inheritSpeakers(previous *protocol.Speakers) {
+// awaitSenders marks the list as incomplete until the inherited members can be heard.
+func (r *room) awaitSenders() {
 	list := &r.speakers
-	if previous != nil {
-		list.detected.Dominant, list.inheritedIDs = previous.Dominant, previous.Active
-	}
 	for _, m := range r.members.ListValues() {
-		if replica := m.state.Session.Replica; replica == nil || !replica.Media.IsOffline {
+		replica := m.state.Session.Replica
+		if replica == nil || !replica.Media.IsOffline {
 			list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
+		}
+		if replica != nil && replica.Media.IsDominantSpeaker {
+			list.detected.Dominant = m.state.Record.ID
 		}
 	}
 	list.waitEndTime = r.node.loop.Now().Add(senderTimeout)
@@ -72,18 +71,10 @@ func (r *room) reportSpeakers() {
 	speakers := &protocol.Speakers{
 		Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...), IsIncomplete: len(list.awaitedIDs) > 0,
 	}
-	for _, id := range list.inheritedIDs {
-		if slices.Contains(list.awaitedIDs, id) && !slices.Contains(speakers.Active, id) {
-			speakers.Active = append(speakers.Active, id)
-		}
-	}
 	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant &&
 		previous.IsIncomplete == speakers.IsIncomplete && slices.Equal(previous.Active, speakers.Active) {
 		return
 	}
 	list.reported = speakers
 	r.broadcast(r.members.ListValues(), protocol.ServerMessage{Speakers: speakers}, wire.Cursor{})
-	for _, link := range r.standbys {
-		link.timer.SetNoLaterThan(r.node.loop.Now())
-	}
 }

@@ -26,7 +26,6 @@ type standbyRoom struct {
 	rosterVersion uint64
 	members       sorted.Map[protocol.MemberID, *wire.MemberState]
 	data          dataLog
-	speakers      *protocol.Speakers
 	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
 	reservedCount, inheritedCount int
 	isDamped                      bool
@@ -109,7 +108,6 @@ func (s *standbyRoom) setInheritedCount(count int) {
 func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
-	s.speakers = message.Speakers
 	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
 	if s.isSecond {
 		s.setInheritedCount(0)

@@ -76,7 +76,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		m.inheritSession(s.owner.Epoch)
 	}
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
-	r.inheritSpeakers(s.speakers)
+	r.awaitSenders()
 	r.updateCounts()
 	r.sendReplication()
 	r.announceOwnership()
