@@ -39,7 +39,7 @@ func (d *downlink) updateBatching() {
 	d.batch.isEnabled = p.getShedding().savesPackets || p.engine.hasSpareEgress && !d.isLossy() && d.estimate >= d.demand.Scale(batchHeadroom)
 }
 
-// handleQueuedFrame sends or holds the frame that a tile has just accepted.
+// handleQueuedFrame holds the frame that a tile has just accepted, or makes the receiver ready to send it.
 func (d *downlink) handleQueuedFrame(now eventloop.Time, f *frame) {
 	sender := f.stream.track.sender
 	isUrgent := f.isKey || now.Sub(f.captureTime) > maxBatchedAge || sender == nil || sender.steering.isLossy()
@@ -49,7 +49,7 @@ func (d *downlink) handleQueuedFrame(now eventloop.Time, f *frame) {
 	switch batch := &d.batch; {
 	case !batch.isEnabled || isUrgent || !batch.isHolding && !isOnlyFrame:
 		batch.isHolding = false
-		d.sendPackets()
+		d.participant.engine.ready.add(d.participant)
 	case !batch.isHolding:
 		batch.isHolding = true
 		if timer := &d.participant.room.batchTimer; !timer.IsSet() {

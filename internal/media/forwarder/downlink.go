@@ -83,7 +83,8 @@ type activeProbe struct {
 
 func (d *downlink) initialize(p *Participant, replica *Replica) {
 	d.participant = p
-	d.timer = *p.engine.loop.NewTimer(d.handleTimer)
+	engine := p.engine
+	d.timer = *engine.loop.NewTimer(func() { engine.ready.addAndSchedule(p) })
 	if replica == nil {
 		d.estimator, d.history = *bwe.NewBacklogEstimator(initialEstimate, 0), *twcc.NewHistory(1)
 	} else {
@@ -152,11 +153,6 @@ func (d *downlink) handleTick(now eventloop.Time) {
 			d.probe = activeProbe{Probe: probe}
 		}
 	}
-	d.sendPackets()
-}
-
-func (d *downlink) handleTimer() {
-	prefetchSends([]*Participant{d.participant}, nil)
 	d.sendPackets()
 }
 

@@ -16,6 +16,7 @@ type Engine struct {
 	loop  *eventloop.Loop
 	rooms []*Room
 	pool  framePool
+	ready readyList
 	// receiverLimit is each receiver's fair share of the egress limit.
 	receiverLimit bwe.Bitrate
 	// hasSpareEgress permits padding.
@@ -39,7 +40,9 @@ type Engine struct {
 
 // NewEngine returns an Engine that sets its timers on loop.
 func NewEngine(loop *eventloop.Loop) *Engine {
-	return &Engine{loop: loop, receiverLimit: bwe.MaxEstimate, hasSpareEgress: true}
+	e := &Engine{loop: loop, receiverLimit: bwe.MaxEstimate, hasSpareEgress: true}
+	e.ready.timer = loop.NewTimer(e.ready.sendPackets)
+	return e
 }
 
 // SetEgressLimit divides limit among the receivers, max-min fairly, by their

@@ -60,6 +60,11 @@ func prefetchSends(receivers []*Participant, speaker *microphone) {
 		p.output.Prefetch(0, false)
 		d.history.PrefetchNext(burstPacketCount)
 		prefetch.Ring(d.repair.packets[:], d.history.GetNextSequence(), burstPacketCount)
+		if !d.batch.isEnabled {
+			prefetch.Ring(d.repair.packets[:], d.history.GetNextSequence()-redundancySpan/2, redundancySpan/2)
+			prefetch.Slice(d.repair.video)
+			prefetch.Slice(p.view.slots)
+		}
 		if p.view.queuedBytes > 0 {
 			prefetch.Slice(p.view.tiles)
 		}
@@ -67,9 +72,7 @@ func prefetchSends(receivers []*Participant, speaker *microphone) {
 	}
 	for _, p := range receivers {
 		p.output.Prefetch(1, false)
-		if p.view.queuedBytes > 0 {
-			prefetchTiles(p.view.tiles)
-		}
+		prefetchTiles(p.view.getCandidateTiles())
 		if packet := p.audio.getNextPacket(speaker); packet != nil {
 			prefetch.Slice(packet.data)
 		}
@@ -84,6 +87,17 @@ func prefetchSends(receivers []*Participant, speaker *microphone) {
 			}
 		}
 	}
+}
+
+// getCandidateTiles is getQueuedTiles, or an estimate of it, without reading a tile.
+func (v *view) getCandidateTiles() []*tile {
+	if v.queuedBytes == 0 {
+		return nil
+	}
+	if v.queuedBytes == v.latestQueuedSize {
+		return v.latestQueued[:]
+	}
+	return v.tiles
 }
 
 // getNextPacket returns the entry for the next packet of source, or nil if that has no slot.

@@ -30,8 +30,12 @@ func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration, isUr
 		if record.copyCount == 0 && now.Sub(record.sendTime) > redundancyAge {
 			break
 		}
+		// The frame is read only for a candidate, since that is a cache miss.
+		rank := int(record.temporal) + 2*int(record.copyCount)
+		if rank > 0 && (isUrgentOnly || bestFrame != nil && rank > bestRank) {
+			continue
+		}
 		if f := d.getUsefulFrame(now, record); f != nil {
-			rank := f.temporal + 2*int(record.copyCount)
 			if rank == 0 && record.sendTime.Sub(f.captureTime)+d.estimator.GetMinRTT()*3/2 > urgentAge {
 				rank = -1
 			}

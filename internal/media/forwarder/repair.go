@@ -48,6 +48,8 @@ type sentPacket struct {
 	cut         frameCut
 	slot        uint8
 	copyCount   uint8
+	// temporal is the frame's temporal layer.
+	temporal    uint8
 	isDelivered bool
 	isQueued    bool
 }

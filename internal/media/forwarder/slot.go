@@ -88,7 +88,7 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 	slot.sequence++
 	slot.transportSequences[slot.sequence%slotHistorySize] = uint16(d.history.GetNextSequence())
 	record := sentPacket{
-		kind: sentVideo, cut: cut, slot: uint8(slot.index), sequence: slot.sequence, generation: slot.generation,
+		kind: sentVideo, temporal: uint8(f.temporal), cut: cut, slot: uint8(slot.index), sequence: slot.sequence, generation: slot.generation,
 		frame: f.getToken(), packetIndex: uint16(t.packetIndex), timestamp: uint32(slot.timeline.latest), numbering: slot.numbering,
 		sendTime: now, latestCopy: uint16(d.history.GetNextSequence()),
 	}

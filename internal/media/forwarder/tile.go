@@ -220,7 +220,7 @@ func (t *tile) enqueueFrame(now eventloop.Time, f *frame) {
 	t.queue = append(t.queue, queuedFrame{frameHandle: f.getHandle(), queueTime: now, size: len(f.data)})
 	t.queuedBytes += len(f.data)
 	t.view.queuedBytes += len(f.data)
-	t.view.latestQueued[0] = t
+	t.view.latestQueued[0], t.view.latestQueuedSize = t, len(f.data)
 }
 
 // peekFrame returns the frame whose packet is next, or nil. It drops frames

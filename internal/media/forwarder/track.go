@@ -158,6 +158,7 @@ func (t *track) handleFrame(now eventloop.Time, f *frame) {
 		for _, tile := range tiles {
 			tile.offerFrame(now, f)
 		}
+		t.room.engine.ready.sendPackets()
 	}
 	t.cache.discardIfUnused(f)
 }

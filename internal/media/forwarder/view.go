@@ -29,7 +29,9 @@ type view struct {
 	// queuedBytes is the sum over tiles, and latestQueued the tile that last got a frame.
 	queuedBytes  int
 	latestQueued [1]*tile
-	slots        []*videoSlot
+	// latestQueuedSize is the size of that frame.
+	latestQueuedSize int
+	slots            []*videoSlot
 	// states is what the client was last told.
 	states []protocol.TileState
 	// inherited is the previous owner's assignment of slots.
