@@ -147,7 +147,7 @@ func (d *downlink) handleTick(now eventloop.Time) {
 	d.updateEstimate()
 	d.history.ExpireBefore(now.Add(-feedbackTimeout - d.estimator.GetMinRTT()))
 	p := d.participant
-	if p.isConnected && d.probe.ID == 0 && len(p.view.slots) > 0 && d.estimate < p.engine.receiverLimit &&
+	if p.isConnected && !p.engine.isDeaf(now) && d.probe.ID == 0 && len(p.view.slots) > 0 && d.estimate < p.engine.receiverLimit &&
 		d.pacer.GetBacklog(now) <= 2*burstTime && now >= d.upgradeTime.Add(-takeoverCaution/2) && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
 		if probe, isDue := d.estimator.PollProbe(now, d.getProbeDemand()); isDue {
 			d.probe = activeProbe{Probe: probe}
@@ -199,6 +199,10 @@ func (d *downlink) sendPackets() {
 
 // getSendTime returns when the next video packet may leave.
 func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
+	if d.participant.engine.isDeaf(now) {
+		d.probe.ID = 0
+		return now.Add(deafTime / 10)
+	}
 	// A collapse leaves many dropped packets in flight, so the window binds only without feedback.
 	if d.isSilent(now) && d.history.GetBytesInFlight() > max(d.estimate.GetBytes(d.estimator.GetMinRTT()+windowTime), minWindow) {
 		d.probe.ID, d.withholdTime = 0, cmp.Or(d.withholdTime, now)

@@ -11,7 +11,9 @@ import (
 
 // Engine holds what the rooms of one event loop share: buffers, counters, and the egress and CPU budgets.
 type Engine struct {
-	Counters Counters
+	// inputTime is that of the latest packet from any client.
+	inputTime eventloop.Time
+	Counters  Counters
 
 	loop  *eventloop.Loop
 	rooms []*Room

@@ -24,7 +24,7 @@ func (u *uplink) appendReports(compound []byte, now eventloop.Time) []byte {
 		var storage [1 + 2*profile.CameraLayerCount]rtppacket.ReportBlock
 		blocks := storage[:0]
 		for index := range u.bindings {
-			if stream := u.getStream(&u.bindings[index]); stream != nil && stream.stats.HasNewPackets() {
+			if stream := u.getStream(&u.bindings[index]); stream != nil && now >= u.bindings[index].reportTime && stream.stats.HasNewPackets() {
 				blocks = append(blocks, u.buildReportBlock(now, stream))
 			}
 		}

@@ -106,13 +106,13 @@ func (p *Participant) SetSubscription(subscription protocol.Subscription) {
 
 // HandleRTP takes one decrypted RTP packet, which it does not retain.
 func (p *Participant) HandleRTP(packet []byte) {
-	p.presence.silentTicks = 0
+	p.noteInput()
 	p.uplink.handlePacket(packet)
 }
 
 // HandleRTCP takes one decrypted compound RTCP packet, which it does not retain.
 func (p *Participant) HandleRTCP(compound []byte) {
-	p.presence.silentTicks = 0
+	p.noteInput()
 	p.engine.load.handleInputDelay(p.engine.loop.Now().Sub(p.engine.loop.GetArrivalTime()))
 	for len(compound) > 0 {
 		packet, rest, err := rtppacket.ParseRTCP(compound)

@@ -1,5 +1,14 @@
 package forwarder
 
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// deafTime exceeds the interval of a receiver's feedback, except on the slowest uplinks.
+const deafTime = 150 * time.Millisecond
+
 // offlineTicks (700 ms) exceeds the 400 ms between packets of a silent microphone.
 // It also exceeds a takeover, so that an owner that receives nothing is replaced before it reports its clients.
 const offlineTicks = 14
@@ -10,6 +19,14 @@ type presence struct {
 	silentTicks int
 	isOffline   bool
 }
+
+// noteInput records a packet from the client.
+func (p *Participant) noteInput() {
+	p.presence.silentTicks, p.engine.inputTime = 0, p.engine.loop.Now()
+}
+
+// isDeaf reports whether the worker receives nothing. What video it still has is stale, and would delay the clients' watchdogs.
+func (e *Engine) isDeaf(now eventloop.Time) bool { return now.Sub(e.inputTime) > deafTime }
 
 func (p *Participant) updatePresence() {
 	state := &p.presence

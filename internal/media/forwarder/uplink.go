@@ -3,6 +3,7 @@ package forwarder
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	videocodec "github.com/curvato/steadycall/internal/media/codec"
@@ -13,6 +14,10 @@ import (
 )
 
 var errUnknownPayloadType = errors.New("payload type was not offered")
+
+// acknowledgementDelay precedes the first report on a video SSRC, which makes the sender stop
+// naming it. By then a standby has the binding, or has replaced an owner that could not replicate it.
+const acknowledgementDelay = time.Second
 
 // uplink receives one participant's media and sends the feedback on it.
 type uplink struct {
@@ -39,6 +44,9 @@ type uplink struct {
 // binding assigns an SSRC to a stream. An RTX SSRC shares the state of the stream that it repairs.
 type binding struct {
 	UplinkStream
+
+	// reportTime is the earliest receiver report on the SSRC.
+	reportTime eventloop.Time
 }
 
 func (u *uplink) initialize(p *Participant, replica *Replica) {
@@ -174,7 +182,11 @@ func (u *uplink) learnBinding(header *rtppacket.Header) *binding {
 	u.bindStream(stream)
 	u.participant.output.HandleReplicaChange()
 	u.relayState()
-	return &u.bindings[len(u.bindings)-1]
+	bound := &u.bindings[len(u.bindings)-1]
+	if stream.MediaIndex != profile.MicrophoneIndex {
+		bound.reportTime = u.participant.engine.loop.Now().Add(acknowledgementDelay)
+	}
+	return bound
 }
 
 // bindStream replaces any earlier SSRC of the same stream.
@@ -182,7 +194,7 @@ func (u *uplink) bindStream(stream UplinkStream) {
 	u.bindings = slices.DeleteFunc(u.bindings, func(other binding) bool {
 		return other.MediaIndex == stream.MediaIndex && other.Layer == stream.Layer && other.IsRTX == stream.IsRTX
 	})
-	u.bindings = append(u.bindings, binding{stream})
+	u.bindings = append(u.bindings, binding{UplinkStream: stream})
 	if stream.IsRTX {
 		return
 	}

@@ -25,10 +25,10 @@ const (
 const (
 	// minSpacing exceeds the 300 ms within which Chromium discards a second request.
 	minSpacing = 330 * time.Millisecond
-	// recoveryCredit lets three keyframes follow each other closely before the
-	// sustained rate applies. More shortens stalls after coincident failures
+	// recoveryCredit is the budget that may be borrowed: at the usual interval, three
+	// keyframes follow each other closely before the sustained rate applies. More shortens stalls after coincident failures
 	// and costs every other receiver of the source.
-	recoveryCredit = 2
+	recoveryCredit = 2600 * time.Millisecond
 	// A sender gets at most burstLimit requests in any burstWindow, retries included.
 	burstLimit  = 3
 	burstWindow = 3100 * time.Millisecond
@@ -57,7 +57,7 @@ func (s *Scheduler) GetRequestTime(urgency Urgency) eventloop.Time {
 	case Outage:
 		return min(s.GetRequestTime(Recovery), max(s.retryTime, s.requestTimes[burstLimit-1].Add(outageSpacing)))
 	case Recovery:
-		return max(earliest, s.budgetTime.Add(-recoveryCredit*s.Interval))
+		return max(earliest, s.budgetTime.Add(-recoveryCredit))
 	case Upgrade:
 		// An upgrade leaves two requests of the burst for recovery.
 		return max(earliest, s.budgetTime, s.requestTimes[1].Add(burstWindow))
@@ -77,7 +77,7 @@ func (s *Scheduler) HandleRequestSent(now eventloop.Time, rtt time.Duration) {
 // transferTime to complete. The layers of one picture count once.
 func (s *Scheduler) HandleKeyframeStart(now eventloop.Time, transferTime time.Duration) {
 	if now.Sub(s.keyframeTime) > minSpacing/2 {
-		s.budgetTime = min(max(s.budgetTime, now).Add(s.Interval), now.Add((recoveryCredit+1)*s.Interval))
+		s.budgetTime = min(max(s.budgetTime, now).Add(s.Interval), now.Add(recoveryCredit+s.Interval))
 		s.keyframeTime = now
 	}
 	s.retryTime = now.Add(transferTime)
