@@ -46,23 +46,31 @@ type queuedRequest struct {
 	deadline time.Time
 }
 
-// NewBatchInterceptor batches the writes that reach a member from different clients. In a large
+// NewBatchInterceptor batches the transactions that reach a member from different clients. In a large
 // cluster no single client has enough of them. The member must allow MemberMaxOperations.
 func NewBatchInterceptor(server pb.KVServer) grpc.UnaryServerInterceptor {
-	writes := &batcher{maxOperations: MemberMaxOperations, maxInFlight: 4, send: func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	send := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 		// A batch outlives any one caller. Only a caller with a long deadline, such as a restore, waits this long.
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
 		return server.Txn(ctx, request)
-	}}
+	}
+	writes := &batcher{send: send, maxOperations: MemberMaxOperations, maxInFlight: 4}
+	// Each read request copies etcd's buffer of recent writes, and blocks further writes meanwhile.
+	reads := &batcher{send: send, maxOperations: MemberMaxOperations, maxInFlight: 2}
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		transaction, isTransaction := request.(*pb.TxnRequest)
-		if !isTransaction || isReadOnly(transaction) {
+		queue := writes
+		if isTransaction && isReadOnly(transaction) {
+			queue = reads
+		}
+		// A range may be large, and would delay the rest of its batch.
+		if !isTransaction || queue == reads && hasRangeRead(transaction) {
 			return handle(ctx, request)
 		}
 		var response *pb.TxnResponse
 		result := make(chan error, 1)
-		writes.enqueue(transaction, func(received *pb.TxnResponse, err error) {
+		queue.enqueue(transaction, func(received *pb.TxnResponse, err error) {
 			response = received
 			result <- err
 		})

@@ -85,10 +85,21 @@ func (r keyRange) contains(key []byte) bool {
 	return bytes.Compare(r.key, key) <= 0 && bytes.Compare(key, r.end) < 0
 }
 
-func isReadOnly(request *pb.TxnRequest) bool {
-	mayWrite := func(operation *pb.RequestOp) bool {
-		nested := operation.GetRequestTxn()
-		return operation.GetRequestRange() == nil && (nested == nil || !isReadOnly(nested))
+// hasOperation reports whether isMatch accepts an operation of request, or of a transaction nested in it.
+func hasOperation(request *pb.TxnRequest, isMatch func(*pb.RequestOp) bool) bool {
+	containsMatch := func(operation *pb.RequestOp) bool {
+		if nested := operation.GetRequestTxn(); nested != nil {
+			return hasOperation(nested, isMatch)
+		}
+		return isMatch(operation)
 	}
-	return !slices.ContainsFunc(request.Success, mayWrite) && !slices.ContainsFunc(request.Failure, mayWrite)
+	return slices.ContainsFunc(request.Success, containsMatch) || slices.ContainsFunc(request.Failure, containsMatch)
+}
+
+func isReadOnly(request *pb.TxnRequest) bool {
+	return !hasOperation(request, func(operation *pb.RequestOp) bool { return operation.GetRequestRange() == nil })
+}
+
+func hasRangeRead(request *pb.TxnRequest) bool {
+	return hasOperation(request, func(operation *pb.RequestOp) bool { return len(operation.GetRequestRange().GetRangeEnd()) > 0 })
 }
