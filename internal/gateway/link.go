@@ -21,8 +21,6 @@ const (
 	// maxLoadAge is the age up to which a node's load is preferred for placement. Among
 	// many gateways, older figures would send a surge to nodes that have filled meanwhile.
 	maxLoadAge = 300 * time.Millisecond
-	// pendingDivisor discounts the participants that a node's load does not show yet, whose number is mostly a guess.
-	pendingDivisor = 4
 	// unregisterDelay is how long a dead node stays in the registry. A node that
 	// is removed while it runs registers again.
 	unregisterDelay = time.Minute
@@ -81,7 +79,7 @@ func (g *Gateway) chooseNode(excluded []*nodeLink) *nodeLink {
 		link := g.linkList[index]
 		candidate := placement.Candidate{Load: link.peer.Load, IsStale: g.loop.Now().Sub(link.peer.AnsweredTime) > maxLoadAge}
 		candidate.Load.ReservedCount += link.pendingCount
-		candidate.Load.HintedCount += link.pendingCount / pendingDivisor
+		candidate.Load.GrowthCount += link.pendingCount
 		return candidate, link.acceptsRooms() && !slices.Contains(excluded, link)
 	})
 	if index < 0 {

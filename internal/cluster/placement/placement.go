@@ -54,16 +54,12 @@ func ChooseOwner(random *rand.Rand, count int, getCandidate func(index int) (can
 	return bestIndex
 }
 
-// presenceWeight trades trust in the members seen or announced against trust in the default size of a room.
-const presenceWeight = 8
-
 // penalty exceeds every difference in load, so it ranks a node after all those without it.
 const penalty = 1e9
 
 func scoreOwner(candidate Candidate) float64 {
 	load := candidate.Load
-	// Members count beyond their reservation, because a room that fills early tends to end up large.
-	score := float64(load.ReservedCount+presenceWeight*(load.ParticipantCount+load.HintedCount)) / float64(max(load.Capacity, 1))
+	score := float64(load.ParticipantCount+load.GrowthCount) / float64(max(load.Capacity, 1))
 	if candidate.IsStale {
 		score += penalty
 	}
@@ -76,29 +72,31 @@ func scoreOwner(candidate Candidate) float64 {
 	return score
 }
 
-// OrderPeers returns the other nodes in the order in which self prefers them as
-// standbys: other zones first, and then along a hash ring that starts at self.
-// So each node serves about as many owners as it uses standbys.
-func OrderPeers(self registry.Node, nodes []*registry.Node) []*registry.Node {
-	type rankedNode struct {
-		node *registry.Node
-		rank uint64
-	}
-	origin := schema.HashAddress(self.Address)
-	ranked := make([]rankedNode, 0, len(nodes))
+// OrderPeers returns the other nodes in the order in which self prefers them as standbys: other
+// zones first, and then its neighbors on a hash ring, from both sides in turn. So two nodes mostly
+// choose each other, and the traffic of both directions shares one connection's packets.
+func OrderPeers(self registry.Node, nodes []*registry.Node) (peers []*registry.Node) {
+	origin, distances := schema.HashAddress(self.Address), map[*registry.Node]uint64{}
+	var otherZones, sameZone []*registry.Node
 	for _, node := range nodes {
-		rank := (schema.HashAddress(node.Address) - origin) >> 1
-		if node.Zone == self.Zone {
-			rank |= 1 << 63
-		}
-		if node.Address != self.Address {
-			ranked = append(ranked, rankedNode{node, rank})
+		distances[node] = schema.HashAddress(node.Address) - origin
+		switch {
+		case node.Address == self.Address:
+		case node.Zone == self.Zone:
+			sameZone = append(sameZone, node)
+		default:
+			otherZones = append(otherZones, node)
 		}
 	}
-	slices.SortStableFunc(ranked, func(a, b rankedNode) int { return cmp.Compare(a.rank, b.rank) })
-	peers := make([]*registry.Node, len(ranked))
-	for index := range ranked {
-		peers[index] = ranked[index].node
+	for _, ring := range [][]*registry.Node{otherZones, sameZone} {
+		slices.SortStableFunc(ring, func(a, b *registry.Node) int { return cmp.Compare(distances[a], distances[b]) })
+		for index := range ring {
+			if index%2 == 0 {
+				peers = append(peers, ring[index/2])
+			} else {
+				peers = append(peers, ring[len(ring)-1-index/2])
+			}
+		}
 	}
 	return peers
 }

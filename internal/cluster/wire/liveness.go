@@ -38,8 +38,8 @@ type Load struct {
 	ParticipantCount int `json:"participantCount"`
 	// ReservedCount is ParticipantCount plus the expected growth of young rooms.
 	ReservedCount int `json:"reservedCount"`
-	// HintedCount is the part of that growth that size hints announce.
-	HintedCount int `json:"hintedCount"`
+	// GrowthCount is the further participants that size hints announce or recent joins predict. It guides placement only.
+	GrowthCount int `json:"growthCount"`
 	// InheritedCount is the most that the failure of one peer would add.
 	InheritedCount int `json:"inheritedCount"`
 	// Capacity follows from the configured limit and the measured CPU and egress.

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
+
+var clusterSeed = flag.Uint64("cluster-seed", 0, "seed of the clusters that measure the balance")
 
 // BenchmarkClusterSize reports the balance and the control traffic after a surge.
 func BenchmarkClusterSize(b *testing.B) {
@@ -26,8 +29,15 @@ func BenchmarkClusterSize(b *testing.B) {
 	}
 }
 
+// BenchmarkPeakBalance reports the balance after the arrivals of scenarios/full-peak.yaml, without size hints.
+func BenchmarkPeakBalance(b *testing.B) {
+	for b.Loop() {
+		b.ReportMetric(measurePeakImbalance(b, 400, 80*time.Second), "busiest/median")
+	}
+}
+
 // BenchmarkTenTimesTarget fills 4,000 nodes with 720,000 members, and then kills ten nodes and hangs ten.
-// It takes a quarter of an hour.
+// It takes 20 minutes and 12 GB.
 func BenchmarkTenTimesTarget(b *testing.B) {
 	const nodeCount, failedCount = 4000, 20
 	for b.Loop() {
@@ -76,11 +86,29 @@ func measureCluster(t testing.TB, nodeCount int, hasHints bool) (imbalance, mess
 	return getImbalance(c), measureMessageRate(c)
 }
 
-// startFullCluster joins 30 rooms for each node, with a mean size of 6, in 10 s.
+// startFullCluster joins 30 rooms for each node in 10 s.
 func startFullCluster(t testing.TB, nodeCount int, hasHints bool) (*cluster, []*client) {
+	c := newLargeCluster(t, nodeCount)
+	return c, joinRooms(t, c, "", nodeCount, 10*time.Second, hasHints)
+}
+
+// measurePeakImbalance joins 72% of the rooms at leisure and then the rest in a surge, without size hints.
+func measurePeakImbalance(t testing.TB, nodeCount int, earlyDuration time.Duration) float64 {
+	c, earlyCount := newLargeCluster(t, nodeCount), nodeCount*72/100
+	joinRooms(t, c, "early-", earlyCount, earlyDuration, false)
+	c.Loop.RunFor(earlyDuration / 4)
+	joinRooms(t, c, "surge-", nodeCount-earlyCount, 10*time.Second, false)
+	return getImbalance(c)
+}
+
+func newLargeCluster(t testing.TB, nodeCount int) *cluster {
+	return controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: min(max(4, nodeCount/20), 40), ZoneCount: 3, Seed: *clusterSeed})
+}
+
+// joinRooms joins setCount sets of 30 rooms, with a mean size of 6, within duration.
+func joinRooms(t testing.TB, c *cluster, prefix string, setCount int, duration time.Duration, hasHints bool) []*client {
 	sizes := []int{2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 6, 6, 8, 8, 8, 12, 12, 12, 18, 30}
-	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: min(max(4, nodeCount/20), 40), ZoneCount: 3})
-	clients := startSurge(c, "", slices.Repeat(sizes, nodeCount), 10*time.Second, true)
+	clients := startSurge(c, prefix, slices.Repeat(sizes, setCount), duration, true)
 	for first := 0; hasHints && first < len(clients); {
 		for _, size := range sizes {
 			for _, member := range clients[first : first+size] {
@@ -89,11 +117,11 @@ func startFullCluster(t testing.TB, nodeCount int, hasHints bool) (*cluster, []*
 			first += size
 		}
 	}
-	c.Loop.RunFor(11 * time.Second)
+	c.Loop.RunFor(duration + time.Second)
 	if count := len(listAdmitted(clients)); count != len(clients) {
 		t.Fatalf("%d of %d joins were admitted", count, len(clients))
 	}
-	return c, clients
+	return clients
 }
 
 // measureMessageRate returns the messages that a node sends in a second, on average.

@@ -272,3 +272,9 @@ func TestLargeNodeSpreadsItsStandbysOverMorePeers(t *testing.T) {
 		t.Fatalf("one peer inherited %d of %d participants, expected at most %d", count, len(clients), maxInheritedCount)
 	}
 }
+
+func TestSurgeDoesNotOverfillTheEmptiestNodes(t *testing.T) {
+	if imbalance := measurePeakImbalance(t, 25, 20*time.Second); imbalance > 1.3 {
+		t.Fatalf("busiest over median is %.2f, expected at most 1.3", imbalance)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
@@ -77,6 +78,7 @@ type Node struct {
 	lookups      map[string]*lookup
 	// participantCount, reservedCount and hintedCount are the sums over rooms.
 	participantCount, reservedCount, hintedCount int
+	growth                                       placement.GrowthForecast
 
 	maintenanceTimer *eventloop.Timer
 	// heardTime is that of the latest message from any process, on the monitor's running clock.

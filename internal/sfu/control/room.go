@@ -101,6 +101,8 @@ func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
 	r.expectedCount, r.isHinted = expectedCount, isHinted
 	if isHinted {
 		r.growthEndTime = r.node.loop.Now().Add(hintedGrowthPeriod)
+	} else {
+		r.node.growth.AddRoom(r.node.loop.Now())
 	}
 	r.updateCounts()
 }
@@ -176,6 +178,9 @@ func (r *room) updateCounts() {
 	reservedCount := max(participantCount, r.expectedCount)
 	if r.isClosed {
 		participantCount, reservedCount = 0, 0
+	}
+	if !r.isHinted && participantCount > r.participantCount {
+		n.growth.AddJoins(n.loop.Now(), participantCount-r.participantCount)
 	}
 	n.participantCount += participantCount - r.participantCount
 	n.reservedCount += reservedCount - r.reservedCount

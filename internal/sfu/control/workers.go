@@ -162,7 +162,7 @@ func (p *workerPool) handleStats(event mediaplane.SessionStats) {
 
 func (n *Node) getLoad() wire.Load {
 	load := wire.Load{
-		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, HintedCount: n.hintedCount,
+		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
 		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.inboundSilence.isSilent() || n.outboundSilence.isSilent(),
 		IsUnreliable: n.loop.Now() < n.unreliableUntil,
