@@ -75,6 +75,9 @@ type Resume struct {
 	// SessionID is the client's media session, or 0 if it has none. If the
 	// owner does not hold that session it offers a new one.
 	SessionID uint64 `json:"sessionId,omitempty"`
+	// IsMediaSilent means that the session has stopped receiving. It lets a cluster that
+	// cannot tell a failed node from a partition recover the room without delay.
+	IsMediaSilent bool `json:"mediaSilent,omitempty"`
 	// DataIndex is the highest Data.Index received. Later messages are replayed.
 	DataIndex uint64 `json:"dataIndex,omitempty"`
 }

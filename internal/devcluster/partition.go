@@ -16,6 +16,8 @@ import (
 type Isolation struct {
 	IsInboundBlocked  bool
 	IsOutboundBlocked bool
+	// IsPartitioned cuts the process off from those for which it is not set.
+	IsPartitioned bool
 }
 
 // SetIsolation replaces the process's isolation; the zero value heals it. Blocked
@@ -24,27 +26,27 @@ func (p *Process) SetIsolation(isolation Isolation) error {
 	if !p.cluster.options.IsPartitionable {
 		return errors.New("isolation needs a cluster started with IsPartitionable")
 	}
-	p.cluster.partition.getEndpoint(p.Name).setIsolation(isolation)
+	p.cluster.partition.setIsolation(p.cluster.partition.getEndpoint(p.Name), isolation)
 	return nil
 }
 
 // partition holds the endpoint of each process, by name.
 type partition struct {
 	endpoints sync.Map
+	// mutex guards changed and every endpoint's isolation.
+	mutex sync.Mutex
+	// changed is closed and replaced at each change, if a relay waits for one.
+	changed chan struct{}
 }
 
 // endpoint is what the relays know about one process.
 type endpoint struct {
 	tlsConfig *tls.Config
-
-	mutex     sync.Mutex
-	changed   *sync.Cond
 	isolation Isolation
 }
 
 func (p *partition) addEndpoint(name string, tlsConfig *tls.Config) *endpoint {
 	added := &endpoint{tlsConfig: tlsConfig}
-	added.changed = sync.NewCond(&added.mutex)
 	p.endpoints.Store(name, added)
 	return added
 }
@@ -56,29 +58,32 @@ func (p *partition) getEndpoint(name string) *endpoint {
 
 func (p *partition) heal() {
 	for _, found := range p.endpoints.Range {
-		found.(*endpoint).setIsolation(Isolation{})
+		p.setIsolation(found.(*endpoint), Isolation{})
 	}
 }
 
-func (e *endpoint) setIsolation(isolation Isolation) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isolation = isolation
-	e.changed.Broadcast()
-}
-
-// waitUntilClear waits until direction, a field of e.isolation, is false.
-func (e *endpoint) waitUntilClear(direction *bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for *direction {
-		e.changed.Wait()
+func (p *partition) setIsolation(target *endpoint, isolation Isolation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target.isolation = isolation
+	if p.changed != nil {
+		close(p.changed)
+		p.changed = nil
 	}
 }
 
-func waitUntilReachable(source, destination *endpoint) {
-	source.waitUntilClear(&source.isolation.IsOutboundBlocked)
-	destination.waitUntilClear(&destination.isolation.IsInboundBlocked)
+func (p *partition) waitUntilReachable(source, destination *endpoint) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for source.isolation.IsOutboundBlocked || destination.isolation.IsInboundBlocked || source.isolation.IsPartitioned != destination.isolation.IsPartitioned {
+		if p.changed == nil {
+			p.changed = make(chan struct{})
+		}
+		changed := p.changed
+		p.mutex.Unlock()
+		<-changed
+		p.mutex.Lock()
+	}
 }
 
 // startRelays listens at the advertised addresses of process.
@@ -124,8 +129,8 @@ func (p *partition) relayConnection(connection net.Conn, destination *endpoint, 
 	state := dialer.ConnectionState()
 	source := p.getEndpoint(state.PeerCertificates[0].Subject.CommonName)
 	// A TCP handshake needs both directions.
-	waitUntilReachable(source, destination)
-	waitUntilReachable(destination, source)
+	p.waitUntilReachable(source, destination)
+	p.waitUntilReachable(destination, source)
 	tlsConfig := source.tlsConfig
 	if state.NegotiatedProtocol != "" {
 		tlsConfig = withProtocols(tlsConfig, state.NegotiatedProtocol)
@@ -134,8 +139,8 @@ func (p *partition) relayConnection(connection net.Conn, destination *endpoint, 
 	if err != nil {
 		return
 	}
-	go copyStream(listener, dialer, destination, source)
-	copyStream(dialer, listener, source, destination)
+	go p.copyStream(listener, dialer, destination, source)
+	p.copyStream(dialer, listener, source, destination)
 }
 
 func withProtocols(tlsConfig *tls.Config, protocols ...string) *tls.Config {
@@ -145,12 +150,12 @@ func withProtocols(tlsConfig *tls.Config, protocols ...string) *tls.Config {
 }
 
 // copyStream copies input to output while destination is reachable from source, and then closes output.
-func copyStream(input, output net.Conn, source, destination *endpoint) {
+func (p *partition) copyStream(input, output net.Conn, source, destination *endpoint) {
 	defer output.Close()
 	buffer := make([]byte, 16<<10)
 	for {
 		byteCount, readErr := input.Read(buffer)
-		waitUntilReachable(source, destination)
+		p.waitUntilReachable(source, destination)
 		if _, err := output.Write(buffer[:byteCount]); err != nil || readErr != nil {
 			return
 		}

@@ -211,6 +211,8 @@ func (c *adminCall) detach() { c.isSent = false }
 
 func (c *adminCall) reportOwnerLoss() {}
 
+func (c *adminCall) hasLostMedia() bool { return false }
+
 func (c *adminCall) isAdmitted() bool { return true }
 
 func (c *adminCall) refuse(err *protocol.Error) { c.finish(wire.AdminReply{Error: err}) }

@@ -49,6 +49,8 @@ type Connection struct {
 	// state is what the next Attach says. Its AttachmentID is 0 while none is outstanding or accepted.
 	state      wire.Attach
 	isAttached bool
+	// isMediaSilent is from Resume, and holds until an owner accepts the connection.
+	isMediaSilent bool
 	// servedEpoch is that of the owner that last accepted the connection.
 	servedEpoch profile.Epoch
 	// lastAnswer is repeated to the next owner, in case the last one died before it could use it.
@@ -128,6 +130,7 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 		if err != nil {
 			return err
 		}
+		c.isMediaSilent = resume.IsMediaSilent
 		c.state = wire.Attach{
 			Room: claims.Room, Attempt: resume.Attempt, SessionID: resume.SessionID,
 			Member: roster.Record{Member: protocol.Member{ID: claims.MemberID}, RequestID: claims.RequestID},
@@ -175,6 +178,8 @@ func (c *Connection) relayMessage(message protocol.ClientMessage) {
 
 func (c *Connection) reportOwnerLoss() { c.sendHeartbeat() }
 
+func (c *Connection) hasLostMedia() bool { return c.state.IsSessionLost || c.isMediaSilent }
+
 func (c *Connection) isAdmitted() bool { return c.state.Member.ID != 0 }
 
 func (c *Connection) attach() {
@@ -201,6 +206,7 @@ func (c *Connection) detach() {
 }
 
 func (c *Connection) handleAttached(joined protocol.Joined) {
+	c.isMediaSilent = false
 	c.isAttached, c.servedEpoch, c.servedTime = true, c.state.Epoch, c.gateway.monitor.GetRunningTime()
 	c.state.Member = roster.Record{Member: protocol.Member{ID: joined.MemberID}, RequestID: c.state.Member.RequestID}
 	if joined.Members != nil {

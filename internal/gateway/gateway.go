@@ -47,7 +47,11 @@ type Gateway struct {
 	// directoryTime is that of the latest directory request, and replyTime, on the
 	// monitor's running clock, that of the latest heartbeat reply from any node.
 	directoryTime, replyTime eventloop.Time
-	errorCounts              map[protocol.ErrorCode]uint64
+	// lookupFailureTime is when a node last could not use the store for a Locate.
+	lookupFailureTime eventloop.Time
+	// silentRooms waits to be sent as Envelope.SilentRooms.
+	silentRooms []string
+	errorCounts map[protocol.ErrorCode]uint64
 }
 
 // New starts a Gateway.
@@ -84,6 +88,7 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Location != nil:
 		g.handleLocation(address, envelope.Location)
 	case envelope.Directory != nil:
+		g.openLink(address)
 		for index := range envelope.Directory.Locations {
 			g.handleLocation(address, &envelope.Directory.Locations[index])
 		}

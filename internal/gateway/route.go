@@ -21,6 +21,10 @@ const (
 	announcementDelay = 75 * time.Millisecond
 	// directoryInterval spaces the requests for every node's rooms during a store outage.
 	directoryInterval = time.Second
+	// reconnectionPeriod is how long after a partition connections between nodes may still be in TCP backoff.
+	reconnectionPeriod = 5 * time.Second
+	// silenceReportDelay collects the rooms of one report.
+	silenceReportDelay = 50 * time.Millisecond
 	// maxRefusalCount is the number of nodes that must refuse a room before its joins are refused.
 	maxRefusalCount = 4
 	// ownerChangePeriod is how long after a change of owner the clients' media
@@ -38,6 +42,8 @@ type routeUser interface {
 	reportOwnerLoss()
 	// isAdmitted is false for a join.
 	isAdmitted() bool
+	// hasLostMedia reports whether the user is a client that has asked to rejoin, or has reported silence.
+	hasLostMedia() bool
 	refuse(err *protocol.Error)
 }
 
@@ -89,7 +95,8 @@ func (r *route) removeUser(id uint64) {
 func (r *route) isUsable() bool { return r.link != nil && !r.link.isDown }
 
 func (r *route) isOwnerAlive() bool {
-	return r.isUsable() && !r.link.peer.IsDown(nodeTimeout/2) && r.gateway.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
+	return r.isUsable() && !r.link.peer.IsDown(nodeTimeout/2) && !r.link.peer.Load.IsMediaSilent &&
+		r.gateway.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
 }
 
 // advance attaches the users if the owner is reachable, and otherwise looks for another.
@@ -141,6 +148,7 @@ func (r *route) sendLocate() {
 		return
 	}
 	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint}
+	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !r.hasLostMedia()
 	for _, user := range r.users.ListValues() {
 		locate.IsAdmitted = locate.IsAdmitted || user.isAdmitted()
 	}
@@ -161,9 +169,13 @@ func (g *Gateway) requestDirectory() {
 		return
 	}
 	g.directoryTime = g.loop.Now()
+	g.sendToLiveNodes(&wire.Envelope{IsDirectoryRequest: true})
+}
+
+func (g *Gateway) sendToLiveNodes(envelope *wire.Envelope) {
 	for _, link := range g.linkList {
 		if !link.isDown {
-			link.send(&wire.Envelope{IsDirectoryRequest: true})
+			link.send(envelope)
 		}
 	}
 }
@@ -196,10 +208,39 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		r.handleRefusal(location.Refusal)
 	default:
 		if owner.Address == "" {
+			r.gateway.lookupFailureTime = r.gateway.loop.Now()
 			r.gateway.requestDirectory()
 		}
+		r.reportIfSilent()
 		r.locateTimer.SetAfter(locateRetryInterval)
 	}
+}
+
+// hasLostMedia reports whether at least half of the room's clients at this gateway have.
+func (r *route) hasLostMedia() bool {
+	silentCount := 0
+	for _, user := range r.users.ListValues() {
+		if user.hasLostMedia() {
+			silentCount++
+		}
+	}
+	return 2*silentCount >= r.users.GetCount()
+}
+
+// reportIfSilent tells the room's standbys that its clients have lost their media.
+// Which nodes those are is in the store, which may be unreachable, so every node is told.
+func (r *route) reportIfSilent() {
+	g := r.gateway
+	if !r.hasLostMedia() {
+		return
+	}
+	if len(g.silentRooms) == 0 {
+		g.loop.RunAfter(silenceReportDelay, func() {
+			g.sendToLiveNodes(&wire.Envelope{SilentRooms: g.silentRooms})
+			g.silentRooms = nil
+		})
+	}
+	g.silentRooms = append(g.silentRooms, r.room)
 }
 
 func (r *route) handleRefusal(refusal *protocol.Error) {

@@ -207,7 +207,7 @@ func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
 	if c.memberID != 0 {
 		resume := &protocol.Resume{ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version, DataIndex: c.requests.lastDataIndex}
 		if c.session != nil {
-			resume.SessionID = c.session.id
+			resume.SessionID, resume.IsMediaSilent = c.session.id, c.watchdog.state != rejoinNone
 		}
 		return &protocol.ClientMessage{Resume: resume}
 	}

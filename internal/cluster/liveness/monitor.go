@@ -14,12 +14,6 @@ const (
 	// TickInterval is the shortest heartbeat interval, and the resolution of
 	// failure detection. Halving it saves 12 ms of a mean gap and doubles the heartbeats.
 	TickInterval = 50 * time.Millisecond
-	// stallThreshold is the lateness of a tick that marks this process as stalling, for stallMemory.
-	stallThreshold = 150 * time.Millisecond
-	stallMemory    = 2 * time.Second
-	// A process is starved after streakLength stalls, each within streakInterval of the last.
-	streakLength   = 4
-	streakInterval = time.Second
 	// A reply that takes slowDelay marks its sender as slow, for slowMemory.
 	slowDelay  = 100 * time.Millisecond
 	slowMemory = 3 * time.Second
@@ -38,9 +32,8 @@ type Monitor struct {
 	timer      *eventloop.Timer
 	nextTick   eventloop.Time
 	// stalledTime is the total lateness of ticks.
-	stalledTime   time.Duration
-	lastStallTime eventloop.Time
-	streakCount   int
+	stalledTime time.Duration
+	stallHistory
 }
 
 // Peer is the state of one watched node.
@@ -101,17 +94,6 @@ func (m *Monitor) GetRunningTime() eventloop.Time {
 	return min(m.loop.Now(), m.nextTick).Add(-m.stalledTime)
 }
 
-// IsStalling reports whether this process was recently kept from running.
-func (m *Monitor) IsStalling() bool {
-	now := m.loop.Now()
-	return now.Sub(m.nextTick) > stallThreshold || m.lastStallTime != 0 && now.Sub(m.lastStallTime) < stallMemory
-}
-
-// IsStarved reports whether this process keeps being stalled.
-func (m *Monitor) IsStarved() bool {
-	return m.streakCount >= streakLength && m.loop.Now().Sub(m.lastStallTime) <= streakInterval
-}
-
 // HandleReply takes a HeartbeatReply from address.
 func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	m.finishProbes(func(probe *witnessProbe) bool {
@@ -143,12 +125,7 @@ func (m *Monitor) runTick() {
 	now := m.loop.Now()
 	lateness := now.Sub(m.nextTick)
 	m.stalledTime += lateness
-	if lateness > stallThreshold {
-		if now.Sub(m.lastStallTime) > streakInterval {
-			m.streakCount = 0
-		}
-		m.lastStallTime, m.streakCount = now, m.streakCount+1
-	}
+	m.recordLateness(lateness)
 	// On a grid, the heartbeats of a node's peers arrive together and share a wake-up.
 	m.nextTick = now.Add(TickInterval / 2).RoundUp(TickInterval)
 	m.timer.SetAt(m.nextTick)
@@ -182,6 +159,14 @@ func (p *Peer) GetDelay() time.Duration {
 		return 0
 	}
 	return p.monitor.GetRunningTime().Sub(p.unanswered[0].runningTime)
+}
+
+// GetSilenceStart returns when the oldest unanswered heartbeat was sent, or eventloop.Never.
+func (p *Peer) GetSilenceStart() eventloop.Time {
+	if len(p.unanswered) == 0 {
+		return eventloop.Never
+	}
+	return p.unanswered[0].sendTime
 }
 
 // IsSlow reports whether a recent reply was late, as those of a loaded node are.

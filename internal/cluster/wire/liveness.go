@@ -47,11 +47,13 @@ type Load struct {
 	IsDraining bool `json:"draining"`
 	// IsStalling means that the process was recently kept from running.
 	IsStalling bool `json:"stalling"`
+	// LongestStallMillis is the longest short stall of the last minute.
+	LongestStallMillis int `json:"longestStallMs"`
 	// IsRecovering means that the node is absorbing a takeover, and may answer late.
 	IsRecovering bool `json:"recovering"`
 	// IsMediaSilent means that no datagram, or no acknowledgement, arrives from any client.
 	IsMediaSilent bool `json:"mediaSilent"`
-	// IsUnreliable means that a room was recently taken from this process as if it had failed.
+	// IsUnreliable means that a room was recently taken from this process as if it had failed, or that it stalls chronically.
 	IsUnreliable bool `json:"unreliable"`
 }
 

@@ -14,6 +14,9 @@ type Locate struct {
 	LostEpoch profile.Epoch
 	// IsAdmitted bypasses admission, on behalf of an existing member.
 	IsAdmitted bool
+	// MayBePartitioned forbids a claim from holders that are merely silent: the store was
+	// unreachable a moment ago, and the clients have not reported a loss of media.
+	MayBePartitioned bool
 	// SizeHint is the expected number of members, or 0.
 	SizeHint int
 }

@@ -17,6 +17,8 @@ type Envelope struct {
 	// IsDirectoryRequest asks a node for its Directory.
 	IsDirectoryRequest bool
 	Directory          *Directory
+	// SilentRooms names rooms whose owner a gateway cannot reach, and whose clients there have lost their media.
+	SilentRooms []string
 
 	Attach   *Attach
 	Attached *Attached

@@ -41,7 +41,7 @@ func (r *room) checkStandbys() {
 		}
 	}
 	// A node that hears nobody must not revoke the grant that is about to replace it.
-	isDeaf := len(r.standbys) > 0 && r.node.monitor.GetRunningTime().Sub(r.node.heardTime) > standbyTimeout/2
+	isDeaf := len(r.standbys) > 0 && r.node.isDeaf()
 	if len(kept) == wire.MaxStandbys || isDeaf || r.writer == nil || r.appointed != nil || r.participantCount == 0 {
 		return
 	}

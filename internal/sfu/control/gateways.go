@@ -14,6 +14,10 @@ import (
 const (
 	// gatewayTimeout is the silence after which a gateway's clients count as detached.
 	gatewayTimeout = 5 * time.Second
+	// A gateway whose link has broken is told of this node every announcementInterval, for
+	// restartPeriod. By then the node has noticed an outage of the store, which prolongs that.
+	announcementInterval = 400 * time.Millisecond
+	restartPeriod        = 2 * cleanupInterval
 	// gatewayMemory is how long a broken link is remembered, for a gateway that was only paused.
 	gatewayMemory = 10 * time.Minute
 	// More than maxUnscheduledGateways take turns, so that one heartbeat arrives every slotInterval.
@@ -33,8 +37,8 @@ type gatewayLink struct {
 	id          uint64
 	isBroken    bool
 	attachments sorted.Map[uint64, *attachment]
-	// heardTime is on the monitor's running clock.
-	heardTime eventloop.Time
+	// The times are on the monitor's running clock.
+	heardTime, announcementTime eventloop.Time
 }
 
 // attachment is one client connection. Its member is nil until the Attach is accepted.
@@ -98,6 +102,16 @@ func (n *Node) checkGateways() {
 		case silence > gatewayTimeout:
 			link.breakLink()
 		}
+		link.announceIfRestarting()
+	}
+}
+
+// announceIfRestarting introduces this node to a gateway that may have restarted, and cannot read the registry while the store is down.
+func (l *gatewayLink) announceIfRestarting() {
+	n, now := l.node, l.node.monitor.GetRunningTime()
+	if l.isBroken && now.Sub(l.announcementTime) >= announcementInterval && (now.Sub(l.heardTime) < restartPeriod || n.store.hasRecentlyFailed()) {
+		l.announcementTime = now
+		n.sendDirectory(l.address)
 	}
 }
 

@@ -81,7 +81,13 @@ func (l *lookup) queryHolders() {
 		l.claimRoom()
 		return
 	}
-	l.timer = l.node.monitor.RunAfter(queryTimeout, l.claimRoom)
+	l.timer = l.node.monitor.RunAfter(queryTimeout, func() {
+		if l.request.MayBePartitioned {
+			l.finish(wire.Location{Owner: l.header.Owner})
+		} else {
+			l.claimRoom()
+		}
+	})
 }
 
 // handleQuery stays silent while a worker hangs, as heartbeats do.

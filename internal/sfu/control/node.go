@@ -107,8 +107,8 @@ func New(config Config) *Node {
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.checkOwners)
 	n.store = &observedStore{Store: config.Store, monitor: n.monitor}
-	n.inboundSilence = silenceDetector{node: n, minSessionCount: 1}
-	n.outboundSilence = silenceDetector{node: n, minSessionCount: minOutboundSessions}
+	n.inboundSilence = silenceDetector{node: n}
+	n.outboundSilence = silenceDetector{node: n}
 	n.restarts = newRestartQueue(n)
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}}
@@ -131,7 +131,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
 	case envelope.WitnessReply != nil:
 		if watch := n.ownerWatches.Get(envelope.WitnessReply.Request.Address); watch != nil {
-			watch.handleVerdict(envelope.WitnessReply)
+			watch.handleVerdict(address, envelope.WitnessReply)
 		}
 	case envelope.Alert != nil:
 		n.sendToGateways(envelope)
@@ -143,6 +143,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleQuery(address, envelope.Query.Room)
 	case envelope.IsDirectoryRequest:
 		n.sendDirectory(address)
+	case envelope.SilentRooms != nil:
+		n.handleSilentRooms(envelope.SilentRooms)
 	case envelope.Holding != nil:
 		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
 			lookup.handleHolding(address, envelope.Holding.Owner)
@@ -242,6 +244,9 @@ func (n *Node) runMaintenance() {
 		n.peers.rebalance()
 	}
 }
+
+// isDeaf reports whether no message has arrived from any process for longer than the heartbeats allow.
+func (n *Node) isDeaf() bool { return n.monitor.GetRunningTime().Sub(n.heardTime) > standbyTimeout/2 }
 
 func (n *Node) send(address string, envelope *wire.Envelope) {
 	n.config.Network.Send(address, envelope)

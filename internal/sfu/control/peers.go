@@ -89,7 +89,7 @@ func (s *peerSet) chooseStandby(earlier []wire.Standby) *registry.Node {
 			isTaken = isTaken || standby.Address == candidate.Address || peer.Load.IsStalling
 			isSameZone = isSameZone || standby.Zone == candidate.Zone
 		}
-		if isTaken || peer.IsDown(suspicionTimeout) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
+		if isTaken || peer.IsDown(suspicionTimeout/2) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
 			continue
 		}
 		score := placement.ScoreStandby(peer.Load, s.assignedCounts[len(earlier)][candidate.Address], isSameZone)
@@ -112,8 +112,8 @@ func (s *peerSet) rebalance() {
 	}
 	getScore := func(address, zone string, addedCount int) float64 {
 		load := n.monitor.GetPeer(address).Load
-		// A stall usually passes, and a replacement would add to the overload behind it.
-		load.IsStalling = false
+		// A stall or a silence usually passes, and a replacement would add to the overload behind it.
+		load.IsStalling, load.IsMediaSilent = false, false
 		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == n.self.Zone)
 	}
 	for _, r := range n.rooms.ListValues() {

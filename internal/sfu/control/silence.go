@@ -1,8 +1,10 @@
 package control
 
 import (
+	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
@@ -16,54 +18,67 @@ const (
 	// silenceMemory is how long a node that lost rooms in a silence stays marked,
 	// unless a datagram arrives. It looks idle, and would attract every new room.
 	silenceMemory = time.Minute
-	// minOutboundSessions is the fewest sessions whose missing acknowledgements count.
-	// With fewer, loss on one slow link can let the standby hear a client first.
-	minOutboundSessions = 8
+	// While sent media awaits acknowledgement, the silence lasts ackIntervalFactor mean intervals. A lower factor
+	// checks the clients of a nearly idle node after every lost report; a higher one adds to the gap.
+	ackIntervalFactor = 1.5
+	maxAckSilence     = 400 * time.Millisecond
 )
 
 // silenceDetector notices that a node receives no datagram of some kind from its
 // clients while its cluster traffic is fine. That may also mean that the clients
 // are gone, so the node only reports it; a standby that they answer then takes over.
 type silenceDetector struct {
-	node            *Node
-	minSessionCount int
-	packetCount     uint64
+	node                   *Node
+	packetCount, sentCount uint64
 	// The times are on the monitor's running clock.
-	arrivalTime, nextCheckTime, memoryEndTime eventloop.Time
-	packetInterval                            time.Duration
-	hasSilentSessions                         bool
+	arrivalTime, nextCheckTime, quietUntil, memoryEndTime eventloop.Time
+	// sendTime is when media was first sent since arrivalTime, or 0.
+	sendTime          eventloop.Time
+	packetInterval    time.Duration
+	hasSilentSessions bool
 }
 
-// handlePacketCount takes the workers' total of such datagrams.
-func (d *silenceDetector) handlePacketCount(packetCount uint64) {
+// handleCounts takes the workers' totals of such datagrams, and of the sent packets that cause them.
+func (d *silenceDetector) handleCounts(packetCount, sentCount uint64) {
 	now := d.node.monitor.GetRunningTime()
-	silence := now.Sub(d.arrivalTime)
+	hasSent := sentCount > d.sentCount
+	d.sentCount = sentCount
 	if packetCount > d.packetCount {
-		interval := min(silence, maxSilence) / time.Duration(packetCount-d.packetCount)
+		// A pause in which nothing was sent says nothing about the rate of acknowledgements.
+		interval := min(now.Sub(max(d.arrivalTime, d.sendTime.Add(-liveness.TickInterval))), maxSilence) / time.Duration(packetCount-d.packetCount)
 		d.packetCount, d.arrivalTime, d.packetInterval = packetCount, now, (3*d.packetInterval+interval)/4
-		if d.hasSilentSessions {
-			// The responses to the checks raise the packet rate, so idle clients would be checked again at once.
-			d.nextCheckTime = now.Add(maxSilence)
+		// The responses to the checks raise the packet rate, so idle clients would be checked again at once.
+		if d.nextCheckTime = 0; d.hasSilentSessions {
+			d.quietUntil = now.Add(maxSilence)
 		}
-		d.memoryEndTime, d.hasSilentSessions = 0, false
+		d.memoryEndTime, d.sendTime, d.hasSilentSessions = 0, 0, false
 		return
 	}
-	if silence < min(max(silencePacketCount*d.packetInterval, minSilence), maxSilence) || now < d.nextCheckTime {
-		return
+	if hasSent && d.sendTime == 0 {
+		d.sendTime = now
 	}
-	// The checks make a client that merely has nothing to send end the silence.
-	rooms, sessionCount := d.node.rooms.ListValues(), 0
-	for _, r := range rooms {
-		for _, m := range r.members.ListValues() {
-			if m.state.Session.RemoteFingerprint != "" {
-				sessionCount++
-			}
-		}
+	if now >= d.nextCheckTime && d.isOverdue(now) {
+		d.checkClients(now)
 	}
-	// A node stays silent to its last session, so that every standby gets to act.
+}
+
+func (d *silenceDetector) isOverdue(now eventloop.Time) bool {
+	if d.sendTime != 0 {
+		timeout := min(max(time.Duration(ackIntervalFactor*float64(d.packetInterval)), minSilence), maxAckSilence)
+		return now.Sub(d.sendTime.Add(-liveness.TickInterval)) >= timeout
+	}
+	return now >= d.quietUntil && now.Sub(d.arrivalTime) >= min(max(silencePacketCount*d.packetInterval, minSilence), maxSilence)
+}
+
+// checkClients makes a client that merely has nothing to send end the silence.
+func (d *silenceDetector) checkClients(now eventloop.Time) {
+	rooms := d.node.rooms.ListValues()
 	d.nextCheckTime = now.Add(evidenceLifetime / 2)
-	d.hasSilentSessions = sessionCount >= d.minSessionCount || d.hasSilentSessions && sessionCount > 0
-	if d.hasSilentSessions {
+	d.hasSilentSessions = slices.ContainsFunc(rooms, func(r *room) bool {
+		return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.RemoteFingerprint != "" })
+	})
+	// A client answers every check with one of its own, so those of a node that receives nothing would displace all others.
+	if d.hasSilentSessions && !d.node.isDeaf() {
 		for _, r := range rooms {
 			r.sendCommand(mediaplane.CheckClients{Room: r.key})
 		}

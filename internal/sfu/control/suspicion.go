@@ -16,13 +16,17 @@ import (
 const (
 	// inquiryDelay starts the witnesses and the client checks, so that their
 	// round trips are over when suspicionTimeout expires.
-	inquiryDelay = liveness.TickInterval
+	inquiryDelay = liveness.TickInterval - tickTolerance
+	// tickTolerance keeps the ordinary lateness of ticks, which the running clock omits, from costing a whole tick.
+	tickTolerance = 10 * time.Millisecond
 	// suspicionTimeout is the larger part of the gap after a hang. A shorter one
 	// would move rooms on the 200 ms pauses of a busy virtual machine.
 	suspicionTimeout = 200 * time.Millisecond
-	// dampedTimeout applies after a needless takeover, and while either node shows
+	// dampedTimeout applies after a needless takeover, and while the owner shows
 	// overload. It stops a cascade under overload, and still keeps a gap under 1 s.
 	dampedTimeout = 450 * time.Millisecond
+	// Between the two, the timeout is stallFactor times the owner's longest recent stall.
+	stallFactor = 3
 	// successionDelay is how long the second standby waits for the first to take over. It adds to the gap
 	// when both the owner and the first have failed. With a shorter one, a busy first standby would cause two moves.
 	successionDelay = 150 * time.Millisecond
@@ -34,8 +38,11 @@ const (
 	grantLifetime = 3 * time.Second
 	// silenceMargin lets the same client's packets reach the owner, and show in its
 	// heartbeat reply, when it was the client's link that had failed.
-	silenceMargin = 100 * time.Millisecond
-	// witnessCount is the number of gateways, and of peers, that are asked.
+	silenceMargin = 50 * time.Millisecond
+	// minResponseCount is how many client responses a standby needs during the owner's media silence.
+	// One can pass a lossy link by chance while the owner's do not. Each further one adds up to 20 ms.
+	minResponseCount = 5
+	// witnessCount is the number that are asked among the gateways, the peers in the zones of the two nodes, and the other peers.
 	witnessCount = 2
 )
 
@@ -48,10 +55,14 @@ type ownerWatch struct {
 	startTime     eventloop.Time
 
 	inquiryTime eventloop.Time
-	// These are the latest client check and the first response during the owner's media silence, or 0.
+	// These are the latest client check during the owner's media silence, and when the responses sufficed, or 0.
 	silenceCheckTime, silenceResponseTime eventloop.Time
+	responseCount                         int
 	// verdictTimes holds, by verdict, the request time of the latest one.
 	verdictTimes [wire.VerdictClosed + 1]eventloop.Time
+	// majorityTime is that of the latest request that another zone or the store has answered.
+	majorityTime   eventloop.Time
+	isReadingStore bool
 }
 
 func (n *Node) watchOwner(address string) *ownerWatch {
@@ -69,7 +80,10 @@ func (n *Node) checkOwners() {
 	}
 }
 
-func (w *ownerWatch) handleVerdict(reply *wire.WitnessReply) {
+func (w *ownerWatch) handleVerdict(witness string, reply *wire.WitnessReply) {
+	if w.node.getZone(witness) != w.node.self.Zone {
+		w.majorityTime = max(w.majorityTime, reply.Request.RequestTime)
+	}
 	w.verdictTimes[reply.Verdict] = max(w.verdictTimes[reply.Verdict], reply.Request.RequestTime)
 	w.checkOwner()
 }
@@ -77,7 +91,25 @@ func (w *ownerWatch) handleVerdict(reply *wire.WitnessReply) {
 // hasVerdict reports whether a witness has recently given verdict, and nobody has heard the owner since it was asked.
 func (w *ownerWatch) hasVerdict(verdict wire.Verdict) bool {
 	requestTime := w.verdictTimes[verdict]
-	return requestTime > max(w.verdictTimes[wire.VerdictAlive], w.peer.AnsweredTime) && w.node.loop.Now().Sub(requestTime) < evidenceLifetime
+	return requestTime > w.verdictTimes[wire.VerdictAlive] && w.isRecent(requestTime)
+}
+
+// isRecent reports whether evidence from the given time concerns the owner's present silence.
+func (w *ownerWatch) isRecent(evidenceTime eventloop.Time) bool {
+	return evidenceTime > w.peer.AnsweredTime && w.node.loop.Now().Sub(evidenceTime) < evidenceLifetime
+}
+
+// getWitnessedSilence returns how long the owner has been silent, or 0 if no witness confirms it.
+// A witness's verdict also covers the time for which this node was stalled before it asked.
+func (w *ownerWatch) getWitnessedSilence() time.Duration {
+	switch {
+	case w.hasVerdict(wire.VerdictSilent) && w.peer.GetDelay() > 0:
+		return max(w.peer.GetDelay(), w.verdictTimes[wire.VerdictSilent].Sub(w.peer.GetSilenceStart())+liveness.WitnessTimeout) + tickTolerance
+	case w.hasVerdict(wire.VerdictClosed):
+		return w.peer.GetDelay() + tickTolerance
+	default:
+		return 0
+	}
 }
 
 // checkOwner takes over each room whose owner has failed by all the evidence, and closes expired grants.
@@ -90,7 +122,7 @@ func (w *ownerWatch) checkOwner() {
 	// Two closed connections mean that no process is left to take the rooms from.
 	isDead := peer.IsClosed && w.hasVerdict(wire.VerdictClosed)
 	hasLostClients := w.hasLostClients()
-	isWitnessed := w.hasVerdict(wire.VerdictSilent) || w.hasVerdict(wire.VerdictClosed)
+	silence := w.getWitnessedSilence()
 	for _, s := range w.rooms.ListValues() {
 		// These ages include this node's own pauses, during which it may have been replaced.
 		if now.Sub(min(s.replicationTime.Add(roomTickInterval), max(peer.AnsweredTime, w.startTime))) > grantLifetime {
@@ -98,36 +130,43 @@ func (w *ownerWatch) checkOwner() {
 			continue
 		}
 		hasRestarted := peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation
-		isSilent := isSuspected && isWitnessed && peer.GetDelay() >= s.getSuspicionTimeout() && s.canReachClients()
-		if isDead || hasRestarted || hasLostClients || isSilent {
-			s.handleOwnerFailure()
-			continue
-		}
-		s.failureTime = 0
-		if isSuspected && now.Sub(s.checkTime) >= evidenceLifetime/2 {
-			s.checkTime = now
-			s.sendCommand(mediaplane.CheckClients{Room: s.key})
+		isCertain, isSilent := isDead || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
+		isDue := s.isTurnDue(isCertain || isSilent)
+		switch {
+		case isDue && (isCertain || s.canReachClients() && (w.isRecent(s.clientSilenceTime) || w.isInMajority())):
+			s.promote(false)
+		// The first standby checks ahead of the verdicts, but only once: a node that receives nothing never gets one.
+		case isSilent || isSuspected && !s.isSecond && s.checkTime < peer.GetSilenceStart():
+			s.checkClients()
 		}
 	}
 }
 
-// handleOwnerFailure takes the room over, unless the first standby still has time to do so.
-func (s *standbyRoom) handleOwnerFailure() {
+// isTurnDue reports whether the owner has failed, and the first standby has had its time to take over.
+func (s *standbyRoom) isTurnDue(hasOwnerFailed bool) bool {
 	now := s.node.monitor.GetRunningTime()
-	if s.failureTime == 0 {
+	switch {
+	case !hasOwnerFailed:
+		s.failureTime = 0
+	case s.failureTime == 0:
 		s.failureTime = now
 	}
-	if !s.isSecond || now.Sub(s.failureTime) >= successionDelay {
-		s.promote(false)
+	return hasOwnerFailed && (!s.isSecond || now.Sub(s.failureTime) >= successionDelay-tickTolerance)
+}
+
+func (s *standbyRoom) checkClients() {
+	if now := s.node.loop.Now(); now.Sub(s.checkTime) >= evidenceLifetime/2 {
+		s.checkTime = now
+		s.sendCommand(mediaplane.CheckClients{Room: s.key})
 	}
 }
 
-// hasLostClients reports whether the owner still hears no client silenceMargin after one has answered this node.
+// hasLostClients reports whether the owner still hears no client silenceMargin after they have answered this node.
 func (w *ownerWatch) hasLostClients() bool {
 	peer, now := w.peer, w.node.loop.Now()
 	switch {
 	case !peer.Load.IsMediaSilent || peer.AnsweredTime < w.startTime:
-		w.silenceCheckTime, w.silenceResponseTime = 0, 0
+		w.silenceCheckTime, w.silenceResponseTime, w.responseCount = 0, 0, 0
 	case w.silenceResponseTime != 0:
 		return peer.AnsweredTime.Sub(w.silenceResponseTime) >= silenceMargin
 	case now.Sub(w.silenceCheckTime) >= evidenceLifetime/2:
@@ -142,16 +181,21 @@ func (w *ownerWatch) hasLostClients() bool {
 func (s *standbyRoom) handleClientResponse() {
 	s.responseTime = s.node.loop.Now()
 	if w := s.watch; w.silenceCheckTime != 0 && w.silenceResponseTime == 0 {
-		w.silenceResponseTime = s.responseTime
+		if w.responseCount++; w.responseCount >= minResponseCount {
+			w.silenceResponseTime = s.responseTime
+		} else {
+			s.sendCommand(mediaplane.CheckClients{Room: s.key})
+		}
 	}
 	s.watch.checkOwner()
 }
 
 func (s *standbyRoom) getSuspicionTimeout() time.Duration {
-	if owner := s.watch.peer; s.isDamped || s.node.monitor.IsStalling() || owner.Load.IsRecovering || owner.Load.IsStalling || owner.IsSlow() {
+	owner := s.watch.peer
+	if s.isDamped || owner.Load.IsRecovering || owner.IsSlow() {
 		return dampedTimeout
 	}
-	return suspicionTimeout
+	return min(max(stallFactor*time.Duration(owner.Load.LongestStallMillis)*time.Millisecond, suspicionTimeout), dampedTimeout)
 }
 
 // canReachClients reports whether a client has just answered this node, or none is expected to.
@@ -166,19 +210,23 @@ func (s *standbyRoom) canReachClients() bool {
 func (w *ownerWatch) askWitnesses() {
 	n := w.node
 	w.inquiryTime = n.loop.Now()
-	var gateways, peers []string
+	var gateways, nearPeers, thirdZonePeers []string
 	for _, link := range n.gateways.ListValues() {
 		if !link.isBroken && n.monitor.GetRunningTime().Sub(link.heardTime) < evidenceLifetime {
 			gateways = append(gateways, link.address)
 		}
 	}
 	for _, peer := range n.monitor.ListPeers() {
-		if peer != w.peer && peer.IsUp(suspicionTimeout) {
-			peers = append(peers, peer.Address)
+		switch zone := n.getZone(peer.Address); {
+		case peer == w.peer || !peer.IsUp(suspicionTimeout):
+		case zone == n.self.Zone || zone == n.getZone(w.peer.Address):
+			nearPeers = append(nearPeers, peer.Address)
+		default:
+			thirdZonePeers = append(thirdZonePeers, peer.Address)
 		}
 	}
 	envelope := &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: w.peer.Address, RequestTime: w.inquiryTime}}
-	for _, addresses := range [][]string{gateways, peers} {
+	for _, addresses := range [][]string{gateways, nearPeers, thirdZonePeers} {
 		for _, index := range n.config.Random.Perm(len(addresses))[:min(len(addresses), witnessCount)] {
 			n.send(addresses[index], envelope)
 		}

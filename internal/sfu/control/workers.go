@@ -101,13 +101,15 @@ func (p *workerPool) handleProbeReply(reply mediaplane.ProbeReply) {
 	if p.outstandingCount--; p.outstandingCount > 0 {
 		return
 	}
-	var packetCount, acknowledgementCount uint64
+	p.node.monitor.RecordStall(p.node.monitor.GetRunningTime().Sub(p.probeRunningTime))
+	var packetCount, acknowledgementCount, mediaCount uint64
 	for _, reply := range p.replies {
 		packetCount += reply.PacketsIn
+		mediaCount += reply.RTPPacketsOut
 		acknowledgementCount += reply.CheckResponses + reply.Forwarding.FeedbackPackets
 	}
-	p.node.inboundSilence.handlePacketCount(packetCount)
-	p.node.outboundSilence.handlePacketCount(acknowledgementCount)
+	p.node.inboundSilence.handleCounts(packetCount, 0)
+	p.node.outboundSilence.handleCounts(acknowledgementCount, mediaCount)
 	for _, heldReply := range p.heldReplies.ListValues() {
 		heldReply()
 	}
@@ -165,7 +167,7 @@ func (n *Node) getLoad() wire.Load {
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
 		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.inboundSilence.isSilent() || n.outboundSilence.isSilent(),
-		IsUnreliable: n.loop.Now() < n.unreliableUntil,
+		IsUnreliable: n.loop.Now() < n.unreliableUntil || n.monitor.HasChronicStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
 		IsRecovering: n.isRecovering(),
 	}
 	for _, watch := range n.ownerWatches.ListValues() {

@@ -193,6 +193,8 @@ type ProbeReply struct {
 	PacketsOut     uint64
 	BytesIn        uint64
 	BytesOut       uint64
+	// RTPPacketsOut is the part of PacketsOut that clients acknowledge.
+	RTPPacketsOut uint64
 	// CheckResponses counts the clients' responses to ICE checks.
 	CheckResponses uint64
 	Dropped        DropCounters

@@ -60,6 +60,7 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 // SendRTP implements forwarder.Output.
 func (s *session) SendRTP(header, payload []byte) {
 	packet, err := s.cipher.EncryptRTP(append(append(s.worker.sendBuffer, header...), payload...))
+	s.worker.totals.RTPPacketsOut++
 	s.sendEncrypted(packet, err == nil && s.nonces.admitRTP(packet))
 }
 

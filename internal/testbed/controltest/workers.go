@@ -171,6 +171,9 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 			continue
 		}
 		w.totals[room.workerIndex].PacketsIn++
+		if !room.isStandby {
+			w.totals[room.workerIndex].RTPPacketsOut++
+		}
 		if process.IsEgressBlocked {
 			continue
 		}

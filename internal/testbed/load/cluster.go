@@ -74,7 +74,8 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 }
 
 func isIsolation(fault scenario.Fault) bool {
-	return fault.Action == scenario.ActionIsolate || fault.Action == scenario.ActionIsolateInbound || fault.Action == scenario.ActionIsolatePeers
+	_, isFound := isolations[fault.Action]
+	return isFound
 }
 
 func (c *localCluster) handleExit(process *devcluster.Process, cause error) {

@@ -58,6 +58,9 @@ func (c *localCluster) selectRollbackImages() {
 // sent, so that a group fails at one instant and the fault's time is exact.
 func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
 	process := c.processes[name]
+	if blocked, isFound := isolations[action]; isFound {
+		return process.isolate(blocked)
+	}
 	switch action {
 	case scenario.ActionKill, scenario.ActionWipe, scenario.ActionRollback:
 		process.restoredImage = devcluster.DiskImage{}
@@ -69,12 +72,6 @@ func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
 		c.setPaused(process, true)
 	case scenario.ActionDrain:
 		process.Terminate()
-	case scenario.ActionIsolate:
-		return process.isolate(devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}, true)
-	case scenario.ActionIsolateInbound:
-		return process.isolate(devcluster.Isolation{IsInboundBlocked: true}, true)
-	case scenario.ActionIsolatePeers:
-		return process.isolate(devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}, false)
 	default:
 		return fmt.Errorf("action %q does not apply to a server process", action)
 	}
@@ -84,12 +81,13 @@ func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
 // UndoFault implements harness.Cluster.
 func (c *localCluster) UndoFault(name string, action scenario.Action) error {
 	process := c.processes[name]
+	if _, isFound := isolations[action]; isFound {
+		return process.isolate(isolation{})
+	}
 	switch action {
 	case scenario.ActionPause:
 		c.setPaused(process, false)
 		return nil
-	case scenario.ActionIsolate, scenario.ActionIsolateInbound, scenario.ActionIsolatePeers:
-		return process.isolate(devcluster.Isolation{}, true)
 	case scenario.ActionWipe, scenario.ActionRollback:
 		if err := process.RestoreDisk(process.restoredImage); err != nil {
 			return err
@@ -112,10 +110,25 @@ func (c *localCluster) setPaused(process *localProcess, isPaused bool) {
 	}
 }
 
-func (p *localProcess) isolate(isolation devcluster.Isolation, includesClients bool) error {
-	p.link.inbound.setBlocked(includesClients && isolation.IsInboundBlocked)
-	p.link.outbound.setBlocked(includesClients && isolation.IsOutboundBlocked)
-	return p.SetIsolation(isolation)
+// isolation is what an action blocks between a process and the other servers, and between it and the clients.
+type isolation struct{ servers, clients devcluster.Isolation }
+
+var (
+	bothDirections = devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}
+	isolations     = map[scenario.Action]isolation{
+		scenario.ActionIsolate:                {bothDirections, bothDirections},
+		scenario.ActionIsolateInbound:         {devcluster.Isolation{IsInboundBlocked: true}, devcluster.Isolation{IsInboundBlocked: true}},
+		scenario.ActionIsolatePeers:           {servers: bothDirections},
+		scenario.ActionIsolateClients:         {clients: bothDirections},
+		scenario.ActionIsolateClientsOutbound: {clients: devcluster.Isolation{IsOutboundBlocked: true}},
+		scenario.ActionPartition:              {servers: devcluster.Isolation{IsPartitioned: true}},
+	}
+)
+
+func (p *localProcess) isolate(blocked isolation) error {
+	p.link.inbound.setBlocked(blocked.clients.IsInboundBlocked)
+	p.link.outbound.setBlocked(blocked.clients.IsOutboundBlocked)
+	return p.SetIsolation(blocked.servers)
 }
 
 // sleepUntil returns an error if ctx ends before deadline.

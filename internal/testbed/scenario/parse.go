@@ -175,7 +175,7 @@ func readFault(v value) Fault {
 	present := v.readFields(fields{
 		"at": assign(&fault.At, readDuration),
 		"action": assign(&fault.Action, newEnumReader(ActionKill, ActionCrash, ActionPause, ActionIsolate, ActionIsolateInbound,
-			ActionIsolatePeers, ActionThrottle, ActionDrain, ActionWipe, ActionRollback, ActionRebind)),
+			ActionIsolatePeers, ActionIsolateClients, ActionIsolateClientsOutbound, ActionPartition, ActionThrottle, ActionDrain, ActionWipe, ActionRollback, ActionRebind)),
 		"target": assign(&fault.Target, newEnumReader(TargetBusiestSFU, TargetRandomSFU, TargetStandbyOfBusiest, TargetRandomGateway,
 			TargetBusiestGateway, TargetStoreLeader, TargetRandomStore, TargetAllStores, TargetRandomZone, TargetRandomClient)),
 		"count": assign(&fault.Count, newIntegerReader(1, MaxParticipants)),

@@ -137,6 +137,12 @@ const (
 	ActionIsolateInbound Action = "isolate-inbound"
 	// ActionIsolatePeers drops the traffic between the process and other servers.
 	ActionIsolatePeers Action = "isolate-peers"
+	// ActionIsolateClients drops the traffic between the process and its clients.
+	ActionIsolateClients Action = "isolate-clients"
+	// ActionIsolateClientsOutbound drops the traffic from the process to its clients.
+	ActionIsolateClientsOutbound Action = "isolate-clients-outbound"
+	// ActionPartition leaves the targets reaching only one another and the clients.
+	ActionPartition Action = "partition"
 	// ActionThrottle runs the process for ThrottleRunTime in every ThrottlePeriod.
 	ActionThrottle Action = "throttle"
 	// ActionDrain asks the process to hand over its work and exit.

@@ -77,12 +77,31 @@ func (s *simulation) restartProcess(process *process, draining *instance) {
 // canReach reports whether the network carries packets from source to
 // destination. A nil process stands for a client.
 func canReach(source, destination *process) bool {
-	isBlocked := func(process, other *process) bool {
-		return process != nil && (process.fault == scenario.ActionIsolate || process.fault == scenario.ActionCrash ||
-			process.fault == scenario.ActionIsolatePeers && other != nil)
+	getFault := func(process *process) scenario.Action {
+		if process == nil {
+			return ""
+		}
+		return process.fault
 	}
-	return !isBlocked(source, destination) && !isBlocked(destination, source) &&
-		(destination == nil || destination.fault != scenario.ActionIsolateInbound)
+	isBlocked := func(process, other *process) bool {
+		switch getFault(process) {
+		case scenario.ActionIsolate, scenario.ActionCrash:
+			return true
+		case scenario.ActionIsolateInbound:
+			return process == destination
+		case scenario.ActionIsolatePeers:
+			return other != nil
+		case scenario.ActionIsolateClients:
+			return other == nil
+		case scenario.ActionIsolateClientsOutbound:
+			return other == nil && process == source
+		case scenario.ActionPartition:
+			return other != nil && other.fault != scenario.ActionPartition
+		default:
+			return false
+		}
+	}
+	return !isBlocked(source, destination) && !isBlocked(destination, source)
 }
 
 func canExchange(a, b *process) bool { return canReach(a, b) && canReach(b, a) }

@@ -69,7 +69,12 @@ func (c *storeCluster) handleFault(member *process) error {
 }
 
 func (c *storeCluster) isVoting(member *process) bool {
-	return member.fault == "" && !c.states[member.index].isLearner
+	return isHealthy(member) && !c.states[member.index].isLearner
+}
+
+// isHealthy reports whether a store member runs and reaches the others. It has no clients in the sense of a fault.
+func isHealthy(member *process) bool {
+	return member.fault == "" || member.fault == scenario.ActionIsolateClients || member.fault == scenario.ActionIsolateClientsOutbound
 }
 
 func (c *storeCluster) listVoters() []*process {
@@ -82,9 +87,9 @@ func (c *storeCluster) isAvailable() bool {
 
 func (c *storeCluster) updateMembers() {
 	// Without a quorum, restarted members wait for all the others.
-	canCatchUp := c.isAvailable() || !slices.ContainsFunc(c.members, func(member *process) bool { return member.fault != "" })
+	canCatchUp := c.isAvailable() || !slices.ContainsFunc(c.members, func(member *process) bool { return !isHealthy(member) })
 	for index, member := range c.members {
-		if state := &c.states[index]; state.isLearner && member.fault == "" && canCatchUp {
+		if state := &c.states[index]; state.isLearner && isHealthy(member) && canCatchUp {
 			if state.catchUpProgress += storeTickInterval; state.catchUpProgress >= catchUpTime {
 				*state = memberState{}
 			}

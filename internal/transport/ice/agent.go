@@ -110,12 +110,18 @@ func (a *Agent) StartNominating() {
 	a.update()
 }
 
-// CheckNow starts a new check of the best pair, with fast retries. Responses to earlier checks are ignored.
+// CheckNow checks the best pair, with fast retries. A pending transaction is
+// kept, since its response may be on the way and would otherwise be discarded.
 func (a *Agent) CheckNow() {
-	if a.preferred != nil {
-		a.startCheck(a.preferred, true)
-		a.update()
+	p, now := a.preferred, a.config.Loop.Now()
+	if p == nil {
+		return
 	}
+	if !p.check.isPending {
+		a.startCheck(p, true)
+	}
+	p.check.nextSendTime, p.check.urgentUntil = now, now.Add(urgentPeriod)
+	a.update()
 }
 
 // HandleRequest answers the request that the Codec has just decoded, and
@@ -145,16 +151,19 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 }
 
 // HandleResponse takes the response that the Codec has just decoded, and
-// reports whether it was authentic and completed a check.
+// reports whether it was an authentic answer to a check or to one of its retransmissions.
 func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 	index := slices.IndexFunc(a.pairs, func(p *pair) bool {
-		return p.check.isPending && p.check.id == response.TransactionID && p.endpoint == source
+		return p.endpoint == source && (p.check.isPending && p.check.id == response.TransactionID || p.isValid && p.answeredID == response.TransactionID)
 	})
 	if index < 0 || !a.config.Codec.Verify(a.pairs[index].generation.RemotePassword) {
 		return false
 	}
 	p := a.pairs[index]
-	p.isValid, p.lastResponseTime = true, a.recordReceipt(p)
+	if p.isValid && p.answeredID == response.TransactionID {
+		return true
+	}
+	p.isValid, p.answeredID, p.lastResponseTime = true, response.TransactionID, a.recordReceipt(p)
 	if p.check.isNomination && p == a.preferred {
 		p.isNominated, a.selected = true, p
 	}

@@ -39,6 +39,8 @@ type pair struct {
 	lastReceiveTime  eventloop.Time
 	lastResponseTime eventloop.Time
 	check            check
+	// answeredID is that of the last completed check.
+	answeredID TransactionID
 }
 
 // check is a STUN transaction. The zero value is no transaction.
