@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -18,24 +19,39 @@ const (
 	isolationDelay = heartbeatInterval - liveness.TickInterval
 	// relayCount is the number of nodes that pass an alert on, since some may have failed too.
 	relayCount = 3
+	// A gateway reports up to alertBurst nodes at once, and then one each alertInterval. Under overload
+	// every reply is late, and unlimited alerts would multiply the heartbeats and so sustain it.
+	alertBurst    = 64
+	alertInterval = 250 * time.Millisecond
+	// sweepInterval, for each node, is the time between a gateway's heartbeats to all of them after a silence.
+	sweepInterval = 500 * time.Microsecond
 )
 
-// checkSlots alerts the other gateways to the nodes that have just become late.
-func (g *Gateway) checkSlots() {
-	silence := g.monitor.GetRunningTime().Sub(g.replyTime)
-	if silence >= isolationDelay-liveness.TickInterval && len(g.linkList) > 0 {
+// checkIsolation gives up the slots when no node answers.
+func (g *Gateway) checkIsolation() {
+	switch silence := g.monitor.GetRunningTime().Sub(g.replyTime); {
+	case silence >= isolationDelay && g.loop.Now().Sub(g.sweepTime) >= time.Duration(len(g.linkList))*sweepInterval:
+		g.sweepTime = g.loop.Now()
+		for _, link := range g.linkList {
+			link.skipSlot()
+		}
+	case silence >= isolationDelay-liveness.TickInterval && len(g.linkList) > 0:
 		// The slots of all nodes may merely have left a gap.
 		slices.MaxFunc(g.linkList, func(a, b *nodeLink) int { return cmp.Compare(a.peer.Interval, b.peer.Interval) }).skipSlot()
 	}
+}
+
+// sendAlerts tells the other gateways about the nodes that have just become late.
+func (g *Gateway) sendAlerts() {
 	var addresses []string
 	var excluded []*nodeLink
+	g.alertDebtTime = max(g.alertDebtTime, g.loop.Now())
 	for _, link := range g.linkList {
-		isLate := link.peer.IsDown(alertDelay)
-		if isLate || silence >= isolationDelay {
+		if link.peer.IsClosed {
 			link.skipSlot()
 		}
-		if isLate && link.needsAlert {
-			link.needsAlert = false
+		if link.needsAlert && link.peer.IsDown(alertDelay) && g.alertDebtTime.Sub(g.loop.Now()) < alertBurst*alertInterval {
+			link.needsAlert, g.alertDebtTime = false, g.alertDebtTime.Add(alertInterval)
 			addresses, excluded = append(addresses, link.peer.Address), append(excluded, link)
 		}
 	}

@@ -61,3 +61,28 @@ func TestIsolatedGatewayDetectsItInTimeAndMisleadsNoOther(t *testing.T) {
 		return haveNodeCount(c.Gateways[:1], 0)
 	})
 }
+
+func TestLateRepliesDoNotMultiplyTheHeartbeats(t *testing.T) {
+	const nodeCount, groupCount, pause, maxRate = 240, 4, 150 * time.Millisecond, 25
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: 20})
+	// runOverloaded pauses half of the nodes at any time, and returns the gateways' messages for each node and second.
+	runOverloaded := func(stepCount int) (rate float64) {
+		for _, process := range c.Gateways {
+			process.SentCount = 0
+		}
+		for step := range stepCount {
+			for index, node := range c.Nodes {
+				node.SetPaused((index+step)%groupCount < groupCount/2)
+			}
+			c.Loop.RunFor(pause / 2)
+		}
+		for _, process := range c.Gateways {
+			rate += float64(process.SentCount) / nodeCount / (float64(stepCount) * pause.Seconds() / 2)
+		}
+		return rate
+	}
+	runOverloaded(80)
+	if rate := runOverloaded(40); rate > maxRate {
+		t.Errorf("the gateways send each node %.1f messages a second, expected at most %d", rate, maxRate)
+	}
+}

@@ -40,10 +40,15 @@ type Gateway struct {
 	routes      map[string]*route
 	attachments map[uint64]*Connection
 	adminCalls  map[uint64]*adminCall
+	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
+	unlinked  []string
+	dialCount int
 	// lastID numbers connections, links, attachments and admin calls. It starts
 	// at random, so that a restarted gateway repeats no ID.
 	lastID          uint64
 	connectionCount int
+	// sweepTime is that of the latest heartbeats to all nodes, and alertDebtTime when the alerts sent so far are paid off.
+	sweepTime, alertDebtTime eventloop.Time
 	// directoryTime is that of the latest directory request, and replyTime, on the
 	// monitor's running clock, that of the latest heartbeat reply from any node.
 	directoryTime, replyTime eventloop.Time

@@ -21,6 +21,9 @@ const (
 	// maxLoadAge is the age up to which a node's load is preferred for placement. Among
 	// many gateways, older figures would send a surge to nodes that have filled meanwhile.
 	maxLoadAge = 300 * time.Millisecond
+	// maxDialsPerTick paces the connections to newly registered nodes. Thousands of TLS
+	// handshakes at once would all time out; a lower limit delays a gateway's start.
+	maxDialsPerTick = 25
 	// unregisterDelay is how long a dead node stays in the registry. A node that
 	// is removed while it runs registers again.
 	unregisterDelay = time.Minute
@@ -57,14 +60,27 @@ func (g *Gateway) openLink(address string) *nodeLink {
 
 func (g *Gateway) handleRegistryChange(updated []*registry.Node) {
 	for _, node := range updated {
-		if link := g.openLink(node.Address); link.peer.IsClosed && link.incarnation != node.Incarnation {
+		if link := g.links.Get(node.Address); link == nil {
+			g.unlinked = append(g.unlinked, node.Address)
+		} else if link.peer.IsClosed && link.incarnation != node.Incarnation {
 			link.peer.SendHeartbeat()
 		}
+	}
+	g.openWaitingLinks()
+}
+
+func (g *Gateway) openWaitingLinks() {
+	for ; len(g.unlinked) > 0 && g.dialCount < maxDialsPerTick; g.unlinked = g.unlinked[1:] {
+		g.dialCount++
+		g.openLink(g.unlinked[0])
 	}
 }
 
 func (g *Gateway) checkLinks() {
-	g.checkSlots()
+	g.dialCount = 0
+	g.openWaitingLinks()
+	g.checkIsolation()
+	g.sendAlerts()
 	for _, link := range g.linkList {
 		link.updateState()
 		if link.isDown {
