@@ -162,7 +162,7 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 			isActive = isActive && now.Sub(c.shortTime) > topLayerDelay
 		}
 		if layer > 0 {
-			isActive = isActive && now.Sub(c.neededTimes[index][layer]) < c.uplink.participant.getLayerIdleTime() &&
+			isActive = isActive && !c.uplink.steering.isRestoring(now) && now.Sub(c.neededTimes[index][layer]) < c.uplink.participant.getLayerIdleTime() &&
 				(previous.IsActive && share >= stopShare || share >= startShare && isCalm)
 		}
 		next := protocol.Encoding{IsActive: isActive}

@@ -81,6 +81,8 @@ type steering struct {
 	standingStart  eventloop.Time
 	congestionTime eventloop.Time
 	rawUntil       eventloop.Time
+	// restorationEnd is the latest end of the restriction to the lowest layers after a takeover, or 0.
+	restorationEnd eventloop.Time
 	// limit is the value of the latest REMB, which is repeated repeatCount more times.
 	limit       bwe.Bitrate
 	repeatCount int
@@ -99,8 +101,23 @@ func (s *steering) initialize(u *uplink, replica *Replica) {
 	if replica.UplinkEstimate > 0 {
 		s.estimator, s.isActive = *bwe.NewBacklogEstimator(replica.UplinkEstimate, replica.UplinkLossRate), true
 		s.congestionTime = u.participant.engine.loop.Now()
+		s.restorationEnd = s.congestionTime.Add(restorationTime)
 		s.limit = max(replica.UplinkEstimate.Scale(pacingGain), minUplinkLimit)
 	}
+}
+
+// isRestoring reports whether a steered sender still owes a new owner its first keyframes.
+// Its link may have collapsed unnoticed, so upper layers would only delay them.
+func (s *steering) isRestoring(now eventloop.Time) bool {
+	if now >= s.restorationEnd {
+		return false
+	}
+	for _, source := range s.uplink.tracks {
+		if source.isPublished && source.keyframeSize == 0 && len(source.tiles) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *steering) isLossy() bool { return s.estimator.GetLossRate() > minRepairedLoss }

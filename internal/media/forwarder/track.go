@@ -26,7 +26,7 @@ const (
 	// silenceTime without packets makes a camera's tiles report a paused sender.
 	silenceTime = 1500 * time.Millisecond
 	// speakerHeadStart delays other senders' keyframes after a takeover.
-	speakerHeadStart = 100 * time.Millisecond
+	speakerHeadStart = 20 * time.Millisecond
 )
 
 // track is one video source of one member, with the tiles that show it.

@@ -236,7 +236,7 @@ func (u *uplink) handleTick(now eventloop.Time) {
 	for _, source := range u.tracks {
 		source.handleTick(now)
 	}
-	if u.participant.tickCount%6 == 0 {
+	if u.participant.tickCount%6 == 0 || u.participant.tickCount == 1 {
 		u.encodings.updateDemand(now)
 	}
 }
