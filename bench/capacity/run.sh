@@ -46,7 +46,7 @@ run_pinned() {
   taskset -c "$next_core-$last_core" "$binary" load --sfu-nodes "$node_count" --workers "$core_count" "${node_cores[@]}" "$@" ${LOAD_FLAGS:-} \
     >"$directory/log" 2>&1 || true
   echo "== $label"
-  grep -E '^(good|burst|shifting)  |^Joins|^Cost|^In node|^Failover|^Generator.*true|^FAIL|^Error|spurious' "$directory/log" | tr -s ' '
+  grep -E '^(good|burst|shifting)  |^Joins|^Cost|^In node| s kill |^Generator.*true|^FAIL|^Error|spurious' "$directory/log" | tr -s ' '
 }
 
 # Runs one load command for each of CORE_COUNT one-core nodes, at the same time and on the cores of run_pinned.
@@ -87,7 +87,8 @@ for experiment in "$@"; do
     takeover-*) run_pinned "$experiment" 2 "$cores" "$(write_scenario "count: $((2 * rooms)), size: 6" '{at: 18s, action: kill, target: "sfu:busiest"}')" ;;
     audience-*) run_pinned "$experiment" 1 "$cores" "$(write_scenario "count: $rooms, size: $size, cameras: $((size < 8 ? size : 8)), view: speaker")" ;;
     all-hands) run_pinned "$experiment" 2 2 scenarios/all-hands.yaml --duration 30s --no-faults ;;
-    steady | churn | join-burst) run_pinned "$experiment" 2 4 "bench/capacity/$experiment.yaml" ;;
+    join-burst) run_pinned "$experiment" 1 2 bench/capacity/join-burst.yaml ;;
+    steady | churn) run_pinned "$experiment" 2 4 "bench/capacity/$experiment.yaml" ;;
     idle) measure_idle ;;
     *) echo "unknown experiment $experiment; see the top of $0" >&2; exit 2 ;;
   esac

@@ -48,6 +48,7 @@ func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Particip
 	r.relay.removeMirror(config.MemberID)
 	p := &Participant{engine: r.engine, room: r, config: config, output: output, tickTime: r.engine.loop.Now()}
 	p.config.Replica, p.sheddingOffset = nil, r.getSheddingOffset()
+	r.engine.load.addSession(config.Replica != nil)
 	p.updateShedding()
 	p.audio.participant = p
 	p.downlink.initialize(p, config.Replica)
@@ -68,6 +69,7 @@ func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Particip
 func (p *Participant) Remove() {
 	p.isConnected = false
 	p.room.participants = removeElement(p.room.participants, p)
+	p.engine.load.sessionCount--
 	p.view.close()
 	p.uplink.close()
 	p.uplink.stopRelaying()

@@ -63,6 +63,17 @@ const (
 	stepHysteresis = 0.25
 )
 
+// A takeover adds its load faster than any measurement can follow, so the level rises in advance.
+const (
+	// nominalSessionCost is the utilization of one session, on a loop with too few of them to measure it.
+	nominalSessionCost = 0.002
+	minMeasuredCount   = 100
+	// Each further utilization of 1 above takeoverUtilization adds takeoverGain steps. The
+	// gap to highUtilization is for the keyframes. Lower values risk audio, and higher ones cost a few seconds of quality.
+	takeoverUtilization = 0.6
+	takeoverGain        = 10
+)
+
 // loadController holds a loop just under saturation. Its level is fractional:
 // at 2.5, about half of the receivers are at step 2 and the others at step 3.
 // journal/overload.md has the measurements.
@@ -74,6 +85,11 @@ type loadController struct {
 	utilization  float64
 	// standingDelay is the least time that a packet of this interval waited for the loop, or -1 before the first.
 	standingDelay, previousDelay time.Duration
+	// measuredCount is sessionCount, smoothed as utilization is.
+	sessionCount  int
+	measuredCount float64
+	// inheritedUtilization is the predicted cost of the sessions that utilization does not include yet.
+	inheritedUtilization float64
 	// backlogTime is how long the standing delay has exceeded maxStandingDelay.
 	backlogTime time.Duration
 }
@@ -95,12 +111,16 @@ func (e *Engine) UpdateShedding() float64 {
 	utilization := min((busyTime-c.busyTime).Seconds()/elapsed.Seconds(), 1)
 	// One long pause of the process is no evidence of a lasting shortage.
 	step := min(elapsed, 2*loadInterval)
-	c.utilization += utilizationSmoothing * float64(step) / float64(loadInterval) * (utilization - c.utilization)
+	smoothing := utilizationSmoothing * float64(step) / float64(loadInterval)
+	c.utilization += smoothing * (utilization - c.utilization)
 	if c.backlogTime += step; c.standingDelay <= maxStandingDelay {
 		c.backlogTime = 0
 	}
 	c.level = min(max(c.level+c.getRate()*step.Seconds(), 0), float64(len(sheddingSteps)-1))
 	c.previousDelay = c.standingDelay
+	// The prediction fades as the smoothed utilization takes the new sessions in.
+	c.inheritedUtilization *= 1 - smoothing
+	c.measuredCount += smoothing * (float64(c.sessionCount) - c.measuredCount)
 	c.sampleTime, c.busyTime, c.standingDelay = now, busyTime, -1
 	return c.level
 }
@@ -115,13 +135,26 @@ func (c *loadController) getRate() float64 {
 	case c.backlogTime > 0:
 	case c.utilization > highUtilization:
 		rate = riseRate * (c.utilization - highUtilization) / (1 - highUtilization)
-	case c.utilization < lowUtilization:
-		return -fallRate * (lowUtilization - c.utilization) / lowUtilization
+	case c.utilization+c.inheritedUtilization < lowUtilization:
+		return -fallRate * (lowUtilization - c.utilization - c.inheritedUtilization) / lowUtilization
 	}
 	if c.level > cautionLevel {
 		return rate * cautionShare
 	}
 	return rate
+}
+
+func (c *loadController) addSession(isInherited bool) {
+	if c.sessionCount++; !isInherited {
+		return
+	}
+	cost := nominalSessionCost
+	if c.measuredCount >= minMeasuredCount {
+		cost = c.utilization / c.measuredCount
+	}
+	if c.inheritedUtilization += cost; c.utilization+c.inheritedUtilization > takeoverUtilization {
+		c.level = max(c.level, min(c.level+takeoverGain*cost, cautionLevel))
+	}
 }
 
 func (c *loadController) handleInputDelay(delay time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -62,5 +63,27 @@ func TestShortSaturationKeepsTheLayer(t *testing.T) {
 	for _, utilization := range []float64{1, 0.5, 0.5, 1, 0.5, 0.5} {
 		clock.utilization = utilization
 		receiver.expectLayer(400*time.Millisecond, 2, 27)
+	}
+}
+
+func TestTakeoverRaisesSheddingLevelInAdvance(t *testing.T) {
+	for _, testCase := range []struct {
+		inheritedCount     int
+		minLevel, maxLevel float64
+	}{{20, 0, 0}, {200, 3, 5}} {
+		call := newTestCall(t)
+		call.startBusyClock().utilization = 0.5
+		addSessions := func(count int, replica *forwarder.Replica) {
+			for range count {
+				call.members++
+				call.room.AddParticipant(forwarder.ParticipantConfig{MemberID: protocol.MemberID(call.members), Replica: replica}, nodeOutput{})
+			}
+		}
+		addSessions(200, nil)
+		call.loop.RunFor(5 * time.Second)
+		addSessions(testCase.inheritedCount, &forwarder.Replica{})
+		if actual := call.engine.UpdateShedding(); actual < testCase.minLevel || actual > testCase.maxLevel {
+			t.Errorf("level after 200 sessions inherit %d: expected %g to %g, actual %.2f", testCase.inheritedCount, testCase.minLevel, testCase.maxLevel, actual)
+		}
 	}
 }
