@@ -72,7 +72,7 @@ func (u *uplink) relayPacket(now eventloop.Time, data []byte) {
 		u.extendRelaying(now)
 	}
 	if u.relayEndTime != 0 {
-		p.room.relay.addEntry(relayEntry{memberID: p.config.MemberID, packet: data})
+		p.room.relay.addEntry(relayEntry{memberID: p.config.MemberID, packet: data, arrivalTime: p.engine.loop.GetArrivalTime()})
 	}
 }
 

@@ -28,6 +28,17 @@ type relayEntry struct {
 	memberID protocol.MemberID
 	state    *senderState
 	packet   []byte
+	// arrivalTime is when packet reached the host.
+	arrivalTime eventloop.Time
+}
+
+// VisitArrivals calls visit with the time at which each of the batch's packets reached the host.
+func (b *RelayBatch) VisitArrivals(visit func(arrivalTime eventloop.Time)) {
+	for index := range b.entries {
+		if entry := &b.entries[index]; entry.packet != nil {
+			visit(entry.arrivalTime)
+		}
+	}
 }
 
 // relay joins the partitions of a room whose sessions are on several event

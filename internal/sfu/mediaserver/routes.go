@@ -71,8 +71,12 @@ func (h *shard) SetUsername(username string, isPresent bool) {
 }
 
 // SendRelay implements worker.Router.
-func (h *shard) SendRelay(workerIndex int, command mediaplane.Command) {
-	h.server.Send(workerIndex, command)
+func (h *shard) SendRelay(workerIndex int, relay mediaplane.Relay) {
+	destination := h.server.shards[workerIndex]
+	destination.runner.Post(func() {
+		destination.worker.HandleCommand(relay)
+		relay.Batch.VisitArrivals(destination.runner.RecordArrival)
+	})
 }
 
 // RedirectByUsername implements worker.Router.

@@ -58,10 +58,9 @@ func (r *room) setWorkers(workerIndexes []int) {
 
 func (r *room) sendRelay(batch *forwarder.RelayBatch) {
 	config := &r.worker.config
-	var command mediaplane.Command = mediaplane.Relay{Room: r.key, SourceIndex: config.Index, Batch: batch}
 	for _, index := range r.workerIndexes {
 		if index != config.Index {
-			config.Router.SendRelay(index, command)
+			config.Router.SendRelay(index, mediaplane.Relay{Room: r.key, SourceIndex: config.Index, Batch: batch})
 		}
 	}
 }

@@ -39,8 +39,8 @@ type Router interface {
 	SetRoute(endpoint ice.Endpoint, route Route)
 	// SetUsername reports whether this worker has a session with a local ICE username fragment.
 	SetUsername(username string, isPresent bool)
-	// SendRelay queues a command for another worker, in order.
-	SendRelay(workerIndex int, command mediaplane.Command)
+	// SendRelay queues relay as a command for another worker, in order.
+	SendRelay(workerIndex int, relay mediaplane.Relay)
 	// RedirectByUsername and RedirectBySource offer a datagram that belongs to no
 	// session of this worker, and report whether another worker took a copy.
 	RedirectByUsername(username []byte, source ice.Endpoint, packet []byte) bool
@@ -61,7 +61,7 @@ type singleWorkerRouter struct{}
 
 func (singleWorkerRouter) SetRoute(ice.Endpoint, Route)                         {}
 func (singleWorkerRouter) SetUsername(string, bool)                             {}
-func (singleWorkerRouter) SendRelay(int, mediaplane.Command)                    {}
+func (singleWorkerRouter) SendRelay(int, mediaplane.Relay)                      {}
 func (singleWorkerRouter) RedirectByUsername([]byte, ice.Endpoint, []byte) bool { return false }
 func (singleWorkerRouter) RedirectBySource(ice.Endpoint, []byte) bool           { return false }
 

@@ -49,9 +49,9 @@ func setEntry[K comparable](entries map[K]*router, key K, r *router, isPresent b
 	}
 }
 
-func (r *router) SendRelay(workerIndex int, command mediaplane.Command) {
+func (r *router) SendRelay(workerIndex int, relay mediaplane.Relay) {
 	destination := r.host.instance.routers[workerIndex].core
-	r.host.loop.RunAfter(relayDelay, func() { destination.HandleCommand(command) })
+	r.host.loop.RunAfter(relayDelay, func() { destination.HandleCommand(relay) })
 }
 
 func (r *router) RedirectByUsername(username []byte, source ice.Endpoint, packet []byte) bool {
