@@ -37,6 +37,7 @@ func (p *Participant) updatePresence() {
 	owesPackets := state.isOffline || p.uplink.microphone.isPublished || p.downlink.history.GetBytesInFlight() > 0
 	if isOffline := state.silentTicks > offlineTicks && owesPackets; isOffline != state.isOffline {
 		state.isOffline = isOffline
+		p.uplink.relayState()
 		p.output.HandleReplicaChange()
 	}
 }
