@@ -10,9 +10,12 @@ type Offer struct {
 	// Generation rises with each Offer of the session.
 	Generation uint32 `json:"generation"`
 	// Epoch is the ownership epoch whose SSRCs SDP lists.
-	Epoch   uint32        `json:"epoch"`
-	SDP     string        `json:"sdp"`
-	Standby *StandbyOffer `json:"standby,omitempty"`
+	Epoch uint32 `json:"epoch"`
+	SDP   string `json:"sdp"`
+	// AllowsPassive lets a client that supports AES-GCM answer a session's first Offer with
+	// a=setup:passive. The node then starts DTLS, and the client can send one round trip sooner.
+	AllowsPassive bool          `json:"allowsPassive,omitempty"`
+	Standby       *StandbyOffer `json:"standby,omitempty"`
 	// SecondStandby is set only together with Standby.
 	SecondStandby *SecondStandby `json:"secondStandby,omitempty"`
 }

@@ -73,12 +73,11 @@ type SessionStarted struct {
 	Addresses []netip.AddrPort
 }
 
-// SessionConnected reports the end of the DTLS handshake, in which the client
-// is the DTLS client. Media flows from here on.
+// SessionConnected reports the end of the DTLS handshake. Media flows from here on.
 type SessionConnected struct {
 	SessionID   uint64
 	SRTPProfile uint16
-	// KeyingMaterial is the DTLS-SRTP exporter output.
+	// KeyingMaterial is the DTLS-SRTP exporter output, with this end's keys in the DTLS client's position.
 	KeyingMaterial []byte
 }
 

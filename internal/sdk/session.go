@@ -21,7 +21,9 @@ type session struct {
 	agent             *agent
 	selectedAddress   netip.AddrPort
 	handshake         secure.Handshake
-	encodings         *protocol.Encodings
+	// isPassive means that the client is the DTLS server.
+	isPassive bool
+	encodings *protocol.Encodings
 	// media is nil until the handshake completes.
 	media *media
 
@@ -91,7 +93,7 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 		}
 		c.closeSession()
 	}
-	next := &session{client: c, id: offer.SessionID, remoteFingerprint: description.Fingerprint, owner: owner}
+	next := &session{client: c, id: offer.SessionID, remoteFingerprint: description.Fingerprint, owner: owner, isPassive: offer.AllowsPassive}
 	next.agent = newAgent(&c.environment, next.handleAgentChange)
 	next.applyTimer = c.loop.NewTimer(next.applySelectedOffer)
 	c.session = next
@@ -147,9 +149,11 @@ func parseOffer(offer *protocol.Offer) (description sdp.Offer, owner node, stand
 func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owner node, standbys []node) {
 	client := s.client
 	username, password := s.agent.restart(description)
+	capabilities := client.config.Downlink.Capabilities
+	capabilities.IsDTLSPassive = s.isPassive
 	s.answer = &protocol.Answer{SessionID: s.id, Generation: offer.Generation, SDP: sdp.BuildAnswer(sdp.Answer{
 		Transport:    sdp.Transport{Username: username, Password: password, Fingerprint: client.environment.Crypto.GetFingerprint()},
-		Capabilities: client.config.Downlink.Capabilities,
+		Capabilities: capabilities,
 	}, description.VideoSlots)}
 	client.signalling.send(&protocol.ClientMessage{Answer: s.answer})
 	isTakeover := owner.epoch > s.owner.epoch
@@ -178,18 +182,28 @@ func (s *session) handleDatagram(source netip.AddrPort, payload []byte) {
 	case kind == secure.PacketRTP:
 		s.media.handleRTP(payload)
 	default:
+		// The node has the keys, so it needs no further DTLS flight.
+		s.handshake.Close()
 		s.media.handleRTCP(payload)
 	}
 }
 
 func (s *session) startHandshake() {
+	role := secure.RoleClient
+	if s.isPassive {
+		role = secure.RoleServer
+	}
 	s.handshake = s.client.environment.Crypto.StartHandshake(secure.HandshakeConfig{
-		Role: secure.RoleClient, RemoteFingerprint: s.remoteFingerprint, Send: s.agent.send, HandleResult: s.handleHandshakeResult,
+		Role: role, RemoteFingerprint: s.remoteFingerprint, Send: s.agent.send, HandleResult: s.handleHandshakeResult,
 	})
 }
 
 func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
-	s.handshake.Close()
+	if err == nil && s.isPassive {
+		keys = keys.SwapRoles()
+	} else {
+		s.handshake.Close()
+	}
 	if err == nil {
 		s.media, err = newMedia(s, keys)
 	}

@@ -28,7 +28,8 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */
 /** @typedef {{epoch: number, ssrcOffset: number, addresses: string[]}} SecondStandby */
 /** @typedef {{standby?: StandbyOffer, secondStandby?: SecondStandby}} Standbys */
-/** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string} & Standbys} Offer */
+/** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string} & OfferOptions} Offer */
+/** @typedef {Standbys & {allowsPassive?: boolean}} OfferOptions */
 /** @typedef {{sessionId: number, generation: number, sdp: string}} Answer */
 /** @typedef {{sessionId: number, reason: string}} Rejoin */
 /** @typedef {{from?: number, index?: number, sequence: number, to?: number[], topic?: string, text: string}} Data */

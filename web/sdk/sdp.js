@@ -65,3 +65,11 @@ export function listStandbyOffers({ epoch, sdp, standby, secondStandby }) {
     .replace(/^a=ssrc(:\d+|-group:.*)/gm, (attribute) => attribute.replace(/\d+/g, addOffset));
   return [standby, { epoch: secondStandby.epoch, sdp: secondSdp, addresses: secondStandby.addresses }];
 }
+
+/**
+ * Makes the browser answer an offer as the DTLS server, which lets it send one round trip sooner.
+ * @param {string} offerSdp
+ */
+export function requestPassiveRole(offerSdp) {
+  return offerSdp.replaceAll('a=setup:actpass', 'a=setup:active');
+}

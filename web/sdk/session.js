@@ -7,6 +7,7 @@ import {
   listStandbyOffers,
   markPausedLayers,
   removeDependencyDescriptor,
+  requestPassiveRole,
 } from './sdp.js';
 import { configureSenders } from './senders.js';
 
@@ -36,6 +37,8 @@ export class MediaSession {
    */
   #standbys = [];
   #answerSdp = '';
+  /** Whether the browser is the DTLS server. The first offer decides. */
+  #isPassive = false;
   /** The epoch whose SSRCs the connection expects. */
   #appliedEpoch = 0;
   /** The highest epoch that a Takeover has named. */
@@ -122,6 +125,7 @@ export class MediaSession {
   async #applyOffer(offer) {
     const isFirstOffer = !this.#offer;
     if (!isFirstOffer && offer.epoch > this.#appliedEpoch) this.#handler.handleTakeover(offer.epoch);
+    if (isFirstOffer) this.#isPassive = offer.allowsPassive ?? false;
     const iceServers = getRelayServers(offer.sdp);
     if (iceServers.length > 0) this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
     this.#answerSdp = await this.#negotiate(offer.sdp);
@@ -164,7 +168,7 @@ export class MediaSession {
     const { connection } = this;
     const senders = connection.getSenders();
     const sdp = markPausedLayers(
-      offerSdp,
+      this.#isPassive ? requestPassiveRole(offerSdp) : offerSdp,
       (mediaIndex, rid) => senders[mediaIndex]?.getParameters().encodings[Number(rid)]?.active ?? true,
     );
     await connection.setRemoteDescription({

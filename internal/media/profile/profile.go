@@ -131,4 +131,6 @@ type Capabilities struct {
 	HasEstimate     bool
 	HasVP9          bool
 	HasH264         bool
+	// IsDTLSPassive means that the client is the DTLS server.
+	IsDTLSPassive bool
 }

@@ -105,6 +105,7 @@ func (s *session) sendOffer() {
 			offer.SecondStandby = &protocol.SecondStandby{Epoch: uint32(node.Epoch), SSRCOffset: offset, Addresses: addresses}
 		}
 	}
+	offer.AllowsPassive = state.RemoteFingerprint == ""
 	s.pendingOffer = offer
 	s.member.send(protocol.ServerMessage{Offer: offer})
 }

@@ -55,7 +55,7 @@ type ICEGeneration = ice.Generation
 // Replica is the session state that the owner's worker produces and the standby's consumes.
 type Replica struct {
 	SRTPProfile uint16
-	// KeyingMaterial is the DTLS-SRTP exporter output.
+	// KeyingMaterial is the DTLS-SRTP exporter output, with the node's keys in the DTLS server's position.
 	KeyingMaterial []byte
 	// UplinkIndexes is the highest SRTP packet index seen for each uplink SSRC.
 	UplinkIndexes []UplinkIndex

@@ -52,10 +52,13 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 	s := slices.MaxFunc(sessions, func(first, second *session) int { return cmp.Compare(first.room.key.Epoch, second.room.key.Epoch) })
 	if !s.agent.HandleRequest(source, request) {
 		w.totals.Dropped.Authentication++
-	} else if w.endpoints.findSession(source) != s {
+		return false
+	}
+	if w.endpoints.findSession(source) != s {
 		w.endpoints.setSession(source, s)
 		s.reportRoute(source)
 	}
+	s.handleCheck(source)
 	return false
 }
 

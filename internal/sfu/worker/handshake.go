@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
 const (
 	// maxEarlyPackets holds a fragmented ClientHello and its first retransmission.
 	maxEarlyPackets = 4
+	// maxEarlyMediaPackets holds the start of a first keyframe. More would cost memory during each handshake.
+	maxEarlyMediaPackets = 32
 	// An unanswered flight is sent again flightRepeatCount times, flightRepeatInterval apart, ahead
 	// of DTLS's own retransmission. A shorter interval repairs a loss sooner, and
 	// sends more needless copies, of up to 720 bytes, within a round trip.
@@ -28,6 +31,22 @@ type flightRepeater struct {
 	timer                     *eventloop.Timer
 }
 
+// earlyMedia is an SRTP or SRTCP packet that has overtaken the end of the handshake.
+type earlyMedia struct {
+	source ice.Endpoint
+	kind   secure.PacketKind
+	packet []byte
+}
+
+// holdEarlyMedia reports whether it has kept packet. A passive client has the keys half a round trip before the node.
+func (s *session) holdEarlyMedia(source ice.Endpoint, kind secure.PacketKind, packet []byte) bool {
+	if s.handshake == nil || len(s.earlyMedia) == maxEarlyMediaPackets {
+		return false
+	}
+	s.earlyMedia = append(s.earlyMedia, earlyMedia{source, kind, bytes.Clone(packet)})
+	return true
+}
+
 // handleDTLS keeps a ClientHello that overtakes the answer or the first check's response.
 func (s *session) handleDTLS(packet []byte) {
 	switch {
@@ -43,15 +62,25 @@ func (s *session) needsHandshake() bool {
 	return !s.isInherited && !s.hasFailed && s.cipher == nil && s.handshake == nil
 }
 
-// startHandshakeIfReady waits for a selected path, so that no flight goes to an
-// unverified address. A selected path implies that the answer has arrived.
+// handleCheck takes the source of an authentic ICE check.
+func (s *session) handleCheck(source ice.Endpoint) {
+	s.checkSource = source
+	s.startHandshakeIfReady()
+}
+
+// startHandshakeIfReady waits for a selected path, which implies that the answer has arrived, so that no
+// certificate goes to an unverified address. A ClientHello is hardly larger than a check, and need not wait.
 func (s *session) startHandshakeIfReady() {
-	if !s.needsHandshake() || !s.path.HasSelected {
+	role, isReady := secure.RoleServer, s.path.HasSelected
+	if s.description.Capabilities.IsDTLSPassive {
+		role, isReady = secure.RoleClient, s.checkSource.Address.IsValid()
+	}
+	if !isReady || !s.needsHandshake() {
 		return
 	}
 	s.flight.timer = s.worker.config.Loop.NewTimer(s.sendFlight)
 	s.handshake = s.worker.config.Suite.StartHandshake(secure.HandshakeConfig{
-		Role:              secure.RoleServer,
+		Role:              role,
 		RemoteFingerprint: s.description.RemoteFingerprint,
 		Send: func(packet []byte) {
 			s.flight.packet, s.flight.remainingCount = bytes.Clone(packet), 1
@@ -61,13 +90,7 @@ func (s *session) startHandshakeIfReady() {
 			}
 			s.sendFlight()
 		},
-		HandleResult: func(keys secure.Keys, err error) {
-			if err != nil {
-				s.fail(err)
-			} else {
-				s.startMedia(keys, nil, nil)
-			}
-		},
+		HandleResult: s.handleHandshakeResult,
 	})
 	packets := s.earlyPackets
 	s.earlyPackets = nil
@@ -76,9 +99,30 @@ func (s *session) startHandshakeIfReady() {
 	}
 }
 
+func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	held := s.earlyMedia
+	s.earlyMedia = nil
+	if s.description.Capabilities.IsDTLSPassive {
+		keys = keys.SwapRoles()
+		s.closeHandshake()
+	}
+	if s.startMedia(keys, nil, nil) {
+		for _, media := range held {
+			s.handleSRTP(media.source, media.kind, media.packet)
+		}
+	}
+}
+
 func (s *session) sendFlight() {
-	if s.path.HasSelected {
+	switch {
+	case s.path.HasSelected:
 		s.sendControl(s.path.Selected, s.flight.packet)
+	case s.flight.sentCount == 1:
+		s.sendControl(s.checkSource, s.flight.packet)
 	}
 	s.flight.timer.Stop()
 	if s.flight.remainingCount--; s.flight.remainingCount > 0 {

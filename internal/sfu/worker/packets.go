@@ -23,7 +23,9 @@ func getHeaderSize(destination ice.Endpoint) int {
 
 func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet []byte) {
 	if s.cipher == nil {
-		s.worker.totals.Dropped.NotForwarding++
+		if !s.holdEarlyMedia(source, kind, packet) {
+			s.worker.totals.Dropped.NotForwarding++
+		}
 		return
 	}
 	var plaintext []byte

@@ -36,8 +36,11 @@ type session struct {
 	room         *room
 	keys         secure.Keys
 	earlyPackets [][]byte
-	flight       flightRepeater
-	replicator   replicator
+	earlyMedia   []earlyMedia
+	// checkSource is the address of the latest authentic check.
+	checkSource ice.Endpoint
+	flight      flightRepeater
+	replicator  replicator
 }
 
 func newSession(r *room, key mediaplane.SessionKey) *session {
@@ -78,6 +81,7 @@ func (s *session) setDescription(next mediaplane.PutSession) {
 		s.worker.replaceUsernames(s, previous.ICE, next.ICE)
 		s.agent.SetGenerations(next.ICE)
 	}
+	s.startHandshakeIfReady()
 	s.continueFromReplica()
 }
 

@@ -87,18 +87,19 @@ func (h *handshake) newConn() (*piondtls.Conn, error) {
 		piondtls.WithCertificates(h.suite.keyPair),
 		piondtls.WithInsecureSkipVerify(true),
 		piondtls.WithVerifyPeerCertificate(h.verifyFingerprint),
-		piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM, piondtls.SRTP_AES128_CM_HMAC_SHA1_80),
-		piondtls.WithCipherSuites(piondtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256),
+		piondtls.WithCipherSuites(piondtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, piondtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256),
 		piondtls.WithEllipticCurves(elliptic.P256), // Faster in Go than X25519.
 		piondtls.WithFlightInterval(flightInterval),
 		piondtls.WithDisableRetransmitBackoff(true),
 		piondtls.WithMTU(maxRecordSize),
 		piondtls.WithLoggerFactory(silentLoggers),
 	}
-	var clientOptions []piondtls.ClientOption
+	// The server chooses the profile, and Chromium prefers AES-CM, which costs six times as much.
+	clientOptions := []piondtls.ClientOption{piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM)}
 	// ICE has already validated the address, so the cookie exchange is skipped.
 	serverOptions := []piondtls.ServerOption{
 		piondtls.WithClientAuth(piondtls.RequireAnyClientCert), piondtls.WithInsecureSkipVerifyHello(true),
+		piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM, piondtls.SRTP_AES128_CM_HMAC_SHA1_80),
 	}
 	for _, option := range options {
 		clientOptions, serverOptions = append(clientOptions, option), append(serverOptions, option)

@@ -31,10 +31,13 @@ func BuildAnswer(answer Answer, videoSlots int) string {
 // video slot determine the capabilities.
 func ParseAnswer(text string) (Answer, error) {
 	var audio, video acceptedFormats
+	var isPassive bool
 	transport, sectionCount, err := scanDescription(text, func(sectionIndex int, name, value string) error {
 		switch {
-		case name == "setup" && !strings.EqualFold(value, "active"):
-			return errors.New("the client must take the active DTLS role")
+		case name == "setup":
+			if isPassive = strings.EqualFold(value, "passive"); !isPassive && !strings.EqualFold(value, "active") {
+				return errors.New("the client must take the active or the passive DTLS role")
+			}
 		case sectionIndex == profile.FirstAudioSlotIndex:
 			audio.addAttribute(name, value)
 		case sectionIndex == profile.FirstVideoSlotIndex:
@@ -60,6 +63,7 @@ func ParseAnswer(text string) (Answer, error) {
 		HasEstimate:     audio.hasExtension[profile.ExtensionEstimate],
 		HasVP9:          video.hasCodec[profile.PayloadTypeVP9],
 		HasH264:         video.hasCodec[profile.PayloadTypeH264],
+		IsDTLSPassive:   isPassive,
 	}}, nil
 }
 

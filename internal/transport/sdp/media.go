@@ -139,6 +139,8 @@ func newTemplate(isOffer bool, capabilities profile.Capabilities) template {
 	setup, uplink, downlink := "active", "send", "recv"
 	if isOffer {
 		setup, uplink, downlink = "actpass", "recv", "send"
+	} else if capabilities.IsDTLSPassive {
+		setup = "passive"
 	}
 	formatRoles := func(direction string) string { return "a=setup:" + setup + "\r\na=" + direction + "only\r\n" }
 	uplinkVideo := formatVideo(true, capabilities) + formatRoles(uplink)

@@ -78,6 +78,7 @@ func TestStandbyOfferDiffersOnlyInSSRCsAndVersion(t *testing.T) {
 func TestParseAnswerReportsCapabilities(t *testing.T) {
 	for _, capabilities := range []profile.Capabilities{
 		{}, {HasAudioRED: true}, {HasAudioNACK: true}, {HasULPFEC: true}, {HasPlayoutDelay: true}, {HasEstimate: true}, {HasVP9: true}, {HasH264: true},
+		{IsDTLSPassive: true},
 	} {
 		expected := Answer{testTransport, capabilities}
 		text := BuildAnswer(expected, 2)
@@ -98,7 +99,7 @@ func TestParseAnswerNamesTheCause(t *testing.T) {
 		{"ice-ufrag:user", "ice-ufrag:us:er", "ice-ufrag contains"},
 		{"a=ice-pwd", "a=other", "ice-pwd length 0"},
 		{"sha-256", "sha-1", "fingerprint"},
-		{"setup:active", "setup:passive", "active DTLS role"},
+		{"setup:active", "setup:actpass", "active or the passive DTLS role"},
 		{"rtpmap:111", "rtpmap:0", "Opus"},
 		{"rtpmap:97", "rtpmap:0", "VP8 with RTX"},
 	} {

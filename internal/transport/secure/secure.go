@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -51,6 +52,14 @@ func (k Keys) GetRTPOverhead() int {
 		return 10
 	}
 	return 16
+}
+
+// SwapRoles exchanges the client's and the server's key and salt. After a handshake in which
+// the node was the DTLS client, both ends call it, so that a node's Cipher always has RoleServer.
+func (k Keys) SwapRoles() Keys {
+	const keySize = 16
+	keys, salts := k.Material[:2*keySize], k.Material[2*keySize:]
+	return Keys{k.Profile, slices.Concat(keys[keySize:], keys[:keySize], salts[len(salts)/2:], salts[:len(salts)/2])}
 }
 
 // FormatFingerprint returns a certificate's digest as in SDP: "sha-256 AB:CD:...".
