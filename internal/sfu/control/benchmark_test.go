@@ -32,7 +32,11 @@ func BenchmarkClusterSize(b *testing.B) {
 // BenchmarkPeakBalance reports the balance after the arrivals of scenarios/full-peak.yaml, without size hints.
 func BenchmarkPeakBalance(b *testing.B) {
 	for b.Loop() {
-		b.ReportMetric(measurePeakImbalance(b, 400, 80*time.Second), "busiest/median")
+		c := startPeak(b, 400, 80*time.Second)
+		b.ReportMetric(getImbalance(c), "busiest/median")
+		c.Loop.RunFor(10 * time.Second)
+		b.ReportMetric(getImbalance(c), "busiest/median-10s-later")
+		b.ReportMetric(float64(countHandovers(c)), "moved-rooms")
 	}
 }
 
@@ -92,13 +96,13 @@ func startFullCluster(t testing.TB, nodeCount int, hasHints bool) (*cluster, []*
 	return c, joinRooms(t, c, "", nodeCount, 10*time.Second, hasHints)
 }
 
-// measurePeakImbalance joins 72% of the rooms at leisure and then the rest in a surge, without size hints.
-func measurePeakImbalance(t testing.TB, nodeCount int, earlyDuration time.Duration) float64 {
+// startPeak joins 72% of the rooms at leisure and then the rest in a surge, without size hints.
+func startPeak(t testing.TB, nodeCount int, earlyDuration time.Duration) *cluster {
 	c, earlyCount := newLargeCluster(t, nodeCount), nodeCount*72/100
 	joinRooms(t, c, "early-", earlyCount, earlyDuration, false)
 	c.Loop.RunFor(earlyDuration / 4)
 	joinRooms(t, c, "surge-", nodeCount-earlyCount, 10*time.Second, false)
-	return getImbalance(c)
+	return c
 }
 
 func newLargeCluster(t testing.TB, nodeCount int) *cluster {
@@ -139,4 +143,11 @@ func measureMessageRate(c *cluster) (rate float64) {
 func getImbalance(c *cluster) float64 {
 	counts := slices.Sorted(slices.Values(listParticipantCounts(c)))
 	return float64(counts[len(counts)-1]) / float64(counts[len(counts)/2])
+}
+
+func countHandovers(c *cluster) (count uint64) {
+	for _, node := range c.Nodes {
+		count += node.Node.GetStatus().HandoverCount
+	}
+	return count
 }

@@ -274,7 +274,34 @@ func TestLargeNodeSpreadsItsStandbysOverMorePeers(t *testing.T) {
 }
 
 func TestSurgeDoesNotOverfillTheEmptiestNodes(t *testing.T) {
-	if imbalance := measurePeakImbalance(t, 25, 20*time.Second); imbalance > 1.3 {
+	if imbalance := getImbalance(startPeak(t, 25, 20*time.Second)); imbalance > 1.3 {
 		t.Fatalf("busiest over median is %.2f, expected at most 1.3", imbalance)
 	}
+}
+
+func TestNodeGivesAwayRoomsThatOutgrewTheirPlacement(t *testing.T) {
+	const nodeCount, roomSize, grownSize = 12, 6, 18
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
+	clients := startSurge(c, "", slices.Repeat([]int{roomSize}, 15*nodeCount), 5*time.Second, true)
+	c.Loop.RunFor(20 * time.Second)
+	if count := countHandovers(c); count > 0 {
+		t.Fatalf("%d rooms of a balanced cluster have moved, expected none", count)
+	}
+	var callers []*client
+	for _, status := range c.Nodes[0].Node.GetStatus().OwnedRooms[:6] {
+		for range grownSize - roomSize {
+			callers = append(callers, c.NewClient(status.Name).Start())
+		}
+	}
+	c.Loop.RunFor(time.Second)
+	if imbalance := getImbalance(c); imbalance < 1.5 {
+		t.Fatalf("busiest over median is %.2f after the growth, expected at least 1.5", imbalance)
+	}
+	c.Loop.RunFor(30 * time.Second)
+	if imbalance, count := getImbalance(c), countHandovers(c); imbalance > 1.3 || count > 6 {
+		t.Fatalf("busiest over median is %.2f after %d moves, expected at most 1.3 after at most 6", imbalance, count)
+	}
+	c.CheckRosters(slices.Concat(clients, callers)...)
+	checkSessionCount(t, callers, 1)
+	checkTakeoverCount(t, c, 0)
 }

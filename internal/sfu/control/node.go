@@ -241,6 +241,7 @@ func (n *Node) runMaintenance() {
 	case n.monitor.IsStarved():
 		n.shedRoom()
 	default:
+		n.moveExcessRoom()
 		n.peers.rebalance()
 	}
 }
