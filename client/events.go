@@ -39,6 +39,8 @@ type (
 	ProtectionChanged = sdk.ProtectionChanged
 	// TakenOver reports that the media session has moved to another node.
 	TakenOver = sdk.TakenOver
+	// NodeDrained reports that such a move was planned by an operator.
+	NodeDrained = sdk.NodeDrained
 	// Rejoining reports that the media session is being replaced, and why.
 	Rejoining = sdk.Rejoining
 	// RejoinCancelled reports that media resumed without a new session.

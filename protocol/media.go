@@ -48,6 +48,8 @@ type Answer struct {
 // Takeover announces that the standby of Epoch now owns the room.
 type Takeover struct {
 	Epoch uint32 `json:"epoch"`
+	// IsDrain means that an operator drained the previous owner, which did not fail.
+	IsDrain bool `json:"drain,omitempty"`
 }
 
 // Revoke tells the client to discard the StandbyOffer or SecondStandby of Epoch.

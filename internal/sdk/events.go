@@ -87,6 +87,9 @@ type PathSelected struct{ Address netip.AddrPort }
 // TakenOver reports that the session continues on the node of Epoch.
 type TakenOver struct{ Epoch profile.Epoch }
 
+// NodeDrained reports that the move to the node of Epoch was planned by an operator. It may follow TakenOver.
+type NodeDrained struct{ Epoch profile.Epoch }
+
 // ProtectionChanged reports whether the client holds a standby's offer and has
 // a checked candidate pair to that standby. A session starts unprotected.
 type ProtectionChanged struct {
@@ -144,6 +147,7 @@ func (DataReceived) isEvent()      {}
 func (SessionStarted) isEvent()    {}
 func (SessionConnected) isEvent()  {}
 func (PathSelected) isEvent()      {}
+func (NodeDrained) isEvent()       {}
 func (TakenOver) isEvent()         {}
 func (ProtectionChanged) isEvent() {}
 func (Rejoining) isEvent()         {}

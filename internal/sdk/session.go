@@ -52,6 +52,9 @@ func (c *Client) handleMediaMessage(message *protocol.ServerMessage) {
 	case session == nil:
 	case message.Takeover != nil:
 		session.promoteStandby(profile.Epoch(message.Takeover.Epoch))
+		if message.Takeover.IsDrain && !c.isClosed {
+			c.emit(NodeDrained{Epoch: profile.Epoch(message.Takeover.Epoch)})
+		}
 	case message.Revoke != nil:
 		session.revokeStandby(profile.Epoch(message.Revoke.Epoch))
 	case message.Rejoin != nil && (message.Rejoin.SessionID == 0 || message.Rejoin.SessionID >= session.id):

@@ -40,9 +40,10 @@ export class MediaSupervisor {
     this.#handler = handler;
   }
 
-  /** The session to name in a Resume, or 0 to get a new one. */
-  get sessionId() {
-    return this.#session && !this.#rejoinReason ? this.#session.id : 0;
+  /** The session to name in a Resume, or 0 to get a new one, and whether media is missing. */
+  get sessionState() {
+    const sessionId = this.#session && !this.#rejoinReason ? this.#session.id : 0;
+    return { sessionId, mediaSilent: Boolean(this.#rejoinReason || this.#watchdog?.isDeferred) };
   }
 
   get connection() {

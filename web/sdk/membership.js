@@ -8,7 +8,7 @@ import { Signalling } from './signalling.js';
 /**
  * @typedef {object} MembershipHandler
  * @property {() => Publishing} getPublishing
- * @property {() => number} getSessionId
+ * @property {() => {sessionId: number, mediaSilent: boolean}} getSessionState
  * @property {(joined: Joined) => void} handleJoined
  * @property {(change: RosterChange) => void} handleRosterChange A change of another member.
  * @property {(publishing: Publishing) => void} handleServerUpdate An operator has changed what this member publishes.
@@ -76,13 +76,12 @@ export class Membership {
 
   /** @param {number} attempt */
   #createResume(attempt) {
-    const sessionId = this.#handler.getSessionId();
     return {
       resume: {
         resumeToken: this.#resumeToken,
         attempt,
         rosterVersion: this.#roster.version,
-        sessionId,
+        ...this.#handler.getSessionState(),
         dataIndex: this.#dataIndex,
       },
     };

@@ -109,7 +109,7 @@ export class Room extends Emitter {
       { token, name, videoSlots },
       {
         getPublishing: () => this.localParticipant.publishing,
-        getSessionId: () => this.#media.sessionId,
+        getSessionState: () => this.#media.sessionState,
         handleJoined: (joined) => this.#handleJoined(joined),
         handleRosterChange: (change) => this.#handleRosterChange(change),
         handleServerUpdate: (publishing) => this.#handleServerUpdate(publishing),

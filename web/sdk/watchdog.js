@@ -62,6 +62,11 @@ export class Watchdog {
     recovery.handleSessionStart();
   }
 
+  /** Whether the session is overdue, and its rejoin is waiting. */
+  get isDeferred() {
+    return this.#isDeferred;
+  }
+
   /** Whether a deadline may be near. */
   get isUrgent() {
     return this.#recovery.isPending || this.#lastSampleTime - this.#lastPacketTime >= PROBE_INTERVAL_MS;

@@ -39,6 +39,8 @@ type Writer struct {
 	inFlight             *batch
 	timer                *eventloop.Timer
 	isClosed             bool
+	// confirmedTime is when the store last showed that this Writer owns the room.
+	confirmedTime eventloop.Time
 }
 
 // waiter runs once version and batchCount are both committed.
@@ -50,7 +52,7 @@ type waiter struct {
 func newWriter(loop *eventloop.Loop, target store.Store, stored storedRoom) *Writer {
 	writer := &Writer{
 		Staged: stored.newState(), Committed: stored.newState(),
-		loop: loop, store: target, header: stored.header, stagedHeader: stored.header,
+		loop: loop, store: target, header: stored.header, stagedHeader: stored.header, confirmedTime: loop.Now(),
 	}
 	writer.timer = loop.NewTimer(writer.executeBatch)
 	return writer
@@ -156,7 +158,11 @@ func (w *Writer) handleResult(result store.Result, err error) {
 		w.commitBatch(result.Entries[0][0].Revision)
 	default:
 		// An undecodable header names no owner, and fences this Writer all the same.
-		header, _ := parseHeader(result.Entries[0])
+		header, err := parseHeader(result.Entries[0])
+		if err == nil && w.isLost(header) {
+			w.restoreRoom(header)
+			return
+		}
 		w.Close()
 		w.HandleFenced(header.Owner)
 	}
@@ -167,7 +173,7 @@ func (w *Writer) commitBatch(revision int64) {
 	w.inFlight = nil
 	w.batchCount++
 	w.header = committed.header
-	w.header.Revision = revision
+	w.header.Revision, w.confirmedTime = revision, committed.header.WriteTime
 	for _, change := range committed.changes {
 		w.Committed.applyChange(change)
 	}

@@ -43,6 +43,8 @@ type Replication struct {
 	IsHandover bool
 	// IsAckOptional means that the owner needs a ReplicationAck only if the message cannot be applied.
 	IsAckOptional bool
+	// IsDraining gives the cause of a handover.
+	IsDraining bool
 	// IsReleased ends the standby's duty.
 	IsReleased bool
 }

@@ -76,6 +76,9 @@ type Node struct {
 	ownerWatches sorted.Map[string, *ownerWatch]
 	gateways     sorted.Map[string, *gatewayLink]
 	lookups      map[string]*lookup
+	// releasedRooms is in the order of release.
+	releasedRooms     []releasedRoom
+	unverifiedWriters []*roster.Writer
 	// participantCount, reservedCount and hintedCount are the sums over rooms.
 	participantCount, reservedCount, hintedCount int
 	growth                                       placement.GrowthForecast
@@ -106,7 +109,7 @@ func New(config Config) *Node {
 		},
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.checkOwners)
-	n.store = &observedStore{Store: config.Store, monitor: n.monitor}
+	n.store = &observedStore{Store: config.Store, monitor: n.monitor, handleReconnection: n.verifyRooms}
 	n.inboundSilence = silenceDetector{node: n}
 	n.outboundSilence = silenceDetector{node: n}
 	n.restarts = newRestartQueue(n)
@@ -231,6 +234,7 @@ func (n *Node) runMaintenance() {
 	n.workers.measureLoad()
 	n.peers.updateWatches()
 	n.checkGateways()
+	n.removeExpiredRooms()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.advanceMove()

@@ -144,7 +144,7 @@ func (l *standbyLink) sendChanges() {
 		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.Grant, Sequence: l.sequence,
 		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, Data: l.unsentData,
 		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
-		LastSerial: r.lastSerial,
+		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial,
 	}
 	for _, other := range r.standbys {
 		if other != l && !other.hasFailed() {

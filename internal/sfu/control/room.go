@@ -56,6 +56,7 @@ type room struct {
 	// previousOwner is the address from which the room was taken at takeoverTime.
 	previousOwner string
 	takeoverTime  eventloop.Time
+	isFromDrain   bool
 	dampedUntil   eventloop.Time
 
 	// participantCount, reservedCount and hintedCount are the room's part of the node's sums.
@@ -212,6 +213,10 @@ func (r *room) runTick() {
 		r.attachedTime = now
 		r.writer.StageHeader()
 	}
+	if r.writer != nil && r.writer.IsVerificationDue() {
+		// After a failure the next tick repeats it.
+		r.writer.Verify(func(error) {})
+	}
 	if !r.isEmpty() {
 		r.occupiedTime = now
 	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
@@ -226,8 +231,9 @@ func (r *room) isEmpty() bool {
 // release gives up an empty room. Its log stays in the store, to answer delayed retries.
 func (r *room) release() {
 	r.close(roster.Grant{}, 0)
-	r.writer.HandleFenced = func(roster.Grant) {}
+	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
 	r.writer.StageRelease()
+	r.node.releasedRooms = append(r.node.releasedRooms, releasedRoom{r.writer, r.node.loop.Now()})
 }
 
 // yield ends the tenure in favour of owner, which is zero if it is unknown.

@@ -120,7 +120,7 @@ func (m *member) resumeSession(request *wire.Attach) {
 func (s *session) repeatState() {
 	m := s.member
 	if s.isInherited {
-		m.send(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: uint32(m.room.key.Epoch)}})
+		m.send(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: uint32(m.room.key.Epoch), IsDrain: m.room.isFromDrain}})
 	}
 	if s.pendingOffer != nil {
 		m.send(protocol.ServerMessage{Offer: s.pendingOffer})

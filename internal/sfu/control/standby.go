@@ -28,7 +28,7 @@ type standbyRoom struct {
 	data          dataLog
 	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
 	reservedCount, inheritedCount int
-	isDamped                      bool
+	isDamped, isOwnerDraining     bool
 	// checkedPaths holds the clients that this node can reach.
 	checkedPaths sorted.Map[protocol.MemberID, *wire.StandbyPath]
 
@@ -110,6 +110,7 @@ func (s *standbyRoom) setInheritedCount(count int) {
 func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
+	s.isOwnerDraining = message.IsDraining
 	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
 	if s.isSecond {
 		s.setInheritedCount(0)

@@ -62,7 +62,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	if s.otherStandby != nil && !s.isSecond {
 		r.adoptStandby(*s.otherStandby)
 	}
-	r.takeoverTime = now
+	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
 	if !isPlanned {
 		if !n.hasRecentTakeover() {
 			n.inheritedCount = 0
@@ -111,6 +111,8 @@ func (r *room) claimHeader() {
 		case r.isClosed:
 		case err != nil:
 			retry(err)
+		case header.Owner.Epoch < grant.Epoch && r.isLostFromStore(header):
+			r.restoreFromReplica(header)
 		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):
 			r.yield(header.Owner)
 		default:

@@ -22,7 +22,9 @@ type Record struct {
 	// Paths lists each change of the node that sends media.
 	Paths    []Path
 	Standbys []Standby
-	Rejoins  []Rejoin
+	// DrainEpochs are those to which the servers announced a move as a drain.
+	DrainEpochs []profile.Epoch
+	Rejoins     []Rejoin
 	// LastPacketAt is when SRTP or SRTCP last entered the downlink, or 0.
 	LastPacketAt time.Duration
 

@@ -92,6 +92,8 @@ func (r *Recorder) HandleEvent(event sdk.Event) {
 		if event.IsProtected {
 			record.Standbys = append(record.Standbys, Standby{Span{now, scenario.Forever}, event.StandbyAddress})
 		}
+	case sdk.NodeDrained:
+		record.DrainEpochs = append(record.DrainEpochs, event.Epoch)
 	case sdk.Rejoining:
 		record.Rejoins = append(record.Rejoins, Rejoin{At: now, Cause: string(event.Cause)})
 	case sdk.RejoinCancelled:

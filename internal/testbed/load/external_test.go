@@ -2,11 +2,14 @@ package load
 
 import (
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
 func TestNamedFaultIsDatedByTheSilenceOfItsNode(t *testing.T) {
@@ -43,5 +46,26 @@ func TestSilenceEndsWhenItsNodeBecomesStandby(t *testing.T) {
 	silences := endAtStandbyDuty([]Silence{{node, checker.Span{Start: 40 * time.Second, End: 200 * time.Second}}}, []*checker.Record{record})
 	if silences[0].End != 55*time.Second {
 		t.Errorf("End: expected 55s, actual %s", silences[0].End)
+	}
+}
+
+func TestAnnouncedDrainBecomesOneFaultForItsRoom(t *testing.T) {
+	drained, successor := netip.MustParseAddrPort("192.0.2.1:7000"), netip.MustParseAddrPort("192.0.2.2:7000")
+	room := &scenario.Room{Index: 4}
+	plan := &scenario.Plan{Participants: []*scenario.Participant{{Room: room}, {Room: room}}}
+	var records []*checker.Record
+	for index, moveAt := range []time.Duration{41 * time.Second, 40 * time.Second} {
+		records = append(records, &checker.Record{Index: index, DrainEpochs: []profile.Epoch{2}, Paths: []checker.Path{
+			{Address: drained, Epoch: 1},
+			{At: moveAt, PreviousAt: moveAt - time.Second, Address: successor, Epoch: 2},
+			{At: 50 * time.Second, Address: drained, Epoch: 3},
+		}})
+	}
+	expected := []checker.Fault{{
+		At: 39 * time.Second, RecoverAt: 41 * time.Second, Action: "drain", Target: "sfu:external",
+		Nodes: []string{drained.String()}, MediaAddresses: []netip.AddrPort{drained}, RoomIndexes: []int{4},
+	}}
+	if actual := findDrains(plan, records); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
 }

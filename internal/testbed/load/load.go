@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +43,10 @@ type Result struct {
 // BuildReport checks the promises and computes the figures.
 func (r *Result) BuildReport(plan *scenario.Plan) *report.Report {
 	run := &checker.Run{Plan: plan, Records: r.Records, Faults: r.Faults, FinalRosters: r.FinalRosters}
+	if len(r.Parts) > 0 {
+		run.Faults = slices.Concat(r.Faults, findDrains(plan, r.Records))
+		slices.SortStableFunc(run.Faults, func(a, b checker.Fault) int { return cmp.Compare(a.At, b.At) })
+	}
 	return report.Build(run, report.Driver{Name: "load", Cost: r.Cost, Generator: r.Lag.summarize()})
 }
 

@@ -40,7 +40,7 @@ func (s *simulation) ApplyFault(name string, action scenario.Action) error {
 	process.fault = action
 	switch instance := process.instance; {
 	case process.role == harness.RoleStore:
-		return s.store.handleFault(process)
+		s.store.handleFault(process)
 	case instance == nil:
 	case action == scenario.ActionDrain && instance.node != nil:
 		instance.handleInput(func() { instance.node.Drain(func() { s.scheduler.RunAfter(0, instance.stop) }) })

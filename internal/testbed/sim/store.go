@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,13 +38,17 @@ type storeCluster struct {
 	members  []*process
 	states   [storeMemberCount]memberState
 	leader   *process
+	// rollbackImage is the database of scenario.RollbackAge before the latest rollback.
+	rollbackImage *memstore.Database
 	// electionTime is when the members that miss a leader elect one, or Never.
 	electionTime eventloop.Time
 }
 
 type memberState struct {
-	isLearner, hasLostDisk bool
-	catchUpProgress        time.Duration
+	isLearner       bool
+	catchUpProgress time.Duration
+	// staleDisk is what a wipe or rollback has left of the database, or nil if the member has all of it.
+	staleDisk *memstore.Database
 }
 
 func newStoreCluster(sim *simulation, members []*process) *storeCluster {
@@ -52,20 +56,35 @@ func newStoreCluster(sim *simulation, members []*process) *storeCluster {
 		sim: sim, database: memstore.New(), members: members, leader: members[sim.random.IntN(len(members))], electionTime: eventloop.Never,
 	}
 	sim.scheduler.RunEvery(storeTickInterval, cluster.updateMembers)
+	for _, fault := range sim.plan.Faults {
+		if fault.Action == scenario.ActionRollback {
+			sim.scheduler.NewTimer(func() {
+				image := cluster.database.Clone()
+				sim.scheduler.NewTimer(func() { cluster.rollbackImage = image }).SetAt(startTime.Add(fault.At - 1))
+			}).SetAt(startTime.Add(max(0, fault.At-scenario.RollbackAge) - 1))
+		}
+	}
 	return cluster
 }
 
-func (c *storeCluster) handleFault(member *process) error {
+func (c *storeCluster) handleFault(member *process) {
 	if !member.fault.EndsProcess() {
-		return nil
+		return
 	}
 	state := &c.states[member.index]
 	state.isLearner, state.catchUpProgress = true, 0
-	state.hasLostDisk = state.hasLostDisk || member.fault == scenario.ActionWipe || member.fault == scenario.ActionRollback
-	if !slices.ContainsFunc(c.states[:], func(state memberState) bool { return !state.hasLostDisk }) {
-		return errors.New("every store member has lost its disk, which the simulator does not model")
+	switch member.fault {
+	case scenario.ActionWipe:
+		state.staleDisk = memstore.New()
+	case scenario.ActionRollback:
+		state.staleDisk = c.rollbackImage
+	default:
 	}
-	return nil
+	// With no complete disk left, the members continue from the most advanced one.
+	if !slices.ContainsFunc(c.states[:], func(state memberState) bool { return state.staleDisk == nil }) {
+		best := slices.MaxFunc(c.states[:], func(a, b memberState) int { return cmp.Compare(a.staleDisk.GetRevision(), b.staleDisk.GetRevision()) })
+		c.database.Restore(best.staleDisk)
+	}
 }
 
 func (c *storeCluster) isVoting(member *process) bool {

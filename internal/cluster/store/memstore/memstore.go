@@ -77,8 +77,28 @@ func (d *Database) Apply(transaction store.Transaction) store.Result {
 func (d *Database) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
 	added := &watch{prefix, handle}
 	d.watches = append(d.watches, added)
-	handle(store.WatchEvent{IsSnapshot: true, Updated: d.readRange(prefix, store.GetPrefixEnd(prefix))})
+	d.sendSnapshot(added)
 	return func() { d.watches = slices.DeleteFunc(d.watches, func(w *watch) bool { return w == added }) }
+}
+
+// Clone returns a copy of the keys and the revision, without the watches.
+func (d *Database) Clone() *Database {
+	return &Database{entries: d.entries.Clone(), revision: d.revision}
+}
+
+// GetRevision returns the revision of the latest write.
+func (d *Database) GetRevision() int64 { return d.revision }
+
+// Restore replaces the keys and the revision with those of image, and sends every watch a snapshot.
+func (d *Database) Restore(image *Database) {
+	d.entries, d.revision = image.entries.Clone(), image.revision
+	for _, watch := range d.watches {
+		d.sendSnapshot(watch)
+	}
+}
+
+func (d *Database) sendSnapshot(target *watch) {
+	target.handle(store.WatchEvent{IsSnapshot: true, Updated: d.readRange(target.prefix, store.GetPrefixEnd(target.prefix))})
 }
 
 // GetKeyCount returns the number of keys.
