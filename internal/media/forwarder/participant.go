@@ -27,6 +27,8 @@ type Participant struct {
 	config      ParticipantConfig
 	output      Output
 	isConnected bool
+	// isReachable permits RTCP, which may precede the connection.
+	isReachable bool
 	presence    presence
 	timer       *eventloop.Timer
 	tickCount   int
@@ -67,7 +69,7 @@ func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Particip
 
 // Remove ends the session. Its Output receives no further call.
 func (p *Participant) Remove() {
-	p.isConnected = false
+	p.isConnected, p.isReachable = false, false
 	p.room.participants = removeElement(p.room.participants, p)
 	p.engine.load.sessionCount--
 	p.view.close()
@@ -83,11 +85,17 @@ func (p *Participant) SetConnected(isConnected bool) {
 	if isConnected == p.isConnected {
 		return
 	}
-	p.isConnected = isConnected
+	p.isConnected, p.isReachable = isConnected, isConnected
 	if isConnected {
 		p.uplink.pollKeyframeRequests()
 		p.downlink.sendPackets()
 	}
+}
+
+// HandleNomination lets keyframe requests follow a takeover's nomination, a round trip before it is acknowledged.
+func (p *Participant) HandleNomination() {
+	p.isReachable = true
+	p.timer.SetAfter(speakerHeadStart)
 }
 
 // SetPublishing declares which sources the member has turned on. Others are not forwarded.
@@ -234,7 +242,7 @@ func (p *Participant) sendReports(now eventloop.Time) {
 func (p *Participant) sendRTCP(compound []byte) {
 	p.engine.rtcp = compound
 	now := p.engine.loop.Now()
-	for len(compound) > 0 && p.isConnected {
+	for len(compound) > 0 && p.isReachable {
 		end := getDatagramEnd(compound)
 		// SRTCP adds a four-byte index.
 		size := end + p.config.PacketOverhead + 4

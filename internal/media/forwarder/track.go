@@ -259,7 +259,7 @@ func (t *track) needsKeyframe(now eventloop.Time, layer *layer) bool {
 
 // pollKeyframeRequest merges the needs of all tiles into at most one PLI.
 func (t *track) pollKeyframeRequest(now eventloop.Time) {
-	if !t.hasKeyframeRequest || t.sender == nil || !t.isPublished || !t.sender.participant.isConnected ||
+	if !t.hasKeyframeRequest || t.sender == nil || !t.isPublished || !t.sender.participant.isReachable ||
 		now < t.keyframes.GetRequestTime(keyframe.Outage) ||
 		now.Sub(t.room.openTime) < speakerHeadStart && t.room.speakers.dominant != t.id.MemberID {
 		return

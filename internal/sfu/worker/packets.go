@@ -77,6 +77,8 @@ func (s *session) sendEncrypted(packet []byte, isSafe bool) {
 		s.worker.totals.Dropped.UnsafeToSend++
 	} else if s.isConnected {
 		s.worker.send(s.path.Selected, packet)
+	} else if nominee, isFound := s.agent.GetNominee(); isFound {
+		s.worker.send(nominee, packet)
 	}
 }
 

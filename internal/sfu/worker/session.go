@@ -93,6 +93,9 @@ func (s *session) continueFromReplica() {
 	}
 	if s.startMedia(secure.Keys{Profile: replica.SRTPProfile, Material: replica.KeyingMaterial}, replica.UplinkIndexes, &replica.Media) {
 		s.agent.StartNominating()
+		if _, isFound := s.agent.GetNominee(); isFound {
+			s.participant.HandleNomination()
+		}
 	}
 }
 

@@ -104,6 +104,14 @@ func (a *Agent) SetGenerations(generations []Generation) {
 	a.update()
 }
 
+// GetNominee returns the endpoint that the Agent nominates, if that has answered a check.
+func (a *Agent) GetNominee() (endpoint Endpoint, isFound bool) {
+	if a.preferred == nil || !a.preferred.isValid {
+		return Endpoint{}, false
+	}
+	return a.preferred.endpoint, true
+}
+
 // StartNominating makes the Agent an owner's.
 func (a *Agent) StartNominating() {
 	a.isNominating = true
