@@ -21,6 +21,8 @@ const (
 	maxAudioGap = 16
 	// audioRepairAge is the age beyond which a jitter buffer has given up on a frame.
 	audioRepairAge = 400 * time.Millisecond
+	// A slot stores packets of up to typicalAudioPacketSize in one allocation, and larger ones in their own.
+	typicalAudioPacketSize = 128
 	// maxRedundancyBytes keeps a RED packet within the path MTU.
 	maxRedundancyBytes = 1100
 )
@@ -145,6 +147,12 @@ func (a *audioSlots) bindSource(now eventloop.Time, slot *audioSlot, source *mic
 	first := f.sequence
 	for first > f.sequence-3 && source.getFrame(first-1) == nil && source.missing.GetMissingCount() > 0 {
 		first--
+	}
+	if slot.packets[0].data == nil {
+		storage := new([audioHistorySize][typicalAudioPacketSize]byte)
+		for index := range slot.packets {
+			slot.packets[index].data = storage[index][:0]
+		}
 	}
 	slot.source, slot.firstSequence = source, slot.highestSequence+1
 	slot.sequenceOffset = slot.firstSequence - first

@@ -1,14 +1,12 @@
 package forwarder
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/codec/vp8"
 	"github.com/curvato/steadycall/internal/media/codec/vp9"
-	"github.com/curvato/steadycall/internal/prefetch"
 )
 
 const (
@@ -50,9 +48,11 @@ type frame struct {
 	data []byte
 	// packetEnds are the offsets in data at which the outgoing payloads end.
 	packetEnds []int32
+	// packetEndStorage is the initial memory of packetEnds.
+	packetEndStorage [4]int32
 	// generation changes when the frame is recycled, which invalidates each frameHandle.
 	generation uint32
-	// poolIndex is the frame's index in framePool.all.
+	// poolIndex is the frame's index in framePool.slabs.
 	poolIndex uint32
 	// isCutFreely means that a packet may end at any byte of data.
 	isCutFreely bool
@@ -142,89 +142,4 @@ func (h frameHandle) getFrame() *frame {
 		return nil
 	}
 	return h.frame
-}
-
-// frameToken is a frameHandle without a pointer. Each receiver holds a thousand
-// of them, and pointers there were most of the garbage collector's work.
-type frameToken struct{ poolIndex, generation uint32 }
-
-func (f *frame) getToken() frameToken { return frameToken{f.poolIndex, f.generation} }
-
-// findFrame returns nil if the frame has expired.
-func (p *framePool) findFrame(token frameToken) *frame {
-	return frameHandle{p.all[token.poolIndex], token.generation}.getFrame()
-}
-
-// framePool recycles frames, and their buffers by power-of-two size.
-type framePool struct {
-	// all lists every frame, and frames the unused ones.
-	all        []*frame
-	frames     []*frame
-	assemblies []*assembly
-	buffers    [sizeClassCount][][]byte
-	// usedCounts holds the buffers of each size class that are not in the pool.
-	usedCounts [sizeClassCount]int
-}
-
-const (
-	sizeClassCount = 21
-	// A size class keeps minPooledBytes, and one buffer for every pooledDivisor in use. That
-	// absorbs the variation of steady traffic, and returns the memory of a keyframe storm.
-	minPooledBytes = 128 << 10
-	pooledDivisor  = 8
-)
-
-func (p *framePool) getFrame() *frame {
-	if last := len(p.frames) - 1; last >= 0 {
-		recycled := p.frames[last]
-		p.frames = p.frames[:last]
-		return recycled
-	}
-	created := &frame{poolIndex: uint32(len(p.all))}
-	p.all = append(p.all, created)
-	return created
-}
-
-func (p *framePool) putFrame(f *frame) {
-	p.putBuffer(f.data)
-	prefetch.Spare(f.data[:0], maxPayloadSize)
-	prefetch.Slice(f.packetEnds)
-	*f = frame{
-		generation: f.generation + 1, poolIndex: f.poolIndex,
-		packetEnds: f.packetEnds[:0], dependencyDescriptor: f.dependencyDescriptor[:0], vp9Parts: f.vp9Parts[:0],
-	}
-	p.frames = append(p.frames, f)
-}
-
-// growBuffer returns buffer's contents with a capacity of at least size bytes.
-func (p *framePool) growBuffer(buffer []byte, size int) []byte {
-	if size <= cap(buffer) {
-		return buffer
-	}
-	class := bits.Len(uint(max(size, 512) - 1))
-	p.usedCounts[class]++
-	var grown []byte
-	if last := len(p.buffers[class]) - 1; last >= 0 {
-		grown, p.buffers[class][last] = p.buffers[class][last], nil
-		p.buffers[class] = p.buffers[class][:last]
-		if last > 0 {
-			prefetch.Spare(p.buffers[class][last-1], maxPayloadSize)
-		}
-	} else {
-		grown = make([]byte, 0, 1<<class)
-	}
-	grown = append(grown, buffer...)
-	p.putBuffer(buffer)
-	return grown
-}
-
-func (p *framePool) putBuffer(buffer []byte) {
-	if cap(buffer) == 0 {
-		return
-	}
-	class := bits.Len(uint(cap(buffer))) - 1
-	p.usedCounts[class]--
-	if len(p.buffers[class]) < (minPooledBytes-1)>>class+1+p.usedCounts[class]/pooledDivisor {
-		p.buffers[class] = append(p.buffers[class], buffer[:0])
-	}
 }

@@ -74,7 +74,7 @@ func prefetchSends(receivers []*Participant, speaker *microphone) {
 		p.output.Prefetch(1, false)
 		prefetchTiles(p.view.getCandidateTiles())
 		if packet := p.audio.getNextPacket(speaker); packet != nil {
-			prefetch.Slice(packet.data)
+			prefetch.Spare(packet.data[:0], maxPacketSize)
 		}
 	}
 	for stage := range tileQueueStageCount {
@@ -130,7 +130,6 @@ func (t *tile) prefetchQueue(stage int) {
 		prefetch.Object(&t.sentIDs[f.references[0]%sentWindow])
 		if engine := t.receiver.engine; f.prefetchTime != engine.loop.Now() {
 			f.prefetchTime = engine.loop.Now()
-			prefetch.Slice(f.packetEnds)
 			prefetch.Slice(f.data[:min(len(f.data), burstPacketCount*maxPayloadSize)])
 			prefetch.Target(f.codec)
 		}

@@ -111,7 +111,7 @@ func (s *videoStream) prefetchAssembly(stage int, endsFrame bool) {
 	pending := s.assemblers[len(s.assemblers)-1].pending
 	if stage == 1 {
 		prefetch.Slice(pending[:min(cap(pending), len(pending)+1)])
-		if endsFrame {
+		if endsFrame && s.track.tileCounts[s.layer] > 0 {
 			prefetchTiles(s.track.tiles[:min(len(s.track.tiles), prefetchGroupSize)])
 		}
 		return
@@ -127,7 +127,6 @@ func (s *videoStream) prefetchAssembly(stage int, endsFrame bool) {
 		prefetch.Slice(latest.parts)
 	case 4:
 		prefetch.Spare(latest.frame.data, maxPayloadSize)
-		prefetch.Spare(latest.frame.packetEnds, 1)
 	}
 }
 

@@ -94,7 +94,8 @@ func (t *tile) hasPicture(now eventloop.Time) bool {
 
 // stopForwarding abandons the current layer: its queue, and the repair of what was sent.
 func (t *tile) stopForwarding() {
-	t.layer, t.stopTime = -1, t.view.participant.engine.loop.Now()
+	t.setLayer(-1)
+	t.stopTime = t.view.participant.engine.loop.Now()
 	t.dropFrames(len(t.queue))
 	if t.slot != nil {
 		t.slot.generation++
@@ -212,7 +213,17 @@ func (t *tile) switchLayer(now eventloop.Time, layer int) {
 	if layer != t.layer {
 		t.switchTime = now
 	}
-	t.layer, t.hasPictureLoss = layer, false
+	t.setLayer(layer)
+	t.hasPictureLoss = false
+}
+
+func (t *tile) setLayer(layer int) {
+	if t.layer >= 0 {
+		t.track.tileCounts[t.layer]--
+	}
+	if t.layer = layer; layer >= 0 {
+		t.track.tileCounts[layer]++
+	}
 }
 
 func (t *tile) enqueueFrame(now eventloop.Time, f *frame) {

@@ -37,6 +37,8 @@ type track struct {
 	sender      *uplink
 	isPublished bool
 	tiles       []*tile
+	// tileCounts holds the tiles that accept each layer.
+	tileCounts [allocator.LayerCount]int32
 
 	layers [allocator.LayerCount]layer
 	// costs is zero for each layer that is not available.
@@ -153,6 +155,13 @@ func (t *track) handleFrame(now eventloop.Time, f *frame) {
 		t.updateLayers(now)
 	}
 	t.cache.addFrame(now, f)
+	if f.isKey || t.tileCounts[f.layer] > 0 {
+		t.offerFrame(now, f)
+	}
+	t.cache.discardIfUnused(f)
+}
+
+func (t *track) offerFrame(now eventloop.Time, f *frame) {
 	for tiles := range slices.Chunk(t.tiles, prefetchGroupSize) {
 		prefetchOffers(tiles, f)
 		for _, tile := range tiles {
@@ -160,7 +169,6 @@ func (t *track) handleFrame(now eventloop.Time, f *frame) {
 		}
 		t.room.engine.ready.sendPackets()
 	}
-	t.cache.discardIfUnused(f)
 }
 
 // updateLayers learns from the packets which layers exist. The lowest one that
