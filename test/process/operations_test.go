@@ -29,7 +29,7 @@ const awkwardRoom = "../a b/&ü\x1b[2J"
 // callFixture is a cluster that a test uses as a participant and as an operator.
 type callFixture struct {
 	*devcluster.Cluster
-	t *testing.T
+	t testing.TB
 }
 
 func startCallFixture(t *testing.T, settings map[string]string) callFixture {
