@@ -8,6 +8,15 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+// A worker is lightly loaded below lightSessionCount and lightCPUDemand. Higher values save a little
+// more CPU, and leave less of its core for rooms that outgrow plannedRoomSize without a size hint.
+const (
+	minUsedWorkers    = 4
+	lightSessionCount = 128
+	lightCPUDemand    = 0.3
+	plannedRoomSize   = 8
+)
+
 // tenure is one RoomKey that is open on some of the node's workers.
 type tenure struct {
 	key       mediaplane.RoomKey
@@ -30,6 +39,7 @@ type partition struct {
 type workerLoad struct {
 	// ownedCount includes expected sessions.
 	ownedCount, standbyCount int
+	ownedRoomCount           int
 	// cpuDemand is the utilization that full quality would need.
 	utilization, cpuDemand float64
 }
@@ -52,7 +62,7 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 	case mediaplane.OpenRoom:
 		t := &tenure{key: command.Room, isStandby: command.IsStandby, partitionsByMember: map[protocol.MemberID]*partition{}}
 		p.tenures[t.key.Name] = append(p.tenures[t.key.Name], t)
-		p.addPartition(t, p.findLeastLoaded(t, p.node.config.Workers.ListEligible(t.key.Name)))
+		p.updateTenure(t.key, func(t *tenure) { p.addPartition(t, p.chooseFirstWorker(t)) })
 	case mediaplane.PromoteRoom:
 		p.updateTenure(command.Room, func(t *tenure) { t.isStandby = false })
 		p.sendToPartitions(command.Room, command)
@@ -119,6 +129,7 @@ func (p *workerPool) addCounts(counts []partitionCount, sign int) {
 			load.standbyCount += sign * added.count
 		} else {
 			load.ownedCount += sign * added.count
+			load.ownedRoomCount += sign
 		}
 	}
 }
@@ -142,6 +153,19 @@ func (p *workerPool) assignMember(t *tenure, id protocol.MemberID) {
 	}
 	t.partitionsByMember[id] = t.partitions[index]
 	t.partitions[index].sessionCount++
+}
+
+// chooseFirstWorker keeps owned rooms on the first few workers while those are lightly loaded,
+// since a packet costs more in a small batch. Standbys spread, so that a takeover has every core.
+func (p *workerPool) chooseFirstWorker(t *tenure) int {
+	eligible := p.node.config.Workers.ListEligible(t.key.Name)
+	for count := minUsedWorkers; count < len(eligible) && !t.isStandby; count++ {
+		index := p.findLeastLoaded(t, eligible[:count])
+		if load := &p.loads[index]; max(load.ownedCount, load.ownedRoomCount*plannedRoomSize) < lightSessionCount && load.cpuDemand < lightCPUDemand {
+			return index
+		}
+	}
+	return p.findLeastLoaded(t, eligible)
 }
 
 // chooseWorker lets a room take one more worker for each mediaplane.PartitionSize sessions.

@@ -31,6 +31,14 @@ func TestRoomsAreAssignedToWorkersByLoad(t *testing.T) {
 	}
 }
 
+func TestLightLoadUsesFewWorkers(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 16})
+	waitForMedia(t, c, 10*time.Second, startSurge(c, "", slices.Repeat([]int{2}, 80), time.Second, false))
+	if actual := c.Nodes[0].Workers.CountSessions(false); slices.Max(actual[5:]) != 0 || slices.Min(actual[:5]) == 0 {
+		t.Errorf("sessions of each worker: expected 80 rooms on the first five, actual %v", actual)
+	}
+}
+
 func TestSizeHintReservesWorker(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 2})
 	first := c.NewClient("hinted")
