@@ -63,6 +63,11 @@ listeners are already on the new owner. The fault search asked for that time to 
 links, and the listeners do hear nothing, so it stays a violation. The checker counts this class separately, so that a search can
 tell it from new defects.
 
+**Wrong at first: long rejoins.** A rejoin counted only for 5 s, and only until the next path, even when that path was a takeover of the
+session being replaced. A client that was told to rejoin during a long outage of the cluster, and was still waiting for its offer, then failed the promise at
+each further fault on its old node. That was at least 5 of 24 findings in two searches. A rejoin now counts until a new session has media. This is more lenient, and
+one that never completes is still caught, by promise 5 and by the search's convergence check. Repeating the SDK's event would have had the same effect, and would have hidden the change.
+
 ## Does it catch real defects?
 
 Unit tests break each promise in each way, and a property test compares stall with a direct evaluation of its definition.

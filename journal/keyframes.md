@@ -61,6 +61,28 @@ One slow sender delays a whole room, so the counts are noisy; the maximum is the
 500 ms made the tail worse (p99 1,467 ms). With `keyframe-storm.yaml`'s rooms the maximum fell from 3,588 to 1,860 ms and the p99 stayed at
 1.2 s. Most of what remains there is a link that collapses within a second of the fault.
 
+### A second attempt
+
+Thirty seeds of 8 rooms with a failure every 6 s: 6,400 receivers after a kill and 5,800 after a pause. Each row adds to the last kept one. The p99 varies by about 80 ms between equal builds.
+
+| Change | Kill: p50 / p99 | Pause: p50 / p99 | Mean stall |
+|---|---|---|---|
+| Start | 443 / 1,249 | 624 / 1,706 | 6.75% |
+| The speaker's head start 20 ms, not 100 (kept) | 447 / 1,124 | 624 / 1,617 | 5.82% |
+| A steered sender encodes only its lowest layers until the keyframe has come (kept) | 411 / 1,100 | 592 / 1,402 | 5.62% |
+| And a minimal REMB | 402 / 1,147 | 598 / 1,360 | 5.61% |
+| No upper temporal layers on a lossy downlink for 1 s | 407 / 1,095 | 587 / 1,411 | 5.64% |
+| Duplicates of every lowest-layer keyframe | 405 / 1,173 | 594 / 1,468 | 5.60% |
+| The kept rows, at a later commit | 406 / 1,082 | 583 / 1,367 | 5.50% |
+| Requests right behind the nomination (kept) | 319 / 1,041 | 506 / 1,322 | 4.90% |
+
+The head start mattered for stall because it pushed the gap of good links over 200 ms. The second change came from timelines: an uplink that collapses during the gap has
+a full queue from the new owner's first packet, so the estimator has no baseline and needs 700 ms to notice, while three quarters of the keyframe are dropped.
+About half of the gaps that remain over 1.2 s have a link that halves or is under 300 kbps within them.
+
+Two defects came from the fault search. A receiver report makes a sender stop naming its SSRC, so the first now waits 1 s, until the binding is replicated or the owner replaced.
+And an owner that received nothing went on sending cached video for up to 700 ms, which delayed the clients' watchdogs; it now stops after 150 ms.
+
 ## Where the limit gave way to the promise
 
 Three requests in 3 s is a goal; video within 3 s is a promise. With a takeover every 7 s on lossy links, a sender's three requests

@@ -33,6 +33,43 @@ The servers changed between the counts below, so only the pairs marked "same bui
 
 One crash was found by the search and not by the unit tests: a leave during a silence left the timer armed.
 
+## Media that a takeover does not restore
+
+The watchdog above sees only silence. A client that moved in time but whose speaker did not, or whose tile got no keyframe, was never told
+anything, and that was most of the 150 failures in 10,000 schedules. It also means that a defect which loses one stream for good went unnoticed by the client.
+
+The promise names the remedy: such a client is told to rejoin. That does not help when the fault is the sender's, so we considered two
+cheaper readings and rejected both. Excusing a rejoining sender in the checker weakens it. Emitting the event and never acting on it satisfies
+only the checker. A rejoin that keeps the old session until the new one plays would cost nothing, but needs two sessions for a member and two sockets in the Go client; it was not built.
+So the rejoin is real, and the work went into making it rare.
+
+| Step (failures in the search, same seeds) | Failures |
+|---|---|
+| Before | about 150 of 10,000 |
+| Deadlines after a takeover; the new owner lists the previous speakers until it hears them | 11 of 1,500 |
+| Watch the handshake too; 700 ms of silence | 17 of 3,000 |
+| Expect audio unless the owner confirms silence (`incomplete`); one polled state machine | 7 of 3,000 |
+| Count only continuous audio; wait 500 ms after a takeover; the checker's pending rejoins; a second standby landed meanwhile | 3 of 4,000 |
+
+Wrong guesses:
+
+- **Any audio packet means that audio is back.** Comfort noise of another member is forwarded too, so the SDKs now look for consecutive frames.
+- **The server must replicate who speaks.** The client knows better that it was hearing somebody, so that code was removed (a78b648).
+- **Every unmoved member matters.** A member who had been offline for a second made a healthy speaker rejoin, which a field test caught. The old owner now
+  marks such members in their replicas.
+- **Missing audio after any silence is a failure.** A browser on a collapsed link rejoined with no fault at all. Without a takeover, a fresh report that the owner runs now ends the wait.
+- **A fixed 700 ms is enough for a gateway.** At a round trip of 600 ms the client redialled for ever. The waits now double.
+- A timeout of 600 ms for total silence would have fixed one schedule in 4,000, and would show "reconnecting" at every damped takeover. Not kept.
+
+The price, in rejoins among affected receivers after single failures:
+
+| Links | Before | After |
+|---|---|---|
+| A third weak, as in `peak.yaml`; 12,000 receivers | 0 | 3 to 9 |
+| Half very poor: outages, 150 kbps, 10% loss, 300 ms, 1 s of queue; 2,700 receivers | 3, with 18 violations | 101, with 7 |
+
+On the very poor links most of those rejoins are needless: the link that was down stops the promise's clock, but no client can know that in time.
+
 ## Pair selection
 
 The Go client copies libwebrtc's order, in which a pair's writable and receiving states outrank its nomination. After a long outage a browser can

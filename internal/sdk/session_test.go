@@ -36,6 +36,7 @@ type call struct {
 	owner, standby *testNode
 	generations    []mediaplane.ICEGeneration
 	clientAddress  netip.AddrPort
+	audioLevel     uint8
 	random         *rand.Rand
 }
 
@@ -51,7 +52,7 @@ func newCall(t *testing.T) *call {
 		}
 	}
 	c.loop.RunEvery(20*time.Millisecond, func() {
-		c.client.SendAudio(&uplink.AudioFrame{CaptureTime: c.loop.Now(), Data: []byte{1, 2, 3}})
+		c.client.SendAudio(&uplink.AudioFrame{CaptureTime: c.loop.Now(), Level: c.audioLevel, Data: []byte{1, 2, 3}})
 	})
 	c.sendOffer(c.owner)
 	c.runWithHeartbeats(time.Second, true)

@@ -113,7 +113,7 @@ func (s *steering) isRestoring(now eventloop.Time) bool {
 		return false
 	}
 	for _, source := range s.uplink.tracks {
-		if source.isPublished && source.keyframeSize == 0 && len(source.tiles)+source.getRemoteDemand().tileCount > 0 {
+		if source.isPublished && source.frameTime <= s.restorationEnd.Add(-restorationTime) && len(source.tiles)+source.getRemoteDemand().tileCount > 0 {
 			return true
 		}
 	}

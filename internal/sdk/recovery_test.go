@@ -1,0 +1,57 @@
+package sdk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func TestRecoveryDeadlines(t *testing.T) {
+	const never = 6 * time.Second
+	otherCamera := protocol.Track{MemberID: 1, Source: protocol.SourceCamera}
+	newSlots := func(reason protocol.PauseReason) *protocol.Slots {
+		return &protocol.Slots{Tiles: []protocol.TileState{{Track: otherCamera, Paused: reason}}}
+	}
+	silence := &protocol.Speakers{}
+	// The client's own session moves at once, but it has no other member to hear or see.
+	for name, test := range map[string]struct {
+		slotsBefore, slotsAfter *protocol.Slots
+		speakers                *protocol.Speakers
+		isSpeaking              bool
+		minDelay, maxDelay      time.Duration
+	}{
+		"confirmed silence":       {speakers: silence, minDelay: never, maxDelay: never},
+		"unconfirmed silence":     {minDelay: 800 * time.Millisecond, maxDelay: time.Second},
+		"inaudible speaker":       {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 800 * time.Millisecond, maxDelay: time.Second},
+		"missing sender":          {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: 800 * time.Millisecond, maxDelay: time.Second},
+		"own speech":              {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: never, maxDelay: never},
+		"tile without a picture":  {speakers: silence, slotsBefore: newSlots(""), minDelay: 2800 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile that lost a sender": {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2800 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile that was paused":    {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCall(t)
+			c.client.rights.CanSubscribe = true
+			if !test.isSpeaking {
+				c.audioLevel = 127
+			}
+			c.receive(protocol.ServerMessage{Slots: test.slotsBefore})
+			c.runWithHeartbeats(time.Second, true)
+			failureTime := c.loop.Now()
+			c.owner.isStopped = true
+			c.standby.HandleCommand(mediaplane.PromoteRoom{Room: c.standby.room})
+			c.loop.RunFor(2 * oneWayDelay)
+			c.receive(protocol.ServerMessage{Speakers: test.speakers})
+			c.receive(protocol.ServerMessage{Slots: test.slotsAfter})
+			for c.getRejoinRequestCount() == 0 && c.loop.Now().Sub(failureTime) < never {
+				c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
+				c.loop.RunFor(10 * time.Millisecond)
+			}
+			if delay := c.loop.Now().Sub(failureTime); delay < test.minDelay || delay > test.maxDelay {
+				t.Fatalf("rejoin request: expected after %v to %v, actual after %v", test.minDelay, test.maxDelay, delay)
+			}
+		})
+	}
+}
