@@ -64,6 +64,8 @@ type Replica struct {
 	IsDominantSpeaker bool
 	// IsOffline means that the client has stopped sending.
 	IsOffline bool
+	// IsCameraSilent keeps the tiles of a camera that sends nothing paused through a takeover.
+	IsCameraSilent bool
 }
 
 // UplinkStream binds an SSRC of the client, which stops sending MID and RID once acknowledged.

@@ -56,7 +56,9 @@ func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Particip
 	p.downlink.initialize(p, config.Replica)
 	p.view.initialize(p, config.Replica)
 	p.uplink.initialize(p, config.Replica)
-	p.presence.isOffline = config.Replica != nil && config.Replica.IsOffline
+	if replica := config.Replica; replica != nil {
+		p.presence = presence{isOffline: replica.IsOffline, wasCameraSilent: replica.IsCameraSilent}
+	}
 	if config.Replica != nil && config.Replica.IsDominantSpeaker {
 		r.speakers.dominant = config.MemberID
 	}
@@ -104,6 +106,9 @@ func (p *Participant) SetPublishing(publishing protocol.Publishing) {
 	p.uplink.microphone.isPublished = canPublish && publishing.Microphone
 	p.uplink.tracks[0].setPublished(canPublish && publishing.Camera)
 	p.uplink.tracks[1].setPublished(canPublish && publishing.Screen)
+	if p.presence.wasCameraSilent {
+		p.uplink.tracks[0].packetTime, p.presence.wasCameraSilent = 0, false
+	}
 	p.uplink.relayState()
 }
 
@@ -164,6 +169,7 @@ func (p *Participant) GetReplica() Replica {
 		TransportSequence: uint16(p.downlink.history.GetNextSequence()),
 		LossRate:          p.downlink.estimator.GetLossRate(),
 		Encodings:         p.uplink.encodings.encodings,
+		IsCameraSilent:    p.uplink.tracks[0].isPublished && p.uplink.tracks[0].isSilent(p.engine.loop.Now()),
 		IsOffline:         p.presence.isOffline,
 		IsDominantSpeaker: p.room.speakers.dominant == p.config.MemberID,
 	}

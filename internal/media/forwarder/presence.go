@@ -18,6 +18,8 @@ type presence struct {
 	// silentTicks counts the ticks without a packet. Unlike time, it stops while this node is stalled.
 	silentTicks int
 	isOffline   bool
+	// wasCameraSilent holds the replica's state until the camera is published.
+	wasCameraSilent bool
 }
 
 // noteInput records a packet from the client.
