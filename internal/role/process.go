@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/curvato/steadycall/internal/collector"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
@@ -50,7 +51,7 @@ func LoadProcess(role config.Role, settings *config.Config) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	tuneCollector(collectorSettings[role].percent, collectorSettings[role].minGrowthBytes)
+	collector.Tune(collectorSettings[role].percent, collectorSettings[role].minGrowthBytes)
 	return &Process{Role: role, Config: settings, Logger: settings.NewLogger(os.Stderr), Identity: identity, Keyring: keyring}, nil
 }
 

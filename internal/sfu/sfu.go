@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"time"
 
+	"github.com/curvato/steadycall/internal/collector"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/media/bwe"
@@ -19,6 +21,10 @@ import (
 
 // heapBytesPerCore holds the participants that a core can carry. Memory beyond it is only slower.
 const heapBytesPerCore = 512 << 20
+
+// collectionPause covers a takeover or a burst of joins. Their sessions grow the heap at once, and the
+// collections that this triggers would free little and take half of each core when the workers need it most.
+const collectionPause = 4 * time.Second
 
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {
@@ -61,6 +67,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		Fingerprint:     media.GetFingerprint(),
 		MaxParticipants: settings.MaxParticipants,
 		EgressLimit:     bwe.Mbps.Scale(settings.MaxEgressMbps),
+		HandleSurge:     func() { go collector.Pause(collectionPause) },
 		HandleRoomEvent: handleRoomEvent,
 	})
 	monitor, err := process.ServeMonitoring(settings.MonitoringListen, func(ctx context.Context) (monitoring.Status, error) {

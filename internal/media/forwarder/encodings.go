@@ -79,7 +79,7 @@ func (c *encodingControl) initialize(u *uplink, replica *Replica) {
 	}
 	for index, encodings := range [...][]protocol.Encoding{c.encodings.Camera, c.encodings.Screen} {
 		for layer, encoding := range encodings {
-			if encoding.IsActive {
+			if encoding.IsActive && u.participant.slowStartEnd == 0 {
 				c.neededTimes[index][layer] = u.participant.engine.loop.Now()
 			}
 		}
@@ -105,7 +105,7 @@ func (c *encodingControl) hasRoomForFEC(now eventloop.Time) bool {
 // isHeldToLowestLayer reports whether the uplink, and not the demand, limits the camera to its lowest layer.
 func (c *encodingControl) isHeldToLowestLayer(now eventloop.Time) bool {
 	lowest := c.encodings.Camera[0]
-	return c.uplink.tracks[0].isPublished && !c.isCameraLayerActive(1) && (now.Sub(c.neededTimes[0][1]) < layerIdleTime || lowest.MaxBitrate > 0)
+	return c.uplink.tracks[0].isPublished && !c.isCameraLayerActive(1) && (now.Sub(c.neededTimes[0][1]) < c.uplink.participant.getLayerIdleTime() || lowest.MaxBitrate > 0)
 }
 
 // updateDemand notes the layers up to the largest tile of each track.

@@ -35,6 +35,7 @@ type Participant struct {
 	// sheddingIndex selects one of sheddingSteps.
 	sheddingIndex  int
 	sheddingOffset float64
+	slowStartEnd   eventloop.Time
 	// tickTime is that of the latest tick, and stallEndTime that of the latest very late one.
 	tickTime, stallEndTime eventloop.Time
 
@@ -49,9 +50,8 @@ type Participant struct {
 func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Participant {
 	r.relay.removeMirror(config.MemberID)
 	p := &Participant{engine: r.engine, room: r, config: config, output: output, tickTime: r.engine.loop.Now()}
-	p.config.Replica, p.sheddingOffset = nil, r.getSheddingOffset()
-	r.engine.load.addSession(config.Replica != nil)
-	p.updateShedding()
+	p.config.Replica = nil
+	p.initializeShedding(config.Replica != nil)
 	p.audio.participant = p
 	p.downlink.initialize(p, config.Replica)
 	p.view.initialize(p, config.Replica)
@@ -225,7 +225,7 @@ func (p *Participant) handleTick() {
 	}
 	p.uplink.handleTick(now)
 	p.sendReports(now)
-	if p.tickCount%2 == 0 {
+	if p.tickCount%p.getAllocationTicks() == 0 {
 		p.view.allocate()
 	}
 	p.downlink.handleTick(now)

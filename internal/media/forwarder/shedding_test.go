@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
@@ -84,6 +85,32 @@ func TestTakeoverRaisesSheddingLevelInAdvance(t *testing.T) {
 		addSessions(testCase.inheritedCount, &forwarder.Replica{})
 		if actual := call.engine.UpdateShedding(); actual < testCase.minLevel || actual > testCase.maxLevel {
 			t.Errorf("level after 200 sessions inherit %d: expected %g to %g, actual %.2f", testCase.inheritedCount, testCase.minLevel, testCase.maxLevel, actual)
+		}
+	}
+}
+
+func TestJoinOnBusyLoopStartsSlowly(t *testing.T) {
+	call := newTestCall(t)
+	clock := call.startBusyClock()
+	sender := call.addSender(uplink.Config{}, goodLink).testClient
+	running := call.addReceiver(sender, 360, goodLink, allCapabilities)
+	clock.utilization = 0.87
+	call.loop.RunFor(5 * time.Second)
+	newcomer := call.addReceiver(sender, 360, goodLink, allCapabilities)
+	running.expectLayer(time.Second, 1, 28)
+	newcomer.expectLayer(time.Second, 0, 14)
+	call.loop.RunFor(9 * time.Second)
+	newcomer.expectLayer(time.Second, 1, 28)
+}
+
+func TestSocketOverflowIsNotUplinkLoss(t *testing.T) {
+	for inputDelay, isLossExpected := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
+		call := newTestCall(t)
+		sender := call.addSender(uplink.Config{}, newLink(20*bwe.Mbps, 0.1)).testClient
+		call.loop.SetInputDelay(inputDelay)
+		call.loop.RunFor(5 * time.Second)
+		if actual := sender.participant.GetStats().UplinkLossRate; actual > 0.02 != isLossExpected {
+			t.Errorf("input delay %v: expected uplink loss %t, actual rate %.3f", inputDelay, isLossExpected, actual)
 		}
 	}
 }

@@ -155,6 +155,10 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 		return
 	}
 	s.recentLossCount *= 1 - 1.0/lossMemoryPackets
+	if sequence > highest+1 && now.Sub(arrivalTime) > overflowDelay {
+		// A lossy uplink would get FEC and no batching, which would add to the overload.
+		highest, s.uplink.encodings.tightTime = sequence-1, now
+	}
 	for lost := max(highest+1, sequence-maxReportedGap); lost < sequence; lost++ {
 		s.results = append(s.results, bwe.PacketResult{Sequence: lost, SendTime: sendTime, Size: size})
 		s.recentLossCount++

@@ -64,6 +64,7 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 		p.tenures[t.key.Name] = append(p.tenures[t.key.Name], t)
 		p.updateTenure(t.key, func(t *tenure) { p.addPartition(t, p.chooseFirstWorker(t)) })
 	case mediaplane.PromoteRoom:
+		p.node.handleSurge()
 		p.updateTenure(command.Room, func(t *tenure) { t.isStandby = false })
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.CheckClients:

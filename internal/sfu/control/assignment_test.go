@@ -63,3 +63,23 @@ func TestLargeRoomIsSpreadOnOwnerAndStandby(t *testing.T) {
 	checkSessionCount(t, clients, 1)
 	expectBalance(t, "inherited", standby.Workers.CountSessions(false), 2)
 }
+
+func TestBurstOfJoinsIsPacedOnlyOnBusyNode(t *testing.T) {
+	const burstCount = 200
+	for cpuPerSession, isPaced := range map[float64]bool{0: false, 0.0012: true} {
+		c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 1})
+		workers := c.Nodes[0].Workers
+		workers.CPUPerSession = cpuPerSession
+		waitForMedia(t, c, 10*time.Second, startSurge(c, "running", slices.Repeat([]int{6}, 32), 5*time.Second, false))
+		c.Loop.RunFor(10 * time.Second)
+		runningCount := workers.CountSessions(false)[0]
+		burst := startSurge(c, "burst", []int{burstCount}, 0, false)
+		c.Loop.RunFor(time.Second)
+		admittedCount, startedCount := len(listAdmitted(burst)), workers.CountSessions(false)[0]-runningCount
+		if admittedCount != burstCount || startedCount < burstCount != isPaced {
+			t.Errorf("CPUPerSession %g: expected %d joins and pacing %t after 1 s, actual %d joins and %d sessions",
+				cpuPerSession, burstCount, isPaced, admittedCount, startedCount)
+		}
+		waitForMedia(t, c, 2*time.Second, burst)
+	}
+}

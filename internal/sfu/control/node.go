@@ -49,6 +49,8 @@ type Config struct {
 	// HandleRoomEvent, if it is set, receives the events of the rooms that this
 	// node owns, after their commit. A crash just after a commit loses them.
 	HandleRoomEvent func(event RoomEvent)
+	// HandleSurge, if it is set, is called when a takeover or a burst of joins is about to add many sessions.
+	HandleSurge func()
 }
 
 // maintenanceInterval paces the work that no event triggers: load measurement,
@@ -68,6 +70,7 @@ type Node struct {
 	workers  *workerPool
 	peers    *peerSet
 	restarts *restartQueue
+	starts   *startQueue
 	// inboundSilence watches all datagrams, and outboundSilence only those that acknowledge the node's own.
 	inboundSilence, outboundSilence silenceDetector
 
@@ -112,7 +115,7 @@ func New(config Config) *Node {
 	n.store = &observedStore{Store: config.Store, monitor: n.monitor, handleReconnection: n.verifyRooms}
 	n.inboundSilence = silenceDetector{node: n}
 	n.outboundSilence = silenceDetector{node: n}
-	n.restarts = newRestartQueue(n)
+	n.restarts, n.starts = newRestartQueue(n), newStartQueue(n)
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}}
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)

@@ -105,6 +105,8 @@ func (m *member) resumeSession(request *wire.Attach) {
 	case m.state.Record.IsSignallingOnly:
 	case s != nil && clientSessionID == s.state.ID && !request.IsSessionLost:
 		s.repeatState()
+	case s == nil && clientSessionID == 0:
+		m.room.node.starts.enqueue(m)
 	default:
 		if clientSessionID != 0 {
 			m.send(protocol.ServerMessage{Rejoin: &protocol.Rejoin{SessionID: clientSessionID, Reason: "the room's owner does not hold this session"}})

@@ -173,9 +173,6 @@ func (s *Server) ListEligible(string) []int { return s.shardIndexes }
 
 // Send queues a command for a worker. It never blocks.
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {
-	if _, isTakeover := command.(mediaplane.PromoteRoom); isTakeover {
-		pauseCollection()
-	}
 	h := s.shards[workerIndex]
 	h.runner.Post(func() { h.worker.HandleCommand(command) })
 }
