@@ -49,7 +49,7 @@ type Connection struct {
 	// state is what the next Attach says. Its AttachmentID is 0 while none is outstanding or accepted.
 	state      wire.Attach
 	isAttached bool
-	// isMediaSilent is from Resume, and holds until an owner accepts the connection.
+	// isMediaSilent is from Resume or Rejoin. A new owner is not told: it may continue the session, and else the client asks again.
 	isMediaSilent bool
 	// servedEpoch is that of the owner that last accepted the connection.
 	servedEpoch profile.Epoch
@@ -166,10 +166,10 @@ func (c *Connection) relayMessage(message protocol.ClientMessage) {
 		c.lastAnswer, c.answerTime = message.Answer, c.gateway.loop.Now()
 	}
 	if message.Answer != nil && message.Answer.SessionID > c.state.SessionID {
-		c.state.SessionID, c.state.IsSessionLost = message.Answer.SessionID, false
+		c.state.SessionID, c.state.IsSessionLost, c.isMediaSilent = message.Answer.SessionID, false, false
 	}
 	if message.Rejoin != nil && message.Rejoin.SessionID >= c.state.SessionID {
-		c.state.SessionID, c.state.IsSessionLost = message.Rejoin.SessionID, true
+		c.state.SessionID, c.isMediaSilent = message.Rejoin.SessionID, true
 	}
 	if c.isAttached {
 		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message}})
@@ -178,7 +178,7 @@ func (c *Connection) relayMessage(message protocol.ClientMessage) {
 
 func (c *Connection) reportOwnerLoss() { c.sendHeartbeat() }
 
-func (c *Connection) hasLostMedia() bool { return c.state.IsSessionLost || c.isMediaSilent }
+func (c *Connection) hasLostMedia() bool { return c.isMediaSilent }
 
 func (c *Connection) isAdmitted() bool { return c.state.Member.ID != 0 }
 

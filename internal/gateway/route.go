@@ -94,8 +94,9 @@ func (r *route) removeUser(id uint64) {
 
 func (r *route) isUsable() bool { return r.link != nil && !r.link.isDown }
 
+// isOwnerAlive counts the stalls of this gateway against the owner, since a client relies on a positive answer.
 func (r *route) isOwnerAlive() bool {
-	return r.isUsable() && !r.link.peer.IsDown(nodeTimeout/2) && !r.link.peer.Load.IsMediaSilent &&
+	return r.isUsable() && !r.link.peer.IsClosed && r.gateway.loop.Now().Sub(r.link.peer.GetSilenceStart()) < nodeTimeout/2 && !r.link.peer.Load.IsMediaSilent &&
 		r.gateway.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
 }
 

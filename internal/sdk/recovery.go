@@ -88,16 +88,16 @@ func (r *recovery) handleSilence(mediaTime eventloop.Time) {
 	}
 }
 
-// handleOwnerAlive ends the wait unless there was a takeover: audio that a running owner does not deliver is the fault of a link.
+// handleOwnerAlive ends the wait unless there was a takeover, or the owner itself waits for a sender: audio that a running owner does not deliver is the fault of a link.
 func (r *recovery) handleOwnerAlive() {
-	if r.client.loop.Now() >= r.trustTime {
+	if r.client.loop.Now() >= r.trustTime && !r.speech.isIncomplete {
 		r.audioFailureTime = 0
 	}
 }
 
 // canTrustOwner reports whether a report that the owner is alive would end the wait.
 func (r *recovery) canTrustOwner() bool {
-	return r.trustTime != eventloop.Never && r.videoFailureTime == 0
+	return r.trustTime != eventloop.Never && r.videoFailureTime == 0 && !r.speech.isIncomplete
 }
 
 func (r *recovery) handleTakeover(mediaTime eventloop.Time) {

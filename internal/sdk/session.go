@@ -215,6 +215,7 @@ func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
 		return
 	}
 	s.client.watchdog.handlePacket(true)
+	s.client.signalling.expectMessage()
 	s.client.emit(SessionConnected{SessionID: s.id, SRTPProfile: keys.Profile, KeyingMaterial: keys.Material})
 	s.updateProtection()
 }

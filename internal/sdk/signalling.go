@@ -15,6 +15,9 @@ const (
 	// signallingTimeout spans three heartbeats. Lower values replace healthy
 	// connections on lossy links; higher ones delay roster events after a gateway hangs.
 	signallingTimeout = 3 * time.Second
+	// After an event that the server follows with a message, the client pings when none has
+	// come for suspicionDelay, and leaves the gateway when none comes for silenceTimeout more.
+	suspicionDelay = 300 * time.Millisecond
 	// attachTimeout bounds the wait for Joined on a connection that still has heartbeats.
 	attachTimeout = 10 * time.Second
 	// The first redial is nearly immediate, because a rejoin may depend on it.
@@ -38,6 +41,9 @@ type signalling struct {
 	lastMessageTime eventloop.Time
 	dialTimer       *eventloop.Timer
 	checkTimer      *eventloop.Timer
+	// expectationTime is that of the latest expectMessage.
+	expectationTime  eventloop.Time
+	expectationTimer *eventloop.Timer
 }
 
 // connectionHandler discards the input of connections that were replaced.
@@ -68,6 +74,7 @@ func (s *signalling) initialize(client *Client) {
 	s.backoff = minBackoff
 	s.dialTimer = client.loop.NewTimer(s.dial)
 	s.checkTimer = client.loop.NewTimer(s.handleCheckTimer)
+	s.expectationTimer = client.loop.NewTimer(s.checkExpectation)
 }
 
 func (s *signalling) dial() {
@@ -110,6 +117,24 @@ func (s *signalling) handleCheckTimer() {
 	s.checkTimer.SetAfter(checkInterval)
 }
 
+// expectMessage checks the gateway after a handshake or a takeover. Until the next offer arrives, the session may have no standby.
+func (s *signalling) expectMessage() {
+	s.expectationTime = s.client.loop.Now()
+	s.expectationTimer.SetAfter(suspicionDelay)
+}
+
+func (s *signalling) checkExpectation() {
+	switch now := s.client.loop.Now(); {
+	case !s.isAttached || s.lastMessageTime >= s.expectationTime:
+	case s.pingTime <= s.expectationTime || now.Sub(s.pingTime) < silenceTimeout:
+		s.pingTime = now
+		s.connection.Send(pingMessage)
+		s.expectationTimer.SetAfter(silenceTimeout)
+	default:
+		s.reconnect(0)
+	}
+}
+
 func (s *signalling) markAttached() {
 	s.isAttached = true
 	s.backoff = minBackoff
@@ -142,4 +167,5 @@ func (s *signalling) stop() {
 	s.connection, s.isAttached = nil, false
 	s.dialTimer.Stop()
 	s.checkTimer.Stop()
+	s.expectationTimer.Stop()
 }

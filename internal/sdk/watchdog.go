@@ -113,11 +113,16 @@ func (w *watchdog) handlePacket(isMedia bool) {
 
 func (w *watchdog) handleTakeover() {
 	w.takeoverTime, w.ownerDownTime = w.client.loop.Now(), 0
+	if w.state == rejoinRequested && (w.cause == RejoinSilence || w.cause == RejoinRecoveryTimeout) {
+		// The request went to the previous owner.
+		w.state = rejoinDeferred
+	}
 	if w.state != rejoinRequested {
 		w.requestTime = w.takeoverTime.Add(takeoverDelay)
 	}
 	if w.client.session.isConnected() {
 		w.recovery.handleTakeover(w.mediaTime)
+		w.client.signalling.expectMessage()
 		w.schedulePoll(w.takeoverTime)
 	}
 }
@@ -146,7 +151,8 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 
 func (w *watchdog) handleJoined() {
 	if w.state == rejoinRequested {
-		w.sendRejoin()
+		// A new owner's Takeover follows Joined.
+		w.requestTime = w.client.loop.Now().Add(pollInterval / 2)
 	}
 }
 

@@ -12,6 +12,7 @@ const REJOIN_INTERVAL_MS = 1000;
 /**
  * @typedef {object} MediaHandler
  * @property {SendMessage} send
+ * @property {() => void} expectMessage The server follows this event with a message.
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
  * @property {(epoch: number) => void} handleTakeover
@@ -57,7 +58,7 @@ export class MediaSupervisor {
     if (offer) this.#handleOffer(offer);
     if (takeover) {
       // The session applies it later, possibly after the new owner's list of speakers has arrived.
-      this.#watchdog?.handleTakeover(performance.now(), takeover.epoch);
+      this.#noteTakeover(takeover.epoch);
       this.#session?.handleTakeover(takeover.epoch);
     }
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
@@ -78,6 +79,14 @@ export class MediaSupervisor {
     this.#session?.close();
   }
 
+  /** @param {number} epoch */
+  #noteTakeover(epoch) {
+    if (!this.#watchdog?.handleTakeover(performance.now(), epoch)) return;
+    // The request went to the previous owner, and the new one continues the session sooner than it could replace it.
+    if (['media-silence', 'recovery-timeout'].includes(this.#rejoinReason)) this.#rejoinReason = '';
+    this.#handler.expectMessage();
+  }
+
   /** @param {Offer} offer */
   #handleOffer(offer) {
     if (!this.#session || offer.sessionId > this.#session.id) this.#startSession(offer.sessionId);
@@ -92,7 +101,7 @@ export class MediaSupervisor {
       getLocalTrack: this.#handler.getLocalTrack,
       handleReceivers: this.#handler.handleReceivers,
       handleTakeover: (epoch) => {
-        this.#watchdog?.handleTakeover(performance.now(), epoch);
+        this.#noteTakeover(epoch);
         this.#handler.handleTakeover(epoch);
       },
       handleAnswer: (answer) => this.#handler.send({ answer }),
@@ -100,6 +109,9 @@ export class MediaSupervisor {
         this.#handler.handleError(error);
         this.#abandonSession('negotiation-failed');
       },
+    });
+    session.connection.addEventListener('connectionstatechange', () => {
+      if (session.connection.connectionState === 'connected') this.#handler.expectMessage();
     });
     this.#session = session;
     this.#rejoinReason = '';

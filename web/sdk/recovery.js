@@ -49,7 +49,7 @@ export class Recovery {
 
   /** Whether a report that the owner is alive would end the wait. */
   get canTrustOwner() {
-    return this.#trustTime < Infinity && this.#videoFailureTime === Infinity;
+    return this.#trustTime < Infinity && this.#videoFailureTime === Infinity && !this.#isListIncomplete;
   }
 
   /** When the session counts as failed. */
@@ -81,11 +81,11 @@ export class Recovery {
   }
 
   /**
-   * Without a takeover, audio that a running owner does not deliver is the fault of a link.
+   * Without a takeover or a missing sender, audio that a running owner does not deliver is the fault of a link.
    * @param {number} now When a gateway reported the current owner as alive.
    */
   handleOwnerAlive(now) {
-    if (now >= this.#trustTime) this.#audioFailureTime = Infinity;
+    if (now >= this.#trustTime && !this.#isListIncomplete) this.#audioFailureTime = Infinity;
   }
 
   /**

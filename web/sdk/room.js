@@ -60,6 +60,7 @@ export class Room extends Emitter {
     },
     handleTakeover: (epoch) => this.emit('nodeChanged', epoch),
     handleSample: (sample) => this.#handlePathSample(sample),
+    expectMessage: () => this.#membership?.signalling.expectMessage(),
     handleInterruption: (reason) => {
       if (!this.#isMediaInterrupted) this.#membership?.signalling.suspectGateway();
       this.#isMediaInterrupted = true;

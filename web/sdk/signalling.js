@@ -7,6 +7,8 @@ const PING_INTERVAL_MS = 1000;
 const SILENCE_TIMEOUT_MS = 3000;
 /** Applies while media is interrupted too. It must cover a round trip. */
 const SUSPECT_TIMEOUT_MS = 500;
+/** How long an expected message may be missing before the gateway is suspected. */
+const SUSPICION_DELAY_MS = 500;
 /** The back-off doubles from the minimum. A higher maximum delays the return after an outage. */
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 3000;
@@ -47,6 +49,7 @@ export class Signalling {
   #silenceTimer = 0;
   #retryTimer = 0;
   #pingTimer = 0;
+  #expectationTimer = 0;
 
   /**
    * @param {string[]} gatewayUrls Tried in order, cyclically.
@@ -92,10 +95,17 @@ export class Signalling {
     this.#restartSilenceTimer(SUSPECT_TIMEOUT_MS);
   }
 
+  /** Checks the gateway after a handshake or a takeover. Until the next offer arrives, the session may have no standby. */
+  expectMessage() {
+    clearTimeout(this.#expectationTimer);
+    this.#expectationTimer = setTimeout(() => this.suspectGateway(), SUSPICION_DELAY_MS);
+  }
+
   /** Closes the connection and cancels any retry. */
   close() {
     clearTimeout(this.#silenceTimer);
     clearTimeout(this.#retryTimer);
+    clearTimeout(this.#expectationTimer);
     clearInterval(this.#pingTimer);
     this.#isJoined = false;
     if (!this.#socket) return;
@@ -106,6 +116,7 @@ export class Signalling {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
+    clearTimeout(this.#expectationTimer);
     this.#restartSilenceTimer();
     const { error, joined } = message;
     if (error && (error.fatal || !this.#isJoined)) {

@@ -93,13 +93,15 @@ export class Watchdog {
   /**
    * @param {number} now When the client began to move to a new owner.
    * @param {number} epoch That owner's. A gateway's report about an earlier owner no longer counts.
+   * @returns {boolean} Whether the takeover is new.
    */
   handleTakeover(now, epoch) {
-    if (epoch <= this.#takeoverEpoch) return;
+    if (epoch <= this.#takeoverEpoch) return false;
     this.#takeoverEpoch = epoch;
     this.#takeoverTime = now;
     if (this.#hasConnected) this.#recovery.handleTakeover(now, this.#lastMediaTime);
     this.#ownerDownTime = Infinity;
+    return true;
   }
 
   /**

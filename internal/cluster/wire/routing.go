@@ -60,7 +60,7 @@ type Attach struct {
 	// Cursor and SessionID are the client's state, for an existing member.
 	Cursor    Cursor
 	SessionID uint64
-	// IsSessionLost means that the client has abandoned that session, or has moved it to a later owner.
+	// IsSessionLost means that the client has moved that session to a later owner.
 	IsSessionLost bool
 }
 

@@ -207,6 +207,9 @@ func (r *room) runTick() {
 		member.runTick()
 	}
 	r.sendReplication()
+	if r.speakers.reported != nil {
+		r.reportSpeakers()
+	}
 	if len(r.attachments) > 0 {
 		r.attachedTime = now
 	} else if r.writer != nil && !r.isEmpty() && now.Sub(r.attachedTime) >= verifyInterval {

@@ -183,6 +183,10 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 
 func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous := s.state.Replica
+	// The next owner would not wait for a client that only this node has lost.
+	if previous != nil && replica.Media.IsOffline && s.member.room.node.mayHaveLostClients() {
+		return
+	}
 	s.state.Replica = replica
 	if previous == nil {
 		s.member.markChanged(true)

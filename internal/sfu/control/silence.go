@@ -91,6 +91,9 @@ func (d *silenceDetector) handleRoomLoss() {
 	}
 }
 
+// mayHaveLostClients reports whether the absence of a client's packets could be this node's own fault.
+func (n *Node) mayHaveLostClients() bool { return n.inboundSilence.hasSilentSessions || n.isDeaf() }
+
 func (d *silenceDetector) isSilent() bool {
 	return d.hasSilentSessions || d.node.monitor.GetRunningTime() < d.memoryEndTime
 }

@@ -68,6 +68,10 @@ func (r *room) checkAwaitedSenders() {
 
 func (r *room) reportSpeakers() {
 	list := &r.speakers
+	// The speakers may only seem to have stopped, and the clients must go on expecting them. A later tick reports the list.
+	if r.node.mayHaveLostClients() && len(list.awaitedIDs) == 0 && list.reported != nil && len(list.detected.Active) < len(list.reported.Active) {
+		return
+	}
 	speakers := &protocol.Speakers{
 		Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...), IsIncomplete: len(list.awaitedIDs) > 0,
 	}
