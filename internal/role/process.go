@@ -65,6 +65,7 @@ func (p *Process) ServeHTTP(key, address string, tlsConfig *tls.Config, handler 
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	server := &http.Server{
+		ConnContext:    tcp.AttachConn,
 		Handler:        handler,
 		ReadTimeout:    httpReadTimeout,
 		WriteTimeout:   httpWriteTimeout,

@@ -64,7 +64,8 @@ func newConnection(mesh *Mesh) *connection {
 
 // attach starts TLS on socket with tls.Client or tls.Server.
 func (c *connection) attach(socket *tcp.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn) {
-	c.socket = startTLS(tcp.NewBufferedConn(socket, maxBacklogBytes), c.mesh.config.TLS)
+	socket.EnableBacklog(maxBacklogBytes)
+	c.socket = startTLS(socket, c.mesh.config.TLS)
 	c.writer = bufio.NewWriterSize(c.socket, bufferBytes)
 	c.encoder = gob.NewEncoder(c.writer)
 	c.decoder = gob.NewDecoder(bufio.NewReaderSize(c, bufferBytes))

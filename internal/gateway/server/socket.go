@@ -12,6 +12,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -43,6 +44,7 @@ type signallingHandler struct {
 	accept          func(gateway.Socket) connection
 	maxConnections  int64
 	connectionCount atomic.Int64
+	writers         writerPool
 }
 
 func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -64,7 +66,8 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	defer webSocket.CloseNow()
 	// The core refuses an oversized message with a protocol error, from its first bytes.
 	webSocket.SetReadLimit(maxDiscardedBytes)
-	client := &socket{webSocket: webSocket}
+	tcp.GetAttachedConn(request.Context()).EnableBacklog(maxQueuedBytes)
+	client := &socket{webSocket: webSocket, writers: &h.writers}
 	client.ctx, client.abort = context.WithCancel(h.ctx)
 	defer client.abort()
 	// One registration for the connection is much cheaper than a context for each read and write.
@@ -87,9 +90,10 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	})
 }
 
-// socket is a gateway.Socket. A goroutine writes only while the queue is not empty.
+// socket is a gateway.Socket. It has a writer only while its queue is not empty.
 type socket struct {
 	webSocket *websocket.Conn
+	writers   *writerPool
 	ctx       context.Context
 	// abort closes the connection without sending the queue.
 	abort context.CancelFunc
@@ -147,10 +151,15 @@ func (s *socket) Close() {
 
 // startWriter needs the mutex.
 func (s *socket) startWriter() {
-	if !s.isWriting {
-		s.isWriting = true
+	switch {
+	case s.isWriting:
+	case s.queuedBytes >= minCompressedBytes:
+		// Compression would delay the pool's other sockets.
 		go s.writeQueue()
+	default:
+		s.writers.addSocket(s)
 	}
+	s.isWriting = true
 }
 
 func (s *socket) writeQueue() {
@@ -158,7 +167,8 @@ func (s *socket) writeQueue() {
 		message, hasMessage, isClosing := s.dequeue()
 		if !hasMessage {
 			if isClosing {
-				_ = s.webSocket.Close(websocket.StatusNormalClosure, "") // The reader observes the outcome.
+				// Close waits for the client's reply. The reader observes the outcome.
+				go func() { _ = s.webSocket.Close(websocket.StatusNormalClosure, "") }()
 			}
 			return
 		}

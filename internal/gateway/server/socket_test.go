@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -48,12 +50,18 @@ func startTestServer(t *testing.T, maxConnections int64) *testServer {
 	t.Cleanup(cancel)
 	runner, closed := eventloop.NewRunner(), make(chan struct{}, maxConnections)
 	go runner.Run(ctx)
-	server := httptest.NewServer(&signallingHandler{
+	server := httptest.NewUnstartedServer(&signallingHandler{
 		ctx:            ctx,
 		post:           runner.Post,
 		accept:         func(socket gateway.Socket) connection { return &echoConnection{socket, closed} },
 		maxConnections: maxConnections,
 	})
+	listener, err := tcp.Listen("127.0.0.1:0")
+	if err = errors.Join(err, server.Listener.Close()); err != nil {
+		t.Fatal(err)
+	}
+	server.Listener, server.Config.ConnContext = listener, tcp.AttachConn
+	server.Start()
 	t.Cleanup(server.Close)
 	return &testServer{t: t, ctx: ctx, url: server.URL, closed: closed}
 }

@@ -15,8 +15,9 @@ import (
 // process costs as much as the call itself.
 type Conn struct {
 	net.Conn
-	socket *net.TCPConn
-	raw    syscall.RawConn
+	socket  *net.TCPConn
+	raw     syscall.RawConn
+	backlog backlog
 }
 
 // Dial connects to address, without TCP keepalives: each protocol above has its own timeouts.
@@ -78,7 +79,12 @@ func (c *Conn) Read(buffer []byte) (byteCount int, err error) {
 }
 
 // Write implements net.Conn.
-func (c *Conn) Write(data []byte) (int, error) { return c.writeBytes(data, true) }
+func (c *Conn) Write(data []byte) (int, error) {
+	if c.backlog.maxBytes > 0 {
+		return c.writeOrQueue(data)
+	}
+	return c.writeBytes(data, true)
+}
 
 // writeBytes stops at a full socket buffer unless isBlocking.
 func (c *Conn) writeBytes(data []byte, isBlocking bool) (writtenCount int, err error) {

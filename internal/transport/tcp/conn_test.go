@@ -35,9 +35,9 @@ func TestBufferedWritesArriveInOrderAtALateReader(t *testing.T) {
 	sender, receiver := connectPair(t)
 	expected := make([]byte, 32<<20)
 	_, _ = rand.Read(expected)
-	buffered := NewBufferedConn(sender, len(expected))
+	sender.EnableBacklog(len(expected))
 	for chunk := range slices.Chunk(expected, 10_007) {
-		_, err := buffered.Write(chunk)
+		_, err := sender.Write(chunk)
 		requireNoError(t, err)
 	}
 	actual := make([]byte, len(expected))
@@ -50,9 +50,10 @@ func TestBufferedWritesArriveInOrderAtALateReader(t *testing.T) {
 
 func TestBufferedWriteFailsBeyondItsLimit(t *testing.T) {
 	sender, _ := connectPair(t)
-	buffered, chunk := NewBufferedConn(sender, 1<<20), make([]byte, 1<<20)
+	sender.EnableBacklog(1 << 20)
+	chunk := make([]byte, 1<<20)
 	for range 100 {
-		if _, err := buffered.Write(chunk); err != nil {
+		if _, err := sender.Write(chunk); err != nil {
 			return
 		}
 	}

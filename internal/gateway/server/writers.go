@@ -1,0 +1,45 @@
+package server
+
+import (
+	"runtime"
+	"sync"
+)
+
+// socketsPerWriter is the queue length that starts one more writer. A write takes about 15 µs, and waking
+// a thread for it more. A lower value shortens a broadcast, and spends more CPU on it.
+const socketsPerWriter = 32
+
+// writerPool writes the queues of sockets, whose writes never block, on as few goroutines as keep up.
+type writerPool struct {
+	mutex       sync.Mutex
+	sockets     []*socket
+	writerCount int
+}
+
+func (p *writerPool) addSocket(added *socket) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sockets = append(p.sockets, added)
+	if len(p.sockets) > p.writerCount*socketsPerWriter && p.writerCount < runtime.GOMAXPROCS(0) {
+		p.writerCount++
+		go func() {
+			for next := p.takeSocket(); next != nil; next = p.takeSocket() {
+				next.writeQueue()
+			}
+		}()
+	}
+}
+
+// takeSocket returns the socket that has waited longest. If there is none, it ends the writer's turn.
+func (p *writerPool) takeSocket() *socket {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.sockets) == 0 {
+		p.sockets = nil
+		p.writerCount--
+		return nil
+	}
+	next := p.sockets[0]
+	p.sockets = p.sockets[1:]
+	return next
+}
