@@ -64,7 +64,7 @@ func (a *agent) restart(offer *sdp.Offer) (username, password string) {
 // checkAllPairs treats every pair as new, so that each node learns the client's address.
 func (a *agent) checkAllPairs() {
 	for _, p := range a.pairs {
-		p.checkCount = 0
+		p.checkCount, p.isUnconfirmed = 0, true
 	}
 	a.checkTimer.SetAfter(0)
 }
@@ -86,7 +86,7 @@ func (a *agent) handleCheckTimer() {
 	interval := strongCheckInterval
 	var next *pair
 	for _, p := range a.pairs {
-		if isWeak || p.checkCount < initialCheckCount {
+		if isWeak || p.checkCount < initialCheckCount || p.isUnconfirmed && p == a.selected {
 			interval = weakCheckInterval
 		}
 		isDue := now.Sub(p.lastCheckTime) >= p.getCheckInterval(now, isWeak, p == a.selected)
@@ -162,6 +162,7 @@ func (a *agent) handleResponse(source netip.AddrPort, id ice.TransactionID) *pai
 	p.pendingChecks = slices.Delete(p.pendingChecks, 0, index+1)
 	p.unansweredSince = a.environment.Loop.Now()
 	p.responseCount++
+	p.isUnconfirmed = false
 	return p
 }
 

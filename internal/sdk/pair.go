@@ -37,7 +37,9 @@ type pair struct {
 	priority   uint32
 	nomination uint32
 	// isTriggered means that a request arrived while the pair was unwritable.
-	isTriggered     bool
+	isTriggered bool
+	// isUnconfirmed lasts from a restart or a change of address until a response. A browser has a new, unwritable pair then.
+	isUnconfirmed   bool
 	checkCount      int
 	responseCount   int
 	pendingChecks   []pendingCheck
@@ -85,7 +87,7 @@ func (p *pair) addCheck(now eventloop.Time, check pendingCheck) {
 // that the agent has no writable and receiving selected pair.
 func (p *pair) getCheckInterval(now eventloop.Time, isWeak, isSelected bool) time.Duration {
 	switch {
-	case isWeak || p.checkCount < initialCheckCount || !p.isWritable(now):
+	case isWeak || p.isUnconfirmed || p.checkCount < initialCheckCount || !p.isWritable(now):
 		return 0
 	case !isSelected:
 		return backupCheckInterval

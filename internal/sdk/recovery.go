@@ -17,6 +17,8 @@ const (
 	// speechTimeout is how long audio may be absent after another member is listed
 	// as speaking, or after the client's own speech while the list is incomplete.
 	speechTimeout = 300 * time.Millisecond
+	// tileReportDelay is when the tiles are those of the new owner. It expects frames for each that it has not paused.
+	tileReportDelay = time.Second
 )
 
 // recovery tracks the media that a session is missing since a sign of failure.
@@ -103,7 +105,7 @@ func (r *recovery) canTrustOwner() bool {
 func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 	failureTime := r.expectAudio(mediaTime, eventloop.Never)
 	if r.videoFailureTime == 0 {
-		r.videoFailureTime, r.previousTiles = failureTime, r.tiles
+		r.videoFailureTime, r.previousTiles = failureTime, slices.Clone(r.tiles)
 	}
 }
 
@@ -143,6 +145,10 @@ func (r *recovery) getAudioDeadline() eventloop.Time {
 	}
 	if speech.othersTime != 0 {
 		onsetTime = min(onsetTime, speech.othersTime)
+		// The new owner may have missed the interrupted speaker for a moment.
+		if r.wasSpeechHeard && speech.othersTime.Sub(r.audioFailureTime) < audioRecoveryTimeout {
+			onsetTime = 0
+		}
 	}
 	if r.audioFailureTime == 0 || onsetTime == eventloop.Never || !r.client.rights.CanSubscribe {
 		return eventloop.Never
@@ -160,7 +166,11 @@ func (r *recovery) isVideoMissing() bool {
 		if index < 0 {
 			continue
 		}
-		wasPlaying := r.previousTiles[index].Paused == ""
+		previous := &r.previousTiles[index]
+		if previous.Paused == protocol.PauseSender && tile.Paused == "" && r.client.loop.Now().Sub(r.videoFailureTime) >= tileReportDelay {
+			previous.Paused = ""
+		}
+		wasPlaying := previous.Paused == ""
 		hasPlayed = hasPlayed || wasPlaying
 		if session.epoch == session.owner.epoch && session.media.receiver.HasPicture(tile.Slot) {
 			hasPicture = true

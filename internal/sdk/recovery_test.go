@@ -25,7 +25,7 @@ func TestRecoveryDeadlines(t *testing.T) {
 		"confirmed silence":       {speakers: silence, minDelay: never, maxDelay: never},
 		"unconfirmed silence":     {minDelay: 800 * time.Millisecond, maxDelay: time.Second},
 		"inaudible speaker":       {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 800 * time.Millisecond, maxDelay: time.Second},
-		"missing sender":          {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: 800 * time.Millisecond, maxDelay: time.Second},
+		"missing sender":          {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: senderDelay, maxDelay: senderDelay + 100*time.Millisecond},
 		"own speech":              {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: never, maxDelay: never},
 		"tile without a picture":  {speakers: silence, slotsBefore: newSlots(""), minDelay: 2800 * time.Millisecond, maxDelay: 3 * time.Second},
 		"tile that lost a sender": {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2800 * time.Millisecond, maxDelay: 3 * time.Second},
@@ -48,6 +48,9 @@ func TestRecoveryDeadlines(t *testing.T) {
 			for c.getRejoinRequestCount() == 0 && c.loop.Now().Sub(failureTime) < never {
 				c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
 				c.loop.RunFor(10 * time.Millisecond)
+				if test.minDelay == senderDelay && c.loop.Now().Sub(failureTime) >= time.Second && len(getEvents[Rejoining](c.fixture)) == 0 {
+					t.Fatal("the application was not told of the rejoin within 1 s")
+				}
 			}
 			if delay := c.loop.Now().Sub(failureTime); delay < test.minDelay || delay > test.maxDelay {
 				t.Fatalf("rejoin request: expected after %v to %v, actual after %v", test.minDelay, test.maxDelay, delay)

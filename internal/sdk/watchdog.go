@@ -29,6 +29,9 @@ const (
 	recoveryDelay = 300 * time.Millisecond
 	// takeoverDelay postpones a request after a takeover, which then restores media sooner than a rejoin would.
 	takeoverDelay = 500 * time.Millisecond
+	// senderDelay replaces it while the session works and the owner waits for another member. A
+	// rejoin would not bring that member back, and would interrupt this one's own media.
+	senderDelay = 2 * time.Second
 	// connectTimeout bounds ICE and DTLS for a new session. It and the wait for a gateway
 	// double with each failed attempt, up to maxBackoffShift times, so that a slow link connects in the end.
 	maxBackoffShift     = 2
@@ -60,8 +63,8 @@ type watchdog struct {
 	packetTime      eventloop.Time
 	// mediaTime counts only media and transport feedback, which a node that
 	// receives nothing cannot send. Its reports and ICE checks go on.
-	mediaTime    eventloop.Time
-	takeoverTime eventloop.Time
+	mediaTime                eventloop.Time
+	takeoverTime, joinedTime eventloop.Time
 	// pollTime is when the timer is due.
 	pollTime eventloop.Time
 
@@ -143,13 +146,17 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	case heartbeat == nil:
 	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = now, 0
-		w.recovery.handleOwnerAlive()
+		// The client's address may have changed with its connection, and a rejoin would then help.
+		if w.mediaTime > w.joinedTime {
+			w.recovery.handleOwnerAlive()
+		}
 	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod:
 		w.ownerAliveTime, w.ownerDownTime = 0, now
 	}
 }
 
 func (w *watchdog) handleJoined() {
+	w.joinedTime = w.client.loop.Now()
 	if w.state == rejoinRequested {
 		// A new owner's Takeover follows Joined.
 		w.requestTime = w.client.loop.Now().Add(pollInterval / 2)
@@ -236,7 +243,9 @@ func (w *watchdog) probeGateway(now eventloop.Time) {
 // advanceRejoin emits its event last, since the handler may end the session.
 func (w *watchdog) advanceRejoin(now eventloop.Time, isOverdue bool, cause RejoinCause) {
 	canRequest := now.Sub(w.replyTime) <= replyTimeout && now >= w.requestTime
-	if cause == RejoinRecoveryTimeout && w.recovery.canTrustOwner() && now.Sub(w.ownerAliveTime) < silenceTimeout {
+	isOwnerTrusted := w.recovery.canTrustOwner() && w.mediaTime > w.joinedTime && now.Sub(w.ownerAliveTime) < silenceTimeout
+	isSenderAwaited := w.recovery.speech.isIncomplete && now.Sub(w.packetTime) < probeInterval && now.Sub(w.takeoverTime) < senderDelay
+	if cause == RejoinRecoveryTimeout && (isOwnerTrusted || isSenderAwaited) {
 		canRequest = false
 	}
 	switch {

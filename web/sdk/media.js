@@ -53,7 +53,10 @@ export class MediaSupervisor {
 
   /** @param {ServerMessage} message */
   handleMessage({ offer, takeover, revoke, encodings, rejoin, heartbeat, joined, speakers, slots }) {
-    if (joined) this.#self = { id: joined.memberId, canSubscribe: joined.rights.subscribe };
+    if (joined) {
+      this.#self = { id: joined.memberId, canSubscribe: joined.rights.subscribe };
+      this.#watchdog?.handleJoined();
+    }
     this.#watchdog?.handleSignalling(performance.now(), heartbeat);
     if (offer) this.#handleOffer(offer);
     if (takeover) {

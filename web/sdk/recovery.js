@@ -9,6 +9,8 @@ const AUDIO_TIMEOUT_MS = 850;
 const VIDEO_TIMEOUT_MS = 2800;
 /** How long audio may be absent after another member is listed, or after own speech while the list is incomplete. */
 const SPEECH_TIMEOUT_MS = 300;
+/** When the tiles are those of the new owner. It expects frames for each that it has not paused. */
+const TILE_REPORT_DELAY_MS = 1000;
 /** A gateway may report a failed owner as alive for this long. */
 const STALE_REPORT_MS = 600;
 /** Older media stopped for a reason other than this failure. */
@@ -50,6 +52,11 @@ export class Recovery {
   /** Whether a report that the owner is alive would end the wait. */
   get canTrustOwner() {
     return this.#trustTime < Infinity && this.#videoFailureTime === Infinity && !this.#isListIncomplete;
+  }
+
+  /** Whether the owner still waits for a member's media. */
+  get isListIncomplete() {
+    return this.#isListIncomplete;
   }
 
   /** When the session counts as failed. */
@@ -107,7 +114,7 @@ export class Recovery {
     this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
     if (this.#videoFailureTime < Infinity) return;
     this.#videoFailureTime = failureTime;
-    this.#previousTiles = this.#tiles;
+    this.#previousTiles = structuredClone(this.#tiles);
   }
 
   /**
@@ -131,7 +138,7 @@ export class Recovery {
     if (hasReceivedSpeech) this.#speechTime = time;
     const isExplained = this.#getAudioDeadline() === Infinity && time - this.#audioFailureTime > VIDEO_TIMEOUT_MS;
     if (isExplained || (hasReceivedSpeech && previousTime > this.#suspicionTime)) this.#audioFailureTime = Infinity;
-    if (this.#videoFailureTime < Infinity && !this.#isVideoMissing()) this.#videoFailureTime = Infinity;
+    if (this.#videoFailureTime < Infinity && !this.#isVideoMissing(time)) this.#videoFailureTime = Infinity;
   }
 
   /**
@@ -166,16 +173,24 @@ export class Recovery {
     const ownTurnTime = this.#wasSpeechHeard ? -Infinity : this.#ownSpeechTime;
     const onsetTime = Math.min(this.#othersTime, isUnconfirmed ? ownTurnTime : Infinity);
     if (!this.#canSubscribe) return Infinity;
-    return Math.max(this.#audioFailureTime + AUDIO_TIMEOUT_MS, onsetTime + SPEECH_TIMEOUT_MS);
+    // The new owner may have missed the interrupted speaker for a moment.
+    const timeoutTime = this.#audioFailureTime + AUDIO_TIMEOUT_MS;
+    if (this.#wasSpeechHeard && this.#othersTime < timeoutTime) return timeoutTime;
+    return Math.max(timeoutTime, onsetTime + SPEECH_TIMEOUT_MS);
   }
 
-  /** Whether a tile from before the takeover lacks a picture for a reason other than the downlink, or all of them do. */
-  #isVideoMissing() {
+  /**
+   * Whether a tile from before the takeover lacks a picture for a reason other than the downlink, or all of them do.
+   * @param {number} now
+   */
+  #isVideoMissing(now) {
+    const isReportCurrent = now - this.#videoFailureTime >= TILE_REPORT_DELAY_MS;
     let hasPlayed = false;
     let hasPicture = false;
     for (const { memberId, source, slot, paused } of this.#tiles) {
       const previous = this.#previousTiles.find((tile) => tile.memberId === memberId && tile.source === source);
       if (!previous) continue;
+      if (previous.paused === 'sender' && !paused && isReportCurrent) delete previous.paused;
       hasPlayed ||= !previous.paused;
       if (this.#pictures.some((picture) => picture.slot === slot && !this.#previousSsrcs.has(picture.ssrc))) {
         hasPicture = true;

@@ -17,6 +17,8 @@ const RECOVERY_GRACE_MS = 300;
 const TAKEOVER_GRACE_MS = 400;
 /** A takeover that is under way restores media sooner than a rejoin would. */
 const TAKEOVER_DELAY_MS = 500;
+/** Replaces it while the session works and the owner waits for another member, whom a rejoin would not bring back. */
+const SENDER_DELAY_MS = 2000;
 /** After a takeover, a gateway reports no owner as alive for a while. */
 const OWNER_CHANGE_MS = 3000;
 /** Covers ICE and DTLS with several retransmissions. */
@@ -37,6 +39,8 @@ export class Watchdog {
   #lastSampleTime;
   #lastReplyTime = -Infinity;
   #hasConnected = false;
+  /** The client's address may have changed with its signalling connection, and a rejoin would then help. */
+  #hasMediaSinceJoined = true;
   #lastPacketTime;
   /** Counts RTP only: an owner that receives nothing forwards nothing, but still sends RTCP. */
   #lastMediaTime;
@@ -79,7 +83,7 @@ export class Watchdog {
   handleSignalling(now, heartbeat) {
     const isOwnerAlive = heartbeat?.ownerAlive && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     this.#lastReplyTime = now;
-    if (isOwnerAlive) this.#recovery.handleOwnerAlive(now);
+    if (isOwnerAlive && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
     if (heartbeat) {
       const isOwnerDown = !isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS;
@@ -88,6 +92,10 @@ export class Watchdog {
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
     if (heartbeat) this.#ownerAliveTime = isOwnerAlive ? now : -Infinity;
+  }
+
+  handleJoined() {
+    this.#hasMediaSinceJoined = false;
   }
 
   /**
@@ -125,6 +133,7 @@ export class Watchdog {
     this.#lastSampleTime = now;
     if (hasReceivedMedia || (isConnected && !this.#hasConnected)) {
       this.#lastMediaTime = now;
+      this.#hasMediaSinceJoined = true;
       this.#ownerDownTime = Infinity;
     }
     if (isConnected && (hasReceived || !this.#hasConnected)) {
@@ -169,7 +178,10 @@ export class Watchdog {
     const isDeferred =
       now - this.#lastReplyTime > REPLY_TIMEOUT_MS ||
       sinceTakeoverMs < TAKEOVER_DELAY_MS ||
-      (this.#isOwnerReportedAlive && this.#recovery.canTrustOwner);
+      (this.#isOwnerReportedAlive && this.#recovery.canTrustOwner && this.#hasMediaSinceJoined) ||
+      (this.#recovery.isListIncomplete &&
+        now - this.#lastPacketTime < PROBE_INTERVAL_MS &&
+        sinceTakeoverMs < SENDER_DELAY_MS);
     return { reason: 'recovery-timeout', isDeferred };
   }
 

@@ -88,10 +88,12 @@ type Node struct {
 
 	maintenanceTimer *eventloop.Timer
 	// heardTime is that of the latest message from any process, on the monitor's running clock.
-	heardTime     eventloop.Time
-	isRegistering bool
-	drain         *drain
-	takeovers     takeoverLog
+	heardTime eventloop.Time
+	// backoffEndTime is until when, on that clock, a peer may seem silent because this node was cut off.
+	backoffEndTime eventloop.Time
+	isRegistering  bool
+	drain          *drain
+	takeovers      takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
 	// inheritedCount counts the members of that takeover and of those just before it.
@@ -126,7 +128,11 @@ func New(config Config) *Node {
 
 // HandleEnvelope implements wire.Handler.
 func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
-	n.heardTime = n.monitor.GetRunningTime()
+	now := n.monitor.GetRunningTime()
+	if n.heardTime != 0 && n.isDeaf() {
+		n.backoffEndTime = now.Add(min(now.Sub(n.heardTime), maxBackoffPeriod))
+	}
+	n.heardTime = now
 	switch {
 	case envelope.Heartbeat != nil:
 		n.handleHeartbeat(address, envelope.Heartbeat)

@@ -2,13 +2,23 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 )
 
-// minMajorityZones is the fewest zones among which one is a minority. Of two,
-// a zone that is cut off cannot tell that from the failure of the other.
-const minMajorityZones = 3
+const (
+	// minMajorityZones is the fewest zones among which one is a minority. Of two,
+	// a zone that is cut off cannot tell that from the failure of the other.
+	minMajorityZones = 3
+	// After a partition, TCP retransmits up to as long as it lasted. maxBackoffPeriod bounds the wait for that.
+	maxBackoffPeriod = 2 * time.Second
+)
+
+// isConnectedToCluster reports whether the owner's silence cannot be due to a partition around this node.
+func (w *ownerWatch) isConnectedToCluster() bool {
+	return w.node.monitor.GetRunningTime() >= w.node.backoffEndTime && w.isInMajority()
+}
 
 // isInMajority reports whether this node's zone is known not to be cut off from the
 // rest of the cluster. In such a partition the local witnesses have lost the owner

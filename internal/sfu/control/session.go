@@ -53,6 +53,7 @@ func (m *member) startSession() {
 	r := m.room
 	if m.session != nil {
 		r.node.rejoinCount++
+		defer r.awaitNewSession(m.state.Record.ID)
 	}
 	m.stopSession()
 	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)

@@ -50,6 +50,17 @@ func (r *room) awaitSenders() {
 	r.checkAwaitedSenders()
 }
 
+// awaitNewSession marks the list as incomplete again for a member who rejoins while the room recovers.
+func (r *room) awaitNewSession(id protocol.MemberID) {
+	list := &r.speakers
+	if r.node.loop.Now() >= list.waitEndTime || slices.Contains(list.awaitedIDs, id) {
+		return
+	}
+	if list.awaitedIDs = append(list.awaitedIDs, id); len(list.awaitedIDs) == 1 {
+		r.checkAwaitedSenders()
+	}
+}
+
 func (r *room) checkAwaitedSenders() {
 	if r.isClosed {
 		return

@@ -133,7 +133,7 @@ func (w *ownerWatch) checkOwner() {
 		isCertain, isSilent := isDead || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
 		isDue := s.isTurnDue(isCertain || isSilent)
 		switch {
-		case isDue && (isCertain || s.canReachClients() && (w.isRecent(s.clientSilenceTime) || w.isInMajority())):
+		case isDue && (isCertain || s.canReachClients() && (w.isRecent(s.clientSilenceTime) || w.isConnectedToCluster())):
 			s.promote(false)
 		// The first standby checks ahead of the verdicts, but only once: a node that receives nothing never gets one.
 		case isSilent || isSuspected && !s.isSecond && s.checkTime < peer.GetSilenceStart():
