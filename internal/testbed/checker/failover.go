@@ -142,13 +142,9 @@ func (s *Subject) findPathIndex(at time.Duration) int {
 // findRejoins considers the rejoins that had neither yielded a new session nor been cancelled at the given time.
 // It returns when the client first acted on one, or scenario.Forever, and those that it cancelled before.
 func (s *Subject) findRejoins(at time.Duration) (cancelled []Rejoin, actedAt time.Duration) {
-	index := s.findPathIndex(at)
-	for s.Record.Paths[index].IsTakeover {
-		index--
-	}
-	earliestAt := s.Record.Paths[index].At
+	sessionStartAt := s.Record.Paths[s.findPathIndex(at)].SessionStartAt
 	for _, rejoin := range s.Record.Rejoins {
-		if rejoin.At < earliestAt || rejoin.IsCancelled && rejoin.CancelledAt < at {
+		if rejoin.At <= sessionStartAt || rejoin.IsCancelled && rejoin.CancelledAt < at {
 			continue
 		}
 		if !rejoin.IsCancelled {

@@ -96,8 +96,8 @@ type Path struct {
 	Epoch   profile.Epoch
 	// PreviousAt is the last packet before it, on any path.
 	PreviousAt time.Duration
-	// IsTakeover means that it continues the session of the previous path.
-	IsTakeover bool
+	// SessionStartAt is the first offer of its session.
+	SessionStartAt time.Duration
 }
 
 // Standby is a period in which the client was connected to a standby.

@@ -195,7 +195,7 @@ func TestFailover(t *testing.T) {
 		"media fails some time after the fault": {func(r *Run) {
 			delayAudio(r, 1500*millisecond)
 			r.Faults[0].At = faultAt - 4*second
-			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt, true})
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt, 0})
 		}, "whose last packet came at 20.000s, audio resumed at 21.500s"},
 		"another node failed": {func(r *Run) { delayAudio(r, 2*second); r.Faults[0].MediaAddresses[0] = standbyAddress }, ""},
 		"nobody else speaks": {func(r *Run) {
@@ -237,12 +237,12 @@ func TestFailover(t *testing.T) {
 		"rejoin pending since before a takeover": {func(r *Run) {
 			delayAudio(r, 2*second)
 			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 8*second}}
-			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress, IsTakeover: true})
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress})
 		}, ""},
 		"rejoin complete before the fault": {func(r *Run) {
 			delayAudio(r, 2*second)
 			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second}}
-			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress})
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress, SessionStartAt: faultAt - 2*second})
 		}, "a rejoin came at never"},
 		"a rejoining speaker is no excuse": {func(r *Run) {
 			delayAudio(r, 2*second)

@@ -21,9 +21,10 @@ const maxEarlyPackets = 1024
 // downlinkTap inspects the packets that enter a participant's downlink. It
 // parses them with pion, so that a defect in the servers' parsers cannot hide itself.
 type downlinkTap struct {
-	recorder *Recorder
-	cipher   secure.Cipher
-	keys     secure.Keys
+	sessionStartAt time.Duration
+	recorder       *Recorder
+	cipher         secure.Cipher
+	keys           secure.Keys
 	// earlyPackets entered the link after the node finished the handshake, and before the client did.
 	earlyPackets        []linkPacket
 	hasSession, hasPath bool
@@ -64,6 +65,7 @@ func (r *Recorder) HandleLinkExit(payload []byte) {
 func (t *downlinkTap) startSession() {
 	t.closeSession()
 	t.cipher, t.earlyPackets, t.hasSession, t.hasPath = nil, nil, true, false
+	t.sessionStartAt = t.recorder.getElapsed()
 }
 
 func (t *downlinkTap) closeSession() {
@@ -231,7 +233,7 @@ func (t *downlinkTap) getNode(packet *linkPacket, ssrc uint32) *nodeTraffic {
 	node := &nodeTraffic{epoch: epoch, address: packet.source, isFirst: len(t.nodes) == 0, nextSequence: 1}
 	node.window = bitrateWindow{recorder: t.recorder, node: node}
 	if !t.hasPath || epoch > record.Paths[len(record.Paths)-1].Epoch {
-		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt, t.hasPath}), true
+		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt, t.sessionStartAt}), true
 		for _, other := range t.nodes {
 			other.isCurrent = false
 		}
