@@ -82,3 +82,10 @@ On separate machines, receivers on fast links sometimes had tiles paused while t
 pauses in delivery were being read as collapses, and wrote a filter for them. A test with pauses of 40 to 150 ms passed without
 it: the packet after a pause has not waited behind its predecessor, so no sample contains the gap. The test stayed and the filter
 did not. A node that falls behind for longer is a real bottleneck, and the estimate is right to fall.
+
+## After an outage
+
+The fault search found two ways in which an outage outlived itself. The packets that had waited 2 s in the link reported a 2 s queue, so the pacer held video for as long, and audio
+charged meanwhile doubled that: video returned 4.4 s after the link. A report of an empty queue now ends such a hold. And feedback that waited through a
+pause of the node raised the round-trip time to over a second, which postponed the keyframe request by 2.5 s. Samples over 1.5 s above the minimum are now dropped.
+On a quarter of `recorded-links.yaml` (90 s, one seed) the two together took mean stall from 2.81 to 2.66%, and the good links' audio loss from 1.23 to 0.64%.

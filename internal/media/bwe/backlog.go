@@ -180,9 +180,15 @@ func (e *BacklogEstimator) handleSample(now eventloop.Time, sample sample) {
 	}
 }
 
+// maxRTTExcess discards the samples that span an outage or a pause of this node. They would delay repairs and keyframes for seconds.
+const maxRTTExcess = 1500 * time.Millisecond
+
 func (e *BacklogEstimator) updateRTT(sample time.Duration) {
 	if e.minRTT == 0 {
 		e.rtt, e.minRTT = sample, sample
+	}
+	if sample > e.minRTT+maxRTTExcess {
+		return
 	}
 	e.rtt += (sample - e.rtt) / 8
 	e.minRTT = min(e.minRTT+100*time.Microsecond, sample)

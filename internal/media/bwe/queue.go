@@ -53,6 +53,10 @@ func (q *queueModel) isDraining(now eventloop.Time) bool {
 func (q *queueModel) handleReport(now eventloop.Time, report queueReport) {
 	if report.delay < report.jitter+minStandingDelay {
 		q.startTime, q.peakDelay, q.standingDelay = 0, 0, 0
+		// The packets that waited out an outage reported a deep queue, which left with them.
+		if q.drainTime.Sub(now) > assumedQueueLimit {
+			q.drainTime = now
+		}
 		return
 	}
 	if q.startTime == 0 {

@@ -132,7 +132,11 @@ func (d *downlink) handleFeedback(body []byte) {
 	}
 	d.feedbackTime, d.withholdTime = now, 0
 	d.estimator.SetPendingBytes(d.history.GetBytesInFlight())
+	previousDrainTime := d.estimator.GetDrainTime()
 	d.estimator.HandleFeedback(now, results)
+	if d.estimator.GetDrainTime() == now && previousDrainTime > now {
+		d.pacer = pacer.Pacer{}
+	}
 	d.updateEstimate()
 	d.pacer.HoldUntil(d.estimator.GetDrainTime())
 	if allocated := p.view.allocation.estimate; d.estimate < allocated.Scale(0.9) || d.estimate > allocated.Scale(1.3) {
