@@ -10,8 +10,8 @@ import (
 
 const (
 	// DefaultParticipantsPerWorker bounds a surge that outruns the CPU measurement.
-	// It counts inherited participants too. A core carries about 400 with cameras; raise the limit for calls without.
-	DefaultParticipantsPerWorker = 400
+	// It counts inherited participants too. It is maxUtilization of the 530 with cameras that a core carries (docs/performance.md); raise the limit for calls without.
+	DefaultParticipantsPerWorker = 450
 	// defaultRoomSize is what a new room reserves without a hint: the mean size of a meeting.
 	defaultRoomSize = 6
 	// maxUtilization is the share of CPU or egress that admission plans to fill,

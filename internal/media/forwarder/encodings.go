@@ -114,6 +114,9 @@ func (c *encodingControl) updateDemand(now eventloop.Time) {
 	for index, source := range c.uplink.tracks {
 		demand := source.measureRoomDemand(now)
 		needsVP8 = needsVP8 || demand.needsVP8
+		if c.uplink.participant.isCritical() {
+			clear(c.neededTimes[index][:])
+		}
 		for layer := range demand.topLayer + 1 {
 			c.neededTimes[index][layer] = now
 		}

@@ -22,9 +22,10 @@ const (
 	backlogRampTime = 500 * time.Millisecond
 	// maxStandingDelay is a wait in the socket buffer that only a backlog imposes on every packet of an interval.
 	maxStandingDelay = 10 * time.Millisecond
-	// Tiles pause soon above cautionLevel, so the level rises by only cautionShare
-	// of the rate there. That gives the senders time to stop their upper layers.
-	cautionLevel = 4.25
+	// Tiles pause just above cautionLevel, and each needs a keyframe to resume. So the level passes it only
+	// after cautionTime, in which the senders stop their upper layers, and at cautionShare of the rate.
+	cautionLevel = 5
+	cautionTime  = 3 * time.Second
 	cautionShare = 0.15
 )
 
@@ -59,6 +60,8 @@ type loadController struct {
 	pendingUtilization float64
 	// backlogTime is how long the standing delay has exceeded maxStandingDelay.
 	backlogTime time.Duration
+	// cautionStart is when the level was last below cautionLevel.
+	cautionStart eventloop.Time
 }
 
 // EnableShedding makes the Engine lower video quality while its loop is short
@@ -83,7 +86,14 @@ func (e *Engine) UpdateShedding() float64 {
 	if c.backlogTime += step; c.standingDelay <= maxStandingDelay {
 		c.backlogTime = 0
 	}
-	c.level = min(max(c.level+c.getRate()*step.Seconds(), 0), float64(len(sheddingSteps)-1))
+	if c.level < cautionLevel {
+		c.cautionStart = now
+	}
+	maxLevel := float64(len(sheddingSteps) - 1)
+	if now.Sub(c.cautionStart) < cautionTime {
+		maxLevel = cautionLevel
+	}
+	c.level = min(max(c.level+c.getRate()*step.Seconds(), 0), maxLevel)
 	c.previousDelay = c.standingDelay
 	// The prediction fades as the smoothed utilization takes the new sessions in.
 	c.pendingUtilization *= 1 - smoothing
@@ -105,7 +115,7 @@ func (c *loadController) getRate() float64 {
 	case c.utilization+c.pendingUtilization < lowUtilization:
 		return -fallRate * (lowUtilization - c.utilization - c.pendingUtilization) / lowUtilization
 	}
-	if c.level > cautionLevel {
+	if c.level >= cautionLevel {
 		return rate * cautionShare
 	}
 	return rate

@@ -87,6 +87,12 @@ func (p *Participant) getAllocationTicks() int {
 	return 2
 }
 
+// isCritical reports whether the participant sheds layers and its loop is behind, or is about to be.
+func (p *Participant) isCritical() bool {
+	load := &p.engine.load
+	return p.getShedding().droppedLayerCount > 0 && (load.backlogTime > 0 || load.utilization+load.pendingUtilization > 1)
+}
+
 // getLayerIdleTime returns how long a layer of the sender stays on after its last tile.
 func (p *Participant) getLayerIdleTime() time.Duration {
 	if p.getShedding().savesPackets || p.engine.load.utilization > busyUtilization {

@@ -128,7 +128,8 @@ func (u *uplink) handlePacket(data []byte) {
 		counters.MalformedPackets++
 	}
 	u.relayPacket(now, data)
-	if u.hasNewLoss {
+	// During a backlog most losses are the node's own, and their requests wait to share the next tick's datagram.
+	if u.hasNewLoss && p.engine.load.backlogTime == 0 {
 		u.hasNewLoss = false
 		p.sendRTCP(u.appendNACKs(p.engine.rtcp[:0], now))
 	}
@@ -236,7 +237,7 @@ func (u *uplink) handleTick(now eventloop.Time) {
 	for _, source := range u.tracks {
 		source.handleTick(now)
 	}
-	if u.participant.tickCount%6 == 0 || u.participant.tickCount == 1 {
+	if u.participant.tickCount%6 == 0 || u.participant.tickCount == 1 || u.participant.isCritical() && u.encodings.isCameraLayerActive(1) {
 		u.encodings.updateDemand(now)
 	}
 }
