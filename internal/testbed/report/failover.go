@@ -22,7 +22,8 @@ type Gaps struct {
 	VideoGapP99Millis            *float64 `json:"video_gap_p99_ms"`
 	VideoGapMaxMillis            *float64 `json:"video_gap_max_ms"`
 	KeyframeRequestsPerSenderMax *float64 `json:"keyframe_requests_per_sender_max"`
-	// NewStandbyP99Millis is the time from the fault until the receiver is protected on its new node.
+	// NewStandbyP99Millis is the time from the fault until the receiver is protected on its new node,
+	// by a remaining standby or by a new one.
 	NewStandbyP99Millis *float64 `json:"new_standby_p99_ms"`
 }
 
@@ -81,7 +82,7 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 		}
 		if !subject.Room.IsSignallingOnly {
 			measured := subject.Measured.GetDuration().Seconds()
-			unprotected.add(ratio{measured - getSeconds(findProtection(subject, run.Faults).Clip(subject.Measured)), measured})
+			unprotected.add(ratio{measured - getSeconds(findProtection(subject, subject.Record.Standbys, run.Faults).Clip(subject.Measured)), measured})
 		}
 	}
 	summary.SpuriousTakeovers, summary.UnprotectedShare = len(spurious), unprotected.getValue()
@@ -111,9 +112,9 @@ func isExplained(subject *checker.Subject, path checker.Path, endAt time.Duratio
 	})
 }
 
-// findProtection returns when the participant was connected to a standby that no fault had hit.
-func findProtection(subject *checker.Subject, faults []checker.Fault) (protection checker.Spans) {
-	for _, standby := range subject.Record.Standbys {
+// findProtection returns when the participant was connected to one of standbys that no fault had hit.
+func findProtection(subject *checker.Subject, standbys []checker.Standby, faults []checker.Fault) (protection checker.Spans) {
+	for _, standby := range standbys {
 		spans := checker.Spans{standby.Span}
 		for _, fault := range faults {
 			if fault.HasHit(subject, standby.Address) && !fault.IsDrain() {
@@ -141,7 +142,12 @@ func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 			requestCounts = append(requestCounts, float64(end-first))
 		}
 		if movedAt := failover.MovedAt; movedAt < subject.Record.EndAt {
-			for _, span := range findProtection(subject, faults) {
+			// The client lists the new owner as its standby until it learns of the takeover, which is after movedAt.
+			path, _ := subject.FindPath(movedAt)
+			standbys := slices.DeleteFunc(slices.Clone(subject.Record.Standbys), func(standby checker.Standby) bool {
+				return standby.Address == path.Address && standby.Start <= movedAt
+			})
+			for _, span := range findProtection(subject, standbys, faults) {
 				if span.End > movedAt {
 					standbyDelays.addMillis(max(span.Start, movedAt) - faultAt)
 					break

@@ -238,6 +238,11 @@ func TestFailoverFigures(t *testing.T) {
 	expectFigure(t, "keyframe requests", 2, failover.KeyframeRequestsPerSenderMax)
 	expectFigure(t, "new standby", 2400, failover.NewStandbyP99Millis)
 	expectFigure(t, "unprotected share", (2+3*100.4)/(4*100.4), failover.UnprotectedShare)
+
+	receiver.Standbys[0].End = convertSeconds(20.5)
+	expectFigure(t, "new standby, if the client learns of the takeover after the move", 2400, Build(run, Driver{}).Failover.NewStandbyP99Millis)
+	receiver.Standbys[1].Start = convertSeconds(20.5)
+	expectFigure(t, "remaining standby", 500, Build(run, Driver{}).Failover.NewStandbyP99Millis)
 }
 
 func encodeJSON(t *testing.T, report *Report) []byte {
