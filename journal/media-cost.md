@@ -105,6 +105,8 @@ join surge was spread over DTLS, the encoding and encryption of 80 KB of offers,
 
 ## Shedding frames
 
+[overload.md](overload.md) continues this: graded steps replaced the switch below.
+
 `all-hands.yaml` on real processes once had 36% stall and 19% audio loss, while `sim` had 2%. Its one worker was saturated whenever the links
 were fast, and the socket dropped the senders' packets. Lossy receivers are never batched, and a lower estimate barely lowers their packet count,
 since a thumbnail's frame is one packet. So an overloaded worker now drops the top temporal layer and stops duplicates, and leaves the estimates alone.
