@@ -1,0 +1,69 @@
+# Control traffic that does not grow with the cluster
+
+The first 400-node run ([scale.md](scale.md)) showed three things that grew. A node exchanged 274 TCP segments a second with 20 gateways
+against 48 with 2, and held 94 peer connections against 14. And 4,000 nodes could not start, because each watched every record.
+[docs/placement.md](../docs/placement.md) describes the result.
+
+## Gateway heartbeats
+
+| Option | Verdict |
+|---|---|
+| Heartbeat only the nodes in use | No gain: 180 members of a node use all 20 gateways. Standbys also need links to announce a takeover. Not built. |
+| Two designated gateways watch each node | Needs agreement on which two, and a second rule for when they fail. Not built. |
+| A longer interval for each gateway | Detection of a double failure goes from 0.45 to 2.25 s. Not built. |
+| Slots, and an alert from whoever is next | Chosen. Someone probes every 100 ms, and an alert only makes the others probe. |
+
+With one or two gateways nothing changes, which kept the fault search's results comparable. On separate machines a node's gateway segments were
+82 a second with 3 gateways and about 105 with 6, client signalling included.
+
+Two things went wrong.
+
+- **Gaps between slots looked like isolation.** A gateway that hears no node for 150 ms probes all. With 40 nodes and 20 gateways that happened by chance
+  every second, and a node got 19 heartbeats a second instead of 10. One probe after 100 ms brought it under 13.
+- **Alerts sustained an overload.** I had reasoned that the worst case, all gateways back at 200 ms, was only the old rate. But at 4,000 nodes the old rate
+  is itself too much. After the handshakes of the start every reply was late, and 20 two-core gateways stayed at 99% for the whole run, with 1,217 needless
+  takeovers and acknowledgements of 4.6 s (ae6f3c5). Alerts now have a token bucket, and a late heartbeat is not repeated. In a test that keeps half
+  the nodes paused, that took 91 messages a second to under 25. New connections are paced at 500 a second. In the repeat (6a765ae) a gateway used
+  0.25 cores. That run also had 4-core gateways and half as many processes on each machine, so it does not isolate the change; the test does.
+
+## Connections
+
+I had blamed room lookups for the 94 connections. But nodes had 32 before the first join: while the registry fills, each tries a series of ring neighbors.
+Keepalive frames kept them all, at 4 segments a second each. A handshake to close an idle connection would need a new state at both ends, for
+two connections if both had dialled. Removing keepalives does the same with less code, since every lasting relation has heartbeats. The price is that a
+request sent within a round trip of the close is lost and reported as a disconnect, which the callers already handle.
+
+A second standby for each room then raised peer traffic at 60 nodes to 1,630 segments a second, against 1,030 at 10. In a small cluster two nodes watch
+each other, and acknowledgements ride on the reverse traffic; with ring successors as peers, no pair did. Choosing from both sides gave 1,240 at 60 nodes
+(with full media in that run), and 636 against 424 segments for each node in one noisy local pair of runs.
+
+## The registry
+
+| Option | Verdict |
+|---|---|
+| Gateways send each node its neighbors | New nodes would have no standbys behind old gateways, so upgrades would need an order. Not built. |
+| Poll the next 32 records | 25,000 records a second at 4,000 nodes, and slow to see a restart. Not built. |
+| Watch a prefix of a key ordered by ring position | Chosen. Depth 0 is the old key, so small clusters and old records work as before. |
+
+Of 600 nodes that start one by one, each is sent under 250 records, where it was sent 600. 4,000 real processes started together were all visible to the
+gateways within 20 s; before, 3,968 were after 90 s, started in batches. The scan of room headers was shared by index in the full list. My first
+replacement, from a node's position to its successor's, left gaps between cells of different depths, which a test found. Neighbors now divide the ring at
+the first bit in which they differ.
+
+## Balance without size hints
+
+The goal is a busiest node within 1.3 times the median, at 400 nodes. A small Monte Carlo model compared scores, 16 to 40 seeds each. *Burst* is all rooms
+within 10 s, as in `BenchmarkClusterSize`; *peak* is the arrivals of `full-peak.yaml`.
+
+| Score of a node, best of 4 | Burst, mean | Peak, mean |
+|---|---|---|
+| Reserved + 2 × present (before) | 1.28 | 1.36 |
+| Reserved + 8 × present (135b0a1) | 1.24 | **1.51** |
+| Present + a forecast from the joins of the last 5 s (ae6f3c5) | 1.25 | 1.21 |
+
+The second row passed the benchmark and was worse for the real peak: a new room weighed a ninth of a settled one, so the surge went to the emptiest nodes and overshot.
+The benchmark had the wrong shape, and `BenchmarkPeakBalance` now has the right one. 8 or 12 samples gained nothing.
+
+The real code did worse than the model: 1.26, 1.34 and 1.39 on three seeds. No weights removed the tail in the model either, since a room's size is unknown when
+it is placed. So I reversed the earlier decision never to move rooms for balance, for rooms without a hint on nodes over 1.2 times their peers.
+1.39, 1.30 and 1.26 at the end of the surge became 1.20, 1.21 and 1.20 ten seconds later, by moving 12 to 21 of 12,000 rooms.
