@@ -62,12 +62,9 @@ func newSearchCommand() *cobra.Command {
 	outputDirectory := command.Flags().String("output-directory", "findings", "`directory` for the failing scenarios")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		failureCount, knownLimitCount := 0, 0
+		failureCount := 0
 		err := search.Run(command.Context(), *firstSeed, *count, func(finding *search.Finding) error {
 			failureCount++
-			if finding.Failure.Kind == search.KindRejoiningSender {
-				knownLimitCount++
-			}
 			path := filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d.yaml", finding.Schedule.Seed))
 			_, _ = fmt.Fprintf(command.OutOrStdout(), "%s: %s: %s\n", path, finding.Failure.Kind, finding.Failure.GetSummary())
 			if err := os.MkdirAll(*outputDirectory, 0o755); err != nil {
@@ -79,7 +76,7 @@ func newSearchCommand() *cobra.Command {
 			return err
 		}
 		if failureCount > 0 {
-			return fmt.Errorf("%d of %d schedules failed, %d of them only because a speaker had to rejoin", failureCount, *count, knownLimitCount)
+			return fmt.Errorf("%d of %d schedules failed", failureCount, *count)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "All %d schedules passed.\n", *count)
 		return err

@@ -218,12 +218,12 @@ func TestOwnerThatLosesOnlyItsClientsIsReplacedAndAvoided(t *testing.T) {
 
 func TestOwnerWhoseMediaReachesNoClientIsReplaced(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
-	clients := c.StartRoom(room, 8)
+	clients := c.StartRoom(room, 2)
 	c.Loop.RunFor(time.Second)
 	owner, _ := c.GetRoles(room)
 	owner.IsEgressBlocked = true
 	waitForMedia(t, c, 600*time.Millisecond, clients, owner)
-	c.WaitUntilProtected(3*time.Second, room, 8)
+	c.WaitUntilProtected(3*time.Second, room, 2)
 	checkSessionCount(t, clients, 1)
 }
 

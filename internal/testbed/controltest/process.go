@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -238,7 +239,14 @@ func (i *instance) Execute(transaction store.Transaction, done func(store.Result
 	})
 }
 
-// Watch implements store.Store.
+// Watch implements store.Store. A new watch gets its snapshot only while the store is up.
 func (i *instance) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
-	return i.process.cluster.Database.Watch(prefix, func(event store.WatchEvent) { i.post(func() { handle(event) }) })
+	cluster := i.process.cluster
+	if !cluster.IsStoreDown {
+		return cluster.Database.Watch(prefix, func(event store.WatchEvent) { i.post(func() { handle(event) }) })
+	}
+	var cancelLater func()
+	timer := i.loop.RunAfter(roster.RetryInterval, func() { cancelLater = i.Watch(prefix, handle) })
+	cancelLater = timer.Stop
+	return func() { cancelLater() }
 }

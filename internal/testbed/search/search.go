@@ -18,13 +18,9 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/sim"
 )
 
-// KindRejoiningSender is the Failure.Kind of a known limit: a receiver misses
-// promise 3 only because the speaker had to rejoin, after a second fault.
-const KindRejoiningSender = "rejoining_sender"
-
 // Failure is a broken promise, a cluster that did not converge, or a panic.
 type Failure struct {
-	// Kind is the promise's name, "convergence", "panic" or KindRejoiningSender.
+	// Kind is the promise's name, "convergence" or "panic".
 	Kind   string
 	Detail string
 }
@@ -67,17 +63,13 @@ func CheckScenario(ctx context.Context, text string) (failure *Failure, err erro
 	}
 	verdict := run.Check()
 	for promise, violations := range verdict.Listed {
-		isKnownLimit := checker.Promise(promise) == checker.PromiseFailover && verdict.Counts[promise] == verdict.RejoiningSenderViolations
-		if len(violations) > 0 && !isKnownLimit {
+		if len(violations) > 0 {
 			kind := checker.Promise(promise).String()
 			return &Failure{kind, strings.TrimPrefix(violations[0].String(), kind+": ")}, nil
 		}
 	}
 	if divergence != nil {
 		return &Failure{"convergence", divergence.Error()}, nil
-	}
-	if verdict.RejoiningSenderViolations > 0 {
-		return &Failure{KindRejoiningSender, verdict.Listed[checker.PromiseFailover][0].Message}, nil
 	}
 	return nil, nil
 }

@@ -10,11 +10,7 @@ import (
 func TestRandomSchedulesFindNoNewFailure(t *testing.T) {
 	const scheduleCount = 40
 	err := Run(t.Context(), 1, scheduleCount, func(finding *Finding) error {
-		if finding.Failure.Kind == KindRejoiningSender {
-			t.Logf("known limit:\n%s", finding.FormatYAML())
-		} else {
-			t.Errorf("this scenario fails:\n%s", finding.FormatYAML())
-		}
+		t.Errorf("this scenario fails:\n%s", finding.FormatYAML())
 		return nil
 	})
 	if err != nil {
@@ -31,7 +27,7 @@ func TestPastFindingsStayFixed(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if failure, err := CheckScenario(t.Context(), string(text)); err != nil || failure != nil && failure.Kind != KindRejoiningSender {
+			if failure, err := CheckScenario(t.Context(), string(text)); err != nil || failure != nil {
 				t.Errorf("failure %+v, error %v", failure, err)
 			}
 		})
