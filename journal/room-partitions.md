@@ -16,7 +16,7 @@ use one core: the all-hands sat at that limit, and a room of 1,000 had 99% stall
 
 A partition is an ordinary `forwarder.Room`, and a remote sender is a `Participant` that is never connected. Tiles, pacers, repair and audio slots
 did not change. The price is that each partition repeats the assembly. In a profile of 500 receivers on two workers, all work on relayed and local
-uplink packets other than the fan-out was under 1%, and the 50 ms scan of demand 1.7%.
+uplink packets other than the fan-out was about 1%, and the 50 ms scan of demand 1.7%.
 
 A sender is relayed only while it is among the eight loudest or is shown in another partition, and for 5 s after. Relaying every camera would keep
 all cached chains warm, but its memory is senders times workers. The first tile of a camera in a partition therefore needs a keyframe.

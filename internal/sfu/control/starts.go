@@ -13,6 +13,8 @@ const (
 	pacedDemand    = 0.2
 	startSpacing   = 12 * time.Millisecond
 	startBurstTime = 100 * time.Millisecond
+	// A node that needs more than all its CPU spaces them overloadSpacingFactor times as far.
+	overloadSpacingFactor = 3
 )
 
 // startQueue paces the first media sessions of members. Their joins are acknowledged at once, and rejoins bypass it.
@@ -48,6 +50,9 @@ func (q *startQueue) startDue() {
 		// A detached member is queued again when it attaches.
 		if r := m.room; !r.isClosed && r.members.Get(m.state.Record.ID) == m && m.attachment != nil && m.session == nil {
 			spacing := startSpacing / time.Duration(n.config.Workers.GetCount())
+			if n.workers.cpuDemand > 1 {
+				spacing *= overloadSpacingFactor
+			}
 			q.budgetTime = min(max(q.budgetTime, now), now.Add(startBurstTime)).Add(spacing)
 			m.startSession()
 		}
