@@ -131,7 +131,7 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	case message.Data != nil:
 		c.handleData(*message.Data)
 	case message.Slots != nil:
-		c.watchdog.recovery.tiles = message.Slots.Tiles
+		c.watchdog.recovery.tiles, c.watchdog.recovery.downlinkBitrate = message.Slots.Tiles, message.Slots.DownlinkBitrate
 		c.emit(SlotsChanged{Slots: *message.Slots})
 	case message.Speakers != nil:
 		c.watchdog.recovery.handleSpeakers(message.Speakers)

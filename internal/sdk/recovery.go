@@ -19,6 +19,8 @@ const (
 	speechTimeout = 300 * time.Millisecond
 	// tileReportDelay is when the tiles are those of the new owner. It expects frames for each that it has not paused.
 	tileReportDelay = time.Second
+	// slowDownlinkBitrate is an estimate, in bits per second, that leaves no room for video beside the audio.
+	slowDownlinkBitrate = 150_000
 )
 
 // recovery tracks the media that a session is missing since a sign of failure.
@@ -33,6 +35,8 @@ type recovery struct {
 	// trustTime is from when a report that the owner is alive ends the wait for audio.
 	trustTime            eventloop.Time
 	tiles, previousTiles []protocol.TileState
+	downlinkBitrate      int64
+	pollTime             eventloop.Time
 	speech               speechState
 }
 
@@ -122,12 +126,18 @@ func (r *recovery) restartDeadlines() {
 // pollDeadline returns when the session counts as failed, or eventloop.Never.
 func (r *recovery) pollDeadline() eventloop.Time {
 	r.pollAudio()
-	if r.videoFailureTime != 0 && r.isVideoMissing() {
+	now, previousPollTime := r.client.loop.Now(), r.pollTime
+	r.pollTime = now
+	if isMissing, isLinkSlow := r.checkVideo(); isMissing {
+		// A rejoin cannot help while a link is too slow for a picture.
+		if isLinkSlow {
+			r.videoFailureTime = r.videoFailureTime.Add(now.Sub(max(previousPollTime, r.suspicionTime)))
+		}
 		return min(r.getAudioDeadline(), r.videoFailureTime.Add(videoRecoveryTimeout))
 	}
 	r.videoFailureTime = 0
 	deadline := r.getAudioDeadline()
-	if deadline == eventloop.Never && r.client.loop.Now().Sub(r.audioFailureTime) > videoRecoveryTimeout {
+	if deadline == eventloop.Never && now.Sub(r.audioFailureTime) > videoRecoveryTimeout {
 		r.audioFailureTime = 0
 	}
 	return deadline
@@ -156,11 +166,14 @@ func (r *recovery) getAudioDeadline() eventloop.Time {
 	return max(r.audioFailureTime.Add(audioRecoveryTimeout), onsetTime.Add(speechTimeout))
 }
 
-// isVideoMissing reports whether a tile of the time before the takeover lacks a
-// picture for a reason other than the client's own link, or all of them do.
-func (r *recovery) isVideoMissing() bool {
+// checkVideo reports whether a tile of the time before the takeover lacks a picture for a reason
+// other than the client's own link, or all of them do; and whether the node blames slow links for that.
+func (r *recovery) checkVideo() (isMissing, isLinkSlow bool) {
+	if r.videoFailureTime == 0 {
+		return false, false
+	}
 	session := r.client.session
-	hasPlayed, hasPicture := false, false
+	hasPlayed, hasPicture, areSendersSlow := false, false, true
 	for _, tile := range r.tiles {
 		index := slices.IndexFunc(r.previousTiles, func(previous protocol.TileState) bool { return previous.Track == tile.Track })
 		if index < 0 {
@@ -175,8 +188,8 @@ func (r *recovery) isVideoMissing() bool {
 		if session.epoch == session.owner.epoch && session.media.receiver.HasPicture(tile.Slot) {
 			hasPicture = true
 		} else if tile.Paused == "" || tile.Paused == protocol.PauseSender && wasPlaying {
-			return true
+			isMissing, areSendersSlow = true, areSendersSlow && tile.IsSenderSlow
 		}
 	}
-	return hasPlayed && !hasPicture
+	return isMissing || hasPlayed && !hasPicture, isMissing && areSendersSlow || r.downlinkBitrate < slowDownlinkBitrate
 }

@@ -12,8 +12,10 @@ func TestRecoveryDeadlines(t *testing.T) {
 	const never = 6 * time.Second
 	otherCamera := protocol.Track{MemberID: 1, Source: protocol.SourceCamera}
 	newSlots := func(reason protocol.PauseReason) *protocol.Slots {
-		return &protocol.Slots{Tiles: []protocol.TileState{{Track: otherCamera, Paused: reason}}}
+		return &protocol.Slots{Tiles: []protocol.TileState{{Track: otherCamera, Paused: reason}}, DownlinkBitrate: 1e6}
 	}
+	slowSender := newSlots(protocol.PauseSender)
+	slowSender.Tiles[0].IsSenderSlow = true
 	silence := &protocol.Speakers{}
 	// The client's own session moves at once, but it has no other member to hear or see.
 	for name, test := range map[string]struct {
@@ -29,6 +31,7 @@ func TestRecoveryDeadlines(t *testing.T) {
 		"own speech":              {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: never, maxDelay: never},
 		"tile without a picture":  {speakers: silence, slotsBefore: newSlots(""), minDelay: 2800 * time.Millisecond, maxDelay: 3 * time.Second},
 		"tile that lost a sender": {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2800 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile of a slow sender":   {speakers: silence, slotsBefore: newSlots(""), slotsAfter: slowSender, minDelay: never, maxDelay: never},
 		"tile that was paused":    {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -67,7 +67,7 @@ export class MediaSupervisor {
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
     if (encodings) this.#session?.handleEncodings(encodings);
     if (speakers) this.#recovery.handleSpeakers(performance.now(), speakers, this.#self);
-    if (slots) this.#recovery.handleTiles(slots.tiles ?? []);
+    if (slots) this.#recovery.handleTiles(slots.tiles ?? [], slots.downlinkBitrate);
     if (rejoin && rejoin.sessionId === this.#session?.id) {
       this.#lastRejoinTime = performance.now();
       this.#abandonSession(rejoin.reason);

@@ -13,6 +13,8 @@ const SPEECH_TIMEOUT_MS = 300;
 const TILE_REPORT_DELAY_MS = 1000;
 /** A gateway may report a failed owner as alive for this long. */
 const STALE_REPORT_MS = 600;
+/** An estimate, in bits per second, that leaves no room for video beside the audio. */
+const SLOW_DOWNLINK_BITRATE = 150_000;
 /** Older media stopped for a reason other than this failure. */
 const MAX_FAILURE_AGE_MS = 700;
 
@@ -36,6 +38,7 @@ export class Recovery {
   #isListIncomplete = false;
   #canSubscribe = true;
   #roundTripMs = 0;
+  #downlinkBitrate = Infinity;
   /** @type {TileState[]} */
   #tiles = [];
   /** @type {TileState[]} */
@@ -82,9 +85,13 @@ export class Recovery {
     this.#othersTime = active?.some((id) => id !== self.id) ? Math.min(this.#othersTime, now) : Infinity;
   }
 
-  /** @param {TileState[]} tiles */
-  handleTiles(tiles) {
+  /**
+   * @param {TileState[]} tiles
+   * @param {number} downlinkBitrate
+   */
+  handleTiles(tiles, downlinkBitrate) {
     this.#tiles = tiles;
+    this.#downlinkBitrate = downlinkBitrate;
   }
 
   /**
@@ -138,7 +145,11 @@ export class Recovery {
     if (hasReceivedSpeech) this.#speechTime = time;
     const isExplained = this.#getAudioDeadline() === Infinity && time - this.#audioFailureTime > VIDEO_TIMEOUT_MS;
     if (isExplained || (hasReceivedSpeech && previousTime > this.#suspicionTime)) this.#audioFailureTime = Infinity;
-    if (this.#videoFailureTime < Infinity && !this.#isVideoMissing(time)) this.#videoFailureTime = Infinity;
+    if (this.#videoFailureTime === Infinity) return;
+    const { isMissing, isLinkSlow } = this.#checkVideo(time);
+    if (!isMissing) this.#videoFailureTime = Infinity;
+    // A rejoin cannot help while a link is too slow for a picture.
+    else if (isLinkSlow) this.#videoFailureTime += time - previousTime;
   }
 
   /**
@@ -180,22 +191,31 @@ export class Recovery {
   }
 
   /**
-   * Whether a tile from before the takeover lacks a picture for a reason other than the downlink, or all of them do.
+   * Whether a tile from before the takeover lacks a picture for a reason other than the downlink, or all of them do;
+   * and whether the node blames slow links for that.
    * @param {number} now
    */
-  #isVideoMissing(now) {
+  #checkVideo(now) {
     const isReportCurrent = now - this.#videoFailureTime >= TILE_REPORT_DELAY_MS;
     let hasPlayed = false;
     let hasPicture = false;
-    for (const { memberId, source, slot, paused } of this.#tiles) {
+    let isTileMissing = false;
+    let areSendersSlow = true;
+    for (const { memberId, source, slot, paused, senderSlow = false } of this.#tiles) {
       const previous = this.#previousTiles.find((tile) => tile.memberId === memberId && tile.source === source);
       if (!previous) continue;
       if (previous.paused === 'sender' && !paused && isReportCurrent) delete previous.paused;
       hasPlayed ||= !previous.paused;
       if (this.#pictures.some((picture) => picture.slot === slot && !this.#previousSsrcs.has(picture.ssrc))) {
         hasPicture = true;
-      } else if (!paused || (paused === 'sender' && !previous.paused)) return true;
+      } else if (!paused || (paused === 'sender' && !previous.paused)) {
+        isTileMissing = true;
+        areSendersSlow &&= senderSlow;
+      }
     }
-    return hasPlayed && !hasPicture;
+    return {
+      isMissing: isTileMissing || (hasPlayed && !hasPicture),
+      isLinkSlow: (isTileMissing && areSendersSlow) || this.#downlinkBitrate < SLOW_DOWNLINK_BITRATE,
+    };
   }
 }

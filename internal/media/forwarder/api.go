@@ -62,8 +62,8 @@ type Replica struct {
 	Encodings protocol.Encodings
 	// IsDominantSpeaker orders the keyframe requests after a takeover.
 	IsDominantSpeaker bool
-	// IsOffline means that the client has stopped sending.
-	IsOffline bool
+	// IsOffline means that the client has stopped sending, and IsUnreachable that either direction of its link is unusable.
+	IsOffline, IsUnreachable bool
 	// IsCameraSilent keeps the tiles of a camera that sends nothing paused through a takeover.
 	IsCameraSilent bool
 }

@@ -130,7 +130,7 @@ func (d *downlink) handleFeedback(body []byte) {
 		p.engine.Counters.MalformedPackets++
 		return
 	}
-	d.feedbackTime, d.withholdTime = now, 0
+	d.feedbackTime, d.withholdTime, p.presence.unacknowledgedTicks = now, 0, 0
 	d.estimator.SetPendingBytes(d.history.GetBytesInFlight())
 	previousDrainTime := d.estimator.GetDrainTime()
 	d.estimator.HandleFeedback(now, results)

@@ -24,7 +24,7 @@ type senderState struct {
 	uplink, downlink bwe.Summary
 	clock            senderClock
 	streams          []streamState
-	isOffline        bool
+	presence         presence
 }
 
 type streamState struct {
@@ -85,7 +85,7 @@ func (u *uplink) relayState() {
 	state := &senderState{
 		publishing: protocol.Publishing{Microphone: u.microphone.isPublished, Camera: u.tracks[0].isPublished, Screen: u.tracks[1].isPublished},
 		encodings:  u.encodings.encodings, uplink: u.steering.estimator.GetSummary(), downlink: p.downlink.estimator.GetSummary(),
-		clock: u.clock, streams: make([]streamState, len(u.bindings)), isOffline: p.presence.isOffline,
+		clock: u.clock, streams: make([]streamState, len(u.bindings)), presence: p.presence,
 	}
 	for index := range u.bindings {
 		copied := &state.streams[index]
@@ -148,7 +148,7 @@ func (r *relay) removeMirror(memberID protocol.MemberID) {
 
 func (m *mirror) setState(state *senderState) {
 	u := &m.uplink
-	u.encodings.encodings, u.clock, m.presence.isOffline = state.encodings, state.clock, state.isOffline
+	u.encodings.encodings, u.clock, m.presence = state.encodings, state.clock, state.presence
 	u.steering.estimator.SetSummary(state.uplink)
 	m.downlink.estimator.SetSummary(state.downlink)
 	for _, copied := range state.streams {

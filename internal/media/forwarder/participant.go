@@ -57,7 +57,7 @@ func (r *Room) AddParticipant(config ParticipantConfig, output Output) *Particip
 	p.view.initialize(p, config.Replica)
 	p.uplink.initialize(p, config.Replica)
 	if replica := config.Replica; replica != nil {
-		p.presence = presence{isOffline: replica.IsOffline, wasCameraSilent: replica.IsCameraSilent}
+		p.presence = presence{isOffline: replica.IsOffline, isUnreachable: replica.IsUnreachable, wasCameraSilent: replica.IsCameraSilent}
 	}
 	if config.Replica != nil && config.Replica.IsDominantSpeaker {
 		r.speakers.dominant = config.MemberID
@@ -157,9 +157,16 @@ func (p *Participant) HandleRTCP(compound []byte) {
 	p.downlink.sendPackets()
 }
 
-// ChargeControlBytes counts an IP packet of size bytes that the transport sent
-// by itself, such as STUN, against the participant's budget.
-func (p *Participant) ChargeControlBytes(size int) { p.downlink.charge(p.engine.loop.Now(), size) }
+// AdmitControlBytes counts an IP packet of size bytes that the transport would send by itself, such
+// as STUN, against the participant's budget. It reports false if the packet must be dropped.
+func (p *Participant) AdmitControlBytes(size int) bool {
+	now := p.engine.loop.Now()
+	if p.downlink.limiter.GetHeadroom(now) < size {
+		return false
+	}
+	p.downlink.charge(now, size)
+	return true
+}
 
 // GetReplica returns a copy of the state that a standby needs.
 func (p *Participant) GetReplica() Replica {
@@ -170,6 +177,7 @@ func (p *Participant) GetReplica() Replica {
 		LossRate:          p.downlink.estimator.GetLossRate(),
 		Encodings:         p.uplink.encodings.encodings,
 		IsCameraSilent:    p.uplink.tracks[0].isPublished && p.uplink.tracks[0].isSilent(p.engine.loop.Now()),
+		IsUnreachable:     p.presence.isUnreachable,
 		IsOffline:         p.presence.isOffline,
 		IsDominantSpeaker: p.room.speakers.dominant == p.config.MemberID,
 	}

@@ -4,20 +4,26 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
 )
 
-// deafTime exceeds the interval of a receiver's feedback, except on the slowest uplinks.
-const deafTime = 150 * time.Millisecond
+const (
+	// deafTime exceeds the interval of a receiver's feedback, except on the slowest uplinks.
+	deafTime = 150 * time.Millisecond
+	// offlineTicks (700 ms) exceeds the 400 ms between packets of a silent microphone.
+	// It also exceeds a takeover, so that an owner that receives nothing is replaced before it reports its clients.
+	offlineTicks = 14
+	// Under congestedEstimate a downlink cannot be expected to deliver a nomination promptly.
+	congestedEstimate = 150 * bwe.Kbps
+)
 
-// offlineTicks (700 ms) exceeds the 400 ms between packets of a silent microphone.
-// It also exceeds a takeover, so that an owner that receives nothing is replaced before it reports its clients.
-const offlineTicks = 14
-
-// presence notices that a client's link is out. Its tiles then pause, and a new owner does not wait for it.
+// presence notices that a client's link is out, so that nobody waits for it after a takeover.
 type presence struct {
-	// silentTicks counts the ticks without a packet. Unlike time, it stops while this node is stalled.
-	silentTicks int
-	isOffline   bool
+	// silentTicks counts the ticks without a packet, and unacknowledgedTicks those without
+	// feedback that is owed. Unlike time, they stop while this node is stalled.
+	silentTicks, unacknowledgedTicks int
+	// isOffline means that the client sends nothing, and isUnreachable that either direction is unusable.
+	isOffline, isUnreachable bool
 	// wasCameraSilent holds the replica's state until the camera is published.
 	wasCameraSilent bool
 }
@@ -30,16 +36,26 @@ func (p *Participant) noteInput() {
 // isDeaf reports whether the worker receives nothing. What video it still has is stale, and would delay the clients' watchdogs.
 func (e *Engine) isDeaf(now eventloop.Time) bool { return now.Sub(e.inputTime) > deafTime }
 
+// isSlow reports whether the sender cannot be expected to answer a keyframe request.
+func (u *uplink) isSlow() bool {
+	return u.participant.presence.isUnreachable || u.steering.estimator.GetEstimate() < starvedEstimate
+}
+
 func (p *Participant) updatePresence() {
-	state := &p.presence
+	state, link := &p.presence, &p.downlink
 	if !p.isConnected {
 		return
 	}
 	state.silentTicks++
-	owesPackets := state.isOffline || p.uplink.microphone.isPublished || p.downlink.history.GetBytesInFlight() > 0
-	if isOffline := state.silentTicks > offlineTicks && owesPackets; isOffline != state.isOffline {
-		state.isOffline = isOffline
-		p.uplink.relayState()
+	owesFeedback := link.history.GetBytesInFlight() > 0
+	if owesFeedback {
+		state.unacknowledgedTicks++
+	}
+	isOffline := state.silentTicks > offlineTicks && (state.isOffline || owesFeedback || p.uplink.microphone.isPublished)
+	isUnreachable := isOffline || state.unacknowledgedTicks > offlineTicks || link.estimator.GetEstimate() < congestedEstimate
+	if isOffline != state.isOffline || isUnreachable != state.isUnreachable {
+		state.isOffline, state.isUnreachable = isOffline, isUnreachable
 		p.output.HandleReplicaChange()
+		p.uplink.relayState()
 	}
 }

@@ -185,7 +185,7 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous := s.state.Replica
 	// The next owner would not wait for a client that only this node has lost.
-	if previous != nil && replica.Media.IsOffline && s.member.room.node.mayHaveLostClients() {
+	if previous != nil && replica.Media.IsUnreachable && s.member.room.node.mayHaveLostClients() {
 		return
 	}
 	s.state.Replica = replica
@@ -195,7 +195,7 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 		return
 	}
 	hasSameSlot := func(a, b protocol.TileState) bool { return a.Track == b.Track && a.Slot == b.Slot }
-	s.member.markChanged(!slices.Equal(previous.Media.Uplinks, replica.Media.Uplinks) || previous.Media.IsOffline != replica.Media.IsOffline ||
+	s.member.markChanged(!slices.Equal(previous.Media.Uplinks, replica.Media.Uplinks) || previous.Media.IsUnreachable != replica.Media.IsUnreachable ||
 		!slices.EqualFunc(previous.Media.Tiles, replica.Media.Tiles, hasSameSlot))
 }
 

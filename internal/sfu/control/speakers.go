@@ -22,7 +22,7 @@ const (
 type speakerList struct {
 	detected protocol.Speakers
 	// awaitedIDs are the inherited members with a microphone whose media cannot arrive yet,
-	// less those that were already offline.
+	// less those that were already unreachable.
 	awaitedIDs  []protocol.MemberID
 	waitEndTime eventloop.Time
 	// reported is nil until there has been a speaker or a takeover.
@@ -39,7 +39,7 @@ func (r *room) awaitSenders() {
 	list := &r.speakers
 	for _, m := range r.members.ListValues() {
 		replica := m.state.Session.Replica
-		if replica == nil || !replica.Media.IsOffline {
+		if replica == nil || !replica.Media.IsUnreachable {
 			list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
 		}
 		if replica != nil && replica.Media.IsDominantSpeaker {

@@ -88,8 +88,7 @@ func (s *session) SendSTUN(destination ice.Endpoint, packet []byte) {
 }
 
 func (s *session) sendControl(destination ice.Endpoint, packet []byte) {
-	if s.participant != nil {
-		s.participant.ChargeControlBytes(len(packet) + getHeaderSize(destination))
+	if s.participant == nil || s.participant.AdmitControlBytes(len(packet)+getHeaderSize(destination)) {
+		s.worker.send(destination, packet)
 	}
-	s.worker.send(destination, packet)
 }
