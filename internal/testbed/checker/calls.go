@@ -9,8 +9,8 @@ import (
 
 // Parameters of promise 5.
 const (
-	// maxFinalSilence is how long a call may end without any packet from a node
-	// before it counts as dropped, although its roster entry remains.
+	// maxFinalSilence is how long a call may end without any packet from a node, or
+	// with a pending rejoin, before it counts as dropped, although its roster entry remains.
 	maxFinalSilence = 15 * time.Second
 	// A timeout is the member's own if its link was slow for minOutage of the preceding outageLookback.
 	minOutage      = 10 * time.Second
@@ -28,6 +28,7 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 		leave := log.leaves[history.MemberID]
 		wasRemoved := leave != nil && leave.seenAt < history.LeaveRequestAt
 		silence := Spans{{max(record.LastPacketAt, history.JoinAckAt), record.EndAt}}.Subtract(slow).GetDuration()
+		rejoinAt := subject.findPendingRejoin()
 		switch {
 		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout &&
 			slow.Clip(Span{leave.seenAt - outageLookback, leave.seenAt}).GetDuration() >= minOutage:
@@ -39,6 +40,17 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 			verdict.add(PromiseDroppedCalls, name, record.EndAt, "the admitted call ended with error %s", history.CloseError)
 		case silence > maxFinalSilence && !subject.Room.IsSignallingOnly:
 			verdict.add(PromiseDroppedCalls, name, record.EndAt, "no node sent it SRTP or SRTCP in the last %s of its call", formatTime(silence))
+		case rejoinAt < record.EndAt && Spans{{rejoinAt, record.EndAt}}.Subtract(slow).GetDuration() > maxFinalSilence:
+			verdict.add(PromiseDroppedCalls, name, record.EndAt, "its rejoin at %s never yielded a new session", formatTime(rejoinAt))
 		}
 	}
+}
+
+// findPendingRejoin returns the time of the first rejoin that the call ended with, or scenario.Forever.
+func (s *Subject) findPendingRejoin() time.Duration {
+	if s.findPathIndex(s.Record.EndAt) < 0 {
+		return scenario.Forever
+	}
+	_, actedAt := s.findRejoins(s.Record.EndAt)
+	return actedAt
 }

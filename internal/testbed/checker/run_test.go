@@ -146,6 +146,14 @@ func TestDroppedCalls(t *testing.T) {
 		}, ""},
 		"fatal error":          {func(r *Run) { r.Records[1].History.CloseError = "no-capacity: full" }, "no-capacity: full"},
 		"media stops for good": {func(r *Run) { r.Records[1].LastPacketAt = 20 * second }, "in the last 40.000s"},
+		"rejoin never completes": {func(r *Run) {
+			r.Records[1].Rejoins = []Rejoin{{At: 20 * second}}
+			r.Records[1].Paths = []Path{{At: 4 * second}, {At: 21 * second}}
+		}, "rejoin at 20.000s never yielded"},
+		"rejoin completes": {func(r *Run) {
+			r.Records[1].Rejoins = []Rejoin{{At: 20 * second}}
+			r.Records[1].Paths = []Path{{At: 4 * second}, {At: 21 * second, SessionStartAt: 20 * second}}
+		}, ""},
 	})
 }
 
@@ -166,6 +174,13 @@ func newFailoverRun() *Run {
 		})
 	}
 	return run
+}
+
+// addRejoin gives member 0 a rejoin that yields a new session 10 s after the fault.
+func (r *Run) addRejoin(at time.Duration) {
+	record := r.Records[0]
+	record.Rejoins = append(record.Rejoins, Rejoin{At: at})
+	record.Paths = append(record.Paths, Path{At: faultAt + 10*second, Address: standbyAddress, SessionStartAt: at})
 }
 
 // buildArrivals returns a flow with a delay of 50 ms that stops at the fault and resumes after gap.
@@ -205,15 +220,15 @@ func TestFailover(t *testing.T) {
 		"rejoin in time": {func(r *Run) {
 			delayAudio(r, 4*second)
 			delayTile(r, 4*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 900*millisecond}}
+			r.addRejoin(faultAt + 900*millisecond)
 		}, ""},
 		"rejoin too late for audio": {func(r *Run) {
 			delayAudio(r, 4*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 2*second}}
+			r.addRejoin(faultAt + 2*second)
 		}, "a rejoin came at 22.000s"},
 		"rejoin in time for video": {func(r *Run) {
 			delayTile(r, 6*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 2*second}}
+			r.addRejoin(faultAt + 2*second)
 		}, ""},
 		"rejoin cancelled as media resumes": {func(r *Run) {
 			delayAudio(r, 2*second)
@@ -236,8 +251,8 @@ func TestFailover(t *testing.T) {
 		}, "a rejoin came at never"},
 		"rejoin pending since before a takeover": {func(r *Run) {
 			delayAudio(r, 2*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 8*second}}
 			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress})
+			r.addRejoin(faultAt - 8*second)
 		}, ""},
 		"rejoin complete before the fault": {func(r *Run) {
 			delayAudio(r, 2*second)
@@ -247,7 +262,7 @@ func TestFailover(t *testing.T) {
 		"a rejoining speaker is no excuse": {func(r *Run) {
 			delayAudio(r, 2*second)
 			r.Records[1].Rejoins = []Rejoin{{At: faultAt + 800*millisecond}}
-			r.Records[1].Paths = append(r.Records[1].Paths, Path{At: faultAt + 1900*millisecond, PreviousAt: faultAt})
+			r.Records[1].Paths = append(r.Records[1].Paths, Path{At: faultAt + 1900*millisecond, PreviousAt: faultAt, SessionStartAt: faultAt + second})
 		}, "a sender who was rejoining"},
 		"senders that never connected": {func(r *Run) {
 			delayAudio(r, time.Hour)
