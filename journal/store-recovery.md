@@ -55,3 +55,17 @@ These "power losses" are SIGKILL, which keeps unsynced pages.
 
 Every restart copies the database. And with one member of three down, the restart of a second stops the store until the first is back,
 where plain etcd would resume. That is the price of the guarantee: the two present members cannot prove that they hold every write.
+
+## When every disk is lost
+
+The simulator refused `wipe` and `rollback` of `store:all`, and on real processes they broke promise 1: an owner's next write failed its comparison, and it gave the room up.
+Declaring that out of scope was the cheap option. But each owner has its whole roster and log in memory, and a stored header that is *older* than the owner's own has no other explanation, so
+the owner now writes the room back (7a6184d).
+
+- **An absent header also means a deleted room**, to an owner that was paused for 10 minutes. Asking whether it still has clients was rejected, since it learns of their departure only
+  after it wakes. It restores only within 9 minutes of a proof of ownership, and renews that proof by a read every 2 minutes.
+- **A room takes several transactions.** Writing the header last let two restoring nodes delete each other's keys. Each step now carries a header of version 0, which also tells a standby to use its replica.
+- **A newcomer could create the room anew** before its owner has reconnected. A node that sees the revision fall claims nothing for 3 s. That narrows the race and does not close it.
+
+Both actions passed 18 seeds in `sim` and one run each on real processes, with 121 joins around the outage. With the busiest node killed during the outage too, no call
+was dropped, but 8 of 18 runs lost the log of a room that had already ended on that node.

@@ -99,8 +99,48 @@ and ICE responses. In simulation it moved all of about 470 affected clients, wit
 nodes with one or two clients, on links with outages, up to 300 ms of delay and 15% loss, it caused 7 needless takeovers in
 8 runs. It therefore applies only from eight sessions, and 14 such runs then had none.
 
-## Not done
+### At any number of sessions
 
-A zone that is cut off from the store as a whole, with its own gateway and with its clients still reachable, can take over
-rooms whose owners are alive on the other side. The rooms are then split until the partition heals. A majority of witnesses
-would prevent that, and would also prevent takeovers in the smallest clusters.
+Nodes with few sessions still missed the promise, so the threshold had to go. The silence now starts when sent media goes unacknowledged for 1.5 mean
+feedback intervals. `isolate-clients-outbound` on one room of two or ten, 60 seeds each, has a median worst gap of 0.67 to 0.79 s and no violation.
+Needless takeovers were counted in 60 runs of 2 minutes, with pairs alone on their nodes, round trips up to 600 ms, 15% loss and outages:
+
+| Step | Needless takeovers |
+|---|---|
+| From eight sessions only | 0 |
+| No threshold | 59 |
+| A repeated check keeps its transaction. I guessed that discarded responses were the cause; they were not. | 56 |
+| The standby needs five responses, and responses to retransmissions count | 13 |
+| A margin of 50 ms instead of 100, which wins back half of the 80 ms that the five cost | 21 |
+
+With the weak links of `peak.yaml` instead there were none. A needless takeover costs one short gap and a missed one breaks a promise, so the 21 stay.
+
+An owner that receives nothing used to check its clients every 20 ms for as long as the fault lasted. A client answers each check from an unwritable pair with
+a triggered check, which displaced its checks of the next standby. That probably was the 7 to 9 s to a new standby after `isolate-inbound`. A node that hears
+no other server now stops checking.
+
+## Nodes that lose CPU time
+
+On contended virtual machines the stalls that cause a takeover come 10 to 50 s apart, and the marks for a stalling node lasted 2 to 3 s. A node now reports its
+longest stall of the last minute, and the timeout is three times that. Stalls over 600 ms are left out: they are failures, and would only slow the next failover.
+
+Rooms taken over in 8 runs of 4 minutes, with 9 nodes and 36 rooms, in the control-plane model. Stall lengths are log-normal. No run had a rejoin.
+
+| Mean run time, median stall, sigma | 3 nodes starved: before, after | All 9: before, after |
+|---|---|---|
+| 40 ms, 30 ms, 0.8 | 101, 70 | 436, 137 |
+| 30 ms, 15 ms, 0.9 | 102, 30 | 465, 78 |
+| 200 ms, 60 ms, 0.6 | 98, 51 | 397, 94 |
+| 1.5 s, 100 ms, 0.5 | 114, 20 | 770, 71 |
+
+The price is that a real failure of such a node takes up to 250 ms longer. The timeout cannot rise further within the 1 s promise.
+
+## A zone that is cut off
+
+Such a zone's standbys, with their own gateway as witness, took rooms from live owners. A majority of witnesses would also forbid takeovers in the smallest clusters.
+Healing the split afterwards, by a handover to the second standby, fails when the second standby is the one that took the room. So the standby now needs the store or a node of another zone, where
+there are three zones. The simultaneous silent failure of two zones looks the same from the third, and there the clients' rejoin requests release the takeover, about 0.5 s later.
+With two zones nothing distinguishes a partition from the failure of the zone that holds the store's majority, and fast failover was preferred.
+
+The new `partition` action showed a second defect: after the heal, a node whose connections were still in TCP backoff claimed healthy rooms, and all their clients
+rejoined. In 60 runs, refusing such claims for 5 s after a store outage took the needless moves from 155 to 2.

@@ -117,6 +117,13 @@ func (s *signalling) handleCheckTimer() {
 	s.checkTimer.SetAfter(checkInterval)
 }
 
+// redialIfStalled follows the end of an outage. A dial that began during it would wait for TCP's next retransmission.
+func (s *signalling) redialIfStalled() {
+	if !s.isAttached && s.connection != nil && s.client.loop.Now().Sub(s.lastMessageTime) >= silenceTimeout {
+		s.reconnect(0)
+	}
+}
+
 // expectMessage checks the gateway after a handshake or a takeover. Until the next offer arrives, the session may have no standby.
 func (s *signalling) expectMessage() {
 	s.expectationTime = s.client.loop.Now()

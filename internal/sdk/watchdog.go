@@ -108,6 +108,7 @@ func (w *watchdog) handlePacket(isMedia bool) {
 	now := w.client.loop.Now()
 	if w.state == rejoinDeferred && now.Sub(w.packetTime) >= replyTimeout && w.client.session.isConnected() {
 		w.recovery.restartDeadlines()
+		w.client.signalling.redialIfStalled()
 	}
 	if w.packetTime = now; isMedia {
 		w.mediaTime = now

@@ -242,6 +242,7 @@ export class Room extends Emitter {
 
   /** @param {PathSample} sample */
   #handlePathSample({ roundTripMs }) {
+    if (this.#isMediaInterrupted) this.#membership?.signalling.redialIfStalled();
     this.#isMediaInterrupted = false;
     this.#finishReconnecting();
     this.#link.roundTripMs = roundTripMs;

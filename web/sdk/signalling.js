@@ -9,6 +9,8 @@ const SILENCE_TIMEOUT_MS = 3000;
 const SUSPECT_TIMEOUT_MS = 500;
 /** How long an expected message may be missing before the gateway is suspected. */
 const SUSPICION_DELAY_MS = 500;
+/** A connection that takes longer to open has probably lost a packet. */
+const STALLED_DIAL_MS = 700;
 /** The back-off doubles from the minimum. A higher maximum delays the return after an outage. */
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 3000;
@@ -44,6 +46,7 @@ export class Signalling {
   /** @type {WebSocket | undefined} */
   #socket;
   #attempt = 0;
+  #openTime = 0;
   #failureCount = 0;
   #isJoined = false;
   #silenceTimer = 0;
@@ -71,6 +74,7 @@ export class Signalling {
     const url = this.#urls[this.#attempt++ % this.#urls.length];
     const socket = new WebSocket(url);
     this.#socket = socket;
+    this.#openTime = performance.now();
     socket.onopen = () => {
       socket.send(JSON.stringify(this.#handler.createFirstMessage(this.#attempt)));
       this.#pingTimer = setInterval(() => socket.send(JSON.stringify({ ping: {} })), PING_INTERVAL_MS);
@@ -93,6 +97,14 @@ export class Signalling {
     if (!this.#isJoined) return;
     this.send({ ping: {} });
     this.#restartSilenceTimer(SUSPECT_TIMEOUT_MS);
+  }
+
+  /** Follows the end of an outage. A connection that began to open during it would wait for TCP's next retransmission. */
+  redialIfStalled() {
+    if (this.#socket?.readyState !== WebSocket.CONNECTING || performance.now() - this.#openTime < STALLED_DIAL_MS)
+      return;
+    this.close();
+    this.open();
   }
 
   /** Checks the gateway after a handshake or a takeover. Until the next offer arrives, the session may have no standby. */
