@@ -75,7 +75,8 @@ func describeQuality(stats wire.MemberStats) Quality {
 	for _, reason := range slices.Sorted(maps.Keys(pausedCounts)) {
 		addFinding(true, "%d of %d tiles are paused: %s.", pausedCounts[reason], len(media.Tiles), cmp.Or(pauseExplanations[reason], string(reason)))
 	}
-	addFinding(reducedCount > 0, "%d of %d tiles play below the requested size: the downlink carries about %d kbps, or the senders offer no larger layer.",
+	addFinding(media.IsShedding, "The node is short of CPU, and lowers the frame rate or the size of the tiles.")
+	addFinding(reducedCount > 0 && !media.IsShedding, "%d of %d tiles play below the requested size: the downlink carries about %d kbps, or the senders offer no larger layer.",
 		reducedCount, len(media.Tiles), media.DownlinkEstimate/bwe.Kbps)
 	addFinding(media.DownlinkLossRate >= noticeableLossRate, "The downlink loses %.0f%% of packets, and their repair takes bitrate.", 100*media.DownlinkLossRate)
 	addFinding(media.UplinkLossRate >= noticeableLossRate, "The uplink loses %.0f%% of packets, which degrades what the others get.", 100*media.UplinkLossRate)

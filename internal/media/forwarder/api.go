@@ -94,7 +94,9 @@ type ParticipantStats struct {
 	UplinkBitrate    bwe.Bitrate
 	UplinkLossRate   float64
 	RTTMillis        int64
-	Tiles            []TileStats
+	// IsShedding means that the node sends this participant less video for lack of CPU.
+	IsShedding bool
+	Tiles      []TileStats
 }
 
 // TileStats is the forwarding state of one tile.

@@ -197,6 +197,7 @@ func (p *Participant) GetStats() ParticipantStats {
 		DownlinkLossRate: p.downlink.estimator.GetLossRate(),
 		UplinkBitrate:    p.uplink.steering.estimator.GetEstimate(),
 		UplinkLossRate:   p.uplink.steering.estimator.GetLossRate(),
+		IsShedding:       p.getShedding().droppedTemporalCount > 0,
 		RTTMillis:        p.getRTT().Milliseconds(),
 	}
 	for _, tile := range p.view.tiles {

@@ -97,6 +97,9 @@ func TestJoinOnBusyLoopStartsSlowly(t *testing.T) {
 	clock.utilization = 0.87
 	call.loop.RunFor(5 * time.Second)
 	newcomer := call.addReceiver(sender, 360, goodLink, allCapabilities)
+	if !newcomer.participant.GetStats().IsShedding || running.participant.GetStats().IsShedding {
+		t.Error("expected IsShedding only in the newcomer's statistics")
+	}
 	running.expectLayer(time.Second, 1, 28)
 	newcomer.expectLayer(time.Second, 0, 14)
 	call.loop.RunFor(9 * time.Second)
