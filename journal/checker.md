@@ -67,8 +67,7 @@ tell it from new defects.
 session being replaced. A client that was told to rejoin during a long outage of the cluster, and was still waiting for its offer, then failed the promise at
 each further fault on its old node. That was at least 5 of 24 findings in two searches. A rejoin now counts until a new session has media. This is more lenient, and
 one that never completes is still caught, by promise 5 and by the search's convergence check. Repeating the SDK's event would have had the same effect, and would have hidden the change.
-The independent check showed that claim to be wrong while the old session still got packets: with the SDK mutated never to send its request, 14 events excused 24
-failovers whose audio never returned, and promise 5 saw nothing. Promise 5 now also fails a call that ends with a rejoin pending for over 15 s.
+The independent check found that untrue while the old session still gets packets, so promise 5 now also fails a call that ends with a rejoin pending for over 15 s.
 
 ## Does it catch real defects?
 
