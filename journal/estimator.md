@@ -89,3 +89,7 @@ The fault search found two ways in which an outage outlived itself. The packets 
 charged meanwhile doubled that: video returned 4.4 s after the link. A report of an empty queue now ends such a hold. And feedback that waited through a
 pause of the node raised the round-trip time to over a second, which postponed the keyframe request by 2.5 s. Samples over 1.5 s above the minimum are now dropped.
 On a quarter of `recorded-links.yaml` (90 s, one seed) the two together took mean stall from 2.81 to 2.66%, and the good links' audio loss from 1.23 to 0.64%.
+
+At the floor, audio and control traffic leave about 5 KB of the limiter's window and keep the pacer busy, so trains did not start or were cut short, and a cellular link that had returned
+to 1.2 Mbps stayed at 110 kbps for 3 s. A link without video now probes regardless of the pacer, with a smaller reserve. In 20 runs on recorded links with a failure every 10 s, that removed the 3 late
+recoveries of this kind and took the cellular links' stall from 4.92 to 4.82%. Exempting such links from the cap for shared queues changed nothing.

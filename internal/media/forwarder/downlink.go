@@ -152,7 +152,7 @@ func (d *downlink) handleTick(now eventloop.Time) {
 	d.history.ExpireBefore(now.Add(-feedbackTimeout - d.estimator.GetMinRTT()))
 	p := d.participant
 	if p.isConnected && !p.engine.isDeaf(now) && d.probe.ID == 0 && len(p.view.slots) > 0 && d.estimate < p.engine.receiverLimit &&
-		d.pacer.GetBacklog(now) <= 2*burstTime && now >= d.upgradeTime.Add(-takeoverCaution/2) && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
+		(d.pacer.GetBacklog(now) <= 2*burstTime || p.view.allocation.videoCost == 0) && now >= d.upgradeTime.Add(-takeoverCaution/2) && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
 		if probe, isDue := d.estimator.PollProbe(now, d.getProbeDemand()); isDue {
 			d.probe = activeProbe{Probe: probe}
 		}
@@ -212,7 +212,12 @@ func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 		d.probe.ID, d.withholdTime = 0, cmp.Or(d.withholdTime, now)
 		return now.Add(tickInterval)
 	}
-	if deficit := maxPacketSize + d.participant.config.PacketOverhead + audioReserve - d.limiter.GetHeadroom(now); deficit > 0 {
+	required := maxPacketSize + audioReserve
+	// Without video a train is small padding, and the only way for the estimate to leave its floor.
+	if d.probe.ID != 0 && d.participant.view.allocation.videoCost == 0 {
+		required = maxPacketSize + controlReserve
+	}
+	if deficit := required + d.participant.config.PacketOverhead - d.limiter.GetHeadroom(now); deficit > 0 {
 		d.probe.ID = 0
 		return now.Add(d.limiter.GetDelay(deficit) + 1)
 	}
