@@ -64,7 +64,7 @@ the owner now writes the room back (7a6184d).
 
 - **An absent header also means a deleted room**, to an owner that was paused for 10 minutes. Asking whether it still has clients was rejected, since it learns of their departure only
   after it wakes. It restores only within 9 minutes of a proof of ownership, and renews that proof by a read every 2 minutes.
-- **A room takes several transactions.** Writing the header last let two restoring nodes delete each other's keys. Each step now carries a header of version 0, which also tells a standby to use its replica.
+- **A room takes several transactions.** Writing the header last would let two restoring nodes delete each other's keys. Each step now carries a header of version 0, which also tells a standby to use its replica.
 - **A newcomer could create the room anew** before its owner has reconnected. A node that sees the revision fall claims nothing for 3 s. That narrows the race and does not close it.
 
 Both actions passed 18 seeds in `sim` and one run each on real processes, with 121 joins around the outage. With the busiest node killed during the outage too, no call

@@ -102,7 +102,7 @@ nodes with one or two clients, on links with outages, up to 300 ms of delay and 
 ### At any number of sessions
 
 Nodes with few sessions still missed the promise, so the threshold had to go. The silence now starts when sent media goes unacknowledged for 1.5 mean
-feedback intervals. `isolate-clients-outbound` on one room of two or ten, 60 seeds each, has a median worst gap of 0.67 to 0.79 s and no violation.
+feedback intervals. `isolate-clients-outbound` on one room of two or ten, 60 seeds each, has a median worst gap of 0.70 to 0.79 s and no violation. For a pair, 3 of 240 receivers rejoined and the longest gap was 1.06 s.
 Needless takeovers were counted in 60 runs of 2 minutes, with pairs alone on their nodes, round trips up to 600 ms, 15% loss and outages:
 
 | Step | Needless takeovers |
@@ -112,8 +112,9 @@ Needless takeovers were counted in 60 runs of 2 minutes, with pairs alone on the
 | A repeated check keeps its transaction. I guessed that discarded responses were the cause; they were not. | 56 |
 | The standby needs five responses, and responses to retransmissions count | 13 |
 | A margin of 50 ms instead of 100, which wins back half of the 80 ms that the five cost | 21 |
+| Media sent in the same 50 ms as the last acknowledgement counts as unacknowledged. Without that, a second fault went unnoticed for 1.9 s. | 30 |
 
-With the weak links of `peak.yaml` instead there were none. A needless takeover costs one short gap and a missed one breaks a promise, so the 21 stay.
+With the weak links of `peak.yaml` instead there were none. A needless takeover costs one short gap and a missed one breaks a promise, so the 30 stay.
 
 An owner that receives nothing used to check its clients every 20 ms for as long as the fault lasted. A client answers each check from an unwritable pair with
 a triggered check, which displaced its checks of the next standby. That probably was the 7 to 9 s to a new standby after `isolate-inbound`. A node that hears

@@ -32,7 +32,7 @@ type silenceDetector struct {
 	packetCount, sentCount uint64
 	// The times are on the monitor's running clock.
 	arrivalTime, nextCheckTime, quietUntil, memoryEndTime eventloop.Time
-	// sendTime is when media was first sent since arrivalTime, or 0.
+	// sendTime is when the oldest media that may be unacknowledged was sent, or 0.
 	sendTime          eventloop.Time
 	packetInterval    time.Duration
 	hasSilentSessions bool
@@ -45,17 +45,17 @@ func (d *silenceDetector) handleCounts(packetCount, sentCount uint64) {
 	d.sentCount = sentCount
 	if packetCount > d.packetCount {
 		// A pause in which nothing was sent says nothing about the rate of acknowledgements.
-		interval := min(now.Sub(max(d.arrivalTime, d.sendTime.Add(-liveness.TickInterval))), maxSilence) / time.Duration(packetCount-d.packetCount)
+		interval := min(now.Sub(max(d.arrivalTime, d.sendTime)), maxSilence) / time.Duration(packetCount-d.packetCount)
 		d.packetCount, d.arrivalTime, d.packetInterval = packetCount, now, (3*d.packetInterval+interval)/4
 		// The responses to the checks raise the packet rate, so idle clients would be checked again at once.
 		if d.nextCheckTime = 0; d.hasSilentSessions {
 			d.quietUntil = now.Add(maxSilence)
 		}
 		d.memoryEndTime, d.sendTime, d.hasSilentSessions = 0, 0, false
-		return
 	}
 	if hasSent && d.sendTime == 0 {
-		d.sendTime = now
+		// It was sent since the previous probe.
+		d.sendTime = max(d.arrivalTime, now.Add(-liveness.TickInterval))
 	}
 	if now >= d.nextCheckTime && d.isOverdue(now) {
 		d.checkClients(now)
@@ -65,7 +65,7 @@ func (d *silenceDetector) handleCounts(packetCount, sentCount uint64) {
 func (d *silenceDetector) isOverdue(now eventloop.Time) bool {
 	if d.sendTime != 0 {
 		timeout := min(max(time.Duration(ackIntervalFactor*float64(d.packetInterval)), minSilence), maxAckSilence)
-		return now.Sub(d.sendTime.Add(-liveness.TickInterval)) >= timeout
+		return now.Sub(d.sendTime) >= timeout
 	}
 	return now >= d.quietUntil && now.Sub(d.arrivalTime) >= min(max(silencePacketCount*d.packetInterval, minSilence), maxSilence)
 }
