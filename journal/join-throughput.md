@@ -1,0 +1,47 @@
+# The control plane's limit
+
+## Problem
+
+The goal is 20,000 joins a second, ten times the target's surge. The highest valid rate was 3,900, because one generator process has 20,000 files and fell behind.
+**The goal is still missed.** [load.md](../docs/load.md#the-join-surge) has the current figures.
+
+`bench/surge/run.sh` splits the generator into processes. With that alone, 94b16c8 took 9,200 joins a second on a quiet machine of 32 vCPUs, at p99 1.0 to 1.9 s, and
+two of three runs were invalid. At 7a5f294 the p99 was 184 to 374 ms, and one of three was invalid.
+
+## Generator, gateways and nodes
+
+These scale with machines, but on one machine they take five sixths of the CPU. A join is about ten WebSocket writes, since every member of the room hears of it.
+
+| Change | CPU for a join, without | With |
+|---|---|---|
+| Generator: one goroutine for an upgrade instead of four, no context for each read, a faster JSON decoder | 1,050 to 1,190 µs | 890 to 900 µs |
+| Nodes: [fewer wake-ups and collections](join-cost.md), despite a second standby | 620 to 640 µs | 525 to 545 µs |
+| Gateway: the same changes | 895 to 915 µs | 895 to 930 µs: no gain |
+| Gateway: a pool of writers instead of a goroutine for each message (on four cores) | 614, 602 µs | 539, 509 µs |
+| Huge pages for the gateway (on four cores); not kept | 624, 622 µs | 718, 670 µs |
+
+## The store
+
+The store is the only part that does not scale. The earlier benchmark had four nodes, whose clients batch well. That was misleading: with 400 nodes each has
+only 50 joins a second, and nothing to batch. It also left out the lookup that most joins cause. `BenchmarkRosterJoins` now has both. With 400 nodes:
+
+| Change | Joins a second, without | With |
+|---|---|---|
+| Each member nests the writes of different clients (quiet machine) | 8,119; 8,917; 9,800 | 11,367; 12,246; 12,531 |
+| It nests single-key reads too (17 cores of a shared machine) | 12,723; 10,235 | 13,683; 10,897 |
+| Half as many batches in flight; not kept | 13,683 | 12,480 |
+| Committing etcd's database every 20 ms or 500 ms instead of 100; not kept | 13,683; 10,897 | 10,355 and 11,501 |
+| Huge pages (four nodes, four cores); not kept | 10,331; 8,435 | 8,141; 9,174 |
+
+On four saturated cores the first change showed no gain at all, and we nearly removed it. A new room is now claimed without reading its roster, and a write
+that prunes its log can share a batch; before, every write to a room older than ten minutes might go alone. Neither was measured by itself.
+
+What remains is etcd's apply loop, one thread on each member, at about 60 µs for a join's condition and three keys. A prototype that wrote only the log entry
+gave 11,912 and 10,805 against 10,397 and 8,958 (four nodes, four saturated cores). That is too little for a new store format, which would end rolling upgrades.
+Beyond this rate, rooms must be hashed over several stores. No transaction spans rooms, so only the registry and the scans would need work.
+
+## Ten times the roster
+
+`BenchmarkLargeRoster` holds 720,000 members in 120,000 rooms. We expected compaction or the header scan to break first, and neither did. The admin API's room list did:
+it read every header in one request, which outlasted the store's deadline. It now reads pages of about 1,000. The next is the backup, which is one
+read: it took 19 to 34 s, and one member ended that run at 4 GB instead of 1.8.
