@@ -69,6 +69,9 @@ each further fault on its old node. That was at least 5 of 24 findings in two se
 one that never completes is still caught, by promise 5 and by the search's convergence check. Repeating the SDK's event would have had the same effect, and would have hidden the change.
 The independent check found that untrue while the old session still gets packets, so promise 5 now also fails a call that ends with a rejoin pending for over 15 s.
 
+**Wrong at first: owed tiles that are new.** Only the tiles shown at the fault could be the owed ones. A receiver on 300 kbps, which is owed one tile and played the
+speaker who had just joined, therefore failed the promise. A later tile now counts toward the owed number once it has a picture. This too is more lenient, and is what the definition of the gap says.
+
 ## Does it catch real defects?
 
 Unit tests break each promise in each way, and a property test compares stall with a direct evaluation of its definition.

@@ -12,13 +12,15 @@ const (
 	// These timeouts count from the estimated instant of the failure. They are the
 	// promised 1 s and 3 s less the error of that estimate. Lower values replace
 	// more sessions that were about to recover.
-	audioRecoveryTimeout = 940 * time.Millisecond
-	videoRecoveryTimeout = 2900 * time.Millisecond
+	audioRecoveryTimeout = 880 * time.Millisecond
+	videoRecoveryTimeout = 2800 * time.Millisecond
 	// speechTimeout is how long audio may be absent after another member is listed
 	// as speaking, or after the client's own speech while the list is incomplete.
 	speechTimeout = 300 * time.Millisecond
 	// tileReportDelay is when the tiles are those of the new owner. It expects frames for each that it has not paused.
 	tileReportDelay = time.Second
+	// tileBitrate is the estimate, in bits per second, that the audio and each tile may take.
+	tileBitrate = 105_000
 	// slowDownlinkBitrate is an estimate, in bits per second, that leaves no room for video beside the audio.
 	slowDownlinkBitrate = 150_000
 )
@@ -166,15 +168,19 @@ func (r *recovery) getAudioDeadline() eventloop.Time {
 	return max(r.audioFailureTime.Add(audioRecoveryTimeout), onsetTime.Add(speechTimeout))
 }
 
-// checkVideo reports whether a tile of the time before the takeover lacks a picture for a reason
-// other than the client's own link, or all of them do; and whether the node blames slow links for that.
+// checkVideo reports whether a tile of the time before the takeover lacks a picture that is
+// expected, or fewer have one than the downlink can carry; and whether the node blames slow links for that.
 func (r *recovery) checkVideo() (isMissing, isLinkSlow bool) {
 	if r.videoFailureTime == 0 {
 		return false, false
 	}
 	session := r.client.session
-	hasPlayed, hasPicture, areSendersSlow := false, false, true
+	pictureCount, hasWithheldTile, areSendersSlow := 0, false, true
 	for _, tile := range r.tiles {
+		if session.epoch == session.owner.epoch && session.media.receiver.HasPicture(tile.Slot) {
+			pictureCount++
+			continue
+		}
 		index := slices.IndexFunc(r.previousTiles, func(previous protocol.TileState) bool { return previous.Track == tile.Track })
 		if index < 0 {
 			continue
@@ -183,13 +189,11 @@ func (r *recovery) checkVideo() (isMissing, isLinkSlow bool) {
 		if previous.Paused == protocol.PauseSender && tile.Paused == "" && r.client.loop.Now().Sub(r.videoFailureTime) >= tileReportDelay {
 			previous.Paused = ""
 		}
-		wasPlaying := previous.Paused == ""
-		hasPlayed = hasPlayed || wasPlaying
-		if session.epoch == session.owner.epoch && session.media.receiver.HasPicture(tile.Slot) {
-			hasPicture = true
-		} else if tile.Paused == "" || tile.Paused == protocol.PauseSender && wasPlaying {
+		hasWithheldTile = hasWithheldTile || tile.Paused == protocol.PauseDownlink
+		if tile.Paused == "" || tile.Paused == protocol.PauseSender && previous.Paused != protocol.PauseSender {
 			isMissing, areSendersSlow = true, areSendersSlow && tile.IsSenderSlow
 		}
 	}
-	return isMissing || hasPlayed && !hasPicture, isMissing && areSendersSlow || r.downlinkBitrate < slowDownlinkBitrate
+	carriedCount := max(1, int(r.downlinkBitrate/tileBitrate)-1)
+	return isMissing || hasWithheldTile && pictureCount < carriedCount, isMissing && areSendersSlow || r.downlinkBitrate < slowDownlinkBitrate
 }

@@ -25,12 +25,12 @@ func TestRecoveryDeadlines(t *testing.T) {
 		minDelay, maxDelay      time.Duration
 	}{
 		"confirmed silence":       {speakers: silence, minDelay: never, maxDelay: never},
-		"unconfirmed silence":     {minDelay: 800 * time.Millisecond, maxDelay: time.Second},
-		"inaudible speaker":       {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 800 * time.Millisecond, maxDelay: time.Second},
+		"unconfirmed silence":     {minDelay: 750 * time.Millisecond, maxDelay: time.Second},
+		"inaudible speaker":       {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
 		"missing sender":          {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: senderDelay, maxDelay: senderDelay + 100*time.Millisecond},
 		"own speech":              {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: never, maxDelay: never},
-		"tile without a picture":  {speakers: silence, slotsBefore: newSlots(""), minDelay: 2800 * time.Millisecond, maxDelay: 3 * time.Second},
-		"tile that lost a sender": {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2800 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile without a picture":  {speakers: silence, slotsBefore: newSlots(""), minDelay: 2700 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile that lost a sender": {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2700 * time.Millisecond, maxDelay: 3 * time.Second},
 		"tile of a slow sender":   {speakers: silence, slotsBefore: newSlots(""), slotsAfter: slowSender, minDelay: never, maxDelay: never},
 		"tile that was paused":    {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
 	} {

@@ -108,14 +108,14 @@ const NO_SPEECH = { hasReceivedSpeech: false };
 const INCOMPLETE = { active: [], incomplete: true };
 for (const [name, scenario, expected] of /** @type {const} */ ([
   ['keeps a session whose media is back', {}, undefined],
-  ['rejoins if a listed speaker is inaudible', { sample: NO_SPEECH }, 850],
+  ['rejoins if a listed speaker is inaudible', { sample: NO_SPEECH }, 800],
   ['accepts a silence that the owner confirms', { sample: NO_SPEECH, speakers: { active: [] } }, undefined],
-  ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: INCOMPLETE }, 850],
+  ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: INCOMPLETE }, 800],
   ['does not interrupt a speaker', { sample: NO_SPEECH, isSpeaker: true, speakers: INCOMPLETE }, undefined],
   ['expects no audio without the right to it', { sample: NO_SPEECH, canSubscribe: false }, undefined],
-  ['rejoins if a tile has only its old picture', { sample: { pictures: [{ slot: 0, ssrc: 10 }] } }, 2800],
+  ['rejoins if a tile has only its old picture', { sample: { pictures: [{ slot: 0, ssrc: 10 }] } }, 2700],
   ['waits for a slow sender', { sample: { pictures: [] }, senderSlow: true }, undefined],
-  ['rejoins if no tile is back', { sample: { pictures: [] }, paused: 'downlink' }, 2800],
+  ['rejoins if no tile is back', { sample: { pictures: [] }, paused: 'downlink' }, 2700],
 ])) {
   test(`after a takeover the watchdog ${name}`, () => assert.equal(getRecoveryRejoinTime(scenario), expected));
 }

@@ -34,7 +34,9 @@ export async function monitorPath(connection, handleSample) {
     const report = await connection.getStats();
     if (!isOpen()) return;
     const pair = findSelectedPair(report);
-    const bytesReceived = pair?.bytesReceived ?? 0;
+    // Firefox reports no selected pair during an ICE restart, while packets keep arriving.
+    const pairs = pair ? [pair] : [...report.values()].filter(({ type }) => type === 'candidate-pair');
+    const bytesReceived = pairs.reduce((sum, stats) => sum + (stats.bytesReceived ?? 0), 0);
     const streams = [...report.values()].filter(({ type }) => type === 'inbound-rtp' || type === 'outbound-rtp');
     const counts = new Map(streams.map((stats) => [stats.id, stats.packetsReceived ?? stats.packetsSent ?? 0]));
     /** @type {(type: string, minCount: number, kind?: string) => boolean} */
@@ -45,12 +47,13 @@ export async function monitorPath(connection, handleSample) {
           stats.kind === (kind ?? stats.kind) &&
           counts.get(stats.id) - (previousCounts.get(stats.id) ?? 0) >= minCount,
       );
+    const hasReceivedMedia = hasNewPackets('inbound-rtp', 1);
     const isUrgent = handleSample({
       time,
       isConnected: connection.connectionState === 'connected',
       hasFailed: connection.connectionState === 'failed',
-      hasReceived: bytesReceived > 0 && bytesReceived !== previousBytes,
-      hasReceivedMedia: hasNewPackets('inbound-rtp', 1),
+      hasReceived: hasReceivedMedia || (bytesReceived > 0 && bytesReceived !== previousBytes),
+      hasReceivedMedia,
       hasReceivedSpeech: hasNewPackets('inbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
       hasSentSpeech: hasNewPackets('outbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
       pictures: streams

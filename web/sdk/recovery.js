@@ -5,14 +5,16 @@
  * These timeouts count from the estimated instant of the failure. They are the promised 1 s and 3 s,
  * less the polling delays. Lower values replace more sessions that were about to recover.
  */
-const AUDIO_TIMEOUT_MS = 850;
-const VIDEO_TIMEOUT_MS = 2800;
+const AUDIO_TIMEOUT_MS = 800;
+const VIDEO_TIMEOUT_MS = 2700;
 /** How long audio may be absent after another member is listed, or after own speech while the list is incomplete. */
 const SPEECH_TIMEOUT_MS = 300;
 /** When the tiles are those of the new owner. It expects frames for each that it has not paused. */
 const TILE_REPORT_DELAY_MS = 1000;
 /** A gateway may report a failed owner as alive for this long. */
 const STALE_REPORT_MS = 600;
+/** The estimate, in bits per second, that the audio and each tile may take. */
+const TILE_BITRATE = 105_000;
 /** An estimate, in bits per second, that leaves no room for video beside the audio. */
 const SLOW_DOWNLINK_BITRATE = 150_000;
 /** Older media stopped for a reason other than this failure. */
@@ -191,30 +193,33 @@ export class Recovery {
   }
 
   /**
-   * Whether a tile from before the takeover lacks a picture for a reason other than the downlink, or all of them do;
-   * and whether the node blames slow links for that.
+   * Whether a tile from before the takeover lacks a picture that is expected, or fewer have
+   * one than the downlink can carry; and whether the node blames slow links for that.
    * @param {number} now
    */
   #checkVideo(now) {
     const isReportCurrent = now - this.#videoFailureTime >= TILE_REPORT_DELAY_MS;
-    let hasPlayed = false;
-    let hasPicture = false;
+    let pictureCount = 0;
+    let hasWithheldTile = false;
     let isTileMissing = false;
     let areSendersSlow = true;
     for (const { memberId, source, slot, paused, senderSlow = false } of this.#tiles) {
+      if (this.#pictures.some((picture) => picture.slot === slot && !this.#previousSsrcs.has(picture.ssrc))) {
+        pictureCount++;
+        continue;
+      }
       const previous = this.#previousTiles.find((tile) => tile.memberId === memberId && tile.source === source);
       if (!previous) continue;
       if (previous.paused === 'sender' && !paused && isReportCurrent) delete previous.paused;
-      hasPlayed ||= !previous.paused;
-      if (this.#pictures.some((picture) => picture.slot === slot && !this.#previousSsrcs.has(picture.ssrc))) {
-        hasPicture = true;
-      } else if (!paused || (paused === 'sender' && !previous.paused)) {
+      hasWithheldTile ||= paused === 'downlink';
+      if (!paused || (paused === 'sender' && previous.paused !== 'sender')) {
         isTileMissing = true;
         areSendersSlow &&= senderSlow;
       }
     }
+    const carriedCount = Math.max(1, Math.floor(this.#downlinkBitrate / TILE_BITRATE) - 1);
     return {
-      isMissing: isTileMissing || (hasPlayed && !hasPicture),
+      isMissing: isTileMissing || (hasWithheldTile && pictureCount < carriedCount),
       isLinkSlow: (isTileMissing && areSendersSlow) || this.#downlinkBitrate < SLOW_DOWNLINK_BITRATE,
     };
   }

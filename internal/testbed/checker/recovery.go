@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,20 +52,20 @@ func findAudioRecovery(subject *Subject, faultAt time.Duration, excuse senderExc
 }
 
 // findVideoRecovery finds the first time at which every unpaused tile, and at
-// least the owed number, has decoded a frame captured after the fault. Only
-// tiles that were shown at the fault take part.
+// least the owed number, has decoded a frame captured after the fault. A tile
+// that appears after the fault is not awaited, but counts as an owed one once it plays.
 func findVideoRecovery(subject *Subject, faultAt time.Duration, excuse senderExcuse) recovery {
 	var tiles []recoveringTile
 	edges := []Spans{subject.excused}
 	for _, tile := range subject.Tiles {
-		if tile.IsShown(faultAt) && tile.Sender.connected.Contains(faultAt) {
-			resumeAt := tile.Arrivals.FindFirstAfter(faultAt).At
-			tiles = append(tiles, recoveringTile{tile, resumeAt, excuse(tile.Sender)})
+		resumeAt := tile.Arrivals.FindFirstAfter(faultAt).At
+		if isOld := tile.IsShown(faultAt) && tile.Sender.connected.Contains(faultAt); isOld || resumeAt != scenario.Forever {
+			tiles = append(tiles, recoveringTile{tile, resumeAt, excuse(tile.Sender), isOld})
 			edges = append(edges, excuse(tile.Sender), Spans{{faultAt, resumeAt}})
 		}
 	}
 	result := recovery{resumeAt: scenario.Forever, gap: NoGap}
-	if len(tiles) == 0 {
+	if !slices.ContainsFunc(tiles, func(tile recoveringTile) bool { return tile.isOld }) {
 		return result
 	}
 	for _, segment := range subject.Partition(Span{faultAt, subject.Record.EndAt}, edges...) {
@@ -90,6 +91,8 @@ type recoveringTile struct {
 	*TileView
 	resumeAt time.Duration
 	excused  Spans
+	// isOld means that it was shown at the fault.
+	isOld bool
 }
 
 // hasResumed applies the definition of resumed video. With excusesSenders, a
@@ -97,7 +100,7 @@ type recoveringTile struct {
 func hasResumed(tiles []recoveringTile, at time.Duration, owedCount int, excusesSenders bool) bool {
 	shownCount, resumedCount := 0, 0
 	for _, tile := range tiles {
-		if !tile.IsShown(at) {
+		if !tile.IsShown(at) || !tile.isOld && tile.resumeAt > at {
 			continue
 		}
 		shownCount++
@@ -113,7 +116,7 @@ func hasResumed(tiles []recoveringTile, at time.Duration, owedCount int, excuses
 func describeMissingTiles(tiles []recoveringTile, at time.Duration, owedCount int) string {
 	var missing []string
 	for _, tile := range tiles {
-		if tile.IsShown(at) && tile.resumeAt > at {
+		if tile.isOld && tile.IsShown(at) && tile.resumeAt > at {
 			missing = append(missing, fmt.Sprintf("%s of %d (paused %t, resumed at %s)",
 				tile.Source, tile.Sender.Index, tile.Paused.Contains(at), formatTime(tile.resumeAt)))
 		}

@@ -202,6 +202,12 @@ func TestFailover(t *testing.T) {
 		r.Records[0].Tiles[1].Pauses = []Pause{{Span{faultAt + second, scenario.Forever}, protocol.PauseDownlink}}
 	}
 	halving := scenario.RateSchedule{{Rate: 4 * bwe.Mbps}, {At: faultAt + 500*millisecond, Rate: 2 * bwe.Mbps}}
+	showLaterTile := func(r *Run, delay time.Duration) {
+		pauseTile(r)
+		r.Plan.Participants[0].Down.Rate = scenario.RateSchedule{{Rate: 300 * bwe.Kbps}}
+		later := r.Records[0].Tiles[0]
+		later.Heights, later.Arrivals = []Step{{faultAt + second, 360}}, buildArrivals(delay)
+	}
 	checkRuns(t, PromiseFailover, newFailoverRun, map[string]runTest{
 		"at the limits":       {func(r *Run) { delayAudio(r, second); delayTile(r, 3*second) }, ""},
 		"late audio":          {func(r *Run) { delayAudio(r, 1010*millisecond) }, "audio resumed at 21.010s"},
@@ -279,7 +285,9 @@ func TestFailover(t *testing.T) {
 			delayTile(r, 20*second)
 			r.Plan.Participants[2].Up.Rate = scenario.RateSchedule{{Rate: 299 * bwe.Kbps}}
 		}, ""},
-		"paused tile that is owed": {pauseTile, "2 of 2 tiles were owed"},
+		"paused tile that is owed":   {pauseTile, "2 of 2 tiles were owed"},
+		"later tile is the owed one": {func(r *Run) { showLaterTile(r, 2*second) }, ""},
+		"later tile is late too":     {func(r *Run) { showLaterTile(r, 4*second) }, "1 of 2 tiles were owed"},
 		"paused tile that is not owed": {func(r *Run) {
 			pauseTile(r)
 			r.Plan.Participants[0].Down.Rate = scenario.RateSchedule{{Rate: 400 * bwe.Kbps}}
