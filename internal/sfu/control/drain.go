@@ -15,6 +15,9 @@ const (
 	protectionTimeout = 3 * time.Second
 	// abortTimeout ends a move that has not completed, and lets its waiting joins proceed.
 	abortTimeout = protectionTimeout + time.Second
+	// minFreeShare is the part of its capacity that a node must have free to receive a refused room. It exceeds
+	// the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
+	minFreeShare = 0.3
 	// handoverOverlap is how long the old owner keeps forwarding for clients that have not moved yet.
 	handoverOverlap = 300 * time.Millisecond
 )
@@ -38,8 +41,12 @@ func (r *room) getMoveTarget() *standbyLink {
 
 // moveIfOutgrown moves a room that was refused a member, if its standby can hold it with space to grow.
 func (r *room) moveIfOutgrown() {
+	link := r.getMoveTarget()
+	if r.move != nil || link == nil {
+		return
+	}
 	// The standby's free count has already set the room aside, as part of InheritedCount.
-	if link := r.getMoveTarget(); r.move == nil && link != nil && !link.peer.Load.IsDegraded() && link.peer.Load.GetFreeCount() > 2*r.participantCount {
+	if load := link.peer.Load; !load.IsDegraded() && load.GetFreeCount() > max(2*r.participantCount, int(minFreeShare*float64(load.Capacity))) {
 		r.move = &move{startTime: r.node.loop.Now()}
 	}
 }

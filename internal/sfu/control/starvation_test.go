@@ -43,3 +43,20 @@ func TestStarvedNodesCauseFewTakeoversAndNoRejoin(t *testing.T) {
 		})
 	}
 }
+
+func TestNearlyFullClusterMovesNoRefusedRoom(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 2, MaxParticipants: 100})
+	for index := range 40 {
+		c.StartRoom(fmt.Sprint(index), 2)
+		c.Loop.RunFor(31 * time.Second)
+	}
+	owner, standby := c.GetRoles("0")
+	// The owner's measured capacity falls below its load for a while.
+	owner.Workers.CPUPerSession = 0.012
+	c.Loop.RunFor(10 * time.Second)
+	newcomer := c.NewClient("0").Start()
+	c.Loop.RunFor(2 * time.Second)
+	if count := standby.Node.GetStatus().HandoverCount; len(newcomer.Errors) == 0 || count != 0 {
+		t.Fatalf("%d refusals and %d moves, expected a refusal and no move", len(newcomer.Errors), count)
+	}
+}
