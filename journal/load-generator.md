@@ -25,6 +25,17 @@ is flat, led by decrypting each packet twice, once for the checker and once for 
 One run each, and the noise is as large as the differences. Fuller loops were kept. The longer tick was not, since it blurs the arrival times that the
 estimators read.
 
+A later round, with the same clients and checks:
+
+| Change | Without | With |
+|---|---|---|
+| Heap on huge pages, and one send buffer: CPU seconds in 23 s, 600 participants, quiet machine | 92, 88, 75 | 69, 73, 68 |
+| Sockets polled every 4 ms, and a burst handed to the client at once: CPU seconds in 15 s, 300 participants | 23, 23 | 20, 22 |
+
+Both halves of the second change keep the emulated times exact: a packet enters its link as of its kernel timestamp, and the client's feedback uses the emulated arrival. Only a frame's completion can be seen up to
+4 ms late, which counts against the server. The uplink keeps its 1 ms tick: a coarser one would coalesce packets and make the node's receive path look cheaper. Decrypting once for checker and client would save about 5%, and was not done because a
+client must do its own work. The rest of the profile is flat. On 24 cores the generator then carried 3,730 participants without falling behind, in three of three runs, which overloaded a node of 8 cores.
+
 ## The join surge
 
 The first attempt, at a load average of 160, measured only the machine: median 16 s. It had 24 loops ticking for clients without media, and

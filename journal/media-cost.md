@@ -121,3 +121,73 @@ all-hands' underruns from 0.6% to 32%.
 
 We first lowered admission from 600 to 300 a worker. Two tests failed rightly: a one-core node then refused the 301st member of an all-hands, and
 a join at the target's density. The limit is 400, the measured figure for a core.
+
+## Second round: memory latency
+
+The round started at 4.4 to 4.8 µs (94b16c8). `perf` showed 34% kernel, 7% AES and a flat rest whose hottest instructions were the first
+load from a tile, a slot or a cipher. The virtual machine has no performance counters, so a small program measured the memory instead, over 256 MB:
+
+| Access | 4 KiB pages | Huge pages |
+|---|---|---|
+| A load that depends on the previous one | 310 to 350 ns | 170 ns |
+| The same, prefetched in groups of 20 | 16 to 23 ns | 5 to 14 ns |
+
+A node touches a session every 10 to 30 ms, and by then it has left the cache. So about ten dependent loads were the whole budget of a packet.
+
+Figures marked "quiet" are three alternating runs of `node-cost.yaml` on an otherwise idle machine, whose host still made one binary vary from 3.0 to 3.7 µs.
+The others are from a shared machine, at 210 to 300 participants: "paired" ran at the same time on two cores, and "single" is one run each, one after the other.
+
+| Change | Without, µs | With | Method |
+|---|---|---|---|
+| Staged prefetching, and one 64 KiB send buffer instead of 128 buffers (a7653aa) | 5.86 | 5.40 | Single |
+| Frame pool in proportion to its use | 5.40 | 5.42 | Single; no gain, but far fewer collections |
+| Huge pages from the start | 5.42 | 4.95 | Single |
+| Recycle frames that no tile took; skip unchanged replicas | 4.95 | 4.77 | Single; memory fell from 1.24 to 0.78 MB |
+| All of the above (dd70f74) | 5.03, 5.55, 4.54 | 4.08, 4.39, 3.96 | Quiet |
+| One more packet to keep a batch in one datagram; feedback every 250 ms; one batch timer a room; session cache; no nil checks in prefetches (f9562e7) | 4.34, 3.75, 3.91 | 3.29, 3.26, 3.38 | Quiet; not measured apart, and it includes commits on other subjects that touch the node |
+| Prefetch unbatched receivers in groups (fb1df00), one lossy room of 110 | 9.50 | 8.28 | Paired, once |
+| No offers of a layer that no tile takes; frames in slabs (79c3c43) | 3.45, 3.47 | 3.42, 3.33 | Paired |
+| One worker instead of 32 on one core, which led to using few workers at light load (a8f1eaf) | 4.07, 3.50 | 3.57, 3.05 | Paired |
+
+**Prefetching** gained less than the table of latencies suggests. A participant needs about 20,000 cache lines a second (counted from the code), and a core
+fetches one in 10 to 20 ns at best, so the prefetches themselves are now 9% of the CPU. One trap: `&pointer.field` compiles to a load, as a nil check, which waits for the very line that was to be prefetched.
+
+**Huge pages** had gained only 2 to 3% by `MADV_COLLAPSE` in the first round. Marking address space before the heap grows into it needs no copying and covers everything.
+
+**Datagrams.** A count showed 92 sends a participant and second: 50 batches, 27 second halves of batches whose packet sizes differed by more than RTP's 255
+bytes of padding, and 10 feedback packets. Cutting a large frame into one more packet removes most of the second halves. It also adds 3% to the packet count, so 3 points of that row's
+gain in µs a packet are dilution; participants a core rose from 419, 486 and 466 to 536, 541 and 522. Padding in a header extension has no limit, and was rejected because it would add about a tenth to the egress.
+
+**Weak links.** `peak.yaml` in `sim` at half scale for 130 s, seeds 711 to 713, before and after each commit that changes behaviour:
+
+| Commit | Weak-link stall, % | Worst 1%, % | Good-link stall, % | Weak-link quality, % |
+|---|---|---|---|---|
+| Before dd70f74 | 4.01, 3.82, 3.77 | 8.75, 8.68, 10.12 | 0.30, 0.33, 0.35 | 62.4, 63.4, 62.0 |
+| dd70f74 | 4.07, 3.81, 3.84 | 8.49, 8.26, 10.75 | 0.31, 0.33, 0.36 | 62.3, 63.6, 62.3 |
+| Before f9562e7 | 4.14, 3.92, 3.92 | 8.50, 9.44, 10.88 | 0.32, 0.33, 0.37 | 62.5, 63.5, 62.4 |
+| f9562e7 | 4.06, 3.84, 3.91 | 8.60, 8.17, 11.08 | 0.30, 0.30, 0.38 | 62.6, 63.4, 62.1 |
+
+The p95 delay stayed at 335 ms on weak links and 70 ms between good ones.
+
+| Attempt | Result |
+|---|---|
+| Profile-guided optimization | 2.6% in two paired runs; 3.21, 3.49, 3.35 against 3.13, 3.63, 3.01 on the quiet machine. Not worth a stale profile and slower builds. |
+| Tick of 6 ms | 3.08, 3.13 against 3.13, 3.29, paired, for 1 to 3 ms more at the p99 of time inside the node. |
+| Prefetching into L2 only | 3.49, 3.58 against 3.82, 3.36 |
+
+### What is left
+
+The goal of 3 µs is met on full workers at times, and missed on `node-cost.yaml`, whose nodes use half a core each. Across three sizes of that scenario the cost was about 2.8 µs a packet, plus 5% of a core for each node.
+In the last profile, system calls for packets were 34%, AES-GCM 11%, thread switches 5%, prefetches 9% and the control loop 7%. No other function had 2%.
+
+Two designs were estimated and not built. Holding a clean room's video before decryption, instead of after assembly, would touch each session once a
+batch and save about 9%, but it delays every loss report by up to 20 ms. AES-GCM on 512-bit instructions would save about 7%, and means our own cryptographic assembly.
+
+A lossy receiver still costs about 8 µs a packet, half of it in `sendmmsg`, because nearly every packet is a datagram of its own. Batching those would spend their
+repair time and their scarce bits, so it happens only under overload.
+
+## Time inside the node
+
+The measure runs from the kernel's receive timestamp to the return of the `sendmmsg` that follows the packet's handler. That excludes batch and pacer waits with no
+bookkeeping for each outgoing packet, and costs one clock reading a flush. The tail is the garbage collector: a mark phase takes 75 to 125 ms for 750 to 900 participants and competes with the workers for
+their cores. A steady call allocates 2.3 KB a second, so collections are rare once the heap has stopped growing, about half a minute after the joins.

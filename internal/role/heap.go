@@ -8,7 +8,7 @@ var collectorSettings = map[config.Role]struct {
 	percent        int
 	minGrowthBytes uint64
 }{
-	config.RoleSFU:     {30, 32 << 20},
+	config.RoleSFU:     {50, 32 << 20},
 	config.RoleGateway: {100, 128 << 20},
 	config.RoleStore:   {100, 256 << 20},
 }
