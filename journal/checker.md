@@ -105,3 +105,6 @@ start of a session, on a generator that had lost 1,311 packets before its links.
 after its first packet, so it blamed the node when the first three were lost. A session's numbering starts at 1, and the tap now
 expects that. Two new test cases cover it: lost first packets, and a first frame that really is no keyframe. The record does not hold
 that client's first sequence number, so the cause is inferred.
+
+The same happened to a new owner, whose first sequence number the tap cannot know: a fault blocked its output during its first keyframe. Excusing every stream that starts
+late would hide a real defect, so the drivers now pass the tap each packet that a fault drops, and only those SSRCs may start without a keyframe.

@@ -22,7 +22,7 @@ type testSlot struct {
 	timestamp     uint32
 	usesRED       bool
 	// The following apply to the next frame only.
-	flipsSyncBit, omitsLastPacket, omitsLastByte, isLostBeforeLink bool
+	flipsSyncBit, omitsLastPacket, omitsLastByte, isLostBeforeLink, isBlocked bool
 }
 
 func newTestSlot(t testing.TB) *testSlot {
@@ -73,7 +73,7 @@ func (s *testSlot) forward(numbers ...uint32) {
 				s.sendPayload(profile.PayloadTypeVP8, append(descriptor, data...), index == 2)
 			}
 		}
-		s.flipsSyncBit, s.omitsLastPacket, s.omitsLastByte, s.isLostBeforeLink = false, false, false, false
+		s.flipsSyncBit, s.omitsLastPacket, s.omitsLastByte, s.isLostBeforeLink, s.isBlocked = false, false, false, false, false
 	}
 }
 
@@ -82,7 +82,9 @@ func (s *testSlot) sendPayload(payloadType uint8, payload []byte, hasMarker bool
 		payloadType, payload = profile.PayloadTypeVideoRED, append([]byte{payloadType}, payload...)
 	}
 	packet := s.encryptRTP(rtp.Header{SSRC: testEpoch.GetVideoSSRC(0), PayloadType: payloadType, Timestamp: s.timestamp, Marker: hasMarker}, payload)
-	if !s.isLostBeforeLink {
+	if s.isBlocked {
+		s.recorder.HandleBlockedDatagram(packet)
+	} else if !s.isLostBeforeLink {
 		s.send(packet)
 	}
 }
@@ -141,6 +143,11 @@ func TestDecodability(t *testing.T) {
 			s.transportSequence = 1
 			s.forward(1)
 		}, "keyframe"},
+		"a fault drops a new owner's first keyframe": {func(s *testSlot) {
+			s.recorder.tap.nodes = []*nodeTraffic{{}}
+			s.isBlocked = true
+			s.forward(0, 1, 2, 3, 4, 5)
+		}, ""},
 		"loss before the link": {func(s *testSlot) {
 			s.forward(0, 1, 2, 3)
 			s.isLostBeforeLink = true

@@ -30,6 +30,8 @@ type downlinkTap struct {
 	hasSession, hasPath bool
 	nodes               []*nodeTraffic
 	transits            transitTable
+	// blockedSSRCs are those of which a fault has dropped an RTP packet in this session.
+	blockedSSRCs []uint32
 
 	packet  rtp.Packet
 	scratch []byte
@@ -54,6 +56,16 @@ func (r *Recorder) HandleLinkEntry(source netip.AddrPort, payload []byte, ipSize
 	r.tap.handlePacket(linkPacket{r.getElapsed(), source, payload, ipSize})
 }
 
+// HandleBlockedDatagram takes each datagram that a fault drops between its node and the link.
+func (r *Recorder) HandleBlockedDatagram(payload []byte) {
+	if secure.ClassifyPacket(payload) != secure.PacketRTP {
+		return
+	}
+	if ssrc := binary.BigEndian.Uint32(payload[8:]); !slices.Contains(r.tap.blockedSSRCs, ssrc) {
+		r.tap.blockedSSRCs = append(r.tap.blockedSSRCs, ssrc)
+	}
+}
+
 // HandleLinkExit takes each datagram that the downlink delivers.
 func (r *Recorder) HandleLinkExit(payload []byte) {
 	if enteredAt, isFound := r.tap.transits.find(payload); isFound {
@@ -65,7 +77,7 @@ func (r *Recorder) HandleLinkExit(payload []byte) {
 func (t *downlinkTap) startSession() {
 	t.closeSession()
 	t.cipher, t.earlyPackets, t.hasSession, t.hasPath = nil, nil, true, false
-	t.sessionStartAt = t.recorder.getElapsed()
+	t.sessionStartAt, t.blockedSSRCs = t.recorder.getElapsed(), nil
 }
 
 func (t *downlinkTap) closeSession() {
@@ -170,6 +182,10 @@ func (t *downlinkTap) handleRTP(packet *linkPacket) TrafficKind {
 		t.handleAudio(packet.at)
 		return TrafficAudio
 	case kind == profile.StreamVideo && !isRepeat:
+		if !stream.video.hasPacket {
+			// A new owner's first transport-wide sequence number is unknown, so no gap shows this loss.
+			stream.video.isResynchronizing = slices.Contains(t.blockedSSRCs, ssrc)
+		}
 		return stream.video.handlePacket(&t.packet, videoContext{t.recorder, node, slot, packet.at})
 	case len(t.packet.Payload) == 0:
 		return TrafficPadding

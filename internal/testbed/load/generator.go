@@ -296,7 +296,9 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 	switch node := h.config.network.nodes[source]; {
 	case node == nil:
 		h.participant.HandleDatagram(source, payload)
-	case !node.outbound.isBlocked.Load():
+	case node.outbound.isBlocked.Load():
+		h.participant.HandleBlockedDatagram(payload)
+	default:
 		delay, isDropped := node.egress.admitPacket(now, netem.GetIPPacketSize(source, len(payload)))
 		h.participant.HandleEgressDatagram(source, payload, delay, isDropped)
 	}
