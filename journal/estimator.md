@@ -92,4 +92,5 @@ On a quarter of `recorded-links.yaml` (90 s, one seed) the two together took mea
 
 At the floor, audio and control traffic leave about 5 KB of the limiter's window and keep the pacer busy, so trains did not start or were cut short, and a cellular link that had returned
 to 1.2 Mbps stayed at 110 kbps for 3 s. A link without video now probes regardless of the pacer, with a smaller reserve. In 20 runs on recorded links with a failure every 10 s, that removed the 3 late
-recoveries of this kind and took the cellular links' stall from 4.92 to 4.82%. Exempting such links from the cap for shared queues changed nothing.
+recoveries of this kind and took the cellular links' stall from 4.92 to 4.82%. Exempting such links from the cap for shared queues changed no average, and was dropped at first. A later violation showed its use: a new owner that had
+seen only the floor held a 4 Mbps link there for 4 s.

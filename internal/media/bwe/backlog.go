@@ -124,7 +124,8 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 		e.setCapacity(min(e.capacity, delivered))
 	}
 	report.delay, report.jitter, report.pendingTime = e.meter.queueDelay, e.GetJitter(), e.capacity.GetDuration(e.pendingBytes)
-	if e.queue.handleReport(now, report); e.queue.isShared(now) {
+	// On a link that has never been fast, a lasting queue is that of our own audio, and must not cap the recovery.
+	if e.queue.handleReport(now, report); e.queue.isShared(now) && e.peakCapacity > starvedCapacity {
 		e.setCapacity(min(e.capacity, e.peakCapacity.Scale(fairShare)))
 	} else {
 		e.peakCapacity = max(e.capacity, e.peakCapacity.Scale(peakDecay))
