@@ -144,7 +144,9 @@ The others are from a shared machine, at 210 to 300 participants: "paired" ran a
 | Huge pages from the start | 5.42 | 4.95 | Single |
 | Recycle frames that no tile took; skip unchanged replicas | 4.95 | 4.77 | Single; memory fell from 1.24 to 0.78 MB |
 | All of the above (dd70f74) | 5.03, 5.55, 4.54 | 4.08, 4.39, 3.96 | Quiet |
-| One more packet to keep a batch in one datagram; feedback every 250 ms; one batch timer a room; session cache; no nil checks in prefetches (f9562e7) | 4.34, 3.75, 3.91 | 3.29, 3.26, 3.38 | Quiet; not measured apart, and it includes commits on other subjects that touch the node |
+| One more packet to keep a batch in one datagram; feedback every 250 ms; one batch timer a room; session cache; no nil checks in prefetches (f9562e7) | 4.34, 3.75, 3.91 | 3.29, 3.26, 3.38 | Quiet; it includes commits on other subjects that touch the node |
+| Of that, the extra packet, in participants a core | 508, 483 | 541, 476 | Paired; a mean of 3%, within the noise |
+| Of that, the slower feedback, in participants a core | 511, 520 | 502, 543 | Paired; a mean of 1%, within the noise |
 | Prefetch unbatched receivers in groups (fb1df00), one lossy room of 110 | 9.50 | 8.28 | Paired, once |
 | No offers of a layer that no tile takes; frames in slabs (79c3c43) | 3.45, 3.47 | 3.42, 3.33 | Paired |
 | One worker instead of 32 on one core, which led to using few workers at light load (a8f1eaf) | 4.07, 3.50 | 3.57, 3.05 | Paired |
@@ -191,3 +193,6 @@ repair time and their scarce bits, so it happens only under overload.
 The measure runs from the kernel's receive timestamp to the return of the `sendmmsg` that follows the packet's handler. That excludes batch and pacer waits with no
 bookkeeping for each outgoing packet, and costs one clock reading a flush. The tail is the garbage collector: a mark phase takes 75 to 125 ms for 750 to 900 participants and competes with the workers for
 their cores. A steady call allocates 2.3 KB a second, so collections are rare once the heap has stopped growing, about half a minute after the joins.
+
+With 642 participants on two cores of a shared machine, the p99 was 32.1 and 10.1 ms when the heap could grow by 30% between collections, and 9.2 and 9.9 ms at 50%, which cost 3% more memory.
+With 900 participants, 78% of the two cores, it was 52 to 63 ms in four runs: the node kept going in and out of shedding.

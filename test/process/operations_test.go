@@ -140,7 +140,7 @@ func TestDrainMovesTheRoomAndShowsInMetrics(t *testing.T) {
 	waitUntil(t, "a standby", func() bool { return queryAdmin[admin.Quality](fixture, "quality", "standup", "ada").IsProtected })
 	ownerAddress := queryAdmin[[]gateway.RoomSummary](fixture, "rooms")[0].OwnerAddress
 	owner := fixture.Processes[slices.IndexFunc(fixture.Processes, func(process *devcluster.Process) bool { return process.Address == ownerAddress })]
-	expectMetrics(t, owner, "steadycall_sfu_participants 1", "steadycall_sfu_protected_participants 1", `steadycall_sfu_dropped_packets_total{cause="socket_overflow",worker="0"} 0`)
+	expectMetrics(t, owner, "steadycall_sfu_participants 1", "# TYPE steadycall_sfu_residence_seconds histogram", "steadycall_sfu_protected_participants 1", `steadycall_sfu_dropped_packets_total{cause="socket_overflow",worker="0"} 0`)
 
 	fixture.runAdmin("drain", owner.Name)
 	waitUntil(t, "a planned takeover", func() bool {
