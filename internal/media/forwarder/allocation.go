@@ -28,8 +28,6 @@ const (
 	// speaker, and the link's queue has been drained for resumeDelay.
 	resumeShare = 0.64
 	resumeDelay = 500 * time.Millisecond
-	// screenRepairTime allows two rounds of repair for a screen's keyframe.
-	screenRepairTime = 600 * time.Millisecond
 	// controlBitrate covers RTCP and STUN.
 	controlBitrate = 14 * bwe.Kbps
 	// largeTileHeight, in pixels, makes a tile the main one of its layout.
@@ -72,9 +70,6 @@ func (v *view) allocate() {
 	spare := link.estimate - reserved - state.videoCost
 	for index, t := range state.order {
 		target := state.tiles[index].Target
-		if target.Layer < 0 && t.isScreenStarting(now) {
-			target = allocator.Target{}
-		}
 		canBridge := false
 		if t.layer > target.Layer {
 			extra := t.track.layers[t.layer].costs[0]
@@ -134,18 +129,6 @@ func (v *view) orderTiles(now eventloop.Time) {
 		t.pause(now, protocol.PauseOverload)
 	}
 	v.allocation.order = order[:playingCount]
-}
-
-// isScreenStarting keeps a screen that does not fit playing until one picture has been delivered, or
-// after a takeover requested. Its keyframe takes up to a second of a weak link, and a still slide is of use.
-func (t *tile) isScreenStarting(now eventloop.Time) bool {
-	if !t.track.isScreen() || !t.track.layers[0].isAvailable || t.view.participant.presence.isUnreachable {
-		return false
-	}
-	if t.keyframeEndTime == 0 && now.Sub(t.view.takeoverTime) < 2*restorationTime {
-		return true
-	}
-	return t.layer == 0 && (now.Sub(t.keyframeEndTime) < screenRepairTime || len(t.queue) > 0 && t.queue[0].getFrame() != nil && t.queue[0].frame.isKey)
 }
 
 func (t *tile) pause(now eventloop.Time, reason protocol.PauseReason) {

@@ -55,8 +55,6 @@ type tile struct {
 	switchTime     eventloop.Time
 	// pauseTime is when the target last changed between paused and playing.
 	pauseTime eventloop.Time
-	// keyframeEndTime is when the last packet of a keyframe was last sent, or 0.
-	keyframeEndTime eventloop.Time
 	// pictureTime is when a paused tile was first sent recent frames again, or 0.
 	pictureTime eventloop.Time
 
@@ -283,9 +281,6 @@ func (t *tile) advancePacket(f *frame) {
 	}
 	if t.packetIndex++; t.packetIndex == f.getPacketCount(t.queue[0].cut) {
 		t.sentIDs[f.id%sentWindow] = f.id
-		if f.isKey {
-			t.keyframeEndTime = t.view.participant.engine.loop.Now()
-		}
 		t.dropFrames(1)
 	}
 }
