@@ -52,10 +52,20 @@ Two nodes of two cores, one of them killed; three runs each on a quiet machine.
 | The level rises in advance, and collections pause for 4 s (5a8ea2f) | 1,440 | 1.4 to 2.2% | 0.4 to 0.7% | 0 | 0 |
 | The same | 2,010 | 24 to 50% | 1.0 to 5.6% | 0 to 70 | 0 to 181 |
 | Overflow is no loss (ac794c8) | 1,750 | 7 to 31% | 1.3 to 3.4% | 0 | 0 to 18 |
+| The wait before pausing, described next (eef1b75) | 1,790 | 2.8 to 18% | 0.7 to 2.2% | 0 to 20 | 0 |
 
-In the last row the steady load fitted at step 5. But the backlog of the first two seconds drove the level on to the steps that pause tiles, which saved
+In the fourth row the steady load fitted at step 5. But the backlog of the first two seconds drove the level on to the steps that pause tiles, which saved
 little and cost a keyframe each. Now the level waits 3 s before those steps, unneeded layers stop at once, and NACKs wait for the tick. On one core that
 shortened the backlog from 2.1 to 0.5 s.
+
+Twice the capacity is therefore survived, but not smoothly. Even at step 5 the worker is then 70 to 85% busy, so any collection overflows its socket.
+
+## Recovery
+
+660 participants on one core, of whom 420 leave within 3 s: the level was 0 again 3 to 4 s after the last had left, in both of two runs.
+
+Near capacity a collection still starts some shedding: 900 participants on two cores had 81 to 93% quality in four runs. We tried letting the
+frame-rate steps fall at a fixed 2 a second, since they cost no keyframe. Two pairs on one core gave 55% and 89% quality against 92% and 89%, so it was not kept.
 
 ## A burst of joins
 

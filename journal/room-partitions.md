@@ -63,3 +63,17 @@ instant. With the cameras on a thread of their own (cd6bfa6), quality was 97 to 
 **Eight cores gave 72% of linear scaling** (421 to 424 participants a core against 546 to 640, at 330 a core). The generator then takes 14 more cores
 of the same machine, and the cost of a cache miss rises. The control is eight unrelated one-core nodes at the same time. At 300 a core they
 carried 495 to 573, and one node of eight cores 508 to 539.
+A later session (eef1b75) gave 503 to 538 against 584 to 719 for one core on an idle machine, which is 73%. We did not separate
+the causes in the machine, such as shared caches and sibling threads.
+
+## Where the published figures come from
+
+The benchmark machine was not free for long enough to repeat every experiment on the last commit.
+
+| Commit | Experiments |
+|---|---|
+| 660f858 | `audience-4-111-9`. It predates a gain in the cost of a packet, so the room of 1,000 may be less far ahead. On this commit that room cost 614 to 676 a core, at 60% quality. |
+| 1ba5d6d | `audience-4-1-1000`, `separate-8-400` |
+| 61fd734 | `all-hands` |
+| ac794c8 | `paired-2-120`, `join-burst` |
+| eef1b75 | `single-1-50`, `single-8-400`, `takeover-2-98`, `takeover-2-150` |
