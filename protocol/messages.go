@@ -132,7 +132,9 @@ type Heartbeat struct {
 	// IsOwnerAlive means that the room's owner answers the gateway and has not
 	// just changed, so that a silence on the media path is not a node failure.
 	IsOwnerAlive bool `json:"ownerAlive,omitempty"`
-	// Epoch is that owner's. IsOwnerAlive says nothing about a later one to which the client has moved.
+	// IsOwnerDown means that it does not answer. Neither is set just after a change of owner.
+	IsOwnerDown bool `json:"ownerDown,omitempty"`
+	// Epoch is that owner's. The two say nothing about a later one to which the client has moved.
 	Epoch uint32 `json:"epoch,omitempty"`
 }
 

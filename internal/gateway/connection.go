@@ -247,7 +247,8 @@ func (c *Connection) closeSocket() {
 func (c *Connection) sendHeartbeat() {
 	c.heartbeatTime = c.gateway.loop.Now()
 	heartbeat := &protocol.Heartbeat{
-		RosterVersion: c.state.Cursor.RosterVersion, IsOwnerAlive: c.isAttached && c.route.isOwnerAlive(), Epoch: uint32(c.servedEpoch),
+		RosterVersion: c.state.Cursor.RosterVersion, IsOwnerAlive: c.isAttached && c.route.isOwnerAlive(),
+		IsOwnerDown: c.servedEpoch != 0 && !c.route.isOwnerAnswering(), Epoch: uint32(c.servedEpoch),
 	}
 	c.socket.Send(protocol.ServerMessage{Heartbeat: heartbeat}.Encode())
 }

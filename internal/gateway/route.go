@@ -94,10 +94,19 @@ func (r *route) removeUser(id uint64) {
 
 func (r *route) isUsable() bool { return r.link != nil && !r.link.isDown }
 
-// isOwnerAlive counts the stalls of this gateway against the owner, since a client relies on a positive answer.
+// isOwnerAnswering counts the stalls of this gateway against the owner, since a client relies on a positive answer.
+func (r *route) isOwnerAnswering() bool {
+	return r.isUsable() && !r.link.peer.IsClosed && r.gateway.loop.Now().Sub(r.link.peer.GetSilenceStart()) < nodeTimeout/2
+}
+
 func (r *route) isOwnerAlive() bool {
-	return r.isUsable() && !r.link.peer.IsClosed && r.gateway.loop.Now().Sub(r.link.peer.GetSilenceStart()) < nodeTimeout/2 && !r.link.peer.Load.IsMediaSilent &&
-		r.gateway.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
+	if !r.isOwnerAnswering() {
+		return false
+	}
+	g, peer := r.gateway, r.link.peer
+	// A gateway that has just woken has sent no heartbeat that could be late.
+	isOutdated := g.monitor.IsStalling() && g.loop.Now().Sub(peer.AnsweredTime) > nodeTimeout
+	return !isOutdated && !peer.Load.IsMediaSilent && g.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
 }
 
 // advance attaches the users if the owner is reachable, and otherwise looks for another.

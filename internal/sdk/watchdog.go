@@ -151,7 +151,8 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		if w.mediaTime > w.joinedTime {
 			w.recovery.handleOwnerAlive()
 		}
-	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod:
+	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod ||
+		heartbeat.IsOwnerDown && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = 0, now
 	}
 }
@@ -244,7 +245,7 @@ func (w *watchdog) probeGateway(now eventloop.Time) {
 // advanceRejoin emits its event last, since the handler may end the session.
 func (w *watchdog) advanceRejoin(now eventloop.Time, isOverdue bool, cause RejoinCause) {
 	canRequest := now.Sub(w.replyTime) <= replyTimeout && now >= w.requestTime
-	isOwnerTrusted := w.recovery.canTrustOwner() && w.mediaTime > w.joinedTime && now.Sub(w.ownerAliveTime) < silenceTimeout
+	isOwnerTrusted := w.recovery.canTrustOwner() && w.mediaTime > w.joinedTime && w.ownerAliveTime != 0
 	isSenderAwaited := w.recovery.speech.isIncomplete && now.Sub(w.packetTime) < probeInterval && now.Sub(w.takeoverTime) < senderDelay
 	if cause == RejoinRecoveryTimeout && (isOwnerTrusted || isSenderAwaited) {
 		canRequest = false

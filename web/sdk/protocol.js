@@ -73,7 +73,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {Speakers} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]
- * @property {{rosterVersion: number, ownerAlive?: boolean, epoch?: number}} [heartbeat]
+ * @property {{rosterVersion: number, ownerAlive?: boolean, ownerDown?: boolean, epoch?: number}} [heartbeat]
  * @property {ServerError} [error]
  */
 

@@ -78,7 +78,7 @@ export class Watchdog {
 
   /**
    * @param {number} now
-   * @param {{ownerAlive?: boolean, epoch?: number}} [heartbeat] The message, if it is a Heartbeat.
+   * @param {{ownerAlive?: boolean, ownerDown?: boolean, epoch?: number}} [heartbeat] The message, if it is a Heartbeat.
    */
   handleSignalling(now, heartbeat) {
     const isOwnerAlive = heartbeat?.ownerAlive && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
@@ -86,7 +86,8 @@ export class Watchdog {
     if (isOwnerAlive && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
     if (heartbeat) {
-      const isOwnerDown = !isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS;
+      const isConfirmed = heartbeat.ownerDown && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
+      const isOwnerDown = isConfirmed || (!isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS);
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
     }
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
