@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
@@ -81,5 +82,16 @@ func TestBurstOfJoinsIsPacedOnlyOnBusyNode(t *testing.T) {
 				cpuPerSession, burstCount, isPaced, admittedCount, startedCount)
 		}
 		waitForMedia(t, c, 2*time.Second, burst)
+	}
+}
+
+func TestRoomLargerThanItsNodeIsRefused(t *testing.T) {
+	const workerCount, expected = 2, 2 * placement.DefaultParticipantsPerWorker
+	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: workerCount})
+	clients := startSurge(c, "", []int{expected + 20}, time.Second, true)
+	c.Loop.RunFor(2 * time.Second)
+	checkRefusals(t, clients, "participant limit")
+	if actual := len(listAdmitted(clients)); actual != expected {
+		t.Errorf("admitted members: expected %d, actual %d", expected, actual)
 	}
 }
