@@ -116,8 +116,8 @@ type TileState struct {
 	// Slot is the index of the video slot that carries the tile, or -1.
 	Slot   int         `json:"slot"`
 	Paused PauseReason `json:"paused,omitempty"`
-	// IsSenderSlow means that the tile has no picture while its sender's link is out, or too slow for one.
-	IsSenderSlow bool `json:"senderSlow,omitempty"`
+	// IsSenderUnreachable means that the tile has no picture while its sender's link is out in either direction.
+	IsSenderUnreachable bool `json:"senderUnreachable,omitempty"`
 }
 
 // Slots is the complete state of the client's subscription, sent on each change.

@@ -13,7 +13,7 @@ const (
 	// promised 1 s and 3 s less the error of that estimate. Lower values replace
 	// more sessions that were about to recover.
 	audioRecoveryTimeout = 880 * time.Millisecond
-	videoRecoveryTimeout = 2800 * time.Millisecond
+	videoRecoveryTimeout = 2650 * time.Millisecond
 	// speechTimeout is how long audio may be absent after another member is listed
 	// as speaking, or after the client's own speech while the list is incomplete.
 	speechTimeout = 300 * time.Millisecond
@@ -21,8 +21,6 @@ const (
 	tileReportDelay = time.Second
 	// tileBitrate is the estimate, in bits per second, that the audio and each tile may take.
 	tileBitrate = 105_000
-	// slowDownlinkBitrate is an estimate, in bits per second, that leaves no room for video beside the audio.
-	slowDownlinkBitrate = 150_000
 )
 
 // recovery tracks the media that a session is missing since a sign of failure.
@@ -130,9 +128,9 @@ func (r *recovery) pollDeadline() eventloop.Time {
 	r.pollAudio()
 	now, previousPollTime := r.client.loop.Now(), r.pollTime
 	r.pollTime = now
-	if isMissing, isLinkSlow := r.checkVideo(); isMissing {
-		// A rejoin cannot help while a link is too slow for a picture.
-		if isLinkSlow {
+	if isMissing, isSendersFault := r.checkVideo(); isMissing {
+		// A rejoin cannot help while the senders' links are out.
+		if isSendersFault {
 			r.videoFailureTime = r.videoFailureTime.Add(now.Sub(max(previousPollTime, r.suspicionTime)))
 		}
 		return min(r.getAudioDeadline(), r.videoFailureTime.Add(videoRecoveryTimeout))
@@ -169,13 +167,13 @@ func (r *recovery) getAudioDeadline() eventloop.Time {
 }
 
 // checkVideo reports whether a tile of the time before the takeover lacks a picture that is
-// expected, or fewer have one than the downlink can carry; and whether the node blames slow links for that.
-func (r *recovery) checkVideo() (isMissing, isLinkSlow bool) {
+// expected, or fewer have one than the downlink can carry; and whether only unreachable senders cause that.
+func (r *recovery) checkVideo() (isMissing, isSendersFault bool) {
 	if r.videoFailureTime == 0 {
 		return false, false
 	}
 	session := r.client.session
-	pictureCount, hasWithheldTile, areSendersSlow := 0, false, true
+	pictureCount, hasWithheldTile, areSendersUnreachable := 0, false, true
 	for _, tile := range r.tiles {
 		if session.epoch == session.owner.epoch && session.media.receiver.HasPicture(tile.Slot) {
 			pictureCount++
@@ -191,9 +189,9 @@ func (r *recovery) checkVideo() (isMissing, isLinkSlow bool) {
 		}
 		hasWithheldTile = hasWithheldTile || tile.Paused == protocol.PauseDownlink
 		if tile.Paused == "" || tile.Paused == protocol.PauseSender && previous.Paused != protocol.PauseSender {
-			isMissing, areSendersSlow = true, areSendersSlow && tile.IsSenderSlow
+			isMissing, areSendersUnreachable = true, areSendersUnreachable && tile.IsSenderUnreachable
 		}
 	}
 	carriedCount := max(1, int(r.downlinkBitrate/tileBitrate)-1)
-	return isMissing || hasWithheldTile && pictureCount < carriedCount, isMissing && areSendersSlow || r.downlinkBitrate < slowDownlinkBitrate
+	return isMissing || hasWithheldTile && pictureCount < carriedCount, isMissing && areSendersUnreachable
 }

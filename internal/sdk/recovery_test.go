@@ -14,8 +14,8 @@ func TestRecoveryDeadlines(t *testing.T) {
 	newSlots := func(reason protocol.PauseReason) *protocol.Slots {
 		return &protocol.Slots{Tiles: []protocol.TileState{{Track: otherCamera, Paused: reason}}, DownlinkBitrate: 1e6}
 	}
-	slowSender := newSlots(protocol.PauseSender)
-	slowSender.Tiles[0].IsSenderSlow = true
+	unreachableSender := newSlots(protocol.PauseSender)
+	unreachableSender.Tiles[0].IsSenderUnreachable = true
 	silence := &protocol.Speakers{}
 	// The client's own session moves at once, but it has no other member to hear or see.
 	for name, test := range map[string]struct {
@@ -24,15 +24,15 @@ func TestRecoveryDeadlines(t *testing.T) {
 		isSpeaking              bool
 		minDelay, maxDelay      time.Duration
 	}{
-		"confirmed silence":       {speakers: silence, minDelay: never, maxDelay: never},
-		"unconfirmed silence":     {minDelay: 750 * time.Millisecond, maxDelay: time.Second},
-		"inaudible speaker":       {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
-		"missing sender":          {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: senderDelay, maxDelay: senderDelay + 100*time.Millisecond},
-		"own speech":              {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: never, maxDelay: never},
-		"tile without a picture":  {speakers: silence, slotsBefore: newSlots(""), minDelay: 2700 * time.Millisecond, maxDelay: 3 * time.Second},
-		"tile that lost a sender": {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2700 * time.Millisecond, maxDelay: 3 * time.Second},
-		"tile of a slow sender":   {speakers: silence, slotsBefore: newSlots(""), slotsAfter: slowSender, minDelay: never, maxDelay: never},
-		"tile that was paused":    {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
+		"confirmed silence":             {speakers: silence, minDelay: never, maxDelay: never},
+		"unconfirmed silence":           {minDelay: 750 * time.Millisecond, maxDelay: time.Second},
+		"inaudible speaker":             {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
+		"missing sender":                {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: senderDelay, maxDelay: senderDelay + 100*time.Millisecond},
+		"own speech":                    {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: never, maxDelay: never},
+		"tile without a picture":        {speakers: silence, slotsBefore: newSlots(""), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile that lost a sender":       {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile of an unreachable sender": {speakers: silence, slotsBefore: newSlots(""), slotsAfter: unreachableSender, minDelay: never, maxDelay: never},
+		"tile that was paused":          {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCall(t)

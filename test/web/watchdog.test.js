@@ -76,9 +76,16 @@ test('the watchdog ignores a report that the previous owner is alive', () => {
 /**
  * Runs a session that is taken over 200 ms after a failure at time 0 and then receives packets.
  * Returns the time of its rejoin, or undefined.
- * @param {{speakers?: object, sample?: object, paused?: 'downlink', senderSlow?: boolean, canSubscribe?: boolean, isSpeaker?: boolean}} scenario
+ * @param {{speakers?: object, sample?: object, paused?: 'downlink', senderUnreachable?: boolean, canSubscribe?: boolean, isSpeaker?: boolean}} scenario
  */
-function getRecoveryRejoinTime({ speakers, sample, paused, senderSlow, canSubscribe = true, isSpeaker = false }) {
+function getRecoveryRejoinTime({
+  speakers,
+  sample,
+  paused,
+  senderUnreachable,
+  canSubscribe = true,
+  isSpeaker = false,
+}) {
   const recovery = new Recovery();
   const watchdog = new Watchdog(0, () => {}, recovery);
   const self = { id: 1, canSubscribe };
@@ -89,7 +96,7 @@ function getRecoveryRejoinTime({ speakers, sample, paused, senderSlow, canSubscr
   watchdog.checkSample({ ...playing, time: 0, hasReceivedSpeech: !isSpeaker, pictures: [{ slot: 0, ssrc: 10 }] });
   watchdog.handleTakeover(200, 2);
   recovery.handleSpeakers(200, { dominant: 2, active: [2], ...speakers }, self);
-  recovery.handleTiles([{ ...tile, paused, senderSlow }], 1e6);
+  recovery.handleTiles([{ ...tile, paused, senderUnreachable }], 1e6);
   for (let time = 250; time < 10_000; time += 50) {
     watchdog.handleSignalling(time);
     const verdict = watchdog.checkSample({
@@ -113,9 +120,9 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
   ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: INCOMPLETE }, 800],
   ['does not interrupt a speaker', { sample: NO_SPEECH, isSpeaker: true, speakers: INCOMPLETE }, undefined],
   ['expects no audio without the right to it', { sample: NO_SPEECH, canSubscribe: false }, undefined],
-  ['rejoins if a tile has only its old picture', { sample: { pictures: [{ slot: 0, ssrc: 10 }] } }, 2700],
-  ['waits for a slow sender', { sample: { pictures: [] }, senderSlow: true }, undefined],
-  ['rejoins if no tile is back', { sample: { pictures: [] }, paused: 'downlink' }, 2700],
+  ['rejoins if a tile has only its old picture', { sample: { pictures: [{ slot: 0, ssrc: 10 }] } }, 2550],
+  ['waits for an unreachable sender', { sample: { pictures: [] }, senderUnreachable: true }, undefined],
+  ['rejoins if no tile is back', { sample: { pictures: [] }, paused: 'downlink' }, 2550],
 ])) {
   test(`after a takeover the watchdog ${name}`, () => assert.equal(getRecoveryRejoinTime(scenario), expected));
 }

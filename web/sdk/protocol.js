@@ -22,7 +22,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
-/** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason, senderSlow?: boolean}} TileState */
+/** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason, senderUnreachable?: boolean}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
 /** @typedef {Record<VideoSource, Encoding[] | null> & {needsVp8?: boolean}} Encodings */
 /** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */

@@ -6,7 +6,7 @@
  * less the polling delays. Lower values replace more sessions that were about to recover.
  */
 const AUDIO_TIMEOUT_MS = 800;
-const VIDEO_TIMEOUT_MS = 2700;
+const VIDEO_TIMEOUT_MS = 2550;
 /** How long audio may be absent after another member is listed, or after own speech while the list is incomplete. */
 const SPEECH_TIMEOUT_MS = 300;
 /** When the tiles are those of the new owner. It expects frames for each that it has not paused. */
@@ -15,8 +15,6 @@ const TILE_REPORT_DELAY_MS = 1000;
 const STALE_REPORT_MS = 600;
 /** The estimate, in bits per second, that the audio and each tile may take. */
 const TILE_BITRATE = 105_000;
-/** An estimate, in bits per second, that leaves no room for video beside the audio. */
-const SLOW_DOWNLINK_BITRATE = 150_000;
 /** Older media stopped for a reason other than this failure. */
 const MAX_FAILURE_AGE_MS = 700;
 
@@ -148,10 +146,10 @@ export class Recovery {
     const isExplained = this.#getAudioDeadline() === Infinity && time - this.#audioFailureTime > VIDEO_TIMEOUT_MS;
     if (isExplained || (hasReceivedSpeech && previousTime > this.#suspicionTime)) this.#audioFailureTime = Infinity;
     if (this.#videoFailureTime === Infinity) return;
-    const { isMissing, isLinkSlow } = this.#checkVideo(time);
+    const { isMissing, isSendersFault } = this.#checkVideo(time);
     if (!isMissing) this.#videoFailureTime = Infinity;
-    // A rejoin cannot help while a link is too slow for a picture.
-    else if (isLinkSlow) this.#videoFailureTime += time - previousTime;
+    // A rejoin cannot help while the senders' links are out.
+    else if (isSendersFault) this.#videoFailureTime += time - previousTime;
   }
 
   /**
@@ -194,7 +192,7 @@ export class Recovery {
 
   /**
    * Whether a tile from before the takeover lacks a picture that is expected, or fewer have
-   * one than the downlink can carry; and whether the node blames slow links for that.
+   * one than the downlink can carry; and whether only unreachable senders cause that.
    * @param {number} now
    */
   #checkVideo(now) {
@@ -202,8 +200,8 @@ export class Recovery {
     let pictureCount = 0;
     let hasWithheldTile = false;
     let isTileMissing = false;
-    let areSendersSlow = true;
-    for (const { memberId, source, slot, paused, senderSlow = false } of this.#tiles) {
+    let areSendersUnreachable = true;
+    for (const { memberId, source, slot, paused, senderUnreachable = false } of this.#tiles) {
       if (this.#pictures.some((picture) => picture.slot === slot && !this.#previousSsrcs.has(picture.ssrc))) {
         pictureCount++;
         continue;
@@ -214,13 +212,13 @@ export class Recovery {
       hasWithheldTile ||= paused === 'downlink';
       if (!paused || (paused === 'sender' && previous.paused !== 'sender')) {
         isTileMissing = true;
-        areSendersSlow &&= senderSlow;
+        areSendersUnreachable &&= senderUnreachable;
       }
     }
     const carriedCount = Math.max(1, Math.floor(this.#downlinkBitrate / TILE_BITRATE) - 1);
     return {
       isMissing: isTileMissing || (hasWithheldTile && pictureCount < carriedCount),
-      isLinkSlow: (isTileMissing && areSendersSlow) || this.#downlinkBitrate < SLOW_DOWNLINK_BITRATE,
+      isSendersFault: isTileMissing && areSendersUnreachable,
     };
   }
 }

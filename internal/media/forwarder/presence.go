@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/media/bwe"
 )
 
 const (
@@ -13,8 +12,6 @@ const (
 	// offlineTicks (700 ms) exceeds the 400 ms between packets of a silent microphone.
 	// It also exceeds a takeover, so that an owner that receives nothing is replaced before it reports its clients.
 	offlineTicks = 14
-	// Under congestedEstimate a downlink cannot be expected to deliver a nomination promptly.
-	congestedEstimate = 150 * bwe.Kbps
 )
 
 // presence notices that a client's link is out, so that nobody waits for it after a takeover.
@@ -22,7 +19,7 @@ type presence struct {
 	// silentTicks counts the ticks without a packet, and unacknowledgedTicks those without
 	// feedback that is owed. Unlike time, they stop while this node is stalled.
 	silentTicks, unacknowledgedTicks int
-	// isOffline means that the client sends nothing, and isUnreachable that either direction is unusable.
+	// isOffline means that the client sends nothing, and isUnreachable that either direction is out.
 	isOffline, isUnreachable bool
 	// wasCameraSilent holds the replica's state until the camera is published.
 	wasCameraSilent bool
@@ -36,11 +33,6 @@ func (p *Participant) noteInput() {
 // isDeaf reports whether the worker receives nothing. What video it still has is stale, and would delay the clients' watchdogs.
 func (e *Engine) isDeaf(now eventloop.Time) bool { return now.Sub(e.inputTime) > deafTime }
 
-// isSlow reports whether the sender cannot be expected to answer a keyframe request.
-func (u *uplink) isSlow() bool {
-	return u.participant.presence.isUnreachable || u.steering.estimator.GetEstimate() < starvedEstimate
-}
-
 func (p *Participant) updatePresence() {
 	state, link := &p.presence, &p.downlink
 	if !p.isConnected {
@@ -52,7 +44,7 @@ func (p *Participant) updatePresence() {
 		state.unacknowledgedTicks++
 	}
 	isOffline := state.silentTicks > offlineTicks && (state.isOffline || owesFeedback || p.uplink.microphone.isPublished)
-	isUnreachable := isOffline || state.unacknowledgedTicks > offlineTicks || link.estimator.GetEstimate() < congestedEstimate
+	isUnreachable := isOffline || state.unacknowledgedTicks > offlineTicks
 	if isOffline != state.isOffline || isUnreachable != state.isUnreachable {
 		state.isOffline, state.isUnreachable = isOffline, isUnreachable
 		p.output.HandleReplicaChange()

@@ -81,7 +81,7 @@ type queuedFrame struct {
 
 func (t *tile) getState() protocol.TileState {
 	state := protocol.TileState{Track: t.track.id, Slot: -1, Paused: t.paused}
-	state.IsSenderSlow = t.layer < 0 && t.paused != protocol.PauseDownlink && t.track.sender != nil && t.track.sender.isSlow()
+	state.IsSenderUnreachable = t.layer < 0 && t.paused != protocol.PauseDownlink && t.track.sender != nil && t.track.sender.participant.presence.isUnreachable
 	if t.slot != nil {
 		state.Slot = t.slot.index
 	}
