@@ -32,6 +32,10 @@ Browsers synchronize fixed pairs of slots, and there are three audio slots. An a
 39 m-lines would slow the offer that is applied at takeover; this was not measured. We move the speaker's tile at a shared keyframe
 instead. On `peak.yaml`, 88% of speakers' frames are in a paired slot, with an offset of 5 ms.
 
+## A large audience
+
+The borrowed budget was two intervals, which is 4.4 s for a large audience, and a takeover renewed it. With 30 receivers that ask every 200 ms, the field test reached 48.1 keyframes a minute against its limit of 48. The credit is now 2.6 s for every source.
+
 ## The tail of the video gap at a takeover
 
 The median gap was about 430 ms, but single receivers took 2 to 5 s, and on lossy links about one in 1,000 broke the 3 s limit. The test
@@ -82,6 +86,14 @@ About half of the gaps that remain over 1.2 s have a link that halves or is unde
 
 Two defects came from the fault search. A receiver report makes a sender stop naming its SSRC, so the first now waits 1 s, until the binding is replicated or the owner replaced.
 And an owner that received nothing went on sending cached video for up to 700 ms, which delayed the clients' watchdogs; it now stops after 150 ms.
+
+### Screen shares
+
+A screen's keyframe is 15 to 45 KB, or up to a second of a weak link on each leg. In rooms of 12 with one screen and half the links weak, the video gap after a kill has a p99 of 2.3 s, and 13% exceed 1.2 s (40 seeds).
+Timelines showed tiles paused in mid-keyframe by a dip of the estimate, and senders whose pacer held 1 to 2 s of keyframes and retransmissions. Two attempts failed:
+
+- Holding a starting screen until one picture is delivered (commit 4d1bcbf, removed): p99 2.9 s against 2.3 s, and weak stall 11.9 against 11.6%, over 15 seeds.
+- No NACKs for a screen behind 150 ms of uplink queue: the same gaps, and stall 11.0 against 11.7%, too little to tell from noise.
 
 ## Where the limit gave way to the promise
 

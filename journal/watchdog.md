@@ -66,9 +66,14 @@ The price, in rejoins among affected receivers after single failures:
 | Links | Before | After |
 |---|---|---|
 | A third weak, as in `peak.yaml`; 12,000 receivers | 0 | 3 to 9 |
-| Half very poor: outages, 150 kbps, 10% loss, 300 ms, 1 s of queue; 2,700 receivers | 3, with 18 violations | 101, with 7 |
+| Half very poor: outages, 150 kbps, 10% loss, 300 ms, 1 s of queue; 2,800 receivers, new seeds | 5, with 12 violations | 97, with 1 |
+| A third on recorded cellular links | 10 of 2,650, with 3 violations | 205 of 5,300, with none |
 
 On the very poor links most of those rejoins are needless: the link that was down stops the promise's clock, but no client can know that in time.
+The node therefore marks the tiles of a sender whose link is out in either direction, and the client stops its clock for them. Marking low estimates too (an uplink under 250 kbps, a downlink under 150)
+took the cellular rejoins from 205 to 130. It was removed, because an estimate can be low on a link that is not, and the independent check found violations that it hid from the client.
+
+The timeouts began at 940 ms and 2.9 s. They are now 880 ms and 2.65 s, because a queue on the link makes the last packet, from which the client dates the failure, up to 300 ms late.
 
 ## Pair selection
 
