@@ -62,6 +62,8 @@ type route struct {
 	askedLink     *nodeLink
 	refusingLinks []*nodeLink
 	locateTimer   *eventloop.Timer
+	// recoveryCount counts the Locates since the owner was last usable.
+	recoveryCount int
 }
 
 func (g *Gateway) openRoute(room string) *route {
@@ -119,7 +121,7 @@ func (r *route) advance() {
 		return
 	}
 	r.locateTimer.Stop()
-	r.askedLink, r.refusingLinks = nil, nil
+	r.askedLink, r.refusingLinks, r.recoveryCount = nil, nil, 0
 	for _, user := range r.users.ListValues() {
 		user.attach()
 	}
@@ -151,7 +153,7 @@ func (r *route) setLink(link *nodeLink) {
 }
 
 func (r *route) sendLocate() {
-	r.askedLink = r.gateway.chooseNode(r.refusingLinks)
+	r.askedLink = r.chooseResolver()
 	if r.askedLink == nil {
 		r.refusingLinks = nil
 		r.locateTimer.SetAfter(locateRetryInterval)

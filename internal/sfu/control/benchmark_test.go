@@ -106,7 +106,9 @@ func startPeak(t testing.TB, nodeCount int, earlyDuration time.Duration) *cluste
 }
 
 func newLargeCluster(t testing.TB, nodeCount int) *cluster {
-	return controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: min(max(4, nodeCount/20), 40), ZoneCount: 3, Seed: *clusterSeed})
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: min(max(4, nodeCount/20), 40), ZoneCount: 3, Seed: *clusterSeed})
+	c.WaitUntil(time.Minute, "the gateways have connected to every node", func() bool { return c.Gateways[0].Gateway.GetStatus().NodeCount == nodeCount })
+	return c
 }
 
 // joinRooms joins setCount sets of 30 rooms, with a mean size of 6, within duration.

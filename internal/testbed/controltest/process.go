@@ -103,6 +103,9 @@ func (p *Process) ResetConnection(peer *Process) {
 	}
 }
 
+// GetPeerCount returns the number of processes that have sent to this one since its start.
+func (p *Process) GetPeerCount() int { return len(p.instance.peers) }
+
 // Run calls callback on the process's loop.
 func (p *Process) Run(callback func()) { p.instance.post(callback) }
 

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"hash/crc32"
+	"slices"
+)
+
+// A node that looks up a lost room connects to its standbys. If each gateway asked a random node about
+// each room, hundreds of TLS handshakes would reach the standbys while they take over, and make them look hung too.
+const (
+	// Above maxUnrestrictedNodes, all gateways ask the same resolverCount nodes about one owner's rooms.
+	// More resolvers cost each standby a handshake, and share more thinly the rooms that have no standby left.
+	maxUnrestrictedNodes = 16
+	resolverCount        = 4
+	// attemptsPerResolverSet is the number of Locates for a room after which other nodes are tried.
+	attemptsPerResolverSet = 8
+)
+
+// chooseResolver returns the node to ask for the room's owner, or nil.
+func (r *route) chooseResolver() *nodeLink {
+	links := r.gateway.linkList
+	if r.owner.Address == "" || len(links) <= maxUnrestrictedNodes {
+		return r.gateway.chooseNode(r.refusingLinks)
+	}
+	getHash := func(text string) int { return int(crc32.ChecksumIEEE([]byte(text)) >> 1) }
+	// The links are in address order at every gateway. Spacing the resolvers keeps them out of one rack.
+	first := getHash(r.owner.Address) + r.recoveryCount/attemptsPerResolverSet + (getHash(r.room)+r.recoveryCount)%resolverCount*len(links)/resolverCount
+	r.recoveryCount++
+	for offset := range links {
+		link := links[(first+offset)%len(links)]
+		if load := link.peer.Load; link.acceptsRooms() && !load.IsDegraded() && load.GetFreeCount() > 0 && !slices.Contains(r.refusingLinks, link) {
+			return link
+		}
+	}
+	return r.gateway.chooseNode(r.refusingLinks)
+}
