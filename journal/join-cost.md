@@ -36,7 +36,7 @@ Meanwhile rooms gained a second standby, which doubles the replication of a join
 | 500 | 4.9, 5.4, 7.0 ms | 3.2, 4.9, 4.4 ms |
 
 An idle node with eight workers went from 1.49% to 0.79% of a core, and from 390 to 178 context switches a second, in one pair of runs. That includes the
-changes to heartbeats of the same day.
+changes to heartbeats of the same day. At f837d08 it is 0.72 to 0.78% on a quiet machine; on a busy one, three runs had 0.72 to 1.11%.
 
 ## What is left
 

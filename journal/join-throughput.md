@@ -7,6 +7,8 @@ The goal is 20,000 joins a second, ten times the target's surge. The highest val
 
 `bench/surge/run.sh` splits the generator into processes. With that alone, 94b16c8 took 9,200 joins a second on a quiet machine of 32 vCPUs, at p99 1.0 to 1.9 s, and
 two of three runs were invalid. At 7a5f294 the p99 was 184 to 374 ms, and one of three was invalid.
+At f837d08, with `GOMAXPROCS=4` and six processes of each kind, three valid runs took 12,100 to 12,400 a second at p99 116 to 278 ms. No higher rate was tried. With 32 processors for each
+process a join had cost 2.7 ms in all, against 2.0 ms now, but the pool of writers and the batched reads are part of that difference.
 
 ## Generator, gateways and nodes
 
@@ -35,6 +37,8 @@ only 50 joins a second, and nothing to batch. It also left out the lookup that m
 
 On four saturated cores the first change showed no gain at all, and we nearly removed it. A new room is now claimed without reading its roster, and a write
 that prunes its log can share a batch; before, every write to a room older than ten minutes might go alone. Neither was measured by itself.
+
+With both, on the quiet machine, it was 15,442, 15,878 and 12,276.
 
 What remains is etcd's apply loop, one thread on each member, at about 60 µs for a join's condition and three keys. A prototype that wrote only the log entry
 gave 11,912 and 10,805 against 10,397 and 8,958 (four nodes, four saturated cores). That is too little for a new store format, which would end rolling upgrades.
