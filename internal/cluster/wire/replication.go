@@ -59,6 +59,8 @@ type MemberState struct {
 	Record       roster.Record
 	Attempt      uint32
 	Subscription protocol.Subscription
+	// IsLeaving means that the member has asked to leave, which may wait for the store.
+	IsLeaving bool
 	// DataSequence is that of the member's last accepted Data. It is unknown,
 	// and IsDataSequenceKnown false, after the loss of both owner and standby.
 	DataSequence        uint32

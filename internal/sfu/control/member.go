@@ -106,6 +106,8 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 	case message.Update != nil:
 		r.afterLoad(func() { m.handleUpdate(message.Update) })
 	case message.Leave != nil:
+		m.state.IsLeaving = true
+		m.markChanged(true)
 		m.endSession()
 		r.afterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
 	case message.Sync != nil:

@@ -219,8 +219,7 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		}
 	case mediaplane.SlotsChanged:
 		if session := n.getSession(event.Key); session != nil {
-			session.slots = &event.Slots
-			session.member.send(protocol.ServerMessage{Slots: session.slots})
+			session.handleSlots(event.Slots)
 		}
 	case mediaplane.EncodingsChanged:
 		if session := n.getSession(event.Key); session != nil {

@@ -199,6 +199,19 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 		!slices.EqualFunc(previous.Media.Tiles, replica.Media.Tiles, hasSameSlot))
 }
 
+// handleSlots marks the tiles of members whose leave waits for the store, so that the client expects no picture for them.
+func (s *session) handleSlots(slots protocol.Slots) {
+	slots.Tiles = slices.Clone(slots.Tiles)
+	for index := range slots.Tiles {
+		tile := &slots.Tiles[index]
+		if sender := s.member.room.members.Get(tile.MemberID); sender != nil && sender.state.IsLeaving {
+			tile.IsSenderUnreachable = true
+		}
+	}
+	s.slots = &slots
+	s.member.send(protocol.ServerMessage{Slots: s.slots})
+}
+
 func (s *session) sendToWorker() {
 	s.member.room.sendCommand(newPutSession(s.member.room.key, &s.member.state))
 }

@@ -68,7 +68,7 @@ func (r *room) checkAwaitedSenders() {
 	list := &r.speakers
 	list.awaitedIDs = slices.DeleteFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
 		m := r.members.Get(id)
-		return m == nil || r.node.loop.Now() >= list.waitEndTime || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
+		return m == nil || r.node.loop.Now() >= list.waitEndTime || m.state.IsLeaving || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
 			m.session != nil && m.session.isNominated && m.state.Session.Replica != nil
 	})
 	r.reportSpeakers()

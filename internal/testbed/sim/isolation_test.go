@@ -38,3 +38,13 @@ faults: [{at: 35s, action: %s, target: "store:all", recover_after: 2s}]}`, goodL
 		})
 	}
 }
+
+func TestLeaveThatWaitsForTheStoreCausesNoRejoin(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, `{duration: 22s, cluster: {sfu_nodes: 2}, links: {good: `+goodLink+`},
+rooms: [{count: 12, size: 3, speaker_turn: [1s, 3s], links: good, join: {over: 1s}, stay: [6s, 30s]}],
+faults: [{at: 5s, action: kill, target: "store:all", recover_after: 12s}, {at: 12s, action: kill, target: "sfu:busiest", recover_after: 8s}]}`)
+	if failover := result.Failover; failover.Affected == 0 || failover.AllRejoins != 0 {
+		t.Errorf("expected affected members and no rejoin, actual %d and %d", failover.Affected, failover.AllRejoins)
+	}
+}
