@@ -32,6 +32,7 @@ I had blamed room lookups for the 94 connections. But nodes had 32 before the fi
 Keepalive frames kept them all, at 4 segments a second each. A handshake to close an idle connection would need a new state at both ends, for
 two connections if both had dialled. Removing keepalives does the same with less code, since every lasting relation has heartbeats. The price is that a
 request sent within a round trip of the close is lost and reported as a disconnect, which the callers already handle.
+I missed a second price: each burst of lookups now pays for its handshakes again, which probably fed the cascade in [scale.md](scale.md).
 
 A second standby for each room then raised peer traffic at 60 nodes to 1,630 segments a second, against 1,030 at 10. In a small cluster two nodes watch
 each other, and acknowledgements ride on the reverse traffic; with ring successors as peers, no pair did. Choosing from both sides gave 1,240 at 60 nodes
@@ -49,6 +50,10 @@ Of 600 nodes that start one by one, each is sent under 250 records, where it was
 gateways within 20 s; before, 3,968 were after 90 s, started in batches. The scan of room headers was shared by index in the full list. My first
 replacement, from a node's position to its successor's, left gaps between cells of different depths, which a test found. Neighbors now divide the ring at
 the first bit in which they differ.
+
+In `BenchmarkTenTimesTarget` the busiest of 4,000 nodes had 1.65 times the median (315f48e), and 2.94 after connections were paced (bf9cd3a). The joins began 1 s after the
+gateways' start, when these had probably reached only 500 nodes. The benchmark now waits for them; that version has not been run to its end. A new gateway of a cluster that
+large does place rooms on a part of it for 8 s.
 
 ## Balance without size hints
 

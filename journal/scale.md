@@ -1,7 +1,7 @@
 # The peak on 400 nodes
 
-[docs/scale.md](../docs/scale.md) has the figures. The simulator had passed full-peak.yaml before any of the three failures below was found.
-All three are feedback loops through a resource that it does not model.
+[docs/scale.md](../docs/scale.md) has the current figures. The simulator had passed the peak before each of the four failures below was found.
+All are feedback loops through a resource that it does not model.
 
 ## Sizing
 
@@ -61,10 +61,53 @@ registry, and the snapshots delay everyone's probes. A node that did not see its
 With a random delay before a new snapshot (10 ms for each record) and a conditional registration, 2,000 nodes settled in 20 s. The two were not measured apart.
 At 4,000, 3,968 were visible after 90 s and reads still timed out. Not tried: resuming a watch from its revision, and letting a node watch only its part of the
 hash ring, which would remove the square.
+The second was built later; see [control-traffic.md](control-traffic.md).
+
+## Making the second 400-node run valid
+
+The first (b7f57dd, 967 machines, about 600 core-hours) was invalid: 6 of 543 two-core generators lagged. In its samples, all six had 33 to 49% stolen time,
+and most bad machines showed it early.
+
+| Change | Effect |
+|---|---|
+| 120 generators of 8 cores instead of 543 small ones | About the same CPU for each participant, but a stolen share saturates no loop. The worst lag p99 went from 221 to 20 ms. With 584 machines, start-up took 6 minutes. |
+| A 15 s test load, and the worst 40 machines left idle | The 97th percentile of stolen time on nodes went from 26% to 14%. It misses machines that turn bad later. |
+| Isolation by the machine's packet filter | Exact to 20 ms. The first run's partition took 26 s to reach all machines. |
+| 3 or 6 generator loops; 1 or 2 workers on 2 cores | No clear difference, on 60 nodes. |
+| A node spreads its standbys over one peer for each 40 participants | The 137-room crash went to 19 nodes, with no rejoin; the 127-room one had 155. Rooms also gained a second standby, so this is not its own gain. |
+
+The planned cost was 477 core-hours, and it took 436. All runs of the day took 662: 34 for two rehearsals, 28 for two of 4,000 nodes, 61 for 60 nodes with full media,
+95 for the comparison below with the five-node run, and 7 for one-way faults and a five-node run that I lost to a start time in the past.
+
+## 4. Lookups overloaded the standbys
+
+The second run (aba3d31) was valid, with one violation, 3,166 needless takeovers and 7,959 rejoins. Three of four nodes isolated at 165 s were taken over in 0.2 s,
+harmlessly. The fourth got the 450 ms timeout, probably for a slow reply just before. Half a second after taking its rooms, two standbys were taken over themselves, and 35 healthy nodes
+followed. At 192 s the same began without any fault, and reached 50.
+
+The samples named the cause: those standbys went from 18 peer connections to about 300. A gateway gives an owner up after 250 ms, before a slow takeover. Then 20 gateways
+each asked a random node about each room, and every such node dialled the owner and both standbys. Each victim was slow, so its own takeover was slow too.
+[roster-and-placement.md](roster-and-placement.md) had met this for crashes and delayed the lookups by 75 ms; hangs were left out. The 60-node rehearsals could not show it,
+since they have only 60 nodes to dial.
+
+| Option | Verdict |
+|---|---|
+| Delay the lookup until a slow takeover would have ended | Takes 200 ms from the recovery of a double failure, which has none to spare. Not built. |
+| Ask the lost owner's ring neighbors, which are connected already | They are the standbys, and the busiest nodes at that moment. Not built. |
+| The same four nodes for one owner (c4702f1) | Chosen. Lookups for one room also merge there. Rooms that have lost every holder land on only four nodes. |
+
+On 140 machines, old and new once each, with six slow takeovers: healthy nodes taken over just after a fault went from 3 to 0, the most peer connections from 104 to 59, and the
+audio gap p99 from 2,963 to 1,078 ms. The old version did not cascade at that size, so the comparison shows the mechanism and no more. 59 connections are still more than I
+expected; witnesses and new standbys probably account for them. The budget had no room for a third 400-node run.
+
+## 400 processes on one machine
+
+Both attempts saturated the 32 vCPUs. In the first, other jobs took 8 cores, only 22,065 of 72,169 were admitted, and with generators 7 s late the checker counted thousands of violations,
+which I did not examine. In the second the machine was free, each node had one thread and joins were slower. All but 24 were admitted, with no violation, but the nodes still took
+17 cores: 4.4% each, probably for the 50 ms heartbeats, which share one time grid and so wake all 400 together.
 
 ## Not done
 
-- 400 processes on one machine. Its load average was 50 to 80 from other work, and an idle standby costs a tenth of a core.
-- 60 nodes with full media, which would have cost the budget of the second rehearsal.
-- Most of the stall at 400 nodes is video paused for lack of bandwidth, also on 20 Mbps links. The estimate seems to fall on delay in the servers' network
+- A 400-node run with the fix.
+- Most of the worst 1% of stall at 400 nodes is video paused for lack of bandwidth. The estimate seems to fall on delay in the servers' network
   while little is being sent. It was not investigated.
