@@ -37,7 +37,7 @@ Minimization drops faults and rooms one at a time while the kind of failure stay
 The failure rate fell from 20% of the first 100 schedules to 10% after the two panics, 4% after the checker and idle-session fixes,
 and 1.6% after the rest.
 
-## What remains
+## What remained at first
 
 Two runs of 10,000 schedules, on different seeds, failed 128 and 153. Each found one new way to lose media for good, which the 6,000
 earlier schedules had not, so a third run should be expected to find another. The rest are late recoveries under several faults.
@@ -50,3 +50,46 @@ where it had told them to rejoin, and such a speaker no longer falls in the clas
 Outside the search, a scenario with a tight `node_egress` showed that a worker got almost none of the cap after a takeover, since shares
 followed the previous demand: video returned after 7.5 s, and after 1.0 s with the fix. A run of `full-peak.yaml` without video
 showed that calls without tiles never probed, which cost the worst members 8% of their audio.
+
+## From 150 to 7
+
+| State | Failures | Seeds from |
+|---|---|---|
+| 94b16c8 | 73 of 5,000 | 1,000,000 |
+| [A second standby](second-standby.md) | 25 of 3,000, against 43 | 1,000,000 |
+| The client's [recovery deadlines](watchdog.md) | 18 of 5,000 | 1,000,000 |
+| Stall and partition rules; the watchdog's later steps | 5 of 5,000, and 10 of 9,000 | 1,000,000 and 2,000,000 |
+| The first four rows below | 5 of 8,000 | 2,000,000 |
+| dd077ae | 10 of 10,000 | 6,000,000 |
+| b11d7b4 | 7 of 10,000 | 8,000,000 |
+
+Most of the fall is the deadlines, which turn a late recovery into a rejoin instruction. Real recovery improved less. Over all schedules, the share of audio gaps over 1 s went from 18% to 14%, and that of
+affected receivers who rejoin from 25% to 21%; many schedules leave no node or no gateway. After a single fault, 3 of 928 rejoined, and the longest audio gap was 528 ms.
+
+| Finding | Fix |
+|---|---|
+| An owner that received nothing told its clients that nobody spoke, and its standby that everybody was offline | It reports neither while it may be at fault itself |
+| A rejoin request that reached nobody was replayed after the takeover, and replaced a session that was about to move | A takeover withdraws the request |
+| A newcomer stayed for 3 s on a dead gateway, and so never got a standby | It checks the gateway after the handshake and after a takeover |
+| A heartbeat ended the wait for audio while the owner itself still waited for the speaker | Not while the list is incomplete |
+| A paused standby woke and accepted a handover that had been revoked | A handover needs a fresh heartbeat reply |
+| A gateway that restarted during a store outage knew no node | The nodes contact it |
+| A standby took a healthy room just after its own partition had healed | It waits out TCP's backoff |
+| A listener's rejoin, which could not help, silenced it just when it began to speak | The request waits up to 2 s while the owner waits for another member |
+| A quiet node's momentary silence made an idle client rejoin with no fault (the seventh of the last run; fixed after it) | The report counts only for a client that receives no packet |
+| A gateway that had just woken reported a dead owner as alive | It needs a fresh reply |
+| Outside the search: members whose leave waited for the store were expected by everybody, and up to 33 receivers rejoined in `faults.yaml` | Such a member is marked as leaving |
+
+A finding depends on its exact timing, and any change of the random streams makes most of them pass. Eight of ten did after an unrelated change of the DTLS roles.
+So the saved scenarios are weak regression tests, and the rules also have scripted ones.
+
+These searches found no permanent loss of media. The remainder did not fall further with each fix: new seeds gave 5 to 10 again, each by a different small
+margin. The largest group needs a member whose own link is out during the takeover. Waiting for such members would make their rooms rejoin after every failure, so they are left.
+
+A variant of the generator with `isolate-clients`, `isolate-clients-outbound`, `partition` and `wipe` failed 30 of 2,500: 24 by wiping every store disk together with a room's nodes, one by an error of the checker,
+and five by late recovery, of which one was a defect of the silence detector. It is not part of `search`.
+
+The drain that lost 160 ms of audio was not rerun. In 120 drains with churn, five lost 100 ms or more between good links, and each of those was a newcomer who spoke before its first handshake had ended.
+
+The first 20-minute run on real processes was over capacity by mistake: 640 members on three nodes that shared two cores. It had no unplanned takeover, but 272 planned moves: each refused join sent its room to
+whichever node's measured capacity was high at that moment. A room now moves only to a node with 30% free (dd077ae). The second run, with 450 members, had none; the two changes are confounded, and a scripted test covers the rule.

@@ -134,7 +134,10 @@ type Heartbeat struct {
 	IsOwnerAlive bool `json:"ownerAlive,omitempty"`
 	// IsOwnerDown means that it does not answer. Neither is set just after a change of owner.
 	IsOwnerDown bool `json:"ownerDown,omitempty"`
-	// Epoch is that owner's. The two say nothing about a later one to which the client has moved.
+	// IsOwnerCutOff means that it runs, and has heard no client or no acknowledgement for a moment. That is
+	// common on a quiet node, so it overrides IsOwnerAlive only for a client that receives no packet either.
+	IsOwnerCutOff bool `json:"ownerCutOff,omitempty"`
+	// Epoch is that owner's. These fields say nothing about a later one to which the client has moved.
 	Epoch uint32 `json:"epoch,omitempty"`
 }
 

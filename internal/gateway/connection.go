@@ -250,6 +250,7 @@ func (c *Connection) sendHeartbeat() {
 		RosterVersion: c.state.Cursor.RosterVersion, IsOwnerAlive: c.isAttached && c.route.isOwnerAlive(),
 		IsOwnerDown: c.servedEpoch != 0 && !c.route.isOwnerAnswering(), Epoch: uint32(c.servedEpoch),
 	}
+	heartbeat.IsOwnerCutOff = heartbeat.IsOwnerAlive && c.route.link.peer.Load.IsMediaSilent
 	c.socket.Send(protocol.ServerMessage{Heartbeat: heartbeat}.Encode())
 }
 

@@ -108,7 +108,7 @@ func (r *route) isOwnerAlive() bool {
 	g, peer := r.gateway, r.link.peer
 	// A gateway that has just woken has sent no heartbeat that could be late.
 	isOutdated := g.monitor.IsStalling() && g.loop.Now().Sub(peer.AnsweredTime) > nodeTimeout
-	return !isOutdated && !peer.Load.IsMediaSilent && g.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
+	return !isOutdated && g.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
 }
 
 // advance attaches the users if the owner is reachable, and otherwise looks for another.

@@ -145,6 +145,8 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		// A handshake may be silent for long, and a gateway that runs has it replaced if the owner fails.
 		w.ownerAliveTime, w.ownerDownTime = now, 0
 	case heartbeat == nil:
+	case heartbeat.IsOwnerCutOff && now.Sub(w.packetTime) >= probeInterval:
+		w.ownerAliveTime, w.ownerDownTime = 0, now
 	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = now, 0
 		// The client's address may have changed with its connection, and a rejoin would then help.

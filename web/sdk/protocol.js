@@ -25,6 +25,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason, senderUnreachable?: boolean}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
 /** @typedef {Record<VideoSource, Encoding[] | null> & {needsVp8?: boolean}} Encodings */
+/** @typedef {{ownerAlive?: boolean, ownerDown?: boolean, ownerCutOff?: boolean, epoch?: number}} OwnerReport */
 /** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */
 /** @typedef {{epoch: number, ssrcOffset: number, addresses: string[]}} SecondStandby */
 /** @typedef {{standby?: StandbyOffer, secondStandby?: SecondStandby}} Standbys */
@@ -73,7 +74,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {Speakers} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]
- * @property {{rosterVersion: number, ownerAlive?: boolean, ownerDown?: boolean, epoch?: number}} [heartbeat]
+ * @property {{rosterVersion: number} & OwnerReport} [heartbeat]
  * @property {ServerError} [error]
  */
 

@@ -1,4 +1,5 @@
 /** @import { PathSample } from './path-monitor.js' */
+/** @import { OwnerReport } from './protocol.js' */
 /** @import { Recovery } from './recovery.js' */
 
 /**
@@ -78,10 +79,11 @@ export class Watchdog {
 
   /**
    * @param {number} now
-   * @param {{ownerAlive?: boolean, ownerDown?: boolean, epoch?: number}} [heartbeat] The message, if it is a Heartbeat.
+   * @param {OwnerReport} [heartbeat] The message, if it is a Heartbeat.
    */
   handleSignalling(now, heartbeat) {
-    const isOwnerAlive = heartbeat?.ownerAlive && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
+    const isCutOff = heartbeat?.ownerCutOff && now - this.#lastPacketTime >= PROBE_INTERVAL_MS;
+    const isOwnerAlive = heartbeat?.ownerAlive && !isCutOff && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     this.#lastReplyTime = now;
     if (isOwnerAlive && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
