@@ -66,3 +66,19 @@ is near saturation, which is its cheapest point with usable quality at this size
 | LiveKit, `GOMAXPROCS=4` | 54, 55, 52 | 34, 35, 35 | 95, 94, 95 | 9.2, 8.8, 9.0 | 0.26, 0.33, 0.21 | 96, 94, 96 | 80, 75, 70 |
 
 The ratios to the better LiveKit are 4.0, 4.2 and 4.3, and to `baseline` 1.35, 1.36 and 1.36. That gain came with 15 to 20 ms more delay. Stall is still just over 0.1%.
+
+## Third comparison, on an idle machine
+
+`compare.sh`, one run of 26 s for each row at 84618a6 (the second, fourth and sixth with profile-guided optimization, which made no difference), to find LiveKit's best point:
+
+| Participants | LiveKit's threads | LiveKit a core | Its quality | Its stall | Steadycall a core |
+|---|---|---|---|---|---|
+| 90 | 1 | 100 | 91% | 0.3% | 355 |
+| 180 | 2 | 94 | 67% | 4.8% | 468 |
+| 180 | 3 | 79 | 96% | 0.3% | 469 |
+| 600 | 6 | 101 | 23% | 44% | 421 |
+| 600 | 8 | 77 | 82% | 2.9% | 472 |
+| 600 | 12 | 61 | 94% | 0.4% | 446 |
+
+LiveKit is cheapest when small and Steadycall when large, so the ratio at usable quality runs from 3.6 to 7.3. The published runs, at b11d7b4, use the full scenario and 12 threads, and give 7.5 to 8.5.
+A session with 10 threads on a contended host was discarded: two of its three runs ended with errors from LiveKit, and the third had 304 against 68 a core with LiveKit at 37% quality.
