@@ -106,3 +106,61 @@ faults:
   - {at: 18s, action: wipe, target: "store:leader", recover_after: 2s, every: 36s}
   - {at: 30s, action: kill, target: "gateway:busiest", recover_after: 3s, every: 36s}
 ```
+
+## Check after two standbys, room partitions and the recovery deadlines
+
+By a third reviewer, who wrote none of the servers or SDKs, and of the test bed only the three corrections below. The final runs are at **2c17efb**, on one machine, each once,
+on new seeds. The generator kept up in every `load` run.
+
+| Driver | Scenario | Seeds | Participants | Affected | Rejoins | Violations |
+|---|---|---|---|---|---|---|
+| `load` | faults.yaml | 760001 | 950 | 624 | 29; 28 after three nodes died at once | 0 |
+| `load` | keyframe-storm.yaml | 760002 | 2,160 | 732 | 0 | 0 |
+| `load` | overload.yaml | 760003 | 174, and 216 refused | 48 | 0 | 0 |
+| `load` | Each of the nine actions on a node, a zone, a gateway, a store member and all stores; churn, and a room of 48 on two workers | 761001 to 761004 | 1,376 | 655 | 0 | 0 |
+| `sim` | faults.yaml | 762001 to 762003 | 1,010 to 1,088 | 670 to 769 | 0 to 2 | 0 |
+| `sim` | overload.yaml | 762001 to 762003 | 174, and 216 refused | 48 | 0 | 0 |
+| `sim` | All 81 pairs of action and target | 763001 to 763081 | about 100 each | | | **2 runs, promise 1** |
+| `sim` | 100 random scenarios: overlapping faults, rooms of 1 to 70, screen shares, links with outages | 764000 to 764099 | | | | **2 runs, promises 1 and 5** |
+
+Three single-threaded runs of keyframe-storm.yaml in `sim` exceeded the reviewer's timeout of 400 s and have no result.
+
+| Promise | Result |
+|---|---|
+| 1, roster | Held unless every store disk was lost. Two runs ended 1 to 1.4 s after such a store returned, before its idle rooms were written back. In the other two the rooms' holders were lost or cut off too. |
+| 2, decodability | Held, with no nonce reused |
+| 3, failover | Held in these runs. **Two cases from earlier seeds still fail**: audio after 1.04 s when two nodes stop receiving 300 ms after a drain, and video after 3.3 s on a throttled node while a zone is paused. Neither client is told to rejoin. |
+| 4, bitrate | Held; the highest window in `load` was 107.0% |
+| 5, dropped calls | Held, except where the roster was lost |
+
+The goals for a single failure were missed in the `load` run of faults.yaml: audio p99 in 2 of 7 such faults (618 and 778 ms), video p99 in 5 (1.25 to 1.58 s),
+and 4 keyframe requests once.
+
+| Other claim | Method | Result |
+|---|---|---|
+| A quiet room does not rejoin | Chromium and Firefox, with no fault, after a kill and after a pause: a lone presenter, all muted, silent microphones, a still screen. Earlier commits also with no microphone, a frozen camera, hidden tiles and a captured tab. | No rejoin. Viewers of a canvas that emits no frame rejoined 2.1 s after each takeover (at bf9cd3a), which restored the picture. |
+| No rejoin without a fault | 40 random scenarios in `sim`, at a27e4a6 | 11 among 2,267 participants, all in scenarios with link outages |
+| No media after the reply to `remove` | Go SDK with blocked signalling, in a room of 72 on three workers; a paused standby, then the owner killed | Held |
+| Rolling upgrade from 94b16c8 | Three orders of roles, two of them at d7e27bc; also the old generator against new servers, at a27e4a6 | No rejoin; audio gaps of at most 106 ms in the upgrades |
+| No data race | Servers built with `-race`: a spread room with faults (4e21946), and a node overloaded into shedding (ecac054) | No report and no violation. The overloaded run lost 35% of its audio. |
+
+### Audit of the test bed
+
+1. **`new_standby_p99_ms` had become wrong.** It counted the standby that was being promoted, so a cluster with no node left reported 22 ms. Fixed in 2eb1407.
+   It now means "protected again", usually by the second standby, and is not comparable with the figures above.
+2. **Pending rejoins** now cover later faults. That is more lenient, and matches the promise. One that never completes is now a dropped call (4e21946).
+3. **Later tiles** count toward the owed number once they play. That is more lenient, and matches the definition of the gap.
+4. **A keyframe that a fault dropped** before the tap was blamed on the node. Corrected in a27e4a6, for exactly those streams.
+5. The search became stricter, and tolerates no class of failure. No scenario in `scenarios/` changed. The generator gives a large room's cameras their own loops, and
+   delivers downlink packets up to 4 ms late in bursts. The first removes delay that was the generator's own; the second can only add measured delay.
+
+The checker of promise 3 can still fail. A node was mutated to forward no audio to the sessions that it inherits, with 56 affected receivers:
+
+| SDK | Violations |
+|---|---|
+| Without its recovery deadline | 53 |
+| Emits `Rejoining`, and never sends the request | 33 |
+| Unchanged | 9 |
+
+So the checker accepts the event as "told to rejoin", although the request may follow 2 s later or never. In 133 random scenarios with about 5,000 affected receivers, no pass rested on
+a cancelled rejoin. Each deadline is just under the promise's limit, so a pass by rejoin says that the user was told, and not that media was back: gaps of 4 s and more pass that way after overlapping faults.
