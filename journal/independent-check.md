@@ -117,7 +117,7 @@ on new seeds. The generator kept up in every `load` run.
 | `load` | faults.yaml | 760001 | 950 | 624 | 29; 28 after three nodes died at once | 0 |
 | `load` | keyframe-storm.yaml | 760002 | 2,160 | 732 | 0 | 0 |
 | `load` | overload.yaml | 760003 | 174, and 216 refused | 48 | 0 | 0 |
-| `load` | Each of the nine actions on a node, a zone, a gateway, a store member and all stores; churn, and a room of 48 on two workers | 761001 to 761004 | 1,376 | 655 | 0 | 0 |
+| `load` | Each of the nine actions on a node, a zone, a gateway, a store member and all stores; churn, and a room of 48 on two workers | 761001 to 761004 | 1,376 | 655 | 0; 3 others in the runs | 0 |
 | `sim` | faults.yaml | 762001 to 762003 | 1,010 to 1,088 | 670 to 769 | 0 to 2 | 0 |
 | `sim` | overload.yaml | 762001 to 762003 | 174, and 216 refused | 48 | 0 | 0 |
 | `sim` | All 81 pairs of action and target | 763001 to 763081 | about 100 each | | | **2 runs, promise 1** |
@@ -142,7 +142,7 @@ and 4 keyframe requests once.
 | No rejoin without a fault | 40 random scenarios in `sim`, at a27e4a6 | 11 among 2,267 participants, all in scenarios with link outages |
 | No media after the reply to `remove` | Go SDK with blocked signalling, in a room of 72 on three workers; a paused standby, then the owner killed | Held |
 | Rolling upgrade from 94b16c8 | Three orders of roles, two of them at d7e27bc; also the old generator against new servers, at a27e4a6 | No rejoin; audio gaps of at most 106 ms in the upgrades |
-| No data race | Servers built with `-race`: a spread room with faults (4e21946), and a node overloaded into shedding (ecac054) | No report and no violation. The overloaded run lost 35% of its audio. |
+| No data race | Servers built with `-race`: a spread room with faults (d7e27bc), and a node overloaded into shedding (ecac054) | No report and no violation. The overloaded run lost 35% of its audio. |
 
 ### Audit of the test bed
 
