@@ -85,15 +85,24 @@ func (s *session) setEpoch(epoch profile.Epoch) {
 }
 
 // getProtection names the first standby to which the client has a writable pair.
-func (s *session) getProtection() ProtectionChanged {
+func (s *session) getProtection() (protection ProtectionChanged) {
+	now := s.client.loop.Now()
 	for _, standby := range s.standbys {
 		for _, address := range standby.addresses {
-			if p := s.agent.findPair(address); s.isConnected() && p != nil && p.isWritable(s.client.loop.Now()) {
+			p := s.agent.findPair(address)
+			if !s.isConnected() || p == nil || !p.isWritable(now) {
+				continue
+			}
+			// The pair of a dead standby stays writable for a minute, so one that still sends checks comes first.
+			if p.isReceiving(now) {
 				return ProtectionChanged{IsProtected: true, StandbyAddress: address}
+			}
+			if !protection.IsProtected {
+				protection = ProtectionChanged{IsProtected: true, StandbyAddress: address}
 			}
 		}
 	}
-	return ProtectionChanged{}
+	return protection
 }
 
 func (s *session) updateProtection() {
