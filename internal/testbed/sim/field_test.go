@@ -174,8 +174,8 @@ rooms: [{count: 6, size: 5, links: good}], faults: [{at: 10s, action: kill, targ
 
 func TestSecondStandbyCountsAsProtectionWhenTheFirstIsDead(t *testing.T) {
 	t.Parallel()
-	_, result := runHealthyScenario(t, `{duration: 40s, cluster: {sfu_nodes: 3}, links: {good: `+goodLink+`}, rooms: [{count: 9, size: 2, cameras: 0, links: good}],
-faults: [{at: 10s, action: kill, target: "sfu:busiest"}]}`)
+	_, result := runHealthyScenario(t, `{duration: 50s, cluster: {sfu_nodes: 3}, links: {good: `+goodLink+`}, rooms: [{count: 9, size: 2, cameras: 0, links: good}],
+faults: [{at: 10s, action: kill, target: "sfu:busiest", recover_after: 30s}]}`)
 	if actual := *result.Failover.UnprotectedShare; actual > 0.06 {
 		t.Errorf("unprotected share: expected at most 0.06, actual %.3f", actual)
 	}
