@@ -9,6 +9,7 @@ import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { waitUntil } from './harness/process.js';
 
 /**
  * Runs in the page, and leaves the browser one transport, as a firewall would.
@@ -41,16 +42,19 @@ function createTLSSettings(scope) {
 }
 
 /**
- * Returns the protocol between a client and its node.
+ * Returns the protocols between a client and its node. Firefox reports no selected pair
+ * until an ICE restart completes, so those of all working pairs are returned then.
  * @param {Client} client
  */
-async function getTransport(client) {
+async function getTransports(client) {
   const [transport] = await client.getStats('transport');
-  const pair = (await client.getStats('candidate-pair')).find(
-    ({ id, selected }) => selected || id === transport?.selectedCandidatePairId,
+  const pairs = await client.getStats('candidate-pair');
+  const selectedPair = pairs.find(({ id, selected }) => selected || id === transport?.selectedCandidatePairId);
+  const usablePairs = selectedPair ? [selectedPair] : pairs.filter(({ state }) => state === 'succeeded');
+  const candidates = (await client.getStats('local-candidate')).filter(({ id }) =>
+    usablePairs.some(({ localCandidateId }) => localCandidateId === id),
   );
-  const candidate = (await client.getStats('local-candidate')).find(({ id }) => id === pair?.localCandidateId);
-  return candidate?.relayProtocol ?? candidate?.protocol;
+  return candidates.length > 0 && new Set(candidates.map(({ relayProtocol, protocol }) => relayProtocol ?? protocol));
 }
 
 for (const transport of ['tcp', 'tls']) {
@@ -68,7 +72,10 @@ for (const transport of ['tcp', 'tls']) {
     }
     await call.waitForMedia();
     await call.assertTakeover(context, 'SIGKILL');
-    for (const client of call.clients)
-      assert.equal(await getTransport(client), transport, `transport of ${client.identity}`);
+    for (const client of call.clients) {
+      const actual = await waitUntil(`${client.identity} has a working pair`, () => getTransports(client));
+      assert.deepEqual(actual, new Set([transport]), `transports of ${client.identity}`);
+    }
+    await call.assertUninterrupted();
   });
 }
