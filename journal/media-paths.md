@@ -55,5 +55,5 @@ must advance, and a repeated audio number must have the same tag. It costs about
 
 The transport test read the selected pair after a takeover, and failed in CI because Firefox reported none. Waiting for one showed a defect behind that: in 4 of 24 runs
 the restarted generation had two succeeded pairs and no nomination after 4 s, while media continued on the earlier pair with no rejoin. The cause is not known, nor whether it is new.
-The test now takes the protocol from the working pairs in that state, so it no longer notices this defect. It is listed in the known limits and needs a test of its own with the fix.
-In 16 further runs, eight at a time, Firefox once reported an ICE failure over TCP after the takeover. The test does catch that.
+Commit e9169c5 let the test accept working pairs in that state. A review found that less strict, so it was undone: the test waits for a selected pair, and fails when this defect occurs.
+In 16 further runs, eight at a time, Firefox once reported an ICE failure over TCP after the takeover. The test catches that too.

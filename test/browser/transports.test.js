@@ -42,19 +42,16 @@ function createTLSSettings(scope) {
 }
 
 /**
- * Returns the protocols between a client and its node. Firefox reports no selected pair
- * until an ICE restart completes, so those of all working pairs are returned then.
+ * Returns the protocol between a client and its node.
  * @param {Client} client
  */
-async function getTransports(client) {
+async function getTransport(client) {
   const [transport] = await client.getStats('transport');
-  const pairs = await client.getStats('candidate-pair');
-  const selectedPair = pairs.find(({ id, selected }) => selected || id === transport?.selectedCandidatePairId);
-  const usablePairs = selectedPair ? [selectedPair] : pairs.filter(({ state }) => state === 'succeeded');
-  const candidates = (await client.getStats('local-candidate')).filter(({ id }) =>
-    usablePairs.some(({ localCandidateId }) => localCandidateId === id),
+  const pair = (await client.getStats('candidate-pair')).find(
+    ({ id, selected }) => selected || id === transport?.selectedCandidatePairId,
   );
-  return candidates.length > 0 && new Set(candidates.map(({ relayProtocol, protocol }) => relayProtocol ?? protocol));
+  const candidate = (await client.getStats('local-candidate')).find(({ id }) => id === pair?.localCandidateId);
+  return candidate?.relayProtocol ?? candidate?.protocol;
 }
 
 for (const transport of ['tcp', 'tls']) {
@@ -73,8 +70,9 @@ for (const transport of ['tcp', 'tls']) {
     await call.waitForMedia();
     await call.assertTakeover(context, 'SIGKILL');
     for (const client of call.clients) {
-      const actual = await waitUntil(`${client.identity} has a working pair`, () => getTransports(client));
-      assert.deepEqual(actual, new Set([transport]), `transports of ${client.identity}`);
+      // Firefox reports no selected pair during the ICE restart that adds the next standby.
+      const actual = await waitUntil(`${client.identity} has a selected pair`, () => getTransport(client));
+      assert.equal(actual, transport, `transport of ${client.identity}`);
     }
     await call.assertUninterrupted();
   });
