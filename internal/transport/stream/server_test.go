@@ -20,10 +20,14 @@ import (
 
 const testTimeout = 10 * time.Second
 
-var testPeer = netip.MustParseAddrPort("127.0.0.1:7890")
+var (
+	testPeer     = netip.MustParseAddrPort("127.0.0.1:7890")
+	neighborPeer = netip.MustParseAddrPort("127.0.0.1:7891")
+)
 
-// dialServer starts a server and connects to it. handle receives the server's datagrams.
-func dialServer(t *testing.T, isTURN bool, handle func(*Server, ice.Endpoint, []byte)) net.Conn {
+// dialServer starts a server and connects to it. It serves TURN if turnPeer
+// is valid, and otherwise ICE-TCP. handle receives the server's datagrams.
+func dialServer(t *testing.T, turnPeer netip.AddrPort, handle func(*Server, ice.Endpoint, []byte)) net.Conn {
 	t.Helper()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
@@ -34,8 +38,8 @@ func dialServer(t *testing.T, isTURN bool, handle func(*Server, ice.Endpoint, []
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		if isTURN {
-			server.ServeTURN(ctx, listener, testPeer)
+		if turnPeer.IsValid() {
+			server.ServeTURN(ctx, listener, turnPeer)
 		} else {
 			server.ServeTCP(ctx, listener)
 		}
@@ -52,7 +56,7 @@ func dialServer(t *testing.T, isTURN bool, handle func(*Server, ice.Endpoint, []
 func echoPacket(server *Server, source ice.Endpoint, packet []byte) { server.Send(source, packet) }
 
 func TestTCPEchoesFramesAndClosesAtOversizedOne(t *testing.T) {
-	conn := dialServer(t, false, echoPacket)
+	conn := dialServer(t, netip.AddrPort{}, echoPacket)
 	expected := []byte("\x00\x05first\x00\x06second")
 	_, _ = conn.Write(expected)
 	actual := make([]byte, len(expected))
@@ -67,7 +71,7 @@ func TestTCPEchoesFramesAndClosesAtOversizedOne(t *testing.T) {
 
 func TestSendNeverBlocksOnClientThatDoesNotRead(t *testing.T) {
 	overflowed := make(chan struct{})
-	conn := dialServer(t, false, func(server *Server, source ice.Endpoint, _ []byte) {
+	conn := dialServer(t, netip.AddrPort{}, func(server *Server, source ice.Endpoint, _ []byte) {
 		packet := make([]byte, 1200)
 		for isQueued := true; isQueued; {
 			isQueued = server.Send(source, packet)
@@ -82,8 +86,10 @@ func TestSendNeverBlocksOnClientThatDoesNotRead(t *testing.T) {
 	}
 }
 
-func TestTURNReachesOnlyTheNode(t *testing.T) {
-	conn := dialServer(t, true, echoPacket)
+// allocateRelay starts a node's TURN endpoint that echoes datagrams, and returns an allocation on it.
+func allocateRelay(t *testing.T, peer netip.AddrPort) net.PacketConn {
+	t.Helper()
+	conn := dialServer(t, peer, echoPacket)
 	client, err := turn.NewClient(&turn.ClientConfig{
 		Conn: turn.NewSTUNConn(conn), TURNServerAddr: conn.RemoteAddr().String(),
 		Username: TURNCredential, Password: TURNCredential, LoggerFactory: silentLoggers,
@@ -94,14 +100,28 @@ func TestTURNReachesOnlyTheNode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.Close()
+	t.Cleanup(client.Close)
 	allocation, err := client.Allocate()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _ = allocation.Close() }()
+	t.Cleanup(func() { _ = allocation.Close() })
+	return allocation
+}
+
+// Firefox keeps one allocation for each relayed address, so an equal one would hide a node from it.
+func TestNodesOnOneHostReportDifferentRelayedAddresses(t *testing.T) {
+	first := allocateRelay(t, testPeer).LocalAddr()
+	second := allocateRelay(t, neighborPeer).LocalAddr()
+	if parseAddress(first) == parseAddress(second) {
+		t.Errorf("nodes %v and %v both report the relayed address %v", testPeer, neighborPeer, first)
+	}
+}
+
+func TestTURNReachesOnlyTheNode(t *testing.T) {
+	allocation := allocateRelay(t, testPeer)
 	_ = allocation.SetReadDeadline(time.Now().Add(testTimeout))
-	_, _ = allocation.WriteTo([]byte("for another peer"), net.UDPAddrFromAddrPort(netip.AddrPortFrom(testPeer.Addr(), testPeer.Port()+1)))
+	_, _ = allocation.WriteTo([]byte("for another peer"), net.UDPAddrFromAddrPort(neighborPeer))
 	_, _ = allocation.WriteTo([]byte("for the node"), net.UDPAddrFromAddrPort(testPeer))
 	buffer := make([]byte, 100)
 	size, source, err := allocation.ReadFrom(buffer)

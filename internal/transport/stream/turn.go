@@ -29,9 +29,9 @@ var (
 // node's own UDP candidate, go to the Handler, and all others are discarded.
 func (s *Server) ServeTURN(ctx context.Context, listener net.Listener, peer netip.AddrPort) {
 	s.serve(ctx, listener, func(c *connection) {
-		// The relayed address is never bound. It only has to differ between a client's connections.
-		const firstPort, portCount = 1 << 15, 1 << 15
-		source := ice.Endpoint{Address: netip.AddrPortFrom(peer.Addr(), uint16(firstPort+c.id%portCount)), ConnectionID: c.id}
+		// The relayed address is never bound. It is peer, because it must differ between nodes
+		// that share an IP address: Firefox closes an allocation whose address it already has.
+		source := ice.Endpoint{Address: peer, ConnectionID: c.id}
 		control := &controlConn{turn.NewSTUNConn(c), make(chan struct{})}
 		_, err := turn.NewServer(turn.ServerConfig{
 			PacketConnConfigs: []turn.PacketConnConfig{{
@@ -74,7 +74,7 @@ type relay struct {
 func (*relay) Validate() error { return nil }
 
 func (r *relay) AllocatePacketConn(turn.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
-	return r, net.UDPAddrFromAddrPort(r.source.Address), nil
+	return r, r.peer, nil
 }
 
 func (*relay) AllocateListener(turn.AllocateListenerConfig) (net.Listener, net.Addr, error) {
