@@ -8,11 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/search"
 	"github.com/curvato/steadycall/internal/testbed/sim"
 )
+
+// heapBytesPerParticipant is the heap of a simulated participant with video, garbage included.
+const heapBytesPerParticipant = 3 << 19
 
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -40,6 +44,7 @@ func newSimCommand() *cobra.Command {
 		if *logLevel != "" || options.TracedRoom != "" {
 			options.Log = command.ErrOrStderr()
 		}
+		hugepage.ReserveHeap(heapBytesPerParticipant * uint64(len(plan.Participants)))
 		start := time.Now()
 		run, err := sim.Run(command.Context(), plan, options)
 		if err != nil {
