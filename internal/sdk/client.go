@@ -134,7 +134,7 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.watchdog.recovery.tiles, c.watchdog.recovery.downlinkBitrate = message.Slots.Tiles, message.Slots.DownlinkBitrate
 		c.emit(SlotsChanged{Slots: *message.Slots})
 	case message.Speakers != nil:
-		c.watchdog.recovery.handleSpeakers(message.Speakers)
+		c.watchdog.handleSpeakers(message.Speakers)
 		c.emit(SpeakersChanged{Speakers: *message.Speakers})
 	default:
 		c.handleMediaMessage(message)

@@ -142,7 +142,7 @@ func (c *Client) SendAudio(frame *uplink.AudioFrame) {
 	if sender := c.getSender(); sender != nil {
 		sender.SendAudio(frame)
 		if frame.Level <= profile.SpeechLevel && c.publishing.Microphone {
-			c.watchdog.recovery.speech.ownTime = c.loop.Now()
+			c.watchdog.recovery.handleOwnSpeech()
 		}
 	}
 }

@@ -17,6 +17,10 @@ const (
 	// speechTimeout is how long audio may be absent after another member is listed
 	// as speaking, or after the client's own speech while the list is incomplete.
 	speechTimeout = 300 * time.Millisecond
+	// residualMediaTime is how long an owner that receives nothing may go on sending video and comfort noise.
+	residualMediaTime = 120 * time.Millisecond
+	// returnDelay is how long a member's link may have worked again before the owner hears of it.
+	returnDelay = 400 * time.Millisecond
 	// tileReportDelay is when the tiles are those of the new owner. It expects frames for each that it has not paused.
 	tileReportDelay = time.Second
 	// tileBitrate is the estimate, in bits per second, that the audio and each tile may take.
@@ -28,10 +32,14 @@ type recovery struct {
 	client *Client
 	// audioFailureTime and videoFailureTime are 0 unless that medium has yet to resume.
 	audioFailureTime, videoFailureTime eventloop.Time
+	// pictureTime is from when a frame shows that its tile has resumed.
+	pictureTime eventloop.Time
 	// suspicionTime is the latest sign of failure. Earlier reports of the server no longer explain a silence.
 	suspicionTime eventloop.Time
 	// wasSpeechHeard means that the failure interrupted another member.
 	wasSpeechHeard bool
+	// ownTurnTime follows the client's own speech from the failure until its first pause.
+	ownTurnTime eventloop.Time
 	// trustTime is from when a report that the owner is alive ends the wait for audio.
 	trustTime            eventloop.Time
 	tiles, previousTiles []protocol.TileState
@@ -44,8 +52,8 @@ type recovery struct {
 type speechState struct {
 	// othersTime is since when another member has been listed as speaking, or 0.
 	othersTime eventloop.Time
-	// ownTime is when the client last sent speech.
-	ownTime eventloop.Time
+	// ownTime is when the client last sent speech, and ownStartTime when that turn began.
+	ownTime, ownStartTime eventloop.Time
 	// reportTime is when the list arrived.
 	reportTime   eventloop.Time
 	isIncomplete bool
@@ -53,6 +61,9 @@ type speechState struct {
 
 func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
 	now, speech := r.client.loop.Now(), &r.speech
+	if r.pollAudio(); speakers.IsIncomplete && r.audioFailureTime != 0 && r.getAudioDeadline() == eventloop.Never {
+		r.startAudioWait(max(r.audioFailureTime, now.Add(-returnDelay)), false)
+	}
 	speech.reportTime, speech.isIncomplete = now, speakers.IsIncomplete
 	if !slices.ContainsFunc(speakers.Active, func(id protocol.MemberID) bool { return id != r.client.memberID }) {
 		speech.othersTime = 0
@@ -61,9 +72,26 @@ func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
 	}
 }
 
+func (r *recovery) handleOwnSpeech() {
+	now := r.client.loop.Now()
+	if now.Sub(r.speech.ownTime) >= speechTimeout {
+		r.speech.ownStartTime = now
+	}
+	if r.speech.ownTime = now; r.speech.ownStartTime <= r.audioFailureTime {
+		r.ownTurnTime = now
+	}
+}
+
+func (r *recovery) startAudioWait(failureTime eventloop.Time, wasSpeechHeard bool) {
+	r.audioFailureTime, r.wasSpeechHeard, r.ownTurnTime = failureTime, wasSpeechHeard, 0
+	if r.speech.ownStartTime <= failureTime {
+		r.ownTurnTime = r.speech.ownTime
+	}
+}
+
 // pollAudio ignores speech that may have come from the previous owner.
 func (r *recovery) pollAudio() {
-	if r.client.session.media.receiver.GetSpeechTime() > r.suspicionTime.Add(maxApplyDelay) {
+	if r.audioFailureTime != 0 && r.client.session.media.receiver.GetSpeechTime() > r.suspicionTime.Add(maxApplyDelay) {
 		r.audioFailureTime = 0
 	}
 }
@@ -78,11 +106,15 @@ func (r *recovery) expectAudio(mediaTime, trustTime eventloop.Time) eventloop.Ti
 	now, wasSpeechHeard := r.client.loop.Now(), r.hasHeardSpeech(mediaTime)
 	// An owner that receives nothing stops its audio at once, and its video only when the queue is empty.
 	if wasSpeechHeard {
-		mediaTime = r.client.session.media.receiver.GetSpeechTime()
+		mediaTime = min(mediaTime, r.client.session.media.receiver.GetSpeechTime())
 	}
 	failureTime := max(mediaTime, now.Add(-silenceTimeout)).Add(-r.client.getSender().GetRTT() / 2)
 	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never {
-		r.audioFailureTime, r.wasSpeechHeard, r.trustTime = failureTime, wasSpeechHeard, trustTime
+		if r.trustTime = trustTime; wasSpeechHeard {
+			r.startAudioWait(failureTime, true)
+		} else {
+			r.startAudioWait(failureTime.Add(-residualMediaTime), false)
+		}
 	}
 	r.suspicionTime, r.trustTime = now, max(r.trustTime, trustTime)
 	return failureTime
@@ -92,6 +124,16 @@ func (r *recovery) handleSilence(mediaTime eventloop.Time) {
 	if r.speech.othersTime != 0 || r.speech.isIncomplete || r.hasHeardSpeech(mediaTime) {
 		r.expectAudio(mediaTime, mediaTime.Add(staleReportPeriod))
 	}
+}
+
+// handleOwnerTrouble covers an owner that stalls or has lost its peers, and that no standby
+// replaces. It may forward some media, but not that of every tile or of a member that it awaits.
+func (r *recovery) handleOwnerTrouble() {
+	now := r.client.loop.Now()
+	if r.speech.isIncomplete && r.audioFailureTime == 0 {
+		r.expectAudio(now.Add(-staleReportPeriod), now)
+	}
+	r.expectVideo(now.Add(-staleReportPeriod))
 }
 
 // handleOwnerAlive ends the wait unless there was a takeover, or the owner itself waits for a sender: audio that a running owner does not deliver is the fault of a link.
@@ -107,9 +149,13 @@ func (r *recovery) canTrustOwner() bool {
 }
 
 func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
-	failureTime := r.expectAudio(mediaTime, eventloop.Never)
+	r.expectVideo(r.expectAudio(mediaTime, eventloop.Never))
+}
+
+// expectVideo keeps the deadline of video that is missing since an earlier failure.
+func (r *recovery) expectVideo(failureTime eventloop.Time) {
 	if r.videoFailureTime == 0 {
-		r.videoFailureTime, r.previousTiles = failureTime, slices.Clone(r.tiles)
+		r.videoFailureTime, r.pictureTime, r.previousTiles = failureTime, r.client.loop.Now(), slices.Clone(r.tiles)
 	}
 }
 
@@ -117,7 +163,8 @@ func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 // expected again, since what ended the outage may be a node that has been replaced.
 func (r *recovery) restartDeadlines() {
 	now := r.client.loop.Now()
-	r.audioFailureTime, r.suspicionTime, r.trustTime = now, now, now
+	r.startAudioWait(now, r.wasSpeechHeard)
+	r.suspicionTime, r.trustTime = now, now
 	if r.videoFailureTime != 0 {
 		r.videoFailureTime = now
 	}
@@ -136,20 +183,18 @@ func (r *recovery) pollDeadline() eventloop.Time {
 		return min(r.getAudioDeadline(), r.videoFailureTime.Add(videoRecoveryTimeout))
 	}
 	r.videoFailureTime = 0
-	deadline := r.getAudioDeadline()
-	if deadline == eventloop.Never && now.Sub(r.audioFailureTime) > videoRecoveryTimeout {
-		r.audioFailureTime = 0
-	}
-	return deadline
+	return r.getAudioDeadline()
 }
 
-func (r *recovery) isPending() bool { return r.audioFailureTime != 0 || r.videoFailureTime != 0 }
+func (r *recovery) isPending() bool {
+	return r.getAudioDeadline() != eventloop.Never || r.videoFailureTime != 0
+}
 
 // getAudioDeadline accepts silence only if the owner has confirmed it, or while the client itself is the only speaker.
 func (r *recovery) getAudioDeadline() eventloop.Time {
 	speech, onsetTime := &r.speech, eventloop.Never
 	if speech.isIncomplete || speech.reportTime < r.suspicionTime {
-		if onsetTime = speech.ownTime; r.wasSpeechHeard {
+		if onsetTime = r.ownTurnTime; r.wasSpeechHeard {
 			onsetTime = 0
 		}
 	}
@@ -166,7 +211,7 @@ func (r *recovery) getAudioDeadline() eventloop.Time {
 	return max(r.audioFailureTime.Add(audioRecoveryTimeout), onsetTime.Add(speechTimeout))
 }
 
-// checkVideo reports whether a tile of the time before the takeover lacks a picture that is
+// checkVideo reports whether a tile of the time before the failure lacks a picture that is
 // expected, or fewer have one than the downlink can carry; and whether only unreachable senders cause that.
 func (r *recovery) checkVideo() (isMissing, isSendersFault bool) {
 	if r.videoFailureTime == 0 {
@@ -175,7 +220,7 @@ func (r *recovery) checkVideo() (isMissing, isSendersFault bool) {
 	session := r.client.session
 	pictureCount, hasWithheldTile, areSendersUnreachable := 0, false, true
 	for _, tile := range r.tiles {
-		if session.epoch == session.owner.epoch && session.media.receiver.HasPicture(tile.Slot) {
+		if session.epoch == session.owner.epoch && session.media.receiver.GetPictureTime(tile.Slot) >= r.pictureTime {
 			pictureCount++
 			continue
 		}

@@ -163,6 +163,7 @@ func (s *signalling) reconnect(delay time.Duration) {
 	s.stop()
 	s.dialTimer.SetAfter(delay)
 	if wasAttached {
+		s.client.watchdog.handleSignallingLoss()
 		s.client.emit(SignallingChanged{IsConnected: false})
 	}
 }

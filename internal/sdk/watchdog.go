@@ -156,6 +156,24 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod ||
 		heartbeat.IsOwnerDown && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = 0, now
+		if heartbeat.IsOwnerDown || now.Sub(w.takeoverTime) > ownerChangePeriod {
+			w.recovery.handleOwnerTrouble()
+			w.pollSoonIfPending()
+		}
+	}
+}
+
+// handleSignallingLoss discards the gateway's last report, which may have been delayed by the same fault.
+func (w *watchdog) handleSignallingLoss() { w.ownerAliveTime = 0 }
+
+func (w *watchdog) handleSpeakers(speakers *protocol.Speakers) {
+	w.recovery.handleSpeakers(speakers)
+	w.pollSoonIfPending()
+}
+
+func (w *watchdog) pollSoonIfPending() {
+	if at := w.client.loop.Now().Add(pollInterval); w.recovery.isPending() && at < w.pollTime {
+		w.schedulePoll(at)
 	}
 }
 

@@ -80,6 +80,8 @@ type SessionState struct {
 	// ICE is the newest generation, whose offer lists the standbys of StandbyEpochs.
 	ICE           mediaplane.ICEGeneration
 	StandbyEpochs []profile.Epoch
+	// GenerationJump is added to the number of the next generation. It grows with each takeover until then.
+	GenerationJump uint32
 	// PreviousICE holds the generations before ICE that may still carry media.
 	PreviousICE []mediaplane.ICEGeneration
 	Replica     *mediaplane.Replica

@@ -144,9 +144,14 @@ func (d *downlink) requestAudio(dueTime eventloop.Time, slot uint8, sequence uin
 }
 
 func (d *downlink) requestVideo(now eventloop.Time, record *sentPacket, transportSequence uint16) {
-	if !record.isDelivered && !record.isQueued {
+	switch slot := d.participant.view.slots[record.slot]; {
+	case record.isDelivered || record.isQueued:
+	case now.Sub(record.sendTime) < frameLifetime:
 		record.isQueued = true
 		d.repair.video = append(d.repair.video, repairRequest{dueTime: now, sequence: transportSequence})
+	case record.temporal == 0 && record.generation == slot.generation && slot.tile != nil:
+		// The link was out for longer than repair can cover, and the receiver would ask for a keyframe only after 3 s.
+		slot.tile.stopForwarding()
 	}
 }
 

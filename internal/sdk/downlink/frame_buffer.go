@@ -203,7 +203,7 @@ func (b *frameBuffer) deliverFrame(frame *frame) {
 		slot.missing.DiscardBelow(frame.lastSequence)
 		slot.packets.obsoleteBelow = frame.lastSequence
 	}
-	slot.waitStartTime = r.loop.Now()
+	slot.waitStartTime, slot.pictureTime = r.loop.Now(), r.loop.Now()
 	if r.config.HandleVideoFrame == nil {
 		return
 	}

@@ -91,9 +91,12 @@ func (r *Receiver) RequestKeyframes() {
 	}
 }
 
-// HasPicture reports whether the video slot has delivered a frame in this epoch.
-func (r *Receiver) HasPicture(slot int) bool {
-	return slot >= 0 && slot < len(r.videoSlots) && r.videoSlots[slot] != nil && r.videoSlots[slot].frames.hasDeliveredFrame()
+// GetPictureTime returns when the video slot last delivered a frame in this epoch, or 0.
+func (r *Receiver) GetPictureTime(slot int) eventloop.Time {
+	if slot < 0 || slot >= len(r.videoSlots) || r.videoSlots[slot] == nil {
+		return 0
+	}
+	return r.videoSlots[slot].pictureTime
 }
 
 // GetSpeechTime returns when continuous audio last arrived, or 0.

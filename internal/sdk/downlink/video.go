@@ -42,6 +42,7 @@ type videoSlot struct {
 	keyframeTimestamp        uint32
 	// waitStartTime is when the slot last delivered a frame or timed out.
 	waitStartTime eventloop.Time
+	pictureTime   eventloop.Time
 }
 
 func newVideoSlot(r *Receiver, index int) *videoSlot {

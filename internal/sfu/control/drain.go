@@ -58,7 +58,8 @@ func (n *Node) shedRoom() {
 		if r.move != nil || link == nil {
 			continue
 		}
-		if load := link.peer.Load; !load.IsDegraded() && !load.IsRecovering && load.GetFreeCount() >= 0 {
+		// A standby that was unreliable earlier is still better than this node is now.
+		if load := link.peer.Load; !load.IsStalling && !load.IsMediaSilent && !load.IsRecovering && load.GetFreeCount() >= 0 {
 			r.move = &move{startTime: n.loop.Now()}
 			r.advanceMove()
 			return

@@ -23,7 +23,10 @@ type member struct {
 	attachment    *attachment
 	session       *session
 	lastSessionID uint64
-	dataGap       dataGap
+	// supersededSessionID is that of the session that the worker keeps until the client answers the
+	// offer of the next one, or 0. The offer may be delayed for seconds if the client's gateway fails.
+	supersededSessionID uint64
+	dataGap             dataGap
 	// presenceTime is when the member last had signalling or media, or when this node took it
 	// over, on the monitor's running clock.
 	presenceTime eventloop.Time

@@ -22,22 +22,25 @@ const (
 	credentialTimeout = 100 * time.Millisecond
 )
 
-// startGeneration creates ICE credentials for an offer that lists standbys. They reach the worker before the offer is sent.
+// startGeneration creates ICE credentials for an offer that lists standbys. They reach the
+// worker before the offer is sent, unless they would displace a session that may still carry media.
 func (s *session) startGeneration(standbys []*standbyLink, isNominationHeld bool) {
 	r, state, previous := s.member.room, s.state, s.state.ICE
 	if previous.RemoteUsername != "" {
 		previous.IsNominationHeld = false
 		state.PreviousICE = append(slices.Clip(state.PreviousICE), previous)
 	}
-	state.ICE = mediaplane.ICEGeneration{Generation: previous.Generation + 1 + s.generationJump, IsNominationHeld: isNominationHeld}
+	state.ICE = mediaplane.ICEGeneration{Generation: previous.Generation + 1 + state.GenerationJump, IsNominationHeld: isNominationHeld}
 	state.ICE.LocalUsername, state.ICE.LocalPassword = ice.NewCredentials(r.node.config.Random)
 	state.StandbyEpochs = nil
 	for _, link := range standbys {
 		state.StandbyEpochs = append(state.StandbyEpochs, link.Epoch)
 	}
-	s.generationJump, s.restartTime = 0, r.node.loop.Now()
+	state.GenerationJump, s.restartTime = 0, r.node.loop.Now()
 	s.holdTimer.Stop()
-	s.sendToWorker()
+	if s.member.supersededSessionID == 0 {
+		s.sendToWorker()
+	}
 }
 
 func (s *session) isListed(link *standbyLink) bool {

@@ -140,7 +140,8 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 // afterLoad calls callback once the roster can be written.
 func (r *room) afterLoad(callback func()) {
 	if r.writer == nil {
-		r.deferred = append(r.deferred, callback)
+		// The end of a move also runs the deferred callbacks, and may precede the claim.
+		r.deferred = append(r.deferred, func() { r.afterLoad(callback) })
 		return
 	}
 	callback()

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,8 +25,6 @@ const (
 type session struct {
 	member *member
 	state  *wire.SessionState
-	// generationJump is added to the number of the next generation.
-	generationJump uint32
 	// pendingOffer is the offer that has been sent and not answered.
 	pendingOffer *protocol.Offer
 	restartTime  eventloop.Time
@@ -55,6 +54,9 @@ func (m *member) startSession() {
 		r.node.rejoinCount++
 		defer r.awaitNewSession(m.state.Record.ID)
 	}
+	if m.state.Session.Replica != nil {
+		m.supersededSessionID = m.state.Session.ID
+	}
 	m.stopSession()
 	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)
 	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint}
@@ -77,9 +79,11 @@ func (m *member) replaceSession(reason string) {
 // endSession removes the session from the worker and the standby.
 func (m *member) endSession() {
 	if m.session != nil {
-		m.room.sendCommand(mediaplane.RemoveSession{Key: newSessionKey(m.room.key, &m.state)})
+		key := newSessionKey(m.room.key, &m.state)
+		key.SessionID = cmp.Or(m.supersededSessionID, key.SessionID)
+		m.room.sendCommand(mediaplane.RemoveSession{Key: key})
 		m.stopSession()
-		m.state.Session = wire.SessionState{}
+		m.state.Session, m.supersededSessionID = wire.SessionState{}, 0
 		m.markChanged(true)
 	}
 }
@@ -213,6 +217,7 @@ func (s *session) handleSlots(slots protocol.Slots) {
 }
 
 func (s *session) sendToWorker() {
+	s.member.supersededSessionID = 0
 	s.member.room.sendCommand(newPutSession(s.member.room.key, &s.member.state))
 }
 

@@ -21,10 +21,10 @@ const (
 // takeover it lets them distinguish missing audio from a pause in the conversation.
 type speakerList struct {
 	detected protocol.Speakers
-	// awaitedIDs are the inherited members with a microphone whose media cannot arrive yet,
-	// less those that were already unreachable.
-	awaitedIDs  []protocol.MemberID
-	waitEndTime eventloop.Time
+	// awaitedIDs are the inherited members with a microphone whose media cannot arrive yet. Those
+	// that were already unreachable, or stayed so for senderTimeout, are in absentIDs until they resume.
+	awaitedIDs, absentIDs []protocol.MemberID
+	waitEndTime           eventloop.Time
 	// reported is nil until there has been a speaker or a takeover.
 	reported *protocol.Speakers
 }
@@ -41,6 +41,8 @@ func (r *room) awaitSenders() {
 		replica := m.state.Session.Replica
 		if replica == nil || !replica.Media.IsUnreachable {
 			list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
+		} else {
+			list.absentIDs = append(list.absentIDs, m.state.Record.ID)
 		}
 		if replica != nil && replica.Media.IsDominantSpeaker {
 			list.detected.Dominant = m.state.Record.ID
@@ -61,14 +63,26 @@ func (r *room) awaitNewSession(id protocol.MemberID) {
 	}
 }
 
+// awaitReturningMember marks the list as incomplete again when the link of an absent member works again.
+func (r *room) awaitReturningMember(id protocol.MemberID) {
+	list := &r.speakers
+	if index := slices.Index(list.absentIDs, id); index >= 0 {
+		list.absentIDs, list.waitEndTime = slices.Delete(list.absentIDs, index, index+1), r.node.loop.Now().Add(senderTimeout)
+		r.awaitNewSession(id)
+	}
+}
+
 func (r *room) checkAwaitedSenders() {
 	if r.isClosed {
 		return
 	}
 	list := &r.speakers
+	if r.node.loop.Now() >= list.waitEndTime {
+		list.awaitedIDs, list.absentIDs = nil, append(list.absentIDs, list.awaitedIDs...)
+	}
 	list.awaitedIDs = slices.DeleteFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
 		m := r.members.Get(id)
-		return m == nil || r.node.loop.Now() >= list.waitEndTime || m.state.IsLeaving || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
+		return m == nil || m.state.IsLeaving || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
 			m.session != nil && m.session.isNominated && m.state.Session.Replica != nil
 	})
 	r.reportSpeakers()

@@ -38,7 +38,8 @@ func (m *member) inheritSession(previousEpoch profile.Epoch) {
 		return
 	}
 	s := m.newSession()
-	s.isInherited, s.generationJump = true, generationsPerEpoch*uint32(epoch-previousEpoch)
+	s.isInherited = true
+	state.GenerationJump += generationsPerEpoch * uint32(epoch-previousEpoch)
 	s.moveTimer.SetAfter(moveTimeout)
 	if !slices.Contains(state.StandbyEpochs, epoch) {
 		state.ICE.RemoteUsername, state.PreviousICE = "", nil

@@ -149,7 +149,12 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 	if p.remoteUsername != string(request.RemoteUsername) {
 		p.remoteUsername = string(request.RemoteUsername)
 	}
+	isReturning := p.isFailing(a.config.Loop.Now())
 	now := a.recordReceipt(p)
+	// A triggered check (RFC 8445, 7.3.1.4): the retries have slowed down during an outage that has now ended.
+	if isReturning {
+		p.check.nextSendTime, p.check.urgentUntil = now, now.Add(urgentPeriod)
+	}
 	if best := a.preferred; best != nil && best.endpoint != source && best.generation == generation &&
 		!best.check.isPending && now.Sub(best.lastReceiveTime) >= moveTimeout {
 		a.startCheck(best, false)
