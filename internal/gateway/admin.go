@@ -52,8 +52,12 @@ func (g *Gateway) ListNodes() []NodeSummary {
 // ListRooms reads the rooms that have members, in name order. Like every method
 // below it calls done exactly once, with ErrorNotFound or ErrorUnavailable on failure.
 func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
+	g.afterStatusExchange(func() { g.scanRooms(done) }, func(err *protocol.Error) { done(nil, err) })
+}
+
+func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
 	summaries := []RoomSummary{}
-	roster.ScanHeaders(g.config.Store, func(headers []roster.Header) {
+	roster.ScanHeaders(g.store, func(headers []roster.Header) {
 		for _, h := range headers {
 			if h.MemberCount > 0 {
 				summaries = append(summaries, RoomSummary{h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address})
@@ -71,7 +75,11 @@ func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
 
 // ReadRoster reads the committed roster and change log of room. An absent room is empty.
 func (g *Gateway) ReadRoster(room string, done func(roster.Committed, *protocol.Error)) {
-	g.config.Store.Execute(roster.NewReadTransaction(room), func(result store.Result, err error) {
+	g.afterStatusExchange(func() { g.readCommitted(room, done) }, func(err *protocol.Error) { done(roster.Committed{}, err) })
+}
+
+func (g *Gateway) readCommitted(room string, done func(roster.Committed, *protocol.Error)) {
+	g.store.Execute(roster.NewReadTransaction(room), func(result store.Result, err error) {
 		var committed roster.Committed
 		if err == nil {
 			committed, err = roster.ParseCommitted(result)

@@ -144,6 +144,7 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 	c.servedTime = g.monitor.GetRunningTime()
 	c.route = g.openRoute(c.state.Room)
 	c.route.sizeHint = max(c.route.sizeHint, sizeHint)
+	c.route.minVersion = max(c.route.minVersion, uint64(c.state.Member.ID))
 	c.route.addUser(c.id, c)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -33,6 +34,7 @@ type Gateway struct {
 	config   Config
 	loop     *eventloop.Loop
 	monitor  *liveness.Monitor
+	store    *restoration.Guard
 	registry *registry.View
 	links    sorted.Map[string, *nodeLink]
 	// linkList caches links.ListValues for placement.
@@ -54,6 +56,9 @@ type Gateway struct {
 	directoryTime, replyTime eventloop.Time
 	// lookupFailureTime is when a node last could not use the store for a Locate.
 	lookupFailureTime eventloop.Time
+	// statusRequestTime is when the latest heartbeat that a node has answered was sent,
+	// and announcementTime when the nodes were last told of a restoration of the store.
+	startTime, statusRequestTime, announcementTime eventloop.Time
 	// silentRooms waits to be sent as Envelope.SilentRooms.
 	silentRooms []string
 	errorCounts map[protocol.ErrorCode]uint64
@@ -67,7 +72,8 @@ func New(config Config) *Gateway {
 		errorCounts: map[protocol.ErrorCode]uint64{},
 	}
 	g.monitor = liveness.New(g.loop, config.Network, g.checkLinks)
-	g.registry = registry.Watch(config.Store, config.Logger, g.handleRegistryChange)
+	g.openStore()
+	g.registry = registry.Watch(g.store, config.Logger, g.handleRegistryChange)
 	return g
 }
 
@@ -113,6 +119,7 @@ func (g *Gateway) HandleDisconnect(address string) {
 	link := g.links.Get(address)
 	if link != nil {
 		link.resetID()
+		link.restoration.handleDisconnect(g.monitor.GetRunningTime())
 	}
 	g.monitor.HandleDisconnect(address)
 	if link != nil {

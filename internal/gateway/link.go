@@ -46,6 +46,7 @@ type nodeLink struct {
 	// pendingCount is the participants sent to the node that its Load does not show yet.
 	pendingCount    int
 	unregisterCount int
+	restoration     restorationProgress
 }
 
 func (g *Gateway) openLink(address string) *nodeLink {
@@ -81,9 +82,10 @@ func (g *Gateway) checkLinks() {
 	g.openWaitingLinks()
 	g.checkIsolation()
 	g.sendAlerts()
+	g.advanceRestoration()
 	for _, link := range g.linkList {
 		link.updateState()
-		if link.isDown {
+		if link.isDown && !g.store.IsRestoring() {
 			link.removeIfDead()
 		}
 	}
@@ -118,6 +120,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
 	l.scheduleSlot(reply)
+	l.handleStoreStatus(reply)
 	if l.hasBeenReset {
 		l.hasBeenReset, l.isDown = false, true
 	}
@@ -155,6 +158,6 @@ func (l *nodeLink) removeIfDead() {
 	case node != nil && l.peer.GetDelay() > time.Duration(l.unregisterCount+1)*unregisterDelay:
 		l.unregisterCount++
 		// A failure needs no handling: the next attempt is one unregisterDelay later.
-		g.config.Store.Execute(registry.NewDeleteTransaction(node), func(store.Result, error) {})
+		g.store.Execute(registry.NewDeleteTransaction(node), func(store.Result, error) {})
 	}
 }

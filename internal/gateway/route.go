@@ -58,6 +58,8 @@ type route struct {
 	ownerChangeTime eventloop.Time
 	denialTime      eventloop.Time
 	sizeHint        int
+	// minVersion is the latest join that a resume token has proved.
+	minVersion uint64
 	// askedLink is the recipient of the outstanding Locate, and refusingLinks those that were full.
 	askedLink     *nodeLink
 	refusingLinks []*nodeLink
@@ -159,8 +161,11 @@ func (r *route) sendLocate() {
 		r.locateTimer.SetAfter(locateRetryInterval)
 		return
 	}
-	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint}
+	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus()}
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !r.hasLostMedia()
+	if r.gateway.hasJustStarted() {
+		locate.MinVersion = r.minVersion
+	}
 	for _, user := range r.users.ListValues() {
 		locate.IsAdmitted = locate.IsAdmitted || user.isAdmitted()
 	}

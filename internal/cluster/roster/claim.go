@@ -3,27 +3,33 @@ package roster
 import (
 	"errors"
 
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// ErrConflict is the result of a Claim whose header has changed since it was read.
+// ErrConflict is the result of a Claim or Restore whose header has changed since it was read.
 var ErrConflict = errors.New("room header has changed")
 
 // Claim makes owner the owner of the room, unless header has changed. Only a standby that
 // ranked after it remains. It loads the roster in the same transaction, and does not retry.
 func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {
-	claimed := header
+	if header.isBeingRestored(loop.Now()) {
+		loop.RunAfter(0, func() { done(nil, ErrIncomplete) })
+		return
+	}
+	claimed, isNew := header, !header.IsStored()
+	claimed.IsIncomplete = false
+	if isNew {
+		claimed.CreationTime = loop.Now()
+	}
 	claimed.Owner, claimed.Standby, claimed.SecondStandby = owner, Grant{}, Grant{}
 	if owner == header.Standby {
 		claimed.Standby = header.SecondStandby
 	}
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
-	put := schema.NewPut(schema.GetHeaderKey(header.Room), claimed)
-	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{put}}
+	claimed.encode()
+	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}
 	// A roster is deleted together with its header, so a room without one has nothing to load.
-	isNew := header.Revision == 0
 	if !isNew {
 		transaction.Then = append(transaction.Then, newReadOperations(header.Room)...)
 	}
@@ -31,7 +37,6 @@ func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant,
 		if err == nil && !result.HasSucceeded {
 			err = ErrConflict
 		}
-		claimed.Revision = result.Revision
 		stored := storedRoom{header: claimed}
 		if err == nil && !isNew {
 			stored, err = parseRoom(result.Entries[1:])

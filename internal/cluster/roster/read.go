@@ -32,6 +32,9 @@ func NewReadTransaction(room string) store.Transaction {
 // ParseCommitted decodes the result of NewReadTransaction. An absent room is empty, at version 0.
 func ParseCommitted(result store.Result) (Committed, error) {
 	stored, err := parseRoom(result.Entries)
+	if stored.header.IsIncomplete {
+		err = ErrIncomplete
+	}
 	if err != nil {
 		return Committed{}, err
 	}
@@ -39,7 +42,7 @@ func ParseCommitted(result store.Result) (Committed, error) {
 	return Committed{Version: state.version, Members: state.ListMembers(), Changes: ToProtocol(state.log)}, nil
 }
 
-// ReadHeader reads the header of room. Its Revision is 0 if the room does not exist.
+// ReadHeader reads the header of room. If the room does not exist, it is not IsStored.
 func ReadHeader(source store.Store, room string, done func(Header, error)) {
 	source.Execute(store.Transaction{Then: []store.Operation{newHeaderGet(room)}}, func(result store.Result, err error) {
 		var header Header
@@ -61,7 +64,7 @@ func ListHeaders(source store.Store, firstBucket, endBucket int, done func([]Hea
 		}
 		headers, err := schema.DecodeAll[Header](result.Entries[0])
 		for index := range headers {
-			headers[index].Revision = result.Entries[0][index].Revision
+			headers[index].Encoded = string(result.Entries[0][index].Value)
 		}
 		done(headers, err)
 	})
@@ -109,7 +112,7 @@ func newHeaderGet(room string) store.Operation {
 }
 
 func newHeaderCondition(header Header) []store.Condition {
-	return []store.Condition{{Key: schema.GetHeaderKey(header.Room), Revision: header.Revision}}
+	return []store.Condition{{Key: schema.GetHeaderKey(header.Room), Value: header.Encoded}}
 }
 
 func newReadOperations(room string) []store.Operation {
@@ -125,7 +128,7 @@ func parseHeader(entries []store.Entry) (Header, error) {
 		return Header{}, nil
 	}
 	header, err := schema.Decode[Header](entries[0])
-	header.Revision = entries[0].Revision
+	header.Encoded = string(entries[0].Value)
 	return header, err
 }
 

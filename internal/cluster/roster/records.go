@@ -1,16 +1,18 @@
 // Package roster is the durable, ordered membership of a room.
 //
 // A room is a header, one key for each member and a log of recent changes. Every
-// write compares the header's revision and rewrites the header, so a room has
+// write compares the header and rewrites it, so a room has
 // one writer at a time, and a claim by a new owner fences the previous one.
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
@@ -43,8 +45,35 @@ type Header struct {
 	Version     uint64         `json:"version"`
 	MemberCount int            `json:"memberCount"`
 	WriteTime   eventloop.Time `json:"writeTime"`
-	// Revision is that of the header's key, or 0 if the room does not exist.
-	Revision int64 `json:"-"`
+	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
+	CreationTime eventloop.Time `json:"creationTime,omitzero"`
+	// IsIncomplete means that Restore has written only a part of the roster.
+	IsIncomplete bool `json:"incomplete,omitzero"`
+	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
+	Encoded string `json:"-"`
+}
+
+// IsStored reports whether the header was read from the store or written to it.
+func (h Header) IsStored() bool { return h.Encoded != "" }
+
+// Precedes reports whether h is an earlier state of the room than other, or an incomplete one.
+func (h Header) Precedes(other Header) bool {
+	if h.IsIncomplete {
+		return true
+	}
+	// A room that an older program has written is ordered by epoch alone.
+	isRecreated := h.CreationTime != other.CreationTime && h.CreationTime != 0 && other.CreationTime != 0
+	if isRecreated {
+		return h.CreationTime < other.CreationTime
+	}
+	return cmp.Or(cmp.Compare(h.Owner.Epoch, other.Owner.Epoch), cmp.Compare(h.WriteTime, other.WriteTime)) < 0
+}
+
+// encode must follow the last change to a header that is to be written.
+func (h *Header) encode() { h.Encoded = string(schema.NewPut(h.Room, *h).Value) }
+
+func (h Header) newPut() store.Operation {
+	return store.Operation{Kind: store.Put, Key: schema.GetHeaderKey(h.Room), Value: []byte(h.Encoded)}
 }
 
 // ListHolders returns the grants of the owner and the standbys that the room has.

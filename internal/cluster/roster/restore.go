@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,85 +12,107 @@ import (
 )
 
 const (
-	// RestorationPeriod is how long after its last proof of ownership a node may write a room
-	// back into a store that lacks it. After Retention, the room may have been deleted in the ordinary way.
-	RestorationPeriod = Retention - time.Minute
-	// VerifyInterval is the age of that proof at which it is due for renewal. The rest of
-	// RestorationPeriod is the longest outage after which an idle room is still restored.
-	VerifyInterval = 2 * time.Minute
+	// epochJump passes the grants that an owner committed after it last replicated its header.
+	epochJump = 8
+	// incompleteTimeout is how long after its latest step a restoration counts as abandoned. It
+	// exceeds the store's deadline; a longer one delays a room whose restoring node has failed.
+	incompleteTimeout = 2 * time.Second
 )
 
-// NewRestoringWriter returns the Writer of a room that the store has lost, from a standby's
-// replica, which has no log. The first commit writes all of it, unless a later owner has the room.
-func NewRestoringWriter(loop *eventloop.Loop, target store.Store, header Header, members []Record) *Writer {
-	// No header has this revision, so the first write finds the stored one.
-	header.Revision, header.MemberCount, header.WriteTime = -1, len(members), loop.Now()
-	writer := newWriter(loop, target, storedRoom{header: header, members: members})
-	writer.StageHeader()
-	return writer
+// ErrIncomplete means that a room is being written back in several transactions.
+var ErrIncomplete = errors.New("the room is being restored")
+
+func (h Header) isBeingRestored(now eventloop.Time) bool {
+	return h.IsIncomplete && now.Sub(h.WriteTime) < incompleteTimeout
 }
 
-// IsVerificationDue reports whether Verify should be called to keep the room restorable.
-func (w *Writer) IsVerificationDue() bool { return w.loop.Now().Sub(w.confirmedTime) >= VerifyInterval }
+// IsLostFrom reports whether stored, which was read after h was committed, proves that the store has lost data.
+func (h Header) IsLostFrom(stored Header, now eventloop.Time) bool {
+	// After Retention, the room may have been deleted in the ordinary way.
+	return stored.Precedes(h) && (stored.IsStored() || now.Sub(h.WriteTime) < Retention)
+}
 
-// Verify reads the header, and calls done. If the store has lost it, the room is written again. If
-// another node has claimed it, the Writer is fenced. Unlike StageHeader it usually costs no write.
-func (w *Writer) Verify(done func(error)) {
-	requestTime := w.loop.Now()
-	ReadHeader(w.store, w.header.Room, func(stored Header, err error) {
-		switch {
-		case err != nil || w.inFlight != nil:
-		case stored.Revision == w.header.Revision:
-			w.confirmedTime = max(w.confirmedTime, requestTime)
-		default:
-			w.StageHeader()
+// Restore writes source back, unless the store has the same or a later state of the
+// room. Any number of nodes may do so at once: the latest Copy prevails. It does not retry.
+func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(error)) {
+	header, puts := source.Header, listRosterPuts(source)
+	read := []store.Operation{newHeaderGet(header.Room), schema.NewPrefixOperation(store.Get, schema.GetRosterPrefix(header.Room))}
+	target.Execute(store.Transaction{Then: read}, func(result store.Result, err error) {
+		var stored Header
+		if err == nil {
+			stored, err = parseHeader(result.Entries[0])
+			stored.Room = header.Room
 		}
-		done(err)
+		// The owner's next write compares the exact value of its header, which a standby's Copy lacks.
+		isOwnState := header.IsStored() && !header.Precedes(stored) && header.Encoded != stored.Encoded
+		switch {
+		case err != nil:
+			done(err)
+		case stored.isBeingRestored(loop.Now()):
+			done(ErrIncomplete)
+		case stored.Precedes(header) || isOwnState:
+			if !header.IsStored() {
+				header.LastEpoch = max(header.LastEpoch+epochJump, stored.LastEpoch)
+				header.encode()
+			}
+			writeDifference(loop, target, stored, header, listDifference(result.Entries[1], puts), done)
+		default:
+			done(nil)
+		}
 	})
 }
 
-// isLost reports whether stored precedes the Writer's own header, which only the loss of every store disk explains.
-func (w *Writer) isLost(stored Header) bool {
-	own := w.header
-	isOlder := stored.Owner.Epoch < own.Owner.Epoch || stored.Owner.Epoch == own.Owner.Epoch && stored.WriteTime <= own.WriteTime
-	return isOlder && w.loop.Now().Sub(w.confirmedTime) < RestorationPeriod
+func listRosterPuts(source *Copy) (puts []store.Operation) {
+	for _, record := range source.Members {
+		puts = append(puts, schema.NewPut(getMemberKey(source.Header.Room, record.ID), record))
+	}
+	// Newest first, so that an abandoned restoration leaves the end of the log.
+	for _, change := range slices.Backward(source.Log) {
+		puts = append(puts, schema.NewPut(getLogKey(source.Header.Room, change.Version), change))
+	}
+	return puts
 }
 
-// restoreRoom replaces the stored room with Committed, and then repeats the batch in flight.
-func (w *Writer) restoreRoom(stored Header) {
-	room := w.header.Room
-	var puts []store.Operation
-	for _, record := range w.Committed.ListRecords() {
-		puts = append(puts, schema.NewPut(getMemberKey(room, record.ID), *record))
+// listDifference returns the operations that turn the stored entries into those of puts.
+func listDifference(stored []store.Entry, puts []store.Operation) (operations []store.Operation) {
+	values := make(map[string][]byte, len(stored))
+	for _, entry := range stored {
+		values[entry.Key] = entry.Value
 	}
-	// Newest first, so that an interrupted restoration leaves no gap in the log.
-	for _, change := range slices.Backward(w.Committed.log) {
-		puts = append(puts, schema.NewPut(getLogKey(room, change.Version), change))
+	for _, put := range puts {
+		if !bytes.Equal(values[put.Key], put.Value) {
+			operations = append(operations, put)
+		}
+		delete(values, put.Key)
 	}
-	steps := [][]store.Operation{{schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(room))}}
-	w.executeRestoration(stored.Revision, slices.AppendSeq(steps, slices.Chunk(puts, store.MaxOperations-1)))
+	var deletes []store.Operation
+	for _, entry := range stored {
+		if values[entry.Key] != nil {
+			deletes = append(deletes, store.Operation{Kind: store.Delete, Key: entry.Key})
+		}
+	}
+	return append(deletes, operations...)
 }
 
-// executeRestoration writes each step together with a header of version 0, which excludes
-// other writers, and shows a standby that takes over meanwhile that the roster is incomplete.
-func (w *Writer) executeRestoration(revision int64, steps [][]store.Operation) {
-	incomplete := w.header
-	incomplete.Revision, incomplete.Version = revision, 0
-	if len(steps) == 0 {
-		w.inFlight.transaction.If = newHeaderCondition(incomplete)
-		w.executeBatch()
-		return
+// writeDifference writes operations, and header with the last of them. Each earlier
+// transaction carries an incomplete header, which excludes readers and other writers.
+func writeDifference(loop *eventloop.Loop, target store.Store, stored, header Header, operations []store.Operation, done func(error)) {
+	next, count := header, min(len(operations), store.MaxOperations-1)
+	if count < len(operations) {
+		next.IsIncomplete, next.WriteTime = true, max(loop.Now(), stored.WriteTime+1)
+		next.encode()
 	}
-	put := schema.NewPut(schema.GetHeaderKey(incomplete.Room), incomplete)
-	transaction := store.Transaction{If: newHeaderCondition(incomplete), Then: append([]store.Operation{put}, steps[0]...)}
-	w.store.Execute(transaction, func(result store.Result, err error) {
+	transaction := store.Transaction{If: newHeaderCondition(stored), Then: append([]store.Operation{next.newPut()}, operations[:count]...)}
+	target.Execute(transaction, func(result store.Result, err error) {
 		switch {
-		case w.isClosed:
-		case err != nil || !result.HasSucceeded:
-			// The batch in flight fails again, and reads the header from which to start over.
-			w.timer.SetAfter(RetryInterval)
+		case err != nil:
+			done(err)
+		case !result.HasSucceeded:
+			done(ErrConflict)
+		case next.IsIncomplete:
+			writeDifference(loop, target, next, header, operations[count:], done)
 		default:
-			w.executeRestoration(result.Revision, steps[1:])
+			done(nil)
 		}
 	})
 }

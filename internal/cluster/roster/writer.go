@@ -28,6 +28,8 @@ type Writer struct {
 	// HandleFenced reports that another node has claimed the room. It is the
 	// last call; the staged changes are lost, except that the batch in flight may have committed.
 	HandleFenced func(owner Grant)
+	// HandleLoss reports that the store has lost committed changes. The write is repeated until they are restored.
+	HandleLoss func()
 
 	loop  *eventloop.Loop
 	store store.Store
@@ -39,8 +41,6 @@ type Writer struct {
 	inFlight             *batch
 	timer                *eventloop.Timer
 	isClosed             bool
-	// confirmedTime is when the store last showed that this Writer owns the room.
-	confirmedTime eventloop.Time
 }
 
 // waiter runs once version and batchCount are both committed.
@@ -52,7 +52,7 @@ type waiter struct {
 func newWriter(loop *eventloop.Loop, target store.Store, stored storedRoom) *Writer {
 	writer := &Writer{
 		Staged: stored.newState(), Committed: stored.newState(),
-		loop: loop, store: target, header: stored.header, stagedHeader: stored.header, confirmedTime: loop.Now(),
+		loop: loop, store: target, header: stored.header, stagedHeader: stored.header,
 	}
 	writer.timer = loop.NewTimer(writer.executeBatch)
 	return writer
@@ -152,15 +152,16 @@ func (w *Writer) handleResult(result store.Result, err error) {
 		// The same transaction is repeated: its condition lets only one copy commit.
 		w.timer.SetAfter(RetryInterval)
 	case result.HasSucceeded:
-		w.commitBatch(result.Revision)
+		w.commitBatch()
 	case len(result.Entries[0]) == 1 && bytes.Equal(result.Entries[0][0].Value, w.inFlight.transaction.Then[0].Value):
 		// An earlier copy, whose outcome was unknown, wrote this header.
-		w.commitBatch(result.Entries[0][0].Revision)
+		w.commitBatch()
 	default:
 		// An undecodable header names no owner, and fences this Writer all the same.
 		header, err := parseHeader(result.Entries[0])
-		if err == nil && w.isLost(header) {
-			w.restoreRoom(header)
+		if err == nil && w.header.IsLostFrom(header, w.loop.Now()) {
+			w.HandleLoss()
+			w.timer.SetAfter(RetryInterval)
 			return
 		}
 		w.Close()
@@ -168,12 +169,11 @@ func (w *Writer) handleResult(result store.Result, err error) {
 	}
 }
 
-func (w *Writer) commitBatch(revision int64) {
+func (w *Writer) commitBatch() {
 	committed := w.inFlight
 	w.inFlight = nil
 	w.batchCount++
 	w.header = committed.header
-	w.header.Revision, w.confirmedTime = revision, committed.header.WriteTime
 	for _, change := range committed.changes {
 		w.Committed.applyChange(change)
 	}
@@ -204,7 +204,7 @@ func (w *Writer) buildBatch() *batch {
 	header, room := w.stagedHeader, w.header.Room
 	w.isHeaderStaged = false
 	header.Version, header.MemberCount = w.Committed.version+uint64(len(changes)), w.Committed.GetMemberCount()
-	// A rising WriteTime makes each header's encoding unique, which handleResult relies on.
+	// A rising WriteTime makes each header's encoding unique, which the condition and handleResult rely on.
 	header.WriteTime = max(w.loop.Now(), w.header.WriteTime+1)
 
 	// A transaction may write a key only once, so the last change of each member wins.
@@ -218,7 +218,8 @@ func (w *Writer) buildBatch() *batch {
 			header.MemberCount--
 		}
 	}
-	operations := []store.Operation{schema.NewPut(schema.GetHeaderKey(room), header)}
+	header.encode()
+	operations := []store.Operation{header.newPut()}
 	for _, change := range changes {
 		operations = append(operations, schema.NewPut(getLogKey(room, change.Version), change))
 		switch key := getMemberKey(room, change.Record.ID); {

@@ -25,6 +25,9 @@ const (
 	rosterPrefix = "/steadycall/rosters/"
 )
 
+// ProbeKey is never written. It lies among the keys that an external cluster must let its client read.
+const ProbeKey = "/steadycall/probe"
+
 // BucketCount is the number of hash buckets that divide the room headers, so
 // that a scan can be paged and shared between nodes.
 const BucketCount = 1 << 12

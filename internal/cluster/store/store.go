@@ -33,6 +33,8 @@ type Transaction struct {
 type Condition struct {
 	Key      string
 	Revision int64
+	// Value, if it is not empty, is compared instead of Revision, which a store that has lost data issues again.
+	Value string
 }
 
 // OperationKind is the type of an Operation.

@@ -27,6 +27,9 @@ type HeartbeatReply struct {
 	// SlotDelay is the time until a gateway's next heartbeat is due. It is 0 unless the
 	// node has so many gateways that they take turns, and must send each other Alerts.
 	SlotDelay time.Duration
+	Store     StoreStatus
+	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
+	HasUnwrittenCopies bool
 }
 
 // Alert names nodes whose heartbeat reply to one gateway is late. That gateway

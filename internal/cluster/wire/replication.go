@@ -35,6 +35,8 @@ type Replication struct {
 	Members       []MemberState
 	RemovedIDs    []protocol.MemberID
 	Data          []protocol.Data
+	// Roster is the committed state for the recipient's archive, or nil if it has not changed.
+	Roster *roster.Delta
 	// ReservedCount is the capacity that the standby keeps for the room.
 	ReservedCount int
 	// IsDamped asks for a longer suspicion timeout, because the room has just moved needlessly.

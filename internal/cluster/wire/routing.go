@@ -19,6 +19,11 @@ type Locate struct {
 	MayBePartitioned bool
 	// SizeHint is the expected number of members, or 0.
 	SizeHint int
+	// MinVersion, if it is not 0, forbids a claim of a room at an earlier roster version. A member
+	// has shown that it existed, and a node that the gateway does not know may be about to restore it.
+	MinVersion uint64
+	// Store keeps a node that has just started from claiming a room that the store has lost.
+	Store StoreStatus
 }
 
 // Location says where Room is. A new owner also sends it, unasked, to every

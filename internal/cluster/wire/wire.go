@@ -10,6 +10,9 @@ type Envelope struct {
 	WitnessReply   *WitnessReply
 	Alert          *Alert
 
+	// StoreStatus is from a gateway, during a restoration of the store and at its end.
+	StoreStatus *StoreStatus
+
 	Locate   *Locate
 	Location *Location
 	Query    *Query

@@ -73,6 +73,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	}
 	n.workers.runIfResponsive(address, func() {
 		reply.Load, reply.SlotDelay = n.getLoad(), n.getSlotDelay(address)
+		reply.Store, reply.HasUnwrittenCopies = n.store.GetStatus(), n.archive.HasUnwrittenCopies()
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})
 	})
 }

@@ -117,7 +117,7 @@ func (l *lookup) handleHolding(address string, owner roster.Grant) {
 func (l *lookup) claimRoom() {
 	n := l.node
 	l.queried = nil
-	if n.drain != nil || n.store.isBeingRestored() {
+	if n.drain != nil || l.header.Version < l.request.MinVersion {
 		l.finish(wire.Location{})
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -79,9 +80,7 @@ type Node struct {
 	ownerWatches sorted.Map[string, *ownerWatch]
 	gateways     sorted.Map[string, *gatewayLink]
 	lookups      map[string]*lookup
-	// releasedRooms is in the order of release.
-	releasedRooms     []releasedRoom
-	unverifiedWriters []*roster.Writer
+	archive      *restoration.Archive
 	// participantCount, reservedCount and hintedCount are the sums over rooms.
 	participantCount, reservedCount, hintedCount int
 	growth                                       placement.GrowthForecast
@@ -114,7 +113,7 @@ func New(config Config) *Node {
 		},
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.checkOwners)
-	n.store = &observedStore{Store: config.Store, monitor: n.monitor, handleReconnection: n.verifyRooms}
+	n.openStore()
 	n.inboundSilence = silenceDetector{node: n}
 	n.outboundSilence = silenceDetector{node: n}
 	n.restarts, n.starts = newRestartQueue(n), newStartQueue(n)
@@ -138,6 +137,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleHeartbeat(address, envelope.Heartbeat)
 	case envelope.HeartbeatReply != nil:
 		n.monitor.HandleReply(address, envelope.HeartbeatReply)
+		n.store.MergeStatus(envelope.HeartbeatReply.Store)
 		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
 	case envelope.WitnessRequest != nil:
 		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
@@ -147,7 +147,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.Alert != nil:
 		n.sendToGateways(envelope)
+	case envelope.StoreStatus != nil:
+		n.store.MergeStatus(*envelope.StoreStatus)
 	case envelope.Locate != nil:
+		n.store.MergeStatus(envelope.Locate.Store)
 		n.handleLocate(address, envelope.Locate)
 	case envelope.Location != nil:
 		n.yieldRoom(envelope.Location.Room, envelope.Location.Owner)
@@ -242,7 +245,6 @@ func (n *Node) runMaintenance() {
 	n.workers.measureLoad()
 	n.peers.updateWatches()
 	n.checkGateways()
-	n.removeExpiredRooms()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.advanceMove()

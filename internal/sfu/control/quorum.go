@@ -31,7 +31,7 @@ func (w *ownerWatch) isInMajority() bool {
 	if !w.isReadingStore {
 		w.isReadingStore = true
 		requestTime := n.loop.Now()
-		roster.ReadHeader(n.store, w.rooms.ListValues()[0].key.Name, func(_ roster.Header, err error) {
+		roster.ReadHeader(n.store.GetUnguarded(), w.rooms.ListValues()[0].key.Name, func(_ roster.Header, err error) {
 			if w.isReadingStore = false; err == nil {
 				w.majorityTime = max(w.majorityTime, requestTime)
 				w.checkOwner()

@@ -1,13 +1,9 @@
 package control
 
 import (
-	"time"
-
-	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // registrationDelay lets the registry's watch show a write before it counts as lost.
@@ -39,7 +35,7 @@ func (n *Node) registerSelf() {
 		return
 	}
 	n.isRegistering = true
-	n.store.Execute(n.registry.NewPutTransaction(n.self), func(_ store.Result, err error) {
+	n.store.GetUnguarded().Execute(n.registry.NewPutTransaction(n.self), func(_ store.Result, err error) {
 		if err != nil {
 			n.logger.Warn("registration failed", "error", err)
 		}
@@ -47,52 +43,5 @@ func (n *Node) registerSelf() {
 			n.isRegistering = false
 			n.registerSelf()
 		})
-	})
-}
-
-// observedStore remembers the latest failure of the store, and notices when it loses data.
-type observedStore struct {
-	store.Store
-	monitor *liveness.Monitor
-	// handleReconnection is called after a new snapshot of a watch, and after a loss of data.
-	handleReconnection func()
-	// revision is the highest seen since lossTime.
-	revision int64
-	// The times are on the monitor's running clock.
-	failureTime, lossTime eventloop.Time
-}
-
-// hasRecentlyFailed reports a failure since the cleanup scan last sampled the store.
-func (s *observedStore) hasRecentlyFailed() bool {
-	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanupInterval+time.Second
-}
-
-// isBeingRestored reports whether the store has just lost data that the rooms' owners will write back.
-func (s *observedStore) isBeingRestored() bool {
-	return s.lossTime != 0 && s.monitor.GetRunningTime().Sub(s.lossTime) < restorationDelay
-}
-
-func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
-	knownRevision := s.revision
-	s.Store.Execute(transaction, func(result store.Result, err error) {
-		switch {
-		case err != nil:
-			s.failureTime = s.monitor.GetRunningTime()
-		case result.Revision < knownRevision:
-			s.revision, s.lossTime = result.Revision, s.monitor.GetRunningTime()
-			s.handleReconnection()
-		default:
-			s.revision = max(s.revision, result.Revision)
-		}
-		done(result, err)
-	})
-}
-
-func (s *observedStore) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
-	return s.Store.Watch(prefix, func(event store.WatchEvent) {
-		if event.IsSnapshot {
-			s.handleReconnection()
-		}
-		handle(event)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -31,9 +32,11 @@ type standbyLink struct {
 	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
 	changeDueTime eventloop.Time
-	unsentData    []protocol.Data
-	waiters       []ackWaiter
-	timer         *eventloop.Timer
+	// sentHeader is that of the latest roster.Delta.
+	sentHeader roster.Header
+	unsentData []protocol.Data
+	waiters    []ackWaiter
+	timer      *eventloop.Timer
 }
 
 type ackWaiter struct {
@@ -160,6 +163,7 @@ func (l *standbyLink) sendChanges() {
 	if message.IsSnapshot || message.IsHandover || !message.IsSecond() || r.node.loop.Now() >= l.changeDueTime {
 		l.takeChanges(message)
 	}
+	l.takeRosterDelta(message)
 	l.unsentData = nil
 	message.IsAckOptional = l.ackedSequence > 0 && len(l.waiters) == 0
 	r.node.send(l.Address, &wire.Envelope{Replication: message})

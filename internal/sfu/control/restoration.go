@@ -1,82 +1,104 @@
 package control
 
 import (
-	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-const (
-	// restorationDelay is how long a node claims no room after it has seen the store lose data.
-	// It covers the owners' reconnection, after which they write their rooms back.
-	restorationDelay = 3 * time.Second
-	// epochJump passes the grants that a previous owner issued last, and that only the lost store recorded.
-	epochJump = 8
-)
+// archiveSweepInterval spaces the scans for expired copies.
+const archiveSweepInterval = 20 * time.Second
 
-// releasedRoom is kept while the store is expected to hold the room's log.
-type releasedRoom struct {
-	writer      *roster.Writer
-	releaseTime eventloop.Time
+// observedStore remembers the latest failure of the store.
+type observedStore struct {
+	*restoration.Guard
+	monitor *liveness.Monitor
+	// failureTime is on the monitor's running clock.
+	failureTime eventloop.Time
 }
 
-func (n *Node) removeExpiredRooms() {
-	for len(n.releasedRooms) > 0 && n.loop.Now().Sub(n.releasedRooms[0].releaseTime) > roster.RestorationPeriod {
-		n.releasedRooms[0] = releasedRoom{}
-		n.releasedRooms = n.releasedRooms[1:]
-	}
+// hasRecentlyFailed reports a failure since the cleanup scan last sampled the store.
+func (s *observedStore) hasRecentlyFailed() bool {
+	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanupInterval+time.Second
 }
 
-// verifyRooms checks every room against the store, which has been out of contact and may have lost its disks.
-func (n *Node) verifyRooms() {
-	isIdle := len(n.unverifiedWriters) == 0
-	n.unverifiedWriters = nil
-	for _, r := range n.rooms.ListValues() {
-		if r.writer != nil {
-			n.unverifiedWriters = append(n.unverifiedWriters, r.writer)
-		}
-	}
-	for _, released := range slices.Backward(n.releasedRooms) {
-		n.unverifiedWriters = append(n.unverifiedWriters, released.writer)
-	}
-	if isIdle {
-		n.verifyNextRoom()
-	}
-}
-
-// verifyNextRoom keeps one read in flight, so that a store that is recovering sets the pace.
-func (n *Node) verifyNextRoom() {
-	if len(n.unverifiedWriters) == 0 {
-		return
-	}
-	writer := n.unverifiedWriters[0]
-	writer.Verify(func(err error) {
+func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	s.Guard.Execute(transaction, func(result store.Result, err error) {
 		if err != nil {
-			n.loop.RunAfter(roster.RetryInterval, n.verifyNextRoom)
-			return
+			s.failureTime = s.monitor.GetRunningTime()
 		}
-		n.unverifiedWriters = slices.DeleteFunc(n.unverifiedWriters, func(other *roster.Writer) bool { return other == writer })
-		n.verifyNextRoom()
+		done(result, err)
 	})
 }
 
-// isLostFromStore reports whether header, as read for a claim, precedes the room's replica.
-func (r *room) isLostFromStore(header roster.Header) bool {
-	return (header.LastEpoch < r.key.Epoch || header.Version < r.rosterVersion) && r.node.loop.Now().Sub(r.takeoverTime) < roster.RestorationPeriod
+// openStore sets up the node's access to the store, and the archive from which it restores a lost one.
+func (n *Node) openStore() {
+	guard := restoration.NewGuard(restoration.Config{
+		Loop: n.loop, Store: n.config.Store, Logger: n.logger, ListNodes: n.listKnownNodes, HandleLoss: n.restoreRooms,
+		HasUnwrittenCopies: func() bool { return n.archive.HasUnwrittenCopies() },
+	})
+	n.store = &observedStore{Guard: guard, monitor: n.monitor}
+	n.archive = restoration.NewArchive(n.loop, n.logger, guard.GetUnguarded())
+	n.loop.RunEvery(archiveSweepInterval, func() {
+		n.archive.RemoveExpired(func(name string) bool { return n.getKnownOwner(name).Address != "" })
+	})
 }
 
-// restoreFromReplica continues a room whose previous owner failed before it could write the room back.
-func (r *room) restoreFromReplica(stored roster.Header) {
-	r.logger.Warn("room restored from its replica", "storedVersion", stored.Version, "version", r.rosterVersion)
-	header := roster.Header{Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), LastEpoch: max(stored.LastEpoch, r.key.Epoch) + epochJump, Version: r.rosterVersion}
-	for _, link := range r.standbys {
-		header.Standby, header.LastEpoch = link.Grant, max(header.LastEpoch, link.Epoch+epochJump)
+func (n *Node) listKnownNodes() (addresses []string) {
+	for _, node := range n.registry.ListNodes() {
+		addresses = append(addresses, node.Address)
 	}
-	var records []roster.Record
-	for _, m := range r.members.ListValues() {
-		records = append(records, m.state.Record)
+	for _, peer := range n.monitor.ListPeers() {
+		addresses = append(addresses, peer.Address)
 	}
-	r.installWriter(stored, roster.NewRestoringWriter(r.node.loop, r.node.store, header, records))
+	return addresses
+}
+
+func (n *Node) restoreRooms() {
+	for _, r := range n.rooms.ListValues() {
+		r.archiveRoster()
+	}
+	n.archive.RestoreAll()
+}
+
+func (r *room) archiveRoster() {
+	if r.writer != nil {
+		r.node.archive.PutCopy(r.writer.GetCopy())
+	}
+}
+
+// reportLoss takes the finding that the store has an earlier state of the room than this node.
+func (r *room) reportLoss() {
+	r.archiveRoster()
+	r.node.store.ReportLoss()
+}
+
+// archiveDelta keeps an owner's committed state, whether or not this node is still its standby.
+func (n *Node) archiveDelta(delta *roster.Delta) {
+	if delta == nil {
+		return
+	}
+	n.archive.ApplyDelta(delta)
+	if n.store.GetStatus().IsRestoring {
+		n.archive.RestoreRoom(delta.Header.Room)
+	}
+}
+
+// takeRosterDelta sets message.Roster to the committed state that the standby has not been sent.
+func (l *standbyLink) takeRosterDelta(message *wire.Replication) {
+	if message.IsSnapshot {
+		l.sentHeader = roster.Header{}
+	}
+	if writer := l.room.writer; writer != nil {
+		if message.Roster = writer.GetDelta(l.sentHeader); message.Roster != nil {
+			l.sentHeader = message.Roster.Header
+		}
+	} else if inherited := l.room.node.archive.GetCopy(message.Room); inherited != nil && message.IsSnapshot {
+		message.Roster = inherited.NewSnapshot()
+	}
 }

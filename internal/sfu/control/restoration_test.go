@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // loseStore ends an outage with the content of image.
@@ -49,18 +50,6 @@ func TestOwnersRestoreRoomsAfterLossOfEveryStoreDisk(t *testing.T) {
 	}
 }
 
-func TestStandbyRestoresRoomThatOwnerAndStoreHaveLost(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	clients := c.StartRoom(room, 3)
-	owner, _ := c.GetRoles(room)
-	c.IsStoreDown = true
-	owner.Kill()
-	loseStore(c, memstore.New())
-	c.Loop.RunFor(time.Second)
-	checkRoomWorks(t, c, clients)
-	checkSessionCount(t, clients, 1)
-}
-
 func TestOwnerThatWakesAfterDeletionRestoresNothing(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 1)
@@ -80,4 +69,107 @@ func TestOwnerThatWakesAfterDeletionRestoresNothing(t *testing.T) {
 	if version := c.ReadRoster(room).Version; version != 0 || len(c.ListOwners(room)) > 0 {
 		t.Fatalf("room has version %d and %d owners, expected it to stay deleted", version, len(c.ListOwners(room)))
 	}
+}
+
+func readThroughGateway(c *cluster, gateway *process) (committed roster.Committed, err *protocol.Error) {
+	isDone := false
+	gateway.Run(func() {
+		gateway.Gateway.ReadRoster(room, func(result roster.Committed, readErr *protocol.Error) { committed, err, isDone = result, readErr, true })
+	})
+	c.WaitUntil(2*time.Second, "the read returns", func() bool { return isDone })
+	return committed, err
+}
+
+func TestJoinsAndReadsWaitForTheOnlyNodeWithACopy(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 3)
+	owner, _ := c.GetRoles(room)
+	c.IsStoreDown = true
+	owner.SetPaused(true)
+	for _, other := range append(slices.Clone(c.Nodes), c.Gateways[1]) {
+		if other != owner {
+			other.Restart()
+		}
+	}
+	loseStore(c, memstore.New())
+	newcomer := c.NewClient(room).Start()
+	c.Loop.RunFor(20 * time.Second)
+	for _, gateway := range c.Gateways {
+		if committed, err := readThroughGateway(c, gateway); err == nil || err.Code != protocol.ErrorUnavailable || newcomer.MemberID != 0 {
+			t.Fatalf("%s read %+v with error %v, and the newcomer is member %d; expected both to wait", gateway.Address, committed, err, newcomer.MemberID)
+		}
+	}
+	owner.SetPaused(false)
+	c.WaitUntil(5*time.Second, "the newcomer is member 4", func() bool { return newcomer.MemberID == 4 })
+	checkRoomWorks(t, c, append(clients, newcomer))
+}
+
+func TestRestorationEndsWithoutFailedNode(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		fail    func(*process)
+		timeout time.Duration
+	}{
+		{"exited", (*process).Kill, time.Second},
+		{"silent", func(p *process) { p.SetPaused(true) }, 31 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			clients := c.StartRoom(room, 3)
+			expected := c.ReadRoster(room)
+			owner, _ := c.GetRoles(room)
+			c.IsStoreDown = true
+			test.fail(owner)
+			loseStore(c, memstore.New())
+			c.Loop.RunFor(test.timeout)
+			if actual, err := readThroughGateway(c, c.Gateways[0]); err != nil || !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("roster is %+v with error %v, expected %+v", actual, err, expected)
+			}
+			checkRoomWorks(t, c, clients)
+			checkSessionCount(t, clients, 1)
+		})
+	}
+}
+
+func TestStandbyRestoresLogOfEndedRoom(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 1)
+	owner, _ := c.GetRoles(room)
+	clients[0].Leave()
+	c.Loop.RunFor(time.Minute)
+	expected := c.ReadRoster(room)
+	owner.Kill()
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(time.Second)
+	if actual := c.ReadRoster(room); !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("roster is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestCallSurvivesStoreLossAfterLongOutage(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	c.IsStoreDown = true
+	c.Loop.RunFor(2 * roster.Retention)
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(time.Second)
+	checkRoomWorks(t, c, clients)
+}
+
+func TestSurvivorRestoresRoomAfterRestartOfEveryOtherProcess(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 3)
+	owner, _ := c.GetRoles(room)
+	c.IsStoreDown = true
+	owner.SetPaused(true)
+	for _, other := range slices.Concat(c.Nodes, c.Gateways) {
+		if other != owner {
+			other.Restart()
+		}
+	}
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(10 * time.Second)
+	owner.SetPaused(false)
+	c.Loop.RunFor(5 * time.Second)
+	checkRoomWorks(t, c, clients)
 }

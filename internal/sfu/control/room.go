@@ -111,7 +111,7 @@ func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
 // installWriter reconciles the room with its committed roster, and runs what waited for that.
 func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
-	writer.HandleCommit, writer.HandleFenced = r.handleCommit, r.yield
+	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yield, r.reportLoss
 	for _, superseded := range previous.ListHolders() {
 		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
 			continue
@@ -217,10 +217,6 @@ func (r *room) runTick() {
 		r.attachedTime = now
 		r.writer.StageHeader()
 	}
-	if r.writer != nil && r.writer.IsVerificationDue() {
-		// After a failure the next tick repeats it.
-		r.writer.Verify(func(error) {})
-	}
 	if !r.isEmpty() {
 		r.occupiedTime = now
 	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
@@ -237,7 +233,7 @@ func (r *room) release() {
 	r.close(roster.Grant{}, 0)
 	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
 	r.writer.StageRelease()
-	r.node.releasedRooms = append(r.node.releasedRooms, releasedRoom{r.writer, r.node.loop.Now()})
+	r.writer.AfterCommit(r.archiveRoster)
 }
 
 // yield ends the tenure in favour of owner, which is zero if it is unknown.
@@ -262,6 +258,7 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true
 	r.timer.Stop()
+	r.archiveRoster()
 	r.dropStandbys(owner)
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)

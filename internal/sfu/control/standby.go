@@ -42,6 +42,7 @@ type standbyRoom struct {
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {
+	n.archiveDelta(message.Roster)
 	key := mediaplane.RoomKey{Name: message.Room, Epoch: message.Standby.Epoch}
 	switch s := n.getStandbyRoom(key); {
 	case message.IsReleased:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -107,13 +108,18 @@ func (r *room) claimHeader() {
 	if r.isClosed {
 		return
 	}
+	var inherited roster.Header
+	if copied := n.archive.GetCopy(r.key.Name); copied != nil {
+		inherited = copied.Header
+	}
 	roster.ReadHeader(n.store, r.key.Name, func(header roster.Header, err error) {
 		switch {
 		case r.isClosed:
 		case err != nil:
 			retry(err)
-		case header.Owner.Epoch < grant.Epoch && r.isLostFromStore(header):
-			r.restoreFromReplica(header)
+		case inherited.IsLostFrom(header, n.loop.Now()):
+			r.reportLoss()
+			retry(restoration.ErrPending)
 		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):
 			r.yield(header.Owner)
 		default:

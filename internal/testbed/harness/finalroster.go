@@ -9,6 +9,10 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
+// RestorationTimeout is how long the final read waits for the gateways to serve rosters
+// after a loss of the store. It outlasts their wait for a silent node.
+const RestorationTimeout = 40 * time.Second
+
 // ReadFinalRoster reads a room's committed roster with execute. getElapsed
 // returns the time since the start of the run.
 func ReadFinalRoster(room *scenario.Room, getElapsed func() time.Duration, execute func(store.Transaction) (store.Result, error)) checker.FinalRoster {

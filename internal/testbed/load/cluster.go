@@ -28,6 +28,8 @@ type localCluster struct {
 	*devcluster.Cluster
 	network   serverNetwork
 	processes map[string]*localProcess
+	// mayLoseData means that the plan wipes or rolls back disks.
+	mayLoseData bool
 
 	mutex sync.Mutex
 	// exitError holds the exits that no fault caused.
@@ -53,6 +55,9 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 	options.StoreCount, options.GatewayCount, options.SFUCount = storeCount, servers.Gateways, servers.SFUNodes
 	options.ZoneCount, options.NodeMaxParticipants, options.NodeEgress = servers.Zones, servers.NodeMaxParticipants, servers.NodeEgress
 	options.IsPartitionable = slices.ContainsFunc(plan.Faults, isIsolation)
+	c.mayLoseData = slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool {
+		return fault.Action == scenario.ActionWipe || fault.Action == scenario.ActionRollback
+	})
 	options.HandleExit = c.handleExit
 	var err error
 	if c.Cluster, err = devcluster.Start(ctx, options); err != nil {

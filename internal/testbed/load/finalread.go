@@ -41,7 +41,18 @@ func readRooms(ctx context.Context, rooms []*scenario.Room, readRoom func(*scena
 	return rosters, readers.Wait()
 }
 
+// waitForRestoration returns when a gateway first serves a roster, which none does while the nodes restore a lost store.
+func (c *localCluster) waitForRestoration(ctx context.Context) {
+	api := &serverAPI{urls: c.GatewayURLs, keyring: c.Keyring}
+	for deadline := time.Now().Add(harness.RestorationTimeout); c.mayLoseData && time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(readRetryDelay) {
+		if api.checkAccess(ctx) == nil {
+			return
+		}
+	}
+}
+
 func (c *localCluster) readFinalRosters(ctx context.Context, rooms []*scenario.Room, getElapsed func() time.Duration) ([]checker.FinalRoster, error) {
+	c.waitForRestoration(ctx)
 	client, err := c.OpenStore()
 	if err != nil {
 		return nil, err

@@ -43,6 +43,7 @@ func decodeIndex(address netip.AddrPort) int {
 // partition is the clients of the rooms that hash to it, and some workers of every node:
 // one, unless a room is large enough to be spread.
 type partition struct {
+	haveClientsEnded bool
 	// workers is indexed by node; an element is nil until the node first starts.
 	workers []*mediaWorker
 	// workerIndexes are the workers, of each node, that an element of workers drives.
@@ -129,7 +130,7 @@ func (p *partition) runWindow(end eventloop.Time) {
 		}
 	}
 	for index, dueTime := range p.clientDueTimes {
-		if dueTime <= end {
+		if dueTime <= end && !p.haveClientsEnded {
 			p.clients[index].runUntil(end)
 		}
 	}

@@ -21,7 +21,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
@@ -125,18 +124,13 @@ func (s *simulation) execute(ctx context.Context) (*checker.Run, error) {
 	s.logTraffic(s.gateways)
 	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
-	for _, room := range s.plan.Rooms {
-		run.FinalRosters = append(run.FinalRosters, harness.ReadFinalRoster(room, s.getElapsed,
-			func(transaction store.Transaction) (store.Result, error) {
-				return s.store.database.Apply(transaction), nil
-			}))
-	}
 	pool.runTasks(len(s.partitions), func(index int) {
 		for _, client := range s.partitions[index].clients {
 			client.runUntil(s.scheduler.Now())
 			run.Records[client.member.Index] = client.participant.Finish()
 		}
 	})
+	run.FinalRosters = s.readFinalRosters(pool)
 	return run, nil
 }
 

@@ -40,6 +40,7 @@ type storeCluster struct {
 	leader   *process
 	// rollbackImage is the database of scenario.RollbackAge before the latest rollback.
 	rollbackImage *memstore.Database
+	hasLostData   bool
 	// electionTime is when the members that miss a leader elect one, or Never.
 	electionTime eventloop.Time
 }
@@ -84,6 +85,7 @@ func (c *storeCluster) handleFault(member *process) {
 	if !slices.ContainsFunc(c.states[:], func(state memberState) bool { return state.staleDisk == nil }) {
 		best := slices.MaxFunc(c.states[:], func(a, b memberState) int { return cmp.Compare(a.staleDisk.GetRevision(), b.staleDisk.GetRevision()) })
 		c.database.Restore(best.staleDisk)
+		c.hasLostData = true
 	}
 }
 

@@ -10,12 +10,13 @@ import (
 func encodeTransaction(transaction store.Transaction) *pb.TxnRequest {
 	request := &pb.TxnRequest{Success: encodeOperations(transaction.Then), Failure: encodeOperations(transaction.Else)}
 	for _, condition := range transaction.If {
-		request.Compare = append(request.Compare, &pb.Compare{
-			Key:         []byte(condition.Key),
-			Target:      pb.Compare_MOD,
-			Result:      pb.Compare_EQUAL,
-			TargetUnion: &pb.Compare_ModRevision{ModRevision: condition.Revision},
-		})
+		compare := &pb.Compare{Key: []byte(condition.Key), Result: pb.Compare_EQUAL}
+		if condition.Value != "" {
+			compare.Target, compare.TargetUnion = pb.Compare_VALUE, &pb.Compare_Value{Value: []byte(condition.Value)}
+		} else {
+			compare.Target, compare.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: condition.Revision}
+		}
+		request.Compare = append(request.Compare, compare)
 	}
 	return request
 }

@@ -21,6 +21,7 @@ type footprint struct {
 func (f *footprint) addTransaction(request *pb.TxnRequest) int {
 	for _, condition := range request.Compare {
 		f.writes = append(f.writes, keyRange{condition.Key, condition.RangeEnd})
+		f.byteCount += len(condition.GetValue())
 	}
 	nestedCount := 0
 	for _, branch := range [][]*pb.RequestOp{request.Success, request.Failure} {

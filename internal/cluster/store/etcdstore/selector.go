@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
+
+	"github.com/curvato/steadycall/internal/cluster/schema"
 )
 
 // FlowControlBytes is the HTTP/2 window at both ends. It is fixed, because gRPC sizes
@@ -31,8 +33,6 @@ const (
 	// incumbentAdvantage delays the probes of the other members, so that a
 	// member that is merely slow is not replaced, which would restart every watch.
 	incumbentAdvantage = 25 * time.Millisecond
-	// probeKey is never written. It lies among the keys that an external cluster must let its client read.
-	probeKey = "/steadycall/probe"
 	// outageWarningInterval spaces the warnings during an outage.
 	outageWarningInterval = 5 * time.Second
 )
@@ -199,7 +199,7 @@ func (s *selector) findMember(ctx context.Context, incumbent *endpoint) *endpoin
 func (s *selector) probeMember(ctx context.Context, member *endpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(probeKey), CountOnly: true})
+	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
 	return err
 }
 

@@ -42,7 +42,7 @@ func (d *Database) Apply(transaction store.Transaction) store.Result {
 	result := store.Result{HasSucceeded: true}
 	operations := transaction.Then
 	for _, condition := range transaction.If {
-		if entry, _ := d.entries.Get(store.Entry{Key: condition.Key}); entry.Revision != condition.Revision {
+		if entry, _ := d.entries.Get(store.Entry{Key: condition.Key}); !isSatisfied(condition, entry) {
 			result.HasSucceeded, operations = false, transaction.Else
 			break
 		}
@@ -70,6 +70,13 @@ func (d *Database) Apply(transaction store.Transaction) store.Result {
 	}
 	result.Revision = d.revision
 	return result
+}
+
+func isSatisfied(condition store.Condition, entry store.Entry) bool {
+	if condition.Value != "" {
+		return condition.Value == string(entry.Value)
+	}
+	return condition.Revision == entry.Revision
 }
 
 // Watch calls handle with a snapshot of prefix before it returns, and then

@@ -1,0 +1,115 @@
+package restoration
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// copyLifetime is how long a copy outlasts the node's role in its room. It is shorter than
+	// roster.Retention, so that no copy is left of a room that was deleted in the ordinary way.
+	copyLifetime = roster.Retention - time.Minute
+	// maxWriteCount rooms are written at once. More end a restoration sooner, until the store's deadline is exceeded.
+	maxWriteCount = 16
+)
+
+// Archive holds the latest committed state that a node has seen of each room, and writes it back after a loss.
+type Archive struct {
+	loop   *eventloop.Loop
+	logger *slog.Logger
+	target store.Store
+	copies map[string]*archivedCopy
+	// unwritten holds the names that wait for one of the writeCount writes to end.
+	unwritten  []string
+	writeCount int
+}
+
+type archivedCopy struct {
+	*roster.Copy
+	// usageTime is when the node last owned the room or stood by for it.
+	usageTime eventloop.Time
+}
+
+// NewArchive returns an empty Archive that writes to target.
+func NewArchive(loop *eventloop.Loop, logger *slog.Logger, target store.Store) *Archive {
+	return &Archive{loop: loop, logger: logger, target: target, copies: map[string]*archivedCopy{}}
+}
+
+// GetCopy returns the copy of room, or nil. The next ApplyDelta may modify it.
+func (a *Archive) GetCopy(room string) *roster.Copy {
+	if archived := a.copies[room]; archived != nil {
+		return archived.Copy
+	}
+	return nil
+}
+
+// PutCopy takes an owner's state, unless the Archive has a later one.
+func (a *Archive) PutCopy(copied *roster.Copy) {
+	if known := a.GetCopy(copied.Header.Room); known == nil || !copied.Header.Precedes(known.Header) {
+		a.copies[copied.Header.Room] = &archivedCopy{copied, a.loop.Now()}
+	}
+}
+
+// ApplyDelta takes what an owner has replicated.
+func (a *Archive) ApplyDelta(delta *roster.Delta) {
+	known := a.GetCopy(delta.Header.Room)
+	if updated := known.ApplyDelta(delta); updated != known {
+		a.copies[delta.Header.Room] = &archivedCopy{updated, a.loop.Now()}
+	}
+}
+
+// RemoveExpired removes the copies of the rooms for which isHeld has been false for copyLifetime.
+func (a *Archive) RemoveExpired(isHeld func(room string) bool) {
+	// The order of this iteration has no effect on any output.
+	for room, archived := range a.copies {
+		if isHeld(room) {
+			archived.usageTime = a.loop.Now()
+		} else if a.loop.Now().Sub(archived.usageTime) > copyLifetime {
+			delete(a.copies, room)
+		}
+	}
+}
+
+// RestoreAll writes back every room of which the store has an earlier state.
+func (a *Archive) RestoreAll() {
+	a.unwritten = slices.Sorted(maps.Keys(a.copies))
+	a.startWrites()
+}
+
+// RestoreRoom is RestoreAll for one room.
+func (a *Archive) RestoreRoom(room string) {
+	a.unwritten = append(a.unwritten, room)
+	a.startWrites()
+}
+
+// HasUnwrittenCopies reports whether a restoration is in progress.
+func (a *Archive) HasUnwrittenCopies() bool { return a.writeCount > 0 }
+
+func (a *Archive) startWrites() {
+	for a.writeCount < maxWriteCount && len(a.unwritten) > 0 {
+		room := a.unwritten[0]
+		a.unwritten = a.unwritten[1:]
+		if copied := a.GetCopy(room); copied != nil {
+			a.writeCount++
+			a.writeCopy(copied)
+		}
+	}
+}
+
+func (a *Archive) writeCopy(copied *roster.Copy) {
+	roster.Restore(a.loop, a.target, copied, func(err error) {
+		if err != nil {
+			a.logger.Debug("room restoration failed", "room", copied.Header.Room, "error", err)
+			a.loop.RunAfter(roster.RetryInterval, func() { a.writeCopy(copied) })
+			return
+		}
+		a.writeCount--
+		a.startWrites()
+	})
+}

@@ -1,0 +1,183 @@
+// Package restoration keeps the cluster from using a store that has lost committed data.
+//
+// Processes tell each other the highest revision that they have seen. A reply with a lower one
+// proves a loss. From then on the store counts as unavailable, until every node has written its
+// copies of rooms back or has failed. A gateway decides when that is, since it heartbeats every node.
+package restoration
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// ErrPending is the result of every transaction during a restoration.
+var ErrPending = fmt.Errorf("%w: the store has lost data, which the nodes are writing back", store.ErrUnknownOutcome)
+
+// Config configures a Guard. Every field is required.
+type Config struct {
+	Loop   *eventloop.Loop
+	Store  store.Store
+	Logger *slog.Logger
+	// ListNodes returns the addresses of the nodes that the process knows.
+	ListNodes func() []string
+	// HandleLoss is called once for each loss, whichever process noticed it.
+	HandleLoss func()
+	// HasUnwrittenCopies reports whether the process has rooms left to write back.
+	HasUnwrittenCopies func() bool
+}
+
+// Guard is a store.Store whose transactions fail during a restoration.
+type Guard struct {
+	config Config
+	status wire.StoreStatus
+	// awaited holds the nodes that may have copies. A lost store has forgotten them.
+	awaited   sorted.Map[string, string]
+	isProbing bool
+}
+
+// NewGuard returns a Guard that knows of no loss.
+func NewGuard(config Config) *Guard { return &Guard{config: config} }
+
+// GetStatus returns what the process knows, for another process's MergeStatus.
+func (g *Guard) GetStatus() wire.StoreStatus {
+	status := g.status
+	if status.IsRestoring {
+		status.AwaitedAddresses = g.awaited.ListValues()
+	}
+	return status
+}
+
+// GetLossCount returns the number of losses that the process knows of.
+func (g *Guard) GetLossCount() uint64 { return g.status.LossCount }
+
+// IsRestoring reports whether transactions fail with ErrPending.
+func (g *Guard) IsRestoring() bool { return g.status.IsRestoring || g.config.HasUnwrittenCopies() }
+
+// MergeStatus takes what another process knows.
+func (g *Guard) MergeStatus(other wire.StoreStatus) {
+	if other.LossCount > g.status.LossCount {
+		g.startRestoration(other)
+	}
+	if other.LossCount < g.status.LossCount {
+		return
+	}
+	g.status.Revision = max(g.status.Revision, other.Revision)
+	switch {
+	case !g.status.IsRestoring:
+	case other.IsRestoring:
+		g.addAwaited(other.AwaitedAddresses)
+	default:
+		g.FinishRestoration()
+	}
+}
+
+// ReportLoss starts a restoration, unless one is in progress.
+func (g *Guard) ReportLoss() {
+	if !g.IsRestoring() {
+		g.startRestoration(g.newLossStatus())
+	}
+}
+
+// FinishRestoration ends the wait for other nodes.
+func (g *Guard) FinishRestoration() {
+	g.config.Logger.Info("store restored", "duration", g.config.Loop.Now().Sub(g.status.LossTime))
+	g.status.IsRestoring, g.awaited = false, sorted.Map[string, string]{}
+}
+
+func (g *Guard) newLossStatus() wire.StoreStatus {
+	return wire.StoreStatus{LossCount: g.status.LossCount + 1, LossTime: g.config.Loop.Now(), IsRestoring: true}
+}
+
+func (g *Guard) startRestoration(status wire.StoreStatus) {
+	status.AwaitedAddresses = nil
+	if g.status = status; status.IsRestoring {
+		g.config.Logger.Error("the store has lost committed data; joins and leaves wait until the nodes have written their rooms back")
+		g.addAwaited(g.config.ListNodes())
+	}
+	g.config.HandleLoss()
+}
+
+func (g *Guard) addAwaited(addresses []string) {
+	for _, address := range addresses {
+		g.awaited.Put(address, address)
+	}
+}
+
+// Execute implements store.Store.
+func (g *Guard) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	if g.IsRestoring() {
+		g.config.Loop.RunAfter(0, func() { done(store.Result{}, ErrPending) })
+		return
+	}
+	lossCount := g.status.LossCount
+	g.executeUnguarded(transaction, func(result store.Result, err error) {
+		if err == nil && g.status.LossCount != lossCount {
+			result, err = store.Result{}, ErrPending
+		}
+		done(result, err)
+	})
+}
+
+func (g *Guard) executeUnguarded(transaction store.Transaction, done func(store.Result, error)) {
+	known := g.status
+	g.config.Store.Execute(transaction, func(result store.Result, err error) {
+		minRevision := known.Revision
+		if result.HasSucceeded && slices.ContainsFunc(transaction.Then, isPut) {
+			minRevision++
+		}
+		switch {
+		case err != nil || known.LossCount != g.status.LossCount:
+		case result.Revision < minRevision:
+			g.startRestoration(g.newLossStatus())
+		default:
+			g.status.Revision = max(g.status.Revision, result.Revision)
+		}
+		done(result, err)
+	})
+}
+
+func isPut(operation store.Operation) bool { return operation.Kind == store.Put }
+
+// Watch implements store.Store. A snapshot follows each reconnection, and so each loss.
+func (g *Guard) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
+	return g.config.Store.Watch(prefix, func(event store.WatchEvent) {
+		if event.IsSnapshot {
+			// The snapshot is about to replace the registry from which the nodes are listed.
+			g.addAwaited(g.config.ListNodes())
+			g.probeRevision()
+		}
+		handle(event)
+	})
+}
+
+func (g *Guard) probeRevision() {
+	if g.isProbing {
+		return
+	}
+	g.isProbing = true
+	g.executeUnguarded(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}, func(_ store.Result, err error) {
+		g.isProbing = false
+		if err != nil {
+			g.config.Loop.RunAfter(roster.RetryInterval, g.probeRevision)
+		} else if !g.status.IsRestoring {
+			g.awaited = sorted.Map[string, string]{}
+		}
+	})
+}
+
+// GetUnguarded returns a Store whose transactions run during a restoration too, and still reveal a loss.
+func (g *Guard) GetUnguarded() store.Store { return unguardedStore{g} }
+
+type unguardedStore struct{ *Guard }
+
+func (s unguardedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	s.executeUnguarded(transaction, done)
+}

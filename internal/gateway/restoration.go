@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/restoration"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// minRestorationTime lets a gateway that has just started hear of the nodes that other gateways await.
+	minRestorationTime = 2 * nodeTimeout
+	// restorationTimeout is how long after a loss of the store a silent node is awaited. All joins and
+	// leaves wait meanwhile. A shorter one loses the rooms of which only such nodes have a copy sooner.
+	restorationTimeout = 30 * time.Second
+	// statusExchangeTime is how long the running nodes take to find a gateway that has started, and to answer one that has woken.
+	statusExchangeTime = 600 * time.Millisecond
+	// A node has exited if minFailedDialCount connections in a row each fail within
+	// refusalInterval. One that is paused or cut off lets them time out, which takes longer.
+	minFailedDialCount = 3
+	refusalInterval    = time.Second
+)
+
+// restorationProgress is what the gateway knows of one node's part in a restoration.
+type restorationProgress struct {
+	// lossCount and hasUnwrittenCopies are from the node's latest reply.
+	lossCount          uint64
+	hasUnwrittenCopies bool
+	failedDialCount    int
+	// disconnectTime is on the monitor's running clock.
+	disconnectTime eventloop.Time
+}
+
+func (p *restorationProgress) handleDisconnect(now eventloop.Time) {
+	if now.Sub(p.disconnectTime) > refusalInterval {
+		p.failedDialCount = 0
+	}
+	p.failedDialCount++
+	p.disconnectTime = now
+}
+
+func (g *Gateway) openStore() {
+	g.startTime = g.loop.Now()
+	g.store = restoration.NewGuard(restoration.Config{
+		Loop: g.loop, Store: g.config.Store, Logger: g.config.Logger,
+		ListNodes:  g.listKnownNodes,
+		HandleLoss: g.announceStoreStatus, HasUnwrittenCopies: func() bool { return false },
+	})
+}
+
+// afterStatusExchange delays a read by a gateway that cannot know of a loss of the store, since
+// it has not heard from the nodes lately. One that has just started and hears none calls refuse.
+func (g *Gateway) afterStatusExchange(read func(), refuse func(*protocol.Error)) {
+	now := g.loop.Now()
+	if now.Sub(g.startTime) >= statusExchangeTime && now.Sub(g.statusRequestTime) < statusExchangeTime {
+		read()
+		return
+	}
+	g.monitor.RunAfter(statusExchangeTime, func() {
+		if g.statusRequestTime == 0 && g.hasJustStarted() {
+			refuse(newUnavailable("no forwarding node has answered this gateway yet, so it cannot tell whether the store is current"))
+			return
+		}
+		read()
+	})
+}
+
+// hasJustStarted reports whether a node that holds rooms may be silent without this gateway knowing of it.
+func (g *Gateway) hasJustStarted() bool { return g.loop.Now().Sub(g.startTime) < restorationTimeout }
+
+func (g *Gateway) listKnownNodes() []string {
+	addresses := slices.Clone(g.unlinked)
+	for _, link := range g.linkList {
+		addresses = append(addresses, link.peer.Address)
+	}
+	return addresses
+}
+
+// getStoreStatus omits the awaited nodes that answer, which make themselves known to every gateway.
+func (g *Gateway) getStoreStatus() wire.StoreStatus {
+	status := g.store.GetStatus()
+	status.AwaitedAddresses = slices.DeleteFunc(status.AwaitedAddresses, func(address string) bool {
+		link := g.links.Get(address)
+		return link != nil && link.peer.IsUp(nodeTimeout)
+	})
+	return status
+}
+
+func (g *Gateway) announceStoreStatus() {
+	g.sendToLiveNodes(&wire.Envelope{StoreStatus: new(g.getStoreStatus())})
+}
+
+// handleStoreStatus takes a node's heartbeat reply, and corrects a node that has missed an announcement.
+func (l *nodeLink) handleStoreStatus(reply *wire.HeartbeatReply) {
+	g := l.gateway
+	l.restoration = restorationProgress{lossCount: reply.Store.LossCount, hasUnwrittenCopies: reply.HasUnwrittenCopies}
+	g.statusRequestTime = max(g.statusRequestTime, reply.SendTime)
+	g.store.MergeStatus(reply.Store)
+	// Revision 0 is that of an older program, which takes no part.
+	if reply.Store.Revision != 0 && reply.Store.LossCount < g.store.GetLossCount() || reply.Store.IsRestoring && !g.store.IsRestoring() {
+		l.send(&wire.Envelope{StoreStatus: new(g.getStoreStatus())})
+	}
+}
+
+// advanceRestoration ends a restoration once no awaited node can have a room left to write back.
+func (g *Gateway) advanceRestoration() {
+	if !g.store.IsRestoring() {
+		return
+	}
+	status := g.store.GetStatus()
+	age := g.loop.Now().Sub(status.LossTime)
+	var pendingAddresses []string
+	for _, address := range slices.Concat(status.AwaitedAddresses, g.listKnownNodes()) {
+		if g.openLink(address).isAwaited(status.LossCount, age > restorationTimeout) {
+			pendingAddresses = append(pendingAddresses, address)
+		}
+	}
+	switch {
+	case len(pendingAddresses) == 0 && age >= minRestorationTime:
+		g.store.FinishRestoration()
+		g.announceStoreStatus()
+	case g.loop.Now().Sub(g.announcementTime) >= nodeTimeout:
+		g.announcementTime = g.loop.Now()
+		g.config.Logger.Debug("restoration of the store waits for nodes", "addresses", pendingAddresses)
+		g.announceStoreStatus()
+	}
+}
+
+func (l *nodeLink) isAwaited(lossCount uint64, isOverdue bool) bool {
+	progress := l.restoration
+	switch {
+	case progress.failedDialCount >= minFailedDialCount:
+		return false
+	case isOverdue:
+		return l.peer.IsUp(nodeTimeout) && progress.hasUnwrittenCopies
+	default:
+		return progress.lossCount != lossCount || progress.hasUnwrittenCopies
+	}
+}
