@@ -18,9 +18,18 @@ func sleepWithoutScheduler(duration time.Duration) { time.Sleep(duration) }
 
 func pollWithoutBlocking(descriptors []unix.PollFd) { pollBlocking(descriptors, 0) }
 
-func waitUntilReadable(descriptors []unix.PollFd, timeout time.Duration) {
+func writeWakeByte(descriptor int) { _, _ = unix.Write(descriptor, []byte{0}) }
+func readWakeByte(descriptor int)  { _, _ = unix.Read(descriptor, []byte{0}) }
+
+// waiter waits in a system call, and has no state.
+type waiter struct{}
+
+func (waiter) waitUntilReadable(descriptors []unix.PollFd, timeout time.Duration) {
 	pollBlocking(descriptors, timeout)
 }
+
+func (waiter) unregisterAll() {}
+func (waiter) close()         {}
 
 type receiver struct{ buffer [MaxDatagramSize]byte }
 

@@ -82,7 +82,7 @@ func (r *Runner) Post(callback func()) {
 	r.posted = append(r.posted, callback)
 	if r.isWaiting {
 		r.isWaiting = false
-		_, _ = unix.Write(r.wakeWriter, []byte{0}) // The pipe holds at most this byte.
+		writeWakeByte(r.wakeWriter) // The pipe holds at most this byte.
 	}
 }
 
@@ -147,7 +147,7 @@ func (r *Runner) finishWait() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isWaiting {
-		_, _ = unix.Read(r.wakeReader, []byte{0}) // Post has written the byte.
+		readWakeByte(r.wakeReader) // Post has written the byte.
 	}
 	r.isWaiting = false
 }

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,13 +24,17 @@ type thread struct {
 	runners     []*Runner
 	descriptors []unix.PollFd
 	readable    []*Socket
+	waiter      waiter
+	// sockets are those of descriptors, and waitedSockets those of the latest wait.
+	sockets, waitedSockets []*Socket
 	// pollTime is the earliest next check of the sockets.
 	pollTime eventloop.Time
 }
 
 // run returns when ctx ends. It calls repack if the Runners need more threads.
 func (t *thread) run(ctx context.Context, runners []*Runner, repack func()) {
-	t.runners = runners
+	t.runners, t.waiter = runners, waiter{}
+	defer t.waiter.close()
 	for _, r := range runners {
 		r.batches = &t.batches
 	}
@@ -47,6 +52,7 @@ func (t *thread) run(ctx context.Context, runners []*Runner, repack func()) {
 			repack()
 		case ctx.Err() != nil:
 		case isDense:
+			t.waiter.unregisterAll()
 			sleepWithoutScheduler(start.Add(tick).Sub(eventloop.ReadClock()))
 		default:
 			t.waitForEvent()
@@ -55,8 +61,9 @@ func (t *thread) run(ctx context.Context, runners []*Runner, repack func()) {
 }
 
 func (t *thread) listSockets() {
-	t.descriptors = t.descriptors[:0]
+	t.descriptors, t.sockets = t.descriptors[:0], t.sockets[:0]
 	for _, r := range t.runners {
+		t.sockets = append(t.sockets, r.sockets...)
 		for _, socket := range r.sockets {
 			t.descriptors = append(t.descriptors, unix.PollFd{Fd: int32(socket.descriptor), Events: unix.POLLIN})
 		}
@@ -87,6 +94,11 @@ func (t *thread) runPasses(now eventloop.Time) (didWork bool) {
 func (t *thread) waitForEvent() {
 	t.pollTime = 0
 	t.listSockets()
+	// A new socket may have the descriptor of a closed one.
+	if !slices.Equal(t.sockets, t.waitedSockets) {
+		t.waiter.unregisterAll()
+		t.waitedSockets = slices.Clone(t.sockets)
+	}
 	now := eventloop.ReadClock()
 	deadline := now.Add(maxWait)
 	for _, r := range t.runners {
@@ -94,7 +106,7 @@ func (t *thread) waitForEvent() {
 		t.descriptors = append(t.descriptors, unix.PollFd{Fd: int32(r.wakeReader), Events: unix.POLLIN})
 	}
 	if deadline > now {
-		waitUntilReadable(t.descriptors, deadline.Sub(now))
+		t.waiter.waitUntilReadable(t.descriptors, deadline.Sub(now))
 	}
 	for _, r := range t.runners {
 		r.finishWait()

@@ -4,6 +4,7 @@ package udp
 
 import (
 	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -32,28 +33,63 @@ func pollWithoutBlocking(descriptors []unix.PollFd) (isReadable bool) {
 	}
 }
 
-// waitUntilReadable parks the goroutine in the runtime's poller, so that an
-// idle process has no running thread. The sockets are registered only for this
-// wait: a permanent registration would wake a thread for each datagram between ticks.
-func waitUntilReadable(descriptors []unix.PollFd, timeout time.Duration) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
+// transferWakeByte reads or writes the pipe without the scheduler, like every call of a waiter. An ordinary
+// system call in an idle process makes the runtime's monitor thread wake up to 60 times.
+func transferWakeByte(call uintptr, descriptor int) {
+	var value byte
+	_, _, _ = unix.RawSyscall(call, uintptr(descriptor), uintptr(unsafe.Pointer(&value)), 1)
+}
+
+func writeWakeByte(descriptor int) { transferWakeByte(unix.SYS_WRITE, descriptor) }
+func readWakeByte(descriptor int)  { transferWakeByte(unix.SYS_READ, descriptor) }
+
+// waiter parks a goroutine in the runtime's poller, so that an idle process has no running thread.
+type waiter struct {
+	// file is nil until the first wait.
+	file       *os.File
+	conn       syscall.RawConn
+	epoll      int
+	registered []int32
+}
+
+// waitUntilReadable keeps descriptors registered until unregisterAll, which must precede any change to them.
+func (w *waiter) waitUntilReadable(descriptors []unix.PollFd, timeout time.Duration) {
+	if w.registerAll(descriptors) != nil || w.file.SetReadDeadline(time.Now().Add(timeout)) != nil {
 		// Calls must continue when the process has run out of descriptors.
 		pollBlocking(descriptors, timeout)
 		return
 	}
-	_ = unix.SetNonblock(epoll, true) // Fails only for an invalid descriptor.
-	file := os.NewFile(uintptr(epoll), "epoll")
-	defer file.Close()
-	for _, entry := range descriptors {
-		if err == nil {
-			err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, int(entry.Fd), &unix.EpollEvent{Events: unix.EPOLLIN})
+	_ = w.conn.Read(func(uintptr) bool { return pollWithoutBlocking(descriptors) }) // Fails at the deadline.
+}
+
+func (w *waiter) registerAll(descriptors []unix.PollFd) (err error) {
+	if w.file == nil {
+		if w.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+			return err
 		}
+		_ = unix.SetNonblock(w.epoll, true) // Fails only for an invalid descriptor.
+		w.file = os.NewFile(uintptr(w.epoll), "epoll")
+		w.conn, _ = w.file.SyscallConn() // Fails only for a nil file.
 	}
-	if err != nil || file.SetReadDeadline(time.Now().Add(timeout)) != nil {
-		pollBlocking(descriptors, timeout)
-		return
+	for _, entry := range descriptors[len(w.registered):] {
+		if err := unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, int(entry.Fd), &unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {
+			return err
+		}
+		w.registered = append(w.registered, entry.Fd)
 	}
-	conn, _ := file.SyscallConn()                                                 // Fails only for a nil file.
-	_ = conn.Read(func(uintptr) bool { return pollWithoutBlocking(descriptors) }) // Fails at the deadline.
+	return nil
+}
+
+// unregisterAll also precedes ticking, since a registered socket would wake a thread for each datagram between ticks.
+func (w *waiter) unregisterAll() {
+	for _, descriptor := range w.registered {
+		_ = unix.EpollCtl(w.epoll, unix.EPOLL_CTL_DEL, int(descriptor), nil) // Fails for a closed socket, which the kernel has removed.
+	}
+	w.registered = w.registered[:0]
+}
+
+func (w *waiter) close() {
+	if w.file != nil {
+		_ = w.file.Close()
+	}
 }
