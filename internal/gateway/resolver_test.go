@@ -39,7 +39,7 @@ func TestSlowTakeoverOpensFewConnectionsToTheStandbys(t *testing.T) {
 	c.Loop.RunFor(500 * time.Millisecond)
 	var peerCounts []int
 	for _, node := range others {
-		peerCounts = append(peerCounts, node.GetPeerCount())
+		peerCounts = append(peerCounts, node.ConnectionCount)
 	}
 	owner.SetPaused(true)
 	c.Loop.RunFor(2 * time.Second)
@@ -48,7 +48,7 @@ func TestSlowTakeoverOpensFewConnectionsToTheStandbys(t *testing.T) {
 		t.Fatalf("%d rooms were taken over, expected 30", count)
 	}
 	for index, node := range others {
-		if count := node.GetPeerCount() - peerCounts[index]; count > maxNewPeerCount {
+		if count := node.ConnectionCount - peerCounts[index]; count > maxNewPeerCount {
 			t.Fatalf("%d more processes have connected to %s, expected at most %d", count, node.Address, maxNewPeerCount)
 		}
 	}

@@ -1,7 +1,5 @@
 //go:build !race
 
-// Package hugepage puts the Go heap on transparent huge pages, which halves the
-// cost of a cache miss in a virtual machine (journal/media-cost.md).
 package hugepage
 
 import (
@@ -15,7 +13,7 @@ import (
 const blockSize = 64 << 20
 
 // ReserveHeap marks size bytes of heap, up to half of the machine's memory, for huge pages.
-// It uses address space, and a thousandth of it in memory for the runtime's tables. Call it
+// It uses address space and almost no memory. Call it
 // once, at start-up. It has no effect if the kernel's setting is "never" or "always".
 //
 // The runtime has no such option, but it reuses freed address space, lowest

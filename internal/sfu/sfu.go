@@ -20,11 +20,7 @@ import (
 )
 
 // heapBytesPerCore holds the participants that a core can carry. Memory beyond it is only slower.
-// maxReservedHeapBytes bounds the cost of the reservation on a large machine.
-const (
-	heapBytesPerCore     = 512 << 20
-	maxReservedHeapBytes = 4 << 30
-)
+const heapBytesPerCore = 512 << 20
 
 // collectionPause covers a takeover or a burst of joins. Their sessions grow the heap at once, and the
 // collections that this triggers would free little and take half of each core when the workers need it most.
@@ -32,7 +28,7 @@ const collectionPause = 4 * time.Second
 
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {
-	hugepage.ReserveHeap(min(heapBytesPerCore*uint64(runtime.GOMAXPROCS(0)), maxReservedHeapBytes))
+	hugepage.ReserveHeap(min(heapBytesPerCore*uint64(runtime.GOMAXPROCS(0)), hugepage.MaxServerBytes))
 	settings := &process.Config.SFU
 	candidates, err := listCandidates(settings)
 	if err != nil {

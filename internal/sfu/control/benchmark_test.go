@@ -111,17 +111,24 @@ func newLargeCluster(t testing.TB, nodeCount int) *cluster {
 	return c
 }
 
-// joinRooms joins setCount sets of 30 rooms, with a mean size of 6, within duration.
+// peakRoomSizes are the 30 rooms of one node, with a mean size of 6.
+var peakRoomSizes = []int{2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 6, 6, 8, 8, 8, 12, 12, 12, 18, 30}
+
+func setSizeHints(clients []*client) {
+	sizes := map[string]int{}
+	for _, member := range clients {
+		sizes[member.Claims.Room]++
+	}
+	for _, member := range clients {
+		member.Claims.SizeHint = sizes[member.Claims.Room]
+	}
+}
+
+// joinRooms joins setCount sets of peakRoomSizes within duration.
 func joinRooms(t testing.TB, c *cluster, prefix string, setCount int, duration time.Duration, hasHints bool) []*client {
-	sizes := []int{2, 2, 2, 2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 6, 6, 8, 8, 8, 12, 12, 12, 18, 30}
-	clients := startSurge(c, prefix, slices.Repeat(sizes, setCount), duration, true)
-	for first := 0; hasHints && first < len(clients); {
-		for _, size := range sizes {
-			for _, member := range clients[first : first+size] {
-				member.Claims.SizeHint = size
-			}
-			first += size
-		}
+	clients := startSurge(c, prefix, slices.Repeat(peakRoomSizes, setCount), duration, true)
+	if hasHints {
+		setSizeHints(clients)
 	}
 	c.Loop.RunFor(duration + time.Second)
 	if count := len(listAdmitted(clients)); count != len(clients) {

@@ -20,13 +20,15 @@ const (
 )
 
 // Client follows the protocol as an SDK does, and fails the test on a gap in the
-// roster's versions. It has no media watchdog, so every recovery is the servers' work.
+// roster's versions. Without a SilenceTimeout, every recovery is the servers' work.
 type Client struct {
 	Claims protocol.AccessClaims
 	// Join is the first message, until Joined arrives.
 	Join protocol.Join
 	// AnswerDelay is how long the client takes to answer an offer.
 	AnswerDelay time.Duration
+	// SilenceTimeout, if it is positive, is the time without media after which the client asks to rejoin.
+	SilenceTimeout time.Duration
 	// IsOffline drops the client's signalling and media.
 	IsOffline bool
 
@@ -168,6 +170,8 @@ func (c *Client) runTick() {
 	case c.socket.IsClosed || !c.socket.instance.isAlive() || now.Sub(c.heardTime) > signallingTimeout:
 		c.socket.IsClosed = true
 		c.connect()
+	case c.SilenceTimeout > 0 && c.epoch != 0 && now.Sub(c.mediaTime) > c.SilenceTimeout:
+		c.socket.Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: c.offer.SessionID}})
 	case now.Sub(c.heardTime) > time.Second/2:
 		c.socket.Send(protocol.ClientMessage{Ping: &protocol.Ping{}})
 	}

@@ -62,6 +62,7 @@ type Cluster struct {
 	// clientsByUsername finds the client that has answered an offer with the node's ICE username.
 	clientsByUsername map[string]*Client
 	clientCount       int
+	hasCPUModel       bool
 }
 
 // New starts a Cluster and runs it until its processes know each other.

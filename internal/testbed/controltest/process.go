@@ -28,6 +28,10 @@ type Process struct {
 	Gateway *gateway.Gateway
 	// SentCount counts the envelopes that the process has sent.
 	SentCount int
+	// ConnectionCount counts the connections that the process has dialled or accepted.
+	ConnectionCount int
+	// CoreCount is the CPU of a node's machine, or 0 if it is unlimited. See Cluster.EnableCPUModel.
+	CoreCount float64
 	// IsMediaBlocked cuts a node off from its clients, and IsEgressBlocked only what it sends them.
 	IsMediaBlocked, IsEgressBlocked bool
 
@@ -48,7 +52,14 @@ type instance struct {
 	wake    *eventloop.Timer
 	inbox   []func()
 	// peers are the processes to which it has a connection.
-	peers []*Process
+	peers       []*Process
+	connections map[*instance]*connection
+
+	// output and passCost are those of the pass that is running, and recipients the processes that its output goes to.
+	output      []func()
+	passCost    time.Duration
+	recipients  []*Process
+	busyEndTime eventloop.Time
 }
 
 func (c *Cluster) addProcess(address string, start func(*instance)) *Process {
@@ -63,6 +74,7 @@ func (p *Process) Restart() {
 	p.Kill()
 	// The offset keeps the processes' timers from firing in step.
 	i := &instance{process: p, loop: eventloop.New(p.cluster.Loop.Now().Add(-time.Duration(p.cluster.random.Int64N(int64(50 * time.Millisecond)))))}
+	i.connections = map[*instance]*connection{}
 	i.wake = p.cluster.Loop.NewTimer(i.runInputs)
 	p.instance, p.isPaused = i, false
 	p.start(i)
@@ -102,9 +114,6 @@ func (p *Process) ResetConnection(peer *Process) {
 		p.cluster.sendDisconnect(ends[0], ends[1])
 	}
 }
-
-// GetPeerCount returns the number of processes that have sent to this one since its start.
-func (p *Process) GetPeerCount() int { return len(p.instance.peers) }
 
 // Run calls callback on the process's loop.
 func (p *Process) Run(callback func()) { p.instance.post(callback) }
@@ -149,12 +158,17 @@ func (i *instance) runInputs() {
 		return
 	}
 	now, inbox := i.process.cluster.Loop.Now(), i.inbox
-	i.inbox = nil
+	if now < i.busyEndTime {
+		i.wake.SetAt(i.busyEndTime)
+		return
+	}
+	i.inbox, i.recipients = nil, i.recipients[:0]
 	i.loop.SetNow(now)
 	for _, callback := range inbox {
 		callback()
 	}
 	i.loop.RunDue(now)
+	i.finishPass()
 	i.wake.SetNoLaterThan(i.loop.GetDeadline())
 }
 
@@ -203,8 +217,12 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 		c.t.Fatalf("%s sent to address %q", source.Address, address)
 	}
 	source.SentCount++
-	receiver := target.instance
-	c.enqueue(source, target, func() {
+	receiver, cost := target.instance, getEnvelopeCost(envelope)
+	if c.hasCPUModel && !slices.Contains(i.recipients, target) {
+		i.recipients, cost = append(i.recipients, target), cost+segmentCost
+	}
+	i.charge(cost)
+	deliver := func() {
 		if !receiver.isAlive() {
 			c.sendDisconnect(target, source)
 			return
@@ -212,8 +230,12 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 		if !slices.Contains(receiver.peers, source) {
 			receiver.peers = append(receiver.peers, source)
 		}
-		receiver.post(func() { receiver.handler.HandleEnvelope(source.Address, envelope) })
-	})
+		receiver.post(func() {
+			receiver.charge(cost)
+			receiver.handler.HandleEnvelope(source.Address, envelope)
+		})
+	}
+	i.output = append(i.output, func() { i.connect(receiver, func() { c.enqueue(source, target, deliver) }) })
 }
 
 // Execute implements store.Store.

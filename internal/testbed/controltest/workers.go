@@ -35,6 +35,8 @@ type Workers struct {
 	rooms    []*workerRoom
 	opened   map[partitionKey]bool
 	totals   []mediaplane.ProbeReply
+	// ownedCount is the number of owned sessions at the latest checks.
+	ownedCount int
 }
 
 type partitionKey struct {
@@ -51,9 +53,12 @@ type workerRoom struct {
 
 type workerSession struct {
 	mediaplane.PutSession
-	reported     mediaplane.PathChanged
-	hasKeys      bool
-	responseTime eventloop.Time
+	reported mediaplane.PathChanged
+	hasKeys  bool
+	// client is the one that knows the ICE username clientUsername. It saves a lookup for each check.
+	client         *Client
+	clientUsername string
+	responseTime   eventloop.Time
 }
 
 func newWorkers(i *instance, count int) *Workers {
@@ -108,7 +113,9 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 		w.opened[partition] = true
 		w.rooms = append(w.rooms, &workerRoom{partitionKey: partition, isStandby: command.IsStandby})
 	case mediaplane.PromoteRoom:
-		w.getRoom(workerIndex, command.Room).isStandby = false
+		room := w.getRoom(workerIndex, command.Room)
+		room.isStandby = false
+		w.instance.charge(time.Duration(room.sessions.GetCount()) * promotionCost)
 	case mediaplane.CloseRoom:
 		room := w.getRoom(workerIndex, command.Room)
 		w.rooms = slices.DeleteFunc(w.rooms, func(other *workerRoom) bool { return other == room })
@@ -151,10 +158,12 @@ func (w *Workers) runChecks() {
 	for index := range w.totals {
 		w.totals[index].EgressDemand = 0
 	}
+	w.ownedCount = 0
 	for _, room := range w.rooms {
 		for _, session := range room.sessions.ListValues() {
 			w.checkSession(room, session)
 			if totals := &w.totals[room.workerIndex]; !room.isStandby {
+				w.ownedCount++
 				totals.BusyTime += time.Duration(w.CPUPerSession * float64(mediaRoundTrip))
 				totals.BytesOut += uint64(w.EgressPerSession.GetBytes(mediaRoundTrip))
 				totals.EgressDemand += w.EgressPerSession
@@ -166,7 +175,10 @@ func (w *Workers) runChecks() {
 func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 	process, now := w.instance.process, w.instance.loop.Now()
 	for _, generation := range slices.Backward(session.ICE) {
-		client := process.cluster.clientsByUsername[generation.LocalUsername]
+		if session.client == nil || session.clientUsername != generation.LocalUsername {
+			session.client, session.clientUsername = process.cluster.clientsByUsername[generation.LocalUsername], generation.LocalUsername
+		}
+		client := session.client
 		if generation.RemoteUsername == "" || client == nil || process.IsMediaBlocked || !client.canReach(session.Key) {
 			continue
 		}
@@ -193,6 +205,9 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 		w.reportPath(session, generation.Generation, state)
 		if state == mediaplane.PathNominated && !session.hasKeys {
 			session.hasKeys = true
+			if session.Replica == nil {
+				w.instance.charge(mediaHandshakeCost)
+			}
 			w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: &mediaplane.Replica{KeyingMaterial: []byte{1}}})
 		}
 		return

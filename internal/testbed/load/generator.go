@@ -112,7 +112,7 @@ func startGenerator(config generatorConfig) (*generator, error) {
 		config.loopCount = chooseLoopCount(config.rooms)
 	}
 	debug.SetGCPercent(gcPercent)
-	hugepage.ReserveHeap(uint64(len(members)) * heapBytesPerParticipant)
+	hugepage.ReserveHeap(min(uint64(len(members))*heapBytesPerParticipant, hugepage.MaxServerBytes))
 	certificate, err := dtls.NewCertificate()
 	if err != nil {
 		return nil, err

@@ -1,0 +1,129 @@
+package control_test
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+)
+
+var cascadeCoreCount = flag.Float64("core-count", 2, "mean cores of a node in BenchmarkCascade")
+
+// cascadeFault makes node fail, and returns all the nodes that it has hit.
+type cascadeFault func(c *cluster, node *process) (failed []*process)
+
+// hangAfterStall selects the longer takeover timeout, so that the gateways give the node up before its standbys do.
+func hangAfterStall(c *cluster, node *process) []*process {
+	pauseNode(c, node, 140*time.Millisecond)
+	c.Loop.RunFor(500 * time.Millisecond)
+	node.SetPaused(true)
+	return []*process{node}
+}
+
+// stealCPU leaves the node running on a machine that has lost over half of its CPU time.
+func stealCPU(c *cluster, node *process) []*process {
+	pauseNode(c, node, 140*time.Millisecond)
+	c.Loop.RunFor(500 * time.Millisecond)
+	node.CoreCount *= 0.45
+	pauseNode(c, node, 500*time.Millisecond)
+	return []*process{node}
+}
+
+// hangWithStandbys leaves some rooms with no holder, so that their clients rejoin.
+func hangWithStandbys(c *cluster, node *process) []*process {
+	failed := append(c.ListStandbys(node.Node.GetStatus().OwnedRooms[0].Name), node)
+	for _, hung := range failed {
+		hung.SetPaused(true)
+	}
+	return failed
+}
+
+func pauseNode(c *cluster, node *process, duration time.Duration) {
+	node.SetPaused(true)
+	c.Loop.RunFor(duration)
+	node.SetPaused(false)
+}
+
+// startLimitedCluster returns a cluster with 20 gateways and limited CPU. The nodes of one registry cell, of the
+// given depth, have 180 sessions each. Standbys come from the cell, so the other nodes only serve lookups.
+func startLimitedCluster(t testing.TB, nodeCount, cellDepth int, coreCount float64) (*cluster, []*client) {
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: 20, ZoneCount: 3, WorkerCount: 2, Seed: *clusterSeed})
+	idleNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return schema.HashAddress(node.Address)>>(64-cellDepth) == 0 })
+	for _, gateway := range c.Gateways {
+		gateway.SetBlockedPeers(idleNodes...)
+	}
+	c.Loop.RunFor(2500 * time.Millisecond)
+	clients := startSurge(c, "", slices.Repeat(peakRoomSizes, nodeCount-len(idleNodes)), time.Second, false)
+	setSizeHints(clients)
+	for _, member := range clients {
+		member.SilenceTimeout = 700 * time.Millisecond
+	}
+	c.Loop.RunFor(1500 * time.Millisecond)
+	for _, gateway := range c.Gateways {
+		gateway.SetBlockedPeers()
+	}
+	c.Loop.RunFor(2 * time.Second)
+	c.EnableCPUModel(coreCount)
+	return c, clients
+}
+
+// cascadeResult is what one fault has caused. The takeovers are those from nodes that it has not hit.
+type cascadeResult struct{ nodeCount, takeoverCount, rejoinCount, maxConnectionCount int }
+
+// measureCascade applies inject to the busiest node for 3 s.
+func measureCascade(c *cluster, clients []*client, inject cascadeFault) (result cascadeResult) {
+	startTime, counts := c.Loop.Now(), listParticipantCounts(c)
+	for _, node := range c.Nodes {
+		node.ConnectionCount = 0
+	}
+	for _, member := range clients {
+		result.rejoinCount -= member.SessionCount
+	}
+	busiest := c.Nodes[slices.Index(counts, slices.Max(counts))]
+	coreCount := busiest.CoreCount
+	failed := inject(c, busiest)
+	c.Loop.RunFor(3 * time.Second)
+	busiest.CoreCount = coreCount
+	for _, node := range failed {
+		node.SetPaused(false)
+	}
+	c.Loop.RunFor(time.Second)
+	previousOwners := map[string]bool{}
+	for _, node := range c.Nodes {
+		result.maxConnectionCount = max(result.maxConnectionCount, node.ConnectionCount)
+		for _, takeover := range node.Node.GetStatus().RecentTakeovers {
+			hasFailed := slices.ContainsFunc(failed, func(hit *process) bool { return hit.Address == takeover.PreviousOwner })
+			if takeover.Time > startTime && !takeover.IsPlanned && !hasFailed {
+				previousOwners[takeover.PreviousOwner] = true
+				result.takeoverCount++
+			}
+		}
+	}
+	for _, member := range clients {
+		result.rejoinCount += member.SessionCount
+	}
+	result.nodeCount = len(previousOwners)
+	return result
+}
+
+// BenchmarkCascade reports how far six faults spread in a cluster of 400 nodes with limited CPU.
+func BenchmarkCascade(b *testing.B) {
+	for b.Loop() {
+		c, clients := startLimitedCluster(b, 400, 3, *cascadeCoreCount)
+		var total cascadeResult
+		for _, inject := range slices.Repeat([]cascadeFault{hangAfterStall, stealCPU, hangWithStandbys}, 2) {
+			result := measureCascade(c, clients, inject)
+			total = cascadeResult{
+				total.nodeCount + result.nodeCount, total.takeoverCount + result.takeoverCount,
+				total.rejoinCount + result.rejoinCount, max(total.maxConnectionCount, result.maxConnectionCount),
+			}
+		}
+		b.ReportMetric(float64(total.nodeCount), "healthy-nodes-taken-over")
+		b.ReportMetric(float64(total.takeoverCount), "needless-takeovers")
+		b.ReportMetric(float64(total.rejoinCount), "rejoins")
+		b.ReportMetric(float64(total.maxConnectionCount), "new-connections/node")
+	}
+}
