@@ -58,7 +58,8 @@ type Gateway struct {
 	lookupFailureTime eventloop.Time
 	// statusRequestTime is when the latest heartbeat that a node has answered was sent,
 	// and announcementTime when the nodes were last told of a restoration of the store.
-	startTime, statusRequestTime, announcementTime eventloop.Time
+	statusRequestTime, announcementTime eventloop.Time
+	startTime, firstReplyTime           eventloop.Time
 	// silentRooms waits to be sent as Envelope.SilentRooms.
 	silentRooms []string
 	errorCounts map[protocol.ErrorCode]uint64

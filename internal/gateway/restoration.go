@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -16,8 +18,10 @@ const (
 	// restorationTimeout is how long after a loss of the store a silent node is awaited. All joins and
 	// leaves wait meanwhile. A shorter one loses the rooms of which only such nodes have a copy sooner.
 	restorationTimeout = 30 * time.Second
-	// statusExchangeTime is how long the running nodes take to find a gateway that has started, and to answer one that has woken.
-	statusExchangeTime = 600 * time.Millisecond
+	// statusExchangeTime is how long news of a loss takes to reach a gateway through a node that has just started.
+	// A read waits for that, up to statusExchangeTimeout.
+	statusExchangeTime    = 500 * time.Millisecond
+	statusExchangeTimeout = 1500 * time.Millisecond
 	// A node has exited if minFailedDialCount connections in a row each fail within
 	// refusalInterval. One that is paused or cut off lets them time out, which takes longer.
 	minFailedDialCount = 3
@@ -26,10 +30,10 @@ const (
 
 // restorationProgress is what the gateway knows of one node's part in a restoration.
 type restorationProgress struct {
-	// lossCount and hasUnwrittenCopies are from the node's latest reply.
-	lossCount          uint64
-	hasUnwrittenCopies bool
-	failedDialCount    int
+	// The first three are from the node's latest reply.
+	incarnation, lossCount uint64
+	hasUnwrittenCopies     bool
+	failedDialCount        int
 	// disconnectTime is on the monitor's running clock.
 	disconnectTime eventloop.Time
 }
@@ -54,18 +58,20 @@ func (g *Gateway) openStore() {
 // afterStatusExchange delays a read by a gateway that cannot know of a loss of the store, since
 // it has not heard from the nodes lately. One that has just started and hears none calls refuse.
 func (g *Gateway) afterStatusExchange(read func(), refuse func(*protocol.Error)) {
-	now := g.loop.Now()
-	if now.Sub(g.startTime) >= statusExchangeTime && now.Sub(g.statusRequestTime) < statusExchangeTime {
-		read()
-		return
-	}
-	g.monitor.RunAfter(statusExchangeTime, func() {
-		if g.statusRequestTime == 0 && g.hasJustStarted() {
-			refuse(newUnavailable("no forwarding node has answered this gateway yet, so it cannot tell whether the store is current"))
-			return
+	deadline := g.monitor.GetRunningTime().Add(statusExchangeTimeout)
+	var checkStatus func()
+	checkStatus = func() {
+		isInformed := g.statusRequestTime.Sub(g.firstReplyTime) >= statusExchangeTime && g.loop.Now().Sub(g.statusRequestTime) < statusExchangeTime
+		switch {
+		case !isInformed && g.monitor.GetRunningTime() < deadline:
+			g.loop.RunAfter(liveness.TickInterval, checkStatus)
+		case !isInformed && g.hasJustStarted():
+			refuse(newUnavailable("no forwarding node answers this gateway, so it cannot tell whether the store is current"))
+		default:
+			read()
 		}
-		read()
-	})
+	}
+	checkStatus()
 }
 
 // hasJustStarted reports whether a node that holds rooms may be silent without this gateway knowing of it.
@@ -93,14 +99,17 @@ func (g *Gateway) announceStoreStatus() {
 	g.sendToLiveNodes(&wire.Envelope{StoreStatus: new(g.getStoreStatus())})
 }
 
-// handleStoreStatus takes a node's heartbeat reply, and corrects a node that has missed an announcement.
+// handleStoreStatus takes a node's heartbeat reply, and informs a node that has just started or has missed an announcement.
 func (l *nodeLink) handleStoreStatus(reply *wire.HeartbeatReply) {
 	g := l.gateway
-	l.restoration = restorationProgress{lossCount: reply.Store.LossCount, hasUnwrittenCopies: reply.HasUnwrittenCopies}
+	isNewProcess := l.restoration.incarnation != reply.Incarnation
+	l.restoration = restorationProgress{incarnation: reply.Incarnation, lossCount: reply.Store.LossCount, hasUnwrittenCopies: reply.HasUnwrittenCopies}
+	g.firstReplyTime = cmp.Or(g.firstReplyTime, g.loop.Now())
 	g.statusRequestTime = max(g.statusRequestTime, reply.SendTime)
 	g.store.MergeStatus(reply.Store)
 	// Revision 0 is that of an older program, which takes no part.
-	if reply.Store.Revision != 0 && reply.Store.LossCount < g.store.GetLossCount() || reply.Store.IsRestoring && !g.store.IsRestoring() {
+	hasMissedLoss := reply.Store.Revision != 0 && reply.Store.LossCount < g.store.GetLossCount()
+	if isNewProcess || hasMissedLoss || reply.Store.IsRestoring && !g.store.IsRestoring() {
 		l.send(&wire.Envelope{StoreStatus: new(g.getStoreStatus())})
 	}
 }
@@ -120,8 +129,7 @@ func (g *Gateway) advanceRestoration() {
 	}
 	switch {
 	case len(pendingAddresses) == 0 && age >= minRestorationTime:
-		g.store.FinishRestoration()
-		g.announceStoreStatus()
+		g.store.FinishRestoration(g.announceStoreStatus)
 	case g.loop.Now().Sub(g.announcementTime) >= nodeTimeout:
 		g.announcementTime = g.loop.Now()
 		g.config.Logger.Debug("restoration of the store waits for nodes", "addresses", pendingAddresses)

@@ -6,6 +6,7 @@
 package restoration
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -39,8 +40,8 @@ type Guard struct {
 	config Config
 	status wire.StoreStatus
 	// awaited holds the nodes that may have copies. A lost store has forgotten them.
-	awaited   sorted.Map[string, string]
-	isProbing bool
+	awaited                sorted.Map[string, string]
+	isProbing, isFinishing bool
 }
 
 // NewGuard returns a Guard that knows of no loss.
@@ -75,7 +76,7 @@ func (g *Guard) MergeStatus(other wire.StoreStatus) {
 	case other.IsRestoring:
 		g.addAwaited(other.AwaitedAddresses)
 	default:
-		g.FinishRestoration()
+		g.endRestoration()
 	}
 }
 
@@ -86,8 +87,26 @@ func (g *Guard) ReportLoss() {
 	}
 }
 
-// FinishRestoration ends the wait for other nodes.
-func (g *Guard) FinishRestoration() {
+// FinishRestoration ends the wait for other nodes, and then calls done. After a failure it must be called again.
+func (g *Guard) FinishRestoration(done func()) {
+	if g.isFinishing {
+		return
+	}
+	g.isFinishing = true
+	lossCount := g.status.LossCount
+	g.executeUnguarded(store.Transaction{Then: []store.Operation{newLossCountPut(lossCount)}}, func(_ store.Result, err error) {
+		if g.isFinishing = false; err == nil && g.status.IsRestoring && g.status.LossCount == lossCount {
+			g.endRestoration()
+			done()
+		}
+	})
+}
+
+func newLossCountPut(lossCount uint64) store.Operation {
+	return schema.NewPut(schema.LossCountKey, lossCount)
+}
+
+func (g *Guard) endRestoration() {
 	g.config.Logger.Info("store restored", "duration", g.config.Loop.Now().Sub(g.status.LossTime))
 	g.status.IsRestoring, g.awaited = false, sorted.Map[string, string]{}
 }
@@ -128,20 +147,36 @@ func (g *Guard) Execute(transaction store.Transaction, done func(store.Result, e
 
 func (g *Guard) executeUnguarded(transaction store.Transaction, done func(store.Result, error)) {
 	known := g.status
+	// A disk from before an earlier loss may have a higher revision than the restored store, but has another loss count.
+	readsLossCount := known.LossCount > 0 && !known.IsRestoring && isRead(transaction)
+	if readsLossCount {
+		transaction.Then = append(slices.Clip(transaction.Then), store.Operation{Kind: store.Get, Key: schema.LossCountKey})
+	}
 	g.config.Store.Execute(transaction, func(result store.Result, err error) {
+		isOtherHistory := false
+		if readsLossCount && err == nil {
+			last := len(result.Entries) - 1
+			entries := result.Entries[last]
+			isOtherHistory = len(entries) == 0 || !bytes.Equal(entries[0].Value, newLossCountPut(known.LossCount).Value)
+			result.Entries = result.Entries[:last]
+		}
 		minRevision := known.Revision
 		if result.HasSucceeded && slices.ContainsFunc(transaction.Then, isPut) {
 			minRevision++
 		}
 		switch {
 		case err != nil || known.LossCount != g.status.LossCount:
-		case result.Revision < minRevision:
+		case result.Revision < minRevision || isOtherHistory:
 			g.startRestoration(g.newLossStatus())
 		default:
 			g.status.Revision = max(g.status.Revision, result.Revision)
 		}
 		done(result, err)
 	})
+}
+
+func isRead(transaction store.Transaction) bool {
+	return len(transaction.If) == 0 && !slices.ContainsFunc(transaction.Then, func(operation store.Operation) bool { return operation.Kind != store.Get })
 }
 
 func isPut(operation store.Operation) bool { return operation.Kind == store.Put }

@@ -28,6 +28,9 @@ const (
 // ProbeKey is never written. It lies among the keys that an external cluster must let its client read.
 const ProbeKey = "/steadycall/probe"
 
+// LossCountKey holds the number of times that the nodes have restored the store. It is absent before the first.
+const LossCountKey = "/steadycall/losses"
+
 // BucketCount is the number of hash buckets that divide the room headers, so
 // that a scan can be paged and shared between nodes.
 const BucketCount = 1 << 12

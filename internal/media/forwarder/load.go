@@ -78,7 +78,8 @@ func (e *Engine) UpdateShedding() float64 {
 		return c.level
 	}
 	busyTime := c.readBusyTime()
-	utilization := min((busyTime-c.busyTime).Seconds()/elapsed.Seconds(), 1)
+	// It exceeds 1 only where work takes no time, as in the simulator, and then stands for a backlog.
+	utilization := (busyTime - c.busyTime).Seconds() / elapsed.Seconds()
 	// One long pause of the process is no evidence of a lasting shortage.
 	step := min(elapsed, 2*loadInterval)
 	smoothing := utilizationSmoothing * float64(step) / float64(loadInterval)

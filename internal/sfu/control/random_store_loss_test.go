@@ -62,7 +62,8 @@ func (s *lossSchedule) runChurn(stepCount int, applyFault func()) {
 
 // applyTransientFault destroys no copy of a room.
 func (s *lossSchedule) applyTransientFault() {
-	p, undo := s.Nodes[s.random.IntN(len(s.Nodes))], func() {}
+	p := s.Nodes[s.random.IntN(len(s.Nodes))]
+	var undo func()
 	switch s.random.IntN(5) {
 	case 0:
 		s.Gateways[1].Kill()
@@ -106,12 +107,11 @@ func TestRandomStoreLossesLoseNoChange(t *testing.T) {
 			if killCount == 0 {
 				applyEarlyFault = s.applyTransientFault
 			}
+			// A second loss may return to a disk from before the first.
+			images := []*memstore.Database{memstore.New()}
 			for range 1 + random.IntN(2) {
 				s.runChurn(30, applyEarlyFault)
-				image := memstore.New()
-				if random.IntN(2) == 0 {
-					image = c.Database.Clone()
-				}
+				images = append(images, c.Database.Clone())
 				s.runChurn(random.IntN(40), applyEarlyFault)
 				c.IsStoreDown = true
 				c.Loop.RunFor(100 * time.Millisecond)
@@ -120,7 +120,7 @@ func TestRandomStoreLossesLoseNoChange(t *testing.T) {
 					c.Loop.RunAfter(time.Duration(4000+random.IntN(4000))*time.Millisecond, c.Nodes[index].Restart)
 				}
 				s.runChurn(5+random.IntN(30), s.applyTransientFault)
-				loseStore(c, image)
+				loseStore(c, images[random.IntN(len(images))])
 				s.runChurn(20, s.applyTransientFault)
 				if killCount > 0 {
 					break

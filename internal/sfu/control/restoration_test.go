@@ -173,3 +173,27 @@ func TestSurvivorRestoresRoomAfterRestartOfEveryOtherProcess(t *testing.T) {
 	c.Loop.RunFor(5 * time.Second)
 	checkRoomWorks(t, c, clients)
 }
+
+func TestRollbackToHigherRevisionIsNoticed(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	for range 50 {
+		checkRoomWorks(t, c, clients)
+	}
+	image := c.Database.Clone()
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(time.Second)
+	checkRoomWorks(t, c, clients)
+	expected := c.ReadRoster(room)
+	if c.Database.GetRevision() >= image.GetRevision() {
+		t.Fatalf("restored store has revision %d, expected less than the image's %d", c.Database.GetRevision(), image.GetRevision())
+	}
+	loseStore(c, image)
+	if actual, err := readThroughGateway(c, c.Gateways[0]); err == nil {
+		t.Fatalf("read version %d during the restoration, expected an error", actual.Version)
+	}
+	c.Loop.RunFor(time.Second)
+	if actual := c.ReadRoster(room); !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("roster has version %d, expected the content of %d", actual.Version, expected.Version)
+	}
+}
