@@ -1,9 +1,13 @@
+/** @import { AddressInfo } from 'node:net' */
 /** @import { Scope } from './harness/process.js' */
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
+import { once } from 'node:events';
 import { mkdtempSync, rmSync } from 'node:fs';
+import { connect, createServer } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import { pipeline } from 'node:stream';
 import { test } from 'node:test';
 import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
@@ -42,6 +46,37 @@ function createTLSSettings(scope) {
 }
 
 /**
+ * Starts a TCP proxy that delays the start of each connection, and returns its port.
+ * @param {Scope} scope
+ * @param {number} serverPort
+ * @param {number} delayMs
+ */
+async function startDelayingProxy(scope, serverPort, delayMs) {
+  const proxy = createServer((client) =>
+    setTimeout(() => pipeline(client, connect(serverPort, '127.0.0.1'), client, () => {}), delayMs),
+  );
+  await once(proxy.listen(0, '127.0.0.1'), 'listening');
+  scope.after(() => proxy.close());
+  return /** @type {AddressInfo} */ (proxy.address()).port;
+}
+
+/**
+ * Runs in the page, and replaces the ports of the TURN endpoints.
+ * @param {Record<string, number>} proxyPorts By the endpoint's own port.
+ */
+function redirectRelays(proxyPorts) {
+  const { setConfiguration } = RTCPeerConnection.prototype;
+  /** @param {RTCConfiguration} [configuration] */
+  RTCPeerConnection.prototype.setConfiguration = function (configuration) {
+    const iceServers = configuration?.iceServers?.map((server) => ({
+      ...server,
+      urls: String(server.urls).replace(/\d+/, (port) => String(proxyPorts[port] ?? port)),
+    }));
+    setConfiguration.call(this, { ...configuration, iceServers });
+  };
+}
+
+/**
  * Returns the protocol between a client and its node.
  * @param {Client} client
  */
@@ -56,9 +91,11 @@ async function getTransport(client) {
 
 for (const transport of ['tcp', 'tls']) {
   test(`with UDP blocked, Chromium and Firefox hold a call over ${transport} through a crash`, async (context) => {
-    const call = new Call(
-      await Cluster.start(context, ...(transport === 'tls' ? ['--set', createTLSSettings(context)] : [])),
-    );
+    // Firefox binds a random TCP port without checking that it is free. On ::1 it cannot meet the
+    // machine's other loopback connections.
+    const flags = transport === 'tls' ? ['--set', createTLSSettings(context)] : ['--media-ip', '::1'];
+    // The fourth node becomes a standby after the crash, which takes an ICE restart.
+    const call = new Call(await Cluster.start(context, '--sfus', '4', ...flags));
     for (const [identity, browser] of Object.entries({
       chromium: await launchChromium(context),
       firefox: await launchFirefox(context),
@@ -69,6 +106,7 @@ for (const transport of ['tcp', 'tls']) {
     }
     await call.waitForMedia();
     await call.assertTakeover(context, 'SIGKILL');
+    await call.cluster.waitForStandbys(call.room, call.clients.length);
     for (const client of call.clients) {
       // Firefox reports no selected pair during the ICE restart that adds the next standby.
       const actual = await waitUntil(`${client.identity} has a selected pair`, () => getTransport(client));
@@ -77,3 +115,21 @@ for (const transport of ['tcp', 'tls']) {
     await call.assertUninterrupted();
   });
 }
+
+test('over TLS, Chromium reaches standbys whose connections open at different times', async (context) => {
+  const cluster = await Cluster.start(context, '--set', createTLSSettings(context));
+  /** @type {Record<string, number>} */
+  const proxyPorts = {};
+  for (const [index, address] of cluster.mediaAddresses.entries()) {
+    // `steadycall dev` puts a node's TLS endpoint on the port after its media port.
+    const tlsPort = Number(address.split(':')[1]) + 1;
+    proxyPorts[tlsPort] = await startDelayingProxy(context, tlsPort, 500 * index);
+  }
+  const link = await cluster.fetchMeetingLink('standup', 'chromium');
+  const client = await Client.open(await launchChromium(context), 'chromium', link, { sources: [] });
+  await client.page.evaluate(restrictTransport, 'tls');
+  await client.page.evaluate(redirectRelays, proxyPorts);
+  await client.join();
+  await cluster.waitForStandbys('standup', 1);
+  assert.equal(await getTransport(client), 'tls');
+});

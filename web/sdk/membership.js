@@ -21,6 +21,8 @@ import { Signalling } from './signalling.js';
 /** One roster entry, from Join to Leave. It repeats every unacknowledged request on each new connection. */
 export class Membership {
   memberId = 0;
+  /** Whether a Join has been sent and not refused, so that a roster entry may exist. */
+  mayHaveJoined = false;
   /** @type {(message: ClientMessage) => void} */
   send = (message) => this.signalling.send(message);
   signalling;
@@ -34,7 +36,8 @@ export class Membership {
   #acknowledgedVersion = 0;
   #dataIndex = 0;
   #isLeaving = false;
-  #resendTimer = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #resendTimer;
 
   /**
    * @param {string[]} gatewayUrls
@@ -45,12 +48,16 @@ export class Membership {
     this.#handler = handler;
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join('-');
     this.signalling = new Signalling(gatewayUrls, {
-      createFirstMessage: (attempt) =>
-        this.#resumeToken
-          ? this.#createResume(attempt)
-          : { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } },
+      createFirstMessage: (attempt) => {
+        this.mayHaveJoined = true;
+        if (this.#resumeToken) return this.#createResume(attempt);
+        return { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } };
+      },
       handleMessage: (message) => this.#handleMessage(message),
-      handleInterruption: handler.handleInterruption,
+      handleInterruption: (cause) => {
+        if (cause.code === 'no-capacity' && !this.memberId) this.mayHaveJoined = false;
+        handler.handleInterruption(cause);
+      },
       handleRefusal: (error) => this.#handleRefusal(error),
     });
   }
@@ -61,6 +68,7 @@ export class Membership {
     this.#sendUpdate();
   }
 
+  /** A join in flight is completed first, so that it cannot leave an entry behind. */
   requestLeave() {
     this.#isLeaving = true;
     this.send({ leave: {} });
@@ -108,10 +116,12 @@ export class Membership {
 
   /** @param {Joined} joined */
   #handleJoined(joined) {
+    // A repeated Joined can carry a roster that is older than the delivered changes.
+    const members = joined.rosterVersion > this.#roster.version ? joined.members : undefined;
     this.memberId = joined.memberId;
     this.#resumeToken = joined.resumeToken;
-    if (joined.members) this.#roster.version = joined.rosterVersion;
-    this.#handler.handleJoined(joined);
+    if (members) this.#roster.version = joined.rosterVersion;
+    if (!this.#isLeaving) this.#handler.handleJoined({ ...joined, members });
     this.#resendRequests();
   }
 

@@ -1,4 +1,5 @@
 import { FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
+import { readStats } from './stats.js';
 
 /** Adds half its value to Firefox's takeover gap. Each poll costs a getStats call. */
 const POLL_INTERVAL_MS = 100;
@@ -30,8 +31,7 @@ export async function monitorPath(connection, handleSample) {
   /** @type {Map<string, number>} */
   let previousCounts = new Map();
   while (isOpen()) {
-    const time = performance.now();
-    const report = await connection.getStats();
+    const { time, report } = await readStats(connection);
     if (!isOpen()) return;
     const pair = findSelectedPair(report);
     // Firefox reports no selected pair during an ICE restart, while packets keep arriving.

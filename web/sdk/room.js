@@ -11,6 +11,7 @@ import { MediaSupervisor } from './media.js';
 import { Membership } from './membership.js';
 import { rateConnection } from './quality.js';
 import { RemoteMembers } from './remote-members.js';
+import { readStats } from './stats.js';
 
 const VIDEO_CODECS = ['vp8', 'vp9', 'h264'];
 const DEFAULT_CONNECT_TIMEOUT_MS = 30_000;
@@ -132,9 +133,10 @@ export class Room extends Emitter {
 
   /** Releases the devices and leaves the room. Resolves when the leave is committed, or after 3 s. */
   async disconnect() {
-    const end = () =>
-      this.#end('requested', new SteadycallError('disconnected', 'disconnect() was called during connect()'));
-    if (!this.#membership?.memberId) return end();
+    const error = new SteadycallError('disconnected', 'disconnect() was called during connect()');
+    const end = () => this.#end('requested', error);
+    if (!this.#membership?.mayHaveJoined) return end();
+    this.#joined.reject(error);
     this.#membership.requestLeave();
     this.#media.close();
     const timer = setTimeout(end, LEAVE_TIMEOUT_MS);
@@ -168,7 +170,8 @@ export class Room extends Emitter {
 
   /** Returns the WebRTC statistics of the current media session, if there is one. */
   async getStats() {
-    return this.#media.connection?.getStats();
+    const { connection } = this.#media;
+    return connection && (await readStats(connection)).report;
   }
 
   /** @param {Joined} joined */

@@ -52,6 +52,17 @@ export function getRelayServers(offerSdp) {
 }
 
 /**
+ * Separates an offer's candidates from the rest, so that they can be added later.
+ * @param {string} offerSdp
+ */
+export function extractCandidates(offerSdp) {
+  return {
+    sdp: offerSdp.replace(/^a=(candidate:.*|end-of-candidates)\r\n/gm, ''),
+    candidates: offerSdp.match(/(?<=^a=)candidate:.*/gm) ?? [],
+  };
+}
+
+/**
  * Returns the offers to hold, in epoch order. The second standby's SDP follows from the owner's.
  * @param {Offer} offer
  * @returns {StandbyOffer[]}

@@ -3,6 +3,7 @@
 import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
 import {
   acceptAudioNack,
+  extractCandidates,
   getRelayServers,
   listStandbyOffers,
   markPausedLayers,
@@ -10,6 +11,9 @@ import {
   requestPassiveRole,
 } from './sdp.js';
 import { configureSenders } from './senders.js';
+
+/** Covers a TURN allocation over TLS, five round trips. One that never completes delays a standby's checks by this much. */
+const GATHERING_TIMEOUT_MS = 1500;
 
 /**
  * @typedef {object} SessionHandler
@@ -128,7 +132,9 @@ export class MediaSession {
     if (isFirstOffer) this.#isPassive = offer.allowsPassive ?? false;
     const iceServers = getRelayServers(offer.sdp);
     if (iceServers.length > 0) this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
-    this.#answerSdp = await this.#negotiate(offer.sdp);
+    // The restart of a new owner carries the media, so it must not wait for a standby.
+    const isRelayed = offer.epoch === this.#appliedEpoch && this.#getSelectedPair()?.local.type === 'relay';
+    this.#answerSdp = await this.#negotiate(isRelayed ? this.#deferCandidates(offer) : offer.sdp);
     this.#offer = offer;
     this.#standbys = listStandbyOffers(offer);
     this.#appliedEpoch = offer.epoch;
@@ -140,12 +146,38 @@ export class MediaSession {
       receivers.slice(FIRST_VIDEO_SLOT_INDEX),
     );
     // Firefox lacks this event; there the path monitor reports the address from getStats.
-    const iceTransport = receivers[0].transport?.iceTransport;
-    iceTransport?.addEventListener('selectedcandidatepairchange', () => {
-      const remote = iceTransport.getSelectedCandidatePair()?.remote;
+    receivers[0].transport?.iceTransport?.addEventListener('selectedcandidatepairchange', () => {
+      const remote = this.#getSelectedPair()?.remote;
       if (remote?.address && remote.port) this.handleSelectedAddress(remote.address, remote.port);
     });
     this.updateSenders();
+  }
+
+  /** Firefox does not report it. */
+  #getSelectedPair() {
+    return this.connection.getReceivers()[0].transport?.iceTransport?.getSelectedCandidatePair?.();
+  }
+
+  /**
+   * Returns an offer's SDP without candidates, and adds them once gathering is complete. At its first successful
+   * check Chromium discards the TURN allocations that are still in progress, and each is the only path to its node.
+   * @param {Offer} offer
+   */
+  #deferCandidates(offer) {
+    const { connection } = this;
+    const { sdp, candidates } = extractCandidates(offer.sdp);
+    const addCandidates = () => {
+      clearTimeout(timer);
+      connection.removeEventListener('icegatheringstatechange', handleStateChange);
+      this.#enqueue(async () => {
+        if (this.#offer !== offer) return;
+        await Promise.all(candidates.map((candidate) => connection.addIceCandidate({ candidate, sdpMLineIndex: 0 })));
+      });
+    };
+    const handleStateChange = () => connection.iceGatheringState === 'complete' && addCandidates();
+    const timer = setTimeout(addCandidates, GATHERING_TIMEOUT_MS);
+    connection.addEventListener('icegatheringstatechange', handleStateChange);
+    return sdp;
   }
 
   /** Applies the offer of whichever node now sends the media. Only the SSRCs change, so no answer is sent. */

@@ -2,20 +2,25 @@
 import { SteadycallError } from './errors.js';
 import { SIGNALLING_PATH } from './protocol.js';
 
-const PING_INTERVAL_MS = 1000;
+/** A third of the silence after which a gateway closes the connection. Pings are most of an idle member's cost to it. */
+const PING_INTERVAL_MS = 5000;
 /** Three missed heartbeats. A lower value abandons connections that are only retransmitting. */
 const SILENCE_TIMEOUT_MS = 3000;
 /** Applies while media is interrupted too. It must cover a round trip. */
 const SUSPECT_TIMEOUT_MS = 500;
 /** How long an expected message may be missing before the gateway is suspected. */
 const SUSPICION_DELAY_MS = 500;
+/** Bounds the wait for Joined on a connection that still has heartbeats. */
+const ATTACH_TIMEOUT_MS = 10_000;
 /** A connection that takes longer to open has probably lost a packet. */
 const STALLED_DIAL_MS = 700;
-/** The back-off doubles from the minimum. A higher maximum delays the return after an outage. */
-const MIN_BACKOFF_MS = 100;
-const MAX_BACKOFF_MS = 3000;
+/** The back-off doubles from the minimum, on which a rejoin may wait. A higher maximum delays the return after an outage. */
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 2000;
 /** The errors after which a new connection can succeed. */
 const RETRYABLE_CODES = new Set(['no-capacity', 'unavailable', 'rate-limited', 'stale-attempt']);
+/** These refuse a join, but one bad message must not end a member's call. */
+const MESSAGE_ERROR_CODES = new Set(['bad-request', 'too-large']);
 
 /**
  * @typedef {object} SignallingHandler
@@ -49,10 +54,15 @@ export class Signalling {
   #openTime = 0;
   #failureCount = 0;
   #isJoined = false;
-  #silenceTimer = 0;
-  #retryTimer = 0;
-  #pingTimer = 0;
-  #expectationTimer = 0;
+  #isMember = false;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #silenceTimer;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #retryTimer;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #pingTimer;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #expectationTimer;
 
   /**
    * @param {string[]} gatewayUrls Tried in order, cyclically.
@@ -132,7 +142,7 @@ export class Signalling {
     this.#restartSilenceTimer();
     const { error, joined } = message;
     if (error && (error.fatal || !this.#isJoined)) {
-      if (RETRYABLE_CODES.has(error.code)) {
+      if (this.#isRetryable(error)) {
         this.#scheduleRetry(new SteadycallError(error.code, error.message), error.retryAfterMs);
       } else {
         this.close();
@@ -141,10 +151,16 @@ export class Signalling {
       return;
     }
     if (joined) {
-      this.#isJoined = true;
+      this.#isJoined = this.#isMember = true;
       this.#failureCount = 0;
     }
-    this.#handler.handleMessage(message);
+    if (this.#isJoined || performance.now() - this.#openTime < ATTACH_TIMEOUT_MS) this.#handler.handleMessage(message);
+    else this.#scheduleRetry(new SteadycallError('unreachable', `no reply to the join for ${ATTACH_TIMEOUT_MS} ms`));
+  }
+
+  /** @param {ServerError} error */
+  #isRetryable({ code, retryAfterMs }) {
+    return MESSAGE_ERROR_CODES.has(code) ? this.#isMember : RETRYABLE_CODES.has(code) || Boolean(retryAfterMs);
   }
 
   #restartSilenceTimer(timeoutMs = SILENCE_TIMEOUT_MS) {

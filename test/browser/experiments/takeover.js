@@ -1,4 +1,4 @@
-// Measures the gaps of Chromium and Firefox over many takeovers, by SIGKILL and SIGSTOP in turn.
+// Measures the gaps of Chromium and Firefox over many takeovers in a row.
 
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -8,9 +8,12 @@ import { Call } from '../harness/call.js';
 import { Cluster } from '../harness/cluster.js';
 import { Link } from '../harness/link.js';
 
+/** A crash, a hang and a drain, in turn. */
+const SIGNALS = /** @type {const} */ (['SIGKILL', 'SIGSTOP', 'SIGTERM']);
+
 const { values: flags } = parseArgs({
   options: {
-    faults: { type: 'string', default: '10' },
+    faults: { type: 'string', default: '15' },
     'round-trip-ms': { type: 'string', default: '40' },
     loss: { type: 'string', default: '0' },
   },
@@ -32,22 +35,20 @@ test('gaps after the owner fails', async (context) => {
     await call.addClient(browser, identity, { link, camera: FULL_CAMERA });
   }
 
-  /** @type {Awaited<ReturnType<Call['failOwner']>>} */
   const samples = [];
   for (let index = 0; index < faultCount; index++) {
     await call.waitForMedia();
     await sleep(2000 + 1000 * Math.random());
-    samples.push(...(await call.failOwner(index % 2 ? 'SIGSTOP' : 'SIGKILL')));
+    const signal = SIGNALS[index % SIGNALS.length];
+    samples.push(...(await call.failOwner(signal)).map((gaps) => ({ signal, ...gaps })));
   }
-  for (const { identity, page } of call.clients) {
-    const listGaps = (/** @type {'audioMs' | 'videoMs'} */ key) =>
-      samples
-        .filter((sample) => sample.identity === identity)
-        .map((sample) => sample[key])
-        .join(' ');
-    const rejoinCount = await page.evaluate(() => probe.connections.length - 1);
-    console.log(
-      `${identity}: ${rejoinCount} rejoins\n  audio gaps (ms): ${listGaps('audioMs')}\n  video gaps (ms): ${listGaps('videoMs')}`,
-    );
+  for (const client of call.clients) {
+    const rejoinCount = await client.page.evaluate(() => probe.connections.length - 1);
+    console.log(`${client.identity}: ${rejoinCount} rejoins, reconnecting [${await client.getEvents('reconnecting')}]`);
+    for (const signal of SIGNALS) {
+      const gaps = samples.filter((sample) => sample.identity === client.identity && sample.signal === signal);
+      const [audio, video] = [gaps.map(({ audioMs }) => audioMs), gaps.map(({ videoMs }) => videoMs)];
+      console.log(`  ${signal}: audio gaps ${audio.join(' ')} ms, video gaps ${video.join(' ')} ms`);
+    }
   }
 });

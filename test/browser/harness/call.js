@@ -53,7 +53,7 @@ export class Call {
 
   /**
    * Fails the room's owner once every client is protected, and returns each client's gaps.
-   * @param {'SIGKILL' | 'SIGSTOP'} signal
+   * @param {NodeJS.Signals} signal
    */
   async failOwner(signal) {
     const owner = await this.cluster.waitUntilProtected(this.room, this.clients.length);
@@ -69,7 +69,7 @@ export class Call {
   /**
    * Fails the owner, and asserts that every client moves to the standby within promise 3's limits.
    * @param {TestContext} context
-   * @param {'SIGKILL' | 'SIGSTOP'} signal
+   * @param {NodeJS.Signals} signal
    */
   async assertTakeover(context, signal) {
     for (const { identity, audioMs, videoMs } of await this.failOwner(signal)) {

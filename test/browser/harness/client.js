@@ -110,7 +110,7 @@ export class Client {
    */
   getStats(type) {
     return this.page.evaluate(async (expectedType) => {
-      const report = await probe.connections.at(-1)?.getStats();
+      const report = await probe.room.getStats();
       return [...(report?.values() ?? [])].filter((stats) => stats.type === expectedType);
     }, type);
   }

@@ -105,9 +105,9 @@ export class Cluster {
   }
 
   /**
-   * Kills or stops a process, and returns the time.
+   * Kills, stops or drains a process, and returns the time.
    * @param {ClusterProcess} target
-   * @param {'SIGKILL' | 'SIGSTOP'} signal
+   * @param {NodeJS.Signals} signal
    */
   failProcess(target, signal) {
     this.processes = this.processes.filter((other) => other !== target);

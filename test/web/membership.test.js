@@ -1,0 +1,101 @@
+/** @import { TestContext } from 'node:test' */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { Membership } from '../../web/sdk/membership.js';
+
+/** The client's end of a connection to a gateway that the test plays. */
+class FakeSocket {
+  /** @type {Record<string, any>[]} */
+  sent = [];
+  onopen = () => {};
+  /** @type {(event: {data: string}) => void} */
+  onmessage = () => {};
+  /** @param {string} text */
+  send = (text) => this.sent.push(JSON.parse(text));
+  /** @param {object} message */
+  receive = (message) => this.onmessage({ data: JSON.stringify(message) });
+  close() {}
+}
+
+/**
+ * Starts a join in virtual time, on a connection that has just opened.
+ * @param {TestContext} context
+ */
+function startJoin(context) {
+  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval', 'Date'] });
+  context.mock.method(performance, 'now', () => Date.now());
+  /** @type {FakeSocket[]} */
+  const sockets = [];
+  /** @type {string[]} */
+  const events = [];
+  Reflect.set(globalThis, 'WebSocket', function () {
+    return sockets[sockets.push(new FakeSocket()) - 1];
+  });
+  const ignore = () => {};
+  const membership = new Membership(
+    ['http://127.0.0.1'],
+    { token: 'token' },
+    {
+      getPublishing: () => ({ microphone: false, camera: false, screen: false }),
+      getSessionState: () => ({ sessionId: 0, mediaSilent: false }),
+      handleJoined: ({ members }) => events.push(members ? 'snapshot' : 'joined'),
+      handleRosterChange: ({ version }) => events.push(`change ${version}`),
+      handleEnd: (reason) => events.push(`end ${reason}`),
+      handleServerUpdate: ignore,
+      handleData: ignore,
+      handleMessage: ignore,
+      handleInterruption: ignore,
+    },
+  );
+  membership.signalling.open();
+  sockets[0].onopen();
+  return { membership, sockets, events };
+}
+
+const JOINED = { joined: { memberId: 1, resumeToken: 'resume', rosterVersion: 1, members: [{ id: 1 }] } };
+
+test('a repeated Joined with an older roster repeats no change', (context) => {
+  const { sockets, events } = startJoin(context);
+  const change = { roster: { changes: [{ version: 2, kind: 'join', member: { id: 2 } }] } };
+  [JOINED, change, JOINED, change].forEach(sockets[0].receive);
+  assert.deepEqual(events, ['snapshot', 'change 2', 'joined']);
+});
+
+test('a leave during the join removes the roster entry', (context) => {
+  const { membership, sockets, events } = startJoin(context);
+  assert.ok(membership.mayHaveJoined);
+  membership.requestLeave();
+  sockets[0].receive(JOINED);
+  assert.deepEqual(sockets[0].sent.at(-1), { leave: {} });
+  sockets[0].receive({ ack: { left: true, rosterVersion: 2 } });
+  assert.deepEqual(events, ['end requested']);
+});
+
+for (const { isMember, error, expectedEvents } of [
+  { isMember: false, error: { code: 'bad-request' }, expectedEvents: ['end bad-request'] },
+  { isMember: true, error: { code: 'bad-request' }, expectedEvents: [] },
+  { isMember: true, error: { code: 'invalid-token' }, expectedEvents: ['end invalid-token'] },
+  { isMember: false, error: { code: 'unknown', retryAfterMs: 10 }, expectedEvents: [] },
+]) {
+  const willRetry = expectedEvents.length === 0;
+  test(`fatal ${error.code} ${isMember ? 'after' : 'before'} Joined is ${willRetry ? 'retried' : 'final'}`, (context) => {
+    const { sockets, events } = startJoin(context);
+    if (isMember) sockets[0].receive(JOINED);
+    events.length = 0;
+    sockets[0].receive({ error: { ...error, fatal: true } });
+    context.mock.timers.tick(100);
+    assert.deepEqual(events, expectedEvents);
+    assert.equal(sockets.length, willRetry ? 2 : 1);
+  });
+}
+
+test('a connection that has heartbeats but no Joined is replaced after 10 s', (context) => {
+  const { sockets } = startJoin(context);
+  for (let second = 1; second <= 10; second++) {
+    context.mock.timers.tick(1000);
+    assert.equal(sockets.length, 1);
+    sockets[0].receive({ heartbeat: {} });
+  }
+  context.mock.timers.tick(100);
+  assert.equal(sockets.length, 2);
+});
