@@ -122,7 +122,10 @@ type Sync struct {
 }
 
 // Ping is sent at least every 5 s. The gateway closes a connection that is silent for 15 s.
-type Ping struct{}
+type Ping struct {
+	// IsMediaSilent is as in Resume.
+	IsMediaSilent bool `json:"mediaSilent,omitempty"`
+}
 
 // Heartbeat answers each Ping, and is sent after a second without one.
 // A client that hears nothing for 3 s resumes

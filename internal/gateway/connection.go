@@ -23,6 +23,8 @@ const (
 	commitTimeout = 8 * time.Second
 	// isolationTimeout replaces ownerTimeout while no node at all answers this gateway.
 	isolationTimeout = time.Second
+	// silenceLifetime exceeds the interval at which a client without media repeats its Ping.
+	silenceLifetime = 500 * time.Millisecond
 	// answerRetention outlasts a takeover. An answer is about 30 KB.
 	answerRetention = time.Second
 	// unavailableRetryMillis is short because ownerTimeout has already spaced the attempts.
@@ -51,6 +53,8 @@ type Connection struct {
 	isAttached bool
 	// isMediaSilent is from Resume or Rejoin. A new owner is not told: it may continue the session, and else the client asks again.
 	isMediaSilent bool
+	// silenceTime is that of the latest Ping that reported silence.
+	silenceTime eventloop.Time
 	// servedEpoch is that of the owner that last accepted the connection.
 	servedEpoch profile.Epoch
 	// lastAnswer is repeated to the next owner, in case the last one died before it could use it.
@@ -88,6 +92,10 @@ func (c *Connection) HandleMessage(text []byte) {
 	case err != nil:
 		err.IsFatal = err.IsFatal || c.route == nil
 	case message.Ping != nil:
+		if message.Ping.IsMediaSilent && c.route != nil {
+			c.silenceTime = c.gateway.loop.Now()
+			c.route.reportIfSilent()
+		}
 		c.sendHeartbeat()
 	case c.route == nil:
 		err = c.handleFirstMessage(&message)
@@ -179,7 +187,9 @@ func (c *Connection) relayMessage(message protocol.ClientMessage) {
 
 func (c *Connection) reportOwnerLoss() { c.sendHeartbeat() }
 
-func (c *Connection) hasLostMedia() bool { return c.isMediaSilent }
+func (c *Connection) hasLostMedia() bool {
+	return c.isMediaSilent || c.gateway.loop.Now().Sub(c.silenceTime) < silenceLifetime
+}
 
 func (c *Connection) isAdmitted() bool { return c.state.Member.ID != 0 }
 

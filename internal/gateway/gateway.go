@@ -60,9 +60,8 @@ type Gateway struct {
 	// and announcementTime when the nodes were last told of a restoration of the store.
 	statusRequestTime, announcementTime eventloop.Time
 	startTime, firstReplyTime           eventloop.Time
-	// silentRooms waits to be sent as Envelope.SilentRooms.
-	silentRooms []string
-	errorCounts map[protocol.ErrorCode]uint64
+	silenceTimer                        *eventloop.Timer
+	errorCounts                         map[protocol.ErrorCode]uint64
 }
 
 // New starts a Gateway.
@@ -73,6 +72,7 @@ func New(config Config) *Gateway {
 		errorCounts: map[protocol.ErrorCode]uint64{},
 	}
 	g.monitor = liveness.New(g.loop, config.Network, g.checkLinks)
+	g.silenceTimer = g.loop.NewTimer(g.reportSilentRooms)
 	g.openStore()
 	g.registry = registry.Watch(g.store, config.Logger, g.handleRegistryChange)
 	return g

@@ -23,8 +23,6 @@ const (
 	directoryInterval = time.Second
 	// reconnectionPeriod is how long after a partition connections between nodes may still be in TCP backoff.
 	reconnectionPeriod = 5 * time.Second
-	// silenceReportDelay collects the rooms of one report.
-	silenceReportDelay = 50 * time.Millisecond
 	// maxRefusalCount is the number of nodes that must refuse a room before its joins are refused.
 	maxRefusalCount = 4
 	// ownerChangePeriod is how long after a change of owner the clients' media
@@ -136,6 +134,7 @@ func (r *route) reportOwnerLoss() {
 	if r.link.peer.IsClosed {
 		r.locateTimer.SetAfter(announcementDelay)
 	}
+	r.reportIfSilent()
 }
 
 func (r *route) detachAll() {
@@ -162,7 +161,7 @@ func (r *route) sendLocate() {
 		return
 	}
 	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus()}
-	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !r.hasLostMedia()
+	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !hasLostMedia(r)
 	if r.gateway.hasJustStarted() {
 		locate.MinVersion = r.minVersion
 	}
@@ -231,33 +230,6 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		r.reportIfSilent()
 		r.locateTimer.SetAfter(locateRetryInterval)
 	}
-}
-
-// hasLostMedia reports whether at least half of the room's clients at this gateway have.
-func (r *route) hasLostMedia() bool {
-	silentCount := 0
-	for _, user := range r.users.ListValues() {
-		if user.hasLostMedia() {
-			silentCount++
-		}
-	}
-	return 2*silentCount >= r.users.GetCount()
-}
-
-// reportIfSilent tells the room's standbys that its clients have lost their media.
-// Which nodes those are is in the store, which may be unreachable, so every node is told.
-func (r *route) reportIfSilent() {
-	g := r.gateway
-	if !r.hasLostMedia() {
-		return
-	}
-	if len(g.silentRooms) == 0 {
-		g.loop.RunAfter(silenceReportDelay, func() {
-			g.sendToLiveNodes(&wire.Envelope{SilentRooms: g.silentRooms})
-			g.silentRooms = nil
-		})
-	}
-	g.silentRooms = append(g.silentRooms, r.room)
 }
 
 func (r *route) handleRefusal(refusal *protocol.Error) {

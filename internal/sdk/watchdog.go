@@ -258,7 +258,10 @@ func (w *watchdog) probeGateway(now eventloop.Time) {
 		signalling.reconnect(0)
 	case now.Sub(w.probeTime) >= probeInterval:
 		w.probeTime, w.unansweredTime = now, cmp.Or(w.unansweredTime, now)
-		signalling.send(pingMessage)
+		// Media that has been absent for longer is merely idle, as long as other packets arrive.
+		silence := now.Sub(w.mediaTime)
+		isMediaSilent := now.Sub(w.packetTime) >= probeInterval || silence >= probeInterval && silence < silenceTimeout
+		signalling.send(&protocol.ClientMessage{Ping: &protocol.Ping{IsMediaSilent: isMediaSilent && w.client.session.isConnected()}})
 	}
 }
 

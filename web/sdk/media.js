@@ -118,7 +118,8 @@ export class MediaSupervisor {
     });
     this.#session = session;
     this.#rejoinReason = '';
-    this.#watchdog = new Watchdog(performance.now(), () => this.#handler.send({ ping: {} }), this.#recovery);
+    const sendProbe = (/** @type {boolean} */ mediaSilent) => this.#handler.send({ ping: { mediaSilent } });
+    this.#watchdog = new Watchdog(performance.now(), sendProbe, this.#recovery);
     void monitorPath(session.connection, (sample) => this.#handleSample(session, sample));
   }
 

@@ -90,7 +90,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {Data} [data]
  * @property {{rosterVersion: number}} [sync]
  * @property {{}} [leave]
- * @property {{}} [ping]
+ * @property {{ mediaSilent?: boolean }} [ping]
  */
 
 /** @typedef {(message: ClientMessage) => void} SendMessage */

@@ -57,7 +57,7 @@ export class Watchdog {
 
   /**
    * @param {number} now
-   * @param {() => void} sendProbe Sends a Ping, which the gateway answers with a Heartbeat.
+   * @param {(isMediaSilent: boolean) => void} sendProbe Sends a Ping, which the gateway answers with a Heartbeat.
    * @param {Recovery} recovery
    */
   constructor(now, sendProbe, recovery) {
@@ -164,7 +164,10 @@ export class Watchdog {
   #probeGateway(now) {
     if (now - this.#lastProbeTime < PROBE_INTERVAL_MS) return;
     this.#lastProbeTime = now;
-    this.#sendProbe();
+    // Media that has been absent for longer is merely idle, as long as other packets arrive.
+    const silenceMs = now - this.#lastMediaTime;
+    const hasMediaStopped = silenceMs >= PROBE_INTERVAL_MS && silenceMs < SILENCE_TIMEOUT_MS;
+    this.#sendProbe(this.#hasConnected && (hasMediaStopped || now - this.#lastPacketTime >= PROBE_INTERVAL_MS));
   }
 
   /**

@@ -90,9 +90,11 @@ type Node struct {
 	heardTime eventloop.Time
 	// backoffEndTime is until when, on that clock, a peer may seem silent because this node was cut off.
 	backoffEndTime eventloop.Time
-	isRegistering  bool
-	drain          *drain
-	takeovers      takeoverLog
+	// clientSilenceTime is when a gateway last reported that the clients of an owner for which this node stands by have no media.
+	clientSilenceTime eventloop.Time
+	isRegistering     bool
+	drain             *drain
+	takeovers         takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
 	// inheritedCount counts the members of that takeover and of those just before it.
@@ -248,6 +250,7 @@ func (n *Node) runMaintenance() {
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.advanceMove()
+		room.redirectIfSuperseded()
 	}
 	switch {
 	case n.drain != nil:

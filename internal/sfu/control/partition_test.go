@@ -28,6 +28,34 @@ func TestLastOfThreeZonesTakesOverOnlyWhenClientsLoseMedia(t *testing.T) {
 	checkTakeoverCount(t, c, 1)
 }
 
+func TestOneOfTwoZonesTakesOverWithoutStoreOnlyWhenClientsLoseMedia(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 2})
+	clients := c.StartRoom(room, 4)
+	owner, standby := c.GetRoles(room)
+	c.IsStoreDown = true
+	standby.SetBlockedPeers(owner, c.Gateways[0])
+	c.Gateways[1].SetBlockedPeers(owner)
+	c.Loop.RunFor(700 * time.Millisecond)
+	checkTakeoverCount(t, c, 0)
+
+	owner.SetPaused(true)
+	for _, member := range clients {
+		member.Send(protocol.ClientMessage{Ping: &protocol.Ping{IsMediaSilent: true}})
+	}
+	waitForMedia(t, c, 200*time.Millisecond, clients, owner)
+	checkTakeoverCount(t, c, 1)
+}
+
+func TestOnlyNodeOfZoneIsReplacedWithoutStoreOrClientReport(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 2})
+	clients := c.StartRoom(room, 2)
+	owner, _ := c.GetRoles(room)
+	c.IsStoreDown = true
+	owner.SetPaused(true)
+	c.WaitUntil(260*time.Millisecond, "the standby takes over", func() bool { return c.CountTakeovers() == 1 })
+	checkSessionCount(t, clients, 1)
+}
+
 func TestStandbyTakesNothingWhileItsConnectionsRecover(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	clients := c.StartRoom(room, 2)

@@ -28,7 +28,9 @@ type session struct {
 	// pendingOffer is the offer that has been sent and not answered.
 	pendingOffer *protocol.Offer
 	restartTime  eventloop.Time
-	isQueued     bool
+	// unreachableTime is since when the worker has reported the client as unreachable, or 0.
+	unreachableTime eventloop.Time
+	isQueued        bool
 	// isNominated means that the client has ever acknowledged this node's nomination.
 	isNominated, isPathAlive bool
 	// isInherited means that the session was taken over and has not had an ICE restart since.
@@ -188,6 +190,9 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 
 func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous := s.state.Replica
+	if s.unreachableTime = cmp.Or(s.unreachableTime, s.member.room.node.loop.Now()); !replica.Media.IsUnreachable {
+		s.unreachableTime = 0
+	}
 	// The next owner would not wait for a client that only this node has lost.
 	if previous != nil && replica.Media.IsUnreachable && s.member.room.node.mayHaveLostClients() {
 		return

@@ -35,8 +35,6 @@ type standbyRoom struct {
 	openTime, replicationTime eventloop.Time
 	// checkTime and responseTime are those of the latest CheckClients and ClientsResponded.
 	checkTime, responseTime eventloop.Time
-	// clientSilenceTime is when a gateway last reported that the room's clients have no media.
-	clientSilenceTime eventloop.Time
 	// failureTime is when the owner was found to have failed, on the monitor's running clock, or 0.
 	failureTime eventloop.Time
 }

@@ -84,6 +84,9 @@ func (w *ownerWatch) handleVerdict(witness string, reply *wire.WitnessReply) {
 	if w.node.getZone(witness) != w.node.self.Zone {
 		w.majorityTime = max(w.majorityTime, reply.Request.RequestTime)
 	}
+	if link := w.node.gateways.Get(witness); link != nil {
+		link.heardTime = w.node.monitor.GetRunningTime()
+	}
 	w.verdictTimes[reply.Verdict] = max(w.verdictTimes[reply.Verdict], reply.Request.RequestTime)
 	w.checkOwner()
 }
@@ -131,9 +134,9 @@ func (w *ownerWatch) checkOwner() {
 		}
 		hasRestarted := peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation
 		isCertain, isSilent := isDead || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
-		isDue := s.isTurnDue(isCertain || isSilent)
+		isDue := s.isTurnDue(isCertain || isSilent && (w.isRecent(w.node.clientSilenceTime) || w.isConnectedToCluster()))
 		switch {
-		case isDue && (isCertain || s.canReachClients() && (w.isRecent(s.clientSilenceTime) || w.isConnectedToCluster())):
+		case isDue && (isCertain || s.canReachClients()):
 			s.promote(false)
 		// The first standby checks ahead of the verdicts, but only once: a node that receives nothing never gets one.
 		case isSilent || isSuspected && !s.isSecond && s.checkTime < peer.GetSilenceStart():

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+// silenceReportDelay collects the clients' reports. It adds to the gap where a standby waits for that.
+const silenceReportDelay = 20 * time.Millisecond
+
+// hasLostMedia reports whether at least half of the routes' clients have.
+func hasLostMedia(routes ...*route) bool {
+	silentCount, userCount := 0, 0
+	for _, r := range routes {
+		for _, user := range r.users.ListValues() {
+			if userCount++; user.hasLostMedia() {
+				silentCount++
+			}
+		}
+	}
+	return silentCount > 0 && 2*silentCount >= userCount
+}
+
+// reportIfSilent schedules reportSilentRooms if the owner does not answer, and the room's clients have lost their media.
+func (r *route) reportIfSilent() {
+	if g := r.gateway; !g.silenceTimer.IsSet() && !r.isOwnerAnswering() && hasLostMedia(r) {
+		g.silenceTimer.SetAfter(silenceReportDelay)
+	}
+}
+
+// reportSilentRooms tells the standbys that the owners which do not answer have failed, and are not beyond a partition. It judges their
+// clients together, so that one client's own outage moves no room. The standbys are in the store, which may be unreachable, so every node is told.
+func (g *Gateway) reportSilentRooms() {
+	var routes []*route
+	var names []string
+	for _, link := range g.linkList {
+		if !link.peer.IsDown(nodeTimeout / 2) {
+			continue
+		}
+		for _, r := range link.routes.ListValues() {
+			routes, names = append(routes, r), append(names, r.room)
+		}
+	}
+	if hasLostMedia(routes...) {
+		g.sendToLiveNodes(&wire.Envelope{SilentRooms: names})
+	}
+}

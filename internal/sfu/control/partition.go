@@ -1,0 +1,109 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// After a partition, TCP retransmits up to as long as it lasted. maxBackoffPeriod bounds the wait for that.
+	maxBackoffPeriod = 2 * time.Second
+	// A client that a standby takes becomes unreachable within departureWindow of that standby's silence.
+	departureWindow = grantLifetime + time.Second
+	// redirectionPeriod is how long after the start of that silence the other clients are sent
+	// away. It covers several gateways, and bounds their lack of signalling if the suspicion is wrong.
+	redirectionPeriod = 10 * time.Second
+)
+
+// isConnectedToCluster reports whether the owner's silence cannot be due to a partition around this node.
+func (w *ownerWatch) isConnectedToCluster() bool {
+	return w.node.monitor.GetRunningTime() >= w.node.backoffEndTime && w.isInMajority()
+}
+
+// isInMajority reports whether this node's zone is known not to be cut off from the
+// rest of the cluster. In such a partition the local witnesses have lost the owner
+// too, while its clients have not, and a takeover would split the room.
+func (w *ownerWatch) isInMajority() bool {
+	n := w.node
+	if w.isRecent(w.majorityTime) || n.getZone(w.peer.Address) == n.self.Zone || !w.mayBeCutOff() {
+		return true
+	}
+	if !w.isReadingStore {
+		w.isReadingStore = true
+		requestTime := n.loop.Now()
+		roster.ReadHeader(n.store.GetUnguarded(), w.rooms.ListValues()[0].key.Name, func(_ roster.Header, err error) {
+			if w.isReadingStore = false; err == nil {
+				w.majorityTime = max(w.majorityTime, requestTime)
+				w.checkOwner()
+			}
+		})
+	}
+	return false
+}
+
+// mayBeCutOff reports whether a partition could explain the owner's silence, and split its rooms. Of two zones,
+// the owner may be the only node of its own, so only a gateway that fell silent with it suggests more than its failure.
+func (w *ownerWatch) mayBeCutOff() bool {
+	return w.node.countZones() > 2 || w.node.hasLostGateway(w.peer)
+}
+
+// hasLostGateway reports whether some gateway has not been heard since peer fell silent, give or take a tick, and was until shortly before.
+func (n *Node) hasLostGateway(peer *liveness.Peer) bool {
+	return slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
+		lead := n.monitor.GetRunningTime().Sub(link.heardTime) - peer.GetDelay()
+		return lead > -liveness.TickInterval && lead <= maxSlotPeriod && (!link.isBroken || peer.GetDelay() > gatewayTimeout/2)
+	})
+}
+
+// redirectIfSuperseded sends the clients to another gateway if a standby beyond a partition seems to have taken the room.
+// Those that it could not nominate would otherwise stay here, apart from the rest. If it has not, they return and their media continues.
+func (r *room) redirectIfSuperseded() {
+	if !slices.ContainsFunc(r.standbys, (*standbyLink).seemsToHaveTakenOver) {
+		return
+	}
+	for _, m := range r.members.ListValues() {
+		if m.attachment != nil {
+			m.attachment.refuse(&protocol.Error{Code: protocol.ErrorUnavailable, Message: "the room seems to have moved to a node that this gateway cannot reach"})
+		}
+	}
+}
+
+func (l *standbyLink) seemsToHaveTakenOver() bool {
+	if delay := l.peer.GetDelay(); delay < standbyTimeout || delay > redirectionPeriod || !l.room.node.hasLostGateway(l.peer) {
+		return false
+	}
+	return slices.ContainsFunc(l.room.members.ListValues(), func(m *member) bool {
+		return m.session != nil && m.session.unreachableTime > l.peer.AnsweredTime && m.session.unreachableTime.Sub(l.peer.GetSilenceStart()) < departureWindow
+	})
+}
+
+// handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
+// That shows a failure and not a partition, also of the owners that have no client at that gateway.
+func (n *Node) handleSilentRooms(names []string) {
+	if slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
+		n.clientSilenceTime = n.loop.Now()
+		n.checkOwners()
+	}
+}
+
+// getZone returns the zone of the node at address. For a gateway or an unknown node it returns this node's own.
+func (n *Node) getZone(address string) string {
+	if node := n.registry.GetNode(address); node != nil {
+		return node.Zone
+	}
+	return n.self.Zone
+}
+
+func (n *Node) countZones() int {
+	var zones []string
+	for _, node := range n.registry.ListNodes() {
+		if !slices.Contains(zones, node.Zone) {
+			zones = append(zones, node.Zone)
+		}
+	}
+	return len(zones)
+}
