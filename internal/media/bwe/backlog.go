@@ -66,6 +66,11 @@ func NewBacklogEstimator(estimate Bitrate, lossRate float64) *BacklogEstimator {
 	return e
 }
 
+// SetInitialRTT replaces the default round-trip time by one that another estimator has measured. 0 has no effect.
+func (e *BacklogEstimator) SetInitialRTT(rtt time.Duration) {
+	e.rtt, e.minRTT = cmp.Or(rtt, e.rtt), rtt
+}
+
 // GetEstimate returns the bitrate that the link carries without a standing queue, counting whole IP packets.
 func (e *BacklogEstimator) GetEstimate() Bitrate {
 	return max(e.capacity.Scale(usableShare), MinEstimate) / Kbps * Kbps

@@ -3,6 +3,8 @@
 package forwarder
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
@@ -55,6 +57,8 @@ type Replica struct {
 	TransportSequence uint16
 	// LossRate is the downlink's background loss, as a fraction.
 	LossRate float64
+	// RTT is the round-trip time with empty queues, or 0 if unknown.
+	RTT time.Duration
 	// UplinkEstimate is 0 unless the node steers the sender's bitrate.
 	UplinkEstimate bwe.Bitrate
 	UplinkLossRate float64

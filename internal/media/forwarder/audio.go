@@ -128,6 +128,10 @@ func (a *audioSlots) chooseSlot(now eventloop.Time, source *microphone) int {
 }
 
 func (a *audioSlots) forwardFrame(now eventloop.Time, source *microphone, f *audioFrame) {
+	// The audio that has waited through a stall is of no use, and would fill the link ahead of a new owner's.
+	if now.Sub(f.captureTime) > audioRepairAge && a.participant.hasJustStalled(now) {
+		return
+	}
 	index := a.findSlot(source)
 	// A source moves to the slot that is paired with its video only after a silence.
 	if index < 0 || now.Sub(a.slots[index].timeline.sendTime) > hangoverTime {

@@ -74,6 +74,8 @@ type testClient struct {
 	// interceptRTP may replace or, by returning nil, drop a packet before the uplink.
 	interceptRTP func(packet []byte) []byte
 	dropsRTCP    bool
+	// dropsDownlink reports whether a packet of the node is lost.
+	dropsDownlink func(packet []byte) bool
 	// acceptsAnyMedia turns off the checks of received frames.
 	acceptsAnyMedia bool
 	// ignoresReferences is for a client with several tiles, since decoded follows only one.
@@ -189,7 +191,12 @@ func (o nodeOutput) SendRTP(header, payload []byte) {
 	o.SendRTCP(slices.Concat(header, payload))
 }
 
-func (o nodeOutput) SendRTCP(packet []byte)           { o.client.sendPacket(o.client.down, packet) }
+func (o nodeOutput) SendRTCP(packet []byte) {
+	if drops := o.client.dropsDownlink; drops == nil || !drops(packet) {
+		o.client.sendPacket(o.client.down, packet)
+	}
+}
+
 func (o nodeOutput) HandleSlots(slots protocol.Slots) { o.client.slots = slots }
 func (o nodeOutput) HandleReplicaChange()             {}
 

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/keyframe"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -13,6 +14,8 @@ type trackDemand struct {
 	// topLayer is the highest layer that a tile can use.
 	topLayer int
 	needsVP8 bool
+	// screenLimit is the highest bitrate of a screen's lowest layer, or 0.
+	screenLimit bwe.Bitrate
 	// urgency is that of the most urgent keyframe, which is needed on keyframeLayer.
 	urgency       keyframe.Urgency
 	keyframeLayer int
@@ -21,6 +24,7 @@ type trackDemand struct {
 func (d trackDemand) merge(other trackDemand) trackDemand {
 	d.tileCount += other.tileCount
 	d.topLayer, d.needsVP8 = max(d.topLayer, other.topLayer), d.needsVP8 || other.needsVP8
+	d.screenLimit = mergeLimits(d.screenLimit, other.screenLimit)
 	if other.urgency > d.urgency {
 		d.urgency, d.keyframeLayer = other.urgency, other.keyframeLayer
 	}
@@ -31,7 +35,7 @@ func (d trackDemand) merge(other trackDemand) trackDemand {
 func (t *track) measureDemand(now eventloop.Time) trackDemand {
 	demand := trackDemand{id: t.id}
 	for _, tile := range t.tiles {
-		tileDemand := trackDemand{tileCount: 1, topLayer: tile.getMaxLayer(), needsVP8: tile.paused == protocol.PauseCodec}
+		tileDemand := trackDemand{tileCount: 1, topLayer: tile.getMaxLayer(), needsVP8: tile.paused == protocol.PauseCodec, screenLimit: tile.getScreenLimit(now)}
 		if t.hasKeyframeRequest {
 			tileDemand.urgency, tileDemand.keyframeLayer = tile.getKeyframeUrgency(now), max(tile.target.Layer, 0)
 		}
@@ -49,15 +53,3 @@ func (t *track) measureRoomDemand(now eventloop.Time) trackDemand {
 }
 
 func (t *track) hasLocalSender() bool { return t.sender != nil && !t.sender.isMirror }
-
-// requestKeyframe notes the need of one tile or partition. A poll reads every
-// tile, so a need that cannot be served yet waits for the track's next tick.
-func (t *track) requestKeyframe(now eventloop.Time, urgency keyframe.Urgency) {
-	if urgency == keyframe.None {
-		return
-	}
-	t.hasKeyframeRequest = true
-	if len(t.tiles) <= largeAudienceSize || now >= t.keyframes.GetRequestTime(urgency) && !t.isKeyframeArriving(now) {
-		t.pollKeyframeRequest(now)
-	}
-}

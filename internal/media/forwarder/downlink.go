@@ -38,11 +38,6 @@ const (
 	minWindow        = 16_000
 	// Video that has been withheld for withholdNoticeTime is reported as paused.
 	withholdNoticeTime = 500 * time.Millisecond
-	// temporalBias delays each temporal layer behind the one below, and resumeBias a paused tile behind the playing ones.
-	temporalBias = 50 * time.Millisecond
-	resumeBias   = 200 * time.Millisecond
-	// maxSeniority bounds the priority that waiting earns, so that small frames pass a large one.
-	maxSeniority = 120 * time.Millisecond
 	// takeoverCaution keeps a lossy link on the lowest layers while every tile's keyframe arrives at once.
 	takeoverCaution = time.Second
 )
@@ -89,6 +84,7 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 		d.estimator, d.history = *bwe.NewBacklogEstimator(initialEstimate, 0), *twcc.NewHistory(1)
 	} else {
 		d.estimator = *bwe.NewBacklogEstimator(replica.Estimate, replica.LossRate)
+		d.estimator.SetInitialRTT(replica.RTT)
 		d.history = *twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
 		// A live old owner still sends for a while, which looks like a collapse.
 		d.estimator.HastenProbes(p.engine.loop.Now().Add(restorationTime))
@@ -142,6 +138,7 @@ func (d *downlink) handleFeedback(body []byte) {
 	if allocated := p.view.allocation.estimate; d.estimate < allocated.Scale(0.9) || d.estimate > allocated.Scale(1.3) {
 		p.view.allocate()
 	}
+	d.handleUnreportedPackets(now, results)
 	for index := range results {
 		d.handleResult(now, &results[index])
 	}
@@ -203,7 +200,8 @@ func (d *downlink) sendPackets() {
 
 // getSendTime returns when the next video packet may leave.
 func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
-	if d.participant.engine.isDeaf(now) {
+	// After a stall a standby has probably taken over, and this video would only fill the link ahead of that node's.
+	if d.participant.engine.isDeaf(now) || d.participant.hasJustStalled(now) {
 		d.probe.ID = 0
 		return now.Add(deafTime / 10)
 	}
@@ -225,29 +223,6 @@ func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 		return now.Add(d.probe.pacer.GetBacklog(now) - 2*pacerResolution)
 	}
 	return now.Add(d.pacer.GetBacklog(now) - burstTime)
-}
-
-// chooseTile returns the tile whose frame would finish first, favouring base
-// temporal layers, so that one large keyframe does not stall the other tiles.
-func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame) {
-	bestTime := eventloop.Never
-	for _, t := range d.participant.view.getQueuedTiles() {
-		if f := t.peekFrame(now); f != nil {
-			remaining := len(f.data) - len(f.data)*t.packetIndex/f.getPacketCount(t.queue[0].cut)
-			finishTime := max(t.queue[0].queueTime, now.Add(-maxSeniority)).Add(d.estimate.GetDuration(remaining) + time.Duration(f.temporal)*temporalBias)
-			if t.paused != "" && t.pictureTime == 0 && t.target.Layer >= 0 {
-				finishTime = t.queue[0].queueTime.Add(resumeBias)
-			}
-			if d.batch.isEnabled && !f.isKey {
-				// Every frame leaves at once, so only the order of packet sizes matters.
-				finishTime = eventloop.Time(-len(f.getPayload(t.queue[0].cut, 0)))
-			}
-			if finishTime < bestTime {
-				best, bestFrame, bestTime = t, f, finishTime
-			}
-		}
-	}
-	return best, bestFrame
 }
 
 // getQueueTime returns how long a new frame would wait behind those already accepted.

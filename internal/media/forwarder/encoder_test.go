@@ -114,6 +114,7 @@ var temporalPattern = []struct {
 // testEncoder feeds a client's uplink with a camera and a voice.
 type testEncoder struct {
 	*testClient
+	source protocol.Source
 	// layerCount limits the layers that are really sent.
 	layerCount int
 	// isSingleTemporalLayer makes each frame reference its predecessor.
@@ -133,7 +134,7 @@ func (c *testCall) addSender(config uplink.Config, up scenario.Link) *testEncode
 		config.Camera.Layers = cameraLayers
 	}
 	client := c.addClient(clientConfig{uplink: config, capabilities: allCapabilities, up: up, down: goodLink})
-	encoder := &testEncoder{testClient: client, layerCount: len(cameraLayers)}
+	encoder := &testEncoder{testClient: client, source: protocol.SourceCamera, layerCount: len(cameraLayers)}
 	publishing := protocol.Publishing{Microphone: true, Camera: true}
 	client.participant.SetPublishing(publishing)
 	client.sender.SetPublishing(publishing)
@@ -156,7 +157,7 @@ func parseAudioCaptureTime(data []byte) eventloop.Time {
 }
 
 func (e *testEncoder) encodePicture(captureTime eventloop.Time) {
-	target := e.sender.PollEncoderTarget(protocol.SourceCamera)
+	target := e.sender.PollEncoderTarget(e.source)
 	if target.IsDropped {
 		return
 	}
@@ -184,7 +185,7 @@ func (e *testEncoder) encodePicture(captureTime eventloop.Time) {
 			tag.LowerNumber = e.numbers[layer-1]
 		}
 		e.sender.SendVideo(&uplink.VideoFrame{
-			Source: protocol.SourceCamera, Layer: layer, TemporalLayer: entry.temporalLayer, IsKeyframe: target.IsKeyframe,
+			Source: e.source, Layer: layer, TemporalLayer: entry.temporalLayer, IsKeyframe: target.IsKeyframe,
 			IsLayerSync: entry.temporalLayer > 0 && e.position%len(temporalPattern) < 3, IsNonReference: entry.temporalLayer == 2,
 			ReferenceOffsets: [2]uint8{tag.ReferenceOffset}, CaptureTime: captureTime, Data: tag.buildFrame(target.Codec),
 		})

@@ -61,6 +61,9 @@ type encodingControl struct {
 	shortTime eventloop.Time
 	// tightTime is when the uplink last had no room for FEC.
 	tightTime eventloop.Time
+	// screenLimit caps the lowest layer of the screen unless it is 0. It was last needed at screenLimitTime.
+	screenLimit     bwe.Bitrate
+	screenLimitTime eventloop.Time
 	// neededTimes holds when a tile last needed each layer of each track.
 	neededTimes [2][allocator.LayerCount]eventloop.Time
 }
@@ -114,6 +117,9 @@ func (c *encodingControl) updateDemand(now eventloop.Time) {
 	for index, source := range c.uplink.tracks {
 		demand := source.measureRoomDemand(now)
 		needsVP8 = needsVP8 || demand.needsVP8
+		if source.isScreen() {
+			c.updateScreenLimit(now, demand.screenLimit)
+		}
 		if c.uplink.participant.isCritical() {
 			clear(c.neededTimes[index][:])
 		}
@@ -173,6 +179,9 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 			bitrate := fullBitrate.Scale(min(float64(int(max(share, minLayerShare)*bitrateSteps))/bitrateSteps, 1))
 			if previous.MaxBitrate > 0 && !isCalm {
 				bitrate = min(bitrate, bwe.Bitrate(previous.MaxBitrate))
+			}
+			if source.isScreen() && layer == 0 {
+				bitrate = mergeLimits(bitrate, c.screenLimit)
 			}
 			if cost += bitrate; bitrate < fullBitrate {
 				next.MaxBitrate = int64(bitrate)

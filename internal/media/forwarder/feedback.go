@@ -113,21 +113,3 @@ func (u *uplink) appendProbeRequest(compound []byte, now eventloop.Time) []byte 
 	}
 	return rtppacket.AppendNACK(compound, u.participant.room.config.Epoch.GetRTCPSSRC(), stream.ssrc, engine.sequences)
 }
-
-// sendPLI asks for a keyframe on a layer of source, and reports false if no SSRC is known yet.
-func (u *uplink) sendPLI(source *track, layerIndex int) bool {
-	p := u.participant
-	stream := source.layers[layerIndex].stream
-	if stream == nil {
-		index := 0
-		if source.isScreen() {
-			index = 1
-		}
-		if stream = u.streams[index][0]; stream == nil {
-			return false
-		}
-	}
-	p.engine.Counters.KeyframeRequests++
-	p.sendRTCP(rtppacket.AppendPLI(p.engine.rtcp[:0], p.room.config.Epoch.GetRTCPSSRC(), stream.ssrc))
-	return true
-}

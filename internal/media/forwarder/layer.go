@@ -11,6 +11,8 @@ import (
 const (
 	// costWindow is the capture time over which a layer's bitrate is measured.
 	costWindow = 500 * time.Millisecond
+	// A frame counts for at most maxFrameCost of its layer's bitrate.
+	maxFrameCost = 400 * time.Millisecond
 	// packetHeaderSize is the typical overhead of a forwarded packet, from IP to payload descriptor.
 	packetHeaderSize = 74
 )
@@ -81,7 +83,8 @@ func (l *layer) measureFrame(f *frame, maxGap time.Duration) {
 			l.windowStart, l.windowBytes = f.captureTime, [allocator.TemporalCount]int{}
 		}
 	}
-	l.windowBytes[f.temporal] += len(f.data) + packetHeaderSize*len(f.packetEnds)
+	// A change of scene costs as much as a keyframe, and says as little about the frames that follow.
+	l.windowBytes[f.temporal] += min(len(f.data)+packetHeaderSize*len(f.packetEnds), l.costs[allocator.TemporalCount-1].GetBytes(maxFrameCost))
 }
 
 // getBlockedDuration returns how long packets have arrived without yielding a decodable frame.

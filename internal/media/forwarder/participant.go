@@ -89,7 +89,7 @@ func (p *Participant) SetConnected(isConnected bool) {
 	}
 	p.isConnected, p.isReachable = isConnected, isConnected
 	if isConnected {
-		p.uplink.pollKeyframeRequests()
+		p.uplink.pollKeyframeRequest(p.engine.loop.Now())
 		p.downlink.sendPackets()
 	}
 }
@@ -175,6 +175,7 @@ func (p *Participant) GetReplica() Replica {
 		Estimate:          p.downlink.estimator.GetEstimate(),
 		TransportSequence: uint16(p.downlink.history.GetNextSequence()),
 		LossRate:          p.downlink.estimator.GetLossRate(),
+		RTT:               p.downlink.estimator.GetMinRTT(),
 		Encodings:         p.uplink.encodings.encodings,
 		IsCameraSilent:    p.uplink.tracks[0].isPublished && p.uplink.tracks[0].isSilent(p.engine.loop.Now()),
 		IsUnreachable:     p.presence.isUnreachable,

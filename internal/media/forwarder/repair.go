@@ -50,6 +50,7 @@ type sentPacket struct {
 	copyCount   uint8
 	// temporal is the frame's temporal layer.
 	temporal    uint8
+	isKey       bool
 	isDelivered bool
 	isQueued    bool
 }
@@ -57,9 +58,11 @@ type sentPacket struct {
 // repairer chooses what to send again. Transport feedback drives it, since that
 // reports a loss in any stream at the next packet; NACKs cover lost feedback.
 type repairer struct {
-	video   []repairRequest
-	audio   []repairRequest
-	packets [historySize]sentPacket
+	video []repairRequest
+	audio []repairRequest
+	// nextReported follows the highest transport sequence number that feedback has covered.
+	nextReported int64
+	packets      [historySize]sentPacket
 }
 
 type repairRequest struct {
@@ -88,13 +91,34 @@ func (d *downlink) findPacket(transportSequence uint16) *sentPacket {
 	return &d.repair.packets[transportSequence%historySize]
 }
 
-func (d *downlink) handleResult(now eventloop.Time, result *bwe.PacketResult) {
-	sequence := uint16(result.Sequence)
-	record := d.findPacket(sequence)
-	if record != nil && record.kind == sentCopy {
-		sequence = record.sequence
-		record = d.findPacket(sequence)
+// handleUnreportedPackets considers the packets that feedback has skipped, because a report or the session's
+// first packets were lost. It resends those of keyframes, since a receiver cannot request the start of a stream,
+// and behind a queue that may have overflowed those of all base-layer frames. NACKs cover the rest.
+func (d *downlink) handleUnreportedPackets(now eventloop.Time, results []bwe.PacketResult) {
+	if len(results) == 0 {
+		return
 	}
+	for skipped := max(d.repair.nextReported, d.history.GetNextSequence()-historySize); skipped < results[0].Sequence; skipped++ {
+		record, sequence := d.findOriginal(uint16(skipped))
+		if d.getUsefulFrame(now, record) != nil && record.latestCopy == uint16(skipped) &&
+			(record.isKey || record.temporal == 0 && d.estimator.GetStandingQueue() > maxDuplicateQueue) {
+			d.requestVideo(now, record, sequence)
+		}
+	}
+	d.repair.nextReported = max(d.repair.nextReported, results[len(results)-1].Sequence+1)
+}
+
+// findOriginal returns the record and transport sequence number of a packet's first transmission, or nil.
+func (d *downlink) findOriginal(transportSequence uint16) (*sentPacket, uint16) {
+	record := d.findPacket(transportSequence)
+	if record != nil && record.kind == sentCopy {
+		return d.findPacket(record.sequence), record.sequence
+	}
+	return record, transportSequence
+}
+
+func (d *downlink) handleResult(now eventloop.Time, result *bwe.PacketResult) {
+	record, sequence := d.findOriginal(uint16(result.Sequence))
 	switch {
 	case record == nil:
 	case record.kind == sentAudio && result.IsReceived:
@@ -105,6 +129,9 @@ func (d *downlink) handleResult(now eventloop.Time, result *bwe.PacketResult) {
 		d.requestAudio(now.Add(2*duplicateSpacing), record.slot, record.sequence)
 	case record.kind != sentVideo:
 	case result.IsReceived:
+		if record.isKey && !record.isDelivered {
+			d.participant.view.slots[record.slot].handleKeyframeDelivery(record.generation)
+		}
 		record.isDelivered = true
 	case record.latestCopy == uint16(result.Sequence):
 		d.requestVideo(now, record, sequence)

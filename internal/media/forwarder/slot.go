@@ -35,6 +35,8 @@ type videoSlot struct {
 	// generation changes when the packets sent so far stop being worth repair.
 	generation   uint16
 	keyframeTime eventloop.Time
+	// keyframePacketCount is the packets of the latest keyframe that feedback has not acknowledged.
+	keyframePacketCount int
 	// playoutDelay is in rtppacket.PlayoutDelayUnit.
 	playoutDelay    uint16
 	hasPlayoutDelay bool
@@ -61,6 +63,16 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frame) {
 	}
 }
 
+// handleKeyframeDelivery takes the first acknowledgement of a keyframe's packet.
+func (s *videoSlot) handleKeyframeDelivery(generation uint16) {
+	if generation != s.generation || s.tile == nil {
+		return
+	}
+	if s.keyframePacketCount--; s.keyframePacketCount == 0 {
+		s.tile.hasDeliveredKeyframe = true
+	}
+}
+
 // getPlayoutDelay returns the jitter buffer delay that hides repair on the
 // sender's link and the receiver's. Clean links need none.
 func (t *tile) getPlayoutDelay() time.Duration {
@@ -82,13 +94,16 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 			t.view.completeMove(t)
 		}
 		t.slot.beginFrame(now, f)
+		if f.isKey {
+			t.slot.keyframePacketCount = f.getPacketCount(cut)
+		}
 		d.planProtection(now, t.slot, f, cut)
 	}
 	slot := t.slot
 	slot.sequence++
 	slot.transportSequences[slot.sequence%slotHistorySize] = uint16(d.history.GetNextSequence())
 	record := sentPacket{
-		kind: sentVideo, temporal: uint8(f.temporal), cut: cut, slot: uint8(slot.index), sequence: slot.sequence, generation: slot.generation,
+		kind: sentVideo, isKey: f.isKey, temporal: uint8(f.temporal), cut: cut, slot: uint8(slot.index), sequence: slot.sequence, generation: slot.generation,
 		frame: f.getToken(), packetIndex: uint16(t.packetIndex), timestamp: uint32(slot.timeline.latest), numbering: slot.numbering,
 		sendTime: now, latestCopy: uint16(d.history.GetNextSequence()),
 	}

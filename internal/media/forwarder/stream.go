@@ -19,6 +19,13 @@ const maxHoldTime = 60 * time.Millisecond
 // layerTimeout is the silence after which a spatial layer no longer keeps missing packets requested.
 const layerTimeout = 500 * time.Millisecond
 
+// The search for a frame's start requests startRequestCount packets each round trip, until it is
+// maxStartDistance packets behind the stream. A frame that starts earlier is probably not the keyframe.
+const (
+	startRequestCount = 3
+	maxStartDistance  = 12
+)
+
 // incomingStream is the RTP state of one media SSRC of a sender.
 type incomingStream struct {
 	ssrc      uint32
@@ -57,6 +64,8 @@ type videoStream struct {
 	holdTimer  *eventloop.Timer
 	// fec exists once the sender has sent a repair packet.
 	fec *fec.Decoder
+	// lowestSequence is the lowest that was received or requested before the track's first frame, or 0.
+	lowestSequence int64
 	// info is scratch space for handleMedia.
 	info packetInfo
 }
@@ -125,6 +134,9 @@ func (s *videoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) 
 	if err != nil {
 		return err
 	}
+	if s.track.frameTime == 0 && s.layer == 0 && len(data) > 0 {
+		s.requestKeyframeStart(now, sequence)
+	}
 	// A late packet can close a gap in any layer.
 	canRelease := outcome != nack.InOrder || len(data) == 0
 	for index := range s.assemblers {
@@ -141,6 +153,19 @@ func (s *videoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) 
 		s.releaseFrames()
 	}
 	return nil
+}
+
+// requestKeyframeStart requests the packets before a stream's earliest one, if that is not the start of
+// its frame. After a takeover they are probably the start of the keyframe, and no gap shows their loss.
+func (s *videoStream) requestKeyframeStart(now eventloop.Time, sequence int64) {
+	if s.lowestSequence != 0 && sequence > s.lowestSequence {
+		return
+	}
+	if s.lowestSequence = sequence; !s.info.isFirst && s.sequences.GetHighest()-sequence < maxStartDistance {
+		s.missing.AddPredecessors(now, sequence, startRequestCount)
+		s.lowestSequence -= startRequestCount
+		s.sender.hasNewLoss = true
+	}
 }
 
 // parsePayload fills s.info and returns the packet's part of a frame, if any. The newest packet selects the codec.

@@ -48,16 +48,10 @@ func TestSteeredSenderRestoresItsLowestLayerFirst(t *testing.T) {
 	sender, receiver := startSteeredCall(t, newLink(5*bwe.Mbps, 0.03), 360)
 	call := receiver.call
 	call.loop.RunFor(10 * time.Second)
-	replica := sender.participant.GetReplica()
-	if !replica.Encodings.Camera[1].IsActive || replica.UplinkEstimate == 0 {
+	if replica := sender.participant.GetReplica(); !replica.Encodings.Camera[1].IsActive || replica.UplinkEstimate == 0 {
 		t.Fatalf("expected a steered sender with two layers, actual %+v", replica)
 	}
-	sender.participant.Remove()
-	sender.participant = call.room.AddParticipant(forwarder.ParticipantConfig{
-		MemberID: sender.id, Rights: protocol.Rights{CanPublish: true}, PacketOverhead: packetOverhead, Replica: &replica,
-	}, nodeOutput{sender.testClient})
-	sender.participant.SetPublishing(protocol.Publishing{Microphone: true, Camera: true})
-	sender.participant.HandleNomination()
+	sender.continueFromReplica(protocol.Publishing{Microphone: true, Camera: true})
 	requestCount := call.engine.Counters.KeyframeRequests
 	call.loop.RunFor(25 * time.Millisecond)
 	if call.engine.Counters.KeyframeRequests != requestCount+1 || sender.participant.GetReplica().Encodings.Camera[1].IsActive {
@@ -67,4 +61,58 @@ func TestSteeredSenderRestoresItsLowestLayerFirst(t *testing.T) {
 	sender.participant.SetConnected(true)
 	call.loop.RunFor(4 * time.Second)
 	receiver.expectLayer(time.Second, 1, frameRate-5)
+}
+
+// continueFromReplica replaces the client's session as a new owner would, up to the nomination.
+func (c *testClient) continueFromReplica(publishing protocol.Publishing) {
+	replica := c.participant.GetReplica()
+	c.participant.Remove()
+	c.participant = c.call.room.AddParticipant(forwarder.ParticipantConfig{
+		MemberID: c.id, Rights: protocol.Rights{CanPublish: true}, PacketOverhead: packetOverhead, Replica: &replica,
+	}, nodeOutput{c})
+	c.participant.SetPublishing(publishing)
+	c.participant.HandleNomination()
+}
+
+func TestLostStartOfFirstKeyframeIsRepairedOnUplink(t *testing.T) {
+	sender, receiver := startSteeredCall(t, goodLink, 180)
+	call := receiver.call
+	call.loop.RunFor(5 * time.Second)
+	// Everything is lost up to the first packet of the requested keyframe.
+	keyPictureCount, requestCount := sender.keyPictureCount, call.engine.Counters.KeyframeRequests
+	sender.interceptRTP = func(data []byte) []byte {
+		if data[1]&0x7f != profile.PayloadTypeVP8 {
+			return data
+		}
+		if sender.keyPictureCount > keyPictureCount {
+			sender.interceptRTP = nil
+		}
+		return nil
+	}
+	call.loop.RunFor(goodLink.Delay + 10*time.Millisecond)
+	sender.continueFromReplica(protocol.Publishing{Microphone: true, Camera: true})
+	sender.participant.SetConnected(true)
+	call.loop.RunFor(100 * time.Millisecond)
+	pictures := receiver.collectPictures(200 * time.Millisecond)
+	if requestCount = call.engine.Counters.KeyframeRequests - requestCount; len(pictures) == 0 || requestCount != 1 {
+		t.Fatalf("expected pictures after 1 request, actual %d pictures after %d", len(pictures), requestCount)
+	}
+}
+
+func TestKeyframeThatNoFeedbackCoversIsResent(t *testing.T) {
+	sender, _ := startSteeredCall(t, goodLink, 180)
+	call := sender.call
+	call.loop.RunFor(5 * time.Second)
+	receiver := call.addReceiver(sender.testClient, 180, goodLink, allCapabilities)
+	// Feedback starts at the first packet that arrives, so it never reports the earlier ones.
+	receiver.dropsDownlink = func(data []byte) bool {
+		if data[1] == 0x80|profile.PayloadTypeVP8 {
+			receiver.dropsDownlink = nil
+		}
+		return true
+	}
+	keyPictureCount := sender.keyPictureCount
+	if pictures := receiver.collectPictures(400 * time.Millisecond); len(pictures) == 0 || sender.keyPictureCount != keyPictureCount+1 {
+		t.Fatalf("expected pictures from 1 keyframe, actual %d pictures from %d", len(pictures), sender.keyPictureCount-keyPictureCount)
+	}
 }

@@ -48,6 +48,8 @@ type tile struct {
 	layer int
 	// hasPictureLoss means that the receiver cannot decode what it has been sent.
 	hasPictureLoss bool
+	// hasDeliveredKeyframe means that feedback has acknowledged every packet of a keyframe.
+	hasDeliveredKeyframe bool
 	// upgradeTime is the earliest next upgrade, and upgradeBackoff the wait after one that fails.
 	upgradeTime    eventloop.Time
 	upgradeBackoff time.Duration
@@ -114,6 +116,14 @@ func (t *tile) dropFrames(count int) {
 	t.queue = slices.Delete(t.queue, 0, count)
 }
 
+// getSentBytes returns the part of the first queued frame that has left.
+func (t *tile) getSentBytes() int {
+	if t.packetIndex == 0 || t.queue[0].getFrame() == nil {
+		return 0
+	}
+	return t.queue[0].size * t.packetIndex / t.queue[0].frame.getPacketCount(t.queue[0].cut)
+}
+
 // setTarget applies an allocation. canBridge permits the present layer's base
 // frames to continue until the keyframe of a lower target arrives.
 func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge bool) {
@@ -162,6 +172,8 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 		return keyframe.Recovery
 	case t.target.Layer < 0:
 		return keyframe.None
+	case t.isRestoring(now) && (t.layer < 0 || t.hasPictureLoss):
+		return keyframe.Outage
 	case t.layer < 0 && t.paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < resumeWait:
 		return keyframe.Upgrade
 	case t.layer < 0 || t.layer > t.target.Layer || t.hasPictureLoss ||
@@ -172,6 +184,11 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 	default:
 		return keyframe.None
 	}
+}
+
+// isRestoring reports whether the tile still awaits its first picture after a takeover.
+func (t *tile) isRestoring(now eventloop.Time) bool {
+	return !t.hasDeliveredKeyframe && now.Sub(t.view.takeoverTime) < restorationTime
 }
 
 func (t *tile) isSpeaker() bool { return t.track.id.MemberID == t.track.room.speakers.dominant }
@@ -185,6 +202,10 @@ func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 	case f.isKey && !t.canDecode(f):
 		return
 	case f.isKey && (f.layer == t.target.Layer || f.layer < t.target.Layer && (f.layer >= t.layer || t.hasPictureLoss)):
+		// A keyframe that is smaller than the backlog ahead of it shows a picture sooner without that backlog.
+		if f.layer == t.layer && t.queuedBytes-t.getSentBytes() > len(f.data) {
+			t.dropFrames(len(t.queue))
+		}
 		t.switchLayer(now, f.layer)
 	case f.layer != t.layer || f.temporal > t.target.Temporal && t.layer >= t.target.Layer || f.temporal > 0 && t.layer > t.target.Layer:
 		return

@@ -20,13 +20,8 @@ const (
 	keyframeInterval         = 1300 * time.Millisecond
 	audienceKeyframeInterval = 2200 * time.Millisecond
 	largeAudienceSize        = 32
-	// A frame of largeFrameSize bytes gets maxKeyframeTransferTime to complete before it is requested again.
-	largeFrameSize          = 16 << 10
-	maxKeyframeTransferTime = time.Second
 	// silenceTime without packets makes a camera's tiles report a paused sender.
 	silenceTime = 1500 * time.Millisecond
-	// speakerHeadStart delays other senders' keyframes after a takeover.
-	speakerHeadStart = 20 * time.Millisecond
 )
 
 // track is one video source of one member, with the tiles that show it.
@@ -228,61 +223,5 @@ func (t *track) handleTick(now eventloop.Time) {
 	for index := range t.layers {
 		layer := &t.layers[index]
 		t.hasKeyframeRequest = t.hasKeyframeRequest || layer.isAvailable && t.needsKeyframe(now, layer)
-	}
-	t.pollKeyframeRequest(now)
-}
-
-// isKeyframeArriving reports whether a keyframe, or a large frame whose first
-// packet is missing, is still being received or repaired. Another would queue behind it.
-func (t *track) isKeyframeArriving(now eventloop.Time) bool {
-	for index := range t.layers {
-		layer := &t.layers[index]
-		if !layer.isAvailable || layer.stream == nil || layer.getBlockedDuration(now) > maxKeyframeTransferTime {
-			continue
-		}
-		for _, assembler := range layer.stream.assemblers {
-			for _, pending := range assembler.pending {
-				if f := pending.frame; pending.completionTime == 0 && (f.isKey || !pending.hasFirst) && len(f.data) > largeFrameSize {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-// getScreenTransferTime returns how long a screen's keyframe takes on the sender's
-// uplink. A request within that time would only queue a second one behind it.
-func (t *track) getScreenTransferTime() time.Duration {
-	if !t.isScreen() {
-		return 0
-	}
-	return t.sender.steering.estimator.GetEstimate().GetDuration(max(t.keyframeSize, 2*largeFrameSize))
-}
-
-// needsKeyframe reports whether repair can no longer be expected to continue the layer.
-func (t *track) needsKeyframe(now eventloop.Time, layer *layer) bool {
-	return layer.isBroken || layer.getBlockedDuration(now) > 250*time.Millisecond+2*t.sender.participant.getRTT()
-}
-
-// pollKeyframeRequest merges the needs of all tiles into at most one PLI.
-func (t *track) pollKeyframeRequest(now eventloop.Time) {
-	if !t.hasKeyframeRequest || t.sender == nil || !t.isPublished || !t.sender.participant.isReachable ||
-		now < t.keyframes.GetRequestTime(keyframe.Outage) ||
-		now.Sub(t.room.openTime) < speakerHeadStart && t.room.speakers.dominant != t.id.MemberID {
-		return
-	}
-	// A superseded owner must not add its requests to the new owner's.
-	if t.sender.participant.hasJustStalled(now) || !t.isScreen() && now.Sub(t.packetTime) > stallThreshold {
-		return
-	}
-	demand := t.measureRoomDemand(now)
-	urgency, layerIndex := demand.urgency, demand.keyframeLayer
-	if urgency == keyframe.Recovery && t.needsKeyframe(now, &t.layers[0]) {
-		urgency = keyframe.Outage
-	}
-	t.hasKeyframeRequest = urgency != keyframe.None
-	if now >= t.keyframes.GetRequestTime(urgency) && !t.isKeyframeArriving(now) && t.sender.sendPLI(t, layerIndex) {
-		t.keyframes.HandleRequestSent(now, t.sender.participant.getRTT()+t.getScreenTransferTime())
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	videocodec "github.com/curvato/steadycall/internal/media/codec"
+	"github.com/curvato/steadycall/internal/media/keyframe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/media/twcc"
@@ -39,6 +40,9 @@ type uplink struct {
 	steering     steering
 	microphone   microphone
 	recorder     twcc.Recorder
+	// requests limits the keyframe requests for both tracks, and firSequence numbers those that name both.
+	requests    keyframe.Limiter
+	firSequence uint8
 }
 
 // binding assigns an SSRC to a stream. An RTX SSRC shares the state of the stream that it repairs.
@@ -59,6 +63,7 @@ func (u *uplink) initialize(p *Participant, replica *Replica) {
 	u.steering.initialize(u, replica)
 	u.encodings.initialize(u, replica)
 	if replica != nil {
+		u.requests.HandleTakeover(p.engine.loop.Now())
 		for _, stream := range replica.Uplinks {
 			u.bindStream(stream)
 		}
@@ -237,13 +242,9 @@ func (u *uplink) handleTick(now eventloop.Time) {
 	for _, source := range u.tracks {
 		source.handleTick(now)
 	}
-	if u.participant.tickCount%6 == 0 || u.participant.tickCount == 1 || u.participant.isCritical() && u.encodings.isCameraLayerActive(1) {
+	if u.participant.tickCount%6 == 0 || u.participant.tickCount == 1 || u.tracks[1].hasKeyframeRequest ||
+		u.participant.isCritical() && u.encodings.isCameraLayerActive(1) {
 		u.encodings.updateDemand(now)
 	}
-}
-
-func (u *uplink) pollKeyframeRequests() {
-	for _, source := range u.tracks {
-		source.pollKeyframeRequest(u.participant.engine.loop.Now())
-	}
+	u.pollKeyframeRequest(now)
 }

@@ -1,4 +1,4 @@
-// Package keyframe limits the keyframe requests to one video source, whatever
+// Package keyframe limits the keyframe requests to a sender and to each of its video sources, whatever
 // their origin and the number of receivers.
 package keyframe
 
@@ -18,8 +18,10 @@ const (
 	Upgrade
 	// Recovery starts or repairs a picture.
 	Recovery
-	// Outage means that the source has no decodable layer for anyone.
+	// Outage means that the source has no decodable layer, or that a tile has had no picture since a takeover.
 	Outage
+	// LongOutage means that the source has had no decodable frame for so long that video would not return within 3 s.
+	LongOutage
 )
 
 const (
@@ -29,11 +31,6 @@ const (
 	// keyframes follow each other closely before the sustained rate applies. More shortens stalls after coincident failures
 	// and costs every other receiver of the source.
 	recoveryCredit = 2600 * time.Millisecond
-	// A sender gets at most burstLimit requests in any burstWindow, retries included.
-	burstLimit  = 3
-	burstWindow = 3100 * time.Millisecond
-	// outageSpacing overrides those limits, since video must return within 3 s of a takeover even if three requests fail.
-	outageSpacing = 900 * time.Millisecond
 )
 
 // Scheduler spaces the requests to one source. Every keyframe, requested or
@@ -46,31 +43,27 @@ type Scheduler struct {
 	budgetTime   eventloop.Time
 	keyframeTime eventloop.Time
 	retryTime    eventloop.Time
-	// requestTimes holds the latest requests, oldest first.
-	requestTimes [burstLimit]eventloop.Time
+	requestTime  eventloop.Time
 }
 
 // GetRequestTime returns the earliest time of a request with this urgency.
 func (s *Scheduler) GetRequestTime(urgency Urgency) eventloop.Time {
-	earliest := max(s.retryTime, s.requestTimes[0].Add(burstWindow), s.requestTimes[burstLimit-1].Add(minSpacing))
+	earliest := max(s.retryTime, s.requestTime.Add(minSpacing))
 	switch urgency {
-	case Outage:
-		return min(s.GetRequestTime(Recovery), max(s.retryTime, s.requestTimes[burstLimit-1].Add(outageSpacing)))
+	case Outage, LongOutage:
+		return earliest
 	case Recovery:
 		return max(earliest, s.budgetTime.Add(-recoveryCredit))
 	case Upgrade:
-		// An upgrade leaves two requests of the burst for recovery.
-		return max(earliest, s.budgetTime, s.requestTimes[1].Add(burstWindow))
+		return max(earliest, s.budgetTime)
 	default:
 		return eventloop.Never
 	}
 }
 
-// HandleRequestSent records a request to a sender that is rtt away.
-func (s *Scheduler) HandleRequestSent(now eventloop.Time, rtt time.Duration) {
-	copy(s.requestTimes[:], s.requestTimes[1:])
-	s.requestTimes[burstLimit-1] = now
-	s.retryTime = now.Add(rtt + 150*time.Millisecond)
+// HandleRequestSent records a request whose keyframe should start within responseTime.
+func (s *Scheduler) HandleRequestSent(now eventloop.Time, responseTime time.Duration) {
+	s.requestTime, s.retryTime = now, now.Add(responseTime+150*time.Millisecond)
 }
 
 // HandleKeyframeStart records the first packet of a keyframe, which may need

@@ -11,9 +11,11 @@ const startTime = eventloop.Time(time.Hour)
 
 // requestContinuously returns the times of the requests that a minute of unending demand produces.
 func requestContinuously(scheduler *Scheduler, urgency Urgency, isAnswered bool) (times []eventloop.Time) {
+	var limiter Limiter
 	for now := startTime; now < startTime.Add(time.Minute); now = now.Add(10 * time.Millisecond) {
-		if now >= scheduler.GetRequestTime(urgency) {
+		if now >= max(scheduler.GetRequestTime(urgency), limiter.GetRequestTime(urgency)) {
 			times = append(times, now)
+			limiter.HandleRequestSent(now)
 			scheduler.HandleRequestSent(now, 50*time.Millisecond)
 			if isAnswered {
 				scheduler.HandleKeyframeStart(now, 0)
@@ -28,7 +30,7 @@ func TestSchedulerLimitsRequests(t *testing.T) {
 		urgency       Urgency
 		isAnswered    bool
 		expectedCount int
-	}{{Recovery, true, 32}, {Upgrade, true, 30}, {Recovery, false, 60}, {None, true, 0}} {
+	}{{Recovery, true, 32}, {Upgrade, true, 30}, {Recovery, false, 60}, {Outage, true, 60}, {None, true, 0}} {
 		times := requestContinuously(&Scheduler{Interval: 2 * time.Second}, test.urgency, test.isAnswered)
 		if len(times) != test.expectedCount {
 			t.Errorf("%+v: actual count %d", test, len(times))
@@ -49,9 +51,26 @@ func TestUpgradesLeaveBudgetForRecovery(t *testing.T) {
 	}
 }
 
-func TestOutageRetriesAfterThreeFailedRequests(t *testing.T) {
-	times := requestContinuously(&Scheduler{Interval: 2 * time.Second}, Outage, false)
-	if wait := times[3].Sub(times[2]); wait != outageSpacing {
-		t.Errorf("wait for the fourth request: expected %v, actual %v", outageSpacing, wait)
+func TestLongOutageRetriesAfterThreeFailedRequests(t *testing.T) {
+	times := requestContinuously(&Scheduler{Interval: 2 * time.Second}, LongOutage, false)
+	if wait := times[3].Sub(times[2]); wait != longOutageSpacing {
+		t.Errorf("wait for the fourth request: expected %v, actual %v", longOutageSpacing, wait)
+	}
+}
+
+func TestTakeoverReservesOneRequestForPreviousOwner(t *testing.T) {
+	for urgency, expected := range map[Urgency]int{Upgrade: 1, Recovery: 2, Outage: 3} {
+		var limiter Limiter
+		limiter.HandleTakeover(startTime)
+		actual := 0
+		for now := startTime; now < startTime.Add(3*time.Second); now = now.Add(10 * time.Millisecond) {
+			if now >= limiter.GetRequestTime(urgency) {
+				limiter.HandleRequestSent(now)
+				actual++
+			}
+		}
+		if actual != expected {
+			t.Errorf("requests of urgency %d in 3 s: expected %d, actual %d", urgency, expected, actual)
+		}
 	}
 }

@@ -78,6 +78,13 @@ func (g *Generator) HandlePacket(now eventloop.Time, sequence int64) Outcome {
 	return AfterGap
 }
 
+// AddPredecessors lists the count packets before sequence as missing. They must precede every packet passed so far.
+func (g *Generator) AddPredecessors(now eventloop.Time, sequence int64, count int) {
+	for missing := sequence - 1; missing >= sequence-int64(count); missing-- {
+		g.missing = slices.Insert(g.missing, 0, missingPacket{sequence: missing, detectionTime: now})
+	}
+}
+
 func (g *Generator) findPacket(sequence int64) (index int, isMissing bool) {
 	return slices.BinarySearchFunc(g.missing, sequence, func(packet missingPacket, target int64) int {
 		return cmp.Compare(packet.sequence, target)

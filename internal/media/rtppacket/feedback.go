@@ -47,6 +47,16 @@ func AppendPLI(buffer []byte, senderSSRC, mediaSSRC uint32) []byte {
 	return FinishRTCP(BeginFeedback(buffer, KindPLI, senderSSRC, mediaSSRC), len(buffer))
 }
 
+// AppendFIR appends one full intra request for all of mediaSSRCs. A sender ignores a repeated sequence.
+func AppendFIR(buffer []byte, senderSSRC uint32, sequence uint8, mediaSSRCs ...uint32) []byte {
+	start := len(buffer)
+	buffer = BeginFeedback(buffer, KindFIR, senderSSRC, 0)
+	for _, ssrc := range mediaSSRCs {
+		buffer = append(binary.BigEndian.AppendUint32(buffer, ssrc), sequence, 0, 0, 0)
+	}
+	return FinishRTCP(buffer, start)
+}
+
 // GetFIRCount returns the number of entries of a full intra request.
 func (r *RTCP) GetFIRCount() int { return len(r.Body) / firEntrySize }
 

@@ -121,3 +121,10 @@ func FuzzRTCP(f *testing.F) {
 		}
 	})
 }
+
+func TestFIRMatchesPion(t *testing.T) {
+	expected, err := (&rtcp.FullIntraRequest{SenderSSRC: 1, FIR: []rtcp.FIREntry{{SSRC: 8, SequenceNumber: 5}, {SSRC: 9, SequenceNumber: 5}}}).Marshal()
+	if actual := AppendFIR(nil, 1, 5, 8, 9); err != nil || !slices.Equal(actual, expected) {
+		t.Fatalf("expected %x, actual %x, error %v", expected, actual, err)
+	}
+}

@@ -67,6 +67,6 @@ func isEquivalent(sent, current forwarder.Replica) bool {
 		return false
 	}
 	current.Estimate, current.UplinkEstimate, current.TransportSequence = sent.Estimate, sent.UplinkEstimate, sent.TransportSequence
-	current.LossRate, current.UplinkLossRate = sent.LossRate, sent.UplinkLossRate
+	current.LossRate, current.UplinkLossRate, current.RTT = sent.LossRate, sent.UplinkLossRate, sent.RTT
 	return reflect.DeepEqual(sent, current)
 }
