@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// unstablePeriod lets a client that lost its gateway in the same fault resume and get a heartbeat.
+	unstablePeriod = 3 * time.Second
 	// heartbeatInterval and nodeTimeout decide how soon a room is recovered after
 	// its owner and standby have both hung. A takeover does not depend on them.
 	heartbeatInterval = 200 * time.Millisecond
@@ -37,6 +39,8 @@ type nodeLink struct {
 	routes      sorted.Map[string, *route]
 	// isDown is the state that routes were last told.
 	isDown bool
+	// unstableUntil is unstablePeriod after the end of the node's latest silence.
+	unstableUntil eventloop.Time
 	// hasBeenReset means that routes must attach again when the node next replies.
 	hasBeenReset bool
 	// needsAlert means that the gateways take turns at this node, and that none has reported its present silence.
@@ -135,8 +139,16 @@ func (l *nodeLink) resetID() {
 	}
 }
 
+func (l *nodeLink) isUnstable() bool {
+	return l.peer.Load.IsStalling || l.gateway.loop.Now() < l.unstableUntil
+}
+
 func (l *nodeLink) updateState() {
-	if isDown := l.peer.IsDown(nodeTimeout); isDown != l.isDown {
+	isDown := l.peer.IsDown(nodeTimeout)
+	if isDown && l.peer.AnsweredTime != 0 {
+		l.unstableUntil = l.gateway.loop.Now().Add(unstablePeriod)
+	}
+	if isDown != l.isDown {
 		l.isDown = isDown
 		for _, route := range l.routes.ListValues() {
 			if isDown {

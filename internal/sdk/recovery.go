@@ -21,6 +21,10 @@ const (
 	residualMediaTime = 120 * time.Millisecond
 	// returnDelay is how long a member's link may have worked again before the owner hears of it.
 	returnDelay = 400 * time.Millisecond
+	// pictureDelay is how long after a failure a frame from before it may still arrive.
+	pictureDelay = 500 * time.Millisecond
+	// maxReportDelay leaves a tile that has just been given an idle slot some time for its first picture.
+	maxReportDelay = 2200 * time.Millisecond
 	// tileReportDelay is when the tiles are those of the new owner. It expects frames for each that it has not paused.
 	tileReportDelay = time.Second
 	// tileBitrate is the estimate, in bits per second, that the audio and each tile may take.
@@ -34,6 +38,8 @@ type recovery struct {
 	audioFailureTime, videoFailureTime eventloop.Time
 	// pictureTime is from when a frame shows that its tile has resumed.
 	pictureTime eventloop.Time
+	// restartTime is when the latest outage ended.
+	restartTime eventloop.Time
 	// suspicionTime is the latest sign of failure. Earlier reports of the server no longer explain a silence.
 	suspicionTime eventloop.Time
 	// wasSpeechHeard means that the failure interrupted another member.
@@ -108,7 +114,7 @@ func (r *recovery) expectAudio(mediaTime, trustTime eventloop.Time) eventloop.Ti
 	if wasSpeechHeard {
 		mediaTime = min(mediaTime, r.client.session.media.receiver.GetSpeechTime())
 	}
-	failureTime := max(mediaTime, now.Add(-silenceTimeout)).Add(-r.client.getSender().GetRTT() / 2)
+	failureTime := max(mediaTime, now.Add(-silenceTimeout)).Add(-r.client.getSender().GetMaxDownlinkDelay())
 	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never {
 		if r.trustTime = trustTime; wasSpeechHeard {
 			r.startAudioWait(failureTime, true)
@@ -127,13 +133,33 @@ func (r *recovery) handleSilence(mediaTime eventloop.Time) {
 }
 
 // handleOwnerTrouble covers an owner that stalls or has lost its peers, and that no standby
-// replaces. It may forward some media, but not that of every tile or of a member that it awaits.
+// replaces for this client. It may forward some media, but not that of every tile, of a member
+// that it awaits, or of those who have moved to a standby.
 func (r *recovery) handleOwnerTrouble() {
 	now := r.client.loop.Now()
-	if r.speech.isIncomplete && r.audioFailureTime == 0 {
+	switch r.pollAudio(); {
+	case r.audioFailureTime == 0 && (r.speech.isIncomplete || len(r.client.session.standbys) == 0):
 		r.expectAudio(now.Add(-staleReportPeriod), now)
+	case now.Sub(r.audioFailureTime) < 2*audioRecoveryTimeout:
+		// It may have confirmed a silence only because it receives nothing.
+		r.speech.reportTime = 0
 	}
-	r.expectVideo(now.Add(-staleReportPeriod))
+	r.expectFrozenTiles()
+}
+
+// expectFrozenTiles dates the failure from the oldest picture or the end of an outage, because the report may have been delayed.
+func (r *recovery) expectFrozenTiles() {
+	now := r.client.loop.Now()
+	failureTime := now.Add(-staleReportPeriod)
+	if now.Sub(r.restartTime) < maxReportDelay {
+		failureTime = min(failureTime, r.restartTime)
+	}
+	for _, tile := range r.tiles {
+		if pictureTime := r.client.session.media.receiver.GetPictureTime(tile.Slot); tile.Paused == "" && pictureTime != 0 {
+			failureTime = min(failureTime, pictureTime.Add(-pictureDelay))
+		}
+	}
+	r.expectVideo(max(failureTime, now.Add(-maxReportDelay)))
 }
 
 // handleOwnerAlive ends the wait unless there was a takeover, or the owner itself waits for a sender: audio that a running owner does not deliver is the fault of a link.
@@ -164,7 +190,7 @@ func (r *recovery) expectVideo(failureTime eventloop.Time) {
 func (r *recovery) restartDeadlines() {
 	now := r.client.loop.Now()
 	r.startAudioWait(now, r.wasSpeechHeard)
-	r.suspicionTime, r.trustTime = now, now
+	r.suspicionTime, r.trustTime, r.restartTime = now, now, now
 	if r.videoFailureTime != 0 {
 		r.videoFailureTime = now
 	}

@@ -61,3 +61,15 @@ func TestRecoveryDeadlines(t *testing.T) {
 		})
 	}
 }
+
+func TestTileIsExpectedFromOwnerInTrouble(t *testing.T) {
+	for _, isOwnerAlive := range []bool{true, false} {
+		c := newCall(t)
+		c.receive(protocol.ServerMessage{Slots: &protocol.Slots{Tiles: []protocol.TileState{{Track: protocol.Track{MemberID: 1, Source: protocol.SourceCamera}}}}})
+		c.runWithHeartbeats(time.Second, true)
+		c.runWithHeartbeats(videoRecoveryTimeout, isOwnerAlive)
+		if count := c.getRejoinRequestCount(); (count == 0) != isOwnerAlive {
+			t.Errorf("isOwnerAlive %t: actual rejoin request count %d", isOwnerAlive, count)
+		}
+	}
+}

@@ -149,6 +149,10 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		w.ownerAliveTime, w.ownerDownTime = 0, now
 	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = now, 0
+		if heartbeat.IsOwnerUnstable {
+			w.recovery.expectFrozenTiles()
+			w.pollSoonIfPending()
+		}
 		// The client's address may have changed with its connection, and a rejoin would then help.
 		if w.mediaTime > w.joinedTime {
 			w.recovery.handleOwnerAlive()

@@ -76,7 +76,7 @@ test('the watchdog ignores a report that the previous owner is alive', () => {
 /**
  * Runs a session that is taken over 200 ms after a failure at time 0 and then receives packets.
  * Returns the time of its rejoin, or undefined.
- * @param {{speakers?: object, sample?: object, paused?: 'downlink', senderUnreachable?: boolean, canSubscribe?: boolean, isSpeaker?: boolean}} scenario
+ * @param {{speakers?: object, sample?: object, paused?: 'downlink', senderUnreachable?: boolean, canSubscribe?: boolean, isSpeaker?: boolean, ownPauseEndMs?: number}} scenario
  */
 function getRecoveryRejoinTime({
   speakers,
@@ -85,6 +85,7 @@ function getRecoveryRejoinTime({
   senderUnreachable,
   canSubscribe = true,
   isSpeaker = false,
+  ownPauseEndMs = 0,
 }) {
   const recovery = new Recovery();
   const watchdog = new Watchdog(0, () => {}, recovery);
@@ -93,7 +94,10 @@ function getRecoveryRejoinTime({
   const playing = { ...SILENCE, hasReceived: true, hasReceivedMedia: true, hasReceivedSpeech: true };
   recovery.handleSpeakers(0, { dominant: 2, active: [2] }, self);
   recovery.handleTiles([tile], 1e6);
-  watchdog.checkSample({ ...playing, time: 0, hasReceivedSpeech: !isSpeaker, pictures: [{ slot: 0, ssrc: 10 }] });
+  const pictures = [{ slot: 0, ssrc: 10, frameCount: 1 }];
+  for (const time of [-200, 0]) {
+    watchdog.checkSample({ ...playing, time, hasReceivedSpeech: !isSpeaker, hasSentSpeech: isSpeaker, pictures });
+  }
   watchdog.handleTakeover(200, 2);
   recovery.handleSpeakers(200, { dominant: 2, active: [2], ...speakers }, self);
   recovery.handleTiles([{ ...tile, paused, senderUnreachable }], 1e6);
@@ -102,8 +106,8 @@ function getRecoveryRejoinTime({
     const verdict = watchdog.checkSample({
       ...playing,
       time,
-      pictures: [{ slot: 0, ssrc: 20 }],
-      hasSentSpeech: isSpeaker,
+      pictures: [{ slot: 0, ssrc: 20, frameCount: 1 }],
+      hasSentSpeech: isSpeaker && time >= ownPauseEndMs,
       ...sample,
     });
     if (verdict) return time;
@@ -119,10 +123,48 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
   ['accepts a silence that the owner confirms', { sample: NO_SPEECH, speakers: { active: [] } }, undefined],
   ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: INCOMPLETE }, 800],
   ['does not interrupt a speaker', { sample: NO_SPEECH, isSpeaker: true, speakers: INCOMPLETE }, undefined],
+  [
+    'rejoins if a sender has not moved and the speaker has paused',
+    { sample: NO_SPEECH, isSpeaker: true, ownPauseEndMs: 500, speakers: INCOMPLETE },
+    700,
+  ],
   ['expects no audio without the right to it', { sample: NO_SPEECH, canSubscribe: false }, undefined],
-  ['rejoins if a tile has only its old picture', { sample: { pictures: [{ slot: 0, ssrc: 10 }] } }, 2550],
+  [
+    'rejoins if a tile has only its old picture',
+    { sample: { pictures: [{ slot: 0, ssrc: 10, frameCount: 1 }] } },
+    2550,
+  ],
   ['waits for an unreachable sender', { sample: { pictures: [] }, senderUnreachable: true }, undefined],
   ['rejoins if no tile is back', { sample: { pictures: [] }, paused: 'downlink' }, 2550],
 ])) {
   test(`after a takeover the watchdog ${name}`, () => assert.equal(getRecoveryRejoinTime(scenario), expected));
 }
+
+for (const [name, frameRate, expected] of /** @type {const} */ ([
+  ['keeps a session whose tile plays', 30, undefined],
+  ['rejoins if a tile is frozen', 0, 2050],
+])) {
+  test(`while the owner is in trouble the watchdog ${name}`, () => {
+    const recovery = new Recovery();
+    const watchdog = new Watchdog(0, () => {}, recovery);
+    recovery.handleTiles([{ memberId: 2, source: 'camera', slot: 0 }], 1e6);
+    const times = Array.from({ length: 200 }, (_, index) => 50 * index);
+    const rejoinTime = times.find((time) => {
+      watchdog.handleSignalling(time, { ownerAlive: time < 600, ownerDown: time >= 600 });
+      const pictures = [{ slot: 0, ssrc: 10, frameCount: 1 + (frameRate * time) / 1000 }];
+      return watchdog.checkSample({ ...SILENCE, time, hasReceived: true, hasReceivedMedia: true, pictures });
+    });
+    assert.equal(rejoinTime, expected);
+  });
+}
+
+test('the wait for audio resumes when an absent member returns', () => {
+  const recovery = new Recovery();
+  const self = { id: 1, canSubscribe: true };
+  recovery.handleTakeover(1000, 800);
+  recovery.handleSpeakers(1000, { dominant: 0, active: [] }, self);
+  recovery.handleSample({ ...SILENCE, time: 9000 }, 8900);
+  assert.equal(recovery.deadline, Infinity);
+  recovery.handleSpeakers(9000, { dominant: 0, active: [], incomplete: true }, self);
+  assert.equal(recovery.deadline, 9400);
+});

@@ -57,7 +57,7 @@ export class MediaSupervisor {
       this.#self = { id: joined.memberId, canSubscribe: joined.rights.subscribe };
       this.#watchdog?.handleJoined();
     }
-    this.#watchdog?.handleSignalling(performance.now(), heartbeat);
+    this.#watchdog?.handleSignalling(performance.now(), heartbeat, this.#session?.hasStandby);
     if (offer) this.#handleOffer(offer);
     if (takeover) {
       // The session applies it later, possibly after the new owner's list of speakers has arrived.
@@ -72,6 +72,10 @@ export class MediaSupervisor {
       this.#lastRejoinTime = performance.now();
       this.#abandonSession(rejoin.reason);
     }
+  }
+
+  handleSignallingLoss() {
+    this.#watchdog?.handleSignallingLoss();
   }
 
   updateSenders() {

@@ -15,7 +15,7 @@ const MIN_SPEECH_PACKETS = 2;
  * @property {boolean} hasReceivedMedia The same for an RTP packet.
  * @property {boolean} hasReceivedSpeech The same for continuous audio.
  * @property {boolean} hasSentSpeech
- * @property {{slot: number, ssrc: number}[]} pictures The video streams that have decoded a frame.
+ * @property {{slot: number, ssrc: number, frameCount: number}[]} pictures The video streams that have decoded a frame.
  * @property {{address: string, port: number}} [remote] The remote end of the selected candidate pair.
  * @property {number} roundTripMs
  */
@@ -58,7 +58,11 @@ export async function monitorPath(connection, handleSample) {
       hasSentSpeech: hasNewPackets('outbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
       pictures: streams
         .filter(({ framesDecoded }) => framesDecoded > 0)
-        .map(({ mid, ssrc }) => ({ slot: Number(mid) - FIRST_VIDEO_SLOT_INDEX, ssrc })),
+        .map(({ mid, ssrc, framesDecoded }) => ({
+          slot: Number(mid) - FIRST_VIDEO_SLOT_INDEX,
+          ssrc,
+          frameCount: framesDecoded,
+        })),
       remote: pair && report.get(pair.remoteCandidateId),
       roundTripMs: (pair?.currentRoundTripTime ?? 0) * 1000,
     });

@@ -25,7 +25,10 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason, senderUnreachable?: boolean}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
 /** @typedef {Record<VideoSource, Encoding[] | null> & {needsVp8?: boolean}} Encodings */
-/** @typedef {{ownerAlive?: boolean, ownerDown?: boolean, ownerCutOff?: boolean, epoch?: number}} OwnerReport */
+/**
+ * @typedef {{ownerAlive?: boolean, ownerDown?: boolean, ownerCutOff?: boolean, ownerUnstable?: boolean,
+ *   epoch?: number}} OwnerReport
+ */
 /** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */
 /** @typedef {{epoch: number, ssrcOffset: number, addresses: string[]}} SecondStandby */
 /** @typedef {{standby?: StandbyOffer, secondStandby?: SecondStandby}} Standbys */

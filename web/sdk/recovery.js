@@ -9,6 +9,14 @@ const AUDIO_TIMEOUT_MS = 800;
 const VIDEO_TIMEOUT_MS = 2550;
 /** How long audio may be absent after another member is listed, or after own speech while the list is incomplete. */
 const SPEECH_TIMEOUT_MS = 300;
+/** How long an owner that receives nothing may go on sending video and comfort noise. */
+const RESIDUAL_MEDIA_MS = 120;
+/** How long a member's link may have worked again before the owner hears of it. */
+const RETURN_DELAY_MS = 400;
+/** How long after a failure a frame from before it may still arrive. */
+const PICTURE_DELAY_MS = 500;
+/** Leaves a tile that has just been given an idle slot some time for its first picture. */
+const MAX_REPORT_DELAY_MS = 2100;
 /** When the tiles are those of the new owner. It expects frames for each that it has not paused. */
 const TILE_REPORT_DELAY_MS = 1000;
 /** A gateway may report a failed owner as alive for this long. */
@@ -25,12 +33,18 @@ export class Recovery {
   #videoFailureTime = Infinity;
   /** The latest sign of failure. Earlier reports of the server no longer explain a silence. */
   #suspicionTime = -Infinity;
+  /** When the latest outage ended. */
+  #restartTime = -Infinity;
   /** From when a report that the owner is alive ends the wait for audio. */
   #trustTime = Infinity;
   /** The failure interrupted another member. */
   #wasSpeechHeard = false;
   #speechTime = -Infinity;
   #ownSpeechTime = -Infinity;
+  /** When the client's latest turn began. */
+  #ownStartTime = -Infinity;
+  /** Follows the client's own speech from the failure until its first pause. */
+  #ownTurnTime = -Infinity;
   /** Since when another member has been listed as speaking. */
   #othersTime = Infinity;
   /** When the list of speakers arrived. */
@@ -38,18 +52,21 @@ export class Recovery {
   #isListIncomplete = false;
   #canSubscribe = true;
   #roundTripMs = 0;
+  #minRoundTripMs = Infinity;
   #downlinkBitrate = Infinity;
   /** @type {TileState[]} */
   #tiles = [];
   /** @type {TileState[]} */
   #previousTiles = [];
-  /** @type {PathSample['pictures']} */
+  /** @type {(PathSample['pictures'][number] & {time: number})[]} Each with the time of its latest frame. */
   #pictures = [];
-  /** @type {Set<number>} */
+  /** @type {Set<number>} Those of the previous owner. */
   #previousSsrcs = new Set();
+  /** After when a frame shows that its tile has resumed. */
+  #pictureTime = -Infinity;
 
   get isPending() {
-    return Math.min(this.#audioFailureTime, this.#videoFailureTime) < Infinity;
+    return this.deadline < Infinity;
   }
 
   /** Whether a report that the owner is alive would end the wait. */
@@ -71,6 +88,7 @@ export class Recovery {
   handleSessionStart() {
     this.#audioFailureTime = this.#videoFailureTime = Infinity;
     this.#tiles = [];
+    this.#minRoundTripMs = Infinity;
   }
 
   /**
@@ -79,6 +97,9 @@ export class Recovery {
    * @param {{id: number, canSubscribe: boolean}} self
    */
   handleSpeakers(now, { active, incomplete = false }, self) {
+    if (incomplete && this.#audioFailureTime < Infinity && this.#getAudioDeadline() === Infinity) {
+      this.#startAudioWait(Math.max(this.#audioFailureTime, now - RETURN_DELAY_MS), false);
+    }
     this.#reportTime = now;
     this.#isListIncomplete = incomplete;
     this.#canSubscribe = self.canSubscribe;
@@ -117,11 +138,37 @@ export class Recovery {
    * @param {number} mediaTime When media last arrived.
    */
   handleTakeover(now, mediaTime) {
-    const failureTime = this.#expectAudio(now, mediaTime, Infinity);
+    this.#expectVideo(now, this.#expectAudio(now, mediaTime, Infinity));
     this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
-    if (this.#videoFailureTime < Infinity) return;
-    this.#videoFailureTime = failureTime;
-    this.#previousTiles = structuredClone(this.#tiles);
+  }
+
+  /**
+   * Covers an owner that stalls or has lost its peers, and that no standby replaces for this client. It may forward
+   * some media, but not that of every tile, of a member that it awaits, or of those who have moved to a standby.
+   * @param {number} now When a gateway reported that.
+   * @param {boolean} hasStandby
+   */
+  handleOwnerTrouble(now, hasStandby) {
+    if (this.#audioFailureTime === Infinity) {
+      if (this.#isListIncomplete || !hasStandby) this.#expectAudio(now, now - STALE_REPORT_MS, now);
+    } else if (now - this.#audioFailureTime < 2 * AUDIO_TIMEOUT_MS) {
+      // It may have confirmed a silence only because it receives nothing.
+      this.#reportTime = -Infinity;
+    }
+    this.expectFrozenTiles(now);
+  }
+
+  /**
+   * Dates the failure from the oldest picture or the end of an outage, because the report may have been delayed.
+   * @param {number} now
+   */
+  expectFrozenTiles(now) {
+    const failureTimes = this.#pictures
+      .filter(({ ssrc }) => !this.#previousSsrcs.has(ssrc))
+      .filter(({ slot }) => this.#tiles.some((tile) => tile.slot === slot && !tile.paused))
+      .map(({ time }) => time - PICTURE_DELAY_MS);
+    if (now - this.#restartTime < MAX_REPORT_DELAY_MS) failureTimes.push(this.#restartTime);
+    this.#expectVideo(now, Math.max(Math.min(now - STALE_REPORT_MS, ...failureTimes), now - MAX_REPORT_DELAY_MS));
   }
 
   /**
@@ -130,7 +177,8 @@ export class Recovery {
    * @param {number} now
    */
   restartDeadlines(now) {
-    this.#audioFailureTime = this.#suspicionTime = this.#trustTime = now;
+    this.#startAudioWait(now, this.#wasSpeechHeard);
+    this.#suspicionTime = this.#trustTime = this.#restartTime = now;
     if (this.#videoFailureTime < Infinity) this.#videoFailureTime = now;
   }
 
@@ -139,17 +187,49 @@ export class Recovery {
    * @param {number} previousTime That of the previous sample.
    */
   handleSample({ time, hasReceivedSpeech, hasSentSpeech, pictures, roundTripMs }, previousTime) {
-    this.#pictures = pictures;
+    this.#pictures = pictures.map((picture) => {
+      const previous = this.#pictures.find(({ ssrc }) => ssrc === picture.ssrc);
+      return previous?.frameCount === picture.frameCount ? previous : { ...picture, time };
+    });
     this.#roundTripMs = roundTripMs;
-    if (hasSentSpeech) this.#ownSpeechTime = time;
+    this.#minRoundTripMs = Math.min(this.#minRoundTripMs, roundTripMs || Infinity);
+    if (hasSentSpeech) this.#handleOwnSpeech(time);
     if (hasReceivedSpeech) this.#speechTime = time;
-    const isExplained = this.#getAudioDeadline() === Infinity && time - this.#audioFailureTime > VIDEO_TIMEOUT_MS;
-    if (isExplained || (hasReceivedSpeech && previousTime > this.#suspicionTime)) this.#audioFailureTime = Infinity;
+    if (hasReceivedSpeech && previousTime > this.#suspicionTime) this.#audioFailureTime = Infinity;
     if (this.#videoFailureTime === Infinity) return;
     const { isMissing, isSendersFault } = this.#checkVideo(time);
     if (!isMissing) this.#videoFailureTime = Infinity;
     // A rejoin cannot help while the senders' links are out.
     else if (isSendersFault) this.#videoFailureTime += time - previousTime;
+  }
+
+  /** @param {number} now */
+  #handleOwnSpeech(now) {
+    if (now - this.#ownSpeechTime >= SPEECH_TIMEOUT_MS) this.#ownStartTime = now;
+    this.#ownSpeechTime = now;
+    if (this.#ownStartTime <= this.#audioFailureTime) this.#ownTurnTime = now;
+  }
+
+  /**
+   * @param {number} failureTime
+   * @param {boolean} wasSpeechHeard
+   */
+  #startAudioWait(failureTime, wasSpeechHeard) {
+    this.#audioFailureTime = failureTime;
+    this.#wasSpeechHeard = wasSpeechHeard;
+    this.#ownTurnTime = this.#ownStartTime <= failureTime ? this.#ownSpeechTime : -Infinity;
+  }
+
+  /**
+   * Video that is missing since an earlier failure keeps its deadline.
+   * @param {number} now
+   * @param {number} failureTime
+   */
+  #expectVideo(now, failureTime) {
+    if (this.#videoFailureTime < Infinity) return;
+    this.#videoFailureTime = failureTime;
+    this.#previousTiles = structuredClone(this.#tiles);
+    this.#pictureTime = now;
   }
 
   /**
@@ -161,11 +241,12 @@ export class Recovery {
   #expectAudio(now, mediaTime, trustTime) {
     const wasSpeechHeard = this.#hasHeardSpeech(mediaTime);
     // An owner that receives nothing stops its audio at once, and its video only when the queue is empty.
-    const lastTime = wasSpeechHeard ? this.#speechTime : mediaTime;
-    const failureTime = Math.max(lastTime, now - MAX_FAILURE_AGE_MS) - this.#roundTripMs / 2;
+    const lastTime = wasSpeechHeard ? Math.min(this.#speechTime, mediaTime) : mediaTime;
+    // All the queueing in the round trip may be on the downlink.
+    const delayMs = this.#roundTripMs - Math.min(this.#minRoundTripMs, this.#roundTripMs) / 2;
+    const failureTime = Math.max(lastTime, now - MAX_FAILURE_AGE_MS) - delayMs;
     if (this.#getAudioDeadline() === Infinity) {
-      this.#audioFailureTime = failureTime;
-      this.#wasSpeechHeard = wasSpeechHeard;
+      this.#startAudioWait(wasSpeechHeard ? failureTime : failureTime - RESIDUAL_MEDIA_MS, wasSpeechHeard);
       this.#trustTime = trustTime;
     }
     this.#trustTime = Math.max(this.#trustTime, trustTime);
@@ -181,7 +262,7 @@ export class Recovery {
   /** Accepts silence only if the owner has confirmed it, or while the client itself is the only speaker. */
   #getAudioDeadline() {
     const isUnconfirmed = this.#isListIncomplete || this.#reportTime < this.#suspicionTime;
-    const ownTurnTime = this.#wasSpeechHeard ? -Infinity : this.#ownSpeechTime;
+    const ownTurnTime = this.#wasSpeechHeard ? -Infinity : this.#ownTurnTime;
     const onsetTime = Math.min(this.#othersTime, isUnconfirmed ? ownTurnTime : Infinity);
     if (!this.#canSubscribe) return Infinity;
     // The new owner may have missed the interrupted speaker for a moment.
@@ -191,18 +272,21 @@ export class Recovery {
   }
 
   /**
-   * Whether a tile from before the takeover lacks a picture that is expected, or fewer have
+   * Whether a tile from before the failure lacks a picture that is expected, or fewer have
    * one than the downlink can carry; and whether only unreachable senders cause that.
    * @param {number} now
    */
   #checkVideo(now) {
     const isReportCurrent = now - this.#videoFailureTime >= TILE_REPORT_DELAY_MS;
+    const newPictures = this.#pictures.filter(
+      ({ ssrc, time }) => time > this.#pictureTime && !this.#previousSsrcs.has(ssrc),
+    );
     let pictureCount = 0;
     let hasWithheldTile = false;
     let isTileMissing = false;
     let areSendersUnreachable = true;
     for (const { memberId, source, slot, paused, senderUnreachable = false } of this.#tiles) {
-      if (this.#pictures.some((picture) => picture.slot === slot && !this.#previousSsrcs.has(picture.ssrc))) {
+      if (newPictures.some((picture) => picture.slot === slot)) {
         pictureCount++;
         continue;
       }

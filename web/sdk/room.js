@@ -120,6 +120,7 @@ export class Room extends Emitter {
         handleMessage: (message) => this.#handleMessage(message),
         handleInterruption: (cause) => {
           lastCause = cause;
+          this.#media.handleSignallingLoss();
           this.#startReconnecting('signalling-lost');
         },
         handleEnd: (reason, error) => this.#end(reason, error),

@@ -62,6 +62,10 @@ export class MediaSession {
     this.#handler = handler;
   }
 
+  get hasStandby() {
+    return this.#standbys.length > 0;
+  }
+
   /** @param {Offer} offer */
   handleOffer(offer) {
     if (offer.generation < this.#lastGeneration) return;

@@ -80,8 +80,9 @@ export class Watchdog {
   /**
    * @param {number} now
    * @param {OwnerReport} [heartbeat] The message, if it is a Heartbeat.
+   * @param {boolean} [hasStandby] Whether the session holds a standby's offer.
    */
-  handleSignalling(now, heartbeat) {
+  handleSignalling(now, heartbeat, hasStandby = true) {
     const isCutOff = heartbeat?.ownerCutOff && now - this.#lastPacketTime >= PROBE_INTERVAL_MS;
     const isOwnerAlive = heartbeat?.ownerAlive && !isCutOff && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     this.#lastReplyTime = now;
@@ -91,10 +92,17 @@ export class Watchdog {
       const isConfirmed = heartbeat.ownerDown && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
       const isOwnerDown = isConfirmed || (!isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS);
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
+      if (isOwnerDown && this.#hasConnected) this.#recovery.handleOwnerTrouble(now, hasStandby);
+      else if (isOwnerAlive && heartbeat.ownerUnstable && this.#hasConnected) this.#recovery.expectFrozenTiles(now);
     }
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
     if (heartbeat) this.#ownerAliveTime = isOwnerAlive ? now : -Infinity;
+  }
+
+  /** Discards the gateway's last report, which may have been delayed by the same fault. */
+  handleSignallingLoss() {
+    this.#ownerAliveTime = -Infinity;
   }
 
   handleJoined() {

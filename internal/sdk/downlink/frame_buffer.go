@@ -203,7 +203,9 @@ func (b *frameBuffer) deliverFrame(frame *frame) {
 		slot.missing.DiscardBelow(frame.lastSequence)
 		slot.packets.obsoleteBelow = frame.lastSequence
 	}
-	slot.waitStartTime, slot.pictureTime = r.loop.Now(), r.loop.Now()
+	if slot.waitStartTime = r.loop.Now(); frame.marker {
+		slot.pictureTime = slot.waitStartTime
+	}
 	if r.config.HandleVideoFrame == nil {
 		return
 	}

@@ -91,7 +91,7 @@ func (r *Receiver) RequestKeyframes() {
 	}
 }
 
-// GetPictureTime returns when the video slot last delivered a frame in this epoch, or 0.
+// GetPictureTime returns when the video slot last completed a picture in this epoch, or 0.
 func (r *Receiver) GetPictureTime(slot int) eventloop.Time {
 	if slot < 0 || slot >= len(r.videoSlots) || r.videoSlots[slot] == nil {
 		return 0
