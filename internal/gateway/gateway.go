@@ -42,6 +42,8 @@ type Gateway struct {
 	routes      map[string]*route
 	attachments map[uint64]*Connection
 	adminCalls  map[uint64]*adminCall
+	// storeFormat is the latest that every node is known to read.
+	storeFormat int
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
 	unlinked  []string
 	dialCount int

@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -50,7 +51,9 @@ type nodeLink struct {
 	// pendingCount is the participants sent to the node that its Load does not show yet.
 	pendingCount    int
 	unregisterCount int
-	restoration     restorationProgress
+	// storeFormat is from the latest reply.
+	storeFormat int
+	restoration restorationProgress
 }
 
 func (g *Gateway) openLink(address string) *nodeLink {
@@ -87,7 +90,12 @@ func (g *Gateway) checkLinks() {
 	g.checkIsolation()
 	g.sendAlerts()
 	g.advanceRestoration()
+	g.storeFormat = schema.LatestFormat
+	if len(g.unlinked) > 0 {
+		g.storeFormat = schema.BaseFormat
+	}
 	for _, link := range g.linkList {
+		g.storeFormat = min(g.storeFormat, link.storeFormat)
 		link.updateState()
 		if link.isDown && !g.store.IsRestoring() {
 			link.removeIfDead()
@@ -123,6 +131,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 		l.resetID()
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
+	l.storeFormat = reply.StoreFormat
 	l.scheduleSlot(reply)
 	l.handleStoreStatus(reply)
 	if l.hasBeenReset {

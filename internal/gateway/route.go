@@ -160,7 +160,7 @@ func (r *route) sendLocate() {
 		r.locateTimer.SetAfter(locateRetryInterval)
 		return
 	}
-	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus()}
+	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !hasLostMedia(r)
 	if r.gateway.hasJustStarted() {
 		locate.MinVersion = r.minVersion

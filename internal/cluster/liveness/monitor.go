@@ -5,6 +5,7 @@ package liveness
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -150,7 +151,7 @@ func (p *Peer) SendHeartbeat() {
 		p.unanswered = p.unanswered[:1]
 	}
 	p.unanswered = append(p.unanswered, sent)
-	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: p.sendTime, LinkID: p.LinkID}})
+	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat}})
 }
 
 // GetDelay returns the running time since the oldest unanswered heartbeat, or 0.

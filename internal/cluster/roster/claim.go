@@ -37,7 +37,7 @@ func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant,
 		if err == nil && !result.HasSucceeded {
 			err = ErrConflict
 		}
-		stored := storedRoom{header: claimed}
+		stored := Copy{Header: claimed}
 		if err == nil && !isNew {
 			stored, err = parseRoom(result.Entries[1:])
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Copy is a committed state of a room in a node's memory, from which Restore can write it back.
+// Copy is a committed state of a room, outside the store.
 type Copy struct {
 	Header Header
 	// Members is in ID order, and Log ends at Header.Version.
@@ -84,11 +84,11 @@ func (c *Copy) applyChange(change Change) {
 		return cmp.Compare(record.ID, id)
 	})
 	switch {
-	case !isFound:
-		c.Members = slices.Insert(c.Members, index, change.Record)
-	case change.Kind == protocol.ChangeLeave:
+	case isFound && change.Kind == protocol.ChangeLeave:
 		c.Members = slices.Delete(c.Members, index, index+1)
-	default:
+	case isFound:
 		c.Members[index] = change.Record
+	case change.Kind != protocol.ChangeLeave:
+		c.Members = slices.Insert(c.Members, index, change.Record)
 	}
 }

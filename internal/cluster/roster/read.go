@@ -32,13 +32,13 @@ func NewReadTransaction(room string) store.Transaction {
 // ParseCommitted decodes the result of NewReadTransaction. An absent room is empty, at version 0.
 func ParseCommitted(result store.Result) (Committed, error) {
 	stored, err := parseRoom(result.Entries)
-	if stored.header.IsIncomplete {
+	if stored.Header.IsIncomplete {
 		err = ErrIncomplete
 	}
 	if err != nil {
 		return Committed{}, err
 	}
-	state := stored.newState()
+	state := newState(stored)
 	return Committed{Version: state.version, Members: state.ListMembers(), Changes: ToProtocol(state.log)}, nil
 }
 
@@ -98,15 +98,6 @@ func NewDeleteTransaction(header Header) store.Transaction {
 	}}
 }
 
-// storedRoom is the decoded result of newReadOperations.
-type storedRoom struct {
-	header  Header
-	members []Record
-	log     []Change
-}
-
-func (r storedRoom) newState() *State { return newState(r.header.Version, r.members, r.log) }
-
 func newHeaderGet(room string) store.Operation {
 	return store.Operation{Kind: store.Get, Key: schema.GetHeaderKey(room)}
 }
@@ -132,9 +123,14 @@ func parseHeader(entries []store.Entry) (Header, error) {
 	return header, err
 }
 
-func parseRoom(entries [][]store.Entry) (storedRoom, error) {
+// parseRoom decodes the result of newReadOperations.
+func parseRoom(entries [][]store.Entry) (Copy, error) {
 	header, headerErr := parseHeader(entries[0])
 	members, membersErr := schema.DecodeAll[Record](entries[1])
 	log, logErr := schema.DecodeAll[Change](entries[2])
-	return storedRoom{header, members, log}, errors.Join(headerErr, membersErr, logErr)
+	room := Copy{Header: header, Members: members}
+	for _, change := range log {
+		room.applyChange(change)
+	}
+	return room, errors.Join(headerErr, membersErr, logErr)
 }

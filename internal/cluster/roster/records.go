@@ -1,7 +1,7 @@
 // Package roster is the durable, ordered membership of a room.
 //
-// A room is a header, one key for each member and a log of recent changes. Every
-// write compares the header and rewrites it, so a room has
+// A room is a header, one key for each member and a log of recent changes, which is applied
+// over those keys. Every write compares the header and rewrites it, so a room has
 // one writer at a time, and a claim by a new owner fences the previous one.
 package roster
 
@@ -47,6 +47,9 @@ type Header struct {
 	WriteTime   eventloop.Time `json:"writeTime"`
 	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
 	CreationTime eventloop.Time `json:"creationTime,omitzero"`
+	// DefersMembers means that a member's key is written only when its change leaves the log, which
+	// spares the store one of the three keys of a join. It may be set once every process reads that format, and is never cleared.
+	DefersMembers bool `json:"defersMembers,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
@@ -70,7 +73,13 @@ func (h Header) Precedes(other Header) bool {
 }
 
 // encode must follow the last change to a header that is to be written.
-func (h *Header) encode() { h.Encoded = string(schema.NewPut(h.Room, *h).Value) }
+func (h *Header) encode() {
+	format := schema.BaseFormat
+	if h.DefersMembers {
+		format = schema.DeferredMembersFormat
+	}
+	h.Encoded = string(schema.Encode(format, *h))
+}
 
 func (h Header) newPut() store.Operation {
 	return store.Operation{Kind: store.Put, Key: schema.GetHeaderKey(h.Room), Value: []byte(h.Encoded)}

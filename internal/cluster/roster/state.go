@@ -22,17 +22,17 @@ type State struct {
 	log      []Change
 }
 
-func newState(version uint64, members []Record, log []Change) *State {
+func newState(room Copy) *State {
 	state := &State{
-		version:    version,
+		version:    room.Header.Version,
 		identities: map[string]protocol.MemberID{},
 		requests:   map[requestKey]protocol.MemberID{},
-		log:        slices.Clone(log),
+		log:        slices.Clone(room.Log),
 	}
-	for _, change := range log {
+	for _, change := range room.Log {
 		state.requests[getRequestKey(&change.Record)] = change.Record.ID
 	}
-	for _, record := range members {
+	for _, record := range room.Members {
 		state.putMember(record)
 	}
 	return state
@@ -106,12 +106,13 @@ func (s *State) applyChange(change Change) {
 	}
 }
 
-// findExpiredVersion returns the latest version that is older than Retention, or 0.
-func (s *State) findExpiredVersion(now eventloop.Time) (version uint64) {
-	for index := 0; index < len(s.log) && now.Sub(s.log[index].Time) > Retention; index++ {
-		version = s.log[index].Version
+// listExpiredChanges returns up to maxCount of the changes that are older than Retention.
+func (s *State) listExpiredChanges(now eventloop.Time, maxCount int) []Change {
+	count := 0
+	for count < min(len(s.log), maxCount) && now.Sub(s.log[count].Time) > Retention {
+		count++
 	}
-	return version
+	return s.log[:count]
 }
 
 // pruneLog removes the changes up to and including version.

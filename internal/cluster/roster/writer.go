@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -13,9 +12,6 @@ import (
 // RetryInterval is the pause before a failed store call is repeated. A shorter
 // one ends an outage sooner, and loads a recovering store more.
 const RetryInterval = 50 * time.Millisecond
-
-// maxBatchSize leaves two operations for each change, one for the header and one for pruning.
-const maxBatchSize = (store.MaxOperations - 2) / 2
 
 // Writer is the owner's handle on a room. A change is applied to Staged at once,
 // and to Committed when the store has it. One transaction is in flight at a
@@ -49,10 +45,10 @@ type waiter struct {
 	callback            func()
 }
 
-func newWriter(loop *eventloop.Loop, target store.Store, stored storedRoom) *Writer {
+func newWriter(loop *eventloop.Loop, target store.Store, stored Copy) *Writer {
 	writer := &Writer{
-		Staged: stored.newState(), Committed: stored.newState(),
-		loop: loop, store: target, header: stored.header, stagedHeader: stored.header,
+		Staged: newState(stored), Committed: newState(stored),
+		loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
 	}
 	writer.timer = loop.NewTimer(writer.executeBatch)
 	return writer
@@ -188,52 +184,4 @@ func (w *Writer) commitBatch() {
 		callback()
 	}
 	w.scheduleBatch()
-}
-
-// batch is one transaction and its effect.
-type batch struct {
-	transaction    store.Transaction
-	header         Header
-	changes        []Change
-	expiredVersion uint64
-}
-
-func (w *Writer) buildBatch() *batch {
-	changes, _ := w.Staged.GetChanges(w.Committed.version)
-	changes = changes[:min(len(changes), maxBatchSize)]
-	header, room := w.stagedHeader, w.header.Room
-	w.isHeaderStaged = false
-	header.Version, header.MemberCount = w.Committed.version+uint64(len(changes)), w.Committed.GetMemberCount()
-	// A rising WriteTime makes each header's encoding unique, which the condition and handleResult rely on.
-	header.WriteTime = max(w.loop.Now(), w.header.WriteTime+1)
-
-	// A transaction may write a key only once, so the last change of each member wins.
-	lastVersions := make(map[protocol.MemberID]uint64, len(changes))
-	for _, change := range changes {
-		lastVersions[change.Record.ID] = change.Version
-		switch change.Kind {
-		case protocol.ChangeJoin:
-			header.MemberCount++
-		case protocol.ChangeLeave:
-			header.MemberCount--
-		}
-	}
-	header.encode()
-	operations := []store.Operation{header.newPut()}
-	for _, change := range changes {
-		operations = append(operations, schema.NewPut(getLogKey(room, change.Version), change))
-		switch key := getMemberKey(room, change.Record.ID); {
-		case lastVersions[change.Record.ID] != change.Version:
-		case change.Kind == protocol.ChangeLeave:
-			operations = append(operations, store.Operation{Kind: store.Delete, Key: key})
-		default:
-			operations = append(operations, schema.NewPut(key, change.Record))
-		}
-	}
-	expiredVersion := w.Committed.findExpiredVersion(w.loop.Now())
-	if expiredVersion > 0 {
-		operations = append(operations, store.Operation{Kind: store.Delete, Key: getLogPrefix(room), End: getLogKey(room, expiredVersion+1)})
-	}
-	transaction := store.Transaction{If: newHeaderCondition(w.header), Then: operations, Else: []store.Operation{newHeaderGet(room)}}
-	return &batch{transaction, header, changes, expiredVersion}
 }

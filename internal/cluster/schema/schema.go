@@ -12,9 +12,15 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-// FormatVersion is written into every value. It rises only with a change that
-// older programs must not read; an added field needs no new version.
-const FormatVersion = 1
+// Every value carries the earliest format version that can read it. A version is
+// added only with a change that older programs must not read, and not for a new field.
+const (
+	BaseFormat = 1
+	// DeferredMembersFormat is that of the header of a room whose member keys lag behind its log.
+	DeferredMembersFormat = 2
+	// LatestFormat is the highest that this program reads.
+	LatestFormat = DeferredMembersFormat
+)
 
 // The prefixes of the key space. Names are percent-encoded, so that none can
 // reach another's keys.
@@ -78,21 +84,26 @@ type value[T any] struct {
 	Record T   `json:"record"`
 }
 
-// NewPut returns the operation that stores record under key.
+// NewPut returns the operation that stores record under key, in BaseFormat.
 func NewPut[T any](key string, record T) store.Operation {
-	encoded, err := json.Marshal(value[T]{FormatVersion, record})
+	return store.Operation{Kind: store.Put, Key: key, Value: Encode(BaseFormat, record)}
+}
+
+// Encode returns the value that holds record.
+func Encode[T any](format int, record T) []byte {
+	encoded, err := json.Marshal(value[T]{format, record})
 	if err != nil {
-		panic(fmt.Errorf("encode key %q: %w", key, err))
+		panic(fmt.Errorf("encode %T: %w", record, err))
 	}
-	return store.Operation{Kind: store.Put, Key: key, Value: encoded}
+	return encoded
 }
 
 // Decode returns the record that NewPut stored in entry.
 func Decode[T any](entry store.Entry) (T, error) {
 	var decoded value[T]
 	err := json.Unmarshal(entry.Value, &decoded)
-	if err == nil && decoded.Format != FormatVersion {
-		err = fmt.Errorf("format version is %d, this program reads %d", decoded.Format, FormatVersion)
+	if err == nil && (decoded.Format < BaseFormat || decoded.Format > LatestFormat) {
+		err = fmt.Errorf("format version is %d, this program reads %d to %d", decoded.Format, BaseFormat, LatestFormat)
 	}
 	if err != nil {
 		var zero T

@@ -14,6 +14,8 @@ type Heartbeat struct {
 	// LinkID is set by a gateway, and changes whenever messages between it and
 	// the node may have been lost. Attachments do not outlive their link.
 	LinkID uint64
+	// StoreFormat is the latest format of stored values that the sender reads, or 0 from a program that reads only the first.
+	StoreFormat int
 }
 
 // HeartbeatReply is sent only while the node's media workers run.
@@ -28,6 +30,8 @@ type HeartbeatReply struct {
 	// node has so many gateways that they take turns, and must send each other Alerts.
 	SlotDelay time.Duration
 	Store     StoreStatus
+	// StoreFormat is as in Heartbeat.
+	StoreFormat int
 	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
 	HasUnwrittenCopies bool
 }

@@ -22,6 +22,8 @@ type Locate struct {
 	// MinVersion, if it is not 0, forbids a claim of a room at an earlier roster version. A member
 	// has shown that it existed, and a node that the gateway does not know may be about to restore it.
 	MinVersion uint64
+	// StoreFormat is the latest that every node reads.
+	StoreFormat int
 	// Store keeps a node that has just started from claiming a room that the store has lost.
 	Store StoreStatus
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -32,10 +33,12 @@ const (
 
 // gatewayLink is one link ID of one gateway, and the client connections that it carries.
 type gatewayLink struct {
-	node        *Node
-	address     string
-	id          uint64
-	isBroken    bool
+	node     *Node
+	address  string
+	id       uint64
+	isBroken bool
+	// storeFormat is from the latest heartbeat.
+	storeFormat int
 	attachments sorted.Map[uint64, *attachment]
 	// The times are on the monitor's running clock.
 	heardTime, announcementTime eventloop.Time
@@ -67,9 +70,12 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 }
 
 func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
-	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation}
-	if heartbeat.LinkID != 0 && n.getGatewayLink(address, heartbeat.LinkID).isBroken {
-		reply.BrokenLinkID = heartbeat.LinkID
+	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation, StoreFormat: schema.LatestFormat}
+	if heartbeat.LinkID != 0 {
+		link := n.getGatewayLink(address, heartbeat.LinkID)
+		if link.storeFormat = heartbeat.StoreFormat; link.isBroken {
+			reply.BrokenLinkID = heartbeat.LinkID
+		}
 	}
 	n.workers.runIfResponsive(address, func() {
 		reply.Load, reply.SlotDelay = n.getLoad(), n.getSlotDelay(address)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 )
@@ -134,6 +135,7 @@ func (l *lookup) claimRoom() {
 	n.reservedCount += expectedCount
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
 	grant := n.newGrant(l.header.LastEpoch + 1)
+	l.header.DefersMembers = l.header.DefersMembers || l.isReadEverywhere(schema.DeferredMembersFormat)
 	roster.Claim(n.loop, n.store, l.header, grant, func(writer *roster.Writer, err error) {
 		n.reservedCount -= expectedCount
 		switch {
@@ -150,6 +152,12 @@ func (l *lookup) claimRoom() {
 			}
 		}
 	})
+}
+
+// isReadEverywhere reports whether every node and gateway reads format, which some do not during a rolling upgrade.
+func (l *lookup) isReadEverywhere(format int) bool {
+	isOutdated := func(link *gatewayLink) bool { return !link.isBroken && link.storeFormat < format }
+	return l.request.StoreFormat >= format && !slices.ContainsFunc(l.node.gateways.ListValues(), isOutdated)
 }
 
 func (l *lookup) finish(location wire.Location) {

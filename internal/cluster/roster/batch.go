@@ -1,0 +1,77 @@
+package roster
+
+import (
+	"math"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// maxBatchSize leaves a log key and a member key for each change, one operation for the header and one for pruning.
+const maxBatchSize = (store.MaxOperations - 2) / 2
+
+// batch is one transaction and its effect.
+type batch struct {
+	transaction    store.Transaction
+	header         Header
+	changes        []Change
+	expiredVersion uint64
+}
+
+func (w *Writer) buildBatch() *batch {
+	changes, _ := w.Staged.GetChanges(w.Committed.version)
+	built := &batch{changes: changes[:min(len(changes), maxBatchSize)]}
+	built.header, w.isHeaderStaged = w.buildHeader(built.changes), false
+	room := w.header.Room
+	operations := []store.Operation{built.header.newPut()}
+	for _, change := range built.changes {
+		operations = append(operations, schema.NewPut(getLogKey(room, change.Version), change))
+	}
+	var expired []Change
+	if w.header.DefersMembers {
+		expired = w.Committed.listExpiredChanges(w.loop.Now(), maxBatchSize)
+		operations = appendMemberWrites(operations, room, expired)
+	} else {
+		expired = w.Committed.listExpiredChanges(w.loop.Now(), math.MaxInt)
+		operations = appendMemberWrites(operations, room, built.changes)
+	}
+	if len(expired) > 0 {
+		built.expiredVersion = expired[len(expired)-1].Version
+		operations = append(operations, store.Operation{Kind: store.Delete, Key: getLogPrefix(room), End: getLogKey(room, built.expiredVersion+1)})
+	}
+	built.transaction = store.Transaction{If: newHeaderCondition(w.header), Then: operations, Else: []store.Operation{newHeaderGet(room)}}
+	return built
+}
+
+func (w *Writer) buildHeader(changes []Change) Header {
+	header := w.stagedHeader
+	header.Version, header.MemberCount = w.Committed.version+uint64(len(changes)), w.Committed.GetMemberCount()
+	for _, change := range changes {
+		switch change.Kind {
+		case protocol.ChangeJoin:
+			header.MemberCount++
+		case protocol.ChangeLeave:
+			header.MemberCount--
+		}
+	}
+	// A rising WriteTime makes each header's encoding unique, which the condition and handleResult rely on.
+	header.WriteTime = max(w.loop.Now(), w.header.WriteTime+1)
+	header.encode()
+	return header
+}
+
+// appendMemberWrites applies changes to the member keys. A transaction may write a key only once, so the last change of each member wins.
+func appendMemberWrites(operations []store.Operation, room string, changes []Change) []store.Operation {
+	for index, change := range changes {
+		switch key := getMemberKey(room, change.Record.ID); {
+		case slices.ContainsFunc(changes[index+1:], func(later Change) bool { return later.Record.ID == change.Record.ID }):
+		case change.Kind == protocol.ChangeLeave:
+			operations = append(operations, store.Operation{Kind: store.Delete, Key: key})
+		default:
+			operations = append(operations, schema.NewPut(key, change.Record))
+		}
+	}
+	return operations
+}
