@@ -41,6 +41,18 @@ The suspicion that polling `getStats` every 100 ms was the cost was wrong: a cal
 clients with their cluster from 2.87 to 2.76 cores. Rendering at a quarter of the pixel density saved nothing either. A 288p camera at 10 fps,
 in place of 360p at 15 fps, gave 2.1 cores.
 
+## Firefox loses statistics requests
+
+Two of 24 transport tests hung for three minutes inside a call to Firefox's page, while its media went on. In an experiment that called `getStats` every 8 ms through 15 joins,
+one promise never settled although later ones did. The path monitor awaited each request before the next, so one such loss would have stopped the watchdog for the rest of the session.
+It now repeats a request every 200 ms and takes the first answer. A timeout that discards the late answer would get no sample at all on a busy CPU.
+
+## Differences from the Go SDK
+
+A side-by-side reading found five that had no reason. The JavaScript SDK now does as the Go SDK does: it ignores the roster of a repeated `joined` that is not newer, completes a join in flight before it leaves,
+reconnects after a fatal error about one message, replaces a connection that is not attached within 10 s, and pings every 5 s instead of every second.
+Two remain. It does not pace `update` messages, and `disconnect()` rejects the data messages that are still queued, where the Go SDK sends them first.
+
 ## Firefox and loopback
 
 Firefox formed no candidate pair with a cluster on 127.0.0.1. An early check had seemed to show that it did; those packets came from

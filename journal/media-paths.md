@@ -51,9 +51,41 @@ Owner and standby share keys, and audio is resent by encrypting the same packet 
 repeat a GCM nonce with different content. The worker checks each ciphertext before it leaves: the SSRC must be the epoch's, video
 must advance, and a repeated audio number must have the same tag. It costs about 1% of a loaded node's CPU, which we accepted.
 
-## An ICE restart that Firefox does not complete over TLS
+## Three causes of one intermittent test
 
-The transport test read the selected pair after a takeover, and failed in CI because Firefox reported none. Waiting for one showed a defect behind that: in 4 of 24 runs
-the restarted generation had two succeeded pairs and no nomination after 4 s, while media continued on the earlier pair with no rejoin. The cause is not known, nor whether it is new.
-Commit e9169c5 let the test accept working pairs in that state. A review found that less strict, so it was undone: the test waits for a selected pair, and fails when this defect occurs.
-In 16 further runs, eight at a time, Firefox once reported an ICE failure over TCP after the takeover. The test catches that too.
+The transport test failed in about one run of five. Over TLS, Firefox had two succeeded pairs and no nomination after the ICE restart that follows a takeover.
+Over TCP it sometimes reported an ICE failure. Commit e9169c5 let the test accept that state; a review found it less strict, and it was undone.
+
+We suspected the immediate restart, the nomination hold, TURN permissions, cancelled pairs, and a nomination that Firefox had acknowledged and discarded.
+All were wrong. The causes came from merging a trace of our agents with Firefox's log (`MOZ_LOG=nicer:3,mtransport:3`) and listing the nodes that each generation reached.
+
+### Equal relayed addresses
+
+A node made up each relayed address from its own IP address and a connection counter, so nodes on one host issued the same ones. Firefox closes an
+allocation whose address it already has, and that allocation was its only path to that node. In 18 of 24 runs it missed a standby at the join, which no test noticed.
+The test failed when the missed node was the owner: the two succeeded pairs were the standby's.
+
+| Option | Result |
+|---|---|
+| A random port | Not built. About one restart in 5,000 would still collide. |
+| **The node's own UDP address for every allocation** | Chosen. It differs between nodes by construction. Firefox keeps one allocation for each node, where it had one for each interface; it never moves to a lower pair anyway. |
+
+After the change Firefox reached all three nodes in 16 of 16 runs. The cluster of three then needed no restart after the takeover, so the test now has four nodes and waits for the new standby.
+
+### Chromium stops gathering
+
+In at least 2 of 110 runs Chromium rejoined at the takeover, because the first standby had never heard from it. Its statistics showed no relay candidate for that node, although
+the TCP connections had opened. Chromium stops gathering when a pair of the new generation becomes writable, and discards the allocations that are still in progress. On loopback that is a rare race;
+with nodes at different distances it would be the rule. With the nodes' connections opening 0, 500 and 1,000 ms late, 4 of 4 runs missed a standby for 30 s.
+
+A page cannot ask for continual gathering. So a relayed Chromium client applies a restart's offer without its candidates, and adds them when gathering is complete, or after 1.5 s.
+The same test then passed 9 of 9 times. Other clients, and a restart that a new owner needs for the media itself, do not wait.
+
+### Firefox's TCP port
+
+Firefox draws the local port of its TCP candidate at random from 49152 to 65535, and does not check that it is free. If it is not, every connection of that generation fails at once, and ICE fails 5 s later.
+We did not see the `bind` error itself. The evidence is Firefox's source, and that the seven failed ports which we examined were all even and below 61000, as those of Linux's `connect` are.
+Six of 24 runs failed so while the machine ran other work.
+
+The SDK already rejoins then, and media continues on the earlier pair for those 5 s. A second restart would be sooner, but Firefox closes the working generation when it gets one; it was not built.
+The test now runs on `::1`, where the machine's other sockets are not, with unchanged assertions.
