@@ -6,6 +6,13 @@ import (
 	"time"
 )
 
+// SliceDuration is how long a pass runs posted functions before it turns to urgent ones and releases its output.
+// A shorter one answers heartbeats sooner behind a backlog, and makes smaller writes.
+const SliceDuration = 2 * time.Millisecond
+
+// task is a posted function. urgentPart, if it is set, does some of the work of callback ahead of its turn.
+type task struct{ callback, urgentPart func() }
+
 // Runner drives a Loop in real time and runs functions that other goroutines post.
 //
 // A pass runs the posted functions and then the due timers, so a timeout never
@@ -21,14 +28,14 @@ type Runner struct {
 	wakeTimer *time.Timer
 
 	mutex  sync.Mutex
-	posted []func()
+	posted []task
 	// isIdle means that Run has started and not returned, and that no pass is running.
 	isIdle bool
 	// needsPass means that Run was woken during another goroutine's pass.
 	needsPass bool
 
 	// The goroutine that runs a pass owns the remaining fields.
-	running    []func()
+	running    []task
 	collectors []func() func()
 	wakeTime   Time
 }
@@ -40,22 +47,32 @@ func NewRunner() *Runner {
 
 // Post queues callback to run on the loop, in posting order. It never blocks,
 // so a caller that posts on behalf of a remote peer must bound its own backlog.
-func (r *Runner) Post(callback func()) {
+func (r *Runner) Post(callback func()) { r.postTask(task{callback: callback}) }
+
+// PostUrgent is Post, except that callback overtakes the other functions when a pass is long.
+func (r *Runner) PostUrgent(callback func()) {
+	callback = sync.OnceFunc(callback)
+	r.postTask(task{callback, callback})
+}
+
+func (r *Runner) postTask(added task) {
 	r.mutex.Lock()
-	r.posted = append(r.posted, callback)
+	r.posted = append(r.posted, added)
 	r.mutex.Unlock()
 	r.wakeRun()
 }
 
-// PostAndRun is Post, except that the caller runs one pass itself if the loop is idle.
-func (r *Runner) PostAndRun(callback func()) {
+// PostAndRun is Post, except that the caller runs one pass itself if the loop is idle. urgentPart may be nil. When a
+// pass is long, it runs once ahead of the other functions, with the clock still at the start of that pass.
+func (r *Runner) PostAndRun(callback, urgentPart func()) {
 	r.mutex.Lock()
-	r.posted = append(r.posted, callback)
+	r.posted = append(r.posted, task{callback, urgentPart})
 	r.runPassAndUnlock()
 }
 
-// AtPassEnd calls collect on the loop, after the current pass's timers. The function that it returns then
-// runs off the loop, possibly during later passes, and must not block. Call AtPassEnd only from the loop.
+// AtPassEnd calls collect on the loop, after the current pass's timers, or sooner if the pass is long. The function
+// that it returns then runs, possibly off the loop and during later passes, and must not block.
+// Call AtPassEnd only from the loop.
 func (r *Runner) AtPassEnd(collect func() func()) { r.collectors = append(r.collectors, collect) }
 
 // Run handles posted functions and timers until ctx ends. No pass runs after it has returned.
@@ -102,20 +119,13 @@ func (r *Runner) runPassAndUnlock() {
 	r.mutex.Unlock()
 
 	r.Loop.SetNow(now)
-	for _, callback := range r.running {
-		callback()
-	}
-	clear(r.running)
+	r.runTasks(now)
 	r.Loop.RunDue(now)
 	if deadline := r.Loop.GetDeadline(); deadline != r.wakeTime {
 		r.wakeTime = deadline
 		r.wakeTimer.Reset(deadline.Sub(ReadClock()))
 	}
-	afterPass := make([]func(), 0, 1)
-	for _, collect := range r.collectors {
-		afterPass = append(afterPass, collect())
-	}
-	r.collectors = r.collectors[:0]
+	afterPass := r.runCollectors(make([]func(), 0, 1))
 
 	r.mutex.Lock()
 	r.isIdle = true
@@ -127,4 +137,49 @@ func (r *Runner) runPassAndUnlock() {
 	for _, callback := range afterPass {
 		callback()
 	}
+}
+
+func (r *Runner) runTasks(sliceStart Time) {
+	for index := range r.running {
+		if index > 0 && ReadClock().Sub(sliceStart) >= SliceDuration {
+			r.runUrgentParts(r.running[index:])
+			sliceStart = ReadClock()
+		}
+		r.running[index].callback()
+	}
+	clear(r.running)
+}
+
+// runUrgentParts runs those of waiting and of the tasks that were posted during the pass, and releases the output.
+func (r *Runner) runUrgentParts(waiting []task) {
+	r.mutex.Lock()
+	urgentParts := takeUrgentParts(takeUrgentParts(nil, waiting), r.posted)
+	r.mutex.Unlock()
+	if len(urgentParts) == 0 {
+		return
+	}
+	for _, urgentPart := range urgentParts {
+		urgentPart()
+	}
+	for _, release := range r.runCollectors(nil) {
+		release()
+	}
+}
+
+func takeUrgentParts(taken []func(), tasks []task) []func() {
+	for index := range tasks {
+		if urgentPart := tasks[index].urgentPart; urgentPart != nil {
+			taken, tasks[index].urgentPart = append(taken, urgentPart), nil
+		}
+	}
+	return taken
+}
+
+// runCollectors appends the functions that the collectors return.
+func (r *Runner) runCollectors(results []func()) []func() {
+	for _, collect := range r.collectors {
+		results = append(results, collect())
+	}
+	r.collectors = r.collectors[:0]
+	return results
 }

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ func TestPassesOnManyGoroutinesKeepOrderAndLoseNothing(t *testing.T) {
 	for poster := range posterCount {
 		go func() {
 			for index := range postCount {
-				post := runner.PostAndRun
+				post := func(callback func()) { runner.PostAndRun(callback, nil) }
 				if index%7 == 0 {
 					post = runner.Post
 				}
@@ -39,13 +40,32 @@ func TestPassesOnManyGoroutinesKeepOrderAndLoseNothing(t *testing.T) {
 func TestNoPassRunsBeforeOrAfterRun(t *testing.T) {
 	runner, callCount := NewRunner(), 0
 	ctx, cancel := context.WithCancel(t.Context())
-	runner.PostAndRun(func() { callCount++; cancel() })
+	runner.PostAndRun(func() { callCount++; cancel() }, nil)
 	if callCount != 0 {
 		t.Fatal("a callback ran before Run")
 	}
 	runner.Run(ctx)
-	runner.PostAndRun(func() { callCount++ })
+	runner.PostAndRun(func() { callCount++ }, nil)
 	if callCount != 1 {
 		t.Errorf("%d callbacks ran, expected 1", callCount)
+	}
+}
+
+func TestUrgentFunctionsOvertakeABacklogOnce(t *testing.T) {
+	var calls []string
+	record := func(name string) func() { return func() { calls = append(calls, name) } }
+	runner := NewRunner()
+	ctx, cancel := context.WithCancel(t.Context())
+	runner.Post(func() {
+		runner.AtPassEnd(func() func() { return record("output") })
+		runner.PostAndRun(record("split"), record("urgent part"))
+		runner.PostUrgent(record("urgent"))
+		runner.Post(cancel)
+		time.Sleep(SliceDuration)
+	})
+	runner.Post(record("backlog"))
+	runner.Run(ctx)
+	if expected := []string{"urgent part", "urgent", "output", "backlog", "split"}; !slices.Equal(calls, expected) {
+		t.Errorf("the calls were %v, expected %v", calls, expected)
 	}
 }

@@ -39,7 +39,10 @@ func OpenStore(settings *config.Config, role config.Role, post func(callback fun
 // OpenPeer returns a Peer whose loop is not yet running.
 func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, error) {
 	runner := eventloop.NewRunner()
-	network, err := mesh.Listen(mesh.Config{Runner: runner, ListenAddress: listenAddress, Address: advertisedAddress, TLS: p.Identity.NewTLSConfig(), Logger: p.Logger})
+	network, err := mesh.Listen(mesh.Config{
+		Runner: runner, ListenAddress: listenAddress, Address: advertisedAddress, TLS: p.Identity.NewTLSConfig(), Logger: p.Logger,
+		IsPaced: p.Role == config.RoleSFU,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s.cluster_listen: %w", p.Role, err)
 	}

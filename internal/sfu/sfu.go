@@ -49,7 +49,14 @@ func Run(ctx context.Context, process *role.Process) error {
 	}
 	defer peer.Close()
 	var node *control.Node
-	media, err := listenForMedia(process, candidates, func(event mediaplane.Event) { peer.Runner.Post(func() { node.HandleEvent(event) }) })
+	media, err := listenForMedia(process, candidates, func(event mediaplane.Event) {
+		post := peer.Runner.Post
+		// Heartbeat replies may be waiting for it.
+		if _, isProbeReply := event.(mediaplane.ProbeReply); isProbeReply {
+			post = peer.Runner.PostUrgent
+		}
+		post(func() { node.HandleEvent(event) })
+	})
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/transport/tcp"
@@ -22,8 +25,8 @@ const (
 	// maxQueuedEnvelopes bounds the memory held during a dial, and maxBacklogBytes that for a peer that does not read.
 	maxQueuedEnvelopes = 1 << 17
 	maxBacklogBytes    = 64 << 20
-	// maxPostedReads bounds one peer's backlog on the loop, in reads of bufferBytes; beyond it, TCP pushes back.
-	maxPostedReads = 16
+	// maxPostedBytes bounds one peer's backlog on the loop. Beyond it TCP pushes back, and urgent messages wait too.
+	maxPostedBytes = 512 << 10
 	bufferBytes    = 16 << 10
 )
 
@@ -45,11 +48,12 @@ type connection struct {
 	encoder *gob.Encoder
 	decoder *gob.Decoder
 
-	// The reading goroutine owns received, the envelopes that are decoded and not yet posted.
-	socket   *tls.Conn
-	received []*wire.Envelope
-	handle   func(*wire.Envelope)
-	posted   chan struct{}
+	// The reading goroutine owns received, the envelopes that are decoded and not yet posted, and the size of their last read.
+	socket        *tls.Conn
+	received      []*wire.Envelope
+	readByteCount int
+	handle        func(*wire.Envelope)
+	postedBytes   *semaphore.Weighted
 
 	mutex sync.Mutex
 	queue []*wire.Envelope
@@ -59,7 +63,7 @@ type connection struct {
 
 func newConnection(mesh *Mesh) *connection {
 	ctx, cancel := context.WithCancelCause(mesh.ctx)
-	return &connection{mesh: mesh, ctx: ctx, cancel: cancel, posted: make(chan struct{}, maxPostedReads), isFlushing: true}
+	return &connection{mesh: mesh, ctx: ctx, cancel: cancel, postedBytes: semaphore.NewWeighted(maxPostedBytes), isFlushing: true}
 }
 
 // attach starts TLS on socket with tls.Client or tls.Server.
@@ -156,22 +160,42 @@ func (c *connection) run(handle func(*wire.Envelope)) error {
 }
 
 // Read is the decoder's source. It first posts the envelopes of the previous read, so that they share a pass.
-func (c *connection) Read(buffer []byte) (int, error) {
-	if envelopes := c.received; len(envelopes) > 0 {
-		c.received = nil
-		select {
-		case c.posted <- struct{}{}:
-		case <-c.ctx.Done():
-			return 0, c.ctx.Err()
+func (c *connection) Read(buffer []byte) (_ int, err error) {
+	if len(c.received) > 0 {
+		if err := c.postReceived(); err != nil {
+			return 0, err
 		}
-		c.mesh.config.Runner.PostAndRun(func() {
-			<-c.posted
-			for _, envelope := range envelopes {
+	}
+	c.readByteCount, err = c.socket.Read(buffer)
+	return c.readByteCount, err
+}
+
+func (c *connection) postReceived() error {
+	envelopes, byteCount := c.received, int64(min(c.readByteCount, maxPostedBytes))
+	c.received = nil
+	if err := c.postedBytes.Acquire(c.ctx, byteCount); err != nil {
+		return err
+	}
+	var handleUrgent func()
+	if slices.ContainsFunc(envelopes, (*wire.Envelope).IsUrgent) {
+		handleUrgent = func() {
+			for index, envelope := range envelopes {
+				if envelope.IsUrgent() {
+					envelopes[index] = nil
+					c.handle(envelope)
+				}
+			}
+		}
+	}
+	c.mesh.config.Runner.PostAndRun(func() {
+		c.postedBytes.Release(byteCount)
+		for _, envelope := range envelopes {
+			if envelope != nil {
 				c.handle(envelope)
 			}
-		})
-	}
-	return c.socket.Read(buffer)
+		}
+	}, handleUrgent)
+	return nil
 }
 
 func (c *connection) readFrame() (frame, error) {

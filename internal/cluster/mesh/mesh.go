@@ -13,6 +13,8 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/tcp"
@@ -28,9 +30,15 @@ const (
 	idleTimeout = 5 * time.Second
 	// maxInlineEnvelopes is the most that the goroutine of a pass writes by itself. That saves
 	// a thread's wake-up for each connection, and delays that goroutine's next input.
-	maxInlineEnvelopes = 8
+	maxInlineEnvelopes = 32
 	// acceptRetryInterval spaces Accept calls that fail, as when file descriptors run out.
 	acceptRetryInterval = 100 * time.Millisecond
+	// A Mesh with IsPaced starts handshakeBurst inbound handshakes at once, and then one each handshakeInterval. The Go
+	// scheduler runs them ahead of later heartbeats. A longer interval delays the connections to a node that has just started.
+	handshakeBurst    = 8
+	handshakeInterval = 20 * time.Millisecond
+	// maxHandshakeDelay leaves the dialler time to finish. A connection whose turn would be later gets none.
+	maxHandshakeDelay = connectTimeout * 3 / 4
 )
 
 var (
@@ -47,6 +55,8 @@ type Config struct {
 	// TLS serves both ends of a connection.
 	TLS    *tls.Config
 	Logger *slog.Logger
+	// IsPaced limits the rate of inbound handshakes, for a process that is replaced if it answers late.
+	IsPaced bool
 }
 
 // Mesh is a wire.Network. Send and the handler run on the loop of Config.Runner.
@@ -54,8 +64,9 @@ type Mesh struct {
 	config   Config
 	listener net.Listener
 	// ctx ends every connection.
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx              context.Context
+	cancel           context.CancelFunc
+	handshakeLimiter *rate.Limiter
 
 	// The loop owns the remaining fields.
 	handler wire.Handler
@@ -86,7 +97,14 @@ func Listen(config Config) (*Mesh, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Mesh{config: config, listener: listener, ctx: ctx, cancel: cancel, peers: map[string]*peer{}, failed: map[string]bool{}}, nil
+	limit := rate.Inf
+	if config.IsPaced {
+		limit = rate.Every(handshakeInterval)
+	}
+	return &Mesh{
+		config: config, listener: listener, ctx: ctx, cancel: cancel, handshakeLimiter: rate.NewLimiter(limit, handshakeBurst),
+		peers: map[string]*peer{}, failed: map[string]bool{},
+	}, nil
 }
 
 // Start directs input to handler. Call it before the Runner runs.
@@ -179,7 +197,24 @@ func (m *Mesh) acceptConnections() {
 	}
 }
 
+// waitForHandshake reports whether an inbound connection has got its turn.
+func (m *Mesh) waitForHandshake() bool {
+	ctx, cancel := context.WithTimeout(m.ctx, maxHandshakeDelay)
+	defer cancel()
+	if m.handshakeLimiter.Wait(ctx) != nil {
+		// A prompt close would look like the end of this process, and bring the next dial sooner.
+		<-ctx.Done()
+		return false
+	}
+	return true
+}
+
 func (m *Mesh) serveAccepted(socket net.Conn) {
+	if !m.waitForHandshake() {
+		m.config.Logger.Debug("too many new cluster connections", "remote", socket.RemoteAddr().String())
+		_ = socket.Close()
+		return
+	}
 	accepted := newConnection(m)
 	address, err := accepted.accept(socket)
 	if err != nil {
@@ -187,7 +222,7 @@ func (m *Mesh) serveAccepted(socket net.Conn) {
 		return
 	}
 	var source *peer
-	m.config.Runner.Post(func() { source = m.adoptConnection(address, accepted) })
+	m.config.Runner.PostUrgent(func() { source = m.adoptConnection(address, accepted) })
 	err = accepted.run(func(envelope *wire.Envelope) { m.handleEnvelope(source, accepted, envelope) })
 	m.config.Runner.Post(func() { m.disconnect(source, err) })
 }

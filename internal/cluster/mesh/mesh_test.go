@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,7 +52,7 @@ func newClusterTLS(t *testing.T) *tls.Config {
 
 func startNode(t *testing.T, tlsConfig *tls.Config, listenAddress string) *testNode {
 	t.Helper()
-	mesh, err := Listen(Config{Runner: eventloop.NewRunner(), ListenAddress: listenAddress, TLS: tlsConfig, Logger: slog.New(slog.DiscardHandler)})
+	mesh, err := Listen(Config{Runner: eventloop.NewRunner(), ListenAddress: listenAddress, TLS: tlsConfig, Logger: slog.New(slog.DiscardHandler), IsPaced: true})
 	requireNoError(t, err)
 	mesh.config.Address = mesh.listener.Addr().String()
 	node := &testNode{t: t, mesh: mesh, address: mesh.config.Address, inputs: make(chan input, 1<<16)}
@@ -98,7 +99,7 @@ func (n *testNode) expectDisconnect(address string) {
 }
 
 func TestSimultaneousDialsKeepOrderInBothDirections(t *testing.T) {
-	const messageCount = 3 * maxPostedReads * bufferBytes / 16
+	const messageCount = 3 * maxPostedBytes / 32
 	tlsConfig := newClusterTLS(t)
 	first, second := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
 	for number := range uint64(messageCount) {
@@ -180,4 +181,54 @@ func TestOnlyUnusedConnectionsAreClosed(t *testing.T) {
 	used.expectDisconnect(unused.address)
 	unused.expectDisconnect(used.address)
 	exchangeMessages(3)
+}
+
+func TestHeartbeatOvertakesABacklog(t *testing.T) {
+	tlsConfig := newClusterTLS(t)
+	sender, receiver := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
+	sender.send(receiver.address, newNumberedEnvelope(1))
+	receiver.expectNumber(sender.address, 1)
+	// The backlog is one pass of 20 s, unless isFinished shortens it.
+	var isFinished atomic.Bool
+	defer isFinished.Store(true)
+	hasStarted := make(chan struct{})
+	runner := receiver.mesh.config.Runner
+	runner.Post(func() {
+		runner.Post(func() { close(hasStarted) })
+		for range 20_000 {
+			runner.Post(func() {
+				if !isFinished.Load() {
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+	})
+	<-hasStarted
+	sender.send(receiver.address, &wire.Envelope{Detach: &wire.Detach{AttachmentID: 2}})
+	sender.send(receiver.address, newNumberedEnvelope(3))
+	if envelope := receiver.receive(sender.address); envelope == nil || envelope.Heartbeat == nil {
+		t.Fatalf("received %+v first, expected the heartbeat", envelope)
+	}
+	isFinished.Store(true)
+	if envelope := receiver.receive(sender.address); envelope == nil || envelope.Detach == nil {
+		t.Fatalf("received %+v second, expected the detachment", envelope)
+	}
+}
+
+func TestInboundHandshakesArePaced(t *testing.T) {
+	const pacedCount = 10
+	tlsConfig := newClusterTLS(t)
+	receiver := startNode(t, tlsConfig, "127.0.0.1:0")
+	startTime := time.Now()
+	for range handshakeBurst + pacedCount {
+		startNode(t, tlsConfig, "127.0.0.1:0").send(receiver.address, newNumberedEnvelope(1))
+	}
+	for range handshakeBurst + pacedCount {
+		if received := <-receiver.inputs; received.envelope == nil {
+			t.Fatalf("%s was disconnected, expected its message", received.address)
+		}
+	}
+	if elapsed := time.Since(startTime); elapsed < pacedCount*handshakeInterval {
+		t.Errorf("the handshakes took %s, expected at least %s", elapsed, pacedCount*handshakeInterval)
+	}
 }

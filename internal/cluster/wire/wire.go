@@ -37,10 +37,14 @@ type Envelope struct {
 	AdminReply   *AdminReply
 }
 
+// IsUrgent reports whether the sender takes a late answer for a failure. Such a message
+// may overtake the others that wait for a busy receiver, so that a backlog does not look like a hang.
+func (e *Envelope) IsUrgent() bool { return e.Heartbeat != nil || e.Query != nil }
+
 // Network sends messages to other processes, named by their advertised cluster address.
 type Network interface {
 	// Send queues envelope and connects if necessary. Messages to one address
-	// arrive in order; any may be lost, but only together with a HandleDisconnect.
+	// arrive in order, urgent ones aside; any may be lost, but only together with a HandleDisconnect.
 	Send(address string, envelope *Envelope)
 }
 

@@ -127,3 +127,14 @@ func BenchmarkCascade(b *testing.B) {
 		b.ReportMetric(float64(total.maxConnectionCount), "new-connections/node")
 	}
 }
+
+// With lookups at random nodes, or with heartbeats that wait behind other work, these faults take healthy nodes with them.
+func TestFaultsDoNotSpreadAmongNodesWithLimitedCPU(t *testing.T) {
+	t.Parallel()
+	c, clients := startLimitedCluster(t, 120, 2, 1.7)
+	for index, inject := range []cascadeFault{hangAfterStall, stealCPU} {
+		if result := measureCascade(c, clients, inject); result.takeoverCount > 0 || result.rejoinCount > 0 {
+			t.Fatalf("fault %d caused %+v, expected no takeover from a healthy node and no rejoin", index, result)
+		}
+	}
+}

@@ -64,14 +64,15 @@ type Node struct {
 	loop   *eventloop.Loop
 	logger *slog.Logger
 	// self is the node's record in the registry.
-	self     registry.Node
-	store    *observedStore
-	monitor  *liveness.Monitor
-	registry *registry.View
-	workers  *workerPool
-	peers    *peerSet
-	restarts *restartQueue
-	starts   *startQueue
+	self       registry.Node
+	store      *observedStore
+	monitor    *liveness.Monitor
+	registry   *registry.View
+	workers    *workerPool
+	peers      *peerSet
+	restarts   *restartQueue
+	starts     *startQueue
+	startMeter startMeter
 	// inboundSilence watches all datagrams, and outboundSilence only those that acknowledge the node's own.
 	inboundSilence, outboundSilence silenceDetector
 

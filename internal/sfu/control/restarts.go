@@ -12,10 +12,6 @@ const (
 	// once after a takeover, they delay heartbeat replies enough to cause the next one.
 	restartSpacing    = 16 * time.Millisecond
 	minRestartSpacing = 2 * time.Millisecond
-	// A node reports that it is recovering for recoveryPeriod after it took over more than
-	// backlogThreshold members, and while that many restarts wait. Fewer cannot delay its replies.
-	recoveryPeriod   = 3 * time.Second
-	backlogThreshold = 16
 )
 
 // restartQueue paces the ICE restarts of a node, in the order of their requests.
@@ -53,10 +49,4 @@ func (q *restartQueue) startNext() {
 	if len(q.sessions) > 0 {
 		q.timer.SetAt(q.nextTime)
 	}
-}
-
-func (n *Node) hasRecentTakeover() bool { return n.loop.Now().Sub(n.takeoverTime) < recoveryPeriod }
-
-func (n *Node) isRecovering() bool {
-	return len(n.restarts.sessions) > backlogThreshold || n.hasRecentTakeover() && n.inheritedCount > backlogThreshold
 }

@@ -60,6 +60,7 @@ func (m *member) startSession() {
 		m.supersededSessionID = m.state.Session.ID
 	}
 	m.stopSession()
+	r.node.recordSessionStart()
 	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)
 	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint}
 	s := m.newSession()

@@ -42,8 +42,6 @@ const (
 	// minResponseCount is how many client responses a standby needs during the owner's media silence.
 	// One can pass a lossy link by chance while the owner's do not. Each further one adds up to 20 ms.
 	minResponseCount = 5
-	// witnessCount is the number that are asked among the gateways, the peers in the zones of the two nodes, and the other peers.
-	witnessCount = 2
 )
 
 // ownerWatch decides whether one owner has failed, for all the rooms that this node backs for it.
@@ -207,31 +205,4 @@ func (s *standbyRoom) canReachClients() bool {
 		return true
 	}
 	return !slices.ContainsFunc(s.members.ListValues(), s.isCheckable)
-}
-
-// askWitnesses asks a few gateways and peers, chosen at random among those that answer.
-func (w *ownerWatch) askWitnesses() {
-	n := w.node
-	w.inquiryTime = n.loop.Now()
-	var gateways, nearPeers, thirdZonePeers []string
-	for _, link := range n.gateways.ListValues() {
-		if !link.isBroken && n.monitor.GetRunningTime().Sub(link.heardTime) < evidenceLifetime {
-			gateways = append(gateways, link.address)
-		}
-	}
-	for _, peer := range n.monitor.ListPeers() {
-		switch zone := n.getZone(peer.Address); {
-		case peer == w.peer || !peer.IsUp(suspicionTimeout):
-		case zone == n.self.Zone || zone == n.getZone(w.peer.Address):
-			nearPeers = append(nearPeers, peer.Address)
-		default:
-			thirdZonePeers = append(thirdZonePeers, peer.Address)
-		}
-	}
-	envelope := &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: w.peer.Address, RequestTime: w.inquiryTime}}
-	for _, addresses := range [][]string{gateways, nearPeers, thirdZonePeers} {
-		for _, index := range n.config.Random.Perm(len(addresses))[:min(len(addresses), witnessCount)] {
-			n.send(addresses[index], envelope)
-		}
-	}
 }

@@ -27,8 +27,10 @@ const (
 	// connectionCost is what a new connection costs each end, in flightCount parts: TLS, gob's type information and the tunnel.
 	connectionCost = 6800 * time.Microsecond
 	flightCount    = 2
-	// connectionIdleTimeout is that of package mesh.
+	// The limits of package mesh.
 	connectionIdleTimeout = 5 * time.Second
+	handshakeBurst        = 8
+	handshakeInterval     = 20 * time.Millisecond
 	// speedSpread is how far the machines' speeds differ from the mean, in either direction.
 	speedSpread = 0.25
 	// minDescriptionBytes tells an offer from the other messages to a client.
@@ -45,7 +47,7 @@ type connection struct {
 }
 
 // EnableCPUModel gives the forwarding nodes coreCount cores on average, from now on. Media takes its share first.
-// The control loop and the handshakes share the rest in arrival order, and a pass sends its output when its cost has been paid.
+// The control loop and the handshakes share the rest, and work sends its output when its cost has been paid.
 // The first message between two processes, and the first after 5 s, waits for a handshake.
 func (c *Cluster) EnableCPUModel(coreCount float64) {
 	for _, node := range c.Nodes {
@@ -54,8 +56,8 @@ func (c *Cluster) EnableCPUModel(coreCount float64) {
 	c.hasCPUModel = true
 }
 
-// charge adds cost to the pass that is running.
-func (i *instance) charge(cost time.Duration) { i.passCost += cost }
+// charge adds cost to the slice of a pass that is running.
+func (i *instance) charge(cost time.Duration) { i.sliceCost += cost }
 
 func getEnvelopeCost(envelope *wire.Envelope) time.Duration {
 	switch {
@@ -68,23 +70,41 @@ func getEnvelopeCost(envelope *wire.Envelope) time.Duration {
 	}
 }
 
-// finishPass transmits the output of the pass, after the time that its cost takes.
-func (i *instance) finishPass() {
-	p, world := i.process, i.process.cluster.Loop
-	output, cost := i.output, i.passCost
-	i.output, i.passCost = nil, 0
+// getDuration returns the time that work of the given cost takes beside the node's media.
+func (i *instance) getDuration(cost time.Duration) time.Duration {
+	p := i.process
+	if p.CoreCount == 0 {
+		return 0
+	}
+	spareCoreCount := p.CoreCount - idleCoreCount - coresPerSession*float64(p.Workers.ownedCount)
+	return time.Duration(float64(cost) / min(max(spareCoreCount, minControlShare*p.CoreCount), 1))
+}
+
+// finishSlice transmits the output of the slice, after the time that its cost takes.
+func (i *instance) finishSlice() {
+	world, output, duration := i.process.cluster.Loop, i.output, i.getDuration(i.sliceCost)
+	i.output, i.sliceCost, i.recipients = nil, 0, i.recipients[:0]
 	transmitOutput := func() {
 		for _, transmit := range output {
 			transmit()
 		}
 	}
-	if p.CoreCount == 0 || cost == 0 {
+	if duration == 0 {
 		transmitOutput()
 		return
 	}
-	spareCoreCount := p.CoreCount - idleCoreCount - coresPerSession*float64(p.Workers.ownedCount)
-	i.busyEndTime = world.Now().Add(time.Duration(float64(cost) / min(max(spareCoreCount, minControlShare*p.CoreCount), 1)))
+	i.busyEndTime = world.Now().Add(duration)
 	world.NewTimer(transmitOutput).SetAt(i.busyEndTime)
+}
+
+// reserveHandshake returns how long an inbound handshake waits for its turn.
+func (i *instance) reserveHandshake() time.Duration {
+	now := i.process.cluster.Loop.Now()
+	if i.process.Node == nil {
+		return 0
+	}
+	i.acceptDebtTime = max(i.acceptDebtTime, now).Add(handshakeInterval)
+	return max(0, i.acceptDebtTime.Sub(now)-handshakeBurst*handshakeInterval)
 }
 
 // connect calls transmit once the instance has a connection to receiver.
@@ -101,7 +121,7 @@ func (i *instance) connect(receiver *instance, transmit func()) {
 		i.process.ConnectionCount++
 		receiver.process.ConnectionCount++
 		if c.hasCPUModel {
-			i.post(func() { shared.sendFlight(0) })
+			shared.postFlight(0)
 		}
 	}
 	if shared.sendTime = c.Loop.Now(); shared.isEstablished {
@@ -111,23 +131,30 @@ func (i *instance) connect(receiver *instance, transmit func()) {
 	}
 }
 
-// sendFlight runs on the end whose turn it is. The dialler has the even indexes.
-func (c *connection) sendFlight(index int) {
+// postFlight makes the end whose turn it is compute and send a flight. The dialler has the even indexes.
+// A handshake runs on a goroutine of its own, so heartbeats do not overtake it.
+func (c *connection) postFlight(index int) {
 	sender, receiver := c.ends[index%2], c.ends[1-index%2]
-	sender.charge(connectionCost / flightCount)
-	sender.output = append(sender.output, func() {
-		if index == 2*flightCount-1 {
-			c.establish()
-			return
+	if !sender.isAlive() {
+		c.establish()
+		return
+	}
+	world := sender.process.cluster
+	handleArrival := func() {
+		var delay time.Duration
+		if index == 0 {
+			delay = receiver.reserveHandshake()
 		}
-		sender.process.cluster.enqueue(sender.process, receiver.process, func() {
-			if receiver.isAlive() {
-				receiver.post(func() { c.sendFlight(index + 1) })
-			} else {
-				c.establish()
-			}
-		})
-	})
+		world.Loop.RunAfter(delay, func() { c.postFlight(index + 1) })
+	}
+	transmit := func() { world.enqueue(sender.process, receiver.process, handleArrival) }
+	if index == 2*flightCount-1 {
+		transmit = c.establish
+	}
+	sender.postInput(input{func() {
+		sender.charge(connectionCost / flightCount)
+		sender.output = append(sender.output, transmit)
+	}, true})
 }
 
 func (c *connection) establish() {

@@ -50,16 +50,25 @@ type instance struct {
 	loop    *eventloop.Loop
 	handler wire.Handler
 	wake    *eventloop.Timer
-	inbox   []func()
+	// backlog is the rest of a pass that has begun, and inbox the input for the next one.
+	backlog, inbox []input
 	// peers are the processes to which it has a connection.
 	peers       []*Process
 	connections map[*instance]*connection
 
-	// output and passCost are those of the pass that is running, and recipients the processes that its output goes to.
+	// output and sliceCost are those of the slice of a pass that is running, and recipients the processes that its output goes to.
 	output      []func()
-	passCost    time.Duration
+	sliceCost   time.Duration
 	recipients  []*Process
 	busyEndTime eventloop.Time
+	// acceptDebtTime is when the inbound handshakes so far are paid off.
+	acceptDebtTime eventloop.Time
+}
+
+// input is a posted function. An urgent one overtakes a backlog, as with eventloop.Runner.
+type input struct {
+	callback func()
+	isUrgent bool
 }
 
 func (c *Cluster) addProcess(address string, start func(*instance)) *Process {
@@ -146,9 +155,11 @@ func findRoomStatus(statuses []control.RoomStatus, room string) (control.RoomSta
 
 func (i *instance) isAlive() bool { return i != nil && i.process.instance == i }
 
-func (i *instance) post(callback func()) {
+func (i *instance) post(callback func()) { i.postInput(input{callback: callback}) }
+
+func (i *instance) postInput(added input) {
 	if i.isAlive() {
-		i.inbox = append(i.inbox, callback)
+		i.inbox = append(i.inbox, added)
 		i.wake.SetNoLaterThan(i.process.cluster.Loop.Now())
 	}
 }
@@ -157,19 +168,42 @@ func (i *instance) runInputs() {
 	if i.process.isPaused {
 		return
 	}
-	now, inbox := i.process.cluster.Loop.Now(), i.inbox
+	now := i.process.cluster.Loop.Now()
 	if now < i.busyEndTime {
 		i.wake.SetAt(i.busyEndTime)
 		return
 	}
-	i.inbox, i.recipients = nil, i.recipients[:0]
-	i.loop.SetNow(now)
-	for _, callback := range inbox {
-		callback()
+	if len(i.backlog) == 0 {
+		i.backlog, i.inbox = i.inbox, nil
+		i.loop.SetNow(now)
+	} else {
+		inbox := i.inbox
+		i.inbox = nil
+		i.backlog, inbox = runUrgentInputs(i.backlog), runUrgentInputs(inbox)
+		i.inbox = append(inbox, i.inbox...)
 	}
-	i.loop.RunDue(now)
-	i.finishPass()
-	i.wake.SetNoLaterThan(i.loop.GetDeadline())
+	// Each slice also does some ordinary work.
+	for urgentCost := i.sliceCost; len(i.backlog) > 0 && i.getDuration(i.sliceCost-urgentCost) < eventloop.SliceDuration; i.backlog = i.backlog[1:] {
+		i.backlog[0].callback()
+	}
+	if len(i.backlog) == 0 {
+		i.loop.RunDue(i.loop.Now())
+		i.wake.SetNoLaterThan(i.loop.GetDeadline())
+	}
+	if len(i.backlog)+len(i.inbox) > 0 {
+		i.wake.SetNoLaterThan(now)
+	}
+	i.finishSlice()
+}
+
+// runUrgentInputs returns the other inputs.
+func runUrgentInputs(inputs []input) []input {
+	return slices.DeleteFunc(inputs, func(waiting input) bool {
+		if waiting.isUrgent {
+			waiting.callback()
+		}
+		return waiting.isUrgent
+	})
 }
 
 // path is the ordered one-way channel between two processes.
@@ -230,10 +264,10 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 		if !slices.Contains(receiver.peers, source) {
 			receiver.peers = append(receiver.peers, source)
 		}
-		receiver.post(func() {
+		receiver.postInput(input{func() {
 			receiver.charge(cost)
 			receiver.handler.HandleEnvelope(source.Address, envelope)
-		})
+		}, envelope.IsUrgent()})
 	}
 	i.output = append(i.output, func() { i.connect(receiver, func() { c.enqueue(source, target, deliver) }) })
 }

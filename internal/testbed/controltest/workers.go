@@ -148,7 +148,8 @@ func (w *Workers) getRoom(workerIndex int, key mediaplane.RoomKey) *workerRoom {
 }
 
 func (w *Workers) emit(event mediaplane.Event) {
-	w.instance.post(func() { w.instance.process.Node.HandleEvent(event) })
+	_, isProbeReply := event.(mediaplane.ProbeReply)
+	w.instance.postInput(input{func() { w.instance.process.Node.HandleEvent(event) }, isProbeReply})
 }
 
 func (w *Workers) runChecks() {

@@ -1,0 +1,58 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+// witnessCount is the number that are asked among the gateways, the peers in the zones of the two nodes, and the other peers.
+const witnessCount = 2
+
+// askWitnesses asks a few gateways and peers, chosen at random among those that answer.
+//
+// A witness without a connection to the owner must dial it, and those handshakes can turn a short pause into a
+// takeover. So with enough gateways it asks more of those, and among the peers it prefers the owner's other standbys.
+func (w *ownerWatch) askWitnesses() {
+	n := w.node
+	w.inquiryTime = n.loop.Now()
+	var gateways, nearPeers, thirdZonePeers []string
+	for _, link := range n.gateways.ListValues() {
+		if !link.isBroken && n.monitor.GetRunningTime().Sub(link.heardTime) < evidenceLifetime {
+			gateways = append(gateways, link.address)
+		}
+	}
+	for _, peer := range n.monitor.ListPeers() {
+		switch zone := n.getZone(peer.Address); {
+		case peer == w.peer || !peer.IsUp(suspicionTimeout):
+		case zone == n.self.Zone || zone == n.getZone(w.peer.Address):
+			nearPeers = append(nearPeers, peer.Address)
+		default:
+			thirdZonePeers = append(thirdZonePeers, peer.Address)
+		}
+	}
+	gatewayCount := witnessCount
+	if len(gateways) >= 2*witnessCount {
+		gatewayCount, nearPeers = 2*witnessCount, w.selectStandbys(nearPeers)
+		if standbys := w.selectStandbys(thirdZonePeers); len(standbys) > 0 {
+			thirdZonePeers = standbys
+		}
+	}
+	envelope := &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: w.peer.Address, RequestTime: w.inquiryTime}}
+	askRandom := func(addresses []string, count int) {
+		for _, index := range n.config.Random.Perm(len(addresses))[:min(len(addresses), count)] {
+			n.send(addresses[index], envelope)
+		}
+	}
+	askRandom(gateways, gatewayCount)
+	askRandom(nearPeers, witnessCount)
+	askRandom(thirdZonePeers, witnessCount)
+}
+
+// selectStandbys returns those of addresses that share a room of the owner with this node.
+func (w *ownerWatch) selectStandbys(addresses []string) []string {
+	rooms := w.rooms.ListValues()
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return !slices.ContainsFunc(rooms, func(s *standbyRoom) bool { return s.otherStandby != nil && s.otherStandby.Address == address })
+	})
+}
