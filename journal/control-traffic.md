@@ -72,3 +72,20 @@ The benchmark had the wrong shape, and `BenchmarkPeakBalance` now has the right 
 The real code did worse than the model: 1.26, 1.34 and 1.39 on three seeds. No weights removed the tail in the model either, since a room's size is unknown when
 it is placed. So I reversed the earlier decision never to move rooms for balance, for rooms without a hint on nodes over 1.2 times their peers.
 1.39, 1.30 and 1.26 at the end of the surge became 1.20, 1.21 and 1.20 ten seconds later, by moving 12 to 21 of 12,000 rooms.
+
+## A node's fixed CPU cost
+
+400 nodes had saturated one machine with 17 cores. I expected the heartbeats' logic and encoding. In a profile of 64 nodes the logic had 8% and gob 11%; context switches had 23%, and the Go runtime's monitor thread alone 17%.
+Every probe woke an idle media worker, whose wait created and closed an epoll instance, and each ordinary system call in an idle process makes that thread poll about 60 times.
+
+| Change, alone, on 24 or 48 nodes with 180 members each | CPU of a node | Context switches a second | Kept |
+|---|---|---|---|
+| The wait stays registered, and uses only raw system calls (2174977) | 47.9 to 38.3 ms/s | 752 to 436 | Yes |
+| Up to 32 messages are written without a goroutine, instead of 8 | Not measured alone; 35.0 ms/s with it | 426 | Yes |
+| 6 standby peers instead of 8, without media | 27.1 to 21.9 ms/s | 252 to 242 | No |
+
+Each is one run on a shared machine. Six peers also made the traffic exactly flat, 401 segments a second at 10 nodes and 399 at 48, against 471 and 522 with eight: of ten nodes in three zones only 6.7 are in another zone.
+But each heir then inherits a third more, and faults [spread several times as far](cascades.md). The traffic at ten nodes is lower because such a cluster has too few peers, and I left it so.
+The earlier "quarter higher" also compared 111 participants on a node with 180.
+
+Not built: heartbeats every 100 ms, which either detect a hang 50 ms later or take over on pauses of 150 ms; and pushed heartbeats, which halve the messages and need a new rule for an owner that receives nothing.
