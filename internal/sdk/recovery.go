@@ -107,6 +107,12 @@ func (r *recovery) hasHeardSpeech(mediaTime eventloop.Time) bool {
 	return mediaTime.Sub(r.client.session.media.receiver.GetSpeechTime()) < speechTimeout
 }
 
+// isConfirmationRecent reports whether a further failure casts doubt on a confirmed
+// silence: that owner may have heard nobody only because it was already failing.
+func (r *recovery) isConfirmationRecent() bool {
+	return r.client.loop.Now().Sub(r.audioFailureTime) < 2*audioRecoveryTimeout
+}
+
 // expectAudio returns the estimated instant of the failure. Audio that is missing since an earlier one keeps its deadline.
 func (r *recovery) expectAudio(mediaTime, trustTime eventloop.Time) eventloop.Time {
 	now, wasSpeechHeard := r.client.loop.Now(), r.hasHeardSpeech(mediaTime)
@@ -115,7 +121,7 @@ func (r *recovery) expectAudio(mediaTime, trustTime eventloop.Time) eventloop.Ti
 		mediaTime = min(mediaTime, r.client.session.media.receiver.GetSpeechTime())
 	}
 	failureTime := max(mediaTime, now.Add(-silenceTimeout)).Add(-r.client.getSender().GetMaxDownlinkDelay())
-	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never {
+	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never && (r.trustTime != eventloop.Never || !r.isConfirmationRecent()) {
 		if r.trustTime = trustTime; wasSpeechHeard {
 			r.startAudioWait(failureTime, true)
 		} else {
@@ -140,8 +146,7 @@ func (r *recovery) handleOwnerTrouble() {
 	switch r.pollAudio(); {
 	case r.audioFailureTime == 0 && (r.speech.isIncomplete || len(r.client.session.standbys) == 0):
 		r.expectAudio(now.Add(-staleReportPeriod), now)
-	case now.Sub(r.audioFailureTime) < 2*audioRecoveryTimeout:
-		// It may have confirmed a silence only because it receives nothing.
+	case r.isConfirmationRecent():
 		r.speech.reportTime = 0
 	}
 	r.expectFrozenTiles()

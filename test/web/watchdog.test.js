@@ -168,3 +168,13 @@ test('the wait for audio resumes when an absent member returns', () => {
   recovery.handleSpeakers(9000, { dominant: 0, active: [], incomplete: true }, self);
   assert.equal(recovery.deadline, 9400);
 });
+
+test('a silence that a failing owner confirmed keeps the first deadline', () => {
+  const recovery = new Recovery();
+  recovery.handleTakeover(1000, 800);
+  const firstDeadline = recovery.deadline;
+  recovery.handleSpeakers(1100, { dominant: 0, active: [] }, { id: 1, canSubscribe: true });
+  assert.ok(recovery.deadline > 3000);
+  recovery.handleTakeover(1700, 1400);
+  assert.equal(recovery.deadline, firstDeadline);
+});

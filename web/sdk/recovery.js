@@ -151,8 +151,7 @@ export class Recovery {
   handleOwnerTrouble(now, hasStandby) {
     if (this.#audioFailureTime === Infinity) {
       if (this.#isListIncomplete || !hasStandby) this.#expectAudio(now, now - STALE_REPORT_MS, now);
-    } else if (now - this.#audioFailureTime < 2 * AUDIO_TIMEOUT_MS) {
-      // It may have confirmed a silence only because it receives nothing.
+    } else if (this.#isConfirmationRecent(now)) {
       this.#reportTime = -Infinity;
     }
     this.expectFrozenTiles(now);
@@ -245,13 +244,22 @@ export class Recovery {
     // All the queueing in the round trip may be on the downlink.
     const delayMs = this.#roundTripMs - Math.min(this.#minRoundTripMs, this.#roundTripMs) / 2;
     const failureTime = Math.max(lastTime, now - MAX_FAILURE_AGE_MS) - delayMs;
-    if (this.#getAudioDeadline() === Infinity) {
+    if (this.#getAudioDeadline() === Infinity && (this.#trustTime < Infinity || !this.#isConfirmationRecent(now))) {
       this.#startAudioWait(wasSpeechHeard ? failureTime : failureTime - RESIDUAL_MEDIA_MS, wasSpeechHeard);
       this.#trustTime = trustTime;
     }
     this.#trustTime = Math.max(this.#trustTime, trustTime);
     this.#suspicionTime = now;
     return failureTime;
+  }
+
+  /**
+   * Whether a further failure casts doubt on a confirmed silence: that
+   * owner may have heard nobody only because it was already failing.
+   * @param {number} now
+   */
+  #isConfirmationRecent(now) {
+    return this.#audioFailureTime < Infinity && now - this.#audioFailureTime < 2 * AUDIO_TIMEOUT_MS;
   }
 
   /** @param {number} mediaTime When the media stopped. */
