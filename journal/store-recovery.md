@@ -69,3 +69,34 @@ the owner now writes the room back (7a6184d).
 
 Both actions passed 18 seeds in `sim` and one run each on real processes, with 121 joins around the outage. With the busiest node killed during the outage too, no call
 was dropped, but 8 of 18 runs lost the log of a room that had already ended on that node.
+
+## Restoration as an outage
+
+The design above broke promise 1 in 4 of 181 runs of an independent check. A generator of 500 small scenarios, each with a `wipe` or `rollback` of `store:all`, churn and up to six other faults, broke
+promise 1 or 5 in **139**. The causes: a room was created anew while its holder was paused; a standby had no log, and dropped its replica after 3 s; an owner that had yielded dropped the latest copy; reads saw the empty store.
+
+| Option | Verdict |
+|---|---|
+| A longer delay before claims | Not built. A node that has just started sees no revision fall, and the delay would apply with no silent node too. |
+| The store marks each start from a single log | Not built. It cannot tell a power loss from a rollback, so every power loss would wait for silent nodes. An external etcd has no such mark. |
+| Let restored rooms proceed, and hold only the absent ones | Not built. A superseded owner can restore its room first, and then acknowledge a version that exists already. |
+| **Gossip the revision; the store counts as down until every node has reported** | Chosen (81d5a9c). One wrapper of the store fails all transactions, so claims, reads and timeouts needed no new case. |
+
+Standbys now get the committed header verbatim, with the changes. That makes every copy a past state of the store, and one comparison orders them all. It also removed the proof of
+ownership, its read every 2 minutes, and the limit of 7 minutes on an outage. A write compares the header's value, since a lost store issues its revisions again.
+The nodes' CPU for a join without media went from 536 to 547 µs to 552 to 567.
+
+What the tests found afterwards:
+
+- **A rollback can raise the revision.** On real etcd, a second rollback went to a disk from before the first, and the final read was stale. `sim` has the same model, but no generated scenario had two losses.
+  The store now holds the number of losses, which reads compare (85f7dab).
+- **A gateway that has just started knows nothing**, and read an empty roster in 6 of 1,500 schedules of `TestRandomStoreLosses`. It now waits for the nodes' replies.
+- **With both gateways and two of four nodes restarted, and the others silent**, resuming clients had their rooms created anew. A resume token proves a version, so a new gateway now refuses such a claim.
+  Letting a token start a restoration was rejected: any old token would stop the whole cluster for 30 s.
+
+The same 500 scenarios now have no violation. Part of that gain is in the test: the final read used to go to the database at the last instant, and now waits until a gateway serves reads, as a user must.
+Of the seven scenarios kept from the independent check, three still fail. In each, every node that held the lost changes is killed along with the store's disks.
+
+In one of 1,500 control-plane schedules the roster was whole, but a scripted client stayed without media: two owners in a row had taken its room while cut off from each other. That client has no watchdog.
+
+    go test ./internal/sfu/control -run RandomStoreLoss -schedules 1500

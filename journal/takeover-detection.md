@@ -141,7 +141,7 @@ The price is that a real failure of such a node takes up to 250 ms longer. The t
 Such a zone's standbys, with their own gateway as witness, took rooms from live owners. A majority of witnesses would also forbid takeovers in the smallest clusters.
 Healing the split afterwards, by a handover to the second standby, fails when the second standby is the one that took the room. So the standby now needs the store or a node of another zone, where
 there are three zones. The simultaneous silent failure of two zones looks the same from the third, and there the clients' rejoin requests release the takeover, about 0.5 s later.
-With two zones nothing distinguishes a partition from the failure of the zone that holds the store's majority, and fast failover was preferred.
+With two zones nothing distinguishes a partition from the failure of the zone that holds the store's majority, and fast failover was preferred at first; see [zone-partitions.md](zone-partitions.md).
 
 The new `partition` action showed a second defect: after the heal, a node whose connections were still in TCP backoff claimed healthy rooms, and all their clients
 rejoined. In 60 runs, refusing such claims for 5 s after a store outage took the needless moves from 155 to 2.
