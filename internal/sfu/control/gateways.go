@@ -145,6 +145,14 @@ func (n *Node) handleAttach(address string, request *wire.Attach) {
 	room.handleAttach(added)
 }
 
+func (n *Node) sendToGateways(envelope *wire.Envelope) {
+	for _, link := range n.gateways.ListValues() {
+		if !link.isBroken {
+			n.send(link.address, envelope)
+		}
+	}
+}
+
 func (n *Node) sendDirectory(address string) {
 	directory := &wire.Directory{}
 	for _, room := range n.rooms.ListValues() {

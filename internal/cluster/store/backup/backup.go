@@ -67,7 +67,6 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 		if value, isSaved := saved.Values[entry.Key]; !isSaved || !bytes.Equal(value, entry.Value) {
 			return 0, fmt.Errorf("the store is not empty: key %q differs from the backup", entry.Key)
 		}
-		// Rewriting an equal value would change its revision, which fences a running room's owner.
 		delete(saved.Values, entry.Key)
 	}
 	var writes []store.Operation
