@@ -50,6 +50,8 @@ type Takeover struct {
 	Epoch uint32 `json:"epoch"`
 	// IsDrain means that an operator drained the previous owner, which did not fail.
 	IsDrain bool `json:"drain,omitempty"`
+	// FailureAgeMillis is how long ago the previous owner last answered. It is 0 for a planned move.
+	FailureAgeMillis int64 `json:"failureAgeMs,omitempty"`
 }
 
 // Revoke tells the client to discard the StandbyOffer or SecondStandby of Epoch.

@@ -139,6 +139,7 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	default:
 		c.handleMediaMessage(message)
 	}
+	c.watchdog.expectStandbyOffer()
 }
 
 func (c *Client) handleJoined(joined *protocol.Joined) {

@@ -38,8 +38,8 @@ type recovery struct {
 	audioFailureTime, videoFailureTime eventloop.Time
 	// pictureTime is from when a frame shows that its tile has resumed.
 	pictureTime eventloop.Time
-	// restartTime is when the latest outage ended.
-	restartTime eventloop.Time
+	// connectTime is when the handshake completed, and restartTime when the latest outage ended.
+	connectTime, restartTime eventloop.Time
 	// suspicionTime is the latest sign of failure. Earlier reports of the server no longer explain a silence.
 	suspicionTime eventloop.Time
 	// wasSpeechHeard means that the failure interrupted another member.
@@ -146,6 +146,7 @@ func (r *recovery) handleOwnerTrouble() {
 	switch r.pollAudio(); {
 	case r.audioFailureTime == 0 && (r.speech.isIncomplete || len(r.client.session.standbys) == 0):
 		r.expectAudio(now.Add(-staleReportPeriod), now)
+		r.audioFailureTime = max(r.audioFailureTime, r.connectTime)
 	case r.isConfirmationRecent():
 		r.speech.reportTime = 0
 	}
@@ -164,7 +165,7 @@ func (r *recovery) expectFrozenTiles() {
 			failureTime = min(failureTime, pictureTime.Add(-pictureDelay))
 		}
 	}
-	r.expectVideo(max(failureTime, now.Add(-maxReportDelay)))
+	r.expectVideo(max(failureTime, now.Add(-maxReportDelay), r.connectTime))
 }
 
 // handleOwnerAlive ends the wait unless there was a takeover, or the owner itself waits for a sender: audio that a running owner does not deliver is the fault of a link.
@@ -181,6 +182,14 @@ func (r *recovery) canTrustOwner() bool {
 
 func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 	r.expectVideo(r.expectAudio(mediaTime, eventloop.Never))
+}
+
+// handleFailureAge corrects the date of a failure after which the previous owner still forwarded
+// some media. A greater age than silenceTimeout means that the client itself was out of reach.
+func (r *recovery) handleFailureAge(age time.Duration) {
+	if r.audioFailureTime != 0 && age <= silenceTimeout {
+		r.audioFailureTime = min(r.audioFailureTime, r.client.loop.Now().Add(-age))
+	}
 }
 
 // expectVideo keeps the deadline of video that is missing since an earlier failure.

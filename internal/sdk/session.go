@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -52,6 +53,7 @@ func (c *Client) handleMediaMessage(message *protocol.ServerMessage) {
 	case session == nil:
 	case message.Takeover != nil:
 		session.promoteStandby(profile.Epoch(message.Takeover.Epoch))
+		c.watchdog.recovery.handleFailureAge(time.Duration(message.Takeover.FailureAgeMillis) * time.Millisecond)
 		if message.Takeover.IsDrain && !c.isClosed {
 			c.emit(NodeDrained{Epoch: profile.Epoch(message.Takeover.Epoch)})
 		}
@@ -214,8 +216,7 @@ func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
 		s.client.watchdog.requestRejoin(RejoinConnectFailure, err.Error())
 		return
 	}
-	s.client.watchdog.handlePacket(true)
-	s.client.signalling.expectMessage()
+	s.client.watchdog.handleConnected()
 	s.client.emit(SessionConnected{SessionID: s.id, SRTPProfile: keys.Profile, KeyingMaterial: keys.Material})
 	s.updateProtection()
 }

@@ -132,7 +132,7 @@ func (s *signalling) expectMessage() {
 
 func (s *signalling) checkExpectation() {
 	switch now := s.client.loop.Now(); {
-	case !s.isAttached || s.lastMessageTime >= s.expectationTime:
+	case !s.isAttached || s.lastMessageTime > s.expectationTime:
 	case s.pingTime <= s.expectationTime || now.Sub(s.pingTime) < silenceTimeout:
 		s.pingTime = now
 		s.connection.Send(pingMessage)

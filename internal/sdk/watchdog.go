@@ -25,6 +25,8 @@ const (
 	// ownerChangePeriod covers the time after a takeover in which a gateway
 	// reports no owner as alive. A session that has had no media since is then merely idle.
 	ownerChangePeriod = 3 * time.Second
+	// standbyOfferPeriod is how long a standby's offer may take. A cluster of one node sends none.
+	standbyOfferPeriod = 5 * time.Second
 	// recoveryDelay is how long media may lag signalling after an outage of the client's link.
 	recoveryDelay = 300 * time.Millisecond
 	// takeoverDelay postpones a request after a takeover, which then restores media sooner than a rejoin would.
@@ -160,10 +162,28 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod ||
 		heartbeat.IsOwnerDown && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = 0, now
-		if heartbeat.IsOwnerDown || now.Sub(w.takeoverTime) > ownerChangePeriod {
+		if heartbeat.IsOwnerDown || w.getOwnerAge() > ownerChangePeriod {
 			w.recovery.handleOwnerTrouble()
 			w.pollSoonIfPending()
 		}
+	}
+}
+
+func (w *watchdog) handleConnected() {
+	w.recovery.connectTime = w.client.loop.Now()
+	w.handlePacket(true)
+	w.client.signalling.expectMessage()
+}
+
+// getOwnerAge returns how long the connected session has had its present owner.
+func (w *watchdog) getOwnerAge() time.Duration {
+	return w.client.loop.Now().Sub(max(w.takeoverTime, w.recovery.connectTime))
+}
+
+// expectStandbyOffer keeps checking the gateway while no standby could move the session without it.
+func (w *watchdog) expectStandbyOffer() {
+	if session := w.client.session; session != nil && session.isConnected() && len(session.standbys) == 0 && w.getOwnerAge() < standbyOfferPeriod {
+		w.client.signalling.expectMessage()
 	}
 }
 

@@ -142,7 +142,7 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
 
 for (const [name, frameRate, expected] of /** @type {const} */ ([
   ['keeps a session whose tile plays', 30, undefined],
-  ['rejoins if a tile is frozen', 0, 2050],
+  ['rejoins if a tile is frozen', 0, 6050],
 ])) {
   test(`while the owner is in trouble the watchdog ${name}`, () => {
     const recovery = new Recovery();
@@ -150,8 +150,8 @@ for (const [name, frameRate, expected] of /** @type {const} */ ([
     recovery.handleTiles([{ memberId: 2, source: 'camera', slot: 0 }], 1e6);
     const times = Array.from({ length: 200 }, (_, index) => 50 * index);
     const rejoinTime = times.find((time) => {
-      watchdog.handleSignalling(time, { ownerAlive: time < 600, ownerDown: time >= 600 });
-      const pictures = [{ slot: 0, ssrc: 10, frameCount: 1 + (frameRate * time) / 1000 }];
+      watchdog.handleSignalling(time, { ownerAlive: time < 4600, ownerDown: time >= 4600 });
+      const pictures = [{ slot: 0, ssrc: 10, frameCount: 1 + Math.min(time, 4000) + frameRate * time }];
       return watchdog.checkSample({ ...SILENCE, time, hasReceived: true, hasReceivedMedia: true, pictures });
     });
     assert.equal(rejoinTime, expected);

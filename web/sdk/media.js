@@ -8,6 +8,8 @@ import { Watchdog } from './watchdog.js';
 
 /** An unanswered Rejoin is repeated at this interval, which also bounds the rate of failing sessions. */
 const REJOIN_INTERVAL_MS = 1000;
+/** How long a standby's offer may take. A cluster of one node sends none. */
+const STANDBY_OFFER_MS = 5000;
 
 /**
  * @typedef {object} MediaHandler
@@ -62,6 +64,7 @@ export class MediaSupervisor {
     if (takeover) {
       // The session applies it later, possibly after the new owner's list of speakers has arrived.
       this.#noteTakeover(takeover.epoch);
+      this.#recovery.handleFailureAge(performance.now(), takeover.failureAgeMs ?? 0);
       this.#session?.handleTakeover(takeover.epoch);
     }
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
@@ -72,6 +75,9 @@ export class MediaSupervisor {
       this.#lastRejoinTime = performance.now();
       this.#abandonSession(rejoin.reason);
     }
+    const ownerAgeMs = this.#watchdog?.getOwnerAge(performance.now()) ?? Infinity;
+    // Until then no standby could move the session without the gateway.
+    if (!this.#session?.hasStandby && ownerAgeMs < STANDBY_OFFER_MS) this.#handler.expectMessage();
   }
 
   handleSignallingLoss() {

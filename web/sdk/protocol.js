@@ -70,7 +70,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {{changes: RosterChange[] | null}} [roster]
  * @property {{updateSequence?: number, left?: boolean, rosterVersion: number}} [ack]
  * @property {Offer} [offer]
- * @property {{epoch: number}} [takeover]
+ * @property {{epoch: number, failureAgeMs?: number}} [takeover]
  * @property {{epoch: number}} [revoke]
  * @property {Rejoin} [rejoin]
  * @property {{tiles: TileState[] | null, downlinkBitrate: number}} [slots]

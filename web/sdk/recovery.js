@@ -33,6 +33,8 @@ export class Recovery {
   #videoFailureTime = Infinity;
   /** The latest sign of failure. Earlier reports of the server no longer explain a silence. */
   #suspicionTime = -Infinity;
+  /** When the handshake completed. */
+  connectTime = -Infinity;
   /** When the latest outage ended. */
   #restartTime = -Infinity;
   /** From when a report that the owner is alive ends the wait for audio. */
@@ -143,6 +145,16 @@ export class Recovery {
   }
 
   /**
+   * Corrects the date of a failure after which the previous owner still forwarded some media.
+   * @param {number} now
+   * @param {number} ageMs A great one means that the client itself was out of reach.
+   */
+  handleFailureAge(now, ageMs) {
+    if (this.#audioFailureTime === Infinity || ageMs > MAX_FAILURE_AGE_MS) return;
+    this.#audioFailureTime = Math.min(this.#audioFailureTime, now - ageMs);
+  }
+
+  /**
    * Covers an owner that stalls or has lost its peers, and that no standby replaces for this client. It may forward
    * some media, but not that of every tile, of a member that it awaits, or of those who have moved to a standby.
    * @param {number} now When a gateway reported that.
@@ -151,6 +163,7 @@ export class Recovery {
   handleOwnerTrouble(now, hasStandby) {
     if (this.#audioFailureTime === Infinity) {
       if (this.#isListIncomplete || !hasStandby) this.#expectAudio(now, now - STALE_REPORT_MS, now);
+      this.#audioFailureTime = Math.max(this.#audioFailureTime, this.connectTime);
     } else if (this.#isConfirmationRecent(now)) {
       this.#reportTime = -Infinity;
     }
@@ -167,7 +180,8 @@ export class Recovery {
       .filter(({ slot }) => this.#tiles.some((tile) => tile.slot === slot && !tile.paused))
       .map(({ time }) => time - PICTURE_DELAY_MS);
     if (now - this.#restartTime < MAX_REPORT_DELAY_MS) failureTimes.push(this.#restartTime);
-    this.#expectVideo(now, Math.max(Math.min(now - STALE_REPORT_MS, ...failureTimes), now - MAX_REPORT_DELAY_MS));
+    const failureTime = Math.min(now - STALE_REPORT_MS, ...failureTimes);
+    this.#expectVideo(now, Math.max(failureTime, now - MAX_REPORT_DELAY_MS, this.connectTime));
   }
 
   /**

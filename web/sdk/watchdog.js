@@ -92,12 +92,21 @@ export class Watchdog {
       const isConfirmed = heartbeat.ownerDown && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
       const isOwnerDown = isConfirmed || (!isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS);
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
-      if (isOwnerDown && this.#hasConnected) this.#recovery.handleOwnerTrouble(now, hasStandby);
+      const isInTrouble = isConfirmed || (isOwnerDown && this.getOwnerAge(now) > OWNER_CHANGE_MS);
+      if (isInTrouble && this.#hasConnected) this.#recovery.handleOwnerTrouble(now, hasStandby);
       else if (isOwnerAlive && heartbeat.ownerUnstable && this.#hasConnected) this.#recovery.expectFrozenTiles(now);
     }
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
     if (heartbeat) this.#ownerAliveTime = isOwnerAlive ? now : -Infinity;
+  }
+
+  /**
+   * Returns how long the session has had its present owner, or Infinity before it has connected.
+   * @param {number} now
+   */
+  getOwnerAge(now) {
+    return this.#hasConnected ? now - Math.max(this.#takeoverTime, this.#recovery.connectTime) : Infinity;
   }
 
   /** Discards the gateway's last report, which may have been delayed by the same fault. */
@@ -149,6 +158,7 @@ export class Watchdog {
     }
     if (isConnected && (hasReceived || !this.#hasConnected)) {
       if (this.#isDeferred && now - this.#lastPacketTime >= REPLY_TIMEOUT_MS) this.#recovery.restartDeadlines(now);
+      if (!this.#hasConnected) this.#recovery.connectTime = now;
       this.#hasConnected = true;
       this.#lastPacketTime = now;
       this.#ownerAliveTime = -Infinity;

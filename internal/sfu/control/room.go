@@ -56,8 +56,10 @@ type room struct {
 	// previousOwner is the address from which the room was taken at takeoverTime.
 	previousOwner string
 	takeoverTime  eventloop.Time
-	isFromDrain   bool
-	dampedUntil   eventloop.Time
+	// failureTime is when that node last answered, or 0.
+	failureTime eventloop.Time
+	isFromDrain bool
+	dampedUntil eventloop.Time
 
 	// participantCount, reservedCount and hintedCount are the room's part of the node's sums.
 	participantCount, reservedCount, hintedCount int

@@ -130,7 +130,11 @@ func (m *member) resumeSession(request *wire.Attach) {
 func (s *session) repeatState() {
 	m := s.member
 	if s.isInherited {
-		m.send(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: uint32(m.room.key.Epoch), IsDrain: m.room.isFromDrain}})
+		takeover := &protocol.Takeover{Epoch: uint32(m.room.key.Epoch), IsDrain: m.room.isFromDrain}
+		if m.room.failureTime != 0 {
+			takeover.FailureAgeMillis = m.room.node.loop.Now().Sub(m.room.failureTime).Milliseconds()
+		}
+		m.send(protocol.ServerMessage{Takeover: takeover})
 	}
 	if s.pendingOffer != nil {
 		m.send(protocol.ServerMessage{Offer: s.pendingOffer})

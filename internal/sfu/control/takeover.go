@@ -69,7 +69,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		if !n.hasRecentTakeover() {
 			n.inheritedCount = 0
 		}
-		r.previousOwner, n.takeoverTime = s.owner.Address, now
+		r.previousOwner, r.failureTime, n.takeoverTime = s.owner.Address, s.watch.peer.AnsweredTime, now
 		n.inheritedCount += s.members.GetCount()
 	}
 	for _, state := range s.members.ListValues() {
