@@ -11,7 +11,7 @@ const (
 	minStandingDelay = 20 * time.Millisecond
 	// targetQueueDelay is the queue that may remain after a collapse before
 	// video resumes. Lower, frames wait at the node; higher, in the link.
-	targetQueueDelay = 80 * time.Millisecond
+	targetQueueDelay = 30 * time.Millisecond
 	// assumedQueueLimit bounds the wait after a collapse: a drop-tail buffer has
 	// discarded the rest, and a deeper one shows itself in later feedback.
 	assumedQueueLimit = 250 * time.Millisecond

@@ -28,6 +28,8 @@ const (
 	// speaker, and the link's queue has been drained for resumeDelay.
 	resumeShare = 0.64
 	resumeDelay = 500 * time.Millisecond
+	// bridgeShare bounds the base frames of all tiles while some wait for a lower layer, or for their pause to be known.
+	bridgeShare = 0.9
 	// controlBitrate covers RTCP and STUN.
 	controlBitrate = 14 * bwe.Kbps
 	// largeTileHeight, in pixels, makes a tile the main one of its layout.
@@ -67,14 +69,20 @@ func (v *view) allocate() {
 	link.demand, state.estimate = (demand + reserved).Scale(1/share), link.estimate
 	state.videoCost = allocator.Allocate(state.tiles, v.widenAfterTakeover(now, link.getVideoBudget(now, share, reserved)))
 
-	spare := link.estimate - reserved - state.videoCost
+	// A tile that leaves its layer continues it at the cost of the others' upper temporal layers, which the pacer sheds.
+	spare := link.estimate.Scale(bridgeShare) - reserved
+	for index, t := range state.order {
+		if target := state.tiles[index].Target; target.Layer >= 0 {
+			spare -= t.track.costs[target.Layer][0]
+		}
+	}
 	for index, t := range state.order {
 		target := state.tiles[index].Target
 		canBridge := false
 		if t.layer > target.Layer {
 			extra := t.track.layers[t.layer].costs[0]
 			if target.Layer >= 0 {
-				extra -= t.track.costs[target.Layer][target.Temporal]
+				extra -= t.track.costs[target.Layer][0]
 			}
 			if canBridge = extra <= spare; canBridge {
 				spare -= extra

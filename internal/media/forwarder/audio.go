@@ -129,7 +129,7 @@ func (a *audioSlots) chooseSlot(now eventloop.Time, source *microphone) int {
 
 func (a *audioSlots) forwardFrame(now eventloop.Time, source *microphone, f *audioFrame) {
 	// The audio that has waited through a stall is of no use, and would fill the link ahead of a new owner's.
-	if now.Sub(f.captureTime) > audioRepairAge && a.participant.hasJustStalled(now) {
+	if now.Sub(f.captureTime) > audioRepairAge && a.participant.hasJustStalled(now, longStallThreshold) {
 		return
 	}
 	index := a.findSlot(source)

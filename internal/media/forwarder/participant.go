@@ -14,6 +14,8 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// stallThreshold is the shortest pause of this node after which a standby takes over.
 	stallThreshold = 200 * time.Millisecond
+	// After a pause of longStallThreshold a standby has taken over, if there is one, and the waiting media is stale.
+	longStallThreshold = 500 * time.Millisecond
 	// keepaliveInterval is the longest silence towards a client, whose watchdog must notice a dead node within a second.
 	keepaliveInterval = 90 * time.Millisecond
 	// maxRTCPSize keeps a compound packet within a 1,280-byte path MTU.
@@ -38,6 +40,7 @@ type Participant struct {
 	slowStartEnd   eventloop.Time
 	// tickTime is that of the latest tick, and stallEndTime that of the latest very late one.
 	tickTime, stallEndTime eventloop.Time
+	stallDuration          time.Duration
 
 	// The order of these fields and of their own keeps the frequently used ones contiguous, for prefetching.
 	view     view
@@ -213,17 +216,18 @@ func (p *Participant) GetStats() ParticipantStats {
 
 func (p *Participant) getRTT() time.Duration { return p.downlink.estimator.GetRTT() }
 
-// hasJustStalled reports whether the loop has just woken from a pause, during
-// which a standby may have taken over. If so, the room is about to be closed.
-func (p *Participant) hasJustStalled(now eventloop.Time) bool {
-	return now.Sub(p.tickTime) > stallThreshold || now.Sub(p.stallEndTime) < tickInterval
+// hasJustStalled reports whether the loop has just woken from a pause of over threshold,
+// during which a standby may have taken over. If so, the room is about to be closed.
+func (p *Participant) hasJustStalled(now eventloop.Time, threshold time.Duration) bool {
+	return now.Sub(p.tickTime) > threshold || now.Sub(p.stallEndTime) < tickInterval && p.stallDuration > threshold
 }
 
 func (p *Participant) handleTick() {
 	p.prefetchTick()
 	now := p.engine.loop.Now()
 	if now.Sub(p.tickTime) > stallThreshold {
-		p.stallEndTime = now
+		p.stallEndTime, p.stallDuration = now, now.Sub(p.tickTime)
+		p.uplink.requests.HandleStall(now)
 	}
 	p.tickTime = now
 	p.timer.SetAt(now.Add(tickInterval - 2*time.Millisecond).RoundUp(5 * time.Millisecond))

@@ -11,6 +11,8 @@ const (
 	// temporalBias delays each temporal layer behind the one below, and resumeBias a paused tile behind the playing ones.
 	temporalBias = 150 * time.Millisecond
 	resumeBias   = 200 * time.Millisecond
+	// lingerBias delays a tile that is being paused behind those that remain.
+	lingerBias = 100 * time.Millisecond
 	// maxSeniority bounds the priority that age earns. Beyond it frames are late anyway,
 	// and the tile with the smallest backlog goes first. A screen's frames have longer to arrive.
 	maxSeniority       = 250 * time.Millisecond
@@ -48,6 +50,9 @@ func (d *downlink) rankTile(now eventloop.Time, t *tile, head *frame) eventloop.
 		// This is the earliest deadline, except that a large frame does not hold up the small ones of other tiles.
 		urgent, byteCount := t.findUrgentFrame(head)
 		delay := d.estimate.GetDuration(byteCount) + time.Duration(urgent.temporal)*temporalBias
+		if t.target.Layer < 0 {
+			delay += lingerBias
+		}
 		return max(urgent.captureTime, now.Add(-maxSeniority)).Add(delay)
 	}
 }

@@ -35,7 +35,7 @@ func (t *track) requestKeyframe(now eventloop.Time, urgency keyframe.Urgency) {
 func (u *uplink) pollKeyframeRequest(now eventloop.Time) {
 	p := u.participant
 	// A superseded owner must not add its requests to the new owner's.
-	if !p.isReachable || p.hasJustStalled(now) ||
+	if !p.isReachable || p.hasJustStalled(now, stallThreshold) ||
 		now.Sub(p.room.openTime) < speakerHeadStart && p.room.speakers.dominant != p.config.MemberID {
 		return
 	}
@@ -78,7 +78,7 @@ func (t *track) pollKeyframeNeed(now eventloop.Time) (layerIndex int, isDue bool
 	case demand.urgency < keyframe.Recovery:
 	case t.isStalled(now):
 		demand.urgency = keyframe.LongOutage
-	case t.needsKeyframe(now, &t.layers[0]):
+	case t.frameTime == 0 || t.needsKeyframe(now, &t.layers[0]):
 		demand.urgency = keyframe.Outage
 	}
 	t.hasKeyframeRequest = demand.urgency != keyframe.None

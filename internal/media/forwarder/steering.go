@@ -39,6 +39,10 @@ const (
 	// the limit, or competes with another flow. It then gets the raw feedback for rawFeedbackTime.
 	maxSteeredQueueTime = 2 * time.Second
 	rawFeedbackTime     = 10 * time.Second
+	// Under slowUplinkEstimate a sender that obeys the lowest limit drains its queue only slowly, and has maxSlowQueueTime.
+	// Raw feedback would take its own estimate so low that video waits for seconds in its pacer.
+	slowUplinkEstimate = minUplinkLimit * 3 / 2
+	maxSlowQueueTime   = 6 * time.Second
 
 	// maxReportedGap bounds the packets that one gap in the sequence counts as lost.
 	maxReportedGap = 32
@@ -184,7 +188,8 @@ func (s *steering) updateEstimate(now eventloop.Time) {
 		s.standingStart = 0
 	case s.standingStart == 0:
 		s.standingStart = now
-	case now.Sub(s.standingStart) > maxSteeredQueueTime:
+	case now.Sub(s.standingStart) > maxSlowQueueTime,
+		now.Sub(s.standingStart) > maxSteeredQueueTime && s.estimator.GetEstimate() > slowUplinkEstimate:
 		s.rawUntil = now.Add(rawFeedbackTime)
 	}
 	if s.getQueueDelay() < congestedQueueDelay {

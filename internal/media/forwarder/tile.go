@@ -29,7 +29,7 @@ const (
 	// resumeWait is how long a paused tile waits for a shared keyframe before it demands one.
 	resumeWait = time.Second
 	// lingerTime lets the notice of a pause reach the client before the picture stops.
-	lingerTime = 250 * time.Millisecond
+	lingerTime = 400 * time.Millisecond
 	// sentWindow is the span of frame IDs within which a reference can be checked.
 	sentWindow = 256
 )
@@ -173,7 +173,7 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 	case t.target.Layer < 0:
 		return keyframe.None
 	case t.isRestoring(now) && (t.layer < 0 || t.hasPictureLoss):
-		return keyframe.Outage
+		return keyframe.Recovery
 	case t.layer < 0 && t.paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < resumeWait:
 		return keyframe.Upgrade
 	case t.layer < 0 || t.layer > t.target.Layer || t.hasPictureLoss ||

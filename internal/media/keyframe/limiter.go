@@ -16,30 +16,40 @@ const (
 // in a few thousand. Otherwise that sender's whole room would miss the deadline for video.
 const longOutageSpacing = 900 * time.Millisecond
 
+// stallMemory outlasts the running time of a node that stalls repeatedly. More delays keyframes after a single stall.
+const stallMemory = 300 * time.Millisecond
+
 // Limiter bounds the requests to one sender, for all its sources. The zero value is ready.
 type Limiter struct {
 	// requestTimes holds the latest requests, oldest first.
 	requestTimes [burstLimit]eventloop.Time
 	// takeoverTime is 0 unless another node has sent requests to the sender.
 	takeoverTime eventloop.Time
+	stallTime    eventloop.Time
 }
 
 // HandleTakeover reserves one request for the previous owner, which may still be
 // running and cannot report its last ones. Only an Outage may use that request.
 func (l *Limiter) HandleTakeover(now eventloop.Time) { l.takeoverTime = now }
 
+// HandleStall records a pause of this node. For stallMemory it then keeps to the
+// one request that a new owner would reserve for it, except in a LongOutage.
+func (l *Limiter) HandleStall(now eventloop.Time) { l.stallTime = now }
+
 // GetRequestTime returns the earliest time of a request with this urgency.
 func (l *Limiter) GetRequestTime(urgency Urgency) eventloop.Time {
+	latest := l.requestTimes[burstLimit-1]
+	stallEnd := min(l.stallTime.Add(stallMemory), latest.Add(burstWindow))
 	switch urgency {
 	case LongOutage:
-		return min(l.GetRequestTime(Outage), l.requestTimes[burstLimit-1].Add(longOutageSpacing))
+		return min(l.GetRequestTime(Outage), latest.Add(longOutageSpacing))
 	case Outage:
-		return l.requestTimes[0].Add(burstWindow)
+		return max(stallEnd, l.requestTimes[0].Add(burstWindow))
 	case Recovery:
-		return l.getFreeTime(0)
+		return max(stallEnd, l.getFreeTime(0))
 	default:
 		// An upgrade leaves one request for recovery.
-		return l.getFreeTime(1)
+		return max(stallEnd, l.getFreeTime(1))
 	}
 }
 

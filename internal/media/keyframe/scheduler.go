@@ -18,7 +18,7 @@ const (
 	Upgrade
 	// Recovery starts or repairs a picture.
 	Recovery
-	// Outage means that the source has no decodable layer, or that a tile has had no picture since a takeover.
+	// Outage means that the source has no decodable layer for anyone.
 	Outage
 	// LongOutage means that the source has had no decodable frame for so long that video would not return within 3 s.
 	LongOutage

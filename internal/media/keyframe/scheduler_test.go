@@ -74,3 +74,15 @@ func TestTakeoverReservesOneRequestForPreviousOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledNodeSendsOneRequestInWindow(t *testing.T) {
+	var limiter Limiter
+	limiter.HandleStall(startTime)
+	if actual := limiter.GetRequestTime(Recovery); actual > startTime {
+		t.Errorf("first request: expected no wait, actual %v", actual.Sub(startTime))
+	}
+	limiter.HandleRequestSent(startTime)
+	if actual := limiter.GetRequestTime(Outage).Sub(startTime); actual != stallMemory {
+		t.Errorf("second request: expected a wait of %v, actual %v", stallMemory, actual)
+	}
+}
