@@ -51,7 +51,7 @@ Owner and standby share keys, and audio is resent by encrypting the same packet 
 repeat a GCM nonce with different content. The worker checks each ciphertext before it leaves: the SSRC must be the epoch's, video
 must advance, and a repeated audio number must have the same tag. It costs about 1% of a loaded node's CPU, which we accepted.
 
-## Three causes of one intermittent test
+## Four causes of one intermittent test
 
 The transport test failed in about one run of five. Over TLS, Firefox had two succeeded pairs and no nomination after the ICE restart that follows a takeover.
 Over TCP it sometimes reported an ICE failure. Commit e9169c5 let the test accept that state; a review found it less strict, and it was undone.
@@ -80,6 +80,21 @@ with nodes at different distances it would be the rule. With the nodes' connecti
 
 A page cannot ask for continual gathering. So a relayed Chromium client applies a restart's offer without its candidates, and adds them when gathering is complete, or after 1.5 s.
 The same test then passed 9 of 9 times. Other clients, and a restart that a new owner needs for the media itself, do not wait.
+
+### Chromium prunes pairs by network
+
+With those two fixed, 2 of 60 runs still had a gap of 2.2 s: Chromium acknowledged the first standby's nomination and stayed on the second standby. It keeps only the best pair of each network
+(an interface and address family), except on the network of the selected pair. So the first standby's pair survives only there. A pruned pair still answers checks, but is never selected.
+A proxy with a random delay on each connection reproduced this in 3 of 30 takeovers. In all three, the owner had nominated the restart on another network than the first generation.
+Any client with two networks is exposed, also on UDP.
+
+| Option | Result |
+|---|---|
+| Nominate every pair of the standby | Not built. It does not help when all of them are pruned, and the node would not know which one the client took. |
+| Prefer the client's highest priority | Not built. The first generation takes whichever network answers first, and the pruning follows that. |
+| **Keep the network across a restart** | Chosen. Chromium names it in an attribute of its checks. A standby, which does not know the selected network, prefers the one that sent the latest check. |
+
+The same experiment then had no such case in 30 takeovers. Its random delays also caused a needless takeover on these single-client nodes, twice before the change and once after.
 
 ### Firefox's TCP port
 

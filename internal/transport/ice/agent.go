@@ -151,11 +151,12 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 	}
 	isReturning := p.isFailing(a.config.Loop.Now())
 	now := a.recordReceipt(p)
+	p.networkID, p.lastRequestTime = request.NetworkID, now
 	// A triggered check (RFC 8445, 7.3.1.4): the retries have slowed down during an outage that has now ended.
 	if isReturning {
 		p.check.nextSendTime, p.check.urgentUntil = now, now.Add(urgentPeriod)
 	}
-	if best := a.preferred; best != nil && best.endpoint != source && best.generation == generation &&
+	if best := a.preferred; best != nil && best.endpoint != source && (best.generation == generation || best.networkID != p.networkID) &&
 		!best.check.isPending && now.Sub(best.lastReceiveTime) >= moveTimeout {
 		a.startCheck(best, false)
 	}

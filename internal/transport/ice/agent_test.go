@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/stun/v4"
+
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
@@ -31,6 +33,7 @@ type fixture struct {
 	agent                   *Agent
 	agentCodec, clientCodec Codec
 	isUnreachable           map[Endpoint]bool
+	networkIDs              map[Endpoint]uint16
 	path                    Path
 	nominations             []Endpoint
 	removals                []Endpoint
@@ -84,6 +87,7 @@ func (f *fixture) sendRequest(source Endpoint, generation Generation) bool {
 	request, err := f.agentCodec.Decode(f.clientCodec.EncodeRequest(Request{
 		LocalUsername: generation.RemoteUsername, RemoteUsername: generation.LocalUsername, RemotePassword: generation.LocalPassword,
 	}))
+	request.NetworkID = f.networkIDs[source]
 	return err == nil && f.agent.HandleRequest(source, request)
 }
 
@@ -165,6 +169,44 @@ func TestRestartKeepsOldPairWhileNominationIsHeld(t *testing.T) {
 	f.expectPathAfter(time.Minute, Path{2, StateNominated, secondAddress, true})
 	if !slices.Equal(f.removals, []Endpoint{firstAddress}) {
 		t.Errorf("expected the old pair to expire, actual removals %v", f.removals)
+	}
+}
+
+func TestRestartStaysOnSelectedNetwork(t *testing.T) {
+	f := newConnectedOwner(t)
+	f.networkIDs = map[Endpoint]uint16{secondAddress: 2}
+	f.agent.SetGenerations([]Generation{firstGeneration, secondGeneration})
+	f.sendRequest(secondAddress, secondGeneration)
+	f.expectPathAfter(time.Second, Path{2, StateChecked, firstAddress, true})
+	f.sendRequest(firstAddress, secondGeneration)
+	f.expectPathAfter(testRoundTrip, Path{2, StateNominated, firstAddress, true})
+}
+
+func TestRestartLeavesFailingNetwork(t *testing.T) {
+	f := newConnectedOwner(t)
+	f.networkIDs, f.isUnreachable[firstAddress] = map[Endpoint]uint16{secondAddress: 2}, true
+	f.loop.RunFor(moveTimeout)
+	f.agent.SetGenerations([]Generation{firstGeneration, secondGeneration})
+	f.sendRequest(secondAddress, secondGeneration)
+	f.expectPathAfter(failureTimeout+retryInterval, Path{2, StateNominated, secondAddress, true})
+}
+
+func TestStandbyNominatesNetworkThatClientStillChecks(t *testing.T) {
+	f := newFixture(t, firstGeneration)
+	f.networkIDs = map[Endpoint]uint16{firstAddress: 1, secondAddress: 2}
+	for _, source := range []Endpoint{firstAddress, secondAddress, secondAddress} {
+		f.sendRequest(source, firstGeneration)
+		f.loop.RunFor(time.Second)
+	}
+	f.agent.StartNominating()
+	f.expectPathAfter(testRoundTrip, Path{1, StateNominated, secondAddress, true})
+}
+
+func TestDecodeReadsNetworkID(t *testing.T) {
+	request := stun.MustBuild(stun.BindingRequest, stun.NewUsername("local:remote"),
+		stun.RawAttribute{Type: attributeNetworkInfo, Value: []byte{0, 7, 0, 10}})
+	if message, err := new(Codec).Decode(request.Raw); err != nil || message.NetworkID != 7 {
+		t.Errorf("NetworkID: expected 7, actual %d, error %v", message.NetworkID, err)
 	}
 }
 

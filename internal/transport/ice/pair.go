@@ -32,11 +32,13 @@ type pair struct {
 	generation *Generation
 	// remoteUsername is from the request, which can precede the answer.
 	remoteUsername string
+	networkID      uint16
 	// isValid means that the client has answered a check.
 	isValid bool
 	// isNominated means that the client has answered a check with USE-CANDIDATE.
 	isNominated      bool
 	lastReceiveTime  eventloop.Time
+	lastRequestTime  eventloop.Time
 	lastResponseTime eventloop.Time
 	check            check
 	// answeredID is that of the last completed check.

@@ -49,17 +49,32 @@ func (a *Agent) comparePairs(first, second *pair, now eventloop.Time) int {
 		}
 	}
 	return cmp.Or(
-		// A hold only keeps media on an older generation that is in use.
-		compareBy(func(p *pair) bool {
-			return !p.generation.IsNominationHeld || a.selected == nil || a.selected.generation.Generation >= p.generation.Generation
-		}),
+		compareBy(func(p *pair) bool { return !a.isDeferred(p, now) }),
 		cmp.Compare(first.generation.Generation, second.generation.Generation),
 		compareBy(func(p *pair) bool { return !p.isFailing(now) }),
 		compareBy(func(p *pair) bool { return p.endpoint.ConnectionID == 0 }),
+		a.compareRequestTimes(first, second),
 		compareBy(func(p *pair) bool { return p == a.preferred }),
 		compareBy(func(p *pair) bool { return p.isValid }),
 		cmp.Compare(first.lastReceiveTime, second.lastReceiveTime),
 	)
+}
+
+// isDeferred reports whether media stays on the selected pair of an older generation instead of moving to p.
+// Chromium prunes the first standby's pairs on every network but the selected one, so a restart must not change that.
+func (a *Agent) isDeferred(p *pair, now eventloop.Time) bool {
+	selected := a.selected
+	return selected != nil && selected.generation.Generation < p.generation.Generation &&
+		(p.generation.IsNominationHeld || p.networkID != selected.networkID && !selected.isFailing(now))
+}
+
+// compareRequestTimes makes a standby prefer the network from which the client still sends checks.
+// On a pair that it has pruned, Chromium sends none, and acknowledges a nomination without following it.
+func (a *Agent) compareRequestTimes(first, second *pair) int {
+	if a.isNominating || first.networkID == second.networkID || !first.isValid || !second.isValid {
+		return 0
+	}
+	return cmp.Compare(first.lastRequestTime, second.lastRequestTime)
 }
 
 func (a *Agent) setPreferred(p *pair) {

@@ -11,8 +11,11 @@ import (
 	"github.com/pion/stun/v4"
 )
 
-// attributeNomination is libwebrtc's renomination attribute.
-const attributeNomination stun.AttrType = 0xC001
+// libwebrtc's attributes for renomination, and for the ID and cost of the sender's network.
+const (
+	attributeNomination  stun.AttrType = 0xC001
+	attributeNetworkInfo stun.AttrType = 0xC057
+)
 
 // TransactionID matches a STUN response to its request.
 type TransactionID [stun.TransactionIDSize]byte
@@ -46,6 +49,8 @@ type Message struct {
 	UseCandidate   bool
 	// Nomination is 0 if the attribute is absent.
 	Nomination uint32
+	// NetworkID tells apart the interfaces and address families of a Chromium client. It is 0 for other clients.
+	NetworkID uint16
 }
 
 // Request describes an outgoing connectivity check.
@@ -89,6 +94,9 @@ func (c *Codec) Decode(packet []byte) (Message, error) {
 		message.UseCandidate = c.inbound.Contains(stun.AttrUseCandidate)
 		if nomination, _ := c.inbound.Attributes.Get(attributeNomination); len(nomination.Value) == 4 {
 			message.Nomination = binary.BigEndian.Uint32(nomination.Value)
+		}
+		if network, _ := c.inbound.Attributes.Get(attributeNetworkInfo); len(network.Value) == 4 {
+			message.NetworkID = binary.BigEndian.Uint16(network.Value)
 		}
 	}
 	return message, nil
