@@ -104,7 +104,7 @@ func (e *BacklogEstimator) SetPendingBytes(byteCount int) { e.pendingBytes = byt
 
 // HandleFeedback takes the results of one feedback packet, in sequence order.
 func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketResult) {
-	report := queueReport{minDelay: unknownDelay}
+	report, previousCapacity := queueReport{minDelay: unknownDelay}, e.capacity
 	for index := range results {
 		if result := &results[index]; e.handleResult(now, result) {
 			report.sendTime, report.minDelay = result.SendTime, min(report.minDelay, e.meter.queueDelay)
@@ -124,6 +124,10 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 	if rate := e.prober.pollTrainRate(now, e.capacity, e.GetJitter()); rate > e.capacity.Scale(1.1) {
 		e.setCapacity(rate)
 		e.weight = minSampleSpan
+	}
+	// Behind a policer such a rise is its burst allowance, and only a train's large gain is followed up.
+	if e.capacity > previousCapacity.Scale(followUpGain) && now.Sub(e.loss.policedUntil) > 2*maxPolicedTime {
+		e.prober.nextTime = now
 	}
 	if delivered, isExcessive := e.loss.pollExcess(now); isExcessive {
 		e.setCapacity(min(e.capacity, delivered))

@@ -12,6 +12,8 @@ const (
 	// A train carries probeDuration of the capacity, at probeGain times its rate.
 	probeDuration = 60 * time.Millisecond
 	probeGain     = 3
+	// A rise of the capacity by followUpGain, however it was measured, is probed further at once.
+	followUpGain = 1.25
 	// A train must outlast jitter and survive the loss of a packet.
 	minProbeBytes   = 2000
 	minProbePackets = 4
