@@ -128,9 +128,6 @@ func (b *batcher) runBatch(batch []queuedRequest) {
 		batch[0].done(b.send(batch[0].TxnRequest))
 		return
 	}
-	if b.maxOperations == MemberMaxOperations && b.runFlat(batch) {
-		return
-	}
 	request := &pb.TxnRequest{Success: make([]*pb.RequestOp, len(batch))}
 	for index, queued := range batch {
 		request.Success[index] = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: queued.TxnRequest}}
@@ -144,26 +141,4 @@ func (b *batcher) runBatch(batch []queuedRequest) {
 		}
 		queued.done(nested, err)
 	}
-}
-
-// runFlat sends the batch as one transaction with all its conditions, and reports whether that has settled it.
-func (b *batcher) runFlat(batch []queuedRequest) bool {
-	request := &pb.TxnRequest{}
-	for _, queued := range batch {
-		request.Compare = append(request.Compare, queued.Compare...)
-		request.Success = append(request.Success, queued.Success...)
-	}
-	response, err := b.send(request)
-	if err == nil && !response.Succeeded {
-		return false
-	}
-	for _, queued := range batch {
-		var part *pb.TxnResponse
-		if err == nil {
-			part = &pb.TxnResponse{Header: response.Header, Succeeded: true, Responses: response.Responses[:len(queued.Success)]}
-			response.Responses = response.Responses[len(queued.Success):]
-		}
-		queued.done(part, err)
-	}
-	return true
 }

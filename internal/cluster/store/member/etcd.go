@@ -66,7 +66,7 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 	etcdConfig.MaxLearners = len(m.config.Endpoints)
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
 	etcdConfig.QuotaBackendBytes = databaseQuotaBytes
-	etcdConfig.MaxRequestBytes, etcdConfig.MaxTxnOps = maxRequestBytes, 100000
+	etcdConfig.MaxRequestBytes, etcdConfig.MaxTxnOps = maxRequestBytes, etcdstore.MemberMaxOperations
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger))
 	return etcdConfig, nil
 }
