@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	joinsPerRoom = 6
-	requestID    = "0123456789abcdef0123456789abcdef"
+	// activeRoomCount saturates the store. Each room waits for a write and then a read, so with a quarter as many their latency sets the rate.
+	activeRoomCount = 3200
+	joinsPerRoom    = 6
+	requestID       = "0123456789abcdef0123456789abcdef"
 )
 
 // loopStore runs the callbacks of a Store on a Runner.
@@ -58,7 +60,7 @@ func (s loopStore) fillRoom(room string, done func()) {
 	})
 }
 
-// fillRooms fills rooms "0" to roomCount-1 from nodeCount nodes, with 800 rooms in progress.
+// fillRooms fills rooms "0" to roomCount-1 from nodeCount nodes, with activeRoomCount rooms in progress.
 func fillRooms(t testing.TB, cluster *devcluster.Cluster, nodeCount, roomCount int) {
 	var startedCount atomic.Int64
 	var remaining sync.WaitGroup
@@ -79,7 +81,7 @@ func fillRooms(t testing.TB, cluster *devcluster.Cluster, nodeCount, roomCount i
 				})
 			}
 		}
-		for range 800 / nodeCount {
+		for range activeRoomCount / nodeCount {
 			node.runner.Post(fillNext)
 		}
 		go node.runner.Run(t.Context())
