@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -12,6 +13,9 @@ import (
 // RestorationTimeout is how long the final read waits for the gateways to serve rosters
 // after a loss of the store. It outlasts their wait for a silent node.
 const RestorationTimeout = 40 * time.Second
+
+// ErrNotRestored fails the final read of a cluster that has a gateway and a node without a fault.
+var ErrNotRestored = fmt.Errorf("no gateway served a roster within %s after the store lost data", RestorationTimeout)
 
 // ReadFinalRoster reads a room's committed roster with execute. getElapsed
 // returns the time since the start of the run.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curvato/steadycall/internal/config"
@@ -41,6 +42,7 @@ type localProcess struct {
 	link serverLink
 	// isPaused is guarded by localCluster.mutex.
 	isPaused bool
+	hasFault atomic.Bool
 	// images holds the disk of RollbackAge before each pending rollback, oldest first.
 	images []devcluster.DiskImage
 	// rollbackImage is the disk for the rollback that is being injected.

@@ -58,6 +58,7 @@ func (c *localCluster) selectRollbackImages() {
 // sent, so that a group fails at one instant and the fault's time is exact.
 func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
 	process := c.processes[name]
+	process.hasFault.Store(true)
 	if blocked, isFound := isolations[action]; isFound {
 		return process.isolate(blocked)
 	}
@@ -81,6 +82,7 @@ func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
 // UndoFault implements harness.Cluster.
 func (c *localCluster) UndoFault(name string, action scenario.Action) error {
 	process := c.processes[name]
+	process.hasFault.Store(false)
 	if _, isFound := isolations[action]; isFound {
 		return process.isolate(isolation{})
 	}

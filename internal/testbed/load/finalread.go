@@ -2,11 +2,14 @@ package load
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -42,17 +45,24 @@ func readRooms(ctx context.Context, rooms []*scenario.Room, readRoom func(*scena
 }
 
 // waitForRestoration returns when a gateway first serves a roster, which none does while the nodes restore a lost store.
-func (c *localCluster) waitForRestoration(ctx context.Context) {
+func (c *localCluster) waitForRestoration(ctx context.Context) (isServed bool) {
 	api := &serverAPI{urls: c.GatewayURLs, keyring: c.Keyring}
-	for deadline := time.Now().Add(harness.RestorationTimeout); c.mayLoseData && time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(readRetryDelay) {
+	for deadline := time.Now().Add(harness.RestorationTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(readRetryDelay) {
 		if api.checkAccess(ctx) == nil {
-			return
+			return true
 		}
 	}
+	return false
+}
+
+func (c *localCluster) hasProcessWithoutFault(role config.Role) bool {
+	return slices.ContainsFunc(c.Processes, func(process *devcluster.Process) bool {
+		return process.Role == role && !c.processes[process.Name].hasFault.Load()
+	})
 }
 
 func (c *localCluster) readFinalRosters(ctx context.Context, rooms []*scenario.Room, getElapsed func() time.Duration) ([]checker.FinalRoster, error) {
-	c.waitForRestoration(ctx)
+	isUnrestored := c.mayLoseData && c.hasProcessWithoutFault(config.RoleGateway) && c.hasProcessWithoutFault(config.RoleSFU) && !c.waitForRestoration(ctx)
 	client, err := c.OpenStore()
 	if err != nil {
 		return nil, err
@@ -60,6 +70,9 @@ func (c *localCluster) readFinalRosters(ctx context.Context, rooms []*scenario.R
 	defer client.Close()
 	return readRooms(ctx, rooms, func(room *scenario.Room) checker.FinalRoster {
 		return harness.ReadFinalRoster(room, getElapsed, func(transaction store.Transaction) (store.Result, error) {
+			if isUnrestored {
+				return store.Result{}, harness.ErrNotRestored
+			}
 			return client.Run(transaction, readAttemptTimeout)
 		})
 	})

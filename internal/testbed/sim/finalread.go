@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -15,10 +16,12 @@ const readRetryDelay = 100 * time.Millisecond
 
 func (s *simulation) readFinalRosters(pool *threadPool) (rosters []checker.FinalRoster) {
 	isReadable := !s.store.hasLostData || s.waitForRestoration(pool)
+	hasNoFault := func(process *process) bool { return process.fault == "" }
+	canServe := slices.ContainsFunc(s.gateways, hasNoFault) && slices.ContainsFunc(s.nodes, hasNoFault)
 	for _, room := range s.plan.Rooms {
 		rosters = append(rosters, harness.ReadFinalRoster(room, s.getElapsed, func(transaction store.Transaction) (store.Result, error) {
-			if !isReadable && !s.store.isAvailable() {
-				return store.Result{}, errStoreTimeout
+			if !isReadable && (canServe || !s.store.isAvailable()) {
+				return store.Result{}, harness.ErrNotRestored
 			}
 			return s.store.database.Apply(transaction), nil
 		}))
