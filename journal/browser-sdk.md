@@ -69,3 +69,9 @@ limit would close the connection. The SDK therefore checks every limit before it
 
 To fit 2 cores, the three-client fault test had been cut from 360p at 15 fps to 288p at 10 fps, with less rendering, on every machine. That eased
 a test after it had failed. Its original workload is back on machines with 4 cores or more. The other browser tests still use 10 fps, not the first 15.
+
+## The first keyframe after a takeover
+
+On a short round trip the new owner's keyframe can arrive before the browser has applied its offer. The browser acknowledges the packets and discards them, so only its PLI reports the loss.
+In 1 of 66 transport tests Chromium sent 11 PLIs and had no picture for 3.3 s: the sender had already had the two requests that a new owner may use for recovery. We did not establish why the second
+keyframe did not help. Two earlier Firefox gaps of 3.7 and 4.2 s may be the same case. For 2.5 s after a takeover a node now answers a PLI from its cached chain, which needs no request.

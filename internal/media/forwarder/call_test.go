@@ -96,6 +96,8 @@ type clientConfig struct {
 	uplink       uplink.Config
 	capabilities profile.Capabilities
 	up, down     scenario.Link
+	// replica makes the client one that a takeover has brought.
+	replica *forwarder.Replica
 }
 
 func (c *testCall) addClient(config clientConfig) *testClient {
@@ -103,7 +105,7 @@ func (c *testCall) addClient(config clientConfig) *testClient {
 	client := &testClient{call: c, id: protocol.MemberID(c.members), decoded: map[frameKey]bool{}, audioCounts: map[protocol.MemberID]int{}}
 	client.participant = c.room.AddParticipant(forwarder.ParticipantConfig{
 		MemberID: client.id, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true},
-		VideoSlots: 2, Capabilities: config.capabilities, PacketOverhead: packetOverhead,
+		VideoSlots: 2, Capabilities: config.capabilities, PacketOverhead: packetOverhead, Replica: config.replica,
 	}, nodeOutput{client})
 	config.uplink.PacketOverhead = packetOverhead
 	client.sender = uplink.New(c.loop, c.random, config.uplink, client)

@@ -1,6 +1,7 @@
 package forwarder_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -115,4 +116,21 @@ func TestKeyframeThatNoFeedbackCoversIsResent(t *testing.T) {
 	if pictures := receiver.collectPictures(400 * time.Millisecond); len(pictures) == 0 || sender.keyPictureCount != keyPictureCount+1 {
 		t.Fatalf("expected pictures from 1 keyframe, actual %d pictures from %d", len(pictures), sender.keyPictureCount-keyPictureCount)
 	}
+}
+
+func TestKeyframeThatBrowserDiscardsAfterTakeoverIsRepeatedFromCache(t *testing.T) {
+	sender, previous := startSteeredCall(t, goodLink, 180)
+	call := sender.call
+	call.loop.RunFor(5 * time.Second)
+	replica := previous.participant.GetReplica()
+	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
+	receiver.subscribe(sender.testClient, 180)
+	call.loop.RunFor(600 * time.Millisecond)
+	requestCount := call.engine.Counters.KeyframeRequests
+	receiver.participant.HandleRTCP(rtppacket.AppendPLI(nil, 1, testEpoch.GetVideoSSRC(receiver.slots.Tiles[0].Slot)))
+	hasKeyframe := slices.ContainsFunc(receiver.collectPictures(200*time.Millisecond), func(p receivedPicture) bool { return p.header.IsKeyframe })
+	if requestCount = call.engine.Counters.KeyframeRequests - requestCount; !hasKeyframe || requestCount != 0 {
+		t.Fatalf("expected a keyframe and no request to the sender, actual keyframe %t and %d requests", hasKeyframe, requestCount)
+	}
+	receiver.expectLayer(time.Second, 0, frameRate-10)
 }

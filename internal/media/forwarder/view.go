@@ -243,10 +243,19 @@ func (v *view) findSlot(ssrc uint32) *videoSlot {
 func (v *view) handlePictureLoss(ssrc uint32) {
 	now := v.participant.engine.loop.Now()
 	slot := v.findSlot(ssrc)
-	if slot != nil && slot.tile != nil && now.Sub(slot.keyframeTime) > 2*v.participant.getRTT()+100*time.Millisecond {
-		slot.tile.hasPictureLoss = true
-		slot.tile.track.requestKeyframe(now, keyframe.Recovery)
+	if slot == nil || slot.tile == nil || now.Sub(slot.keyframeTime) <= 2*v.participant.getRTT()+100*time.Millisecond {
+		return
 	}
+	t := slot.tile
+	// A browser acknowledges and discards a keyframe that arrives before it has applied
+	// the new owner's offer. The sender's requests may be used up, so the cache repeats it.
+	if now.Sub(v.takeoverTime) < restorationTime && t.layer >= 0 && t.target.Layer >= 0 && t.canReplayChain(now) {
+		t.stopForwarding()
+		t.replayChain(now)
+		return
+	}
+	t.hasPictureLoss = true
+	t.track.requestKeyframe(now, keyframe.Recovery)
 }
 
 // getQueuedTiles includes every tile with a queue. On a link with spare capacity
