@@ -10,6 +10,8 @@ const (
 	// A limited link is filled to its estimate with duplicates, which also keeps
 	// testing the estimate, unless maxFillQueue already stands.
 	maxFillQueue = 100 * time.Millisecond
+	// redundancyDelay puts other packets between a packet and its duplicate, so that one burst of loss rarely takes both.
+	redundancyDelay = 25 * time.Millisecond
 	// A packet is duplicated within redundancyAge and redundancySpan packets; later, feedback is about as soon.
 	redundancyAge  = 100 * time.Millisecond
 	redundancySpan = 48
@@ -55,7 +57,7 @@ func (d *downlink) sendRedundancy(now eventloop.Time) bool {
 	if d.participant.getShedding().savesPackets || d.isSilent(now) || !d.hasHeadroom(now, 2*probeRoom, audioReserve) || d.estimator.GetStandingQueue() > maxFillQueue {
 		return false
 	}
-	sequence, f := d.findRedundancy(now, duplicateSpacing/2, !d.isLimited())
+	sequence, f := d.findRedundancy(now, redundancyDelay, !d.isLimited())
 	if f != nil {
 		d.sendCopy(now, sequence, f)
 	}

@@ -14,6 +14,8 @@ export class Call {
   room = 'standup';
   /** @type {Client[]} */
   clients = [];
+  /** The video sources that every client publishes. */
+  sources = ['camera'];
 
   /** @param {Cluster} cluster */
   constructor(cluster) {
@@ -38,7 +40,9 @@ export class Call {
 
   /** @param {Client} receiver */
   getRemoteTiles(receiver) {
-    return this.clients.filter((client) => client !== receiver).map(({ identity }) => `${identity}/camera`);
+    return this.clients
+      .filter((client) => client !== receiver)
+      .flatMap(({ identity }) => this.sources.map((source) => `${identity}/${source}`));
   }
 
   /** Waits until every client sees and hears every other. */
