@@ -57,7 +57,7 @@ func (d *downlink) sendRedundancy(now eventloop.Time) bool {
 	if d.participant.getShedding().savesPackets || d.isSilent(now) || !d.hasHeadroom(now, 2*probeRoom, audioReserve) || d.estimator.GetStandingQueue() > maxFillQueue {
 		return false
 	}
-	sequence, f := d.findRedundancy(now, redundancyDelay, !d.isLimited())
+	sequence, f := d.findRedundancy(now, redundancyDelay, !d.isLimited() || d.budget.GetBacklog(now) > burstTime)
 	if f != nil {
 		d.sendCopy(now, sequence, f)
 	}
