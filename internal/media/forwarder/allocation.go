@@ -103,9 +103,9 @@ func (d *downlink) getVideoBudget(now eventloop.Time, share float64, reserved bw
 	budget.Upgrade = budget.Current.Scale(upgradeMargin)
 	budget.FrameRate = budget.Current + d.estimate.Scale(frameRateShare)
 	// The number of tiles ignores how many people speak, which changes too often.
-	budget.Keep = d.linkRate.Scale(share*keepMargin) - audioStreamBitrate - controlBitrate
+	budget.Keep = d.estimate.Scale(share*keepMargin) - audioStreamBitrate - controlBitrate
 	if now >= d.estimator.GetDrainTime().Add(resumeDelay) {
-		budget.Resume = d.linkRate.Scale(resumeShare) - audioStreamBitrate
+		budget.Resume = d.estimate.Scale(resumeShare) - audioStreamBitrate
 	}
 	return budget
 }

@@ -38,11 +38,6 @@ const (
 	minWindow        = 16_000
 	// Video that has been withheld for withholdNoticeTime is reported as paused.
 	withholdNoticeTime = 500 * time.Millisecond
-	// A lossy link above cautiousFloor is estimated at cautiousShare, so that fewer collapses fill its queue.
-	cautiousShare = 0.88
-	cautiousFloor = 700 * bwe.Kbps
-	// maxBudgetBacklog refuses the top temporal layer, and twice that the middle one.
-	maxBudgetBacklog = 200 * time.Millisecond
 	// takeoverCaution keeps a lossy link on the lowest layers while every tile's keyframe arrives at once.
 	takeoverCaution = time.Second
 )
@@ -55,12 +50,8 @@ type downlink struct {
 	timer       eventloop.Timer
 	// estimate is the estimator's, capped by the receiver's share of the node's egress.
 	estimate bwe.Bitrate
-	// linkRate is the estimate before cautiousShare. It paces the packets and admits the tiles.
-	linkRate bwe.Bitrate
-	// budget drains at estimate, and bounds upper temporal layers and duplicates.
-	budget  pacer.Pacer
-	history twcc.History
-	limiter pacer.Limiter
+	history  twcc.History
+	limiter  pacer.Limiter
 	// upgradeTime is the earliest upgrade of any tile.
 	upgradeTime    eventloop.Time
 	untrackedBytes int
@@ -106,9 +97,6 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 
 func (d *downlink) updateEstimate() {
 	d.estimate = min(d.estimator.GetEstimate(), d.participant.engine.receiverLimit)
-	if d.linkRate = d.estimate; d.isLossy() {
-		d.estimate = min(d.estimate, max(d.estimator.GetEstimate().Scale(cautiousShare), cautiousFloor)) / bwe.Kbps * bwe.Kbps
-	}
 	d.updateBatching()
 }
 
@@ -143,7 +131,7 @@ func (d *downlink) handleFeedback(body []byte) {
 	previousDrainTime := d.estimator.GetDrainTime()
 	d.estimator.HandleFeedback(now, results)
 	if d.estimator.GetDrainTime() == now && previousDrainTime > now {
-		d.pacer, d.budget = pacer.Pacer{}, pacer.Pacer{}
+		d.pacer = pacer.Pacer{}
 	}
 	d.updateEstimate()
 	d.pacer.HoldUntil(d.estimator.GetDrainTime())
@@ -160,7 +148,7 @@ func (d *downlink) handleTick(now eventloop.Time) {
 	d.updateEstimate()
 	d.history.ExpireBefore(now.Add(-feedbackTimeout - d.estimator.GetMinRTT()))
 	p := d.participant
-	if p.isConnected && !p.engine.isDeaf(now) && d.probe.ID == 0 && len(p.view.slots) > 0 && d.linkRate < p.engine.receiverLimit &&
+	if p.isConnected && !p.engine.isDeaf(now) && d.probe.ID == 0 && len(p.view.slots) > 0 && d.estimate < p.engine.receiverLimit &&
 		(d.pacer.GetBacklog(now) <= 2*burstTime || p.view.allocation.videoCost == 0) && now >= d.upgradeTime.Add(-takeoverCaution/2) && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
 		if probe, isDue := d.estimator.PollProbe(now, d.getProbeDemand()); isDue {
 			d.probe = activeProbe{Probe: probe}
@@ -239,7 +227,7 @@ func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 
 // getQueueTime returns how long a new frame would wait behind those already accepted.
 func (d *downlink) getQueueTime(now eventloop.Time) time.Duration {
-	return d.estimator.GetStandingQueue() + d.pacer.GetBacklog(now) + d.linkRate.GetDuration(d.participant.view.queuedBytes)
+	return d.estimator.GetStandingQueue() + d.pacer.GetBacklog(now) + d.estimate.GetDuration(d.participant.view.queuedBytes)
 }
 
 func (d *downlink) hasHeadroom(now eventloop.Time, size, reserve int) bool {
@@ -293,7 +281,6 @@ func (d *downlink) takeUntrackedBytes(now eventloop.Time) int {
 }
 
 func (d *downlink) chargeBudget(now eventloop.Time, size int) {
-	d.pacer.Charge(now, size, d.linkRate)
-	d.budget.Charge(now, size, d.estimate)
+	d.pacer.Charge(now, size, d.estimate)
 	d.limiter.Charge(now, size)
 }

@@ -57,7 +57,7 @@ func (d *downlink) sendRedundancy(now eventloop.Time) bool {
 	if d.participant.getShedding().savesPackets || d.isSilent(now) || !d.hasHeadroom(now, 2*probeRoom, audioReserve) || d.estimator.GetStandingQueue() > maxFillQueue {
 		return false
 	}
-	sequence, f := d.findRedundancy(now, redundancyDelay, !d.isLimited() || d.budget.GetBacklog(now) > burstTime)
+	sequence, f := d.findRedundancy(now, redundancyDelay, !d.isLimited())
 	if f != nil {
 		d.sendCopy(now, sequence, f)
 	}

@@ -152,7 +152,7 @@ func (t *tile) canReplayChain(now eventloop.Time) bool {
 		limit = max(limit, min(now.Sub(max(t.stopTime, t.pauseTime))/2, longestReplayTime))
 	}
 	return len(cache.chain) > 0 && t.canAffordReplay() && t.canDecode(cache.chain[0]) && !t.track.layers[0].isBroken && t.track.layers[0].isAvailable &&
-		link.getQueueTime(now)+link.linkRate.GetDuration(cache.chainBytes) <= limit
+		link.getQueueTime(now)+link.estimate.GetDuration(cache.chainBytes) <= limit
 }
 
 // replayChain starts the lowest layer from the cache.
@@ -212,8 +212,6 @@ func (t *tile) offerFrame(now eventloop.Time, f *frame) {
 	case f.temporal > t.getMaxTemporal():
 		return
 	case f.temporal > 0 && t.view.participant.downlink.estimate < starvedEstimate && !t.view.participant.downlink.hasHeadroom(now, probeRoom, audioReserve):
-		return
-	case f.temporal > 0 && !t.track.isScreen() && t.receiver.downlink.budget.GetBacklog(now)*time.Duration(f.temporal) > 2*maxBudgetBacklog:
 		return
 	case f.temporal > 0 && !t.track.isScreen() && t.view.participant.downlink.getQueueTime(now)*time.Duration(f.temporal) > 2*shedTime:
 		return
