@@ -60,6 +60,47 @@ fill, no probes and nothing for a keyframe's upper layers.
 Two readings of the checker make these figures higher than others would: a tile counts from its subscription, and a pause notice is
 compared with capture time, although the frames before it were still being shown. We left both as they are.
 
+## A second attempt, from packet traces
+
+Sixteen seeds of one room of 12 or 18 for 150 s, since such rooms make up the worst 1%. Stall is that of weak links, weighted to `peak.yaml`'s share of weak senders. Noise is about 0.06.
+
+| Part of the stall, of 4.5 points | Points | Each time |
+|---|---|---|
+| Tiles that a collapse pauses, from their last frame until the notice arrives | 2.3 | 370 ms after a fall by 2 to 3 times, 480 ms by over 5 |
+| Tiles that continue through a collapse | 1.1 | 400 to 530 ms |
+| No collapse of the downlink: mostly weak senders, whose frames have no time left for a repair | 1.1 | |
+
+The first row is near its floor. The node decides about 200 ms after the fall, the notice waits 300 ms in the full queue and travels 55 ms, and the last frame
+that is on time left about 50 ms after the fall. The owed tiles alone take about 40% of a link, so no policy keeps a fall by five times from filling the queue.
+
+| Kept | Before, after |
+|---|---|
+| Base frames first, by capture time, with the priority passed to the frames ahead of them. They had waited 50 to 100 ms at the node | 3.94, 3.84 in mixed rooms; from weak senders 5.61, 5.10 |
+| A tile that is being paused keeps its base frames for 400 ms, at the cost of the others' upper layers | 4.25, 4.17 |
+| Video resumes at 30 ms of queue, not 80 | 4.25, 4.16 |
+| Duplicates 25 ms behind their original, not 6 | 4.12, 4.04 |
+| A new probe at once after any rise | 4.12, 4.07. It cost 3.5 points of quality on a policer, so it is off after one |
+
+| Not kept | Before, after |
+|---|---|
+| A cautious estimate for lossy links, with pacing and admission still from the capacity (commit 0062398, removed), at 88% | 4.07, 3.98, for 7.6 points of quality and an estimate error of 18% |
+| The same at 85 and 70%, in mixed rooms | 3.88, 3.55 and 3.96, for 6.5 and 13 points. At 70% collapses cost a fifth less, and owed tiles stay paused |
+| Half the frame rate wherever the link exceeds the demand | 4.25, 3.88, for 8.5 points of quality and 7% underruns |
+| Holding upper layers and probes when a report lacks packets that should have arrived | 4.25, 4.25 |
+| Samples of 60% or 35% of the length, to detect sooner | 4.06, 4.01 and 4.04 |
+| Pausing down to the owed tiles at the first sign of a collapse | 4.01, 3.95 |
+| An independent frame waits 20 ms for an uplink repair, not 60 | 4.12, 4.00, but a lossy sender's receivers lose frames: 24 a second at 3% loss |
+| Pacing 12% faster while catching up | 4.01, 4.08 |
+| Probes at five times the rate; and every 600 ms | 4.07, 4.06; 4.25 |
+| Resending every base frame whose report was lost | 4.12, 4.37 |
+| FEC from 120 ms of round trip | 4.03, 4.26 |
+| Upper layers wait a third or half as long, in mixed rooms | Unchanged, for 4.4 points of quality |
+
+We expected the seven points of quality above the goal to buy a third less stall. Three designs spent them, and each bought under a tenth, so the quality stays.
+
+In the all-hands, nine tenths of the stall follows a fall by three times or more. Its quality is bounded by the node: 2 Mbps a receiver is 77% of what the metric counts as usable,
+and headers, audio redundancy and repair leave about 62% of a weak link as payload, so about 48% is the most that this design can score.
+
 ## Left to try
 
 - Feedback on request, which would save up to 25 ms of each reaction. Browsers do not offer it by default.

@@ -95,8 +95,79 @@ Timelines showed tiles paused in mid-keyframe by a dip of the estimate, and send
 - Holding a starting screen until one picture is delivered (commit 4d1bcbf, removed): p99 2.9 s against 2.3 s, and weak stall 11.9 against 11.6%, over 15 seeds.
 - No NACKs for a screen behind 150 ms of uplink queue: the same gaps, and stall 11.0 against 11.7%, too little to tell from noise.
 
+### A third attempt, from packet traces
+
+Seventy-two seeds of 16 to 20 members in rooms of 2 to 16, with a failure every 6 s: 7,500 receivers after a kill and 7,400 after a pause. This time we
+traced the node's packets for each of the worst gaps. Of those over 1.2 s:
+
+| Cause | Why nothing repaired it |
+|---|---|
+| A keyframe's packets were lost with their report, or before the first report | Feedback starts at the first packet that arrives, and a receiver cannot NACK the start of a stream. The node took silence for delivery |
+| The same on the uplink | The node saw the middle of a keyframe, had no gap to NACK, and spent a second request |
+| A keyframe starved at the node | Priority from waiting was capped at 120 ms, so under a backlog the smallest frame always won. A keyframe's last packet waited 900 ms behind delta frames |
+| The request was lost, twice | 350 ms for each loss |
+| The link had collapsed during the gap | 80 KB left at the inherited estimate before the first feedback. Which keyframes survived was chance |
+
+| Variant | Kill: p99, over 1.2 s | Pause: p99, over 1.2 s | Rejoins |
+|---|---|---|---|
+| Start | 1,024 ms, 0.41% | 1,235 ms, 1.35% | 6 |
+| Both repairs, the limit for each sender, and an early retry (A) | 1,025 ms, 0.41% | 1,238 ms, 1.30% | 5 |
+| A without resending unreported packets | 1,137 ms, 0.86% | 1,240 ms, 1.27% | 49 |
+| A without the NACK before the first packet | 1,050 ms, 0.57% | 1,234 ms, 1.20% | 45 |
+| A without the early retry (B) | 989 ms, 0.26% | 1,167 ms, 0.69% | 13 |
+| B with first keyframes first, in tile order, and the exception below | 906 ms, 0.01% | 1,126 ms, 0.65% | 5 |
+| The code as kept, with the changes of allocation.md | 938 ms, 0.08% | 1,124 ms, 0.45% | 6 |
+| And half the pacing rate until the first feedback | 934 ms, 0.04% | 1,087 ms, 0.37% | 4 |
+
+The early retry repeated a request as soon as a delta frame showed it lost, after about 200 ms instead of 350. It was the obvious gain and it lost: senders with
+three requests rose from 17 to 165, probably because a slow answer looks the same and the sender then discards the repeat. Half the pacing rate raised
+the weak links' stall from 7.4 to 8.0% for a gain within the noise. Resending every unreported base frame, and not only behind a queue, raised it from 8.1 to 8.5%.
+
+What remains over 1.2 s is mostly a downlink that falls to a half or less during the gap, in a room of ten or more.
+
+### Screen shares again
+
+Rooms of six with one screen and half the links weak, 72 seeds, 4,400 receivers for each fault. The traces showed three causes that the first attempts had missed.
+
+- The paused owner woke after 1.5 s and sent its stale video and audio. The new owner measured that as a collapse, to 140 kbps on a 350 kbps link, and paused the screen.
+- A change of scene entered the layer's measured bitrate, doubled it, and paused the tile in mid-keyframe.
+- A keyframe of 15 to 45 KB simply does not cross 300 kbps twice in time. Its size follows the encoder's bitrate, which the node can cap, and the cap's message arrives with the request.
+
+| Variant | Kill: p99, over 1.2 s | Pause: p99, over 1.2 s | Rejoins | Weak stall |
+|---|---|---|---|---|
+| With the changes above only | 2,049 ms, 8.2% | 2,640 ms, 14.5% | 80 | 11.8% |
+| All of the following, and a new keyframe replaces a larger backlog (kept) | 1,572 ms, 3.8% | 1,708 ms, 5.2% | 9 | 5.5% |
+| Without the cap around a keyframe | 1,857 ms, 6.7% | 2,244 ms, 13.2% | 49 | 7.7% |
+| Without the cap for a slow receiver | 1,653 ms, 4.3% | 1,816 ms, 5.3% | 15 | 6.2% |
+| Without the silence of a woken owner | 1,898 ms, 4.0% | 1,974 ms, 5.8% | 30 | 6.0% |
+| Without the bound on a frame's cost | 1,791 ms, 4.7% | 1,705 ms, 5.6% | 9 | 6.1% |
+
+Delaying the request by a tick, so that the cap surely arrives first, was worse (p99 after a kill 1,887 against 1,572 ms). The price of the caps is
+about 2 points of quality in these rooms, on good links too.
+
+### Senders with a second of video in their pacer
+
+These had no queue in the link. They had joined on about 300 kbps, where even the lowest REMB drains the first queue only slowly, so the node gave up steering after 2 s.
+On true feedback the sender's estimate fell to 170 kbps, of which audio took 130, and stayed there after the link had returned to 1.6 Mbps. A slow uplink now has 6 s.
+In 200 scenarios with queues of up to 800 ms, time with a sender's estimate under 270 kbps fell from 0.44 to 0.04%.
+
+Not built: flushing a sender's pacer by turning its lowest layer off and on. It is a keyframe request that no metric counts, and losing the second message would end the video.
+
+## The limit of three requests
+
+Four or more requests had three sources: separate budgets for a camera and a screen (7% of senders in rooms with a screen share), the exception below, and a previous owner that was still running.
+
+- One limiter for each sender now counts every request. Where camera and screen are due together, one FIR names both. **The metric counts that once**, where it counted two PLIs, although it
+  causes the same two keyframes. With two PLIs a presenter would have had one retry for both sources. Chromium and Firefox answer it (`presenter.test.js`).
+- A previous owner that is cut off from its peers cannot report its last requests. So the new one keeps one of its three in reserve, and a stalling node keeps to one. The price is that no layer is
+  upgraded for 3 s after a takeover: 4.7 points of weak quality with a failure every 6 s.
+- With `isolate-peers`, `throttle`, `drain` and `isolate-clients-outbound` every 6 s, 21 of 12,200 senders still got four or five (before: 13 of 4,100). Typically the old owner asks just before the takeover,
+  the sender discards the new owner's request as a repeat, and a second or third is needed for a first picture.
+
+A bound that held in every case would leave a new owner two requests and no exception. With no exception, all three were lost for about one lossy sender in 2,500, and its whole room waited over 3 s and rejoined.
+
 ## Where the limit gave way to the promise
 
 Three requests in 3 s is a goal; video within 3 s is a promise. With a takeover every 7 s on lossy links, a sender's three requests
-sometimes all failed, and the fourth came at 3.1 s. A source with no decodable layer is now asked every 900 ms, and a tile that has waited long
+sometimes all failed, and the fourth came at 3.1 s. A source with no decodable frame for 1.5 s is now asked every 900 ms, and a tile that has waited long
 accepts a longer cached chain. Together with counting untracked bytes (estimator.md), 11 violations in 16 seeds became 0 in 20.
