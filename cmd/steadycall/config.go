@@ -9,6 +9,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/role"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // configSource is the configuration flags of one command.
@@ -58,4 +59,12 @@ func newConfigCommand() *cobra.Command {
 		return source.WriteYAML(command.OutOrStdout())
 	}
 	return command
+}
+
+func (s *configSource) loadKeyring() (*protocol.Keyring, error) {
+	settings, err := s.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return settings.Secrets.LoadKeyring()
 }

@@ -6,44 +6,10 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/load"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
-
-// reportOptions are the options that load and merge share.
-type reportOptions struct {
-	*harness.Options
-	faultTimes []string
-	faults     []load.ExternalFault
-}
-
-func addReportOptions(flags *pflag.FlagSet) *reportOptions {
-	options := &reportOptions{Options: harness.AddOptions(flags)}
-	flags.StringSliceVar(&options.faultTimes, "fault-at", nil,
-		"approximate `time` at which you failed a node of the existing cluster: 40s, RFC 3339 or Unix seconds; append =IP:PORT to name the node")
-	return options
-}
-
-func (o *reportOptions) loadPlan(path string) (*scenario.Plan, error) {
-	for _, text := range o.faultTimes {
-		fault, err := load.ParseExternalFault(text)
-		if err != nil {
-			return nil, fmt.Errorf("--fault-at: %w", err)
-		}
-		o.faults = append(o.faults, fault)
-	}
-	return o.LoadPlan(path)
-}
-
-func (o *reportOptions) writeReport(command *cobra.Command, plan *scenario.Plan, result *load.Result) error {
-	for _, index := range result.AddExternalFaults(o.faults) {
-		command.PrintErrf("warning: no node stopped sending media near --fault-at %s\n", o.faultTimes[index])
-	}
-	return o.WriteReport(command.OutOrStdout(), result.BuildReport(plan))
-}
 
 type loadOptions struct {
 	*reportOptions
@@ -64,15 +30,15 @@ func newLoadCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options := &loadOptions{reportOptions: addReportOptions(flags), secrets: addConfigFlags(command, "secrets.token_key_files")}
-	flags.UintVar(&options.local.LoopCount, "loops", 0, "number of generator threads (default: by participant count)")
-	flags.StringSliceVar(&options.local.Cluster.NodeCores, "node-cores", nil, "confine the local forwarding nodes to these `ranges` of cores, in turn: 0-1,2-3 (needs taskset)")
-	flags.IntVar(&options.local.Cluster.WorkerCount, "workers", 0, "media workers of each local forwarding node (default: the product's)")
-	flags.StringVar(&options.local.Cluster.LogDirectory, "log-directory", "", "keep the logs of the local cluster in this `directory`")
-	flags.StringToStringVar(&options.local.Cluster.Settings, "set", nil, "configuration `key=value` for every process of the local cluster")
-	flags.StringSliceVar(&options.remote.URLs, "url", nil, "drive the existing cluster with these gateways; needs its token key")
-	flags.Var(&options.remote.Shard, "shard", "run only this part of the rooms")
-	flags.StringVar(&options.startTime, "start-at", "", "start at this `time`: RFC 3339 or Unix seconds")
-	flags.StringVar(&options.recordsPath, "records", "", "write the records to this `file`, for the merge command")
+	flags.UintVar(&options.local.LoopCount, "loops", 0, "Number of generator threads. Default: by participant count.")
+	flags.StringSliceVar(&options.local.Cluster.NodeCores, "node-cores", nil, "Confine the local forwarding nodes to these `ranges` of cores, in turn: 0-1,2-3 (needs taskset).")
+	flags.IntVar(&options.local.Cluster.WorkerCount, "workers", 0, "Media workers of each local forwarding node. Default: one for each core.")
+	flags.StringVar(&options.local.Cluster.LogDirectory, "log-directory", "", "Keep the logs of the local cluster in this `directory`.")
+	flags.StringToStringVar(&options.local.Cluster.Settings, "set", nil, "Configuration `key=value` for every process of the local cluster.")
+	flags.StringSliceVar(&options.remote.URLs, "url", nil, "Drive the existing cluster with these gateways; needs its token key.")
+	flags.Var(&options.remote.Shard, "shard", "Run only this part of the rooms.")
+	flags.StringVar(&options.startTime, "start-at", "", "Start at this `time`: RFC 3339 or Unix seconds.")
+	flags.StringVar(&options.recordsPath, "records", "", "Write the records to this `file`, for the merge command.")
 	for _, localFlag := range []string{"workers", "node-cores", "log-directory", "set", "sfu-nodes"} {
 		command.MarkFlagsMutuallyExclusive("url", localFlag)
 	}
@@ -127,26 +93,4 @@ func (o *loadOptions) runRemote(command *cobra.Command, plan *scenario.Plan) (re
 		err = result.Encode(records)
 	}
 	return result, errors.Join(err, records.Close())
-}
-
-func newMergeCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "merge SCENARIO RECORDS...",
-		Short:   "Merge the records of load shards into one report, and check the five promises",
-		Example: "  steadycall merge scenarios/full-peak.yaml shard-*.records --fault-at 140s --report report.json",
-		Args:    cobra.MinimumNArgs(2),
-	}
-	options := addReportOptions(command.Flags())
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		plan, err := options.loadPlan(arguments[0])
-		if err != nil {
-			return err
-		}
-		result, err := load.MergeFiles(plan, arguments[1:])
-		if err != nil {
-			return err
-		}
-		return options.writeReport(command, plan, result)
-	}
-	return command
 }

@@ -9,7 +9,7 @@ import (
 
 // addCPUProfile gives command, whose RunE is set, the flag --cpu-profile.
 func addCPUProfile(command *cobra.Command) *cobra.Command {
-	path := command.Flags().String("cpu-profile", "", "write a pprof CPU profile of this process to this `file`")
+	path := command.Flags().String("cpu-profile", "", "Write a pprof CPU profile of this process to this `file`.")
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *path == "" {

@@ -58,14 +58,6 @@ func newTokenCommand() *cobra.Command {
 	return command
 }
 
-func (s *configSource) loadKeyring() (*protocol.Keyring, error) {
-	settings, err := s.loadConfig()
-	if err != nil {
-		return nil, err
-	}
-	return settings.Secrets.LoadKeyring()
-}
-
 func (o *tokenOptions) mintToken(keyring *protocol.Keyring) (string, error) {
 	if o.lifetime < time.Second {
 		return "", fmt.Errorf("--ttl is %s, expected at least 1s", o.lifetime)

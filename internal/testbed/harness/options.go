@@ -33,16 +33,16 @@ type Options struct {
 // AddOptions registers the shared options in flags.
 func AddOptions(flags *pflag.FlagSet) *Options {
 	options := &Options{flags: flags}
-	flags.Uint64Var(&options.seed, "seed", 0, "replace the scenario's seed")
-	flags.DurationVar(&options.duration, "duration", 0, "replace the scenario's duration")
-	flags.Float64Var(&options.roomScale, "scale", 1, "multiply the room count of each group")
-	flags.IntVar(&options.sfuNodes, "sfu-nodes", 0, "replace the scenario's number of forwarding nodes")
-	flags.BoolVar(&options.noVideo, "no-video", false, "turn off every camera and screen share")
-	flags.BoolVar(&options.noFaults, "no-faults", false, "ignore the scenario's faults")
-	flags.StringVar(&options.reportPath, "report", "", "write the JSON report to this `file`")
-	flags.StringVar(&options.htmlPath, "html", "", "write a self-contained HTML report with plots to this `file`")
+	flags.Uint64Var(&options.seed, "seed", 0, "Replace the scenario's seed.")
+	flags.DurationVar(&options.duration, "duration", 0, "Replace the scenario's duration.")
+	flags.Float64Var(&options.roomScale, "scale", 1, "Multiply the room count of each group.")
+	flags.IntVar(&options.sfuNodes, "sfu-nodes", 0, "Replace the scenario's number of forwarding nodes.")
+	flags.BoolVar(&options.noVideo, "no-video", false, "Turn off every camera and screen share.")
+	flags.BoolVar(&options.noFaults, "no-faults", false, "Ignore the scenario's faults.")
+	flags.StringVar(&options.reportPath, "report", "", "Write the JSON report to this `file`.")
+	flags.StringVar(&options.htmlPath, "html", "", "Write a self-contained HTML report with plots to this `file`.")
 	flags.StringSliceVar(&options.timelines, "timeline", nil,
-		"print the timelines of these `participants`: indexes, identities, worst, median or worst-audio")
+		"Print the timelines of these `participants`: indexes, identities, worst, median or worst-audio.")
 	return options
 }
 

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curvato/steadycall/internal/testbed/search"
+)
+
+func newSearchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "search",
+		Short: "Simulate random fault schedules and save each failure as a minimal scenario",
+		Args:  cobra.NoArgs,
+	}
+	firstSeed := command.Flags().Uint64("first-seed", 1, "Seed of the first schedule.")
+	count := command.Flags().Uint64("count", 200, "Number of schedules.")
+	outputDirectory := command.Flags().String("output-directory", "findings", "Output `directory` for the failing scenarios.")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		failureCount := 0
+		err := search.Run(command.Context(), *firstSeed, *count, func(finding *search.Finding) error {
+			failureCount++
+			path := filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d.yaml", finding.Schedule.Seed))
+			_, _ = fmt.Fprintf(command.OutOrStdout(), "%s: %s: %s\n", path, finding.Failure.Kind, finding.Failure.GetSummary())
+			if err := os.MkdirAll(*outputDirectory, 0o755); err != nil {
+				return err
+			}
+			return os.WriteFile(path, []byte(finding.FormatYAML()), 0o644)
+		})
+		if err != nil {
+			return err
+		}
+		if failureCount > 0 {
+			return fmt.Errorf("%d of %d schedules failed", failureCount, *count)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "All %d schedules passed.\n", *count)
+		return err
+	}
+	return command
+}
