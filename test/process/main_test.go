@@ -6,9 +6,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
 )
 
@@ -70,4 +72,13 @@ func restartProcesses(t *testing.T, processes ...*devcluster.Process) {
 	for _, process := range processes {
 		requireNoError(t, process.Restart())
 	}
+}
+
+func findOwner(t *testing.T, cluster *devcluster.Cluster) *devcluster.Process {
+	t.Helper()
+	nodes := cluster.GetProcesses(config.RoleSFU)
+	return nodes[slices.IndexFunc(nodes, func(node *devcluster.Process) bool {
+		status, err := node.GetStatus(t.Context())
+		return err == nil && len(status.SFU.OwnedRooms) > 0
+	})]
 }

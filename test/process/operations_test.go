@@ -1,7 +1,6 @@
 package process
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -23,58 +22,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// awkwardRoom would be altered or misread as a path, a store key, a query or terminal output.
-const awkwardRoom = "../a b/&ü\x1b[2J"
-
-// callFixture is a cluster that a test uses as a participant and as an operator.
-type callFixture struct {
-	*devcluster.Cluster
-	t testing.TB
-}
-
-func startCallFixture(t *testing.T, settings map[string]string) callFixture {
-	t.Helper()
-	return callFixture{startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 2, SFUCount: 3, Settings: settings}), t}
-}
-
-func (f callFixture) connect(keyring *protocol.Keyring, room, identity string) (*client.Room, error) {
-	claims := protocol.AccessClaims{Room: room, Identity: identity, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true}}
-	token, err := keyring.SignAccessToken(claims, time.Now().Add(time.Hour))
-	requireNoError(f.t, err)
-	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
-	defer cancel()
-	joined, err := client.Connect(ctx, client.Options{URLs: f.GatewayURLs, Token: token, Publishing: protocol.Publishing{Microphone: true}})
-	if err == nil {
-		f.t.Cleanup(joined.Close)
-	}
-	return joined, err
-}
-
-func (f callFixture) joinRoom(room, identity string) *client.Room {
-	f.t.Helper()
-	joined, err := f.connect(f.Keyring, room, identity)
-	requireNoError(f.t, err)
-	return joined
-}
-
-func (f callFixture) getAdminArguments(arguments ...string) []string {
-	return slices.Concat([]string{"admin"}, arguments, []string{"--url", f.GatewayURLs[1], "--secrets.token-key-files", f.TokenKeyFile})
-}
-
-func (f callFixture) runAdmin(arguments ...string) string {
-	f.t.Helper()
-	output, err := runCommand(f.getAdminArguments(arguments...)...)
-	if err != nil {
-		f.t.Fatalf("admin %q: %v: %s", arguments, err, output)
-	}
-	return output
-}
-
-func queryAdmin[Reply any](f callFixture, arguments ...string) (reply Reply) {
-	f.t.Helper()
-	requireNoError(f.t, json.Unmarshal([]byte(f.runAdmin(append(arguments, "--json")...)), &reply))
-	return reply
-}
+// specialRoomName would be altered or misread as a path, a store key, a query or terminal output.
+const specialRoomName = "../a b/&ü\x1b[2J"
 
 func expectLeave(t *testing.T, room *client.Room, expectedReason protocol.LeaveReason) {
 	t.Helper()
@@ -99,36 +48,36 @@ func fetchText(t testing.TB, method, url, token string) (statusCode int, body st
 
 func TestOperatorModeratesARoomAndReceivesItsEvents(t *testing.T) {
 	events := make(chan control.RoomEvent, 100)
-	application := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	webhookReceiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var event control.RoomEvent
 		if err := json.NewDecoder(request.Body).Decode(&event); err != nil {
 			t.Error(err)
 		}
 		events <- event
 	}))
-	defer application.Close()
+	defer webhookReceiver.Close()
 	secretFile := filepath.Join(t.TempDir(), "webhook.key")
 	requireNoError(t, pki.GenerateSecretFile(secretFile))
-	fixture := startCallFixture(t, map[string]string{"webhook.url": application.URL, "webhook.secret_file": secretFile})
-	ada, bob := fixture.joinRoom(awkwardRoom, "ada"), fixture.joinRoom(awkwardRoom, "bob")
+	fixture := startCallFixture(t, map[string]string{"webhook.url": webhookReceiver.URL, "webhook.secret_file": secretFile})
+	ada, bob := fixture.joinRoom(specialRoomName, "ada"), fixture.joinRoom(specialRoomName, "bob")
 
 	if table := fixture.runAdmin("rooms"); !strings.Contains(table, `../a b/&ü\x1b[2J  2 `) {
 		t.Errorf("expected the escaped room with 2 members, actual %q", table)
 	}
-	fixture.runAdmin("mute", awkwardRoom, "ada", "microphone")
-	if members := queryAdmin[admin.Roster](fixture, "members", awkwardRoom).Members; members[0].Publishing.Microphone || !members[1].Publishing.Microphone {
+	fixture.runAdmin("mute", specialRoomName, "ada", "microphone")
+	if members := queryAdmin[admin.Roster](fixture, "members", specialRoomName).Members; members[0].Publishing.Microphone || !members[1].Publishing.Microphone {
 		t.Errorf("expected only ada to be muted, actual %+v", members)
 	}
-	fixture.runAdmin("remove", awkwardRoom, "ada")
+	fixture.runAdmin("remove", specialRoomName, "ada")
 	expectLeave(t, ada, protocol.LeaveRemoved)
-	expectCommandFailure(t, `no member with identity "ada"`, fixture.getAdminArguments("remove", awkwardRoom, "ada")...)
-	fixture.runAdmin("end", awkwardRoom)
+	expectCommandFailure(t, `no member with identity "ada"`, fixture.getAdminArguments("remove", specialRoomName, "ada")...)
+	fixture.runAdmin("end", specialRoomName)
 	expectLeave(t, bob, protocol.LeaveRoomEnded)
 
 	expectedKinds := strings.Fields("room-started member-joined member-joined member-updated member-left member-left room-ended")
 	waitUntil(t, "every webhook", func() bool { return len(events) >= len(expectedKinds) })
 	for _, expectedKind := range expectedKinds {
-		if event := <-events; string(event.Kind) != expectedKind || event.Room != awkwardRoom {
+		if event := <-events; string(event.Kind) != expectedKind || event.Room != specialRoomName {
 			t.Errorf("expected %s, actual %+v", expectedKind, event)
 		}
 	}
@@ -140,7 +89,8 @@ func TestDrainMovesTheRoomAndShowsInMetrics(t *testing.T) {
 	waitUntil(t, "a standby", func() bool { return queryAdmin[admin.Quality](fixture, "quality", "standup", "ada").IsProtected })
 	ownerAddress := queryAdmin[[]gateway.RoomSummary](fixture, "rooms")[0].OwnerAddress
 	owner := fixture.Processes[slices.IndexFunc(fixture.Processes, func(process *devcluster.Process) bool { return process.Address == ownerAddress })]
-	expectMetrics(t, owner, "steadycall_sfu_participants 1", "# TYPE steadycall_sfu_residence_seconds histogram", "steadycall_sfu_protected_participants 1", `steadycall_sfu_dropped_packets_total{cause="socket_overflow",worker="0"} 0`)
+	expectMetrics(t, owner, "steadycall_sfu_participants 1", "steadycall_sfu_protected_participants 1",
+		"# TYPE steadycall_sfu_residence_seconds histogram", `steadycall_sfu_dropped_packets_total{cause="socket_overflow",worker="0"} 0`)
 
 	fixture.runAdmin("drain", owner.Name)
 	waitUntil(t, "a planned takeover", func() bool {
@@ -179,7 +129,7 @@ func TestServerAPIRefusesBadRequests(t *testing.T) {
 		{http.MethodPost, apiURL + "end", fixture.AdminToken, http.StatusBadRequest, `parameter \"room\"`},
 		{http.MethodPost, apiURL + "end?room=r&identity=ada", fixture.AdminToken, http.StatusBadRequest, `unknown query parameter \"identity\"`},
 		{http.MethodPost, apiURL + "mute?room=r&identity=i&sources=mic", fixture.AdminToken, http.StatusBadRequest, `sources has \"mic\"`},
-		{http.MethodPost, apiURL + "end?room=" + url.QueryEscape(awkwardRoom), fixture.AdminToken, http.StatusNotFound, "no members"},
+		{http.MethodPost, apiURL + "end?room=" + url.QueryEscape(specialRoomName), fixture.AdminToken, http.StatusNotFound, "no members"},
 	} {
 		if code, body := fetchText(t, step.method, step.url, step.token); code != step.expectedCode || !strings.Contains(body, step.expectedText) {
 			t.Errorf("%s %s: expected %d with %s, actual %d: %s", step.method, step.url, step.expectedCode, step.expectedText, code, body)
