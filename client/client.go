@@ -53,20 +53,6 @@ type Options struct {
 	HandleVideoFrame func(room *Room, frame *ReceivedVideo)
 }
 
-// Room is one member's connection to a call. Its methods are safe for concurrent use.
-type Room struct {
-	runner   *udp.Runner
-	core     *sdk.Client
-	delivery *delivery
-	joined   chan struct{}
-	// done is closed when the loop has ended; core and err are read-only from then on.
-	done chan struct{}
-	stop context.CancelFunc
-	err  error
-	// retryCause is why the latest attempt to join failed.
-	retryCause error
-}
-
 // Connect joins the room that options.Token names. While the cluster is full or
 // unreachable it retries until ctx ends. A refusal is a *protocol.Error.
 func Connect(ctx context.Context, options Options) (*Room, error) {
@@ -107,7 +93,7 @@ func startRoom(options Options) (*Room, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	room := &Room{runner: runner, joined: make(chan struct{}), done: make(chan struct{}), stop: stop}
 	room.delivery = startDelivery(room, options)
-	socket, err := runner.Listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize},
+	socket, listenErr := runner.Listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize},
 		func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) })
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
@@ -124,9 +110,10 @@ func startRoom(options Options) (*Room, error) {
 		close(room.done)
 		room.delivery.finish()
 	}()
-	if err != nil {
+	// The runner has been started in any case, because it closes its descriptors only when Run returns.
+	if listenErr != nil {
 		stop()
-		return nil, fmt.Errorf("open the media socket: %w", err)
+		return nil, fmt.Errorf("open the media socket: %w", listenErr)
 	}
 	runner.Post(room.core.Join)
 	return room, nil
@@ -148,98 +135,5 @@ func (r *Room) buildConfig(options Options) sdk.Config {
 			HandleAudioFrame: r.delivery.queueAudio, HandleVideoFrame: r.delivery.queueVideo,
 		},
 		HandleEvent: r.handleEvent,
-	}
-}
-
-func (r *Room) handleEvent(event sdk.Event) {
-	switch event := event.(type) {
-	case sdk.Joined:
-		close(r.joined)
-	case sdk.Refused:
-		r.retryCause = &event.Error
-	case sdk.Closed:
-		if event.Error != nil {
-			r.err = event.Error
-		}
-		r.stop()
-	case sdk.SessionConnected:
-		event.KeyingMaterial = nil // The keys stay inside the SDK.
-		r.delivery.queueEvent(event)
-		return
-	}
-	r.delivery.queueEvent(event)
-}
-
-// runOnLoop calls action on the Room's loop and waits for it. It returns ErrClosed if the loop has ended.
-func (r *Room) runOnLoop(action func() error) error {
-	result := make(chan error, 1)
-	r.runner.Post(func() { result <- action() })
-	select {
-	case err := <-result:
-		return err
-	case <-r.done:
-		if len(result) > 0 {
-			return <-result
-		}
-		return ErrClosed
-	}
-}
-
-// GetMemberID returns the ID of the Room's own roster entry.
-func (r *Room) GetMemberID() (memberID protocol.MemberID) {
-	if r.runOnLoop(func() error { memberID = r.core.GetMemberID(); return nil }) != nil {
-		return r.core.GetMemberID()
-	}
-	return memberID
-}
-
-// GetMembers returns the roster in join order, or nil after the Room has ended.
-func (r *Room) GetMembers() (members []protocol.Member) {
-	_ = r.runOnLoop(func() error {
-		snapshot, _ := r.core.GetRoster()
-		members = append(members, snapshot...)
-		return nil
-	})
-	return members
-}
-
-// SendData sends text once and in order to the recipients, or to every other member if there are none.
-func (r *Room) SendData(topic, text string, recipients ...protocol.MemberID) error {
-	return r.runOnLoop(func() error { return r.core.SendData(topic, text, recipients) })
-}
-
-// HandleNetworkChange tells the Room that this machine's address has changed,
-// so that it moves the call without waiting for a timeout.
-func (r *Room) HandleNetworkChange() { r.runner.Post(r.core.HandleNetworkChange) }
-
-// Leave removes the member, and returns when that is committed. If ctx ends first it closes the Room.
-func (r *Room) Leave(ctx context.Context) error {
-	r.runner.Post(r.core.Leave)
-	select {
-	case <-r.done:
-		return r.err
-	case <-ctx.Done():
-		r.Close()
-		return fmt.Errorf("leave the room: %w", ctx.Err())
-	}
-}
-
-// Close ends the Room without telling the server, which removes the member after a timeout.
-func (r *Room) Close() {
-	r.runner.Post(r.core.Close)
-	<-r.done
-}
-
-// Done is closed when the Room has ended.
-func (r *Room) Done() <-chan struct{} { return r.done }
-
-// GetError returns why the server ended the Room, as a *protocol.Error. It is
-// nil before Done, and after Leave or Close.
-func (r *Room) GetError() error {
-	select {
-	case <-r.done:
-		return r.err
-	default:
-		return nil
 	}
 }

@@ -120,7 +120,7 @@ func (c *Cluster) startRelays(process *Process, ports *portBlock) error {
 // loopback only the client certificate tells which process has dialled.
 func (p *partition) relayConnection(connection net.Conn, destination *endpoint, address string) {
 	dialer := tls.Server(connection, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return withProtocols(destination.tlsConfig, hello.SupportedProtos...), nil
+		return cloneWithProtocols(destination.tlsConfig, hello.SupportedProtos...), nil
 	}})
 	defer dialer.Close()
 	if dialer.Handshake() != nil {
@@ -133,7 +133,7 @@ func (p *partition) relayConnection(connection net.Conn, destination *endpoint, 
 	p.waitUntilReachable(destination, source)
 	tlsConfig := source.tlsConfig
 	if state.NegotiatedProtocol != "" {
-		tlsConfig = withProtocols(tlsConfig, state.NegotiatedProtocol)
+		tlsConfig = cloneWithProtocols(tlsConfig, state.NegotiatedProtocol)
 	}
 	listener, err := tls.Dial("tcp", address, tlsConfig)
 	if err != nil {
@@ -143,7 +143,7 @@ func (p *partition) relayConnection(connection net.Conn, destination *endpoint, 
 	p.copyStream(dialer, listener, source, destination)
 }
 
-func withProtocols(tlsConfig *tls.Config, protocols ...string) *tls.Config {
+func cloneWithProtocols(tlsConfig *tls.Config, protocols ...string) *tls.Config {
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.NextProtos = protocols
 	return tlsConfig

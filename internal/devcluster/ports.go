@@ -24,9 +24,9 @@ const (
 // Blocks lie below the ephemeral range, so that no outgoing connection takes
 // the port of a process that is down.
 const (
-	firstPort        = 12000
-	portBlockCount   = (32768 - firstPort) / portBlockSize
-	maxReserveTrials = 200
+	firstPort          = 12000
+	portBlockCount     = (32768 - firstPort) / portBlockSize
+	maxReserveAttempts = 200
 )
 
 var loopback = netip.MustParseAddr("127.0.0.1")
@@ -44,7 +44,7 @@ func (b *portBlock) getAddress(offset uint16) string {
 
 func reservePorts(mediaIP netip.Addr) (*portBlock, error) {
 	var err error
-	for range maxReserveTrials {
+	for range maxReserveAttempts {
 		block := &portBlock{first: uint16(firstPort + portBlockSize*rand.IntN(portBlockCount))}
 		if block.Listener, err = net.Listen("tcp", block.getAddress(0)); err != nil {
 			continue

@@ -49,7 +49,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	writer.writeFlag("ready", "Whether the process can take new work.", status.IsReady)
-	writer.write("certificate_expiry_timestamp_seconds", "End of the cluster certificate's validity.", float64(status.CertificateExpiry.Unix()))
+	writer.writeMetric("certificate_expiry_timestamp_seconds", "End of the cluster certificate's validity.", float64(status.CertificateExpiry.Unix()))
 	if status.Store != nil {
 		writer.writeStore(status.Store)
 		return
@@ -68,14 +68,14 @@ type metricWriter struct {
 	labels  prometheus.Labels
 }
 
-func (w metricWriter) withLabel(name, value string) metricWriter {
+func (w metricWriter) cloneWithLabel(name, value string) metricWriter {
 	labels := prometheus.Labels{name: value}
 	maps.Copy(labels, w.labels)
 	return metricWriter{w.metrics, labels}
 }
 
-// write emits a counter if name ends in _total, and a gauge otherwise.
-func (w metricWriter) write(name, help string, value float64) {
+// writeMetric emits a counter if name ends in _total, and a gauge otherwise.
+func (w metricWriter) writeMetric(name, help string, value float64) {
 	valueType := prometheus.GaugeValue
 	if strings.HasSuffix(name, "_total") {
 		valueType = prometheus.CounterValue
@@ -88,7 +88,7 @@ func (w metricWriter) writeFlag(name, help string, isSet bool) {
 	if isSet {
 		value = 1
 	}
-	w.write(name, help, value)
+	w.writeMetric(name, help, value)
 }
 
 func (w metricWriter) writeHistogram(name, help string, histogram *latency.Histogram) {
@@ -108,22 +108,22 @@ var wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])|([A-Z])([A-Z][a-z])`)
 func (w metricWriter) writeCounters(name, help, label string, counters any) {
 	for field, value := range reflect.ValueOf(counters).Fields() {
 		if value.Kind() == reflect.Uint64 {
-			w.withLabel(label, strings.ToLower(wordBoundary.ReplaceAllString(field.Name, "${1}${3}_${2}${4}"))).write(name, help, float64(value.Uint()))
+			w.cloneWithLabel(label, strings.ToLower(wordBoundary.ReplaceAllString(field.Name, "${1}${3}_${2}${4}"))).writeMetric(name, help, float64(value.Uint()))
 		}
 	}
 }
 
 func (w metricWriter) writeStore(status *member.Status) {
 	w.writeFlag("store_leader", "Whether this member leads.", status.IsLeader)
-	w.write("store_voters", "Voting members, as this member knows them.", float64(status.VoterCount))
-	w.write("store_database_bytes", "Size of the database file.", float64(status.DatabaseBytes))
+	w.writeMetric("store_voters", "Voting members, as this member knows them.", float64(status.VoterCount))
+	w.writeMetric("store_database_bytes", "Size of the database file.", float64(status.DatabaseBytes))
 }
 
 func (w metricWriter) writeGateway(status *gateway.Status) {
-	w.write("gateway_connections", "Open signalling connections.", float64(status.ConnectionCount))
-	w.write("gateway_nodes", "Forwarding nodes that answer.", float64(status.NodeCount))
+	w.writeMetric("gateway_connections", "Open signalling connections.", float64(status.ConnectionCount))
+	w.writeMetric("gateway_nodes", "Forwarding nodes that answer.", float64(status.NodeCount))
 	for code, count := range status.ErrorCounts {
-		w.withLabel("code", string(code)).write("gateway_errors_total", "Errors that the gateway has sent to clients, by code.", float64(count))
+		w.cloneWithLabel("code", string(code)).writeMetric("gateway_errors_total", "Errors that the gateway has sent to clients, by code.", float64(count))
 	}
 }
 
@@ -133,29 +133,29 @@ func (w metricWriter) writeNode(status *control.Status) {
 		protectedCount += room.ProtectedCount
 	}
 	w.writeFlag("sfu_draining", "Whether the node is moving its calls away.", status.IsDraining)
-	w.write("sfu_participants", "Members of the rooms that the node owns.", float64(status.ParticipantCount))
-	w.write("sfu_protected_participants", "Participants with a checked path to a standby.", float64(protectedCount))
-	w.write("sfu_capacity_participants", "Participants that the node can carry.", float64(status.Load.Capacity))
-	w.write("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(status.Load.GetFreeCount()))
-	w.write("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
-	w.write("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))
-	w.write("sfu_owned_rooms", "Rooms that the node owns.", float64(len(status.OwnedRooms)))
-	w.write("sfu_standby_rooms", "Rooms for which the node is the standby.", float64(len(status.StandbyRooms)))
-	w.write("sfu_takeovers_total", "Rooms taken from a failed owner.", float64(status.TakeoverCount))
-	w.write("sfu_handovers_total", "Rooms received in a planned move.", float64(status.HandoverCount))
+	w.writeMetric("sfu_participants", "Members of the rooms that the node owns.", float64(status.ParticipantCount))
+	w.writeMetric("sfu_protected_participants", "Participants with a checked path to a standby.", float64(protectedCount))
+	w.writeMetric("sfu_capacity_participants", "Participants that the node can carry.", float64(status.Load.Capacity))
+	w.writeMetric("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(status.Load.GetFreeCount()))
+	w.writeMetric("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
+	w.writeMetric("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))
+	w.writeMetric("sfu_owned_rooms", "Rooms that the node owns.", float64(len(status.OwnedRooms)))
+	w.writeMetric("sfu_standby_rooms", "Rooms for which the node is the standby.", float64(len(status.StandbyRooms)))
+	w.writeMetric("sfu_takeovers_total", "Rooms taken from a failed owner.", float64(status.TakeoverCount))
+	w.writeMetric("sfu_handovers_total", "Rooms received in a planned move.", float64(status.HandoverCount))
 	for index := range status.Workers {
-		w.withLabel("worker", strconv.Itoa(index)).writeWorker(&status.Workers[index])
+		w.cloneWithLabel("worker", strconv.Itoa(index)).writeWorker(&status.Workers[index])
 	}
 }
 
 func (w metricWriter) writeWorker(worker *mediaplane.ProbeReply) {
-	w.write("sfu_busy_seconds_total", "Time that the worker has spent not waiting.", worker.BusyTime.Seconds())
-	w.write("sfu_shedding_level", "Video quality given up for lack of CPU, from 0 (none) to 8 (audio only).", worker.SheddingLevel)
+	w.writeMetric("sfu_busy_seconds_total", "Time that the worker has spent not waiting.", worker.BusyTime.Seconds())
+	w.writeMetric("sfu_shedding_level", "Video quality given up for lack of CPU, from 0 (none) to 8 (audio only).", worker.SheddingLevel)
 	w.writeHistogram("sfu_residence_seconds", "Time from a datagram's arrival until what it caused was sent, without pacing.", &worker.ResidenceTimes)
-	w.write("sfu_received_packets_total", "Datagrams received.", float64(worker.PacketsIn))
-	w.write("sfu_sent_packets_total", "Datagrams sent.", float64(worker.PacketsOut))
-	w.write("sfu_received_bytes_total", "Bytes received.", float64(worker.BytesIn))
-	w.write("sfu_sent_bytes_total", "Bytes sent.", float64(worker.BytesOut))
+	w.writeMetric("sfu_received_packets_total", "Datagrams received.", float64(worker.PacketsIn))
+	w.writeMetric("sfu_sent_packets_total", "Datagrams sent.", float64(worker.PacketsOut))
+	w.writeMetric("sfu_received_bytes_total", "Bytes received.", float64(worker.BytesIn))
+	w.writeMetric("sfu_sent_bytes_total", "Bytes sent.", float64(worker.BytesOut))
 	w.writeCounters("sfu_dropped_packets_total", "Datagrams discarded, by cause.", "cause", worker.Dropped)
 	w.writeCounters("sfu_forwarding_events_total", "Events in the forwarder, by kind.", "kind", worker.Forwarding)
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/curvato/steadycall/internal/collector"
 	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/gctuner"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/internal/transport/tcp"
@@ -51,7 +51,7 @@ func LoadProcess(role config.Role, settings *config.Config) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	collector.Tune(collectorSettings[role].percent, collectorSettings[role].minGrowthBytes)
+	gctuner.Tune(collectorSettings[role].percent, collectorSettings[role].minGrowthBytes)
 	return &Process{Role: role, Config: settings, Logger: settings.NewLogger(os.Stderr), Identity: identity, Keyring: keyring}, nil
 }
 

@@ -7,14 +7,15 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/curvato/steadycall/internal/collector"
 	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/gctuner"
 	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/mediaserver"
 	"github.com/curvato/steadycall/internal/webhook"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -34,57 +35,22 @@ func Run(ctx context.Context, process *role.Process) error {
 	if err != nil {
 		return err
 	}
-	webhooks, err := startWebhooks(process)
-	if err != nil {
+	s := &server{process: process}
+	if s.webhooks, err = startWebhooks(process); err != nil {
 		return err
 	}
-	var handleRoomEvent func(control.RoomEvent)
-	if webhooks != nil {
-		defer webhooks.Close()
-		handleRoomEvent = webhooks.Send
+	if s.webhooks != nil {
+		defer s.webhooks.Close()
 	}
-	peer, err := process.OpenPeer(settings.ClusterListen, settings.ClusterAdvertise)
-	if err != nil {
+	if s.peer, err = process.OpenPeer(settings.ClusterListen, settings.ClusterAdvertise); err != nil {
 		return err
 	}
-	defer peer.Close()
-	var node *control.Node
-	media, err := listenForMedia(process, candidates, func(event mediaplane.Event) {
-		post := peer.Runner.Post
-		// Heartbeat replies may be waiting for it.
-		if _, isProbeReply := event.(mediaplane.ProbeReply); isProbeReply {
-			post = peer.Runner.PostUrgent
-		}
-		post(func() { node.HandleEvent(event) })
-	})
-	if err != nil {
+	defer s.peer.Close()
+	if s.media, err = listenForMedia(process, candidates, s.postWorkerEvent); err != nil {
 		return err
 	}
-	node = control.New(control.Config{
-		Loop:            peer.Runner.Loop,
-		Network:         peer.Mesh,
-		Store:           peer.Store,
-		Workers:         media,
-		Random:          peer.Random,
-		Logger:          process.Logger,
-		Name:            process.Config.Node.Name,
-		Address:         settings.ClusterAdvertise,
-		Zone:            process.Config.Node.Zone,
-		Candidates:      candidates,
-		Fingerprint:     media.GetFingerprint(),
-		MaxParticipants: settings.MaxParticipants,
-		EgressLimit:     bwe.Mbps.Scale(settings.MaxEgressMbps),
-		HandleSurge:     func() { go collector.Pause(collectionPause) },
-		HandleRoomEvent: handleRoomEvent,
-	})
-	monitor, err := process.ServeMonitoring(settings.MonitoringListen, func(ctx context.Context) (monitoring.Status, error) {
-		nodeStatus, err := role.CallLoop(ctx, peer.Runner, func(done func(control.Status)) { done(node.GetStatus()) })
-		status := monitoring.Status{Address: settings.ClusterAdvertise, IsReady: nodeStatus.IsReady, IsStoreReachable: peer.Store.IsConnected(), SFU: &nodeStatus}
-		if webhooks != nil {
-			status.Webhooks = webhooks.GetCounters()
-		}
-		return status, err
-	})
+	s.node = control.New(s.buildControlConfig(candidates))
+	monitor, err := process.ServeMonitoring(settings.MonitoringListen, s.getStatus)
 	if err != nil {
 		return err
 	}
@@ -92,11 +58,66 @@ func Run(ctx context.Context, process *role.Process) error {
 
 	mediaContext, stopMedia := context.WithCancel(context.Background())
 	defer stopMedia()
-	defer context.AfterFunc(ctx, func() { peer.Runner.Post(func() { node.Drain(stopMedia) }) })()
-	peer.Start(node)
-	process.Logger.Info("forwarding node started", "media", settings.MediaAdvertise, "workers", media.GetCount(), "address", settings.ClusterAdvertise)
-	media.Run(mediaContext)
+	defer context.AfterFunc(ctx, func() { s.peer.Runner.Post(func() { s.node.Drain(stopMedia) }) })()
+	s.peer.Start(s.node)
+	process.Logger.Info("forwarding node started", "media", settings.MediaAdvertise, "workers", s.media.GetCount(), "address", settings.ClusterAdvertise)
+	s.media.Run(mediaContext)
 	return nil
+}
+
+// server connects the control loop of a forwarding node to its media workers and its monitoring port.
+type server struct {
+	process *role.Process
+	peer    *role.Peer
+	media   *mediaserver.Server
+	node    *control.Node
+	// webhooks is nil if webhooks are off.
+	webhooks *webhook.Sender
+}
+
+func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.Config {
+	settings := s.process.Config
+	controlConfig := control.Config{
+		Loop:            s.peer.Runner.Loop,
+		Network:         s.peer.Mesh,
+		Store:           s.peer.Store,
+		Workers:         s.media,
+		Random:          s.peer.Random,
+		Logger:          s.process.Logger,
+		Name:            settings.Node.Name,
+		Address:         settings.SFU.ClusterAdvertise,
+		Zone:            settings.Node.Zone,
+		Candidates:      candidates,
+		Fingerprint:     s.media.GetFingerprint(),
+		MaxParticipants: settings.SFU.MaxParticipants,
+		EgressLimit:     bwe.Mbps.Scale(settings.SFU.MaxEgressMbps),
+		HandleSurge:     func() { go gctuner.Pause(collectionPause) },
+	}
+	if s.webhooks != nil {
+		controlConfig.HandleRoomEvent = s.webhooks.Send
+	}
+	return controlConfig
+}
+
+// postWorkerEvent passes an event from a worker's thread to the control loop.
+func (s *server) postWorkerEvent(event mediaplane.Event) {
+	post := s.peer.Runner.Post
+	// Heartbeat replies may be waiting for it.
+	if _, isProbeReply := event.(mediaplane.ProbeReply); isProbeReply {
+		post = s.peer.Runner.PostUrgent
+	}
+	post(func() { s.node.HandleEvent(event) })
+}
+
+func (s *server) getStatus(ctx context.Context) (monitoring.Status, error) {
+	nodeStatus, err := role.CallLoop(ctx, s.peer.Runner, func(done func(control.Status)) { done(s.node.GetStatus()) })
+	status := monitoring.Status{
+		Address: s.process.Config.SFU.ClusterAdvertise, IsReady: nodeStatus.IsReady, IsStoreReachable: s.peer.Store.IsConnected(), SFU: &nodeStatus,
+	}
+	if s.webhooks != nil {
+		status.Webhooks = s.webhooks.GetCounters()
+	}
+	return status, err
 }
 
 // startWebhooks returns nil if webhooks are off.

@@ -85,13 +85,13 @@ func (h *shard) RedirectByUsername(username []byte, source ice.Endpoint, packet 
 	table.mutex.RLock()
 	shardIndex, isKnown := table.shardIndexesByUsername[string(username)]
 	table.mutex.RUnlock()
-	return isKnown && h.redirect(shardIndex, source, packet)
+	return isKnown && h.redirectPacket(shardIndex, source, packet)
 }
 
 // RedirectBySource implements worker.Router.
 func (h *shard) RedirectBySource(source ice.Endpoint, packet []byte) bool {
 	shardIndex, isKnown := h.server.routes.findShard(source)
-	return isKnown && h.redirect(shardIndex, source, packet)
+	return isKnown && h.redirectPacket(shardIndex, source, packet)
 }
 
 func (t *routeTable) findShard(source ice.Endpoint) (shardIndex int, isKnown bool) {
@@ -101,11 +101,11 @@ func (t *routeTable) findShard(source ice.Endpoint) (shardIndex int, isKnown boo
 	return entry.shardIndex, isKnown
 }
 
-func (h *shard) redirect(shardIndex int, source ice.Endpoint, packet []byte) bool {
+func (h *shard) redirectPacket(shardIndex int, source ice.Endpoint, packet []byte) bool {
 	if shardIndex == h.index {
 		return false
 	}
-	h.server.shards[shardIndex].enqueue(source, h.runner.Loop.GetArrivalTime(), packet)
+	h.server.shards[shardIndex].enqueuePacket(source, h.runner.Loop.GetArrivalTime(), packet)
 	return true
 }
 
@@ -161,8 +161,8 @@ type queuedPacket struct {
 	size        int
 }
 
-// enqueue copies a datagram for the shard's worker. It is safe for concurrent use.
-func (h *shard) enqueue(source ice.Endpoint, arrivalTime eventloop.Time, packet []byte) {
+// enqueuePacket copies a datagram for the shard's worker. It is safe for concurrent use.
+func (h *shard) enqueuePacket(source ice.Endpoint, arrivalTime eventloop.Time, packet []byte) {
 	h.inbox.mutex.Lock()
 	defer h.inbox.mutex.Unlock()
 	batch := &h.inbox.filling

@@ -124,8 +124,8 @@ func (s *Server) addShard() error {
 		Loop:         runner.Loop,
 		Random:       rand.New(rand.NewChaCha8(seed)),
 		Suite:        dtls.NewSuite(s.certificate, runner.Post),
-		Send:         h.send,
-		Emit:         h.emit,
+		Send:         h.sendDatagram,
+		Emit:         h.emitEvent,
 		Router:       h,
 		ReadBusyTime: runner.GetBusyTime,
 	})
@@ -188,7 +188,7 @@ func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {
 	h.worker.HandlePacket(ice.Endpoint{Address: source}, packet)
 }
 
-func (h *shard) send(destination ice.Endpoint, packet []byte) {
+func (h *shard) sendDatagram(destination ice.Endpoint, packet []byte) {
 	if destination.ConnectionID == 0 {
 		h.socket.Send(destination.Address, packet)
 	} else if !h.server.streams.Send(destination, packet) {
@@ -196,7 +196,7 @@ func (h *shard) send(destination ice.Endpoint, packet []byte) {
 	}
 }
 
-func (h *shard) emit(event mediaplane.Event) {
+func (h *shard) emitEvent(event mediaplane.Event) {
 	if reply, isReply := event.(mediaplane.ProbeReply); isReply {
 		reply.ResidenceTimes = h.residenceTimes
 		reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.queueDropCount.Load()

@@ -20,5 +20,5 @@ func (s *Server) startStreams(ctx context.Context, group *sync.WaitGroup) {
 // handleStreamPacket passes a connection's first check to worker 0, which redirects it by its username.
 func (s *Server) handleStreamPacket(source ice.Endpoint, packet []byte) {
 	shardIndex, _ := s.routes.findShard(source)
-	s.shards[shardIndex].enqueue(source, eventloop.ReadClock(), packet)
+	s.shards[shardIndex].enqueuePacket(source, eventloop.ReadClock(), packet)
 }

@@ -28,8 +28,8 @@ type sequenceTracker struct {
 	highest    uint16
 }
 
-// advance reports whether sequence is beyond every earlier one.
-func (t *sequenceTracker) advance(sequence uint16) bool {
+// acceptSequence reports whether sequence is beyond every earlier one.
+func (t *sequenceTracker) acceptSequence(sequence uint16) bool {
 	if t.hasStarted && int16(sequence-t.highest) <= 0 {
 		return false
 	}
@@ -48,7 +48,7 @@ type sentAudio struct {
 func (g *nonceGuard) admitAudio(slot int, packet sentAudio) bool {
 	g.audioSlot = slot
 	tracker, entry := &g.audio[slot], &g.sentAudio[slot][packet.sequence%audioHistorySize]
-	if !tracker.advance(packet.sequence) {
+	if !tracker.acceptSequence(packet.sequence) {
 		if tracker.highest-packet.sequence >= audioHistorySize {
 			return false
 		}
@@ -67,9 +67,9 @@ func (g *nonceGuard) admitRTP(packet []byte) bool {
 	case epoch != g.epoch:
 		return false
 	case kind == profile.StreamVideo && slot < len(g.video):
-		return g.video[slot].advance(sequence)
+		return g.video[slot].acceptSequence(sequence)
 	case kind == profile.StreamRTX && slot < len(g.rtx):
-		return g.rtx[slot].advance(sequence)
+		return g.rtx[slot].acceptSequence(sequence)
 	case kind == profile.StreamAudio && slot < len(g.audio):
 		return g.admitAudio(slot, sentAudio{true, sequence, binary.BigEndian.Uint32(packet[len(packet)-4:])})
 	default:

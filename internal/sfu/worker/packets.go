@@ -76,9 +76,9 @@ func (s *session) sendEncrypted(packet []byte, isSafe bool) {
 	if !isSafe {
 		s.worker.totals.Dropped.UnsafeToSend++
 	} else if s.isConnected {
-		s.worker.send(s.path.Selected, packet)
+		s.worker.sendDatagram(s.path.Selected, packet)
 	} else if nominee, isFound := s.agent.GetNominee(); isFound {
-		s.worker.send(nominee, packet)
+		s.worker.sendDatagram(nominee, packet)
 	}
 }
 
@@ -89,6 +89,6 @@ func (s *session) SendSTUN(destination ice.Endpoint, packet []byte) {
 
 func (s *session) sendControl(destination ice.Endpoint, packet []byte) {
 	if s.participant == nil || s.participant.AdmitControlBytes(len(packet)+getHeaderSize(destination)) {
-		s.worker.send(destination, packet)
+		s.worker.sendDatagram(destination, packet)
 	}
 }

@@ -106,20 +106,20 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 			w.rooms[command.Room] = newRoom(w, command)
 		}
 	case mediaplane.SpreadRoom:
-		w.withRoom(command.Room, func(r *room) { r.setWorkers(command.WorkerIndexes) })
+		w.runOnRoom(command.Room, func(r *room) { r.setWorkers(command.WorkerIndexes) })
 	case mediaplane.Relay:
 		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
 			r.media.HandleRelay(command.SourceIndex, command.Batch)
 		}
 	case mediaplane.PromoteRoom:
-		w.withRoom(command.Room, (*room).promote)
+		w.runOnRoom(command.Room, (*room).promote)
 	case mediaplane.CloseRoom:
-		w.withRoom(command.Room, (*room).close)
+		w.runOnRoom(command.Room, (*room).close)
 		delete(w.rooms, command.Room)
 	case mediaplane.CheckClients:
-		w.withRoom(command.Room, (*room).checkClients)
+		w.runOnRoom(command.Room, (*room).checkClients)
 	case mediaplane.PutSession:
-		w.withRoom(command.Key.Room, func(r *room) { r.putSession(command) })
+		w.runOnRoom(command.Key.Room, func(r *room) { r.putSession(command) })
 	case mediaplane.RemoveSession:
 		if s := w.findSession(command.Key); s != nil {
 			s.room.removeSession(s)
@@ -146,7 +146,7 @@ func (w *Worker) Close() {
 	clear(w.rooms)
 }
 
-func (w *Worker) withRoom(key mediaplane.RoomKey, action func(*room)) {
+func (w *Worker) runOnRoom(key mediaplane.RoomKey, action func(*room)) {
 	if r := w.rooms[key]; r != nil {
 		action(r)
 	}
@@ -161,7 +161,7 @@ func (w *Worker) findSession(key mediaplane.SessionKey) *session {
 	return nil
 }
 
-func (w *Worker) send(destination ice.Endpoint, packet []byte) {
+func (w *Worker) sendDatagram(destination ice.Endpoint, packet []byte) {
 	w.totals.PacketsOut++
 	w.totals.BytesOut += uint64(len(packet))
 	w.config.Send(destination, packet)

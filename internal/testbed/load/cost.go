@@ -104,11 +104,11 @@ func (m *costMeter) addSamples(now eventloop.Time, samples []NodeSample) {
 
 func (m *costMeter) getCost() *report.Cost {
 	return &report.Cost{
-		ParticipantsPerCore:    divide(m.participantSeconds, m.cpuSeconds),
-		CPUNanosPerPacket:      divide(m.cpuSeconds*1e9, m.packets),
-		RSSBytesPerParticipant: divide(m.residentByteSeconds, m.participantSeconds),
-		PacketsPerSecond:       divide(m.packets, m.seconds),
-		SheddingLevel:          divide(m.sheddingLevelSeconds, m.nodeSeconds),
+		ParticipantsPerCore:    computeRatio(m.participantSeconds, m.cpuSeconds),
+		CPUNanosPerPacket:      computeRatio(m.cpuSeconds*1e9, m.packets),
+		RSSBytesPerParticipant: computeRatio(m.residentByteSeconds, m.participantSeconds),
+		PacketsPerSecond:       computeRatio(m.packets, m.seconds),
+		SheddingLevel:          computeRatio(m.sheddingLevelSeconds, m.nodeSeconds),
 		ResidenceP50Millis:     m.getResidenceMillis(0.5),
 		ResidenceP99Millis:     m.getResidenceMillis(0.99),
 	}
@@ -121,8 +121,8 @@ func (m *costMeter) getResidenceMillis(share float64) *float64 {
 	return nil
 }
 
-// divide returns nil for a figure with no samples.
-func divide(dividend, divisor float64) *float64 {
+// computeRatio returns nil for a figure with no samples.
+func computeRatio(dividend, divisor float64) *float64 {
 	if divisor == 0 {
 		return nil
 	}

@@ -60,7 +60,7 @@ func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
 	process := c.processes[name]
 	process.hasFault.Store(true)
 	if blocked, isFound := isolations[action]; isFound {
-		return process.isolate(blocked)
+		return process.applyIsolation(blocked)
 	}
 	switch action {
 	case scenario.ActionKill, scenario.ActionWipe, scenario.ActionRollback:
@@ -84,7 +84,7 @@ func (c *localCluster) UndoFault(name string, action scenario.Action) error {
 	process := c.processes[name]
 	process.hasFault.Store(false)
 	if _, isFound := isolations[action]; isFound {
-		return process.isolate(isolation{})
+		return process.applyIsolation(isolation{})
 	}
 	switch action {
 	case scenario.ActionPause:
@@ -127,7 +127,7 @@ var (
 	}
 )
 
-func (p *localProcess) isolate(blocked isolation) error {
+func (p *localProcess) applyIsolation(blocked isolation) error {
 	p.link.inbound.setBlocked(blocked.clients.IsInboundBlocked)
 	p.link.outbound.setBlocked(blocked.clients.IsOutboundBlocked)
 	return p.SetIsolation(blocked.servers)

@@ -54,7 +54,7 @@ func RunForeign(ctx context.Context, plan *scenario.Plan, options ForeignOptions
 			return []NodeSample{sample}
 		})
 	}()
-	result, err := generator.run(ctx, start, func(context.Context, []*scenario.Room, func() time.Duration) ([]checker.FinalRoster, error) {
+	result, err := generator.runPlan(ctx, start, func(context.Context, []*scenario.Room, func() time.Duration) ([]checker.FinalRoster, error) {
 		return nil, nil
 	})
 	cancel()

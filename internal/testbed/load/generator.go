@@ -1,12 +1,12 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -18,11 +18,9 @@ import (
 	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
-	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/testbed/synthetic"
 	"github.com/curvato/steadycall/internal/transport/dtls"
-	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/internal/transport/udp"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -72,33 +70,6 @@ type generator struct {
 	running    sync.WaitGroup
 }
 
-// generatorLoop is one thread of a generator.
-type generatorLoop struct {
-	runner *udp.Runner
-	crypto secure.Suite
-	pool   netem.BufferPool
-	lag    lagMonitor
-	hosts  []*host
-
-	start           eventloop.Time
-	mediaActivity   activity
-	audioActivity   activity
-	receivedPackets int
-	sentPackets     int
-	// dialError is the latest failure of a signalling connection.
-	dialError error
-}
-
-// host is the real network of one participant.
-type host struct {
-	member      *scenario.Participant
-	loop        *generatorLoop
-	config      *generatorConfig
-	socket      *udp.Socket
-	participant *harness.Participant
-	err         error
-}
-
 // startGenerator starts the event loops and opens the media sockets.
 func startGenerator(config generatorConfig) (*generator, error) {
 	var members []*scenario.Participant
@@ -145,71 +116,8 @@ func startGenerator(config generatorConfig) (*generator, error) {
 	return g, nil
 }
 
-// listPresenters returns the cameras of large rooms that have few. They get loops of their own: an audience
-// receives each frame at one instant, which would delay their packets as a queue on their uplinks does.
-func listPresenters(rooms []*scenario.Room) (presenters []*scenario.Participant) {
-	const minViewersPerCamera = 8
-	for _, room := range rooms {
-		cameras := slices.DeleteFunc(slices.Clone(room.Members), func(member *scenario.Participant) bool { return !member.HasCamera })
-		if room.Size > participantsPerLoop && len(room.Members) >= minViewersPerCamera*len(cameras) {
-			presenters = append(presenters, cameras...)
-		}
-	}
-	return presenters
-}
-
-func chooseLoopCount(rooms []*scenario.Room) int {
-	weight := 0
-	for _, room := range rooms {
-		if room.IsSignallingOnly {
-			weight += room.Size
-		} else {
-			weight += room.Size * mediaWeight
-		}
-	}
-	return min(weight/(participantsPerLoop*mediaWeight)+1, max(1, runtime.GOMAXPROCS(0)*3/4))
-}
-
-// runOnHosts calls action for each host, on its loop, and waits. A loop stops at its first error.
-func (g *generator) runOnHosts(action func(*host) error) error {
-	return g.runOnLoops(func(loop *generatorLoop) error {
-		for _, host := range loop.hosts {
-			if err := action(host); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func (g *generator) runOnLoops(action func(*generatorLoop) error) error {
-	results := make(chan error, len(g.loops))
-	for _, loop := range g.loops {
-		loop.runner.Post(func() { results <- action(loop) })
-	}
-	var firstError error
-	for range g.loops {
-		if err := <-results; firstError == nil {
-			firstError = err
-		}
-	}
-	return firstError
-}
-
-// visitLoops calls visit on one loop after the other, so that it may share variables.
-func (g *generator) visitLoops(visit func(*generatorLoop)) {
-	done := make(chan struct{})
-	for _, loop := range g.loops {
-		loop.runner.Post(func() {
-			visit(loop)
-			done <- struct{}{}
-		})
-		<-done
-	}
-}
-
-// schedule creates the participants, which join at their planned times after start.
-func (g *generator) schedule(start eventloop.Time) error {
+// scheduleParticipants creates the participants, which join at their planned times after start.
+func (g *generator) scheduleParticipants(start eventloop.Time) error {
 	return errors.Join(
 		g.runOnHosts(func(h *host) (err error) {
 			dialer := &wsdialer.Dialer{
@@ -237,8 +145,8 @@ func (g *generator) schedule(start eventloop.Time) error {
 	)
 }
 
-// finish ends every participant and returns the records.
-func (g *generator) finish() ([]*checker.Record, error) {
+// finishParticipants ends every participant and returns the records.
+func (g *generator) finishParticipants() ([]*checker.Record, error) {
 	var mutex sync.Mutex
 	var records []*checker.Record
 	err := g.runOnHosts(func(h *host) error {
@@ -268,46 +176,41 @@ func (g *generator) close() {
 	g.running.Wait()
 }
 
-// openSocket binds a new port before it releases the previous one.
-func (h *host) openSocket() error {
-	if h.member.Room.IsSignallingOnly {
-		return nil
+func (g *generator) getEarliestStart() eventloop.Time {
+	return eventloop.ReadClock().Add(setupTime + time.Duration(len(g.loops[0].hosts))*setupTimePerParticipant)
+}
+
+// runPlan executes the plan from start to its end.
+func (g *generator) runPlan(ctx context.Context, start eventloop.Time, readRosters rosterReader) (*Result, error) {
+	if err := g.scheduleParticipants(start); err != nil {
+		return nil, err
 	}
-	socket, err := h.loop.runner.Listen(udp.Config{Address: netip.AddrPortFrom(h.config.localAddress, 0), BufferSize: socketBufferSize}, h.handleDatagram)
-	if err != nil {
-		return fmt.Errorf("open the media socket of participant %d: %w", h.member.Index, err)
+	err := sleepUntil(ctx, start.Add(g.config.plan.Duration))
+	result := &Result{}
+	if err == nil {
+		result.FinalRosters, err = readRosters(ctx, g.config.rooms, func() time.Duration { return eventloop.ReadClock().Sub(start) })
 	}
-	if h.socket != nil {
-		h.socket.Close()
+	var finishError error
+	result.Records, finishError = g.finishParticipants()
+	result.Lag = g.collectLag()
+	return result, cmp.Or(err, finishError, g.checkReachable(result.Records))
+}
+
+// checkReachable returns an error if no gateway ever answered, since such a run would break no promise.
+func (g *generator) checkReachable(records []*checker.Record) error {
+	for _, record := range records {
+		if record.History.MemberID != 0 || record.History.RefusalCount > 0 {
+			return nil
+		}
 	}
-	h.socket = socket
+	if err := g.getDialError(); err != nil {
+		return fmt.Errorf("no participant reached a gateway: %w", err)
+	}
 	return nil
 }
 
-func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
-	if h.participant == nil {
-		return
-	}
-	now := h.loop.runner.Loop.Now()
-	h.loop.receivedPackets++
-	if h.config.recordsSilences {
-		h.loop.recordActivity(source, payload, h.config.plan.Duration)
-	}
-	switch node := h.config.network.nodes[source]; {
-	case node == nil:
-		h.participant.HandleDatagram(source, payload)
-	case node.outbound.isBlocked.Load():
-		h.participant.HandleBlockedDatagram(payload)
-	default:
-		delay, isDropped := node.egress.admitPacket(now, netem.GetIPPacketSize(source, len(payload)))
-		h.participant.HandleEgressDatagram(source, payload, delay, isDropped)
-	}
-}
-
-// SendDatagram implements sdk.Socket.
-func (h *host) SendDatagram(destination netip.AddrPort, payload []byte) {
-	if node := h.config.network.nodes[destination]; node == nil || !node.inbound.isBlocked.Load() {
-		h.loop.sentPackets++
-		h.socket.Send(destination, payload)
-	}
-}
+// Creating the participants takes at most setupTime, and setupTimePerParticipant for each of a loop's.
+const (
+	setupTime               = 100 * time.Millisecond
+	setupTimePerParticipant = 300 * time.Microsecond
+)

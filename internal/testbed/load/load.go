@@ -6,10 +6,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/netip"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,12 +17,6 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
-)
-
-// Creating the participants takes at most setupTime, and setupTimePerParticipant for each of a loop's.
-const (
-	setupTime               = 100 * time.Millisecond
-	setupTimePerParticipant = 300 * time.Microsecond
 )
 
 // Result is the evidence of a run, or of one shard of it.
@@ -93,7 +85,7 @@ func RunLocal(ctx context.Context, plan *scenario.Plan, options LocalOptions) (r
 		return nil
 	})
 	group.Go(func() (err error) {
-		result, err = generator.run(groupCtx, start, cluster.readFinalRosters)
+		result, err = generator.runPlan(groupCtx, start, cluster.readFinalRosters)
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -101,37 +93,4 @@ func RunLocal(ctx context.Context, plan *scenario.Plan, options LocalOptions) (r
 	}
 	result.Faults, result.Cost = faults, cost
 	return result, nil
-}
-
-func (g *generator) getEarliestStart() eventloop.Time {
-	return eventloop.ReadClock().Add(setupTime + time.Duration(len(g.loops[0].hosts))*setupTimePerParticipant)
-}
-
-// run executes the plan from start to its end.
-func (g *generator) run(ctx context.Context, start eventloop.Time, readRosters rosterReader) (*Result, error) {
-	if err := g.schedule(start); err != nil {
-		return nil, err
-	}
-	err := sleepUntil(ctx, start.Add(g.config.plan.Duration))
-	result := &Result{}
-	if err == nil {
-		result.FinalRosters, err = readRosters(ctx, g.config.rooms, func() time.Duration { return eventloop.ReadClock().Sub(start) })
-	}
-	var finishError error
-	result.Records, finishError = g.finish()
-	result.Lag = g.collectLag()
-	return result, cmp.Or(err, finishError, g.checkReachable(result.Records))
-}
-
-// checkReachable returns an error if no gateway ever answered, since such a run would break no promise.
-func (g *generator) checkReachable(records []*checker.Record) error {
-	for _, record := range records {
-		if record.History.MemberID != 0 || record.History.RefusalCount > 0 {
-			return nil
-		}
-	}
-	if err := g.getDialError(); err != nil {
-		return fmt.Errorf("no participant reached a gateway: %w", err)
-	}
-	return nil
 }

@@ -52,7 +52,7 @@ func (s *Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(1, s.
 // Type names the value in help texts.
 func (s *Shard) Type() string { return "I/N" }
 
-// selectRooms deals whole rooms, so that a sender and its receivers share one
+// selectRooms assigns whole rooms, so that a sender and its receivers share one
 // clock. Each room goes to the shard with the fewest members so far.
 func (s *Shard) selectRooms(plan *scenario.Plan) []*scenario.Room {
 	var rooms []*scenario.Room
@@ -105,7 +105,7 @@ func RunRemote(ctx context.Context, plan *scenario.Plan, options RemoteOptions) 
 		}
 		start = requested
 	}
-	result, err := generator.run(ctx, start, api.readFinalRosters)
+	result, err := generator.runPlan(ctx, start, api.readFinalRosters)
 	if err != nil {
 		return nil, err
 	}

@@ -85,16 +85,16 @@ func (l *Link) getElapsed() time.Duration { return l.config.Loop.Now().Sub(l.con
 
 // Send copies a UDP payload into the link. address is the remote end.
 func (l *Link) Send(address netip.AddrPort, packet []byte) {
-	l.enter(l.getElapsed(), address, packet, 0)
+	l.admitPacket(l.getElapsed(), address, packet, 0)
 }
 
 // SendDelayed is Send for the datagram that the loop is handling, as of its
 // arrival at this host and with the extra queueing delay of another hop.
 func (l *Link) SendDelayed(address netip.AddrPort, packet []byte, extraDelay time.Duration) {
-	l.enter(l.config.Loop.GetArrivalTime().Sub(l.config.Start), address, packet, extraDelay)
+	l.admitPacket(l.config.Loop.GetArrivalTime().Sub(l.config.Start), address, packet, extraDelay)
 }
 
-func (l *Link) enter(entry time.Duration, address netip.AddrPort, packet []byte, extraDelay time.Duration) {
+func (l *Link) admitPacket(entry time.Duration, address netip.AddrPort, packet []byte, extraDelay time.Duration) {
 	l.lastEntry = max(l.lastEntry, entry)
 	parameters, random := &l.config.Link, l.config.Random
 	departure, isAdmitted := l.bottleneck.admitPacket(l.lastEntry, GetIPPacketSize(address, len(packet)))

@@ -84,7 +84,7 @@ func (c *sessionCipher) EncryptRTP(packet []byte) ([]byte, error) {
 	streams := &c.flows[secure.OutboundRTP].streams
 	s := streams.getOrAddStream(binary.BigEndian.Uint32(packet[8:]))
 	index := s.estimateIndex(binary.BigEndian.Uint16(packet[2:]))
-	s.accept(index)
+	s.markReceived(index)
 	return c.flows[secure.OutboundRTP].transform.sealRTP(packet, headerSize, s.ssrc, index), nil
 }
 

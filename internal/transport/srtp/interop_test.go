@@ -70,7 +70,7 @@ func TestReplayWindowMatchesModel(t *testing.T) {
 		}
 		if !expected {
 			isReceived[index] = true
-			s.accept(index)
+			s.markReceived(index)
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (s *stream) isReplay(index uint64) bool {
 	return s.highestIndex-index >= replayWindowSize || *word&mask != 0
 }
 
-func (s *stream) accept(index uint64) {
+func (s *stream) markReceived(index uint64) {
 	if s.window != nil {
 		for skipped := s.highestIndex + 1; skipped < min(index, s.highestIndex+1+replayWindowSize); skipped++ {
 			word, mask := s.locateBit(skipped)
@@ -114,5 +114,5 @@ func (t *streamTable) acceptInbound(s *stream, index uint64) {
 	if s == &t.unauthenticated {
 		s = t.addStream(*s)
 	}
-	s.accept(index)
+	s.markReceived(index)
 }

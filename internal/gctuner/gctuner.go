@@ -1,5 +1,5 @@
-// Package collector tunes the process's garbage collector. The GOGC variable takes precedence over all of it.
-package collector
+// Package gctuner tunes the process's garbage collector. The GOGC variable takes precedence over all of it.
+package gctuner
 
 import (
 	"os"

@@ -1,0 +1,97 @@
+package devcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"path/filepath"
+	"strconv"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/media/bwe"
+)
+
+// addProcess prepares the ports, certificate and settings of a process, without starting it.
+func (c *Cluster) addProcess(role config.Role, index int) error {
+	mediaIP := cmp.Or(c.options.MediaIP, loopback)
+	ports, err := reservePorts(mediaIP)
+	if err != nil {
+		return err
+	}
+	c.listeners = append(c.listeners, ports)
+	process := &Process{
+		Name:          fmt.Sprintf("%s-%d", role, index+1),
+		Role:          role,
+		Zone:          fmt.Sprintf("zone-%d", index%max(c.options.ZoneCount, 1)+1),
+		MonitoringURL: "http://" + ports.getAddress(monitoringPortOffset),
+		Address:       ports.getAddress(clusterPortOffset),
+		cluster:       c,
+	}
+	process.clusterListenAddress = process.Address
+	process.TLSDirectory = filepath.Join(c.Directory, process.Name, "tls")
+	if err := errors.Join(c.authority.WriteCertificate(process.TLSDirectory), c.authority.IssueCertificate(process.TLSDirectory, role, process.Name)); err != nil {
+		return err
+	}
+	if c.options.IsPartitionable {
+		process.Address = ports.getAddress(relayPortOffset)
+		if err := c.startRelays(process, ports); err != nil {
+			return err
+		}
+	}
+	process.settings = map[string]string{
+		"node.name":                         process.Name,
+		"node.zone":                         process.Zone,
+		"secrets.tls_directory":             process.TLSDirectory,
+		"secrets.token_key_files":           c.TokenKeyFile,
+		string(role) + ".monitoring_listen": ports.getAddress(monitoringPortOffset),
+	}
+	switch role {
+	case config.RoleStore:
+		c.configureStore(process)
+	case config.RoleGateway:
+		c.configureGateway(process, ports)
+	case config.RoleSFU:
+		c.configureSFU(process, ports, netip.AddrPortFrom(mediaIP, ports.first+publicPortOffset), index)
+	}
+	maps.Copy(process.settings, c.options.Settings)
+	c.Processes = append(c.Processes, process)
+	return nil
+}
+
+func (c *Cluster) configureStore(process *Process) {
+	process.DataDirectory = filepath.Join(c.Directory, process.Name, "data")
+	process.settings["store.listen"] = process.clusterListenAddress
+	process.settings["store.advertise"] = process.Address
+	process.settings["store.data_directory"] = process.DataDirectory
+	c.StoreEndpoints = append(c.StoreEndpoints, process.Address)
+}
+
+func (c *Cluster) configureGateway(process *Process, ports *portBlock) {
+	process.URL = "http://" + ports.getAddress(publicPortOffset)
+	process.settings["gateway.listen"] = ports.getAddress(publicPortOffset)
+	process.settings["gateway.cluster_listen"] = process.clusterListenAddress
+	process.settings["gateway.cluster_advertise"] = process.Address
+	c.GatewayURLs = append(c.GatewayURLs, process.URL)
+}
+
+func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress netip.AddrPort, index int) {
+	process.MediaAddress = mediaAddress
+	process.settings["sfu.media_listen"] = mediaAddress.String()
+	process.settings["sfu.cluster_listen"] = process.clusterListenAddress
+	process.settings["sfu.cluster_advertise"] = process.Address
+	process.settings["sfu.workers"] = strconv.Itoa(c.options.WorkerCount)
+	process.settings["sfu.max_participants"] = strconv.Itoa(c.options.NodeMaxParticipants)
+	process.settings["sfu.max_egress_mbps"] = fmt.Sprint(float64(c.options.NodeEgress) / float64(bwe.Mbps))
+	if c.options.Settings["sfu.tls_cert_file"] != "" {
+		process.settings["sfu.tls_listen"] = ports.getAddress(tlsPortOffset)
+		process.settings["sfu.tls_advertise"] = fmt.Sprintf("localhost:%d", ports.first+tlsPortOffset)
+	}
+	if len(c.options.NodeCores) > 0 {
+		process.launcher = []string{"taskset", "--cpu-list", c.options.NodeCores[index%len(c.options.NodeCores)]}
+	}
+	if len(c.options.MediaAdvertise) > 0 {
+		process.settings["sfu.media_advertise"] = c.options.MediaAdvertise[index]
+	}
+}
