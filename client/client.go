@@ -5,12 +5,11 @@ package client
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/netip"
 
+	"github.com/curvato/steadycall/internal/csprng"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
@@ -95,9 +94,7 @@ func startRoom(options Options) (*Room, error) {
 	room.delivery = startDelivery(room, options)
 	socket, listenErr := runner.Listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize},
 		func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) })
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	random := rand.New(rand.NewChaCha8(seed))
+	random := csprng.New()
 	dialer := &wsdialer.Dialer{
 		URLs: urls, FirstIndex: random.IntN(len(urls)), Post: runner.Post, HTTPClient: options.HTTPClient,
 		HandleError: func(err error) { room.retryCause = err },

@@ -2,7 +2,6 @@ package role
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +11,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/csprng"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/pki"
 )
@@ -50,9 +50,7 @@ func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, erro
 	if err != nil {
 		return nil, errors.Join(err, network.Close())
 	}
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
-	return &Peer{Runner: runner, Mesh: network, Store: store, Random: rand.New(rand.NewChaCha8(seed)), stopLoop: func() {}}, nil
+	return &Peer{Runner: runner, Mesh: network, Store: store, Random: csprng.New(), stopLoop: func() {}}, nil
 }
 
 // Start runs the loop until Close, with handler receiving the other peers' messages.

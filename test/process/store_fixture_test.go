@@ -113,8 +113,8 @@ func getMemberStatus(process *devcluster.Process) member.Status {
 	return *status.Store
 }
 
-// waitForFullStrength waits until every member votes and writes succeed, and returns the members, leader first.
-func (f *storeFixture) waitForFullStrength() []*devcluster.Process {
+// waitForAllVoters waits until every member votes and writes succeed, and returns the members, leader first.
+func (f *storeFixture) waitForAllVoters() []*devcluster.Process {
 	f.t.Helper()
 	leaderIndex := -1
 	waitUntil(f.t, "every member to vote", func() bool {

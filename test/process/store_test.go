@@ -27,7 +27,7 @@ func TestDamagedMemberDoesNotFormQuorumWithLaggingMember(t *testing.T) {
 		t.Run(damage, func(t *testing.T) {
 			t.Parallel()
 			fixture := startStoreFixture(t, 3)
-			members := fixture.waitForFullStrength()
+			members := fixture.waitForAllVoters()
 			leader, damaged, lagging := members[0], members[1], members[2]
 			var image devcluster.DiskImage
 			if damage == "rollback" {
@@ -44,7 +44,7 @@ func TestDamagedMemberDoesNotFormQuorumWithLaggingMember(t *testing.T) {
 			fixture.checkUnavailable()
 
 			restartProcesses(t, leader)
-			fixture.waitForFullStrength()
+			fixture.waitForAllVoters()
 		})
 	}
 }
@@ -53,41 +53,41 @@ func TestWipedMemberRejoinsWhileWritesContinue(t *testing.T) {
 	t.Parallel()
 	fixture := startStoreFixture(t, 3)
 	// After three rounds, every copy of the first writes has been replaced.
-	for _, wiped := range fixture.waitForFullStrength() {
+	for _, wiped := range fixture.waitForAllVoters() {
 		requireNoError(t, wiped.Wipe())
 		fixture.waitForWrites()
 		restartProcesses(t, wiped)
-		fixture.waitForFullStrength()
+		fixture.waitForAllVoters()
 	}
 }
 
 func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
 	t.Parallel()
 	fixture := startStoreFixture(t, 3)
-	members := fixture.waitForFullStrength()
+	members := fixture.waitForAllVoters()
 	devcluster.KillAll(members...)
 	// Only the followers keep a log, and their commit indexes lag behind the acknowledgements.
 	requireNoError(t, members[0].Wipe())
 	restartProcesses(t, members[0], members[1])
 	fixture.checkUnavailable()
 	restartProcesses(t, members[2])
-	fixture.waitForFullStrength()
+	fixture.waitForAllVoters()
 }
 
 func TestSurvivorRecoversWithTwoWipedMembers(t *testing.T) {
 	t.Parallel()
 	fixture := startStoreFixture(t, 3)
-	followers := fixture.waitForFullStrength()[1:]
+	followers := fixture.waitForAllVoters()[1:]
 	devcluster.KillAll(followers...)
 	requireNoError(t, errors.Join(followers[0].Wipe(), followers[1].Wipe()))
 	restartProcesses(t, followers...)
-	fixture.waitForFullStrength()
+	fixture.waitForAllVoters()
 }
 
 func TestFiveMembersWriteWhileTwoAreIsolated(t *testing.T) {
 	t.Parallel()
 	fixture := startStoreFixture(t, 5)
-	members := fixture.waitForFullStrength()
+	members := fixture.waitForAllVoters()
 	requireNoError(t, members[0].SetIsolation(devcluster.Isolation{IsInboundBlocked: true}))
 	requireNoError(t, members[1].SetIsolation(devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}))
 	fixture.waitForWrites()
@@ -97,34 +97,34 @@ func TestFiveMembersWriteWhileTwoAreIsolated(t *testing.T) {
 	for _, isolated := range members[:2] {
 		requireNoError(t, isolated.SetIsolation(devcluster.Isolation{}))
 	}
-	fixture.waitForFullStrength()
+	fixture.waitForAllVoters()
 }
 
 func TestPausedLeaderIsReplacedAndReturns(t *testing.T) {
 	t.Parallel()
 	fixture := startStoreFixture(t, 3)
-	leader := fixture.waitForFullStrength()[0]
+	leader := fixture.waitForAllVoters()[0]
 	leader.Pause()
 	fixture.waitForWrites()
 	leader.Resume()
-	fixture.waitForFullStrength()
+	fixture.waitForAllVoters()
 }
 
 func TestSingleMemberRestarts(t *testing.T) {
 	t.Parallel()
 	fixture := startStoreFixture(t, 1)
 	restartProcesses(t, fixture.members...)
-	fixture.waitForFullStrength()
+	fixture.waitForAllVoters()
 	fixture.members[0].Terminate()
 	requireNoError(t, fixture.members[0].Wait())
 	restartProcesses(t, fixture.members...)
-	fixture.waitForFullStrength()
+	fixture.waitForAllVoters()
 }
 
 func TestMemberWithCorruptLogRejoins(t *testing.T) {
 	t.Parallel()
 	fixture := startStoreFixture(t, 3)
-	members := fixture.waitForFullStrength()
+	members := fixture.waitForAllVoters()
 	devcluster.KillAll(members...)
 	logs, err := filepath.Glob(filepath.Join(members[0].DataDirectory, "*", "member", "wal", "*.wal"))
 	if err != nil || len(logs) == 0 {
@@ -135,7 +135,7 @@ func TestMemberWithCorruptLogRejoins(t *testing.T) {
 	copy(content[1000:], "corruption in the middle of the log")
 	requireNoError(t, os.WriteFile(logs[0], content, 0o600))
 	restartProcesses(t, members...)
-	fixture.waitForFullStrength()
+	fixture.waitForAllVoters()
 }
 
 // Each round damages at most one disk, and crashes members again while they recover.
@@ -145,7 +145,7 @@ func TestStoreSurvivesRandomFaults(t *testing.T) {
 	fixture := startStoreFixture(t, 3)
 	images := map[*devcluster.Process]devcluster.DiskImage{}
 	for round := range *faultRoundCount {
-		members := fixture.waitForFullStrength()
+		members := fixture.waitForAllVoters()
 		saved, damaged := members[random.IntN(3)], members[random.IntN(3)]
 		image, err := saved.SaveDisk()
 		requireNoError(t, err)
@@ -166,7 +166,7 @@ func TestStoreSurvivesRandomFaults(t *testing.T) {
 			requireNoError(t, disturbed.SetIsolation(devcluster.Isolation{}))
 		}
 		healTime := time.Now()
-		fixture.waitForFullStrength()
+		fixture.waitForAllVoters()
 		t.Logf("seed %d, round %d: faults for %s, recovery in %s", *faultSeed, round, healTime.Sub(startTime), time.Since(healTime))
 	}
 }
@@ -190,9 +190,9 @@ func TestCompactionBoundsTheDatabase(t *testing.T) {
 	if peakBytes > writtenBytes/2 {
 		t.Error("expected the peak to be under half of what was written")
 	}
-	members, startTime := fixture.waitForFullStrength(), time.Now()
+	members, startTime := fixture.waitForAllVoters(), time.Now()
 	restartProcesses(t, members[0])
-	follower := fixture.waitForFullStrength()[1]
+	follower := fixture.waitForAllVoters()[1]
 	t.Logf("the leader rejoined in %s", time.Since(startTime))
 	time.Sleep(30 * time.Second)
 	waitUntil(t, "a follower to defragment", func() bool { return getMemberStatus(follower).DatabaseBytes < peakBytes*3/4 })

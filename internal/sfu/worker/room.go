@@ -8,7 +8,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// room is one tenure of a room, as standby or owner.
+// room is one term of a room, as standby or owner.
 type room struct {
 	worker *Worker
 	key    mediaplane.RoomKey

@@ -70,7 +70,7 @@ type Worker struct {
 	config Config
 	engine *forwarder.Engine
 	rooms  map[mediaplane.RoomKey]*room
-	// sessionsByUsername lists several sessions while two tenures of a room overlap.
+	// sessionsByUsername lists several sessions while two terms of a room overlap.
 	sessionsByUsername map[string][]*session
 	endpoints          endpointTable
 	totals             mediaplane.ProbeReply
@@ -138,7 +138,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 	}
 }
 
-// Close ends every tenure, which frees handshakes in progress.
+// Close ends every term, which frees handshakes in progress.
 func (w *Worker) Close() {
 	for _, r := range w.rooms {
 		r.close()

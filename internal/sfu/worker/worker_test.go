@@ -173,7 +173,7 @@ func TestCheckClientsNeedsFreshResponse(t *testing.T) {
 	}
 }
 
-func TestNewTenureOutlivesClosingOne(t *testing.T) {
+func TestNewTermOutlivesClosingOne(t *testing.T) {
 	f := startCall()
 	nextRoom := mediaplane.RoomKey{Name: ownerRoom.Name, Epoch: 3}
 	f.owner.HandleCommand(mediaplane.OpenRoom{Room: nextRoom, IsStandby: true})
