@@ -93,3 +93,22 @@ The drain that lost 160 ms of audio was not rerun. In 120 drains with churn, fiv
 
 The first 20-minute run on real processes was over capacity by mistake: 640 members on three nodes that shared two cores. It had no unplanned takeover, but 272 planned moves: each refused join sent its room to
 whichever node's measured capacity was high at that moment. A room now moves only to a node with 30% free (dd077ae). The second run, with 450 members, had none; the two changes are confounded, and a scripted test covers the rule.
+
+## From 5 in 10,000 to about 1
+
+A run of 30,000 at d7828ec (seeds from 9,000,000) failed 15. Three of those were not late recoveries, and no earlier run had shown them, so 10,000 is too few for this generator.
+
+| Finding | Fix |
+|---|---|
+| **A crash of the node**, twice: a move timed out before the takeover's claim had committed, and ran a deferred leave on a nil writer | Deferred writes wait for the writer again |
+| **An uplink lost for good**: the second of two quick successors numbered its ICE generations below the first's, so the client ignored every offer and drifted to a dead pair | The jump in the numbering is replicated, and accumulates |
+| A tile stayed frozen for 3 s after its receiver's outage (3 findings). The node resent seconds of base-layer frames, and the receiver asked for a keyframe only at its timeout | A request for a base-layer packet older than 1.5 s restarts the tile |
+| A rejoin request that was delayed by the fault ended a session that worked again, and the gateway failed before it delivered the offer (2) | The worker keeps the old session until the answer |
+| A member whose link returned waited up to 1 s for the next nomination (2) | Its check triggers one. The list of speakers is incomplete again meanwhile |
+| A throttled owner kept its rooms because its only standby had been taken over alive in the last two minutes | It sheds to such a standby too |
+| The client dated the failure late, or had no sign of it | See [the watchdog](watchdog.md#failures-without-a-takeover) |
+
+Wrong turns:
+
+- The first fix for the frozen tile waited for an unrepairable packet. The cached chain could repair them all, so it never fired; and it stopped a tile inside the send loop, which panicked in 3 of 1,500 runs.
+- Findings stop reproducing after any change of the random streams, so they were debugged on a frozen copy of the commit that found them. A finding that merely passes later proves nothing.

@@ -75,6 +75,30 @@ took the cellular rejoins from 205 to 130. It was removed, because an estimate c
 
 The timeouts began at 940 ms and 2.9 s. They are now 880 ms and 2.65 s, because a queue on the link makes the last packet, from which the client dates the failure, up to 300 ms late.
 
+## Failures without a takeover
+
+The search's links are slow and steady, and its rooms have at most one camera. A second generator, not kept, used the weak links of `peak.yaml` made worse (round trips to 300 ms,
+queues of 100 to 800 ms, bursts of 3), all cameras, a screen share in a quarter, and one or two faults, whole-cluster ones among them. It failed 19 of 6,000 after the fixes of the servers, nearly all by video.
+
+| Cause | Change | Gain |
+|---|---|---|
+| A node was throttled or cut off, nobody took over, and a tile stayed frozen. No deadline existed. | `ownerDown` and the new `ownerUnstable` start the video deadline, dated from the oldest picture | 19 to 8 of 6,000, with the row below |
+| The last packet had waited in the link's queue | All queueing in the round trip counts against the downlink | Not measured alone |
+| A lower VP9 spatial layer counted as a picture | Only the end of a picture counts | 2 of those 8 |
+| The listener's own interjection postponed its deadline | Only the turn that was in progress at the failure does | 3 of the search's 15 |
+| A failing owner confirmed a silence, and the next failure dated the wait anew | A confirmation is void if another failure follows within 1.76 s | 2 of 20,000; by inference also the violation of the 400-node run |
+| An owner cut off from its peers went on forwarding some media, which dated the failure late | `takeover` carries the failure's age | 1 of 30,000 |
+| A client whose answer was lost with its gateway stayed on a replaced owner, whose feedback satisfied the watchdog | Feedback does not count until the gateway has been heard after an answer | 2 of 30,000 |
+
+Rejoins after single failures did not rise on the links of `peak.yaml` (10 and 7 of 12,190), and went from 231 to 251 of 5,300 on recorded cellular links.
+
+- **A mistake that the search caught.** A new session took the gateway's "owner has just changed" for trouble, and rejoined again 150 ms after its handshake, in a loop.
+- **Judging video only at the deadline**, not at the first success, was tried for tiles that the rising estimate unpauses late. It fixed no video case in 2,795 runs with a screen share, and raised rejoins from 6 to 10 of 12,188.
+- **A permanent video deadline** was rejected on paper: on a link under 100 kbps it would rejoin for ever with no fault.
+
+What a client cannot know remains. A frame that was captured before the failure and arrives a second later looks like a recovery; capture times would tell, but a new owner has no sender report yet.
+And the number of owed tiles follows the link's true rate, of which the client has only the node's estimate.
+
 ## Pair selection
 
 The Go client copies libwebrtc's order, in which a pair's writable and receiving states outrank its nomination. After a long outage a browser can

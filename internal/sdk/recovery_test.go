@@ -62,7 +62,7 @@ func TestRecoveryDeadlines(t *testing.T) {
 	}
 }
 
-func TestTileIsExpectedFromOwnerInTrouble(t *testing.T) {
+func TestTileIsExpectedFromDegradedOwner(t *testing.T) {
 	for _, isOwnerAlive := range []bool{true, false} {
 		c := newCall(t)
 		c.receive(protocol.ServerMessage{Slots: &protocol.Slots{Tiles: []protocol.TileState{{Track: protocol.Track{MemberID: 1, Source: protocol.SourceCamera}}}}})

@@ -161,6 +161,7 @@ func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owne
 		Capabilities: capabilities,
 	}, description.VideoSlots)}
 	client.signalling.send(&protocol.ClientMessage{Answer: s.answer})
+	client.watchdog.answerTime = client.loop.Now()
 	isTakeover := owner.epoch > s.owner.epoch
 	s.owner, s.standbys = owner, standbys
 	s.setEpoch(owner.epoch)

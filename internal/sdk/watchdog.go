@@ -36,8 +36,8 @@ const (
 	senderDelay = 2 * time.Second
 	// connectTimeout bounds ICE and DTLS for a new session. It and the wait for a gateway
 	// double with each failed attempt, up to maxBackoffShift times, so that a slow link connects in the end.
-	maxBackoffShift     = 2
 	connectTimeout      = 5 * time.Second
+	maxBackoffShift     = 2
 	rejoinRetryInterval = 2 * time.Second
 	// pollInterval applies while media is missing.
 	pollInterval = 50 * time.Millisecond
@@ -67,6 +67,7 @@ type watchdog struct {
 	// receives nothing cannot send. Its reports and ICE checks go on.
 	mediaTime                eventloop.Time
 	takeoverTime, joinedTime eventloop.Time
+	answerTime               eventloop.Time
 	// pollTime is when the timer is due.
 	pollTime eventloop.Time
 
@@ -117,6 +118,12 @@ func (w *watchdog) handlePacket(isMedia bool) {
 	}
 }
 
+// handleRTCP discounts feedback while the latest answer may have been lost with its gateway. The
+// standbys could not move this client then, and an owner that has been replaced still acknowledges.
+func (w *watchdog) handleRTCP(hasTransportFeedback bool) {
+	w.handlePacket(hasTransportFeedback && w.replyTime.Sub(w.answerTime) >= probeInterval)
+}
+
 func (w *watchdog) handleTakeover() {
 	w.takeoverTime, w.ownerDownTime = w.client.loop.Now(), 0
 	if w.state == rejoinRequested && (w.cause == RejoinSilence || w.cause == RejoinRecoveryTimeout) {
@@ -133,6 +140,7 @@ func (w *watchdog) handleTakeover() {
 	}
 }
 
+// handleSignalling takes any message as proof that the client's own link works, and a heartbeat as a report on the owner.
 func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	now, session := w.client.loop.Now(), w.client.session
 	if session == nil || message.Error != nil {
@@ -152,7 +160,7 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = now, 0
 		if heartbeat.IsOwnerUnstable {
-			w.recovery.expectFrozenTiles()
+			w.recovery.startVideoWaitFromPictures()
 			w.pollSoonIfPending()
 		}
 		// The client's address may have changed with its connection, and a rejoin would then help.
@@ -163,7 +171,7 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		heartbeat.IsOwnerDown && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = 0, now
 		if heartbeat.IsOwnerDown || w.getOwnerAge() > ownerChangePeriod {
-			w.recovery.handleOwnerTrouble()
+			w.recovery.handleOwnerDegradation()
 			w.pollSoonIfPending()
 		}
 	}
@@ -209,6 +217,7 @@ func (w *watchdog) handleJoined() {
 	}
 }
 
+// getSilenceDeadline counts from the last media, unless the gateway keeps reporting that the owner runs. Any packet then extends it.
 func (w *watchdog) getSilenceDeadline(now eventloop.Time) eventloop.Time {
 	deadline := w.packetTime.Add(silenceTimeout)
 	switch probeStart := w.mediaTime.Add(probeInterval); {

@@ -144,7 +144,7 @@ for (const [name, frameRate, expected] of /** @type {const} */ ([
   ['keeps a session whose tile plays', 30, undefined],
   ['rejoins if a tile is frozen', 0, 6050],
 ])) {
-  test(`while the owner is in trouble the watchdog ${name}`, () => {
+  test(`while the owner is degraded the watchdog ${name}`, () => {
     const recovery = new Recovery();
     const watchdog = new Watchdog(0, () => {}, recovery);
     recovery.handleTiles([{ memberId: 2, source: 'camera', slot: 0 }], 1e6);
@@ -177,4 +177,14 @@ test('a silence that a failing owner confirmed keeps the first deadline', () => 
   assert.ok(recovery.deadline > 3000);
   recovery.handleTakeover(1700, 1400);
   assert.equal(recovery.deadline, firstDeadline);
+});
+
+test('reports do not satisfy the watchdog while an answer may have been lost', () => {
+  for (const answerTime of [-10_000, 0]) {
+    const watchdog = new Watchdog(0, () => {}, new Recovery());
+    watchdog.handleAnswer(answerTime);
+    watchdog.handleSignalling(0);
+    const verdicts = [0, 400, 800].map((time) => watchdog.checkSample({ ...SILENCE, time, hasReceived: true }));
+    assert.deepEqual(verdicts[2], answerTime === 0 ? { reason: 'media-silence', isDeferred: true } : undefined);
+  }
 });

@@ -117,7 +117,10 @@ export class MediaSupervisor {
         this.#noteTakeover(epoch);
         this.#handler.handleTakeover(epoch);
       },
-      handleAnswer: (answer) => this.#handler.send({ answer }),
+      handleAnswer: (answer) => {
+        this.#watchdog?.handleAnswer(performance.now());
+        this.#handler.send({ answer });
+      },
       handleFailure: (error) => {
         this.#handler.handleError(error);
         this.#abandonSession('negotiation-failed');

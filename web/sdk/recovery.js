@@ -12,7 +12,7 @@ const SPEECH_TIMEOUT_MS = 300;
 /** How long an owner that receives nothing may go on sending video and comfort noise. */
 const RESIDUAL_MEDIA_MS = 120;
 /** How long a member's link may have worked again before the owner hears of it. */
-const RETURN_DELAY_MS = 400;
+const RESUME_REPORT_DELAY_MS = 400;
 /** How long after a failure a frame from before it may still arrive. */
 const PICTURE_DELAY_MS = 500;
 /** Leaves a tile that has just been given an idle slot some time for its first picture. */
@@ -26,7 +26,12 @@ const TILE_BITRATE = 105_000;
 /** Older media stopped for a reason other than this failure. */
 const MAX_FAILURE_AGE_MS = 700;
 
-/** Tracks the media that a session is missing since a sign of failure. Times are in milliseconds. */
+/**
+ * Tracks the media that a session is missing since a sign of failure: a takeover, a silence, or a report
+ * that the owner is down or unstable. The wait for audio ends when speech arrives, and has no deadline while
+ * the owner confirms that nobody else speaks. The wait for video ends when the tiles have new pictures.
+ * Times are in milliseconds. The Go SDK applies the same rules, with timeouts that need no polling margin.
+ */
 export class Recovery {
   /** These two are Infinity unless that medium has yet to resume. */
   #audioFailureTime = Infinity;
@@ -48,7 +53,7 @@ export class Recovery {
   /** Follows the client's own speech from the failure until its first pause. */
   #ownTurnTime = -Infinity;
   /** Since when another member has been listed as speaking. */
-  #othersTime = Infinity;
+  #otherSpeakerTime = Infinity;
   /** When the list of speakers arrived. */
   #reportTime = -Infinity;
   #isListIncomplete = false;
@@ -100,12 +105,12 @@ export class Recovery {
    */
   handleSpeakers(now, { active, incomplete = false }, self) {
     if (incomplete && this.#audioFailureTime < Infinity && this.#getAudioDeadline() === Infinity) {
-      this.#startAudioWait(Math.max(this.#audioFailureTime, now - RETURN_DELAY_MS), false);
+      this.#startAudioWait(Math.max(this.#audioFailureTime, now - RESUME_REPORT_DELAY_MS), false);
     }
     this.#reportTime = now;
     this.#isListIncomplete = incomplete;
     this.#canSubscribe = self.canSubscribe;
-    this.#othersTime = active?.some((id) => id !== self.id) ? Math.min(this.#othersTime, now) : Infinity;
+    this.#otherSpeakerTime = active?.some((id) => id !== self.id) ? Math.min(this.#otherSpeakerTime, now) : Infinity;
   }
 
   /**
@@ -130,7 +135,7 @@ export class Recovery {
    * @param {number} mediaTime When media last arrived.
    */
   handleSilence(now, mediaTime) {
-    if (this.#othersTime < Infinity || this.#isListIncomplete || this.#hasHeardSpeech(mediaTime)) {
+    if (this.#otherSpeakerTime < Infinity || this.#isListIncomplete || this.#hasHeardSpeech(mediaTime)) {
       this.#expectAudio(now, mediaTime, mediaTime + STALE_REPORT_MS);
     }
   }
@@ -160,21 +165,21 @@ export class Recovery {
    * @param {number} now When a gateway reported that.
    * @param {boolean} hasStandby
    */
-  handleOwnerTrouble(now, hasStandby) {
+  handleOwnerDegradation(now, hasStandby) {
     if (this.#audioFailureTime === Infinity) {
       if (this.#isListIncomplete || !hasStandby) this.#expectAudio(now, now - STALE_REPORT_MS, now);
       this.#audioFailureTime = Math.max(this.#audioFailureTime, this.connectTime);
     } else if (this.#isConfirmationRecent(now)) {
       this.#reportTime = -Infinity;
     }
-    this.expectFrozenTiles(now);
+    this.startVideoWaitFromPictures(now);
   }
 
   /**
    * Dates the failure from the oldest picture or the end of an outage, because the report may have been delayed.
    * @param {number} now
    */
-  expectFrozenTiles(now) {
+  startVideoWaitFromPictures(now) {
     const failureTimes = this.#pictures
       .filter(({ ssrc }) => !this.#previousSsrcs.has(ssrc))
       .filter(({ slot }) => this.#tiles.some((tile) => tile.slot === slot && !tile.paused))
@@ -210,10 +215,10 @@ export class Recovery {
     if (hasReceivedSpeech) this.#speechTime = time;
     if (hasReceivedSpeech && previousTime > this.#suspicionTime) this.#audioFailureTime = Infinity;
     if (this.#videoFailureTime === Infinity) return;
-    const { isMissing, isSendersFault } = this.#checkVideo(time);
+    const { isMissing, isCausedBySenders } = this.#checkVideo(time);
     if (!isMissing) this.#videoFailureTime = Infinity;
     // A rejoin cannot help while the senders' links are out.
-    else if (isSendersFault) this.#videoFailureTime += time - previousTime;
+    else if (isCausedBySenders) this.#videoFailureTime += time - previousTime;
   }
 
   /** @param {number} now */
@@ -285,11 +290,11 @@ export class Recovery {
   #getAudioDeadline() {
     const isUnconfirmed = this.#isListIncomplete || this.#reportTime < this.#suspicionTime;
     const ownTurnTime = this.#wasSpeechHeard ? -Infinity : this.#ownTurnTime;
-    const onsetTime = Math.min(this.#othersTime, isUnconfirmed ? ownTurnTime : Infinity);
+    const onsetTime = Math.min(this.#otherSpeakerTime, isUnconfirmed ? ownTurnTime : Infinity);
     if (!this.#canSubscribe) return Infinity;
     // The new owner may have missed the interrupted speaker for a moment.
     const timeoutTime = this.#audioFailureTime + AUDIO_TIMEOUT_MS;
-    if (this.#wasSpeechHeard && this.#othersTime < timeoutTime) return timeoutTime;
+    if (this.#wasSpeechHeard && this.#otherSpeakerTime < timeoutTime) return timeoutTime;
     return Math.max(timeoutTime, onsetTime + SPEECH_TIMEOUT_MS);
   }
 
@@ -324,7 +329,7 @@ export class Recovery {
     const carriedCount = Math.max(1, Math.floor(this.#downlinkBitrate / TILE_BITRATE) - 1);
     return {
       isMissing: isTileMissing || (hasWithheldTile && pictureCount < carriedCount),
-      isSendersFault: isTileMissing && areSendersUnreachable,
+      isCausedBySenders: isTileMissing && areSendersUnreachable,
     };
   }
 }

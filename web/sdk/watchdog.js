@@ -48,6 +48,7 @@ export class Watchdog {
   #lastProbeTime = -Infinity;
   #takeoverTime = -Infinity;
   #takeoverEpoch = 0;
+  #answerTime = -Infinity;
   /** The first gateway message that came well into the current silence. */
   #firstReplyTime = Infinity;
   /** The last report, in the current silence, that the owner runs. */
@@ -92,9 +93,10 @@ export class Watchdog {
       const isConfirmed = heartbeat.ownerDown && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
       const isOwnerDown = isConfirmed || (!isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS);
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
-      const isInTrouble = isConfirmed || (isOwnerDown && this.getOwnerAge(now) > OWNER_CHANGE_MS);
-      if (isInTrouble && this.#hasConnected) this.#recovery.handleOwnerTrouble(now, hasStandby);
-      else if (isOwnerAlive && heartbeat.ownerUnstable && this.#hasConnected) this.#recovery.expectFrozenTiles(now);
+      const isDegraded = isConfirmed || (isOwnerDown && this.getOwnerAge(now) > OWNER_CHANGE_MS);
+      if (isDegraded && this.#hasConnected) this.#recovery.handleOwnerDegradation(now, hasStandby);
+      else if (isOwnerAlive && heartbeat.ownerUnstable && this.#hasConnected)
+        this.#recovery.startVideoWaitFromPictures(now);
     }
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
@@ -112,6 +114,11 @@ export class Watchdog {
   /** Discards the gateway's last report, which may have been delayed by the same fault. */
   handleSignallingLoss() {
     this.#ownerAliveTime = -Infinity;
+  }
+
+  /** @param {number} now */
+  handleAnswer(now) {
+    this.#answerTime = now;
   }
 
   handleJoined() {
@@ -218,6 +225,12 @@ export class Watchdog {
       now - this.#lastPacketTime < PROBE_INTERVAL_MS && now - this.#ownerDownTime >= TAKEOVER_GRACE_MS;
     if (isOwnerDeaf && now - this.#lastMediaTime >= SILENCE_TIMEOUT_MS) {
       return { reason: 'media-silence', isDeferred: false };
+    }
+    // The answer may have been lost with its gateway. The standbys could not move
+    // this client then, and an owner that has been replaced still sends reports.
+    const mayBeUnanswered = this.#lastReplyTime < this.#answerTime + PROBE_INTERVAL_MS;
+    if (mayBeUnanswered && now - Math.max(this.#lastMediaTime, this.#lastReplyTime) >= SILENCE_TIMEOUT_MS) {
+      return { reason: 'media-silence', isDeferred: true };
     }
     const extendedDeadline = Math.max(this.#lastPacketTime, this.#ownerAliveTime) + SILENCE_TIMEOUT_MS;
     if (now < Math.min(extendedDeadline, this.#lastPacketTime + MAX_SILENCE_MS)) return undefined;

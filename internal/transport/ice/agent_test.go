@@ -281,3 +281,15 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestRequestAfterOutageTriggersTheNomination(t *testing.T) {
+	f := newFixture(t, firstGeneration)
+	f.sendRequest(firstAddress, firstGeneration)
+	f.loop.RunFor(time.Second)
+	f.isUnreachable[firstAddress] = true
+	f.agent.StartNominating()
+	f.loop.RunFor(silenceTimeout + slowRetryInterval/4)
+	f.isUnreachable[firstAddress] = false
+	f.sendRequest(firstAddress, firstGeneration)
+	f.expectPathAfter(testRoundTrip, Path{1, StateNominated, firstAddress, true})
+}
