@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/codec"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -95,5 +96,36 @@ func TestSingleLayerVP9IsForwardedAsItIs(t *testing.T) {
 	}
 	if actual := len(constrained.audioClockErrors) - audioCount; actual < 98 {
 		t.Errorf("expected 100 audio frames in 2 s, actual %d", actual)
+	}
+}
+
+// Nobody requests a keyframe for a track without receivers, so its stream can stay blocked until its 8-bit TL0PICIDX repeats.
+func TestBlockedStreamIsNotContinuedWhenItsCountersWrap(t *testing.T) {
+	const blockTime, wrapPeriod = time.Second, 256 * 4 * time.Second / frameRate
+	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
+		call := newTestCall(t)
+		sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: codec.VP8, Layers: cameraLayers[:1]}}, goodLink)
+		sender.layerCount = 1
+		call.loop.RunFor(blockTime)
+		sender.interceptRTP = func(packet []byte) []byte {
+			if packet[1]&0x7f != profile.PayloadTypeOpus {
+				return nil
+			}
+			return packet
+		}
+		call.loop.RunFor(200 * time.Millisecond)
+		sender.interceptRTP = func(packet []byte) []byte {
+			if packet[1]&0x7f == profile.PayloadTypeVP8RTX {
+				return nil
+			}
+			return packet
+		}
+		call.loop.RunFor(wrapPeriod + delay)
+		if sender.keyPictureCount != 1 {
+			t.Fatalf("%d key pictures before the first receiver, expected 1", sender.keyPictureCount)
+		}
+		receiver := call.addReceiver(sender.testClient, 180, goodLink, allCapabilities)
+		call.loop.RunFor(2 * time.Second)
+		receiver.expectLayer(time.Second, 0, frameRate-1)
 	}
 }

@@ -19,6 +19,10 @@ const maxHoldTime = 60 * time.Millisecond
 // layerTimeout is the silence after which a spatial layer no longer keeps missing packets requested.
 const layerTimeout = 500 * time.Millisecond
 
+// maxGapTicks bounds the capture time, in RTP ticks, across which a frame continues a stream that has missed packets. Over a longer
+// gap a codec's counters may have wrapped, and would name a wrong reference: VP8's TL0PICIDX does after 4.3 s at 60 frames a second.
+const maxGapTicks = 4 * profile.VideoClockRate
+
 // The search for a frame's start requests startRequestCount packets each round trip, until it is
 // maxStartDistance packets behind the stream. A frame that starts earlier is probably not the keyframe.
 const (
@@ -66,6 +70,8 @@ type videoStream struct {
 	fec *fec.Decoder
 	// lowestSequence is the lowest that was received or requested before the track's first frame, or 0.
 	lowestSequence int64
+	// committedTimestamp is that of the latest frame that was forwarded or skipped.
+	committedTimestamp int64
 	// info is scratch space for handleMedia.
 	info packetInfo
 }
@@ -217,7 +223,11 @@ func (s *videoStream) releaseLayer(now eventloop.Time, assembler *assembler) {
 		if candidate.completionTime == 0 {
 			continue
 		}
-		result := s.codec.resolveFrame(candidate.frame, assembler.isContiguous(candidate))
+		isContiguous := assembler.isContiguous(candidate)
+		if !isContiguous && !candidate.frame.isKey && candidate.frame.timestamp-s.committedTimestamp > maxGapTicks {
+			continue
+		}
+		result := s.codec.resolveFrame(candidate.frame, isContiguous)
 		if !result.isNext && !result.isDecodable {
 			continue
 		}
@@ -226,7 +236,7 @@ func (s *videoStream) releaseLayer(now eventloop.Time, assembler *assembler) {
 			return
 		}
 		f := assembler.takeFrame(index)
-		index = -1
+		index, s.committedTimestamp = -1, f.timestamp
 		if !result.isDecodable {
 			s.codec.commitFrame(f, result)
 			s.track.handleUndecodableFrame(now, f)
