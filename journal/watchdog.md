@@ -73,7 +73,7 @@ On the very poor links most of those rejoins are needless: the link that was dow
 The node therefore marks the tiles of a sender whose link is out in either direction, and the client stops its clock for them. Marking low estimates too (an uplink under 250 kbps, a downlink under 150)
 took the cellular rejoins from 205 to 130. It was removed, because an estimate can be low on a link that is not, and the independent check found violations that it hid from the client.
 
-The timeouts began at 940 ms and 2.9 s. They are now 880 ms and 2.65 s, because a queue on the link makes the last packet, from which the client dates the failure, up to 300 ms late.
+The timeouts began at 940 ms and 2.9 s. They became 880 ms and 2.65 s, and later 800 ms and 2.55 s, because a queue on the link makes the last packet, from which the client dates the failure, up to 300 ms late.
 
 ## Failures without a takeover
 
@@ -89,6 +89,8 @@ queues of 100 to 800 ms, bursts of 3), all cameras, a screen share in a quarter,
 | A failing owner confirmed a silence, and the next failure dated the wait anew | A confirmation is void if another failure follows within 1.76 s | 2 of 20,000; by inference also the violation of the 400-node run |
 | An owner cut off from its peers went on forwarding some media, which dated the failure late | `takeover` carries the failure's age | 1 of 30,000 |
 | A client whose answer was lost with its gateway stayed on a replaced owner, whose feedback satisfied the watchdog | Feedback does not count until the gateway has been heard after an answer | 2 of 30,000 |
+| An owner was throttled while the client had no gateway | The loss of the gateway starts the video deadline, and the next report confirms or ends it | 1 case of the independent check |
+| Several deadlines were 2 to 50 ms late | 800 ms and 2.55 s, as in the JavaScript SDK | The audio one left rejoins at 12 against 15 of 12,186, and 256 against 258 of 5,297 |
 
 Rejoins after single failures did not rise on the links of `peak.yaml` (10 and 7 of 12,190), and went from 231 to 251 of 5,300 on recorded cellular links.
 

@@ -11,8 +11,8 @@ const (
 	// These timeouts count from the estimated instant of the failure. They are the
 	// promised 1 s and 3 s less the error of that estimate. Lower values replace
 	// more sessions that were about to recover.
-	audioRecoveryTimeout = 880 * time.Millisecond
-	videoRecoveryTimeout = 2650 * time.Millisecond
+	audioRecoveryTimeout = 800 * time.Millisecond
+	videoRecoveryTimeout = 2550 * time.Millisecond
 )
 
 // recovery tracks the media that a session is missing since a sign of failure: a takeover,
@@ -23,6 +23,8 @@ type recovery struct {
 	client *Client
 	// audioFailureTime and videoFailureTime are 0 unless that medium has yet to resume.
 	audioFailureTime, videoFailureTime eventloop.Time
+	// isVideoWaitUnconfirmed means that nothing but the loss of the gateway suggests a failure.
+	isVideoWaitUnconfirmed bool
 	// pictureTime is from when a frame shows that its tile has resumed.
 	pictureTime eventloop.Time
 	// connectTime is when the handshake completed, and restartTime when the latest outage ended.

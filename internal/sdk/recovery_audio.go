@@ -12,8 +12,6 @@ const (
 	// speechTimeout is how long audio may be absent after another member is listed
 	// as speaking, or after the client's own speech while the list is incomplete.
 	speechTimeout = 300 * time.Millisecond
-	// residualMediaTime is how long an owner that receives nothing may go on sending video and comfort noise.
-	residualMediaTime = 120 * time.Millisecond
 	// resumeReportDelay is how long a member's link may have worked again before the owner hears of it.
 	resumeReportDelay = 400 * time.Millisecond
 )
@@ -86,11 +84,8 @@ func (r *recovery) expectAudio(mediaTime, trustTime eventloop.Time) eventloop.Ti
 	}
 	failureTime := max(mediaTime, now.Add(-silenceTimeout)).Add(-r.client.getSender().GetMaxDownlinkDelay())
 	if r.pollAudio(); r.getAudioDeadline() == eventloop.Never && (r.trustTime != eventloop.Never || !r.isConfirmationRecent()) {
-		if r.trustTime = trustTime; wasSpeechHeard {
-			r.startAudioWait(failureTime, true)
-		} else {
-			r.startAudioWait(failureTime.Add(-residualMediaTime), false)
-		}
+		r.startAudioWait(failureTime, wasSpeechHeard)
+		r.trustTime = trustTime
 	}
 	r.suspicionTime, r.trustTime = now, max(r.trustTime, trustTime)
 	return failureTime

@@ -12,7 +12,7 @@ const (
 	// pictureDelay is how long after a failure a frame from before it may still arrive.
 	pictureDelay = 500 * time.Millisecond
 	// maxReportDelay leaves a tile that has just been given an idle slot some time for its first picture.
-	maxReportDelay = 2200 * time.Millisecond
+	maxReportDelay = 2100 * time.Millisecond
 	// tileReportDelay is when the tiles are those of the new owner. It expects frames for each that it has not paused.
 	tileReportDelay = time.Second
 	// tileBitrate is the estimate, in bits per second, that the audio and each tile may take.
@@ -34,9 +34,28 @@ func (r *recovery) startVideoWaitFromPictures() {
 	r.expectVideo(max(failureTime, now.Add(-maxReportDelay), r.connectTime))
 }
 
+// startUnconfirmedVideoWait covers an owner that may have failed together with the gateway, which then cannot report it.
+func (r *recovery) startUnconfirmedVideoWait() {
+	if r.videoFailureTime == 0 {
+		r.startVideoWaitFromPictures()
+		r.isVideoWaitUnconfirmed = true
+	}
+}
+
+func (r *recovery) cancelUnconfirmedVideoWait() {
+	if r.isVideoWaitUnconfirmed {
+		r.videoFailureTime, r.isVideoWaitUnconfirmed = 0, false
+	}
+}
+
+// isOnlyVideoUnconfirmed reports whether a request should wait for the next gateway's report on the owner.
+func (r *recovery) isOnlyVideoUnconfirmed() bool {
+	return r.isVideoWaitUnconfirmed && r.getAudioDeadline() == eventloop.Never
+}
+
 // expectVideo keeps the deadline of video that is missing since an earlier failure.
 func (r *recovery) expectVideo(failureTime eventloop.Time) {
-	if r.videoFailureTime == 0 {
+	if r.isVideoWaitUnconfirmed = false; r.videoFailureTime == 0 {
 		r.videoFailureTime, r.pictureTime, r.previousTiles = failureTime, r.client.loop.Now(), slices.Clone(r.tiles)
 	}
 }

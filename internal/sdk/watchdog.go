@@ -162,6 +162,8 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		if heartbeat.IsOwnerUnstable {
 			w.recovery.startVideoWaitFromPictures()
 			w.pollSoonIfPending()
+		} else {
+			w.recovery.cancelUnconfirmedVideoWait()
 		}
 		// The client's address may have changed with its connection, and a rejoin would then help.
 		if w.mediaTime > w.joinedTime {
@@ -196,7 +198,13 @@ func (w *watchdog) expectStandbyOffer() {
 }
 
 // handleSignallingLoss discards the gateway's last report, which may have been delayed by the same fault.
-func (w *watchdog) handleSignallingLoss() { w.ownerAliveTime = 0 }
+func (w *watchdog) handleSignallingLoss() {
+	w.ownerAliveTime = 0
+	if session := w.client.session; session != nil && session.isConnected() {
+		w.recovery.startUnconfirmedVideoWait()
+		w.pollSoonIfPending()
+	}
+}
 
 func (w *watchdog) handleSpeakers(speakers *protocol.Speakers) {
 	w.recovery.handleSpeakers(speakers)
@@ -303,7 +311,7 @@ func (w *watchdog) advanceRejoin(now eventloop.Time, isOverdue bool, cause Rejoi
 	canRequest := now.Sub(w.replyTime) <= replyTimeout && now >= w.requestTime
 	isOwnerTrusted := w.recovery.canTrustOwner() && w.mediaTime > w.joinedTime && w.ownerAliveTime != 0
 	isSenderAwaited := w.recovery.speech.isIncomplete && now.Sub(w.packetTime) < probeInterval && now.Sub(w.takeoverTime) < senderDelay
-	if cause == RejoinRecoveryTimeout && (isOwnerTrusted || isSenderAwaited) {
+	if cause == RejoinRecoveryTimeout && (isOwnerTrusted || isSenderAwaited || w.recovery.isOnlyVideoUnconfirmed()) {
 		canRequest = false
 	}
 	switch {

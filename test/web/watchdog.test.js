@@ -126,7 +126,7 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
   [
     'rejoins if a sender has not moved and the speaker has paused',
     { sample: NO_SPEECH, isSpeaker: true, ownPauseEndMs: 500, speakers: INCOMPLETE },
-    700,
+    800,
   ],
   ['expects no audio without the right to it', { sample: NO_SPEECH, canSubscribe: false }, undefined],
   [
@@ -186,5 +186,21 @@ test('reports do not satisfy the watchdog while an answer may have been lost', (
     watchdog.handleSignalling(0);
     const verdicts = [0, 400, 800].map((time) => watchdog.checkSample({ ...SILENCE, time, hasReceived: true }));
     assert.deepEqual(verdicts[2], answerTime === 0 ? { reason: 'media-silence', isDeferred: true } : undefined);
+  }
+});
+
+test('a tile that is frozen while the gateway is lost waits for the next report on the owner', () => {
+  for (const ownerUnstable of [true, false]) {
+    const recovery = new Recovery();
+    const watchdog = new Watchdog(0, () => {}, recovery);
+    const check = (/** @type {number} */ time) =>
+      watchdog.checkSample({ ...SILENCE, time, hasReceived: true, hasReceivedMedia: true });
+    recovery.handleTiles([{ memberId: 2, source: 'camera', slot: 0 }], 1e6);
+    check(0);
+    watchdog.handleSignallingLoss(1000);
+    watchdog.handleSignalling(3000);
+    assert.deepEqual(check(3000), { reason: 'recovery-timeout', isDeferred: true });
+    watchdog.handleSignalling(3100, { ownerAlive: true, ownerUnstable });
+    assert.deepEqual(check(3100), ownerUnstable ? { reason: 'recovery-timeout', isDeferred: false } : undefined);
   }
 });

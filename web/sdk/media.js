@@ -81,7 +81,7 @@ export class MediaSupervisor {
   }
 
   handleSignallingLoss() {
-    this.#watchdog?.handleSignallingLoss();
+    this.#watchdog?.handleSignallingLoss(performance.now());
   }
 
   updateSenders() {

@@ -9,8 +9,6 @@ const AUDIO_TIMEOUT_MS = 800;
 const VIDEO_TIMEOUT_MS = 2550;
 /** How long audio may be absent after another member is listed, or after own speech while the list is incomplete. */
 const SPEECH_TIMEOUT_MS = 300;
-/** How long an owner that receives nothing may go on sending video and comfort noise. */
-const RESIDUAL_MEDIA_MS = 120;
 /** How long a member's link may have worked again before the owner hears of it. */
 const RESUME_REPORT_DELAY_MS = 400;
 /** How long after a failure a frame from before it may still arrive. */
@@ -30,7 +28,7 @@ const MAX_FAILURE_AGE_MS = 700;
  * Tracks the media that a session is missing since a sign of failure: a takeover, a silence, or a report
  * that the owner is down or unstable. The wait for audio ends when speech arrives, and has no deadline while
  * the owner confirms that nobody else speaks. The wait for video ends when the tiles have new pictures.
- * Times are in milliseconds. The Go SDK applies the same rules, with timeouts that need no polling margin.
+ * Times are in milliseconds. The Go SDK applies the same rules.
  */
 export class Recovery {
   /** These two are Infinity unless that medium has yet to resume. */
@@ -38,6 +36,8 @@ export class Recovery {
   #videoFailureTime = Infinity;
   /** The latest sign of failure. Earlier reports of the server no longer explain a silence. */
   #suspicionTime = -Infinity;
+  /** Nothing but the loss of the gateway suggests a failure. */
+  #isVideoWaitUnconfirmed = false;
   /** When the handshake completed. */
   connectTime = -Infinity;
   /** When the latest outage ended. */
@@ -79,6 +79,11 @@ export class Recovery {
   /** Whether a report that the owner is alive would end the wait. */
   get canTrustOwner() {
     return this.#trustTime < Infinity && this.#videoFailureTime === Infinity && !this.#isListIncomplete;
+  }
+
+  /** Whether a request should wait for the next gateway's report on the owner. */
+  get isOnlyVideoUnconfirmed() {
+    return this.#isVideoWaitUnconfirmed && this.#getAudioDeadline() === Infinity;
   }
 
   /** Whether the owner still waits for a member's media. */
@@ -190,6 +195,21 @@ export class Recovery {
   }
 
   /**
+   * Covers an owner that may have failed together with the gateway, which then cannot report it.
+   * @param {number} now
+   */
+  startUnconfirmedVideoWait(now) {
+    if (this.#videoFailureTime < Infinity) return;
+    this.startVideoWaitFromPictures(now);
+    this.#isVideoWaitUnconfirmed = true;
+  }
+
+  cancelUnconfirmedVideoWait() {
+    if (this.#isVideoWaitUnconfirmed) this.#videoFailureTime = Infinity;
+    this.#isVideoWaitUnconfirmed = false;
+  }
+
+  /**
    * Follows an outage that may have been the client's own. Audio is expected
    * again, since what ended the outage may be a node that has been replaced.
    * @param {number} now
@@ -244,6 +264,7 @@ export class Recovery {
    * @param {number} failureTime
    */
   #expectVideo(now, failureTime) {
+    this.#isVideoWaitUnconfirmed = false;
     if (this.#videoFailureTime < Infinity) return;
     this.#videoFailureTime = failureTime;
     this.#previousTiles = structuredClone(this.#tiles);
@@ -264,7 +285,7 @@ export class Recovery {
     const delayMs = this.#roundTripMs - Math.min(this.#minRoundTripMs, this.#roundTripMs) / 2;
     const failureTime = Math.max(lastTime, now - MAX_FAILURE_AGE_MS) - delayMs;
     if (this.#getAudioDeadline() === Infinity && (this.#trustTime < Infinity || !this.#isConfirmationRecent(now))) {
-      this.#startAudioWait(wasSpeechHeard ? failureTime : failureTime - RESIDUAL_MEDIA_MS, wasSpeechHeard);
+      this.#startAudioWait(failureTime, wasSpeechHeard);
       this.#trustTime = trustTime;
     }
     this.#trustTime = Math.max(this.#trustTime, trustTime);

@@ -97,6 +97,7 @@ export class Watchdog {
       if (isDegraded && this.#hasConnected) this.#recovery.handleOwnerDegradation(now, hasStandby);
       else if (isOwnerAlive && heartbeat.ownerUnstable && this.#hasConnected)
         this.#recovery.startVideoWaitFromPictures(now);
+      else if (isOwnerAlive) this.#recovery.cancelUnconfirmedVideoWait();
     }
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
@@ -111,9 +112,13 @@ export class Watchdog {
     return this.#hasConnected ? now - Math.max(this.#takeoverTime, this.#recovery.connectTime) : Infinity;
   }
 
-  /** Discards the gateway's last report, which may have been delayed by the same fault. */
-  handleSignallingLoss() {
+  /**
+   * Discards the gateway's last report, which may have been delayed by the same fault.
+   * @param {number} now
+   */
+  handleSignallingLoss(now) {
     this.#ownerAliveTime = -Infinity;
+    if (this.#hasConnected) this.#recovery.startUnconfirmedVideoWait(now);
   }
 
   /** @param {number} now */
@@ -209,6 +214,7 @@ export class Watchdog {
     const isDeferred =
       now - this.#lastReplyTime > REPLY_TIMEOUT_MS ||
       sinceTakeoverMs < TAKEOVER_DELAY_MS ||
+      this.#recovery.isOnlyVideoUnconfirmed ||
       (this.#isOwnerReportedAlive && this.#recovery.canTrustOwner && this.#hasMediaSinceJoined) ||
       (this.#recovery.isListIncomplete &&
         now - this.#lastPacketTime < PROBE_INTERVAL_MS &&

@@ -31,26 +31,22 @@ func TestRejoinKeepsTheSessionUntilTheAnswerOrALeave(t *testing.T) {
 	checkSessionCount(t, clients[:1], 2)
 }
 
-// The first successor's ICE restart reaches the clients, but not its own successor.
-func TestGenerationsRiseAcrossUnreplicatedRestart(t *testing.T) {
+// The first successor dies before it has replicated its ICE restart, which may have reached the clients.
+func TestGenerationsPassThoseOfEveryEarlierOwner(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 5})
 	clients := c.StartRoom(room, 2)
-	// The first standby's epoch is then two above the owner's, and the second's three.
-	c.ListStandbys(room)[0].Restart()
-	c.Loop.RunFor(time.Second)
+	initialGeneration := clients[0].GetGeneration()
+	for range 2 {
+		owner, _ := c.GetRoles(room)
+		owner.Kill()
+		c.Loop.RunFor(200 * time.Millisecond)
+	}
 	c.WaitUntilProtected(5*time.Second, room, 2)
-	owner, first := c.GetRoles(room)
-	second := c.ListStandbys(room)[1]
-	owner.Kill()
-	c.Loop.RunFor(150 * time.Millisecond)
-	first.SetBlockedPeers(second)
-	c.Loop.RunFor(450 * time.Millisecond)
-	first.Kill()
-	owner.Restart()
-	first.Restart()
 	c.Loop.RunFor(time.Second)
-	c.WaitUntilProtected(5*time.Second, room, 2)
-	checkRoomWorks(t, c, clients)
+	checkSessionCount(t, clients, 1)
+	if jump := clients[0].GetGeneration() - initialGeneration; jump < 200 {
+		t.Fatalf("generation rose by %d, expected 100 for each of two takeovers", jump)
+	}
 }
 
 func TestLeaveWaitsForTheClaimAfterAnAbortedMove(t *testing.T) {

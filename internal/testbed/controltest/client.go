@@ -111,6 +111,9 @@ func (c *Client) GetMediaNode() *Process {
 	return c.mediaNode
 }
 
+// GetGeneration returns that of the latest offer that the client has accepted.
+func (c *Client) GetGeneration() uint32 { return c.offer.Generation }
+
 // GetGateway returns the gateway that the client dialled last.
 func (c *Client) GetGateway() *Process {
 	return c.cluster.Gateways[c.gatewayIndex%len(c.cluster.Gateways)]
