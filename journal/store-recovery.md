@@ -100,3 +100,6 @@ Of the seven scenarios kept from the independent check, three still fail. In eac
 In one of 1,500 control-plane schedules the roster was whole, but a scripted client stayed without media: two owners in a row had taken its room while cut off from each other. That client has no watchdog.
 
     go test ./internal/sfu/control -run RandomStoreLoss -schedules 1500
+
+A later independent check lost the log of an *ended* room in 5 of 160 runs: nobody replicates it, so its three holders could exit one by one before the disks were lost. A draining node now passes such copies on,
+which fixed one of the five. Replacing the copies of a crashed node would need an owner for every ended room, and was not built.

@@ -36,3 +36,14 @@ The pause is the price: it looks like a partition until the clients report. Its 
 - The old owner looked for departures only within 2 s of the standby's silence. A standby that waits for the store's election acts later.
 
 In 2 of 240 further runs, a standby with a revoked grant moved a room once more as the fault ended. No promise broke, and that is not fixed.
+
+## When a short partition heals
+
+An independent check ran 96 single partitions, and found needless moves in 76 of the 77 that lasted up to 2.5 s. The side that had been cut off reached the store at once, while its connections to the owners were in TCP backoff.
+
+| Change | Runs with a needless move | Rejoins |
+|---|---|---|
+| A standby whose proof of majority was late waits as long again | 26 | 305 |
+| And a lookup claims no room from silent holders after a late store reply | 8 | 51 |
+
+Those we examined of the remaining 8 are claims by a lookup, of one or two rooms each. None broke a promise. The same check showed an owner without a standby that kept one client for 9 s, so an owner that cannot reach the store now sends its clients away too.

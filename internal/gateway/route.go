@@ -161,7 +161,8 @@ func (r *route) sendLocate() {
 		return
 	}
 	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
-	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !hasLostMedia(r)
+	locate.HasLostMedia = hasLostMedia(r)
+	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
 	if r.gateway.hasJustStarted() {
 		locate.MinVersion = r.minVersion
 	}

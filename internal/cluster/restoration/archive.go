@@ -76,6 +76,16 @@ func (a *Archive) RemoveExpired(isHeld func(room string) bool) {
 	}
 }
 
+// ListEndedRooms returns the copies of the rooms that have had no member for less than copyLifetime, in name order.
+func (a *Archive) ListEndedRooms() (copies []*roster.Copy) {
+	for _, room := range slices.Sorted(maps.Keys(a.copies)) {
+		if copied := a.GetCopy(room); len(copied.Members) == 0 && a.loop.Now().Sub(copied.Header.WriteTime) < copyLifetime {
+			copies = append(copies, copied)
+		}
+	}
+	return copies
+}
+
 // RestoreAll writes back every room of which the store has an earlier state.
 func (a *Archive) RestoreAll() {
 	a.unwritten = slices.Sorted(maps.Keys(a.copies))

@@ -17,6 +17,8 @@ type Locate struct {
 	// MayBePartitioned forbids a claim from holders that are merely silent: the store was
 	// unreachable a moment ago, and the clients have not reported a loss of media.
 	MayBePartitioned bool
+	// HasLostMedia means that the clients have, which outweighs the node's own signs of a partition.
+	HasLostMedia bool
 	// SizeHint is the expected number of members, or 0.
 	SizeHint int
 	// MinVersion, if it is not 0, forbids a claim of a room at an earlier roster version. A member

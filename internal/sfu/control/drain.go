@@ -140,6 +140,7 @@ func (d *drain) advance() {
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval
 	if !d.isEnding && (isIdle || now.Sub(d.startTime) >= drainTimeout-time.Second) {
 		d.isEnding = true
+		n.passOnEndedRooms()
 		d.unregisterNode()
 	}
 }

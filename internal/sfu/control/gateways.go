@@ -37,6 +37,8 @@ type gatewayLink struct {
 	address  string
 	id       uint64
 	isBroken bool
+	// hasExited means that the connection closed sooner than a silence would have closed it.
+	hasExited bool
 	// storeFormat is from the latest heartbeat.
 	storeFormat int
 	attachments sorted.Map[uint64, *attachment]
@@ -167,6 +169,9 @@ func (n *Node) denyRoom(address, name string, epoch profile.Epoch) {
 }
 
 func (l *gatewayLink) breakLink() {
+	if !l.isBroken {
+		l.hasExited = l.node.monitor.GetRunningTime().Sub(l.heardTime) < gatewayTimeout/2
+	}
 	l.isBroken = true
 	for _, attachment := range slices.Backward(l.attachments.ListValues()) {
 		attachment.close()

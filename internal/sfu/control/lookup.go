@@ -83,7 +83,7 @@ func (l *lookup) queryHolders() {
 		return
 	}
 	l.timer = l.node.monitor.RunAfter(queryTimeout, func() {
-		if l.request.MayBePartitioned {
+		if l.request.MayBePartitioned || !l.request.HasLostMedia && l.node.store.wasRecentlyLate() {
 			l.finish(wire.Location{Owner: l.header.Owner})
 		} else {
 			l.claimRoom()

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,16 +13,24 @@ import (
 const (
 	// After a partition, TCP retransmits up to as long as it lasted. maxBackoffPeriod bounds the wait for that.
 	maxBackoffPeriod = 2 * time.Second
-	// A client that a standby takes becomes unreachable within departureWindow of that standby's silence.
-	departureWindow = grantLifetime + time.Second
-	// redirectionPeriod is how long after the start of that silence the other clients are sent
+	// A proof of majority that takes longer than maxProofDelay may have waited for a partition to heal.
+	maxProofDelay = 100 * time.Millisecond
+	// redirectionPeriod is how long after one client's departure the others are sent
 	// away. It covers several gateways, and bounds their lack of signalling if the suspicion is wrong.
 	redirectionPeriod = 10 * time.Second
 )
 
 // isConnectedToCluster reports whether the owner's silence cannot be due to a partition around this node.
 func (w *ownerWatch) isConnectedToCluster() bool {
-	return w.node.monitor.GetRunningTime() >= w.node.backoffEndTime && w.isInMajority()
+	now := w.node.loop.Now()
+	if w.doubtTime <= w.peer.AnsweredTime {
+		w.doubtTime, w.proofTime = now, 0
+	}
+	if w.node.monitor.GetRunningTime() < w.node.backoffEndTime || !w.isInMajority() {
+		return false
+	}
+	w.proofTime = cmp.Or(w.proofTime, now)
+	return w.proofTime.Sub(w.doubtTime) <= maxProofDelay || now.Sub(w.proofTime) >= min(w.proofTime.Sub(w.peer.AnsweredTime), maxBackoffPeriod)
 }
 
 // isInMajority reports whether this node's zone is known not to be cut off from the
@@ -55,14 +64,16 @@ func (w *ownerWatch) mayBeCutOff() bool {
 func (n *Node) hasLostGateway(peer *liveness.Peer) bool {
 	return slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
 		lead := n.monitor.GetRunningTime().Sub(link.heardTime) - peer.GetDelay()
-		return lead > -liveness.TickInterval && lead <= maxSlotPeriod && (!link.isBroken || peer.GetDelay() > gatewayTimeout/2)
+		return lead > -liveness.TickInterval && lead <= maxSlotPeriod && !link.hasExited
 	})
 }
 
-// redirectIfSuperseded sends the clients to another gateway if a standby beyond a partition seems to have taken the room.
-// Those that it could not nominate would otherwise stay here, apart from the rest. If it has not, they return and their media continues.
+// redirectIfSuperseded sends the clients to another gateway if a node beyond a partition seems to have taken the room.
+// Those that it could not reach would otherwise stay here, apart from the rest. If it has not, they return and their media continues.
 func (r *room) redirectIfSuperseded() {
-	if !slices.ContainsFunc(r.standbys, (*standbyLink).seemsToHaveTakenOver) {
+	isTakenByStandby := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return r.hasLostClientTo(link.peer) })
+	// Any node may claim the room of an owner that cannot reach the store.
+	if !isTakenByStandby && (!r.node.store.hasRecentlyFailed() || !slices.ContainsFunc(r.node.monitor.ListPeers(), r.hasLostClientTo)) {
 		return
 	}
 	for _, m := range r.members.ListValues() {
@@ -72,12 +83,13 @@ func (r *room) redirectIfSuperseded() {
 	}
 }
 
-func (l *standbyLink) seemsToHaveTakenOver() bool {
-	if delay := l.peer.GetDelay(); delay < standbyTimeout || delay > redirectionPeriod || !l.room.node.hasLostGateway(l.peer) {
+// hasLostClientTo reports whether peer has fallen silent together with a gateway, and a client has stopped sending since.
+func (r *room) hasLostClientTo(peer *liveness.Peer) bool {
+	if peer.GetDelay() < standbyTimeout || !r.node.hasLostGateway(peer) {
 		return false
 	}
-	return slices.ContainsFunc(l.room.members.ListValues(), func(m *member) bool {
-		return m.session != nil && m.session.unreachableTime > l.peer.AnsweredTime && m.session.unreachableTime.Sub(l.peer.GetSilenceStart()) < departureWindow
+	return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
+		return m.session != nil && m.session.unreachableTime > peer.AnsweredTime && r.node.loop.Now().Sub(m.session.unreachableTime) < redirectionPeriod
 	})
 }
 

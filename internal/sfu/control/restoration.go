@@ -18,8 +18,8 @@ const archiveSweepInterval = 20 * time.Second
 type observedStore struct {
 	*restoration.Guard
 	monitor *liveness.Monitor
-	// failureTime is on the monitor's running clock.
-	failureTime eventloop.Time
+	// failureTime and delayTime, that of the latest failure or late reply, are on the monitor's running clock.
+	failureTime, delayTime eventloop.Time
 }
 
 // hasRecentlyFailed reports a failure since the cleanup scan last sampled the store.
@@ -27,10 +27,20 @@ func (s *observedStore) hasRecentlyFailed() bool {
 	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanupInterval+time.Second
 }
 
+// wasRecentlyLate reports whether a partition may just have healed, so that connections to other nodes are still retransmitting.
+func (s *observedStore) wasRecentlyLate() bool {
+	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < maxBackoffPeriod+queryTimeout
+}
+
 func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	requestTime := s.monitor.GetRunningTime()
 	s.Guard.Execute(transaction, func(result store.Result, err error) {
+		now := s.monitor.GetRunningTime()
 		if err != nil {
-			s.failureTime = s.monitor.GetRunningTime()
+			s.failureTime = now
+		}
+		if err != nil || now.Sub(requestTime) > maxProofDelay {
+			s.delayTime = now
 		}
 		done(result, err)
 	})
@@ -86,6 +96,17 @@ func (n *Node) archiveDelta(delta *roster.Delta) {
 	n.archive.ApplyDelta(delta)
 	if n.store.GetStatus().IsRestoring {
 		n.archive.RestoreRoom(delta.Header.Room)
+	}
+}
+
+// passOnEndedRooms gives a peer this node's copies of the rooms that no owner replicates any more, before it exits.
+func (n *Node) passOnEndedRooms() {
+	peer := n.peers.chooseStandby(nil)
+	if peer == nil {
+		return
+	}
+	for _, copied := range n.archive.ListEndedRooms() {
+		n.send(peer.Address, &wire.Envelope{Replication: &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(), IsReleased: true}})
 	}
 }
 

@@ -197,3 +197,21 @@ func TestRollbackToHigherRevisionIsNoticed(t *testing.T) {
 		t.Fatalf("roster has version %d, expected the content of %d", actual.Version, expected.Version)
 	}
 }
+
+func TestLogOfEndedRoomOutlivesRollingRestart(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 1)[0].Leave()
+	c.Loop.RunFor(10 * time.Second)
+	expected := c.ReadRoster(room)
+	for _, node := range c.Nodes {
+		node.Run(func() { node.Node.Drain(func() {}) })
+		c.Loop.RunFor(2 * time.Second)
+		node.Restart()
+		c.Loop.RunFor(2 * time.Second)
+	}
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(time.Second)
+	if actual := c.ReadRoster(room); !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("roster is %+v, expected %+v", actual, expected)
+	}
+}

@@ -59,8 +59,10 @@ type ownerWatch struct {
 	// verdictTimes holds, by verdict, the request time of the latest one.
 	verdictTimes [wire.VerdictClosed + 1]eventloop.Time
 	// majorityTime is that of the latest request that another zone or the store has answered.
-	majorityTime   eventloop.Time
-	isReadingStore bool
+	majorityTime eventloop.Time
+	// doubtTime is when such a proof was first needed in the present silence, and proofTime when it first held, or 0.
+	doubtTime, proofTime eventloop.Time
+	isReadingStore       bool
 }
 
 func (n *Node) watchOwner(address string) *ownerWatch {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/curvato/steadycall/internal/testbed/report"
@@ -40,5 +41,19 @@ func TestZoneFaultSplitsNoRoom(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// After the heal the store answers at once, while the connections between nodes are still retransmitting.
+func TestShortPartitionMovesNoRoomToTheZoneThatWasCutOff(t *testing.T) {
+	for seed := range 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			text := fmt.Sprintf(zoneScenario, seed, 6, 3, "partition")
+			text = strings.NewReplacer("at: 3s", "at: 6s", "recover_after: 18s", "recover_after: 700ms", "duration: 24s", "duration: 12s").Replace(text)
+			if count := report.Build(runScenario(t, text, Options{}), report.Driver{Name: "sim"}).Failover.SpuriousTakeovers; count > 0 {
+				t.Errorf("expected no spurious takeover, actual %d", count)
+			}
+		})
 	}
 }
