@@ -88,8 +88,9 @@ queues of 100 to 800 ms, bursts of 3), all cameras, a screen share in a quarter,
 | The listener's own interjection postponed its deadline | Only the turn that was in progress at the failure does | 3 of the search's 15 |
 | A failing owner confirmed a silence, and the next failure dated the wait anew | A confirmation is void if another failure follows within 1.76 s | 2 of 20,000; by inference also the violation of the 400-node run |
 | An owner cut off from its peers went on forwarding some media, which dated the failure late | `takeover` carries the failure's age | 1 of 30,000 |
-| A client whose answer was lost with its gateway stayed on a replaced owner, whose feedback satisfied the watchdog | Feedback does not count until the gateway has been heard after an answer | 2 of 30,000 |
+| A client whose answer was lost with its gateway stayed on a replaced owner, whose feedback satisfied the watchdog | Only RTP or the gateway extends the deadline until the gateway has been heard after an answer. A first version discounted feedback instead, and a lone speaker then rejoined needlessly after a takeover | 2 of 30,000 |
 | An owner was throttled while the client had no gateway | The loss of the gateway starts the video deadline, and the next report confirms or ends it | 1 case of the independent check |
+| A lone speaker stayed on an isolated owner while it looked for a gateway | Losing a gateway that reported the owner down starts the audio wait | 1 of 20,000 |
 | Several deadlines were 2 to 50 ms late | 800 ms and 2.55 s, as in the JavaScript SDK | The audio one left rejoins at 12 against 15 of 12,186, and 256 against 258 of 5,297 |
 
 Rejoins after single failures did not rise on the links of `peak.yaml` (10 and 7 of 12,190), and went from 231 to 251 of 5,300 on recorded cellular links.

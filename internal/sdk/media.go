@@ -87,7 +87,7 @@ func (m *media) handleRTP(packet []byte) {
 	}
 	if plaintext, err := m.cipher.DecryptRTP(m.receiveBuffer[:0], packet); err == nil {
 		m.receiver.HandleRTP(plaintext)
-		m.session.client.watchdog.handlePacket(kind != profile.StreamRTX)
+		m.session.client.watchdog.handleRTP(kind != profile.StreamRTX)
 	}
 }
 
@@ -100,7 +100,7 @@ func (m *media) handleRTCP(packet []byte) {
 	m.sender.HandleRTCP(plaintext)
 	if epoch, _, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[rtcpSSRCOffset:])); epoch == m.session.epoch {
 		m.receiver.HandleRTCP(plaintext)
-		m.session.client.watchdog.handleRTCP(hasTransportFeedback(plaintext))
+		m.session.client.watchdog.handlePacket(hasTransportFeedback(plaintext))
 	}
 }
 

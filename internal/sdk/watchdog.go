@@ -67,7 +67,7 @@ type watchdog struct {
 	// receives nothing cannot send. Its reports and ICE checks go on.
 	mediaTime                eventloop.Time
 	takeoverTime, joinedTime eventloop.Time
-	answerTime               eventloop.Time
+	answerTime, rtpTime      eventloop.Time
 	// pollTime is when the timer is due.
 	pollTime eventloop.Time
 
@@ -75,6 +75,8 @@ type watchdog struct {
 	probeTime, unansweredTime, replyTime eventloop.Time
 	// ownerAliveTime and ownerDownTime are those of the gateway's latest report. One of them is 0.
 	ownerAliveTime, ownerDownTime eventloop.Time
+
+	isOwnerReportedDown bool
 
 	// connectFailureCount and redialCount are those since media last arrived in a connected session.
 	connectFailureCount, redialCount int
@@ -118,10 +120,19 @@ func (w *watchdog) handlePacket(isMedia bool) {
 	}
 }
 
-// handleRTCP discounts feedback while the latest answer may have been lost with its gateway. The
-// standbys could not move this client then, and an owner that has been replaced still acknowledges.
-func (w *watchdog) handleRTCP(hasTransportFeedback bool) {
-	w.handlePacket(hasTransportFeedback && w.replyTime.Sub(w.answerTime) >= probeInterval)
+func (w *watchdog) handleRTP(isMedia bool) {
+	if w.handlePacket(isMedia); isMedia {
+		w.rtpTime = w.mediaTime
+	}
+}
+
+// getAnswerDeadline applies while the latest answer may have been lost with its gateway. The standbys
+// could not move this client then, and an owner that has been replaced still sends feedback.
+func (w *watchdog) getAnswerDeadline() eventloop.Time {
+	if w.replyTime.Sub(w.answerTime) >= probeInterval {
+		return eventloop.Never
+	}
+	return max(w.rtpTime, w.replyTime, w.takeoverTime, w.recovery.connectTime).Add(silenceTimeout)
 }
 
 func (w *watchdog) handleTakeover() {
@@ -150,6 +161,9 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		w.requestTime = max(w.requestTime, now.Add(recoveryDelay))
 	}
 	w.replyTime, w.unansweredTime = now, 0
+	if heartbeat := message.Heartbeat; heartbeat != nil {
+		w.isOwnerReportedDown = heartbeat.IsOwnerDown && heartbeat.Epoch >= uint32(session.owner.epoch)
+	}
 	switch heartbeat := message.Heartbeat; {
 	case !session.isConnected():
 		// A handshake may be silent for long, and a gateway that runs has it replaced if the owner fails.
@@ -197,10 +211,14 @@ func (w *watchdog) expectStandbyOffer() {
 	}
 }
 
-// handleSignallingLoss discards the gateway's last report, which may have been delayed by the same fault.
+// handleSignallingLoss discards a report that the owner is alive, which may have been delayed by
+// the same fault. If it was down, the other members may now move without this one.
 func (w *watchdog) handleSignallingLoss() {
 	w.ownerAliveTime = 0
 	if session := w.client.session; session != nil && session.isConnected() {
+		if w.isOwnerReportedDown {
+			w.recovery.expectAudio(w.client.loop.Now(), w.client.loop.Now())
+		}
 		w.recovery.startUnconfirmedVideoWait()
 		w.pollSoonIfPending()
 	}
@@ -250,6 +268,7 @@ func (w *watchdog) getDeadline(now eventloop.Time) (eventloop.Time, RejoinCause)
 		}
 		return deadline, cause
 	}
+	deadline = min(deadline, w.getAnswerDeadline())
 	if now.Sub(w.mediaTime) >= probeInterval && w.probeTime < w.mediaTime {
 		w.recovery.handleSilence(w.mediaTime)
 	}
@@ -275,7 +294,7 @@ func (w *watchdog) handleTimer() {
 	} else if w.client.session.isConnected() {
 		w.connectFailureCount, w.redialCount = 0, 0
 	}
-	next := w.mediaTime.Add(probeInterval)
+	next := min(w.mediaTime.Add(probeInterval), deadline.Add(-replyTimeout))
 	if isSuspect || w.recovery.isPending() {
 		next = now.Add(pollInterval)
 	}

@@ -141,7 +141,7 @@ export class Recovery {
    */
   handleSilence(now, mediaTime) {
     if (this.#otherSpeakerTime < Infinity || this.#isListIncomplete || this.#hasHeardSpeech(mediaTime)) {
-      this.#expectAudio(now, mediaTime, mediaTime + STALE_REPORT_MS);
+      this.expectAudio(now, mediaTime, mediaTime + STALE_REPORT_MS);
     }
   }
 
@@ -150,7 +150,7 @@ export class Recovery {
    * @param {number} mediaTime When media last arrived.
    */
   handleTakeover(now, mediaTime) {
-    this.#expectVideo(now, this.#expectAudio(now, mediaTime, Infinity));
+    this.#expectVideo(now, this.expectAudio(now, mediaTime, Infinity));
     this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
   }
 
@@ -172,7 +172,7 @@ export class Recovery {
    */
   handleOwnerDegradation(now, hasStandby) {
     if (this.#audioFailureTime === Infinity) {
-      if (this.#isListIncomplete || !hasStandby) this.#expectAudio(now, now - STALE_REPORT_MS, now);
+      if (this.#isListIncomplete || !hasStandby) this.expectAudio(now, now - STALE_REPORT_MS, now);
       this.#audioFailureTime = Math.max(this.#audioFailureTime, this.connectTime);
     } else if (this.#isConfirmationRecent(now)) {
       this.#reportTime = -Infinity;
@@ -277,7 +277,7 @@ export class Recovery {
    * @param {number} mediaTime
    * @param {number} trustTime
    */
-  #expectAudio(now, mediaTime, trustTime) {
+  expectAudio(now, mediaTime, trustTime) {
     const wasSpeechHeard = this.#hasHeardSpeech(mediaTime);
     // An owner that receives nothing stops its audio at once, and its video only when the queue is empty.
     const lastTime = wasSpeechHeard ? Math.min(this.#speechTime, mediaTime) : mediaTime;

@@ -37,6 +37,7 @@ export class Watchdog {
   #recovery;
   #isDeferred = false;
   #isOwnerReportedAlive = false;
+  #isOwnerReportedDown = false;
   #lastSampleTime;
   #lastReplyTime = -Infinity;
   #hasConnected = false;
@@ -91,6 +92,7 @@ export class Watchdog {
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
     if (heartbeat) {
       const isConfirmed = heartbeat.ownerDown && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
+      this.#isOwnerReportedDown = Boolean(isConfirmed);
       const isOwnerDown = isConfirmed || (!isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS);
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
       const isDegraded = isConfirmed || (isOwnerDown && this.getOwnerAge(now) > OWNER_CHANGE_MS);
@@ -113,12 +115,15 @@ export class Watchdog {
   }
 
   /**
-   * Discards the gateway's last report, which may have been delayed by the same fault.
+   * Discards a report that the owner is alive, which may have been delayed by
+   * the same fault. If it was down, the other members may now move without this one.
    * @param {number} now
    */
   handleSignallingLoss(now) {
     this.#ownerAliveTime = -Infinity;
-    if (this.#hasConnected) this.#recovery.startUnconfirmedVideoWait(now);
+    if (!this.#hasConnected) return;
+    if (this.#isOwnerReportedDown) this.#recovery.expectAudio(now, now, now);
+    this.#recovery.startUnconfirmedVideoWait(now);
   }
 
   /** @param {number} now */
