@@ -75,3 +75,10 @@ a test after it had failed. Its original workload is back on machines with 4 cor
 On a short round trip the new owner's keyframe can arrive before the browser has applied its offer. The browser acknowledges the packets and discards them, so only its PLI reports the loss.
 In 1 of 66 transport tests Chromium sent 11 PLIs and had no picture for 3.3 s: the sender had already had the two requests that a new owner may use for recovery. We did not establish why the second
 keyframe did not help. Two earlier Firefox gaps of 3.7 and 4.2 s may be the same case. For 2.5 s after a takeover a node now answers a PLI from its cached chain, which needs no request.
+
+## A selected pair is not a takeover
+
+When its TCP or TLS connection to a crashed owner closes, Chromium selects its highest pair, which is the second standby's, some tens of milliseconds before the first standby nominates it.
+The SDK applied both offers in turn. On 2 cores the audio gap was then 642 ms, and the client rejoined. The watchdog also kept the higher epoch for good, and so
+discarded every later report that the owner was alive. The Go SDK never had this, because it sees the nomination. The session now waits 150 ms before it skips the first standby without an announcement,
+and the watchdog's epoch follows the applied offer downwards too.

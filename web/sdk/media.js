@@ -117,6 +117,7 @@ export class MediaSupervisor {
         this.#noteTakeover(epoch);
         this.#handler.handleTakeover(epoch);
       },
+      handleOwnerEpoch: (epoch) => this.#watchdog?.limitTakeoverEpoch(epoch),
       handleAnswer: (answer) => {
         this.#watchdog?.handleAnswer(performance.now());
         this.#handler.send({ answer });

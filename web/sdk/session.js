@@ -14,6 +14,11 @@ import { configureSenders } from './senders.js';
 
 /** Covers a TURN allocation over TLS, five round trips. One that never completes delays a standby's checks by this much. */
 const GATHERING_TIMEOUT_MS = 1500;
+/**
+ * When its TCP connection to the owner closes, Chromium selects the second standby until the first nominates it.
+ * A longer wait avoids applying that offer in vain more often, and delays a move that no gateway announces.
+ */
+const SECOND_STANDBY_DELAY_MS = 150;
 
 /**
  * @typedef {object} SessionHandler
@@ -21,6 +26,7 @@ const GATHERING_TIMEOUT_MS = 1500;
  * @property {(answer: Answer) => void} handleAnswer
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
  * @property {(epoch: number) => void} handleTakeover A new owner's offer is about to be applied.
+ * @property {(epoch: number) => void} handleOwnerEpoch Follows each applied offer. It falls after a selection without a takeover.
  * @property {(error: unknown) => void} handleFailure The session cannot continue.
  */
 
@@ -48,6 +54,8 @@ export class MediaSession {
   /** The highest epoch that a Takeover has named. */
   #announcedEpoch = 0;
   #selectedAddress = '';
+  /** The selected address that the session acts on. */
+  #followedAddress = '';
   /** @type {Encodings} */
   #steering = { camera: [], screen: [] };
 
@@ -100,7 +108,14 @@ export class MediaSession {
     const selectedAddress = address.includes(':') ? `[${address}]:${port}` : `${address}:${port}`;
     if (selectedAddress === this.#selectedAddress) return;
     this.#selectedAddress = selectedAddress;
-    this.#enqueue(() => this.#followOwner());
+    const followAddress = () => {
+      this.#followedAddress = this.#selectedAddress;
+      this.#enqueue(() => this.#followOwner());
+    };
+    const [first, second] = this.#standbys;
+    const skipsFirst = second?.addresses.includes(selectedAddress) && this.#appliedEpoch < first.epoch;
+    if (skipsFirst) setTimeout(followAddress, SECOND_STANDBY_DELAY_MS);
+    else followAddress();
   }
 
   /** @param {Encodings} encodings */
@@ -141,7 +156,7 @@ export class MediaSession {
     this.#answerSdp = await this.#negotiate(isRelayed ? this.#deferCandidates(offer) : offer.sdp);
     this.#offer = offer;
     this.#standbys = listStandbyOffers(offer);
-    this.#appliedEpoch = offer.epoch;
+    this.#setAppliedEpoch(offer.epoch);
     if (!isFirstOffer) return;
 
     const receivers = this.connection.getReceivers();
@@ -187,13 +202,19 @@ export class MediaSession {
   /** Applies the offer of whichever node now sends the media. Only the SSRCs change, so no answer is sent. */
   async #followOwner() {
     const standby = this.#standbys.findLast(
-      ({ epoch, addresses }) => epoch === this.#announcedEpoch || addresses.includes(this.#selectedAddress),
+      ({ epoch, addresses }) => epoch === this.#announcedEpoch || addresses.includes(this.#followedAddress),
     );
     const offer = standby ?? this.#offer;
     if (!offer || offer.epoch === this.#appliedEpoch) return;
     if (standby) this.#handler.handleTakeover(offer.epoch);
     await this.#negotiate(offer.sdp);
-    this.#appliedEpoch = offer.epoch;
+    this.#setAppliedEpoch(offer.epoch);
+  }
+
+  /** @param {number} epoch */
+  #setAppliedEpoch(epoch) {
+    this.#appliedEpoch = epoch;
+    this.#handler.handleOwnerEpoch(Math.max(epoch, this.#announcedEpoch));
   }
 
   /**

@@ -150,6 +150,14 @@ export class Watchdog {
   }
 
   /**
+   * Makes the reports about an owner count again, after the browser has returned to it from a standby.
+   * @param {number} epoch That owner's.
+   */
+  limitTakeoverEpoch(epoch) {
+    this.#takeoverEpoch = Math.min(this.#takeoverEpoch, epoch);
+  }
+
+  /**
    * @param {PathSample} sample
    * @returns {Verdict | undefined}
    */
