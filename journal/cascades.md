@@ -47,7 +47,7 @@ explains the 160 ms pause that was taken over on 140 machines. And with a few lo
 | That, with 6 standby peers instead of 8 | 10, 1, 1 | 227 to 2,105 | 32, 18, 10 |
 
 So c4702f1 removed nine tenths of the spread, and not the feedback. With 36 nodes of 1.7 cores, and an earlier model that let media starve the control loop, it still lost nearly every node, again and again, in two seeds of three:
-a victim's whole load moves to its neighbors, and it gets no work for two minutes. The changes within one row were not measured apart.
+a victim's whole load moves to its neighbors, and it gets no work for two minutes. The changes within one row were not measured apart. On new seeds, 11 to 13, 0692294 lost no healthy node with 2 cores, and 3, 1 and 2 with 1.6.
 What remains comes only from the third fault on, when up to ten of the 53 nodes have been emptied and the others carry their load. Most rejoins are those of rooms that lost all three holders.
 
 ## On real processes

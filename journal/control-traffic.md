@@ -84,8 +84,12 @@ Every probe woke an idle media worker, whose wait created and closed an epoll in
 | Up to 32 messages are written without a goroutine, instead of 8 | Not measured alone; 35.0 ms/s with it | 426 | Yes |
 | 6 standby peers instead of 8, without media | 27.1 to 21.9 ms/s | 252 to 242 | No |
 
-Each is one run on a shared machine. Six peers also made the traffic exactly flat, 401 segments a second at 10 nodes and 399 at 48, against 471 and 522 with eight: of ten nodes in three zones only 6.7 are in another zone.
+Each is one run on a shared machine. Together, alternately on 24 nodes: 54.2, 58.3 and 48.3 ms/s before, and 45.0, 42.9 and 39.6 after. Blocking after one or two idle ticks instead of three made no difference beyond the noise.
+ Six peers also made the traffic exactly flat, 401 segments a second at 10 nodes and 399 at 48, against 471 and 522 with eight: of ten nodes in three zones only 6.7 are in another zone.
 But each heir then inherits a third more, and faults [spread several times as far](cascades.md). The traffic at ten nodes is lower because such a cluster has too few peers, and I left it so.
 The earlier "quarter higher" also compared 111 participants on a node with 180.
 
 Not built: heartbeats every 100 ms, which either detect a hang 50 ms later or take over on pauses of 150 ms; and pushed heartbeats, which halve the messages and need a new rule for an owner that receives nothing.
+
+With hints, `BenchmarkClusterSize` at 400 nodes went from 1.16, 1.03 and 1.07 times the median to 1.34, 1.26 and 1.09 with 85f7dab, on seeds 0 to 2. That commit makes a gateway write to each node that it first hears,
+which takes it out of its slot, and the benchmark's 72,000 joins begin in that second. I did not confirm that this is the mechanism. `BenchmarkPeakBalance` did not change.

@@ -98,7 +98,7 @@ since they have only 60 nodes to dial.
 
 On 140 machines, old and new once each, with six slow takeovers: healthy nodes taken over just after a fault went from 3 to 0, the most peer connections from 104 to 59, and the
 audio gap p99 from 2,963 to 1,078 ms. The old version did not cascade at that size, so the comparison shows the mechanism and no more. 59 connections are still more than I
-expected; witnesses and new standbys probably account for them. The budget had no room for a third 400-node run.
+expected; witnesses and new standbys probably account for them. The budget had no room for a third 400-node run. [cascades.md](cascades.md) continues this with a model.
 
 ## 400 processes on one machine
 
@@ -106,8 +106,21 @@ Both attempts saturated the 32 vCPUs. In the first, other jobs took 8 cores, onl
 which I did not examine. In the second the machine was free, each node had one thread and joins were slower. All but 24 were admitted, with no violation, but the nodes still took
 17 cores: 4.4% each, probably for the 50 ms heartbeats, which share one time grid and so wake all 400 together.
 
+## Full media in the simulator
+
+A fortieth of `full-peak.yaml` cost 5.6 ms of CPU for each participant-second, so the whole would take 74,000 CPU-seconds. I estimated 45 GB, since that run's many workers inflated its pools. Huge pages for the heap
+(10b29d8, whose subject "--version" is an accident) were the only cheap gain: about 3.3 ms in the first seconds of the full run, which is not a like-for-like comparison. More than 16 partitions
+would have cost about 1 MB of pools for each further worker, and the control plane took 3 to 10 s of one thread for each virtual second.
+
+The memory estimate was wrong. The heap reached its limit of 66 GiB at 114 s, just after the surge, and a virtual second then took 4 to 6 minutes, mostly in the garbage collector. I ended the run at 117 s with a
+temporary patch that shortens the plan at that instant. It had taken 27,700 CPU-seconds.
+
+It found a violation of promise 2, in one of 73,256 participants. A sender had been alone in its room, and had lost frame 16 for good. Nobody asked for a keyframe, so its stream stayed blocked. After 256 base frames the
+8-bit TL0PICIDX repeated, frame 1040 counted as the successor of frame 12, and the first receiver joined in that very second. 420 runs of that room alone did not repeat it; the number 1040 = 16 + 4 × 256 gave it away.
+A test with that history failed the same way. A stream now continues across missing packets for at most 4 s (0692294).
+
 ## Not done
 
-- A 400-node run with the fix.
+- A run on 400 separate machines with the fixes of [cascades.md](cascades.md).
 - Most of the worst 1% of stall at 400 nodes is video paused for lack of bandwidth. The estimate seems to fall on delay in the servers' network
   while little is being sent. It was not investigated.

@@ -16,7 +16,7 @@ var clusterSeed = flag.Uint64("cluster-seed", 0, "seed of the clusters that meas
 
 // BenchmarkClusterSize reports the balance and the control traffic after a surge.
 func BenchmarkClusterSize(b *testing.B) {
-	for _, nodeCount := range []int{10, 100, 400} {
+	for _, nodeCount := range []int{10, 12, 100, 400} {
 		for _, hasHints := range []bool{false, true} {
 			b.Run(fmt.Sprintf("nodes=%d/hints=%t", nodeCount, hasHints), func(b *testing.B) {
 				for b.Loop() {
