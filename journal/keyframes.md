@@ -153,6 +153,16 @@ In 200 scenarios with queues of up to 800 ms, time with a sender's estimate unde
 
 Not built: flushing a sender's pacer by turning its lowest layer off and on. It is a keyframe request that no metric counts, and losing the second message would end the video.
 
+### Tiles that the node keeps paused
+
+Promise 3 counts the tiles that the true link could carry. Two random scenarios put a node at its egress limit, with 150 to 450 kbps a receiver, so that owed tiles stayed paused on 20 Mbps links
+and never resumed, even after faults that moved nothing. Such tiles now get snapshots. In 20 scenarios with an egress limit, one snapshot after a takeover left 33 violations, and regular ones under the
+limit left 1: a keyframe that took 0.9 s of a 150 kbps share, after a 2.2 s wait for the budget. **A snapshot ends a tile's video gap as the metric defines it, although the tile does not play.**
+On unlimited nodes the p99 gaps did not move (957 and 1,158 ms, then 959 and 1,143), and weak stall rose from 7.9 to 8.2% with a failure every 6 s.
+
+On new seeds, against the start: p99 959 against 1,037 ms after a kill and 1,143 against 1,319 ms after a pause; with screens 1,838 against 2,375 ms and 1,833 against 2,391 ms. Some of the longest remaining screen gaps are
+a sender whose own estimate has fallen under 200 kbps on a fast link without any raw feedback. We did not find why.
+
 ## The limit of three requests
 
 Four or more requests had three sources: separate budgets for a camera and a screen (7% of senders in rooms with a screen share), the exception below, and a previous owner that was still running.

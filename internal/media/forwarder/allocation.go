@@ -95,6 +95,7 @@ func (v *view) allocate() {
 			t.pollResume(now)
 		}
 	}
+	v.sendSnapshots(now)
 	v.reportStates()
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -133,4 +134,26 @@ func TestKeyframeThatBrowserDiscardsAfterTakeoverIsRepeatedFromCache(t *testing.
 		t.Fatalf("expected a keyframe and no request to the sender, actual keyframe %t and %d requests", hasKeyframe, requestCount)
 	}
 	receiver.expectLayer(time.Second, 0, frameRate-10)
+}
+
+func TestTileThatTheEgressLimitPausesGetsSnapshots(t *testing.T) {
+	call := newTestCall(t)
+	first, second := call.addSender(uplink.Config{}, goodLink), call.addSender(uplink.Config{}, goodLink)
+	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink})
+	receiver.ignoresReferences = true
+	receiver.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
+		{Track: protocol.Track{MemberID: first.id, Source: protocol.SourceCamera}, Height: 180},
+		{Track: protocol.Track{MemberID: second.id, Source: protocol.SourceCamera}, Height: 180},
+	}})
+	call.loop.RunEvery(100*time.Millisecond, func() { call.engine.SetEgressLimit(480 * bwe.Kbps) })
+	call.loop.RunFor(5 * time.Second)
+	pictures := receiver.collectPictures(6 * time.Second)
+	index := slices.IndexFunc(receiver.slots.Tiles, func(state protocol.TileState) bool { return state.Paused == protocol.PauseDownlink })
+	if index < 0 {
+		t.Fatalf("expected a paused tile, actual %+v", receiver.slots)
+	}
+	pictures = slices.DeleteFunc(slices.Clone(pictures), func(picture receivedPicture) bool { return picture.header.Slot != receiver.slots.Tiles[index].Slot })
+	if len(pictures) < 3 || slices.ContainsFunc(pictures, func(picture receivedPicture) bool { return !picture.IsKeyframe }) {
+		t.Fatalf("expected at least 3 keyframes and no other frame in 6 s, actual %d pictures", len(pictures))
+	}
 }

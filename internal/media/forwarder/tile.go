@@ -50,6 +50,8 @@ type tile struct {
 	hasPictureLoss bool
 	// hasDeliveredKeyframe means that feedback has acknowledged every packet of a keyframe.
 	hasDeliveredKeyframe bool
+	// snapshotUrgency is the need of a paused tile for a keyframe.
+	snapshotUrgency keyframe.Urgency
 	// upgradeTime is the earliest next upgrade, and upgradeBackoff the wait after one that fails.
 	upgradeTime    eventloop.Time
 	upgradeBackoff time.Duration
@@ -130,7 +132,7 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 	if target.Layer < 0 != (t.target.Layer < 0) {
 		t.pauseTime = now
 	}
-	t.target = target
+	t.target, t.snapshotUrgency = target, keyframe.None
 	// A paused tile plays on until the client can have heard of the pause.
 	if t.layer > target.Layer && (target.Layer < 0 && now.Sub(t.pauseTime) > lingerTime || !canBridge || !t.track.layers[t.layer].isAvailable) {
 		t.stopForwarding()
@@ -166,6 +168,8 @@ func (t *tile) replayChain(now eventloop.Time) {
 
 func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 	switch {
+	case t.snapshotUrgency != keyframe.None:
+		return t.snapshotUrgency
 	case t.target.Layer < 0 && t.paused == protocol.PauseDownlink && t.isSpeaker() && t.view.allocation.videoCost > 0:
 		return keyframe.Upgrade
 	case t.paused == protocol.PauseSender && t.track.isStalled(now):
@@ -198,6 +202,9 @@ func (t *tile) canDecode(f *frame) bool {
 }
 
 func (t *tile) offerFrame(now eventloop.Time, f *frame) {
+	if f.isKey {
+		t.snapshotUrgency = keyframe.None
+	}
 	switch {
 	case f.isKey && !t.canDecode(f):
 		return

@@ -201,7 +201,7 @@ func (v *view) planMove(t *tile, destination *videoSlot) {
 		t.nextSlot.tile = nil
 	}
 	t.nextSlot, destination.tile = destination, t
-	if t.layer < 0 {
+	if t.layer < 0 && t.packetIndex == 0 {
 		v.completeMove(t)
 	}
 }
