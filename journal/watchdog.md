@@ -91,6 +91,7 @@ queues of 100 to 800 ms, bursts of 3), all cameras, a screen share in a quarter,
 | A client whose answer was lost with its gateway stayed on a replaced owner, whose feedback satisfied the watchdog | Only RTP or the gateway extends the deadline until the gateway has been heard after an answer. A first version discounted feedback instead, and a lone speaker then rejoined needlessly after a takeover | 2 of 30,000 |
 | An owner was throttled while the client had no gateway | The loss of the gateway starts the video deadline, and the next report confirms or ends it | 1 case of the independent check |
 | A lone speaker stayed on an isolated owner while it looked for a gateway | Losing a gateway that reported the owner down starts the audio wait | 1 of 20,000 |
+| A replaced owner that had been unreachable vouched for a silence; a fault began after the gateway was lost | An unstable owner ends no wait; the video wait restarts for as long as there is no gateway, and in the Go SDK covers tiles that the owner never confirmed | 2 of 20,000 |
 | Several deadlines were 2 to 50 ms late | 800 ms and 2.55 s, as in the JavaScript SDK | The audio one left rejoins at 12 against 15 of 12,186, and 256 against 258 of 5,297 |
 
 Rejoins after single failures did not rise on the links of `peak.yaml` (10 and 7 of 12,190), and went from 231 to 251 of 5,300 on recorded cellular links.

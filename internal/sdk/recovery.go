@@ -48,11 +48,16 @@ type recovery struct {
 // that it awaits, or of those who have moved to a standby.
 func (r *recovery) handleOwnerDegradation() {
 	now := r.client.loop.Now()
-	switch r.pollAudio(); {
-	case r.audioFailureTime == 0 && (r.speech.isIncomplete || len(r.client.session.standbys) == 0):
+	if r.pollAudio(); r.audioFailureTime == 0 && (r.speech.isIncomplete || len(r.client.session.standbys) == 0) {
 		r.expectAudio(now.Add(-staleReportPeriod), now)
 		r.audioFailureTime = max(r.audioFailureTime, r.connectTime)
-	case r.isConfirmationRecent():
+	}
+	r.handleOwnerInstability()
+}
+
+// handleOwnerInstability covers an owner that has just stalled or been unreachable. It may have lost frames, or been replaced without knowing it.
+func (r *recovery) handleOwnerInstability() {
+	if r.isConfirmationRecent() {
 		r.speech.reportTime = 0
 	}
 	r.startVideoWaitFromPictures()

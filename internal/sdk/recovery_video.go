@@ -66,6 +66,10 @@ func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
 	if r.videoFailureTime == 0 {
 		return false, false
 	}
+	// The owner may never have got the subscription.
+	if subscription := r.client.requests.subscription; r.isVideoWaitUnconfirmed && subscription != nil && len(r.tiles) < len(subscription.Tiles) {
+		return true, false
+	}
 	session := r.client.session
 	pictureCount, hasWithheldTile, areSendersUnreachable := 0, false, true
 	for _, tile := range r.tiles {

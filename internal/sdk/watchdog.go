@@ -174,11 +174,11 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = now, 0
 		if heartbeat.IsOwnerUnstable {
-			w.recovery.startVideoWaitFromPictures()
+			w.recovery.handleOwnerInstability()
 			w.pollSoonIfPending()
-		} else {
-			w.recovery.cancelUnconfirmedVideoWait()
+			return
 		}
+		w.recovery.cancelUnconfirmedVideoWait()
 		// The client's address may have changed with its connection, and a rejoin would then help.
 		if w.mediaTime > w.joinedTime {
 			w.recovery.handleOwnerAlive()
@@ -215,11 +215,8 @@ func (w *watchdog) expectStandbyOffer() {
 // the same fault. If it was down, the other members may now move without this one.
 func (w *watchdog) handleSignallingLoss() {
 	w.ownerAliveTime = 0
-	if session := w.client.session; session != nil && session.isConnected() {
-		if w.isOwnerReportedDown {
-			w.recovery.expectAudio(w.client.loop.Now(), w.client.loop.Now())
-		}
-		w.recovery.startUnconfirmedVideoWait()
+	if session := w.client.session; session != nil && session.isConnected() && w.isOwnerReportedDown {
+		w.recovery.expectAudio(w.client.loop.Now(), w.client.loop.Now())
 		w.pollSoonIfPending()
 	}
 }
@@ -269,6 +266,9 @@ func (w *watchdog) getDeadline(now eventloop.Time) (eventloop.Time, RejoinCause)
 		return deadline, cause
 	}
 	deadline = min(deadline, w.getAnswerDeadline())
+	if !w.client.signalling.isAttached {
+		w.recovery.startUnconfirmedVideoWait()
+	}
 	if now.Sub(w.mediaTime) >= probeInterval && w.probeTime < w.mediaTime {
 		w.recovery.handleSilence(w.mediaTime)
 	}

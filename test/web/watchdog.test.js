@@ -198,6 +198,8 @@ test('a tile that is frozen while the gateway is lost waits for the next report 
     recovery.handleTiles([{ memberId: 2, source: 'camera', slot: 0 }], 1e6);
     check(0);
     watchdog.handleSignallingLoss(1000);
+    check(1000);
+    watchdog.handleJoined();
     watchdog.handleSignalling(3000);
     assert.deepEqual(check(3000), { reason: 'recovery-timeout', isDeferred: true });
     watchdog.handleSignalling(3100, { ownerAlive: true, ownerUnstable });

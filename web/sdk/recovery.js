@@ -171,20 +171,28 @@ export class Recovery {
    * @param {boolean} hasStandby
    */
   handleOwnerDegradation(now, hasStandby) {
-    if (this.#audioFailureTime === Infinity) {
-      if (this.#isListIncomplete || !hasStandby) this.expectAudio(now, now - STALE_REPORT_MS, now);
+    if (this.#audioFailureTime === Infinity && (this.#isListIncomplete || !hasStandby)) {
+      this.expectAudio(now, now - STALE_REPORT_MS, now);
       this.#audioFailureTime = Math.max(this.#audioFailureTime, this.connectTime);
-    } else if (this.#isConfirmationRecent(now)) {
-      this.#reportTime = -Infinity;
     }
-    this.startVideoWaitFromPictures(now);
+    this.handleOwnerInstability(now);
+  }
+
+  /**
+   * Covers an owner that has just stalled or been unreachable. It may
+   * have lost frames, or been replaced without knowing it.
+   * @param {number} now
+   */
+  handleOwnerInstability(now) {
+    if (this.#isConfirmationRecent(now)) this.#reportTime = -Infinity;
+    this.#startVideoWaitFromPictures(now);
   }
 
   /**
    * Dates the failure from the oldest picture or the end of an outage, because the report may have been delayed.
    * @param {number} now
    */
-  startVideoWaitFromPictures(now) {
+  #startVideoWaitFromPictures(now) {
     const failureTimes = this.#pictures
       .filter(({ ssrc }) => !this.#previousSsrcs.has(ssrc))
       .filter(({ slot }) => this.#tiles.some((tile) => tile.slot === slot && !tile.paused))
@@ -200,7 +208,7 @@ export class Recovery {
    */
   startUnconfirmedVideoWait(now) {
     if (this.#videoFailureTime < Infinity) return;
-    this.startVideoWaitFromPictures(now);
+    this.#startVideoWaitFromPictures(now);
     this.#isVideoWaitUnconfirmed = true;
   }
 

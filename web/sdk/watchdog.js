@@ -38,6 +38,7 @@ export class Watchdog {
   #isDeferred = false;
   #isOwnerReportedAlive = false;
   #isOwnerReportedDown = false;
+  #isSignallingLost = false;
   #lastSampleTime;
   #lastReplyTime = -Infinity;
   #hasConnected = false;
@@ -88,7 +89,7 @@ export class Watchdog {
     const isCutOff = heartbeat?.ownerCutOff && now - this.#lastPacketTime >= PROBE_INTERVAL_MS;
     const isOwnerAlive = heartbeat?.ownerAlive && !isCutOff && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     this.#lastReplyTime = now;
-    if (isOwnerAlive && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
+    if (isOwnerAlive && !heartbeat.ownerUnstable && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
     if (heartbeat) {
       const isConfirmed = heartbeat.ownerDown && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
@@ -98,7 +99,7 @@ export class Watchdog {
       const isDegraded = isConfirmed || (isOwnerDown && this.getOwnerAge(now) > OWNER_CHANGE_MS);
       if (isDegraded && this.#hasConnected) this.#recovery.handleOwnerDegradation(now, hasStandby);
       else if (isOwnerAlive && heartbeat.ownerUnstable && this.#hasConnected)
-        this.#recovery.startVideoWaitFromPictures(now);
+        this.#recovery.handleOwnerInstability(now);
       else if (isOwnerAlive) this.#recovery.cancelUnconfirmedVideoWait();
     }
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
@@ -121,9 +122,8 @@ export class Watchdog {
    */
   handleSignallingLoss(now) {
     this.#ownerAliveTime = -Infinity;
-    if (!this.#hasConnected) return;
-    if (this.#isOwnerReportedDown) this.#recovery.expectAudio(now, now, now);
-    this.#recovery.startUnconfirmedVideoWait(now);
+    this.#isSignallingLost = true;
+    if (this.#hasConnected && this.#isOwnerReportedDown) this.#recovery.expectAudio(now, now, now);
   }
 
   /** @param {number} now */
@@ -132,7 +132,7 @@ export class Watchdog {
   }
 
   handleJoined() {
-    this.#hasMediaSinceJoined = false;
+    this.#hasMediaSinceJoined = this.#isSignallingLost = false;
   }
 
   /**
@@ -218,6 +218,7 @@ export class Watchdog {
    * @returns {Verdict | undefined}
    */
   #checkMedia(now) {
+    if (this.#isSignallingLost) this.#recovery.startUnconfirmedVideoWait(now);
     const isSilent = now - this.#lastMediaTime >= PROBE_INTERVAL_MS;
     if (isSilent && this.#lastProbeTime < this.#lastMediaTime) this.#recovery.handleSilence(now, this.#lastMediaTime);
     if (isSilent || this.#recovery.deadline - now <= REPLY_TIMEOUT_MS) this.#probeGateway(now);
