@@ -70,10 +70,10 @@ func (r *Runner) PostAndRun(callback, urgentPart func()) {
 	r.runPassAndUnlock()
 }
 
-// AtPassEnd calls collect on the loop, after the current pass's timers, or sooner if the pass is long. The function
+// RunAtPassEnd calls collect on the loop, after the current pass's timers, or sooner if the pass is long. The function
 // that it returns then runs, possibly off the loop and during later passes, and must not block.
-// Call AtPassEnd only from the loop.
-func (r *Runner) AtPassEnd(collect func() func()) { r.collectors = append(r.collectors, collect) }
+// Call RunAtPassEnd only from the loop.
+func (r *Runner) RunAtPassEnd(collect func() func()) { r.collectors = append(r.collectors, collect) }
 
 // Run handles posted functions and timers until ctx ends. No pass runs after it has returned.
 func (r *Runner) Run(ctx context.Context) {

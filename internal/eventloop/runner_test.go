@@ -29,7 +29,7 @@ func TestPassesOnManyGoroutinesKeepOrderAndLoseNothing(t *testing.T) {
 					}
 					handledCounts[poster]++
 					runner.Loop.RunAfter(time.Duration(index%3)*time.Millisecond, remaining.Done)
-					runner.AtPassEnd(func() func() { return remaining.Done })
+					runner.RunAtPassEnd(func() func() { return remaining.Done })
 				})
 			}
 		}()
@@ -57,7 +57,7 @@ func TestUrgentFunctionsOvertakeABacklogOnce(t *testing.T) {
 	runner := NewRunner()
 	ctx, cancel := context.WithCancel(t.Context())
 	runner.Post(func() {
-		runner.AtPassEnd(func() func() { return record("output") })
+		runner.RunAtPassEnd(func() func() { return record("output") })
 		runner.PostAndRun(record("split"), record("urgent part"))
 		runner.PostUrgent(record("urgent"))
 		runner.Post(cancel)

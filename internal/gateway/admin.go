@@ -52,7 +52,7 @@ func (g *Gateway) ListNodes() []NodeSummary {
 // ListRooms reads the rooms that have members, in name order. Like every method
 // below it calls done exactly once, with ErrorNotFound or ErrorUnavailable on failure.
 func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
-	g.afterStatusExchange(func() { g.scanRooms(done) }, func(err *protocol.Error) { done(nil, err) })
+	g.runAfterStatusExchange(func() { g.scanRooms(done) }, func(err *protocol.Error) { done(nil, err) })
 }
 
 func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
@@ -75,7 +75,7 @@ func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
 
 // ReadRoster reads the committed roster and change log of room. An absent room is empty.
 func (g *Gateway) ReadRoster(room string, done func(roster.Committed, *protocol.Error)) {
-	g.afterStatusExchange(func() { g.readCommitted(room, done) }, func(err *protocol.Error) { done(roster.Committed{}, err) })
+	g.runAfterStatusExchange(func() { g.readCommitted(room, done) }, func(err *protocol.Error) { done(roster.Committed{}, err) })
 }
 
 func (g *Gateway) readCommitted(room string, done func(roster.Committed, *protocol.Error)) {

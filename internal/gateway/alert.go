@@ -45,13 +45,13 @@ func (g *Gateway) checkIsolation() {
 func (g *Gateway) sendAlerts() {
 	var addresses []string
 	var excluded []*nodeLink
-	g.alertDebtTime = max(g.alertDebtTime, g.loop.Now())
+	g.alertBudgetTime = max(g.alertBudgetTime, g.loop.Now())
 	for _, link := range g.linkList {
 		if link.peer.IsClosed {
 			link.skipSlot()
 		}
-		if link.needsAlert && link.peer.IsDown(alertDelay) && g.alertDebtTime.Sub(g.loop.Now()) < alertBurst*alertInterval {
-			link.needsAlert, g.alertDebtTime = false, g.alertDebtTime.Add(alertInterval)
+		if link.needsAlert && link.peer.IsDown(alertDelay) && g.alertBudgetTime.Sub(g.loop.Now()) < alertBurst*alertInterval {
+			link.needsAlert, g.alertBudgetTime = false, g.alertBudgetTime.Add(alertInterval)
 			addresses, excluded = append(addresses, link.peer.Address), append(excluded, link)
 		}
 	}

@@ -51,8 +51,8 @@ type Gateway struct {
 	// at random, so that a restarted gateway repeats no ID.
 	lastID          uint64
 	connectionCount int
-	// sweepTime is that of the latest heartbeats to all nodes, and alertDebtTime when the alerts sent so far are paid off.
-	sweepTime, alertDebtTime eventloop.Time
+	// sweepTime is that of the latest heartbeats to all nodes, and alertBudgetTime when the alerts sent so far are paid off.
+	sweepTime, alertBudgetTime eventloop.Time
 	// directoryTime is that of the latest directory request, and replyTime, on the
 	// monitor's running clock, that of the latest heartbeat reply from any node.
 	directoryTime, replyTime eventloop.Time

@@ -140,7 +140,7 @@ func FuzzHandleMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		c := controltest.New(t, controltest.Options{NodeCount: 2, GatewayCount: 1})
-		bystander := c.StartRoom(room, 1)[0]
+		otherMember := c.StartRoom(room, 1)[0]
 		sender := c.NewClient(room)
 		sender.Join.Token = c.SignToken(sender.Claims)
 		socket := c.Dial(c.Gateways[0])
@@ -148,9 +148,9 @@ func FuzzHandleMessage(f *testing.F) {
 		c.Loop.RunFor(50 * time.Millisecond)
 		socket.SendText(text)
 		c.Loop.RunFor(100 * time.Millisecond)
-		c.CheckRosters(bystander)
-		if bystander.GetMediaNode() == nil || len(bystander.Errors) > 0 || bystander.SessionCount != 1 {
-			t.Fatalf("message %q disturbed another member: errors %v", text, bystander.Errors)
+		c.CheckRosters(otherMember)
+		if otherMember.GetMediaNode() == nil || len(otherMember.Errors) > 0 || otherMember.SessionCount != 1 {
+			t.Fatalf("message %q disturbed another member: errors %v", text, otherMember.Errors)
 		}
 	})
 }

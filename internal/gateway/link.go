@@ -163,7 +163,7 @@ func (l *nodeLink) updateState() {
 			if isDown {
 				route.reportOwnerLoss()
 			}
-			route.advance()
+			route.attachOrLocate()
 		}
 	}
 }

@@ -55,9 +55,9 @@ func (g *Gateway) openStore() {
 	})
 }
 
-// afterStatusExchange delays a read by a gateway that cannot know of a loss of the store, since
+// runAfterStatusExchange delays a read by a gateway that cannot know of a loss of the store, since
 // it has not heard from the nodes lately. One that has just started and hears none calls refuse.
-func (g *Gateway) afterStatusExchange(read func(), refuse func(*protocol.Error)) {
+func (g *Gateway) runAfterStatusExchange(read func(), refuse func(*protocol.Error)) {
 	deadline := g.monitor.GetRunningTime().Add(statusExchangeTimeout)
 	var checkStatus func()
 	checkStatus = func() {

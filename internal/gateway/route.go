@@ -81,7 +81,7 @@ func (r *route) addUser(id uint64, user routeUser) {
 	if r.isUsable() {
 		user.attach()
 	} else {
-		r.advance()
+		r.attachOrLocate()
 	}
 }
 
@@ -111,9 +111,9 @@ func (r *route) isOwnerAlive() bool {
 	return !isOutdated && g.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
 }
 
-// advance attaches the users if the owner is reachable, and otherwise looks for another.
+// attachOrLocate attaches the users if the owner is reachable, and otherwise looks for another.
 // Attachments stay while the owner is merely silent: it may be only this gateway that lost it.
-func (r *route) advance() {
+func (r *route) attachOrLocate() {
 	if !r.isUsable() {
 		if !r.locateTimer.IsSet() {
 			r.sendLocate()
@@ -211,16 +211,16 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		r.owner = owner
 		r.setLink(r.gateway.openLink(owner.Address))
 		r.locateTimer.Stop()
-		r.advance()
+		r.attachOrLocate()
 	case r.link != nil && address == r.owner.Address && location.DeniedEpoch == r.owner.Epoch:
 		r.denialTime = r.gateway.loop.Now()
 		r.setLink(nil)
-		r.advance()
+		r.attachOrLocate()
 	case !isAsked || r.isUsable():
 	case r.link == nil && owner.Address != "" && r.gateway.loop.Now().Sub(r.denialTime) >= locateRetryInterval:
 		// An owner denies a room that another node has read from the store before the owner saw its own claim commit.
 		r.setLink(r.gateway.openLink(owner.Address))
-		r.advance()
+		r.attachOrLocate()
 	case location.Refusal != nil && location.Refusal.Code == protocol.ErrorNoCapacity:
 		r.handleRefusal(location.Refusal)
 	default:

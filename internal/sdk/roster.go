@@ -29,7 +29,7 @@ func (r *roster) getSnapshot() []protocol.Member {
 	return r.members
 }
 
-func (r *roster) apply(change protocol.RosterChange) {
+func (r *roster) applyChange(change protocol.RosterChange) {
 	if r.isShared {
 		r.members, r.isShared = slices.Clone(r.members), false
 	}
@@ -55,10 +55,10 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 			c.requestMissingChanges(change.Version)
 			return
 		}
-		c.roster.apply(change)
+		c.roster.applyChange(change)
 		if change.Kind == protocol.ChangeUpdate && change.Member.ID == c.memberID &&
 			c.requests.pendingUpdate == nil && change.Version > c.requests.acknowledgedVersion {
-			c.obeyMute(change.Member.Publishing)
+			c.applyMute(change.Member.Publishing)
 		}
 		c.emit(RosterChanged{Change: change})
 		if change.Kind == protocol.ChangeLeave {
@@ -67,8 +67,8 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 	}
 }
 
-// obeyMute turns off the sources that the server has turned off. The server can turn none on.
-func (c *Client) obeyMute(committed protocol.Publishing) {
+// applyMute turns off the sources that the server has turned off. The server can turn none on.
+func (c *Client) applyMute(committed protocol.Publishing) {
 	c.applyPublishing(protocol.Publishing{
 		Microphone: c.publishing.Microphone && committed.Microphone,
 		Camera:     c.publishing.Camera && committed.Camera,

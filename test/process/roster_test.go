@@ -50,7 +50,7 @@ func (s loopStore) fillRoom(room string, done func()) {
 				if count := writer.Committed.GetMemberCount(); count < joinsPerRoom {
 					writer.StageJoin(roster.Record{Member: protocol.Member{Identity: fmt.Sprint("user-", count), Name: "Firstname Lastname"}, RequestID: requestID})
 					// Each member's gateway has some node look the room up.
-					writer.AfterCommit(func() { roster.ReadHeader(s, room, func(roster.Header, error) { joinNext() }) })
+					writer.RunAfterCommit(func() { roster.ReadHeader(s, room, func(roster.Header, error) { joinNext() }) })
 				} else {
 					done()
 				}

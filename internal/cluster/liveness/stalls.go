@@ -21,8 +21,8 @@ const (
 	// shortStallMemory spans the intervals between the long stalls of a contended virtual
 	// machine. A longer one keeps a node's failover slow for longer after a single stall.
 	shortStallMemory = time.Minute
-	// chronicStallCount is the number of stalls over stallThreshold, within shortStallMemory, that is not a coincidence.
-	chronicStallCount = 3
+	// repeatedStallCount is the number of stalls over stallThreshold, within shortStallMemory, that is not a coincidence.
+	repeatedStallCount = 3
 )
 
 type stall struct {
@@ -65,15 +65,15 @@ func (m *Monitor) GetLongestStall() (longest time.Duration) {
 	return longest
 }
 
-// HasChronicStalls reports whether this process has repeatedly stalled for almost as long as a takeover takes.
-func (m *Monitor) HasChronicStalls() bool {
+// HasRepeatedStalls reports whether this process has repeatedly stalled for almost as long as a takeover takes.
+func (m *Monitor) HasRepeatedStalls() bool {
 	count := 0
 	for _, s := range m.shortStalls {
 		if s.duration > stallThreshold {
 			count++
 		}
 	}
-	return count >= chronicStallCount
+	return count >= repeatedStallCount
 }
 
 // IsStalling reports whether this process was recently kept from running.

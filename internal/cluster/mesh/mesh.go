@@ -133,7 +133,7 @@ func (m *Mesh) Send(address string, envelope *wire.Envelope) {
 	target.sendTime = m.config.Runner.Loop.Now()
 	if m.output == nil {
 		m.output = &passOutput{}
-		m.config.Runner.AtPassEnd(m.takeOutput)
+		m.config.Runner.RunAtPassEnd(m.takeOutput)
 	}
 	m.output.envelopeCount++
 	if target.sending.enqueue(envelope) {

@@ -96,8 +96,8 @@ func (w *Writer) StageHeader() {
 	w.scheduleBatch()
 }
 
-// AfterCommit calls callback once everything staged so far is committed; at once if it is.
-func (w *Writer) AfterCommit(callback func()) {
+// RunAfterCommit calls callback once everything staged so far is committed; at once if it is.
+func (w *Writer) RunAfterCommit(callback func()) {
 	next := waiter{w.Staged.version, w.batchCount, callback}
 	if w.inFlight != nil {
 		next.batchCount++

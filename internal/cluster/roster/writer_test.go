@@ -91,7 +91,7 @@ func TestEveryChangeCommitsOnceAndInOrder(t *testing.T) {
 				writer.StageUpdate(updated)
 			}
 			version := writer.Staged.GetVersion()
-			writer.AfterCommit(func() {
+			writer.RunAfterCommit(func() {
 				if header, _ := parseHeader(s.database.Apply(NewReadTransaction(room)).Entries[0]); header.Version < version {
 					t.Fatalf("seed %d: version %d was acknowledged at stored version %d", seed, version, header.Version)
 				}
@@ -115,7 +115,7 @@ func TestClaimFencesPreviousWriter(t *testing.T) {
 	staleHeader := previous.header
 	s.claimRoom(t)
 	previous.StageJoin(newRecord("a", "1"))
-	previous.AfterCommit(func() { t.Error("a fenced writer acknowledged a join") })
+	previous.RunAfterCommit(func() { t.Error("a fenced writer acknowledged a join") })
 	var claimErr error
 	Claim(s.loop, s, staleHeader, Grant{Epoch: 2}, func(_ *Writer, err error) { claimErr = err })
 	s.loop.RunFor(time.Second)

@@ -114,7 +114,7 @@ func TestOversizedMessageIsTruncatedAndCloseFollowsTheQueue(t *testing.T) {
 	server.waitForClose()
 }
 
-func TestClientThatDoesNotReadHurtsOnlyItself(t *testing.T) {
+func TestClientThatDoesNotReadAffectsNoOther(t *testing.T) {
 	server := startTestServer(t, 2)
 	slow, prompt := server.connect(), server.connect()
 	server.requireNoError(slow.Write(server.ctx, websocket.MessageText, []byte("flood")))

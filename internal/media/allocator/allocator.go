@@ -64,7 +64,7 @@ type Budget struct {
 func Allocate(tiles []Tile, budget Budget) bwe.Bitrate {
 	state := allocation{budget: budget}
 	for index := range tiles {
-		if tiles[index].prepare(); tiles[index].IsPreferred {
+		if tiles[index].resetTarget(); tiles[index].IsPreferred {
 			state.admitTile(&tiles[index])
 		}
 	}
@@ -154,7 +154,7 @@ func (a *allocation) admitTile(tile *Tile) {
 	}
 }
 
-func (t *Tile) prepare() {
+func (t *Tile) resetTarget() {
 	t.previousLayer, t.Target, t.baseLayer = t.Target.Layer, Paused, 0
 	for t.baseLayer < LayerCount && t.Costs[t.baseLayer][TemporalCount-1] == 0 {
 		t.baseLayer++

@@ -179,8 +179,8 @@ func (e *BacklogEstimator) handleSample(now eventloop.Time, sample sample) {
 	case ratio < 1-noise && (ratio < 0.5 || now.Sub(e.cutTime) > cutSettlingTime || e.weight < maxSampleSpan):
 		e.setCapacity(sample.capacity.Scale(1 + noise/4))
 		e.cutTime, e.weight = now, sample.span
-		e.meter.forgetBursts()
-		e.prober.postpone(now)
+		e.meter.resetBursts()
+		e.prober.postponeProbes(now)
 	case ratio > 1+noise:
 		e.setCapacity(max(e.capacity, min(sample.capacity.Scale(1/(1+noise/2)), probeGain*e.capacity)))
 		e.weight = sample.span
@@ -204,8 +204,8 @@ func (e *BacklogEstimator) updateRTT(sample time.Duration) {
 	e.minRTT = min(e.minRTT+100*time.Microsecond, sample)
 }
 
-// HastenProbes makes probes more frequent until deadline.
-func (e *BacklogEstimator) HastenProbes(deadline eventloop.Time) { e.prober.urgentUntil = deadline }
+// RaiseProbeRate makes probes more frequent until deadline.
+func (e *BacklogEstimator) RaiseProbeRate(deadline eventloop.Time) { e.prober.urgentUntil = deadline }
 
 // PollProbe returns a Probe that is due. demand is the bitrate that the sender could use.
 func (e *BacklogEstimator) PollProbe(now eventloop.Time, demand Bitrate) (probe Probe, isDue bool) {

@@ -42,7 +42,7 @@ func (d *delayBaseline) addDelay(arrivalTime, delay time.Duration) {
 		d.binEnd = arrivalTime + delayBinDuration
 		bin = &d.bins[d.binIndex%delayBinCount]
 		*bin = delayBin{}
-		d.recompute()
+		d.recomputeBaseline()
 	}
 	if bin.count == 0 || delay < bin.minimum {
 		bin.minimum = delay
@@ -52,8 +52,8 @@ func (d *delayBaseline) addDelay(arrivalTime, delay time.Duration) {
 	d.minimum = min(d.minimum, delay)
 }
 
-// recompute takes the jitter from the calmest bin, which our own bursts disturb least.
-func (d *delayBaseline) recompute() {
+// recomputeBaseline takes the jitter from the calmest bin, which our own bursts disturb least.
+func (d *delayBaseline) recomputeBaseline() {
 	d.minimum = unknownDelay
 	jitter := 10 * time.Millisecond
 	hasJitter := false

@@ -88,7 +88,7 @@ func (m *meter) addArrival(result *PacketResult, lostBytes int, capacity Bitrate
 // breakRun declares that unreported packets precede the next one.
 func (m *meter) breakRun() { m.runLength, m.isRunBroken = 0, true }
 
-func (m *meter) forgetBursts() { m.burstBytes, m.burstSeconds = 0, 0 }
+func (m *meter) resetBursts() { m.burstBytes, m.burstSeconds = 0, 0 }
 
 // getSample measures the run of waiting packets that ends with the latest one.
 func (m *meter) getSample() (measured sample, isValid bool) {

@@ -59,8 +59,10 @@ func (p *prober) pollProbe(now eventloop.Time, capacity, demand Bitrate, jitter 
 	return Probe{ID: p.id, Bitrate: probeGain * capacity, MinBytes: p.train.expectedBytes, MinPackets: minProbePackets}, true
 }
 
-// postpone keeps trains away from a link that has just collapsed.
-func (p *prober) postpone(now eventloop.Time) { p.nextTime = max(p.nextTime, now.Add(probeInterval/2)) }
+// postponeProbes keeps trains away from a link that has just collapsed.
+func (p *prober) postponeProbes(now eventloop.Time) {
+	p.nextTime = max(p.nextTime, now.Add(probeInterval/2))
+}
 
 func (p *prober) breakTrain() { p.train.packetCount, p.train.byteCount = 0, 0 }
 

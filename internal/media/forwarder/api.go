@@ -1,5 +1,3 @@
-// Package forwarder is the sans-IO media core of one room: decrypted packets
-// in, packets to encrypt out. A Room and its Participants belong to one event loop.
 package forwarder
 
 import (

@@ -87,7 +87,7 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 		d.estimator.SetInitialRTT(replica.RTT)
 		d.history = *twcc.NewHistory(replica.TransportSequence + takeoverSequenceJump)
 		// A live old owner still sends for a while, which looks like a collapse.
-		d.estimator.HastenProbes(p.engine.loop.Now().Add(restorationTime))
+		d.estimator.RaiseProbeRate(p.engine.loop.Now().Add(restorationTime))
 		if d.isLossy() {
 			d.upgradeTime = p.engine.loop.Now().Add(takeoverCaution)
 		}

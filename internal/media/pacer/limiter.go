@@ -40,19 +40,19 @@ type Limiter struct {
 
 // ReportEstimate records that a packet sent at now told the receiver this estimate.
 func (l *Limiter) ReportEstimate(now eventloop.Time, estimate bwe.Bitrate) {
-	l.advance(now)
+	l.advanceLevel(now)
 	l.drainRate = tolerance * float64(estimate-bwe.MinEstimate) / 8
 }
 
 // Charge records size bytes sent at now.
 func (l *Limiter) Charge(now eventloop.Time, size int) {
-	l.advance(now)
+	l.advanceLevel(now)
 	l.level += float64(size)
 }
 
 // GetHeadroom returns the bytes that may be sent at now.
 func (l *Limiter) GetHeadroom(now eventloop.Time) int {
-	l.advance(now)
+	l.advanceLevel(now)
 	minimum := min(l.closedMinimum, l.binMinimum[l.bin%int64(binCount)])
 	return int(minimum + floorAllowance*Window.Seconds() - l.level)
 }
@@ -62,7 +62,7 @@ func (l *Limiter) GetDelay(deficit int) time.Duration {
 	return time.Duration(min(float64(deficit)/max(l.drainRate, 1), binDuration.Seconds()/4) * float64(time.Second))
 }
 
-func (l *Limiter) advance(now eventloop.Time) {
+func (l *Limiter) advanceLevel(now eventloop.Time) {
 	if now == l.levelTime {
 		return
 	}

@@ -62,7 +62,7 @@ func (v *videoSlot) stopTimers() {
 func (v *videoSlot) handlePacket(packet *rtppacket.Packet, data []byte) {
 	isOriginal := packet.SSRC == v.ssrc
 	if isOriginal {
-		v.noteArrival(packet)
+		v.recordArrival(packet)
 	} else {
 		if !packet.UnwrapRTX() {
 			return
@@ -87,7 +87,7 @@ func (v *videoSlot) handlePacket(packet *rtppacket.Packet, data []byte) {
 	}
 }
 
-func (v *videoSlot) noteArrival(packet *rtppacket.Packet) {
+func (v *videoSlot) recordArrival(packet *rtppacket.Packet) {
 	now := v.receiver.loop.Now()
 	v.stats.HandlePacket(now, packet.Sequence, packet.Timestamp, v.clockRate)
 	v.lastPacketTime = now

@@ -76,7 +76,7 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	case r == nil:
 		n.denyRoom(address, request.Room, request.Epoch)
 	default:
-		r.afterLoad(func() { r.handleAdminRequest(request, reply) })
+		r.runAfterLoad(func() { r.handleAdminRequest(request, reply) })
 	}
 }
 
@@ -88,10 +88,10 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		for _, record := range r.writer.Staged.ListRecords() {
 			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
 		}
-		r.afterRemoval(confirm)
+		r.runAfterRemoval(confirm)
 	case request.Action == wire.AdminRemove:
 		r.writer.StageLeave(request.MemberID, protocol.LeaveRemoved)
-		r.afterRemoval(confirm)
+		r.runAfterRemoval(confirm)
 	case staged == nil || m == nil:
 		message := fmt.Sprintf("member %d has left room %q", request.MemberID, r.key.Name)
 		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: message}})
@@ -105,15 +105,15 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		if record != *staged {
 			r.writer.StageUpdate(record)
 		}
-		r.writer.AfterCommit(confirm)
+		r.writer.RunAfterCommit(confirm)
 	case request.Action == wire.AdminGetStats:
 		m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
 	}
 }
 
-// afterRemoval calls callback once the staged leaves are committed, and every
+// runAfterRemoval calls callback once the staged leaves are committed, and every
 // standby that could take over has applied them or has lost its grant.
-func (r *room) afterRemoval(callback func()) {
+func (r *room) runAfterRemoval(callback func()) {
 	loop := r.node.loop
 	waitForExpiry := func(isAcknowledged bool) {
 		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
@@ -129,7 +129,7 @@ func (r *room) afterRemoval(callback func()) {
 	}
 	// The write also proves that no later owner has the member.
 	r.writer.StageHeader()
-	r.writer.AfterCommit(func() { r.afterReplication(waitForExpiry) })
+	r.writer.RunAfterCommit(func() { r.runAfterReplication(waitForExpiry) })
 }
 
 func (m *member) queryStats(done func(wire.MemberStats)) {

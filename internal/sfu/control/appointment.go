@@ -41,8 +41,8 @@ func (r *room) checkStandbys() {
 		}
 	}
 	// A node that hears nobody must not revoke the grant that is about to replace it.
-	isDeaf := len(r.standbys) > 0 && r.node.isDeaf()
-	if len(kept) == wire.MaxStandbys || isDeaf || r.writer == nil || r.appointed != nil || r.participantCount == 0 {
+	hasNoClusterInput := len(r.standbys) > 0 && r.node.hasNoClusterInput()
+	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil || r.participantCount == 0 {
 		return
 	}
 	var taken []wire.Standby
@@ -96,7 +96,7 @@ func (r *room) appointStandbys(kept []*standbyLink, nodes ...*registry.Node) {
 	}
 	r.writer.StageStandbys(grants[0], grants[1])
 	r.updateStandbyLoads()
-	r.writer.AfterCommit(func() {
+	r.writer.RunAfterCommit(func() {
 		if !r.isClosed {
 			r.installStandbys()
 		}

@@ -32,7 +32,7 @@ func (r *room) handleAttach(a *attachment) {
 		if r.writer.Committed.FindLeave(request.ID) == nil {
 			r.writer.StageHeader()
 		}
-		r.writer.AfterCommit(func() { a.refuse(r.newLeftError(request.ID)) })
+		r.writer.RunAfterCommit(func() { a.refuse(r.newLeftError(request.ID)) })
 		return
 	}
 	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
@@ -49,7 +49,7 @@ func (r *room) handleAttach(a *attachment) {
 		r.updateCounts()
 		r.checkStandbys()
 	}
-	r.writer.AfterCommit(func() {
+	r.writer.RunAfterCommit(func() {
 		if member := r.members.Get(id); member == nil {
 			a.refuse(r.newLeftError(id))
 		} else if !a.isClosed {

@@ -19,14 +19,14 @@ const (
 
 // startMeter notices a burst of new sessions, as when the clients of many rooms rejoin.
 type startMeter struct {
-	// debtTime is when the sessions so far would have started at steadyStartSpacing.
-	debtTime, burstEndTime eventloop.Time
+	// budgetTime is when the sessions so far would have started at steadyStartSpacing.
+	budgetTime, burstEndTime eventloop.Time
 }
 
 func (n *Node) recordSessionStart() {
 	meter, now := &n.startMeter, n.loop.Now()
 	spacing := steadyStartSpacing / time.Duration(n.config.Workers.GetCount())
-	if meter.debtTime = max(meter.debtTime, now).Add(spacing); meter.debtTime.Sub(now) > backlogThreshold*spacing {
+	if meter.budgetTime = max(meter.budgetTime, now).Add(spacing); meter.budgetTime.Sub(now) > backlogThreshold*spacing {
 		meter.burstEndTime = now.Add(recoveryPeriod)
 	}
 }

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -136,5 +137,67 @@ func TestFaultsDoNotSpreadAmongNodesWithLimitedCPU(t *testing.T) {
 		if result := measureCascade(c, clients, inject); result.takeoverCount > 0 || result.rejoinCount > 0 {
 			t.Fatalf("fault %d caused %+v, expected no takeover from a healthy node and no rejoin", index, result)
 		}
+	}
+}
+
+// Every node runs for 100 ms in each 400 ms, out of step with the others.
+func TestOverloadCausesNoCascade(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
+	var clients []*client
+	for index := range 8 {
+		clients = append(clients, c.StartRoom(fmt.Sprint(index), 2)...)
+	}
+	for step := range 200 {
+		for index, node := range c.Nodes {
+			node.SetPaused(step%4 != index)
+		}
+		c.Loop.RunFor(100 * time.Millisecond)
+	}
+	if count := c.CountTakeovers(); count > 8 {
+		t.Fatalf("%d takeovers, expected at most one for each of 8 rooms", count)
+	}
+	checkSessionCount(t, clients, 1)
+}
+
+func TestICERestartsArePacedAfterTakeover(t *testing.T) {
+	const memberCount = 100
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
+	clients := c.StartRoom(room, memberCount)
+	owner, _ := c.GetRoles(room)
+	owner.Kill()
+	waitForMedia(t, c, 200*time.Millisecond, clients, owner)
+	protectedCount := 0
+	for range 30 {
+		c.Loop.RunFor(100 * time.Millisecond)
+		status, _ := c.ListStandbys(room)[1].FindStandbyRoom(room)
+		if status.ProtectedCount > protectedCount+10 {
+			t.Fatalf("%d clients were protected within 100 ms, expected at most 10", status.ProtectedCount-protectedCount)
+		}
+		protectedCount = status.ProtectedCount
+	}
+	if protectedCount != memberCount {
+		t.Fatalf("the new standby reaches %d clients, expected %d", protectedCount, memberCount)
+	}
+}
+
+func TestNodeThatWasTakenOverAliveGetsNewWorkLast(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 3)
+	paused, _ := c.GetRoles(room)
+	paused.SetPaused(true)
+	waitForMedia(t, c, time.Second, clients, paused)
+	paused.SetPaused(false)
+	c.Loop.RunFor(10 * time.Second)
+	for index := range 6 {
+		name := fmt.Sprint("new-", index)
+		c.StartRoom(name, 3)
+		if owner, standby := c.GetRoles(name); owner == paused || standby == paused {
+			t.Fatalf("room %s has owner %s and standby %s, expected neither to be %s", name, owner.Address, standby.Address, paused.Address)
+		}
+	}
+	c.Loop.RunFor(2 * time.Minute)
+	c.StartRoom("late", 3)
+	if owner, _ := c.GetRoles("late"); owner != paused {
+		t.Errorf("owner after the period: expected the empty node %s, actual %s", paused.Address, owner.Address)
 	}
 }

@@ -85,7 +85,7 @@ func (m *member) handleData(message protocol.Data) {
 	for _, link := range r.standbys {
 		link.appendData(message)
 	}
-	r.afterReplication(func(bool) { r.deliverData(&message) })
+	r.runAfterReplication(func(bool) { r.deliverData(&message) })
 }
 
 // acknowledgeRepeat echoes an accepted message, unless the replay or its pending delivery does.

@@ -121,7 +121,7 @@ func (n *Node) Drain(done func()) {
 	n.drain.callbacks = append(n.drain.callbacks, done)
 }
 
-func (d *drain) advance() {
+func (d *drain) moveRooms() {
 	n, now := d.node, d.node.loop.Now()
 	hasTarget := n.peers.hasPossibleTarget()
 	for _, r := range n.rooms.ListValues() {

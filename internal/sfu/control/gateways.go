@@ -43,7 +43,7 @@ type gatewayLink struct {
 	storeFormat int
 	attachments sorted.Map[uint64, *attachment]
 	// The times are on the monitor's running clock.
-	heardTime, announcementTime eventloop.Time
+	receiveTime, announcementTime eventloop.Time
 }
 
 // attachment is one client connection. Its member is nil until the Attach is accepted.
@@ -67,7 +67,7 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 		link = &gatewayLink{node: n, address: address, id: linkID}
 		n.gateways.Put(address, link)
 	}
-	link.heardTime = n.monitor.GetRunningTime()
+	link.receiveTime = n.monitor.GetRunningTime()
 	return link
 }
 
@@ -105,7 +105,7 @@ func (n *Node) getSlotDelay(address string) time.Duration {
 
 func (n *Node) checkGateways() {
 	for _, link := range n.gateways.ListValues() {
-		switch silence := n.monitor.GetRunningTime().Sub(link.heardTime); {
+		switch silence := n.monitor.GetRunningTime().Sub(link.receiveTime); {
 		case silence > gatewayMemory:
 			n.gateways.Delete(link.address)
 		case silence > gatewayTimeout:
@@ -118,7 +118,7 @@ func (n *Node) checkGateways() {
 // announceIfRestarting introduces this node to a gateway that may have restarted, and cannot read the registry while the store is down.
 func (l *gatewayLink) announceIfRestarting() {
 	n, now := l.node, l.node.monitor.GetRunningTime()
-	if l.isBroken && now.Sub(l.announcementTime) >= announcementInterval && (now.Sub(l.heardTime) < restartPeriod || n.store.hasRecentlyFailed()) {
+	if l.isBroken && now.Sub(l.announcementTime) >= announcementInterval && (now.Sub(l.receiveTime) < restartPeriod || n.store.hasRecentlyFailed()) {
 		l.announcementTime = now
 		n.sendDirectory(l.address)
 	}
@@ -170,7 +170,7 @@ func (n *Node) denyRoom(address, name string, epoch profile.Epoch) {
 
 func (l *gatewayLink) breakLink() {
 	if !l.isBroken {
-		l.hasExited = l.node.monitor.GetRunningTime().Sub(l.heardTime) < gatewayTimeout/2
+		l.hasExited = l.node.monitor.GetRunningTime().Sub(l.receiveTime) < gatewayTimeout/2
 	}
 	l.isBroken = true
 	for _, attachment := range slices.Backward(l.attachments.ListValues()) {

@@ -94,25 +94,25 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 	r := m.room
 	switch {
 	case message.Answer != nil && m.session != nil && message.Answer.SessionID > m.state.Session.ID:
-		m.noteClientSession(message.Answer.SessionID)
+		m.recordClientSession(message.Answer.SessionID)
 		m.replaceSession("the client answered an offer of another owner")
 	case message.Answer != nil && m.session != nil:
 		m.session.handleAnswer(message.Answer)
 	case message.Rejoin != nil:
 		if m.session != nil && message.Rejoin.SessionID >= m.state.Session.ID {
 			r.logger.Info("client asked to rejoin", "member", m.state.Record.ID, "reason", fmt.Sprintf("%.64s", message.Rejoin.Reason))
-			m.noteClientSession(message.Rejoin.SessionID)
+			m.recordClientSession(message.Rejoin.SessionID)
 			m.startSession()
 		}
 	case message.Subscribe != nil:
 		m.handleSubscription(*message.Subscribe)
 	case message.Update != nil:
-		r.afterLoad(func() { m.handleUpdate(message.Update) })
+		r.runAfterLoad(func() { m.handleUpdate(message.Update) })
 	case message.Leave != nil:
 		m.state.IsLeaving = true
 		m.markChanged(true)
 		m.endSession()
-		r.afterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
+		r.runAfterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
 	case message.Sync != nil:
 		m.attachment.rosterVersion = message.Sync.RosterVersion
 		m.sendMissingChanges()
@@ -150,7 +150,7 @@ func (m *member) handleUpdate(update *protocol.Update) {
 		record.UpdateSequence, record.Publishing = update.Sequence, update.Publishing
 		writer.StageUpdate(record)
 	}
-	writer.AfterCommit(func() {
+	writer.RunAfterCommit(func() {
 		m.send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: m.room.rosterVersion}})
 	})
 }

@@ -1,12 +1,8 @@
-// Package control is the sans-IO control plane of a forwarding node: admission,
-// rosters, session signalling, replication and takeover.
 package control
 
 import (
 	"log/slog"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -21,7 +17,6 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/protocol"
 )
 
 // Config configures a Node.
@@ -87,8 +82,8 @@ type Node struct {
 	growth                                       placement.GrowthForecast
 
 	maintenanceTimer *eventloop.Timer
-	// heardTime is that of the latest message from any process, on the monitor's running clock.
-	heardTime eventloop.Time
+	// receiveTime is that of the latest message from any process, on the monitor's running clock.
+	receiveTime eventloop.Time
 	// backoffEndTime is until when, on that clock, a peer may seem silent because this node was cut off.
 	backoffEndTime eventloop.Time
 	// clientSilenceTime is when a gateway last reported that the clients of an owner for which this node stands by have no media.
@@ -128,121 +123,6 @@ func New(config Config) *Node {
 	return n
 }
 
-// HandleEnvelope implements wire.Handler.
-func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
-	now := n.monitor.GetRunningTime()
-	if n.heardTime != 0 && n.isDeaf() {
-		n.backoffEndTime = now.Add(min(now.Sub(n.heardTime), maxBackoffPeriod))
-	}
-	n.heardTime = now
-	switch {
-	case envelope.Heartbeat != nil:
-		n.handleHeartbeat(address, envelope.Heartbeat)
-	case envelope.HeartbeatReply != nil:
-		n.monitor.HandleReply(address, envelope.HeartbeatReply)
-		n.store.MergeStatus(envelope.HeartbeatReply.Store)
-		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
-	case envelope.WitnessRequest != nil:
-		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
-	case envelope.WitnessReply != nil:
-		if watch := n.ownerWatches.Get(envelope.WitnessReply.Request.Address); watch != nil {
-			watch.handleVerdict(address, envelope.WitnessReply)
-		}
-	case envelope.Alert != nil:
-		n.sendToGateways(envelope)
-	case envelope.StoreStatus != nil:
-		n.store.MergeStatus(*envelope.StoreStatus)
-	case envelope.Locate != nil:
-		n.store.MergeStatus(envelope.Locate.Store)
-		n.handleLocate(address, envelope.Locate)
-	case envelope.Location != nil:
-		n.yieldRoom(envelope.Location.Room, envelope.Location.Owner)
-	case envelope.Query != nil:
-		n.handleQuery(address, envelope.Query.Room)
-	case envelope.IsDirectoryRequest:
-		n.sendDirectory(address)
-	case envelope.SilentRooms != nil:
-		n.handleSilentRooms(envelope.SilentRooms)
-	case envelope.Holding != nil:
-		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
-			lookup.handleHolding(address, envelope.Holding.Owner)
-		}
-	case envelope.Attach != nil:
-		n.handleAttach(address, envelope.Attach)
-	case envelope.Request != nil:
-		if attachment := n.getAttachment(address, envelope.Request.AttachmentID); attachment != nil && attachment.member != nil {
-			attachment.member.handleRequest(&envelope.Request.Message)
-		}
-	case envelope.Detach != nil:
-		if attachment := n.getAttachment(address, envelope.Detach.AttachmentID); attachment != nil {
-			attachment.close()
-		}
-	case envelope.Replication != nil:
-		n.handleReplication(address, envelope.Replication)
-	case envelope.ReplicationAck != nil:
-		if standby := n.getStandbyLink(envelope.ReplicationAck.Room, envelope.ReplicationAck.StandbyEpoch); standby != nil {
-			standby.handleAck(envelope.ReplicationAck)
-		}
-	case envelope.StandbyPath != nil:
-		if standby := n.getStandbyLink(envelope.StandbyPath.Key.Room.Name, envelope.StandbyPath.Key.Room.Epoch); standby != nil {
-			standby.handlePath(envelope.StandbyPath)
-		}
-	case envelope.AdminRequest != nil:
-		n.handleAdminRequest(address, envelope.AdminRequest)
-	}
-}
-
-// HandleDisconnect implements wire.Handler.
-func (n *Node) HandleDisconnect(address string) {
-	n.monitor.HandleDisconnect(address)
-	if link := n.gateways.Get(address); link != nil {
-		link.breakLink()
-	}
-	if watch := n.ownerWatches.Get(address); watch != nil {
-		watch.checkOwner()
-	}
-	for _, name := range slices.Sorted(maps.Keys(n.lookups)) {
-		n.lookups[name].handleHolding(address, roster.Grant{})
-	}
-}
-
-// HandleEvent takes an event from a media worker.
-func (n *Node) HandleEvent(event mediaplane.Event) {
-	switch event := event.(type) {
-	case mediaplane.ProbeReply:
-		n.workers.handleProbeReply(event)
-	case mediaplane.SessionStats:
-		n.workers.handleStats(event)
-	case mediaplane.PathChanged:
-		if session := n.getSession(event.Key); session != nil {
-			session.handlePathChange(event)
-		} else if standby := n.getStandbyRoom(event.Key.Room); standby != nil {
-			standby.handlePathChange(event)
-		}
-	case mediaplane.ReplicaChanged:
-		if session := n.getSession(event.Key); session != nil {
-			session.handleReplica(event.Replica)
-		}
-	case mediaplane.SlotsChanged:
-		if session := n.getSession(event.Key); session != nil {
-			session.handleSlots(event.Slots)
-		}
-	case mediaplane.EncodingsChanged:
-		if session := n.getSession(event.Key); session != nil {
-			session.encodings = &event.Encodings
-			session.member.send(protocol.ServerMessage{Encodings: session.encodings})
-		}
-	case mediaplane.SpeakersChanged:
-		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
-			room.handleSpeakers(event.Speakers)
-		}
-	case mediaplane.ClientsResponded:
-		if standby := n.getStandbyRoom(event.Room); standby != nil {
-			standby.handleClientResponse()
-		}
-	}
-}
-
 func (n *Node) runMaintenance() {
 	n.maintenanceTimer.SetAt(n.loop.Now().Add(maintenanceInterval / 2).RoundUp(maintenanceInterval))
 	n.workers.measureLoad()
@@ -255,7 +135,7 @@ func (n *Node) runMaintenance() {
 	}
 	switch {
 	case n.drain != nil:
-		n.drain.advance()
+		n.drain.moveRooms()
 	case n.monitor.IsStarved():
 		n.shedRoom()
 	default:
@@ -264,8 +144,10 @@ func (n *Node) runMaintenance() {
 	}
 }
 
-// isDeaf reports whether no message has arrived from any process for longer than the heartbeats allow.
-func (n *Node) isDeaf() bool { return n.monitor.GetRunningTime().Sub(n.heardTime) > standbyTimeout/2 }
+// hasNoClusterInput reports whether no message has arrived from any process for longer than the heartbeats allow.
+func (n *Node) hasNoClusterInput() bool {
+	return n.monitor.GetRunningTime().Sub(n.receiveTime) > standbyTimeout/2
+}
 
 func (n *Node) send(address string, envelope *wire.Envelope) {
 	n.config.Network.Send(address, envelope)
@@ -321,7 +203,7 @@ func (n *Node) getKnownOwner(name string) roster.Grant {
 // yieldRoom ends this node's role in a room if owner supersedes it.
 func (n *Node) yieldRoom(name string, owner roster.Grant) {
 	if room := n.rooms.Get(name); room != nil && owner.Epoch > room.key.Epoch {
-		room.yield(owner)
+		room.yieldOwnership(owner)
 	}
 	if standby := n.standbyRooms.Get(name); standby != nil && owner.Epoch > standby.owner.Epoch {
 		standby.close()

@@ -78,7 +78,7 @@ func (s *session) restartICE() {
 		}
 	}
 	// A standby should know the credentials before the client's first check reaches it.
-	r.afterReplication(func(bool) { sendOnce() })
+	r.runAfterReplication(func(bool) { sendOnce() })
 	r.node.loop.RunAfter(credentialTimeout, sendOnce)
 }
 

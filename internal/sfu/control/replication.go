@@ -108,9 +108,9 @@ func (l *standbyLink) markChanged(id protocol.MemberID, isUrgent bool) {
 	}
 }
 
-// afterReplication calls callback once each standby has the room's present state, or has
+// runAfterReplication calls callback once each standby has the room's present state, or has
 // failed. Callbacks run in the order of the calls.
-func (r *room) afterReplication(callback func(isAcknowledged bool)) {
+func (r *room) runAfterReplication(callback func(isAcknowledged bool)) {
 	pendingCount, hasEveryAck := 1, true
 	handleResult := func(isAcknowledged bool) {
 		hasEveryAck = hasEveryAck && isAcknowledged

@@ -172,11 +172,11 @@ func (r *room) release() {
 	r.close(roster.Grant{}, 0)
 	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
 	r.writer.StageRelease()
-	r.writer.AfterCommit(r.archiveRoster)
+	r.writer.RunAfterCommit(r.archiveRoster)
 }
 
-// yield ends the tenure in favour of owner, which is zero if it is unknown.
-func (r *room) yield(owner roster.Grant) {
+// yieldOwnership ends the term in favour of owner, which is zero if it is unknown.
+func (r *room) yieldOwnership(owner roster.Grant) {
 	r.logger.Info("room yielded", "owner", owner.Address, "ownerEpoch", owner.Epoch)
 	r.node.inboundSilence.handleRoomLoss()
 	r.node.outboundSilence.handleRoomLoss()
@@ -192,7 +192,7 @@ func (r *room) yield(owner roster.Grant) {
 	r.close(owner, closeDelay)
 }
 
-// close ends the tenure, and the forwarding after closeDelay.
+// close ends the term, and the forwarding after closeDelay.
 func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true

@@ -9,7 +9,7 @@ import (
 // installWriter reconciles the room with its committed roster, and runs what waited for that.
 func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
-	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yield, r.reportLoss
+	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
 	for _, superseded := range previous.ListHolders() {
 		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
 			continue
@@ -35,11 +35,11 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.checkStandbys()
 }
 
-// afterLoad calls callback once the roster can be written.
-func (r *room) afterLoad(callback func()) {
+// runAfterLoad calls callback once the roster can be written.
+func (r *room) runAfterLoad(callback func()) {
 	if r.writer == nil {
 		// The end of a move also runs the deferred callbacks, and may precede the claim.
-		r.deferred = append(r.deferred, func() { r.afterLoad(callback) })
+		r.deferred = append(r.deferred, func() { r.runAfterLoad(callback) })
 		return
 	}
 	callback()

@@ -146,7 +146,7 @@ func TestPowerLossKeepsRoster(t *testing.T) {
 	checkRoomWorks(t, c, clients[:3])
 }
 
-func TestVanishedMemberTimesOut(t *testing.T) {
+func TestUnreachableMemberTimesOut(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	clients[1].IsOffline = true

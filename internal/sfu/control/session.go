@@ -99,16 +99,16 @@ func (m *member) stopSession() {
 	}
 }
 
-// noteClientSession keeps new IDs above the client's, which may come from a
+// recordClientSession keeps new IDs above the client's, which may come from a
 // later owner that died before its claim committed. A false one harms only that client.
-func (m *member) noteClientSession(id uint64) {
+func (m *member) recordClientSession(id uint64) {
 	m.lastSessionID = max(m.lastSessionID, min(id, maxClientSessionID))
 }
 
 // resumeSession continues, repeats or replaces the session of a client that has just attached.
 func (m *member) resumeSession(request *wire.Attach) {
 	s, clientSessionID := m.session, request.SessionID
-	m.noteClientSession(clientSessionID)
+	m.recordClientSession(clientSessionID)
 	switch {
 	case m.state.Record.IsSignallingOnly:
 	case s != nil && clientSessionID == s.state.ID && !request.IsSessionLost:

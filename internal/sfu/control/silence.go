@@ -78,7 +78,7 @@ func (d *silenceDetector) checkClients(now eventloop.Time) {
 		return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.RemoteFingerprint != "" })
 	})
 	// A client answers every check with one of its own, so those of a node that receives nothing would displace all others.
-	if d.hasSilentSessions && !d.node.isDeaf() {
+	if d.hasSilentSessions && !d.node.hasNoClusterInput() {
 		for _, r := range rooms {
 			r.sendCommand(mediaplane.CheckClients{Room: r.key})
 		}
@@ -92,7 +92,9 @@ func (d *silenceDetector) handleRoomLoss() {
 }
 
 // mayHaveLostClients reports whether the absence of a client's packets could be this node's own fault.
-func (n *Node) mayHaveLostClients() bool { return n.inboundSilence.hasSilentSessions || n.isDeaf() }
+func (n *Node) mayHaveLostClients() bool {
+	return n.inboundSilence.hasSilentSessions || n.hasNoClusterInput()
+}
 
 func (d *silenceDetector) isSilent() bool {
 	return d.hasSilentSessions || d.node.monitor.GetRunningTime() < d.memoryEndTime

@@ -85,7 +85,7 @@ func (w *ownerWatch) handleVerdict(witness string, reply *wire.WitnessReply) {
 		w.majorityTime = max(w.majorityTime, reply.Request.RequestTime)
 	}
 	if link := w.node.gateways.Get(witness); link != nil {
-		link.heardTime = w.node.monitor.GetRunningTime()
+		link.receiveTime = w.node.monitor.GetRunningTime()
 	}
 	w.verdictTimes[reply.Verdict] = max(w.verdictTimes[reply.Verdict], reply.Request.RequestTime)
 	w.checkOwner()

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A takeover was needless if the old owner answers within revivalPeriod. The
+	// A takeover was needless if the old owner answers within needlessTakeoverWindow. The
 	// room then uses dampedTimeout for dampedPeriod.
-	revivalPeriod = time.Second
-	dampedPeriod  = 30 * time.Second
+	needlessTakeoverWindow = time.Second
+	dampedPeriod           = 30 * time.Second
 	// unreliablePeriod is how long a node that was taken over alive gets new work last. It is now the
 	// emptiest node, and would attract rooms and standby duty. A longer period idles a node after one pause.
 	unreliablePeriod = 2 * time.Minute
@@ -121,7 +121,7 @@ func (r *room) claimHeader() {
 			r.reportLoss()
 			retry(restoration.ErrPending)
 		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):
-			r.yield(header.Owner)
+			r.yieldOwnership(header.Owner)
 		default:
 			roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
 				if err != nil {
@@ -144,11 +144,11 @@ func (n *Node) handlePeerReply(address string, load wire.Load) {
 		return
 	}
 	now := n.loop.Now()
-	if now.Sub(n.takeoverTime) > revivalPeriod {
+	if now.Sub(n.takeoverTime) > needlessTakeoverWindow {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.previousOwner == address && now.Sub(r.takeoverTime) <= revivalPeriod {
+		if r.previousOwner == address && now.Sub(r.takeoverTime) <= needlessTakeoverWindow {
 			r.dampedUntil = now.Add(dampedPeriod)
 		}
 	}

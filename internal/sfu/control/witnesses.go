@@ -18,7 +18,7 @@ func (w *ownerWatch) askWitnesses() {
 	w.inquiryTime = n.loop.Now()
 	var gateways, nearPeers, thirdZonePeers []string
 	for _, link := range n.gateways.ListValues() {
-		if !link.isBroken && n.monitor.GetRunningTime().Sub(link.heardTime) < evidenceLifetime {
+		if !link.isBroken && n.monitor.GetRunningTime().Sub(link.receiveTime) < evidenceLifetime {
 			gateways = append(gateways, link.address)
 		}
 	}

@@ -37,9 +37,9 @@ type workerPool struct {
 	// heldReplies holds, by sender, the latest heartbeat that waits for an overdue probe.
 	heldReplies sorted.Map[string, func()]
 
-	// tenures lists two of a room while they overlap.
-	tenures map[string][]*tenure
-	loads   []workerLoad
+	// rooms lists two terms of a room while they overlap.
+	rooms map[string][]*assignedRoom
+	loads []workerLoad
 
 	utilization, cpuDemand, egress, activeCount float64
 
@@ -51,7 +51,7 @@ func newWorkerPool(node *Node) *workerPool {
 	count := node.config.Workers.GetCount()
 	pool := &workerPool{
 		node: node, replies: make([]mediaplane.ProbeReply, count), measured: make([]mediaplane.ProbeReply, count),
-		tenures: map[string][]*tenure{}, loads: make([]workerLoad, count),
+		rooms: map[string][]*assignedRoom{}, loads: make([]workerLoad, count),
 		measureTime: node.loop.Now(), statsCallbacks: map[uint64]func(forwarder.ParticipantStats){},
 	}
 	for index := range pool.replies {
@@ -167,7 +167,7 @@ func (n *Node) getLoad() wire.Load {
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
 		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.inboundSilence.isSilent() || n.outboundSilence.isSilent(),
-		IsUnreliable: n.loop.Now() < n.unreliableUntil || n.monitor.HasChronicStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
+		IsUnreliable: n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
 		IsRecovering: n.isRecovering(),
 	}
 	for _, watch := range n.ownerWatches.ListValues() {

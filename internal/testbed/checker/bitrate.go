@@ -158,7 +158,7 @@ func (w *bitrateWindow) addBytes(tick int64, size int) {
 	w.byteSum += int64(size)
 }
 
-// close checks the last window, which for a short tenure extends past its last packet.
+// close checks the last window, which for a short term extends past its last packet.
 func (w *bitrateWindow) close() {
 	if w.ring == nil {
 		return

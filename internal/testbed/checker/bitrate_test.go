@@ -55,7 +55,7 @@ func TestBitrate(t *testing.T) {
 			n.sendRTX(testEpoch, millisecond, 100*millisecond)
 			n.sendRTX(testEpoch, 20*millisecond, 3*second)
 		}, "mean estimate"},
-		"burst in a tenure shorter than the window": {func(n *testNode) { n.sendRTX(testEpoch, millisecond, 300*millisecond) }, "120.0%"},
+		"burst in a term shorter than the window": {func(n *testNode) { n.sendRTX(testEpoch, millisecond, 300*millisecond) }, "120.0%"},
 		"delay before the link bunches the packets": {func(n *testNode) {
 			n.sendRTX(testEpoch, 8*millisecond, 3*second)
 			n.loop.RunFor(800 * millisecond)

@@ -44,8 +44,8 @@ type rosterState struct {
 
 func compareMembers(a, b protocol.Member) int { return cmp.Compare(a.ID, b.ID) }
 
-// apply is the sequential specification of a roster.
-func (s rosterState) apply(operation *rosterOperation) (rosterState, error) {
+// applyOperation is the sequential specification of a roster.
+func (s rosterState) applyOperation(operation *rosterOperation) (rosterState, error) {
 	s.operationCount++
 	if operation.reader != "" {
 		if !slices.Equal(s.members, operation.members) {
@@ -84,7 +84,7 @@ var rosterModel = porcupine.Model{
 		if operation.rank != roster.operationCount {
 			return false, state
 		}
-		next, err := roster.apply(operation)
+		next, err := roster.applyOperation(operation)
 		return err == nil, next
 	},
 	Equal: func(a, b any) bool { return a.(rosterState).operationCount == b.(rosterState).operationCount },
@@ -117,7 +117,7 @@ func explainHistory(operations []*rosterOperation) (time.Duration, error) {
 	latestRequest := operations[0]
 	for _, operation := range operations {
 		var err error
-		if state, err = state.apply(operation); err != nil {
+		if state, err = state.applyOperation(operation); err != nil {
 			return operation.End, fmt.Errorf("%s is illegal: %w", operation, err)
 		}
 		if operation.End < latestRequest.Start {

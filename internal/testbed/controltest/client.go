@@ -125,17 +125,17 @@ func (c *Client) GetPendingCount() int { return len(c.pending) }
 // Publish requests an update.
 func (c *Client) Publish(publishing protocol.Publishing) {
 	c.updateSequence++
-	c.request(protocol.ClientMessage{Update: &protocol.Update{Sequence: c.updateSequence, Publishing: publishing}})
+	c.sendRequest(protocol.ClientMessage{Update: &protocol.Update{Sequence: c.updateSequence, Publishing: publishing}})
 }
 
 // SendData sends a data message.
 func (c *Client) SendData(text string, to ...protocol.MemberID) {
 	c.dataSequence++
-	c.request(protocol.ClientMessage{Data: &protocol.Data{Sequence: c.dataSequence, Text: text, To: to}})
+	c.sendRequest(protocol.ClientMessage{Data: &protocol.Data{Sequence: c.dataSequence, Text: text, To: to}})
 }
 
 // Leave requests a leave.
-func (c *Client) Leave() { c.request(protocol.ClientMessage{Leave: &protocol.Leave{}}) }
+func (c *Client) Leave() { c.sendRequest(protocol.ClientMessage{Leave: &protocol.Leave{}}) }
 
 // Send sends message once, if the client is attached.
 func (c *Client) Send(message protocol.ClientMessage) {
@@ -144,7 +144,7 @@ func (c *Client) Send(message protocol.ClientMessage) {
 	}
 }
 
-func (c *Client) request(message protocol.ClientMessage) {
+func (c *Client) sendRequest(message protocol.ClientMessage) {
 	c.pending = append(c.pending, message)
 	c.Send(message)
 }

@@ -56,8 +56,8 @@ func (c *Cluster) EnableCPUModel(coreCount float64) {
 	c.hasCPUModel = true
 }
 
-// charge adds cost to the slice of a pass that is running.
-func (i *instance) charge(cost time.Duration) { i.sliceCost += cost }
+// chargeCPUTime adds cost to the slice of a pass that is running.
+func (i *instance) chargeCPUTime(cost time.Duration) { i.sliceCost += cost }
 
 func getEnvelopeCost(envelope *wire.Envelope) time.Duration {
 	switch {
@@ -152,7 +152,7 @@ func (c *connection) postFlight(index int) {
 		transmit = c.establish
 	}
 	sender.postInput(input{func() {
-		sender.charge(connectionCost / flightCount)
+		sender.chargeCPUTime(connectionCost / flightCount)
 		sender.output = append(sender.output, transmit)
 	}, true})
 }

@@ -115,7 +115,7 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 	case mediaplane.PromoteRoom:
 		room := w.getRoom(workerIndex, command.Room)
 		room.isStandby = false
-		w.instance.charge(time.Duration(room.sessions.GetCount()) * promotionCost)
+		w.instance.chargeCPUTime(time.Duration(room.sessions.GetCount()) * promotionCost)
 	case mediaplane.CloseRoom:
 		room := w.getRoom(workerIndex, command.Room)
 		w.rooms = slices.DeleteFunc(w.rooms, func(other *workerRoom) bool { return other == room })
@@ -207,7 +207,7 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 		if state == mediaplane.PathNominated && !session.hasKeys {
 			session.hasKeys = true
 			if session.Replica == nil {
-				w.instance.charge(mediaHandshakeCost)
+				w.instance.chargeCPUTime(mediaHandshakeCost)
 			}
 			w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: &mediaplane.Replica{KeyingMaterial: []byte{1}}})
 		}

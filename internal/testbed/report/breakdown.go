@@ -119,13 +119,13 @@ func averageCauses(measurements []*measurement, selectFigure figureSelector) Cau
 	return shares
 }
 
-// rank returns the causes, the largest first.
-func (s CauseShares) rank() []Cause {
+// rankCauses returns the causes, the largest first.
+func (s CauseShares) rankCauses() []Cause {
 	return slices.SortedFunc(maps.Keys(s), func(a, b Cause) int { return cmp.Or(cmp.Compare(s[b], s[a]), cmp.Compare(a, b)) })
 }
 
 func (s CauseShares) getTotal() (total float64) {
-	for _, cause := range s.rank() {
+	for _, cause := range s.rankCauses() {
 		total += s[cause]
 	}
 	return total
@@ -160,13 +160,13 @@ func (t *CauseTable) describe(text *textBuilder, name string, participantCount i
 		text.addRow(cells...)
 	}
 	text.addRow(append(header, keys...)...)
-	for _, cause := range t.Mean.rank() {
+	for _, cause := range t.Mean.rankCauses() {
 		addShares(string(cause), func(shares CauseShares) float64 { return shares[cause] })
 	}
 	addShares("total", CauseShares.getTotal)
 	for _, outcome := range t.Worst[:min(len(t.Worst), participantCount)] {
 		var causes []string
-		for _, cause := range outcome.Causes.rank()[:min(len(outcome.Causes), maxCausesPerParticipant)] {
+		for _, cause := range outcome.Causes.rankCauses()[:min(len(outcome.Causes), maxCausesPerParticipant)] {
 			causes = append(causes, fmt.Sprintf("%s %.1f", cause, 100*outcome.Causes[cause]))
 		}
 		text.addLine("  %s participant %d (%s, room of %d): %s", formatPercent(&outcome.Share), outcome.Index, outcome.Profile, outcome.RoomSize, strings.Join(causes, "; "))

@@ -21,7 +21,7 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 	if err != nil {
 		return nil, nil, err
 	}
-	if run, err = s.execute(ctx); err != nil {
+	if run, err = s.runPlan(ctx); err != nil {
 		return nil, nil, err
 	}
 	owned, replicas := map[string][]control.RoomStatus{}, map[string][]control.RoomStatus{}

@@ -53,7 +53,7 @@ rooms: [{size: 6, links: good, join: {over: 1s}}], faults: [{at: 10s, action: ki
 			t.Errorf("after the overload: expected level 0 and utilization %.4f, actual %.1f and %.4f", fullUtilization, level, utilization)
 		}
 	})
-	run, err := s.execute(t.Context())
+	run, err := s.runPlan(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -81,7 +81,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*checker.Ru
 	if err != nil {
 		return nil, err
 	}
-	return s.execute(ctx)
+	return s.runPlan(ctx)
 }
 
 func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
@@ -104,7 +104,7 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	return s, nil
 }
 
-func (s *simulation) execute(ctx context.Context) (*checker.Run, error) {
+func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	// Faults take effect between windows, so that all three phases see them at one instant.
 	faultLoop := eventloop.New(s.scheduler.Now())
 	injector := harness.StartFaults(harness.FaultConfig{Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: s, ReadClock: faultLoop.Now})

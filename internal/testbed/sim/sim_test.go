@@ -102,14 +102,16 @@ type meshRecorder struct {
 	events *[]string
 }
 
-func (r meshRecorder) record(address, event string) {
+func (r meshRecorder) recordEvent(address, event string) {
 	if address != "sfu-0" {
 		*r.events = append(*r.events, fmt.Sprintf("%s %s at %s", address, event, r.sim.getElapsed().Truncate(time.Second)))
 	}
 }
 
-func (r meshRecorder) HandleEnvelope(address string, _ *wire.Envelope) { r.record(address, "is heard") }
-func (r meshRecorder) HandleDisconnect(address string)                 { r.record(address, "is lost") }
+func (r meshRecorder) HandleEnvelope(address string, _ *wire.Envelope) {
+	r.recordEvent(address, "is heard")
+}
+func (r meshRecorder) HandleDisconnect(address string) { r.recordEvent(address, "is lost") }
 
 // Retransmissions after a 2 s outage arrive at 3 s.
 func TestMeshBehavesLikeTCP(t *testing.T) {

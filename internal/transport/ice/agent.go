@@ -76,7 +76,7 @@ type Agent struct {
 // NewAgent returns an Agent with no credentials.
 func NewAgent(config AgentConfig) *Agent {
 	a := &Agent{config: config}
-	a.timer = config.Loop.NewTimer(a.update)
+	a.timer = config.Loop.NewTimer(a.updatePairs)
 	return a
 }
 
@@ -101,7 +101,7 @@ func (a *Agent) SetGenerations(generations []Generation) {
 		}
 		*a.generations[i] = generation
 	}
-	a.update()
+	a.updatePairs()
 }
 
 // GetNominee returns the endpoint that the Agent nominates, if that has answered a check.
@@ -115,7 +115,7 @@ func (a *Agent) GetNominee() (endpoint Endpoint, isFound bool) {
 // StartNominating makes the Agent an owner's.
 func (a *Agent) StartNominating() {
 	a.isNominating = true
-	a.update()
+	a.updatePairs()
 }
 
 // CheckNow checks the best pair, with fast retries. A pending transaction is
@@ -129,7 +129,7 @@ func (a *Agent) CheckNow() {
 		a.startCheck(p, true)
 	}
 	p.check.nextSendTime, p.check.urgentUntil = now, now.Add(urgentPeriod)
-	a.update()
+	a.updatePairs()
 }
 
 // HandleRequest answers the request that the Codec has just decoded, and
@@ -160,7 +160,7 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 		!best.check.isPending && now.Sub(best.lastReceiveTime) >= moveTimeout {
 		a.startCheck(best, false)
 	}
-	a.update()
+	a.updatePairs()
 	return true
 }
 
@@ -182,7 +182,7 @@ func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 		p.isNominated, a.selected = true, p
 	}
 	p.check = check{}
-	a.update()
+	a.updatePairs()
 	return true
 }
 
@@ -210,7 +210,7 @@ func (a *Agent) HandleMedia(source Endpoint) {
 		a.setPreferred(newest)
 	}
 	if hasMoved || a.path.State == StateLost {
-		a.update()
+		a.updatePairs()
 	}
 }
 

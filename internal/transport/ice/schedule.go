@@ -7,8 +7,8 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// update expires pairs, chooses the preferred one, sends due checks and reports the path.
-func (a *Agent) update() {
+// updatePairs expires pairs, chooses the preferred one, sends due checks and reports the path.
+func (a *Agent) updatePairs() {
 	now := a.config.Loop.Now()
 	for i, p := range slices.Backward(a.pairs) {
 		if p.isExpired(now) {

@@ -30,9 +30,9 @@ const (
 	probeTimeout        = time.Second
 	// probeRetryInterval is the delay that probing adds to the end of an election.
 	probeRetryInterval = 40 * time.Millisecond
-	// incumbentAdvantage delays the probes of the other members, so that a
+	// otherMemberProbeDelay delays the probes of the other members, so that a
 	// member that is merely slow is not replaced, which would restart every watch.
-	incumbentAdvantage = 25 * time.Millisecond
+	otherMemberProbeDelay = 25 * time.Millisecond
 	// outageWarningInterval spaces the warnings during an outage.
 	outageWarningInterval = 5 * time.Second
 )
@@ -47,8 +47,8 @@ type endpoint struct {
 // selection is the member that receives requests until one of them fails.
 type selection struct {
 	endpoint *endpoint
-	// tenure ends when a different member is selected.
-	tenure        context.Context
+	// lifetime ends when a different member is selected.
+	lifetime      context.Context
 	reportFailure context.CancelFunc
 }
 
@@ -146,12 +146,12 @@ func (s *selector) run(ctx context.Context) {
 
 // useMember selects member until a search ends with another result, which it returns.
 func (s *selector) useMember(ctx context.Context, member *endpoint) *endpoint {
-	tenure, endTenure := context.WithCancel(ctx)
-	defer endTenure()
+	lifetime, endLifetime := context.WithCancel(ctx)
+	defer endLifetime()
 	for {
 		healthy, reportFailure := context.WithCancel(ctx)
-		s.setSelection(&selection{member, tenure, reportFailure})
-		for sleep(healthy, healthCheckInterval) {
+		s.setSelection(&selection{member, lifetime, reportFailure})
+		for sleepUnlessCancelled(healthy, healthCheckInterval) {
 			if s.probeMember(healthy, member) != nil {
 				break
 			}
@@ -165,17 +165,17 @@ func (s *selector) useMember(ctx context.Context, member *endpoint) *endpoint {
 }
 
 // findMember returns the first member that answers a probe, or nil if ctx ends.
-func (s *selector) findMember(ctx context.Context, incumbent *endpoint) *endpoint {
+func (s *selector) findMember(ctx context.Context, previous *endpoint) *endpoint {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answered := make(chan *endpoint, len(s.endpoints))
 	for _, member := range s.endpoints {
 		go func() {
-			delay := incumbentAdvantage
-			if member == incumbent {
+			delay := otherMemberProbeDelay
+			if member == previous {
 				delay = 0
 			}
-			for warningTime := time.Now().Add(outageWarningInterval); sleep(ctx, delay); delay = probeRetryInterval {
+			for warningTime := time.Now().Add(outageWarningInterval); sleepUnlessCancelled(ctx, delay); delay = probeRetryInterval {
 				err := s.probeMember(ctx, member)
 				if err == nil {
 					answered <- member
@@ -203,8 +203,8 @@ func (s *selector) probeMember(ctx context.Context, member *endpoint) error {
 	return err
 }
 
-// sleep waits for duration and reports whether ctx is still live.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// sleepUnlessCancelled waits for duration and reports whether ctx is still live.
+func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():

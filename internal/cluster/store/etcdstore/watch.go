@@ -43,7 +43,7 @@ func (c *Client) Watch(prefix string, handle func(store.WatchEvent)) (cancel fun
 			})
 			window = min(max(window, minWatchRetryWindow), maxWatchRetryWindow)
 			c.config.Logger.Debug("store watch ended", "prefix", prefix, "error", err)
-			sleep(ctx, rand.N(window))
+			sleepUnlessCancelled(ctx, rand.N(window))
 		}
 	}()
 	return cancel
@@ -57,7 +57,7 @@ func (c *Client) watchMember(ctx context.Context, prefix string, report func(sto
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(selected.tenure, cancel)()
+	defer context.AfterFunc(selected.lifetime, cancel)()
 	defer selected.reportFailure()
 
 	key, end := []byte(prefix), []byte(store.GetPrefixEnd(prefix))

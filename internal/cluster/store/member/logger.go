@@ -18,8 +18,8 @@ const repeatedMessageInterval = 30 * time.Second
 var (
 	// actionableWarnings matches the warnings about resources and certificates. The others accompany every restart of a member.
 	actionableWarnings = regexp.MustCompile(`slow|took too long|space|clock|rejected connection`)
-	// harmlessErrors matches the errors of every new member's first seconds, and of every stop.
-	harmlessErrors = regexp.MustCompile(`failed to update storage version|setting up serving from embedded etcd failed`)
+	// expectedErrors matches the errors of every new member's first seconds, and of every stop.
+	expectedErrors = regexp.MustCompile(`failed to update storage version|setting up serving from embedded etcd failed`)
 )
 
 // newEtcdLogger returns a zap logger that writes to logger. Whatever needs no action becomes a debug message.
@@ -32,7 +32,7 @@ type slogCore struct{ logger *slog.Logger }
 
 func selectLevel(entry zapcore.Entry) slog.Level {
 	switch {
-	case entry.Level >= zapcore.ErrorLevel && !harmlessErrors.MatchString(entry.Message):
+	case entry.Level >= zapcore.ErrorLevel && !expectedErrors.MatchString(entry.Message):
 		return slog.LevelError
 	case entry.Level == zapcore.WarnLevel && actionableWarnings.MatchString(entry.Message):
 		return slog.LevelWarn

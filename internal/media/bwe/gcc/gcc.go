@@ -185,7 +185,7 @@ func (e *Estimator) updateEstimate(now eventloop.Time) {
 // PollProbe returns a probe that is due. It also runs the timeouts, so call it about every 25 ms.
 func (e *Estimator) PollProbe(now eventloop.Time, demand bwe.Bitrate) (probe bwe.Probe, isDue bool) {
 	e.updateEstimate(now)
-	e.probes.update(now, demand, e.limiter.startTime, e.HasPeriodicProbing)
+	e.probes.startDueProbes(now, demand, e.limiter.startTime, e.HasPeriodicProbing)
 	probe, isDue = e.probes.popProbe()
 	if isDue {
 		e.probeResults.addProbe(probe)

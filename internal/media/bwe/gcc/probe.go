@@ -48,8 +48,8 @@ func (c *probeController) setEstimate(now eventloop.Time, estimate bwe.Bitrate, 
 	}
 }
 
-// update starts the probes that are due. limitStartTime is 0 unless the sender is application limited.
-func (c *probeController) update(now eventloop.Time, demand bwe.Bitrate, limitStartTime eventloop.Time, isPeriodic bool) {
+// startDueProbes starts the probes that are due. limitStartTime is 0 unless the sender is application limited.
+func (c *probeController) startDueProbes(now eventloop.Time, demand bwe.Bitrate, limitStartTime eventloop.Time, isPeriodic bool) {
 	hasDemandChanged := demand != c.demand
 	c.demand = demand
 	if now.Sub(c.lastProbeTime) > probeTimeout {

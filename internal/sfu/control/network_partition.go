@@ -63,7 +63,7 @@ func (w *ownerWatch) mayBeCutOff() bool {
 // hasLostGateway reports whether some gateway has not been heard since peer fell silent, give or take a tick, and was until shortly before.
 func (n *Node) hasLostGateway(peer *liveness.Peer) bool {
 	return slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
-		lead := n.monitor.GetRunningTime().Sub(link.heardTime) - peer.GetDelay()
+		lead := n.monitor.GetRunningTime().Sub(link.receiveTime) - peer.GetDelay()
 		return lead > -liveness.TickInterval && lead <= maxSlotPeriod && !link.hasExited
 	})
 }

@@ -17,8 +17,8 @@ const (
 	plannedRoomSize   = 8
 )
 
-// tenure is one RoomKey that is open on some of the node's workers.
-type tenure struct {
+// assignedRoom is one RoomKey that is open on some of the node's workers.
+type assignedRoom struct {
 	key       mediaplane.RoomKey
 	isStandby bool
 	// partitions is in opening order, and only grows.
@@ -29,7 +29,7 @@ type tenure struct {
 	expectedCount int
 }
 
-// partition is the sessions of a tenure on one worker.
+// partition is the sessions of a room on one worker.
 type partition struct {
 	workerIndex  int
 	sessionCount int
@@ -60,24 +60,24 @@ func (l *workerLoad) getScore(isStandby bool) float64 {
 func (p *workerPool) sendCommand(command mediaplane.Command) {
 	switch command := command.(type) {
 	case mediaplane.OpenRoom:
-		t := &tenure{key: command.Room, isStandby: command.IsStandby, partitionsByMember: map[protocol.MemberID]*partition{}}
-		p.tenures[t.key.Name] = append(p.tenures[t.key.Name], t)
-		p.updateTenure(t.key, func(t *tenure) { p.addPartition(t, p.chooseFirstWorker(t)) })
+		t := &assignedRoom{key: command.Room, isStandby: command.IsStandby, partitionsByMember: map[protocol.MemberID]*partition{}}
+		p.rooms[t.key.Name] = append(p.rooms[t.key.Name], t)
+		p.updateRoom(t.key, func(t *assignedRoom) { p.addPartition(t, p.chooseFirstWorker(t)) })
 	case mediaplane.PromoteRoom:
 		p.node.handleSurge()
-		p.updateTenure(command.Room, func(t *tenure) { t.isStandby = false })
+		p.updateRoom(command.Room, func(t *assignedRoom) { t.isStandby = false })
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.CheckClients:
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.CloseRoom:
 		p.sendToPartitions(command.Room, command)
-		p.removeTenure(command.Room)
+		p.removeRoom(command.Room)
 	case mediaplane.PutSession:
-		p.updateTenure(command.Key.Room, func(t *tenure) { p.assignMember(t, command.Key.MemberID) })
+		p.updateRoom(command.Key.Room, func(t *assignedRoom) { p.assignMember(t, command.Key.MemberID) })
 		p.sendToMember(command.Key, command)
 	case mediaplane.RemoveSession:
 		p.sendToMember(command.Key, command)
-		p.updateTenure(command.Key.Room, func(t *tenure) { t.removeMember(command.Key.MemberID) })
+		p.updateRoom(command.Key.Room, func(t *assignedRoom) { t.removeMember(command.Key.MemberID) })
 	case mediaplane.QueryStats:
 		p.sendToMember(command.Key, command)
 	}
@@ -85,13 +85,13 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 
 // setExpectedCount reserves a worker for the members that a new room still expects.
 func (p *workerPool) setExpectedCount(key mediaplane.RoomKey, expectedCount int) {
-	if t := p.findTenure(key); t != nil && t.expectedCount != expectedCount {
-		p.updateTenure(key, func(t *tenure) { t.expectedCount = expectedCount })
+	if t := p.findRoom(key); t != nil && t.expectedCount != expectedCount {
+		p.updateRoom(key, func(t *assignedRoom) { t.expectedCount = expectedCount })
 	}
 }
 
-func (p *workerPool) findTenure(key mediaplane.RoomKey) *tenure {
-	for _, t := range p.tenures[key.Name] {
+func (p *workerPool) findRoom(key mediaplane.RoomKey) *assignedRoom {
+	for _, t := range p.rooms[key.Name] {
 		if t.key == key {
 			return t
 		}
@@ -99,9 +99,9 @@ func (p *workerPool) findTenure(key mediaplane.RoomKey) *tenure {
 	return nil
 }
 
-// updateTenure applies update to an open tenure, and keeps the workers' counts in step.
-func (p *workerPool) updateTenure(key mediaplane.RoomKey, update func(*tenure)) {
-	if t := p.findTenure(key); t != nil {
+// updateRoom applies update to an open room, and keeps the workers' counts in step.
+func (p *workerPool) updateRoom(key mediaplane.RoomKey, update func(*assignedRoom)) {
+	if t := p.findRoom(key); t != nil {
 		previous := t.listCounts()
 		update(t)
 		p.addCounts(previous, -1)
@@ -114,9 +114,9 @@ type partitionCount struct {
 	isStandby          bool
 }
 
-// listCounts returns the tenure's part of its workers' counts. Expected members
+// listCounts returns the room's part of its workers' counts. Expected members
 // count only up to the size at which they would go to another worker.
-func (t *tenure) listCounts() []partitionCount {
+func (t *assignedRoom) listCounts() []partitionCount {
 	counts := make([]partitionCount, len(t.partitions))
 	for index, part := range t.partitions {
 		counts[index] = partitionCount{part.workerIndex, max(part.sessionCount, min(t.expectedCount, mediaplane.PartitionSize)), t.isStandby}
@@ -135,14 +135,14 @@ func (p *workerPool) addCounts(counts []partitionCount, sign int) {
 	}
 }
 
-func (p *workerPool) removeTenure(key mediaplane.RoomKey) {
-	p.updateTenure(key, func(t *tenure) { t.partitions = nil })
-	if p.tenures[key.Name] = slices.DeleteFunc(p.tenures[key.Name], func(t *tenure) bool { return t.key == key }); len(p.tenures[key.Name]) == 0 {
-		delete(p.tenures, key.Name)
+func (p *workerPool) removeRoom(key mediaplane.RoomKey) {
+	p.updateRoom(key, func(t *assignedRoom) { t.partitions = nil })
+	if p.rooms[key.Name] = slices.DeleteFunc(p.rooms[key.Name], func(t *assignedRoom) bool { return t.key == key }); len(p.rooms[key.Name]) == 0 {
+		delete(p.rooms, key.Name)
 	}
 }
 
-func (p *workerPool) assignMember(t *tenure, id protocol.MemberID) {
+func (p *workerPool) assignMember(t *assignedRoom, id protocol.MemberID) {
 	if t.partitionsByMember[id] != nil {
 		return
 	}
@@ -158,7 +158,7 @@ func (p *workerPool) assignMember(t *tenure, id protocol.MemberID) {
 
 // chooseFirstWorker keeps owned rooms on the first few workers while those are lightly loaded,
 // since a packet costs more in a small batch. Standbys spread, so that a takeover has every core.
-func (p *workerPool) chooseFirstWorker(t *tenure) int {
+func (p *workerPool) chooseFirstWorker(t *assignedRoom) int {
 	eligible := p.node.config.Workers.ListEligible(t.key.Name)
 	for count := minUsedWorkers; count < len(eligible) && !t.isStandby; count++ {
 		index := p.findLeastLoaded(t, eligible[:count])
@@ -170,9 +170,9 @@ func (p *workerPool) chooseFirstWorker(t *tenure) int {
 }
 
 // chooseWorker lets a room take one more worker for each mediaplane.PartitionSize sessions.
-func (p *workerPool) chooseWorker(t *tenure, id protocol.MemberID) int {
-	// Overlapping tenures share ICE credentials and the client's address, so one worker must tell them apart.
-	for _, other := range p.tenures[t.key.Name] {
+func (p *workerPool) chooseWorker(t *assignedRoom, id protocol.MemberID) int {
+	// Overlapping terms of a room share ICE credentials and the client's address, so one worker must tell them apart.
+	for _, other := range p.rooms[t.key.Name] {
 		if part := other.partitionsByMember[id]; part != nil {
 			return part.workerIndex
 		}
@@ -185,7 +185,7 @@ func (p *workerPool) chooseWorker(t *tenure, id protocol.MemberID) int {
 }
 
 // findLeastLoaded returns the first of the workers with the lowest score.
-func (p *workerPool) findLeastLoaded(t *tenure, workerIndexes []int) int {
+func (p *workerPool) findLeastLoaded(t *assignedRoom, workerIndexes []int) int {
 	best := workerIndexes[0]
 	for _, index := range workerIndexes[1:] {
 		if p.loads[index].getScore(t.isStandby) < p.loads[best].getScore(t.isStandby) {
@@ -195,7 +195,7 @@ func (p *workerPool) findLeastLoaded(t *tenure, workerIndexes []int) int {
 	return best
 }
 
-func (p *workerPool) addPartition(t *tenure, workerIndex int) {
+func (p *workerPool) addPartition(t *assignedRoom, workerIndex int) {
 	t.partitions = append(t.partitions, &partition{workerIndex: workerIndex})
 	p.node.config.Workers.Send(workerIndex, mediaplane.OpenRoom{Room: t.key, IsStandby: t.isStandby})
 	if len(t.partitions) > 1 {
@@ -203,14 +203,14 @@ func (p *workerPool) addPartition(t *tenure, workerIndex int) {
 	}
 }
 
-func (t *tenure) removeMember(id protocol.MemberID) {
+func (t *assignedRoom) removeMember(id protocol.MemberID) {
 	if part := t.partitionsByMember[id]; part != nil {
 		part.sessionCount--
 		delete(t.partitionsByMember, id)
 	}
 }
 
-func (t *tenure) listWorkers() []int {
+func (t *assignedRoom) listWorkers() []int {
 	workerIndexes := make([]int, len(t.partitions))
 	for index, part := range t.partitions {
 		workerIndexes[index] = part.workerIndex
@@ -219,7 +219,7 @@ func (t *tenure) listWorkers() []int {
 }
 
 func (p *workerPool) sendToPartitions(key mediaplane.RoomKey, command mediaplane.Command) {
-	if t := p.findTenure(key); t != nil {
+	if t := p.findRoom(key); t != nil {
 		for _, part := range t.partitions {
 			p.node.config.Workers.Send(part.workerIndex, command)
 		}
@@ -227,7 +227,7 @@ func (p *workerPool) sendToPartitions(key mediaplane.RoomKey, command mediaplane
 }
 
 func (p *workerPool) sendToMember(key mediaplane.SessionKey, command mediaplane.Command) {
-	if t := p.findTenure(key.Room); t != nil && t.partitionsByMember[key.MemberID] != nil {
+	if t := p.findRoom(key.Room); t != nil && t.partitionsByMember[key.MemberID] != nil {
 		p.node.config.Workers.Send(t.partitionsByMember[key.MemberID].workerIndex, command)
 	}
 }

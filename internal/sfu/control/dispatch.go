@@ -1,0 +1,126 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// HandleEnvelope implements wire.Handler.
+func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
+	now := n.monitor.GetRunningTime()
+	if n.receiveTime != 0 && n.hasNoClusterInput() {
+		n.backoffEndTime = now.Add(min(now.Sub(n.receiveTime), maxBackoffPeriod))
+	}
+	n.receiveTime = now
+	switch {
+	case envelope.Heartbeat != nil:
+		n.handleHeartbeat(address, envelope.Heartbeat)
+	case envelope.HeartbeatReply != nil:
+		n.monitor.HandleReply(address, envelope.HeartbeatReply)
+		n.store.MergeStatus(envelope.HeartbeatReply.Store)
+		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
+	case envelope.WitnessRequest != nil:
+		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
+	case envelope.WitnessReply != nil:
+		if watch := n.ownerWatches.Get(envelope.WitnessReply.Request.Address); watch != nil {
+			watch.handleVerdict(address, envelope.WitnessReply)
+		}
+	case envelope.Alert != nil:
+		n.sendToGateways(envelope)
+	case envelope.StoreStatus != nil:
+		n.store.MergeStatus(*envelope.StoreStatus)
+	case envelope.Locate != nil:
+		n.store.MergeStatus(envelope.Locate.Store)
+		n.handleLocate(address, envelope.Locate)
+	case envelope.Location != nil:
+		n.yieldRoom(envelope.Location.Room, envelope.Location.Owner)
+	case envelope.Query != nil:
+		n.handleQuery(address, envelope.Query.Room)
+	case envelope.IsDirectoryRequest:
+		n.sendDirectory(address)
+	case envelope.SilentRooms != nil:
+		n.handleSilentRooms(envelope.SilentRooms)
+	case envelope.Holding != nil:
+		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
+			lookup.handleHolding(address, envelope.Holding.Owner)
+		}
+	case envelope.Attach != nil:
+		n.handleAttach(address, envelope.Attach)
+	case envelope.Request != nil:
+		if attachment := n.getAttachment(address, envelope.Request.AttachmentID); attachment != nil && attachment.member != nil {
+			attachment.member.handleRequest(&envelope.Request.Message)
+		}
+	case envelope.Detach != nil:
+		if attachment := n.getAttachment(address, envelope.Detach.AttachmentID); attachment != nil {
+			attachment.close()
+		}
+	case envelope.Replication != nil:
+		n.handleReplication(address, envelope.Replication)
+	case envelope.ReplicationAck != nil:
+		if standby := n.getStandbyLink(envelope.ReplicationAck.Room, envelope.ReplicationAck.StandbyEpoch); standby != nil {
+			standby.handleAck(envelope.ReplicationAck)
+		}
+	case envelope.StandbyPath != nil:
+		if standby := n.getStandbyLink(envelope.StandbyPath.Key.Room.Name, envelope.StandbyPath.Key.Room.Epoch); standby != nil {
+			standby.handlePath(envelope.StandbyPath)
+		}
+	case envelope.AdminRequest != nil:
+		n.handleAdminRequest(address, envelope.AdminRequest)
+	}
+}
+
+// HandleDisconnect implements wire.Handler.
+func (n *Node) HandleDisconnect(address string) {
+	n.monitor.HandleDisconnect(address)
+	if link := n.gateways.Get(address); link != nil {
+		link.breakLink()
+	}
+	if watch := n.ownerWatches.Get(address); watch != nil {
+		watch.checkOwner()
+	}
+	for _, name := range slices.Sorted(maps.Keys(n.lookups)) {
+		n.lookups[name].handleHolding(address, roster.Grant{})
+	}
+}
+
+// HandleEvent takes an event from a media worker.
+func (n *Node) HandleEvent(event mediaplane.Event) {
+	switch event := event.(type) {
+	case mediaplane.ProbeReply:
+		n.workers.handleProbeReply(event)
+	case mediaplane.SessionStats:
+		n.workers.handleStats(event)
+	case mediaplane.PathChanged:
+		if session := n.getSession(event.Key); session != nil {
+			session.handlePathChange(event)
+		} else if standby := n.getStandbyRoom(event.Key.Room); standby != nil {
+			standby.handlePathChange(event)
+		}
+	case mediaplane.ReplicaChanged:
+		if session := n.getSession(event.Key); session != nil {
+			session.handleReplica(event.Replica)
+		}
+	case mediaplane.SlotsChanged:
+		if session := n.getSession(event.Key); session != nil {
+			session.handleSlots(event.Slots)
+		}
+	case mediaplane.EncodingsChanged:
+		if session := n.getSession(event.Key); session != nil {
+			session.encodings = &event.Encodings
+			session.member.send(protocol.ServerMessage{Encodings: session.encodings})
+		}
+	case mediaplane.SpeakersChanged:
+		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
+			room.handleSpeakers(event.Speakers)
+		}
+	case mediaplane.ClientsResponded:
+		if standby := n.getStandbyRoom(event.Room); standby != nil {
+			standby.handleClientResponse()
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package checker
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const faultAt = 20 * second
+
+// newFailoverRun kills the node of member 0, who hears member 1 and sees members 1 and 2. Media resumes after 500 ms.
+func newFailoverRun() *Run {
+	run := newRosterRun(3)
+	run.Faults = []Fault{{At: faultAt, RecoverAt: scenario.Forever, Action: "kill", MediaAddresses: []netip.AddrPort{ownerAddress}}}
+	receiver := run.Records[0]
+	receiver.Paths = []Path{{At: second, Address: ownerAddress, Epoch: 1}}
+	receiver.AudioArrivals = buildArrivals(500 * millisecond)
+	run.Records[1].Spoken = Spans{{5 * second, time.Minute}}
+	for sender := 1; sender <= 2; sender++ {
+		run.Records[sender].Paths = []Path{{At: 4 * second}}
+		receiver.Tiles = append(receiver.Tiles, &Tile{
+			Sender: sender, Source: protocol.SourceCamera, Heights: []Step{{4 * second, 360}}, Arrivals: buildArrivals(500 * millisecond),
+		})
+	}
+	return run
+}
+
+// addRejoin gives member 0 a rejoin that yields a new session 10 s after the fault.
+func (r *Run) addRejoin(at time.Duration) {
+	record := r.Records[0]
+	record.Rejoins = append(record.Rejoins, Rejoin{At: at})
+	record.Paths = append(record.Paths, Path{At: faultAt + 10*second, Address: standbyAddress, SessionStartAt: at})
+}
+
+// buildArrivals returns a flow with a delay of 50 ms that stops at the fault and resumes after gap.
+func buildArrivals(gap time.Duration) (arrivals Arrivals) {
+	const delay = 50 * millisecond
+	for at := 5 * second; at < time.Minute; at += 10 * millisecond {
+		if at < faultAt-delay || at >= faultAt+gap-delay {
+			arrivals.add(at, at+delay, nil)
+		}
+	}
+	return arrivals
+}
+
+func TestFailover(t *testing.T) {
+	delayAudio := func(r *Run, gap time.Duration) { r.Records[0].AudioArrivals = buildArrivals(gap) }
+	delayTile := func(r *Run, gap time.Duration) { r.Records[0].Tiles[1].Arrivals = buildArrivals(gap) }
+	pauseTile := func(r *Run) {
+		delayTile(r, time.Hour)
+		r.Records[0].Tiles[1].Pauses = []Pause{{Span{faultAt + second, scenario.Forever}, protocol.PauseDownlink}}
+	}
+	halving := scenario.RateSchedule{{Rate: 4 * bwe.Mbps}, {At: faultAt + 500*millisecond, Rate: 2 * bwe.Mbps}}
+	showLaterTile := func(r *Run, delay time.Duration) {
+		pauseTile(r)
+		r.Plan.Participants[0].Down.Rate = scenario.RateSchedule{{Rate: 300 * bwe.Kbps}}
+		later := r.Records[0].Tiles[0]
+		later.Heights, later.Arrivals = []Step{{faultAt + second, 360}}, buildArrivals(delay)
+	}
+	checkRuns(t, PromiseFailover, newFailoverRun, map[string]runTest{
+		"at the limits":       {func(r *Run) { delayAudio(r, second); delayTile(r, 3*second) }, ""},
+		"late audio":          {func(r *Run) { delayAudio(r, 1010*millisecond) }, "audio resumed at 21.010s"},
+		"audio never resumes": {func(r *Run) { delayAudio(r, time.Hour) }, "audio resumed at never"},
+		"one late tile":       {func(r *Run) { delayTile(r, 3010*millisecond) }, "camera of 2 (paused false, resumed at 23.010s)"},
+		"media fails some time after the fault": {func(r *Run) {
+			delayAudio(r, 1500*millisecond)
+			r.Faults[0].At = faultAt - 4*second
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt, 0})
+		}, "whose last packet came at 20.000s, audio resumed at 21.500s"},
+		"another node failed": {func(r *Run) { delayAudio(r, 2*second); r.Faults[0].MediaAddresses[0] = standbyAddress }, ""},
+		"nobody else speaks": {func(r *Run) {
+			delayAudio(r, 5*second)
+			r.Records[0].Spoken, r.Records[1].Spoken = r.Records[1].Spoken, nil
+		}, ""},
+		"rejoin in time": {func(r *Run) {
+			delayAudio(r, 4*second)
+			delayTile(r, 4*second)
+			r.addRejoin(faultAt + 900*millisecond)
+		}, ""},
+		"rejoin too late for audio": {func(r *Run) {
+			delayAudio(r, 4*second)
+			r.addRejoin(faultAt + 2*second)
+		}, "a rejoin came at 22.000s"},
+		"rejoin in time for video": {func(r *Run) {
+			delayTile(r, 6*second)
+			r.addRejoin(faultAt + 2*second)
+		}, ""},
+		"rejoin cancelled as media resumes": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + 2*second}}
+		}, ""},
+		"rejoin cancelled while a tile stays missing": {func(r *Run) {
+			delayTile(r, 6*second)
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + 2*second}}
+		}, "the clock ran for 4.000s"},
+		"second rejoin too long after a cancelled one": {func(r *Run) {
+			delayAudio(r, 4*second)
+			r.Records[0].Rejoins = []Rejoin{
+				{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + second},
+				{At: faultAt + 2500*millisecond, IsCancelled: true, CancelledAt: faultAt + 4*second},
+			}
+		}, "the clock ran for 1.500s"},
+		"rejoin cancelled before the fault": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second, IsCancelled: true, CancelledAt: faultAt - second}}
+		}, "a rejoin came at never"},
+		"rejoin pending since before a takeover": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress})
+			r.addRejoin(faultAt - 8*second)
+		}, ""},
+		"rejoin complete before the fault": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second}}
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress, SessionStartAt: faultAt - 2*second})
+		}, "a rejoin came at never"},
+		"a rejoining speaker is no excuse": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Records[1].Rejoins = []Rejoin{{At: faultAt + 800*millisecond}}
+			r.Records[1].Paths = append(r.Records[1].Paths, Path{At: faultAt + 1900*millisecond, PreviousAt: faultAt, SessionStartAt: faultAt + second})
+		}, "a sender who was rejoining"},
+		"senders that never connected": {func(r *Run) {
+			delayAudio(r, time.Hour)
+			delayTile(r, time.Hour)
+			r.Records[1].Paths, r.Records[2].Paths = nil, nil
+		}, ""},
+		"halving of the speaker's link stops the clock": {func(r *Run) { delayAudio(r, 1900*millisecond); r.Plan.Participants[1].Up.Rate = halving }, ""},
+		"halving stops the clock for only a second": {func(r *Run) {
+			delayAudio(r, 2100*millisecond)
+			r.Plan.Participants[0].Down.Rate = halving
+		}, "the clock ran for 1.100s"},
+		"another member's halving stops nothing": {func(r *Run) { delayAudio(r, 1900*millisecond); r.Plan.Participants[2].Up.Rate = halving }, "audio resumed"},
+		"slow link of a tile's sender stops the clock": {func(r *Run) {
+			delayTile(r, 20*second)
+			r.Plan.Participants[2].Up.Rate = scenario.RateSchedule{{Rate: 299 * bwe.Kbps}}
+		}, ""},
+		"paused tile that is owed":   {pauseTile, "2 of 2 tiles were owed"},
+		"later tile is the owed one": {func(r *Run) { showLaterTile(r, 2*second) }, ""},
+		"later tile is late too":     {func(r *Run) { showLaterTile(r, 4*second) }, "1 of 2 tiles were owed"},
+		"paused tile that is not owed": {func(r *Run) {
+			pauseTile(r)
+			r.Plan.Participants[0].Down.Rate = scenario.RateSchedule{{Rate: 400 * bwe.Kbps}}
+		}, ""},
+	})
+}
+
+func TestFailoverGapsAreRaw(t *testing.T) {
+	run := newFailoverRun()
+	run.Records[0].Tiles[0].Arrivals = buildArrivals(4 * second)
+	run.Plan.Participants[0].Down.Rate = scenario.RateSchedule{{Rate: 200 * bwe.Kbps}}
+	failovers := run.Check().Failovers
+	if len(failovers) != 1 || failovers[0].AudioGap != 500*millisecond || failovers[0].VideoGap != 4*second {
+		t.Errorf("expected one failover with gaps 500ms and 4s, actual %+v", failovers)
+	}
+}
