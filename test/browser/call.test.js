@@ -11,7 +11,11 @@ const camera = hasFewCores ? { height: 288, frameRate: 10 } : { height: 360, fra
 
 test('three Chromium participants', async (context) => {
   const call = new Call(await Cluster.start(context, '--sfus', '4'));
-  const chromium = await launchChromium(context, camera, hasFewCores ? ['--fake-vsync-rate=20', '--window-size=320,240'] : []);
+  const chromium = await launchChromium(
+    context,
+    camera,
+    hasFewCores ? ['--fake-vsync-rate=20', '--window-size=320,240'] : [],
+  );
   const link = await Link.start(context, call.cluster.mediaAddresses, { roundTripMs: 40 });
   await call.addClient(chromium, 'ada', { camera });
   await call.addClient(chromium, 'bao', { camera });

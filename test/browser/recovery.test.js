@@ -6,7 +6,7 @@ import { launchChromium } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
-import { joinWithoutMedia } from './harness/crowd.js';
+import { joinWithoutMedia } from './harness/signalling-member.js';
 import { Link } from './harness/link.js';
 import { buildCommand, waitUntil } from './harness/process.js';
 

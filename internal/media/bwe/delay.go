@@ -52,7 +52,7 @@ func (d *delayBaseline) addDelay(arrivalTime, delay time.Duration) {
 	d.minimum = min(d.minimum, delay)
 }
 
-// recomputeBaseline takes the jitter from the calmest bin, which our own bursts disturb least.
+// recomputeBaseline takes the jitter from the bin with the lowest mean, which our own bursts disturb least.
 func (d *delayBaseline) recomputeBaseline() {
 	d.minimum = unknownDelay
 	jitter := 10 * time.Millisecond

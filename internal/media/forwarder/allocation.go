@@ -36,7 +36,7 @@ const (
 	largeTileHeight = 540
 )
 
-// allocation is the scratch space of view.allocate.
+// allocation is the scratch space of view.allocateLayers.
 type allocation struct {
 	order []*tile
 	tiles []allocator.Tile
@@ -46,8 +46,8 @@ type allocation struct {
 	videoCost bwe.Bitrate
 }
 
-// allocate chooses the layer of each tile for the current estimate.
-func (v *view) allocate() {
+// allocateLayers chooses the layer of each tile for the current estimate.
+func (v *view) allocateLayers() {
 	p, state := v.participant, &v.allocation
 	now, link := p.engine.loop.Now(), &p.downlink
 	v.pairSpeaker()

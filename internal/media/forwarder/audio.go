@@ -251,7 +251,7 @@ func (a *audioSlots) resendPacket(now eventloop.Time, index int, sequence uint16
 	}
 	stored.resendTime = now
 	p.engine.Counters.Retransmissions++
-	p.downlink.charge(now, len(stored.data)+p.config.PacketOverhead)
+	p.downlink.chargeUntracked(now, len(stored.data)+p.config.PacketOverhead)
 	p.output.SendRTP(stored.data, nil)
 }
 

@@ -38,8 +38,8 @@ const (
 	minWindow        = 16_000
 	// Video that has been withheld for withholdNoticeTime is reported as paused.
 	withholdNoticeTime = 500 * time.Millisecond
-	// takeoverCaution keeps a lossy link on the lowest layers while every tile's keyframe arrives at once.
-	takeoverCaution = time.Second
+	// takeoverUpgradeDelay keeps a lossy link on the lowest layers while every tile's keyframe arrives at once.
+	takeoverUpgradeDelay = time.Second
 )
 
 // downlink paces everything that one receiver is sent, within its estimate.
@@ -89,7 +89,7 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 		// A live old owner still sends for a while, which looks like a collapse.
 		d.estimator.RaiseProbeRate(p.engine.loop.Now().Add(restorationTime))
 		if d.isLossy() {
-			d.upgradeTime = p.engine.loop.Now().Add(takeoverCaution)
+			d.upgradeTime = p.engine.loop.Now().Add(takeoverUpgradeDelay)
 		}
 	}
 	d.updateEstimate()
@@ -136,7 +136,7 @@ func (d *downlink) handleFeedback(body []byte) {
 	d.updateEstimate()
 	d.pacer.HoldUntil(d.estimator.GetDrainTime())
 	if allocated := p.view.allocation.estimate; d.estimate < allocated.Scale(0.9) || d.estimate > allocated.Scale(1.3) {
-		p.view.allocate()
+		p.view.allocateLayers()
 	}
 	d.handleUnreportedPackets(now, results)
 	for index := range results {
@@ -148,8 +148,8 @@ func (d *downlink) handleTick(now eventloop.Time) {
 	d.updateEstimate()
 	d.history.ExpireBefore(now.Add(-feedbackTimeout - d.estimator.GetMinRTT()))
 	p := d.participant
-	if p.isConnected && !p.engine.isDeaf(now) && d.probe.ID == 0 && len(p.view.slots) > 0 && d.estimate < p.engine.receiverLimit &&
-		(d.pacer.GetBacklog(now) <= 2*burstTime || p.view.allocation.videoCost == 0) && now >= d.upgradeTime.Add(-takeoverCaution/2) && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
+	if p.isConnected && !p.engine.hasNoInput(now) && d.probe.ID == 0 && len(p.view.slots) > 0 && d.estimate < p.engine.receiverLimit &&
+		(d.pacer.GetBacklog(now) <= 2*burstTime || p.view.allocation.videoCost == 0) && now >= d.upgradeTime.Add(-takeoverUpgradeDelay/2) && d.hasHeadroom(now, min(d.estimate.GetBytes(60*time.Millisecond), 10_000), audioReserve) {
 		if probe, isDue := d.estimator.PollProbe(now, d.getProbeDemand()); isDue {
 			d.probe = activeProbe{Probe: probe}
 		}
@@ -201,9 +201,9 @@ func (d *downlink) sendPackets() {
 // getSendTime returns when the next video packet may leave.
 func (d *downlink) getSendTime(now eventloop.Time) eventloop.Time {
 	// After a stall a standby has probably taken over, and this video would only fill the link ahead of that node's.
-	if d.participant.engine.isDeaf(now) || d.participant.hasJustStalled(now, longStallThreshold) {
+	if d.participant.engine.hasNoInput(now) || d.participant.hasJustStalled(now, longStallThreshold) {
 		d.probe.ID = 0
-		return now.Add(deafTime / 10)
+		return now.Add(inputTimeout / 10)
 	}
 	// A collapse leaves many dropped packets in flight, so the window binds only without feedback.
 	if d.isSilent(now) && d.history.GetBytesInFlight() > max(d.estimate.GetBytes(d.estimator.GetMinRTT()+windowTime), minWindow) {
@@ -263,8 +263,8 @@ func (d *downlink) sendRTP(now eventloop.Time, header, payload []byte, record *s
 	d.repair.packets[sequence%historySize] = *record
 }
 
-// charge counts a packet that transport feedback does not cover: RTCP, STUN or an audio resend.
-func (d *downlink) charge(now eventloop.Time, size int) {
+// chargeUntracked counts a packet that transport feedback does not cover: RTCP, STUN or an audio resend.
+func (d *downlink) chargeUntracked(now eventloop.Time, size int) {
 	d.untrackedBytes = d.takeUntrackedBytes(now) + size
 	d.untrackedTime = now
 	d.chargeBudget(now, size)

@@ -22,11 +22,11 @@ const (
 
 const (
 	// An upper layer starts when startShare of its full bitrate fits the uplink
-	// and calmTime has passed without a queue. It stops below stopShare. An
+	// and minUncongestedTime has passed without a queue. It stops below stopShare. An
 	// earlier start raises both quality and stall.
-	startShare = 0.6
-	stopShare  = 0.42
-	calmTime   = 500 * time.Millisecond
+	startShare         = 0.6
+	stopShare          = 0.42
+	minUncongestedTime = 500 * time.Millisecond
 	// minLayerShare of its full bitrate is the lowest cap of an active layer.
 	minLayerShare = 0.5
 	// topLayerDelay keeps the top camera layer off on an uplink that swings: a
@@ -93,9 +93,9 @@ func (c *encodingControl) isCameraLayerActive(layer int) bool {
 	return c.encodings.Camera[layer].IsActive
 }
 
-func (c *encodingControl) isCalm(now eventloop.Time) bool {
+func (c *encodingControl) isUncongested(now eventloop.Time) bool {
 	steering := &c.uplink.steering
-	return !steering.isSteered(now) || now.Sub(steering.congestionTime) > calmTime
+	return !steering.isSteered(now) || now.Sub(steering.congestionTime) > minUncongestedTime
 }
 
 func (c *encodingControl) hasRoomForFEC(now eventloop.Time) bool {
@@ -159,7 +159,7 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 	if !source.isPublished {
 		return 0, false
 	}
-	isCalm := c.isCalm(now)
+	isUncongested := c.isUncongested(now)
 	isActive := true
 	for layer, previous := range *encodings {
 		fullBitrate := source.getDefaults()[layer].bitrate
@@ -172,12 +172,12 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 		}
 		if layer > 0 {
 			isActive = isActive && !c.uplink.steering.isRestoring(now) && now.Sub(c.neededTimes[index][layer]) < c.uplink.participant.getLayerIdleTime() &&
-				(previous.IsActive && share >= stopShare || share >= startShare && isCalm)
+				(previous.IsActive && share >= stopShare || share >= startShare && isUncongested)
 		}
 		next := protocol.Encoding{IsActive: isActive}
 		if isActive {
 			bitrate := fullBitrate.Scale(min(float64(int(max(share, minLayerShare)*bitrateSteps))/bitrateSteps, 1))
-			if previous.MaxBitrate > 0 && !isCalm {
+			if previous.MaxBitrate > 0 && !isUncongested {
 				bitrate = min(bitrate, bwe.Bitrate(previous.MaxBitrate))
 			}
 			if source.isScreen() && layer == 0 {

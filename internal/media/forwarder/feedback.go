@@ -67,7 +67,7 @@ func (u *uplink) buildReportBlock(now eventloop.Time, stream *incomingStream) rt
 func (u *uplink) getFeedbackTicks(now eventloop.Time) int {
 	switch link := &u.participant.downlink; {
 	case now < u.steering.rawUntil:
-		// The sender must follow a troubled uplink by itself.
+		// The sender must follow a lossy or congested uplink by itself.
 		return 1
 	case u.encodings.isHeldToLowestLayer(now):
 		// Chromium forgets acknowledged packets, and appendProbeRequest needs it to hold several.
@@ -104,7 +104,7 @@ func (u *uplink) appendNACKs(compound []byte, now eventloop.Time) []byte {
 // layer's frames are single packets and measure nothing.
 func (u *uplink) appendProbeRequest(compound []byte, now eventloop.Time) []byte {
 	engine, stream := u.participant.engine, u.streams[0][0]
-	if stream == nil || !u.encodings.isHeldToLowestLayer(now) || !u.encodings.isCalm(now) {
+	if stream == nil || !u.encodings.isHeldToLowestLayer(now) || !u.encodings.isUncongested(now) {
 		return compound
 	}
 	engine.sequences = engine.sequences[:0]

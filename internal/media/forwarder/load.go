@@ -22,11 +22,11 @@ const (
 	backlogRampTime = 500 * time.Millisecond
 	// maxStandingDelay is a wait in the socket buffer that only a backlog imposes on every packet of an interval.
 	maxStandingDelay = 10 * time.Millisecond
-	// Tiles pause just above cautionLevel, and each needs a keyframe to resume. So the level passes it only
-	// after cautionTime, in which the senders stop their upper layers, and at cautionShare of the rate.
-	cautionLevel = 5
-	cautionTime  = 3 * time.Second
-	cautionShare = 0.15
+	// Tiles pause just above maxUnpausedLevel, and each needs a keyframe to resume. So the level passes it only
+	// after pauseDelay, in which the senders stop their upper layers, and at pauseRateShare of the rate.
+	maxUnpausedLevel = 5
+	pauseDelay       = 3 * time.Second
+	pauseRateShare   = 0.15
 )
 
 // Takeovers and bursts of joins add load faster than any measurement can follow, so their cost is predicted.
@@ -60,8 +60,8 @@ type loadController struct {
 	pendingUtilization float64
 	// backlogTime is how long the standing delay has exceeded maxStandingDelay.
 	backlogTime time.Duration
-	// cautionStart is when the level was last below cautionLevel.
-	cautionStart eventloop.Time
+	// belowPauseTime is when the level was last below maxUnpausedLevel.
+	belowPauseTime eventloop.Time
 }
 
 // EnableShedding makes the Engine lower video quality while its loop is short
@@ -87,12 +87,12 @@ func (e *Engine) UpdateShedding() float64 {
 	if c.backlogTime += step; c.standingDelay <= maxStandingDelay {
 		c.backlogTime = 0
 	}
-	if c.level < cautionLevel {
-		c.cautionStart = now
+	if c.level < maxUnpausedLevel {
+		c.belowPauseTime = now
 	}
 	maxLevel := float64(len(sheddingSteps) - 1)
-	if now.Sub(c.cautionStart) < cautionTime {
-		maxLevel = cautionLevel
+	if now.Sub(c.belowPauseTime) < pauseDelay {
+		maxLevel = maxUnpausedLevel
 	}
 	c.level = min(max(c.level+c.getRate()*step.Seconds(), 0), maxLevel)
 	c.previousDelay = c.standingDelay
@@ -116,8 +116,8 @@ func (c *loadController) getRate() float64 {
 	case c.utilization+c.pendingUtilization < lowUtilization:
 		return -fallRate * (lowUtilization - c.utilization - c.pendingUtilization) / lowUtilization
 	}
-	if c.level >= cautionLevel {
-		return rate * cautionShare
+	if c.level >= maxUnpausedLevel {
+		return rate * pauseRateShare
 	}
 	return rate
 }
@@ -134,7 +134,7 @@ func (c *loadController) addInheritedSession() {
 	cost := c.getSessionCost()
 	c.sessionCount++
 	if c.pendingUtilization += cost; c.utilization+c.pendingUtilization > takeoverUtilization {
-		c.level = max(c.level, min(c.level+takeoverGain*cost, cautionLevel))
+		c.level = max(c.level, min(c.level+takeoverGain*cost, maxUnpausedLevel))
 	}
 }
 

@@ -166,7 +166,7 @@ func (m *mirror) setState(state *senderState) {
 
 // handlePacket ignores errors, which the sender's own partition has counted.
 func (m *mirror) handlePacket(data []byte) {
-	m.noteInput()
+	m.recordInput()
 	packet := &m.engine.packet
 	if packet.Parse(data) != nil {
 		return

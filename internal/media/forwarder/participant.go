@@ -124,13 +124,13 @@ func (p *Participant) SetSubscription(subscription protocol.Subscription) {
 
 // HandleRTP takes one decrypted RTP packet, which it does not retain.
 func (p *Participant) HandleRTP(packet []byte) {
-	p.noteInput()
+	p.recordInput()
 	p.uplink.handlePacket(packet)
 }
 
 // HandleRTCP takes one decrypted compound RTCP packet, which it does not retain.
 func (p *Participant) HandleRTCP(compound []byte) {
-	p.noteInput()
+	p.recordInput()
 	p.engine.load.handleInputDelay(p.engine.loop.Now().Sub(p.engine.loop.GetArrivalTime()))
 	for len(compound) > 0 {
 		packet, rest, err := rtppacket.ParseRTCP(compound)
@@ -167,7 +167,7 @@ func (p *Participant) AdmitControlBytes(size int) bool {
 	if p.downlink.limiter.GetHeadroom(now) < size {
 		return false
 	}
-	p.downlink.charge(now, size)
+	p.downlink.chargeUntracked(now, size)
 	return true
 }
 
@@ -240,7 +240,7 @@ func (p *Participant) handleTick() {
 	p.uplink.handleTick(now)
 	p.sendReports(now)
 	if p.tickCount%p.getAllocationTicks() == 0 {
-		p.view.allocate()
+		p.view.allocateLayers()
 	}
 	p.downlink.handleTick(now)
 }
@@ -269,7 +269,7 @@ func (p *Participant) sendRTCP(compound []byte) {
 		if p.downlink.limiter.GetHeadroom(now) < size+controlReserve {
 			return
 		}
-		p.downlink.charge(now, size)
+		p.downlink.chargeUntracked(now, size)
 		p.downlink.sendTime = now
 		p.output.SendRTCP(compound[:end])
 		compound = compound[end:]

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// deafTime exceeds the interval of a receiver's feedback, except on the slowest uplinks.
-	deafTime = 150 * time.Millisecond
+	// inputTimeout exceeds the interval of a receiver's feedback, except on the slowest uplinks.
+	inputTimeout = 150 * time.Millisecond
 	// offlineTicks (700 ms) exceeds the 400 ms between packets of a silent microphone.
 	// It also exceeds a takeover, so that an owner that receives nothing is replaced before it reports its clients.
 	offlineTicks = 14
@@ -25,13 +25,13 @@ type presence struct {
 	wasCameraSilent bool
 }
 
-// noteInput records a packet from the client.
-func (p *Participant) noteInput() {
+// recordInput records a packet from the client.
+func (p *Participant) recordInput() {
 	p.presence.silentTicks, p.engine.inputTime = 0, p.engine.loop.Now()
 }
 
-// isDeaf reports whether the worker receives nothing. What video it still has is stale, and would delay the clients' watchdogs.
-func (e *Engine) isDeaf(now eventloop.Time) bool { return now.Sub(e.inputTime) > deafTime }
+// hasNoInput reports whether the worker receives nothing. What video it still has is stale, and would delay the clients' watchdogs.
+func (e *Engine) hasNoInput(now eventloop.Time) bool { return now.Sub(e.inputTime) > inputTimeout }
 
 func (p *Participant) updatePresence() {
 	state, link := &p.presence, &p.downlink

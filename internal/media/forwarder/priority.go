@@ -13,10 +13,10 @@ const (
 	resumeBias   = 200 * time.Millisecond
 	// lingerBias delays a tile that is being paused behind those that remain.
 	lingerBias = 100 * time.Millisecond
-	// maxSeniority bounds the priority that age earns. Beyond it frames are late anyway,
+	// maxAgeCredit bounds the priority that age earns. Beyond it frames are late anyway,
 	// and the tile with the smallest backlog goes first. A screen's frames have longer to arrive.
-	maxSeniority       = 250 * time.Millisecond
-	maxScreenSeniority = 120 * time.Millisecond
+	maxAgeCredit       = 250 * time.Millisecond
+	maxScreenAgeCredit = 120 * time.Millisecond
 )
 
 // chooseTile returns the tile whose packet is next, and its frame.
@@ -47,7 +47,7 @@ func (d *downlink) rankTile(now eventloop.Time, t *tile, head *frame) eventloop.
 		return t.queue[0].queueTime.Add(resumeBias)
 	case t.track.isScreen():
 		delay := d.estimate.GetDuration(len(head.data)-t.getSentBytes()) + time.Duration(head.temporal)*temporalBias
-		return max(t.queue[0].queueTime, now.Add(-maxScreenSeniority)).Add(delay)
+		return max(t.queue[0].queueTime, now.Add(-maxScreenAgeCredit)).Add(delay)
 	default:
 		// This is the earliest deadline, except that a large frame does not hold up the small ones of other tiles.
 		urgent, byteCount := t.findUrgentFrame(head)
@@ -55,7 +55,7 @@ func (d *downlink) rankTile(now eventloop.Time, t *tile, head *frame) eventloop.
 		if t.target.Layer < 0 {
 			delay += lingerBias
 		}
-		return max(urgent.captureTime, now.Add(-maxSeniority)).Add(delay)
+		return max(urgent.captureTime, now.Add(-maxAgeCredit)).Add(delay)
 	}
 }
 

@@ -26,7 +26,7 @@ type Room struct {
 func (e *Engine) NewRoom(config RoomConfig) *Room {
 	e.openedCount++
 	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.loop.Now(), tracks: map[protocol.Track]*track{}}
-	room.speakers = speakerSet{room: room, timer: e.loop.NewTimer(room.speakers.update)}
+	room.speakers = speakerSet{room: room, timer: e.loop.NewTimer(room.speakers.updateSpeakers)}
 	room.batchTimer = *e.loop.NewTimer(room.flushBatches)
 	e.rooms = append(e.rooms, room)
 	return room

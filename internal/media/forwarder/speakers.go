@@ -41,7 +41,7 @@ func (s *speakerSet) removeSource(source *microphone) {
 	s.sources = removeElement(s.sources, source)
 }
 
-func (s *speakerSet) update() {
+func (s *speakerSet) updateSpeakers() {
 	now := s.room.engine.loop.Now()
 	s.sources = slices.DeleteFunc(s.sources, func(source *microphone) bool {
 		source.isListed = now.Sub(source.speechTime) <= hangoverTime

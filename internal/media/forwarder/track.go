@@ -193,7 +193,7 @@ func (t *track) updateLayers(now eventloop.Time) {
 	}
 	if hasChanged {
 		for _, tile := range t.tiles {
-			tile.view.allocate()
+			tile.view.allocateLayers()
 		}
 	}
 }

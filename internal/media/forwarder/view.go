@@ -101,7 +101,7 @@ func (v *view) setTiles(requested []protocol.Tile) {
 		v.detachTile(t)
 	}
 	v.assignSlots()
-	v.allocate()
+	v.allocateLayers()
 }
 
 func (v *view) detachTile(t *tile) {

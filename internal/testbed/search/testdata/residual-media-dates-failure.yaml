@@ -1,4 +1,4 @@
-# A deaf owner's last packets made the failure seem later.
+# The last packets of an owner that received nothing made the failure seem later.
 seed: 9013582
 duration: 33s
 cluster: {sfu_nodes: 4, zones: 1, node_max_participants: 0}
