@@ -3,7 +3,7 @@
 ## Problem
 
 The goal is 20,000 joins a second, ten times the target's surge. The highest valid rate was 3,900, because one generator process has 20,000 files and fell behind.
-**The goal is still missed.** [load.md](../docs/load.md#the-join-surge) has the current figures.
+**The store alone now meets the goal; with real clients it is still missed.** [load.md](../docs/load.md#the-join-surge) has the current figures.
 
 `bench/surge/run.sh` splits the generator into processes. With that alone, 94b16c8 took 9,200 joins a second on a quiet machine of 32 vCPUs, at p99 1.0 to 1.9 s, and
 two of three runs were invalid. At 7a5f294 the p99 was 184 to 374 ms, and one of three was invalid.
@@ -49,3 +49,32 @@ Beyond this rate, rooms must be hashed over several stores. No transaction spans
 `BenchmarkLargeRoster` holds 720,000 members in 120,000 rooms. We expected compaction or the header scan to break first, and neither did. The admin API's room list did:
 it read every header in one request, which outlasted the store's deadline. It now reads pages of about 1,000. The next is the backup, which is one
 read: it took 19 to 34 s, and one member ended that run at 4 GB instead of 1.8.
+
+## Two keys for a join
+
+A profile of the applying thread showed that its cost follows the keys: puts 43%, the condition 16%, decoding the request 20%, mostly as cache misses in etcd's index. Gateways, nodes and
+generators had flat profiles, with a third of the gateway in `write`.
+
+| Option | Verdict |
+|---|---|
+| **Write a member's key only when its change leaves the log** | Chosen (4e7cb4f). Replaying the log over the keys is idempotent, so format 1 opens with the same code. A member who stays under 10 minutes never gets a key. |
+| Send a batch as one flat transaction, and nest it only if a condition fails | No gain; b646907, removed in 0955519. |
+| Keep the latest changes in the header, for one key | Not built. Every lookup and scan would decode them, and the condition would carry them too. |
+| Hash rooms over several stores | Not built. It would not help on one machine, and each store needs its own detection of a loss. |
+
+We had rejected a new format because it would end rolling upgrades. It does not: heartbeats say which format a process reads, and a claim chooses the new one only when all do.
+An upgrade from d7828ec under churn, one process at a time, had no violation or rejoin.
+
+`BenchmarkRosterJoins` with 400 nodes, alternately, in joins a second and µs of the three members for a join:
+
+| Rooms in progress | Idle share of the machine | d7828ec | Two keys | Two keys, flat |
+|---|---|---|---|---|
+| 800 | About half | 12,022; 13,241; 11,622 | 13,150; 16,458; 12,528 | 14,004; 16,323; 14,287 |
+| 3,200 | 60 to 80% | 16,657; 16,001 (527, 550 µs) | **21,474; 20,539** (433, 440 µs) | 18,662; 19,217 |
+| 3,200 | None | 9,156 (451 µs) | 10,321 (382 µs) | |
+
+With 800 rooms the benchmark measured latency, since each room waits for a write and then a read. It now has 3,200, so only figures of one row compare.
+
+With real clients we got no valid run above the earlier rate: the machine was never more than 88% idle, and the generators fell behind. At 16,000 a second offered, alternately, the p99 was
+1,186, 1,113 and 725 ms, against 1,590, 1,526 and 2,086 ms for d7828ec; all six runs were invalid. In an earlier pair the order was the reverse, 1,575 against 1,282 ms, and only the old code's run was valid.
+A join cost 1.4 ms over all roles in both versions, so 20,000 a second need about 28 cores that do nothing else. The stores saved 25 µs, and the nodes spend 30 µs more, partly for the standbys' copies of the log.
