@@ -98,6 +98,9 @@ that is on time left about 50 ms after the fall. The owed tiles alone take about
 
 We expected the seven points of quality above the goal to buy a third less stall. Three designs spent them, and each bought under a tenth, so the quality stays.
 
+On `peak.yaml` the kept changes together took one seed from 7.72 to 7.17% for the worst 1%, and from 3.85 to 3.57% on weak links, at the same quality. Two other seeds then
+scored 7.4 and 7.9%, so the gain is smaller than the difference between seeds. On the 3G traces stall fell from 6.6 to 5.8%, and on the other link shapes it stayed within the noise.
+
 In the all-hands, nine tenths of the stall follows a fall by three times or more. Its quality is bounded by the node: 2 Mbps a receiver is 77% of what the metric counts as usable,
 and headers, audio redundancy and repair leave about 62% of a weak link as payload, so about 48% is the most that this design can score.
 
