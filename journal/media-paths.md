@@ -104,3 +104,8 @@ Six of 24 runs failed so while the machine ran other work.
 
 The SDK already rejoins then, and media continues on the earlier pair for those 5 s. A second restart would be sooner, but Firefox closes the working generation when it gets one; it was not built.
 The test now runs on `::1`, where the machine's other sockets are not, with unchanged assertions.
+
+### Result
+
+Three at a time, the TCP test passed 60 of 60 runs twice, and the TLS test 60 of 60 at 4a62d3f. Two earlier series over TLS each had one failure from another cause. One is the first keyframe, in
+[browser-sdk.md](browser-sdk.md). In the other, Firefox's connection to the test closed during an ICE restart, as if the browser had crashed; we did not find out why.
