@@ -102,9 +102,25 @@ expected; witnesses and new standbys probably account for them. The budget had n
 
 ## 400 processes on one machine
 
-Both attempts saturated the 32 vCPUs. In the first, other jobs took 8 cores, only 22,065 of 72,169 were admitted, and with generators 7 s late the checker counted thousands of violations,
+The first two attempts saturated the 32 vCPUs. In the first, other jobs took 8 cores, only 22,065 of 72,169 were admitted, and with generators 7 s late the checker counted thousands of violations,
 which I did not examine. In the second the machine was free, each node had one thread and joins were slower. All but 24 were admitted, with no violation, but the nodes still took
 17 cores: 4.4% each, probably for the 50 ms heartbeats, which share one time grid and so wake all 400 together.
+
+After the [cuts in a node's fixed cost](control-traffic.md) they took 14 cores without joins, and gateways, stores and generators 9 more. Six further attempts, none valid:
+
+| Attempt | What happened |
+|---|---|
+| 1 | Thousands of takeovers from the first seconds. A paused simulation held 68 GB, and the kernel compacted memory for huge pages, 150 times a second. Browser tests ran too. Stopped; huge pages were off from then on. |
+| 2 | No needless takeover, through 20,000 joins in 10 s and six failed nodes. After the gateway's crash the generators' CPU doubled and they never finished. Probably 14,400 connections to each of five addresses exhausted the fast range of local ports. |
+| 3, ten gateways | Saturated from 64 to 73 s, at the end of the surge: 1,390 needless takeovers, and one violation of promise 3, in speech that began inside that period. |
+| 4, seven gateways, a surge of 20 s | A test run used four cores, and the host stole up to one. It saturated at 23 s and for good from 57 s: 7,306 needless takeovers, 19,561 joins never admitted, every final read timed out, and 8, 25 and 43 violations of promises 3, 4 and 5, with generators up to 7.8 s late. I did not examine those. |
+| 5, 600 joins a second, half the audio | The host stole 2 to 4.6 cores. Stopped. |
+| 6, the same | 6 cores or more were idle until 108 s, which is 120 s after the nodes' start. Then 742 rooms were taken from healthy nodes, and it recovered by itself. No violation, but the generators' lag p99 was 103 ms. |
+
+The Go runtime collects garbage at least every two minutes, so 400 processes that start together probably did so together. I had no time to test that, by staggering the starts or with `GOGC=off`.
+200 nodes with a surge of 10,235 in 10 s were valid and clean, with 11 cores idle.
+
+Attempt 4 shows a limit that the rules against bursts do not remove: when every node is short of CPU at once, takeovers only add work, and nothing stops them.
 
 ## Full media in the simulator
 
@@ -115,7 +131,7 @@ would have cost about 1 MB of pools for each further worker, and the control pla
 The memory estimate was wrong. The heap reached its limit of 66 GiB at 114 s, just after the surge, and a virtual second then took 4 to 6 minutes, mostly in the garbage collector. I ended the run at 117 s with a
 temporary patch that shortens the plan at that instant. It had taken 27,700 CPU-seconds.
 
-It found a violation of promise 2, in one of 73,256 participants. A sender had been alone in its room, and had lost frame 16 for good. Nobody asked for a keyframe, so its stream stayed blocked. After 256 base frames the
+It found 80 violations of promise 2. The 20 that the report lists are consecutive frames of one of the 73,256 participants. A sender had been alone in its room, and had lost frame 16 for good. Nobody asked for a keyframe, so its stream stayed blocked. After 256 base frames the
 8-bit TL0PICIDX repeated, frame 1040 counted as the successor of frame 12, and the first receiver joined in that very second. 420 runs of that room alone did not repeat it; the number 1040 = 16 + 4 × 256 gave it away.
 A test with that history failed the same way. A stream now continues across missing packets for at most 4 s (0692294).
 
