@@ -108,7 +108,7 @@ const (
 	PauseNoSlot PauseReason = "no-slot"
 	// PauseCodec means that the receiver did not negotiate the sender's codec.
 	PauseCodec PauseReason = "codec"
-	// PauseOverload means that the node lacks the CPU to forward the tile.
+	// PauseOverload means that the node lacks the CPU or the egress to forward the tile.
 	PauseOverload PauseReason = "overload"
 )
 
@@ -134,8 +134,8 @@ type Speakers struct {
 	// Dominant is the latest member to speak for a sustained time, or 0.
 	Dominant MemberID   `json:"dominant"`
 	Active   []MemberID `json:"active"`
-	// IsIncomplete means that some member with a microphone has not reached the
-	// room's new owner yet, so that a speaker may be unlisted and inaudible.
+	// IsIncomplete means that some member with a microphone is rejoining or has not reached
+	// the room's new owner yet, so that a speaker may be unlisted and inaudible.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 }
 

@@ -45,7 +45,7 @@ var pauseExplanations = map[protocol.PauseReason]string{
 	protocol.PauseSender:   "their senders deliver no video",
 	protocol.PauseNoSlot:   "the member has no free video slot",
 	protocol.PauseCodec:    "the member cannot decode their codec",
-	protocol.PauseOverload: "the node is out of CPU",
+	protocol.PauseOverload: "the node is out of CPU or egress",
 }
 
 func describeQuality(stats wire.MemberStats) Quality {

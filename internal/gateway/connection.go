@@ -262,7 +262,7 @@ func (c *Connection) sendHeartbeat() {
 		IsOwnerDown: c.servedEpoch != 0 && !c.route.isOwnerAnswering(), Epoch: uint32(c.servedEpoch),
 	}
 	heartbeat.IsOwnerCutOff = heartbeat.IsOwnerAlive && c.route.link.peer.Load.IsMediaSilent
-	heartbeat.IsOwnerUnstable = heartbeat.IsOwnerAlive && c.route.link.isUnstable()
+	heartbeat.IsOwnerUnstable = c.isAttached && c.route.isOwnerAnswering() && c.route.link.isUnstable()
 	c.socket.Send(protocol.ServerMessage{Heartbeat: heartbeat}.Encode())
 }
 

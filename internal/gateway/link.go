@@ -149,7 +149,7 @@ func (l *nodeLink) resetID() {
 }
 
 func (l *nodeLink) isUnstable() bool {
-	return l.peer.Load.IsStalling || l.gateway.loop.Now() < l.unstableUntil
+	return l.peer.Load.IsStalling || l.peer.Load.IsDraining || l.gateway.loop.Now() < l.unstableUntil
 }
 
 func (l *nodeLink) updateState() {

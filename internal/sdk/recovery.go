@@ -33,8 +33,14 @@ type recovery struct {
 	suspicionTime eventloop.Time
 	// wasSpeechHeard means that the failure interrupted another member.
 	wasSpeechHeard bool
-	// ownTurnTime follows the client's own speech from the failure until its first pause.
-	ownTurnTime eventloop.Time
+	// firstSpeechTime and lastSpeechTime bound the speech that has arrived during the wait.
+	firstSpeechTime, lastSpeechTime eventloop.Time
+	// alertTime is the latest sign other than a silence.
+	alertTime eventloop.Time
+	// wasOwnerStable means that a gateway has reported that during this session.
+	wasOwnerStable bool
+	// followsFailure means that the previous session failed, and did not merely miss a sender.
+	followsFailure bool
 	// trustTime is from when a report that the owner is alive ends the wait for audio.
 	trustTime            eventloop.Time
 	tiles, previousTiles []protocol.TileState
@@ -43,21 +49,37 @@ type recovery struct {
 	speech               speechState
 }
 
+// newSuccessor returns the state for the session that replaces this one.
+func (r *recovery) newSuccessor(cause RejoinCause) recovery {
+	return recovery{client: r.client, speech: r.speech, alertTime: r.alertTime, followsFailure: cause != "" && cause != RejoinRecoveryTimeout}
+}
+
+// handleConnected starts an alertPeriod if the other members may still be recovering from the same failure.
+func (r *recovery) handleConnected() {
+	if r.connectTime = r.client.loop.Now(); r.followsFailure {
+		r.alertTime = r.connectTime
+	}
+}
+
 // handleOwnerDegradation covers an owner that stalls or has lost its peers, and that no standby
 // replaces for this client. It may forward some media, but not that of every tile, of a member
 // that it awaits, or of those who have moved to a standby.
-func (r *recovery) handleOwnerDegradation() {
+func (r *recovery) handleOwnerDegradation() { r.handleOwnerReport(len(r.client.session.standbys) == 0) }
+
+// handleOwnerInstability covers an owner that has just stalled or been unreachable. It may have lost frames, or been replaced without knowing it.
+func (r *recovery) handleOwnerInstability() { r.handleOwnerReport(false) }
+
+func (r *recovery) handleOwnerReport(mayBeLeftBehind bool) {
 	now := r.client.loop.Now()
-	if r.pollAudio(); r.audioFailureTime == 0 && (r.speech.isIncomplete || len(r.client.session.standbys) == 0) {
+	// A sender who was missing before this session would otherwise cost a rejoin for each report of one fault.
+	if r.wasOwnerStable || r.speech.incompleteTime == 0 || r.speech.incompleteTime > r.connectTime {
+		r.alertTime = now
+	}
+	if r.pollAudio(); r.audioFailureTime == 0 && mayBeLeftBehind {
 		r.expectAudio(now.Add(-staleReportPeriod), now)
 		r.audioFailureTime = max(r.audioFailureTime, r.connectTime)
 	}
-	r.handleOwnerInstability()
-}
-
-// handleOwnerInstability covers an owner that has just stalled or been unreachable. It may have lost frames, or been replaced without knowing it.
-func (r *recovery) handleOwnerInstability() {
-	if r.isConfirmationRecent() {
+	if r.isConfirmationRecent() && r.speech.incompleteTime == 0 {
 		r.speech.reportTime = 0
 	}
 	r.startVideoWaitFromPictures()
@@ -65,11 +87,12 @@ func (r *recovery) handleOwnerInstability() {
 
 // canTrustOwner reports whether a report that the owner is alive would end the wait.
 func (r *recovery) canTrustOwner() bool {
-	return r.trustTime != eventloop.Never && r.videoFailureTime == 0 && !r.speech.isIncomplete
+	return r.trustTime != eventloop.Never && r.videoFailureTime == 0 && !r.isSenderMissing(r.audioFailureTime)
 }
 
 func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 	r.expectVideo(r.expectAudio(mediaTime, eventloop.Never))
+	r.alertTime, r.speech.incompleteTime = r.suspicionTime, r.suspicionTime
 }
 
 // restartDeadlines follows an outage that may have been the client's own. Audio is
@@ -77,7 +100,7 @@ func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 func (r *recovery) restartDeadlines() {
 	now := r.client.loop.Now()
 	r.startAudioWait(now, r.wasSpeechHeard)
-	r.suspicionTime, r.trustTime, r.restartTime = now, now, now
+	r.suspicionTime, r.alertTime, r.trustTime, r.restartTime = now, now, now, now
 	if r.videoFailureTime != 0 {
 		r.videoFailureTime = now
 	}

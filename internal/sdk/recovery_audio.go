@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,21 +11,30 @@ import (
 
 const (
 	// speechTimeout is how long audio may be absent after another member is listed
-	// as speaking, or after the client's own speech while the list is incomplete.
+	// as speaking. A pause of this length also ends a turn.
 	speechTimeout = 300 * time.Millisecond
+	// Speech must last minSpeechDuration to end a wait, since a node that wakes first forwards a burst from
+	// before the failure. Meanwhile each frame postpones the deadline by speechGapTimeout.
+	minSpeechDuration = 80 * time.Millisecond
+	speechGapTimeout  = 150 * time.Millisecond
 	// resumeReportDelay is how long a member's link may have worked again before the owner hears of it.
 	resumeReportDelay = 400 * time.Millisecond
+	// alertPeriod is how long after a sign of failure each pause counts while a sender is missing, since a further fault may give no sign.
+	alertPeriod = 5 * time.Second
+	// A rejoin would not bring a missing sender back, and would interrupt the client's own media. So the
+	// request waits up to senderDelay past the deadline, and up to quietRoomDelay if no other member is listed.
+	senderDelay    = 1500 * time.Millisecond
+	quietRoomDelay = 5 * time.Second
 )
 
 // speechState outlasts a session.
 type speechState struct {
 	// otherSpeakerTime is since when another member has been listed as speaking, or 0.
 	otherSpeakerTime eventloop.Time
-	// ownSpeechTime is when the client last sent speech, and ownStartTime when that turn began.
-	ownSpeechTime, ownStartTime eventloop.Time
-	// reportTime is when the list arrived.
-	reportTime   eventloop.Time
-	isIncomplete bool
+	// ownSpeechTime is when the client last sent speech, and reportTime when the list arrived.
+	ownSpeechTime, reportTime eventloop.Time
+	// incompleteTime is since when the present owner may lack a sender, or 0.
+	incompleteTime eventloop.Time
 }
 
 func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
@@ -32,34 +42,46 @@ func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
 	if r.pollAudio(); speakers.IsIncomplete && r.audioFailureTime != 0 && r.getAudioDeadline() == eventloop.Never {
 		r.startAudioWait(max(r.audioFailureTime, now.Add(-resumeReportDelay)), false)
 	}
-	speech.reportTime, speech.isIncomplete = now, speakers.IsIncomplete
+	if speech.reportTime, speech.incompleteTime = now, cmp.Or(speech.incompleteTime, now); !speakers.IsIncomplete {
+		speech.incompleteTime = 0
+	}
 	if !slices.ContainsFunc(speakers.Active, func(id protocol.MemberID) bool { return id != r.client.memberID }) {
 		speech.otherSpeakerTime = 0
 	} else if speech.otherSpeakerTime == 0 {
 		speech.otherSpeakerTime = now
 	}
+	r.pollAudio()
 }
 
-func (r *recovery) handleOwnSpeech() {
-	now := r.client.loop.Now()
-	if now.Sub(r.speech.ownSpeechTime) >= speechTimeout {
-		r.speech.ownStartTime = now
-	}
-	if r.speech.ownSpeechTime = now; r.speech.ownStartTime <= r.audioFailureTime {
-		r.ownTurnTime = now
-	}
+func (r *recovery) handleOwnSpeech() { r.speech.ownSpeechTime = r.client.loop.Now() }
+
+// isSenderMissing reports whether a failure may be keeping a member from the owner.
+func (r *recovery) isSenderMissing(at eventloop.Time) bool {
+	return r.speech.incompleteTime != 0 && r.alertTime != 0 && at.Sub(r.alertTime) < alertPeriod
 }
 
 func (r *recovery) startAudioWait(failureTime eventloop.Time, wasSpeechHeard bool) {
-	r.audioFailureTime, r.wasSpeechHeard, r.ownTurnTime = failureTime, wasSpeechHeard, 0
-	if r.speech.ownStartTime <= failureTime {
-		r.ownTurnTime = r.speech.ownSpeechTime
-	}
+	r.audioFailureTime, r.wasSpeechHeard, r.firstSpeechTime = failureTime, wasSpeechHeard, 0
 }
 
 // pollAudio ignores speech that may have come from the previous owner.
 func (r *recovery) pollAudio() {
-	if r.audioFailureTime != 0 && r.client.session.media.receiver.GetSpeechTime() > r.suspicionTime.Add(maxApplyDelay) {
+	if session := r.client.session; session == nil || !session.isConnected() {
+		return
+	}
+	now, speechTime := r.client.loop.Now(), r.client.session.media.receiver.GetSpeechTime()
+	if r.audioFailureTime == 0 && r.isSenderMissing(now) {
+		r.startAudioWait(max(speechTime, now.Add(-staleReportPeriod), r.connectTime), false)
+	}
+	if r.audioFailureTime == 0 || speechTime <= max(r.audioFailureTime, r.suspicionTime.Add(maxApplyDelay)) {
+		return
+	}
+	r.firstSpeechTime, r.lastSpeechTime = cmp.Or(r.firstSpeechTime, speechTime), speechTime
+	switch {
+	case speechTime.Sub(r.firstSpeechTime) < minSpeechDuration:
+	case r.isSenderMissing(speechTime):
+		r.startAudioWait(speechTime, false)
+	default:
 		r.audioFailureTime = 0
 	}
 }
@@ -87,19 +109,20 @@ func (r *recovery) expectAudio(mediaTime, trustTime eventloop.Time) eventloop.Ti
 		r.startAudioWait(failureTime, wasSpeechHeard)
 		r.trustTime = trustTime
 	}
-	r.suspicionTime, r.trustTime = now, max(r.trustTime, trustTime)
+	r.audioFailureTime, r.suspicionTime, r.trustTime = min(r.audioFailureTime, failureTime), now, max(r.trustTime, trustTime)
 	return failureTime
 }
 
 func (r *recovery) handleSilence(mediaTime eventloop.Time) {
-	if r.speech.otherSpeakerTime != 0 || r.speech.isIncomplete || r.hasHeardSpeech(mediaTime) {
+	if r.speech.otherSpeakerTime != 0 || r.hasHeardSpeech(mediaTime) {
 		r.expectAudio(mediaTime, mediaTime.Add(staleReportPeriod))
 	}
 }
 
 // handleOwnerAlive ends the wait unless there was a takeover, or the owner itself waits for a sender: audio that a running owner does not deliver is the fault of a link.
 func (r *recovery) handleOwnerAlive() {
-	if r.client.loop.Now() >= r.trustTime && !r.speech.isIncomplete {
+	r.wasOwnerStable = true
+	if r.client.loop.Now() >= r.trustTime && !r.isSenderMissing(r.audioFailureTime) {
 		r.audioFailureTime = 0
 	}
 }
@@ -108,27 +131,38 @@ func (r *recovery) handleOwnerAlive() {
 // some media. A greater age than silenceTimeout means that the client itself was out of reach.
 func (r *recovery) handleFailureAge(age time.Duration) {
 	if r.audioFailureTime != 0 && age <= silenceTimeout {
-		r.audioFailureTime = min(r.audioFailureTime, r.client.loop.Now().Add(-age))
+		r.audioFailureTime = min(r.audioFailureTime, r.client.loop.Now().Add(-age-r.client.getSender().GetMaxDownlinkDelay()))
 	}
 }
 
-// getAudioDeadline accepts silence only if the owner has confirmed it, or while the client itself is the only speaker.
+// getAudioDeadline accepts silence only if the owner has confirmed it.
 func (r *recovery) getAudioDeadline() eventloop.Time {
-	speech, onsetTime := &r.speech, eventloop.Never
-	if speech.isIncomplete || speech.reportTime < r.suspicionTime {
-		if onsetTime = r.ownTurnTime; r.wasSpeechHeard {
-			onsetTime = 0
-		}
-	}
-	if speech.otherSpeakerTime != 0 {
-		onsetTime = min(onsetTime, speech.otherSpeakerTime)
-		// The new owner may have missed the interrupted speaker for a moment.
-		if r.wasSpeechHeard && speech.otherSpeakerTime.Sub(r.audioFailureTime) < audioRecoveryTimeout {
-			onsetTime = 0
-		}
-	}
-	if r.audioFailureTime == 0 || onsetTime == eventloop.Never || !r.client.rights.CanSubscribe {
+	speech, deadline := &r.speech, max(r.audioFailureTime.Add(audioRecoveryTimeout), r.lastSpeechTime.Add(speechGapTimeout))
+	switch {
+	case r.audioFailureTime == 0 || !r.client.rights.CanSubscribe:
 		return eventloop.Never
+	case speech.incompleteTime != 0 || speech.reportTime < r.suspicionTime:
+		return deadline
+	case speech.otherSpeakerTime == 0:
+		return eventloop.Never
+	case r.wasSpeechHeard && speech.otherSpeakerTime < deadline:
+		// The new owner may have missed the interrupted speaker for a moment.
+		return deadline
+	default:
+		return max(deadline, speech.otherSpeakerTime.Add(speechTimeout))
 	}
-	return max(r.audioFailureTime.Add(audioRecoveryTimeout), onsetTime.Add(speechTimeout))
+}
+
+// shouldPostponeRequest applies to an overdue session that still receives packets.
+func (r *recovery) shouldPostponeRequest() bool {
+	now, speech := r.client.loop.Now(), &r.speech
+	if r.videoFailureTime != 0 && now.Sub(r.videoFailureTime) >= videoRecoveryTimeout {
+		return false
+	}
+	overdueDuration := now.Sub(r.getAudioDeadline())
+	isSenderAwaited := speech.incompleteTime != 0 && speech.incompleteTime <= speech.reportTime
+	if speech.otherSpeakerTime != 0 {
+		return isSenderAwaited && overdueDuration < senderDelay
+	}
+	return (isSenderAwaited || now.Sub(speech.ownSpeechTime) < speechTimeout) && overdueDuration < quietRoomDelay
 }

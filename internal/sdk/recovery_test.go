@@ -9,7 +9,7 @@ import (
 )
 
 func TestRecoveryDeadlines(t *testing.T) {
-	const never = 6 * time.Second
+	const never = 8 * time.Second
 	otherCamera := protocol.Track{MemberID: 1, Source: protocol.SourceCamera}
 	newSlots := func(reason protocol.PauseReason) *protocol.Slots {
 		return &protocol.Slots{Tiles: []protocol.TileState{{Track: otherCamera, Paused: reason}}, DownlinkBitrate: 1e6}
@@ -24,15 +24,17 @@ func TestRecoveryDeadlines(t *testing.T) {
 		isSpeaking              bool
 		minDelay, maxDelay      time.Duration
 	}{
-		"confirmed silence":             {speakers: silence, minDelay: never, maxDelay: never},
-		"unconfirmed silence":           {minDelay: 750 * time.Millisecond, maxDelay: time.Second},
-		"inaudible speaker":             {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
-		"missing sender":                {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: senderDelay, maxDelay: senderDelay + 100*time.Millisecond},
-		"own speech":                    {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: never, maxDelay: never},
-		"tile without a picture":        {speakers: silence, slotsBefore: newSlots(""), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
-		"tile that lost a sender":       {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
-		"tile of an unreachable sender": {speakers: silence, slotsBefore: newSlots(""), slotsAfter: unreachableSender, minDelay: never, maxDelay: never},
-		"tile that was paused":          {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
+		"confirmed silence":                    {speakers: silence, minDelay: never, maxDelay: never},
+		"unconfirmed silence":                  {minDelay: 750 * time.Millisecond, maxDelay: time.Second},
+		"inaudible speaker":                    {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
+		"missing sender":                       {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: 5750 * time.Millisecond, maxDelay: 6 * time.Second},
+		"missing sender and inaudible speaker": {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}, IsIncomplete: true}, minDelay: 2250 * time.Millisecond, maxDelay: 2500 * time.Millisecond},
+		"own speech":                           {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: 5750 * time.Millisecond, maxDelay: 6 * time.Second},
+		"tile without a picture":               {speakers: silence, slotsBefore: newSlots(""), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile that lost a sender":              {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile of an unreachable sender":        {speakers: silence, slotsBefore: newSlots(""), slotsAfter: unreachableSender, minDelay: never, maxDelay: never},
+		"tile that the node withholds":         {speakers: silence, slotsBefore: newSlots(protocol.PauseOverload), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile that was paused":                 {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCall(t)
@@ -51,7 +53,7 @@ func TestRecoveryDeadlines(t *testing.T) {
 			for c.getRejoinRequestCount() == 0 && c.loop.Now().Sub(failureTime) < never {
 				c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
 				c.loop.RunFor(10 * time.Millisecond)
-				if test.minDelay == senderDelay && c.loop.Now().Sub(failureTime) >= time.Second && len(getEvents[Rejoining](c.fixture)) == 0 {
+				if test.minDelay < never && test.slotsBefore == nil && c.loop.Now().Sub(failureTime) >= time.Second && len(getEvents[Rejoining](c.fixture)) == 0 {
 					t.Fatal("the application was not told of the rejoin within 1 s")
 				}
 			}

@@ -86,7 +86,7 @@ func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
 			previous.Paused = ""
 		}
 		hasWithheldTile = hasWithheldTile || tile.Paused == protocol.PauseDownlink
-		if tile.Paused == "" || tile.Paused == protocol.PauseSender && previous.Paused != protocol.PauseSender {
+		if tile.Paused == "" || tile.Paused == protocol.PauseOverload || tile.Paused == protocol.PauseSender && previous.Paused != protocol.PauseSender {
 			isMissing, areSendersUnreachable = true, areSendersUnreachable && tile.IsSenderUnreachable
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	// report extends the silence to staleReportTimeout only.
 	staleReportPeriod  = 600 * time.Millisecond
 	staleReportTimeout = 900 * time.Millisecond
+	// heartbeatTimeout is when the gateway has missed a heartbeat, and may be unable to report a failure.
+	heartbeatTimeout = 1300 * time.Millisecond
 	// ownerChangePeriod covers the time after a takeover in which a gateway
 	// reports no owner as alive. A session that has had no media since is then merely idle.
 	ownerChangePeriod = 3 * time.Second
@@ -31,9 +33,6 @@ const (
 	recoveryDelay = 300 * time.Millisecond
 	// takeoverDelay postpones a request after a takeover, which then restores media sooner than a rejoin would.
 	takeoverDelay = 500 * time.Millisecond
-	// senderDelay replaces it while the session works and the owner waits for another member. A
-	// rejoin would not bring that member back, and would interrupt this one's own media.
-	senderDelay = 2 * time.Second
 	// connectTimeout bounds ICE and DTLS for a new session. It and the wait for a gateway
 	// double with each failed attempt, up to maxBackoffShift times, so that a slow link connects in the end.
 	connectTimeout      = 5 * time.Second
@@ -68,8 +67,8 @@ type watchdog struct {
 	mediaTime                eventloop.Time
 	takeoverTime, joinedTime eventloop.Time
 	answerTime, rtpTime      eventloop.Time
-	// pollTime is when the timer is due.
-	pollTime eventloop.Time
+	// pollTime is when the timer is due, and silenceTime when it last found the start of a silence.
+	pollTime, silenceTime eventloop.Time
 
 	// probeTime is that of the latest ping, and unansweredTime that of the first since replyTime, or 0.
 	probeTime, unansweredTime, replyTime eventloop.Time
@@ -102,7 +101,7 @@ func (w *watchdog) handleSessionEnd() {
 		w.connectFailureCount++
 	}
 	*w = watchdog{
-		client: w.client, timer: w.timer, recovery: recovery{client: w.client, speech: w.recovery.speech},
+		client: w.client, timer: w.timer, recovery: w.recovery.newSuccessor(w.cause),
 		connectFailureCount: w.connectFailureCount, redialCount: w.redialCount,
 	}
 	w.timer.Stop()
@@ -174,9 +173,7 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = now, 0
 		if heartbeat.IsOwnerUnstable {
-			w.recovery.handleOwnerInstability()
-			w.pollSoonIfPending()
-			return
+			break
 		}
 		w.recovery.cancelUnconfirmedVideoWait()
 		// The client's address may have changed with its connection, and a rejoin would then help.
@@ -191,10 +188,14 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 			w.pollSoonIfPending()
 		}
 	}
+	if message.Heartbeat != nil && message.Heartbeat.IsOwnerUnstable && message.Heartbeat.Epoch >= uint32(session.owner.epoch) && session.isConnected() {
+		w.recovery.handleOwnerInstability()
+		w.pollSoonIfPending()
+	}
 }
 
 func (w *watchdog) handleConnected() {
-	w.recovery.connectTime = w.client.loop.Now()
+	w.recovery.handleConnected()
 	w.handlePacket(true)
 	w.client.signalling.expectMessage()
 }
@@ -214,7 +215,7 @@ func (w *watchdog) expectStandbyOffer() {
 // handleSignallingLoss discards a report that the owner is alive, which may have been delayed by
 // the same fault. If it was down, the other members may now move without this one.
 func (w *watchdog) handleSignallingLoss() {
-	w.ownerAliveTime = 0
+	w.ownerAliveTime, w.recovery.alertTime = 0, w.client.loop.Now()
 	if session := w.client.session; session != nil && session.isConnected() && w.isOwnerReportedDown {
 		w.recovery.expectAudio(w.client.loop.Now(), w.client.loop.Now())
 		w.pollSoonIfPending()
@@ -266,10 +267,11 @@ func (w *watchdog) getDeadline(now eventloop.Time) (eventloop.Time, RejoinCause)
 		return deadline, cause
 	}
 	deadline = min(deadline, w.getAnswerDeadline())
-	if !w.client.signalling.isAttached {
+	if !w.client.signalling.isAttached || now.Sub(w.replyTime) > heartbeatTimeout {
 		w.recovery.startUnconfirmedVideoWait()
 	}
-	if now.Sub(w.mediaTime) >= probeInterval && w.probeTime < w.mediaTime {
+	if now.Sub(w.mediaTime) >= probeInterval && w.silenceTime < w.mediaTime {
+		w.silenceTime = now
 		w.recovery.handleSilence(w.mediaTime)
 	}
 	if recoveryDeadline := w.recovery.pollDeadline(); recoveryDeadline < deadline {
@@ -329,8 +331,8 @@ func (w *watchdog) probeGateway(now eventloop.Time) {
 func (w *watchdog) advanceRejoin(now eventloop.Time, isOverdue bool, cause RejoinCause) {
 	canRequest := now.Sub(w.replyTime) <= replyTimeout && now >= w.requestTime
 	isOwnerTrusted := w.recovery.canTrustOwner() && w.mediaTime > w.joinedTime && w.ownerAliveTime != 0
-	isSenderAwaited := w.recovery.speech.isIncomplete && now.Sub(w.packetTime) < probeInterval && now.Sub(w.takeoverTime) < senderDelay
-	if cause == RejoinRecoveryTimeout && (isOwnerTrusted || isSenderAwaited || w.recovery.isOnlyVideoUnconfirmed()) {
+	isPostponed := now.Sub(w.packetTime) < probeInterval && w.recovery.shouldPostponeRequest()
+	if cause == RejoinRecoveryTimeout && (isOwnerTrusted || isPostponed || w.recovery.isOnlyVideoUnconfirmed()) {
 		canRequest = false
 	}
 	switch {

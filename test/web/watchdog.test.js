@@ -76,7 +76,7 @@ test('the watchdog ignores a report that the previous owner is alive', () => {
 /**
  * Runs a session that is taken over 200 ms after a failure at time 0 and then receives packets.
  * Returns the time of its rejoin, or undefined.
- * @param {{speakers?: object, sample?: object, paused?: 'downlink', senderUnreachable?: boolean, canSubscribe?: boolean, isSpeaker?: boolean, ownPauseEndMs?: number}} scenario
+ * @param {{speakers?: object, sample?: object, paused?: 'downlink' | 'overload', senderUnreachable?: boolean, canSubscribe?: boolean, isSpeaker?: boolean}} scenario
  */
 function getRecoveryRejoinTime({
   speakers,
@@ -85,7 +85,6 @@ function getRecoveryRejoinTime({
   senderUnreachable,
   canSubscribe = true,
   isSpeaker = false,
-  ownPauseEndMs = 0,
 }) {
   const recovery = new Recovery();
   const watchdog = new Watchdog(0, () => {}, recovery);
@@ -107,7 +106,7 @@ function getRecoveryRejoinTime({
       ...playing,
       time,
       pictures: [{ slot: 0, ssrc: 20, frameCount: 1 }],
-      hasSentSpeech: isSpeaker && time >= ownPauseEndMs,
+      hasSentSpeech: isSpeaker,
       ...sample,
     });
     if (verdict) return time;
@@ -122,12 +121,7 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
   ['rejoins if a listed speaker is inaudible', { sample: NO_SPEECH }, 800],
   ['accepts a silence that the owner confirms', { sample: NO_SPEECH, speakers: { active: [] } }, undefined],
   ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: INCOMPLETE }, 800],
-  ['does not interrupt a speaker', { sample: NO_SPEECH, isSpeaker: true, speakers: INCOMPLETE }, undefined],
-  [
-    'rejoins if a sender has not moved and the speaker has paused',
-    { sample: NO_SPEECH, isSpeaker: true, ownPauseEndMs: 500, speakers: INCOMPLETE },
-    800,
-  ],
+  ['tells a speaker too that a sender is missing', { sample: NO_SPEECH, isSpeaker: true, speakers: INCOMPLETE }, 800],
   ['expects no audio without the right to it', { sample: NO_SPEECH, canSubscribe: false }, undefined],
   [
     'rejoins if a tile has only its old picture',
@@ -135,6 +129,7 @@ for (const [name, scenario, expected] of /** @type {const} */ ([
     2550,
   ],
   ['waits for an unreachable sender', { sample: { pictures: [] }, senderUnreachable: true }, undefined],
+  ['rejoins if the node withholds a tile', { sample: { pictures: [] }, paused: 'overload' }, 2550],
   ['rejoins if no tile is back', { sample: { pictures: [] }, paused: 'downlink' }, 2550],
 ])) {
   test(`after a takeover the watchdog ${name}`, () => assert.equal(getRecoveryRejoinTime(scenario), expected));
@@ -167,6 +162,34 @@ test('the wait for audio resumes when an absent member returns', () => {
   assert.equal(recovery.deadline, Infinity);
   recovery.handleSpeakers(9000, { dominant: 0, active: [], incomplete: true }, self);
   assert.equal(recovery.deadline, 9400);
+});
+
+test('a request waits for a missing sender, and longer in a quiet room', () => {
+  for (const [active, requestTime] of /** @type {[number[], number][]} */ ([
+    [[2], 3100],
+    [[], 6600],
+  ])) {
+    const recovery = new Recovery();
+    recovery.handleTakeover(1000, 800);
+    recovery.handleSample({ ...SILENCE, time: 1000 }, 900);
+    assert.equal(recovery.shouldPostponeRequest(1600), false);
+    recovery.handleSpeakers(1000, { dominant: 0, active, incomplete: true }, { id: 1, canSubscribe: true });
+    assert.equal(recovery.shouldPostponeRequest(requestTime - 1), true);
+    assert.equal(recovery.shouldPostponeRequest(requestTime), false);
+  }
+});
+
+test('speech ends the wait only if it lasts, and no sender is missing', () => {
+  for (const incomplete of [false, true]) {
+    const recovery = new Recovery();
+    recovery.handleConnected(0);
+    recovery.handleTakeover(1000, 800);
+    recovery.handleSpeakers(1000, { dominant: 2, active: [2], incomplete }, { id: 1, canSubscribe: true });
+    recovery.handleSample({ ...SILENCE, time: 1200, hasReceivedSpeech: true }, 1100);
+    assert.equal(recovery.deadline, 1600);
+    recovery.handleSample({ ...SILENCE, time: 1300, hasReceivedSpeech: true }, 1200);
+    assert.equal(recovery.deadline, incomplete ? 2100 : Infinity);
+  }
 });
 
 test('a silence that a failing owner confirmed keeps the first deadline', () => {

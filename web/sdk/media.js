@@ -131,9 +131,9 @@ export class MediaSupervisor {
       if (session.connection.connectionState === 'connected') this.#handler.expectMessage();
     });
     this.#session = session;
-    this.#rejoinReason = '';
     const sendProbe = (/** @type {boolean} */ mediaSilent) => this.#handler.send({ ping: { mediaSilent } });
-    this.#watchdog = new Watchdog(performance.now(), sendProbe, this.#recovery);
+    this.#watchdog = new Watchdog(performance.now(), sendProbe, this.#recovery, this.#rejoinReason);
+    this.#rejoinReason = '';
     void monitorPath(session.connection, (sample) => this.#handleSample(session, sample));
   }
 

@@ -7,8 +7,22 @@
  */
 const AUDIO_TIMEOUT_MS = 800;
 const VIDEO_TIMEOUT_MS = 2550;
-/** How long audio may be absent after another member is listed, or after own speech while the list is incomplete. */
+/** How long audio may be absent after another member is listed. A pause of this length also ends a turn. */
 const SPEECH_TIMEOUT_MS = 300;
+/**
+ * Speech must last this long to end a wait, since a node that wakes first forwards a burst from
+ * before the failure. Meanwhile each sample with speech postpones the deadline by the gap timeout.
+ */
+const MIN_SPEECH_MS = 80;
+const SPEECH_GAP_TIMEOUT_MS = 150;
+/** How long after a sign of failure each pause counts while a sender is missing. A further fault may give no sign. */
+const ALERT_PERIOD_MS = 5000;
+/**
+ * A rejoin would not bring a missing sender back, and would interrupt the client's own media. So the request
+ * waits this long past the deadline for that sender, and longer if no other member is listed.
+ */
+const SENDER_DELAY_MS = 1500;
+const QUIET_ROOM_DELAY_MS = 5000;
 /** How long a member's link may have worked again before the owner hears of it. */
 const RESUME_REPORT_DELAY_MS = 400;
 /** How long after a failure a frame from before it may still arrive. */
@@ -39,7 +53,7 @@ export class Recovery {
   /** Nothing but the loss of the gateway suggests a failure. */
   #isVideoWaitUnconfirmed = false;
   /** When the handshake completed. */
-  connectTime = -Infinity;
+  connectTime = Infinity;
   /** When the latest outage ended. */
   #restartTime = -Infinity;
   /** From when a report that the owner is alive ends the wait for audio. */
@@ -48,15 +62,21 @@ export class Recovery {
   #wasSpeechHeard = false;
   #speechTime = -Infinity;
   #ownSpeechTime = -Infinity;
-  /** When the client's latest turn began. */
-  #ownStartTime = -Infinity;
-  /** Follows the client's own speech from the failure until its first pause. */
-  #ownTurnTime = -Infinity;
+  /** These two bound the speech that has arrived during the wait. */
+  #firstSpeechTime = Infinity;
+  #lastSpeechTime = -Infinity;
+  /** The latest sign of failure other than a silence. */
+  #alertTime = -Infinity;
+  /** A gateway has reported that during this session. */
+  #wasOwnerStable = false;
+  /** The previous session failed, and did not merely miss a sender. */
+  #followsFailure = false;
   /** Since when another member has been listed as speaking. */
   #otherSpeakerTime = Infinity;
   /** When the list of speakers arrived. */
   #reportTime = -Infinity;
-  #isListIncomplete = false;
+  /** Since when the present owner may lack a sender. */
+  #incompleteTime = Infinity;
   #canSubscribe = true;
   #roundTripMs = 0;
   #minRoundTripMs = Infinity;
@@ -78,7 +98,11 @@ export class Recovery {
 
   /** Whether a report that the owner is alive would end the wait. */
   get canTrustOwner() {
-    return this.#trustTime < Infinity && this.#videoFailureTime === Infinity && !this.#isListIncomplete;
+    return (
+      this.#trustTime < Infinity &&
+      this.#videoFailureTime === Infinity &&
+      !this.#isSenderMissing(this.#audioFailureTime)
+    );
   }
 
   /** Whether a request should wait for the next gateway's report on the owner. */
@@ -86,21 +110,49 @@ export class Recovery {
     return this.#isVideoWaitUnconfirmed && this.#getAudioDeadline() === Infinity;
   }
 
-  /** Whether the owner still waits for a member's media. */
-  get isListIncomplete() {
-    return this.#isListIncomplete;
-  }
-
   /** When the session counts as failed. */
   get deadline() {
     return Math.min(this.#getAudioDeadline(), this.#videoFailureTime + VIDEO_TIMEOUT_MS);
   }
 
-  /** Forgets the previous session's media. The list of speakers stays valid. */
-  handleSessionStart() {
+  /**
+   * Forgets the previous session's media. The list of speakers stays valid.
+   * @param {string} rejoinReason Why that session was replaced, if there was one.
+   */
+  handleSessionStart(rejoinReason) {
+    this.#followsFailure = !['', 'recovery-timeout'].includes(rejoinReason);
+    this.#wasOwnerStable = false;
+    this.#suspicionTime = this.#trustTime = -Infinity;
+    this.connectTime = Infinity;
     this.#audioFailureTime = this.#videoFailureTime = Infinity;
     this.#tiles = [];
     this.#minRoundTripMs = Infinity;
+  }
+
+  /**
+   * The other members may still be recovering from the failure that ended the previous session.
+   * @param {number} now
+   */
+  handleConnected(now) {
+    this.connectTime = now;
+    if (this.#followsFailure) this.#alertTime = now;
+  }
+
+  /** @param {number} now */
+  handleSignallingLoss(now) {
+    this.#alertTime = now;
+  }
+
+  /**
+   * Applies to an overdue session that still receives packets.
+   * @param {number} now
+   */
+  shouldPostponeRequest(now) {
+    if (now >= this.#videoFailureTime + VIDEO_TIMEOUT_MS) return false;
+    const overdueMs = now - this.#getAudioDeadline();
+    const isSenderAwaited = this.#incompleteTime <= this.#reportTime;
+    if (this.#otherSpeakerTime < Infinity) return isSenderAwaited && overdueMs < SENDER_DELAY_MS;
+    return (isSenderAwaited || now - this.#ownSpeechTime < SPEECH_TIMEOUT_MS) && overdueMs < QUIET_ROOM_DELAY_MS;
   }
 
   /**
@@ -113,7 +165,7 @@ export class Recovery {
       this.#startAudioWait(Math.max(this.#audioFailureTime, now - RESUME_REPORT_DELAY_MS), false);
     }
     this.#reportTime = now;
-    this.#isListIncomplete = incomplete;
+    this.#incompleteTime = incomplete ? Math.min(this.#incompleteTime, now) : Infinity;
     this.#canSubscribe = self.canSubscribe;
     this.#otherSpeakerTime = active?.some((id) => id !== self.id) ? Math.min(this.#otherSpeakerTime, now) : Infinity;
   }
@@ -132,7 +184,8 @@ export class Recovery {
    * @param {number} now When a gateway reported the current owner as alive.
    */
   handleOwnerAlive(now) {
-    if (now >= this.#trustTime && !this.#isListIncomplete) this.#audioFailureTime = Infinity;
+    this.#wasOwnerStable = true;
+    if (now >= this.#trustTime && !this.#isSenderMissing(this.#audioFailureTime)) this.#audioFailureTime = Infinity;
   }
 
   /**
@@ -140,7 +193,7 @@ export class Recovery {
    * @param {number} mediaTime When media last arrived.
    */
   handleSilence(now, mediaTime) {
-    if (this.#otherSpeakerTime < Infinity || this.#isListIncomplete || this.#hasHeardSpeech(mediaTime)) {
+    if (this.#otherSpeakerTime < Infinity || this.#hasHeardSpeech(mediaTime)) {
       this.expectAudio(now, mediaTime, mediaTime + STALE_REPORT_MS);
     }
   }
@@ -151,6 +204,7 @@ export class Recovery {
    */
   handleTakeover(now, mediaTime) {
     this.#expectVideo(now, this.expectAudio(now, mediaTime, Infinity));
+    this.#alertTime = this.#incompleteTime = now;
     this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
   }
 
@@ -161,7 +215,7 @@ export class Recovery {
    */
   handleFailureAge(now, ageMs) {
     if (this.#audioFailureTime === Infinity || ageMs > MAX_FAILURE_AGE_MS) return;
-    this.#audioFailureTime = Math.min(this.#audioFailureTime, now - ageMs);
+    this.#audioFailureTime = Math.min(this.#audioFailureTime, now - ageMs - this.#getMaxDownlinkDelay());
   }
 
   /**
@@ -171,7 +225,7 @@ export class Recovery {
    * @param {boolean} hasStandby
    */
   handleOwnerDegradation(now, hasStandby) {
-    if (this.#audioFailureTime === Infinity && (this.#isListIncomplete || !hasStandby)) {
+    if (this.#audioFailureTime === Infinity && !hasStandby) {
       this.expectAudio(now, now - STALE_REPORT_MS, now);
       this.#audioFailureTime = Math.max(this.#audioFailureTime, this.connectTime);
     }
@@ -184,7 +238,10 @@ export class Recovery {
    * @param {number} now
    */
   handleOwnerInstability(now) {
-    if (this.#isConfirmationRecent(now)) this.#reportTime = -Infinity;
+    // A sender who was missing before this session would otherwise cost a rejoin for each report of one fault.
+    if (this.#wasOwnerStable || this.#incompleteTime > this.connectTime) this.#alertTime = now;
+    this.#awaitMissingSender(now);
+    if (this.#isConfirmationRecent(now) && this.#incompleteTime === Infinity) this.#reportTime = -Infinity;
     this.#startVideoWaitFromPictures(now);
   }
 
@@ -224,7 +281,7 @@ export class Recovery {
    */
   restartDeadlines(now) {
     this.#startAudioWait(now, this.#wasSpeechHeard);
-    this.#suspicionTime = this.#trustTime = this.#restartTime = now;
+    this.#suspicionTime = this.#alertTime = this.#trustTime = this.#restartTime = now;
     if (this.#videoFailureTime < Infinity) this.#videoFailureTime = now;
   }
 
@@ -239,9 +296,10 @@ export class Recovery {
     });
     this.#roundTripMs = roundTripMs;
     this.#minRoundTripMs = Math.min(this.#minRoundTripMs, roundTripMs || Infinity);
-    if (hasSentSpeech) this.#handleOwnSpeech(time);
+    if (hasSentSpeech) this.#ownSpeechTime = time;
     if (hasReceivedSpeech) this.#speechTime = time;
-    if (hasReceivedSpeech && previousTime > this.#suspicionTime) this.#audioFailureTime = Infinity;
+    this.#awaitMissingSender(time);
+    if (hasReceivedSpeech && previousTime > this.#suspicionTime) this.#handleSpeech(time);
     if (this.#videoFailureTime === Infinity) return;
     const { isMissing, isCausedBySenders } = this.#checkVideo(time);
     if (!isMissing) this.#videoFailureTime = Infinity;
@@ -250,10 +308,26 @@ export class Recovery {
   }
 
   /** @param {number} now */
-  #handleOwnSpeech(now) {
-    if (now - this.#ownSpeechTime >= SPEECH_TIMEOUT_MS) this.#ownStartTime = now;
-    this.#ownSpeechTime = now;
-    if (this.#ownStartTime <= this.#audioFailureTime) this.#ownTurnTime = now;
+  #handleSpeech(now) {
+    if (now <= this.#audioFailureTime) return;
+    this.#firstSpeechTime = Math.min(this.#firstSpeechTime, now);
+    this.#lastSpeechTime = now;
+    if (now - this.#firstSpeechTime < MIN_SPEECH_MS) return;
+    this.#startAudioWait(this.#isSenderMissing(now) ? now : Infinity, false);
+  }
+
+  /**
+   * Whether a failure may be keeping a member from the owner.
+   * @param {number} time
+   */
+  #isSenderMissing(time) {
+    return this.#incompleteTime < Infinity && time - this.#alertTime < ALERT_PERIOD_MS;
+  }
+
+  /** @param {number} now */
+  #awaitMissingSender(now) {
+    if (this.#audioFailureTime < Infinity || !this.#isSenderMissing(now)) return;
+    this.#startAudioWait(Math.max(this.#speechTime, now - STALE_REPORT_MS, this.connectTime), false);
   }
 
   /**
@@ -263,7 +337,7 @@ export class Recovery {
   #startAudioWait(failureTime, wasSpeechHeard) {
     this.#audioFailureTime = failureTime;
     this.#wasSpeechHeard = wasSpeechHeard;
-    this.#ownTurnTime = this.#ownStartTime <= failureTime ? this.#ownSpeechTime : -Infinity;
+    this.#firstSpeechTime = Infinity;
   }
 
   /**
@@ -289,16 +363,20 @@ export class Recovery {
     const wasSpeechHeard = this.#hasHeardSpeech(mediaTime);
     // An owner that receives nothing stops its audio at once, and its video only when the queue is empty.
     const lastTime = wasSpeechHeard ? Math.min(this.#speechTime, mediaTime) : mediaTime;
-    // All the queueing in the round trip may be on the downlink.
-    const delayMs = this.#roundTripMs - Math.min(this.#minRoundTripMs, this.#roundTripMs) / 2;
-    const failureTime = Math.max(lastTime, now - MAX_FAILURE_AGE_MS) - delayMs;
+    const failureTime = Math.max(lastTime, now - MAX_FAILURE_AGE_MS) - this.#getMaxDownlinkDelay();
     if (this.#getAudioDeadline() === Infinity && (this.#trustTime < Infinity || !this.#isConfirmationRecent(now))) {
       this.#startAudioWait(failureTime, wasSpeechHeard);
       this.#trustTime = trustTime;
     }
     this.#trustTime = Math.max(this.#trustTime, trustTime);
+    this.#audioFailureTime = Math.min(this.#audioFailureTime, failureTime);
     this.#suspicionTime = now;
     return failureTime;
+  }
+
+  /** All the queueing in the round trip may be on the downlink. */
+  #getMaxDownlinkDelay() {
+    return this.#roundTripMs - Math.min(this.#minRoundTripMs, this.#roundTripMs) / 2;
   }
 
   /**
@@ -315,16 +393,17 @@ export class Recovery {
     return mediaTime - this.#speechTime < SPEECH_TIMEOUT_MS;
   }
 
-  /** Accepts silence only if the owner has confirmed it, or while the client itself is the only speaker. */
+  /** Accepts silence only if the owner has confirmed it. */
   #getAudioDeadline() {
-    const isUnconfirmed = this.#isListIncomplete || this.#reportTime < this.#suspicionTime;
-    const ownTurnTime = this.#wasSpeechHeard ? -Infinity : this.#ownTurnTime;
-    const onsetTime = Math.min(this.#otherSpeakerTime, isUnconfirmed ? ownTurnTime : Infinity);
     if (!this.#canSubscribe) return Infinity;
+    const timeoutTime = Math.max(
+      this.#audioFailureTime + AUDIO_TIMEOUT_MS,
+      this.#lastSpeechTime + SPEECH_GAP_TIMEOUT_MS,
+    );
+    if (this.#incompleteTime < Infinity || this.#reportTime < this.#suspicionTime) return timeoutTime;
     // The new owner may have missed the interrupted speaker for a moment.
-    const timeoutTime = this.#audioFailureTime + AUDIO_TIMEOUT_MS;
     if (this.#wasSpeechHeard && this.#otherSpeakerTime < timeoutTime) return timeoutTime;
-    return Math.max(timeoutTime, onsetTime + SPEECH_TIMEOUT_MS);
+    return Math.max(timeoutTime, this.#otherSpeakerTime + SPEECH_TIMEOUT_MS);
   }
 
   /**
@@ -350,7 +429,7 @@ export class Recovery {
       if (!previous) continue;
       if (previous.paused === 'sender' && !paused && isReportCurrent) delete previous.paused;
       hasWithheldTile ||= paused === 'downlink';
-      if (!paused || (paused === 'sender' && previous.paused !== 'sender')) {
+      if (!paused || paused === 'overload' || (paused === 'sender' && previous.paused !== 'sender')) {
         isTileMissing = true;
         areSendersUnreachable &&= senderUnreachable;
       }

@@ -18,8 +18,8 @@ const RECOVERY_GRACE_MS = 300;
 const TAKEOVER_GRACE_MS = 400;
 /** A takeover that is under way restores media sooner than a rejoin would. */
 const TAKEOVER_DELAY_MS = 500;
-/** Replaces it while the session works and the owner waits for another member, whom a rejoin would not bring back. */
-const SENDER_DELAY_MS = 2000;
+/** The gateway has then missed a heartbeat, and may be unable to report a failure. */
+const HEARTBEAT_TIMEOUT_MS = 1300;
 /** After a takeover, a gateway reports no owner as alive for a while. */
 const OWNER_CHANGE_MS = 3000;
 /** Covers ICE and DTLS with several retransmissions. */
@@ -39,6 +39,7 @@ export class Watchdog {
   #isOwnerReportedAlive = false;
   #isOwnerReportedDown = false;
   #isSignallingLost = false;
+  #wasSilent = false;
   #lastSampleTime;
   #lastReplyTime = -Infinity;
   #hasConnected = false;
@@ -62,12 +63,13 @@ export class Watchdog {
    * @param {number} now
    * @param {(isMediaSilent: boolean) => void} sendProbe Sends a Ping, which the gateway answers with a Heartbeat.
    * @param {Recovery} recovery
+   * @param {string} [rejoinReason] Why the previous session was replaced.
    */
-  constructor(now, sendProbe, recovery) {
+  constructor(now, sendProbe, recovery, rejoinReason = '') {
     this.#lastSampleTime = this.#lastPacketTime = this.#lastMediaTime = now;
     this.#sendProbe = sendProbe;
     this.#recovery = recovery;
-    recovery.handleSessionStart();
+    recovery.handleSessionStart(rejoinReason);
   }
 
   /** Whether the session is overdue, and its rejoin is waiting. */
@@ -97,9 +99,9 @@ export class Watchdog {
       const isOwnerDown = isConfirmed || (!isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS);
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
       const isDegraded = isConfirmed || (isOwnerDown && this.getOwnerAge(now) > OWNER_CHANGE_MS);
+      const isUnstable = heartbeat.ownerUnstable && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
       if (isDegraded && this.#hasConnected) this.#recovery.handleOwnerDegradation(now, hasStandby);
-      else if (isOwnerAlive && heartbeat.ownerUnstable && this.#hasConnected)
-        this.#recovery.handleOwnerInstability(now);
+      else if (isUnstable && this.#hasConnected) this.#recovery.handleOwnerInstability(now);
       else if (isOwnerAlive) this.#recovery.cancelUnconfirmedVideoWait();
     }
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
@@ -123,6 +125,7 @@ export class Watchdog {
   handleSignallingLoss(now) {
     this.#ownerAliveTime = -Infinity;
     this.#isSignallingLost = true;
+    this.#recovery.handleSignallingLoss(now);
     if (this.#hasConnected && this.#isOwnerReportedDown) this.#recovery.expectAudio(now, now, now);
   }
 
@@ -183,7 +186,7 @@ export class Watchdog {
     }
     if (isConnected && (hasReceived || !this.#hasConnected)) {
       if (this.#isDeferred && now - this.#lastPacketTime >= REPLY_TIMEOUT_MS) this.#recovery.restartDeadlines(now);
-      if (!this.#hasConnected) this.#recovery.connectTime = now;
+      if (!this.#hasConnected) this.#recovery.handleConnected(now);
       this.#hasConnected = true;
       this.#lastPacketTime = now;
       this.#ownerAliveTime = -Infinity;
@@ -218,9 +221,11 @@ export class Watchdog {
    * @returns {Verdict | undefined}
    */
   #checkMedia(now) {
-    if (this.#isSignallingLost) this.#recovery.startUnconfirmedVideoWait(now);
+    const isGatewayLate = now - Math.max(this.#lastReplyTime, this.#recovery.connectTime) > HEARTBEAT_TIMEOUT_MS;
+    if (this.#isSignallingLost || isGatewayLate) this.#recovery.startUnconfirmedVideoWait(now);
     const isSilent = now - this.#lastMediaTime >= PROBE_INTERVAL_MS;
-    if (isSilent && this.#lastProbeTime < this.#lastMediaTime) this.#recovery.handleSilence(now, this.#lastMediaTime);
+    if (isSilent && !this.#wasSilent) this.#recovery.handleSilence(now, this.#lastMediaTime);
+    this.#wasSilent = isSilent;
     if (isSilent || this.#recovery.deadline - now <= REPLY_TIMEOUT_MS) this.#probeGateway(now);
     const sinceTakeoverMs = now - this.#takeoverTime;
     const silence = sinceTakeoverMs < SILENCE_TIMEOUT_MS ? undefined : this.#checkSilence(now);
@@ -230,9 +235,7 @@ export class Watchdog {
       sinceTakeoverMs < TAKEOVER_DELAY_MS ||
       this.#recovery.isOnlyVideoUnconfirmed ||
       (this.#isOwnerReportedAlive && this.#recovery.canTrustOwner && this.#hasMediaSinceJoined) ||
-      (this.#recovery.isListIncomplete &&
-        now - this.#lastPacketTime < PROBE_INTERVAL_MS &&
-        sinceTakeoverMs < SENDER_DELAY_MS);
+      (now - this.#lastPacketTime < PROBE_INTERVAL_MS && this.#recovery.shouldPostponeRequest(now));
     return { reason: 'recovery-timeout', isDeferred };
   }
 
@@ -241,9 +244,9 @@ export class Watchdog {
    * @returns {Verdict | undefined}
    */
   #checkSilence(now) {
-    const isOwnerDeaf =
+    const isOwnerInputLost =
       now - this.#lastPacketTime < PROBE_INTERVAL_MS && now - this.#ownerDownTime >= TAKEOVER_GRACE_MS;
-    if (isOwnerDeaf && now - this.#lastMediaTime >= SILENCE_TIMEOUT_MS) {
+    if (isOwnerInputLost && now - this.#lastMediaTime >= SILENCE_TIMEOUT_MS) {
       return { reason: 'media-silence', isDeferred: false };
     }
     // The answer may have been lost with its gateway. The standbys could not move

@@ -52,6 +52,8 @@ type downlink struct {
 	estimate bwe.Bitrate
 	history  twcc.History
 	limiter  pacer.Limiter
+	// cappedTime is when the egress limit last bounded the estimate, or 0.
+	cappedTime eventloop.Time
 	// upgradeTime is the earliest upgrade of any tile.
 	upgradeTime    eventloop.Time
 	untrackedBytes int
@@ -97,7 +99,21 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 
 func (d *downlink) updateEstimate() {
 	d.estimate = min(d.estimator.GetEstimate(), d.participant.engine.receiverLimit)
+	if d.isCapped() {
+		d.cappedTime = d.participant.engine.loop.Now()
+	}
 	d.updateBatching()
+}
+
+// isCapped reports whether the node's egress limit, and not the link, bounds the estimate.
+func (d *downlink) isCapped() bool {
+	return d.estimate >= d.participant.engine.receiverLimit && d.estimate < bwe.MaxEstimate
+}
+
+// wasCappedRecently also covers the time that the estimate needs to rise after the limit has.
+func (d *downlink) wasCappedRecently() bool {
+	const riseTime = 3 * time.Second
+	return d.cappedTime != 0 && d.participant.engine.loop.Now().Sub(d.cappedTime) < riseTime
 }
 
 func (d *downlink) isLossy() bool { return d.estimator.GetLossRate() > minRepairedLoss }

@@ -38,6 +38,8 @@ func (d *downlink) rankTile(now eventloop.Time, t *tile, head *frame) eventloop.
 	case d.batch.isEnabled && !head.isKey:
 		// Every frame leaves at once, so only the order of packet sizes matters.
 		return eventloop.Time(-len(head.getPayload(t.queue[0].cut, 0)))
+	case t.layer < 0 && t.isSnapshotUrgent(now):
+		return t.queue[0].queueTime.Add(-maxAgeCredit)
 	case t.layer < 0:
 		return min(now, t.queue[0].queueTime.Add(resumeBias)).Add(snapshotBias)
 	case head.isKey && head.layer == 0 && t.isRestoring(now):

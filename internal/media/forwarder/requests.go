@@ -86,8 +86,8 @@ func (t *track) pollKeyframeNeed(now eventloop.Time) (layerIndex int, isDue bool
 }
 
 func (t *track) canRequestKeyframe(now eventloop.Time, urgency keyframe.Urgency) bool {
-	// An idle screen sends no packets.
-	isSending := t.isScreen() && t.sender.participant.presence.silentTicks <= 2 || now.Sub(t.packetTime) <= maxRequestSilence
+	// An idle screen sends no packets. Its sender's camera shares the request, even between two frames.
+	isSending := t.sender.tracks[1].isPublished && t.sender.participant.presence.silentTicks <= 2 || now.Sub(t.packetTime) <= maxRequestSilence
 	return isSending && now >= max(t.keyframes.GetRequestTime(urgency), t.sender.requests.GetRequestTime(urgency)) && !t.isKeyframeArriving(now)
 }
 

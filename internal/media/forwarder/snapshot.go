@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -28,21 +29,21 @@ const (
 // sendSnapshots requests the keyframes for the snapshots that are due, and queues one of them.
 func (v *view) sendSnapshots(now eventloop.Time) {
 	link, elapsed := &v.participant.downlink, now.Sub(v.takeoverTime)
-	isCapped := link.estimate >= v.participant.engine.receiverLimit
+	isCapped := link.isCapped()
 	if !isCapped && elapsed >= snapshotTime {
 		return
 	}
 	spareCount := int(link.estimate/snapshotBitrate) + 1
-	canSend := elapsed >= snapshotDelay && now >= link.estimator.GetDrainTime()
+	canSend, isUrgent := elapsed >= snapshotDelay && now >= link.estimator.GetDrainTime(), v.hasUrgentSnapshot(now)
 	for _, t := range v.tiles {
 		if t.target.Layer >= 0 || t.hasDeliveredKeyframe {
 			spareCount--
 		}
-		canSend = canSend && (t.layer >= 0 || len(t.queue) == 0)
+		canSend = canSend && (isUrgent || t.layer >= 0 || len(t.queue) == 0)
 	}
 	for _, t := range v.tiles {
 		if t.target.Layer >= 0 || t.layer >= 0 || t.paused != protocol.PauseDownlink && t.paused != protocol.PauseOverload ||
-			now.Sub(t.slot.keyframeTime) < snapshotInterval {
+			len(t.queue) > 0 || now.Sub(t.slot.keyframeTime) < snapshotInterval {
 			continue
 		}
 		chain := t.track.cache.chain
@@ -52,7 +53,7 @@ func (v *view) sendSnapshots(now eventloop.Time) {
 				t.requestSnapshot(now, keyframe.Recovery)
 				continue
 			}
-		case !isCapped || t.paused == protocol.PauseOverload:
+		case !isCapped || isUrgent || v.participant.getShedding().pausedShare > 0:
 			continue
 		case len(chain) == 0 || chain[0].captureTime < max(t.slot.keyframeTime, now.Add(-snapshotInterval)):
 			t.requestSnapshot(now, keyframe.Upgrade)
@@ -64,6 +65,16 @@ func (v *view) sendSnapshots(now eventloop.Time) {
 			link.timer.SetNoLaterThan(now)
 		}
 	}
+}
+
+// hasUrgentSnapshot reports whether the egress limit still denies some tile its first picture after a takeover.
+// Such snapshots precede the other tiles' frames, and no paused tile resumes meanwhile.
+func (v *view) hasUrgentSnapshot(now eventloop.Time) bool {
+	return now.Sub(v.takeoverTime) < snapshotTime && slices.ContainsFunc(v.tiles, func(t *tile) bool { return t.isSnapshotUrgent(now) })
+}
+
+func (t *tile) isSnapshotUrgent(now eventloop.Time) bool {
+	return !t.hasDeliveredKeyframe && now.Sub(t.view.takeoverTime) < snapshotTime && t.getState().Paused == protocol.PauseOverload
 }
 
 // requestSnapshot asks for a keyframe. The need lapses at a keyframe, or unless the next allocation renews it.

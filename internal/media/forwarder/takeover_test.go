@@ -148,7 +148,7 @@ func TestTileThatTheEgressLimitPausesGetsSnapshots(t *testing.T) {
 	call.loop.RunEvery(100*time.Millisecond, func() { call.engine.SetEgressLimit(480 * bwe.Kbps) })
 	call.loop.RunFor(5 * time.Second)
 	pictures := receiver.collectPictures(6 * time.Second)
-	index := slices.IndexFunc(receiver.slots.Tiles, func(state protocol.TileState) bool { return state.Paused == protocol.PauseDownlink })
+	index := slices.IndexFunc(receiver.slots.Tiles, func(state protocol.TileState) bool { return state.Paused == protocol.PauseOverload })
 	if index < 0 {
 		t.Fatalf("expected a paused tile, actual %+v", receiver.slots)
 	}

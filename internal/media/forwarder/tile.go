@@ -85,6 +85,9 @@ type queuedFrame struct {
 
 func (t *tile) getState() protocol.TileState {
 	state := protocol.TileState{Track: t.track.id, Slot: -1, Paused: t.paused}
+	if t.paused == protocol.PauseDownlink && t.receiver.downlink.wasCappedRecently() {
+		state.Paused = protocol.PauseOverload
+	}
 	state.IsSenderUnreachable = t.layer < 0 && t.paused != protocol.PauseDownlink && t.track.sender != nil && t.track.sender.participant.presence.isUnreachable
 	if t.slot != nil {
 		state.Slot = t.slot.index

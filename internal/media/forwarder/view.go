@@ -62,6 +62,9 @@ func (v *view) widenAfterTakeover(now eventloop.Time, budget allocator.Budget) a
 		// Resume counts a tile at half its frame rate, which costs 1.5 times its lowest.
 		budget.Resume = max(budget.Resume, budget.Keep.Scale(1.5))
 	}
+	if v.hasUrgentSnapshot(now) {
+		budget.Resume = 0
+	}
 	return budget
 }
 

@@ -102,7 +102,6 @@ func (m *member) bindAttachment(a *attachment) {
 	m.attachment, m.dataGap, a.member, a.rosterVersion = a, dataGap{}, m, request.Cursor.RosterVersion
 	if m.state.Attempt != request.Attempt {
 		m.state.Attempt = request.Attempt
-		defer r.awaitReturningMember(m.state.Record.ID)
 		m.markChanged(true)
 	}
 	if r.writer != nil && (a.rosterVersion > r.rosterVersion || request.SessionID > r.lastSerial) {

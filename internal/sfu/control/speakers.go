@@ -5,26 +5,19 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-const (
-	// senderCheckInterval is how late the clients may learn that every sender has moved.
-	senderCheckInterval = 50 * time.Millisecond
-	// senderTimeout ends the wait for a member who has probably vanished. Until
-	// then, the clients of a silent room may rejoin.
-	senderTimeout = 5 * time.Second
-)
+// senderCheckInterval is how late the clients may learn that every sender has connected.
+const senderCheckInterval = 50 * time.Millisecond
 
 // speakerList is what a room's clients are told about who speaks. After a
 // takeover it lets them distinguish missing audio from a pause in the conversation.
 type speakerList struct {
 	detected protocol.Speakers
-	// awaitedIDs are the inherited members with a microphone whose media cannot arrive yet. Those
-	// that were already unreachable, or stayed so for senderTimeout, are in absentIDs until they resume.
-	awaitedIDs, absentIDs []protocol.MemberID
-	waitEndTime           eventloop.Time
+	// awaitedIDs are the inherited or rejoining members with a microphone whose media cannot arrive yet.
+	// One whose link is out counts too: it may speak for seconds before this node hears of its return.
+	awaitedIDs []protocol.MemberID
 	// reported is nil until there has been a speaker or a takeover.
 	reported *protocol.Speakers
 }
@@ -38,37 +31,22 @@ func (r *room) handleSpeakers(detected protocol.Speakers) {
 func (r *room) awaitSenders() {
 	list := &r.speakers
 	for _, m := range r.members.ListValues() {
-		replica := m.state.Session.Replica
-		if replica == nil || !replica.Media.IsUnreachable {
-			list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
-		} else {
-			list.absentIDs = append(list.absentIDs, m.state.Record.ID)
-		}
-		if replica != nil && replica.Media.IsDominantSpeaker {
+		list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
+		if replica := m.state.Session.Replica; replica != nil && replica.Media.IsDominantSpeaker {
 			list.detected.Dominant = m.state.Record.ID
 		}
 	}
-	list.waitEndTime = r.node.loop.Now().Add(senderTimeout)
 	r.checkAwaitedSenders()
 }
 
-// awaitNewSession marks the list as incomplete again for a member who rejoins while the room recovers.
+// awaitNewSession marks the list as incomplete while a member rejoins.
 func (r *room) awaitNewSession(id protocol.MemberID) {
 	list := &r.speakers
-	if r.node.loop.Now() >= list.waitEndTime || slices.Contains(list.awaitedIDs, id) {
+	if slices.Contains(list.awaitedIDs, id) {
 		return
 	}
 	if list.awaitedIDs = append(list.awaitedIDs, id); len(list.awaitedIDs) == 1 {
 		r.checkAwaitedSenders()
-	}
-}
-
-// awaitReturningMember marks the list as incomplete again when the link of an absent member works again.
-func (r *room) awaitReturningMember(id protocol.MemberID) {
-	list := &r.speakers
-	if index := slices.Index(list.absentIDs, id); index >= 0 {
-		list.absentIDs, list.waitEndTime = slices.Delete(list.absentIDs, index, index+1), r.node.loop.Now().Add(senderTimeout)
-		r.awaitNewSession(id)
 	}
 }
 
@@ -77,9 +55,6 @@ func (r *room) checkAwaitedSenders() {
 		return
 	}
 	list := &r.speakers
-	if r.node.loop.Now() >= list.waitEndTime {
-		list.awaitedIDs, list.absentIDs = nil, append(list.absentIDs, list.awaitedIDs...)
-	}
 	list.awaitedIDs = slices.DeleteFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
 		m := r.members.Get(id)
 		return m == nil || m.state.IsLeaving || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
