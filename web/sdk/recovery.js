@@ -1,12 +1,12 @@
 /** @import { PathSample } from './path-monitor.js' */
 /** @import { Speakers, TileState } from './protocol.js' */
+import { VideoRecovery } from './video-recovery.js';
 
 /**
- * These timeouts count from the estimated instant of the failure. They are the promised 1 s and 3 s,
- * less the polling delays. Lower values replace more sessions that were about to recover.
+ * Counts from the estimated instant of the failure. It is the promised 1 s, less the
+ * polling delays. A lower value replaces more sessions that were about to recover.
  */
 const AUDIO_TIMEOUT_MS = 800;
-const VIDEO_TIMEOUT_MS = 2550;
 /** How long audio may be absent after another member is listed. A pause of this length also ends a turn. */
 const SPEECH_TIMEOUT_MS = 300;
 /**
@@ -25,16 +25,8 @@ const SENDER_DELAY_MS = 1500;
 const QUIET_ROOM_DELAY_MS = 5000;
 /** How long a member's link may have worked again before the owner hears of it. */
 const RESUME_REPORT_DELAY_MS = 400;
-/** How long after a failure a frame from before it may still arrive. */
-const PICTURE_DELAY_MS = 500;
-/** Leaves a tile that has just been given an idle slot some time for its first picture. */
-const MAX_REPORT_DELAY_MS = 2100;
-/** When the tiles are those of the new owner. It expects frames for each that it has not paused. */
-const TILE_REPORT_DELAY_MS = 1000;
 /** A gateway may report a failed owner as alive for this long. */
 const STALE_REPORT_MS = 600;
-/** The estimate, in bits per second, that the audio and each tile may take. */
-const TILE_BITRATE = 105_000;
 /** Older media stopped for a reason other than this failure. */
 const MAX_FAILURE_AGE_MS = 700;
 
@@ -45,17 +37,13 @@ const MAX_FAILURE_AGE_MS = 700;
  * Times are in milliseconds. The Go SDK applies the same rules.
  */
 export class Recovery {
-  /** These two are Infinity unless that medium has yet to resume. */
+  #video = new VideoRecovery();
+  /** Infinity unless audio has yet to resume. */
   #audioFailureTime = Infinity;
-  #videoFailureTime = Infinity;
   /** The latest sign of failure. Earlier reports of the server no longer explain a silence. */
   #suspicionTime = -Infinity;
-  /** Nothing but the loss of the gateway suggests a failure. */
-  #isVideoWaitUnconfirmed = false;
   /** When the handshake completed. */
   connectTime = Infinity;
-  /** When the latest outage ended. */
-  #restartTime = -Infinity;
   /** From when a report that the owner is alive ends the wait for audio. */
   #trustTime = Infinity;
   /** The failure interrupted another member. */
@@ -80,18 +68,6 @@ export class Recovery {
   #canSubscribe = true;
   #roundTripMs = 0;
   #minRoundTripMs = Infinity;
-  #downlinkBitrate = Infinity;
-  /** @type {TileState[]} */
-  #tiles = [];
-  /** @type {TileState[]} */
-  #previousTiles = [];
-  /** @type {(PathSample['pictures'][number] & {time: number})[]} Each with the time of its latest frame. */
-  #pictures = [];
-  /** @type {Set<number>} Those of the previous owner. */
-  #previousSsrcs = new Set();
-  /** After when a frame shows that its tile has resumed. */
-  #pictureTime = -Infinity;
-
   get isPending() {
     return this.deadline < Infinity;
   }
@@ -99,20 +75,18 @@ export class Recovery {
   /** Whether a report that the owner is alive would end the wait. */
   get canTrustOwner() {
     return (
-      this.#trustTime < Infinity &&
-      this.#videoFailureTime === Infinity &&
-      !this.#isSenderMissing(this.#audioFailureTime)
+      this.#trustTime < Infinity && this.#video.deadline === Infinity && !this.#isSenderMissing(this.#audioFailureTime)
     );
   }
 
   /** Whether a request should wait for the next gateway's report on the owner. */
   get isOnlyVideoUnconfirmed() {
-    return this.#isVideoWaitUnconfirmed && this.#getAudioDeadline() === Infinity;
+    return this.#video.isUnconfirmed && this.#getAudioDeadline() === Infinity;
   }
 
   /** When the session counts as failed. */
   get deadline() {
-    return Math.min(this.#getAudioDeadline(), this.#videoFailureTime + VIDEO_TIMEOUT_MS);
+    return Math.min(this.#getAudioDeadline(), this.#video.deadline);
   }
 
   /**
@@ -124,8 +98,8 @@ export class Recovery {
     this.#wasOwnerStable = false;
     this.#suspicionTime = this.#trustTime = -Infinity;
     this.connectTime = Infinity;
-    this.#audioFailureTime = this.#videoFailureTime = Infinity;
-    this.#tiles = [];
+    this.#audioFailureTime = Infinity;
+    this.#video.handleSessionStart();
     this.#minRoundTripMs = Infinity;
   }
 
@@ -148,7 +122,7 @@ export class Recovery {
    * @param {number} now
    */
   shouldPostponeRequest(now) {
-    if (now >= this.#videoFailureTime + VIDEO_TIMEOUT_MS) return false;
+    if (now >= this.#video.deadline) return false;
     const overdueMs = now - this.#getAudioDeadline();
     const isSenderAwaited = this.#incompleteTime <= this.#reportTime;
     if (this.#otherSpeakerTime < Infinity) return isSenderAwaited && overdueMs < SENDER_DELAY_MS;
@@ -175,8 +149,7 @@ export class Recovery {
    * @param {number} downlinkBitrate
    */
   handleTiles(tiles, downlinkBitrate) {
-    this.#tiles = tiles;
-    this.#downlinkBitrate = downlinkBitrate;
+    this.#video.handleTiles(tiles, downlinkBitrate);
   }
 
   /**
@@ -203,9 +176,8 @@ export class Recovery {
    * @param {number} mediaTime When media last arrived.
    */
   handleTakeover(now, mediaTime) {
-    this.#expectVideo(now, this.expectAudio(now, mediaTime, Infinity));
+    this.#video.handleTakeover(now, this.expectAudio(now, mediaTime, Infinity));
     this.#alertTime = this.#incompleteTime = now;
-    this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
   }
 
   /**
@@ -242,21 +214,7 @@ export class Recovery {
     if (this.#wasOwnerStable || this.#incompleteTime > this.connectTime) this.#alertTime = now;
     this.#awaitMissingSender(now);
     if (this.#isConfirmationRecent(now) && this.#incompleteTime === Infinity) this.#reportTime = -Infinity;
-    this.#startVideoWaitFromPictures(now);
-  }
-
-  /**
-   * Dates the failure from the oldest picture or the end of an outage, because the report may have been delayed.
-   * @param {number} now
-   */
-  #startVideoWaitFromPictures(now) {
-    const failureTimes = this.#pictures
-      .filter(({ ssrc }) => !this.#previousSsrcs.has(ssrc))
-      .filter(({ slot }) => this.#tiles.some((tile) => tile.slot === slot && !tile.paused))
-      .map(({ time }) => time - PICTURE_DELAY_MS);
-    if (now - this.#restartTime < MAX_REPORT_DELAY_MS) failureTimes.push(this.#restartTime);
-    const failureTime = Math.min(now - STALE_REPORT_MS, ...failureTimes);
-    this.#expectVideo(now, Math.max(failureTime, now - MAX_REPORT_DELAY_MS, this.connectTime));
+    this.#video.startWaitFromPictures(now, this.connectTime, now - STALE_REPORT_MS);
   }
 
   /**
@@ -264,14 +222,13 @@ export class Recovery {
    * @param {number} now
    */
   startUnconfirmedVideoWait(now) {
-    if (this.#videoFailureTime < Infinity) return;
-    this.#startVideoWaitFromPictures(now);
-    this.#isVideoWaitUnconfirmed = true;
+    if (this.#video.deadline < Infinity) return;
+    this.#video.startWaitFromPictures(now, this.connectTime, now - STALE_REPORT_MS);
+    this.#video.isUnconfirmed = true;
   }
 
   cancelUnconfirmedVideoWait() {
-    if (this.#isVideoWaitUnconfirmed) this.#videoFailureTime = Infinity;
-    this.#isVideoWaitUnconfirmed = false;
+    this.#video.cancelUnconfirmedWait();
   }
 
   /**
@@ -281,30 +238,23 @@ export class Recovery {
    */
   restartDeadlines(now) {
     this.#startAudioWait(now, this.#wasSpeechHeard);
-    this.#suspicionTime = this.#alertTime = this.#trustTime = this.#restartTime = now;
-    if (this.#videoFailureTime < Infinity) this.#videoFailureTime = now;
+    this.#suspicionTime = this.#alertTime = this.#trustTime = now;
+    this.#video.restartDeadline(now);
   }
 
   /**
    * @param {PathSample} sample
    * @param {number} previousTime That of the previous sample.
    */
-  handleSample({ time, hasReceivedSpeech, hasSentSpeech, pictures, roundTripMs }, previousTime) {
-    this.#pictures = pictures.map((picture) => {
-      const previous = this.#pictures.find(({ ssrc }) => ssrc === picture.ssrc);
-      return previous?.frameCount === picture.frameCount ? previous : { ...picture, time };
-    });
+  handleSample(sample, previousTime) {
+    const { time, hasReceivedSpeech, hasSentSpeech, roundTripMs } = sample;
+    this.#video.handleSample(sample, previousTime);
     this.#roundTripMs = roundTripMs;
     this.#minRoundTripMs = Math.min(this.#minRoundTripMs, roundTripMs || Infinity);
     if (hasSentSpeech) this.#ownSpeechTime = time;
     if (hasReceivedSpeech) this.#speechTime = time;
     this.#awaitMissingSender(time);
     if (hasReceivedSpeech && previousTime > this.#suspicionTime) this.#handleSpeech(time);
-    if (this.#videoFailureTime === Infinity) return;
-    const { isMissing, isCausedBySenders } = this.#checkVideo(time);
-    if (!isMissing) this.#videoFailureTime = Infinity;
-    // A rejoin cannot help while the senders' links are out.
-    else if (isCausedBySenders) this.#videoFailureTime += time - previousTime;
   }
 
   /** @param {number} now */
@@ -338,19 +288,6 @@ export class Recovery {
     this.#audioFailureTime = failureTime;
     this.#wasSpeechHeard = wasSpeechHeard;
     this.#firstSpeechTime = Infinity;
-  }
-
-  /**
-   * Video that is missing since an earlier failure keeps its deadline.
-   * @param {number} now
-   * @param {number} failureTime
-   */
-  #expectVideo(now, failureTime) {
-    this.#isVideoWaitUnconfirmed = false;
-    if (this.#videoFailureTime < Infinity) return;
-    this.#videoFailureTime = failureTime;
-    this.#previousTiles = structuredClone(this.#tiles);
-    this.#pictureTime = now;
   }
 
   /**
@@ -404,40 +341,5 @@ export class Recovery {
     // The new owner may have missed the interrupted speaker for a moment.
     if (this.#wasSpeechHeard && this.#otherSpeakerTime < timeoutTime) return timeoutTime;
     return Math.max(timeoutTime, this.#otherSpeakerTime + SPEECH_TIMEOUT_MS);
-  }
-
-  /**
-   * Whether a tile from before the failure lacks a picture that is expected, or fewer have
-   * one than the downlink can carry; and whether only unreachable senders cause that.
-   * @param {number} now
-   */
-  #checkVideo(now) {
-    const isReportCurrent = now - this.#videoFailureTime >= TILE_REPORT_DELAY_MS;
-    const newPictures = this.#pictures.filter(
-      ({ ssrc, time }) => time > this.#pictureTime && !this.#previousSsrcs.has(ssrc),
-    );
-    let pictureCount = 0;
-    let hasWithheldTile = false;
-    let isTileMissing = false;
-    let areSendersUnreachable = true;
-    for (const { memberId, source, slot, paused, senderUnreachable = false } of this.#tiles) {
-      if (newPictures.some((picture) => picture.slot === slot)) {
-        pictureCount++;
-        continue;
-      }
-      const previous = this.#previousTiles.find((tile) => tile.memberId === memberId && tile.source === source);
-      if (!previous) continue;
-      if (previous.paused === 'sender' && !paused && isReportCurrent) delete previous.paused;
-      hasWithheldTile ||= paused === 'downlink';
-      if (!paused || paused === 'overload' || (paused === 'sender' && previous.paused !== 'sender')) {
-        isTileMissing = true;
-        areSendersUnreachable &&= senderUnreachable;
-      }
-    }
-    const carriedCount = Math.max(1, Math.floor(this.#downlinkBitrate / TILE_BITRATE) - 1);
-    return {
-      isMissing: isTileMissing || (hasWithheldTile && pictureCount < carriedCount),
-      isCausedBySenders: isTileMissing && areSendersUnreachable,
-    };
   }
 }
