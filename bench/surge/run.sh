@@ -5,32 +5,20 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 rate=$1 seconds=$2 shard_count=${SHARDS:-8}
-directory=$(mktemp -d)
-binary=${BINARY:-$directory/steadycall}
-[ -n "${BINARY:-}" ] || go build -o "$binary" ./cmd/steadycall
+source bench/cluster.sh
 
 # The rooms of join-surge.yaml have 5.89 members on average.
 scenario=$directory/scenario.yaml
 sed -e "s/count: 3400/count: $((rate * seconds * 100 / 589))/; s/over: 10s/over: ${seconds}s/; s/^duration: .*/duration: $((seconds + 3))s/" \
   -e "s/^seed: .*/seed: ${SEED:-1}/; /^faults:/,\$d" scenarios/join-surge.yaml >"$scenario"
 
-"$binary" dev --json --gateways "${GATEWAYS:-8}" --sfus "${NODES:-8}" --set sfu.workers=1,sfu.max_participants=1000000 >"$directory/cluster.json" &
-dev_pid=$!
-trap 'kill $dev_pid; wait $dev_pid; rm -r "$directory"' EXIT
-until [ -s "$directory/cluster.json" ]; do kill -0 $dev_pid && sleep 0.1; done
-read_cluster() { jq -r "$1" "$directory/cluster.json"; }
-
+start_cluster --gateways "${GATEWAYS:-8}" --sfus "${NODES:-8}" --set sfu.workers=1,sfu.max_participants=1000000
 start_time=$(($(date +%s) + 3 + rate * seconds / shard_count / 3000))
-shard_pids=()
-for shard in $(seq "$shard_count"); do
-  "$binary" load "$scenario" --url "$(read_cluster '.gatewayUrls | join(",")')" --secrets.token-key-files "$(read_cluster .tokenKeyFile)" \
-    --shard "$shard/$shard_count" --start-at "$start_time" --records "$directory/$shard.records" >/dev/null &
-  shard_pids+=($!)
-done
+start_shards "$shard_count" "$start_time" "$scenario"
 
 # Prints the CPU ticks of the stores, gateways, nodes and generators, at $1 seconds into the run.
 sample_cpu() {
-  sleep "$(awk "BEGIN {print $start_time + $1 - $(date +%s.%N)}")"
+  sleep_until "$start_time + $1"
   for role in store gateway sfu; do sum_ticks $(read_cluster ".processes[] | select(.role == \"$role\") | .pid"); done
   sum_ticks "${shard_pids[@]}"
 }
