@@ -86,7 +86,8 @@ func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
 			previous.Paused = ""
 		}
 		hasWithheldTile = hasWithheldTile || tile.Paused == protocol.PauseDownlink
-		if tile.Paused == "" || tile.Paused == protocol.PauseOverload || tile.Paused == protocol.PauseSender && previous.Paused != protocol.PauseSender {
+		isSenderExpected := previous.Paused != protocol.PauseSender || !tile.IsSenderUnreachable && r.isSenderMissing(r.client.loop.Now())
+		if tile.Paused == "" || tile.Paused == protocol.PauseOverload || tile.Paused == protocol.PauseSender && isSenderExpected {
 			isMissing, areSendersUnreachable = true, areSendersUnreachable && tile.IsSenderUnreachable
 		}
 	}

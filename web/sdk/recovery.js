@@ -248,7 +248,7 @@ export class Recovery {
    */
   handleSample(sample, previousTime) {
     const { time, hasReceivedSpeech, hasSentSpeech, roundTripMs } = sample;
-    this.#video.handleSample(sample, previousTime);
+    this.#video.handleSample(sample, previousTime, this.#isSenderMissing(time));
     this.#roundTripMs = roundTripMs;
     this.#minRoundTripMs = Math.min(this.#minRoundTripMs, roundTripMs || Infinity);
     if (hasSentSpeech) this.#ownSpeechTime = time;

@@ -89,14 +89,15 @@ export class VideoRecovery {
   /**
    * @param {PathSample} sample
    * @param {number} previousTime That of the previous sample.
+   * @param {boolean} isSenderMissing A failure may be keeping a member from the owner.
    */
-  handleSample({ time, pictures }, previousTime) {
+  handleSample({ time, pictures }, previousTime, isSenderMissing) {
     this.#pictures = pictures.map((picture) => {
       const previous = this.#pictures.find(({ ssrc }) => ssrc === picture.ssrc);
       return previous?.frameCount === picture.frameCount ? previous : { ...picture, time };
     });
     if (this.#failureTime === Infinity) return;
-    const { isMissing, isCausedBySenders } = this.#checkVideo(time);
+    const { isMissing, isCausedBySenders } = this.#checkVideo(time, isSenderMissing);
     if (!isMissing) this.#failureTime = Infinity;
     // A rejoin cannot help while the senders' links are out.
     else if (isCausedBySenders) this.#failureTime += time - previousTime;
@@ -119,8 +120,9 @@ export class VideoRecovery {
    * Whether a tile from before the failure lacks a picture that is expected, or fewer have
    * one than the downlink can carry; and whether only unreachable senders cause that.
    * @param {number} now
+   * @param {boolean} isSenderMissing
    */
-  #checkVideo(now) {
+  #checkVideo(now, isSenderMissing) {
     const isReportCurrent = now - this.#failureTime >= TILE_REPORT_DELAY_MS;
     const newPictures = this.#pictures.filter(
       ({ ssrc, time }) => time > this.#pictureTime && !this.#previousSsrcs.has(ssrc),
@@ -138,7 +140,8 @@ export class VideoRecovery {
       if (!previous) continue;
       if (previous.paused === 'sender' && !paused && isReportCurrent) delete previous.paused;
       hasWithheldTile ||= paused === 'downlink';
-      if (!paused || paused === 'overload' || (paused === 'sender' && previous.paused !== 'sender')) {
+      const isSenderExpected = previous.paused !== 'sender' || (!senderUnreachable && isSenderMissing);
+      if (!paused || paused === 'overload' || (paused === 'sender' && isSenderExpected)) {
         isTileMissing = true;
         areSendersUnreachable &&= senderUnreachable;
       }

@@ -66,6 +66,8 @@ type Replica struct {
 	IsDominantSpeaker bool
 	// IsOffline means that the client has stopped sending, and IsUnreachable that either direction of its link is unusable.
 	IsOffline, IsUnreachable bool
+	// HasInput means that this node has received RTP or RTCP from the client.
+	HasInput bool
 	// IsCameraSilent keeps the tiles of a camera that sends nothing paused through a takeover.
 	IsCameraSilent bool
 }

@@ -181,6 +181,7 @@ func (p *Participant) GetReplica() Replica {
 		RTT:               p.downlink.estimator.GetMinRTT(),
 		Encodings:         p.uplink.encodings.encodings,
 		IsCameraSilent:    p.uplink.tracks[0].isPublished && p.uplink.tracks[0].isSilent(p.engine.loop.Now()),
+		HasInput:          p.presence.hasInput,
 		IsUnreachable:     p.presence.isUnreachable,
 		IsOffline:         p.presence.isOffline,
 		IsDominantSpeaker: p.room.speakers.dominant == p.config.MemberID,

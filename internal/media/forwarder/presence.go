@@ -23,11 +23,17 @@ type presence struct {
 	isOffline, isUnreachable bool
 	// wasCameraSilent holds the replica's state until the camera is published.
 	wasCameraSilent bool
+	hasInput        bool
 }
 
 // recordInput records a packet from the client.
 func (p *Participant) recordInput() {
 	p.presence.silentTicks, p.engine.inputTime = 0, p.engine.loop.Now()
+	// A mirror has no output.
+	if !p.presence.hasInput && p.output != nil {
+		p.presence.hasInput = true
+		p.output.HandleReplicaChange()
+	}
 }
 
 // hasNoInput reports whether the worker receives nothing. What video it still has is stale, and would delay the clients' watchdogs.

@@ -33,6 +33,8 @@ type session struct {
 	isQueued        bool
 	// isNominated means that the client has ever acknowledged this node's nomination.
 	isNominated, isPathAlive bool
+	// hasInput means that its media has reached this node, which may be well after that.
+	hasInput bool
 	// isInherited means that the session was taken over and has not had an ICE restart since.
 	isInherited          bool
 	holdTimer, moveTimer *eventloop.Timer
@@ -195,6 +197,7 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 
 func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous := s.state.Replica
+	s.hasInput = replica.Media.HasInput
 	if s.unreachableTime = cmp.Or(s.unreachableTime, s.member.room.node.loop.Now()); !replica.Media.IsUnreachable {
 		s.unreachableTime = 0
 	}
@@ -214,12 +217,14 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 }
 
 // handleSlots marks the tiles of members whose leave waits for the store, so that the client expects no picture for them.
+// It unmarks those of a member who rejoins, whose silent session says nothing about its link.
 func (s *session) handleSlots(slots protocol.Slots) {
 	slots.Tiles = slices.Clone(slots.Tiles)
 	for index := range slots.Tiles {
 		tile := &slots.Tiles[index]
-		if sender := s.member.room.members.Get(tile.MemberID); sender != nil && sender.state.IsLeaving {
-			tile.IsSenderUnreachable = true
+		if sender := s.member.room.members.Get(tile.MemberID); sender != nil {
+			isRejoining := sender.session != nil && sender.state.Session.Replica == nil
+			tile.IsSenderUnreachable = sender.state.IsLeaving || tile.IsSenderUnreachable && !isRejoining
 		}
 	}
 	s.slots = &slots

@@ -57,8 +57,11 @@ func (r *room) checkAwaitedSenders() {
 	list := &r.speakers
 	list.awaitedIDs = slices.DeleteFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
 		m := r.members.Get(id)
-		return m == nil || m.state.IsLeaving || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
-			m.session != nil && m.session.isNominated && m.state.Session.Replica != nil
+		if m == nil {
+			return r.writer != nil
+		}
+		return m.state.IsLeaving || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
+			m.session != nil && m.session.hasInput
 	})
 	r.reportSpeakers()
 	if len(list.awaitedIDs) > 0 {

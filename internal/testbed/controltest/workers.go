@@ -209,7 +209,9 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 			if session.Replica == nil {
 				w.instance.chargeCPUTime(mediaHandshakeCost)
 			}
-			w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: &mediaplane.Replica{KeyingMaterial: []byte{1}}})
+			replica := &mediaplane.Replica{KeyingMaterial: []byte{1}}
+			replica.Media.HasInput = true
+			w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: replica})
 		}
 		return
 	}
