@@ -140,7 +140,7 @@ type Heartbeat struct {
 	// IsOwnerCutOff means that it runs, and has heard no client or no acknowledgement for a moment. That is
 	// common on a quiet node, so it overrides IsOwnerAlive only for a client that receives no packet either.
 	IsOwnerCutOff bool `json:"ownerCutOff,omitempty"`
-	// IsOwnerUnstable means that it was stalled or unreachable in the last few seconds, and may have lost media then.
+	// IsOwnerUnstable means that it drains, or was stalled or unreachable in the last few seconds and may have lost media then.
 	IsOwnerUnstable bool `json:"ownerUnstable,omitempty"`
 	// Epoch is that owner's. These fields say nothing about a later one to which the client has moved.
 	Epoch uint32 `json:"epoch,omitempty"`

@@ -80,7 +80,7 @@ func (r *recovery) handleOwnerReport(mayBeLeftBehind bool) {
 		r.audioFailureTime = max(r.audioFailureTime, r.connectTime)
 	}
 	if r.isConfirmationRecent() && r.speech.incompleteTime == 0 {
-		r.speech.reportTime = 0
+		r.speech.reportTime, r.suspicionTime = 0, max(r.suspicionTime, r.connectTime)
 	}
 	r.startVideoWaitFromPictures()
 }

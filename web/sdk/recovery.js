@@ -213,7 +213,10 @@ export class Recovery {
     // A sender who was missing before this session would otherwise cost a rejoin for each report of one fault.
     if (this.#wasOwnerStable || this.#incompleteTime > this.connectTime) this.#alertTime = now;
     this.#awaitMissingSender(now);
-    if (this.#isConfirmationRecent(now) && this.#incompleteTime === Infinity) this.#reportTime = -Infinity;
+    if (this.#isConfirmationRecent(now) && this.#incompleteTime === Infinity) {
+      this.#reportTime = -Infinity;
+      this.#suspicionTime = Math.max(this.#suspicionTime, this.connectTime);
+    }
     this.#video.startWaitFromPictures(now, this.connectTime, now - STALE_REPORT_MS);
   }
 
