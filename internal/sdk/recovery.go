@@ -95,6 +95,15 @@ func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 	r.alertTime, r.speech.incompleteTime = r.suspicionTime, r.suspicionTime
 }
 
+// handleFailureAge corrects the date of a failure after which the previous owner still forwarded some media. The
+// message may trail the nomination. A greater age or lag than silenceTimeout means that the client itself was out of reach.
+func (r *recovery) handleFailureAge(takeoverTime eventloop.Time, age time.Duration) {
+	if sender := r.client.getSender(); sender != nil && max(age, r.client.loop.Now().Sub(takeoverTime)) <= silenceTimeout {
+		failureTime := takeoverTime.Add(-age - sender.GetMaxDownlinkDelay())
+		r.audioFailureTime, r.videoFailureTime = min(r.audioFailureTime, failureTime), min(r.videoFailureTime, failureTime)
+	}
+}
+
 // restartDeadlines follows an outage that may have been the client's own. Audio is
 // expected again, since what ended the outage may be a node that has been replaced.
 func (r *recovery) restartDeadlines() {

@@ -127,14 +127,6 @@ func (r *recovery) handleOwnerAlive() {
 	}
 }
 
-// handleFailureAge corrects the date of a failure after which the previous owner still forwarded
-// some media. A greater age than silenceTimeout means that the client itself was out of reach.
-func (r *recovery) handleFailureAge(age time.Duration) {
-	if r.audioFailureTime != 0 && age <= silenceTimeout {
-		r.audioFailureTime = min(r.audioFailureTime, r.client.loop.Now().Add(-age-r.client.getSender().GetMaxDownlinkDelay()))
-	}
-}
-
 // getAudioDeadline accepts silence only if the owner has confirmed it.
 func (r *recovery) getAudioDeadline() eventloop.Time {
 	speech, deadline := &r.speech, max(r.audioFailureTime.Add(audioRecoveryTimeout), r.lastSpeechTime.Add(speechGapTimeout))

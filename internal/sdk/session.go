@@ -53,7 +53,7 @@ func (c *Client) handleMediaMessage(message *protocol.ServerMessage) {
 	case session == nil:
 	case message.Takeover != nil:
 		session.promoteStandby(profile.Epoch(message.Takeover.Epoch))
-		c.watchdog.recovery.handleFailureAge(time.Duration(message.Takeover.FailureAgeMillis) * time.Millisecond)
+		c.watchdog.recovery.handleFailureAge(c.watchdog.takeoverTime, time.Duration(message.Takeover.FailureAgeMillis)*time.Millisecond)
 		if message.Takeover.IsDrain && !c.isClosed {
 			c.emit(NodeDrained{Epoch: profile.Epoch(message.Takeover.Epoch)})
 		}

@@ -64,7 +64,7 @@ export class MediaSupervisor {
     if (takeover) {
       // The session applies it later, possibly after the new owner's list of speakers has arrived.
       this.#noteTakeover(takeover.epoch);
-      this.#recovery.handleFailureAge(performance.now(), takeover.failureAgeMs ?? 0);
+      this.#watchdog?.handleFailureAge(performance.now(), takeover.failureAgeMs ?? 0);
       this.#session?.handleTakeover(takeover.epoch);
     }
     if (revoke) this.#session?.handleRevoke(revoke.epoch);

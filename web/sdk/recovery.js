@@ -183,11 +183,14 @@ export class Recovery {
   /**
    * Corrects the date of a failure after which the previous owner still forwarded some media.
    * @param {number} now
-   * @param {number} ageMs A great one means that the client itself was out of reach.
+   * @param {number} takeoverTime The message may trail the nomination.
+   * @param {number} ageMs A great age or lag means that the client itself was out of reach.
    */
-  handleFailureAge(now, ageMs) {
-    if (this.#audioFailureTime === Infinity || ageMs > MAX_FAILURE_AGE_MS) return;
-    this.#audioFailureTime = Math.min(this.#audioFailureTime, now - ageMs - this.#getMaxDownlinkDelay());
+  handleFailureAge(now, takeoverTime, ageMs) {
+    if (Math.max(ageMs, now - takeoverTime) > MAX_FAILURE_AGE_MS) return;
+    const failureTime = takeoverTime - ageMs - this.#getMaxDownlinkDelay();
+    if (this.#audioFailureTime < Infinity) this.#audioFailureTime = Math.min(this.#audioFailureTime, failureTime);
+    this.#video.limitFailureTime(failureTime);
   }
 
   /**

@@ -50,6 +50,11 @@ export class VideoRecovery {
     this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
   }
 
+  /** @param {number} latestTime */
+  limitFailureTime(latestTime) {
+    if (this.#failureTime < Infinity) this.#failureTime = Math.min(this.#failureTime, latestTime);
+  }
+
   /** @param {number} now When an outage ended. */
   restartDeadline(now) {
     this.#restartTime = now;

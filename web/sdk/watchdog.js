@@ -153,6 +153,14 @@ export class Watchdog {
   }
 
   /**
+   * @param {number} now
+   * @param {number} ageMs That of the failure behind the latest takeover.
+   */
+  handleFailureAge(now, ageMs) {
+    this.#recovery.handleFailureAge(now, this.#takeoverTime, ageMs);
+  }
+
+  /**
    * Makes the reports about an owner count again, after the browser has returned to it from a standby.
    * @param {number} epoch That owner's.
    */
