@@ -30,31 +30,37 @@ type logEntry struct {
 type rosterCheck struct {
 	verdict   *Verdict
 	roommates []*Subject
-	// final is nil if the final read failed.
+	// final is nil if the final read failed, or the room was deleted before it.
 	final *FinalRoster
 	log   *rosterLog
 }
 
-func checkRoster(run *Run, roommates []*Subject, final *FinalRoster, verdict *Verdict) *rosterLog {
-	check := rosterCheck{verdict: verdict, roommates: roommates, log: &rosterLog{
+func newRosterCheck(roommates []*Subject, verdict *Verdict) *rosterCheck {
+	return &rosterCheck{verdict: verdict, roommates: roommates, log: &rosterLog{
 		entries: map[uint64]*logEntry{}, leaves: map[protocol.MemberID]*logEntry{},
 	}}
+}
+
+func (c *rosterCheck) setFinalRead(run *Run, final *FinalRoster) {
 	switch {
 	case final != nil && final.Error == "":
-		check.final = final
+		c.final = final
 	case isStoreDownAtEnd(run):
-		verdict.UnreadRooms++
+		c.verdict.UnreadRooms++
 	case final == nil:
-		check.addViolation(run.Plan.Duration, "there is no final read")
+		c.addViolation(run.Plan.Duration, "there is no final read")
 	default:
-		check.addViolation(final.ReplyAt, "the final read failed: %s", final.Error)
+		c.addViolation(final.ReplyAt, "the final read failed: %s", final.Error)
 	}
-	check.collectChanges()
-	for _, subject := range roommates {
-		check.checkMember(subject)
+}
+
+func (c *rosterCheck) checkHistories() *rosterLog {
+	c.collectChanges()
+	for _, subject := range c.roommates {
+		c.checkMember(subject)
 	}
-	check.checkLinearizability()
-	return check.log
+	c.checkLinearizability()
+	return c.log
 }
 
 // isStoreDownAtEnd reports whether faults that were never undone may have cost the store its quorum.

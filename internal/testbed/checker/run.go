@@ -82,8 +82,7 @@ func (r *Run) Check() *Verdict {
 	}
 	for _, subject := range verdict.Subjects {
 		if subject == subject.Roommates[0] {
-			log := checkRoster(r, subject.Roommates, finalRosters[subject.Room.Index], verdict)
-			checkCalls(subject.Roommates, log, verdict)
+			checkRoom(r, subject.Roommates, finalRosters[subject.Room.Index], verdict)
 		}
 		verdict.merge(&subject.Record.Findings)
 		checkFailovers(subject, r.Faults, verdict)

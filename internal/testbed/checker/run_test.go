@@ -52,6 +52,27 @@ func (r *Run) removeMember(index int, reason protocol.LeaveReason) {
 	r.announceChange(31*second, protocol.RosterChange{Version: final.Version, Kind: protocol.ChangeLeave, Member: buildMember(index), Reason: reason})
 }
 
+// deleteRoom has leaveCount members leave, and the final read find no room at the given time.
+func (r *Run) deleteRoom(leaveCount int, at time.Duration) {
+	for index := range leaveCount {
+		r.removeMember(index, protocol.LeaveRequested)
+	}
+	r.FinalRosters[0] = FinalRoster{RequestAt: at, ReplyAt: at}
+}
+
+// restartRoom has two members leave, and the third join as member 1 at the given time.
+func (r *Run) restartRoom(at time.Duration) {
+	earlier, record, member := newRosterRun(2), r.Records[2], buildMember(2)
+	earlier.deleteRoom(2, at)
+	earlier.Records[1].History.Changes = nil
+	member.ID = 1
+	record.EndAt, record.LastPacketAt = at, at
+	history := &record.History
+	history.JoinRequestAt, history.JoinAckAt, history.MemberID, history.SnapshotVersion, history.Snapshot = at, at, 1, 1, []protocol.Member{member}
+	r.Records = []*Record{earlier.Records[0], earlier.Records[1], record}
+	r.FinalRosters[0] = FinalRoster{RequestAt: at, ReplyAt: at, Version: 1, Members: history.Snapshot}
+}
+
 type runTest struct {
 	change   func(r *Run)
 	expected string
@@ -75,6 +96,11 @@ func TestRoster(t *testing.T) {
 				r.removeMember(index, protocol.LeaveRequested)
 			}
 		}, ""},
+		"room is deleted after its retention":            {func(r *Run) { r.deleteRoom(3, 11*time.Minute) }, ""},
+		"room is deleted too early":                      {func(r *Run) { r.deleteRoom(3, 10*time.Minute) }, "the final read at version 0"},
+		"room is deleted with a member":                  {func(r *Run) { r.deleteRoom(2, time.Hour) }, "the final read at version 0"},
+		"room restarts after its retention":              {func(r *Run) { r.restartRoom(11 * time.Minute) }, ""},
+		"room restarts too early":                        {func(r *Run) { r.restartRoom(10 * time.Minute) }, "not linearizable"},
 		"join that committed without an acknowledgement": {func(r *Run) { r.Records[2].History.JoinAckAt = scenario.Forever }, ""},
 		"acknowledged join is lost": {func(r *Run) {
 			r.FinalRosters[0].Members = r.FinalRosters[0].Members[:2]
