@@ -136,7 +136,7 @@ type Speakers struct {
 	Active   []MemberID `json:"active"`
 	// IsIncomplete means that some member with a microphone is rejoining or has not reached
 	// the room's new owner yet, so that a speaker may be unlisted and inaudible.
-	IsIncomplete bool `json:"incomplete,omitempty"`
+	IsIncomplete bool `json:"senderMissing,omitempty"`
 }
 
 // Encoding steers one simulcast layer of a sender.

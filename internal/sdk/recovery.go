@@ -25,6 +25,8 @@ type recovery struct {
 	audioFailureTime, videoFailureTime eventloop.Time
 	// isVideoWaitUnconfirmed means that nothing but the loss of the gateway suggests a failure.
 	isVideoWaitUnconfirmed bool
+	// areSnapshotsExpected means that a takeover happened during the wait for video. Only then does an overloaded node send a picture for each tile.
+	areSnapshotsExpected bool
 	// pictureTime is from when a frame shows that its tile has resumed.
 	pictureTime eventloop.Time
 	// connectTime is when the handshake completed, and restartTime when the latest outage ended.
@@ -92,7 +94,7 @@ func (r *recovery) canTrustOwner() bool {
 
 func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
 	r.expectVideo(r.expectAudio(mediaTime, eventloop.Never))
-	r.alertTime, r.speech.incompleteTime = r.suspicionTime, r.suspicionTime
+	r.alertTime, r.speech.incompleteTime, r.areSnapshotsExpected = r.suspicionTime, r.suspicionTime, true
 }
 
 // handleFailureAge corrects the date of a failure after which the previous owner still forwarded some media. The
@@ -109,7 +111,7 @@ func (r *recovery) handleFailureAge(takeoverTime eventloop.Time, age time.Durati
 func (r *recovery) restartDeadlines() {
 	now := r.client.loop.Now()
 	r.startAudioWait(now, r.wasSpeechHeard)
-	r.suspicionTime, r.alertTime, r.trustTime, r.restartTime = now, now, now, now
+	r.suspicionTime, r.trustTime, r.restartTime = now, now, now
 	if r.videoFailureTime != 0 {
 		r.videoFailureTime = now
 	}

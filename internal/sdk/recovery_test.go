@@ -64,6 +64,17 @@ func TestRecoveryDeadlines(t *testing.T) {
 	}
 }
 
+func TestStallOfOverloadedOwnerCausesNoRejoin(t *testing.T) {
+	c := newCall(t)
+	tile := protocol.TileState{Track: protocol.Track{MemberID: 1, Source: protocol.SourceCamera}, Paused: protocol.PauseOverload}
+	c.receive(protocol.ServerMessage{Slots: &protocol.Slots{Tiles: []protocol.TileState{tile}}})
+	c.runWithHeartbeats(time.Second, true)
+	c.runWithHeartbeats(2*videoRecoveryTimeout, false)
+	if count := c.getRejoinRequestCount(); count != 0 {
+		t.Errorf("expected no rejoin request, actual %d", count)
+	}
+}
+
 func TestTileIsExpectedFromDegradedOwner(t *testing.T) {
 	for _, isOwnerAlive := range []bool{true, false} {
 		c := newCall(t)

@@ -39,6 +39,9 @@ func (r *recovery) startUnconfirmedVideoWait() {
 	if r.videoFailureTime == 0 {
 		r.startVideoWaitFromPictures()
 		r.isVideoWaitUnconfirmed = true
+	} else if now := r.client.loop.Now(); r.isVideoWaitUnconfirmed && now.Sub(r.pictureTime) >= staleReportPeriod && r.suspicionTime < r.pictureTime {
+		// With a tile frozen as well, the other members may have left for a new owner.
+		r.expectAudio(r.pictureTime, now)
 	}
 }
 
@@ -57,6 +60,7 @@ func (r *recovery) isOnlyVideoUnconfirmed() bool {
 func (r *recovery) expectVideo(failureTime eventloop.Time) {
 	if r.isVideoWaitUnconfirmed = false; r.videoFailureTime == 0 {
 		r.videoFailureTime, r.pictureTime, r.previousTiles = failureTime, r.client.loop.Now(), slices.Clone(r.tiles)
+		r.areSnapshotsExpected = false
 	}
 }
 
@@ -87,7 +91,7 @@ func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
 		}
 		hasWithheldTile = hasWithheldTile || tile.Paused == protocol.PauseDownlink
 		isSenderExpected := previous.Paused != protocol.PauseSender || !tile.IsSenderUnreachable && r.isSenderMissing(r.client.loop.Now())
-		if tile.Paused == "" || tile.Paused == protocol.PauseOverload || tile.Paused == protocol.PauseSender && isSenderExpected {
+		if tile.Paused == "" || tile.Paused == protocol.PauseOverload && r.areSnapshotsExpected || tile.Paused == protocol.PauseSender && isSenderExpected {
 			isMissing, areSendersUnreachable = true, areSendersUnreachable && tile.IsSenderUnreachable
 		}
 	}

@@ -92,7 +92,9 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 		return
 	}
 	if current != nil {
-		c.watchdog.requestRejoin(RejoinServer, "offer of a new session")
+		if c.watchdog.state != rejoinRequested {
+			c.watchdog.requestRejoin(RejoinServer, "offer of a new session")
+		}
 		if c.session != current {
 			return // The event handler left the room.
 		}

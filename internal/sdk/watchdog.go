@@ -112,6 +112,7 @@ func (w *watchdog) handlePacket(isMedia bool) {
 	now := w.client.loop.Now()
 	if w.state == rejoinDeferred && now.Sub(w.packetTime) >= replyTimeout && w.client.session.isConnected() {
 		w.recovery.restartDeadlines()
+		w.recovery.alertTime = now
 		w.client.signalling.redialIfStalled()
 	}
 	if w.packetTime = now; isMedia {

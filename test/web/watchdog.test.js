@@ -115,13 +115,17 @@ function getRecoveryRejoinTime({
 }
 
 const NO_SPEECH = { hasReceivedSpeech: false };
-const INCOMPLETE = { active: [], incomplete: true };
+const SENDER_MISSING = { active: [], senderMissing: true };
 for (const [name, scenario, expected] of /** @type {const} */ ([
   ['keeps a session whose media is back', {}, undefined],
   ['rejoins if a listed speaker is inaudible', { sample: NO_SPEECH }, 800],
   ['accepts a silence that the owner confirms', { sample: NO_SPEECH, speakers: { active: [] } }, undefined],
-  ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: INCOMPLETE }, 800],
-  ['tells a speaker too that a sender is missing', { sample: NO_SPEECH, isSpeaker: true, speakers: INCOMPLETE }, 800],
+  ['rejoins if a sender has not moved and the room is silent', { sample: NO_SPEECH, speakers: SENDER_MISSING }, 800],
+  [
+    'tells a speaker too that a sender is missing',
+    { sample: NO_SPEECH, isSpeaker: true, speakers: SENDER_MISSING },
+    800,
+  ],
   ['expects no audio without the right to it', { sample: NO_SPEECH, canSubscribe: false }, undefined],
   [
     'rejoins if a tile has only its old picture',
@@ -160,7 +164,7 @@ test('the wait for audio resumes when an absent member returns', () => {
   recovery.handleSpeakers(1000, { dominant: 0, active: [] }, self);
   recovery.handleSample({ ...SILENCE, time: 9000 }, 8900);
   assert.equal(recovery.deadline, Infinity);
-  recovery.handleSpeakers(9000, { dominant: 0, active: [], incomplete: true }, self);
+  recovery.handleSpeakers(9000, { dominant: 0, active: [], senderMissing: true }, self);
   assert.equal(recovery.deadline, 9400);
 });
 
@@ -173,22 +177,22 @@ test('a request waits for a missing sender, and longer in a quiet room', () => {
     recovery.handleTakeover(1000, 800);
     recovery.handleSample({ ...SILENCE, time: 1000 }, 900);
     assert.equal(recovery.shouldPostponeRequest(1600), false);
-    recovery.handleSpeakers(1000, { dominant: 0, active, incomplete: true }, { id: 1, canSubscribe: true });
+    recovery.handleSpeakers(1000, { dominant: 0, active, senderMissing: true }, { id: 1, canSubscribe: true });
     assert.equal(recovery.shouldPostponeRequest(requestTime - 1), true);
     assert.equal(recovery.shouldPostponeRequest(requestTime), false);
   }
 });
 
 test('speech ends the wait only if it lasts, and no sender is missing', () => {
-  for (const incomplete of [false, true]) {
+  for (const senderMissing of [false, true]) {
     const recovery = new Recovery();
     recovery.handleConnected(0);
     recovery.handleTakeover(1000, 800);
-    recovery.handleSpeakers(1000, { dominant: 2, active: [2], incomplete }, { id: 1, canSubscribe: true });
+    recovery.handleSpeakers(1000, { dominant: 2, active: [2], senderMissing }, { id: 1, canSubscribe: true });
     recovery.handleSample({ ...SILENCE, time: 1200, hasReceivedSpeech: true }, 1100);
     assert.equal(recovery.deadline, 1600);
     recovery.handleSample({ ...SILENCE, time: 1300, hasReceivedSpeech: true }, 1200);
-    assert.equal(recovery.deadline, incomplete ? 2100 : Infinity);
+    assert.equal(recovery.deadline, senderMissing ? 2100 : Infinity);
   }
 });
 

@@ -112,8 +112,8 @@ export class Recovery {
     if (this.#followsFailure) this.#alertTime = now;
   }
 
-  /** @param {number} now */
-  handleSignallingLoss(now) {
+  /** @param {number} now When the gateway was lost, or an outage ended. */
+  startAlertPeriod(now) {
     this.#alertTime = now;
   }
 
@@ -134,12 +134,12 @@ export class Recovery {
    * @param {Speakers} speakers
    * @param {{id: number, canSubscribe: boolean}} self
    */
-  handleSpeakers(now, { active, incomplete = false }, self) {
-    if (incomplete && this.#audioFailureTime < Infinity && this.#getAudioDeadline() === Infinity) {
+  handleSpeakers(now, { active, senderMissing = false }, self) {
+    if (senderMissing && this.#audioFailureTime < Infinity && this.#getAudioDeadline() === Infinity) {
       this.#startAudioWait(Math.max(this.#audioFailureTime, now - RESUME_REPORT_DELAY_MS), false);
     }
     this.#reportTime = now;
-    this.#incompleteTime = incomplete ? Math.min(this.#incompleteTime, now) : Infinity;
+    this.#incompleteTime = senderMissing ? Math.min(this.#incompleteTime, now) : Infinity;
     this.#canSubscribe = self.canSubscribe;
     this.#otherSpeakerTime = active?.some((id) => id !== self.id) ? Math.min(this.#otherSpeakerTime, now) : Infinity;
   }
@@ -228,9 +228,14 @@ export class Recovery {
    * @param {number} now
    */
   startUnconfirmedVideoWait(now) {
-    if (this.#video.deadline < Infinity) return;
-    this.#video.startWaitFromPictures(now, this.connectTime, now - STALE_REPORT_MS);
-    this.#video.isUnconfirmed = true;
+    const { deadline, isUnconfirmed, pictureTime } = this.#video;
+    if (deadline === Infinity) {
+      this.#video.startWaitFromPictures(now, this.connectTime, now - STALE_REPORT_MS);
+      this.#video.isUnconfirmed = true;
+    } else if (isUnconfirmed && now - pictureTime >= STALE_REPORT_MS && this.#suspicionTime < pictureTime) {
+      // With a tile frozen as well, the other members may have left for a new owner.
+      this.expectAudio(now, pictureTime, now);
+    }
   }
 
   cancelUnconfirmedVideoWait() {
@@ -244,7 +249,7 @@ export class Recovery {
    */
   restartDeadlines(now) {
     this.#startAudioWait(now, this.#wasSpeechHeard);
-    this.#suspicionTime = this.#alertTime = this.#trustTime = now;
+    this.#suspicionTime = this.#trustTime = now;
     this.#video.restartDeadline(now);
   }
 

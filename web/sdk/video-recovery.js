@@ -18,6 +18,8 @@ export class VideoRecovery {
   #failureTime = Infinity;
   /** Nothing but the loss of the gateway suggests a failure. */
   isUnconfirmed = false;
+  /** A takeover happened during the wait. Only then does an overloaded node send a picture for each tile. */
+  #areSnapshotsExpected = false;
   /** When the latest outage ended. */
   #restartTime = -Infinity;
   #downlinkBitrate = Infinity;
@@ -30,7 +32,7 @@ export class VideoRecovery {
   /** @type {Set<number>} Those of the previous owner. */
   #previousSsrcs = new Set();
   /** After when a frame shows that its tile has resumed. */
-  #pictureTime = -Infinity;
+  pictureTime = -Infinity;
 
   get deadline() {
     return this.#failureTime + VIDEO_TIMEOUT_MS;
@@ -47,6 +49,7 @@ export class VideoRecovery {
    */
   handleTakeover(now, failureTime) {
     this.#expectVideo(now, failureTime);
+    this.#areSnapshotsExpected = true;
     this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
   }
 
@@ -118,7 +121,8 @@ export class VideoRecovery {
     if (this.#failureTime < Infinity) return;
     this.#failureTime = failureTime;
     this.#previousTiles = structuredClone(this.#tiles);
-    this.#pictureTime = now;
+    this.pictureTime = now;
+    this.#areSnapshotsExpected = false;
   }
 
   /**
@@ -130,7 +134,7 @@ export class VideoRecovery {
   #checkVideo(now, isSenderMissing) {
     const isReportCurrent = now - this.#failureTime >= TILE_REPORT_DELAY_MS;
     const newPictures = this.#pictures.filter(
-      ({ ssrc, time }) => time > this.#pictureTime && !this.#previousSsrcs.has(ssrc),
+      ({ ssrc, time }) => time > this.pictureTime && !this.#previousSsrcs.has(ssrc),
     );
     let pictureCount = 0;
     let hasWithheldTile = false;
@@ -146,7 +150,11 @@ export class VideoRecovery {
       if (previous.paused === 'sender' && !paused && isReportCurrent) delete previous.paused;
       hasWithheldTile ||= paused === 'downlink';
       const isSenderExpected = previous.paused !== 'sender' || (!senderUnreachable && isSenderMissing);
-      if (!paused || paused === 'overload' || (paused === 'sender' && isSenderExpected)) {
+      if (
+        !paused ||
+        (paused === 'overload' && this.#areSnapshotsExpected) ||
+        (paused === 'sender' && isSenderExpected)
+      ) {
         isTileMissing = true;
         areSendersUnreachable &&= senderUnreachable;
       }

@@ -125,7 +125,7 @@ export class Watchdog {
   handleSignallingLoss(now) {
     this.#ownerAliveTime = -Infinity;
     this.#isSignallingLost = true;
-    this.#recovery.handleSignallingLoss(now);
+    this.#recovery.startAlertPeriod(now);
     if (this.#hasConnected && this.#isOwnerReportedDown) this.#recovery.expectAudio(now, now, now);
   }
 
@@ -193,7 +193,10 @@ export class Watchdog {
       this.#ownerDownTime = Infinity;
     }
     if (isConnected && (hasReceived || !this.#hasConnected)) {
-      if (this.#isDeferred && now - this.#lastPacketTime >= REPLY_TIMEOUT_MS) this.#recovery.restartDeadlines(now);
+      if (this.#isDeferred && now - this.#lastPacketTime >= REPLY_TIMEOUT_MS) {
+        this.#recovery.restartDeadlines(now);
+        this.#recovery.startAlertPeriod(now);
+      }
       if (!this.#hasConnected) this.#recovery.handleConnected(now);
       this.#hasConnected = true;
       this.#lastPacketTime = now;

@@ -63,6 +63,17 @@ faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s}, 
 	checkNoRejoin(t, verdict)
 }
 
+func TestOfflineMemberCostsTheOthersAtMostOneRejoin(t *testing.T) {
+	t.Parallel()
+	verdict, _ := runHealthyScenario(t, `{duration: 50s, links: {good: `+goodLink+`}, rooms: [{size: 4, cameras: 0, speaker_turn: [15s, 20s], links: good}],
+faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 26s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	for _, subject := range verdict.Subjects {
+		if rejoins := subject.Record.Rejoins; subject.Down.Rate.GetRate(20*time.Second) > 0 && len(rejoins) > 1 {
+			t.Errorf("%s: expected at most 1 rejoin, actual %+v", subject.Identity, rejoins)
+		}
+	}
+}
+
 func TestOfflineMembersCatchUpWithTheRoster(t *testing.T) {
 	t.Parallel()
 	run := runScenario(t, `{duration: 60s, links: {good: `+goodLink+`},
