@@ -129,7 +129,7 @@ func (h *DelayHistogram) GetQuantile(quantile float64) (delay time.Duration, has
 }
 
 // Arrivals answers when the first frame captured after an instant arrived. It
-// keeps each frame that follows a gap or a scheduled fault.
+// keeps each frame that follows a gap or a scheduled fault, or whose delay has changed.
 type Arrivals struct {
 	Marks []Arrival
 	// LatestCaptureAt is the highest capture time so far.
@@ -140,6 +140,8 @@ type Arrivals struct {
 type Arrival struct {
 	PreviousCaptureAt, CaptureAt, At time.Duration
 }
+
+func (a Arrival) getDelay() time.Duration { return a.At - a.CaptureAt }
 
 const (
 	// markedCaptureGap is just above the interval of the lowest temporal layer.
@@ -156,8 +158,10 @@ func (a *Arrivals) add(captureAt, now time.Duration, faults []scenario.Fault) {
 	a.LatestCaptureAt = captureAt
 	next := sort.Search(len(faults), func(i int) bool { return faults[i].At+faultLateness >= previous })
 	isNearFault := next < len(faults) && faults[next].At < captureAt
-	if len(a.Marks) == 0 || isNearFault || captureAt-previous > markedCaptureGap {
-		a.Marks = append(a.Marks, Arrival{previous, captureAt, now})
+	arrival := Arrival{previous, captureAt, now}
+	if len(a.Marks) == 0 || isNearFault || captureAt-previous > markedCaptureGap ||
+		(arrival.getDelay()-a.Marks[len(a.Marks)-1].getDelay()).Abs() > markedCaptureGap {
+		a.Marks = append(a.Marks, arrival)
 	}
 }
 
@@ -174,5 +178,5 @@ func (a *Arrivals) FindFirstAfter(at time.Duration) Arrival {
 		return mark
 	}
 	captureAt := at + markedCaptureGap
-	return Arrival{at, captureAt, captureAt + mark.At - mark.CaptureAt}
+	return Arrival{at, captureAt, captureAt + mark.getDelay()}
 }

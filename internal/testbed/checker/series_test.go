@@ -64,6 +64,18 @@ func TestArrivalsResolveALateFaultToTheFrame(t *testing.T) {
 	}
 }
 
+func TestArrivalsFollowAChangeOfDelay(t *testing.T) {
+	for _, delays := range [][2]time.Duration{{2 * second, 50 * millisecond}, {50 * millisecond, 2 * second}} {
+		var arrivals Arrivals
+		for at := second; at < 10*second; at += 20 * millisecond {
+			arrivals.add(at, at+delays[at/(5*second)], nil)
+		}
+		if actual := arrivals.FindFirstAfter(8 * second).getDelay(); actual != delays[1] {
+			t.Errorf("expected a delay of %s, actual %s", delays[1], actual)
+		}
+	}
+}
+
 func TestDelayQuantileRoundsUp(t *testing.T) {
 	var histogram DelayHistogram
 	for index := range 100 {
