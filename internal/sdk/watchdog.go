@@ -268,9 +268,7 @@ func (w *watchdog) getDeadline(now eventloop.Time) (eventloop.Time, RejoinCause)
 		return deadline, cause
 	}
 	deadline = min(deadline, w.getAnswerDeadline())
-	if !w.client.signalling.isAttached || now.Sub(w.replyTime) > heartbeatTimeout {
-		w.recovery.startUnconfirmedVideoWait()
-	}
+	w.checkGateway(now)
 	if now.Sub(w.mediaTime) >= probeInterval && w.silenceTime < w.mediaTime {
 		w.silenceTime = now
 		w.recovery.handleSilence(w.mediaTime)
@@ -279,6 +277,19 @@ func (w *watchdog) getDeadline(now eventloop.Time) (eventloop.Time, RejoinCause)
 		return recoveryDeadline, RejoinRecoveryTimeout
 	}
 	return deadline, cause
+}
+
+// checkGateway covers an owner that may have failed together with the gateway.
+func (w *watchdog) checkGateway(now eventloop.Time) {
+	lateTime := w.replyTime.Add(heartbeatTimeout)
+	if !w.client.signalling.isAttached || now > lateTime {
+		w.recovery.startUnconfirmedVideoWait()
+	}
+	// The other members may have left for a standby that has not got this client's answer.
+	mayBeUnprotected := len(w.client.session.standbys) == 0 || w.replyTime.Sub(w.answerTime) < heartbeatTimeout
+	if now > lateTime && w.recovery.suspicionTime < lateTime && mayBeUnprotected {
+		w.recovery.expectAudio(lateTime.Add(-probeInterval), now)
+	}
 }
 
 func (w *watchdog) schedulePoll(at eventloop.Time) {

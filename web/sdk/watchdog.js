@@ -40,6 +40,8 @@ export class Watchdog {
   #isOwnerReportedDown = false;
   #isSignallingLost = false;
   #wasSilent = false;
+  #wasGatewayLate = false;
+  #hasStandby = true;
   #lastSampleTime;
   #lastReplyTime = -Infinity;
   #hasConnected = false;
@@ -91,6 +93,7 @@ export class Watchdog {
     const isCutOff = heartbeat?.ownerCutOff && now - this.#lastPacketTime >= PROBE_INTERVAL_MS;
     const isOwnerAlive = heartbeat?.ownerAlive && !isCutOff && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     this.#lastReplyTime = now;
+    this.#hasStandby = hasStandby;
     if (isOwnerAlive && !heartbeat.ownerUnstable && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
     if (heartbeat) {
@@ -217,6 +220,21 @@ export class Watchdog {
     return isGatewaySilent ? { reason: 'media-silence', isDeferred: true } : undefined;
   }
 
+  /**
+   * Covers an owner that may have failed together with the gateway.
+   * @param {number} now
+   */
+  #checkGateway(now) {
+    const isLate = now - Math.max(this.#lastReplyTime, this.#recovery.connectTime) > HEARTBEAT_TIMEOUT_MS;
+    if (this.#isSignallingLost || isLate) this.#recovery.startUnconfirmedVideoWait(now);
+    // The other members may have left for a standby that has not got this client's answer.
+    const mayBeUnprotected = !this.#hasStandby || this.#lastReplyTime - this.#answerTime < HEARTBEAT_TIMEOUT_MS;
+    if (isLate && !this.#wasGatewayLate && mayBeUnprotected) {
+      this.#recovery.expectAudio(now, now - PROBE_INTERVAL_MS, now);
+    }
+    this.#wasGatewayLate = isLate;
+  }
+
   /** @param {number} now */
   #probeGateway(now) {
     if (now - this.#lastProbeTime < PROBE_INTERVAL_MS) return;
@@ -232,8 +250,7 @@ export class Watchdog {
    * @returns {Verdict | undefined}
    */
   #checkMedia(now) {
-    const isGatewayLate = now - Math.max(this.#lastReplyTime, this.#recovery.connectTime) > HEARTBEAT_TIMEOUT_MS;
-    if (this.#isSignallingLost || isGatewayLate) this.#recovery.startUnconfirmedVideoWait(now);
+    this.#checkGateway(now);
     const isSilent = now - this.#lastMediaTime >= PROBE_INTERVAL_MS;
     if (isSilent && !this.#wasSilent) this.#recovery.handleSilence(now, this.#lastMediaTime);
     this.#wasSilent = isSilent;
