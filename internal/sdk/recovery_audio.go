@@ -42,13 +42,15 @@ func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
 	if r.pollAudio(); speakers.IsIncomplete && r.audioFailureTime != 0 && r.getAudioDeadline() == eventloop.Never {
 		r.startAudioWait(max(r.audioFailureTime, now.Add(-resumeReportDelay)), false)
 	}
-	if speech.reportTime, speech.incompleteTime = now, cmp.Or(speech.incompleteTime, now); !speakers.IsIncomplete {
+	// A member who is listed now may have spoken for as long as the list was incomplete.
+	onsetTime := cmp.Or(speech.incompleteTime, now)
+	if speech.reportTime, speech.incompleteTime = now, onsetTime; !speakers.IsIncomplete {
 		speech.incompleteTime = 0
 	}
 	if !slices.ContainsFunc(speakers.Active, func(id protocol.MemberID) bool { return id != r.client.memberID }) {
 		speech.otherSpeakerTime = 0
 	} else if speech.otherSpeakerTime == 0 {
-		speech.otherSpeakerTime = now
+		speech.otherSpeakerTime = onsetTime
 	}
 	r.pollAudio()
 }

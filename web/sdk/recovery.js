@@ -139,9 +139,13 @@ export class Recovery {
       this.#startAudioWait(Math.max(this.#audioFailureTime, now - RESUME_REPORT_DELAY_MS), false);
     }
     this.#reportTime = now;
-    this.#incompleteTime = senderMissing ? Math.min(this.#incompleteTime, now) : Infinity;
+    // A member who is listed now may have spoken for as long as the list was incomplete.
+    const onsetTime = Math.min(this.#incompleteTime, now);
+    this.#incompleteTime = senderMissing ? onsetTime : Infinity;
     this.#canSubscribe = self.canSubscribe;
-    this.#otherSpeakerTime = active?.some((id) => id !== self.id) ? Math.min(this.#otherSpeakerTime, now) : Infinity;
+    this.#otherSpeakerTime = active?.some((id) => id !== self.id)
+      ? Math.min(this.#otherSpeakerTime, onsetTime)
+      : Infinity;
   }
 
   /**

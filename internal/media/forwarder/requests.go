@@ -19,6 +19,12 @@ const (
 	maxRequestSilence = 80 * time.Millisecond
 )
 
+// getKeyframeRTT bounds the round trip by which requests are timed. One that was measured across a stall of this node would block them for seconds.
+func (u *uplink) getKeyframeRTT() time.Duration {
+	const maxRTT = 700 * time.Millisecond
+	return min(u.participant.getRTT(), maxRTT)
+}
+
 // requestKeyframe notes the need of one tile or partition. A poll reads every
 // tile, so a need that cannot be served yet waits for the sender's next tick.
 func (t *track) requestKeyframe(now eventloop.Time, urgency keyframe.Urgency) {
@@ -52,7 +58,7 @@ func (u *uplink) pollKeyframeRequest(now eventloop.Time) {
 		}
 		if stream := cmp.Or(source.layers[layerIndex].stream, u.streams[index][0]); stream != nil {
 			ssrcs = append(ssrcs, stream.ssrc)
-			source.keyframes.HandleRequestSent(now, p.getRTT()+source.getScreenTransferTime())
+			source.keyframes.HandleRequestSent(now, u.getKeyframeRTT()+source.getScreenTransferTime())
 		}
 	}
 	if len(ssrcs) == 0 {
@@ -121,5 +127,5 @@ func (t *track) getScreenTransferTime() time.Duration {
 
 // needsKeyframe reports whether repair can no longer be expected to continue the layer.
 func (t *track) needsKeyframe(now eventloop.Time, layer *layer) bool {
-	return layer.isBroken || layer.getBlockedDuration(now) > 250*time.Millisecond+2*t.sender.participant.getRTT()
+	return layer.isBroken || layer.getBlockedDuration(now) > 250*time.Millisecond+2*t.sender.getKeyframeRTT()
 }

@@ -119,7 +119,7 @@ func (t *track) handlePacket(now eventloop.Time, stream *videoStream, info *pack
 	}
 	t.codec, t.packetTime, layer.packetTime = stream.codec, now, now
 	if info.isKey {
-		t.keyframes.HandleKeyframeStart(now, 2*t.sender.participant.getRTT()+100*time.Millisecond+t.getScreenTransferTime())
+		t.keyframes.HandleKeyframeStart(now, 2*t.sender.getKeyframeRTT()+100*time.Millisecond+t.getScreenTransferTime())
 	}
 }
 
