@@ -94,7 +94,7 @@ The drain that lost 160 ms of audio was not rerun. In 120 drains with churn, fiv
 The first 20-minute run on real processes was over capacity by mistake: 640 members on three nodes that shared two cores. It had no unplanned takeover, but 272 planned moves: each refused join sent its room to
 whichever node's measured capacity was high at that moment. A room now moves only to a node with 30% free (dd077ae). The second run, with 450 members, had none; the two changes are confounded, and a scripted test covers the rule.
 
-## From 5 in 10,000 to about 1
+## From 5 in 10,000 to 1 or 2
 
 A run of 30,000 at d7828ec (seeds from 9,000,000) failed 15. Three of those were not late recoveries, and no earlier run had shown them, so 10,000 is too few for this generator.
 
@@ -112,3 +112,20 @@ Wrong turns:
 
 - The first fix for the frozen tile waited for an unrepairable packet. The cached chain could repair them all, so it never fired; and it stopped a tile inside the send loop, which panicked in 3 of 1,500 runs.
 - Findings stop reproducing after any change of the random streams, so they were debugged on a frozen copy of the commit that found them. A finding that merely passes later proves nothing.
+
+## From 1 or 2 in 10,000 to about 4 in 100,000
+
+| State | Failures | Seeds from |
+|---|---|---|
+| 214b827 | 4 of 20,000 | 9,600,000 |
+| [Silence needs evidence](watchdog.md#silence-needs-evidence), first version | 6 of 40,000 | 10,000,000 |
+| Those fixed | 2 of 50,000 | 10,100,000 |
+| 81ff3b8 | 2 of 60,000 | 10,200,000 |
+| 1ec92b3 | 7 of 100,000 | 11,000,000 |
+
+The three middle runs and the last had the Go SDK's rejoin loop, which may have hidden some failures. Of the last seven:
+
+- **A node requested no keyframe for 10 s.** It had measured a round trip of 5 s across its own pause, and waited two of them for a keyframe that had begun.
+- One was the checker's. Away from a fault it dated frames by the delay of the last one that it had kept, which was from a backlog of 2 s. That could as well have hidden a delay.
+- One is not a defect: a refused member was admitted 0.6 s before the end, and had no standby yet (seed 11064724). The check was left as it is.
+- Three were gaps in the watchdog, and are fixed. Seed 11088224 is not: a speaker began 340 ms before a second failure, and the silence timeout came 24 ms late.

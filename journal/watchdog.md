@@ -103,6 +103,35 @@ Rejoins after single failures did not rise on the links of `peak.yaml` (10 and 7
 What a client cannot know remains. A frame that was captured before the failure and arrives a second later looks like a recovery; capture times would tell, but a new owner has no sender report yet.
 And the number of owed tiles follows the link's true rate, of which the client has only the node's estimate.
 
+## Silence needs evidence
+
+Three of the last four findings had one cause: the owner called its list complete although a member was missing, because that member's link was already out or 5 s had passed. I had left that on the guess
+that waiting for such members would make their rooms rejoin after every failure. Measured, it does not, as long as the request is postponed: most return first.
+
+| Rejoins among affected receivers, 160 single failures each | 22c77a9 | 1ecb5aa |
+|---|---|---|
+| Links of `peak.yaml` | 5 of 2,826 | 6 of 2,825 |
+| A third on recorded cellular links | 139 of 2,837 | 147 of 2,835 |
+| Half on extreme links, 900 runs (first column at a state between the two) | 248 of 3,944 | 266 of 3,944 |
+
+So the owner now reports the plain fact, with no timeout, and a member counts as present only once its media arrives. The client exempts no speaker, keeps the wait open through speech for 5 s
+after any sign of failure, and needs 80 ms of speech. The gains were not measured one by one; each rule has the finding that it fixed in `internal/testbed/search/testdata`.
+
+The price is in rooms with a member who stays offline. In one such scenario of the independent check, 8 of 25 clients on good links were told and 4 rejoined, to no use; none had before.
+And the notice is now further from the request, by up to 5 s. **None of this brings audio back sooner.** It only makes the client say so.
+
+Mistakes:
+
+- A delay of 1.5 s for every request failed `TestTakeoverDuringClientOutageNeedsNoRejoin`, hence 5 s in a quiet room.
+- The independent check found three rejoin loops that my searches had not, since a rejoin is no violation. The Go SDK overwrote the cause of a rejoin, so each one started a new alert.
+  Tiles that a node had shed for CPU were expected after every stall: 147 rejoins by 12 clients in 40 s. And the previous SDK looped on a flag that no longer expired, so the flag got a new name.
+- Expecting audio whenever a gateway misses a heartbeat doubled the rejoins after gateway failures, from 2 to 4 in 48 runs. It now needs a second sign.
+
+Under egress caps of 8 to 40 Mbps, 14 of 160 runs missed the video deadline: repeated snapshots and resuming tiles delayed the first pictures of the rest, and the client took the cap for its own link.
+With first snapshots ahead of everything, and the reason `overload`, none did. Rejoins there rose from 3 to 59 of 2,661, so much of that gain too is by rejoining.
+
+Not built: a notice whenever the client's own path delays media by a second. It would close most of what remains, and would never lead to a rejoin, so it would serve only the checker.
+
 ## Pair selection
 
 The Go client copies libwebrtc's order, in which a pair's writable and receiving states outrank its nomination. After a long outage a browser can
