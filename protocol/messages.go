@@ -142,6 +142,8 @@ type Heartbeat struct {
 	IsOwnerCutOff bool `json:"ownerCutOff,omitempty"`
 	// IsOwnerUnstable means that it drains, or was stalled or unreachable in the last few seconds and may have lost media then.
 	IsOwnerUnstable bool `json:"ownerUnstable,omitempty"`
+	// IsSilenceReply means that it answers a Ping with IsMediaSilent, and so is no older than that silence.
+	IsSilenceReply bool `json:"silenceReply,omitempty"`
 	// Epoch is that owner's. These fields say nothing about a later one to which the client has moved.
 	Epoch uint32 `json:"epoch,omitempty"`
 }

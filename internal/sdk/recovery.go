@@ -27,6 +27,8 @@ type recovery struct {
 	isVideoWaitUnconfirmed bool
 	// areSnapshotsExpected means that a takeover happened during the wait for video. Only then does an overloaded node send a picture for each tile.
 	areSnapshotsExpected bool
+	// lacksOnlySnapshots means that every missing tile is paused by such a node, which sends a new session none.
+	lacksOnlySnapshots bool
 	// pictureTime is from when a frame shows that its tile has resumed.
 	pictureTime eventloop.Time
 	// connectTime is when the handshake completed, and restartTime when the latest outage ended.

@@ -22,9 +22,9 @@ const (
 	// alertPeriod is how long after a sign of failure each pause counts while a sender is missing, since a further fault may give no sign.
 	alertPeriod = 5 * time.Second
 	// A rejoin would not bring a missing sender back, and would interrupt the client's own media. So the
-	// request waits up to senderDelay past the deadline, and up to quietRoomDelay if no other member is listed.
-	senderDelay    = 1500 * time.Millisecond
-	quietRoomDelay = 5 * time.Second
+	// request waits up to senderDelay past the deadline, and up to maxRequestDelay if no other member is listed.
+	senderDelay     = 1500 * time.Millisecond
+	maxRequestDelay = 5 * time.Second
 )
 
 // speechState outlasts a session.
@@ -150,13 +150,13 @@ func (r *recovery) getAudioDeadline() eventloop.Time {
 // shouldPostponeRequest applies to an overdue session that still receives packets.
 func (r *recovery) shouldPostponeRequest() bool {
 	now, speech := r.client.loop.Now(), &r.speech
-	if r.videoFailureTime != 0 && now.Sub(r.videoFailureTime) >= videoRecoveryTimeout {
-		return false
-	}
 	overdueDuration := now.Sub(r.getAudioDeadline())
+	if videoOverdueDuration := now.Sub(r.videoFailureTime) - videoRecoveryTimeout; r.videoFailureTime != 0 && videoOverdueDuration >= 0 {
+		return r.lacksOnlySnapshots && overdueDuration < 0 && videoOverdueDuration < maxRequestDelay
+	}
 	isSenderAwaited := speech.incompleteTime != 0 && speech.incompleteTime <= speech.reportTime
 	if speech.otherSpeakerTime != 0 {
 		return isSenderAwaited && overdueDuration < senderDelay
 	}
-	return (isSenderAwaited || now.Sub(speech.ownSpeechTime) < speechTimeout) && overdueDuration < quietRoomDelay
+	return (isSenderAwaited || now.Sub(speech.ownSpeechTime) < speechTimeout) && overdueDuration < maxRequestDelay
 }

@@ -33,7 +33,7 @@ func TestRecoveryDeadlines(t *testing.T) {
 		"tile without a picture":               {speakers: silence, slotsBefore: newSlots(""), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
 		"tile that lost a sender":              {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
 		"tile of an unreachable sender":        {speakers: silence, slotsBefore: newSlots(""), slotsAfter: unreachableSender, minDelay: never, maxDelay: never},
-		"tile that the node withholds":         {speakers: silence, slotsBefore: newSlots(protocol.PauseOverload), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
+		"tile that the node withholds":         {speakers: silence, slotsBefore: newSlots(protocol.PauseOverload), minDelay: 7500 * time.Millisecond, maxDelay: 7900 * time.Millisecond},
 		"tile that was paused":                 {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
 	} {
 		t.Run(name, func(t *testing.T) {

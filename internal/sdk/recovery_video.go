@@ -67,6 +67,7 @@ func (r *recovery) expectVideo(failureTime eventloop.Time) {
 // checkVideo reports whether a tile of the time before the failure lacks a picture that is
 // expected, or fewer have one than the downlink can carry; and whether only unreachable senders cause that.
 func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
+	r.lacksOnlySnapshots = false
 	if r.videoFailureTime == 0 {
 		return false, false
 	}
@@ -75,7 +76,7 @@ func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
 		return true, false
 	}
 	session := r.client.session
-	pictureCount, hasWithheldTile, areSendersUnreachable := 0, false, true
+	pictureCount, hasWithheldTile, areSendersUnreachable, isNodeOverloaded := 0, false, true, true
 	for _, tile := range r.tiles {
 		if session.epoch == session.owner.epoch && session.media.receiver.GetPictureTime(tile.Slot) >= r.pictureTime {
 			pictureCount++
@@ -93,8 +94,10 @@ func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
 		isSenderExpected := previous.Paused != protocol.PauseSender || !tile.IsSenderUnreachable && r.isSenderMissing(r.client.loop.Now())
 		if tile.Paused == "" || tile.Paused == protocol.PauseOverload && r.areSnapshotsExpected || tile.Paused == protocol.PauseSender && isSenderExpected {
 			isMissing, areSendersUnreachable = true, areSendersUnreachable && tile.IsSenderUnreachable
+			isNodeOverloaded = isNodeOverloaded && tile.Paused == protocol.PauseOverload
 		}
 	}
+	r.lacksOnlySnapshots = isMissing && isNodeOverloaded
 	carriedCount := max(1, int(r.downlinkBitrate/tileBitrate)-1)
 	return isMissing || hasWithheldTile && pictureCount < carriedCount, isMissing && areSendersUnreachable
 }

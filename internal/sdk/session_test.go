@@ -117,7 +117,7 @@ func (c *call) sendOffer(nodes ...*testNode) {
 func (c *call) runWithHeartbeats(duration time.Duration, isOwnerAlive bool) {
 	for range duration / (100 * time.Millisecond) {
 		c.loop.RunFor(100 * time.Millisecond)
-		c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: isOwnerAlive, Epoch: 1}})
+		c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: isOwnerAlive, IsSilenceReply: true, Epoch: 1}})
 	}
 }
 

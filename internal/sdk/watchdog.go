@@ -171,6 +171,8 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 	case heartbeat == nil:
 	case heartbeat.IsOwnerCutOff && now.Sub(w.packetTime) >= probeInterval:
 		w.ownerAliveTime, w.ownerDownTime = 0, now
+	case heartbeat.IsOwnerAlive && !heartbeat.IsSilenceReply && now.Sub(w.packetTime) >= staleReportPeriod:
+		// It may have been sent before the silence, and delayed by retransmissions.
 	case heartbeat.IsOwnerAlive && heartbeat.Epoch >= uint32(session.owner.epoch):
 		w.ownerAliveTime, w.ownerDownTime = now, 0
 		if heartbeat.IsOwnerUnstable {
@@ -281,7 +283,7 @@ func (w *watchdog) getDeadline(now eventloop.Time) (eventloop.Time, RejoinCause)
 
 // checkGateway covers an owner that may have failed together with the gateway.
 func (w *watchdog) checkGateway(now eventloop.Time) {
-	lateTime := w.replyTime.Add(heartbeatTimeout)
+	lateTime := max(w.replyTime, w.recovery.connectTime).Add(heartbeatTimeout)
 	if !w.client.signalling.isAttached || now > lateTime {
 		w.recovery.startUnconfirmedVideoWait()
 	}

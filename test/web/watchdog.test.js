@@ -27,7 +27,7 @@ function getRejoinDelay({ silenceMs = Infinity, linkOutageMs = 0, ownerLifetimeM
     const elapsedMs = now - SILENCE_START_MS;
     if (isPingPending && elapsedMs >= linkOutageMs) {
       isPingPending = false;
-      watchdog.handleSignalling(now, { ownerAlive: elapsedMs < ownerLifetimeMs });
+      watchdog.handleSignalling(now, { ownerAlive: elapsedMs < ownerLifetimeMs, silenceReply: true });
     }
     const hasReceivedMedia = elapsedMs <= 0 || elapsedMs >= silenceMs;
     const hasReceived = hasReceivedMedia || hasReports;
@@ -63,6 +63,27 @@ test('the watchdog abandons a session that never connects', () => {
   watchdog.handleSignalling(3900);
   assert.equal(check(4000), undefined);
   assert.deepEqual(check(8000), { reason: 'connect-failure', isDeferred: false });
+});
+
+test('the watchdog ignores a report that may predate the silence', () => {
+  for (const silenceReply of [false, true]) {
+    const watchdog = new Watchdog(0, () => {}, new Recovery());
+    watchdog.checkSample({ ...SILENCE, time: 0 });
+    watchdog.handleSignalling(690, { ownerAlive: true, silenceReply });
+    assert.equal(watchdog.checkSample({ ...SILENCE, time: 700 })?.reason, silenceReply ? undefined : 'media-silence');
+  }
+});
+
+test('a request waits for the snapshots of an overloaded node', () => {
+  const recovery = new Recovery();
+  recovery.handleTiles([{ memberId: 2, source: 'camera', slot: 0, paused: 'overload' }], 1e6);
+  recovery.handleTakeover(0, 0);
+  recovery.handleSpeakers(0, { dominant: 0, active: [] }, { id: 1, canSubscribe: true });
+  recovery.handleSample({ ...SILENCE, time: 2550 }, 2450);
+  assert.deepEqual(
+    [7500, 7550].map((now) => recovery.shouldPostponeRequest(now)),
+    [true, false],
+  );
 });
 
 test('the watchdog ignores a report that the previous owner is alive', () => {

@@ -22,7 +22,7 @@ const ALERT_PERIOD_MS = 5000;
  * waits this long past the deadline for that sender, and longer if no other member is listed.
  */
 const SENDER_DELAY_MS = 1500;
-const QUIET_ROOM_DELAY_MS = 5000;
+const MAX_REQUEST_DELAY_MS = 5000;
 /** How long a member's link may have worked again before the owner hears of it. */
 const RESUME_REPORT_DELAY_MS = 400;
 /** A gateway may report a failed owner as alive for this long. */
@@ -122,11 +122,14 @@ export class Recovery {
    * @param {number} now
    */
   shouldPostponeRequest(now) {
-    if (now >= this.#video.deadline) return false;
     const overdueMs = now - this.#getAudioDeadline();
+    const videoOverdueMs = now - this.#video.deadline;
+    if (videoOverdueMs >= 0) {
+      return this.#video.lacksOnlySnapshots && overdueMs < 0 && videoOverdueMs < MAX_REQUEST_DELAY_MS;
+    }
     const isSenderAwaited = this.#incompleteTime <= this.#reportTime;
     if (this.#otherSpeakerTime < Infinity) return isSenderAwaited && overdueMs < SENDER_DELAY_MS;
-    return (isSenderAwaited || now - this.#ownSpeechTime < SPEECH_TIMEOUT_MS) && overdueMs < QUIET_ROOM_DELAY_MS;
+    return (isSenderAwaited || now - this.#ownSpeechTime < SPEECH_TIMEOUT_MS) && overdueMs < MAX_REQUEST_DELAY_MS;
   }
 
   /**

@@ -20,6 +20,8 @@ export class VideoRecovery {
   isUnconfirmed = false;
   /** A takeover happened during the wait. Only then does an overloaded node send a picture for each tile. */
   #areSnapshotsExpected = false;
+  /** Every missing tile is paused by such a node, which sends a new session none. */
+  lacksOnlySnapshots = false;
   /** When the latest outage ended. */
   #restartTime = -Infinity;
   #downlinkBitrate = Infinity;
@@ -140,6 +142,7 @@ export class VideoRecovery {
     let hasWithheldTile = false;
     let isTileMissing = false;
     let areSendersUnreachable = true;
+    let isNodeOverloaded = true;
     for (const { memberId, source, slot, paused, senderUnreachable = false } of this.#tiles) {
       if (newPictures.some((picture) => picture.slot === slot)) {
         pictureCount++;
@@ -157,8 +160,10 @@ export class VideoRecovery {
       ) {
         isTileMissing = true;
         areSendersUnreachable &&= senderUnreachable;
+        isNodeOverloaded &&= paused === 'overload';
       }
     }
+    this.lacksOnlySnapshots = isTileMissing && isNodeOverloaded;
     const carriedCount = Math.max(1, Math.floor(this.#downlinkBitrate / TILE_BITRATE) - 1);
     return {
       isMissing: isTileMissing || (hasWithheldTile && pictureCount < carriedCount),

@@ -90,11 +90,14 @@ export class Watchdog {
    * @param {boolean} [hasStandby] Whether the session holds a standby's offer.
    */
   handleSignalling(now, heartbeat, hasStandby = true) {
+    // Such a report may have been sent before the silence, and delayed by retransmissions.
+    const mayBeStale = !heartbeat?.silenceReply && now - this.#lastPacketTime >= 2 * PROBE_INTERVAL_MS;
+    if (mayBeStale && heartbeat?.ownerAlive && !heartbeat.ownerCutOff) heartbeat = undefined;
     const isCutOff = heartbeat?.ownerCutOff && now - this.#lastPacketTime >= PROBE_INTERVAL_MS;
     const isOwnerAlive = heartbeat?.ownerAlive && !isCutOff && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     this.#lastReplyTime = now;
     this.#hasStandby = hasStandby;
-    if (isOwnerAlive && !heartbeat.ownerUnstable && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
+    if (isOwnerAlive && !heartbeat?.ownerUnstable && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
     if (heartbeat) {
       const isConfirmed = heartbeat.ownerDown && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
