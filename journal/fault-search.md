@@ -113,7 +113,7 @@ Wrong turns:
 - The first fix for the frozen tile waited for an unrepairable packet. The cached chain could repair them all, so it never fired; and it stopped a tile inside the send loop, which panicked in 3 of 1,500 runs.
 - Findings stop reproducing after any change of the random streams, so they were debugged on a frozen copy of the commit that found them. A finding that merely passes later proves nothing.
 
-## From 1 or 2 in 10,000 to about 4 in 100,000
+## From 1 or 2 in 10,000 to a few in 100,000
 
 | State | Failures | Seeds from |
 |---|---|---|
@@ -122,10 +122,23 @@ Wrong turns:
 | Those fixed | 2 of 50,000 | 10,100,000 |
 | 81ff3b8 | 2 of 60,000 | 10,200,000 |
 | 1ec92b3 | 7 of 100,000 | 11,000,000 |
+| 1ecb5aa | 2 of 60,000 | 12,000,000 |
+| c656123 | 0 of 50,000 | 13,000,000 |
 
-The three middle runs and the last had the Go SDK's rejoin loop, which may have hidden some failures. Of the last seven:
+The runs from seeds 10,100,000 to 11,000,000 had the Go SDK's rejoin loop, which may have hidden some failures. Of the seven at 1ec92b3:
 
 - **A node requested no keyframe for 10 s.** It had measured a round trip of 5 s across its own pause, and waited two of them for a keyframe that had begun.
 - One was the checker's. Away from a fault it dated frames by the delay of the last one that it had kept, which was from a backlog of 2 s. That could as well have hidden a delay.
 - One is not a defect: a refused member was admitted 0.6 s before the end, and had no standby yet (seed 11064724). The check was left as it is.
 - Three were gaps in the watchdog, and are fixed. Seed 11088224 is not: a speaker began 340 ms before a second failure, and the silence timeout came 24 ms late.
+
+Of the next two, one was a heartbeat from before the failure that TCP delivered 700 ms late; it is fixed. In seed 12017732 two overlapping throttles released old audio, and the notice came 118 ms late; it is not.
+The last run's zero is compatible with the rate of the run before it.
+
+Generators that are not kept covered what the search does not:
+
+| Scenarios | Failures | Still failing |
+|---|---|---|
+| The harsher links of [the watchdog's entry](watchdog.md#failures-without-a-takeover), rewritten | 4 of 9,000 | 2. A screen's keyframe waited 1.4 s in its sender's pacer. A speaker's uplink had 550 ms of queue, and a drain's gap counts from the signal. |
+| Extreme links: 600 ms, 2 s of queue, 350 kbps, 15% loss, 80 ms of jitter, outages | 4 of 1,800 | 1. Speech began 4 s after the fault, behind over 1 s of uplink queue. Another, in which no news of the fault could pass the downlink's queue in time, passes only by chance. |
+| Egress caps of 8 to 40 Mbps | 14 of 160, then 0 of 300 new ones | 0 |

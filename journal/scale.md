@@ -135,6 +135,8 @@ It found 80 violations of promise 2. The 20 that the report lists are consecutiv
 8-bit TL0PICIDX repeated, frame 1040 counted as the successor of frame 12, and the first receiver joined in that very second. 420 runs of that room alone did not repeat it; the number 1040 = 16 + 4 × 256 gave it away.
 A test with that history failed the same way. A stream now continues across missing packets for at most 4 s (0692294).
 
+The second run, at 22c77a9 with a heap limit of 102 GiB, finished: 61,400 CPU-seconds, 89 minutes on about 12 cores, and 76 GiB when last sampled. It had no violation.
+
 ## Not done
 
 - A run on 400 separate machines with the fixes of [cascades.md](cascades.md).

@@ -108,11 +108,11 @@ And the number of owed tiles follows the link's true rate, of which the client h
 Three of the last four findings had one cause: the owner called its list complete although a member was missing, because that member's link was already out or 5 s had passed. I had left that on the guess
 that waiting for such members would make their rooms rejoin after every failure. Measured, it does not, as long as the request is postponed: most return first.
 
-| Rejoins among affected receivers, 160 single failures each | 22c77a9 | 1ecb5aa |
+| Rejoins among affected receivers, 160 single failures each | 22c77a9 | c656123 |
 |---|---|---|
-| Links of `peak.yaml` | 5 of 2,826 | 6 of 2,825 |
-| A third on recorded cellular links | 139 of 2,837 | 147 of 2,835 |
-| Half on extreme links, 900 runs (first column at a state between the two) | 248 of 3,944 | 266 of 3,944 |
+| Links of `peak.yaml` | 5 of 2,826 | 8 of 2,826 |
+| A third on recorded cellular links | 139 of 2,837 | 128 of 2,837; but 299 against 268 over all receivers and times |
+| Half on extreme links, 900 runs (first column at a state between the two) | 248 of 3,944 | 268 of 3,944 |
 
 So the owner now reports the plain fact, with no timeout, and a member counts as present only once its media arrives. The client exempts no speaker, keeps the wait open through speech for 5 s
 after any sign of failure, and needs 80 ms of speech. The gains were not measured one by one; each rule has the finding that it fixed in `internal/testbed/search/testdata`.
@@ -128,7 +128,8 @@ Mistakes:
 - Expecting audio whenever a gateway misses a heartbeat doubled the rejoins after gateway failures, from 2 to 4 in 48 runs. It now needs a second sign.
 
 Under egress caps of 8 to 40 Mbps, 14 of 160 runs missed the video deadline: repeated snapshots and resuming tiles delayed the first pictures of the rest, and the client took the cap for its own link.
-With first snapshots ahead of everything, and the reason `overload`, none did. Rejoins there rose from 3 to 59 of 2,661, so much of that gain too is by rejoining.
+With first snapshots ahead of everything, and the reason `overload`, none did. Rejoins there rose from 3 to 59 of 2,661, so much of that gain too is by telling the client.
+On a node short of CPU those rejoins did harm: 14 of 16 clients left 100 ms before their snapshots, and a new session gets none. That request now waits 5 s too.
 
 Not built: a notice whenever the client's own path delays media by a second. It would close most of what remains, and would never lead to a rejoin, so it would serve only the checker.
 
