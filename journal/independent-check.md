@@ -164,3 +164,47 @@ The checker of promise 3 can still fail. A node was mutated to forward no audio 
 
 So the checker accepts the event as "told to rejoin", although the request may follow 2 s later or never. In 133 random scenarios with about 5,000 affected receivers, no pass rested on
 a cancelled rejoin. Each deadline is just under the promise's limit, so a pass by rejoin says that the user was told, and not that media was back: gaps of 4 s and more pass that way after overlapping faults.
+
+## Check after the rules for missing senders
+
+By a fourth model, which wrote none of the code. The fixes for its findings changed the product during the check, so it was repeated on new seeds. Each run was made once.
+The binary had one addition, which printed every rejoin notice from the records. The generator kept up in `load`.
+
+| Driver | Commit | Scenarios | Seeds | Violations |
+|---|---|---|---|---|
+| `sim` | 1ec92b3 | faults.yaml, overload.yaml and keyframe-storm.yaml; peak.yaml and all-hands.yaml on the first seed | 941001 to 941005 | 0 in 17 runs |
+| `sim` | eb12b75 | The same | 942001 to 942005 | 0 in 17 runs |
+| `sim` | 4e76130 | The same | 943001 to 943005 | 0 in 17 runs |
+| `load` | c656123 | The first three, at full size | 944001 | 0 in 3 runs |
+
+### Findings
+
+None is a violation, so no search could find them. They came from reading the changes since 22c77a9, and from small scenarios written to match. JavaScript was read, and run only for the second.
+
+| Defect | Measured | At 22c77a9 | State |
+|---|---|---|---|
+| The Go SDK rejoined every 6 s while a member was offline after a drain or a kill | 15 rejoins among 25 affected | 0 | The loop ended with 9ff842a. **4 needless rejoins remain.** |
+| Each stall of 200 ms made the clients of a node that sheds tiles rejoin | 147 rejoins by 12 clients in 40 s, 6% audio loss | 0, no loss | Fixed in 9ff842a. **All 12 now violate promise 3**, as at 22c77a9. |
+| The previous SDK looped against new servers | 71 rejoins by 6 clients | 0 | The flag was renamed in 9ff842a; not run again |
+| A takeover by a node that sheds tiles made its clients rejoin just before their snapshots came | 14 and 15 of 16 | 0 | **9 and 4 of 16 at c656123**, and all 16 are notified. Some never regain their owed tiles in the remaining 15 s; at 22c77a9 the first seed's longest gap was 2.83 s. |
+| The Go SDK took a new session's gateway for late (84e4009) | 55 cancelled notices in 1,804 joins with no fault | 37 | 43 at c656123 |
+
+The shedding cases set the simulator's `cpuPerPacket` to 600 and 400 microseconds. The takeover has two rooms of 16 on two nodes, with a kill at 20 s. Egress caps caused no rejoin.
+
+### Is a notice "told to rejoin"?
+
+At 4e76130, 61 of 7,049 receivers were notified after a single node failure, and 13 rejoined. After a hang or a partition it was 38 and 4 of 1,905.
+None of these passed because of a cancelled notice; two receivers did after the failure of a zone or of three nodes. So the published results do not rest on that reading.
+
+It is still weaker than the promise's words. The SDK emits the notice while it has decided not to rejoin, and the checker stops the clock from then on, with no bound on the request.
+What holds is "media resumes, or the application learns of the interruption in time". Gateway failures alone notified 30 of 100 clients in one scenario, with no rejoin.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `takeover_test.go`, `watchdog.test.js`, and "own speech" in `recovery_test.go` | As strict or stricter |
+| "missing sender" in `recovery_test.go` | Weaker: the request moved from 2 s to 5.8 s. The notice is still required within 1 s. |
+| "tile that the node withholds" in `recovery_test.go` | Weaker since c656123: the request moved to 7.5 s, and only the JavaScript test requires the notice within 3 s |
+| Room lifetimes in the checker | Sound: a room may restart only 10 minutes after every member's leave was acknowledged |
+| Arrival marks in the checker | More exact: the error of an estimated delay was unbounded, and is now at most 150 ms |
