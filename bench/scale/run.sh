@@ -10,7 +10,9 @@ plan=("${SCENARIO:-bench/scale/roster.yaml}" --seed "${SEED:-1}" --scale "$(jq -
 
 GOMAXPROCS=4 start_cluster --gateways 7 --sfus "$node_count" --set sfu.workers=1,sfu.max_participants=1000
 start_time=$(($(date +%s) + 15))
-GOMAXPROCS=3 start_shards 6 "$start_time" "${plan[@]}"
+# A generator that falls behind invalidates the run.
+for pid in $(read_cluster '.processes[].pid'); do ls "/proc/$pid/task"; done | xargs renice -n 5 -p >/dev/null
+GOMAXPROCS=5 start_shards 6 "$start_time" "${plan[@]}"
 
 fault_options=()
 # Sends signal $2, at $1 seconds into the run, to the named processes.
@@ -26,7 +28,8 @@ inject_fault 95 KILL sfu-1
 inject_fault 120 KILL sfu-2
 inject_fault 132 STOP sfu-3 sfu-4 sfu-5 sfu-6
 for name in store-1 store-2 store-3; do
-  if curl -s "$(read_cluster ".processes[] | select(.name == \"$name\") | .statusUrl")" | jq -e .Store.IsLeader >/dev/null; then
+  status_url=$(read_cluster ".processes[] | select(.name == \"$name\") | .statusUrl")
+  if curl -sSf --oauth2-bearer "$(read_cluster .adminToken)" "$status_url" | jq -e .Store.IsLeader >/dev/null; then
     inject_fault 132 KILL "$name"
     break
   fi

@@ -16,9 +16,10 @@ import (
 
 // serverAPI reads rosters through the gateways of an existing cluster, in turn.
 type serverAPI struct {
-	urls      []string
-	keyring   *protocol.Keyring
-	callCount atomic.Uint32
+	urls    []string
+	keyring *protocol.Keyring
+	// failureCount selects the gateway, so that one that hangs delays only the reads in flight.
+	failureCount atomic.Uint32
 }
 
 func newServerAPI(signallingURLs []string, keyring *protocol.Keyring) *serverAPI {
@@ -35,8 +36,11 @@ func newServerAPI(signallingURLs []string, keyring *protocol.Keyring) *serverAPI
 func (a *serverAPI) readRoster(ctx context.Context, room string) (committed admin.Roster, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readAttemptTimeout)
 	defer cancel()
-	client := admin.Client{URL: a.urls[int(a.callCount.Add(1))%len(a.urls)], Token: a.keyring.SignAdminToken("load", time.Now().Add(time.Minute))}
-	err = client.Call(ctx, &committed, "members", room)
+	failureCount := a.failureCount.Load()
+	client := admin.Client{URL: a.urls[int(failureCount)%len(a.urls)], Token: a.keyring.SignAdminToken("load", time.Now().Add(time.Minute))}
+	if err = client.Call(ctx, &committed, "members", room); err != nil {
+		a.failureCount.CompareAndSwap(failureCount, failureCount+1)
+	}
 	return committed, err
 }
 
