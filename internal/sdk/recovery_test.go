@@ -56,6 +56,9 @@ func TestRecoveryDeadlines(t *testing.T) {
 				if test.minDelay < never && test.slotsBefore == nil && c.loop.Now().Sub(failureTime) >= time.Second && len(getEvents[Rejoining](c.fixture)) == 0 {
 					t.Fatal("the application was not told of the rejoin within 1 s")
 				}
+				if test.minDelay < never && c.loop.Now().Sub(failureTime) >= 3*time.Second && len(getEvents[Rejoining](c.fixture)) == 0 {
+					t.Fatal("the application was not told of the rejoin within 3 s")
+				}
 			}
 			if delay := c.loop.Now().Sub(failureTime); delay < test.minDelay || delay > test.maxDelay {
 				t.Fatalf("rejoin request: expected after %v to %v, actual after %v", test.minDelay, test.maxDelay, delay)

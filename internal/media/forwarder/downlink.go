@@ -54,6 +54,8 @@ type downlink struct {
 	limiter  pacer.Limiter
 	// cappedTime is when the egress limit last bounded the estimate, or 0.
 	cappedTime eventloop.Time
+	// initialEstimate is that of the previous owner, if there was one.
+	initialEstimate bwe.Bitrate
 	// upgradeTime is the earliest upgrade of any tile.
 	upgradeTime    eventloop.Time
 	untrackedBytes int
@@ -94,13 +96,16 @@ func (d *downlink) initialize(p *Participant, replica *Replica) {
 			d.upgradeTime = p.engine.loop.Now().Add(takeoverUpgradeDelay)
 		}
 	}
+	d.initialEstimate = d.estimator.GetEstimate()
 	d.updateEstimate()
 }
 
 func (d *downlink) updateEstimate() {
 	d.estimate = min(d.estimator.GetEstimate(), d.participant.engine.receiverLimit)
-	if d.isCapped() {
-		d.cappedTime = d.participant.engine.loop.Now()
+	p, now := d.participant, d.participant.engine.loop.Now()
+	// A takeover can overflow the egress before the limit falls, and so push the estimate below it.
+	if d.isCapped() || d.initialEstimate > p.engine.receiverLimit && now.Sub(p.view.takeoverTime) < snapshotTime {
+		d.cappedTime = now
 	}
 	d.updateBatching()
 }

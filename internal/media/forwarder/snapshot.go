@@ -26,7 +26,7 @@ const (
 	snapshotBias = 50 * time.Millisecond
 )
 
-// sendSnapshots requests the keyframes for the snapshots that are due, and queues one of them.
+// sendSnapshots requests the keyframes for the snapshots that are due, and queues one of them, or as many urgent ones as the link takes.
 func (v *view) sendSnapshots(now eventloop.Time) {
 	link, elapsed := &v.participant.downlink, now.Sub(v.takeoverTime)
 	isCapped := link.isCapped()
@@ -48,7 +48,7 @@ func (v *view) sendSnapshots(now eventloop.Time) {
 		}
 		chain := t.track.cache.chain
 		switch {
-		case elapsed < snapshotTime && !t.hasDeliveredKeyframe && (isCapped || spareCount > 0):
+		case elapsed < snapshotTime && !t.hasDeliveredKeyframe && (spareCount > 0 || t.isSnapshotUrgent(now)):
 			if spareCount--; len(chain) == 0 {
 				t.requestSnapshot(now, keyframe.Recovery)
 				continue
@@ -60,14 +60,14 @@ func (v *view) sendSnapshots(now eventloop.Time) {
 			continue
 		}
 		if canSend && t.canDecode(chain[0]) && link.estimate.GetDuration(len(chain[0].data)) <= maxSnapshotTransferTime {
-			canSend = false
 			t.enqueueFrame(now, chain[0])
+			canSend = isUrgent && link.getQueueTime(now) < maxAgeCredit
 			link.timer.SetNoLaterThan(now)
 		}
 	}
 }
 
-// hasUrgentSnapshot reports whether the egress limit still denies some tile its first picture after a takeover.
+// hasUrgentSnapshot reports whether the node's egress or CPU still denies some tile its first picture after a takeover.
 // Such snapshots precede the other tiles' frames, and no paused tile resumes meanwhile.
 func (v *view) hasUrgentSnapshot(now eventloop.Time) bool {
 	return now.Sub(v.takeoverTime) < snapshotTime && slices.ContainsFunc(v.tiles, func(t *tile) bool { return t.isSnapshotUrgent(now) })

@@ -67,3 +67,26 @@ rooms: [{size: 6, links: good, join: {over: 1s}}], faults: [{at: 10s, action: ki
 		t.Errorf("expected at most 4%% stall and 2%% audio loss, actual %.4f and %.4f", stall, audioLoss)
 	}
 }
+
+func TestOverloadedNewOwnerSendsEachTileAPicture(t *testing.T) {
+	t.Parallel()
+	s, err := newSimulation(buildPlan(t, `{duration: 20s, cluster: {sfu_nodes: 2}, links: {good: `+goodLink+`},
+rooms: [{size: 16, links: good}], faults: [{at: 12s, action: kill, target: "sfu:busiest"}]}`), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.cpuPerPacket = 600 * time.Microsecond
+	run, err := s.runPlan(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	failovers := run.Check().Failovers
+	if len(failovers) != 16 {
+		t.Fatalf("expected 16 affected receivers, actual %d", len(failovers))
+	}
+	for _, failover := range failovers {
+		if failover.HasRejoined || failover.VideoGap > 2*time.Second {
+			t.Errorf("%s: expected no rejoin and a video gap of at most 2s, actual %t and %s", failover.Subject.Identity, failover.HasRejoined, failover.VideoGap)
+		}
+	}
+}
