@@ -124,6 +124,7 @@ Wrong turns:
 | 1ec92b3 | 7 of 100,000 | 11,000,000 |
 | 1ecb5aa | 2 of 60,000 | 12,000,000 |
 | c656123 | 0 of 50,000 | 13,000,000 |
+| 9b6ccf8 | 2 of 40,000 | 14,000,000 |
 
 The runs from seeds 10,100,000 to 11,000,000 had the Go SDK's rejoin loop, which may have hidden some failures. Of the seven at 1ec92b3:
 
@@ -133,7 +134,7 @@ The runs from seeds 10,100,000 to 11,000,000 had the Go SDK's rejoin loop, which
 - Three were gaps in the watchdog, and are fixed. Seed 11088224 is not: a speaker began 340 ms before a second failure, and the silence timeout came 24 ms late.
 
 Of the next two, one was a heartbeat from before the failure that TCP delivered 700 ms late; it is fixed. In seed 12017732 two overlapping throttles released old audio, and the notice came 118 ms late; it is not.
-The last run's zero is compatible with the rate of the run before it.
+The zero at c656123 was chance: the next run, with the same watchdog, failed seeds 14019562 and 14026638, by 101 and 168 ms after a throttle. They were not examined.
 
 Generators that are not kept covered what the search does not:
 

@@ -122,6 +122,17 @@ The Go runtime collects garbage at least every two minutes, so 400 processes tha
 
 Attempt 4 shows a limit that the rules against bursts do not remove: when every node is short of CPU at once, takeovers only add work, and nothing stops them.
 
+Four runs of `bench/scale/run.sh`, with nothing else on the machine:
+
+| Seed | What happened |
+|---|---|
+| 4501 | Invalid: the generators had no priority yet, and lagged 224 ms at p99. 2,299 final reads timed out, because every seventh went to the killed gateway's reserved port and hung. Reads now change gateway only after a failure. The script also failed to kill the store's leader. |
+| 4502 | Valid and without violation. Four healthy nodes lost rooms. |
+| 4503, a surge of 10 s | Valid and without violation. 44 healthy nodes lost rooms; the times were not kept. |
+| 4504, the surge 12 s earlier | Invalid: one lag of 431 ms. No violation. 920 rooms were taken at 62 to 63 s, none in the surge, and about 900 more as the generators disconnected. |
+
+Nothing happened 120 s after the nodes' start in the last run, so the guess about garbage collection has no support. The cause of the stall at 62 s is unknown.
+
 ## Full media in the simulator
 
 A fortieth of `full-peak.yaml` cost 5.6 ms of CPU for each participant-second, so the whole would take 74,000 CPU-seconds. I estimated 45 GB, since that run's many workers inflated its pools. Huge pages for the heap

@@ -130,6 +130,7 @@ Mistakes:
 Under egress caps of 8 to 40 Mbps, 14 of 160 runs missed the video deadline: repeated snapshots and resuming tiles delayed the first pictures of the rest, and the client took the cap for its own link.
 With first snapshots ahead of everything, and the reason `overload`, none did. Rejoins there rose from 3 to 59 of 2,661, so much of that gain too is by telling the client.
 On a node short of CPU those rejoins did harm: 14 of 16 clients left 100 ms before their snapshots, and a new session gets none. That request now waits 5 s too.
+That left 4 to 9 of 16, because the real limit was one snapshot for each allocation, every 200 ms. Sending them together took that video gap from 2.8 s to under 1 s with no rejoin, and the rejoins under egress caps from 59 to 11.
 
 Not built: a notice whenever the client's own path delays media by a second. It would close most of what remains, and would never lead to a rejoin, so it would serve only the checker.
 
