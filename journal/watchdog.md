@@ -122,7 +122,8 @@ And the notice is now further from the request, by up to 5 s. **None of this bri
 
 Mistakes:
 
-- A delay of 1.5 s for every request failed `TestTakeoverDuringClientOutageNeedsNoRejoin`, hence 5 s in a quiet room.
+- A delay of 1.5 s for every request failed `TestTakeoverDuringClientOutageNeedsNoRejoin`, hence 5 s in a quiet room. That also loosened the tested limit of 2 s for a member who merely has not moved,
+  so the 5 s now need `sendersOffline` or the client's own speech. The figures above predate that.
 - The independent check found three rejoin loops that my searches had not, since a rejoin is no violation. The Go SDK overwrote the cause of a rejoin, so each one started a new alert.
   Tiles that a node had shed for CPU were expected after every stall: 147 rejoins by 12 clients in 40 s. And the previous SDK looped on a flag that no longer expired, so the flag got a new name.
 - Expecting audio whenever a gateway misses a heartbeat doubled the rejoins after gateway failures, from 2 to 4 in 48 runs. It now needs a second sign.

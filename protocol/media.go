@@ -137,6 +137,8 @@ type Speakers struct {
 	// IsIncomplete means that some member with a microphone is rejoining or has not reached
 	// the room's new owner yet, so that a speaker may be unlisted and inaudible.
 	IsIncomplete bool `json:"senderMissing,omitempty"`
+	// AreSendersOffline means that the link of every such member was out before the takeover.
+	AreSendersOffline bool `json:"sendersOffline,omitempty"`
 }
 
 // Encoding steers one simulcast layer of a sender.

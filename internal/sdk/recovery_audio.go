@@ -22,8 +22,9 @@ const (
 	// alertPeriod is how long after a sign of failure each pause counts while a sender is missing, since a further fault may give no sign.
 	alertPeriod = 5 * time.Second
 	// A rejoin would not bring a missing sender back, and would interrupt the client's own media. So the
-	// request waits up to senderDelay past the deadline, and up to maxRequestDelay if no other member is listed.
-	senderDelay     = 1500 * time.Millisecond
+	// request waits up to senderDelay past the deadline, and up to maxRequestDelay if no other member is listed
+	// and that sender is offline or the client speaks.
+	senderDelay     = 1250 * time.Millisecond
 	maxRequestDelay = 5 * time.Second
 )
 
@@ -34,7 +35,8 @@ type speechState struct {
 	// ownSpeechTime is when the client last sent speech, and reportTime when the list arrived.
 	ownSpeechTime, reportTime eventloop.Time
 	// incompleteTime is since when the present owner may lack a sender, or 0.
-	incompleteTime eventloop.Time
+	incompleteTime    eventloop.Time
+	areSendersOffline bool
 }
 
 func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
@@ -42,6 +44,7 @@ func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
 	if r.pollAudio(); speakers.IsIncomplete && r.audioFailureTime != 0 && r.getAudioDeadline() == eventloop.Never {
 		r.startAudioWait(max(r.audioFailureTime, now.Add(-resumeReportDelay)), false)
 	}
+	speech.areSendersOffline = speakers.AreSendersOffline
 	// A member who is listed now may have spoken for as long as the list was incomplete.
 	onsetTime := cmp.Or(speech.incompleteTime, now)
 	if speech.reportTime, speech.incompleteTime = now, onsetTime; !speakers.IsIncomplete {
@@ -155,8 +158,8 @@ func (r *recovery) shouldPostponeRequest() bool {
 		return r.lacksOnlySnapshots && overdueDuration < 0 && videoOverdueDuration < maxRequestDelay
 	}
 	isSenderAwaited := speech.incompleteTime != 0 && speech.incompleteTime <= speech.reportTime
-	if speech.otherSpeakerTime != 0 {
-		return isSenderAwaited && overdueDuration < senderDelay
+	if speech.otherSpeakerTime == 0 && (isSenderAwaited && speech.areSendersOffline || now.Sub(speech.ownSpeechTime) < speechTimeout) {
+		return overdueDuration < maxRequestDelay
 	}
-	return (isSenderAwaited || now.Sub(speech.ownSpeechTime) < speechTimeout) && overdueDuration < maxRequestDelay
+	return isSenderAwaited && overdueDuration < senderDelay
 }

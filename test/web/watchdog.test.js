@@ -189,16 +189,18 @@ test('the wait for audio resumes when an absent member returns', () => {
   assert.equal(recovery.deadline, 9400);
 });
 
-test('a request waits for a missing sender, and longer in a quiet room', () => {
-  for (const [active, requestTime] of /** @type {[number[], number][]} */ ([
-    [[2], 3100],
-    [[], 6600],
-  ])) {
+test('a request waits for a missing sender, and longer for an offline one', () => {
+  for (const sendersOffline of [false, true]) {
+    const requestTime = sendersOffline ? 6600 : 2850;
     const recovery = new Recovery();
     recovery.handleTakeover(1000, 800);
     recovery.handleSample({ ...SILENCE, time: 1000 }, 900);
     assert.equal(recovery.shouldPostponeRequest(1600), false);
-    recovery.handleSpeakers(1000, { dominant: 0, active, senderMissing: true }, { id: 1, canSubscribe: true });
+    recovery.handleSpeakers(
+      1000,
+      { dominant: 0, active: [], senderMissing: true, sendersOffline },
+      { id: 1, canSubscribe: true },
+    );
     assert.equal(recovery.shouldPostponeRequest(requestTime - 1), true);
     assert.equal(recovery.shouldPostponeRequest(requestTime), false);
   }

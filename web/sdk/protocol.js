@@ -62,7 +62,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {number} rosterVersion
  */
 
-/** @typedef {{dominant: number, active: number[] | null, senderMissing?: boolean}} Speakers */
+/** @typedef {{dominant: number, active: number[] | null, senderMissing?: boolean, sendersOffline?: boolean}} Speakers */
 
 /**
  * @typedef {object} ServerMessage

@@ -19,9 +19,10 @@ const SPEECH_GAP_TIMEOUT_MS = 150;
 const ALERT_PERIOD_MS = 5000;
 /**
  * A rejoin would not bring a missing sender back, and would interrupt the client's own media. So the request
- * waits this long past the deadline for that sender, and longer if no other member is listed.
+ * waits this long past the deadline for that sender, and longer if no other member is listed
+ * and that sender is offline or the client speaks.
  */
-const SENDER_DELAY_MS = 1500;
+const SENDER_DELAY_MS = 1250;
 const MAX_REQUEST_DELAY_MS = 5000;
 /** How long a member's link may have worked again before the owner hears of it. */
 const RESUME_REPORT_DELAY_MS = 400;
@@ -65,6 +66,7 @@ export class Recovery {
   #reportTime = -Infinity;
   /** Since when the present owner may lack a sender. */
   #incompleteTime = Infinity;
+  #areSendersOffline = false;
   #canSubscribe = true;
   #roundTripMs = 0;
   #minRoundTripMs = Infinity;
@@ -128,8 +130,9 @@ export class Recovery {
       return this.#video.lacksOnlySnapshots && overdueMs < 0 && videoOverdueMs < MAX_REQUEST_DELAY_MS;
     }
     const isSenderAwaited = this.#incompleteTime <= this.#reportTime;
-    if (this.#otherSpeakerTime < Infinity) return isSenderAwaited && overdueMs < SENDER_DELAY_MS;
-    return (isSenderAwaited || now - this.#ownSpeechTime < SPEECH_TIMEOUT_MS) && overdueMs < MAX_REQUEST_DELAY_MS;
+    const canWaitLonger = (isSenderAwaited && this.#areSendersOffline) || now - this.#ownSpeechTime < SPEECH_TIMEOUT_MS;
+    if (this.#otherSpeakerTime === Infinity && canWaitLonger) return overdueMs < MAX_REQUEST_DELAY_MS;
+    return isSenderAwaited && overdueMs < SENDER_DELAY_MS;
   }
 
   /**
@@ -137,11 +140,12 @@ export class Recovery {
    * @param {Speakers} speakers
    * @param {{id: number, canSubscribe: boolean}} self
    */
-  handleSpeakers(now, { active, senderMissing = false }, self) {
+  handleSpeakers(now, { active, senderMissing = false, sendersOffline = false }, self) {
     if (senderMissing && this.#audioFailureTime < Infinity && this.#getAudioDeadline() === Infinity) {
       this.#startAudioWait(Math.max(this.#audioFailureTime, now - RESUME_REPORT_DELAY_MS), false);
     }
     this.#reportTime = now;
+    this.#areSendersOffline = sendersOffline;
     // A member who is listed now may have spoken for as long as the list was incomplete.
     const onsetTime = Math.min(this.#incompleteTime, now);
     this.#incompleteTime = senderMissing ? onsetTime : Infinity;

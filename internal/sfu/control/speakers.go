@@ -78,7 +78,11 @@ func (r *room) reportSpeakers() {
 	speakers := &protocol.Speakers{
 		Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...), IsIncomplete: len(list.awaitedIDs) > 0,
 	}
-	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant &&
+	speakers.AreSendersOffline = speakers.IsIncomplete && !slices.ContainsFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
+		m := r.members.Get(id)
+		return m == nil || m.state.Session.Replica == nil || !m.state.Session.Replica.Media.IsUnreachable
+	})
+	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant && previous.AreSendersOffline == speakers.AreSendersOffline &&
 		previous.IsIncomplete == speakers.IsIncomplete && slices.Equal(previous.Active, speakers.Active) {
 		return
 	}
