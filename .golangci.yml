@@ -5,6 +5,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocritic
@@ -19,6 +20,70 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # Imports point down: see the source layout in docs/internals.md.
+    depguard:
+      rules:
+        platform:
+          files: ["**/internal/platform/**", "!$test"]
+          list-mode: lax
+          deny: &internal [{pkg: github.com/curvato/steadycall/internal/}]
+          allow:
+            - github.com/curvato/steadycall/internal/platform/
+        media:
+          files: ["**/internal/media/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/curvato/steadycall/internal/media/
+            - github.com/curvato/steadycall/internal/platform/
+        transport:
+          files: ["**/internal/transport/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/curvato/steadycall/internal/transport/
+            - github.com/curvato/steadycall/internal/media/profile
+            - github.com/curvato/steadycall/internal/platform/
+        wire:
+          files: ["**/internal/cluster/wire/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/curvato/steadycall/internal/cluster/roster
+            - github.com/curvato/steadycall/internal/ops/quality
+            - github.com/curvato/steadycall/internal/media/profile
+            - github.com/curvato/steadycall/internal/platform/
+            - github.com/curvato/steadycall/internal/media/bwe
+        detector:
+          files: ["**/internal/sfu/detector/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - github.com/curvato/steadycall/internal/cluster/liveness
+            - github.com/curvato/steadycall/internal/cluster/wire
+            - github.com/curvato/steadycall/internal/platform/
+        below-roles:
+          files: ["**/internal/cluster/**", "**/internal/sdk/**", "**/internal/ops/monitoring/**", "**/internal/ops/webhook/**", "!$test"]
+          deny:
+            - pkg: github.com/curvato/steadycall/internal/sfu
+            - pkg: github.com/curvato/steadycall/internal/gateway
+            - pkg: github.com/curvato/steadycall/internal/role
+        gateway:
+          files: ["**/internal/gateway/**", "!$test"]
+          deny:
+            - pkg: github.com/curvato/steadycall/internal/sfu
+        sfu:
+          files: ["**/internal/sfu/**", "!$test"]
+          deny:
+            - pkg: github.com/curvato/steadycall/internal/gateway
+        parts-of-a-node:
+          files: ["**/internal/sfu/*/**", "!$test"]
+          deny:
+            - pkg: github.com/curvato/steadycall/internal/sfu/control
+        servers:
+          files: ["**/internal/**", "**/client/**", "!**/internal/testbed/**", "!$test"]
+          deny:
+            - pkg: github.com/curvato/steadycall/internal/testbed
     errcheck:
       exclude-functions:
         - (*github.com/coder/websocket.Conn).CloseNow

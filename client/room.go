@@ -34,12 +34,8 @@ func (r *Room) handleEvent(event sdk.Event) {
 			r.err = event.Error
 		}
 		r.stop()
-	case sdk.SessionConnected:
-		event.KeyingMaterial = nil // The keys stay inside the SDK.
-		r.delivery.queueEvent(event)
-		return
 	}
-	r.delivery.queueEvent(event)
+	r.delivery.queueEvent(convertEvent(event))
 }
 
 // runOnLoop calls action on the Room's loop and waits for it. It returns ErrClosed if the loop has ended.
@@ -68,8 +64,7 @@ func (r *Room) GetMemberID() (memberID protocol.MemberID) {
 // GetMembers returns the roster in join order, or nil after the Room has ended.
 func (r *Room) GetMembers() (members []protocol.Member) {
 	_ = r.runOnLoop(func() error {
-		snapshot, _ := r.core.GetRoster()
-		members = append(members, snapshot...)
+		members = r.core.ListMembers()
 		return nil
 	})
 	return members

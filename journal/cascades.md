@@ -1,7 +1,7 @@
 # Why a busy node looked hung
 
 The valid 400-node run ([scale.md](scale.md)) had two cascades. Their fix, c4702f1, was unproven, because neither the simulator nor 140 machines
-reproduced them, and there was no budget for another run. [docs/scale.md](../docs/scale.md) has the current figures.
+reproduced them, and there was no budget for another run. [docs/results.md](../docs/results.md) has the current figures.
 
 ## What the logs say
 
@@ -70,3 +70,30 @@ The joins did not improve, so such a node now reports the burst, which selects t
 | Pace rejoins like first sessions | No fixed rate suits both a fast and a starved machine, and it delays every mass rejoin. Not built. |
 | Heartbeats over UDP, answered by the media worker | Independent of the control loop and of TCP. It needs a new path between nodes, its own authentication, and a second detector for a hung control loop. Not built. |
 | Pace the handshakes of gateways too | 400 nodes announce themselves to a restarted gateway at once, and their replies would wait behind those dials. Nobody takes a gateway over. Not built. |
+
+## Handshakes, redials and full standbys
+
+Replies later left the control loop ([failure-detector.md](failure-detector.md)), and then waited only for the other runnable goroutines.
+
+**DTLS handshakes now join the run queue one at a time.** That is the option which had shown no gain above, when the control loop was the longer wait.
+In `BenchmarkSocketDelayInBurst`, a socket's reader waited 84 to 134 ms behind 300 handshakes on one processor, and now waits 10 to 19 ms. The burst takes
+198 to 265 ms instead of 143 to 217; the machine was busy. A semaphore held during the computation was rejected, because pion does not say when a flight
+is finished, and one stuck handshake would stop all joins. Replies on a socket of their own were therefore not built.
+
+**A mesh handshake that times out doubles the next one's timeout**, from 2 to 16 s. A delay between dials was rejected: a node that has just recovered would look
+hung for the rest of that delay. The overload with 73,000 failed handshakes was not repeated, so this gain is not measured.
+
+**A full peer now ranks below one that has once stalled.** In seed 20, a node with 304 members and a capacity of 279 was the first standby for 177 more.
+
+| `BenchmarkCascade` at 1.4 cores | Seeds | Needless takeovers |
+|---|---|---|
+| Before | 11 to 16 | 30, 17 and 2; none in three |
+| With the handshake changes, which the model copies | 11 to 26 | 54 and 1; none in fourteen |
+| With the new ranking too | 19 to 26 | 45; none in seven |
+| Later code, on new seeds | 31 to 46 | 43 and 2; none in fourteen |
+
+So the ranking shows no gain beyond the noise, and the goal of none is missed. The figures 54 and 45 were traced. Each is one node, at the fifth and sixth fault, that had inherited
+9 to 17% more than its capacity. Its replies were half a second late. No further node followed it.
+
+On ten real machines, each restart of a node caused about 200 standby replacements, since an empty node becomes everyone's first standby. That is what refills it
+at the next failure, so it stays.

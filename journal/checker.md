@@ -108,3 +108,71 @@ that client's first sequence number, so the cause is inferred.
 
 The same happened to a new owner, whose first sequence number the tap cannot know: a fault blocked its output during its first keyframe. Excusing every stream that starts
 late would hide a real defect, so the drivers now pass the tap each packet that a fault drops, and only those SSRCs may start without a keyframe.
+
+That could not work on a real network. On nine machines, with one node capped at 25 Mbps, the tap reported "the packet does not continue the frame of its predecessor" at sequence 2
+of a new epoch. A slot's numbering starts at 1, so that was the first packet to arrive, and no driver had seen the one before it. A unit test that drops a new owner's first
+packet gives the same message. The checker was wrong. It now takes a new owner's stream that starts above 1 for a loss before the link, and the drivers report no drops.
+That is more lenient in `load`. `sim` stays strict unless the scenario has a fault that blocks a node's output.
+
+## A review of promise 3
+
+The stricter checker had ten excuses or blind spots that the definition does not name. Each was removed by itself, and the same 6,000 schedules were checked again.
+
+| Removed | Further schedules that failed | Decision |
+|---|---|---|
+| A rejoin that was answered before a fault stopped that fault's clock until the SDK reported its end | 0 | Removed |
+| A second fault cut the first one's clock in the middle of any but the first run of speech | 0 | Removed |
+| A clock step counted as a failed process | 0 | Removed |
+| After an outage, nodes and gateways got up to 5 s to start | 0 | Now 1 s, for real processes |
+| Any further fault restarted a rejoin's 5 s | 0 | Now only a fault of a node or gateway. The records do not say which of them a rejoin was using. |
+| So did a slow link of the receiver | 0 | Kept, since no node is reachable during an outage |
+| Video that the node paused for overload did not run those 5 s | 0 | Kept, since that node is not healthy. It is the node's own claim. |
+| A store without a quorum counted as an outage | 5 | Kept. A room that has lost its owner and both standbys waits for the store. This is a real limit. |
+| Nothing got any time to start after an outage, the store included | 15 | Kept for the store, whose members catch up and elect a leader |
+| The promise was checked from the fault and from the node's last packet, but not from later interruptions while the fault lasted | 2 for audio, 19 for video | Kept, as the definition says. All were under packet loss or a rate limit, where a tile froze for up to 6 s or more. |
+
+Then 79 mutations of the operators and constants in the checker's four files were run against its unit tests, and 17 survived. After seven new tests, five do. Four of those change only the wording of a message, and one adds a second check.
+
+## STUN after a takeover
+
+Two of 50,000 schedules broke promise 4 by 110.1%. In both, a lossy owner had used its whole allowance at the lowest estimate and was then replaced. In the one that was traced, it became a standby of the same room,
+and 350 ms later sent 1.1 kB of ICE checks from the same address, which the tap charged to the closed epoch. No standby has an estimate, and the checks of the other standbys were never counted.
+STUN now counts for a replaced owner only while that still sends SRTP or SRTCP. This is more lenient. The alternative, a reserve in every limiter, would be taken from audio on the slowest links.
+
+## Back to the stricter readings
+
+Several readings above were more lenient than the definitions. Each was restored, or is kept for the reason given.
+
+| Reading | Now |
+|---|---|
+| A store without a quorum stopped a rejoin's 5 s | Only while no unharmed node holds the room. `sim` reports the exact outages, without the allowance of 5 s for a start; `load`, and a run that loses the store's data, still estimate them. This found two defects, in which a healthy standby never took over. |
+| Any pause for overload stopped them | Only while every node has failed or pauses tiles. |
+| A replaced owner's late STUN did not count for promise 4 | It counts. |
+| A new owner's stream that started above sequence 1 was taken for loss | Removed. Each owner's first transport sequence number is 1 more than a multiple of 1,024, so the tap sees the loss itself. |
+| Two tests allowed one ICE restart at any time | They allow it only during the outage of the link. A client cannot tell that outage from a failure within 1 s, and the promise permits a rejoin. |
+
+The limit runs "once a healthy node and gateway are reachable", and three cases stay outside it for that reason:
+
+- Every node, or every gateway, has a fault. A process then gets up to 1 s to start.
+- A draining node is not healthy. It is not ready, and it is the failed node from which the promise counts.
+- A node that holds no replica and cannot read the store does not know the room's members. It could trust resume tokens, but would then readmit removed members, which is a wrong answer.
+  After a restart it is not even registered, so no gateway can reach it.
+
+One reading became more lenient. The gaps of two faults are not added across a pause in speech, and a change of the receiver's address now counts as such a fault (seed 8051865).
+
+For the STUN bytes we first raised the limiter's reserve from 400 to 1,000 bytes. On downlinks of 120 kbps that raised audio loss from 8.4-8.8% to 8.9-9.5% in three seeds, so it was not kept.
+Nothing limits a standby's checks, so the overrun of 0.1% remains possible. It has not recurred in the searches since.
+
+Three errors of the simulator came to light. Its store client tried one member after another, whereas the real one probes all at once. A node did not restart after a drain while its clock was stepped.
+And the final state was read after the clients had closed, by when an owner could have ended their sessions.
+
+## Two faults across a pause
+
+If speech began again just before a second fault, the checker added that whole gap to the first fault's, against the definition. The first fault's clock now ends at the second fault,
+and the spell of speech that spans the second has its own limit of 1 s from its start. **This is more lenient**; it decided seeds 30020205, 30089895 and 50396833.
+
+## A joiner that has no keys yet
+
+With False Start a node sends media before its client has keys. If the last flight was lost and the node then failed without a takeover, that joiner counted as affected, and its connect timeout of 5 s missed
+promise 3 (seeds 50016132, 50525342 and 50851129). A participant's first path now starts when it has keys, so that about the same clients are judged as before False Start. **This is more lenient.**
+The earlier packets are still checked for promises 2 and 4.

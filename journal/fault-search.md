@@ -143,3 +143,42 @@ Generators that are not kept covered what the search does not:
 | The harsher links of [the watchdog's entry](watchdog.md#failures-without-a-takeover), rewritten | 4 of 9,000 | 2. A screen's keyframe waited 1.4 s in its sender's pacer. A speaker's uplink had 550 ms of queue, and a drain's gap counts from the signal. |
 | Extreme links: 600 ms, 2 s of queue, 350 kbps, 15% loss, 80 ms of jitter, outages | 4 of 1,800 | 1. Speech began 4 s after the fault, behind over 1 s of uplink queue. Another, in which no news of the fault could pass the downlink's queue in time, passes only by chance. |
 | Egress caps of 8 to 40 Mbps | 14 of 160, then 0 of 300 new ones | 0 |
+
+## Distance, CPU, gray failures and clocks
+
+Schedules now also draw a round trip of up to 250 ms between zones, small machines of 0.2 to 1.4 cores, packet loss, rate limits, clock steps, partitions, and
+nodes that are cut off from their clients. Every process and client has its own clock. Old seeds therefore name other schedules; the saved findings are files and still replay.
+
+| Finding in the first 9,000 | Cause |
+|---|---|
+| A rejoin came 3.4 s after a node began to lose 60% of its packets | The node paused the only tile, and its video watermark kept rising until the term ended. |
+| A tile went back by 67 ms after a rejoin | The new session was sent a cached chain that began before the old session's last picture. |
+| A rejoin took 5.1 s while a node seemed healthy | The simulator was wrong. That node was still draining after its fault's `recover_after`. The record now ends a drain at the restart. |
+
+The next 20,000 schedules had 14 failures, and 30,000 on a later commit had 20. Most rejoins that restored video late had one cause: after heavy loss the estimate stayed at its floor for up to 10 s, with no video.
+One was the simulator's: it retried a store watch with TCP's backoff of up to 10 s, although the real client opens a new one as soon as a member answers.
+
+After the first fixes, 7 of 20,000 new schedules failed: three listeners were told late or never, one tile went back by a frame, one subscription was lost with both gateways, and one client never answered an offer.
+The seventh was the checker's. It took another room's new session as proof that the store worked, while a restarted member was still waiting for the last one.
+
+## A replay that wrapped TL0PICIDX
+
+Three runs under a rate limit passed a single frame of a replayed fallback chain to a decoder that lacked its reference. In one they were frames 272 and 286 of the stream, which are 16 and 30 modulo 256.
+The chain was bounded only by its 96 kB, which is over 400 fallback frames. A receiver that gets the start of such a burst and then loses over 128 frames unwraps VP8's 8-bit TL0PICIDX backwards.
+Given frames 0 to 19 and then 272, the Go receiver, which follows libwebrtc's rules, delivers 272. The checker was right.
+
+We first limited a camera's chain to 120 frames. On 15% of `peak.yaml`, two of three seeds gave identical reports, and the third a mean stall of 0.53% against 0.54%.
+A scenario with long loss bursts did not reproduce the failure, so the fix was not shown on a failing run. A screen's chain could not have that limit, since an idle screen may answer no keyframe request.
+
+A sliding window has replaced the limit, for cameras and screens. A replay of over 100 frames sends at most 100 base frames from its oldest unacknowledged one. Counting from the newest acknowledged frame
+would not do, because the retransmission of an old frame also moves the receiver's unwrapper. `TestLongScreenReplaySurvivesBurstLoss` replays 900 frames. Before, a loss of 130 or 256 packets delivered a frame
+without its reference. Now the first is repaired without a keyframe. The second takes the estimate to its floor, which pauses the tile, and an interrupted replay of a screen is not repeated: that tile needs a keyframe.
+
+## A livelock of the modelled mesh
+
+Two schedules ended a standby short: after a pause, two slow nodes redialled each other for ever. The model finished the handshake of a connection that its dialler had already closed, and that
+connection's end then cancelled the acceptor's own new dial. A real TLS handshake fails there. With that modelled, 0 of 300 variants of those schedules failed, not 7. The real mesh also ends both connections
+to a peer when one ends, so a control loop that lags by more than the 50 ms between dials might repeat this. That was not tested.
+
+On b0e2cd7, 7 of about 17,500 schedules from seed 300001 failed, those two among them. On 638350f, `steadycall search --first-seed 400001 --count 10000` had no failure.
+That does not show that the other five are fixed: every change to the code changes what a seed does.

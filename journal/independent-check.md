@@ -208,3 +208,114 @@ What holds is "media resumes, or the application learns of the interruption in t
 | "tile that the node withholds" in `recovery_test.go` | Weaker since c656123: the request moved to 7.5 s, and only the JavaScript test requires the notice within 3 s |
 | Room lifetimes in the checker | Sound: a room may restart only 10 minutes after every member's leave was acknowledged |
 | Arrival marks in the checker | More exact: the error of an estimated delay was unbounded, and is now at most 150 ms |
+
+## Real processes and browsers, from 2e52c81 to d99c054
+
+The checker wrote none of the code under test, except the four fixes marked below. Its signalling client was written from the protocol's manual.
+Media came from the JavaScript SDK in Chromium and Firefox, with the capture time drawn into every frame. Three network namespaces each held a store member, a gateway and a node.
+The machine's 32 cores had a load average of 20 to 100.
+
+The checker reported each of six mutations of a record: a lost join, a changed roster order, a dropped call, a lost and a reordered message, and a lost webhook.
+The media check failed, as it must, when every node was paused. The bitrate check had no such control.
+
+| Check, at d99c054 | Result |
+|---|---|
+| 30 kills, pauses, drains, partitions and wipes under 131 signalling clients, in rooms of 2 to 70 (seeds 85003, 85111, 85229) | No violation in 1,180 joins, 787 leaves, 209,495 message deliveries and 3,348 webhooks. Three data gaps were announced. |
+| Media of three Chromium clients through ten kinds of fault | Longest gaps: audio 490 ms, video 582 ms. With every node killed, a rejoin and 594 and 1,048 ms. |
+| Captured bytes against the polled estimate, on a link of 300 kbps to 5 Mbps with takeovers | At most 100% in 909 windows of 2 s; 100 and 101% in two earlier runs |
+| Upgrade from 7f5a4ee with that commit's SDK, then three takeovers, two beside a new client | No rejoin and no lost message. Longest gaps: audio 220 ms, video 353 ms; 300 and 437 ms in earlier runs. |
+| Stale, empty, corrupt and full store disks, and the data of three earlier commits | Nothing lost |
+| Turning on a microphone, camera and screen with no quorum | At most 37, 355 and 871 ms |
+| Muting 300, until the last client has the change | 553, 702, **1,086 and 1,156 ms** beside seven other clusters; 412 to 538 ms at bf198e8 alone. One process ran all 300 clients. |
+
+| Defect | State |
+|---|---|
+| A room's first screen share never appeared while the store had no quorum (5 of 5). | Fixed |
+| Standby coverage read 3 of 3 for over 20 s after both standbys were firewalled. | Fixed |
+| A drain dropped the quality records of an ended room whose webhooks were undelivered. | Fixed by the checker: the room keeps standbys and moves. |
+| A call with 21 s on a 150 kbps uplink read "Nothing noticeably limited the call". | Fixed by the checker: slow samples are counted, not averaged. |
+| The connection rating ignored the uplink. | Fixed by the checker, from the browser's estimate |
+| The rating read fair on a clean link with one thin sender. | Fixed by the checker. Rating by loss was tried first, and read good at 306 kbps with three tiles at 90p. The node now sends `downlinkSlow`, after 3 s. |
+| A drain 5 s after a speaker's browser vanished makes each muted listener rejoin twice. Their video gap is 150 ms. | Reproduced and fixed in simulation (ede85b3). In two runs of five drains, neither Chromium nor Firefox rejoined, and the vanished member left after 37 s. |
+| The browser test of one keyframe request for a camera and a screen failed 5 of 9 runs, from 21c6488 to aa839e1. | Fixed in the test. The guess that the node sent the camera's request first was wrong. Hiding the stage removed the camera's tile, and in 4 of 4 traced failures Firefox subscribed to it 40 to 62 ms after the screen. The test now moves the stage out of view, and again checks the FIR after a takeover. |
+| Firefox stopped showing a camera for at least 18 s in 3 of 48 runs of that test, at a load average of 130 to 190. | Fixed; see [slot-changes.md](slot-changes.md). In the one run inspected, both slots kept decoding, but the tile's merger received no frame after writing its first. A fourth run timed out on the screen. Neither recurred in 12 full runs at a load average of 63, or in 60 that ended after the share began. |
+| With two gateways at their join limit of 150 under an open file limit of 200, and one down for 35 s, 116 of 300 members without media timed out. | Fixed later; see [admission-limits.md](admission-limits.md) |
+| A rejoin that replaces the peer connection shows one black frame in each tile. | Fixed |
+
+Variants of a configuration file (30) and a scenario (28), as editors and people save them, were read correctly or rejected. None was misread.
+
+Not checked: promise 2 at the level of packets (only that shown frames are intact and never go back), random packet loss, media in large rooms, SRTP replay at a new owner,
+the memory limit of a paused collector, and a real WebKit.
+
+## Packets, rooms that span nodes and admission, from 7d1c401 to 3286be8
+
+The model that made this check wrote none of the code under test, except the store's checksums, its check of old logs, its client's check of new connections and the gateway's share of open files.
+It kept the previous section's signalling client, roster checker and browser page. It added a media client on pion's STUN, DTLS and SRTP, which imports nothing from this project.
+That client sends three VP8 layers and a fallback stream with their true references in the payload. It checks each frame's reference, each nonce and the 2 s windows at its socket.
+
+Good links have a round trip of 40 ms. A third are weak: 120 ms, 4% loss and 400 kbps to 5 Mbps. Their loss and queue exist only in the feedback, so the node adapts, but gaps are shorter
+than on real links. About half of the cameras lose 3% of their uplink packets. A gap runs from the last frame's capture, so it is about 140 ms without a fault.
+All processes ran in network namespaces on ten cores of one busy machine. Each run was made once, at f6c1323 or 3286be8.
+
+The checker reported a removed frame, added bytes and a reused nonce. Its check of promise 3 failed in the case of the last upgraded gateway, below.
+
+| Check | Result |
+|---|---|
+| A room of 32 in sections of 8 on five nodes, beside three small rooms, with churn and 29 faults (seeds 92001, 92002, 92005) | No violation in 326 joins and 1.4 million frames. The highest window was 104.3%. |
+| Of those, kills of one node, two nodes or a zone, also without store or gateways | Longest gaps: audio 257 ms, video 1,095 ms. No rejoin. |
+| Pauses and partitions of a node | 542 and 758 ms. No rejoin. |
+| A firewall that drops a node's media | 787 and 1,009 ms. Four of 71 clients restarted ICE. |
+| Every node, or every process, killed and restarted | All clients rejoined, with 1,719 and 1,844 ms at most. |
+| Admission by egress, with three nodes of 20 Mbps, and then two nodes and a gateway killed | 24 admitted and 10 refused. No call was dropped. |
+| Admission by CPU, with three nodes on one core, and the same faults | 192 admitted and 2 delayed. No call was dropped. |
+| 21 faults under 131 signalling clients (seeds 92003, 92004) | No violation in 839 joins and 153,430 message deliveries. One data gap was announced. |
+| `unavailable` during partitions of a zone | None of 384 was fatal without `retryAfterMs`. |
+| SRTP audio packets replayed to a new owner after a kill, a drain and two kills | None of 100 was forwarded when they were over 6.5 s old. All 100 withheld ones were. |
+| Mute, demotion and the end of a room across sections; an unmute without the store | Enforced, the mute also after a takeover |
+| Upgrade from 7f5a4ee with a page and the SDK of that commit in Chromium, in a room of 31 that spreads meanwhile (two runs) | No rejoin and no lost message. Longest gaps: audio 160 ms, video 253 ms; 220 and 418 ms in three takeovers afterwards. |
+| The same with the new client at protocol version 1, in a room that grows from 36 to 68 (two runs) | No violation and no rejoin. Longest gaps: audio 147 ms, **video 2,733 ms**, against 662 ms before the upgrade. Such clients have no fallback stream. |
+
+| Finding | State |
+|---|---|
+| A new owner forwards replayed packets of the last seconds: 100 of 100, at 7d1c401. Its replay window is as old as its replica. | **Open**, and now a documented limit |
+| In a room that spans nodes, a removed member got frames captured 3 and 92 ms after the reply to `remove`, in 2 of 15 successful removals. Their node had just been paused or cut off. | **Open** |
+| If the only upgraded gateway dies, members outside the first section cannot resume. They got no new tile, and lost their media at the fourth move. They also retried every millisecond. | The retries are spaced now (679f139). The changelog states the limit. |
+| `remove` answered 503 in three of four cases in which a host was cut off. | As documented. The two that were repeated succeeded. |
+
+Three alarms were the checker's own mistakes. A node resends audio with its original send time, and can divide a frame into other packets than its sender did. And with four speakers, each listener lacks one.
+
+Not checked: replayed SRTCP, VP9, H.264, screen shares, TCP and TLS, Firefox, and separate machines.
+
+## The shorter join, parity and startup probes, at dd6fe25
+
+By a reviewer who wrote none of the code under test, with a new media client and checker that import nothing from this project. The client follows docs/protocol.md, but takes the
+SSRC layout and the estimate extension from the source. It has four variants: protocol version 1; version 2 without parity; the passive role with `omitFallback`; and the early join with
+the partial answer and parity. Good links have a round trip of 40 ms. A third are weak: 120 ms, real loss of 5% down and 2% up, and a queue at 400 kbps to 5 Mbps.
+A gap is the time to the first frame captured after the fault, or any longer interval that starts within 1.5 s. A good link is owed every tile, and a weak one a single tile.
+
+Each run was made once, on one busy machine; the generator stalled for at most 152 ms. In each, the checker detected eight alterations of the record: a lost join, swapped changes,
+a removed frame, a reused nonce, an audio gap, a video gap, added bytes and a dropped call. The same runs at 5af488f (seeds 97001 to 97007) showed findings 2 and 4, but not 3.
+
+| Check | Result |
+|---|---|
+| A room of 28 on up to four of five nodes, three small rooms, churn and 26 faults (seeds 98001, 98002) | Promises 1, 2, 4 and 5 held in 355 joins, 271 leaves and 2.4 million frames. |
+| Of those, kills of nodes, the store's leader and a gateway, also together and without the store | Longest gaps: audio 448 ms, video 951 ms |
+| Pauses; drains | 740 and 2,185 ms; 190 and 628 ms |
+| A firewall that drops a node's outbound media | 1,094 and 1,050 ms; see finding 3 |
+| Every process killed and restarted | All rejoined, and had media within 1.1 s of readiness. |
+| Admission by participants, and by egress, then four faults (98003, 98004) | 215 admitted and 149 refused. No call was dropped. See finding 2. |
+| Promise 4, with the startup probes | The highest window of all runs was 105.8%, and the highest first window of an epoch 104.7%. |
+| Parity and timestamp labels, recomputed from the manual | All 16,473 parity packets and every label matched. No client got parity unasked. |
+| The early join in Chromium and Firefox: direct, through nginx, with the request's or the response's header removed, with a token of 4,069 bytes, and at a gateway of 7f5a4ee | All joined. No token or display name reached a URL or a server's debug log. At level `info`, nginx logged the header of a 9 KB token, which is over the limit. |
+| Upgrade from 7f5a4ee under 50 clients and three browsers with that commit's SDK (98005) | No violation and no lost message. The browsers did not rejoin; their longest gaps were 219 and 354 ms. One of 119 other clients got a new session. |
+| The disks of 7f5a4ee, opened by new store members with no node running (98006) | All 60 keys were identical. |
+
+| Finding | State |
+|---|---|
+| 1. **A Chromium tile on a clean link showed no frame for 4.7 s, with no rejoin**, after its node, a gateway and the store's leader were killed together. In 204 moves of a browser, four other tiles froze for 1.8 to 3.05 s; the longest, in Firefox, rejoined at 2.6 s. | **Open**, with no known cause. Another load saturated 20 of the 32 cores during that freeze and two of the others, so it may be no miss of promise 3. The freezes of 1.9 s after a drain and of 3.05 s preceded that load. No freeze recurred in the 68 traced moves. At b12ecf3, one of 76 moves froze a Firefox tile for 1.5 s: its sharp slot received frames but decoded none until another keyframe, and its fallback stream ended first. These counts cannot show or exclude a regression. |
+| 2. **A surge outruns admission by egress.** Three nodes of 25 Mbps held over 75 members after two surges of 30 joins in 1.2 s. After failures, even of one node, tiles stayed paused as `overload`, some for over 25 s. That missed promise 3 in 99 of 287 pairs of receiver and fault; 58 of them had no rejoin. | **Open**, and the same at b12ecf3. Everyone kept audio and at least one tile. |
+| 3. Behind the firewall, two clients of protocol version 1 had audio gaps of 1,024 and 1,026 ms and did not rejoin. Those of version 2 rejoined at 0.8 s. | **Open.** Without beacons, any packet resets the watchdog. This was the run in which the generator stalled longest. |
+| 4. With the manual's nginx example, restarting both gateways in a row cut signalling for 9.9 s, because nginx avoids a failed upstream for 10 s. | Fixed in the manual. With `fail_timeout=1s` on each upstream server it was 1.0 s. |
+| 5. The goal of under 1% rejoins was missed: 10 rejoins for 142 moved clients after single kills and pauses, and 20 of 42 after a pause 5 s after both other nodes had restarted. | Weak links also rejoined without a fault, here and at b12ecf3. This client has no FEC, so the SDKs may rejoin less. |
+
+Not checked: browsers on lossy links, and so their parity decoder; the Go SDK; VP9, H.264 and screen shares; TCP and TLS; admission by CPU; partitions between servers; webhooks; and separate machines.

@@ -46,3 +46,15 @@ the scheduler 0.8, the store call 0.5, collection 0.4. Every part runs on cold c
 Reaching 2 ms would take our own DTLS without goroutines, a hand-written wire format, and fewer replication messages. The first is security code that we
 do not want to own, the second ends rolling upgrades from gob, and the third lengthens the time in which a new client is unprotected. Building offers in the gateway
 would only move 0.5 ms. At the target's surge a node takes five joins a second, which is 3% of one core.
+
+## A later count
+
+At 13dbbf9 the nodes needed 5.2 ms for a join at 50 a second, and 3.7 ms at 500, in one run on an 8-core virtual machine of their own. A later build had 8.3 ms, and 4.3 and 5.3 ms, on the same machine at another time.
+With the first seconds of its call, a join causes 32 passes of a control loop, and 21 reads and 21 writes of cluster connections. These carry 10 replications, 5 deliveries
+with 38 KB, and 6 heartbeats or replies. Most depend on the one before, so little is left to merge at a few joins a second.
+
+A node collected its garbage nine times during 390 joins with video, so the heap now grows by at least 64 MB, or doubles. The benchmark shows no gain from that.
+In two pairs on the shared machine, 11.5 and 11.0 ms became 11.8 and 11.0 at 50 a second, and 5.4 and 6.1 ms became 5.9 and 4.4 at 500.
+
+At 50 joins a second on a contended host, b12ecf3 needed 8.6, 8.0 and 8.8 ms, and 4f9c30c 8.8, 8.1 and 7.7 ms. Nothing was changed for joins in between.
+A new profile, which includes the members at rest, was as flat as before: the Go scheduler had about a fifth of it, and pion's DTLS about 5%.

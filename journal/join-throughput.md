@@ -3,7 +3,7 @@
 ## Problem
 
 The goal is 20,000 joins a second, ten times the target's surge. The highest valid rate was 3,900, because one generator process has 20,000 files and fell behind.
-**The store alone now meets the goal; with real clients it is still missed.** [load.md](../docs/load.md#the-join-surge) has the current figures.
+**The store alone now meets the goal; with real clients it is still missed.** [docs/results.md](../docs/results.md#scale) has the current figures.
 
 `bench/surge/run.sh` splits the generator into processes. With that alone, 94b16c8 took 9,200 joins a second on a quiet machine of 32 vCPUs, at p99 1.0 to 1.9 s, and
 two of three runs were invalid. At 7a5f294 the p99 was 184 to 374 ms, and one of three was invalid.
@@ -78,3 +78,39 @@ With 800 rooms the benchmark measured latency, since each room waits for a write
 With real clients we got no valid run above the earlier rate: the machine was never more than 88% idle, and the generators fell behind. At 16,000 a second offered, alternately, the p99 was
 1,186, 1,113 and 725 ms, against 1,590, 1,526 and 2,086 ms for d7828ec; all six runs were invalid. In an earlier pair the order was the reverse, 1,575 against 1,282 ms, and only the old code's run was valid.
 A join cost 1.4 ms over all roles in both versions, so 20,000 a second need about 28 cores that do nothing else. The stores saved 25 µs, and the nodes spend 30 µs more, partly for the standbys' copies of the log.
+
+## The join surge at 7f5a4ee
+
+    steadycall load scenarios/join-surge.yaml --workers 1 --scale 0.93 --duration 12s --seed 4801    # and 4802, 4803
+
+This is 18,900 to 19,300 joins in 10 s, without media, on three stores, four gateways and eight nodes that share 32 vCPUs (AMD EPYC) with the
+generator. The scale fits a limit of 20,000 open files. No join is refused, lost, repeated or reordered.
+
+| Run | Acknowledgement p50 | p99 | Maximum | Goal for p99 |
+|---|---|---|---|---|
+| `--no-faults` | 31, 14, 14 ms | **101**, 39, 37 ms | 201, 81, 75 ms | 100 ms |
+| The store's leader is killed | 35, 15, 16 ms | 1,016, 583, 535 ms | 1,218, 691, 670 ms | 1.5 s |
+
+### The highest rate
+
+The goal is 20,000 joins a second. The store alone sustains it. With real clients on one machine a burst of 3 s at that rate passes, but joins queue, so it is not shown to be sustained.
+
+    GOMAXPROCS=4 GATEWAYS=6 NODES=6 SHARDS=6 SEED=4811 bench/surge/run.sh 20000 3    # and 4812, 4813; also 16000
+    go test ./test/process -run '^$' -bench RosterJoins -benchtime 15000x
+
+| Test, on the same machine | Joins a second | Limit |
+|---|---|---|
+| Real clients for 3 s | 16,200 to 16,400 offered, at p99 385, 311 and 270 ms | The machine's CPU |
+| The same | 20,300 to 20,400 offered, at p99 697, 699 and 712 ms | A join takes 0.45 ms in the generators, 0.45 in the gateways, 0.3 in the nodes and 0.2 in the stores. |
+| The store's work alone, from 400 nodes, with a quarter of the machine busy | 21,500; 20,500 | Not isolated. etcd's one applying thread takes 30 to 45 µs for a join. |
+
+### The cost of a join with media
+
+    go test ./test/process -run '^$' -bench JoinCost -benchtime 1x
+
+CPU time, summed over the processes of each role, in three runs on four cores of a busy machine. The goal of 2 ms for the nodes is **missed**.
+
+| Joins a second | Owner and two standbys | Gateways | Three store members | A leave, for the nodes |
+|---|---|---|---|---|
+| 50 | 6.3 to 7.4 ms | 2.4 to 3.1 ms | 5.4 to 6.1 ms | 1.1 to 2.1 ms |
+| 500 | 3.2 to 4.9 ms | 1.1 to 1.6 ms | 1.1 to 2.2 ms | 0.7 to 1.5 ms |

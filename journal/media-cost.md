@@ -200,8 +200,221 @@ At 720, which is 80% of the default limit, it was 30, 80 and 47 ms on the idle m
 
 ## Final runs
 
-The table in docs/performance.md is of d7e27bc, before the heap's growth went from 30% to 50%. Its four further runs are three of 28 s at 84618a6 and one at b11d7b4, which had 4.35 µs. We do not know why that one was slow:
+The table in results-7f5a4ee.md is of d7e27bc, before the heap's growth went from 30% to 50%. Its four further runs are three of 28 s at 84618a6 and one at b11d7b4, which had 4.35 µs. We do not know why that one was slow:
 beside LiveKit, minutes earlier, the same binary had 3.8 to 4.1 µs, as 84618a6 had (3.7 to 4.2). One `paired-2-120` at b11d7b4 had 84% quality, 0.66% stall and 24 refusals.
 
 One session at c4702f1 had a contended host: its vCPUs waited 50 to 355 s a run, against under 3 s in most others. There `paired-2-120` cost 5.4 to 7.0 µs a packet and shed to 30 to 51% quality, with no violation,
 and 642 participants on two cores had a p99 of 31 to 109 ms. Two cores hold 120 rooms only if they are really there.
+
+## The real mix, with the fallback layer
+
+The fallback stream and the beacon raised the packets of `peak.yaml` by about a fifth. Three alternating runs of 55 s gave 368, 298 and 370
+participants a core at 7f5a4ee, and 197, 271 and 292 at ce59223; the host was contended in the runs with 298 and 197. System calls were half of
+the profile in both, and no function of ours had 2%. So the lever is the number of segmented datagrams, which we counted in `sim`
+(two seeds, sends a receiver and second):
+
+| Change | Clean receivers | Lossy receivers |
+|---|---|---|
+| None | 171 and 120 | 281 and 246, of 375 and 329 packets |
+| Batch a lossy sender's frames too, up to an age of 150 ms (kept) | 104 and 94 | the same |
+| Also hold a lossy receiver's sharp frames for the next audio packet | | 278 and 243 |
+| And send them largest first | | 274 and 241, with 2 more picture changes a minute |
+| Or wake the pacer only every 8 or 12 ms | | 280 and 244; 281 and 243 |
+
+The kept change costs clean receivers 4 ms of median display delay, and no stall. A lossy receiver's packets rarely merge because they are
+paced at the link's rate and differ in size, and padding would take the link's scarce bits. A third of the receivers thus make over half of
+the sends. At about 7 µs a send, the mix's 150 sends a second alone cap a core near 950 participants. The goal of 600 is not met.
+
+### Third round: a flat profile
+
+The variants ran at the same time, each as `load scenarios/peak.yaml --scale 0.2 --sfu-nodes 1 --no-faults --duration 34s`, which has 149 participants.
+The machine was shared, with a load average of 22 to 99, and one binary gave from 189 to 306 participants a core. So only figures of one round compare.
+
+| Participants a core, three rounds | | | | Packets a second |
+|---|---|---|---|---|
+| 7f5a4ee | 321 | 331 | 364 | 61,000 to 66,000 |
+| 8879fd4, before these changes | 264 | 267 | 293 | 71,000 to 77,000 |
+| With the kept changes | 273 | 272 | 294 | 71,000 to 77,000 |
+
+Together they gain 0 to 3%, which is near the noise. A packet now costs 1 to 5% more than at the release, so the rest of the gap is the 16 to 19% more packets.
+
+**Roofline.** The counts are from an instrumented node with 83 participants. The times are shares of a profile at 217 participants a core, which is 4.6 ms for a participant and second.
+
+| For a participant and second | Count | Each | Share |
+|---|---|---|---|
+| `sendmmsg` messages, which carry 366 packets | 151 | 8.3 µs | 27%, of which 11 points are the receiver's stack on loopback |
+| Received packets | 139 | 2.0 µs | 6% |
+| SRTP operations | 505 | 0.65 µs | 7% |
+| The media threads' sleeps and polls | | | 4% |
+| Prefetch instructions | | | 8% |
+| The control loop and the Go runtime, without a standby | | | 6% |
+| The rest of forwarding, in which no function of ours has much over 1% | | | 41% |
+
+The first four rows take 2.05 ms, and the goal of 600 allows 1.67 ms. Even with free forwarding logic, this machine would carry 490 participants a core in that round,
+and about 690 in its fastest. The goal needs fewer datagrams: a clean receiver gets 109 a second and a lossy one 217, and 9 of each are beacons.
+
+| Change | Participants a core, without | With | Outcome |
+|---|---|---|---|
+| Yield before each sleep, so that the runtime does not preempt a media thread every 10 ms | 214 | 217 | Kept. The share outside the media threads fell from 7.7 to 6.0%. |
+| List the streams that have a queue, and prefetch less for paced receivers | 217; 182, 209 | 223; 189, 217 | Kept. In the last two pairs the build without it was of a later commit. |
+| Send to unbatched receivers in groups of 16, or at the end of the pass | 223 | 222 | Kept for its profile only: `prefetchSends` fell from 5.0 to 4.4%. |
+| Do not rank the only queued stream | | | Kept, and not measured alone. All ranking was 1%. |
+| Batch covered frames up to an age of 250 ms (2d7384d) | 273, 272, 294 | 273, 278, 306 | Reverted. It saves 2% of the datagrams to clean receivers, and the worst 1% of stall read 2.98 against 2.84. |
+| Fill threads to 70%, and split them at 85% | 189, 217 | 198, 238 | Rejected. The p99 inside the node rose from 25 and 10 ms to 40 and 12 ms. |
+| Tick of 8 ms | 189, 217 | 201, 235 | Rejected. It adds 2 ms to the median. |
+| Two workers instead of 32 | 189, 217 | 223, 224 | A setting; the first run shed a little load. Polling 32 sockets is 1.3% of the profile. |
+
+We first believed that the age of 250 ms saved a fifth of the clean receivers' datagrams. The two counts had different shares of batched receivers, probably because
+the single worker of the first was shedding, which batches lossy receivers too. A recount at a lower load corrected it.
+
+A packet whose receiver waits for its group can leave one flush later than the time inside the node records, though still in the same pass.
+
+The kept changes alter the order of packets, so we compared `sim scenarios/peak.yaml --scale 0.15 --duration 120s`, as means of seeds 901 to 906. Every promise held.
+
+| | Stall, good and weak, % | Worst 1%, with its range | Quality, good and weak, % | p95 delay, good and weak, ms |
+|---|---|---|---|---|
+| Before | 0.15, 0.94 | 2.82 (2.39 to 4.08) | 94.8, 57.4 | 139, 294 |
+| After | 0.15, 0.91 | 2.84 (2.28 to 3.22) | 94.8, 57.3 | 138, 294 |
+
+### Fourth round: threads, ticks and collections
+
+The round started at 13dbbf9. "Paired" runs ran at the same time on the shared machine, at a load average of 30 to 90, each as `load` with one node and 110 to 180 participants.
+Runs of one round agree within about 4%. "Alternating" runs had an 8-core virtual machine to themselves, whose host still made one binary vary by 15%.
+
+| Participants a core | 7f5a4ee | 13dbbf9 | After | Commit |
+|---|---|---|---|---|
+| `peak.yaml` at scale 0.6 on three nodes, alternating | 395, 419 | 341, 401 | 369, 374 | b2406be |
+| `peak.yaml`, paired | 303, 236, 242, 225 | 249, 196, 204, 191 | 245, 213, 219, 191 | 5a0e872 |
+| `peak.yaml` at scale 0.6 on one node of two cores, alternating | | 365, 386 | 341, 348 | abc4002 |
+| `node-cost.yaml`, alternating | 447, 509 | 331, 409 | 353, 474 | b2406be |
+| `node-cost.yaml`, paired | 391, 397 | 306, 313 | 327, 335 | 5a0e872 |
+| `peak.yaml` at scale 0.6 on one node of two cores, alternating | 436, 449, 459 | 387, 385, 379 | 365, 364, 385 | e79761a |
+| `node-cost.yaml`, alternating | 524, 498, 487 | | 412, 491, 407 | e79761a |
+
+A lightly loaded node gained about 5%. A node that needs two threads anyway lost about as much, to the tick phases and the removed yield below.
+The tick groups of e79761a recover 1.4 points, and leave that node 3% worse, with 1.6% more packets. **The goal of 600 is still missed, and clean rooms still cost about 15% more than at 7f5a4ee.**
+
+#### What is sent
+
+An instrumented build counted packets, and the `sendmmsg` messages that they start, for each receiver and second.
+
+| Packets / messages | `node-cost.yaml` | `peak.yaml`, clean receiver | `peak.yaml`, lossy receiver |
+|---|---|---|---|
+| Sharp video | 393 / 58 | 331 / 73 | 114 / 88 |
+| Fallback video | 0 | 35 / 8 | 84 / 71 |
+| Audio, with resends | 50 / 4 | 48 / 14 | 51 / 43 |
+| Retransmissions, duplicates and probes | 0 | 0 | 42 / 33 |
+| Beacons | 10 / 10 | 10 / 10 | 10 / 8 |
+| RTCP | 4 / 4 | 3 / 3 | 21 / 15 |
+| STUN, the standbys' included | 1 / 1 | 3 / 3 | 3 / 3 |
+
+On the mix, a participant also sends 112 RTP and 36 RTCP packets a second. One `sendmmsg` carries 26 messages and one `recvmmsg` 22, so the number of system calls
+no longer matters. We found no kind of packet that serves nothing. A clean room gets no fallback stream once its joins are 5 s old, but beacons are an eighth of its messages.
+
+#### Changes
+
+| Change | Without | With | Outcome |
+|---|---|---|---|
+| Fill threads to 65% instead of 45%, balance them, and poll idle sockets every 20 ms | 243, 232, 213, 197 | 247, 242, 222, 220 | Kept. Polling fell from 1.8 to 0.8% of the profile. The p99 was the same in two pairs, and rose from 14 to 29 and from 10 to 16 ms in the others. |
+| One delay spike makes an uplink unsteady for 1 s, not 30 s | 55% more messages for 30 s | The same for 3 s | Kept. Measured by stopping the generator once for 70 ms, which gave 72% of the tiles a fallback stream. |
+| Ticks keep their phase | 4.2% of the profile in ticks | 7.0% | Kept for the tail; see below. |
+| Up to 16 members of a room share a phase | 7.0% | 5.6% | Kept |
+| The heap doubles between collections, and the frame pool keeps more | A collection every 43 s on clean links, and every 19 s on the mix | Every 81 s; one instead of two in 55 s | Kept, for 5 to 15% more memory |
+| The yield through `go:linkname` | 221, 223, 238, 241, 226, 221 | 223, 227, 238, 239, 236, 222 | Removed in abc4002. With two media threads it gained 0 to 5% in nine pairs, 2.6% on average. We judged that too little for a private symbol of the runtime. |
+| Profile-guided optimization, from a profile of real nodes | 223, 227, 238, 239, 236, 222 | 224, 226, 243, 247, 243, 230 | Rejected again |
+| Batch lossy receivers too, with bursts of 24 ms | 171 messages; weak stall 0.97% | 169; 1.07% | Rejected. Stall is the mean of eight `sim` seeds. |
+| 4 receive batches in a pass instead of 16, at the edge of overload | Quality 92 and 68% | 16 and 16% | Rejected. More than 16 was not tried. |
+
+The change for delay spikes, with an earlier form of the tick phases, left `sim scenarios/peak.yaml --scale 0.15 --duration 120s` as it was, over seeds 1 to 8: weak stall 0.83% before and after,
+good stall 0.13 and 0.14%, worst 1% 2.9 and 3.0%, weak quality 56.3 and 56.4%.
+
+#### Time inside the node
+
+The tick sets the trade-off with batching. These are four paired rounds of `peak.yaml`:
+
+| Tick | Participants a core | Median, ms | p99, ms | Weak-link quality |
+|---|---|---|---|---|
+| 2 ms | 178, 197, 206, 195 | 1.4 to 1.8 | 13.6, 7.5, 5.5, 4.5 | 54.5% |
+| **4 ms** | 195, 204, 218, 218 | 2.5 to 3.0 | 14.6, 9.6, 7.6, 5.9 | 54.6% |
+| 8 ms | 225, 232, 241, 238 | 4.2 to 5.2 | 26.9, 12.8, 11.7, 10.5 | 52.0% |
+
+The next runs alternated, as `taskset -c 2-7 steadycall load SCENARIO --sfu-nodes 1 --node-cores 0-1`. The node had no standby duty.
+
+| Load | Use of the two cores | p99 at 13dbbf9, ms | After, ms |
+|---|---|---|---|
+| `node-cost.yaml --duration 110s`: 600 participants | 60% | 8.9 | 8.6 |
+| `peak.yaml --scale 0.6 --duration 55s --no-faults` | 61 to 69% | 9.9, 12.5 | 9.8, 10.8 |
+| The same for 32 s, at e79761a; 7f5a4ee had 5.7, 5.0 and 6.0 ms | 62% | 11.0, 10.1, 10.5 | 11.7, 10.7, 12.7 |
+| `node-cost.yaml --scale 1.2`, 34 to 50 s: 720, which is 80% of the default limit | 70 to 75%, with some shedding | 61 | 11, 67, 76, 111 |
+
+**The goal of 10 ms at 80% is missed.** A log of late packets for each half second showed two causes.
+
+One collection marks for about 100 ms, during which the backlog grows to 90 to 150 ms. It makes 45,000 to 80,000 packets late, which is over 1% of a short run. The run with 11 ms had no collection.
+We suspected write barriers and assists, but they were 0.3% of a profile with a collection every second. Locked media threads at nice -10 did not help either (61 ms): the mark then took 480 ms.
+A participant allocates 6 KB a second on clean links without standbys, and about 20 KB on the mix with two, of which decoding replication is the largest part.
+
+The other cause is passes of 15 to 20 ms. A late tick used to move its participant's phase, so ticks merged and never separated: in a test, one pause put all 40 at one instant.
+With fixed phases, the late share between collections fell from about 2% to under 1%, in one run each at equal load. Long passes remain, and most of their time is spent on received packets.
+We had expected the phases to be free, but merged ticks had shared their cache misses. In a short run with a collection, the p99 shows no gain from the phases.
+
+### Fifth round: the machine, and what is left
+
+Most figures are from otherwise idle virtual machines of 32 vCPUs, whose hosts had other tenants. Those that we checked were of AMD's family 25.
+"Paired" runs ran at the same time, and their ratio repeats within about 1%. Alternating runs of one binary vary by 15%, and by 50% on a contended host.
+The profiles are from a shared machine of family 26. **The goal of 600 is still missed, and most of the loss since 7f5a4ee remains.**
+
+#### The run with 690 participants a core
+
+These are single runs of `load scenarios/peak.yaml --seed 8302` at 1a6ebec, one after the other on one machine:
+
+| Variant | Participants a core |
+|---|---|
+| 26 s, before and after the others | 327, 326 |
+| Two workers instead of 32 | 334 |
+| All processes on 12 vCPUs | 341 |
+| The same for 300 s, as in that run | 360 |
+| 26 s, with each node confined to two cores | 366 |
+
+So neither the length of the run nor the worker count explains 690. That leaves the machine or its host; we did not reproduce the figure.
+Hosts do differ that much in their caches. A dependent load from 256 KB took 5 ns, and after a sleep of 2 ms it took 12 to 21 ns on a quiet machine and 158 ns on the shared one.
+
+#### Roofline
+
+A C program that only calls `sendmmsg` on loopback needed 7.3 µs a message after a sleep and 5.3 µs warm, on the shared machine. The third round's 151 messages
+a participant and second then take 0.8 to 1.1 ms, of the 3.8 ms that a node needed there. The node's sends are at that floor, with 25% of the profile.
+Receiving (5%), SRTP (7%) and the tick's sleep (2%) bring it to 1.5 ms. The goal allows 1.67 ms, and forwarding and control take 2.3 ms more.
+A node with 157 participants made 1,750 context switches a second, of which 250 a media thread are ticks. One with 19 participants used 0.11 cores.
+
+#### Changes
+
+| Change | Participants a core, without | With | Outcome |
+|---|---|---|---|
+| Idle workers (984f029), slabs (b859236) and fewer cache misses (1a6ebec), paired on `peak.yaml` | 336, 337, 318, 333, 322, 329 | 346, 349, 327, 339, 334, 339 | Kept |
+| The same, with 660 on clean links on two cores | 517, 494, 508, 518, 492, 478 | 543, 505, 539, 535, 507, 500 | |
+| The yield through `go:linkname`, paired | 332, 346, 336, 329, 336, 365 | 342, 362, 351, 337, 348, 378 | Restored. It gains 3.5%, and 1.5% on a busy machine. |
+| `time.Sleep` instead of `sleepWithoutScheduler`, paired | The same | 313, 325, 316, 304, 312, 340 | Rejected. It loses 6 to 8%, or 1 to 4% on a busy machine, and adds 0.3 ms to the median. |
+| `LockOSThread`, paired | 341, 335, 330, 335, 348, 362 | 346, 337, 327, 335, 349, 367 | Rejected. Pinning the thread gained nothing either, on a busy machine. |
+| `GOMAXPROCS` of 3 instead of 33, paired | The same | 344, 336, 333, 336, 345, 366 | Rejected |
+| Prefetch the forwarding code after each sleep, with 19 participants, once | 167 | 170 | Rejected |
+
+The first three commits were timed only together. In the profile before them, the workers' commands, mostly probes, were about 1%, allocation 3%, and the source lines whose
+misses they address about 3%. With them `sim scenarios/peak.yaml --scale 0.1 --duration 50s --seed 7101` wrote an identical report.
+The price of slabs is that a worker keeps its peak number of frame buffers of up to 8 KB. Profile-guided optimization was not tried again.
+
+| Participants a core | b12ecf3 | After | Commit |
+|---|---|---|---|
+| `peak.yaml --seed 7302 --scale 0.6 --sfu-nodes 3 --no-faults --duration 25s`, paired | 308, 308, 325, 326, 335, 335 | 315, 318, 335, 336, 347, 343 | 9c3d182 |
+| `node-cost.yaml --seed 7302`, alternating; the last run's host was contended | 507, 545, 511 | 497, 531, 466 | 9c3d182 |
+| `peak.yaml --seed 7301 --duration 55s`, alternating on a contended host | 293, 196, 232 | 204 (invalid: the generator fell behind), 230, 245 | 4f9c30c |
+| `node-cost.yaml --seed 7301 --duration 36s`, on that host | 456, 341, 356 | 330, 354, 380 | 4f9c30c |
+
+The mix gained 3%, where the rows above add up to 6.5%, and clean links show no gain. The same commits added parity packets and more evidence for beacons, whose cost we did not isolate.
+
+#### Time inside the node
+
+With slabs a participant is about 190 heap objects instead of 550. The last mark phase of the runs with 660 participants fell from 54 to 90 ms to 41 to 52 ms.
+Their p99 was 10.0 to 13.1 ms before and 7.1 to 13.5 ms after, although no collection fell into the measured period. So collections are not the only cause of the tail.
+
+At 720 participants on two cores, the host decides. A quiet one gave 10.9, 6.3 and 9.9 ms before the three commits, and 10.6, 7.2 and 54 ms after.
+On the contended host the node shed load in every run, with 213, 102 and 100 ms at b12ecf3, and 152, 57 and 56 ms at 4f9c30c. **The goal of 10 ms is still missed.**
+Never repacking the threads showed no clear gain: in the two pairs with almost no shedding, 7.9 and 16.6 ms became 10.5 and 11.8 ms.

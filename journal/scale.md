@@ -1,6 +1,6 @@
 # The peak on 400 nodes
 
-[docs/scale.md](../docs/scale.md) has the current figures. The simulator had passed the peak before each of the four failures below was found.
+[docs/results.md](../docs/results.md) has the current figures. The simulator had passed the peak before each of the four failures below was found.
 All are feedback loops through a resource that it does not model.
 
 ## Sizing
@@ -148,8 +148,46 @@ A test with that history failed the same way. A stream now continues across miss
 
 The second run, at 22c77a9 with a heap limit of 102 GiB, finished: 61,400 CPU-seconds, 89 minutes on about 12 cores, and 76 GiB when last sampled. It had no violation.
 
+## Rehearsals after the failover redesign
+
+Each machine injected its own faults from a fixed timeline. Two real-time threads on it logged every pause of over 50 ms, so that a takeover could be matched with a fault or a pause.
+
+| Run | Finding |
+|---|---|
+| 10 nodes, light media | The all-hands of 300 stayed in one section. Its node shed load for two minutes while others idled: 6.4% worst-1% stall and 96 rejoins in that shard. Sections became smaller, and the next run had 1.5% and 22 in all. |
+| 10 nodes, `spread-all-hands.yaml`, two seeds | 11 to 14% mean stall, and 10 and 14 quarantines. I first blamed the detector alone. A UDP echo then showed 0.3 to 2 s of delay into the one generator that held the whole room, at 150,000 packets a second. That is a congested venue, which should move nothing, so a quarantine now needs lost media. |
+| The second of those | Four violations of promise 4, up to 111.8% at estimates under 170 kbps. Delay before the link probably moved RTCP and STUN, which carry no send time, into a later window. The limiter now leaves 1,200 bytes of each window unused. A simulated rate limit on the nodes went from 109.9% to 106.9%; the congested run was not repeated. |
+| The same with tiles of at most 360p, at 3286be8 | No violation or rejoin. Good links had 0.25% stall and 95.5% quality, weak ones 1.5% and 55%. |
+| 60 nodes, at 363814f | No violation or needless takeover. A node with 106 rooms was killed, with gaps of 316 and 501 ms at p99. |
+
+A room cannot span generators, so the all-hands at 720p has no fair run on these machines. A packet filter's drop rule also proved a poor model of loss: it fails the
+system call, the node sends the datagram again, and 25% became 10%.
+
+## The third run on 400 machines
+
+Commit 3286be8, seed 8106, 280 s: 399 nodes of 2 cores and one of 8, 20 gateways, 3 stores, and 110 generators of 8 cores. No machine was left out; the worst lost 46% of its CPU time
+to its host. The median node was 52% busy at 21,000 packets a second. The three all-hands were placed like any room. The run was valid, and cost 396 core-hours, 151 of them for start-up.
+
+| Time, s | Fault | Result |
+|---|---|---|
+| 105 | A kill during the surge | Gaps of 316 and 594 ms at p99 |
+| 113 | None | The large node had 176 rooms, and its network interface dropped 39,000 packets. It lost 11 rooms, and moved the other 165 in 1.4 s. |
+| 128 | A kill of that node | It was empty, so **the crash with 120 rooms was not tested at this size**. I had raised its participant limit too far. |
+| 146, 185 | Four hangs; four isolations and the store's leader | 22 rejoins among 1,437 clients |
+| 169 | 25% loss | Quarantine after 2 s, and empty after 4 s |
+| 212 | 20 nodes lost silently | All 652 rooms were taken over within 0.45 s. Some clients lost another 2 s of audio soon after, which I did not examine. |
+| 216 | None | One heir, at 72% busy and 17% stolen time, lost 6 rooms. No pause was measured on it. Nothing spread further. |
+| 235 | A gateway's kill | No takeover |
+| 248 to 268 | 11 drains | Audio gaps of 301 to 387 ms at p99 |
+
+The failures caused 164 rejoins among 5,286 clients, and no new session. But there were 2,701 further rejoins, three of them with a new session, and the worst 1% stalled 21%.
+Three generators had 2,301 of all rejoins. On the one that I examined, bursts hit its rooms on different nodes in the same second. The worst had 21% mean stall, and six more had 1.5 to 4.5%.
+The median generator had 0.12%, and the median of their worst 1% was 0.9%. So the cause is probably in the network of those machines, but this run did not measure it.
+Nine tenths of the worst stall is a single 180p tile that stays paused. A delay spike of the path thus still lowers the estimate far, and it recovers slowly while little is sent.
+
+The five-node run used the same machines and commit. Its stall is not comparable, because the all-hands of 300, with a weak sender, is most of its video.
+
 ## Not done
 
-- A run on 400 separate machines with the fixes of [cascades.md](cascades.md).
-- Most of the worst 1% of stall at 400 nodes is video paused for lack of bandwidth. The estimate seems to fall on delay in the servers' network
-  while little is being sent. It was not investigated.
+- A crash of a node with 120 rooms among 400, and full media at that size.
+- The slow recovery of the estimate after a delay spike, which two runs on 400 machines have now shown. [A later fix](delay-spikes.md) has not run at that size.

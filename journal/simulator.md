@@ -48,3 +48,16 @@ The whole rate schedule is drawn in advance, so a packet's departure time is com
 changes, and each link needs one timer. Client outages are written into that schedule, so the checker sees them as true rates.
 Random loss strikes after the queue. The other order, which Linux's netem uses, would hand the lost packets' capacity back to the
 sender and flatter every repair scheme.
+
+## A second profile
+
+With full media the profile is still flat and bound by cache misses: `memmove` leads with 4%, clients take 54% and workers 35%. Nothing was changed there.
+The fault search was different. Each figure is the CPU time of the same 100 schedules, run side by side on a busy machine.
+
+| Change | CPU time |
+|---|---|
+| None | 21.6 s |
+| Simulated clients decode offers with the SDK's decoder, not `encoding/json` | 19.1 s |
+| Also: the collector runs only at 150 MB. A schedule keeps about 15 MB, so it had run almost constantly. | 11.1 s |
+
+The profile had put the collector at only a fifth. The command now sets a GC percentage of 600. The gateway's strict parser of answers is the largest item left, with 6%.

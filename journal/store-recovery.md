@@ -103,3 +103,25 @@ In one of 1,500 control-plane schedules the roster was whole, but a scripted cli
 
 A later independent check lost the log of an *ended* room in 5 of 160 runs: nobody replicates it, so its three holders could exit one by one before the disks were lost. A draining node now passes such copies on,
 which fixed one of the five. Replacing the copies of a crashed node would need an owner for every ended room, and was not built.
+
+## Five more races in a restoration
+
+With TCP backoff in the simulated network, 10,000 schedules of `TestRandomStoreLosses` found seven stale reads and one lost change. Each fix below was checked on its own seeds.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1 | A second rollback, to a higher revision, came while the first restoration waited for a node. | The loss count is written before the first room, and checked at the end. |
+| 2 | A node that had not heard of the loss wrote first. One write hid a rollback by a single revision, and one claimed a half-restored room with an epoch already in use. | After a failure or reconnection, a read precedes the next write. |
+| 1 | The restoration's own first write raised the revision before a gateway had heard of it. | Every read compares the loss count, also before the first loss. |
+| 2 | A restarted gateway knew no node, and so awaited none. | A new gateway ends a restoration only after a node could tell it what the other gateways await. |
+| 2 | A restarted gateway heard only a restarted node, and neither knew of the restoration. | A key in the store marks a restoration from its start to its end. |
+
+Seeds 0 to 11,999 then had no stale read and no lost change; only the last 2,000 were new. 86 of them still fail at the end with a whole roster:
+in 81 a member has no path to a standby, and in 5 a scripted client has no media. I did not find out why. Commit 7f5a4ee passes its first 1,500.
+
+A condition on the store's revision in every write would be exact, but etcd can compare only keys, so each write would have to touch one more. It was not built.
+A process that noticed no outage at all could therefore still write first, because gRPC reconnects silently.
+
+No store member loses data without closing its connections, though. The store's client now numbers its connections, and fails a write instead of sending it over one that is newer than
+the caller's latest error or snapshot. That failure triggers the read above. It costs at most one more failed write after a reconnection. `TestWriteDoesNotReachAStoreThatRestartedUnnoticed` fails without it.
+A proxy that keeps connections open in front of an external etcd would defeat it. The simulator does not model this protection, so its schedules stay harsher than reality.

@@ -1,5 +1,7 @@
 # The client's watchdog
 
+[Watermarks](watermarks.md) have replaced these rules.
+
 ## Problem
 
 If no standby takes a session over, the client must be told to rejoin within 1 s of the failure. The servers cannot always

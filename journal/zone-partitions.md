@@ -47,3 +47,11 @@ An independent check ran 96 single partitions, and found needless moves in 76 of
 | And a lookup claims no room from silent holders after a late store reply | 8 | 51 |
 
 Those we examined of the remaining 8 are claims by a lookup, of one or two rooms each. None broke a promise. The same check showed an owner without a standby that kept one client for 9 s, so an owner that cannot reach the store now sends its clients away too.
+
+## A claim just after the heal
+
+A client's rejoin lets a node claim a room although the store was late a moment ago. After a partition of 700 ms, the zone that had been cut off then claimed a healthy room in 6 of 100 seeds,
+while its connections were still retransmitting. The claim now waits while a further peer, which does not hold the room, has been silent for under 1.7 s. That left 1 seed in 150.
+
+After a partition of 1.8 s, 34 of 150 seeds still have such a claim, with no violation. Waiting for the next retransmission too would use most of the 5 s in which
+a rejoin must succeed when those nodes have really failed. Dialling silent peers again when the store returns was not tried.

@@ -46,10 +46,12 @@ func reservePorts(mediaIP netip.Addr) (*portBlock, error) {
 	var err error
 	for range maxReserveAttempts {
 		block := &portBlock{first: uint16(firstPort + portBlockSize*rand.IntN(portBlockCount))}
-		if block.Listener, err = net.Listen("tcp", block.getAddress(0)); err != nil {
+		block.Listener, err = net.Listen("tcp", block.getAddress(0))
+		if err != nil {
 			continue
 		}
-		if err = block.checkFree(mediaIP); err == nil {
+		err = block.checkFree(mediaIP)
+		if err == nil {
 			return block, nil
 		}
 		_ = block.Close()

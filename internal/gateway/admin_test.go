@@ -7,8 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/sfu/control"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -19,7 +18,8 @@ func callAdmin(c *controltest.Cluster, call func(*gateway.Gateway, doneFunc)) (c
 	isDone := false
 	c.Gateways[0].Run(func() {
 		call(c.Gateways[0].Gateway, func(err *protocol.Error) {
-			if isDone = true; err != nil {
+			isDone = true
+			if err != nil {
 				code = err.Code
 			}
 		})
@@ -39,7 +39,9 @@ func TestRemovedMemberGetsNoMediaFromAnyNode(t *testing.T) {
 			removed := c.StartRoom(room, 3)[0]
 			owner, standby := c.GetRoles(room)
 			applyFault(owner, standby)
-			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, removed.Claims.Identity, done) }); code != "" {
+			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
+				g.RemoveMember(room, removed.Claims.Identity, done)
+			}); code != "" {
 				t.Fatalf("RemoveMember failed with %s", code)
 			}
 			if current, _ := c.GetRoles(room); current.Workers.HasSession(removed) || standby.Workers.HasSession(removed) {
@@ -54,10 +56,11 @@ func TestRemovedMemberGetsNoMediaFromAnyNode(t *testing.T) {
 }
 
 func TestMuteAndEndRoomProduceOrderedEvents(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
+	c := controltest.New(t, controltest.Options{HasWebhooks: true})
 	clients := c.StartRoom(room, 2)
 	callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
-		g.MuteMember(room, clients[0].Members[0].Identity, protocol.Publishing{Microphone: true}, done)
+		command := protocol.Command{Action: protocol.ActionMute, Sources: protocol.Publishing{Microphone: true}}
+		g.ExecuteCommand(room, clients[0].Members[0].Identity, command, done)
 	})
 	c.Loop.RunFor(50 * time.Millisecond)
 	if actual, expected := clients[1].Members[0].Publishing, (protocol.Publishing{Camera: true}); actual != expected {
@@ -65,13 +68,13 @@ func TestMuteAndEndRoomProduceOrderedEvents(t *testing.T) {
 	}
 	callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) })
 	c.Loop.RunFor(50 * time.Millisecond)
-	var actual []control.RoomEventKind
+	var actual []protocol.RoomEventKind
 	for _, event := range c.Events {
 		actual = append(actual, event.Kind)
 	}
-	expected := []control.RoomEventKind{
-		control.EventRoomStarted, control.EventMemberJoined, control.EventMemberJoined, control.EventMemberUpdated,
-		control.EventMemberLeft, control.EventMemberLeft, control.EventRoomEnded,
+	expected := []protocol.RoomEventKind{
+		protocol.EventRoomStarted, protocol.EventMemberJoined, protocol.EventMemberJoined, protocol.EventMemberUpdated,
+		protocol.EventMemberLeft, protocol.EventMemberLeft, protocol.EventRoomEnded,
 	}
 	if !slices.Equal(actual, expected) || clients[1].Errors[0].LeaveReason != protocol.LeaveRoomEnded {
 		t.Fatalf("events %v and errors %v, expected %v and the end of the room", actual, clients[1].Errors, expected)
@@ -86,7 +89,8 @@ func TestDrainNodeMovesListedRoom(t *testing.T) {
 	c.Loop.RunFor(3 * time.Second)
 	callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
 		g.ListRooms(func(rooms []gateway.RoomSummary, err *protocol.Error) {
-			if len(rooms) != 1 || rooms[0].OwnerAddress != standby.Address || rooms[0].MemberCount != 2 || len(g.ListNodes()) != 2 {
+			if len(rooms) != 1 || rooms[0].OwnerAddress != standby.Address || rooms[0].MemberCount != 2 ||
+				g.GetStatus().NodeCount != 2 {
 				t.Errorf("rooms %+v on nodes %+v, expected one room on %s and 2 nodes", rooms, g.ListNodes(), standby.Address)
 			}
 			done(err)
@@ -113,7 +117,9 @@ func TestDrainNodeMovesListedRoom(t *testing.T) {
 func TestDrainNodeRefusesAmbiguousName(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeName: "host"})
 	c.StartRoom(room, 1)
-	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.DrainNode("host", done) }); code != protocol.ErrorBadRequest {
+	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
+		g.DrainNode("host", done)
+	}); code != protocol.ErrorBadRequest {
 		t.Errorf("code is %q, expected %s", code, protocol.ErrorBadRequest)
 	}
 }
@@ -131,7 +137,10 @@ func TestAdminErrorsNameTheirKind(t *testing.T) {
 		}
 	}
 	c.IsStoreDown = true
-	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) }); code != protocol.ErrorUnavailable {
+	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
+		g.EndRoom(room,
+			done)
+	}); code != protocol.ErrorUnavailable {
 		t.Errorf("store outage: code is %q, expected %s", code, protocol.ErrorUnavailable)
 	}
 }

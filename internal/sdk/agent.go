@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/sdp"
 )
@@ -111,8 +111,7 @@ func (a *agent) sendCheck(p *pair) {
 	}))
 }
 
-// handleSTUN returns the pair on which an authentic message arrived, or nil.
-func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) *pair {
+func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) {
 	message, err := a.codec.Decode(packet)
 	var p *pair
 	switch {
@@ -126,7 +125,6 @@ func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) *pair {
 		p.markReceived(a.environment.Loop.Now())
 		a.selectPair()
 	}
-	return p
 }
 
 func (a *agent) handleRequest(source netip.AddrPort, request *ice.Message) *pair {
@@ -146,7 +144,8 @@ func (a *agent) handleRequest(source netip.AddrPort, request *ice.Message) *pair
 	}
 	p.nomination = max(p.nomination, request.Nomination)
 	p.isTriggered = !p.isWritable(a.environment.Loop.Now())
-	a.environment.Socket.SendDatagram(source, a.codec.EncodeResponse(request.TransactionID, source, a.generations[index].LocalPassword))
+	a.environment.Socket.SendDatagram(source,
+		a.codec.EncodeResponse(request.TransactionID, source, a.generations[index].LocalPassword))
 	return p
 }
 
@@ -170,7 +169,8 @@ func (a *agent) handleResponse(source netip.AddrPort, id ice.TransactionID) *pai
 func (a *agent) acceptData(source netip.AddrPort) bool {
 	p := a.selected
 	if p == nil || p.address != source {
-		if p = a.findPair(source); p == nil {
+		p = a.findPair(source)
+		if p == nil {
 			return false
 		}
 	}

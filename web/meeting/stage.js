@@ -32,6 +32,7 @@ export class Stage {
       'participantUpdated',
       'participantDisconnected',
       'localTrackChanged',
+      'localParticipantUpdated',
       'trackPaused',
       'trackResumed',
     ]))

@@ -14,8 +14,9 @@ import (
 func newFullHeader(descriptorSize int) Header {
 	return Header{
 		SSRC: 1, Timestamp: 2, CSRC: 3, HasCSRC: true, Sequence: 4, PayloadType: 96, Marker: true, PaddingSize: 5,
-		Extensions: 0b11_1111_1110, TransportSequence: 6, Estimate: 7, SendTimeMillis: 8, MinPlayoutDelay: 9, MaxPlayoutDelay: 4095,
-		AudioLevel: 127, IsVoice: true, MID: 12, RID: 0, RepairedRID: 2, AbsoluteSendTime: 0xabcdef,
+		Extensions: 0b11_1111_1110, TransportSequence: 6, Estimate: 7, SendTimeMillis: 8, MinPlayoutDelay: 9,
+		MaxPlayoutDelay: 4095,
+		AudioLevel:      127, IsVoice: true, MID: 12, RID: 0, RepairedRID: 2, AbsoluteSendTime: 0xabcdef,
 		DependencyDescriptor: bytes.Repeat([]byte{7}, descriptorSize),
 	}
 }
@@ -46,7 +47,8 @@ func TestHeaderMatchesPionInBothExtensionFormats(t *testing.T) {
 		}
 		data, err := reference.Marshal()
 		var actual Packet
-		if err = errors.Join(err, actual.Parse(data)); err != nil {
+		err = errors.Join(err, actual.Parse(data))
+		if err != nil {
 			t.Fatal(err)
 		}
 		if !reflect.DeepEqual(actual.Header, header) || string(actual.Payload) != "payload" {
@@ -74,7 +76,8 @@ func TestParseRejectsMalformedPackets(t *testing.T) {
 func TestPacketPathDoesNotAllocate(t *testing.T) {
 	header, buffer := newFullHeader(3), make([]byte, 0, 1500)
 	var packet Packet
-	if count := testing.AllocsPerRun(10, func() { _ = packet.Parse(AppendPadding(header.Append(buffer), 5)) }); count != 0 {
+	if count := testing.AllocsPerRun(10,
+		func() { _ = packet.Parse(AppendPadding(header.Append(buffer), 5)) }); count != 0 {
 		t.Errorf("expected 0 allocations, actual %v", count)
 	}
 }
@@ -106,7 +109,8 @@ func FuzzPacket(f *testing.F) {
 			t.Fatal(err)
 		}
 		if parsed.Extensions != reparsed.Extensions || parsed.TransportSequence != reparsed.TransportSequence ||
-			!bytes.Equal(parsed.DependencyDescriptor, reparsed.DependencyDescriptor) || !bytes.Equal(parsed.Payload, reparsed.Payload) {
+			!bytes.Equal(parsed.DependencyDescriptor, reparsed.DependencyDescriptor) ||
+			!bytes.Equal(parsed.Payload, reparsed.Payload) {
 			t.Fatalf("expected %+v, actual %+v", parsed, reparsed)
 		}
 	})

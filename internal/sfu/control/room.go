@@ -5,10 +5,14 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/internal/sfu/room"
+	"github.com/curvato/steadycall/internal/sfu/scheduler"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -23,43 +27,36 @@ const (
 	// verifyInterval spaces the writes by which an owner without clients learns
 	// whether they have gone to a later owner that could not tell it.
 	verifyInterval = 3 * time.Second
-	// serialBits is the width of the counter in session IDs and data indexes. The
-	// epoch above it makes both rise across owners without a write to the store.
-	serialBits = 30
 )
 
-// room is a room that this node owns.
-type room struct {
-	node   *Node
-	key    mediaplane.RoomKey
+// ownedRoom is a room that this node owns, with its media sessions, standbys and load.
+type ownedRoom struct {
+	*room.Room
+	node *Node
+	key  mediaplane.RoomKey
+	// name is key.Name without the section.
+	name   string
 	logger *slog.Logger
-	// writer is nil from a takeover until its claim commits. Meanwhile members
-	// and rosterVersion are those that were replicated, and roster requests wait in deferred.
-	writer        *roster.Writer
-	deferred      []func()
+	// members holds the media side of each member of this section, and remoteMembers that of the other members of Room.
+	remoteMembers sorted.Map[protocol.MemberID, *remoteMember]
 	members       sorted.Map[protocol.MemberID, *member]
-	rosterVersion uint64
-	// loadedVersion is the roster version at this node's claim.
-	loadedVersion uint64
-	attachments   map[*attachment]struct{}
-	speakers      speakerList
-	data          dataLog
-	lastSerial    uint64
-	// isReplacing means that the last reported change was a leave that a join will follow.
-	isReplacing bool
+	speakers      *protocol.Speakers
+	proof         proofState
+	spread        *spread
 
-	// standbys is in epoch order. appointed replaces it once the new grants are committed.
-	standbys, appointed []*standbyLink
-	// grantExpiryTime is when the last replaced standby can no longer take over.
-	grantExpiryTime eventloop.Time
-	move            *move
-	// previousOwner is the address from which the room was taken at takeoverTime.
-	previousOwner string
-	takeoverTime  eventloop.Time
-	// failureTime is when that node last answered, or 0.
-	failureTime eventloop.Time
-	isFromDrain bool
-	dampedUntil eventloop.Time
+	standbys *replication.Group
+	move     *scheduler.Move
+	// successionTime is when the room came from another owner, with or without its sessions, or 0.
+	successionTime eventloop.Time
+	// takeoverTime is when the room was taken from another node, or 0.
+	takeoverTime eventloop.Time
+	isFromDrain  bool
+	// isAdopted means that this node chose the epoch without the store.
+	isAdopted bool
+	// wasMovedForLoss means that the previous owner blamed itself for loss that may be the clients' own.
+	wasMovedForLoss bool
+	// rejoinTime is that of any member's latest rejoin request.
+	rejoinTime eventloop.Time
 
 	// participantCount, reservedCount and hintedCount are the room's part of the node's sums.
 	participantCount, reservedCount, hintedCount int
@@ -72,35 +69,90 @@ type room struct {
 	isClosed     bool
 }
 
-func (n *Node) addRoom(key mediaplane.RoomKey) *room {
-	r := &room{
-		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
-		attachments: map[*attachment]struct{}{}, lastSerial: uint64(key.Epoch) << serialBits,
+func (n *Node) addRoom(key mediaplane.RoomKey) *ownedRoom {
+	name, index := schema.ParseSectionName(key.Name)
+	r := &ownedRoom{
+		node: n, key: key, name: name, logger: n.logger.With("room", name, "epoch", key.Epoch),
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
+	if key.Epoch > 1 {
+		r.successionTime = n.loop.Now()
+	}
+	if index != 0 {
+		r.logger = r.logger.With("section", index)
+		r.openSpread().OpenPeer(0)
+	}
+	r.Room = room.New(key.Name, n.loop, roomOwner{r}, uint64(key.Epoch)<<replication.SerialBits)
+	r.standbys = replication.NewGroup(replication.Config{
+		Loop: n.loop, Network: n.config.Network, Logger: r.logger, Peers: n.peers, Archive: n.archive,
+		RoomName: key.Name, Room: r.Room, Owner: n.newGrant(key.Epoch), HandleNewStandby: r.addStandbysToSessions,
+	})
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
 }
 
 // openClaimedRoom starts to own a room without inheriting any session. previous is the header before the claim.
-func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer) *room {
+func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer) *ownedRoom {
 	r := n.addRoom(mediaplane.RoomKey{Name: previous.Room, Epoch: grant.Epoch})
 	r.sendCommand(mediaplane.OpenRoom{Room: r.key})
-	if previous.MemberCount > 0 {
-		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
-		n.takeovers.addTakeover(Takeover{Time: n.loop.Now(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
-		r.announceOwnership()
+	if previous.MemberCount > 0 || r.Section != 0 && previous.Owner.Address != "" {
+		r.reportRecovery(previous.Owner)
 	}
 	r.installWriter(previous, writer)
 	if previous.MemberCount > 0 {
-		r.awaitSenders()
+		r.resetSpeakers()
+	}
+	if r.Section != 0 {
+		r.spread.locateRoom()
 	}
 	return r
 }
 
+func (r *ownedRoom) reportRecovery(previousOwner roster.Grant) {
+	n := r.node
+	r.logger.Warn("room recovered without its standby", "previousOwner", previousOwner.Address)
+	n.takeovers.addTakeover(Takeover{
+		Time: n.loop.GetWallTime(), Room: r.name, Epoch: r.key.Epoch, PreviousOwner: previousOwner.Address,
+	})
+	r.announceOwnership()
+}
+
+// installWriter starts to write the roster, after a claim whose previous header was previous.
+func (r *ownedRoom) installWriter(previous roster.Header, writer *roster.Writer) {
+	writer.HandleFenced, writer.HandleLoss = r.yieldOwnership, r.reportLoss
+	for _, superseded := range previous.ListHolders() {
+		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
+			continue
+		}
+		if superseded.Address != r.node.self.Address {
+			r.sendLocation(superseded.Address)
+		}
+		if superseded != previous.Owner {
+			r.standbys.GrantExpiryTime = r.node.loop.Now().Add(replication.GrantLifetime)
+		}
+	}
+	lastID := r.getLastMemberID()
+	r.InstallWriter(writer, r.node.config.Webhooks)
+	if r.getLastMemberID() > lastID {
+		// The replica lacked this member, so the term so far has not covered its media.
+		r.proof.rosterTerm.Start = r.node.loop.Now()
+	}
+	r.updateCounts()
+	r.RunDeferred()
+	r.checkStandbys()
+}
+
+func (r *ownedRoom) getLastMemberID() protocol.MemberID {
+	members := r.members.ListValues()
+	if len(members) == 0 {
+		return 0
+	}
+	return members[len(members)-1].State.Record.ID
+}
+
 // reserveGrowth keeps capacity for a new room to reach expectedCount.
-func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
+func (r *ownedRoom) reserveGrowth(expectedCount int, isHinted bool) {
 	r.expectedCount, r.isHinted = expectedCount, isHinted
 	if isHinted {
 		r.growthEndTime = r.node.loop.Now().Add(hintedGrowthPeriod)
@@ -111,10 +163,14 @@ func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
 }
 
 // updateCounts refreshes the room's part of the node's load. Joins in flight count.
-func (r *room) updateCounts() {
+func (r *ownedRoom) updateCounts() {
 	n, participantCount := r.node, r.members.GetCount()
-	if r.writer != nil {
-		participantCount = r.writer.Staged.GetMemberCount()
+	switch {
+	case r.Writer == nil || r.Section != 0:
+	case r.spread == nil:
+		participantCount = r.Writer.Staged.GetMemberCount()
+	default:
+		participantCount = r.countStagedMembers()[0]
 	}
 	reservedCount := max(participantCount, r.expectedCount)
 	if r.isClosed {
@@ -126,88 +182,92 @@ func (r *room) updateCounts() {
 	n.participantCount += participantCount - r.participantCount
 	n.reservedCount += reservedCount - r.reservedCount
 	r.participantCount, r.reservedCount = participantCount, reservedCount
-	n.workers.setExpectedCount(r.key, r.expectedCount)
+	n.workers.SetExpectedCount(r.key, r.expectedCount)
 	if r.isHinted {
 		n.hintedCount += reservedCount - participantCount - r.hintedCount
 		r.hintedCount = reservedCount - participantCount
 	}
-	r.updateStandbyLoads()
+	r.standbys.SetReservedCount(reservedCount)
 }
 
-func (r *room) runTick() {
+func (r *ownedRoom) runTick() {
 	now := r.node.loop.Now()
 	// On a grid, the replications of many rooms share a write and a wake-up.
-	r.timer.SetAt(now.Add(roomTickInterval - maintenanceInterval + 1).RoundUp(maintenanceInterval))
+	r.timer.SetAt(now.Add(roomTickInterval - scheduler.MaintenanceInterval + 1).RoundUp(scheduler.MaintenanceInterval))
 	if now > r.growthEndTime || r.participantCount >= r.expectedCount {
 		r.expectedCount = 0
 	}
 	r.updateCounts()
-	r.data.removeExpired(now)
+	r.RunTick(r.node.store.failureTime)
 	for _, member := range r.members.ListValues() {
-		member.runTick()
+		member.media.AddStandbys()
 	}
-	r.sendReplication()
-	if r.speakers.reported != nil {
-		r.reportSpeakers()
+	r.standbys.SendChanges()
+	if r.spread != nil {
+		r.spread.runTick()
 	}
-	if len(r.attachments) > 0 {
+	if r.HasAttachments() {
 		r.attachedTime = now
-	} else if r.writer != nil && !r.isEmpty() && now.Sub(r.attachedTime) >= verifyInterval {
+	} else if r.Writer != nil && !r.IsEmpty() && now.Sub(r.attachedTime) >= verifyInterval {
 		r.attachedTime = now
-		r.writer.StageHeader()
+		r.Writer.StageHeader()
 	}
-	if !r.isEmpty() {
+	if !r.IsEmpty() {
 		r.occupiedTime = now
-	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
+	} else if now.Sub(r.occupiedTime) >= emptyTimeout && !r.HasUndeliveredEvents() {
 		r.release()
 	}
 }
 
-func (r *room) isEmpty() bool {
-	return r.writer != nil && r.members.GetCount() == 0 && r.writer.Staged.GetVersion() == r.rosterVersion
-}
-
 // release gives up an empty room. Its log stays in the store, to answer delayed retries.
-func (r *room) release() {
+func (r *ownedRoom) release() {
 	r.close(roster.Grant{}, 0)
-	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
-	r.writer.StageRelease()
-	r.writer.RunAfterCommit(r.archiveRoster)
+	r.Writer.HandleCommit, r.Writer.HandleFenced = nil, func(roster.Grant) {}
+	r.Writer.StageRelease()
+	r.Writer.RunAfterCommit(r.archiveRoster)
+	if r.HasUndeliveredEvents() {
+		r.Writer.RunAfterCommit(r.requestAdoption)
+	}
 }
 
 // yieldOwnership ends the term in favour of owner, which is zero if it is unknown.
-func (r *room) yieldOwnership(owner roster.Grant) {
+func (r *ownedRoom) yieldOwnership(owner roster.Grant) {
 	r.logger.Info("room yielded", "owner", owner.Address, "ownerEpoch", owner.Epoch)
-	r.node.inboundSilence.handleRoomLoss()
-	r.node.outboundSilence.handleRoomLoss()
-	if r.writer != nil {
-		r.writer.Close()
+	if r.Writer != nil {
+		r.Writer.Close()
 	}
 	var closeDelay time.Duration
-	if r.move != nil && r.move.target != nil {
-		closeDelay = handoverOverlap
+	if r.standbys.GetHandoverTarget() != nil {
+		closeDelay = scheduler.HandoverOverlap
 	} else {
-		r.node.unreliableUntil = r.node.loop.Now().Add(unreliablePeriod)
+		r.recordLostRoom()
 	}
 	r.close(owner, closeDelay)
 }
 
 // close ends the term, and the forwarding after closeDelay.
-func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
+func (r *ownedRoom) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true
 	r.timer.Stop()
 	r.archiveRoster()
-	r.dropStandbys(owner)
+	links := r.standbys.Links
+	r.standbys.Close(owner)
+	for _, link := range links {
+		if owner.Address != "" && link.Epoch > owner.Epoch {
+			// This follows the release, so it reaches only a standby that is left to the successor.
+			n.send(link.Address, &wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner}})
+		}
+	}
+	if r.spread != nil {
+		r.spread.stopReceiving()
+	}
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)
 	for _, member := range r.members.ListValues() {
-		member.stopSession()
+		member.media.Stop()
 	}
-	// The order of this iteration has no effect on any output.
-	for attachment := range r.attachments {
-		attachment.close()
-	}
+	r.Close()
 	n.sendToGateways(&wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner, DeniedEpoch: r.key.Epoch}})
 	if closeDelay == 0 {
 		r.sendCommand(mediaplane.CloseRoom{Room: r.key})
@@ -216,26 +276,22 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	}
 }
 
-func (r *room) newLocationEnvelope() *wire.Envelope {
+func (r *ownedRoom) newLocationEnvelope() *wire.Envelope {
 	return &wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch)}}
 }
 
-func (r *room) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope()) }
+func (r *ownedRoom) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope()) }
 
-func (r *room) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
+func (r *ownedRoom) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
 
-func (r *room) sendCommand(command mediaplane.Command) {
-	r.node.workers.sendCommand(command)
+func (r *ownedRoom) sendCommand(command mediaplane.Command) {
+	r.node.workers.SendCommand(command)
 }
 
-func (r *room) allocateSerial() uint64 {
-	r.lastSerial++
-	return r.lastSerial
-}
-
-func (r *room) getSession(key mediaplane.SessionKey) *session {
-	if member := r.members.Get(key.MemberID); member != nil && member.session != nil && member.state.Session.ID == key.SessionID {
-		return member.session
+// findSessionMember returns the member whose current session has key, or nil.
+func (r *ownedRoom) findSessionMember(key mediaplane.SessionKey) *member {
+	if m := r.members.Get(key.MemberID); m != nil && m.media.HasSession() && m.State.Session.ID == key.SessionID {
+		return m
 	}
 	return nil
 }

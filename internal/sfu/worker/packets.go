@@ -23,9 +23,7 @@ func getHeaderSize(destination ice.Endpoint) int {
 
 func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet []byte) {
 	if s.cipher == nil {
-		if !s.holdEarlyMedia(source, kind, packet) {
-			s.worker.totals.Dropped.NotForwarding++
-		}
+		s.worker.totals.Dropped.NotForwarding++
 		return
 	}
 	var plaintext []byte
@@ -43,9 +41,9 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 		}
 		return
 	}
-	// The client has the keys, so it needs no further DTLS flight.
-	s.closeHandshake()
+	s.confirmHandshake()
 	s.agent.HandleMedia(source)
+	s.receivedBytes += uint32(len(packet))
 	switch {
 	case !s.limiter.admitPacket(s.worker.config.Loop.Now(), len(packet)):
 		s.worker.totals.Dropped.RateLimited++
@@ -76,6 +74,7 @@ func (s *session) sendEncrypted(packet []byte, isSafe bool) {
 	if !isSafe {
 		s.worker.totals.Dropped.UnsafeToSend++
 	} else if s.isConnected {
+		s.sentBytes += uint32(len(packet))
 		s.worker.sendDatagram(s.path.Selected, packet)
 	} else if nominee, isFound := s.agent.GetNominee(); isFound {
 		s.worker.sendDatagram(nominee, packet)
@@ -84,11 +83,16 @@ func (s *session) sendEncrypted(packet []byte, isSafe bool) {
 
 // SendSTUN implements ice.Listener.
 func (s *session) SendSTUN(destination ice.Endpoint, packet []byte) {
-	s.sendControl(destination, packet)
+	isSent := s.sendControl(destination, packet)
+	if id, isRequest := ice.GetRequestID(packet); isRequest {
+		s.recordRequest(destination, id, isSent)
+	}
 }
 
-func (s *session) sendControl(destination ice.Endpoint, packet []byte) {
-	if s.participant == nil || s.participant.AdmitControlBytes(len(packet)+getHeaderSize(destination)) {
+func (s *session) sendControl(destination ice.Endpoint, packet []byte) (isSent bool) {
+	isSent = s.participant == nil || s.participant.AdmitControlBytes(len(packet)+getHeaderSize(destination))
+	if isSent {
 		s.worker.sendDatagram(destination, packet)
 	}
+	return isSent
 }

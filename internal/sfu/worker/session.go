@@ -25,28 +25,33 @@ type session struct {
 	isInherited bool
 	hasFailed   bool
 	isConnected bool
-	handshake   secure.Handshake
-	limiter     senderLimiter
+	// sentBytes and receivedBytes count SRTP and SRTCP since the last quality sample.
+	sentBytes, receivedBytes uint32
+	handshake                secure.Handshake
+	limiter                  senderLimiter
 	// cipher, nonces, participant and keys are set once an owner has the keys.
 	cipher      secure.Cipher
 	nonces      *nonceGuard
 	participant *forwarder.Participant
 
-	description  mediaplane.PutSession
-	room         *room
-	keys         secure.Keys
-	earlyPackets [][]byte
-	earlyMedia   []earlyMedia
+	description   mediaplane.PutSession
+	room          *room
+	keys          secure.Keys
+	earlyPackets  [][]byte
+	hasPrefetched bool
 	// checkSource is the address of the latest authentic check.
 	checkSource ice.Endpoint
+	checkMeter  checkMeter
 	flight      flightRepeater
 	replicator  replicator
+	sampler     qualitySampler
 }
 
 func newSession(r *room, key mediaplane.SessionKey) *session {
 	config := &r.worker.config
 	s := &session{worker: r.worker, room: r, description: mediaplane.PutSession{Key: key}, isInherited: !r.isOwner()}
 	s.replicator.timer = config.Loop.NewTimer(s.pollReplica)
+	s.sampler.timer = config.Loop.NewTimer(s.sampleQuality)
 	s.agent = ice.NewAgent(ice.AgentConfig{
 		Loop: config.Loop, Random: config.Random, Codec: &r.worker.codec, Epoch: key.Room.Epoch, Listener: s,
 	})
@@ -62,6 +67,7 @@ func (s *session) close() {
 	}
 	s.closeHandshake()
 	s.replicator.timer.Stop()
+	s.sampler.timer.Stop()
 	s.agent.Close()
 	s.worker.replaceUsernames(s, s.description.ICE, nil)
 }
@@ -70,10 +76,17 @@ func (s *session) setDescription(next mediaplane.PutSession) {
 	previous := s.description
 	s.description = next
 	if s.participant != nil {
-		if next.Publishing != previous.Publishing {
+		if next.RejoinCount != previous.RejoinCount {
+			s.participant.HandleRejoin()
+		}
+		hasNewRights := next.Rights != previous.Rights
+		if hasNewRights {
+			s.participant.SetRights(next.Rights)
+		}
+		if hasNewRights || next.Publishing != previous.Publishing {
 			s.participant.SetPublishing(next.Publishing)
 		}
-		if !slices.Equal(next.Subscription.Tiles, previous.Subscription.Tiles) {
+		if hasNewRights || !slices.Equal(next.Subscription.Tiles, previous.Subscription.Tiles) {
 			s.participant.SetSubscription(next.Subscription)
 		}
 	}
@@ -81,7 +94,7 @@ func (s *session) setDescription(next mediaplane.PutSession) {
 		s.worker.replaceUsernames(s, previous.ICE, next.ICE)
 		s.agent.SetGenerations(next.ICE)
 	}
-	s.startHandshakeIfReady()
+	s.advanceHandshake()
 	s.continueFromReplica()
 }
 
@@ -91,7 +104,8 @@ func (s *session) continueFromReplica() {
 	if !s.isInherited || !s.room.isOwner() || s.cipher != nil || s.hasFailed || replica == nil {
 		return
 	}
-	if s.startMedia(secure.Keys{Profile: replica.SRTPProfile, Material: replica.KeyingMaterial}, replica.UplinkIndexes, &replica.Media) {
+	if s.startMedia(secure.Keys{Profile: replica.SRTPProfile, Material: replica.KeyingMaterial},
+		replica.UplinkIndexes, &replica.Media) {
 		s.agent.StartNominating()
 		if _, isFound := s.agent.GetNominee(); isFound {
 			s.participant.HandleNomination()
@@ -121,6 +135,7 @@ func (s *session) startMedia(keys secure.Keys, indexes []secure.StreamIndex, rep
 	s.participant.SetSubscription(description.Subscription)
 	s.updateConnection()
 	s.HandleReplicaChange()
+	s.sampler.scheduleSample(s.worker.config.Loop.Now())
 	return true
 }
 
@@ -133,7 +148,8 @@ func (s *session) fail(cause error) {
 }
 
 func (s *session) updateConnection() {
-	if isConnected := s.path.HasSelected && s.path.State != ice.StateLost; s.participant != nil && isConnected != s.isConnected {
+	if isConnected := s.path.HasSelected && s.path.State != ice.StateLost; s.participant != nil &&
+		isConnected != s.isConnected {
 		s.isConnected = isConnected
 		s.participant.SetConnected(isConnected)
 	}
@@ -154,10 +170,12 @@ func (s *session) HandlePathChange(path ice.Path) {
 		s.reportRoute(path.Selected)
 	}
 	if !s.hasFailed && (path.State != previous.State || path.Generation != previous.Generation) {
-		s.worker.config.Emit(mediaplane.PathChanged{Key: s.description.Key, Generation: path.Generation, State: pathStates[path.State]})
+		s.worker.config.Emit(mediaplane.PathChanged{
+			Key: s.description.Key, Generation: path.Generation, State: pathStates[path.State],
+		})
 	}
 	s.updateConnection()
-	s.startHandshakeIfReady()
+	s.advanceHandshake()
 }
 
 func (s *session) reportRoute(endpoint ice.Endpoint) {

@@ -39,7 +39,8 @@ func drawWeighted[T any](random *rand.Rand, choices []Weighted[T]) T {
 	}
 	remaining := random.Float64() * total
 	for _, choice := range choices {
-		if remaining -= choice.Weight; remaining < 0 {
+		remaining -= choice.Weight
+		if remaining < 0 {
 			return choice.Value
 		}
 	}

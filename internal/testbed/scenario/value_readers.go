@@ -31,7 +31,8 @@ func readToken(v value) string {
 
 func readBool(v value) bool {
 	var result bool
-	if readText(v); v.node.Decode(&result) != nil {
+	readText(v)
+	if v.node.Decode(&result) != nil {
 		v.fail("expected true or false, got %q", v.node.Value)
 	}
 	return result

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // receiveBatchSize is how many datagrams share one reading of the clock.
@@ -41,7 +41,8 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 			return false
 		}
 		socket.handler(convertFromSockaddr(source), r.buffer[:size])
-		if socket.runner.RecordArrival(socket.runner.Loop.Now()); socket.isClosed {
+		socket.runner.RecordArrival(socket.runner.Loop.Now())
+		if socket.isClosed {
 			return false
 		}
 	}

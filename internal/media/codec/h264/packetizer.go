@@ -18,7 +18,8 @@ func cutUnit(data []byte) (unit, rest []byte) {
 		if end := bytes.Index(data, shortStartCode); end >= 0 {
 			unit, rest = data[:end], data[end:]
 		}
-		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
+		unit = bytes.TrimRight(unit, "\x00")
+		if len(unit) > 0 {
 			return unit, rest
 		}
 	}

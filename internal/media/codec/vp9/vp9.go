@@ -104,7 +104,8 @@ func (d *Descriptor) Parse(payload []byte, structure *Structure) (data []byte, e
 	if d.HasStructure {
 		structure.parse(&reader)
 	}
-	if data = reader.GetRemainingBytes(); len(data) == 0 {
+	data = reader.GetRemainingBytes()
+	if len(data) == 0 {
 		return nil, ErrMalformed
 	}
 	return data, nil

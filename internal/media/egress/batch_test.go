@@ -1,0 +1,56 @@
+package egress
+
+import (
+	"testing"
+
+	"github.com/curvato/steadycall/internal/media/ingest"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
+
+func TestPadToSegmentEqualizesPacketsOfOneInstant(t *testing.T) {
+	link := downlink{receiver: &Receiver{engine: &Engine{}}}
+	for _, step := range []struct {
+		now                   eventloop.Time
+		payloadSize, expected int
+	}{{1, 1000, 1000}, {1, 999, 1000}, {1, 745, 1000}, {1, 744, 744}, {1, 800, 800}, {2, 799, 799}} {
+		header := new(rtppacket.Header).Append(nil)
+		payload := link.padToSegment(step.now, header, make([]byte, step.payloadSize))
+		var packet rtppacket.Packet
+		if err := packet.Parse(append(header, payload...)); err != nil || len(payload) != step.expected ||
+			len(packet.Payload) != step.payloadSize {
+			t.Errorf("%+v: padded size %d, parsed size %d, error %v", step, len(payload), len(packet.Payload), err)
+		}
+	}
+}
+
+func TestChooseCutsAddsPacketOnlyToJoinTheBatch(t *testing.T) {
+	for _, test := range []struct {
+		frameSizes, expectedCounts []int
+	}{
+		{[]int{3300, 1600}, []int{4, 2}},
+		{[]int{3300, 1800}, []int{3, 2}},
+		{[]int{3300, 300}, []int{3, 1}},
+		{[]int{1101, 500, 2203}, []int{2, 1, 3}},
+	} {
+		p := &Receiver{}
+		p.downlink.receiver = p
+		for _, size := range test.frameSizes {
+			f := &ingest.Frame{Data: make([]byte, size), IsCutFreely: true}
+			f.AppendPackets(0, ingest.MaxPayloadSize)
+			p.view.streams = append(p.view.streams, &stream{view: &p.view})
+			p.view.streams[len(p.view.streams)-1].enqueueFrame(0, f)
+		}
+		p.downlink.chooseCuts()
+		for index, tile := range p.view.streams {
+			queued, byteCount := tile.queue[0], 0
+			packetCount := queued.Frame.GetPacketCount(queued.cut)
+			for packetIndex := range packetCount {
+				byteCount += len(queued.Frame.GetPayload(queued.cut, packetIndex))
+			}
+			if packetCount != test.expectedCounts[index] || byteCount != test.frameSizes[index] {
+				t.Errorf("%+v, frame %d: actual %d packets with %d bytes", test, index, packetCount, byteCount)
+			}
+		}
+	}
+}

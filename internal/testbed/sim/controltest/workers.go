@@ -1,0 +1,263 @@
+package controltest
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/testbed/sim/servers"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// mediaRoundTrip is the period of the model: each step is one ICE check of every session.
+	mediaRoundTrip = 40 * time.Millisecond
+	pathTimeout    = 5 * time.Second
+)
+
+var fingerprint = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
+
+// Workers models a node's media workers: ICE checks, nomination and load, without packets.
+type Workers struct {
+	// IsHung stops the workers, and leaves the control loop running.
+	IsHung bool
+	// CPUPerSession and EgressPerSession are the load of each owned session.
+	CPUPerSession    float64
+	EgressPerSession bwe.Bitrate
+	// EgressLimits holds each worker's latest share of the node's egress.
+	EgressLimits []bwe.Bitrate
+
+	cluster  *Cluster
+	process  *Process
+	instance *servers.Instance
+	loops    []*workerLoop
+	rooms    []*workerRoom
+	opened   map[partitionKey]bool
+	totals   []mediaplane.ProbeReply
+}
+
+type partitionKey struct {
+	key         mediaplane.RoomKey
+	workerIndex int
+}
+
+type workerRoom struct {
+	partitionKey
+
+	isStandby, isChecking, acceptsRelay bool
+	sessions                            sorted.Map[protocol.MemberID, *workerSession]
+}
+
+func (r *workerRoom) getName() string {
+	name, _ := schema.ParseSectionName(r.key.Name)
+	return name
+}
+
+type workerSession struct {
+	mediaplane.PutSession
+	reported mediaplane.PathChanged
+	hasKeys  bool
+	// client is the one that knows the ICE username clientUsername. It saves a lookup for each check.
+	client         *Client
+	clientUsername string
+	responseTime   eventloop.Time
+}
+
+func newWorkers(c *Cluster, p *Process, count int) *Workers {
+	w := &Workers{
+		cluster: c, process: p, instance: p.Instance, opened: map[partitionKey]bool{},
+		totals: make([]mediaplane.ProbeReply, count), EgressLimits: make([]bwe.Bitrate, count),
+	}
+	for index := range count {
+		w.loops = append(w.loops, newWorkerLoop(w, index))
+	}
+	return w
+}
+
+// GetCount implements mediaplane.Workers.
+func (w *Workers) GetCount() int { return len(w.totals) }
+
+// ListEligible implements mediaplane.Workers.
+func (w *Workers) ListEligible(string) (workerIndexes []int) {
+	for index := range w.totals {
+		workerIndexes = append(workerIndexes, index)
+	}
+	return workerIndexes
+}
+
+// CountSessions returns each worker's number of standby or owned sessions.
+func (w *Workers) CountSessions(isStandby bool) []int {
+	counts := make([]int, len(w.totals))
+	for _, room := range w.rooms {
+		if room.isStandby == isStandby {
+			counts[room.workerIndex] += room.sessions.GetCount()
+		}
+	}
+	return counts
+}
+
+// HasSession reports whether the node, as owner or standby, could send media to client.
+func (w *Workers) HasSession(client *Client) bool {
+	return slices.ContainsFunc(w.rooms, func(room *workerRoom) bool {
+		return room.getName() == client.Claims.Room && room.sessions.Get(client.MemberID) != nil
+	})
+}
+
+// ForwardsOtherSections reports whether the node could send client the media of another section.
+func (w *Workers) ForwardsOtherSections(client *Client) bool {
+	return slices.ContainsFunc(w.rooms, func(room *workerRoom) bool {
+		return room.acceptsRelay && room.getName() == client.Claims.Room && room.sessions.Get(client.MemberID) != nil
+	})
+}
+
+// GetSession returns the latest description of client's session, or zero.
+func (w *Workers) GetSession(client *Client) mediaplane.PutSession {
+	for _, room := range w.rooms {
+		if session := room.sessions.Get(client.MemberID); session != nil && room.getName() == client.Claims.Room {
+			return session.PutSession
+		}
+	}
+	return mediaplane.PutSession{}
+}
+
+// Send implements mediaplane.Workers.
+func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
+	w.loops[workerIndex].addCommand(command)
+}
+
+func (w *Workers) handleCommand(workerIndex int, command mediaplane.Command) {
+	switch command := command.(type) {
+	case mediaplane.OpenRoom:
+		partition := partitionKey{command.Room, workerIndex}
+		if w.opened[partition] {
+			w.cluster.t.Fatalf("room %v is opened twice", command.Room)
+		}
+		w.opened[partition] = true
+		w.rooms = append(w.rooms, &workerRoom{partitionKey: partition, isStandby: command.IsStandby})
+	case mediaplane.PromoteRoom:
+		room := w.getRoom(workerIndex, command.Room)
+		room.isStandby = false
+		for _, session := range room.sessions.ListValues() {
+			w.checkSession(room, session)
+		}
+	case mediaplane.CloseRoom:
+		room := w.getRoom(workerIndex, command.Room)
+		w.rooms = slices.DeleteFunc(w.rooms, func(other *workerRoom) bool { return other == room })
+	case mediaplane.SpreadRoom:
+		w.getRoom(workerIndex, command.Room).acceptsRelay = len(command.Topology.ClockOffsets) > 0
+	case mediaplane.CheckClients:
+		w.getRoom(workerIndex, command.Room).isChecking = true
+	case mediaplane.PutSession:
+		sessions := &w.getRoom(workerIndex, command.Key.Room).sessions
+		if session := sessions.Get(command.Key.MemberID); session != nil && session.Key == command.Key {
+			session.PutSession = command
+		} else {
+			sessions.Put(command.Key.MemberID, &workerSession{PutSession: command})
+		}
+	case mediaplane.RemoveSession:
+		w.getRoom(workerIndex, command.Key.Room).sessions.Delete(command.Key.MemberID)
+	case mediaplane.QueryStats:
+		w.emit(mediaplane.SessionStats{
+			Key: command.Key, RequestID: command.RequestID, Stats: forwarder.ParticipantStats{
+				RTTMillis: mediaRoundTrip.Milliseconds(),
+			},
+		})
+	case mediaplane.Probe:
+		reply := w.totals[workerIndex]
+		reply.WorkerIndex, reply.Sequence, w.EgressLimits[workerIndex] = workerIndex, command.Sequence, command.EgressLimit
+		if thread := w.loops[workerIndex].thread; thread.IsLimited() {
+			reply.BusyTime += thread.GetBusyTime()
+		}
+		w.emit(reply)
+	}
+}
+
+func (w *Workers) getRoom(workerIndex int, key mediaplane.RoomKey) *workerRoom {
+	index := slices.IndexFunc(w.rooms, func(room *workerRoom) bool {
+		return room.partitionKey == partitionKey{key, workerIndex}
+	})
+	if index < 0 {
+		w.cluster.t.Fatalf("%s has a command for room %v, which is not open", w.process.Address, key)
+	}
+	return w.rooms[index]
+}
+
+func (w *Workers) emit(event mediaplane.Event) { w.instance.HandleWorkerEvent(event) }
+
+// runChecks does one step of a worker's sessions.
+func (w *Workers) runChecks(workerIndex int) {
+	totals := &w.totals[workerIndex]
+	totals.EgressDemand = 0
+	for _, room := range w.rooms {
+		if room.workerIndex != workerIndex {
+			continue
+		}
+		for _, session := range room.sessions.ListValues() {
+			w.checkSession(room, session)
+			if !room.isStandby {
+				totals.BusyTime += time.Duration(w.CPUPerSession * float64(mediaRoundTrip))
+				totals.BytesOut += uint64(w.EgressPerSession.GetBytes(mediaRoundTrip))
+				totals.EgressDemand += w.EgressPerSession
+			}
+		}
+	}
+}
+
+func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
+	process, now := w.process, w.cluster.Loop.Now()
+	for _, generation := range slices.Backward(session.ICE) {
+		if session.client == nil || session.clientUsername != generation.LocalUsername {
+			session.client, session.clientUsername = w.cluster.clientsByUsername[generation.LocalUsername],
+				generation.LocalUsername
+		}
+		client := session.client
+		if generation.RemoteUsername == "" || client == nil || process.IsMediaBlocked || !client.canReach(session.Key) {
+			continue
+		}
+		w.totals[room.workerIndex].PacketsIn++
+		if !room.isStandby {
+			w.totals[room.workerIndex].RTPPacketsOut++
+		}
+		if process.IsEgressBlocked {
+			continue
+		}
+		session.responseTime = now
+		w.totals[room.workerIndex].CheckResponses++
+		w.totals[room.workerIndex].Delivery.Acknowledged = w.instance.ReadClock()
+		if room.isChecking {
+			room.isChecking = false
+			w.emit(mediaplane.ClientsResponded{Room: room.key})
+		}
+		state := mediaplane.PathChecked
+		if !room.isStandby && !generation.IsNominationHeld {
+			state = mediaplane.PathNominated
+		}
+		if !room.isStandby && !client.receiveMedia(process, room.key.Epoch) {
+			break
+		}
+		w.reportPath(session, generation.Generation, state)
+		if state == mediaplane.PathNominated && !session.hasKeys {
+			session.hasKeys = true
+			replica := &mediaplane.Replica{KeyingMaterial: []byte{1}}
+			w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: replica})
+		}
+		return
+	}
+	if session.responseTime != 0 && now.Sub(session.responseTime) > pathTimeout {
+		w.reportPath(session, session.reported.Generation, mediaplane.PathLost)
+	}
+}
+
+func (w *Workers) reportPath(session *workerSession, generation uint32, state mediaplane.PathState) {
+	if event := (mediaplane.PathChanged{Key: session.Key, Generation: generation,
+		State: state}); event != session.reported {
+		session.reported = event
+		w.emit(event)
+	}
+}
