@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"net/netip"
 
+	"github.com/curvato/steadycall/internal/csprng"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/csprng"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
@@ -37,9 +37,6 @@ type Options struct {
 	Publishing protocol.Publishing
 	// Camera and Screen describe the encoders. A source without layers cannot be sent.
 	Camera, Screen VideoConfig
-	// Fallback describes an optional second encoder of the camera, with one layer of 90p at 20 kbps. Its source is
-	// protocol.SourceFallback. It keeps the picture moving for receivers whose link collapses.
-	Fallback VideoConfig
 	// VideoSlots is the most tiles that can play at once; 0 means protocol.DefaultVideoSlots.
 	VideoSlots int
 	// IsSignallingOnly joins for the roster and data messages, without media.
@@ -53,9 +50,6 @@ type Options struct {
 	HandleEvent      func(room *Room, event Event)
 	HandleAudioFrame func(room *Room, frame *ReceivedAudio)
 	HandleVideoFrame func(room *Room, frame *ReceivedVideo)
-	// HandleShownFrame repeats each frame of HandleVideoFrame that a tile should show, at the time to show it.
-	// Setting it adds a fallback stream, on a second slot, to tiles whose link is unsteady.
-	HandleShownFrame func(room *Room, frame *ReceivedVideo)
 }
 
 // Connect joins the room that options.Token names. While the cluster is full or
@@ -84,7 +78,7 @@ func startRoom(options Options) (*Room, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := validateVideo(options.Camera, options.Screen, options.Fallback); err != nil {
+	if err := validateVideo(options.Camera, options.Screen); err != nil {
 		return nil, err
 	}
 	certificate, err := dtls.NewCertificate()
@@ -98,9 +92,7 @@ func startRoom(options Options) (*Room, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	room := &Room{runner: runner, joined: make(chan struct{}), done: make(chan struct{}), stop: stop}
 	room.delivery = startDelivery(room, options)
-	socket, listenErr := runner.Listen(udp.Config{
-		Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize,
-	},
+	socket, listenErr := runner.Listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize},
 		func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) })
 	random := csprng.New()
 	dialer := &wsdialer.Dialer{
@@ -108,8 +100,7 @@ func startRoom(options Options) (*Room, error) {
 		HandleError: func(err error) { room.retryCause = err },
 	}
 	room.core = sdk.New(sdk.Environment{
-		Loop: runner.Loop, Random: random, Dialer: dialer, Socket: datagramSocket{socket},
-		Crypto: dtls.NewSuite(certificate, runner.Post),
+		Loop: runner.Loop, Random: random, Dialer: dialer, Socket: datagramSocket{socket}, Crypto: dtls.NewSuite(certificate, runner.Post),
 	}, room.buildConfig(options))
 	go func() {
 		runner.Run(ctx)
@@ -132,22 +123,14 @@ func (s datagramSocket) SendDatagram(destination netip.AddrPort, payload []byte)
 }
 
 func (r *Room) buildConfig(options Options) sdk.Config {
-	config := sdk.Config{
+	return sdk.Config{
 		Token: options.Token, Name: options.Name, Publishing: options.Publishing,
 		VideoSlots: options.VideoSlots, IsSignallingOnly: options.IsSignallingOnly,
-		Uplink: uplink.Config{
-			Camera: convertVideoConfig(options.Camera), Screen: convertVideoConfig(options.Screen),
-			Fallback: convertVideoConfig(options.Fallback),
-		},
+		Uplink: uplink.Config{Camera: options.Camera, Screen: options.Screen},
 		Downlink: downlink.Config{
 			Capabilities:     profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true},
-			HandleAudioFrame: r.delivery.queueAudio, HandleVideoFrame: r.delivery.wrapVideoHandler(options.HandleVideoFrame),
+			HandleAudioFrame: r.delivery.queueAudio, HandleVideoFrame: r.delivery.queueVideo,
 		},
 		HandleEvent: r.handleEvent,
 	}
-	if options.HandleShownFrame != nil {
-		config.HandleShownFrame = r.delivery.wrapVideoHandler(options.HandleShownFrame)
-		config.Downlink.Capabilities.HasPlayoutDelay = true
-	}
-	return config
 }

@@ -1,170 +1,104 @@
 package client
 
 import (
-	"net/netip"
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
 
-	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
-	"github.com/curvato/steadycall/protocol"
 )
 
-// Event is one of this package's event types, such as Joined and DataReceived. Later versions may add types.
-type Event interface{ isEvent() }
+// Event is one of the event types below. Ignore any other type.
+type Event = sdk.Event
 
-// Epoch is an integer that rises with each node appointed to a room.
-type Epoch = profile.Epoch
+// The events of a Room. docs/go-sdk.md lists their fields.
+type (
+	// Joined carries the roster at the join. It precedes every other event of the call.
+	Joined = sdk.Joined
+	// RosterChanged carries one join, update or leave. Every member sees the same order.
+	RosterChanged = sdk.RosterChanged
+	// RosterReplaced carries a new roster, after an absence too long to replay.
+	RosterReplaced = sdk.RosterReplaced
+	// Acknowledged reports that a SetPublishing or Leave is committed.
+	Acknowledged = sdk.Acknowledged
+	// DataReceived carries a data message of another member.
+	DataReceived = sdk.DataReceived
+	// SlotsChanged says which tiles play, and why others are paused.
+	SlotsChanged = sdk.SlotsChanged
+	// SpeakersChanged says who is speaking.
+	SpeakersChanged = sdk.SpeakersChanged
+	// Refused carries an error message of the server.
+	Refused = sdk.Refused
+	// SignallingChanged reports the loss and resumption of the connection to a gateway.
+	SignallingChanged = sdk.SignallingChanged
+	// SessionConnected reports that media can flow, at the start and after each rejoin.
+	SessionConnected = sdk.SessionConnected
+	// ProtectionChanged says whether a standby is ready to continue the media session.
+	ProtectionChanged = sdk.ProtectionChanged
+	// TakenOver reports that the media session has moved to another node.
+	TakenOver = sdk.TakenOver
+	// NodeDrained reports that such a move was planned by an operator.
+	NodeDrained = sdk.NodeDrained
+	// Rejoining reports that the media session is being replaced, and why.
+	Rejoining = sdk.Rejoining
+	// RejoinCancelled reports that media resumed without a new session.
+	RejoinCancelled = sdk.RejoinCancelled
+	// Closed is the last event.
+	Closed = sdk.Closed
+)
 
-// RejoinCause is one of the strings "server", "media-silence", "recovery-timeout", "owner-lost" and "connect-failure".
-type RejoinCause = sdk.RejoinCause
+// maxPendingFrames bounds the memory that a slow frame handler can hold.
+const maxPendingFrames = 1024
 
-// Joined carries the roster at the join. RosterChanged events continue from RosterVersion.
-type Joined struct {
-	Room          string
-	MemberID      protocol.MemberID
-	Rights        protocol.Rights
-	Members       []protocol.Member
-	RosterVersion uint64
+// delivery runs the application's handlers off the Room's loop, so that they may block.
+type delivery struct {
+	room          *Room
+	options       Options
+	runner        *eventloop.Runner
+	stop          context.CancelFunc
+	pendingFrames atomic.Int32
 }
 
-// RosterChanged carries one join, update or leave. Every member sees the same order.
-type RosterChanged struct{ Change protocol.RosterChange }
-
-// RosterReplaced carries a new roster, after an absence too long to replay.
-type RosterReplaced struct {
-	Members       []protocol.Member
-	RosterVersion uint64
+func startDelivery(room *Room, options Options) *delivery {
+	ctx, stop := context.WithCancel(context.Background())
+	d := &delivery{room: room, options: options, runner: eventloop.NewRunner(), stop: stop}
+	go d.runner.Run(ctx)
+	return d
 }
 
-// PublishingChanged reports that a member has turned a source on or off. It does not wait for the store.
-type PublishingChanged struct {
-	MemberID   protocol.MemberID
-	Publishing protocol.Publishing
-}
+// finish ends the goroutine after the calls that are queued.
+func (d *delivery) finish() { d.runner.Post(d.stop) }
 
-// Acknowledged reports that a SetPublishing or Leave is committed.
-type Acknowledged struct{ Ack protocol.Ack }
-
-// DataReceived carries a data message of another member.
-type DataReceived struct{ Data protocol.Data }
-
-// DataSent carries the Room's own message once it is delivered, in the room's order among DataReceived.
-type DataSent struct{ Data protocol.Data }
-
-// DataLost reports that data messages may be missing, because the server no longer has them.
-type DataLost struct{}
-
-// SlotsChanged says which tiles play, and why others are paused.
-type SlotsChanged struct{ Slots protocol.Slots }
-
-// SpeakersChanged says who is speaking.
-type SpeakersChanged struct{ Speakers protocol.Speakers }
-
-// Refused carries an error message of the server.
-type Refused struct {
-	Error protocol.Error
-	// WillRetry means that the Room repeats the join or resume after a back-off.
-	WillRetry bool
-}
-
-// SignallingChanged reports the loss and resumption of the connection to a gateway. Media is unaffected.
-type SignallingChanged struct{ IsConnected bool }
-
-// SessionConnected reports that media can flow, at the start and in each new session.
-type SessionConnected struct{ SessionID uint64 }
-
-// ProtectionChanged says whether a standby is ready to continue the media session.
-type ProtectionChanged struct {
-	IsProtected bool
-	// StandbyAddress is set if IsProtected.
-	StandbyAddress netip.AddrPort
-}
-
-// TakenOver reports that the media session has moved to the node of Epoch.
-type TakenOver struct{ Epoch Epoch }
-
-// NodeDrained reports that the move to the node of Epoch was planned by an operator.
-type NodeDrained struct{ Epoch Epoch }
-
-// Rejoining reports that the media session is being repaired or replaced. Rejoined follows.
-type Rejoining struct {
-	SessionID uint64
-	Cause     RejoinCause
-	// Reason is the server's reason, or the error of a failed handshake.
-	Reason string
-}
-
-// Rejoined reports that media flows again. SessionID is that of Rejoining if an ICE restart was enough.
-type Rejoined struct{ SessionID uint64 }
-
-// Closed is the last event. Error is nil after Leave or Close.
-type Closed struct{ Error *protocol.Error }
-
-// RejoinCancelled is the former name of Rejoined.
-//
-// Deprecated: Use Rejoined.
-type RejoinCancelled = Rejoined
-
-func (Joined) isEvent()            {}
-func (RosterChanged) isEvent()     {}
-func (RosterReplaced) isEvent()    {}
-func (PublishingChanged) isEvent() {}
-func (Acknowledged) isEvent()      {}
-func (DataReceived) isEvent()      {}
-func (DataSent) isEvent()          {}
-func (DataLost) isEvent()          {}
-func (SlotsChanged) isEvent()      {}
-func (SpeakersChanged) isEvent()   {}
-func (Refused) isEvent()           {}
-func (SignallingChanged) isEvent() {}
-func (SessionConnected) isEvent()  {}
-func (ProtectionChanged) isEvent() {}
-func (TakenOver) isEvent()         {}
-func (NodeDrained) isEvent()       {}
-func (Rejoining) isEvent()         {}
-func (Rejoined) isEvent()          {}
-func (Closed) isEvent()            {}
-
-// convertEvent returns the public form of an event of the core, or nil for one that only the testbed needs.
-func convertEvent(event sdk.Event) Event {
-	switch event := event.(type) {
-	case sdk.Joined:
-		return Joined(event)
-	case sdk.RosterChanged:
-		return RosterChanged(event)
-	case sdk.RosterReplaced:
-		return RosterReplaced(event)
-	case sdk.PublishingChanged:
-		return PublishingChanged(event)
-	case sdk.Acknowledged:
-		return Acknowledged(event)
-	case sdk.DataReceived:
-		return DataReceived(event)
-	case sdk.DataSent:
-		return DataSent(event)
-	case sdk.DataLost:
-		return DataLost(event)
-	case sdk.SlotsChanged:
-		return SlotsChanged(event)
-	case sdk.SpeakersChanged:
-		return SpeakersChanged(event)
-	case sdk.Refused:
-		return Refused(event)
-	case sdk.SignallingChanged:
-		return SignallingChanged(event)
-	case sdk.SessionConnected:
-		return SessionConnected{SessionID: event.SessionID}
-	case sdk.ProtectionChanged:
-		return ProtectionChanged(event)
-	case sdk.TakenOver:
-		return TakenOver(event)
-	case sdk.NodeDrained:
-		return NodeDrained(event)
-	case sdk.Rejoining:
-		return Rejoining(event)
-	case sdk.Rejoined:
-		return Rejoined(event)
-	case sdk.Closed:
-		return Closed(event)
+func (d *delivery) queueEvent(event Event) {
+	if d.options.HandleEvent != nil {
+		d.runner.Post(func() { d.options.HandleEvent(d.room, event) })
 	}
-	return nil
+}
+
+func (d *delivery) queueFrame(handle func()) {
+	if d.pendingFrames.Load() < maxPendingFrames {
+		d.pendingFrames.Add(1)
+		d.runner.Post(func() {
+			handle()
+			d.pendingFrames.Add(-1)
+		})
+	}
+}
+
+func (d *delivery) queueAudio(frame *ReceivedAudio) {
+	if d.options.HandleAudioFrame != nil {
+		owned := *frame
+		owned.Data = bytes.Clone(frame.Data)
+		d.queueFrame(func() { d.options.HandleAudioFrame(d.room, &owned) })
+	}
+}
+
+func (d *delivery) queueVideo(frame *ReceivedVideo) {
+	if d.options.HandleVideoFrame != nil {
+		owned := *frame
+		owned.Data, owned.References = bytes.Clone(frame.Data), slices.Clone(frame.References)
+		d.queueFrame(func() { d.options.HandleVideoFrame(d.room, &owned) })
+	}
 }

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -15,14 +17,32 @@ import (
 // maxAudioFrameSize keeps an Opus frame within one packet.
 const maxAudioFrameSize = 1100
 
+// The media types. The application encodes and decodes; docs/go-sdk.md lists the fields.
+type (
+	// Bitrate is in bits per second.
+	Bitrate = bwe.Bitrate
+	// Time is an instant in nanoseconds since the Unix epoch, on a clock that never decreases.
+	Time = eventloop.Time
+	// VideoConfig has the VP8 simulcast layers of a source, lowest first.
+	VideoConfig = uplink.VideoConfig
+	// Layer is the size and the highest bitrate of one layer.
+	Layer = uplink.Layer
+	// EncoderTarget says whether to drop a picture, whether it must be a keyframe, and each layer's bitrate.
+	EncoderTarget = uplink.EncoderTarget
+	// AudioFrame is one 20 ms Opus frame to send, with its level.
+	AudioFrame = uplink.AudioFrame
+	// VideoFrame is one layer of one encoded picture to send.
+	VideoFrame = uplink.VideoFrame
+	// ReceivedAudio is one Opus frame of another member. A repaired frame arrives out of order.
+	ReceivedAudio = downlink.AudioFrame
+	// ReceivedVideo is one complete frame whose references have all been delivered.
+	ReceivedVideo = downlink.VideoFrame
+)
+
 // ReadClock returns the current Time, for the CaptureTime of frames.
 func ReadClock() Time { return eventloop.ReadClock() }
 
-func validateVideo(camera, screen, fallback VideoConfig) error {
-	if len(fallback.Layers) > 1 || fallback.Codec != codec.VP8 {
-		return fmt.Errorf("the fallback has %d layers of codec %d, expected at most 1 of VP8",
-			len(fallback.Layers), fallback.Codec)
-	}
+func validateVideo(camera, screen VideoConfig) error {
 	if len(camera.Layers) > profile.CameraLayerCount || len(screen.Layers) > profile.ScreenLayerCount {
 		return fmt.Errorf("%d camera layers and %d screen layers exceed the limits of %d and %d",
 			len(camera.Layers), len(screen.Layers), profile.CameraLayerCount, profile.ScreenLayerCount)
@@ -30,7 +50,7 @@ func validateVideo(camera, screen, fallback VideoConfig) error {
 	if camera.Codec != codec.VP8 || screen.Codec != codec.VP8 {
 		return fmt.Errorf("codecs %d and %d are not both VP8, the zero value", camera.Codec, screen.Codec)
 	}
-	for _, layer := range slices.Concat(camera.Layers, screen.Layers, fallback.Layers) {
+	for _, layer := range slices.Concat(camera.Layers, screen.Layers) {
 		if layer.Width <= 0 || layer.Height <= 0 || layer.MaxBitrate <= 0 {
 			return fmt.Errorf("layer %+v needs a positive Width, Height and MaxBitrate", layer)
 		}
@@ -38,7 +58,7 @@ func validateVideo(camera, screen, fallback VideoConfig) error {
 	return nil
 }
 
-// SetPublishing declares which sources are on. It takes effect without waiting for the store.
+// SetPublishing declares which sources are on. The roster shows it once it is committed.
 func (r *Room) SetPublishing(publishing protocol.Publishing) error {
 	return r.runOnLoop(func() error {
 		r.core.SetPublishing(publishing)
@@ -63,18 +83,14 @@ func (r *Room) PollEncoderTarget(source protocol.Source) (target EncoderTarget, 
 		if _, err := r.getLayerCount(source); err != nil {
 			return err
 		}
-		target = EncoderTarget(r.core.PollEncoderTarget(source))
+		target = r.core.PollEncoderTarget(source)
 		return nil
 	})
 	return target, err
 }
 
 func (r *Room) getLayerCount(source protocol.Source) (int, error) {
-	options := &r.delivery.options
-	configs := map[protocol.Source]VideoConfig{
-		protocol.SourceCamera: options.Camera, protocol.SourceScreen: options.Screen,
-		protocol.SourceFallback: options.Fallback,
-	}
+	configs := map[protocol.Source]VideoConfig{protocol.SourceCamera: r.delivery.options.Camera, protocol.SourceScreen: r.delivery.options.Screen}
 	if layerCount := len(configs[source].Layers); layerCount > 0 {
 		return layerCount, nil
 	}
@@ -88,11 +104,10 @@ func (r *Room) SendVideo(frame VideoFrame) error {
 		return err
 	}
 	if frame.Layer < 0 || frame.Layer >= layerCount || frame.CaptureTime == 0 {
-		return fmt.Errorf("frame has Layer %d and CaptureTime %d, expected a layer below %d and a time from ReadClock",
-			frame.Layer, frame.CaptureTime, layerCount)
+		return fmt.Errorf("frame has Layer %d and CaptureTime %d, expected a layer below %d and a time from ReadClock", frame.Layer, frame.CaptureTime, layerCount)
 	}
 	return r.runOnLoop(func() error {
-		r.core.SendVideo((*uplink.VideoFrame)(&frame))
+		r.core.SendVideo(&frame)
 		return nil
 	})
 }
@@ -104,7 +119,7 @@ func (r *Room) SendAudio(frame AudioFrame) error {
 	}
 	frame.CaptureTime = cmp.Or(frame.CaptureTime, ReadClock())
 	return r.runOnLoop(func() error {
-		r.core.SendAudio((*uplink.AudioFrame)(&frame))
+		r.core.SendAudio(&frame)
 		return nil
 	})
 }

@@ -34,8 +34,12 @@ func (r *Room) handleEvent(event sdk.Event) {
 			r.err = event.Error
 		}
 		r.stop()
+	case sdk.SessionConnected:
+		event.KeyingMaterial = nil // The keys stay inside the SDK.
+		r.delivery.queueEvent(event)
+		return
 	}
-	r.delivery.queueEvent(convertEvent(event))
+	r.delivery.queueEvent(event)
 }
 
 // runOnLoop calls action on the Room's loop and waits for it. It returns ErrClosed if the loop has ended.
@@ -64,7 +68,8 @@ func (r *Room) GetMemberID() (memberID protocol.MemberID) {
 // GetMembers returns the roster in join order, or nil after the Room has ended.
 func (r *Room) GetMembers() (members []protocol.Member) {
 	_ = r.runOnLoop(func() error {
-		members = r.core.ListMembers()
+		snapshot, _ := r.core.GetRoster()
+		members = append(members, snapshot...)
 		return nil
 	})
 	return members

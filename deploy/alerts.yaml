@@ -33,9 +33,6 @@ groups:
         expr: sum(increase(steadycall_sfu_takeovers_total[2m])) > 0
         for: 10m
         labels: {severity: warning}
-      - alert: SteadycallNodeQuarantined
-        expr: max_over_time(steadycall_sfu_quarantined[10m]) == 1
-        labels: {severity: warning}
       - alert: SteadycallNodeOverloaded
         expr: steadycall_sfu_shedding_level >= 1
         for: 5m
@@ -44,15 +41,9 @@ groups:
         expr: rate(steadycall_sfu_dropped_packets_total{cause="socket_overflow"}[5m]) > 1
         for: 5m
         labels: {severity: warning}
-      - alert: SteadycallWebhooksDelayed
-        expr: max(steadycall_webhook_backlog_age_seconds) > 60
-        labels: {severity: warning}
       - alert: SteadycallWebhooksDropped
         expr: increase(steadycall_webhook_events_total{outcome="dropped"}[10m]) > 0
         labels: {severity: warning}
       - alert: SteadycallCertificateExpiring
         expr: steadycall_certificate_expiry_timestamp_seconds - time() < 30 * 86400
-        labels: {severity: warning}
-      - alert: SteadycallPublicCertificateExpiring
-        expr: steadycall_public_certificate_expiry_timestamp_seconds - time() < 10 * 86400
         labels: {severity: warning}

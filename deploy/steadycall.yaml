@@ -67,7 +67,6 @@ sfu:
 
   # workers: 0           # 0 is one for each core
   # max_participants: 0  # 0 derives the admission limit from workers
-  # section_size: 0  # members after which a room spans a further node; 0 derives it
   # max_egress_mbps: 0   # 0 is no limit
   # The kernel grants at most net.core.rmem_max and net.core.wmem_max.
   # udp_buffer_bytes: 4194304

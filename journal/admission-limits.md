@@ -1,3 +1,5 @@
+> Commit a0b6490 has the code of this entry. That code is not in the product.
+
 # Members before newcomers
 
 **Problem.** Promise 5 says that no call is dropped to make room. The gateway applied `max_connections` to the HTTP

@@ -3,7 +3,7 @@
 ## Problem
 
 The goals on `peak.yaml` are a worst-1% stall of 2% and a mean of 0.5% on weak links, at 55% quality. The first version had 15.6% and
-4.7%. **Neither goal is met**; docs/results.md has the current figures. The oracle (oracle-roofline.md) scores 3.8% and 1.2% at that
+4.7%. **Neither goal is met**; docs/smoothness.md has the current figures. The oracle (oracle-roofline.md) scores 3.8% and 1.2% at that
 quality, and 8.8% and 2.3% at the share of the link that we use.
 
 Unless noted, figures are weak-link stall in simulations of 106 participants in rooms of 2 to 18, half on weak links, with two or three

@@ -76,7 +76,7 @@ On a short round trip the new owner's keyframe can arrive before the browser has
 In 1 of 66 transport tests Chromium sent 11 PLIs and had no picture for 3.3 s: the sender had already had the two requests that a new owner may use for recovery. We did not establish why the second
 keyframe did not help. Two earlier Firefox gaps of 3.7 and 4.2 s may be the same case. For 2.5 s after a takeover a node now answers a PLI from its cached chain, which needs no request.
 
-The table in results-7f5a4ee.md is the first run after that change, at e71eeb4. Earlier runs were worse. At 150 ms and 5% loss, 6 of 82 of Firefox's video gaps after a hang or a drain exceeded 1.2 s in three runs with added
+The table in docs/browsers.md is the first run after that change, at e71eeb4. Earlier runs were worse. At 150 ms and 5% loss, 6 of 82 of Firefox's video gaps after a hang or a drain exceeded 1.2 s in three runs with added
 logging, and 2 of 15 in one without; the longest was 2.5 s, while one sender's video did not reach the new owner. That did not recur, and its cause is not known. Firefox names a new stream's SSRC some frames late, so its video gaps are upper bounds.
 
 ## A selected pair is not a takeover

@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator's figures come from our own clients. The check is a real receiver of four real senders on a stepping link with
-5% loss, with the goals of under 2% frozen and 55% of the link as payload. results-7f5a4ee.md has the setup.
+5% loss, with the goals of under 2% frozen and 55% of the link as payload. docs/browsers.md has the setup.
 
 ## What to measure with
 

@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("Handshakes, redials and full standbys").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/cascades.md` shows the passages.
+
 # Why a busy node looked hung
 
 The valid 400-node run ([scale.md](scale.md)) had two cascades. Their fix, c4702f1, was unproven, because neither the simulator nor 140 machines

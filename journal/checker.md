@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("A review of promise 3", "STUN after a takeover", "Back to the stricter readings", "Two faults across a pause", "A joiner that has no keys yet").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/checker.md` shows the passages.
+
 # How the checker records and judges
 
 ## Problem

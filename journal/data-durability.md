@@ -1,3 +1,5 @@
+> Commit a0b6490 has the code of this entry. That code is not in the product.
+
 # When a data message is acknowledged
 
 **Problem.** The owner echoed a message when each standby had either acknowledged it or timed out. An owner whose zone

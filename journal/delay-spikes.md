@@ -1,3 +1,5 @@
+> Commit a0b6490 has the code of this entry. That code is not in the product.
+
 # Delay spikes, fades and collapsing uplinks
 
 Figures are percentages from `sim`, unless `load` is named. The code changed between tables, so compare only the figures of one row.

@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("Distance, CPU, gray failures and clocks", "A replay that wrapped TL0PICIDX", "A livelock of the modelled mesh").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/fault-search.md` shows the passages.
+
 # Searching fault schedules
 
 ## Problem

@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("Real processes and browsers, from 2e52c81 to d99c054", "Packets, rooms that span nodes and admission, from 7d1c401 to 3286be8", "The shorter join, parity and startup probes, at dd6fe25").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/independent-check.md` shows the passages.
+
 # Independent check on separate machines
 
 Done by someone who had not written the servers or the checkers. 30 virtual machines: 3 stores, 2 gateways, 10 forwarding nodes and 14 generators, at a 1,500-byte MTU.

@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("The join surge at 7f5a4ee").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/join-throughput.md` shows the passages.
+
 # The control plane's limit
 
 ## Problem

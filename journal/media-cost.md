@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("The real mix, with the fallback layer").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/media-cost.md` shows the passages.
+
 # CPU cost of forwarding
 
 ## Problem

@@ -1,3 +1,5 @@
+> Commit a0b6490 has the code of this entry. That code is not in the product.
+
 # Results up to commit 7f5a4ee
 
 These are the measurements and limits that the manual of that release stated, with their commands and conditions. "Now" and "present" refer to

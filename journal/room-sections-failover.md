@@ -1,3 +1,5 @@
+> Commit a0b6490 has the code of this entry. That code is not in the product.
+
 # Promise 3 in rooms that span nodes
 
 This continues [room-sections-review.md](room-sections-review.md). `steadycall search --spread` missed promise 3 in 11 of the 12,000 schedules from seed 41000000.

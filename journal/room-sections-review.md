@@ -1,3 +1,5 @@
+> Commit a0b6490 has the code of this entry. That code is not in the product.
+
 # Reviewing rooms that span nodes
 
 This continues [room-sections.md](room-sections.md). Most runs shared an 8-core virtual machine with other runs. The checker became stricter, and the

@@ -1,3 +1,5 @@
+> Commit a0b6490 has the code of this entry. That code is not in the product.
+
 # Letting a room span nodes
 
 [A later review](room-sections-review.md) changed the sizes of sections, their keyframes and their evidence, and has newer results.

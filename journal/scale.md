@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("Rehearsals after the failover redesign", "The third run on 400 machines").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/scale.md` shows the passages.
+
 # The peak on 400 nodes
 
 [docs/results.md](../docs/results.md) has the current figures. The simulator had passed the peak before each of the four failures below was found.

@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("A second profile").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/simulator.md` shows the passages.
+
 # A parallel, repeatable simulator
 
 ## Problem

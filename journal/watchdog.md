@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry.
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/watchdog.md` shows the passages.
+
 # The client's watchdog
 
 [Watermarks](watermarks.md) have replaced these rules.

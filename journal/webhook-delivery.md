@@ -1,3 +1,5 @@
+> Commit a0b6490 has the code of this entry. That code is not in the product.
+
 # Webhooks from the roster log
 
 **Problem.** Events waited in the memory of one node, under random IDs. A drain during an outage of the receiver lost a

@@ -1,3 +1,6 @@
+> Commit a0b6490 has the code of the passages that it added to this entry ("A claim just after the heal").
+> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/zone-partitions.md` shows the passages.
+
 # A room stays whole when a zone is cut off
 
 ## Problem

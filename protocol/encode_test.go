@@ -8,8 +8,7 @@ import (
 	"testing/quick"
 )
 
-// requireStandardEncoding checks that encoding/json reads text as it reads its own encoding of message, and returns the
-// result.
+// requireStandardEncoding checks that encoding/json reads text as it reads its own encoding of message, and returns the result.
 func requireStandardEncoding[Message any](t *testing.T, message Message, text []byte) Message {
 	t.Helper()
 	standardText, err := json.Marshal(message)

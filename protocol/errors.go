@@ -36,9 +36,6 @@ type Error struct {
 	// LeaveReason and RosterVersion describe the committed leave behind ErrorLeft.
 	LeaveReason   LeaveReason `json:"leaveReason,omitempty"`
 	RosterVersion uint64      `json:"rosterVersion,omitempty"`
-	// DataSequence or CommandSequence names a refused request. Its number is used up, and it is not repeated.
-	DataSequence    uint32 `json:"dataSequence,omitempty"`
-	CommandSequence uint32 `json:"commandSequence,omitempty"`
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Message) }

@@ -2,7 +2,7 @@ package protocol
 
 // Offer starts or renegotiates a media session. A new SessionID replaces the
 // peer connection. Within a session each further Offer is an ICE restart that
-// adds standbys or answers a Rejoin. A client ignores an Offer whose (SessionID, Generation) is
+// adds standbys. A client ignores an Offer whose (SessionID, Generation) is
 // lower than the last one, and repeats its Answer to an equal one.
 type Offer struct {
 	// SessionID rises with each session of a member and stays below 2^53.
@@ -12,15 +12,9 @@ type Offer struct {
 	// Epoch is the ownership epoch whose SSRCs SDP lists.
 	Epoch uint32 `json:"epoch"`
 	SDP   string `json:"sdp"`
-	// IsFragment means that SDP has only the ICE credentials and candidates, and that Standby has no SDP. The rest is
-	// as in the session's first Offer, with the SSRCs of Epoch. The Answer then needs only its ICE credentials.
-	IsFragment bool `json:"fragment,omitempty"`
 	// AllowsPassive lets a client that supports AES-GCM answer a session's first Offer with
 	// a=setup:passive. The node then starts DTLS, and the client can send one round trip sooner.
-	AllowsPassive bool `json:"allowsPassive,omitempty"`
-	// AllowsPartial lets such a client first answer only the first m-line, so that ICE and DTLS
-	// begin while it applies the others. Media waits for the whole Answer.
-	AllowsPartial bool          `json:"allowsPartial,omitempty"`
+	AllowsPassive bool          `json:"allowsPassive,omitempty"`
 	Standby       *StandbyOffer `json:"standby,omitempty"`
 	// SecondStandby is set only together with Standby.
 	SecondStandby *SecondStandby `json:"secondStandby,omitempty"`
@@ -56,8 +50,8 @@ type Takeover struct {
 	Epoch uint32 `json:"epoch"`
 	// IsDrain means that an operator drained the previous owner, which did not fail.
 	IsDrain bool `json:"drain,omitempty"`
-	// IsPlanned means that the previous owner handed the room over: in a drain, in quarantine or to balance load.
-	IsPlanned bool `json:"planned,omitempty"`
+	// FailureAgeMillis is how long ago the previous owner last answered. It is 0 for a planned move.
+	FailureAgeMillis int64 `json:"failureAgeMs,omitempty"`
 }
 
 // Revoke tells the client to discard the StandbyOffer or SecondStandby of Epoch.
@@ -65,13 +59,11 @@ type Revoke struct {
 	Epoch uint32 `json:"epoch"`
 }
 
-// Rejoin repairs or replaces media session SessionID, and keeps the roster entry. From a
-// client it asks for an Offer. From the server it announces the Offer of a new session.
+// Rejoin abandons media session SessionID and keeps the roster entry. From a
+// client it asks for an Offer of a new session. From the server it announces one.
 type Rejoin struct {
 	SessionID uint64 `json:"sessionId"`
 	Reason    string `json:"reason"`
-	// KeepsSession asks for an ICE restart. An owner without the session's keys offers a new session all the same.
-	KeepsSession bool `json:"keepSession,omitempty"`
 }
 
 // Source is a kind of video that a member publishes.
@@ -81,8 +73,6 @@ type Source string
 const (
 	SourceCamera Source = "camera"
 	SourceScreen Source = "screen"
-	// SourceFallback is the small copy of the camera. It has its own encoder, but no message names it as a Track.
-	SourceFallback Source = "fallback"
 )
 
 // Track identifies one video of one member.
@@ -103,10 +93,6 @@ type Tile struct {
 // first. Audio needs no subscription.
 type Subscription struct {
 	Tiles []Tile `json:"tiles"`
-	// OmitsFallback is for a client that cannot merge two streams into one picture.
-	OmitsFallback bool `json:"omitFallback,omitempty"`
-	// AcceptsParity is for a client that restores lost fallback frames from parity packets.
-	AcceptsParity bool `json:"acceptParity,omitempty"`
 }
 
 // PauseReason says why a tile receives no video.
@@ -130,12 +116,10 @@ const (
 type TileState struct {
 	Track
 	// Slot is the index of the video slot that carries the tile, or -1.
-	Slot int `json:"slot"`
-	// FallbackSlot is the index of the slot that carries the tile's fallback stream, or 0 for none.
-	// The fallback slots are numbered after the video slots.
-	FallbackSlot int `json:"fallbackSlot,omitempty"`
-	// Paused is set only while the node sends neither stream.
+	Slot   int         `json:"slot"`
 	Paused PauseReason `json:"paused,omitempty"`
+	// IsSenderUnreachable means that the tile has no picture while its sender's link is out in either direction.
+	IsSenderUnreachable bool `json:"senderUnreachable,omitempty"`
 }
 
 // Slots is the complete state of the client's subscription, sent on each change.
@@ -143,8 +127,6 @@ type Slots struct {
 	Tiles []TileState `json:"tiles"`
 	// DownlinkBitrate is the estimate of the client's downlink in bits per second.
 	DownlinkBitrate int64 `json:"downlinkBitrate"`
-	// IsDownlinkSlow means that the tiles need more than the downlink carries, and that no 360p tile fits.
-	IsDownlinkSlow bool `json:"downlinkSlow,omitempty"`
 }
 
 // Speakers lists who is speaking, sent on each change.
@@ -152,6 +134,11 @@ type Speakers struct {
 	// Dominant is the latest member to speak for a sustained time, or 0.
 	Dominant MemberID   `json:"dominant"`
 	Active   []MemberID `json:"active"`
+	// IsIncomplete means that some member with a microphone is rejoining or has not reached
+	// the room's new owner yet, so that a speaker may be unlisted and inaudible.
+	IsIncomplete bool `json:"senderMissing,omitempty"`
+	// AreSendersOffline means that the link of every such member was out before the takeover.
+	AreSendersOffline bool `json:"sendersOffline,omitempty"`
 }
 
 // Encoding steers one simulcast layer of a sender.
@@ -166,8 +153,6 @@ type Encoding struct {
 type Encodings struct {
 	Camera []Encoding `json:"camera"`
 	Screen []Encoding `json:"screen"`
-	// Fallback steers the fallback camera uplink.
-	Fallback Encoding `json:"fallback"`
 	// NeedsVP8 asks the client to send VP8, because a subscriber cannot decode
 	// its present codec. It stays set for the rest of the session.
 	NeedsVP8 bool `json:"needsVp8,omitempty"`

@@ -1,10 +1,8 @@
 package protocol
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 	"unicode/utf8"
 
@@ -34,7 +32,7 @@ type Key struct {
 }
 
 // Keyring signs tokens with its first key and verifies them with any of its
-// keys. It is immutable and safe for concurrent use.
+// keys. It is immutable, deterministic and safe for concurrent use.
 type Keyring struct {
 	signingKey Key
 	secrets    map[string][]byte
@@ -53,8 +51,7 @@ func NewKeyring(keys ...Key) (*Keyring, error) {
 		case secrets[key.ID] != nil:
 			return nil, fmt.Errorf("key ID %q is listed twice", key.ID)
 		case len(key.Secret) < MinSecretBytes:
-			return nil, fmt.Errorf("secret of key %q has %d bytes, expected at least %d",
-				key.ID, len(key.Secret), MinSecretBytes)
+			return nil, fmt.Errorf("secret of key %q has %d bytes, expected at least %d", key.ID, len(key.Secret), MinSecretBytes)
 		}
 		secrets[key.ID] = key.Secret
 	}
@@ -82,22 +79,11 @@ type ResumeClaims struct {
 	// RequestID is that of the Join that created the member.
 	RequestID string `json:"request"`
 	Rights    Rights `json:"rights"`
-	// Section is the part of a room that spans nodes in which the member has its media session.
-	Section int `json:"section,omitempty"`
-}
-
-// TokenPeriod is when an access token was issued and when it expires, in milliseconds since the Unix epoch.
-type TokenPeriod struct {
-	// IssueMillis is 0 for a token without the "iat" claim.
-	IssueMillis  int64 `json:"issued,omitzero"`
-	ExpiryMillis int64 `json:"expiry,omitzero"`
 }
 
 type accessToken struct {
 	jwt.RegisteredClaims
 	AccessClaims
-	// IssueSeconds replaces the library's claim, which drops the fraction that orders a token and a removal.
-	IssueSeconds json.Number `json:"iat,omitempty"`
 }
 
 type resumeToken struct {
@@ -105,48 +91,29 @@ type resumeToken struct {
 	ResumeClaims
 }
 
-// SignAccessToken returns a token, issued now, that admits joins until expiry.
+// SignAccessToken returns a token that admits joins until expiry.
 func (k *Keyring) SignAccessToken(claims AccessClaims, expiry time.Time) (string, error) {
-	return k.SignAccessTokenAt(claims, time.Now(), expiry)
-}
-
-// SignAccessTokenAt is SignAccessToken with a given issueTime.
-func (k *Keyring) SignAccessTokenAt(claims AccessClaims, issueTime, expiry time.Time) (string, error) {
 	if err := claims.validate(); err != nil {
 		return "", err
 	}
-	issueSeconds := json.Number(fmt.Sprintf("%.3f", float64(issueTime.UnixMilli())/1000))
-	registered := newRegisteredClaims(audienceAccess, claims.Identity, expiry)
-	return k.signToken(accessToken{registered, claims, issueSeconds}), nil
+	return k.signToken(accessToken{newRegisteredClaims(audienceAccess, claims.Identity, expiry), claims}), nil
 }
 
 // VerifyAccessToken returns the claims of token, or an Error with the code
 // ErrorInvalidToken or ErrorTokenExpired.
 func (k *Keyring) VerifyAccessToken(token string, now time.Time) (AccessClaims, *Error) {
-	claims, _, err := k.VerifyAccessTokenPeriod(token, now)
-	return claims, err
-}
-
-// VerifyAccessTokenPeriod is VerifyAccessToken, and also returns the token's period.
-func (k *Keyring) VerifyAccessTokenPeriod(token string, now time.Time) (AccessClaims, TokenPeriod, *Error) {
 	var parsed accessToken
 	if err := k.parseToken(token, audienceAccess, &parsed); err != nil {
-		return AccessClaims{}, TokenPeriod{}, err
+		return AccessClaims{}, err
 	}
 	parsed.Identity = parsed.Subject
 	if err := parsed.validate(); err != nil {
-		return AccessClaims{}, TokenPeriod{}, newInvalidTokenError(err)
+		return AccessClaims{}, newInvalidTokenError(err)
 	}
 	if err := checkValidityPeriod(&parsed.RegisteredClaims, now); err != nil {
-		return AccessClaims{}, TokenPeriod{}, err
+		return AccessClaims{}, err
 	}
-	issueSeconds, _ := parsed.IssueSeconds.Float64() // It is 0 for an absent claim.
-	period := TokenPeriod{ExpiryMillis: parsed.ExpiresAt.UnixMilli()}
-	// An issue time in the future, as from a claim in milliseconds, would place the token after every removal.
-	if issueSeconds > 0 && issueSeconds <= float64(now.Add(notBeforeLeeway).Unix()) {
-		period.IssueMillis = int64(math.Round(issueSeconds * 1000))
-	}
-	return parsed.AccessClaims, period, nil
+	return parsed.AccessClaims, nil
 }
 
 // SignResumeToken returns the token for Joined.ResumeToken.
@@ -205,9 +172,7 @@ func validateName(field, value string) error {
 }
 
 func newRegisteredClaims(audience, subject string, expiry time.Time) jwt.RegisteredClaims {
-	return jwt.RegisteredClaims{
-		Audience: jwt.ClaimStrings{audience}, Subject: subject, ExpiresAt: jwt.NewNumericDate(expiry),
-	}
+	return jwt.RegisteredClaims{Audience: jwt.ClaimStrings{audience}, Subject: subject, ExpiresAt: jwt.NewNumericDate(expiry)}
 }
 
 func (k *Keyring) signToken(claims jwt.Claims) string {
@@ -222,8 +187,7 @@ func (k *Keyring) signToken(claims jwt.Claims) string {
 }
 
 // tokenParser leaves the time claims to checkValidityPeriod, which takes the time as a parameter.
-var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
-	jwt.WithoutClaimsValidation())
+var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
 
 // parseToken verifies the signature and audience of token and fills claims.
 func (k *Keyring) parseToken(token, audience string, claims jwt.Claims) *Error {
@@ -231,23 +195,12 @@ func (k *Keyring) parseToken(token, audience string, claims jwt.Claims) *Error {
 		return newInvalidTokenError(fmt.Errorf("token has %d bytes, the limit is %d", len(token), MaxTokenBytes))
 	}
 	if _, err := tokenParser.ParseWithClaims(token, claims, k.findSecret); err != nil {
-		return newInvalidTokenError(describeParseError(err))
+		return newInvalidTokenError(err)
 	}
 	if actual, _ := claims.GetAudience(); len(actual) != 1 || actual[0] != audience {
 		return newInvalidTokenError(fmt.Errorf("token has audience %q, expected %q", []string(actual), audience))
 	}
 	return nil
-}
-
-// describeParseError replaces the JWT parser's text for the defects that a damaged or foreign token has.
-func describeParseError(err error) error {
-	switch {
-	case errors.Is(err, jwt.ErrSignatureInvalid):
-		return errors.New("token signature is invalid: the token is incomplete, or was signed with another secret")
-	case errors.Is(err, jwt.ErrTokenMalformed) && !errors.As(err, new(*json.UnmarshalTypeError)):
-		return errors.New("token is malformed: expected a complete JWT")
-	}
-	return err
 }
 
 func (k *Keyring) findSecret(token *jwt.Token) (any, error) {
@@ -264,9 +217,7 @@ func checkValidityPeriod(claims *jwt.RegisteredClaims, now time.Time) *Error {
 	case claims.ExpiresAt == nil:
 		return newInvalidTokenError(errors.New("token has no \"exp\" claim"))
 	case !now.Before(claims.ExpiresAt.Time):
-		return &Error{
-			Code: ErrorTokenExpired, IsFatal: true, Message: "token expired at " + claims.ExpiresAt.UTC().Format(time.RFC3339),
-		}
+		return &Error{Code: ErrorTokenExpired, IsFatal: true, Message: "token expired at " + claims.ExpiresAt.UTC().Format(time.RFC3339)}
 	case claims.NotBefore != nil && now.Add(notBeforeLeeway).Before(claims.NotBefore.Time):
 		return newInvalidTokenError(fmt.Errorf("token is not valid before %s", claims.NotBefore.UTC().Format(time.RFC3339)))
 	}

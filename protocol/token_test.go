@@ -11,9 +11,7 @@ import (
 
 var (
 	tokenTestTime   = time.Unix(1_800_000_000, 0)
-	tokenTestClaims = AccessClaims{
-		Room: "standup/<b>", Identity: "ada", Name: "Ada Ł", Rights: Rights{CanSubscribe: true}, SizeHint: 300,
-	}
+	tokenTestClaims = AccessClaims{Room: "standup/<b>", Identity: "ada", Name: "Ada Ł", Rights: Rights{CanSubscribe: true}, SizeHint: 300}
 )
 
 func newTestKey(id string) Key { return Key{ID: id, Secret: bytes.Repeat([]byte(id), MinSecretBytes)} }
@@ -48,9 +46,7 @@ func TestVerifyAccessTokenNamesTheCause(t *testing.T) {
 	key := newTestKey("a")
 	keyring := newTestKeyring(t, key)
 	signClaims := func(method jwt.SigningMethod, name string, value any) string {
-		claims := jwt.MapClaims{
-			"aud": audienceAccess, "sub": "ada", "room": "r", "exp": tokenTestTime.Unix() + 60, name: value,
-		}
+		claims := jwt.MapClaims{"aud": audienceAccess, "sub": "ada", "room": "r", "exp": tokenTestTime.Unix() + 60, name: value}
 		token := jwt.NewWithClaims(method, claims)
 		token.Header["kid"] = key.ID
 		signed, err := token.SignedString(key.Secret)
@@ -72,13 +68,11 @@ func TestVerifyAccessTokenNamesTheCause(t *testing.T) {
 		audienceAdmin:          keyring.SignAdminToken("ada", tokenTestTime.Add(time.Minute)),
 		audienceResume:         keyring.SignResumeToken(ResumeClaims{Room: "r", MemberID: 1}),
 	} {
-		if _, err := keyring.VerifyAccessToken(token, tokenTestTime); err == nil || err.Code != ErrorInvalidToken ||
-			!strings.Contains(err.Message, expectedText) {
+		if _, err := keyring.VerifyAccessToken(token, tokenTestTime); err == nil || err.Code != ErrorInvalidToken || !strings.Contains(err.Message, expectedText) {
 			t.Errorf("expected %s with %q, actual %v", ErrorInvalidToken, expectedText, err)
 		}
 	}
-	if _, err := keyring.VerifyAccessToken(signTestToken(t, keyring), tokenTestTime.Add(time.Minute)); err == nil ||
-		err.Code != ErrorTokenExpired {
+	if _, err := keyring.VerifyAccessToken(signTestToken(t, keyring), tokenTestTime.Add(time.Minute)); err == nil || err.Code != ErrorTokenExpired {
 		t.Errorf("at the expiry: expected %s, actual %v", ErrorTokenExpired, err)
 	}
 }
@@ -93,8 +87,7 @@ func TestResumeAndAdminTokens(t *testing.T) {
 	if subject, err := keyring.VerifyAdminToken(adminToken, tokenTestTime); err != nil || subject != "operator" {
 		t.Errorf("admin token: subject %q, error %v", subject, err)
 	}
-	if _, err := keyring.VerifyAdminToken(adminToken, tokenTestTime.Add(time.Hour)); err == nil ||
-		err.Code != ErrorTokenExpired {
+	if _, err := keyring.VerifyAdminToken(adminToken, tokenTestTime.Add(time.Hour)); err == nil || err.Code != ErrorTokenExpired {
 		t.Errorf("expired admin token: actual %v", err)
 	}
 	_, adminErr := keyring.VerifyAdminToken(signTestToken(t, keyring), tokenTestTime)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the capacity experiments of docs/results.md. Needs Linux and a range of otherwise idle cores:
+# Runs the capacity experiments of docs/performance.md. Needs Linux and a range of otherwise idle cores:
 # all of the machine's, or those given by taskset. The nodes get the first cores, and the generator the rest.
 # Usage: [STEADYCALL=BINARY] [LOAD_FLAGS=FLAGS] [JOIN_TIME=8s] bench/capacity/run.sh EXPERIMENT...
 #   single-CORES-ROOMS       six-person rooms on one node, with no standby
@@ -34,7 +34,7 @@ YAML
   echo "$directory/scenario.yaml"
 }
 
-# Runs load with node_count nodes, each confined to its own core_count cores.
+# Runs load with NODE_COUNT nodes, each confined to its own CORE_COUNT cores.
 run_pinned() {
   local label=$1 node_count=$2 core_count=$3 next_core=$first_core node_cores=()
   shift 3

@@ -10,8 +10,8 @@ import (
 
 	"github.com/livekit/protocol/livekit"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -53,9 +53,7 @@ func (c *client) initialize(environment sdk.Environment) {
 	c.cancel = func() {}
 	c.pingTimer = environment.Loop.NewTimer(func() {
 		c.pingTimer.SetAfter(pingInterval)
-		c.send(&livekit.SignalRequest{
-			Message: &livekit.SignalRequest_PingReq{PingReq: &livekit.Ping{Timestamp: time.Now().UnixMilli()}},
-		})
+		c.send(&livekit.SignalRequest{Message: &livekit.SignalRequest_PingReq{PingReq: &livekit.Ping{Timestamp: time.Now().UnixMilli()}}})
 	})
 }
 
@@ -141,10 +139,8 @@ func (c *client) handleResponse(response *livekit.SignalResponse) {
 // publishTracks keeps the MIDs of package profile: a source that is off has a section that receives.
 func (c *client) publishTracks() {
 	c.publishTrack(true, "microphone", livekit.TrackSource_MICROPHONE, nil)
-	c.publishTrack(c.config.Publishing.Camera, protocol.SourceCamera, livekit.TrackSource_CAMERA,
-		c.config.Uplink.Camera.Layers)
-	c.publishTrack(c.config.Publishing.Screen, protocol.SourceScreen, livekit.TrackSource_SCREEN_SHARE,
-		c.config.Uplink.Screen.Layers)
+	c.publishTrack(c.config.Publishing.Camera, protocol.SourceCamera, livekit.TrackSource_CAMERA, c.config.Uplink.Camera.Layers)
+	c.publishTrack(c.config.Publishing.Screen, protocol.SourceScreen, livekit.TrackSource_SCREEN_SHARE, c.config.Uplink.Screen.Layers)
 	c.sendOffer()
 }
 
@@ -155,11 +151,9 @@ func (c *client) publishTrack(isOn bool, name protocol.Source, source livekit.Tr
 	}
 	request, kind := &livekit.AddTrackRequest{Cid: string(name), Name: string(name), Source: source}, "audio"
 	for index, layer := range layers {
-		kind, request.Type, request.Width, request.Height = "video", livekit.TrackType_VIDEO, uint32(layer.Width),
-			uint32(layer.Height)
+		kind, request.Type, request.Width, request.Height = "video", livekit.TrackType_VIDEO, uint32(layer.Width), uint32(layer.Height)
 		request.Layers = append(request.Layers, &livekit.VideoLayer{
-			Quality: livekit.VideoQuality(index), Width: request.Width, Height: request.Height,
-			Bitrate: uint32(layer.MaxBitrate),
+			Quality: livekit.VideoQuality(index), Width: request.Width, Height: request.Height, Bitrate: uint32(layer.MaxBitrate),
 		})
 	}
 	c.send(&livekit.SignalRequest{Message: &livekit.SignalRequest_AddTrack{AddTrack: request}})
@@ -173,8 +167,7 @@ func (c *client) addSections(kind string, count uint32) {
 }
 
 func (c *client) sendOffer() {
-	c.isOfferStale = c.isAnswerPending
-	if c.isOfferStale {
+	if c.isOfferStale = c.isAnswerPending; c.isOfferStale {
 		return
 	}
 	c.isAnswerPending = true
@@ -187,8 +180,7 @@ func (c *client) handleAnswer(answer *livekit.SessionDescription) {
 	if err := c.transport.applyAnswer(answer.GetSdp()); err != nil {
 		c.handleError(err)
 	}
-	c.isAnswerPending = false
-	if c.isOfferStale {
+	if c.isAnswerPending = false; c.isOfferStale {
 		c.sendOffer()
 	}
 }

@@ -34,25 +34,20 @@ func main() {
 
 func runBenchmark() error {
 	options := harness.AddOptions(pflag.CommandLine)
-	target := &server{
-		apiKey: os.Getenv("LIVEKIT_API_KEY"), apiSecret: os.Getenv("LIVEKIT_API_SECRET"), roomPrefix: rand.Text()[:8] + "-",
-	}
+	target := &server{apiKey: os.Getenv("LIVEKIT_API_KEY"), apiSecret: os.Getenv("LIVEKIT_API_SECRET"), roomPrefix: rand.Text()[:8] + "-"}
 	pflag.StringVar(&target.url, "url", "", "the server, such as ws://127.0.0.1:7880")
 	processID := pflag.Int("server-pid", 0, "process ID of the server, for the cost figures")
 	loopCount := pflag.Uint("loops", 0, "number of generator threads (default: by participant count)")
 	pflag.Parse()
 	if pflag.NArg() != 1 || target.url == "" || target.apiKey == "" || target.apiSecret == "" {
-		return errors.New(
-			"usage: LIVEKIT_API_KEY=KEY LIVEKIT_API_SECRET=SECRET livekit SCENARIO --url URL [--server-pid PID]",
-		)
+		return errors.New("usage: LIVEKIT_API_KEY=KEY LIVEKIT_API_SECRET=SECRET livekit SCENARIO --url URL [--server-pid PID]")
 	}
 	plan, err := options.LoadPlan(pflag.Arg(0))
 	if err != nil {
 		return err
 	}
 	readUsage, err := openProcess(*processID)
-	err = cmp.Or(err, checkSupported(plan))
-	if err != nil {
+	if err = cmp.Or(err, checkSupported(plan)); err != nil {
 		return err
 	}
 	interruptCtx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -61,9 +56,7 @@ func runBenchmark() error {
 	defer abort(nil)
 	figures, err := load.RunForeign(ctx, plan, load.ForeignOptions{
 		LoopCount: *loopCount, ReadUsage: readUsage,
-		NewClient: func(
-			member *scenario.Participant, post func(func()), environment sdk.Environment, config sdk.Config,
-		) synthetic.Client {
+		NewClient: func(member *scenario.Participant, post func(func()), environment sdk.Environment, config sdk.Config) synthetic.Client {
 			c := &client{server: target, member: member, post: post, config: config, handleError: abort}
 			c.initialize(environment)
 			return c
@@ -86,9 +79,7 @@ func checkSupported(plan *scenario.Plan) error {
 	if len(plan.Faults) > 0 {
 		return errors.New("the benchmark injects no server faults; pass --no-faults")
 	}
-	if slices.ContainsFunc(plan.Rooms, func(room *scenario.Room) bool {
-		return room.Codec != scenario.CodecVP8 || room.IsSignallingOnly
-	}) {
+	if slices.ContainsFunc(plan.Rooms, func(room *scenario.Room) bool { return room.Codec != scenario.CodecVP8 || room.IsSignallingOnly }) {
 		return errors.New("the benchmark supports only rooms with media and codec vp8")
 	}
 	return nil

@@ -71,8 +71,7 @@ func (r *room) updateSubscriptions() {
 	var added []string
 	for sid, track := range r.tracks {
 		height := 0
-		if index := slices.IndexFunc(r.tiles,
-			func(tile protocol.Tile) bool { return tile.Track == track.Track }); index >= 0 {
+		if index := slices.IndexFunc(r.tiles, func(tile protocol.Tile) bool { return tile.Track == track.Track }); index >= 0 {
 			height = r.tiles[index].Height
 		}
 		if !track.isSubscribed && (track.Source == "" || height > 0) {
@@ -80,9 +79,7 @@ func (r *room) updateSubscriptions() {
 		}
 		if height != track.height {
 			track.height = height
-			settings := &livekit.UpdateTrackSettings{
-				TrackSids: []string{sid}, Disabled: height == 0, Width: uint32(height * 16 / 9), Height: uint32(height),
-			}
+			settings := &livekit.UpdateTrackSettings{TrackSids: []string{sid}, Disabled: height == 0, Width: uint32(height * 16 / 9), Height: uint32(height)}
 			r.client.send(&livekit.SignalRequest{Message: &livekit.SignalRequest_TrackSetting{TrackSetting: settings}})
 		}
 	}
@@ -109,8 +106,6 @@ func (r *room) handleStreamStates(states []*livekit.StreamStateInfo) {
 
 func (r *room) handleSpeakers(speakers []*livekit.SpeakerInfo) {
 	if index := slices.IndexFunc(speakers, (*livekit.SpeakerInfo).GetActive); index >= 0 {
-		r.client.config.HandleEvent(sdk.SpeakersChanged{
-			Speakers: protocol.Speakers{Dominant: r.getMemberID(speakers[index].GetSid())},
-		})
+		r.client.config.HandleEvent(sdk.SpeakersChanged{Speakers: protocol.Speakers{Dominant: r.getMemberID(speakers[index].GetSid())}})
 	}
 }

@@ -36,20 +36,17 @@ func (t *transport) buildOffer(sections []section, version uint32) string {
 			addLine("m=audio 9 UDP/TLS/RTP/SAVPF %d %d", profile.PayloadTypeAudioRED, profile.PayloadTypeOpus)
 			addLine("c=IN IP4 0.0.0.0\r\na=extmap:%d %s", profile.ExtensionAudioLevel, sdp.AudioLevelURI)
 			addLine("a=rtpmap:%d red/48000/2\r\na=fmtp:%[1]d %d/%[2]d", profile.PayloadTypeAudioRED, profile.PayloadTypeOpus)
-			addLine("a=rtpmap:%d opus/48000/2\r\na=fmtp:%[1]d minptime=10;useinbandfec=1\r\na=rtcp-fb:%[1]d nack",
-				profile.PayloadTypeOpus)
+			addLine("a=rtpmap:%d opus/48000/2\r\na=fmtp:%[1]d minptime=10;useinbandfec=1\r\na=rtcp-fb:%[1]d nack", profile.PayloadTypeOpus)
 		} else {
 			addLine("m=video 9 UDP/TLS/RTP/SAVPF %d %d", profile.PayloadTypeVP8, profile.PayloadTypeVP8RTX)
 			addLine("c=IN IP4 0.0.0.0\r\na=extmap:%d %s", profile.ExtensionTransportSequence, sdp.TransportCCURI)
 			addLine("a=extmap:%d %s", profile.ExtensionRID, sdp.SDESRTPStreamIDURI)
 			addLine("a=extmap:%d %s", profile.ExtensionRepairedRID, sdp.SDESRepairRTPStreamIDURI)
-			addLine("a=rtpmap:%d VP8/90000\r\na=rtcp-fb:%[1]d transport-cc\r\na=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d nack pli",
-				profile.PayloadTypeVP8)
+			addLine("a=rtpmap:%d VP8/90000\r\na=rtcp-fb:%[1]d transport-cc\r\na=rtcp-fb:%[1]d nack\r\na=rtcp-fb:%[1]d nack pli", profile.PayloadTypeVP8)
 			addLine("a=rtpmap:%d rtx/90000\r\na=fmtp:%[1]d apt=%d", profile.PayloadTypeVP8RTX, profile.PayloadTypeVP8)
 		}
 		addLine("a=extmap:%d %s\r\na=mid:%s\r\na=rtcp-mux\r\na=rtcp-rsize", profile.ExtensionMID, sdp.SDESMidURI, mids[index])
-		addLine("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:%s\r\na=setup:active",
-			t.localUsername, t.localPassword, t.environment.Crypto.GetFingerprint())
+		addLine("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:%s\r\na=setup:active", t.localUsername, t.localPassword, t.environment.Crypto.GetFingerprint())
 		if section.trackID == "" {
 			addLine("a=recvonly")
 			continue
@@ -106,8 +103,7 @@ func parseSSRC(text string) uint32 {
 
 // addCandidate keeps the first UDP candidate.
 func (t *transport) addCandidate(candidate string) {
-	if fields := strings.Fields(candidate); len(fields) > 5 && strings.EqualFold(fields[2], "udp") &&
-		!t.remoteAddress.IsValid() {
+	if fields := strings.Fields(candidate); len(fields) > 5 && strings.EqualFold(fields[2], "udp") && !t.remoteAddress.IsValid() {
 		ip, _ := netip.ParseAddr(fields[4])
 		port, _ := strconv.ParseUint(fields[5], 10, 16)
 		t.remoteAddress = netip.AddrPortFrom(ip, uint16(port))

@@ -39,9 +39,7 @@ func (s *server) buildJoinURL(member *scenario.Participant) (string, error) {
 		return "", err
 	}
 	request, err := proto.Marshal(&livekit.JoinRequest{
-		ClientInfo: &livekit.ClientInfo{
-			Sdk: livekit.ClientInfo_JS, Protocol: protocolVersion, Version: "2.16.0", Browser: "Chrome",
-		},
+		ClientInfo:         &livekit.ClientInfo{Sdk: livekit.ClientInfo_JS, Protocol: protocolVersion, Version: "2.16.0", Browser: "Chrome"},
 		ConnectionSettings: &livekit.ConnectionSettings{AdaptiveStream: true, SubscriberAllowPause: new(true)},
 	})
 	if err != nil {
@@ -53,10 +51,7 @@ func (s *server) buildJoinURL(member *scenario.Participant) (string, error) {
 }
 
 // runSignalling writes requests and passes each response to handle, until ctx ends or the connection fails.
-func (s *server) runSignalling(
-	ctx context.Context, member *scenario.Participant, requests <-chan *livekit.SignalRequest,
-	handle func(*livekit.SignalResponse),
-) error {
+func (s *server) runSignalling(ctx context.Context, member *scenario.Participant, requests <-chan *livekit.SignalRequest, handle func(*livekit.SignalResponse)) error {
 	joinURL, err := s.buildJoinURL(member)
 	if err != nil {
 		return err

@@ -6,8 +6,8 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
@@ -86,8 +86,7 @@ func (t *transport) sendCheck() {
 		t.checkTimer.SetAfter(connectingCheckInterval)
 	}
 	t.send(t.codec.EncodeRequest(ice.Request{
-		TransactionID: ice.NewTransactionID(t.environment.Random), Priority: candidatePriority,
-		IsControlling: true, Nomination: 1,
+		TransactionID: ice.NewTransactionID(t.environment.Random), Priority: candidatePriority, IsControlling: true, Nomination: 1,
 		LocalUsername: t.localUsername, RemoteUsername: t.remoteUsername, RemotePassword: t.remotePassword,
 	}))
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curvato/steadycall/internal/ops/admin"
+	"github.com/curvato/steadycall/internal/admin"
 )
 
 // adminOptions are the flags of one subcommand of admin.
@@ -25,32 +25,20 @@ func newAdminCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "admin",
 		Short: "List rooms, members and nodes, and act on them",
-		Long: "Call the server API of a gateway. The admin token is $STEADYCALL_ADMIN_TOKEN, or " +
-			"else is minted from secrets.token_key_files.",
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		Long:  "Call the server API of a gateway. The admin token is $STEADYCALL_ADMIN_TOKEN, or else is minted from secrets.token_key_files.",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(
-		newOperationCommand("overview", "Show the cluster's totals and its gateways", admin.WriteOverview),
-		newOperationCommand("find TEXT", "Find members by name or identity in all rooms", admin.WriteSearchResult),
-		newOperationCommand("stores", "Probe the store's members", admin.WriteStores),
 		newOperationCommand("nodes", "List the forwarding nodes and their load", admin.WriteNodes),
 		newOperationCommand("takeovers", "List the recent takeovers and planned moves", admin.WriteTakeovers),
 		newOperationCommand("rooms", "List the rooms that have members", admin.WriteRooms),
 		newOperationCommand("members ROOM", "List the members of a room", admin.WriteRoster),
 		newOperationCommand("quality ROOM IDENTITY", "Explain the quality of a member's call", admin.WriteQuality),
-		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen",
-			admin.WriteConfirmation),
-		newOperationCommand("mute-all ROOM SOURCES", "Turn off these sources of every member", admin.WriteConfirmation),
-		newOperationCommand("promote ROOM IDENTITY RIGHTS",
-			"Give a member rights: any of publish,subscribe,data,host", admin.WriteConfirmation),
-		newOperationCommand("demote ROOM IDENTITY RIGHTS", "Take rights from a member", admin.WriteConfirmation),
-		newOperationCommand("lower-hand ROOM IDENTITY", "Lower a member's hand", admin.WriteConfirmation),
-		newOperationCommand("remove ROOM IDENTITY",
-			"Remove a member, who needs a new token to join again", admin.WriteConfirmation),
+		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen", admin.WriteConfirmation),
+		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation),
 		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation),
-		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts",
-			admin.WriteConfirmation),
+		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation),
 	)
 	return command
 }
@@ -64,8 +52,7 @@ func newOperationCommand[Reply any](usage, summary string, writeReply func(io.Wr
 		return nil
 	}}
 	var options adminOptions
-	command.Flags().StringVar(&options.url, "url", cmp.Or(os.Getenv("STEADYCALL_URL"), "http://127.0.0.1:7880"),
-		"Base URL of a gateway. Default: $STEADYCALL_URL.")
+	command.Flags().StringVar(&options.url, "url", cmp.Or(os.Getenv("STEADYCALL_URL"), "http://127.0.0.1:7880"), "Base URL of a gateway. Default: $STEADYCALL_URL.")
 	command.Flags().BoolVar(&options.isJSON, "json", false, "Print the reply as JSON.")
 	options.source = addConfigFlags(command, "secrets.token_key_files")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -74,8 +61,7 @@ func newOperationCommand[Reply any](usage, summary string, writeReply func(io.Wr
 			return err
 		}
 		var reply Reply
-		if err := (admin.Client{URL: options.url, Token: token}).Call(command.Context(), &reply, command.Name(),
-			arguments...); err != nil {
+		if err := (admin.Client{URL: options.url, Token: token}).Call(command.Context(), &reply, command.Name(), arguments...); err != nil {
 			return err
 		}
 		if options.isJSON {

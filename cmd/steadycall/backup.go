@@ -11,8 +11,8 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/backup"
-	"github.com/curvato/steadycall/internal/ops/config"
-	"github.com/curvato/steadycall/internal/platform/fileutil"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/fileutil"
 	"github.com/curvato/steadycall/internal/role"
 )
 
@@ -20,32 +20,28 @@ import (
 const backupTimeout = 30 * time.Second
 
 func newBackupCommand() *cobra.Command {
-	return newStoreFileCommand("backup FILE", "Copy the store to a new file",
-		"Saved", func(execute backup.Executor, path string) (int, error) {
-			var content bytes.Buffer
-			keyCount, err := backup.Save(execute, &content)
-			if err != nil {
-				return 0, err
-			}
-			return keyCount, fileutil.WriteNewFile(path, content.Bytes(), 0o600)
-		})
+	return newStoreFileCommand("backup FILE", "Copy the store to a new file", "Saved", func(execute backup.Executor, path string) (int, error) {
+		var content bytes.Buffer
+		keyCount, err := backup.Save(execute, &content)
+		if err != nil {
+			return 0, err
+		}
+		return keyCount, fileutil.WriteNewFile(path, content.Bytes(), 0o600)
+	})
 }
 
 func newRestoreCommand() *cobra.Command {
-	return newStoreFileCommand("restore FILE", "Load a backup into an empty store, before the other roles start",
-		"Restored", func(execute backup.Executor, path string) (int, error) {
-			file, err := os.Open(path)
-			if err != nil {
-				return 0, err
-			}
-			defer file.Close()
-			return backup.Restore(execute, file)
-		})
+	return newStoreFileCommand("restore FILE", "Load a backup into an empty store, before the other roles start", "Restored", func(execute backup.Executor, path string) (int, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		return backup.Restore(execute, file)
+	})
 }
 
-func newStoreFileCommand(
-	usage, summary, pastVerb string, copyKeys func(execute backup.Executor, path string) (keyCount int, err error),
-) *cobra.Command {
+func newStoreFileCommand(usage, summary, pastVerb string, copyKeys func(execute backup.Executor, path string) (keyCount int, err error)) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(1)}
 	source := addConfigFlags(command, "secrets.tls_directory", "store.endpoints", "store.external_")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -4,11 +4,10 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -22,8 +21,7 @@ type configSource struct {
 func addConfigFlags(command *cobra.Command, visiblePrefixes ...string) *configSource {
 	source := &configSource{Loader: config.NewLoader()}
 	command.Flags().SortFlags = false
-	command.Flags().StringVarP(&source.path, "config", "c", os.Getenv("STEADYCALL_CONFIG"),
-		"Configuration file. Default: $STEADYCALL_CONFIG.")
+	command.Flags().StringVarP(&source.path, "config", "c", os.Getenv("STEADYCALL_CONFIG"), "Configuration file. Default: $STEADYCALL_CONFIG.")
 	source.AddFlags(command.Flags(), visiblePrefixes...)
 	return source
 }
@@ -38,21 +36,12 @@ func (s *configSource) loadProcess(name config.Role) (*role.Process, error) {
 	return role.LoadProcess(name, settings)
 }
 
-func (s *configSource) checkRole(name config.Role) error {
-	process, err := s.loadProcess(name)
-	if err != nil {
-		return err
-	}
-	return process.PublicCertificate.CheckValidity(time.Now())
-}
-
 func newConfigCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "config [ROLE]",
 		Short: "Print the configuration in effect",
-		Long: "Print every key with its value in effect, as a commented configuration file.\nWith " +
-			"ROLE (store, gateway or sfu), first check the keys, secrets and certificates that the role needs.",
-		Args: cobra.MaximumNArgs(1),
+		Long:  "Print every key with its value in effect, as a commented configuration file.\nWith ROLE (store, gateway or sfu), first check the keys and secrets that the role needs.",
+		Args:  cobra.MaximumNArgs(1),
 	}
 	source := addConfigFlags(command, "")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -60,7 +49,7 @@ func newConfigCommand() *cobra.Command {
 		case len(arguments) == 0:
 			_, err = source.loadConfig()
 		case slices.Contains(config.Roles, config.Role(arguments[0])):
-			err = source.checkRole(config.Role(arguments[0]))
+			_, err = source.loadProcess(config.Role(arguments[0]))
 		default:
 			err = fmt.Errorf("role is %q, expected one of %q", arguments[0], config.Roles)
 		}

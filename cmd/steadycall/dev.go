@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // maxDevWorkers keeps the SFUs of a development cluster from each starting a thread for every core.
@@ -24,26 +24,22 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine and print a meeting link",
-		Long: "Run a cluster of child processes on loopback, with generated secrets and free " +
-			"ports.\nCtrl-C stops them all and removes their files.",
-		Args: cobra.NoArgs,
+		Long:  "Run a cluster of child processes on loopback, with generated secrets and free ports.\nCtrl-C stops them all and removes their files.",
+		Args:  cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.StoreCount, "stores", 3, "Number of store members.")
 	flags.IntVar(&options.GatewayCount, "gateways", 2, "Number of gateways.")
 	flags.IntVar(&options.SFUCount, "sfus", 3, "Number of forwarding nodes.")
-	flags.TextVar(&options.MediaIP, "media-ip", netip.MustParseAddr("127.0.0.1"),
-		"Local `address` on which the forwarding nodes receive media.")
-	flags.StringSliceVar(&options.MediaAdvertise, "media-advertise", nil,
-		"Advertised ip:port of each forwarding node, if a forwarder is in front of it.")
+	flags.TextVar(&options.MediaIP, "media-ip", netip.MustParseAddr("127.0.0.1"), "Local `address` on which the forwarding nodes receive media.")
+	flags.StringSliceVar(&options.MediaAdvertise, "media-advertise", nil, "Advertised ip:port of each forwarding node, if a forwarder is in front of it.")
 	flags.StringToStringVar(&options.Settings, "set", nil, "Configuration for every process, such as log.level=debug.")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "Directory in which to keep each process's log.")
 	isVerbose := flags.BoolP("verbose", "v", false, "Copy every process's log to standard error.")
 	isJSON := flags.Bool("json", false, "Describe the cluster as one line of JSON.")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if min(options.StoreCount, options.GatewayCount, options.SFUCount) < 1 {
-			return fmt.Errorf("--stores %d, --gateways %d and --sfus %d must each be at least 1",
-				options.StoreCount, options.GatewayCount, options.SFUCount)
+			return fmt.Errorf("--stores %d, --gateways %d and --sfus %d must each be at least 1", options.StoreCount, options.GatewayCount, options.SFUCount)
 		}
 		if *isVerbose {
 			options.Log = os.Stderr
@@ -122,19 +118,12 @@ func describeCluster(cluster *devcluster.Cluster) (*clusterDescription, error) {
 func (d *clusterDescription) writeText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant.\n", d.JoinURL)
-	fmt.Fprint(
-		table, "Firefox sends no media over loopback: for it, pass --media-ip with this machine's network address.\n\n",
-	)
+	fmt.Fprint(table, "Firefox sends no media over loopback: for it, pass --media-ip with this machine's network address.\n\n")
 	for _, process := range d.Processes {
 		// A node's cluster address is the one by which 'admin rooms' names an owner.
-		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n",
-			process.Name, process.PID, cmp.Or(process.URL, process.Address), process.LogFile)
+		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", process.Name, process.PID, cmp.Or(process.URL, process.Address), process.LogFile)
 	}
-	fmt.Fprintf(
-		table,
-		"\nStatus page: %sadmin\n\nFor the token and admin commands:\n  export "+
-			"STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES=%s\n", d.JoinURL, d.GatewayURLs[0], d.TokenKeyFile,
-	)
+	fmt.Fprintf(table, "\nStatus page: %sadmin\n\nFor the token and admin commands:\n  export STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES=%s\n", d.JoinURL, d.GatewayURLs[0], d.TokenKeyFile)
 	fmt.Fprintln(table, "\nPress Ctrl-C to stop every process.")
 	return table.Flush()
 }

@@ -27,8 +27,7 @@ No existing file is replaced.`,
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "secrets:\n  tls_directory: %q\n  token_key_files: [%q]\n",
-			secrets.TLSDirectory, secrets.TokenKeyFiles[0])
+		_, err = fmt.Fprintf(command.OutOrStdout(), "secrets:\n  tls_directory: %q\n  token_key_files: [%q]\n", secrets.TLSDirectory, secrets.TokenKeyFiles[0])
 		return err
 	}
 	return command

@@ -29,20 +29,13 @@ func newLoadCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
-	options := &loadOptions{
-		reportOptions: addReportOptions(flags), secrets: addConfigFlags(command, "secrets.token_key_files"),
-	}
+	options := &loadOptions{reportOptions: addReportOptions(flags), secrets: addConfigFlags(command, "secrets.token_key_files")}
 	flags.UintVar(&options.local.LoopCount, "loops", 0, "Number of generator threads. Default: by participant count.")
-	flags.StringSliceVar(&options.local.Cluster.NodeCores, "node-cores", nil,
-		"Confine the local forwarding nodes to these `ranges` of cores, in turn: 0-1,2-3 (needs taskset).")
-	flags.IntVar(&options.local.Cluster.WorkerCount, "workers", 0,
-		"Media workers of each local forwarding node. Default: one for each core.")
-	flags.StringVar(&options.local.Cluster.LogDirectory, "log-directory", "",
-		"Keep the logs of the local cluster in this `directory`.")
-	flags.StringToStringVar(&options.local.Cluster.Settings, "set", nil,
-		"Configuration `key=value` for every process of the local cluster.")
-	flags.StringSliceVar(&options.remote.URLs, "url", nil,
-		"Drive the existing cluster with these gateways; needs its token key.")
+	flags.StringSliceVar(&options.local.Cluster.NodeCores, "node-cores", nil, "Confine the local forwarding nodes to these `ranges` of cores, in turn: 0-1,2-3 (needs taskset).")
+	flags.IntVar(&options.local.Cluster.WorkerCount, "workers", 0, "Media workers of each local forwarding node. Default: one for each core.")
+	flags.StringVar(&options.local.Cluster.LogDirectory, "log-directory", "", "Keep the logs of the local cluster in this `directory`.")
+	flags.StringToStringVar(&options.local.Cluster.Settings, "set", nil, "Configuration `key=value` for every process of the local cluster.")
+	flags.StringSliceVar(&options.remote.URLs, "url", nil, "Drive the existing cluster with these gateways; needs its token key.")
 	flags.Var(&options.remote.Shard, "shard", "Run only this part of the rooms.")
 	flags.StringVar(&options.startTime, "start-at", "", "Start at this `time`: RFC 3339 or Unix seconds.")
 	flags.StringVar(&options.recordsPath, "records", "", "Write the records to this `file`, for the merge command.")
@@ -78,21 +71,16 @@ func (o *loadOptions) runLocal(command *cobra.Command, plan *scenario.Plan) (*lo
 
 func (o *loadOptions) runRemote(command *cobra.Command, plan *scenario.Plan) (result *load.Result, err error) {
 	o.remote.LoopCount = o.local.LoopCount
-	o.remote.Keyring, err = o.secrets.loadKeyring()
-	if err != nil {
+	if o.remote.Keyring, err = o.secrets.loadKeyring(); err != nil {
 		return nil, err
 	}
 	if o.startTime != "" {
-		o.remote.StartTime, err = load.ParseTime(o.startTime)
-		if err != nil {
+		if o.remote.StartTime, err = load.ParseTime(o.startTime); err != nil {
 			return nil, fmt.Errorf("--start-at: %w", err)
 		}
 	}
 	if len(plan.Faults) > 0 {
-		command.PrintErrln(
-			"warning: the scenario's server faults are not injected into an existing cluster; " +
-				"inject them yourself and pass --fault-at",
-		)
+		command.PrintErrln("warning: the scenario's server faults are not injected into an existing cluster; inject them yourself and pass --fault-at")
 	}
 	if o.recordsPath == "" {
 		return load.RunRemote(command.Context(), plan, o.remote)
@@ -101,8 +89,7 @@ func (o *loadOptions) runRemote(command *cobra.Command, plan *scenario.Plan) (re
 	if err != nil {
 		return nil, err
 	}
-	result, err = load.RunRemote(command.Context(), plan, o.remote)
-	if err == nil {
+	if result, err = load.RunRemote(command.Context(), plan, o.remote); err == nil {
 		err = result.Encode(records)
 	}
 	return result, errors.Join(err, records.Close())

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/gateway/server"
-	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu"
 )

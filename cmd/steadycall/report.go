@@ -21,8 +21,7 @@ type reportOptions struct {
 func addReportOptions(flags *pflag.FlagSet) *reportOptions {
 	options := &reportOptions{Options: harness.AddOptions(flags)}
 	flags.StringSliceVar(&options.faultTimes, "fault-at", nil,
-		"Approximate `time` at which you failed a node of the existing cluster: 40s, RFC "+
-			"3339 or Unix seconds; append =IP:PORT to name the node.")
+		"Approximate `time` at which you failed a node of the existing cluster: 40s, RFC 3339 or Unix seconds; append =IP:PORT to name the node.")
 	return options
 }
 

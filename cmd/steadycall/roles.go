@@ -4,12 +4,11 @@ import (
 	"context"
 	"io"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/role"
 )
 
@@ -31,9 +30,6 @@ func newRoleCommand(name config.Role, summary string, run func(context.Context, 
 		process, err := source.loadProcess(name)
 		if err != nil {
 			return err
-		}
-		if err := process.PublicCertificate.CheckValidity(time.Now()); err != nil {
-			process.Logger.Error("clients will refuse the public certificate", "error", err)
 		}
 		return run(command.Context(), process)
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curvato/steadycall/internal/platform/hugepage"
+	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/sim"
@@ -24,12 +24,9 @@ func newSimCommand() *cobra.Command {
 	flags := command.Flags()
 	scenarioOptions := harness.AddOptions(flags)
 	var options sim.Options
-	flags.IntVar(&options.ThreadCount, "threads", 0,
-		"Number of threads, which does not change the result. Default: by scenario size.")
-	flags.StringVar(&options.TracedRoom, "trace-room", "",
-		"Log the signalling and worker messages of this `room`, such as meetings-0.")
-	logLevel := flags.String("log", "",
-		"Print the servers' logs in virtual time, from this `level`: debug, info, warn or error.")
+	flags.IntVar(&options.ThreadCount, "threads", 0, "Number of threads, which does not change the result. Default: by scenario size.")
+	flags.StringVar(&options.TracedRoom, "trace-room", "", "Log the signalling and worker messages of this `room`, such as meetings-0.")
+	logLevel := flags.String("log", "", "Print the servers' logs in virtual time, from this `level`: debug, info, warn or error.")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := scenarioOptions.LoadPlan(arguments[0])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,16 +32,12 @@ func newTokenCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.claims.Room, "room", "", "Room that the token admits to.")
-	flags.StringVar(&options.claims.Identity, "identity", "",
-		"Identity of the holder. A second join with the same identity replaces the first.")
+	flags.StringVar(&options.claims.Identity, "identity", "", "Identity of the holder. A second join with the same identity replaces the first.")
 	flags.StringVar(&options.claims.Name, "name", "", "Display name. Default: the holder chooses one.")
-	flags.StringSliceVar(&options.rights, "rights", []string{"publish", "subscribe", "data"},
-		"What the holder may do: any of publish, subscribe, data and host.")
-	flags.IntVar(&options.claims.SizeHint, "size-hint", 0,
-		"Expected number of members, which guides the room's placement.")
+	flags.StringSliceVar(&options.rights, "rights", []string{"publish", "subscribe", "data"}, "What the holder may do.")
+	flags.IntVar(&options.claims.SizeHint, "size-hint", 0, "Expected number of members, which guides the room's placement.")
 	flags.DurationVar(&options.lifetime, "ttl", time.Hour, "How long the token is valid. A call outlives its token.")
-	flags.StringSliceVar(&options.gatewayURLs, "url", nil,
-		"Print a meeting link to these gateways instead of the bare token.")
+	flags.StringSliceVar(&options.gatewayURLs, "url", nil, "Print a meeting link to these gateways instead of the bare token.")
 	flags.BoolVar(&options.isAdmin, "admin", false, "Mint a token for the server API and the status page.")
 	for _, accessFlag := range []string{"room", "name", "rights", "size-hint", "url"} {
 		command.MarkFlagsMutuallyExclusive("admin", accessFlag)
@@ -72,11 +69,14 @@ func (o *tokenOptions) mintToken(keyring *protocol.Keyring) (string, error) {
 	if o.claims.Room == "" || o.claims.Identity == "" {
 		return "", errors.New("--room and --identity are required, unless --admin is set")
 	}
-	rights, err := protocol.ParseRights(o.rights)
-	if err != nil {
-		return "", fmt.Errorf("--rights %w", err)
+	rights := &o.claims.Rights
+	for _, name := range o.rights {
+		right := map[string]*bool{"publish": &rights.CanPublish, "subscribe": &rights.CanSubscribe, "data": &rights.CanSendData}[strings.ToLower(strings.TrimSpace(name))]
+		if right == nil {
+			return "", fmt.Errorf("--rights has %q, expected publish, subscribe or data", name)
+		}
+		*right = true
 	}
-	o.claims.Rights = rights
 	token, err := keyring.SignAccessToken(o.claims, expiry)
 	if err == nil && len(o.gatewayURLs) > 0 {
 		token = devcluster.FormatMeetingLink(o.gatewayURLs[0], o.gatewayURLs, token)

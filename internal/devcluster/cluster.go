@@ -12,15 +12,14 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -39,18 +38,12 @@ type Options struct {
 	SFUCount     int
 	// ZoneCount is the number of failure zones over which the processes of each role are distributed; 0 means 1.
 	ZoneCount int
-	// ZoneRoundTrip is added between processes of different zones. It implies IsPartitionable.
-	ZoneRoundTrip time.Duration
-	// The next four fields configure each SFU; 0 means the product's default.
+	// NodeMaxParticipants, NodeEgress and WorkerCount configure each SFU; 0 means the product's default.
 	NodeMaxParticipants int
-	NodeSectionSize     int
 	NodeEgress          bwe.Bitrate
 	WorkerCount         int
-	// NodeCores, if not empty, lists cores or ranges, such as "4-7", to which the SFUs are confined in turn. It needs
-	// Linux's taskset.
+	// NodeCores, if not empty, lists cores or ranges, such as "4-7", to which the SFUs are confined in turn. It needs Linux's taskset.
 	NodeCores []string
-	// NodeCPULimit is the number of cores that each SFU may use on average, or 0 for no limit. It needs Linux.
-	NodeCPULimit float64
 	// MediaIP is the address on which the SFUs receive media; the zero value means 127.0.0.1.
 	MediaIP netip.Addr
 	// MediaAdvertise, if not empty, has the advertised media address of each SFU.
@@ -92,25 +85,13 @@ type Cluster struct {
 // only the start; the cluster runs until Close or the end of this process.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if count := len(options.MediaAdvertise); count > 0 && count != options.SFUCount {
-		return nil, fmt.Errorf(
-			"%d advertised media addresses for %d SFUs, expected one for each",
-			count,
-			options.SFUCount,
-		)
-	}
-	if options.NodeCPULimit > 0 && runtime.GOOS != "linux" {
-		return nil, fmt.Errorf("a limit of %g cores needs Linux", options.NodeCPULimit)
+		return nil, fmt.Errorf("%d advertised media addresses for %d SFUs, expected one for each", count, options.SFUCount)
 	}
 	directory, err := os.MkdirTemp("", "steadycall-")
 	if err != nil {
 		return nil, err
 	}
-	options.IsPartitionable = options.IsPartitionable || options.ZoneRoundTrip > 0
-	cluster := &Cluster{
-		Directory: directory,
-		options:   options,
-		partition: partition{zoneRoundTrip: options.ZoneRoundTrip},
-	}
+	cluster := &Cluster{Directory: directory, options: options}
 	if err := cluster.start(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
@@ -119,8 +100,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.options.Executable == "" {
-		c.options.Executable, err = os.Executable()
-		if err != nil {
+		if c.options.Executable, err = os.Executable(); err != nil {
 			return err
 		}
 	}
@@ -158,16 +138,14 @@ func startProcesses(ctx context.Context, processes []*Process) error {
 }
 
 func (c *Cluster) generateSecrets() (err error) {
-	c.authority, err = pki.NewAuthority()
-	if err != nil {
+	if c.authority, err = pki.NewAuthority(); err != nil {
 		return err
 	}
 	c.TokenKeyFile = filepath.Join(c.Directory, "dev.key")
 	if err := pki.GenerateSecretFile(c.TokenKeyFile); err != nil {
 		return err
 	}
-	c.Keyring, err = (&config.Secrets{TokenKeyFiles: []string{c.TokenKeyFile}}).LoadKeyring()
-	if err != nil {
+	if c.Keyring, err = (&config.Secrets{TokenKeyFiles: []string{c.TokenKeyFile}}).LoadKeyring(); err != nil {
 		return err
 	}
 	c.AdminToken = c.Keyring.SignAdminToken("dev", time.Now().Add(adminTokenLifetime))

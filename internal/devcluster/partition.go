@@ -5,11 +5,9 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/member"
-	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
 
@@ -32,18 +30,9 @@ func (p *Process) SetIsolation(isolation Isolation) error {
 	return nil
 }
 
-// SetImpairment drops lossShare of what the process sends, and limits each direction to rateLimit. Zeros remove both.
-// It affects traffic with other processes if the cluster IsPartitionable, and whatever else the caller passes through
-// Inbound and Outbound.
-func (p *Process) SetImpairment(lossShare float64, rateLimit bwe.Bitrate) {
-	p.Outbound.SetImpairment(lossShare, rateLimit)
-	p.Inbound.SetImpairment(0, rateLimit)
-}
-
 // partition holds the endpoint of each process, by name.
 type partition struct {
-	endpoints     sync.Map
-	zoneRoundTrip time.Duration
+	endpoints sync.Map
 	// mutex guards changed and every endpoint's isolation.
 	mutex sync.Mutex
 	// changed is closed and replaced at each change, if a relay waits for one.
@@ -52,14 +41,13 @@ type partition struct {
 
 // endpoint is what the relays know about one process.
 type endpoint struct {
-	process   *Process
 	tlsConfig *tls.Config
 	isolation Isolation
 }
 
-func (p *partition) addEndpoint(process *Process, tlsConfig *tls.Config) *endpoint {
-	added := &endpoint{process: process, tlsConfig: tlsConfig}
-	p.endpoints.Store(process.Name, added)
+func (p *partition) addEndpoint(name string, tlsConfig *tls.Config) *endpoint {
+	added := &endpoint{tlsConfig: tlsConfig}
+	p.endpoints.Store(name, added)
 	return added
 }
 
@@ -71,7 +59,6 @@ func (p *partition) getEndpoint(name string) *endpoint {
 func (p *partition) heal() {
 	for _, found := range p.endpoints.Range {
 		p.setIsolation(found.(*endpoint), Isolation{})
-		found.(*endpoint).process.SetImpairment(0, 0)
 	}
 }
 
@@ -88,8 +75,7 @@ func (p *partition) setIsolation(target *endpoint, isolation Isolation) {
 func (p *partition) waitUntilReachable(source, destination *endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for source.isolation.IsOutboundBlocked || destination.isolation.IsInboundBlocked ||
-		source.isolation.IsPartitioned != destination.isolation.IsPartitioned {
+	for source.isolation.IsOutboundBlocked || destination.isolation.IsInboundBlocked || source.isolation.IsPartitioned != destination.isolation.IsPartitioned {
 		if p.changed == nil {
 			p.changed = make(chan struct{})
 		}
@@ -106,7 +92,7 @@ func (c *Cluster) startRelays(process *Process, ports *portBlock) error {
 	if err != nil {
 		return err
 	}
-	destination := c.partition.addEndpoint(process, identity.NewTLSConfig())
+	destination := c.partition.addEndpoint(process.Name, identity.NewTLSConfig())
 	portCount := uint16(1)
 	if process.Role == config.RoleStore {
 		portCount = member.PortCount
@@ -133,10 +119,9 @@ func (c *Cluster) startRelays(process *Process, ports *portBlock) error {
 // relayConnection terminates TLS with the two processes' own certificates, because on
 // loopback only the client certificate tells which process has dialled.
 func (p *partition) relayConnection(connection net.Conn, destination *endpoint, address string) {
-	dialer := tls.Server(connection,
-		&tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return cloneWithProtocols(destination.tlsConfig, hello.SupportedProtos...), nil
-		}})
+	dialer := tls.Server(connection, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return cloneWithProtocols(destination.tlsConfig, hello.SupportedProtos...), nil
+	}})
 	defer dialer.Close()
 	if dialer.Handshake() != nil {
 		return
@@ -146,8 +131,6 @@ func (p *partition) relayConnection(connection net.Conn, destination *endpoint, 
 	// A TCP handshake needs both directions.
 	p.waitUntilReachable(source, destination)
 	p.waitUntilReachable(destination, source)
-	// The TCP and TLS handshakes take one round trip each.
-	time.Sleep(2 * p.getRoundTrip(source, destination))
 	tlsConfig := source.tlsConfig
 	if state.NegotiatedProtocol != "" {
 		tlsConfig = cloneWithProtocols(tlsConfig, state.NegotiatedProtocol)
@@ -169,16 +152,12 @@ func cloneWithProtocols(tlsConfig *tls.Config, protocols ...string) *tls.Config 
 // copyStream copies input to output while destination is reachable from source, and then closes output.
 func (p *partition) copyStream(input, output net.Conn, source, destination *endpoint) {
 	defer output.Close()
-	StreamPath{
-		RoundTrip:     p.getRoundTrip(source, destination),
-		Shapers:       []*Shaper{&source.process.Outbound, &destination.process.Inbound},
-		WaitUntilOpen: func() { p.waitUntilReachable(source, destination) },
-	}.CopyStream(output, input)
-}
-
-func (p *partition) getRoundTrip(a, b *endpoint) time.Duration {
-	if a.process.Zone == b.process.Zone {
-		return 0
+	buffer := make([]byte, 16<<10)
+	for {
+		byteCount, readErr := input.Read(buffer)
+		p.waitUntilReachable(source, destination)
+		if _, err := output.Write(buffer[:byteCount]); err != nil || readErr != nil {
+			return
+		}
 	}
-	return p.zoneRoundTrip
 }

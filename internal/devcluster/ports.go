@@ -46,12 +46,10 @@ func reservePorts(mediaIP netip.Addr) (*portBlock, error) {
 	var err error
 	for range maxReserveAttempts {
 		block := &portBlock{first: uint16(firstPort + portBlockSize*rand.IntN(portBlockCount))}
-		block.Listener, err = net.Listen("tcp", block.getAddress(0))
-		if err != nil {
+		if block.Listener, err = net.Listen("tcp", block.getAddress(0)); err != nil {
 			continue
 		}
-		err = block.checkFree(mediaIP)
-		if err == nil {
+		if err = block.checkFree(mediaIP); err == nil {
 			return block, nil
 		}
 		_ = block.Close()

@@ -1,12 +1,10 @@
 package devcluster
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -18,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
 )
 
 // SupervisedFlag makes a role exit when its standard input ends, which it does when the parent dies.
@@ -40,22 +38,16 @@ type Process struct {
 	// DataDirectory is the disk of a store member. The other roles have none.
 	DataDirectory string
 	TLSDirectory  string
-	// Inbound and Outbound emulate the process's network interface.
-	Inbound, Outbound Shaper
 
 	cluster *Cluster
 	// launcher is a command that executes the process, or empty.
 	launcher []string
-	// cpuLimit is in cores, or 0 for none.
-	cpuLimit float64
 	// clusterListenAddress differs from Address if a relay is in front of the process.
 	clusterListenAddress string
 
 	mutex    sync.Mutex
 	settings map[string]string
 	child    *child
-	// executable replaces Options.Executable, unless it is empty.
-	executable string
 	// endedCPUTime is the CPU time of the children that have ended.
 	endedCPUTime time.Duration
 }
@@ -67,33 +59,6 @@ type child struct {
 	exited         chan struct{}
 	// exitError is valid once exited is closed.
 	exitError error
-	// stopMutex guards stopCauses. The child is stopped while any of their bits is set.
-	stopMutex  sync.Mutex
-	stopCauses stopCause
-}
-
-type stopCause uint8
-
-const (
-	stopCausePause stopCause = 1 << iota
-	stopCauseCPULimit
-)
-
-func (c *child) setStopCause(cause stopCause, isSet bool) {
-	if c == nil {
-		return
-	}
-	c.stopMutex.Lock()
-	defer c.stopMutex.Unlock()
-	wasStopped := c.stopCauses != 0
-	c.stopCauses &^= cause
-	// A signal fails only if the child has ended.
-	if isSet {
-		c.stopCauses |= cause
-		_ = c.process.Signal(syscall.SIGSTOP)
-	} else if wasStopped && c.stopCauses == 0 {
-		_ = c.process.Signal(syscall.SIGCONT)
-	}
 }
 
 func (c *child) hasExited() bool {
@@ -138,13 +103,6 @@ func (p *Process) Configure(key, value string) {
 	p.settings[key] = value
 }
 
-// SetExecutable sets the steadycall binary for the later runs of the process.
-func (p *Process) SetExecutable(path string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.executable = path
-}
-
 // Restart kills the process if it runs, and starts it. It does not wait until the process is ready.
 func (p *Process) Restart() error {
 	p.Kill()
@@ -158,8 +116,7 @@ func (p *Process) Restart() error {
 		return err
 	}
 	command := p.newCommand(logFile)
-	_, err = command.StdinPipe()
-	if err == nil {
+	if _, err = command.StdinPipe(); err == nil {
 		err = command.Start()
 	}
 	if err != nil {
@@ -167,29 +124,18 @@ func (p *Process) Restart() error {
 	}
 	p.child = &child{process: command.Process, exited: make(chan struct{})}
 	go p.waitForExit(p.child, command, logFile)
-	if p.cpuLimit > 0 {
-		go p.child.limitCPU(p.cpuLimit)
-	}
 	return nil
 }
 
 func (p *Process) newCommand(log io.Writer) *exec.Cmd {
-	arguments := []string{
-		string(p.Role), "--" + SupervisedFlag, "--store.endpoints=" + strings.Join(p.cluster.StoreEndpoints, ","),
-	}
+	arguments := []string{string(p.Role), "--" + SupervisedFlag, "--store.endpoints=" + strings.Join(p.cluster.StoreEndpoints, ",")}
 	for _, key := range slices.Sorted(maps.Keys(p.settings)) {
 		arguments = append(arguments, "--"+strings.ReplaceAll(key, "_", "-")+"="+p.settings[key])
 	}
-	arguments = slices.Concat(p.launcher, []string{cmp.Or(p.executable, p.cluster.options.Executable)}, arguments)
+	arguments = slices.Concat(p.launcher, []string{p.cluster.options.Executable}, arguments)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	// The settings of another cluster in the user's environment must not reach this one.
-	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
-		return strings.HasPrefix(variable, config.EnvironmentPrefix)
-	})
-	if p.cpuLimit > 0 {
-		// Go chooses this value in a container with such a limit.
-		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", max(2, math.Ceil(p.cpuLimit))))
-	}
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, config.EnvironmentPrefix) })
 	// In its own process group, a child does not receive the terminal's Ctrl-C,
 	// and the kernel continues it if it is paused when the parent dies.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -238,10 +184,10 @@ func KillAll(processes ...*Process) {
 }
 
 // Pause sends SIGSTOP.
-func (p *Process) Pause() { p.getChild().setStopCause(stopCausePause, true) }
+func (p *Process) Pause() { p.sendSignal(syscall.SIGSTOP) }
 
 // Resume sends SIGCONT.
-func (p *Process) Resume() { p.getChild().setStopCause(stopCausePause, false) }
+func (p *Process) Resume() { p.sendSignal(syscall.SIGCONT) }
 
 // Terminate sends SIGTERM, on which an SFU drains. It does not wait.
 func (p *Process) Terminate() { p.sendSignal(syscall.SIGTERM) }

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // addProcess prepares the ports, certificate and settings of a process, without starting it.
@@ -31,8 +31,7 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 	}
 	process.clusterListenAddress = process.Address
 	process.TLSDirectory = filepath.Join(c.Directory, process.Name, "tls")
-	if err := errors.Join(c.authority.WriteCertificate(process.TLSDirectory),
-		c.authority.IssueCertificate(process.TLSDirectory, role, process.Name)); err != nil {
+	if err := errors.Join(c.authority.WriteCertificate(process.TLSDirectory), c.authority.IssueCertificate(process.TLSDirectory, role, process.Name)); err != nil {
 		return err
 	}
 	if c.options.IsPartitionable {
@@ -78,14 +77,12 @@ func (c *Cluster) configureGateway(process *Process, ports *portBlock) {
 }
 
 func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress netip.AddrPort, index int) {
-	process.MediaAddress, process.Outbound.Capacity = mediaAddress, c.options.NodeEgress
-	process.cpuLimit = c.options.NodeCPULimit
+	process.MediaAddress = mediaAddress
 	process.settings["sfu.media_listen"] = mediaAddress.String()
 	process.settings["sfu.cluster_listen"] = process.clusterListenAddress
 	process.settings["sfu.cluster_advertise"] = process.Address
 	process.settings["sfu.workers"] = strconv.Itoa(c.options.WorkerCount)
 	process.settings["sfu.max_participants"] = strconv.Itoa(c.options.NodeMaxParticipants)
-	process.settings["sfu.section_size"] = strconv.Itoa(c.options.NodeSectionSize)
 	process.settings["sfu.max_egress_mbps"] = fmt.Sprint(float64(c.options.NodeEgress) / float64(bwe.Mbps))
 	if c.options.Settings["sfu.tls_cert_file"] != "" {
 		process.settings["sfu.tls_listen"] = ports.getAddress(tlsPortOffset)

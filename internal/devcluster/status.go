@@ -9,10 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/store/member"
-	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/ops/monitoring"
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/monitoring"
 )
 
 const (
@@ -21,17 +18,9 @@ const (
 	logTailBytes = 2000
 )
 
-// Status is a decoded monitoring.Status.
-type Status struct {
-	monitoring.Status
-	Store   *member.Status
-	Gateway *gateway.Status
-	SFU     *control.Status
-}
-
 // GetStatus reads the process's /status. A paused process does not answer, so ctx needs a deadline.
-func (p *Process) GetStatus(ctx context.Context) (Status, error) {
-	var status Status
+func (p *Process) GetStatus(ctx context.Context) (monitoring.Status, error) {
+	var status monitoring.Status
 	body, err := p.fetchMonitoring(ctx, "/status")
 	if err != nil {
 		return status, err

@@ -10,8 +10,8 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -29,6 +29,26 @@ type RoomSummary struct {
 	StandbyAddress string `json:"standbyAddress"`
 }
 
+// NodeSummary describes a registered forwarding node.
+type NodeSummary struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Zone    string `json:"zone"`
+	// IsUp means that the node answers this gateway. Load is from its latest answer.
+	IsUp bool      `json:"up"`
+	Load wire.Load `json:"load"`
+}
+
+// ListNodes returns the registered nodes.
+func (g *Gateway) ListNodes() []NodeSummary {
+	summaries := []NodeSummary{}
+	for _, node := range g.registry.ListNodes() {
+		peer := g.openLink(node.Address).peer
+		summaries = append(summaries, NodeSummary{node.Name, node.Address, node.Zone, peer.IsUp(nodeTimeout), peer.Load})
+	}
+	return summaries
+}
+
 // ListRooms reads the rooms that have members, in name order. Like every method
 // below it calls done exactly once, with ErrorNotFound or ErrorUnavailable on failure.
 func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
@@ -40,9 +60,7 @@ func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
 	roster.ScanHeaders(g.store, func(headers []roster.Header) {
 		for _, h := range headers {
 			if h.MemberCount > 0 {
-				summaries = append(summaries, RoomSummary{
-					h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address,
-				})
+				summaries = append(summaries, RoomSummary{h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address})
 			}
 		}
 	}, func(err error) {
@@ -57,9 +75,7 @@ func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
 
 // ReadRoster reads the committed roster and change log of room. An absent room is empty.
 func (g *Gateway) ReadRoster(room string, done func(roster.Committed, *protocol.Error)) {
-	g.runAfterStatusExchange(func() { g.readCommitted(room, done) }, func(err *protocol.Error) {
-		done(roster.Committed{}, err)
-	})
+	g.runAfterStatusExchange(func() { g.readCommitted(room, done) }, func(err *protocol.Error) { done(roster.Committed{}, err) })
 }
 
 func (g *Gateway) readCommitted(room string, done func(roster.Committed, *protocol.Error)) {
@@ -86,19 +102,14 @@ func (g *Gateway) ListMembers(room string, done func([]protocol.Member, *protoco
 	})
 }
 
-// ExecuteCommand runs command on the member with identity, or on the whole room if identity is empty.
-func (g *Gateway) ExecuteCommand(room, identity string, command protocol.Command, done func(*protocol.Error)) {
-	request := wire.AdminRequest{Action: wire.AdminCommand, Room: room, Command: command}
-	if identity == "" {
-		g.callForRoom(request, done)
-	} else {
-		g.callForMember(request, identity, keepError(done))
-	}
+// MuteMember turns off the given sources of a member, who may turn them on again.
+func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing, done func(*protocol.Error)) {
+	g.callForMember(wire.AdminRequest{Action: wire.AdminMute, Room: room, Sources: sources}, identity, keepError(done))
 }
 
 // RemoveMember commits a member's leave. Once it is done, no takeover can send media to the member.
 func (g *Gateway) RemoveMember(room, identity string, done func(*protocol.Error)) {
-	g.ExecuteCommand(room, identity, protocol.Command{Action: protocol.ActionRemove}, done)
+	g.callForMember(wire.AdminRequest{Action: wire.AdminRemove, Room: room}, identity, keepError(done))
 }
 
 // GetMemberStats explains the connection and quality of a member.
@@ -110,16 +121,12 @@ func (g *Gateway) GetMemberStats(room, identity string, done func(wire.MemberSta
 
 // EndRoom removes every member of room.
 func (g *Gateway) EndRoom(room string, done func(*protocol.Error)) {
-	g.callForRoom(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}, done)
-}
-
-func (g *Gateway) callForRoom(request wire.AdminRequest, done func(*protocol.Error)) {
-	g.ListMembers(request.Room, func(_ []protocol.Member, err *protocol.Error) {
+	g.ListMembers(room, func(_ []protocol.Member, err *protocol.Error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		g.callOwner(request, keepError(done))
+		g.callOwner(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}, keepError(done))
 	})
 }
 
@@ -131,7 +138,7 @@ func (g *Gateway) DrainNode(node string, done func(*protocol.Error)) {
 
 // ListTakeovers returns the recent takeovers by the node with the given name or address, oldest first.
 func (g *Gateway) ListTakeovers(node string, done func([]wire.Takeover, *protocol.Error)) {
-	g.callNode(node, wire.AdminInspectNode, func(reply wire.AdminReply) { done(reply.Takeovers, reply.Error) })
+	g.callNode(node, wire.AdminListTakeovers, func(reply wire.AdminReply) { done(reply.Takeovers, reply.Error) })
 }
 
 func keepError(done func(*protocol.Error)) func(wire.AdminReply) {
@@ -147,9 +154,7 @@ func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done
 	g.ListMembers(request.Room, func(members []protocol.Member, err *protocol.Error) {
 		index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Identity == identity })
 		if index < 0 {
-			done(wire.AdminReply{
-				Error: cmp.Or(err, newNotFound("room %q has no member with identity %q", request.Room, identity)),
-			})
+			done(wire.AdminReply{Error: cmp.Or(err, newNotFound("room %q has no member with identity %q", request.Room, identity))})
 			return
 		}
 		request.MemberID = members[index].ID
@@ -177,9 +182,7 @@ func (g *Gateway) callNode(name string, action wire.AdminAction, done func(wire.
 		request := g.startCall(wire.AdminRequest{Action: action}, done).request
 		g.config.Network.Send(addresses[0], &wire.Envelope{AdminRequest: &request})
 	default:
-		done(wire.AdminReply{
-			Error: newBadRequest("%d nodes have the name %q; use one of the addresses %q", len(addresses), name, addresses),
-		})
+		done(wire.AdminReply{Error: newBadRequest("%d nodes have the name %q; use one of the addresses %q", len(addresses), name, addresses)})
 	}
 }
 
@@ -197,8 +200,7 @@ func (g *Gateway) startCall(request wire.AdminRequest, done func(wire.AdminReply
 	request.ID = g.allocateID()
 	call := &adminCall{gateway: g, request: request, done: done}
 	call.timer = g.loop.RunAfter(adminTimeout, func() {
-		call.refuse(newUnavailable(fmt.Sprintf("the node did not confirm within %s; the request may still take effect",
-			adminTimeout)))
+		call.refuse(newUnavailable(fmt.Sprintf("the node did not confirm within %s; the request may still take effect", adminTimeout)))
 	})
 	g.adminCalls[request.ID] = call
 	return call
@@ -214,6 +216,10 @@ func (c *adminCall) attach() {
 }
 
 func (c *adminCall) detach() { c.isSent = false }
+
+func (c *adminCall) reportOwnerLoss() {}
+
+func (c *adminCall) hasLostMedia() bool { return false }
 
 func (c *adminCall) isAdmitted() bool { return true }
 

@@ -7,7 +7,8 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -18,8 +19,7 @@ func callAdmin(c *controltest.Cluster, call func(*gateway.Gateway, doneFunc)) (c
 	isDone := false
 	c.Gateways[0].Run(func() {
 		call(c.Gateways[0].Gateway, func(err *protocol.Error) {
-			isDone = true
-			if err != nil {
+			if isDone = true; err != nil {
 				code = err.Code
 			}
 		})
@@ -39,9 +39,7 @@ func TestRemovedMemberGetsNoMediaFromAnyNode(t *testing.T) {
 			removed := c.StartRoom(room, 3)[0]
 			owner, standby := c.GetRoles(room)
 			applyFault(owner, standby)
-			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
-				g.RemoveMember(room, removed.Claims.Identity, done)
-			}); code != "" {
+			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, removed.Claims.Identity, done) }); code != "" {
 				t.Fatalf("RemoveMember failed with %s", code)
 			}
 			if current, _ := c.GetRoles(room); current.Workers.HasSession(removed) || standby.Workers.HasSession(removed) {
@@ -56,11 +54,10 @@ func TestRemovedMemberGetsNoMediaFromAnyNode(t *testing.T) {
 }
 
 func TestMuteAndEndRoomProduceOrderedEvents(t *testing.T) {
-	c := controltest.New(t, controltest.Options{HasWebhooks: true})
+	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
-		command := protocol.Command{Action: protocol.ActionMute, Sources: protocol.Publishing{Microphone: true}}
-		g.ExecuteCommand(room, clients[0].Members[0].Identity, command, done)
+		g.MuteMember(room, clients[0].Members[0].Identity, protocol.Publishing{Microphone: true}, done)
 	})
 	c.Loop.RunFor(50 * time.Millisecond)
 	if actual, expected := clients[1].Members[0].Publishing, (protocol.Publishing{Camera: true}); actual != expected {
@@ -68,13 +65,13 @@ func TestMuteAndEndRoomProduceOrderedEvents(t *testing.T) {
 	}
 	callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) })
 	c.Loop.RunFor(50 * time.Millisecond)
-	var actual []protocol.RoomEventKind
+	var actual []control.RoomEventKind
 	for _, event := range c.Events {
 		actual = append(actual, event.Kind)
 	}
-	expected := []protocol.RoomEventKind{
-		protocol.EventRoomStarted, protocol.EventMemberJoined, protocol.EventMemberJoined, protocol.EventMemberUpdated,
-		protocol.EventMemberLeft, protocol.EventMemberLeft, protocol.EventRoomEnded,
+	expected := []control.RoomEventKind{
+		control.EventRoomStarted, control.EventMemberJoined, control.EventMemberJoined, control.EventMemberUpdated,
+		control.EventMemberLeft, control.EventMemberLeft, control.EventRoomEnded,
 	}
 	if !slices.Equal(actual, expected) || clients[1].Errors[0].LeaveReason != protocol.LeaveRoomEnded {
 		t.Fatalf("events %v and errors %v, expected %v and the end of the room", actual, clients[1].Errors, expected)
@@ -89,8 +86,7 @@ func TestDrainNodeMovesListedRoom(t *testing.T) {
 	c.Loop.RunFor(3 * time.Second)
 	callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
 		g.ListRooms(func(rooms []gateway.RoomSummary, err *protocol.Error) {
-			if len(rooms) != 1 || rooms[0].OwnerAddress != standby.Address || rooms[0].MemberCount != 2 ||
-				g.GetStatus().NodeCount != 2 {
+			if len(rooms) != 1 || rooms[0].OwnerAddress != standby.Address || rooms[0].MemberCount != 2 || len(g.ListNodes()) != 2 {
 				t.Errorf("rooms %+v on nodes %+v, expected one room on %s and 2 nodes", rooms, g.ListNodes(), standby.Address)
 			}
 			done(err)
@@ -117,9 +113,7 @@ func TestDrainNodeMovesListedRoom(t *testing.T) {
 func TestDrainNodeRefusesAmbiguousName(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeName: "host"})
 	c.StartRoom(room, 1)
-	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
-		g.DrainNode("host", done)
-	}); code != protocol.ErrorBadRequest {
+	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.DrainNode("host", done) }); code != protocol.ErrorBadRequest {
 		t.Errorf("code is %q, expected %s", code, protocol.ErrorBadRequest)
 	}
 }
@@ -137,10 +131,7 @@ func TestAdminErrorsNameTheirKind(t *testing.T) {
 		}
 	}
 	c.IsStoreDown = true
-	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
-		g.EndRoom(room,
-			done)
-	}); code != protocol.ErrorUnavailable {
+	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) }); code != protocol.ErrorUnavailable {
 		t.Errorf("store outage: code is %q, expected %s", code, protocol.ErrorUnavailable)
 	}
 }

@@ -37,9 +37,7 @@ func (g *Gateway) checkIsolation() {
 		}
 	case silence >= isolationDelay-liveness.TickInterval && len(g.linkList) > 0:
 		// The slots of all nodes may merely have left a gap.
-		slices.MaxFunc(g.linkList, func(a, b *nodeLink) int {
-			return cmp.Compare(a.peer.Interval, b.peer.Interval)
-		}).skipSlot()
+		slices.MaxFunc(g.linkList, func(a, b *nodeLink) int { return cmp.Compare(a.peer.Interval, b.peer.Interval) }).skipSlot()
 	}
 }
 
@@ -47,12 +45,13 @@ func (g *Gateway) checkIsolation() {
 func (g *Gateway) sendAlerts() {
 	var addresses []string
 	var excluded []*nodeLink
+	g.alertBudgetTime = max(g.alertBudgetTime, g.loop.Now())
 	for _, link := range g.linkList {
 		if link.peer.IsClosed {
 			link.skipSlot()
 		}
-		if link.needsAlert && link.peer.IsDown(alertDelay) && g.alertLimiter.AllowN(g.loop.Now().ToStandard(), 1) {
-			link.needsAlert = false
+		if link.needsAlert && link.peer.IsDown(alertDelay) && g.alertBudgetTime.Sub(g.loop.Now()) < alertBurst*alertInterval {
+			link.needsAlert, g.alertBudgetTime = false, g.alertBudgetTime.Add(alertInterval)
 			addresses, excluded = append(addresses, link.peer.Address), append(excluded, link)
 		}
 	}

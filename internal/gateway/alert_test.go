@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
 // maxDetectionTime is a heartbeat interval, the node timeout, and a tick for each.
@@ -18,9 +18,7 @@ func startLargeCluster(t *testing.T, gatewayCount int, seed uint64) *controltest
 }
 
 func haveNodeCount(gateways []*controltest.Process, count int) bool {
-	return !slices.ContainsFunc(gateways, func(process *controltest.Process) bool {
-		return process.Gateway.GetStatus().NodeCount != count
-	})
+	return !slices.ContainsFunc(gateways, func(process *controltest.Process) bool { return process.Gateway.GetStatus().NodeCount != count })
 }
 
 func TestHeartbeatsToANodeDoNotGrowWithTheGateways(t *testing.T) {
@@ -36,10 +34,7 @@ func TestHeartbeatsToANodeDoNotGrowWithTheGateways(t *testing.T) {
 			rate += float64(process.SentCount) / duration.Seconds() / float64(len(c.Nodes))
 		}
 		if rate < 9 || rate > 13 {
-			t.Errorf(
-				"%d gateways send each node %.1f messages a second, expected 10, and a few more that fill the gaps between slots",
-				gatewayCount, rate,
-			)
+			t.Errorf("%d gateways send each node %.1f messages a second, expected 10, and a few more that fill the gaps between slots", gatewayCount, rate)
 		}
 	}
 }
@@ -51,9 +46,7 @@ func TestEveryGatewayDetectsHungNodesInTime(t *testing.T) {
 			for _, node := range c.Nodes[:hungCount] {
 				node.SetPaused(true)
 			}
-			c.WaitUntil(maxDetectionTime, "every gateway has given up the hung nodes", func() bool {
-				return haveNodeCount(c.Gateways, len(c.Nodes)-hungCount)
-			})
+			c.WaitUntil(maxDetectionTime, "every gateway has given up the hung nodes", func() bool { return haveNodeCount(c.Gateways, len(c.Nodes)-hungCount) })
 		}
 	}
 }

@@ -4,12 +4,9 @@
 package gateway
 
 import (
-	"cmp"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-
-	"golang.org/x/time/rate"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -17,12 +14,11 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/transport/unauthenticated"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Config configures a Gateway.
+// Config configures a Gateway. Every field is required.
 type Config struct {
 	Loop    *eventloop.Loop
 	Network wire.Network
@@ -31,36 +27,32 @@ type Config struct {
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Keyring *protocol.Keyring
-	// MaxConnections is the number of connections at which joins are refused; 0 means DefaultMaxConnections.
-	MaxConnections int
 }
 
 // Gateway is one gateway process. All its methods run on Config.Loop.
 type Gateway struct {
-	config     Config
-	loop       *eventloop.Loop
-	monitor    *liveness.Monitor
-	store      *restoration.Guard
-	registry   *registry.View
-	departures *registry.Departures
-	links      sorted.Map[string, *nodeLink]
+	config   Config
+	loop     *eventloop.Loop
+	monitor  *liveness.Monitor
+	store    *restoration.Guard
+	registry *registry.View
+	links    sorted.Map[string, *nodeLink]
 	// linkList caches links.ListValues for placement.
 	linkList    []*nodeLink
 	routes      map[string]*route
-	attachments map[uint64]*attachment
+	attachments map[uint64]*Connection
 	adminCalls  map[uint64]*adminCall
+	// storeFormat is the latest that every node is known to read.
+	storeFormat int
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
 	unlinked  []string
 	dialCount int
 	// lastID numbers connections, links, attachments and admin calls. It starts
 	// at random, so that a restarted gateway repeats no ID.
-	lastID uint64
-	// authenticatedCount counts the connections that have shown a valid token, and unauthenticated holds the rest.
-	connectionCount, authenticatedCount int
-	unauthenticated                     unauthenticated.Set
-	// sweepTime is that of the latest heartbeats to all nodes.
-	sweepTime    eventloop.Time
-	alertLimiter *rate.Limiter
+	lastID          uint64
+	connectionCount int
+	// sweepTime is that of the latest heartbeats to all nodes, and alertBudgetTime when the alerts sent so far are paid off.
+	sweepTime, alertBudgetTime eventloop.Time
 	// directoryTime is that of the latest directory request, and replyTime, on the
 	// monitor's running clock, that of the latest heartbeat reply from any node.
 	directoryTime, replyTime eventloop.Time
@@ -76,19 +68,15 @@ type Gateway struct {
 
 // New starts a Gateway.
 func New(config Config) *Gateway {
-	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	g := &Gateway{
 		config: config, loop: config.Loop, lastID: config.Random.Uint64() >> 1,
-		routes: map[string]*route{}, attachments: map[uint64]*attachment{}, adminCalls: map[uint64]*adminCall{},
+		routes: map[string]*route{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
 		errorCounts: map[protocol.ErrorCode]uint64{},
 	}
-	g.unauthenticated.Limit = getUnauthenticatedLimit(config.MaxConnections)
-	g.alertLimiter = rate.NewLimiter(rate.Every(alertInterval), alertBurst)
 	g.monitor = liveness.New(g.loop, config.Network, g.checkLinks)
 	g.silenceTimer = g.loop.NewTimer(g.reportSilentRooms)
 	g.openStore()
 	g.registry = registry.Watch(g.store, config.Logger, g.handleRegistryChange)
-	g.departures = registry.WatchDepartures(g.loop, g.store)
 	return g
 }
 
@@ -97,13 +85,13 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 	switch {
 	case envelope.Delivery != nil:
 		for _, id := range envelope.Delivery.AttachmentIDs {
-			if a := g.attachments[id]; a != nil {
-				a.connection.handleDelivery(envelope.Delivery)
+			if connection := g.attachments[id]; connection != nil {
+				connection.handleDelivery(envelope.Delivery)
 			}
 		}
 	case envelope.Attached != nil:
-		if a := g.attachments[envelope.Attached.AttachmentID]; a != nil {
-			a.handleAttached(envelope.Attached)
+		if connection := g.attachments[envelope.Attached.AttachmentID]; connection != nil {
+			connection.handleAttached(envelope.Attached.Joined)
 		}
 	case envelope.HeartbeatReply != nil:
 		g.monitor.HandleReply(address, envelope.HeartbeatReply)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -31,8 +31,7 @@ func checkError(t *testing.T, socket *controltest.Socket, code protocol.ErrorCod
 	}
 	err := socket.Received[0].Error
 	if err.Code != code || !strings.Contains(err.Message, text) || err.IsFatal != isFatal || socket.IsClosed != isFatal {
-		t.Fatalf("received %+v (closed: %t), expected code %s, text %q and fatal %t",
-			err, socket.IsClosed, code, text, isFatal)
+		t.Fatalf("received %+v (closed: %t), expected code %s, text %q and fatal %t", err, socket.IsClosed, code, text, isFatal)
 	}
 }
 
@@ -47,8 +46,7 @@ func TestInvalidFirstMessageIsRefused(t *testing.T) {
 		{`{"join": {"token": "x"}}`, protocol.ErrorBadRequest, "requestId"},
 		{`{"join": {"token": "x", "requestId": "r"}}`, protocol.ErrorInvalidToken, "token"},
 		{`{"join": {"requestId": "r", "videoSlots": 33}}`, protocol.ErrorBadRequest, "videoSlots is 33"},
-		{`{"join": {"requestId": "r", "name": "` + strings.Repeat("n", 129) + `"}}`, protocol.ErrorTooLarge,
-			"join.name has 129 bytes"},
+		{`{"join": {"requestId": "r", "name": "` + strings.Repeat("n", 129) + `"}}`, protocol.ErrorTooLarge, "join.name has 129 bytes"},
 		{`{"resume": {"resumeToken": "x"}}`, protocol.ErrorInvalidToken, "token"},
 		{strings.Repeat(" ", protocol.MaxMessageBytes+1), protocol.ErrorTooLarge, "65536"},
 	} {
@@ -77,8 +75,7 @@ func TestInvalidRequestKeepsConnection(t *testing.T) {
 		{`{"subscribe": {"tiles": [{"source": "camera", "height": -1}]}}`, protocol.ErrorBadRequest, "height -1"},
 		{`{"subscribe": {"tiles": [` + tile + `,` + tile + `]}}`, protocol.ErrorBadRequest, "tiles[1] repeats"},
 		{`{"data": {"text": "t"}}`, protocol.ErrorBadRequest, "data.sequence"},
-		{`{"data": {"sequence": 1, "text": "` + strings.Repeat("t", protocol.MaxDataBytes+1) + `"}}`,
-			protocol.ErrorTooLarge, "data.text"},
+		{`{"data": {"sequence": 1, "text": "` + strings.Repeat("t", protocol.MaxDataBytes+1) + `"}}`, protocol.ErrorTooLarge, "data.text"},
 	} {
 		t.Run(test.text, func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -97,8 +94,7 @@ func TestFloodIsCutOffAndLosesNothing(t *testing.T) {
 		clients[0].SendData(fmt.Sprint(index))
 	}
 	c.WaitUntil(10*time.Second, "every message arrives", func() bool { return len(clients[1].Data) == 500 })
-	if err := clients[0].Errors[0]; err.Code != protocol.ErrorRateLimited || err.RetryAfterMillis <= 0 ||
-		len(clients[1].Errors) > 0 {
+	if err := clients[0].Errors[0]; err.Code != protocol.ErrorRateLimited || err.RetryAfterMillis <= 0 || len(clients[1].Errors) > 0 {
 		t.Fatalf("errors are %+v and %+v, expected only the sender to be rate-limited", clients[0].Errors, clients[1].Errors)
 	}
 }
@@ -107,8 +103,7 @@ func TestSilentConnectionIsClosed(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	sockets := []*controltest.Socket{dialMember(t, c), c.Dial(c.Gateways[0])}
 	c.Loop.RunFor(17 * time.Second)
-	if status := c.Gateways[0].Gateway.GetStatus(); !sockets[0].IsClosed || !sockets[1].IsClosed ||
-		status.ConnectionCount != 0 {
+	if status := c.Gateways[0].Gateway.GetStatus(); !sockets[0].IsClosed || !sockets[1].IsClosed || status.ConnectionCount != 0 {
 		t.Fatalf("closed: %t and %t, status %+v; expected no connection", sockets[0].IsClosed, sockets[1].IsClosed, status)
 	}
 }
@@ -118,10 +113,8 @@ func TestJoinWithoutNodesIsRefusedWithRetryTime(t *testing.T) {
 	c.Nodes[0].Kill()
 	member := c.NewClient(room).Start()
 	c.WaitUntil(6*time.Second, "the join is refused", func() bool { return len(member.Errors) > 0 })
-	if err := member.Errors[0]; err.Code != protocol.ErrorUnavailable || err.RetryAfterMillis <= 0 ||
-		c.Gateways[0].Gateway.GetStatus().IsReady {
-		t.Fatalf("refusal is %+v, expected %s with a retry time from a gateway that is not ready",
-			err, protocol.ErrorUnavailable)
+	if err := member.Errors[0]; err.Code != protocol.ErrorUnavailable || err.RetryAfterMillis <= 0 || c.Gateways[0].Gateway.GetStatus().IsReady {
+		t.Fatalf("refusal is %+v, expected %s with a retry time from a gateway that is not ready", err, protocol.ErrorUnavailable)
 	}
 	c.Nodes[0].Restart()
 	c.WaitUntil(time.Second, "the retry succeeds", func() bool { return member.GetMediaNode() != nil })
@@ -140,11 +133,8 @@ func TestRoomNamesStayApartInTheStore(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	for _, seed := range []string{
 		`{"answer": {"sessionId": 1073741827, "generation": 1, "sdp": "v=0"}}`, `{"rejoin": {"sessionId": 9999999999}}`,
-		`{"update": {"sequence": 4294967295}}`,
-		`{"subscribe": {"tiles": [{"memberId": 1, "source": "screen", "height": 9}]}}`,
-		`{"data": {"sequence": 1, "to": [1, 99], "from": 1}}`, `{"sync": {"rosterVersion": 18446744073709551615}}`,
-		`{"leave": {}}`, `{"join": null}`,
-		`{"command": {"sequence": 1, "action": "remove", "memberId": 1}}`,
+		`{"update": {"sequence": 4294967295}}`, `{"subscribe": {"tiles": [{"memberId": 1, "source": "screen", "height": 9}]}}`,
+		`{"data": {"sequence": 1, "to": [1, 99], "from": 1}}`, `{"sync": {"rosterVersion": 18446744073709551615}}`, `{"leave": {}}`, `{"join": null}`,
 	} {
 		f.Add(seed)
 	}

@@ -7,13 +7,16 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
+	// unstablePeriod lets a client that lost its gateway in the same fault resume and get a heartbeat.
+	unstablePeriod = 3 * time.Second
 	// heartbeatInterval and nodeTimeout decide how soon a room is recovered after
 	// its owner and standby have both hung. A takeover does not depend on them.
 	heartbeatInterval = 200 * time.Millisecond
@@ -37,6 +40,8 @@ type nodeLink struct {
 	routes      sorted.Map[string, *route]
 	// isDown is the state that routes were last told.
 	isDown bool
+	// unstableUntil is unstablePeriod after the end of the node's latest silence.
+	unstableUntil eventloop.Time
 	// hasBeenReset means that routes must attach again when the node next replies.
 	hasBeenReset bool
 	// needsAlert means that the gateways take turns at this node, and that none has reported its present silence.
@@ -46,7 +51,9 @@ type nodeLink struct {
 	// pendingCount is the participants sent to the node that its Load does not show yet.
 	pendingCount    int
 	unregisterCount int
-	restoration     restorationProgress
+	// storeFormat is from the latest reply.
+	storeFormat int
+	restoration restorationProgress
 }
 
 func (g *Gateway) openLink(address string) *nodeLink {
@@ -83,7 +90,12 @@ func (g *Gateway) checkLinks() {
 	g.checkIsolation()
 	g.sendAlerts()
 	g.advanceRestoration()
+	g.storeFormat = schema.LatestFormat
+	if len(g.unlinked) > 0 {
+		g.storeFormat = schema.BaseFormat
+	}
 	for _, link := range g.linkList {
+		g.storeFormat = min(g.storeFormat, link.storeFormat)
 		link.updateState()
 		if link.isDown && !g.store.IsRestoring() {
 			link.removeIfDead()
@@ -95,8 +107,7 @@ func (g *Gateway) checkLinks() {
 func (g *Gateway) chooseNode(excluded []*nodeLink) *nodeLink {
 	index := placement.ChooseOwner(g.config.Random, len(g.linkList), func(index int) (placement.Candidate, bool) {
 		link := g.linkList[index]
-		isStale := g.loop.Now().Sub(link.peer.AnsweredTime) > maxLoadAge+link.peer.RoundTrip
-		candidate := placement.Candidate{Load: link.peer.Load, IsStale: isStale}
+		candidate := placement.Candidate{Load: link.peer.Load, IsStale: g.loop.Now().Sub(link.peer.AnsweredTime) > maxLoadAge}
 		candidate.Load.ReservedCount += link.pendingCount
 		candidate.Load.GrowthCount += link.pendingCount
 		return candidate, link.acceptsRooms() && !slices.Contains(excluded, link)
@@ -109,11 +120,6 @@ func (g *Gateway) chooseNode(excluded []*nodeLink) *nodeLink {
 
 func (l *nodeLink) acceptsRooms() bool { return l.peer.IsUp(nodeTimeout) && !l.peer.Load.IsDraining }
 
-// lacksSections reports whether the node runs the previous release, and so could not take over a section.
-func (l *nodeLink) lacksSections() bool {
-	return l.peer.Incarnation != 0 && !l.peer.IsClosed && !l.peer.Load.SupportsSections
-}
-
 func (l *nodeLink) send(envelope *wire.Envelope) {
 	l.gateway.config.Network.Send(l.peer.Address, envelope)
 	// No other gateway would notice that only this path has failed.
@@ -125,6 +131,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 		l.resetID()
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
+	l.storeFormat = reply.StoreFormat
 	l.scheduleSlot(reply)
 	l.handleStoreStatus(reply)
 	if l.hasBeenReset {
@@ -141,13 +148,20 @@ func (l *nodeLink) resetID() {
 	}
 }
 
+func (l *nodeLink) isUnstable() bool {
+	return l.peer.Load.IsStalling || l.peer.Load.IsDraining || l.gateway.loop.Now() < l.unstableUntil
+}
+
 func (l *nodeLink) updateState() {
 	isDown := l.peer.IsDown(nodeTimeout)
+	if isDown && l.peer.AnsweredTime != 0 {
+		l.unstableUntil = l.gateway.loop.Now().Add(unstablePeriod)
+	}
 	if isDown != l.isDown {
 		l.isDown = isDown
 		for _, route := range l.routes.ListValues() {
 			if isDown {
-				route.handleOwnerLoss()
+				route.reportOwnerLoss()
 			}
 			route.attachOrLocate()
 		}
@@ -165,6 +179,6 @@ func (l *nodeLink) removeIfDead() {
 	case node != nil && l.peer.GetDelay() > time.Duration(l.unregisterCount+1)*unregisterDelay:
 		l.unregisterCount++
 		// A failure needs no handling: the next attempt is one unregisterDelay later.
-		g.store.Execute(registry.NewDepartureTransaction(node, false, g.loop.GetWallTime()), func(store.Result, error) {})
+		g.store.Execute(registry.NewDeleteTransaction(node), func(store.Result, error) {})
 	}
 }

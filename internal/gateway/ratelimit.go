@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -15,16 +16,21 @@ const (
 	burstUnits     = 200
 	bytesPerUnit   = 2048
 	costlyUnits    = 10
+	unitDuration   = time.Second / unitsPerSecond
 )
+
+// rateLimiter is a token bucket, kept as the time at which it is full again.
+type rateLimiter struct{ fullTime eventloop.Time }
 
 // chargeMessage returns a fatal error if the message exceeds the rate. Dropping it
 // quietly would lose it; after a resume the client repeats what is unacknowledged.
-func (c *Connection) chargeMessage(message *protocol.ClientMessage, byteCount int) *protocol.Error {
+func (l *rateLimiter) chargeMessage(now eventloop.Time, message *protocol.ClientMessage, byteCount int) *protocol.Error {
 	units := 1 + byteCount/bytesPerUnit
-	if message.Update != nil || message.Command != nil || message.Rejoin != nil || message.Sync != nil {
+	if message.Update != nil || message.Rejoin != nil || message.Sync != nil {
 		units += costlyUnits - 1
 	}
-	if c.limiter.AllowN(c.gateway.loop.Now().ToStandard(), units) {
+	l.fullTime = max(l.fullTime, now).Add(time.Duration(units) * unitDuration)
+	if l.fullTime.Sub(now) <= burstUnits*unitDuration {
 		return nil
 	}
 	return &protocol.Error{

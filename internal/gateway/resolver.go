@@ -3,7 +3,6 @@ package gateway
 import (
 	"hash/crc32"
 	"slices"
-	"time"
 )
 
 // A node that looks up a lost room connects to its standbys. If each gateway asked a random node about
@@ -17,34 +16,19 @@ const (
 	attemptsPerResolverSet = 8
 )
 
-// isImpaired reports whether the node's network loses packets now. Its Load also counts earlier failures against it.
-func (l *nodeLink) isImpaired() bool {
-	const lateReplyMemory = 1500 * time.Millisecond
-	return l.peer.Load.HasSharedLoss || l.gateway.loop.Now().Sub(l.peer.LateTime) < lateReplyMemory
-}
-
 // chooseResolver returns the node to ask for the room's owner, or nil.
 func (r *route) chooseResolver() *nodeLink {
 	links := r.gateway.linkList
-	if len(links) <= maxUnrestrictedNodes && (r.owner.Address != "" || r.isRejoining()) {
-		// The resolver may claim the room, and a rejoin has no time for a second move.
-		impaired := slices.DeleteFunc(slices.Clone(links), func(link *nodeLink) bool { return !link.isImpaired() })
-		if link := r.gateway.chooseNode(append(impaired, r.refusingLinks...)); link != nil {
-			return link
-		}
-	}
 	if r.owner.Address == "" || len(links) <= maxUnrestrictedNodes {
 		return r.gateway.chooseNode(r.refusingLinks)
 	}
 	getHash := func(text string) int { return int(crc32.ChecksumIEEE([]byte(text)) >> 1) }
 	// The links are in address order at every gateway. Spacing the resolvers keeps them out of one rack.
-	first := getHash(r.owner.Address) + r.recoveryCount/attemptsPerResolverSet +
-		(getHash(r.room)+r.recoveryCount)%resolverCount*len(links)/resolverCount
+	first := getHash(r.owner.Address) + r.recoveryCount/attemptsPerResolverSet + (getHash(r.room)+r.recoveryCount)%resolverCount*len(links)/resolverCount
 	r.recoveryCount++
 	for offset := range links {
 		link := links[(first+offset)%len(links)]
-		if load := link.peer.Load; link.acceptsRooms() && !load.IsDegraded() && load.GetFreeCount() > 0 &&
-			!slices.Contains(r.refusingLinks, link) {
+		if load := link.peer.Load; link.acceptsRooms() && !load.IsDegraded() && load.GetFreeCount() > 0 && !slices.Contains(r.refusingLinks, link) {
 			return link
 		}
 	}

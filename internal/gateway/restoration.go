@@ -8,7 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -34,8 +34,6 @@ type restorationProgress struct {
 	incarnation, lossCount uint64
 	hasUnwrittenCopies     bool
 	failedDialCount        int
-	// lossReplyTime is that of the first reply with this incarnation and lossCount.
-	lossReplyTime eventloop.Time
 	// disconnectTime is on the monitor's running clock.
 	disconnectTime eventloop.Time
 }
@@ -63,8 +61,7 @@ func (g *Gateway) runAfterStatusExchange(read func(), refuse func(*protocol.Erro
 	deadline := g.monitor.GetRunningTime().Add(statusExchangeTimeout)
 	var checkStatus func()
 	checkStatus = func() {
-		isInformed := g.statusRequestTime.Sub(g.firstReplyTime) >= statusExchangeTime &&
-			g.loop.Now().Sub(g.statusRequestTime) < statusExchangeTime
+		isInformed := g.statusRequestTime.Sub(g.firstReplyTime) >= statusExchangeTime && g.loop.Now().Sub(g.statusRequestTime) < statusExchangeTime
 		switch {
 		case !isInformed && g.monitor.GetRunningTime() < deadline:
 			g.loop.RunAfter(liveness.TickInterval, checkStatus)
@@ -102,19 +99,11 @@ func (g *Gateway) announceStoreStatus() {
 	g.sendToLiveNodes(&wire.Envelope{StoreStatus: new(g.getStoreStatus())})
 }
 
-// handleStoreStatus takes a node's heartbeat reply, and informs a node that has just started or has missed an
-// announcement.
+// handleStoreStatus takes a node's heartbeat reply, and informs a node that has just started or has missed an announcement.
 func (l *nodeLink) handleStoreStatus(reply *wire.HeartbeatReply) {
 	g := l.gateway
 	isNewProcess := l.restoration.incarnation != reply.Incarnation
-	lossReplyTime := l.restoration.lossReplyTime
-	if isNewProcess || l.restoration.lossCount != reply.Store.LossCount {
-		lossReplyTime = g.loop.Now()
-	}
-	l.restoration = restorationProgress{
-		incarnation: reply.Incarnation, lossCount: reply.Store.LossCount,
-		hasUnwrittenCopies: reply.HasUnwrittenCopies, lossReplyTime: lossReplyTime,
-	}
+	l.restoration = restorationProgress{incarnation: reply.Incarnation, lossCount: reply.Store.LossCount, hasUnwrittenCopies: reply.HasUnwrittenCopies}
 	g.firstReplyTime = cmp.Or(g.firstReplyTime, g.loop.Now())
 	g.statusRequestTime = max(g.statusRequestTime, reply.SendTime)
 	g.store.MergeStatus(reply.Store)
@@ -131,7 +120,7 @@ func (g *Gateway) advanceRestoration() {
 		return
 	}
 	status := g.store.GetStatus()
-	age := g.store.GetLossAge()
+	age := g.loop.Now().Sub(status.LossTime)
 	var pendingAddresses []string
 	for _, address := range slices.Concat(status.AwaitedAddresses, g.listKnownNodes()) {
 		if g.openLink(address).isAwaited(status.LossCount, age > restorationTimeout) {
@@ -139,21 +128,13 @@ func (g *Gateway) advanceRestoration() {
 		}
 	}
 	switch {
-	case len(pendingAddresses) == 0 && age >= minRestorationTime && g.knowsAwaitedNodes():
+	case len(pendingAddresses) == 0 && age >= minRestorationTime:
 		g.store.FinishRestoration(g.announceStoreStatus)
 	case g.loop.Now().Sub(g.announcementTime) >= nodeTimeout:
 		g.announcementTime = g.loop.Now()
 		g.config.Logger.Debug("restoration of the store waits for nodes", "addresses", pendingAddresses)
 		g.announceStoreStatus()
 	}
-}
-
-// knowsAwaitedNodes is false while no node can have told a new gateway which nodes the other gateways await.
-func (g *Gateway) knowsAwaitedNodes() bool {
-	return !g.hasJustStarted() || slices.ContainsFunc(g.linkList, func(link *nodeLink) bool {
-		return link.restoration.lossCount == g.store.GetLossCount() &&
-			link.peer.AnsweredTime.Sub(link.restoration.lossReplyTime) >= minRestorationTime
-	})
 }
 
 func (l *nodeLink) isAwaited(lossCount uint64, isOverdue bool) bool {

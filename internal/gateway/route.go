@@ -7,15 +7,13 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
 const (
 	// locateTimeout is the wait for a Location before another node is asked.
 	locateTimeout = 600 * time.Millisecond
-	// locateRoundTrips is what distance adds to it: the request, and a read and a write of up to three round trips each.
-	locateRoundTrips = 7
 	// locateRetryInterval is the pause after a Location that did not help.
 	locateRetryInterval = 100 * time.Millisecond
 	// announcementDelay is how long a standby has to announce its takeover of a
@@ -25,10 +23,11 @@ const (
 	directoryInterval = time.Second
 	// reconnectionPeriod is how long after a partition connections between nodes may still be in TCP backoff.
 	reconnectionPeriod = 5 * time.Second
-	// abandonTimeout is the silence of an owner after which rejoining clients may return to one of a lower epoch.
-	abandonTimeout = 2 * time.Second
 	// maxRefusalCount is the number of nodes that must refuse a room before its joins are refused.
 	maxRefusalCount = 4
+	// ownerChangePeriod is how long after a change of owner the clients' media
+	// watchdogs stay strict, so that one that did not move rejoins in time.
+	ownerChangePeriod = 2 * time.Second
 )
 
 // routeUser is a client connection or an admin call that needs a room's owner.
@@ -37,8 +36,12 @@ type routeUser interface {
 	attach()
 	// detach forgets that the request has been sent.
 	detach()
+	// reportOwnerLoss tells a client, unasked, so that its watchdog works even if its pings are lost.
+	reportOwnerLoss()
 	// isAdmitted is false for a join.
 	isAdmitted() bool
+	// hasLostMedia reports whether the user is a client that has asked to rejoin, or has reported silence.
+	hasLostMedia() bool
 	refuse(err *protocol.Error)
 }
 
@@ -49,9 +52,10 @@ type route struct {
 	users   sorted.Map[uint64, routeUser]
 	owner   roster.Grant
 	// link is nil before the owner is known, and after it has denied the room.
-	link       *nodeLink
-	denialTime eventloop.Time
-	sizeHint   int
+	link            *nodeLink
+	ownerChangeTime eventloop.Time
+	denialTime      eventloop.Time
+	sizeHint        int
 	// minVersion is the latest join that a resume token has proved.
 	minVersion uint64
 	// askedLink is the recipient of the outstanding Locate, and refusingLinks those that were full.
@@ -60,14 +64,6 @@ type route struct {
 	locateTimer   *eventloop.Timer
 	// recoveryCount counts the Locates since the owner was last usable.
 	recoveryCount int
-	// sentRoomOwner is for the route of a section.
-	sentRoomOwner roomOwnerNotice
-}
-
-// roomOwnerNotice identifies a RoomOwner message and its recipient.
-type roomOwnerNotice struct {
-	roomOwner, sectionOwner roster.Grant
-	linkID                  uint64
 }
 
 func (g *Gateway) openRoute(room string) *route {
@@ -105,6 +101,16 @@ func (r *route) isOwnerAnswering() bool {
 	return r.isUsable() && !r.link.peer.IsClosed && r.gateway.loop.Now().Sub(r.link.peer.GetSilenceStart()) < nodeTimeout/2
 }
 
+func (r *route) isOwnerAlive() bool {
+	if !r.isOwnerAnswering() {
+		return false
+	}
+	g, peer := r.gateway, r.link.peer
+	// A gateway that has just woken has sent no heartbeat that could be late.
+	isOutdated := g.monitor.IsStalling() && g.loop.Now().Sub(peer.AnsweredTime) > nodeTimeout
+	return !isOutdated && g.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
+}
+
 // attachOrLocate attaches the users if the owner is reachable, and otherwise looks for another.
 // Attachments stay while the owner is merely silent: it may be only this gateway that lost it.
 func (r *route) attachOrLocate() {
@@ -121,18 +127,12 @@ func (r *route) attachOrLocate() {
 	}
 }
 
-// sendRoomOwner names the owner of room to that of the route's section, unless it has already.
-// So the two owners that serve a client always find each other, whatever the store says or can say.
-func (r *route) sendRoomOwner(room *route) {
-	if notice := (roomOwnerNotice{room.owner, r.owner, r.link.peer.LinkID}); notice != r.sentRoomOwner {
-		r.sentRoomOwner = notice
-		r.link.send(&wire.Envelope{RoomOwner: &wire.Location{Room: room.room, Owner: room.owner}})
+func (r *route) reportOwnerLoss() {
+	for _, user := range r.users.ListValues() {
+		user.reportOwnerLoss()
 	}
-}
-
-func (r *route) handleOwnerLoss() {
 	if r.link.peer.IsClosed {
-		r.locateTimer.SetAfter(announcementDelay + r.gateway.monitor.GetMaxRoundTrip())
+		r.locateTimer.SetAfter(announcementDelay)
 	}
 	r.reportIfSilent()
 }
@@ -148,15 +148,9 @@ func (r *route) setLink(link *nodeLink) {
 		r.detachAll()
 		r.link.routes.Delete(r.room)
 	}
-	r.link = link
-	if link != nil {
+	if r.link = link; link != nil {
 		link.routes.Put(r.room, r)
 	}
-}
-
-// isRejoining reports whether at least half of the owner's clients at this gateway wait for the offer of a rejoin.
-func (r *route) isRejoining() bool {
-	return holdsForHalf(func(a *attachment) bool { return a.connection.rejoin != nil }, r)
 }
 
 func (r *route) sendLocate() {
@@ -166,11 +160,9 @@ func (r *route) sendLocate() {
 		r.locateTimer.SetAfter(locateRetryInterval)
 		return
 	}
-	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus()}
-	// A claim needs the store, so a minority cannot take a room on the weaker evidence of a rejoin.
-	locate.HasLostMedia = hasLostMedia(r) || r.isRejoining()
-	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod &&
-		!locate.HasLostMedia
+	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
+	locate.HasLostMedia = hasLostMedia(r)
+	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
 	if r.gateway.hasJustStarted() {
 		locate.MinVersion = r.minVersion
 	}
@@ -179,12 +171,7 @@ func (r *route) sendLocate() {
 	}
 	r.askedLink.pendingCount += placement.GetExpectedSize(r.sizeHint, r.askedLink.peer.Load.Capacity)
 	r.askedLink.send(&wire.Envelope{Locate: locate})
-	timeout := locateTimeout
-	// A better resolver may appear before an impaired one has finished.
-	if !locate.HasLostMedia || !r.askedLink.isImpaired() {
-		timeout += locateRoundTrips * r.gateway.monitor.GetMaxRoundTrip()
-	}
-	r.locateTimer.SetAfter(timeout)
+	r.locateTimer.SetAfter(locateTimeout)
 }
 
 func (g *Gateway) handleLocation(address string, location *wire.Location) {
@@ -215,10 +202,12 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 	owner := location.Owner
 	// The epoch can fall once its holder is gone: it may have died before its
 	// claim committed, or the room may have been deleted and created again.
-	isOwnerGone := r.link == nil || isAsked && (r.link.peer.IsClosed ||
-		r.link.isDown && r.gateway.loop.Now().Sub(r.link.peer.GetSilenceStart()) >= abandonTimeout && r.isRejoining())
+	isOwnerGone := r.link == nil || isAsked && r.link.peer.IsClosed
 	switch {
 	case owner.Address != "" && (owner.Epoch > r.owner.Epoch || isOwnerGone && owner != r.owner):
+		if r.owner.Epoch != 0 {
+			r.ownerChangeTime = r.gateway.loop.Now()
+		}
 		r.owner = owner
 		r.setLink(r.gateway.openLink(owner.Address))
 		r.locateTimer.Stop()

@@ -29,7 +29,7 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 	}
 	if count := countRequests(&message); count != 1 {
 		return protocol.ClientMessage{}, newBadRequest("message has %d known keys, expected exactly 1 of "+
-			"join, resume, answer, rejoin, update, subscribe, data, command, sync, leave, quality and ping", count)
+			"join, resume, answer, rejoin, update, subscribe, data, sync, leave and ping", count)
 	}
 	switch {
 	case message.Join != nil:
@@ -38,8 +38,6 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 		return message, validateSubscription(message.Subscribe)
 	case message.Data != nil:
 		return message, validateData(message.Data)
-	case message.Command != nil && message.Command.Sequence == 0:
-		return message, newBadRequest("command.sequence is 0, expected a count from 1")
 	}
 	return message, nil
 }
@@ -47,8 +45,7 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 func countRequests(m *protocol.ClientMessage) (count int) {
 	for _, isPresent := range [...]bool{
 		m.Join != nil, m.Resume != nil, m.Answer != nil, m.Rejoin != nil, m.Update != nil,
-		m.Subscribe != nil, m.Data != nil, m.Command != nil, m.Sync != nil, m.Leave != nil, m.Ping != nil,
-		m.Quality != nil,
+		m.Subscribe != nil, m.Data != nil, m.Sync != nil, m.Leave != nil, m.Ping != nil,
 	} {
 		if isPresent {
 			count++
@@ -60,9 +57,6 @@ func countRequests(m *protocol.ClientMessage) (count int) {
 func validateJoin(join *protocol.Join) *protocol.Error {
 	if join.RequestID == "" {
 		return newBadRequest("join.requestId is empty")
-	}
-	if join.ProtocolVersion < 0 {
-		return newBadRequest("join.protocolVersion is %d, expected 0 or more", join.ProtocolVersion)
 	}
 	if join.VideoSlots < 0 || join.VideoSlots > protocol.MaxVideoSlots {
 		return newBadRequest("join.videoSlots is %d, expected 0 to %d", join.VideoSlots, protocol.MaxVideoSlots)
@@ -105,9 +99,7 @@ func checkSize(field string, size, limit int, unit string) *protocol.Error {
 	if size <= limit {
 		return nil
 	}
-	return &protocol.Error{
-		Code: protocol.ErrorTooLarge, Message: fmt.Sprintf("%s has %d %s, the limit is %d", field, size, unit, limit),
-	}
+	return &protocol.Error{Code: protocol.ErrorTooLarge, Message: fmt.Sprintf("%s has %d %s, the limit is %d", field, size, unit, limit)}
 }
 
 func newBadRequest(format string, arguments ...any) *protocol.Error {

@@ -17,8 +17,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/curvato/steadycall/internal/ops/config"
-	"github.com/curvato/steadycall/internal/platform/fileutil"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/fileutil"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -65,8 +65,7 @@ func (a *Authority) IssueCertificate(directory string, role config.Role, commonN
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeCertificate(directory, string(role), certificate),
-		writeKey(directory, string(role), certificate))
+	return errors.Join(writeCertificate(directory, string(role), certificate), writeKey(directory, string(role), certificate))
 }
 
 // GenerateClusterSecrets writes the certificates of every role and a token key to
@@ -118,8 +117,7 @@ func generateCertificate(template *x509.Certificate, issuer *tls.Certificate) (t
 }
 
 func writeCertificate(directory, name string, certificate tls.Certificate) error {
-	return fileutil.WriteNewFile(getCertificatePath(directory, name),
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o644)
+	return fileutil.WriteNewFile(getCertificatePath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o644)
 }
 
 func writeKey(directory, name string, certificate tls.Certificate) error {
@@ -127,8 +125,7 @@ func writeKey(directory, name string, certificate tls.Certificate) error {
 	if err != nil {
 		return err
 	}
-	return fileutil.WriteNewFile(getKeyPath(directory, name),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
+	return fileutil.WriteNewFile(getKeyPath(directory, name), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
 }
 
 func getCertificatePath(directory, name string) string { return filepath.Join(directory, name+".crt") }

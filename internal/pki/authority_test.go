@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
 )
 
 func generateDirectory(t *testing.T) string {
@@ -42,12 +42,10 @@ func TestCertificateOfAnotherClusterOrRoleIsRefused(t *testing.T) {
 	} {
 		directory := generateDirectory(t)
 		source, target := selectSource(directory), GetFiles(directory, config.RoleStore)
-		if err := errors.Join(os.Rename(source.Certificate, target.Certificate),
-			os.Rename(source.Key, target.Key)); err != nil {
+		if err := errors.Join(os.Rename(source.Certificate, target.Certificate), os.Rename(source.Key, target.Key)); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := LoadRoleIdentity(directory, config.RoleStore); err == nil ||
-			!strings.Contains(err.Error(), expectedText) {
+		if _, err := LoadRoleIdentity(directory, config.RoleStore); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("expected an error with %q, actual %v", expectedText, err)
 		}
 	}

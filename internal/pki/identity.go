@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
 )
 
 // clusterHostname is in the certificate of every role. It is never resolved.
@@ -61,10 +61,8 @@ func LoadRoleIdentity(directory string, role config.Role) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("secrets.tls_directory: %w", err)
 	}
-	if _, err := identity.certificate.Leaf.Verify(x509.VerifyOptions{Roots: identity.authorities,
-		DNSName: GetRoleHostname(role)}); err != nil {
-		return nil, fmt.Errorf("secrets.tls_directory: verify %s against %s: %w",
-			identity.Files.Certificate, identity.Files.CA, err)
+	if _, err := identity.certificate.Leaf.Verify(x509.VerifyOptions{Roots: identity.authorities, DNSName: GetRoleHostname(role)}); err != nil {
+		return nil, fmt.Errorf("secrets.tls_directory: verify %s against %s: %w", identity.Files.Certificate, identity.Files.CA, err)
 	}
 	return identity, nil
 }
@@ -102,13 +100,20 @@ func LoadStoreClientTLSConfig(settings *config.Config, role config.Role) (*tls.C
 		}
 		return identity.NewStoreTLSConfig(), nil
 	}
-	external, err := LoadIdentity(Files{
-		CA: store.ExternalCAFile, Certificate: store.ExternalCertFile, Key: store.ExternalKeyFile,
-	})
+	external, err := LoadIdentity(Files{CA: store.ExternalCAFile, Certificate: store.ExternalCertFile, Key: store.ExternalKeyFile})
 	if err != nil {
 		return nil, fmt.Errorf("external etcd cluster: %w", err)
 	}
 	return &tls.Config{Certificates: []tls.Certificate{external.certificate}, RootCAs: external.authorities}, nil
+}
+
+// LoadPublicTLSConfig returns the configuration of a listener for clients, or nil if certificateFile is empty.
+func LoadPublicTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
+	if certificateFile == "" {
+		return nil, nil
+	}
+	certificate, err := loadKeyPair(certificateFile, keyFile)
+	return &tls.Config{Certificates: []tls.Certificate{certificate}}, err
 }
 
 func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {

@@ -10,10 +10,10 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/mesh"
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/csprng"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/pki"
-	"github.com/curvato/steadycall/internal/platform/csprng"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // Peer is the control loop of a gateway or forwarding node, with its links to the store and to other peers.
@@ -28,24 +28,19 @@ type Peer struct {
 }
 
 // OpenStore returns role's client of store.endpoints, whose callbacks go to post.
-func OpenStore(
-	settings *config.Config, role config.Role, post func(callback func()), logger *slog.Logger,
-) (*etcdstore.Client, error) {
+func OpenStore(settings *config.Config, role config.Role, post func(callback func()), logger *slog.Logger) (*etcdstore.Client, error) {
 	tlsConfig, err := pki.LoadStoreClientTLSConfig(settings, role)
 	if err != nil {
 		return nil, err
 	}
-	return etcdstore.Open(etcdstore.Config{
-		Endpoints: settings.Store.Endpoints, TLS: tlsConfig, Post: post, Logger: logger,
-	})
+	return etcdstore.Open(etcdstore.Config{Endpoints: settings.Store.Endpoints, TLS: tlsConfig, Post: post, Logger: logger})
 }
 
 // OpenPeer returns a Peer whose loop is not yet running.
 func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, error) {
 	runner := eventloop.NewRunner()
 	network, err := mesh.Listen(mesh.Config{
-		Runner: runner, ListenAddress: listenAddress, Address: advertisedAddress,
-		TLS: p.Identity.NewTLSConfig(), Logger: p.Logger,
+		Runner: runner, ListenAddress: listenAddress, Address: advertisedAddress, TLS: p.Identity.NewTLSConfig(), Logger: p.Logger,
 		IsPaced: p.Role == config.RoleSFU,
 	})
 	if err != nil {
@@ -58,11 +53,11 @@ func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, erro
 	return &Peer{Runner: runner, Mesh: network, Store: store, Random: csprng.New(), stopLoop: func() {}}, nil
 }
 
-// Start runs the loop until Close, with handler receiving the other peers' messages. A gateway has no responder.
-func (p *Peer) Start(handler wire.Handler, responder wire.Responder) {
+// Start runs the loop until Close, with handler receiving the other peers' messages.
+func (p *Peer) Start(handler wire.Handler) {
 	var ctx context.Context
 	ctx, p.stopLoop = context.WithCancel(context.Background())
-	p.Mesh.Start(handler, responder)
+	p.Mesh.Start(handler)
 	go p.Runner.Run(ctx)
 }
 

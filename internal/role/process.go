@@ -13,10 +13,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/curvato/steadycall/internal/ops/config"
-	"github.com/curvato/steadycall/internal/ops/monitoring"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/gctuner"
+	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
-	"github.com/curvato/steadycall/internal/platform/gctuner"
 	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -36,8 +36,6 @@ type Process struct {
 	Logger   *slog.Logger
 	Identity *pki.Identity
 	Keyring  *protocol.Keyring
-	// PublicCertificate may have expired. The process starts all the same, because a refusal would widen the outage.
-	PublicCertificate pki.PublicCertificate
 }
 
 // LoadProcess validates settings for role and reads the secrets.
@@ -53,15 +51,8 @@ func LoadProcess(role config.Role, settings *config.Config) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	publicCertificate, err := pki.LoadPublicCertificate(settings, role)
-	if err != nil {
-		return nil, err
-	}
 	gctuner.Tune(collectorSettings[role].percent, collectorSettings[role].minGrowthBytes)
-	return &Process{
-		Role: role, Config: settings, Logger: settings.NewLogger(os.Stderr),
-		Identity: identity, Keyring: keyring, PublicCertificate: publicCertificate,
-	}, nil
+	return &Process{Role: role, Config: settings, Logger: settings.NewLogger(os.Stderr), Identity: identity, Keyring: keyring}, nil
 }
 
 // ServeHTTP serves handler at address, the value of key, until the server is closed. tlsConfig may be nil.
@@ -88,14 +79,12 @@ func (p *Process) ServeHTTP(key, address string, tlsConfig *tls.Config, handler 
 
 // ServeMonitoring serves the monitoring port. source supplies the role's part of the status.
 func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*http.Server, error) {
-	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address,
-		nil, monitoring.NewHandler(p.Role, func(ctx context.Context) (monitoring.Status, error) {
-			status, err := source(ctx)
-			status.Name, status.Role, status.Zone, status.CPUTime = p.Config.Node.Name, p.Role, p.Config.Node.Zone, readCPUTime()
-			status.ResidentBytes, status.CertificateExpiry = readResidentBytes(), p.Identity.GetExpiry()
-			status.PublicCertificateExpiry = p.PublicCertificate.NotAfter
-			return status, err
-		}, p.Keyring))
+	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address, nil, monitoring.NewHandler(p.Role, func(ctx context.Context) (monitoring.Status, error) {
+		status, err := source(ctx)
+		status.Name, status.Role, status.Zone, status.CPUTime = p.Config.Node.Name, p.Role, p.Config.Node.Zone, readCPUTime()
+		status.ResidentBytes, status.CertificateExpiry = readResidentBytes(), p.Identity.GetExpiry()
+		return status, err
+	}, p.Keyring))
 }
 
 func readResidentBytes() int64 {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/curvato/steadycall/internal/cluster/store/member"
-	"github.com/curvato/steadycall/internal/ops/monitoring"
+	"github.com/curvato/steadycall/internal/monitoring"
 )
 
 // RunStore runs the store role until ctx ends.
@@ -20,7 +20,7 @@ func RunStore(ctx context.Context, process *Process) error {
 	})
 	monitor, err := process.ServeMonitoring(settings.MonitoringListen, func(context.Context) (monitoring.Status, error) {
 		status := storeMember.GetStatus()
-		return monitoring.Status{Address: settings.Advertise, IsReady: status.IsReady, Store: storeMetrics(status)}, nil
+		return monitoring.Status{Address: settings.Advertise, IsReady: status.IsReady, Store: &status}, nil
 	})
 	if err != nil {
 		return err

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/sdp"
 )
@@ -111,7 +111,8 @@ func (a *agent) sendCheck(p *pair) {
 	}))
 }
 
-func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) {
+// handleSTUN returns the pair on which an authentic message arrived, or nil.
+func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) *pair {
 	message, err := a.codec.Decode(packet)
 	var p *pair
 	switch {
@@ -125,6 +126,7 @@ func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) {
 		p.markReceived(a.environment.Loop.Now())
 		a.selectPair()
 	}
+	return p
 }
 
 func (a *agent) handleRequest(source netip.AddrPort, request *ice.Message) *pair {
@@ -144,8 +146,7 @@ func (a *agent) handleRequest(source netip.AddrPort, request *ice.Message) *pair
 	}
 	p.nomination = max(p.nomination, request.Nomination)
 	p.isTriggered = !p.isWritable(a.environment.Loop.Now())
-	a.environment.Socket.SendDatagram(source,
-		a.codec.EncodeResponse(request.TransactionID, source, a.generations[index].LocalPassword))
+	a.environment.Socket.SendDatagram(source, a.codec.EncodeResponse(request.TransactionID, source, a.generations[index].LocalPassword))
 	return p
 }
 
@@ -169,8 +170,7 @@ func (a *agent) handleResponse(source netip.AddrPort, id ice.TransactionID) *pai
 func (a *agent) acceptData(source netip.AddrPort) bool {
 	p := a.selected
 	if p == nil || p.address != source {
-		p = a.findPair(source)
-		if p == nil {
+		if p = a.findPair(source); p == nil {
 			return false
 		}
 	}

@@ -8,12 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sdk/playout"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -29,19 +25,14 @@ type Client struct {
 	signalling signalling
 	roster     roster
 	requests   requests
-	supervisor supervisor
-	display    *playout.Display
+	watchdog   watchdog
 
 	memberID    protocol.MemberID
 	rights      protocol.Rights
 	resumeToken string
 	publishing  protocol.Publishing
 	session     *session
-	// applyEndTime is when the offers so far will have been applied.
-	applyEndTime eventloop.Time
-	// sectionCount is the number of m-lines that a browser would apply, or 0 before the first offer.
-	sectionCount int
-	isClosed     bool
+	isClosed    bool
 }
 
 // New returns a Client that does nothing until Join.
@@ -50,16 +41,14 @@ func New(environment Environment, config Config) *Client {
 		config.VideoSlots = protocol.DefaultVideoSlots
 	}
 	client := &Client{environment: environment, config: config, loop: environment.Loop, publishing: config.Publishing}
-	client.display = playout.NewDisplay(client.loop, config.VideoSlots, config.HandleShownFrame)
 	client.signalling.initialize(client)
-	client.supervisor.initialize(client)
-	client.requests.limiter = rate.NewLimiter(rate.Every(requestInterval), requestBurst)
+	client.watchdog.initialize(client)
 	client.requests.flushTimer = client.loop.NewTimer(client.flushRequests)
 	return client
 }
 
 // Join starts to join the room and retries until Joined or Closed. Call it once.
-func (c *Client) Join() { c.signalling.dialGateway() }
+func (c *Client) Join() { c.signalling.dial() }
 
 // Leave ends the media session and removes the member from the roster. Closed
 // follows when the leave is committed. A join in flight is completed first, so
@@ -102,7 +91,9 @@ func (c *Client) HandleNetworkChange() {
 	if c.session != nil {
 		c.session.agent.checkAllPairs()
 	}
-	c.signalling.replaceConnections()
+	if c.signalling.connection != nil {
+		c.signalling.reconnect(0)
+	}
 }
 
 func (c *Client) emit(event Event) {
@@ -123,13 +114,14 @@ func (c *Client) closeWithError(cause *protocol.Error) {
 }
 
 func (c *Client) handleMessage(message *protocol.ServerMessage) {
-	if message.Heartbeat == nil || message.Heartbeat.IsOwnerAlive {
-		c.supervisor.watchdog.HandleGatewayMessage(c.loop.Now())
-	}
+	c.watchdog.handleSignalling(message)
 	switch {
 	case message.Joined != nil:
 		c.handleJoined(message.Joined)
-		c.setProvisional(message.Joined.Provisional)
+	case message.Error != nil:
+		c.handleError(message.Error)
+	case c.memberID == 0:
+		// Before Joined, only heartbeats arrive.
 	case message.Roster != nil:
 		c.handleRosterChanges(message.Roster.Changes)
 	case message.Heartbeat != nil:
@@ -138,37 +130,27 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.handleAck(*message.Ack)
 	case message.Data != nil:
 		c.handleData(*message.Data)
-	case message.DataGap != nil:
-		c.requests.lastDataIndex = max(c.requests.lastDataIndex, message.DataGap.Index)
-		c.emit(DataLost{})
-	case message.Provisional != nil:
-		c.setProvisional(message.Provisional.Members)
 	case message.Slots != nil:
-		c.display.SetTiles(message.Slots.Tiles)
+		c.watchdog.recovery.tiles, c.watchdog.recovery.downlinkBitrate = message.Slots.Tiles, message.Slots.DownlinkBitrate
 		c.emit(SlotsChanged{Slots: *message.Slots})
 	case message.Speakers != nil:
+		c.watchdog.handleSpeakers(message.Speakers)
 		c.emit(SpeakersChanged{Speakers: *message.Speakers})
 	default:
 		c.handleMediaMessage(message)
 	}
+	c.watchdog.expectStandbyOffer()
 }
 
 func (c *Client) handleJoined(joined *protocol.Joined) {
 	isFirst := c.memberID == 0
 	wasAttached := c.signalling.isAttached
-	c.memberID, c.resumeToken = joined.MemberID, joined.ResumeToken
-	hasNewRoster := len(joined.Members) > 0 && joined.RosterVersion > c.roster.version
-	if isFirst || hasNewRoster {
-		c.setRights(joined.Rights)
-	}
-	c.signalling.isAttached = true
+	c.memberID, c.rights, c.resumeToken = joined.MemberID, joined.Rights, joined.ResumeToken
+	c.signalling.markAttached()
 	c.repeatRequests()
+	c.watchdog.handleJoined()
 	if c.session != nil {
-		c.supervisor.watchdog.HandleJoined(c.loop.Now())
 		c.session.hasJoinedSinceTakeover = true
-		if !c.session.isConnected() {
-			c.signalling.send(&protocol.ClientMessage{Answer: c.session.answer})
-		}
 	}
 	if isFirst {
 		c.roster.reset(joined.Members, joined.RosterVersion)
@@ -178,7 +160,7 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 		})
 		return
 	}
-	if hasNewRoster {
+	if len(joined.Members) > 0 && joined.RosterVersion > c.roster.version {
 		c.roster.reset(joined.Members, joined.RosterVersion)
 		c.emit(RosterReplaced{Members: joined.Members, RosterVersion: joined.RosterVersion})
 	}
@@ -187,13 +169,12 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	}
 }
 
-func (c *Client) handleError(connection *gatewayConnection, refusal *protocol.Error) {
+func (c *Client) handleError(refusal *protocol.Error) {
 	if refusal.Code == protocol.ErrorLeft && c.requests.isLeaving {
 		c.handleAck(protocol.Ack{HasLeft: true, RosterVersion: refusal.RosterVersion})
 		return
 	}
-	c.requests.handleRefusal(refusal)
-	endsConnection := refusal.IsFatal || !connection.isAttached()
+	endsConnection := refusal.IsFatal || !c.signalling.isAttached
 	willRetry := endsConnection && isRetryable(refusal, c.memberID != 0)
 	if refusal.Code == protocol.ErrorNoCapacity {
 		c.signalling.mayHaveJoined = false
@@ -204,7 +185,7 @@ func (c *Client) handleError(connection *gatewayConnection, refusal *protocol.Er
 	case c.requests.isLeaving && c.memberID == 0 && !c.signalling.mayHaveJoined:
 		c.Close()
 	case willRetry:
-		connection.replaceAfterBackoff(time.Duration(refusal.RetryAfterMillis) * time.Millisecond)
+		c.signalling.reconnectAfterRefusal(refusal)
 	case endsConnection || refusal.Code == protocol.ErrorLeft:
 		c.closeWithError(refusal)
 	}
@@ -225,11 +206,9 @@ func isRetryable(refusal *protocol.Error, isMember bool) bool {
 
 func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
 	if c.memberID != 0 {
-		resume := &protocol.Resume{
-			ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version, DataIndex: c.requests.lastDataIndex,
-		}
+		resume := &protocol.Resume{ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version, DataIndex: c.requests.lastDataIndex}
 		if c.session != nil {
-			resume.SessionID, resume.IsMediaSilent = c.session.id, c.supervisor.isSilent()
+			resume.SessionID, resume.IsMediaSilent = c.session.id, c.watchdog.state != rejoinNone
 		}
 		return &protocol.ClientMessage{Resume: resume}
 	}
@@ -240,6 +219,5 @@ func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
 	return &protocol.ClientMessage{Join: &protocol.Join{
 		Token: c.config.Token, RequestID: c.requests.joinID, Attempt: attempt, Name: c.config.Name,
 		Publishing: c.config.Publishing, VideoSlots: c.config.VideoSlots, IsSignallingOnly: c.config.IsSignallingOnly,
-		ProtocolVersion: protocol.Version,
 	}}
 }

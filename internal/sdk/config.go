@@ -3,9 +3,8 @@ package sdk
 import (
 	"math/rand/v2"
 	"net/netip"
-	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -17,8 +16,7 @@ type Dialer interface {
 	// Dial starts to connect and returns at once. attempt counts the client's
 	// connections from 1; consecutive attempts should reach different gateways.
 	// handler is called on the client's loop, never from inside Dial, Send or Close.
-	// earlyJoin, unless nil, is the first message, which the upgrade request should carry.
-	Dial(attempt uint32, earlyJoin *protocol.ClientMessage, handler ConnectionHandler) Connection
+	Dial(attempt uint32, handler ConnectionHandler) Connection
 }
 
 // Connection is one signalling connection. Messages are immutable once sent.
@@ -65,11 +63,6 @@ type Config struct {
 	// Downlink has the capabilities to negotiate and the frame handlers, which
 	// must not call the Client. The client sets its VideoSlots.
 	Downlink downlink.Config
-	// GetApplyDelay, if it is set, models the time that a browser needs to apply an offer with sectionCount m-lines.
-	GetApplyDelay func(sectionCount int) time.Duration
-	// HandleShownFrame names, when it is due, each frame of Downlink.HandleVideoFrame that its tile should show.
-	// It must not call the Client. Without it, the client receives no fallback streams.
-	HandleShownFrame func(frame *downlink.VideoFrame)
 	// HandleEvent may call any method of the Client.
 	HandleEvent func(event Event)
 }

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/sdk/watchdog"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -66,19 +65,6 @@ type SpeakersChanged struct{ Speakers protocol.Speakers }
 // DataReceived reports a data message from another member.
 type DataReceived struct{ Data protocol.Data }
 
-// DataSent reports that the server has delivered the client's own message.
-// Its position among the DataReceived events is the same for every member.
-type DataSent struct{ Data protocol.Data }
-
-// DataLost reports that data messages may be missing, because the server no longer has them.
-type DataLost struct{}
-
-// PublishingChanged reports that a member has turned a source on or off. It does not wait for the store.
-type PublishingChanged struct {
-	MemberID   protocol.MemberID
-	Publishing protocol.Publishing
-}
-
 // SessionStarted reports the first offer of a media session. The previous session has ended.
 type SessionStarted struct {
 	SessionID uint64
@@ -101,9 +87,6 @@ type PathSelected struct{ Address netip.AddrPort }
 // TakenOver reports that the session continues on the node of Epoch.
 type TakenOver struct{ Epoch profile.Epoch }
 
-// HandedOver reports that the previous owner planned the move to the node of Epoch. It may follow TakenOver.
-type HandedOver struct{ Epoch profile.Epoch }
-
 // NodeDrained reports that the move to the node of Epoch was planned by an operator. It may follow TakenOver.
 type NodeDrained struct{ Epoch profile.Epoch }
 
@@ -115,23 +98,25 @@ type ProtectionChanged struct {
 	StandbyAddress netip.AddrPort
 }
 
-// RejoinCause says what started a rejoin.
-type RejoinCause = watchdog.Cause
+// RejoinCause says what decided to replace a media session.
+type RejoinCause string
 
 // The causes of Rejoining.
 const (
 	// RejoinServer is a Rejoin message, or an offer of a new session.
 	RejoinServer RejoinCause = "server"
-	// RejoinSilence means that audio may have been missing for almost 1 s, and RejoinRecoveryTimeout video for almost 3 s.
-	RejoinSilence         = watchdog.CauseAudio
-	RejoinRecoveryTimeout = watchdog.CauseVideo
+	// RejoinSilence is the watchdog: nothing arrives on the selected pair.
+	RejoinSilence RejoinCause = "media-silence"
+	// RejoinRecoveryTimeout is a takeover that has not restored audio within 1 s or video within 3 s.
+	RejoinRecoveryTimeout RejoinCause = "recovery-timeout"
 	// RejoinOwnerLost is an offer from an owner that preceded the session's.
 	RejoinOwnerLost RejoinCause = "owner-lost"
 	// RejoinConnectFailure is a failed or timed out ICE or DTLS handshake.
-	RejoinConnectFailure = watchdog.CauseConnect
+	RejoinConnectFailure RejoinCause = "connect-failure"
 )
 
-// Rejoining reports that the client has asked the server to repair or replace session SessionID. Rejoined follows.
+// Rejoining reports the decision to replace session SessionID. SessionStarted
+// or RejoinCancelled follows.
 type Rejoining struct {
 	SessionID uint64
 	Cause     RejoinCause
@@ -139,8 +124,9 @@ type Rejoining struct {
 	Reason string
 }
 
-// Rejoined reports that media flows again. SessionID is that of Rejoining if an ICE restart was enough.
-type Rejoined struct{ SessionID uint64 }
+// RejoinCancelled reports that media resumed before the rejoin request could be
+// sent, as it does after an outage of the client's own link.
+type RejoinCancelled struct{}
 
 // Closed is the last event. Error is nil after Leave or Close. Otherwise it is
 // the refusal of the join, or the reason why the member is out of the call.
@@ -161,13 +147,9 @@ func (DataReceived) isEvent()      {}
 func (SessionStarted) isEvent()    {}
 func (SessionConnected) isEvent()  {}
 func (PathSelected) isEvent()      {}
-func (HandedOver) isEvent()        {}
 func (NodeDrained) isEvent()       {}
 func (TakenOver) isEvent()         {}
 func (ProtectionChanged) isEvent() {}
 func (Rejoining) isEvent()         {}
-func (Rejoined) isEvent()          {}
+func (RejoinCancelled) isEvent()   {}
 func (Closed) isEvent()            {}
-func (DataSent) isEvent()          {}
-func (DataLost) isEvent()          {}
-func (PublishingChanged) isEvent() {}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/simcrypto"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -34,11 +34,8 @@ type fakeConnection struct {
 func (c *fakeConnection) Send(message *protocol.ClientMessage) { c.sent = append(c.sent, message) }
 func (c *fakeConnection) Close()                               { c.isClosed = true }
 
-func (f *fixture) Dial(_ uint32, earlyJoin *protocol.ClientMessage, handler ConnectionHandler) Connection {
+func (f *fixture) Dial(_ uint32, handler ConnectionHandler) Connection {
 	f.connections = append(f.connections, &fakeConnection{handler: handler, dialTime: f.loop.Now()})
-	if earlyJoin != nil {
-		f.getConnection().Send(earlyJoin)
-	}
 	return f.getConnection()
 }
 
@@ -51,11 +48,7 @@ func newFixture(t *testing.T) *fixture {
 	random := rand.New(rand.NewPCG(1, 2))
 	f.client = New(
 		Environment{Loop: f.loop, Random: random, Dialer: f, Socket: f, Crypto: simcrypto.NewSuite(f.loop, random)},
-		Config{
-			Token: "token", Publishing: protocol.Publishing{Microphone: true}, HandleEvent: func(event Event) {
-				f.events = append(f.events, event)
-			},
-		},
+		Config{Token: "token", Publishing: protocol.Publishing{Microphone: true}, HandleEvent: func(event Event) { f.events = append(f.events, event) }},
 	)
 	f.client.Join()
 	return f
@@ -75,8 +68,7 @@ func (f *fixture) receive(message protocol.ServerMessage) {
 
 func (f *fixture) acknowledgeJoin(members ...protocol.Member) {
 	f.receive(protocol.ServerMessage{Joined: &protocol.Joined{
-		MemberID: ownID, ResumeToken: "resume", Members: members, RosterVersion: 2,
-		Rights: protocol.Rights{CanPublish: true, CanSendData: true},
+		MemberID: ownID, ResumeToken: "resume", Members: members, RosterVersion: 2, Rights: protocol.Rights{CanSendData: true},
 	}})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -49,19 +50,12 @@ func newMedia(session *session, keys secure.Keys) (*media, error) {
 	if session.selectedAddress.Addr().Is6() {
 		uplinkConfig.PacketOverhead = keys.GetRTPOverhead() + ipv6Overhead
 	}
-	if session.description.Layout.IsExtended {
-		uplinkConfig.FallbackMID = session.description.Layout.GetFallbackCameraIndex()
-	}
 	m.sender = uplink.New(client.loop, client.environment.Random, uplinkConfig, m)
 	m.sender.SetPublishing(client.publishing)
 	if session.encodings != nil {
 		m.sender.SetEncodings(*session.encodings)
 	}
-	downlinkConfig.FallbackSlots = session.description.Layout.CountFallbackSlots()
-	downlinkConfig.VideoSlots = session.description.Layout.VideoSlots + downlinkConfig.FallbackSlots
-	if client.config.HandleShownFrame != nil {
-		downlinkConfig.HandleVideoFrame = client.handleVideoFrame
-	}
+	downlinkConfig.VideoSlots = client.config.VideoSlots
 	m.receiver = downlink.New(client.loop, client.environment.Random, downlinkConfig, m.sender, m)
 	m.receiver.SetEpoch(session.epoch)
 	return m, nil
@@ -70,12 +64,6 @@ func newMedia(session *session, keys secure.Keys) (*media, error) {
 func (m *media) close() {
 	m.sender.Close()
 	m.receiver.Close()
-	m.session.client.display.Reset()
-}
-
-func (c *Client) handleVideoFrame(frame *downlink.VideoFrame) {
-	c.config.Downlink.HandleVideoFrame(frame)
-	c.display.HandleFrame(frame, c.session.epoch)
 }
 
 // SendRTP implements uplink.Output.
@@ -99,10 +87,7 @@ func (m *media) handleRTP(packet []byte) {
 	}
 	if plaintext, err := m.cipher.DecryptRTP(m.receiveBuffer[:0], packet); err == nil {
 		m.receiver.HandleRTP(plaintext)
-		m.session.client.supervisor.handlePacket()
-		if kind == profile.StreamBeacon {
-			m.session.client.supervisor.handleBeacon(plaintext)
-		}
+		m.session.client.watchdog.handleRTP(kind != profile.StreamRTX)
 	}
 }
 
@@ -115,7 +100,17 @@ func (m *media) handleRTCP(packet []byte) {
 	m.sender.HandleRTCP(plaintext)
 	if epoch, _, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[rtcpSSRCOffset:])); epoch == m.session.epoch {
 		m.receiver.HandleRTCP(plaintext)
-		m.session.client.supervisor.handlePacket()
+		m.session.client.watchdog.handlePacket(hasTransportFeedback(plaintext))
+	}
+}
+
+func hasTransportFeedback(compound []byte) bool {
+	for {
+		packet, rest, err := rtppacket.ParseRTCP(compound)
+		if err != nil || packet.Kind == rtppacket.KindTransportFeedback {
+			return err == nil
+		}
+		compound = rest
 	}
 }
 
@@ -130,9 +125,6 @@ func (c *Client) getSender() *uplink.Sender {
 // encoded. Pictures are dropped while no session is connected.
 func (c *Client) PollEncoderTarget(source protocol.Source) uplink.EncoderTarget {
 	if sender := c.getSender(); sender != nil {
-		if source == protocol.SourceFallback && c.supervisor.watchdog.IsDownlinkStalled(c.loop.Now()) {
-			sender.RefreshFallback()
-		}
 		return sender.PollEncoderTarget(source)
 	}
 	return uplink.EncoderTarget{IsDropped: true}
@@ -149,6 +141,9 @@ func (c *Client) SendVideo(frame *uplink.VideoFrame) {
 func (c *Client) SendAudio(frame *uplink.AudioFrame) {
 	if sender := c.getSender(); sender != nil {
 		sender.SendAudio(frame)
+		if frame.Level <= profile.SpeechLevel && c.publishing.Microphone {
+			c.watchdog.recovery.handleOwnSpeech()
+		}
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
 
@@ -38,8 +38,7 @@ type pair struct {
 	nomination uint32
 	// isTriggered means that a request arrived while the pair was unwritable.
 	isTriggered bool
-	// isUnconfirmed lasts from a restart or a change of address until a response.
-	// A browser has a new, unwritable pair then.
+	// isUnconfirmed lasts from a restart or a change of address until a response. A browser has a new, unwritable pair then.
 	isUnconfirmed   bool
 	checkCount      int
 	responseCount   int

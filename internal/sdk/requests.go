@@ -6,9 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -19,7 +17,7 @@ const (
 	// leave a part of that limit for pings, answers and rejoins.
 	requestInterval  = 25 * time.Millisecond
 	requestBurst     = 100
-	rosterChangeCost = 10
+	updateCost       = 10
 	dataBytesPerCost = 2 << 10
 )
 
@@ -28,15 +26,15 @@ var ErrDataBacklog = fmt.Errorf("%d data messages are unacknowledged", maxPendin
 
 // requests holds what the client must repeat after each Joined.
 type requests struct {
-	joinID          string
-	isLeaving       bool
-	subscription    *protocol.Subscription
-	updateSequence  uint32
-	pendingUpdate   *protocol.Update
-	commandSequence uint32
-	pendingCommands []*pendingCommand
-	dataSequence    uint32
-	pendingData     []*protocol.Data
+	joinID         string
+	isLeaving      bool
+	subscription   *protocol.Subscription
+	updateSequence uint32
+	pendingUpdate  *protocol.Update
+	// acknowledgedVersion separates the client's own updates from later ones by the server.
+	acknowledgedVersion uint64
+	dataSequence        uint32
+	pendingData         []*protocol.Data
 	// lastDataSequences discards what a sender repeats to a new owner.
 	lastDataSequences map[protocol.MemberID]uint32
 	lastDataIndex     uint64
@@ -44,7 +42,6 @@ type requests struct {
 	// These fields describe what was sent since the latest Joined.
 	isSubscriptionSent, isUpdateSent, isLeaveSent bool
 	sentDataCount                                 int
-	limiter                                       *rate.Limiter
 	nextSendTime                                  eventloop.Time
 	flushTimer                                    *eventloop.Timer
 }
@@ -54,16 +51,9 @@ func (c *Client) SetPublishing(publishing protocol.Publishing) {
 	if c.isClosed || c.requests.isLeaving {
 		return
 	}
-	if c.memberID != 0 && !c.rights.CanPublish && publishing != (protocol.Publishing{}) {
-		refusal := protocol.Error{Code: protocol.ErrorForbidden, Message: "the member does not have the publish right"}
-		c.emit(Refused{Error: refusal})
-		return
-	}
 	c.applyPublishing(publishing)
 	c.requests.updateSequence++
-	update := &protocol.Update{
-		Sequence: c.requests.updateSequence, Publishing: publishing, RosterVersion: c.roster.version,
-	}
+	update := &protocol.Update{Sequence: c.requests.updateSequence, Publishing: publishing}
 	c.requests.pendingUpdate, c.requests.isUpdateSent = update, false
 	c.flushRequests()
 	c.emit(UpdateRequested{Update: *update})
@@ -78,10 +68,7 @@ func (c *Client) applyPublishing(publishing protocol.Publishing) {
 
 // SetSubscription replaces the tiles that the client shows. It keeps subscription.Tiles.
 func (c *Client) SetSubscription(subscription protocol.Subscription) {
-	subscription.OmitsFallback = c.config.HandleShownFrame == nil
-	subscription.AcceptsParity = !subscription.OmitsFallback
 	c.requests.subscription, c.requests.isSubscriptionSent = &subscription, false
-	c.supervisor.watchdog.HandleSubscription(c.loop.Now())
 	c.flushRequests()
 }
 
@@ -121,11 +108,7 @@ func (c *Client) validateData(data *protocol.Data) error {
 // repeatRequests marks every unacknowledged request as unsent.
 func (c *Client) repeatRequests() {
 	requests := &c.requests
-	requests.isSubscriptionSent, requests.isUpdateSent, requests.isLeaveSent, requests.sentDataCount = false, false,
-		false, 0
-	for _, pending := range requests.pendingCommands {
-		pending.isSent = false
-	}
+	requests.isSubscriptionSent, requests.isUpdateSent, requests.isLeaveSent, requests.sentDataCount = false, false, false, 0
 	c.flushRequests()
 }
 
@@ -143,24 +126,19 @@ func (c *Client) flushRequests() {
 		if message == nil {
 			return
 		}
-		reservation := requests.limiter.ReserveN(now.ToStandard(), cost)
-		requests.nextSendTime = now.Add(reservation.DelayFrom(now.ToStandard()))
+		requests.nextSendTime = max(requests.nextSendTime, now.Add(-requestBurst*requestInterval)).Add(time.Duration(cost) * requestInterval)
 		c.signalling.send(message)
 	}
 }
 
 func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
-	commandIndex := slices.IndexFunc(r.pendingCommands, func(p *pendingCommand) bool { return !p.isSent })
 	switch {
 	case r.subscription != nil && !r.isSubscriptionSent:
 		r.isSubscriptionSent = true
 		return &protocol.ClientMessage{Subscribe: r.subscription}, 1
 	case r.pendingUpdate != nil && !r.isUpdateSent:
 		r.isUpdateSent = true
-		return &protocol.ClientMessage{Update: r.pendingUpdate}, rosterChangeCost
-	case commandIndex >= 0:
-		r.pendingCommands[commandIndex].isSent = true
-		return &protocol.ClientMessage{Command: &r.pendingCommands[commandIndex].command}, rosterChangeCost
+		return &protocol.ClientMessage{Update: r.pendingUpdate}, updateCost
 	case r.sentDataCount < len(r.pendingData):
 		data := r.pendingData[r.sentDataCount]
 		r.sentDataCount++
@@ -175,11 +153,7 @@ func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
 
 func (c *Client) handleAck(ack protocol.Ack) {
 	if pending := c.requests.pendingUpdate; pending != nil && ack.UpdateSequence >= pending.Sequence {
-		c.requests.pendingUpdate = nil
-	}
-	if ack.CommandSequence != 0 {
-		c.requests.finishCommand(ack.CommandSequence, nil)
-		return
+		c.requests.pendingUpdate, c.requests.acknowledgedVersion = nil, ack.RosterVersion
 	}
 	c.emit(Acknowledged{Ack: ack})
 	if ack.HasLeft {
@@ -192,10 +166,7 @@ func (c *Client) handleData(data protocol.Data) {
 	requests.lastDataIndex = max(requests.lastDataIndex, data.Index)
 	if data.From == c.memberID {
 		for len(requests.pendingData) > 0 && requests.pendingData[0].Sequence <= data.Sequence {
-			sent := *requests.pendingData[0]
-			sent.From = c.memberID
 			requests.pendingData, requests.sentDataCount = requests.pendingData[1:], max(0, requests.sentDataCount-1)
-			c.emit(DataSent{Data: sent})
 		}
 		return
 	}

@@ -1,11 +1,10 @@
 package sdk
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -14,9 +13,8 @@ const syncInterval = 500 * time.Millisecond
 
 // roster is the client's copy of the room's roster.
 type roster struct {
-	members     []protocol.Member
-	version     uint64
-	provisional []protocol.MemberPublishing
+	members []protocol.Member
+	version uint64
 	// isShared means that members has been handed out and must be copied before a change.
 	isShared     bool
 	nextSyncTime eventloop.Time
@@ -31,22 +29,16 @@ func (r *roster) getSnapshot() []protocol.Member {
 	return r.members
 }
 
-func (r *roster) findMember(id protocol.MemberID) (index int, isFound bool) {
-	return slices.BinarySearchFunc(r.members, id, func(member protocol.Member, id protocol.MemberID) int {
-		return cmp.Compare(member.ID, id)
-	})
-}
-
 func (r *roster) applyChange(change protocol.RosterChange) {
 	if r.isShared {
 		r.members, r.isShared = slices.Clone(r.members), false
 	}
 	r.version = change.Version
-	index, isFound := r.findMember(change.Member.ID)
+	index := slices.IndexFunc(r.members, func(member protocol.Member) bool { return member.ID == change.Member.ID })
 	switch {
 	case change.Kind == protocol.ChangeJoin:
 		r.members = append(r.members, change.Member)
-	case !isFound:
+	case index < 0:
 	case change.Kind == protocol.ChangeLeave:
 		r.members = slices.Delete(r.members, index, index+1)
 	default:
@@ -63,91 +55,25 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 			c.requestMissingChanges(change.Version)
 			return
 		}
-		previous := c.roster.getPublishing(change.Member.ID)
 		c.roster.applyChange(change)
-		if change.Member.Publishing.Camera || change.Member.Publishing.Screen {
-			c.addMissingSlots()
-		}
-		if change.Member.ID == c.memberID {
-			c.applyOwnChange(change)
+		if change.Kind == protocol.ChangeUpdate && change.Member.ID == c.memberID &&
+			c.requests.pendingUpdate == nil && change.Version > c.requests.acknowledgedVersion {
+			c.applyMute(change.Member.Publishing)
 		}
 		c.emit(RosterChanged{Change: change})
-		if change.Kind == protocol.ChangeUpdate {
-			c.reportPublishing(change.Member.ID, previous)
-		}
 		if change.Kind == protocol.ChangeLeave {
 			c.handleMemberLeft(change)
 		}
 	}
 }
 
-func (c *Client) applyOwnChange(change protocol.RosterChange) {
-	if change.HasNewRights {
-		c.setRights(change.Member.Rights)
-	}
-	if change.Muted != nil {
-		c.applyMute(*change.Muted)
-	}
-}
-
-func (c *Client) setRights(rights protocol.Rights) {
-	hasGainedSubscribe := rights.CanSubscribe && !c.rights.CanSubscribe
-	c.rights = rights
-	if !rights.CanPublish {
-		c.applyMute(c.publishing)
-	}
-	if hasGainedSubscribe {
-		c.requests.isSubscriptionSent = false
-		c.flushRequests()
-	}
-}
-
-// applyMute turns off the sources that the server has turned off, also in an update that may have to be repeated.
-func (c *Client) applyMute(sources protocol.Publishing) {
-	c.applyPublishing(c.publishing.RemoveSources(sources))
-	if c.requests.pendingUpdate != nil {
-		c.SetPublishing(c.publishing)
-	}
-}
-
-// getPublishing returns what a member publishes, including an update that waits for the store.
-func (r *roster) getPublishing(id protocol.MemberID) protocol.Publishing {
-	index, isFound := r.findMember(id)
-	if !isFound {
-		return protocol.Publishing{}
-	}
-	for _, member := range r.provisional {
-		if member.ID == id {
-			return member.Publishing
-		}
-	}
-	return r.members[index].Publishing
-}
-
-// ListMembers returns a copy of the roster, with the updates that wait for the store.
-func (c *Client) ListMembers() []protocol.Member {
-	members := slices.Clone(c.roster.members)
-	for index := range members {
-		members[index].Publishing = c.roster.getPublishing(members[index].ID)
-	}
-	return members
-}
-
-func (c *Client) setProvisional(provisional []protocol.MemberPublishing) {
-	if slices.Equal(provisional, c.roster.provisional) {
-		return
-	}
-	previousMembers := c.ListMembers()
-	c.roster.provisional = provisional
-	for _, member := range previousMembers {
-		c.reportPublishing(member.ID, member.Publishing)
-	}
-}
-
-func (c *Client) reportPublishing(id protocol.MemberID, previous protocol.Publishing) {
-	if publishing := c.roster.getPublishing(id); publishing != previous {
-		c.emit(PublishingChanged{MemberID: id, Publishing: publishing})
-	}
+// applyMute turns off the sources that the server has turned off. The server can turn none on.
+func (c *Client) applyMute(committed protocol.Publishing) {
+	c.applyPublishing(protocol.Publishing{
+		Microphone: c.publishing.Microphone && committed.Microphone,
+		Camera:     c.publishing.Camera && committed.Camera,
+		Screen:     c.publishing.Screen && committed.Screen,
+	})
 }
 
 func (c *Client) handleMemberLeft(change protocol.RosterChange) {

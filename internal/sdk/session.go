@@ -1,34 +1,27 @@
 package sdk
 
 import (
-	"bytes"
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/sdp"
 	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// maxEarlyPackets bounds session.earlyPackets.
-const maxEarlyPackets = 32
-
 // session is one peer connection. It lasts through takeovers and ICE restarts.
 type session struct {
-	client *Client
-	id     uint64
-	answer *protocol.Answer
-	// description is that of the first offer.
-	description     sdp.Offer
-	agent           *agent
-	selectedAddress netip.AddrPort
-	handshake       secure.Handshake
-	// earlyPackets holds the RTP packets since the latest DTLS datagram. A node sends media right behind
-	// its last flight, which a browser processes at once, and a Handshake on another goroutine.
-	earlyPackets [][]byte
+	client            *Client
+	id                uint64
+	answer            *protocol.Answer
+	remoteFingerprint string
+	agent             *agent
+	selectedAddress   netip.AddrPort
+	handshake         secure.Handshake
 	// isPassive means that the client is the DTLS server.
 	isPassive bool
 	encodings *protocol.Encodings
@@ -52,50 +45,22 @@ type node struct {
 	addresses []netip.AddrPort
 }
 
-// handleMediaMessage keeps the messages in order behind an offer that takes time to apply.
 func (c *Client) handleMediaMessage(message *protocol.ServerMessage) {
-	now := c.loop.Now()
-	if offer := message.Offer; offer != nil {
-		// This check must precede the apply delay, during which a later owner's nomination and Joined can arrive.
-		if c.session != nil && c.session.isOwnerReplaced(offer) {
-			c.supervisor.handleFailure(RejoinOwnerLost, "")
-			return
-		}
-		if c.session != nil && offer.SessionID == c.session.id {
-			c.supervisor.watchdog.HandleRestart(now)
-		}
-		if c.session == nil || offer.SessionID > c.session.id {
-			c.sectionCount = c.countSections(0)
-			c.schedulePartialAnswer(offer)
-		}
-		c.startNegotiation()
-	}
-	if now >= c.applyEndTime {
-		c.applyMediaMessage(message)
-	} else {
-		c.loop.NewTimer(func() { c.applyMediaMessage(message) }).SetAt(c.applyEndTime)
-	}
-}
-
-func (c *Client) applyMediaMessage(message *protocol.ServerMessage) {
 	session := c.session
 	switch {
-	case c.isClosed:
 	case message.Offer != nil:
-		c.handleOffer(message.Offer, c.sendAnswer)
+		c.handleOffer(message.Offer)
 	case session == nil:
 	case message.Takeover != nil:
 		session.promoteStandby(profile.Epoch(message.Takeover.Epoch))
-		if message.Takeover.IsPlanned && !c.isClosed {
-			c.emit(HandedOver{Epoch: profile.Epoch(message.Takeover.Epoch)})
-		}
+		c.watchdog.recovery.handleFailureAge(c.watchdog.takeoverTime, time.Duration(message.Takeover.FailureAgeMillis)*time.Millisecond)
 		if message.Takeover.IsDrain && !c.isClosed {
 			c.emit(NodeDrained{Epoch: profile.Epoch(message.Takeover.Epoch)})
 		}
 	case message.Revoke != nil:
 		session.revokeStandby(profile.Epoch(message.Revoke.Epoch))
 	case message.Rejoin != nil && (message.Rejoin.SessionID == 0 || message.Rejoin.SessionID >= session.id):
-		c.supervisor.handleFailure(RejoinServer, message.Rejoin.Reason)
+		c.watchdog.requestRejoin(RejoinServer, message.Rejoin.Reason)
 	case message.Encodings != nil:
 		session.encodings = message.Encodings
 		if session.isConnected() {
@@ -104,61 +69,55 @@ func (c *Client) applyMediaMessage(message *protocol.ServerMessage) {
 	}
 }
 
-func (c *Client) sendAnswer(answer *protocol.Answer) {
-	c.signalling.send(&protocol.ClientMessage{Answer: answer})
-}
-
-func (c *Client) handleOffer(offer *protocol.Offer, sendAnswer func(*protocol.Answer)) {
+func (c *Client) handleOffer(offer *protocol.Offer) {
 	current := c.session
+	if current != nil && current.isOwnerReplaced(offer) {
+		c.watchdog.requestRejoin(RejoinOwnerLost, "")
+		return
+	}
 	if c.config.IsSignallingOnly || c.requests.isLeaving || current != nil && current.isStale(offer) {
 		return
 	}
 	if current != nil && offer.SessionID == current.id && offer.Generation == current.answer.Generation {
-		sendAnswer(current.answer)
+		c.signalling.send(&protocol.ClientMessage{Answer: current.answer})
 		return
 	}
-	description, owner, standbys, err := c.parseOffer(offer)
+	description, owner, standbys, err := parseOffer(offer)
 	if err != nil {
-		c.closeWithError(&protocol.Error{
-			Code: protocol.ErrorBadRequest, Message: "invalid offer: " + err.Error(), IsFatal: true,
-		})
+		c.closeWithError(&protocol.Error{Code: protocol.ErrorBadRequest, Message: "invalid offer: " + err.Error(), IsFatal: true})
 		return
 	}
 	if current != nil && offer.SessionID == current.id {
-		current.applyOffer(offer, &description, owner, standbys, sendAnswer)
+		current.applyOffer(offer, &description, owner, standbys)
 		return
 	}
 	if current != nil {
-		c.supervisor.handleFailure(RejoinServer, "offer of a new session")
+		if c.watchdog.state != rejoinRequested {
+			c.watchdog.requestRejoin(RejoinServer, "offer of a new session")
+		}
 		if c.session != current {
 			return // The event handler left the room.
 		}
 		c.closeSession()
 	}
-	next := &session{
-		client: c, id: offer.SessionID, description: description, owner: owner, isPassive: offer.AllowsPassive,
-	}
+	next := &session{client: c, id: offer.SessionID, remoteFingerprint: description.Fingerprint, owner: owner, isPassive: offer.AllowsPassive}
 	next.agent = newAgent(&c.environment, next.handleAgentChange)
 	next.applyTimer = c.loop.NewTimer(next.applySelectedOffer)
 	c.session = next
-	c.supervisor.handleSessionStart()
+	c.watchdog.handleSessionStart()
 	if current != nil && current.protection.IsProtected {
 		c.emit(ProtectionChanged{})
 	}
 	c.emit(SessionStarted{SessionID: offer.SessionID, Epoch: owner.epoch, Addresses: owner.addresses})
 	if c.session == next {
-		next.applyOffer(offer, &description, owner, standbys, sendAnswer)
+		next.applyOffer(offer, &description, owner, standbys)
 	}
 }
 
 // isOwnerReplaced reports whether the room has returned to an earlier owner,
-// because the node that took over died before its claim was committed. While that node sends media,
-// the offer is from a replaced owner, which a gateway behind the same partition still follows.
+// because the node that took over died before its claim was committed.
 func (s *session) isOwnerReplaced(offer *protocol.Offer) bool {
-	supervisor := &s.client.supervisor
-	lacksMedia := supervisor.isSilent() || s.client.loop.Now() >= supervisor.watchdog.GetDeadline()
-	return s.hasJoinedSinceTakeover && lacksMedia &&
-		offer.SessionID == s.id && profile.Epoch(offer.Epoch) < s.owner.epoch
+	return s.hasJoinedSinceTakeover && offer.SessionID == s.id && profile.Epoch(offer.Epoch) < s.owner.epoch
 }
 
 func (s *session) isStale(offer *protocol.Offer) bool {
@@ -166,14 +125,9 @@ func (s *session) isStale(offer *protocol.Offer) bool {
 		offer.SessionID == s.id && (offer.Generation < s.answer.Generation || profile.Epoch(offer.Epoch) < s.owner.epoch)
 }
 
-func (c *Client) parseOffer(offer *protocol.Offer) (description sdp.Offer, owner node, standbys []node, err error) {
-	if offer.IsFragment && c.session != nil && c.session.id == offer.SessionID {
-		description = c.session.description
-		description.Epoch = profile.Epoch(offer.Epoch)
-		err = description.ApplyFragment(offer.SDP)
-	} else {
-		description, err = sdp.ParseOffer(offer.SDP)
-	}
+// parseOffer takes each epoch from the SSRCs in the SDP, as a browser does.
+func parseOffer(offer *protocol.Offer) (description sdp.Offer, owner node, standbys []node, err error) {
+	description, err = sdp.ParseOffer(offer.SDP)
 	owner.epoch = description.Epoch
 	for _, candidate := range description.Candidates {
 		owner.addresses = append(owner.addresses, candidate.Address)
@@ -184,35 +138,32 @@ func (c *Client) parseOffer(offer *protocol.Offer) (description sdp.Offer, owner
 			address, addressErr := netip.ParseAddrPort(text)
 			standby.addresses, err = append(standby.addresses, address), cmp.Or(err, addressErr)
 		}
-		owner.addresses = slices.DeleteFunc(owner.addresses, func(address netip.AddrPort) bool {
-			return slices.Contains(standby.addresses, address)
-		})
+		owner.addresses = slices.DeleteFunc(owner.addresses, func(address netip.AddrPort) bool { return slices.Contains(standby.addresses, address) })
 		standbys = append(standbys, standby)
 	}
 	if offer.Standby != nil {
-		addStandby(profile.Epoch(offer.Standby.Epoch), offer.Standby.Addresses)
+		held, heldErr := sdp.ParseOffer(offer.Standby.SDP)
+		err = cmp.Or(err, heldErr)
+		addStandby(held.Epoch, offer.Standby.Addresses)
 	}
 	if second := offer.SecondStandby; second != nil {
-		addStandby(profile.Epoch(second.Epoch), second.Addresses)
+		epoch, _, _ := profile.ParseSSRC(owner.epoch.GetRTCPSSRC() + second.SSRCOffset)
+		addStandby(epoch, second.Addresses)
 	}
 	return description, owner, standbys, err
 }
 
-func (s *session) applyOffer(
-	offer *protocol.Offer, description *sdp.Offer, owner node, standbys []node, sendAnswer func(*protocol.Answer),
-) {
+func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owner node, standbys []node) {
 	client := s.client
 	username, password := s.agent.restart(description)
 	capabilities := client.config.Downlink.Capabilities
 	capabilities.IsDTLSPassive = s.isPassive
-	transport := sdp.Transport{
-		Username: username, Password: password, Fingerprint: client.environment.Crypto.GetFingerprint(),
-	}
-	s.answer = &protocol.Answer{SessionID: s.id, Generation: offer.Generation, SDP: sdp.BuildFragment(transport, nil)}
-	if !offer.IsFragment {
-		s.answer.SDP = sdp.BuildAnswer(sdp.Answer{Transport: transport, Capabilities: capabilities}, description.Layout)
-	}
-	sendAnswer(s.answer)
+	s.answer = &protocol.Answer{SessionID: s.id, Generation: offer.Generation, SDP: sdp.BuildAnswer(sdp.Answer{
+		Transport:    sdp.Transport{Username: username, Password: password, Fingerprint: client.environment.Crypto.GetFingerprint()},
+		Capabilities: capabilities,
+	}, description.VideoSlots)}
+	client.signalling.send(&protocol.ClientMessage{Answer: s.answer})
+	client.watchdog.answerTime = client.loop.Now()
 	isTakeover := owner.epoch > s.owner.epoch
 	s.owner, s.standbys = owner, standbys
 	s.setEpoch(owner.epoch)
@@ -227,17 +178,15 @@ func (s *session) isConnected() bool { return s.media != nil }
 func (s *session) handleDatagram(source netip.AddrPort, payload []byte) {
 	switch kind := secure.ClassifyPacket(payload); {
 	case kind == secure.PacketSTUN:
-		s.agent.handleSTUN(source, payload)
+		if p := s.agent.handleSTUN(source, payload); p != nil && slices.Contains(s.owner.addresses, source) {
+			s.client.watchdog.handlePacket(!s.isConnected())
+		}
 	case kind == secure.PacketUnknown || !s.agent.acceptData(source):
 	case kind == secure.PacketDTLS:
-		s.earlyPackets = nil
 		if s.handshake != nil {
 			s.handshake.HandlePacket(payload)
 		}
 	case !s.isConnected():
-		if kind == secure.PacketRTP && len(s.earlyPackets) < maxEarlyPackets {
-			s.earlyPackets = append(s.earlyPackets, bytes.Clone(payload))
-		}
 	case kind == secure.PacketRTP:
 		s.media.handleRTP(payload)
 	default:
@@ -253,7 +202,7 @@ func (s *session) startHandshake() {
 		role = secure.RoleServer
 	}
 	s.handshake = s.client.environment.Crypto.StartHandshake(secure.HandshakeConfig{
-		Role: role, RemoteFingerprint: s.description.Fingerprint, Send: s.agent.send, HandleResult: s.handleHandshakeResult,
+		Role: role, RemoteFingerprint: s.remoteFingerprint, Send: s.agent.send, HandleResult: s.handleHandshakeResult,
 	})
 }
 
@@ -267,18 +216,12 @@ func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
 		s.media, err = newMedia(s, keys)
 	}
 	if err != nil {
-		s.client.supervisor.handleFailure(RejoinConnectFailure, err.Error())
+		s.client.watchdog.requestRejoin(RejoinConnectFailure, err.Error())
 		return
 	}
-	s.client.supervisor.watchdog.HandleConnectivity(s.client.loop.Now())
+	s.client.watchdog.handleConnected()
 	s.client.emit(SessionConnected{SessionID: s.id, SRTPProfile: keys.Profile, KeyingMaterial: keys.Material})
 	s.updateProtection()
-	for _, packet := range s.earlyPackets {
-		if s.client.session == s {
-			s.media.handleRTP(packet)
-		}
-	}
-	s.earlyPackets = nil
 }
 
 func (c *Client) closeSession() {
@@ -287,7 +230,7 @@ func (c *Client) closeSession() {
 		return
 	}
 	c.session = nil
-	c.supervisor.timer.Stop()
+	c.watchdog.handleSessionEnd()
 	session.agent.checkTimer.Stop()
 	session.applyTimer.Stop()
 	if session.handshake != nil {

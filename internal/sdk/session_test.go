@@ -2,13 +2,11 @@ package sdk
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
@@ -20,12 +18,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-const (
-	oneWayDelay = 20 * time.Millisecond
-	applyDelay  = 25 * time.Millisecond
-)
-
-var absentSenders = []beacon.Sender{{MemberID: 1, Publishing: protocol.Publishing{Microphone: true}}}
+const oneWayDelay = 20 * time.Millisecond
 
 // testNode is a real media worker, whose control loop is played by the test.
 type testNode struct {
@@ -43,19 +36,12 @@ type call struct {
 	owner, standby *testNode
 	generations    []mediaplane.ICEGeneration
 	clientAddress  netip.AddrPort
-	senders        []beacon.Sender
-	hasBeacon      bool
+	audioLevel     uint8
 	random         *rand.Rand
 }
 
-func newCall(t *testing.T) *call { return startCall(t, true) }
-
-func startCall(t *testing.T, hasBeacon bool) *call {
-	c := &call{
-		fixture: newJoinedFixture(t), clientAddress: netip.MustParseAddrPort("192.0.2.9:9"),
-		random: rand.New(rand.NewPCG(3, 4)),
-	}
-	c.hasBeacon, c.client.config.GetApplyDelay = hasBeacon, func(int) time.Duration { return applyDelay }
+func newCall(t *testing.T) *call {
+	c := &call{fixture: newJoinedFixture(t), clientAddress: netip.MustParseAddrPort("192.0.2.9:9"), random: rand.New(rand.NewPCG(3, 4))}
 	c.owner, c.standby = c.newNode(1), c.newNode(2)
 	c.handleDatagram = func(destination netip.AddrPort, payload []byte) {
 		source, packet := ice.Endpoint{Address: c.clientAddress}, bytes.Clone(payload)
@@ -66,15 +52,14 @@ func startCall(t *testing.T, hasBeacon bool) *call {
 		}
 	}
 	c.loop.RunEvery(20*time.Millisecond, func() {
-		c.client.SendAudio(&uplink.AudioFrame{CaptureTime: c.loop.Now(), Data: []byte{1, 2, 3}})
+		c.client.SendAudio(&uplink.AudioFrame{CaptureTime: c.loop.Now(), Level: c.audioLevel, Data: []byte{1, 2, 3}})
 	})
 	c.sendOffer(c.owner)
-	c.runWithHeartbeats(time.Second)
+	c.runWithHeartbeats(time.Second, true)
 	c.sendOffer(c.owner, c.standby)
-	c.runWithHeartbeats(2 * time.Second)
+	c.runWithHeartbeats(2*time.Second, true)
 	expectEqual(t, "connected sessions", 1, len(getEvents[SessionConnected](c.fixture)))
-	expectEqual(t, "protection", ProtectionChanged{IsProtected: true, StandbyAddress: c.standby.address},
-		getEvents[ProtectionChanged](c.fixture)[0])
+	expectEqual(t, "protection", ProtectionChanged{IsProtected: true, StandbyAddress: c.standby.address}, getEvents[ProtectionChanged](c.fixture)[0])
 	return c
 }
 
@@ -97,38 +82,25 @@ func (c *call) newNode(epoch profile.Epoch) *testNode {
 		},
 	})
 	node.HandleCommand(mediaplane.OpenRoom{Room: node.room, IsStandby: epoch > 1})
-	c.loop.RunEvery(50*time.Millisecond, func() {
-		term := beacon.Term{End: c.loop.Now()}
-		proof := beacon.Proof{Ownership: []beacon.Term{term}, Roster: term, Senders: c.senders}
-		node.HandleCommand(mediaplane.SetProof{Room: node.room, Proof: proof})
-	})
 	return node
 }
 
 func (c *call) sendOffer(nodes ...*testNode) {
-	generation := mediaplane.ICEGeneration{Generation: uint32(len(c.generations) + 1)}
+	generation := mediaplane.ICEGeneration{Generation: uint32(len(nodes))}
 	generation.LocalUsername, generation.LocalPassword = ice.NewCredentials(c.random)
 	config := sdp.OfferConfig{
-		Transport: sdp.Transport{
-			Username: generation.LocalUsername, Password: generation.LocalPassword, Fingerprint: c.owner.suite.GetFingerprint(),
-		},
-		SessionID: 1, Generation: generation.Generation, Epoch: 1,
-		Layout: profile.Layout{VideoSlots: protocol.DefaultVideoSlots, IsExtended: c.hasBeacon},
+		Transport: sdp.Transport{Username: generation.LocalUsername, Password: generation.LocalPassword, Fingerprint: c.owner.suite.GetFingerprint()},
+		SessionID: 1, Generation: generation.Generation, Epoch: 1, VideoSlots: protocol.DefaultVideoSlots,
 	}
 	for _, node := range nodes {
-		config.Nodes = append(config.Nodes, sdp.Node{
-			Epoch: node.room.Epoch, Candidates: []ice.Candidate{{Address: node.address, Protocol: ice.ProtocolUDP}},
-		})
+		config.Nodes = append(config.Nodes, sdp.Node{Epoch: node.room.Epoch, Candidates: []ice.Candidate{{Address: node.address, Protocol: ice.ProtocolUDP}}})
 	}
 	offer := &protocol.Offer{SessionID: 1, Generation: generation.Generation, Epoch: 1, SDP: sdp.BuildOffer(config)}
 	if len(nodes) > 1 {
 		config.Epoch = 2
-		offer.Standby = &protocol.StandbyOffer{
-			Epoch: 2, SDP: sdp.BuildOffer(config), Addresses: []string{c.standby.address.String()},
-		}
+		offer.Standby = &protocol.StandbyOffer{Epoch: 2, SDP: sdp.BuildOffer(config), Addresses: []string{c.standby.address.String()}}
 	}
 	c.receive(protocol.ServerMessage{Offer: offer})
-	c.loop.RunFor(applyDelay + time.Millisecond)
 	answer, err := sdp.ParseAnswer(c.client.session.answer.SDP)
 	expectEqual(c.t, "ParseAnswer error", nil, err)
 	generation.RemoteUsername, generation.RemotePassword = answer.Username, answer.Password
@@ -138,15 +110,14 @@ func (c *call) sendOffer(nodes ...*testNode) {
 			Key: mediaplane.SessionKey{Room: node.room, MemberID: ownID, SessionID: 1}, VideoSlots: protocol.DefaultVideoSlots,
 			Rights: protocol.Rights{CanPublish: true, CanSubscribe: true}, Publishing: protocol.Publishing{Microphone: true},
 			ICE: c.generations, RemoteFingerprint: answer.Fingerprint, Replica: c.owner.replica,
-			Capabilities: profile.Capabilities{HasBeacon: c.hasBeacon}, RejoinCount: c.getRejoinRequestCount(),
 		})
 	}
 }
 
-func (c *call) runWithHeartbeats(duration time.Duration) {
+func (c *call) runWithHeartbeats(duration time.Duration, isOwnerAlive bool) {
 	for range duration / (100 * time.Millisecond) {
 		c.loop.RunFor(100 * time.Millisecond)
-		c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: true}})
+		c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: isOwnerAlive, IsSilenceReply: true, Epoch: 1}})
 	}
 }
 
@@ -157,16 +128,16 @@ func (c *call) getRejoinRequestCount() int {
 func TestNominationMovesSessionToStandby(t *testing.T) {
 	c := newCall(t)
 	c.owner.isStopped = true
-	c.runWithHeartbeats(300 * time.Millisecond)
+	c.runWithHeartbeats(300*time.Millisecond, false)
 	c.standby.HandleCommand(mediaplane.PromoteRoom{Room: c.standby.room})
 	c.loop.RunFor(oneWayDelay + time.Millisecond)
 	expectEqual(t, "selected address", c.standby.address, c.client.session.selectedAddress)
 	expectEqual(t, "epoch before the held offer is applied", 1, c.client.session.epoch)
-	c.loop.RunFor(applyDelay)
+	c.loop.RunFor(maxApplyDelay)
 	expectEqual(t, "epoch", 2, c.client.session.epoch)
 
 	c.owner.isStopped = false
-	c.runWithHeartbeats(10 * time.Second)
+	c.runWithHeartbeats(10*time.Second, true)
 	expectEqual(t, "selected address after the old owner woke", c.standby.address, c.client.session.selectedAddress)
 	expectEqual(t, "takeovers", 1, len(getEvents[TakenOver](c.fixture)))
 	expectEqual(t, "rejoins", 0, len(getEvents[Rejoining](c.fixture)))
@@ -175,11 +146,30 @@ func TestNominationMovesSessionToStandby(t *testing.T) {
 func TestWatchdogRejoinsWithinOneSecondWhenNoNodeTakesOver(t *testing.T) {
 	c := newCall(t)
 	c.owner.isStopped = true
-	c.runWithHeartbeats(600 * time.Millisecond)
+	c.runWithHeartbeats(700*time.Millisecond, false)
 	expectEqual(t, "early rejoins", 0, len(getEvents[Rejoining](c.fixture)))
-	c.runWithHeartbeats(300 * time.Millisecond)
+	c.runWithHeartbeats(200*time.Millisecond, false)
 	expectEqual(t, "rejoin", Rejoining{SessionID: 1, Cause: RejoinSilence}, getEvents[Rejoining](c.fixture)[0])
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
+}
+
+func TestWatchdogWaitsLongerWhileOwnerIsAlive(t *testing.T) {
+	c := newCall(t)
+	c.owner.isStopped, c.standby.isStopped = true, true
+	c.runWithHeartbeats(maxSilence-200*time.Millisecond, true)
+	expectEqual(t, "early rejoins", 0, len(getEvents[Rejoining](c.fixture)))
+	c.runWithHeartbeats(400*time.Millisecond, true)
+	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
+}
+
+func TestOutageOfOwnLinkKeepsSession(t *testing.T) {
+	c := newCall(t)
+	c.owner.isStopped, c.standby.isStopped = true, true
+	c.loop.RunFor(2 * time.Second)
+	c.owner.isStopped, c.standby.isStopped = false, false
+	c.runWithHeartbeats(2*time.Second, true)
+	expectEqual(t, "cancelled rejoins", 1, len(getEvents[RejoinCancelled](c.fixture)))
+	expectEqual(t, "rejoin requests", 0, c.getRejoinRequestCount())
 }
 
 func TestStandbyLearnsNewClientAddress(t *testing.T) {
@@ -188,10 +178,10 @@ func TestStandbyLearnsNewClientAddress(t *testing.T) {
 	c.client.HandleNetworkChange()
 	c.loop.RunFor(time.Millisecond)
 	c.acknowledgeJoin()
-	c.runWithHeartbeats(time.Second)
+	c.runWithHeartbeats(time.Second, true)
 	c.owner.isStopped = true
 	c.standby.HandleCommand(mediaplane.PromoteRoom{Room: c.standby.room})
-	c.runWithHeartbeats(200 * time.Millisecond)
+	c.runWithHeartbeats(200*time.Millisecond, false)
 	expectEqual(t, "epoch", 2, c.client.session.epoch)
 }
 
@@ -199,7 +189,7 @@ func TestRevokedOfferIsNotApplied(t *testing.T) {
 	c := newCall(t)
 	c.receive(protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: 2}})
 	c.receive(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: 2}})
-	c.runWithHeartbeats(time.Second)
+	c.runWithHeartbeats(time.Second, true)
 	expectEqual(t, "epoch", 1, c.client.session.epoch)
 	expectEqual(t, "is protected", false, c.client.session.protection.IsProtected)
 }
@@ -207,139 +197,44 @@ func TestRevokedOfferIsNotApplied(t *testing.T) {
 func TestLeaveDuringSilenceEndsWatchdog(t *testing.T) {
 	c := newCall(t)
 	c.owner.isStopped = true
-	c.runWithHeartbeats(500 * time.Millisecond)
+	c.runWithHeartbeats(500*time.Millisecond, false)
 	c.client.Leave()
-	c.runWithHeartbeats(2 * time.Second)
+	c.runWithHeartbeats(2*time.Second, false)
 	expectEqual(t, "rejoins", 0, len(getEvents[Rejoining](c.fixture)))
+}
+
+func TestWatchdogRejoinsWhenOwnerDiesDuringSilence(t *testing.T) {
+	c := newCall(t)
+	c.owner.isStopped = true
+	c.runWithHeartbeats(2*time.Second, true)
+	c.loop.RunFor(silenceTimeout)
+	expectEqual(t, "rejoins", 1, len(getEvents[Rejoining](c.fixture)))
 }
 
 func TestWatchdogRejoinsFromOwnerThatReceivesNothing(t *testing.T) {
 	c := newCall(t)
-	c.senders, c.handleDatagram = absentSenders, func(netip.AddrPort, []byte) {}
-	c.runWithHeartbeats(time.Second)
+	c.handleDatagram = func(netip.AddrPort, []byte) {}
+	c.runWithHeartbeats(time.Second, false)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
-}
-
-func TestOfferOfEarlierOwnerCausesRejoinOnlyAfterJoinedAndWithoutMedia(t *testing.T) {
-	c := newCall(t)
-	c.receive(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: 2}})
-	offer := protocol.ServerMessage{Offer: &protocol.Offer{SessionID: 1, Generation: 3, Epoch: 1}}
-	c.receive(offer)
-	c.loop.RunFor(2 * applyDelay)
-	expectEqual(t, "rejoin requests after an offer in flight", 0, c.getRejoinRequestCount())
-	c.acknowledgeJoin()
-	c.client.supervisor.handlePacket()
-	c.receive(offer)
-	expectEqual(t, "rejoin requests while the later owner sends packets", 0, c.getRejoinRequestCount())
-	c.owner.isStopped = true
-	c.loop.RunFor(probeInterval + 100*time.Millisecond)
-	c.receive(offer)
-	c.loop.RunFor(2 * applyDelay)
-	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
-}
-
-func TestTakeoverWhileOfferIsBeingAppliedKeepsSession(t *testing.T) {
-	c := newCall(t)
-	c.client.config.GetApplyDelay = func(int) time.Duration { return 300 * time.Millisecond }
-	c.receive(protocol.ServerMessage{Offer: &protocol.Offer{SessionID: 1, Generation: 3, Epoch: 1}})
-	c.standby.HandleCommand(mediaplane.PromoteRoom{Room: c.standby.room})
-	c.loop.RunFor(200 * time.Millisecond)
-	expectEqual(t, "TakenOver events before the offer is applied", 1, len(getEvents[TakenOver](c.fixture)))
-	c.acknowledgeJoin()
-	c.loop.RunFor(200 * time.Millisecond)
-	expectEqual(t, "rejoin requests", 0, c.getRejoinRequestCount())
-}
-
-func TestOfferOfEarlierOwnerJustAfterNominationKeepsSession(t *testing.T) {
-	c := newCall(t)
-	c.client.config.GetApplyDelay = func(int) time.Duration { return 300 * time.Millisecond }
-	c.owner.isStopped = true
-	c.loop.RunFor(probeInterval)
-	c.standby.HandleCommand(mediaplane.PromoteRoom{Room: c.standby.room})
-	c.loop.RunFor(200 * time.Millisecond)
-	c.acknowledgeJoin()
-	c.receive(protocol.ServerMessage{Offer: &protocol.Offer{SessionID: 1, Generation: 3, Epoch: 1}})
-	expectEqual(t, "rejoin requests", 0, c.getRejoinRequestCount())
-}
-
-func TestOutageOfOwnLinkKeepsSession(t *testing.T) {
-	c := newCall(t)
-	c.owner.isStopped, c.standby.isStopped = true, true
-	c.loop.RunFor(4 * time.Second)
-	c.owner.isStopped, c.standby.isStopped = false, false
-	c.acknowledgeJoin()
-	c.runWithHeartbeats(time.Second)
-	expectEqual(t, "rejoins that ended without an offer", 0, len(getEvents[Rejoined](c.fixture)))
-	c.sendOffer(c.owner, c.standby)
-	c.runWithHeartbeats(3 * time.Second)
-	expectEqual(t, "end of the rejoin", Rejoined{SessionID: 1}, getEvents[Rejoined](c.fixture)[0])
-	expectEqual(t, "rejoins", 1, len(getEvents[Rejoining](c.fixture)))
-	for _, connection := range c.connections {
-		for _, message := range connection.sent {
-			expectEqual(t, "request for a new session", false, message.Rejoin != nil && !message.Rejoin.KeepsSession)
-		}
-	}
 }
 
 func TestRejoinTakesAnotherGatewayWhenBothAreSilent(t *testing.T) {
 	c := newCall(t)
 	c.owner.isStopped = true
-	c.loop.RunFor(replyTimeout + probeInterval + 100*time.Millisecond)
+	c.loop.RunFor(silenceTimeout + probeInterval + 100*time.Millisecond)
 	expectEqual(t, "connection count", 2, len(c.connections))
-	expectEqual(t, "rejoin requests behind the Resume", 1, c.getRejoinRequestCount())
 	c.acknowledgeJoin()
-	expectEqual(t, "rejoin requests after Joined", 2, c.getRejoinRequestCount())
-}
-
-func TestRejoinDialsAfterBackoffWhenDialFails(t *testing.T) {
-	for expectedCount, failConnection := range map[int]func(ConnectionHandler){
-		3: ConnectionHandler.HandleClose,
-		2: func(handler ConnectionHandler) {
-			handler.HandleMessage(&protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorUnavailable}})
-		},
-	} {
-		c := newCall(t)
-		c.owner.isStopped = true
-		c.loop.RunFor(replyTimeout + probeInterval + 100*time.Millisecond)
-		failConnection(c.connections[1].handler)
-		c.loop.RunFor(minBackoff + pollInterval)
-		expectEqual(t, "connection count", expectedCount, len(c.connections))
-	}
-}
-
-func TestRejoinKeepsItsConnectionsUntilALaterOneAttaches(t *testing.T) {
-	c := newCall(t)
-	c.owner.isStopped = true
-	for range 25 {
-		c.loop.RunFor(100 * time.Millisecond)
-		c.connections[0].handler.HandleMessage(&protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
-	}
-	formatClosedStates := func() string {
-		return fmt.Sprint(c.connections[0].isClosed, c.connections[1].isClosed, c.connections[2].isClosed)
-	}
-	expectEqual(t, "connection count", 3, len(c.connections))
-	expectEqual(t, "closed states while no owner is alive", "false false false", formatClosedStates())
-	c.connections[1].handler.HandleMessage(&protocol.ServerMessage{Joined: &protocol.Joined{MemberID: ownID}})
-	expectEqual(t, "closed states after Joined", "true false false", formatClosedStates())
-	c.receive(protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorUnavailable, IsFatal: true}})
-	expectEqual(t, "closed states after a refusal", "true false true", formatClosedStates())
-	expectEqual(t, "SignallingChanged events", 0, len(getEvents[SignallingChanged](c.fixture)))
-}
-
-func TestSessionWithoutBeaconRejoinsOnlyWhenPacketsStop(t *testing.T) {
-	c := startCall(t, false)
-	c.runWithHeartbeats(10 * time.Second)
-	expectEqual(t, "early rejoin requests", 0, c.getRejoinRequestCount())
-	c.owner.isStopped = true
-	c.runWithHeartbeats(time.Second)
+	c.loop.RunFor(recoveryDelay + pollInterval)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
 }
 
-func TestSenderThatHasNotMovedCausesRejoinWithinOneSecond(t *testing.T) {
+func TestOfferOfEarlierOwnerCausesRejoinOnlyAfterJoined(t *testing.T) {
 	c := newCall(t)
-	c.senders, c.owner.isStopped = absentSenders, true
-	c.standby.HandleCommand(mediaplane.PromoteRoom{Room: c.standby.room})
-	c.runWithHeartbeats(time.Second)
-	expectEqual(t, "epoch", 2, c.client.session.epoch)
+	c.receive(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: 2}})
+	offer := protocol.ServerMessage{Offer: &protocol.Offer{SessionID: 1, Generation: 3, Epoch: 1}}
+	c.receive(offer)
+	expectEqual(t, "rejoin requests after an offer in flight", 0, c.getRejoinRequestCount())
+	c.acknowledgeJoin()
+	c.receive(offer)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
 }

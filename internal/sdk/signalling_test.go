@@ -25,9 +25,7 @@ func newChanges(versions ...uint64) protocol.ServerMessage {
 
 func TestRefusedJoinRepeatsRequestIDAfterRetryTime(t *testing.T) {
 	f := newFixture(t)
-	f.receive(protocol.ServerMessage{
-		Error: &protocol.Error{Code: protocol.ErrorNoCapacity, IsFatal: true, RetryAfterMillis: 1500},
-	})
+	f.receive(protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorNoCapacity, IsFatal: true, RetryAfterMillis: 1500}})
 	f.loop.RunFor(2 * time.Second)
 	expectEqual(t, "connection count", 2, len(f.connections))
 	first, second := f.connections[0], f.connections[1]
@@ -51,11 +49,8 @@ func TestSilentGatewayIsReplacedAndIgnored(t *testing.T) {
 	f.receive(newChanges(3))
 	f.loop.RunFor(signallingTimeout + time.Millisecond)
 	expectEqual(t, "old connection is closed", true, f.connections[0].isClosed)
-	expectEqual(t, "resume", protocol.Resume{ResumeToken: "resume", Attempt: 2, RosterVersion: 3},
-		*f.getConnection().sent[0].Resume)
-	f.connections[0].handler.HandleMessage(&protocol.ServerMessage{
-		Error: &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true},
-	})
+	expectEqual(t, "resume", protocol.Resume{ResumeToken: "resume", Attempt: 2, RosterVersion: 3}, *f.getConnection().sent[0].Resume)
+	f.connections[0].handler.HandleMessage(&protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true}})
 	expectEqual(t, "Closed events", 0, len(getEvents[Closed](f)))
 }
 
@@ -120,9 +115,7 @@ func TestSendDataAcceptsMarkupOfTheMaximumSize(t *testing.T) {
 
 func TestSendDataRefusesWhatTheServerWould(t *testing.T) {
 	f := newJoinedFixture(t)
-	for name, text := range map[string]string{
-		"long": strings.Repeat("x", protocol.MaxDataBytes+1), "escaped": strings.Repeat("\x01", protocol.MaxDataBytes),
-	} {
+	for name, text := range map[string]string{"long": strings.Repeat("x", protocol.MaxDataBytes+1), "escaped": strings.Repeat("\x01", protocol.MaxDataBytes)} {
 		if err := f.client.SendData("", text, nil); err == nil || !strings.Contains(err.Error(), "limit") {
 			t.Errorf("SendData(%s text): expected an error that names the limit, actual %v", name, err)
 		}
@@ -144,4 +137,21 @@ func TestLeaveCompletesAJoinInFlight(t *testing.T) {
 	f.receive(protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true, RosterVersion: 3}})
 	expectEqual(t, "acknowledgement", protocol.Ack{HasLeft: true, RosterVersion: 3}, getEvents[Acknowledged](f)[0].Ack)
 	expectEqual(t, "last event", Event(Closed{}), f.events[len(f.events)-1])
+}
+
+func TestServerMuteTurnsSourceOffButOwnOldUpdateDoesNot(t *testing.T) {
+	f := newJoinedFixture(t)
+	receiveUpdate := func(version uint64, publishing protocol.Publishing) {
+		change := protocol.RosterChange{Version: version, Kind: protocol.ChangeUpdate, Member: protocol.Member{ID: ownID, Publishing: publishing}}
+		f.receive(protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: []protocol.RosterChange{change}}})
+	}
+	isOn := protocol.Publishing{Microphone: true}
+	f.client.SetPublishing(protocol.Publishing{})
+	f.client.SetPublishing(isOn)
+	f.receive(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: 2, RosterVersion: 4}})
+	receiveUpdate(3, protocol.Publishing{})
+	receiveUpdate(4, isOn)
+	expectEqual(t, "publishing after own updates", isOn, f.client.publishing)
+	receiveUpdate(5, protocol.Publishing{Camera: true})
+	expectEqual(t, "publishing after the mute", protocol.Publishing{}, f.client.publishing)
 }

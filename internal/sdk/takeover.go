@@ -2,8 +2,15 @@ package sdk
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/media/profile"
+)
+
+// Chromium needs this long to apply a held offer, and drops the new SSRCs meanwhile.
+const (
+	minApplyDelay = 8 * time.Millisecond
+	maxApplyDelay = 26 * time.Millisecond
 )
 
 func (s *session) handleAgentChange() {
@@ -14,17 +21,9 @@ func (s *session) handleAgentChange() {
 	if s.handshake == nil {
 		s.startHandshake()
 	}
-	if epoch := profile.Epoch(selected.nomination); s.findStandby(epoch) >= 0 {
-		// The new owner is not silent, although its other packets count only once its offer is applied.
-		s.client.supervisor.handlePacket()
-		s.promoteStandby(epoch)
-	}
+	s.promoteStandby(profile.Epoch(selected.nomination))
 	if selected.address != s.selectedAddress && s.client.session == s {
 		s.selectedAddress = selected.address
-		if s.isConnected() {
-			// A new owner's keyframe request may be lost, or precede the nomination so that the old owner gets the keyframe.
-			s.media.sender.RefreshFallback()
-		}
 		s.scheduleApply()
 		s.client.emit(PathSelected{Address: selected.address})
 	}
@@ -48,6 +47,7 @@ func (s *session) promoteStandby(epoch profile.Epoch) {
 
 func (s *session) reportTakeover() {
 	s.hasJoinedSinceTakeover = false
+	s.client.watchdog.handleTakeover()
 	s.client.emit(TakenOver{Epoch: s.owner.epoch})
 }
 
@@ -61,7 +61,7 @@ func (s *session) revokeStandby(epoch profile.Epoch) {
 
 func (s *session) scheduleApply() {
 	if !s.applyTimer.IsSet() {
-		s.applyTimer.SetAfter(s.client.drawApplyDelay())
+		s.applyTimer.SetAfter(minApplyDelay + time.Duration(s.client.environment.Random.Int64N(int64(maxApplyDelay-minApplyDelay))))
 	}
 }
 
@@ -80,7 +80,6 @@ func (s *session) applySelectedOffer() {
 func (s *session) setEpoch(epoch profile.Epoch) {
 	if epoch != s.epoch && s.isConnected() {
 		s.media.receiver.SetEpoch(epoch)
-		s.client.display.DiscardPictures()
 	}
 	s.epoch = epoch
 }

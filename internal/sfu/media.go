@@ -8,11 +8,11 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/mediaserver"
-	"github.com/curvato/steadycall/internal/sfu/wireconv"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
 
@@ -35,45 +35,39 @@ func listCandidates(settings *config.SFU) ([]mediaplane.Candidate, error) {
 	if settings.TLSListen != "" {
 		// Browsers ask a relay for an IPv4 address, so its peer has to be one too.
 		index := max(0, slices.IndexFunc(addresses, func(address netip.AddrPort) bool { return address.Addr().Is4() }))
-		candidates = append(candidates, mediaplane.Candidate{
-			Address: addresses[index], Protocol: "tls", RelayHost: settings.TLSAdvertise,
-		})
+		candidates = append(candidates, mediaplane.Candidate{Address: addresses[index], Protocol: "tls", RelayHost: settings.TLSAdvertise})
 	}
 	if len(candidates) > ice.MaxCandidates {
-		return nil, fmt.Errorf("the %d addresses of sfu.media_advertise yield %d candidates, the limit is %d",
-			len(addresses), len(candidates), ice.MaxCandidates)
+		return nil, fmt.Errorf("the %d addresses of sfu.media_advertise yield %d candidates, the limit is %d", len(addresses), len(candidates), ice.MaxCandidates)
 	}
 	return candidates, nil
 }
 
 // listenForMedia opens the sockets behind candidates. After an error the process exits, which closes them.
-func (s *server) listenForMedia(candidates []mediaplane.Candidate) (*mediaserver.Server, error) {
-	process := s.process
+func listenForMedia(process *role.Process, candidates []mediaplane.Candidate, emit func(mediaplane.Event)) (*mediaserver.Server, error) {
 	settings := &process.Config.SFU
 	resolved, err := net.ResolveUDPAddr("udp", settings.MediaListen)
 	if err != nil {
 		return nil, fmt.Errorf("sfu.media_listen: %w", err)
 	}
 	serverConfig := mediaserver.Config{
-		UDPAddress: netip.AddrPortFrom(cmp.Or(resolved.AddrPort().Addr().Unmap(), selectWildcard(candidates)),
-			uint16(resolved.Port)),
-		WorkerCount:    settings.Workers,
-		BufferSize:     settings.UDPBufferBytes,
-		Logger:         process.Logger,
-		Emit:           s.postWorkerEvent,
-		RecordProgress: func(workerIndex int) { s.node.Responder.RecordWorkerProgress(workerIndex) },
-		SendToNodes:    s.sendRelays,
+		UDPAddress:  netip.AddrPortFrom(cmp.Or(resolved.AddrPort().Addr().Unmap(), selectWildcard(candidates)), uint16(resolved.Port)),
+		WorkerCount: settings.Workers,
+		BufferSize:  settings.UDPBufferBytes,
+		Logger:      process.Logger,
+		Emit:        emit,
 	}
 	if settings.IsTCPEnabled {
-		serverConfig.TCPListener, err = net.Listen("tcp", settings.MediaListen)
-		if err != nil {
+		if serverConfig.TCPListener, err = net.Listen("tcp", settings.MediaListen); err != nil {
 			return nil, fmt.Errorf("sfu.media_listen: %w", err)
 		}
 	}
 	if settings.TLSListen != "" {
-		tlsConfig := process.PublicCertificate.TLSConfig
-		serverConfig.TLSListener, err = tls.Listen("tcp", settings.TLSListen, tlsConfig)
+		tlsConfig, err := pki.LoadPublicTLSConfig(settings.TLSCertFile, settings.TLSKeyFile)
 		if err != nil {
+			return nil, err
+		}
+		if serverConfig.TLSListener, err = tls.Listen("tcp", settings.TLSListen, tlsConfig); err != nil {
 			return nil, fmt.Errorf("sfu.tls_listen: %w", err)
 		}
 		serverConfig.TLSPeerAddress = candidates[len(candidates)-1].Address
@@ -87,27 +81,8 @@ func (s *server) listenForMedia(candidates []mediaplane.Candidate) (*mediaserver
 
 // selectWildcard returns the dual-stack wildcard only if a candidate needs it, since a host may lack IPv6.
 func selectWildcard(candidates []mediaplane.Candidate) netip.Addr {
-	if slices.ContainsFunc(candidates, func(candidate mediaplane.Candidate) bool {
-		return candidate.Address.Addr().Is6()
-	}) {
+	if slices.ContainsFunc(candidates, func(candidate mediaplane.Candidate) bool { return candidate.Address.Addr().Is6() }) {
 		return netip.IPv6Unspecified()
 	}
 	return netip.IPv4Unspecified()
-}
-
-// sendRelays runs on a worker's goroutine.
-func (s *server) sendRelays(relays []mediaplane.OutgoingRelay) {
-	for _, write := range wireconv.EncodeRelays(relays) {
-		s.peer.Mesh.SendOffLoop(write.Address, write.Envelopes...)
-	}
-}
-
-// handleRelay runs on a connection's goroutine.
-func (s *server) handleRelay(message *wire.SectionRelay) {
-	relay, err := wireconv.DecodeRelay(message)
-	if err != nil {
-		s.process.Logger.Warn("dropped a relay batch", "error", err)
-		return
-	}
-	s.media.HandleRelay(relay)
 }

@@ -5,23 +5,18 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"sync"
 	"time"
 
-	"go.uber.org/automaxprocs/maxprocs"
-
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/gctuner"
+	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/ops/config"
-	"github.com/curvato/steadycall/internal/ops/monitoring"
-	"github.com/curvato/steadycall/internal/ops/webhook"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/gctuner"
-	"github.com/curvato/steadycall/internal/platform/hugepage"
+	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/mediaserver"
-	"github.com/curvato/steadycall/internal/sfu/room"
+	"github.com/curvato/steadycall/internal/webhook"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -34,12 +29,6 @@ const collectionPause = 4 * time.Second
 
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {
-	// GOMAXPROCS sizes the workers and the admission limit. Go rounds a container's CPU limit up, and to at least 2.
-	_, err := maxprocs.Set()
-	if err != nil {
-		process.Logger.Warn("cannot read the container's CPU limit; set sfu.workers if there is one", "error", err)
-	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 	hugepage.ReserveHeap(min(heapBytesPerCore*uint64(runtime.GOMAXPROCS(0)), hugepage.MaxServerBytes))
 	settings := &process.Config.SFU
 	candidates, err := listCandidates(settings)
@@ -47,17 +36,17 @@ func Run(ctx context.Context, process *role.Process) error {
 		return err
 	}
 	s := &server{process: process}
-	s.webhooks, err = startWebhooks(process)
-	if err != nil {
+	if s.webhooks, err = startWebhooks(process); err != nil {
 		return err
 	}
-	s.peer, err = process.OpenPeer(settings.ClusterListen, settings.ClusterAdvertise)
-	if err != nil {
+	if s.webhooks != nil {
+		defer s.webhooks.Close()
+	}
+	if s.peer, err = process.OpenPeer(settings.ClusterListen, settings.ClusterAdvertise); err != nil {
 		return err
 	}
 	defer s.peer.Close()
-	s.media, err = s.listenForMedia(candidates)
-	if err != nil {
+	if s.media, err = listenForMedia(process, candidates, s.postWorkerEvent); err != nil {
 		return err
 	}
 	s.node = control.New(s.buildControlConfig(candidates))
@@ -70,10 +59,8 @@ func Run(ctx context.Context, process *role.Process) error {
 	mediaContext, stopMedia := context.WithCancel(context.Background())
 	defer stopMedia()
 	defer context.AfterFunc(ctx, func() { s.peer.Runner.Post(func() { s.node.Drain(stopMedia) }) })()
-	s.peer.Mesh.HandleRelay = s.handleRelay
-	s.peer.Start(s.node, s.node.Responder)
-	process.Logger.Info("forwarding node started", "media", settings.MediaAdvertise, "workers", s.media.GetCount(),
-		"address", settings.ClusterAdvertise)
+	s.peer.Start(s.node)
+	process.Logger.Info("forwarding node started", "media", settings.MediaAdvertise, "workers", s.media.GetCount(), "address", settings.ClusterAdvertise)
 	s.media.Run(mediaContext)
 	return nil
 }
@@ -86,10 +73,6 @@ type server struct {
 	node    *control.Node
 	// webhooks is nil if webhooks are off.
 	webhooks *webhook.Sender
-
-	// probeReplies wait for the last of their round, so that they wake the control loop once.
-	probeMutex   sync.Mutex
-	probeReplies []mediaplane.Event
 }
 
 func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.Config {
@@ -107,55 +90,34 @@ func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.C
 		Candidates:      candidates,
 		Fingerprint:     s.media.GetFingerprint(),
 		MaxParticipants: settings.SFU.MaxParticipants,
-		SectionSize:     settings.SFU.SectionSize,
 		EgressLimit:     bwe.Mbps.Scale(settings.SFU.MaxEgressMbps),
 		HandleSurge:     func() { go gctuner.Pause(collectionPause) },
 	}
 	if s.webhooks != nil {
-		controlConfig.Webhooks = &room.Webhooks{PostEvent: s.postRoomEvent, Logger: s.process.Logger}
+		controlConfig.HandleRoomEvent = s.webhooks.Send
 	}
 	return controlConfig
 }
 
 // postWorkerEvent passes an event from a worker's thread to the control loop.
 func (s *server) postWorkerEvent(event mediaplane.Event) {
-	reply, isProbeReply := event.(mediaplane.ProbeReply)
-	if !isProbeReply {
-		s.peer.Runner.Post(func() { s.node.HandleEvent(event) })
-		return
+	post := s.peer.Runner.Post
+	// Heartbeat replies may be waiting for it.
+	if _, isProbeReply := event.(mediaplane.ProbeReply); isProbeReply {
+		post = s.peer.Runner.PostUrgent
 	}
-	s.probeMutex.Lock()
-	defer s.probeMutex.Unlock()
-	s.probeReplies = append(s.probeReplies, event)
-	isLast := s.node.Responder.RecordProbeReply(eventloop.ReadClock(), reply.WorkerIndex)
-	if !isLast {
-		return
-	}
-	replies := s.probeReplies
-	s.probeReplies = nil
-	s.peer.Runner.Post(func() {
-		for _, reply := range replies {
-			s.node.HandleEvent(reply)
-		}
-	})
+	post(func() { s.node.HandleEvent(event) })
 }
 
 func (s *server) getStatus(ctx context.Context) (monitoring.Status, error) {
 	nodeStatus, err := role.CallLoop(ctx, s.peer.Runner, func(done func(control.Status)) { done(s.node.GetStatus()) })
 	status := monitoring.Status{
-		Address:          s.process.Config.SFU.ClusterAdvertise,
-		IsReady:          nodeStatus.IsReady && nodeStatus.Load.Quarantine == "",
-		IsStoreReachable: s.peer.Store.IsConnected(), SFU: nodeMetrics(nodeStatus),
+		Address: s.process.Config.SFU.ClusterAdvertise, IsReady: nodeStatus.IsReady, IsStoreReachable: s.peer.Store.IsConnected(), SFU: &nodeStatus,
+	}
+	if s.webhooks != nil {
+		status.Webhooks = s.webhooks.GetCounters()
 	}
 	return status, err
-}
-
-// postRoomEvent delivers event off the control loop.
-func (s *server) postRoomEvent(event protocol.RoomEvent, done func(isRetryable bool, err error)) {
-	go func() {
-		isRetryable, err := s.webhooks.PostEvent(context.Background(), event)
-		s.peer.Runner.Post(func() { done(isRetryable, err) })
-	}()
 }
 
 // startWebhooks returns nil if webhooks are off.
@@ -171,5 +133,5 @@ func startWebhooks(process *role.Process) (*webhook.Sender, error) {
 	if err != nil {
 		return nil, fmt.Errorf("webhook.secret_file: %w", err)
 	}
-	return webhook.NewSender(settings.URL, secret), nil
+	return webhook.NewSender(settings.URL, secret, process.Logger), nil
 }

@@ -24,10 +24,8 @@ for (const [codec, mimeType] of [
   ['h264', 'video/H264'],
 ]) {
   test(`a call in ${codec}`, async (context) => {
-    const firefox = await launchFirefox(context);
     const call = new Call(await Cluster.start(context));
     const chromium = await launchChromium(context);
-    const latecomer = await call.openClient(firefox, 'firefox', { codec });
     await call.addClient(chromium, 'ada', { codec });
     const receiver = await call.addClient(chromium, 'bao', { codec });
 
@@ -46,7 +44,7 @@ for (const [codec, mimeType] of [
     });
 
     await context.test('admits Firefox, whether or not it has the codec', async () => {
-      await call.joinClients(latecomer);
+      await call.addClient(await launchFirefox(context), 'firefox', { codec });
       await call.waitForMedia();
       await call.assertUninterrupted();
     });

@@ -45,6 +45,7 @@ test('a call outlives its token', async (context) => {
 
   await context.test('a new join with the token is refused as expired', async () => {
     const { page } = await Client.open(chromium, 'guest', meetingLink, { sources: [] });
+    await page.locator('#join-button').click();
     await page.waitForSelector('#ended-title::-p-text(This meeting link has expired)');
     await page.close();
   });

@@ -1,40 +1,102 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { launchChromium } from './harness/browsers.js';
+import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
+import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
 import { waitUntil } from './harness/process.js';
 
-/** Runs in the page: holds back offers of more than one m-line until `releaseOffers` of the result is called. */
-function withholdWholeOffers() {
-  const state = { releaseOffers: () => {} };
-  const released = new Promise((resolve) => (state.releaseOffers = () => resolve(undefined)));
-  window.RTCPeerConnection = class extends RTCPeerConnection {
-    /**
-     * @override
-     * @param {RTCSessionDescriptionInit} description
-     */
-    async setRemoteDescription(description) {
-      if (description.sdp?.includes('m=video')) await released;
-      return super.setRemoteDescription(description);
-    }
-  };
-  return state;
+/** More senders than audio slots, so that a new speaker's video changes its slot. */
+const SENDER_COUNT = 5;
+const GREY_STEP = 40;
+
+/**
+ * Runs in the page: joins members whose cameras show one grey level each.
+ * @param {string[]} tokens
+ * @param {number} greyStep
+ */
+async function joinGreySenders(tokens, greyStep) {
+  const { Room } = await import(String('/sdk/index.js'));
+  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  const rooms = [];
+  for (const [index, token] of tokens.entries()) {
+    const canvas = Object.assign(document.createElement('canvas'), { width: 160, height: 90 });
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
+    context.fillStyle = `rgb(${Array(3).fill(greyStep * (index + 1))})`;
+    setInterval(() => context.fillRect(0, 0, canvas.width, canvas.height), 66);
+    navigator.mediaDevices.getUserMedia = async (constraints) =>
+      constraints?.video ? canvas.captureStream() : getUserMedia(constraints);
+    const room = new Room();
+    await room.localParticipant.setCameraEnabled(true);
+    await room.connect(location.origin, token, { videoSlots: 1 });
+    rooms.push(room);
+  }
+  return rooms;
 }
 
-test('ICE connects before the whole offer is applied', async (context) => {
-  const call = new Call(await Cluster.start(context));
-  const chromium = await launchChromium(context);
-  const listener = await call.addClient(chromium, 'ada', { sources: [] });
-  const newcomer = await call.openClient(chromium, 'bao', { sources: ['microphone'] });
-  const state = await newcomer.page.evaluateHandle(withholdWholeOffers);
-  await call.joinClients(newcomer);
-  await waitUntil('ICE has connected', () =>
-    newcomer.page.evaluate(() => probe.connections.some((peer) => peer.iceConnectionState === 'connected')),
+/**
+ * Runs in the page: records, at every display frame, whose grey level each playing tile shows, and from which slot.
+ * @param {number} greyStep
+ */
+function recordPictures(greyStep) {
+  const context = /** @type {OffscreenCanvasRenderingContext2D} */ (
+    new OffscreenCanvas(1, 1).getContext('2d', { willReadFrequently: true })
   );
-  await state.evaluate(({ releaseOffers }) => releaseOffers());
-  await listener.waitForAudio(1);
-});
+  const record = { pictures: new Set(), slots: new Set() };
+  const sampleTiles = () => {
+    for (const video of /** @type {NodeListOf<HTMLVideoElement>} */ (
+      document.querySelectorAll('.playing[data-identity^=sender] video')
+    )) {
+      context.clearRect(0, 0, 1, 1);
+      context.drawImage(video, 0, 0, 1, 1);
+      const level = Math.round(context.getImageData(0, 0, 1, 1).data[0] / greyStep);
+      const identity = video.parentElement?.dataset.identity;
+      // Firefox can show one black frame between two slots; that is nobody's picture.
+      if (level > 0) record.pictures.add(`${identity} shows sender-${level - 1}`);
+      record.slots.add(`${identity} ${/** @type {MediaStream} */ (video.srcObject).getTracks()[0].id}`);
+    }
+    requestAnimationFrame(sampleTiles);
+  };
+  sampleTiles();
+  return record;
+}
+
+for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChromium, Firefox: launchFirefox })) {
+  test(`a tile in ${browserName} shows only its own member while slots change`, async (context) => {
+    const call = new Call(await Cluster.start(context));
+    const identities = Array.from({ length: SENDER_COUNT }, (_, index) => `sender-${index}`);
+    const tokens = await Promise.all(identities.map((identity) => call.cluster.fetchToken(call.room, identity)));
+    const senders = await Client.open(await launchChromium(context), 'senders', call.cluster.gatewayUrls[0]);
+    const rooms = await senders.page.evaluateHandle(joinGreySenders, tokens, GREY_STEP);
+    const receiver = await call.addClient(await launchBrowser(context), 'receiver', { sources: [] });
+    const waitForTiles = () => Promise.all(identities.map((identity) => receiver.waitForVideo(`${identity}/camera`)));
+    await waitForTiles();
+    const record = await receiver.page.evaluateHandle(recordPictures, GREY_STEP);
+
+    for (const speakerIndex of [4, 3, 0, 2, 1]) {
+      await rooms.evaluate(
+        (all, speaker) =>
+          Promise.all(all.map((room, index) => room.localParticipant.setMicrophoneEnabled(index === speaker))),
+        speakerIndex,
+      );
+      await receiver.page.waitForFunction(
+        (identity) => probe.room.dominantSpeaker?.identity === identity,
+        {},
+        identities[speakerIndex],
+      );
+      await waitForTiles();
+    }
+    const { pictures, bindingCount } = await record.evaluate((value) => ({
+      pictures: [...value.pictures].sort(),
+      bindingCount: value.slots.size,
+    }));
+    assert.ok(bindingCount > SENDER_COUNT, 'no tile changed its slot');
+    assert.deepEqual(
+      pictures,
+      identities.map((identity) => `${identity} shows ${identity}`),
+    );
+  });
+}
 
 test('a member', async (context) => {
   const call = new Call(await Cluster.start(context));
@@ -60,7 +122,7 @@ test('a member', async (context) => {
     await call.cluster.postOperation('mute', { room: call.room, identity: 'ada', sources: 'microphone' });
     await ada.page.waitForSelector('#call [data-source=microphone][aria-pressed=false]');
     assert.deepEqual(await ada.getEvents('mutedByServer'), ['microphone']);
-    await ada.page.click('#controls [data-source=microphone]');
+    await ada.page.keyboard.press('m');
     await bao.waitForAudio(1);
   });
 

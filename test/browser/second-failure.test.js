@@ -16,10 +16,8 @@ const SECOND_FAILURE_DELAY_MS = 300;
 async function checkSuccessiveFailures(context, standbyCount) {
   const cluster = await Cluster.start(context, '--sfus', '4');
   const call = new Call(cluster);
-  await call.joinClients(
-    await call.openClient(await launchChromium(context), 'chromium'),
-    await call.openClient(await launchFirefox(context), 'firefox'),
-  );
+  await call.addClient(await launchChromium(context), 'chromium');
+  await call.addClient(await launchFirefox(context), 'firefox');
   await call.waitForMedia();
 
   const owner = await cluster.waitUntilProtected(call.room, 2);

@@ -12,8 +12,7 @@ import (
 func TestKeyframesThatOverflowSmallSocketBufferAreRepaired(t *testing.T) {
 	const senderCount, keyframeSize = 20, 100_000
 	cluster := startCluster(t, devcluster.Options{
-		// Linux doubles it.
-		StoreCount: 1, GatewayCount: 1, SFUCount: 1, Settings: map[string]string{"sfu.udp_buffer_bytes": "100000"},
+		StoreCount: 1, GatewayCount: 1, SFUCount: 1, Settings: map[string]string{"sfu.udp_buffer_bytes": "100000"}, // Linux doubles it.
 	})
 	members := make([]*cameraMember, senderCount)
 	for index := range members {
@@ -34,9 +33,7 @@ func TestKeyframesThatOverflowSmallSocketBufferAreRepaired(t *testing.T) {
 	node.Resume()
 
 	for index, member := range members {
-		waitUntil(t, fmt.Sprint("the keyframe at member ", index), func() bool {
-			return member.lastKeyframeSize.Load() == keyframeSize
-		})
+		waitUntil(t, fmt.Sprint("the keyframe at member ", index), func() bool { return member.lastKeyframeSize.Load() == keyframeSize })
 	}
 	waitForFrames(t, members, 90)
 	status, err := node.GetStatus(t.Context())

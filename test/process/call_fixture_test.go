@@ -20,22 +20,16 @@ type callFixture struct {
 
 func startCallFixture(t *testing.T, settings map[string]string) callFixture {
 	t.Helper()
-	return callFixture{
-		startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 2, SFUCount: 3, Settings: settings}), t,
-	}
+	return callFixture{startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 2, SFUCount: 3, Settings: settings}), t}
 }
 
 func (f callFixture) connect(keyring *protocol.Keyring, room, identity string) (*client.Room, error) {
-	claims := protocol.AccessClaims{
-		Room: room, Identity: identity, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true},
-	}
+	claims := protocol.AccessClaims{Room: room, Identity: identity, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true}}
 	token, err := keyring.SignAccessToken(claims, time.Now().Add(time.Hour))
 	requireNoError(f.t, err)
 	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 	defer cancel()
-	joined, err := client.Connect(ctx, client.Options{
-		URLs: f.GatewayURLs, Token: token, Publishing: protocol.Publishing{Microphone: true},
-	})
+	joined, err := client.Connect(ctx, client.Options{URLs: f.GatewayURLs, Token: token, Publishing: protocol.Publishing{Microphone: true}})
 	if err == nil {
 		f.t.Cleanup(joined.Close)
 	}
@@ -50,9 +44,7 @@ func (f callFixture) joinRoom(room, identity string) *client.Room {
 }
 
 func (f callFixture) getAdminArguments(arguments ...string) []string {
-	return slices.Concat([]string{"admin"}, arguments, []string{
-		"--url", f.GatewayURLs[1], "--secrets.token-key-files", f.TokenKeyFile,
-	})
+	return slices.Concat([]string{"admin"}, arguments, []string{"--url", f.GatewayURLs[1], "--secrets.token-key-files", f.TokenKeyFile})
 }
 
 func (f callFixture) runAdmin(arguments ...string) string {

@@ -26,9 +26,8 @@ func connectCamera(t *testing.T, cluster *devcluster.Cluster, url, identity stri
 	m.keyframeSize.Store(keyframeSize)
 	var err error
 	m.Room, err = client.Connect(t.Context(), client.Options{
-		URLs: []string{url}, Token: signRoomToken(t, cluster, identity, time.Hour),
-		Publishing: protocol.Publishing{Camera: true},
-		Camera:     client.VideoConfig{Layers: []client.Layer{{Width: 320, Height: 180, MaxBitrate: 2_500_000}}},
+		URLs: []string{url}, Token: signRoomToken(t, cluster, identity, time.Hour), Publishing: protocol.Publishing{Camera: true},
+		Camera: client.VideoConfig{Layers: []client.Layer{{Width: 320, Height: 180, MaxBitrate: 2_500_000}}},
 		HandleEvent: func(_ *client.Room, event client.Event) {
 			switch event := event.(type) {
 			case client.DataReceived:
@@ -38,8 +37,7 @@ func connectCamera(t *testing.T, cluster *devcluster.Cluster, url, identity stri
 			}
 		},
 		HandleVideoFrame: func(_ *client.Room, frame *client.ReceivedVideo) {
-			m.frameCount.Add(1)
-			if frame.IsKeyframe {
+			if m.frameCount.Add(1); frame.IsKeyframe {
 				m.lastKeyframeSize.Store(int64(len(frame.Data)))
 			}
 		},
@@ -65,9 +63,7 @@ func (m *cameraMember) sendFrames() {
 			data = make([]byte, m.keyframeSize.Load())
 			copy(data, keyframeHeader)
 		}
-		_ = m.SendVideo(client.VideoFrame{
-			Source: protocol.SourceCamera, IsKeyframe: target.IsKeyframe, CaptureTime: client.ReadClock(), Data: data,
-		})
+		_ = m.SendVideo(client.VideoFrame{Source: protocol.SourceCamera, IsKeyframe: target.IsKeyframe, CaptureTime: client.ReadClock(), Data: data})
 	}
 }
 
@@ -86,8 +82,6 @@ func waitForFrames(t *testing.T, members []*cameraMember, frameCount int64) {
 		member.frameCount.Store(0)
 	}
 	for index, member := range members {
-		waitUntil(t, fmt.Sprint(frameCount, " frames at member ", index), func() bool {
-			return member.frameCount.Load() >= frameCount
-		})
+		waitUntil(t, fmt.Sprint(frameCount, " frames at member ", index), func() bool { return member.frameCount.Load() >= frameCount })
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -32,16 +32,13 @@ func TestGoSDKKeepsMediaAndDataThroughCrashes(t *testing.T) {
 			restartProcesses(t, gateways...)
 		}
 	}
-	waitUntil(t, "every data message", func() bool {
-		return len(getMemberEvents[client.DataReceived](receiver)) >= messageCount
-	})
+	waitUntil(t, "every data message", func() bool { return len(getMemberEvents[client.DataReceived](receiver)) >= messageCount })
 	for index, event := range getMemberEvents[client.DataReceived](receiver) {
 		if event.Data.Text != fmt.Sprint(index) {
 			t.Fatalf("data message %d has text %q", index, event.Data.Text)
 		}
 	}
-	if takeovers, rejoins := getMemberEvents[client.TakenOver](receiver),
-		getMemberEvents[client.Rejoining](receiver); len(takeovers) != 1 || len(rejoins) != 0 {
+	if takeovers, rejoins := getMemberEvents[client.TakenOver](receiver), getMemberEvents[client.Rejoining](receiver); len(takeovers) != 1 || len(rejoins) != 0 {
 		t.Errorf("takeovers %v and rejoins %v, expected one and none", takeovers, rejoins)
 	}
 	requireNoError(t, sender.Leave(t.Context()))
@@ -62,8 +59,7 @@ func TestInvalidInputIsRefusedAndDisturbsNoCall(t *testing.T) {
 		}
 	}
 	for message, expected := range map[string]protocol.ErrorCode{
-		`{"join":`: protocol.ErrorBadRequest,
-		`{"join": {"name": "` + strings.Repeat("x", 1<<20) + `"}}`: protocol.ErrorTooLarge,
+		`{"join":`: protocol.ErrorBadRequest, `{"join": {"name": "` + strings.Repeat("x", 1<<20) + `"}}`: protocol.ErrorTooLarge,
 	} {
 		if refusal := sendRawMessage(t, cluster.GatewayURLs[0], message); refusal.Code != expected || refusal.Message == "" {
 			t.Errorf("message of %d bytes: expected code %s, actual %+v", len(message), expected, refusal)
@@ -73,8 +69,7 @@ func TestInvalidInputIsRefusedAndDisturbsNoCall(t *testing.T) {
 
 	receiver.waitForMedia(t)
 	for _, member := range []*sdkMember{sender, receiver} {
-		count := len(getMemberEvents[client.Rejoining](member)) + len(getMemberEvents[client.TakenOver](member)) +
-			len(getMemberEvents[client.SignallingChanged](member))
+		count := len(getMemberEvents[client.Rejoining](member)) + len(getMemberEvents[client.TakenOver](member)) + len(getMemberEvents[client.SignallingChanged](member))
 		if count > 0 || len(member.GetMembers()) != 2 {
 			t.Errorf("%d interruptions and roster %v, expected none and two members", count, member.GetMembers())
 		}
@@ -83,8 +78,7 @@ func TestInvalidInputIsRefusedAndDisturbsNoCall(t *testing.T) {
 
 func sendRawMessage(t *testing.T, gatewayURL, message string) *protocol.Error {
 	t.Helper()
-	//nolint:bodyclose // Dial closes the body.
-	socket, _, err := websocket.Dial(t.Context(), gatewayURL+protocol.SignallingPath, nil)
+	socket, _, err := websocket.Dial(t.Context(), gatewayURL+protocol.SignallingPath, nil) //nolint:bodyclose // Dial closes the body.
 	requireNoError(t, err)
 	defer socket.CloseNow()
 	requireNoError(t, socket.Write(t.Context(), websocket.MessageText, []byte(message)))
@@ -103,10 +97,7 @@ func expectCountedDrops(t *testing.T, node *devcluster.Process) {
 	requireNoError(t, err)
 	defer socket.Close()
 	// A short datagram, then invalid STUN, DTLS and RTP, and an oversized datagram.
-	packets := [][]byte{
-		{0x80}, make([]byte, 40), bytes.Repeat([]byte{22}, 100), bytes.Repeat([]byte{0x90}, 100),
-		bytes.Repeat([]byte{0xff}, 9000),
-	}
+	packets := [][]byte{{0x80}, make([]byte, 40), bytes.Repeat([]byte{22}, 100), bytes.Repeat([]byte{0x90}, 100), bytes.Repeat([]byte{0xff}, 9000)}
 	for _, packet := range packets {
 		_, err := socket.Write(packet)
 		requireNoError(t, err)

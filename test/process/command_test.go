@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -77,8 +77,7 @@ func TestDevServesTheMeetingPageAndLeavesNoChild(t *testing.T) {
 			if len(description.Processes) != 8 {
 				t.Fatalf("%d processes, expected 8", len(description.Processes))
 			}
-			if first, second := fetchMeetingLink(t, description.JoinURL),
-				fetchMeetingLink(t, description.JoinURL); first == second {
+			if first, second := fetchMeetingLink(t, description.JoinURL), fetchMeetingLink(t, description.JoinURL); first == second {
 				t.Errorf("two visitors got the same link %s", first)
 			}
 

@@ -36,13 +36,10 @@ func TestEtcdAgreesWithMemoryStore(t *testing.T) {
 	}
 	for index := range 500 {
 		key := fmt.Sprintf("group-%d/%d", random.IntN(3), random.IntN(2))
-		transaction := store.Transaction{
-			If: []store.Condition{{Key: key, Revision: revisions[key]}}, Then: drawOperations(), Else: drawOperations(),
-		}
+		transaction := store.Transaction{If: []store.Condition{{Key: key, Revision: revisions[key]}}, Then: drawOperations(), Else: drawOperations()}
 		expected := model.Apply(transaction)
 		actual, err := client.Run(transaction, waitTimeout)
 		requireNoError(t, err)
-		expected.StoreID = actual.StoreID
 		if fmt.Sprint(actual) != fmt.Sprint(expected) {
 			t.Fatalf("transaction %d, %+v: memory store %+v, etcd %+v", index, transaction, expected, actual)
 		}
@@ -71,9 +68,7 @@ func TestConcurrentClientsLoseNoIncrement(t *testing.T) {
 				next := append(slices.Clone(seen.Value), '+')
 				result, err := client.Run(store.Transaction{
 					If:   []store.Condition{{Key: seen.Key, Revision: seen.Revision}},
-					Then: []store.Operation{{Kind: store.Put, Key: seen.Key, Value: next}}, Else: []store.Operation{
-						{Kind: store.Get, Key: seen.Key},
-					},
+					Then: []store.Operation{{Kind: store.Put, Key: seen.Key, Value: next}}, Else: []store.Operation{{Kind: store.Get, Key: seen.Key}},
 				}, waitTimeout)
 				switch {
 				case err != nil:
@@ -117,10 +112,8 @@ func TestWatchFollowsChangesThroughPausesAndPowerLoss(t *testing.T) {
 		// An attempt that a paused member holds may commit much later. The marker makes it change nothing then.
 		marker := "done/" + key
 		transaction := store.Transaction{
-			If: []store.Condition{{Key: marker}},
-			Then: []store.Operation{
-				{Kind: store.Delete, Key: previousKey}, {Kind: store.Put, Key: key}, {Kind: store.Put, Key: marker},
-			},
+			If:   []store.Condition{{Key: marker}},
+			Then: []store.Operation{{Kind: store.Delete, Key: previousKey}, {Kind: store.Put, Key: key}, {Kind: store.Put, Key: marker}},
 		}
 		previousKey = key
 		waitUntil(t, "a write of "+key, func() bool {
@@ -141,40 +134,4 @@ func TestWatchFollowsChangesThroughPausesAndPowerLoss(t *testing.T) {
 	devcluster.KillAll(fixture.members...)
 	restartProcesses(t, fixture.members...)
 	replaceKey("watched/restarted")
-}
-
-// The client is idle while its member is replaced, so it has no failed request, as after a pause of its process.
-func TestWriteDoesNotReachAStoreThatRestartedUnnoticed(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, devcluster.Options{StoreCount: 1})
-	client, err := cluster.OpenStore()
-	requireNoError(t, err)
-	defer client.Close()
-	snapshots := make(chan store.WatchEvent, 1)
-	cancelWatch := client.Watch("key", func(event store.WatchEvent) { snapshots <- event })
-	<-snapshots
-	cancelWatch()
-
-	requireNoError(t, cluster.Processes[0].Wipe())
-	restartProcesses(t, cluster.Processes...)
-	read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: "key"}}}
-	var result store.Result
-	readKey := func() bool {
-		result, err = client.Run(read, waitTimeout)
-		return err == nil
-	}
-	waitUntil(t, "the client to reconnect", readKey)
-	writeErr := executeWrite(client)
-	waitUntil(t, "a read to succeed", readKey)
-	if writeErr == nil || len(result.Entries[0]) > 0 {
-		t.Fatalf("expected an error and no key, actual error %v and entries %+v", writeErr, result.Entries[0])
-	}
-	waitUntil(t, "a later write to succeed", func() bool { return executeWrite(client) == nil })
-}
-
-func executeWrite(client store.Store) error {
-	result := make(chan error, 1)
-	transaction := store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: "key"}}}
-	client.Execute(transaction, func(_ store.Result, err error) { result <- err })
-	return <-result
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 const (
@@ -29,9 +29,7 @@ func BenchmarkJoinCost(b *testing.B) {
 }
 
 func measureJoinCost(b *testing.B, interval time.Duration) {
-	fixture := callFixture{
-		startCluster(b, devcluster.Options{StoreCount: 3, GatewayCount: 2, SFUCount: 3, NodeMaxParticipants: 10_000}), b,
-	}
+	fixture := callFixture{startCluster(b, devcluster.Options{StoreCount: 3, GatewayCount: 2, SFUCount: 3, NodeMaxParticipants: 10_000}), b}
 	runPaced := func(count int, action func(index int)) {
 		var actions sync.WaitGroup
 		for index, start := 0, time.Now(); index < count; index++ {
@@ -40,9 +38,7 @@ func measureJoinCost(b *testing.B, interval time.Duration) {
 		}
 		actions.Wait()
 	}
-	runPaced(residentMemberCount, func(index int) {
-		fixture.joinRoom(fmt.Sprint("resident-", index/joinsPerRoom), fmt.Sprint(index))
-	})
+	runPaced(residentMemberCount, func(index int) { fixture.joinRoom(fmt.Sprint("resident-", index/joinsPerRoom), fmt.Sprint(index)) })
 	time.Sleep(settleTime)
 
 	// measureCPU returns each role's CPU seconds during action, and its duration in seconds.
@@ -69,8 +65,7 @@ func measureJoinCost(b *testing.B, interval time.Duration) {
 		after, _ := measureCPU(rest)
 		for role := range active {
 			background := ((before[role]+after[role])/2*activeSeconds + after[role]*settleTime.Seconds()) / restTime.Seconds()
-			b.ReportMetric((active[role]+settling[role]-background)*1000/measuredMemberCount,
-				fmt.Sprintf("%s-ms/%s", role, name))
+			b.ReportMetric((active[role]+settling[role]-background)*1000/measuredMemberCount, fmt.Sprintf("%s-ms/%s", role, name))
 		}
 		before = after
 	}

@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/backup"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/admin"
-	"github.com/curvato/steadycall/internal/ops/config"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 var largeRoomCount = flag.Int("rooms", 120_000, "number of rooms, of six members each, in BenchmarkLargeRoster")
@@ -58,22 +58,16 @@ func BenchmarkLargeRoster(b *testing.B) {
 	})
 	logDuration("members", func() any { return describeMembers(b, members) })
 	logDuration("joins beside a room list", func() any {
-		return measureJoins(node, "list", func() {
-			logDuration("room list", func() any { return fetchRoomList(b, cluster) })
-		})
+		return measureJoins(node, "list", func() { logDuration("room list", func() any { return fetchRoomList(b, cluster) }) })
 	})
 	logDuration("joins beside a backup", func() any {
 		return measureJoins(node, "backup", func() {
 			logDuration("backup", func() any {
-				return fmt.Sprint(
-					backup.Save(func(t store.Transaction) (store.Result, error) { return client.Run(t, time.Minute) }, io.Discard),
-				)
+				return fmt.Sprint(backup.Save(func(t store.Transaction) (store.Result, error) { return client.Run(t, time.Minute) }, io.Discard))
 			})
 		})
 	})
-	leader := members[slices.IndexFunc(members, func(member *devcluster.Process) bool {
-		return getMemberStatus(member).IsLeader
-	})]
+	leader := members[slices.IndexFunc(members, func(member *devcluster.Process) bool { return getMemberStatus(member).IsLeader })]
 	logDuration("joins while the leader is killed and returns empty", func() any {
 		return measureJoins(node, "restart", func() {
 			leader.Kill()
@@ -87,8 +81,7 @@ func BenchmarkLargeRoster(b *testing.B) {
 	logDuration("members", func() any { return describeMembers(b, members) })
 }
 
-// measureJoins fills new rooms at a constant rate while run lasts, and describes the time of their six successive
-// joins.
+// measureJoins fills new rooms at a constant rate while run lasts, and describes the time of their six successive joins.
 func measureJoins(node loopStore, prefix string, run func()) string {
 	var durations []time.Duration
 	var remaining sync.WaitGroup
@@ -120,8 +113,7 @@ func describeMembers(b *testing.B, members []*devcluster.Process) (descriptions 
 	for _, member := range members {
 		status, err := member.GetStatus(b.Context())
 		requireNoError(b, err)
-		descriptions = append(descriptions,
-			fmt.Sprintf("database %d MB, resident %d MB;", status.Store.DatabaseBytes>>20, status.ResidentBytes>>20))
+		descriptions = append(descriptions, fmt.Sprintf("database %d MB, resident %d MB;", status.Store.DatabaseBytes>>20, status.ResidentBytes>>20))
 	}
 	return descriptions
 }

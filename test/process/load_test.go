@@ -32,8 +32,7 @@ func runReportCommand(t *testing.T, arguments ...string) *report.Report {
 func TestLoadCarriesSmokeScenarioThroughCrash(t *testing.T) {
 	result := runReportCommand(t, "load", smokeScenario)
 	if result.Failover.Affected == 0 || result.Failover.Rejoins != 0 {
-		t.Errorf("%d receivers affected and %d rejoins, expected some and none",
-			result.Failover.Affected, result.Failover.Rejoins)
+		t.Errorf("%d receivers affected and %d rejoins, expected some and none", result.Failover.Affected, result.Failover.Rejoins)
 	}
 	if quality := *result.Links["good"].QualityMean; quality < 0.7 {
 		t.Errorf("quality on good links is %.2f, expected at least 0.7", quality)
@@ -65,10 +64,8 @@ rooms: [{name: pairs, count: 4, size: 2, links: {good: 1}, join: {start: 0s, ove
 	var shards sync.WaitGroup
 	for index, path := range paths {
 		shards.Go(func() {
-			output, err := runCommand("load", scenarioPath, "--url", cluster.GatewayURLs[0], "--secrets.token-key-files",
-				cluster.TokenKeyFile,
-				"--shard", fmt.Sprintf("%d/2", index), "--start-at", start.Format(time.RFC3339Nano), "--records",
-				path, "--fault-at", "6s")
+			output, err := runCommand("load", scenarioPath, "--url", cluster.GatewayURLs[0], "--secrets.token-key-files", cluster.TokenKeyFile,
+				"--shard", fmt.Sprintf("%d/2", index), "--start-at", start.Format(time.RFC3339Nano), "--records", path, "--fault-at", "6s")
 			if err != nil {
 				t.Errorf("shard %d: %v\n%s", index, err, output)
 			}
@@ -78,10 +75,8 @@ rooms: [{name: pairs, count: 4, size: 2, links: {good: 1}, join: {start: 0s, ove
 	findOwner(t, cluster).Kill()
 	shards.Wait()
 	result := runReportCommand(t, "merge", scenarioPath, paths[0], paths[1], "--fault-at", "6s")
-	if result.Participants != 8 || result.Failover.Affected == 0 || len(result.Failover.Faults) != 1 ||
-		result.Failover.SpuriousTakeovers != 0 {
-		t.Errorf("%d participants and failover %+v, expected 8, some affected by one fault, and no spurious takeover",
-			result.Participants, result.Failover)
+	if result.Participants != 8 || result.Failover.Affected == 0 || len(result.Failover.Faults) != 1 || result.Failover.SpuriousTakeovers != 0 {
+		t.Errorf("%d participants and failover %+v, expected 8, some affected by one fault, and no spurious takeover", result.Participants, result.Failover)
 	}
 	expectCommandFailure(t, "both hold shard 0/2", "merge", scenarioPath, paths[0], paths[0])
 	expectCommandFailure(t, "comes from another plan", "merge", scenarioPath, paths[0], paths[1], "--seed", "99")

@@ -2,8 +2,6 @@
 package process
 
 import (
-	"cmp"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // waitTimeout bounds every wait for a condition. It is a limit for hangs, not a speed goal.
@@ -22,12 +20,6 @@ const waitTimeout = 60 * time.Second
 var executable string
 
 func TestMain(m *testing.M) {
-	flag.StringVar(&executable, "executable", "", "steadycall binary to test instead of a new build")
-	flag.Parse()
-	if executable != "" {
-		m.Run()
-		return
-	}
 	directory, err := os.MkdirTemp("", "steadycall-test-")
 	if err != nil {
 		panic(err)
@@ -59,7 +51,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 // startCluster fails the test if a process ends by itself, and prints the logs of a failed test.
 func startCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
-	options.Executable, options.WorkerCount = cmp.Or(options.Executable, executable), 1
+	options.Executable, options.WorkerCount = executable, 1
 	options.HandleExit = func(process *devcluster.Process, cause error) { t.Errorf("%s ended: %v", process.Name, cause) }
 	cluster, err := devcluster.Start(t.Context(), options)
 	requireNoError(t, err)

@@ -79,10 +79,7 @@ func (m *sdkMember) sendMedia() {
 			return
 		}
 		_ = m.SendAudio(client.AudioFrame{Level: 25, IsVoice: true, Data: bytes.Repeat([]byte{0x78}, 80)})
-		frame := client.VideoFrame{
-			Source: protocol.SourceCamera, IsKeyframe: target.IsKeyframe, CaptureTime: client.ReadClock(),
-			Data: bytes.Repeat([]byte{0x11}, 300),
-		}
+		frame := client.VideoFrame{Source: protocol.SourceCamera, IsKeyframe: target.IsKeyframe, CaptureTime: client.ReadClock(), Data: bytes.Repeat([]byte{0x11}, 300)}
 		if target.IsKeyframe {
 			copy(frame.Data, keyframeHeader)
 		}
@@ -110,9 +107,7 @@ func startCall(t *testing.T) (cluster *devcluster.Cluster, sender, receiver *sdk
 	cluster = startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 2, SFUCount: 2})
 	sender, receiver = connectMember(t, cluster, "ada"), connectMember(t, cluster, "bob")
 	go sender.sendMedia()
-	requireNoError(t, receiver.Subscribe(protocol.Tile{
-		Track: protocol.Track{MemberID: sender.GetMemberID(), Source: protocol.SourceCamera}, Height: 180,
-	}))
+	requireNoError(t, receiver.Subscribe(protocol.Tile{Track: protocol.Track{MemberID: sender.GetMemberID(), Source: protocol.SourceCamera}, Height: 180}))
 	receiver.waitForMedia(t)
 	for _, member := range []*sdkMember{sender, receiver} {
 		waitUntil(t, "a standby", func() bool { return len(getMemberEvents[client.ProtectionChanged](member)) > 0 })

@@ -13,8 +13,8 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 func listenUDP(t *testing.T, ip string) (*net.UDPConn, netip.AddrPort) {
@@ -49,8 +49,7 @@ func (f *portForwarder) start(t *testing.T, inside netip.AddrPort) netip.AddrPor
 		for {
 			size, source, err := outside.ReadFromUDPAddrPort(buffer)
 			if err == nil && mappings[source] == nil {
-				mappings[source], err = net.ListenUDP("udp", &net.UDPAddr{IP: inside.Addr().AsSlice()})
-				if err == nil {
+				if mappings[source], err = net.ListenUDP("udp", &net.UDPAddr{IP: inside.Addr().AsSlice()}); err == nil {
 					mapping := mappings[source]
 					context.AfterFunc(t.Context(), func() { _ = mapping.Close() })
 					go forwardReplies(mapping, source)
@@ -67,9 +66,7 @@ func (f *portForwarder) start(t *testing.T, inside netip.AddrPort) netip.AddrPor
 
 // hideAddresses returns the URL of a proxy for gatewayURL whose clients cannot reach the hidden media addresses.
 func hideAddresses(t *testing.T, gatewayURL string, hidden []netip.AddrPort) string {
-	formatCandidate := func(address netip.AddrPort) string {
-		return fmt.Sprintf("%s %d typ", address.Addr(), address.Port())
-	}
+	formatCandidate := func(address netip.AddrPort) string { return fmt.Sprintf("%s %d typ", address.Addr(), address.Port()) }
 	var replacements []string
 	for _, address := range hidden {
 		_, unanswered := listenUDP(t, "127.0.0.1")
@@ -87,8 +84,7 @@ func hideAddresses(t *testing.T, gatewayURL string, hidden []netip.AddrPort) str
 		}
 	}
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		//nolint:bodyclose // Dial closes the body.
-		gateway, _, err := websocket.Dial(t.Context(), gatewayURL+request.URL.Path, nil)
+		gateway, _, err := websocket.Dial(t.Context(), gatewayURL+request.URL.Path, nil) //nolint:bodyclose // Dial closes the body.
 		if err != nil {
 			return
 		}

@@ -10,15 +10,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/ops/admin"
 	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -28,8 +28,7 @@ const specialRoomName = "../a b/&ü\x1b[2J"
 func expectLeave(t *testing.T, room *client.Room, expectedReason protocol.LeaveReason) {
 	t.Helper()
 	waitUntil(t, "the client to end", func() bool { return room.GetError() != nil })
-	if refusal, _ := errors.AsType[*protocol.Error](room.GetError()); refusal == nil ||
-		refusal.LeaveReason != expectedReason {
+	if refusal, _ := errors.AsType[*protocol.Error](room.GetError()); refusal == nil || refusal.LeaveReason != expectedReason {
 		t.Errorf("expected the leave reason %s, actual %v", expectedReason, room.GetError())
 	}
 }
@@ -48,14 +47,9 @@ func fetchText(t testing.TB, method, url, token string) (statusCode int, body st
 }
 
 func TestOperatorModeratesARoomAndReceivesItsEvents(t *testing.T) {
-	events := make(chan protocol.RoomEvent, 100)
-	var isReceiverDown atomic.Bool
-	webhookReceiver := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if isReceiverDown.Load() {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		var event protocol.RoomEvent
+	events := make(chan control.RoomEvent, 100)
+	webhookReceiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var event control.RoomEvent
 		if err := json.NewDecoder(request.Body).Decode(&event); err != nil {
 			t.Error(err)
 		}
@@ -64,36 +58,23 @@ func TestOperatorModeratesARoomAndReceivesItsEvents(t *testing.T) {
 	defer webhookReceiver.Close()
 	secretFile := filepath.Join(t.TempDir(), "webhook.key")
 	requireNoError(t, pki.GenerateSecretFile(secretFile))
-	fixture := startCallFixture(t, map[string]string{
-		"webhook.url": webhookReceiver.URL, "webhook.secret_file": secretFile,
-	})
+	fixture := startCallFixture(t, map[string]string{"webhook.url": webhookReceiver.URL, "webhook.secret_file": secretFile})
 	ada, bob := fixture.joinRoom(specialRoomName, "ada"), fixture.joinRoom(specialRoomName, "bob")
 
 	if table := fixture.runAdmin("rooms"); !strings.Contains(table, `../a b/&ü\x1b[2J  2 `) {
 		t.Errorf("expected the escaped room with 2 members, actual %q", table)
 	}
 	fixture.runAdmin("mute", specialRoomName, "ada", "microphone")
-	if members := queryAdmin[admin.Roster](fixture, "members",
-		specialRoomName).Members; members[0].Publishing.Microphone || !members[1].Publishing.Microphone {
+	if members := queryAdmin[admin.Roster](fixture, "members", specialRoomName).Members; members[0].Publishing.Microphone || !members[1].Publishing.Microphone {
 		t.Errorf("expected only ada to be muted, actual %+v", members)
 	}
 	fixture.runAdmin("remove", specialRoomName, "ada")
 	expectLeave(t, ada, protocol.LeaveRemoved)
-	expectCommandFailure(t, `no member with identity "ada"`,
-		fixture.getAdminArguments("remove", specialRoomName, "ada")...)
-	waitUntil(t, "the first five webhooks", func() bool { return len(events) == 5 })
-	isReceiverDown.Store(true)
+	expectCommandFailure(t, `no member with identity "ada"`, fixture.getAdminArguments("remove", specialRoomName, "ada")...)
 	fixture.runAdmin("end", specialRoomName)
 	expectLeave(t, bob, protocol.LeaveRoomEnded)
-	owner := findOwner(t, fixture.Cluster)
-	expectMetrics(t, owner, "steadycall_webhook_backlog_events 2")
-	owner.Terminate()
-	requireNoError(t, owner.Wait())
-	isReceiverDown.Store(false)
 
-	expectedKinds := strings.Fields(
-		"room-started member-joined member-joined member-updated member-left member-left room-ended",
-	)
+	expectedKinds := strings.Fields("room-started member-joined member-joined member-updated member-left member-left room-ended")
 	waitUntil(t, "every webhook", func() bool { return len(events) >= len(expectedKinds) })
 	for _, expectedKind := range expectedKinds {
 		if event := <-events; string(event.Kind) != expectedKind || event.Room != specialRoomName {
@@ -105,27 +86,18 @@ func TestOperatorModeratesARoomAndReceivesItsEvents(t *testing.T) {
 func TestDrainMovesTheRoomAndShowsInMetrics(t *testing.T) {
 	fixture := startCallFixture(t, nil)
 	fixture.joinRoom("standup", "ada")
-	waitUntil(t, "a standby", func() bool {
-		return queryAdmin[admin.Quality](fixture, "quality", "standup", "ada").IsProtected
-	})
+	waitUntil(t, "a standby", func() bool { return queryAdmin[admin.Quality](fixture, "quality", "standup", "ada").IsProtected })
 	ownerAddress := queryAdmin[[]gateway.RoomSummary](fixture, "rooms")[0].OwnerAddress
-	owner := fixture.Processes[slices.IndexFunc(fixture.Processes, func(process *devcluster.Process) bool {
-		return process.Address == ownerAddress
-	})]
+	owner := fixture.Processes[slices.IndexFunc(fixture.Processes, func(process *devcluster.Process) bool { return process.Address == ownerAddress })]
 	expectMetrics(t, owner, "steadycall_sfu_participants 1", "steadycall_sfu_protected_participants 1",
-		"# TYPE steadycall_sfu_residence_seconds histogram",
-		`steadycall_sfu_dropped_packets_total{cause="socket_overflow",worker="0"} 0`)
+		"# TYPE steadycall_sfu_residence_seconds histogram", `steadycall_sfu_dropped_packets_total{cause="socket_overflow",worker="0"} 0`)
 
 	fixture.runAdmin("drain", owner.Name)
 	waitUntil(t, "a planned takeover", func() bool {
 		takeovers := queryAdmin[[]admin.Takeover](fixture, "takeovers")
 		return len(takeovers) == 1 && takeovers[0].IsPlanned && takeovers[0].Room == "standup"
 	})
-	waitUntil(t, "the node to unregister", func() bool {
-		return slices.ContainsFunc(queryAdmin[[]gateway.NodeSummary](fixture, "nodes"), func(node gateway.NodeSummary) bool {
-			return node.Name == owner.Name && node.State == gateway.NodeDrained
-		})
-	})
+	waitUntil(t, "the node to unregister", func() bool { return len(queryAdmin[[]gateway.NodeSummary](fixture, "nodes")) == 2 })
 	expectMetrics(t, owner, "steadycall_sfu_participants 0", "steadycall_ready 0", "steadycall_healthy 1")
 	expectMetrics(t, fixture.Processes[0], "steadycall_store_leader 1", "etcd_server_has_leader 1")
 	expectMetrics(t, fixture.Processes[1], "steadycall_ready 1", "steadycall_store_reachable 1")
@@ -143,8 +115,7 @@ func expectMetrics(t *testing.T, process *devcluster.Process, expectedLines ...s
 
 func TestServerAPIRefusesBadRequests(t *testing.T) {
 	fixture := startCallFixture(t, nil)
-	accessToken, err := fixture.Keyring.SignAccessToken(protocol.AccessClaims{Room: "r", Identity: "i"},
-		time.Now().Add(time.Hour))
+	accessToken, err := fixture.Keyring.SignAccessToken(protocol.AccessClaims{Room: "r", Identity: "i"}, time.Now().Add(time.Hour))
 	requireNoError(t, err)
 	apiURL := fixture.GatewayURLs[0] + admin.APIPath
 	for _, step := range []struct {
@@ -156,17 +127,12 @@ func TestServerAPIRefusesBadRequests(t *testing.T) {
 		{http.MethodGet, fixture.Processes[0].MonitoringURL + "/status", "", http.StatusUnauthorized, "invalid-token"},
 		{http.MethodGet, apiURL + "end?room=r", fixture.AdminToken, http.StatusMethodNotAllowed, ""},
 		{http.MethodPost, apiURL + "end", fixture.AdminToken, http.StatusBadRequest, `parameter \"room\"`},
-		{http.MethodPost, apiURL + "end?room=r&identity=ada", fixture.AdminToken, http.StatusBadRequest,
-			`unknown query parameter \"identity\"`},
-		{http.MethodPost, apiURL + "mute?room=r&identity=i&sources=mic", fixture.AdminToken, http.StatusBadRequest,
-			`sources has \"mic\"`},
-		{http.MethodPost, apiURL + "end?room=" + url.QueryEscape(specialRoomName), fixture.AdminToken,
-			http.StatusNotFound, "no members"},
+		{http.MethodPost, apiURL + "end?room=r&identity=ada", fixture.AdminToken, http.StatusBadRequest, `unknown query parameter \"identity\"`},
+		{http.MethodPost, apiURL + "mute?room=r&identity=i&sources=mic", fixture.AdminToken, http.StatusBadRequest, `sources has \"mic\"`},
+		{http.MethodPost, apiURL + "end?room=" + url.QueryEscape(specialRoomName), fixture.AdminToken, http.StatusNotFound, "no members"},
 	} {
-		if code, body := fetchText(t, step.method, step.url, step.token); code != step.expectedCode ||
-			!strings.Contains(body, step.expectedText) {
-			t.Errorf("%s %s: expected %d with %s, actual %d: %s",
-				step.method, step.url, step.expectedCode, step.expectedText, code, body)
+		if code, body := fetchText(t, step.method, step.url, step.token); code != step.expectedCode || !strings.Contains(body, step.expectedText) {
+			t.Errorf("%s %s: expected %d with %s, actual %d: %s", step.method, step.url, step.expectedCode, step.expectedText, code, body)
 		}
 	}
 }

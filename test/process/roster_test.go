@@ -10,13 +10,12 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
 const (
-	// activeRoomCount saturates the store. Each room waits for a write and then a read, so with a quarter as many their
-	// latency sets the rate.
+	// activeRoomCount saturates the store. Each room waits for a write and then a read, so with a quarter as many their latency sets the rate.
 	activeRoomCount = 3200
 	joinsPerRoom    = 6
 	requestID       = "0123456789abcdef0123456789abcdef"
@@ -40,27 +39,24 @@ func (s loopStore) fillRoom(room string, done func()) {
 			return
 		}
 		header.DefersMembers = true
-		roster.Claim(s.runner.Loop, s, header,
-			roster.Grant{Address: "node", Epoch: header.LastEpoch + 1}, func(writer *roster.Writer, err error) {
-				if err != nil {
-					s.fillRoom(room, done)
-					return
+		roster.Claim(s.runner.Loop, s, header, roster.Grant{Address: "node", Epoch: header.LastEpoch + 1}, func(writer *roster.Writer, err error) {
+			if err != nil {
+				s.fillRoom(room, done)
+				return
+			}
+			writer.HandleCommit = func([]roster.Change) {}
+			var joinNext func()
+			joinNext = func() {
+				if count := writer.Committed.GetMemberCount(); count < joinsPerRoom {
+					writer.StageJoin(roster.Record{Member: protocol.Member{Identity: fmt.Sprint("user-", count), Name: "Firstname Lastname"}, RequestID: requestID})
+					// Each member's gateway has some node look the room up.
+					writer.RunAfterCommit(func() { roster.ReadHeader(s, room, func(roster.Header, error) { joinNext() }) })
+				} else {
+					done()
 				}
-				writer.HandleCommit = func([]roster.Change) {}
-				var joinNext func()
-				joinNext = func() {
-					if count := writer.Committed.GetMemberCount(); count < joinsPerRoom {
-						writer.StageJoin(roster.Record{
-							Member: protocol.Member{Identity: fmt.Sprint("user-", count), Name: "Firstname Lastname"}, RequestID: requestID,
-						})
-						// Each member's gateway has some node look the room up.
-						writer.RunAfterCommit(func() { roster.ReadHeader(s, room, func(roster.Header, error) { joinNext() }) })
-					} else {
-						done()
-					}
-				}
-				joinNext()
-			})
+			}
+			joinNext()
+		})
 	})
 }
 
@@ -105,8 +101,7 @@ func TestBatchedRosterWritesAllCommit(t *testing.T) {
 		requireNoError(t, err)
 		committed, err := roster.ParseCommitted(result)
 		requireNoError(t, err)
-		if committed.Version != joinsPerRoom || len(committed.Members) != joinsPerRoom ||
-			len(committed.Changes) != joinsPerRoom {
+		if committed.Version != joinsPerRoom || len(committed.Members) != joinsPerRoom || len(committed.Changes) != joinsPerRoom {
 			t.Fatalf("room %d is %+v, expected %d joins", index, committed, joinsPerRoom)
 		}
 	}

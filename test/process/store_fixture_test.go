@@ -32,11 +32,7 @@ type storeFixture struct {
 
 func startStoreFixture(t *testing.T, memberCount int) *storeFixture {
 	t.Helper()
-	return startWriters(t, startCluster(t, devcluster.Options{StoreCount: memberCount, IsPartitionable: true}))
-}
-
-func startWriters(t *testing.T, cluster *devcluster.Cluster) *storeFixture {
-	t.Helper()
+	cluster := startCluster(t, devcluster.Options{StoreCount: memberCount, IsPartitionable: true})
 	client, err := cluster.OpenStore()
 	requireNoError(t, err)
 	fixture := &storeFixture{t: t, members: cluster.Processes, client: client}
@@ -58,8 +54,7 @@ func startWriters(t *testing.T, cluster *devcluster.Cluster) *storeFixture {
 func (f *storeFixture) writeKeys(writerIndex int) {
 	for sequence := 0; f.t.Context().Err() == nil; sequence++ {
 		key := fmt.Sprintf("%s%d/%d", writtenKeys, writerIndex, sequence)
-		if _, err := f.client.Run(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: key}}},
-			writeTimeout); err == nil {
+		if _, err := f.client.Run(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: key}}}, writeTimeout); err == nil {
 			f.mutex.Lock()
 			f.acknowledgedKeys = append(f.acknowledgedKeys, key)
 			f.mutex.Unlock()
@@ -95,8 +90,7 @@ func (f *storeFixture) checkAcknowledgedKeys() {
 	var result store.Result
 	waitUntil(f.t, "the final read to succeed", func() bool {
 		var err error
-		result, err = f.client.Run(store.Transaction{Then: []store.Operation{{Key: writtenKeys,
-			End: store.GetPrefixEnd(writtenKeys)}}}, 5*time.Second)
+		result, err = f.client.Run(store.Transaction{Then: []store.Operation{{Key: writtenKeys, End: store.GetPrefixEnd(writtenKeys)}}}, 5*time.Second)
 		return err == nil
 	})
 	isStored := map[string]bool{}

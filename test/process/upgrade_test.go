@@ -2,20 +2,18 @@ package process
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
 
@@ -31,35 +29,20 @@ rooms:
   - {name: churning, count: 2, size: 3, cameras: 0, links: {office: 1}, stay: [4s, 8s], replace: true}
 `
 
-// With -previous-executable, the cluster and its clients start on that release, and the cluster is upgraded.
 func TestRollingRestartUnderLoadKeepsEveryPromise(t *testing.T) {
-	cluster := startCluster(t, devcluster.Options{
-		StoreCount: 3, GatewayCount: 2, SFUCount: 3, Executable: *previousExecutable,
-	})
+	cluster := startCluster(t, devcluster.Options{StoreCount: 3, GatewayCount: 2, SFUCount: 3})
 	scenarioPath, reportPath := filepath.Join(t.TempDir(), "scenario.yaml"), filepath.Join(t.TempDir(), "report.json")
 	requireNoError(t, os.WriteFile(scenarioPath, []byte(rollingRestartScenario), 0o600))
 	var output bytes.Buffer
-	load := exec.CommandContext(t.Context(), cmp.Or(*previousExecutable, executable),
-		"load", scenarioPath, "--report", reportPath,
+	load := exec.CommandContext(t.Context(), executable, "load", scenarioPath, "--report", reportPath,
 		"--url", strings.Join(cluster.GatewayURLs, ","), "--secrets.token-key-files", cluster.TokenKeyFile)
 	load.Stdout, load.Stderr = &output, &output
 	requireNoError(t, load.Start())
 
 	time.Sleep(3 * restartInterval)
-	nodes := cluster.GetProcesses(config.RoleSFU)
-	stores, gateways := cluster.GetProcesses(config.RoleStore), cluster.GetProcesses(config.RoleGateway)
-	for _, process := range slices.Concat(stores, nodes, gateways) {
-		process.SetExecutable(executable)
+	for _, process := range cluster.Processes {
 		restartGracefully(t, process)
 		time.Sleep(restartInterval)
-		for _, node := range nodes {
-			status, err := node.GetStatus(t.Context())
-			requireNoError(t, err)
-			if status.SFU.TakeoverCount > 0 || !status.IsReady {
-				t.Errorf("after the restart of %s, %s has %d unplanned takeovers and is ready: %t; expected 0 and true",
-					process.Name, node.Name, status.SFU.TakeoverCount, status.IsReady)
-			}
-		}
 	}
 	participantCount := 0
 	for _, node := range cluster.GetProcesses(config.RoleSFU) {
@@ -100,9 +83,7 @@ func TestTokenKeyRotationKeepsTheCall(t *testing.T) {
 	newKeyFile := filepath.Join(t.TempDir(), "new.key")
 	requireNoError(t, pki.GenerateSecretFile(newKeyFile))
 	// A resume token is signed anew at each resume, so the restarts of the second step move the call to the new key.
-	for step, keyFiles := range [][]string{
-		{fixture.TokenKeyFile, newKeyFile}, {newKeyFile, fixture.TokenKeyFile}, {newKeyFile},
-	} {
+	for step, keyFiles := range [][]string{{fixture.TokenKeyFile, newKeyFile}, {newKeyFile, fixture.TokenKeyFile}, {newKeyFile}} {
 		for _, process := range fixture.GetProcesses(config.RoleGateway) {
 			process.Configure("secrets.token_key_files", strings.Join(keyFiles, ","))
 			restartGracefully(t, process)
@@ -114,8 +95,7 @@ func TestTokenKeyRotationKeepsTheCall(t *testing.T) {
 			waitUntil(t, "ada to see the newcomer", func() bool { return len(ada.GetMembers()) == expectedCount })
 		}
 	}
-	if _, err := fixture.connect(fixture.Keyring, "standup", "late"); err == nil ||
-		!strings.Contains(err.Error(), `key ID "dev"`) {
+	if _, err := fixture.connect(fixture.Keyring, "standup", "late"); err == nil || !strings.Contains(err.Error(), `key ID "dev"`) {
 		t.Errorf("token of the removed key: expected a refusal that names it, actual %v", err)
 	}
 }
@@ -169,8 +149,7 @@ func TestRestoredClusterResumesItsMembers(t *testing.T) {
 	restartProcesses(t, member)
 	runStoreCommand("restore")
 	restartProcesses(t, fixture.Processes[1:]...)
-	if members := fixture.joinRoom("standup", "bob").GetMembers(); len(members) != 2 ||
-		members[0].ID != ada.GetMemberID() {
+	if members := fixture.joinRoom("standup", "bob").GetMembers(); len(members) != 2 || members[0].ID != ada.GetMemberID() {
 		t.Errorf("expected ada and bob, actual %+v", members)
 	}
 	waitUntil(t, "ada to see bob", func() bool { return len(ada.GetMembers()) == 2 })

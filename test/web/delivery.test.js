@@ -2,7 +2,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { DataExchange } from '../../web/sdk/data.js';
-import { RequestQueue } from '../../web/sdk/requests.js';
 import { RosterSequencer } from '../../web/sdk/roster.js';
 
 /** @param {number[]} versions */
@@ -30,14 +29,13 @@ test('roster changes are delivered once and in order, and a gap is requested onc
 test('a data message is repeated until its echo', async () => {
   /** @type {(number | undefined)[]} */
   const sentSequences = [];
-  const requests = new RequestQueue(({ data }) => sentSequences.push(data?.sequence));
-  const exchange = new DataExchange(requests);
+  const exchange = new DataExchange(({ data }) => sentSequences.push(data?.sequence));
   const first = exchange.sendData({ text: 'a' });
   const second = exchange.sendData({ text: 'b' });
-  requests.finishRequest('data', 1);
-  requests.resendPending();
+  exchange.handleEcho({ sequence: 1, text: 'a' });
+  exchange.resendPending();
   assert.deepEqual(sentSequences, [1, 2, 2]);
-  requests.rejectPending(new Error('closed'));
+  exchange.rejectPending(new Error('closed'));
   await first;
   await assert.rejects(second, /closed/);
 });
@@ -45,8 +43,7 @@ test('a data message is repeated until its echo', async () => {
 test('an oversized data message is refused and uses no sequence number', () => {
   /** @type {(number | undefined)[]} */
   const sentSequences = [];
-  const requests = new RequestQueue(({ data }) => sentSequences.push(data?.sequence));
-  const exchange = new DataExchange(requests);
+  const exchange = new DataExchange(({ data }) => sentSequences.push(data?.sequence));
   assert.throws(() => exchange.sendData({ text: 'é'.repeat(16_385) }), { code: 'too-large', message: /text is 32770/ });
   assert.throws(() => exchange.sendData({ text: '', topic: 'x'.repeat(129) }), {
     code: 'too-large',
@@ -61,7 +58,7 @@ test('an oversized data message is refused and uses no sequence number', () => {
 });
 
 test('a repeated data message is delivered once for each sender', () => {
-  const exchange = new DataExchange(new RequestQueue(assert.fail.bind(null, 'nothing is sent')));
+  const exchange = new DataExchange(assert.fail.bind(null, 'nothing is sent'));
   const actual = [
     [7, 1],
     [7, 1],

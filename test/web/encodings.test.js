@@ -1,13 +1,11 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { computeEncodings } from '../../web/sdk/encodings.js';
-import { markPausedLayers } from '../../web/sdk/sdp.js';
+import { acceptAudioNack, markPausedLayers } from '../../web/sdk/sdp.js';
 
-for (const { captureHeight, aspectRatio = 16 / 9, requested, expectedHeights } of [
+for (const { captureHeight, requested, expectedHeights } of [
   { captureHeight: 720, requested: [], expectedHeights: [180, 360, 720] },
   { captureHeight: 720, requested: [true, false, true], expectedHeights: [180, 720] },
-  { captureHeight: 600, aspectRatio: 4 / 3, requested: [], expectedHeights: [300, 600] },
-  { captureHeight: 1280, aspectRatio: 9 / 16, requested: [], expectedHeights: [320, 640, 1280] },
   { captureHeight: 480, requested: [], expectedHeights: [240, 480] },
   { captureHeight: 360, requested: [false, false, true], expectedHeights: [360] },
   { captureHeight: 120, requested: [], expectedHeights: [120] },
@@ -16,7 +14,7 @@ for (const { captureHeight, aspectRatio = 16 / 9, requested, expectedHeights } o
   test(`a ${captureHeight}p camera steered to [${requested}] encodes [${expectedHeights}]`, () => {
     const encodings = computeEncodings(
       'camera',
-      { width: captureHeight * aspectRatio, height: captureHeight },
+      captureHeight,
       requested.map((active) => ({ active })),
     );
     assert.deepEqual(
@@ -27,7 +25,7 @@ for (const { captureHeight, aspectRatio = 16 / 9, requested, expectedHeights } o
 }
 
 test("a steered bitrate replaces the layer's default", () => {
-  const encodings = computeEncodings('screen', { width: 1920, height: 1080 }, [
+  const encodings = computeEncodings('screen', 1080, [
     { active: true, maxBitrate: 90_000 },
     { active: true, maxBitrate: 0 },
   ]);
@@ -44,4 +42,11 @@ test('paused layers are marked in their own m-line only', () => {
     markPausedLayers(createOffer('0;1;2'), (mediaIndex, rid) => mediaIndex !== 1 || rid === '0'),
     createOffer('0;~1;~2'),
   );
+});
+
+test('audio NACK is added once, and only beside audio RED', () => {
+  const opus = 'a=rtcp-fb:111 transport-cc\r\n';
+  const red = 'a=rtpmap:63 red/48000/2\r\n';
+  assert.equal(acceptAudioNack(acceptAudioNack(opus + red)), `${opus}a=rtcp-fb:111 nack\r\n${red}`);
+  assert.equal(acceptAudioNack(opus), opus);
 });

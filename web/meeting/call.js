@@ -2,30 +2,36 @@
 import { Chat } from './chat.js';
 import { bindPanels, bindShortcuts } from './controls.js';
 import { getElement, setText, setVisible, showScreen } from './dom.js';
-import { bindHostControls } from './host.js';
 import { QUALITY_MESSAGES } from './messages.js';
-import { showNotice } from './notices.js';
 import { PeopleList } from './people.js';
 import { Stage } from './stage.js';
+
+const ERROR_DISPLAY_MS = 8000;
+let errorTimer = 0;
+
+/** @param {string} message */
+export function showCallError(message) {
+  setText('#call-error', message);
+  setVisible('#call-error', true);
+  clearTimeout(errorTimer);
+  errorTimer = setTimeout(() => setVisible('#call-error', false), ERROR_DISPLAY_MS);
+}
 
 /**
  * Shows the call screen of a connected room.
  * @param {Room} room
- * @param {AbortSignal} signal Removes the listeners on the document.
  */
-export function showCall(room, signal) {
-  getElement('#call-notices', HTMLElement).append(getElement('#notice-list', HTMLElement));
+export function showCall(room) {
   showScreen('call');
   setText('#room-name', room.name);
   new Stage(room);
   new PeopleList(room);
-  const chat = new Chat(room);
-  bindPanels((panelId) => panelId === 'chat-panel' && chat.markRead(), signal);
-  bindShortcuts(signal);
-  bindHostControls(room);
+  const chat = new Chat(room, showCallError);
+  bindPanels((panelId) => panelId === 'chat-panel' && chat.markRead());
+  bindShortcuts();
 
   const renderStatus = () => {
-    setVisible('#reconnecting', room.state === 'reconnecting' || room.connectionQuality === 'lost');
+    setVisible('#reconnecting', room.state === 'reconnecting');
     setVisible('#start-audio', !room.canPlayAudio);
     getElement('#quality', HTMLElement).dataset.quality = room.connectionQuality;
     setText('#quality span', QUALITY_MESSAGES[room.connectionQuality]);
@@ -34,7 +40,8 @@ export function showCall(room, signal) {
     .on('connectionStateChanged', renderStatus)
     .on('connectionQualityChanged', renderStatus)
     .on('audioPlaybackChanged', renderStatus)
-    .on('error', ({ message }) => showNotice('room', message, { isTransient: true }));
+    .on('mutedByServer', (source) => showCallError(`An administrator turned off your ${source}.`))
+    .on('error', ({ message }) => showCallError(message));
   renderStatus();
 
   getElement('#start-audio', HTMLButtonElement).onclick = () => room.startAudio();

@@ -1,7 +1,6 @@
-/** @import { LocalTrack, Room, Source } from '../sdk/index.js' */
+/** @import { Room, Source } from '../sdk/index.js' */
 import { cloneTemplate, getElement } from './dom.js';
 import { describeCaptureError } from './messages.js';
-import { clearNotice, showNotice } from './notices.js';
 
 /** @type {Partial<Record<string, Source>>} */
 const SOURCES_BY_KIND = { audioinput: 'microphone', videoinput: 'camera' };
@@ -13,19 +12,16 @@ export class Devices {
   /** The menus, which move from the pre-join screen to the settings panel. */
   element = cloneTemplate('#devices-template');
   #room;
-  /**
-   * The request of each source that is still starting.
-   * @type {Map<Source, symbol>}
-   */
-  #pendingRequests = new Map();
+  #showError;
   #buttons = /** @type {NodeListOf<HTMLButtonElement>} */ (document.querySelectorAll('button[data-source]'));
 
   /**
    * @param {Room} room
-   * @param {AbortSignal} signal Cancels the pending requests, and removes the listener for changes of the devices.
+   * @param {(message: string) => void} showError
    */
-  constructor(room, signal) {
+  constructor(room, showError) {
     this.#room = room;
+    this.#showError = showError;
     for (const button of this.#buttons) {
       const source = /** @type {Source} */ (button.dataset.source);
       button.onclick = () => this.#toggleSource(source);
@@ -33,17 +29,8 @@ export class Devices {
     for (const menu of this.element.querySelectorAll('select')) {
       menu.onchange = () => this.#selectDevice(menu.dataset.kind ?? '', menu.value);
     }
-    room
-      .on('localTrackChanged', () => this.#render())
-      .on('connectionStateChanged', () => this.#render())
-      .on('localParticipantUpdated', () => this.#render())
-      .on('deviceLost', showDeviceLoss)
-      .on('mutedByServer', (source) => {
-        localStorage.setItem(source, 'off');
-        showNotice(source, `A host or an administrator turned off your ${source}.`, { isFailure: false });
-      });
-    signal.addEventListener('abort', () => this.#pendingRequests.clear());
-    navigator.mediaDevices?.addEventListener('devicechange', () => this.#render(), { signal });
+    room.on('localTrackChanged', () => this.#render()).on('connectionStateChanged', () => this.#render());
+    navigator.mediaDevices?.addEventListener('devicechange', () => this.#render());
     void this.#render();
   }
 
@@ -52,7 +39,7 @@ export class Devices {
     const sources = /** @type {const} */ (['microphone', 'camera']).filter(
       (source) => localStorage.getItem(source) !== 'off',
     );
-    await Promise.all(sources.map((source) => this.#startSource(source)));
+    await Promise.all(sources.map((source) => this.#setEnabled(source, true)));
     const outputId = localStorage.getItem('audiooutput');
     if (outputId && (await listDevices('audiooutput')).some(({ deviceId }) => deviceId === outputId)) {
       await this.#selectDevice('audiooutput', outputId);
@@ -60,40 +47,26 @@ export class Devices {
   }
 
   /** @param {Source} source */
-  #isRequested(source) {
-    return this.#pendingRequests.has(source) || this.#room.localParticipant.publishing[source];
-  }
-
-  /** @param {Source} source */
-  async #toggleSource(source) {
-    if (!this.#room.localParticipant.rights.publish) {
-      const message = 'You are a viewer in this meeting, so you cannot speak or show video.';
-      return showNotice('rights', message, { isTransient: true, isFailure: false });
-    }
-    const isEnabled = !this.#isRequested(source);
+  #toggleSource(source) {
+    const isEnabled = !this.#room.localParticipant.publishing[source];
     localStorage.setItem(source, isEnabled ? 'on' : 'off');
-    if (isEnabled) return this.#startSource(source);
-    this.#pendingRequests.delete(source);
-    await this.#room.localParticipant.setSourceEnabled(source, false);
-    await this.#render();
+    return this.#setEnabled(source, isEnabled);
   }
 
-  /** @param {Source} source */
-  async #startSource(source) {
-    const request = Symbol(source);
-    const isCurrent = () => this.#pendingRequests.get(source) === request;
-    this.#pendingRequests.set(source, request);
-    clearNotice(source);
-    void this.#render();
+  /**
+   * @param {Source} source
+   * @param {boolean} isEnabled
+   */
+  async #setEnabled(source, isEnabled) {
+    const kind = KINDS_BY_SOURCE[source];
     try {
-      const kind = KINDS_BY_SOURCE[source];
-      const constraints = kind ? { deviceId: await getDeviceConstraint(kind) } : undefined;
-      if (isCurrent()) await this.#room.localParticipant.setSourceEnabled(source, true, constraints);
+      const constraints = isEnabled && kind ? { deviceId: await getDeviceConstraint(kind) } : undefined;
+      await this.#room.localParticipant.setSourceEnabled(source, isEnabled, constraints);
     } catch (error) {
-      if (isCurrent()) showNotice(source, describeCaptureError(source, error), { isTransient: source === 'screen' });
+      const isPickerCancelled =
+        source === 'screen' && error instanceof DOMException && error.name === 'NotAllowedError';
+      if (!isPickerCancelled) this.#showError(describeCaptureError(source, error));
     }
-    if (isCurrent()) this.#pendingRequests.delete(source);
-    await this.#render();
   }
 
   /**
@@ -103,27 +76,21 @@ export class Devices {
   async #selectDevice(kind, deviceId) {
     localStorage.setItem(kind, deviceId);
     const source = SOURCES_BY_KIND[kind];
-    clearNotice(source ?? kind);
-    if (!source) {
+    if (source) await this.#setEnabled(source, this.#room.localParticipant.publishing[source]);
+    else
       await this.#room
         .setAudioOutputDevice(deviceId)
-        .catch(({ message }) => showNotice(kind, `The speaker cannot be used: ${message}`));
-    } else if (this.#isRequested(source)) {
-      await this.#startSource(source);
-    }
+        .catch(({ message }) => this.#showError(`The speaker cannot be used: ${message}`));
   }
 
   async #render() {
     const { publishing, rights, tracks } = this.#room.localParticipant;
     for (const button of this.#buttons) {
       const source = /** @type {Source} */ (button.dataset.source);
-      const isStarting = this.#pendingRequests.has(source);
-      const icon = publishing[source] || isStarting || source === 'screen' ? source : `${source}-off`;
-      getElement('use', SVGUseElement, button).setAttribute('href', `#icon-${icon}`);
+      const icon = publishing[source] || source === 'screen' ? source : `${source}-off`;
+      getElement('use', SVGUseElement, button).setAttribute('href', `meeting/icons.svg#${icon}`);
       button.ariaPressed = String(publishing[source]);
-      button.ariaBusy = String(isStarting);
-      // The button stays clickable, so that it can explain itself on a touch screen too.
-      button.ariaDisabled = String(!rights.publish);
+      button.disabled = !rights.publish;
       button.hidden = source === 'screen' && !navigator.mediaDevices?.getDisplayMedia; // Phones lack it.
     }
     for (const menu of this.element.querySelectorAll('select')) {
@@ -138,15 +105,6 @@ export class Devices {
       menu.parentElement?.toggleAttribute('hidden', devices.length === 0);
     }
   }
-}
-
-/**
- * @param {Source} source
- * @param {LocalTrack | undefined} replacement
- */
-function showDeviceLoss(source, replacement) {
-  const outcome = replacement ? `Now using ${replacement.mediaStreamTrack?.label}.` : 'No other could be started.';
-  showNotice(source, `Your ${source} was disconnected. ${outcome}`, { isFailure: !replacement });
 }
 
 /**

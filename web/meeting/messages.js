@@ -11,12 +11,7 @@ export const PAUSE_MESSAGES = {
   overload: 'Paused because the server is busy',
 };
 
-export const QUALITY_MESSAGES = {
-  good: 'Good connection',
-  fair: 'Fair connection',
-  poor: 'Poor connection',
-  lost: 'No connection',
-};
+export const QUALITY_MESSAGES = { good: 'Good connection', fair: 'Fair connection', poor: 'Poor connection' };
 
 /** @type {Record<string, string | undefined>} */
 export const END_MESSAGES = {
@@ -32,18 +27,6 @@ export const END_MESSAGES = {
   unreachable: 'The server cannot be reached',
 };
 
-const NEW_LINK_ADVICE = 'Ask the organizer for a new link.';
-
-/**
- * What the user can do about an error that another attempt cannot fix.
- * @type {Record<string, string | undefined>}
- */
-export const PERMANENT_END_ADVICE = {
-  'invalid-token': `Check that the whole link was copied. ${NEW_LINK_ADVICE}`,
-  'token-expired': NEW_LINK_ADVICE,
-  removed: 'To return, ask the organizer for a new link.',
-};
-
 /**
  * @param {Source} source
  * @param {unknown} error
@@ -52,8 +35,6 @@ export function describeCaptureError(source, error) {
   const { name, message } = /** @type {Error} */ (error);
   switch (name) {
     case 'NotAllowedError':
-      // Browsers report a closed picker and a refusal by the system or by a policy alike.
-      if (source === 'screen') return 'Screen sharing was cancelled, or your browser or system does not allow it.';
       return `Access to your ${source} was not allowed. You can allow it in the browser's site settings.`;
     case 'NotFoundError':
     case 'OverconstrainedError':

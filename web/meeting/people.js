@@ -1,9 +1,5 @@
 /** @import { Participant, Room } from '../sdk/index.js' */
 import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
-import { listHostActions } from './host.js';
-
-/** The CSS order of a row without a raised hand. It exceeds every roster version. */
-const LOWERED_HAND_ORDER = 2 ** 30;
 
 /** The participant list. An event updates only its own row, so the cost does not grow with the room. */
 export class PeopleList {
@@ -14,11 +10,6 @@ export class PeopleList {
   #rows = new Map();
   /** @type {Participant[]} */
   #speakers = [];
-  /**
-   * The participant whose row shows the host's actions.
-   * @type {Participant | undefined}
-   */
-  #expandedParticipant;
 
   /** @param {Room} room */
   constructor(room) {
@@ -28,12 +19,11 @@ export class PeopleList {
       .on('participantUpdated', (participant) => this.#renderRow(participant))
       .on('participantDisconnected', (participant) => this.#removeRow(participant))
       .on('localTrackChanged', () => this.#renderRow(room.localParticipant))
-      .on('localParticipantUpdated', () => this.#renderRows())
       .on('activeSpeakersChanged', (speakers) => {
         for (const participant of [...this.#speakers, ...speakers]) this.#renderRow(participant);
         this.#speakers = speakers;
       });
-    this.#filterInput.oninput = () => this.#renderRows();
+    this.#filterInput.oninput = () => this.#rows.forEach((_, participant) => this.#renderRow(participant));
     for (const participant of [room.localParticipant, ...room.remoteParticipants.values()]) this.#addRow(participant);
   }
 
@@ -41,10 +31,6 @@ export class PeopleList {
   #addRow(participant) {
     const row = cloneTemplate('#person-template');
     this.#rows.set(participant, row);
-    getElement('.more', HTMLButtonElement, row).onclick = () => {
-      this.#expandedParticipant = this.#expandedParticipant === participant ? undefined : participant;
-      this.#renderRows();
-    };
     this.#list.append(row);
     this.#renderRow(participant);
     this.#renderCount();
@@ -68,43 +54,6 @@ export class PeopleList {
     setVisible('.sharing', participant.isScreenShareEnabled, row);
     setVisible('.camera', participant.isCameraEnabled, row);
     setVisible('.muted', !participant.isMicrophoneEnabled, row);
-    setText('.role', participant.rights.host ? 'Host' : participant.rights.publish ? '' : 'Viewer', row);
-    setVisible('.hand', participant.isHandRaised, row);
-    row.style.order = String(participant.raisedHandVersion || LOWERED_HAND_ORDER);
-    this.#renderActions(participant, row);
-  }
-
-  #renderRows() {
-    for (const participant of this.#rows.keys()) this.#renderRow(participant);
-  }
-
-  /**
-   * @param {Participant} participant
-   * @param {HTMLElement} row
-   */
-  #renderActions(participant, row) {
-    const actions = listHostActions(this.#room, participant);
-    const isExpanded = participant === this.#expandedParticipant;
-    const moreButton = getElement('.more', HTMLButtonElement, row);
-    moreButton.hidden = actions.length === 0;
-    moreButton.ariaLabel = `Actions for ${participant.name}`;
-    moreButton.ariaExpanded = String(isExpanded);
-
-    const container = getElement('.actions', HTMLElement, row);
-    const shownActions = isExpanded ? actions : [];
-    // Unchanged buttons stay, so that a change of speakers interrupts no click.
-    if (container.textContent === shownActions.map(({ label }) => label).join('')) return;
-    container.replaceChildren();
-    for (const { label, runAction } of shownActions) {
-      const button = Object.assign(document.createElement('button'), { className: 'action', textContent: label });
-      button.onclick = () => {
-        this.#expandedParticipant = undefined;
-        this.#renderRow(participant);
-        moreButton.focus();
-        void runAction();
-      };
-      container.append(button);
-    }
   }
 
   #renderCount() {

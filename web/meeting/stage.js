@@ -32,7 +32,6 @@ export class Stage {
       'participantUpdated',
       'participantDisconnected',
       'localTrackChanged',
-      'localParticipantUpdated',
       'trackPaused',
       'trackResumed',
     ]))

@@ -46,7 +46,6 @@ export class Tile {
     const label = participant.name + (source === 'screen' ? ' (screen)' : isLocal ? ' (you)' : '');
     setText('bdi', label, this.element);
     setVisible('.muted', source === 'camera' && !participant.isMicrophoneEnabled, this.element);
-    setVisible('.hand', source === 'camera' && participant.isHandRaised, this.element);
     renderAvatar(this.element, participant);
     this.element.classList.toggle('featured', isFeatured);
     this.element.classList.toggle('mirrored', isLocal && source === 'camera');

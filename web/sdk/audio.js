@@ -6,18 +6,14 @@ export class AudioPlayer {
   canPlay = true;
   #elements = Array.from({ length: AUDIO_SLOT_COUNT }, () => new Audio());
   #handleChange;
-  /** @type {RTCRtpReceiver | undefined} */
-  #firstReceiver;
 
   /** @param {(canPlay: boolean) => void} handleChange */
   constructor(handleChange) {
     this.#handleChange = handleChange;
   }
 
-  /** @param {RTCRtpReceiver[]} receivers The audio slots of the session. */
+  /** @param {RTCRtpReceiver[]} receivers The audio slots of a new session. */
   setReceivers(receivers) {
-    if (receivers[0] === this.#firstReceiver) return;
-    this.#firstReceiver = receivers[0];
     receivers.forEach(({ track }, index) => (this.#elements[index].srcObject = new MediaStream([track])));
     this.startPlayback();
   }

@@ -1,8 +1,10 @@
-/** @import { Data } from './protocol.js' */
-/** @import { RequestQueue } from './requests.js' */
+/** @import { Data, SendMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
 import { MAX_DATA_BYTES, MAX_MESSAGE_BYTES, MAX_RECIPIENT_COUNT, MAX_TOPIC_BYTES } from './protocol.js';
 
+/** Data takes 30 of the gateway's 50 rate units a second, and half of its burst. Other messages need the rest. */
+const UNIT_INTERVAL_MS = 1000 / 30;
+const BURST_UNITS = 100;
 const BYTES_PER_UNIT = 2048;
 
 /** @param {string} text */
@@ -18,16 +20,23 @@ function checkLimit(quantity, value, limit) {
   if (value > limit) throw new SteadycallError('too-large', `${quantity} is ${value}; the limit is ${limit}`);
 }
 
-/** Numbers and sends data messages, and filters repeated deliveries. */
+/** Sends data messages until the server echoes them, and filters repeated deliveries. */
 export class DataExchange {
-  #requests;
+  #send;
   #nextSequence = 1;
+  #lastSentSequence = 0;
+  /** When the rate limit's token bucket will be full again. */
+  #refillTime = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #pacingTimer;
+  /** @type {Map<number, {data: Data, cost: number, resolve: () => void, reject: (error: Error) => void}>} */
+  #pendingBySequence = new Map();
   /** @type {Map<number, number>} */
   #lastSequenceBySender = new Map();
 
-  /** @param {RequestQueue} requests */
-  constructor(requests) {
-    this.#requests = requests;
+  /** @param {SendMessage} send */
+  constructor(send) {
+    this.#send = send;
   }
 
   /**
@@ -43,7 +52,43 @@ export class DataExchange {
     checkLimit('the length of to', data.to?.length ?? 0, MAX_RECIPIENT_COUNT);
     checkLimit('the byte count of the encoded message', messageBytes, MAX_MESSAGE_BYTES);
     this.#nextSequence++;
-    return this.#requests.addRequest('data', data, 1 + Math.floor(messageBytes / BYTES_PER_UNIT));
+    return new Promise((resolve, reject) => {
+      this.#pendingBySequence.set(data.sequence, {
+        data,
+        cost: 1 + Math.floor(messageBytes / BYTES_PER_UNIT),
+        resolve,
+        reject,
+      });
+      this.#sendQueued();
+    });
+  }
+
+  resendPending() {
+    this.#lastSentSequence = 0;
+    this.#sendQueued();
+  }
+
+  /** Sends the unsent messages in order, as fast as the rate limit allows. */
+  #sendQueued() {
+    clearTimeout(this.#pacingTimer);
+    for (const { data, cost } of this.#pendingBySequence.values()) {
+      if (data.sequence <= this.#lastSentSequence) continue;
+      const now = performance.now();
+      const delayMs = this.#refillTime - now - BURST_UNITS * UNIT_INTERVAL_MS;
+      if (delayMs > 0) {
+        this.#pacingTimer = setTimeout(() => this.#sendQueued(), delayMs);
+        return;
+      }
+      this.#refillTime = Math.max(this.#refillTime, now) + cost * UNIT_INTERVAL_MS;
+      this.#lastSentSequence = data.sequence;
+      this.#send({ data });
+    }
+  }
+
+  /** @param {Data} echo */
+  handleEcho(echo) {
+    this.#pendingBySequence.get(echo.sequence)?.resolve();
+    this.#pendingBySequence.delete(echo.sequence);
   }
 
   /**
@@ -55,5 +100,11 @@ export class DataExchange {
     if (sequence <= (this.#lastSequenceBySender.get(senderId) ?? 0)) return false;
     this.#lastSequenceBySender.set(senderId, sequence);
     return true;
+  }
+
+  /** @param {Error} error */
+  rejectPending(error) {
+    for (const { reject } of this.#pendingBySequence.values()) reject(error);
+    this.#pendingBySequence.clear();
   }
 }

@@ -2,8 +2,6 @@
 
 /** @typedef {'vp8' | 'vp9' | 'h264'} VideoCodec */
 
-/** @typedef {{width: number, height: number}} CaptureSize */
-
 /** VP9 reaches the quality of VP8 at this share of the bitrate. */
 const VP9_BITRATE_SHARE = 0.7;
 
@@ -20,32 +18,20 @@ const LAYERS = {
   ],
 };
 
-/** The layer that stays on when a link collapses. */
-const FALLBACK_LAYER = { height: 90, maxBitrate: 20_000, maxFramerate: 15 };
-
-/**
- * A camera fills a layer from this share of its height. Chromium encodes three layers from
- * the pixel count of 960x540 and two from that of 480x270, and otherwise drops the top one.
- */
+/** A camera fills a layer from this share of its height: Chromium encodes three layers from 540p. */
 const MIN_LAYER_FILL = 0.75;
-
-/**
- * Returns the height of a 16:9 picture with the same number of pixels.
- * @param {CaptureSize} size
- */
-const getEquivalentHeight = ({ width, height }) => Math.sqrt((width * height * 9) / 16);
 
 /**
  * Returns the encoding parameters of each simulcast layer. A small camera fills only the
  * lower layers. If the server activates only layers that it lacks, its top layer substitutes.
  * @param {VideoSource} source
- * @param {CaptureSize} size
+ * @param {number} captureHeight The shorter side of the captured frame, in pixels.
  * @param {Encoding[]} steering The server's Encodings for this source; empty activates every layer.
  */
-export function computeEncodings(source, size, steering) {
+export function computeEncodings(source, captureHeight, steering) {
   const layers = LAYERS[source];
   const filledCount = layers.filter(
-    (layer) => source === 'screen' || getEquivalentHeight(size) >= layer.height * MIN_LAYER_FILL,
+    (layer) => source === 'screen' || captureHeight >= layer.height * MIN_LAYER_FILL,
   ).length;
   const topIndex = Math.max(0, filledCount - 1);
   const isRequested = layers.map((_, index) => steering[index]?.active ?? true);
@@ -56,23 +42,6 @@ export function computeEncodings(source, size, steering) {
     scaleResolutionDownBy: 2 ** Math.max(0, topIndex - index),
     scalabilityMode: 'L1T3',
   }));
-}
-
-/**
- * Returns the encoding parameters of the fallback camera uplink.
- * @param {CaptureSize} size
- * @param {Encoding | undefined} steering
- * @returns {RTCRtpEncodingParameters & {scalabilityMode: string}}
- */
-export function computeFallbackEncoding(size, steering) {
-  return {
-    active: steering?.active ?? false,
-    maxBitrate: steering?.maxBitrate || FALLBACK_LAYER.maxBitrate,
-    maxFramerate: FALLBACK_LAYER.maxFramerate,
-    scaleResolutionDownBy: Math.max(1, getEquivalentHeight(size) / FALLBACK_LAYER.height),
-    scalabilityMode: 'L1T2',
-    priority: 'high',
-  };
 }
 
 /**

@@ -4,12 +4,12 @@
 /** @import { LocalTrack, RemoteVideoTrack } from './track.js' */
 
 /** @typedef {'disconnected' | 'connecting' | 'connected' | 'reconnecting'} ConnectionState */
-/** @typedef {'good' | 'fair' | 'poor' | 'lost'} ConnectionQuality */
+/** @typedef {'good' | 'fair' | 'poor'} ConnectionQuality */
 /** @typedef {LeaveReason | ServerErrorCode} DisconnectReason */
 /** @typedef {{text: string, topic: string, participant: RemoteParticipant | undefined}} DataMessage */
 
 /**
- * The events of a Room, with their arguments. docs/sdks.md describes each.
+ * The events of a Room, with their arguments. docs/javascript-sdk.md describes each.
  * @typedef {{
  *   connectionStateChanged: [state: ConnectionState],
  *   reconnecting: [reason: string],
@@ -25,13 +25,9 @@
  *   trackPaused: [track: RemoteVideoTrack, reason: PauseReason],
  *   trackResumed: [track: RemoteVideoTrack],
  *   localTrackChanged: [source: Source, track: LocalTrack | undefined],
- *   deviceLost: [source: Source, replacement: LocalTrack | undefined],
- *   localParticipantUpdated: [],
  *   mutedByServer: [source: Source],
  *   activeSpeakersChanged: [speakers: Participant[], dominantSpeaker: Participant | undefined],
  *   dataReceived: [message: DataMessage],
- *   dataSent: [message: {text: string, topic: string, participant: Participant}],
- *   dataLost: [],
  *   audioPlaybackChanged: [canPlayAudio: boolean],
  *   error: [error: SteadycallError],
  * }} RoomEvents

@@ -2,7 +2,6 @@ export { SteadycallError } from './errors.js';
 export { LocalParticipant } from './local-participant.js';
 export { Participant, RemoteParticipant } from './participant.js';
 export { Room } from './room.js';
-export { checkToken, renewToken } from './token.js';
 export { LocalTrack, RemoteVideoTrack, Track } from './track.js';
 
 /** @typedef {import('./encodings.js').VideoCodec} VideoCodec */

@@ -1,72 +1,52 @@
-/** @import { PathSample } from './path-monitor.js' */
 /** @import { VideoCodec } from './encodings.js' */
 /** @import { Offer, SendMessage, ServerMessage, Source } from './protocol.js' */
-/** @import { Signalling } from './signalling.js' */
-import { BeaconWorker } from './beacon.js';
-import { PathMonitor } from './path-monitor.js';
+/** @import { PathSample } from './path-monitor.js' */
+import { monitorPath } from './path-monitor.js';
+import { Recovery } from './recovery.js';
 import { MediaSession } from './session.js';
-import { PROBE_INTERVAL_MS, REPLY_TIMEOUT_MS } from './signalling.js';
 import { Watchdog } from './watchdog.js';
 
-/** Adds half its value to Firefox's takeover gap. Each sample costs a getStats call. */
-const SAMPLE_INTERVAL_MS = 100;
-const POLL_INTERVAL_MS = 50;
-/** This long after the watchdog's deadline, the client reports silence even if the owner still sends packets. */
-const MEDIA_LOSS_TIMEOUT_MS = 1800;
-/** A poll that is this late follows a stall of the page, behind which beacons have queued. */
-const STALL_THRESHOLD_MS = 300;
+/** An unanswered Rejoin is repeated at this interval, which also bounds the rate of failing sessions. */
+const REJOIN_INTERVAL_MS = 1000;
+/** How long a standby's offer may take. A cluster of one node sends none. */
+const STANDBY_OFFER_MS = 5000;
 
 /**
  * @typedef {object} MediaHandler
  * @property {SendMessage} send
- * @property {() => Signalling | undefined} getSignalling
+ * @property {() => void} expectMessage The server follows this event with a message.
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
- * @property {(receiver: RTCRtpReceiver, fallbackSlot?: number) => void} handleVideoReceiver
- * @property {(ssrc: number, payload: ArrayBuffer) => void} handleParity
- * @property {() => Promise<void>} prepareReceivers
- * @property {() => void} handleSessionEnd Precedes the end of a replaced session's tracks.
- * @property {() => number} countRemoteVideos
  * @property {(epoch: number) => void} handleTakeover
- * @property {(sample: PathSample) => void} handlePackets
- * @property {(cause: string) => void} handleRejoinStart
- * @property {() => void} handleRejoinEnd
+ * @property {(sample: PathSample) => void} handleSample Packets are arriving.
+ * @property {(reason: string) => void} handleInterruption Media has stopped, until the next handleSample.
  * @property {(error: unknown) => void} handleError
  */
 
-/** Keeps one working media session: it routes the server's media messages, and connects the watchdog to them. */
+/** Keeps one working media session: it routes the server's media messages, and rejoins when the session dies. */
 export class MediaSupervisor {
   /** @type {VideoCodec} */
   cameraCodec = 'vp8';
   #handler;
-  #watchdog;
   /** @type {MediaSession | undefined} */
   #session;
-  #packetTime = 0;
+  /** @type {Watchdog | undefined} */
+  #watchdog;
+  #recovery = new Recovery();
+  #self = { id: 0, canSubscribe: true };
+  /** Why the current session is abandoned, or the empty string. */
+  #rejoinReason = '';
+  #lastRejoinTime = -Infinity;
 
   /** @param {MediaHandler} handler */
   constructor(handler) {
     this.#handler = handler;
-    this.#watchdog = new Watchdog({
-      sendRejoin: (reason, keepSession) =>
-        handler.getSignalling()?.sendRejoin({ rejoin: { sessionId: this.#session?.id ?? 0, reason, keepSession } }),
-      handleRejoinStart: handler.handleRejoinStart,
-      handleRejoinEnd: handler.handleRejoinEnd,
-    });
   }
 
-  get isRejoining() {
-    return this.#watchdog.isRejoining;
-  }
-
-  /** What a Resume says about the session. */
+  /** The session to name in a Resume, or 0 to get a new one, and whether media is missing. */
   get sessionState() {
-    return { sessionId: this.#session?.id ?? 0, mediaSilent: this.#session !== undefined && this.#isSilent };
-  }
-
-  get #isSilent() {
-    const now = performance.now();
-    return now - this.#packetTime >= PROBE_INTERVAL_MS || now - this.#watchdog.deadline >= MEDIA_LOSS_TIMEOUT_MS;
+    const sessionId = this.#session && !this.#rejoinReason ? this.#session.id : 0;
+    return { sessionId, mediaSilent: Boolean(this.#rejoinReason || this.#watchdog?.isDeferred) };
   }
 
   get connection() {
@@ -74,22 +54,34 @@ export class MediaSupervisor {
   }
 
   /** @param {ServerMessage} message */
-  handleMessage({ offer, takeover, revoke, encodings, rejoin, joined, heartbeat, error }) {
-    if (this.#session?.isClosed) return;
-    if (!error && (!heartbeat || heartbeat.ownerAlive)) this.#watchdog.handleGatewayMessage(performance.now());
-    if (joined) this.#watchdog.handleJoined(performance.now());
-    if (joined && !this.#watchdog.isConnected) this.#session?.sendAnswer();
+  handleMessage({ offer, takeover, revoke, encodings, rejoin, heartbeat, joined, speakers, slots }) {
+    if (joined) {
+      this.#self = { id: joined.memberId, canSubscribe: joined.rights.subscribe };
+      this.#watchdog?.handleJoined();
+    }
+    this.#watchdog?.handleSignalling(performance.now(), heartbeat, this.#session?.hasStandby);
     if (offer) this.#handleOffer(offer);
-    this.#session?.addMissingSlots();
-    if (takeover) this.#session?.handleTakeover(takeover.epoch);
+    if (takeover) {
+      // The session applies it later, possibly after the new owner's list of speakers has arrived.
+      this.#noteTakeover(takeover.epoch);
+      this.#watchdog?.handleFailureAge(performance.now(), takeover.failureAgeMs ?? 0);
+      this.#session?.handleTakeover(takeover.epoch);
+    }
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
     if (encodings) this.#session?.handleEncodings(encodings);
-    if (rejoin && rejoin.sessionId === this.#session?.id)
-      this.#watchdog.handleFailure(performance.now(), rejoin.reason || 'requested');
+    if (speakers) this.#recovery.handleSpeakers(performance.now(), speakers, this.#self);
+    if (slots) this.#recovery.handleTiles(slots.tiles ?? [], slots.downlinkBitrate);
+    if (rejoin && rejoin.sessionId === this.#session?.id) {
+      this.#lastRejoinTime = performance.now();
+      this.#abandonSession(rejoin.reason);
+    }
+    const ownerAgeMs = this.#watchdog?.getOwnerAge(performance.now()) ?? Infinity;
+    // Until then no standby could move the session without the gateway.
+    if (!this.#session?.hasStandby && ownerAgeMs < STANDBY_OFFER_MS) this.#handler.expectMessage();
   }
 
-  handleSubscription() {
-    this.#watchdog.handleSubscription(performance.now());
+  handleSignallingLoss() {
+    this.#watchdog?.handleSignallingLoss(performance.now());
   }
 
   updateSenders() {
@@ -100,99 +92,77 @@ export class MediaSupervisor {
     this.#session?.close();
   }
 
+  /** @param {number} epoch */
+  #noteTakeover(epoch) {
+    if (!this.#watchdog?.handleTakeover(performance.now(), epoch)) return;
+    // The request went to the previous owner, and the new one continues the session sooner than it could replace it.
+    if (['media-silence', 'recovery-timeout'].includes(this.#rejoinReason)) this.#rejoinReason = '';
+    this.#handler.expectMessage();
+  }
+
   /** @param {Offer} offer */
   #handleOffer(offer) {
-    const previous = this.#session;
-    if (offer.sessionId === previous?.id) this.#watchdog.handleRestart(performance.now());
-    if (!previous || offer.sessionId > previous.id) {
-      if (previous) this.#watchdog.handleFailure(performance.now(), 'session-replaced');
-      if (previous?.isClosed) return; // An event handler left the room.
-      if (previous) this.#handler.handleSessionEnd();
-      previous?.close();
-      this.#startSession(offer);
-    }
+    if (!this.#session || offer.sessionId > this.#session.id) this.#startSession(offer.sessionId);
     if (offer.sessionId === this.#session?.id) this.#session.handleOffer(offer);
   }
 
-  /** @param {Offer} offer */
-  #startSession({ sessionId, sdp }) {
-    const watchdog = this.#watchdog;
-    /** @type {(ssrc: number, beacon: import('./beacon.js').Beacon) => void} */
-    const handleBeacon = (ssrc, beacon) => {
-      if (session.isClosed) return;
-      this.#recordPacket();
-      watchdog.handleBeacon(performance.now(), ssrc, beacon, monitor.getReception(ssrc));
-    };
-    const worker = new BeaconWorker(handleBeacon, this.#handler.handleParity);
+  /** @param {number} sessionId */
+  #startSession(sessionId) {
+    if (this.#session) this.#abandonSession('session-replaced');
+    this.#session?.close();
     const session = new MediaSession(sessionId, this.cameraCodec, {
       getLocalTrack: this.#handler.getLocalTrack,
       handleReceivers: this.#handler.handleReceivers,
-      prepareReceivers: this.#handler.prepareReceivers,
-      handleVideoReceiver: this.#handler.handleVideoReceiver,
-      countRemoteVideos: this.#handler.countRemoteVideos,
-      handleBeaconReceiver: (receiver) => worker.readBeacons(receiver),
-      handleTakeover: this.#handler.handleTakeover,
-      handleAnswer: (answer) => this.#handler.send({ answer }),
+      handleTakeover: (epoch) => {
+        this.#noteTakeover(epoch);
+        this.#handler.handleTakeover(epoch);
+      },
+      handleOwnerEpoch: (epoch) => this.#watchdog?.limitTakeoverEpoch(epoch),
+      handleAnswer: (answer) => {
+        this.#watchdog?.handleAnswer(performance.now());
+        this.#handler.send({ answer });
+      },
       handleFailure: (error) => {
         this.#handler.handleError(error);
-        // A first offer that fails waits for the connect timeout, so that such sessions do not follow each other at once.
-        if (watchdog.isConnected) watchdog.handleFailure(performance.now(), 'negotiation-failed');
+        this.#abandonSession('negotiation-failed');
       },
     });
-    const { connection } = session;
-    const monitor = new PathMonitor(connection);
-    connection.addEventListener('connectionstatechange', () => {
-      if (connection.connectionState === 'connected' && !watchdog.isConnected)
-        watchdog.handleConnectivity(performance.now());
+    session.connection.addEventListener('connectionstatechange', () => {
+      if (session.connection.connectionState === 'connected') this.#handler.expectMessage();
     });
     this.#session = session;
-    this.#packetTime = performance.now();
-    watchdog.handleSessionStart(this.#packetTime, sdp.includes('a=msid:beacon '));
-    void this.#samplePath(session, monitor, worker);
-    void this.#pollWatchdog(session, worker).finally(() => worker.close());
+    const sendProbe = (/** @type {boolean} */ mediaSilent) => this.#handler.send({ ping: { mediaSilent } });
+    this.#watchdog = new Watchdog(performance.now(), sendProbe, this.#recovery, this.#rejoinReason);
+    this.#rejoinReason = '';
+    void monitorPath(session.connection, (sample) => this.#handleSample(session, sample));
   }
 
   /**
    * @param {MediaSession} session
-   * @param {PathMonitor} monitor
-   * @param {BeaconWorker} worker
+   * @param {PathSample} sample
    */
-  async #samplePath(session, monitor, worker) {
-    while (!session.isClosed) {
-      const sample = await monitor.readSample();
-      const { hasReceived, remote } = sample;
-      if (session.isClosed) return;
-      if (remote?.address && remote.port) session.handleSelectedAddress(remote.address, remote.port);
-      if (hasReceived && this.#watchdog.isConnected) {
-        this.#recordPacket();
-        if (!worker.isReading) this.#watchdog.handleConnectivity(this.#packetTime);
-        this.#handler.handlePackets(sample);
-      }
-      await worker.sleep(hasReceived ? SAMPLE_INTERVAL_MS : SAMPLE_INTERVAL_MS / 2);
-    }
-  }
-
-  /**
-   * @param {MediaSession} session
-   * @param {BeaconWorker} worker
-   */
-  async #pollWatchdog(session, worker) {
-    const watchdog = this.#watchdog;
-    while (!session.isClosed) {
-      const now = performance.now();
-      const signalling = this.#handler.getSignalling();
-      watchdog.poll(now, signalling?.reachesOwner ?? false);
-      if (this.#isSilent || watchdog.isRejoining)
-        signalling?.probeGateway(this.#isSilent && watchdog.isConnected, watchdog.isRejoining || !watchdog.isConnected);
-      if (watchdog.isDownlinkStalled(now)) session.refreshFallback(now);
-      await worker.sleep(watchdog.isRejoining ? POLL_INTERVAL_MS : Math.min(POLL_INTERVAL_MS, watchdog.deadline - now));
-      if (performance.now() - now > STALL_THRESHOLD_MS) await worker.sleep(2 * SAMPLE_INTERVAL_MS);
-    }
-  }
-
-  #recordPacket() {
+  #handleSample(session, sample) {
     const now = performance.now();
-    if (now - this.#packetTime >= REPLY_TIMEOUT_MS) this.#handler.getSignalling()?.redialIfStalled();
-    this.#packetTime = now;
+    if (sample.remote) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
+    const verdict = this.#watchdog?.checkSample(sample);
+    if (verdict && !verdict.isDeferred) this.#abandonSession(verdict.reason);
+    if (!this.#rejoinReason) {
+      if (verdict) this.#handler.handleInterruption(verdict.reason);
+      else if (sample.hasReceived) this.#handler.handleSample(sample);
+    } else if (now - this.#lastRejoinTime >= REJOIN_INTERVAL_MS) {
+      this.#lastRejoinTime = now;
+      this.#handler.send({ rejoin: { sessionId: session.id, reason: this.#rejoinReason } });
+    }
+    return this.#watchdog?.isUrgent ?? false;
+  }
+
+  /**
+   * The connection stays open until the next offer, since it may still carry media.
+   * @param {string} reason
+   */
+  #abandonSession(reason) {
+    if (this.#rejoinReason) return;
+    this.#rejoinReason = reason || 'requested';
+    this.#handler.handleInterruption(this.#rejoinReason);
   }
 }

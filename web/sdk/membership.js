@@ -1,15 +1,9 @@
 /** @import { DisconnectReason } from './events.js' */
-/** @import { Command } from './protocol.js' */
 /** @import { ClientMessage, Data, Joined, Publishing, RosterChange, ServerError, ServerMessage } from './protocol.js' */
 import { DataExchange } from './data.js';
 import { SteadycallError } from './errors.js';
-import { PROTOCOL_VERSION } from './protocol.js';
-import { RequestQueue } from './requests.js';
 import { RosterSequencer } from './roster.js';
 import { Signalling } from './signalling.js';
-
-/** In the gateway's rate units. */
-const COMMAND_COST = 10;
 
 /**
  * @typedef {object} MembershipHandler
@@ -17,9 +11,8 @@ const COMMAND_COST = 10;
  * @property {() => {sessionId: number, mediaSilent: boolean}} getSessionState
  * @property {(joined: Joined) => void} handleJoined
  * @property {(change: RosterChange) => void} handleRosterChange A change of another member.
- * @property {(change: RosterChange) => void} handleOwnUpdate An update of this member.
- * @property {(data: Data) => void} handleData Receives each message once, also those of this member.
- * @property {(error: SteadycallError) => void} handleError Receives the refusals that reject no promise.
+ * @property {(publishing: Publishing) => void} handleServerUpdate An operator has changed what this member publishes.
+ * @property {(data: Data) => void} handleData
  * @property {(message: ServerMessage) => void} handleMessage Receives every message.
  * @property {(cause: SteadycallError) => void} handleInterruption
  * @property {(reason: DisconnectReason, error: SteadycallError) => void} handleEnd The member is out of the room.
@@ -28,19 +21,19 @@ const COMMAND_COST = 10;
 /** One roster entry, from Join to Leave. It repeats every unacknowledged request on each new connection. */
 export class Membership {
   memberId = 0;
-  resumeToken = '';
   /** Whether a Join has been sent and not refused, so that a roster entry may exist. */
   mayHaveJoined = false;
   /** @type {(message: ClientMessage) => void} */
   send = (message) => this.signalling.send(message);
   signalling;
-  #requests = new RequestQueue(this.send);
-  data = new DataExchange(this.#requests);
+  data = new DataExchange(this.send);
   #roster = new RosterSequencer(this.send, (change) => this.#handleRosterChange(change));
   #handler;
+  #resumeToken = '';
   #updateSequence = 0;
   #acknowledgedSequence = 0;
-  #commandSequence = 0;
+  /** The roster version that includes every acknowledged Update. */
+  #acknowledgedVersion = 0;
   #dataIndex = 0;
   #isLeaving = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -57,38 +50,22 @@ export class Membership {
     this.signalling = new Signalling(gatewayUrls, {
       createFirstMessage: (attempt) => {
         this.mayHaveJoined = true;
-        if (this.resumeToken) return this.#createResume(attempt);
-        return {
-          join: {
-            ...request,
-            protocolVersion: PROTOCOL_VERSION,
-            requestId,
-            attempt,
-            publishing: handler.getPublishing(),
-          },
-        };
+        if (this.#resumeToken) return this.#createResume(attempt);
+        return { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } };
       },
       handleMessage: (message) => this.#handleMessage(message),
       handleInterruption: (cause) => {
-        if ((cause.code === 'no-capacity' && !this.memberId) || !this.signalling.hasOpened) this.mayHaveJoined = false;
+        if (cause.code === 'no-capacity' && !this.memberId) this.mayHaveJoined = false;
         handler.handleInterruption(cause);
       },
       handleRefusal: (error) => this.#handleRefusal(error),
     });
   }
 
-  /** Announces a change of the handler's Publishing. Sources that change together share one Update. */
+  /** Announces a change of the handler's Publishing. */
   updatePublishing() {
-    const sequence = ++this.#updateSequence;
-    queueMicrotask(() => sequence === this.#updateSequence && this.#sendUpdate());
-  }
-
-  /**
-   * Resolves when the command is committed.
-   * @param {Omit<Command, 'sequence'>} command
-   */
-  sendCommand(command) {
-    return this.#requests.addRequest('command', { ...command, sequence: ++this.#commandSequence }, COMMAND_COST);
+    this.#updateSequence++;
+    this.#sendUpdate();
   }
 
   /** A join in flight is completed first, so that it cannot leave an entry behind. */
@@ -100,8 +77,8 @@ export class Membership {
   close() {
     clearTimeout(this.#resendTimer);
     this.signalling.close();
-    this.#requests.rejectPending(
-      new SteadycallError('disconnected', 'the room disconnected before the request was acknowledged'),
+    this.data.rejectPending(
+      new SteadycallError('disconnected', 'the room disconnected before the message was acknowledged'),
     );
   }
 
@@ -109,7 +86,7 @@ export class Membership {
   #createResume(attempt) {
     return {
       resume: {
-        resumeToken: this.resumeToken,
+        resumeToken: this.#resumeToken,
         attempt,
         rosterVersion: this.#roster.version,
         ...this.#handler.getSessionState(),
@@ -120,26 +97,18 @@ export class Membership {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    const { joined, roster, heartbeat, ack, data, dataGap, error } = message;
+    const { joined, roster, heartbeat, ack, data, error } = message;
     if (joined) this.#handleJoined(joined);
     this.#handler.handleMessage(message);
     if (roster) this.#roster.handleChanges(roster.changes ?? []);
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
-    this.#dataIndex = Math.max(this.#dataIndex, (data ?? dataGap)?.index ?? 0);
     if (data) this.#handleData(data);
-    this.#acknowledgedSequence = Math.max(this.#acknowledgedSequence, ack?.updateSequence ?? 0);
-    if (ack) this.#requests.finishRequest('command', ack.commandSequence);
+    if (ack?.updateSequence && ack.updateSequence > this.#acknowledgedSequence) {
+      this.#acknowledgedSequence = ack.updateSequence;
+      this.#acknowledgedVersion = ack.rosterVersion;
+    }
     if (ack?.left) this.#endWithLeave('requested');
-    if (error) this.#handleError(error);
-  }
-
-  /** @param {ServerError} error */
-  #handleError(error) {
-    const refusal = new SteadycallError(error.code, error.message);
-    if (error.commandSequence) this.#requests.finishRequest('command', error.commandSequence, refusal);
-    else if (error.dataSequence) this.#requests.finishRequest('data', error.dataSequence, refusal);
-    else this.#handler.handleError(refusal);
-    if (error.retryAfterMs) {
+    if (error?.retryAfterMs) {
       clearTimeout(this.#resendTimer);
       this.#resendTimer = setTimeout(() => this.#resendRequests(), error.retryAfterMs);
     }
@@ -150,7 +119,7 @@ export class Membership {
     // A repeated Joined can carry a roster that is older than the delivered changes.
     const members = joined.rosterVersion > this.#roster.version ? joined.members : undefined;
     this.memberId = joined.memberId;
-    this.resumeToken = joined.resumeToken;
+    this.#resumeToken = joined.resumeToken;
     if (members) this.#roster.version = joined.rosterVersion;
     if (!this.#isLeaving) this.#handler.handleJoined({ ...joined, members });
     this.#resendRequests();
@@ -158,18 +127,18 @@ export class Membership {
 
   /** @param {RosterChange} change */
   #handleRosterChange(change) {
+    const followsOwnUpdates =
+      this.#acknowledgedSequence === this.#updateSequence && change.version > this.#acknowledgedVersion;
     if (change.member.id !== this.memberId) this.#handler.handleRosterChange(change);
     else if (change.kind === 'leave') this.#endWithLeave(change.reason ?? 'requested');
-    else this.#handler.handleOwnUpdate(change);
+    else if (followsOwnUpdates) this.#handler.handleServerUpdate(change.member.publishing);
   }
 
   /** @param {Data} data */
   #handleData(data) {
-    const isFirstDelivery =
-      data.from === this.memberId
-        ? this.#requests.finishRequest('data', data.sequence)
-        : this.data.acceptDelivery(data.from ?? 0, data.sequence);
-    if (isFirstDelivery) this.#handler.handleData(data);
+    this.#dataIndex = Math.max(this.#dataIndex, data.index ?? 0);
+    if (data.from === this.memberId) this.data.handleEcho(data);
+    else if (this.data.acceptDelivery(data.from ?? 0, data.sequence)) this.#handler.handleData(data);
   }
 
   /** @param {ServerError} error */
@@ -183,13 +152,12 @@ export class Membership {
   }
 
   #sendUpdate() {
-    const publishing = this.#handler.getPublishing();
-    this.send({ update: { sequence: this.#updateSequence, publishing, rosterVersion: this.#roster.version } });
+    this.send({ update: { sequence: this.#updateSequence, publishing: this.#handler.getPublishing() } });
   }
 
   #resendRequests() {
     if (this.#acknowledgedSequence < this.#updateSequence) this.#sendUpdate();
-    this.#requests.resendPending();
+    this.data.resendPending();
     if (this.#isLeaving) this.requestLeave();
   }
 }

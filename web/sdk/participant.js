@@ -1,4 +1,4 @@
-/** @import { Member, Publishing, Rights, VideoSource } from './protocol.js' */
+/** @import { Member, Publishing, VideoSource } from './protocol.js' */
 /** @import { RemoteVideoTrack } from './track.js' */
 
 /** A member of the room. */
@@ -15,17 +15,6 @@ export class Participant {
    * @type {Publishing}
    */
   publishing = { microphone: false, camera: false, screen: false };
-  /**
-   * What the member may do. Until the room is connected, the local one has every right but `host`.
-   * @type {Rights}
-   */
-  rights = { publish: true, subscribe: true, data: true, host: false };
-  /** Orders the raised hands, earliest first. It is 0 while the hand is lowered. */
-  raisedHandVersion = 0;
-
-  get isHandRaised() {
-    return this.raisedHandVersion > 0;
-  }
 
   get isMicrophoneEnabled() {
     return this.publishing.microphone;
@@ -43,12 +32,10 @@ export class Participant {
    * @internal
    * @param {Member} member
    */
-  setMember({ id, identity, name, rights = this.rights, raisedHandVersion = 0 }) {
+  setMember({ id, identity, name }) {
     this.id = id;
     this.identity = identity;
     this.name = name || identity;
-    this.rights = rights;
-    this.raisedHandVersion = raisedHandVersion;
   }
 }
 

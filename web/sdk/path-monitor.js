@@ -1,75 +1,74 @@
-/** @import { Reception } from './watchdog.js' */
-import { AUDIO_SLOT_COUNT, SSRCS_PER_EPOCH } from './protocol.js';
+import { FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
 import { readStats } from './stats.js';
 
-/** The offsets of the first slots among the SSRCs of an epoch. Each video slot has two. */
-const FIRST_AUDIO_SSRC_OFFSET = 1;
-const FIRST_VIDEO_SSRC_OFFSET = 16;
+/** Adds half its value to Firefox's takeover gap. Each poll costs a getStats call. */
+const POLL_INTERVAL_MS = 100;
+/** Packets of one stream in one sample. The comfort noise of DTX has fewer. */
+const MIN_SPEECH_PACKETS = 2;
 
 /**
  * @typedef {object} PathSample
+ * @property {number} time When the statistics were requested. On a busy CPU they arrive much later.
+ * @property {boolean} isConnected ICE and DTLS have completed.
+ * @property {boolean} hasFailed
  * @property {boolean} hasReceived A packet other than STUN has arrived since the previous sample.
- * @property {{address?: string, port?: number}} [remote] The remote end of the selected pair. WebKit omits its address.
+ * @property {boolean} hasReceivedMedia The same for an RTP packet.
+ * @property {boolean} hasReceivedSpeech The same for continuous audio.
+ * @property {boolean} hasSentSpeech
+ * @property {{slot: number, ssrc: number, frameCount: number}[]} pictures The video streams that have decoded a frame.
+ * @property {{address: string, port: number}} [remote] The remote end of the selected candidate pair.
  * @property {number} roundTripMs
- * @property {number} [uplinkEstimate] The browser's estimate in bits per second, while it has video to send.
  */
 
-/** Follows what a peer connection receives, by its statistics. */
-export class PathMonitor {
-  #connection;
-  #byteCount = 0;
-  /**
-   * The count of each SSRC's audio packets or decoded frames, when it was seen to rise, and the `time` that this confirms.
-   * @type {Map<number, {count: number, deltaCount: number, countTime: number, time: number}>}
-   */
-  #streams = new Map();
-
-  /** @param {RTCPeerConnection} connection */
-  constructor(connection) {
-    this.#connection = connection;
-  }
-
-  /** @returns {Promise<PathSample>} */
-  async readSample() {
-    const report = await readStats(this.#connection);
-    const time = performance.now();
-    const entries = [...report.values()];
-    const streams = entries.filter(({ type }) => type === 'inbound-rtp');
-    for (const { ssrc, kind, packetsReceived, framesDecoded, keyFramesDecoded = 0 } of streams) {
-      const count = kind === 'audio' ? packetsReceived : framesDecoded;
-      const previous = this.#streams.get(ssrc) ?? { count: 0, deltaCount: 0, countTime: -Infinity };
-      if (!count || count === previous.count) continue;
-      // A keyframe alone may be a still picture, so it confirms the video only up to the frame before it.
-      const deltaCount = count - keyFramesDecoded;
-      const confirmedTime = deltaCount === previous.deltaCount ? previous.countTime : time;
-      this.#streams.set(ssrc, { count, deltaCount, countTime: time, time: confirmedTime });
-    }
+/**
+ * Samples the network path of a peer connection until the connection is closed.
+ * @param {RTCPeerConnection} connection
+ * @param {(sample: PathSample) => boolean} handleSample Returns whether a deadline is near.
+ */
+export async function monitorPath(connection, handleSample) {
+  const isOpen = () => connection.signalingState !== 'closed';
+  let previousBytes = 0;
+  /** @type {Map<string, number>} */
+  let previousCounts = new Map();
+  while (isOpen()) {
+    const { time, report } = await readStats(connection);
+    if (!isOpen()) return;
     const pair = findSelectedPair(report);
     // Firefox reports no selected pair during an ICE restart, while packets keep arriving.
-    const pairs = pair ? [pair] : entries.filter(({ type }) => type === 'candidate-pair' || type === 'inbound-rtp');
-    const previousByteCount = this.#byteCount;
-    this.#byteCount = pairs.reduce((sum, stats) => sum + (stats.bytesReceived ?? 0), 0);
-    const hasVideoSource = entries.some(({ type, kind }) => type === 'media-source' && kind === 'video');
-    return {
-      hasReceived: this.#byteCount > 0 && this.#byteCount !== previousByteCount,
+    const pairs = pair ? [pair] : [...report.values()].filter(({ type }) => type === 'candidate-pair');
+    const bytesReceived = pairs.reduce((sum, stats) => sum + (stats.bytesReceived ?? 0), 0);
+    const streams = [...report.values()].filter(({ type }) => type === 'inbound-rtp' || type === 'outbound-rtp');
+    const counts = new Map(streams.map((stats) => [stats.id, stats.packetsReceived ?? stats.packetsSent ?? 0]));
+    /** @type {(type: string, minCount: number, kind?: string) => boolean} */
+    const hasNewPackets = (type, minCount, kind) =>
+      streams.some(
+        (stats) =>
+          stats.type === type &&
+          stats.kind === (kind ?? stats.kind) &&
+          counts.get(stats.id) - (previousCounts.get(stats.id) ?? 0) >= minCount,
+      );
+    const hasReceivedMedia = hasNewPackets('inbound-rtp', 1);
+    const isUrgent = handleSample({
+      time,
+      isConnected: connection.connectionState === 'connected',
+      hasFailed: connection.connectionState === 'failed',
+      hasReceived: hasReceivedMedia || (bytesReceived > 0 && bytesReceived !== previousBytes),
+      hasReceivedMedia,
+      hasReceivedSpeech: hasNewPackets('inbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
+      hasSentSpeech: hasNewPackets('outbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
+      pictures: streams
+        .filter(({ framesDecoded }) => framesDecoded > 0)
+        .map(({ mid, ssrc, framesDecoded }) => ({
+          slot: Number(mid) - FIRST_VIDEO_SLOT_INDEX,
+          ssrc,
+          frameCount: framesDecoded,
+        })),
       remote: pair && report.get(pair.remoteCandidateId),
       roundTripMs: (pair?.currentRoundTripTime ?? 0) * 1000,
-      uplinkEstimate: hasVideoSource ? pair?.availableOutgoingBitrate : undefined,
-    };
-  }
-
-  /**
-   * @param {number} beaconSsrc
-   * @returns {Reception}
-   */
-  getReception(beaconSsrc) {
-    const firstSsrc = beaconSsrc - (beaconSsrc % SSRCS_PER_EPOCH);
-    const getTime = (/** @type {number} */ offset) => this.#streams.get(firstSsrc + offset)?.time ?? -Infinity;
-    const audioTimes = Array.from({ length: AUDIO_SLOT_COUNT }, (_, slot) => getTime(FIRST_AUDIO_SSRC_OFFSET + slot));
-    return {
-      getAudioTime: () => Math.max(...audioTimes),
-      getPictureTime: (slot) => getTime(FIRST_VIDEO_SSRC_OFFSET + 2 * slot),
-    };
+    });
+    previousBytes = bytesReceived;
+    previousCounts = counts;
+    await new Promise((resolve) => setTimeout(resolve, isUrgent ? POLL_INTERVAL_MS / 2 : POLL_INTERVAL_MS));
   }
 }
 

@@ -1,6 +1,6 @@
 /** @import { Emitter } from './emitter.js' */
 /** @import { RoomEvents } from './events.js' */
-/** @import { LeaveReason, Member, MemberPublishing, Publishing, SendMessage, TileState } from './protocol.js' */
+/** @import { LeaveReason, Member, SendMessage, TileState } from './protocol.js' */
 import { RemoteParticipant } from './participant.js';
 import { SlotRouter } from './slots.js';
 import { Subscriber } from './subscriber.js';
@@ -13,20 +13,13 @@ export class RemoteMembers {
   slotRouter = new SlotRouter();
   subscriber;
   #events;
-  /** @type {WeakMap<RemoteParticipant, Member>} */
-  #committedMembers = new WeakMap();
-  /**
-   * The updates that are in effect and wait for the store, by member ID.
-   * @type {Map<number, Publishing>}
-   */
-  #provisional = new Map();
 
   /**
    * @param {SendMessage} send
    * @param {Emitter<RoomEvents>} events
    */
   constructor(send, events) {
-    this.subscriber = new Subscriber(send, () => this.slotRouter.acceptsParity);
+    this.subscriber = new Subscriber(send);
     this.#events = events;
   }
 
@@ -45,21 +38,10 @@ export class RemoteMembers {
     const participant = this.participants.get(member.id) ?? new RemoteParticipant();
     this.participants.set(member.id, participant);
     participant.setMember(member);
-    this.#committedMembers.set(participant, member);
-    participant.publishing = this.#provisional.get(member.id) ?? member.publishing;
+    participant.publishing = member.publishing;
     if (isNew) this.#events.emit('participantConnected', participant);
     this.#updateTracks(participant);
     if (!isNew) this.#events.emit('participantUpdated', participant);
-  }
-
-  /** @param {MemberPublishing[]} members */
-  setProvisional(members) {
-    this.#provisional = new Map(members.map(({ id, publishing }) => [id, publishing]));
-    for (const participant of this.participants.values()) {
-      const member = /** @type {Member} */ (this.#committedMembers.get(participant));
-      const publishing = this.#provisional.get(member.id) ?? member.publishing;
-      if (JSON.stringify(publishing) !== JSON.stringify(participant.publishing)) this.putMember(member);
-    }
   }
 
   /**
@@ -75,25 +57,20 @@ export class RemoteMembers {
     this.#events.emit('participantDisconnected', participant, reason);
   }
 
-  /**
-   * Applies the server's tile states, and returns their tracks.
-   * @param {TileState[]} tiles
-   */
+  /** @param {TileState[]} tiles */
   handleSlots(tiles) {
-    /** @type {Map<RemoteVideoTrack, TileState>} */
-    const assignments = new Map();
-    for (const tile of tiles) {
-      const { memberId, source, paused } = tile;
+    /** @type {Map<RemoteVideoTrack, number>} */
+    const slotIndexes = new Map();
+    for (const { memberId, source, slot, paused } of tiles) {
       const track = this.participants.get(memberId)?.videoTracks.get(source);
       if (!track) continue;
-      assignments.set(track, tile);
+      slotIndexes.set(track, slot);
       if (track.pauseReason === paused) continue;
       track.pauseReason = paused;
       if (paused) this.#events.emit('trackPaused', track, paused);
       else this.#events.emit('trackResumed', track);
     }
-    this.slotRouter.setAssignments(assignments);
-    return [...assignments.keys()];
+    this.slotRouter.setAssignments(slotIndexes);
   }
 
   close() {

@@ -1,17 +1,15 @@
 /** @import { VideoCodec } from './encodings.js' */
 /** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
-/** @import { ClientMessage, Data, Joined, Right, RosterChange } from './protocol.js' */
-/** @import { SendMessage, ServerMessage, Source } from './protocol.js' */
+/** @import { PathSample } from './path-monitor.js' */
+/** @import { Joined, Publishing, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
 import { AudioPlayer } from './audio.js';
-import { encodeRights, encodeSources, getMemberId } from './commands.js';
 import { Emitter } from './emitter.js';
 import { SteadycallError } from './errors.js';
 import { LocalParticipant } from './local-participant.js';
 import { MediaSupervisor } from './media.js';
 import { Membership } from './membership.js';
-import { QualityMonitor } from './quality.js';
-import { QualityReporter } from './quality-reporter.js';
+import { rateConnection } from './quality.js';
 import { RemoteMembers } from './remote-members.js';
 import { readStats } from './stats.js';
 
@@ -37,10 +35,9 @@ export class Room extends Emitter {
   name = '';
   /** @type {ConnectionState} */
   state = 'disconnected';
-  localParticipant = new LocalParticipant({
-    handleChange: (source) => this.#handleLocalChange(source),
-    handleDeviceLoss: (source, replacement) => this.emit('deviceLost', source, replacement),
-  });
+  /** @type {ConnectionQuality} */
+  connectionQuality = 'good';
+  localParticipant = new LocalParticipant((source) => this.#handleLocalChange(source));
   /** @type {Participant[]} */
   activeSpeakers = [];
   /**
@@ -53,38 +50,27 @@ export class Room extends Emitter {
   #membership;
   /** @type {SendMessage} */
   #send = (message) => this.#membership?.send(message);
-  #members = new RemoteMembers((message) => this.#sendSubscription(message), this);
+  #members = new RemoteMembers((message) => this.localParticipant.rights.subscribe && this.#send(message), this);
   #audio = new AudioPlayer((canPlay) => this.emit('audioPlaybackChanged', canPlay));
   #media = new MediaSupervisor({
     send: this.#send,
-    getLocalTrack: (source) => this.localParticipant.getUplinkTrack(source),
-    countRemoteVideos: () =>
-      [...this.remoteParticipants.values()].reduce((sum, { videoTracks }) => sum + videoTracks.size, 0),
+    getLocalTrack: (source) => this.localParticipant.tracks.get(source)?.mediaStreamTrack ?? null,
     handleReceivers: (audio, video) => {
       this.#audio.setReceivers(audio);
-      this.#members.slotRouter.setReceivers(video, audio);
+      this.#members.slotRouter.setReceivers(video);
     },
-    prepareReceivers: () => this.#members.slotRouter.prepareReceivers(),
-    handleVideoReceiver: (receiver, fallbackSlot) => this.#members.slotRouter.addReceiver(receiver, fallbackSlot),
-    handleParity: (ssrc, payload) => this.#members.slotRouter.recovery.addParity(ssrc, payload),
-    handleSessionEnd: () => this.#members.slotRouter.close(),
     handleTakeover: (epoch) => this.emit('nodeChanged', epoch),
-    getSignalling: () => this.#membership?.signalling,
-    handlePackets: (sample) => {
-      this.#qualityMonitor.handlePackets(sample);
-      this.#qualityReporter.handlePackets(sample.roundTripMs);
+    handleSample: (sample) => this.#handlePathSample(sample),
+    expectMessage: () => this.#membership?.signalling.expectMessage(),
+    handleInterruption: (reason) => {
+      if (!this.#isMediaInterrupted) this.#membership?.signalling.suspectGateway();
+      this.#isMediaInterrupted = true;
+      this.#startReconnecting(reason);
     },
-    handleRejoinStart: (cause) => this.#startReconnecting(cause),
-    handleRejoinEnd: () => this.#finishReconnecting(),
     handleError: (error) => this.emit('error', new SteadycallError('negotiation-failed', String(error))),
   });
-  #qualityReporter = new QualityReporter(this.#send, () => this.getStats());
-  #qualityMonitor = new QualityMonitor((quality) => {
-    this.emit('connectionQualityChanged', quality);
-    this.#updateSpeakers();
-  });
-  /** The server's latest list of speakers. */
-  #speakerIds = { active: /** @type {number[]} */ ([]), dominant: 0 };
+  #isMediaInterrupted = false;
+  #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false };
   /** @type {PromiseWithResolvers<void>} */
   #joined = Promise.withResolvers();
   /** @type {PromiseWithResolvers<void>} */
@@ -97,16 +83,6 @@ export class Room extends Emitter {
    */
   get remoteParticipants() {
     return this.#members.participants;
-  }
-
-  /** @returns {ConnectionQuality} */
-  get connectionQuality() {
-    return this.#qualityMonitor.quality;
-  }
-
-  /** The secret that `renewToken` exchanges for a new access token. It is empty until the room has connected. */
-  get resumeToken() {
-    return this.#membership?.resumeToken ?? '';
   }
 
   /** False while the browser blocks audio until `startAudio` is called from a user gesture. */
@@ -138,22 +114,19 @@ export class Room extends Emitter {
         getSessionState: () => this.#media.sessionState,
         handleJoined: (joined) => this.#handleJoined(joined),
         handleRosterChange: (change) => this.#handleRosterChange(change),
-        handleOwnUpdate: (change) => this.#handleOwnUpdate(change),
-        handleData: (data) => this.#handleData(data),
-        handleError: (error) => this.emit('error', error),
+        handleServerUpdate: (publishing) => this.#handleServerUpdate(publishing),
+        handleData: ({ from = 0, text, topic = '' }) =>
+          this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) }),
         handleMessage: (message) => this.#handleMessage(message),
         handleInterruption: (cause) => {
           lastCause = cause;
-          this.#speakerIds.active = [];
-          this.#updateSpeakers();
+          this.#media.handleSignallingLoss();
           this.#startReconnecting('signalling-lost');
         },
         handleEnd: (reason, error) => this.#end(reason, error),
       },
     );
-    this.#qualityReporter.handleConnect();
     this.#membership.signalling.open();
-    void this.#members.slotRouter.prepareReceivers();
     this.#setState('connecting');
     const timer = setTimeout(() => this.#end('timeout', lastCause), timeoutMs);
     await this.#joined.promise.finally(() => clearTimeout(timer));
@@ -165,7 +138,6 @@ export class Room extends Emitter {
     const end = () => this.#end('requested', error);
     if (!this.#membership?.mayHaveJoined) return end();
     this.#joined.reject(error);
-    this.#qualityReporter.sendReport();
     this.#membership.requestLeave();
     this.#media.close();
     const timer = setTimeout(end, LEAVE_TIMEOUT_MS);
@@ -179,80 +151,12 @@ export class Room extends Emitter {
    * @param {{topic?: string, to?: Participant[]}} [options] Without `to`, every other member receives it.
    */
   async sendData(text, { topic, to } = {}) {
-    const membership = this.#getMembership();
+    if (!this.#membership || this.#hasEnded) throw new SteadycallError('disconnected', 'the room is not connected');
     if (!this.localParticipant.rights.data)
-      throw new SteadycallError('forbidden', 'this member lacks the right to send data');
+      throw new SteadycallError('forbidden', 'the token lacks the right to send data');
     if (typeof text !== 'string')
       throw new SteadycallError('bad-request', `text is of type ${typeof text}, expected a string`);
-    if (to?.length !== 0) await membership.data.sendData({ text, topic, to: to?.map(({ id }) => id) });
-  }
-
-  /**
-   * Gives a member rights. Like the methods below, it needs the `host` right and resolves at the commit.
-   * @param {Participant} participant
-   * @param {Right[]} [rights]
-   */
-  async promoteParticipant(participant, rights = ['publish']) {
-    await this.#getMembership().sendCommand({
-      action: 'promote',
-      memberId: getMemberId(participant),
-      rights: encodeRights(rights),
-    });
-  }
-
-  /**
-   * Takes rights from a member. Without `publish`, its sources are turned off.
-   * @param {Participant} participant
-   * @param {Right[]} [rights]
-   */
-  async demoteParticipant(participant, rights = ['publish']) {
-    await this.#getMembership().sendCommand({
-      action: 'demote',
-      memberId: getMemberId(participant),
-      rights: encodeRights(rights),
-    });
-  }
-
-  /**
-   * Turns off sources of a member, who may turn them on again.
-   * @param {Participant} participant
-   * @param {Source[]} [sources]
-   */
-  async muteParticipant(participant, sources = ['microphone']) {
-    await this.#getMembership().sendCommand({
-      action: 'mute',
-      memberId: getMemberId(participant),
-      sources: encodeSources(sources),
-    });
-  }
-
-  /**
-   * Turns off sources of every other member.
-   * @param {Source[]} [sources]
-   */
-  async muteAll(sources = ['microphone']) {
-    await this.#getMembership().sendCommand({ action: 'mute-all', sources: encodeSources(sources) });
-  }
-
-  /**
-   * Removes a member, who needs a new token to join again.
-   * @param {Participant} participant
-   */
-  async removeParticipant(participant) {
-    await this.#getMembership().sendCommand({ action: 'remove', memberId: getMemberId(participant) });
-  }
-
-  /**
-   * Lowers a hand. The member's own needs no right.
-   * @param {Participant} [participant]
-   */
-  async lowerHand(participant = this.localParticipant) {
-    await this.#getMembership().sendCommand({ action: 'lower-hand', memberId: getMemberId(participant) });
-  }
-
-  /** Raises this member's hand, which needs no right. */
-  async raiseHand() {
-    await this.#getMembership().sendCommand({ action: 'raise-hand', memberId: getMemberId(this.localParticipant) });
+    if (to?.length !== 0) await this.#membership.data.sendData({ text, topic, to: to?.map(({ id }) => id) });
   }
 
   /** Starts audio that the browser's autoplay policy has blocked. Call it from a user gesture. */
@@ -268,29 +172,20 @@ export class Room extends Emitter {
   /** Returns the WebRTC statistics of the current media session, if there is one. */
   async getStats() {
     const { connection } = this.#media;
-    return connection && readStats(connection);
-  }
-
-  #getMembership() {
-    if (!this.#membership || this.#hasEnded) throw new SteadycallError('disconnected', 'the room is not connected');
-    return this.#membership;
+    return connection && (await readStats(connection)).report;
   }
 
   /** @param {Joined} joined */
-  #handleJoined({ room, rights, members, memberId, provisional = [], qualityIntervalMs = 0 }) {
-    this.#qualityReporter.handleJoined(qualityIntervalMs);
+  #handleJoined({ room, rights, members, memberId }) {
     const local = this.localParticipant;
     this.name = room;
-    // Without a roster, the changes that follow bring the rights up to date.
-    if (members) local.rights = rights;
-    if (!local.rights.publish) local.disableSources();
-    this.#members.setProvisional(provisional);
+    local.rights = rights;
+    if (!rights.publish) local.disableSources();
     const ownMember = members?.find(({ id }) => id === memberId);
     if (ownMember) local.setMember(ownMember);
     if (members) this.#members.replaceMembers(members.filter((member) => member !== ownMember));
     this.#members.subscriber.sendSubscription();
     if (this.state === 'connecting') {
-      this.#qualityMonitor.expectPacket();
       this.#setState('connected');
       this.#joined.resolve();
     }
@@ -304,70 +199,41 @@ export class Room extends Emitter {
     else this.#members.putMember(member);
   }
 
-  /** @param {RosterChange} change */
-  #handleOwnUpdate({ member, muted, rightsChanged }) {
-    const local = this.localParticipant;
-    const wasHandRaised = local.isHandRaised;
-    local.setMember(member);
-    if (muted?.microphone) local.stopScreenAudio();
-    for (const source of /** @type {const} */ (['microphone', 'camera', 'screen'])) {
-      if (!muted?.[source]) continue;
-      const wasEnabled = local.tracks.has(source);
-      void local.setSourceEnabled(source, false);
-      if (wasEnabled) this.emit('mutedByServer', source);
+  /** @param {Publishing} publishing */
+  #handleServerUpdate(publishing) {
+    for (const source of this.localParticipant.tracks.keys()) {
+      if (publishing[source]) continue;
+      void this.localParticipant.setSourceEnabled(source, false);
+      this.emit('mutedByServer', source);
     }
-    if (rightsChanged) this.#members.subscriber.sendSubscription();
-    if (rightsChanged || local.isHandRaised !== wasHandRaised) this.emit('localParticipantUpdated');
-  }
-
-  /** @param {Data} data */
-  #handleData({ from = 0, text, topic = '' }) {
-    if (from === this.localParticipant.id) this.emit('dataSent', { text, topic, participant: this.localParticipant });
-    else this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) });
-  }
-
-  /** @param {ClientMessage} message */
-  #sendSubscription(message) {
-    if (!this.localParticipant.rights.subscribe) return;
-    this.#media.handleSubscription();
-    this.#send(message);
   }
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    const { slots, speakers, provisional, dataGap } = message;
+    const { slots, speakers, error } = message;
     this.#media.handleMessage(message);
     if (slots) {
       const tiles = slots.tiles ?? [];
-      this.#qualityMonitor.hasPausedVideo = tiles.some(({ paused }) => paused === 'downlink');
-      this.#qualityMonitor.isDownlinkSlow = Boolean(slots.downlinkSlow);
-      const tracks = this.#members.handleSlots(tiles);
-      this.#qualityReporter.stallMeter.setTracks(tracks);
+      this.#link.downlinkBitrate = slots.downlinkBitrate;
+      this.#link.hasPausedVideo = tiles.some(({ paused }) => paused === 'downlink');
+      this.#members.handleSlots(tiles);
     }
-    if (speakers) {
-      this.#speakerIds = { active: speakers.active ?? [], dominant: speakers.dominant };
-      this.#updateSpeakers();
-    }
-    if (provisional) this.#members.setProvisional(provisional.members ?? []);
-    if (dataGap) this.emit('dataLost');
+    if (speakers) this.#handleSpeakers(speakers.active ?? [], speakers.dominant);
+    if (error) this.emit('error', new SteadycallError(error.code, error.message));
   }
 
-  /** Nobody counts as speaking while no media arrives. */
-  #updateSpeakers() {
+  /**
+   * @param {number[]} activeIds
+   * @param {number} dominantId
+   */
+  #handleSpeakers(activeIds, dominantId) {
     /** @param {number} id */
     const findParticipant = (id) =>
       id === this.localParticipant.id ? this.localParticipant : this.remoteParticipants.get(id);
-    const activeIds = this.connectionQuality === 'lost' ? [] : this.#speakerIds.active;
-    const speakers = activeIds.flatMap((id) => findParticipant(id) ?? []);
-    const dominantSpeaker = findParticipant(this.#speakerIds.dominant);
-    const isSameList =
-      speakers.length === this.activeSpeakers.length &&
-      speakers.every((speaker, index) => speaker === this.activeSpeakers[index]);
-    if (isSameList && dominantSpeaker === this.dominantSpeaker) return;
     for (const speaker of this.activeSpeakers) speaker.isSpeaking = false;
-    this.activeSpeakers = speakers;
+    this.activeSpeakers = activeIds.flatMap((id) => findParticipant(id) ?? []);
     for (const speaker of this.activeSpeakers) speaker.isSpeaking = true;
-    this.dominantSpeaker = dominantSpeaker;
+    this.dominantSpeaker = findParticipant(dominantId);
     this.emit('activeSpeakersChanged', this.activeSpeakers, this.dominantSpeaker);
   }
 
@@ -378,6 +244,18 @@ export class Room extends Emitter {
     this.emit('localTrackChanged', source, this.localParticipant.tracks.get(source));
   }
 
+  /** @param {PathSample} sample */
+  #handlePathSample({ roundTripMs }) {
+    if (this.#isMediaInterrupted) this.#membership?.signalling.redialIfStalled();
+    this.#isMediaInterrupted = false;
+    this.#finishReconnecting();
+    this.#link.roundTripMs = roundTripMs;
+    const quality = rateConnection(this.#link);
+    if (quality === this.connectionQuality) return;
+    this.connectionQuality = quality;
+    this.emit('connectionQualityChanged', quality);
+  }
+
   /** @param {string} reason */
   #startReconnecting(reason) {
     if (this.state !== 'connected') return;
@@ -386,7 +264,7 @@ export class Room extends Emitter {
   }
 
   #finishReconnecting() {
-    if (this.state !== 'reconnecting' || this.#media.isRejoining || !this.#membership?.signalling.isJoined) return;
+    if (this.state !== 'reconnecting' || this.#isMediaInterrupted || !this.#membership?.signalling.isJoined) return;
     this.#setState('connected');
     this.emit('reconnected');
   }
@@ -399,8 +277,7 @@ export class Room extends Emitter {
     if (this.#hasEnded) return;
     this.#hasEnded = true;
     const previousState = this.state;
-    for (const part of [this.#membership, this.#media, this.#members, this.#audio, this.#qualityMonitor]) part?.close();
-    this.#qualityReporter.close();
+    for (const part of [this.#membership, this.#media, this.#members, this.#audio]) part?.close();
     this.localParticipant.disableSources();
     this.#ended.resolve();
     if (previousState === 'disconnected') return;

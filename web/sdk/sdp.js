@@ -1,6 +1,5 @@
 // What the SDK reads from and edits in the session descriptions.
 /** @import { Offer, StandbyOffer } from './protocol.js' */
-import { SSRCS_PER_EPOCH } from './protocol.js';
 
 /**
  * Marks the inactive simulcast layers as paused in an offer. Chromium resets each encoding's
@@ -18,6 +17,16 @@ export function markPausedLayers(offerSdp, isActive) {
         .join(';'),
     );
   return session + sections.map(markSection).join('');
+}
+
+/**
+ * Accepts audio NACK in an answer. Chromium implements it but omits it from its answers. Firefox
+ * does not implement it, and is told apart by its lack of audio RED.
+ * @param {string} answerSdp
+ */
+export function acceptAudioNack(answerSdp) {
+  if (!answerSdp.includes(' red/48000') || answerSdp.includes('a=rtcp-fb:111 nack')) return answerSdp;
+  return answerSdp.replaceAll('a=rtcp-fb:111 transport-cc\r\n', '$&a=rtcp-fb:111 nack\r\n');
 }
 
 /**
@@ -54,48 +63,18 @@ export function extractCandidates(offerSdp) {
 }
 
 /**
- * Returns the SDP of `offer` as the node of `epoch` would make it in `generation`, with the same transport.
- * @param {Offer} offer
- * @param {number} epoch
- */
-function deriveSdp(offer, epoch, generation = offer.generation) {
-  const moveSsrc = (/** @type {string} */ ssrc) => String(Number(ssrc) + (epoch - offer.epoch) * SSRCS_PER_EPOCH);
-  return offer.sdp
-    .replace(/^(o=\S+ \d+) \d+/m, `$1 ${generation + epoch}`)
-    .replace(/^a=ssrc(:\d+|-group:.*)/gm, (attribute) => attribute.replace(/\d+/g, moveSsrc));
-}
-
-/**
- * Returns the offers to hold, in epoch order.
+ * Returns the offers to hold, in epoch order. The second standby's SDP follows from the owner's.
  * @param {Offer} offer
  * @returns {StandbyOffer[]}
  */
-export function listStandbyOffers(offer) {
-  return [offer.standby ?? [], offer.secondStandby ?? []]
-    .flat()
-    .map(({ epoch, addresses }) => ({ epoch, addresses, sdp: deriveSdp(offer, epoch) }));
-}
-
-/**
- * Completes an offer that has only ICE credentials and candidates, from an earlier offer of the session.
- * @param {Offer} offer
- * @param {Offer} previous
- * @returns {Offer}
- */
-export function expandFragment(offer, previous) {
-  const credentials = extractCredentials(offer.sdp);
-  const sdp = deriveSdp(previous, offer.epoch, offer.generation)
-    .replace(extractCredentials(previous.sdp), () => credentials)
-    .replace(/^(a=(candidate:.*|x-relay:.*|end-of-candidates)\r\n)+/m, () => offer.sdp.replace(credentials, ''));
-  return { ...offer, sdp };
-}
-
-/**
- * Returns the two lines with a description's ICE credentials.
- * @param {string} sdp
- */
-export function extractCredentials(sdp) {
-  return `${sdp.match(/^a=ice-ufrag:.*/m)}\r\n${sdp.match(/^a=ice-pwd:.*/m)}\r\n`;
+export function listStandbyOffers({ epoch, sdp, standby, secondStandby }) {
+  if (!standby) return [];
+  if (!secondStandby) return [standby];
+  const addOffset = (/** @type {string} */ ssrc) => String(Number(ssrc) + secondStandby.ssrcOffset);
+  const secondSdp = sdp
+    .replace(/^(o=\S+ \d+ )(\d+)/m, (_, prefix, version) => prefix + (Number(version) + secondStandby.epoch - epoch))
+    .replace(/^a=ssrc(:\d+|-group:.*)/gm, (attribute) => attribute.replace(/\d+/g, addOffset));
+  return [standby, { epoch: secondStandby.epoch, sdp: secondSdp, addresses: secondStandby.addresses }];
 }
 
 /**
@@ -104,15 +83,4 @@ export function extractCredentials(sdp) {
  */
 export function requestPassiveRole(offerSdp) {
   return offerSdp.replaceAll('a=setup:actpass', 'a=setup:active');
-}
-
-/**
- * Returns an offer with only some of its m-lines.
- * @param {string} offerSdp
- * @param {number[]} indexes
- */
-export function selectSections(offerSdp, indexes) {
-  const [session, ...sections] = offerSdp.split(/^(?=m=)/m);
-  const header = session.replace(/(?<=^a=group:BUNDLE ).*/m, indexes.join(' '));
-  return header + indexes.map((index) => sections[index]).join('');
 }

@@ -1,19 +1,16 @@
 /** @import { VideoCodec } from './encodings.js' */
 /** @import { Answer, Encodings, Offer, Source, StandbyOffer } from './protocol.js' */
+import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
 import {
-  expandFragment,
+  acceptAudioNack,
   extractCandidates,
-  extractCredentials,
   getRelayServers,
   listStandbyOffers,
   markPausedLayers,
   removeDependencyDescriptor,
   requestPassiveRole,
-  selectSections,
 } from './sdp.js';
-import { SectionFilter } from './section-filter.js';
-import { Senders } from './senders.js';
-import { classifyTransceivers } from './transceivers.js';
+import { configureSenders } from './senders.js';
 
 /** Covers a TURN allocation over TLS, five round trips. One that never completes delays a standby's checks by this much. */
 const GATHERING_TIMEOUT_MS = 1500;
@@ -27,13 +24,9 @@ const SECOND_STANDBY_DELAY_MS = 150;
  * @typedef {object} SessionHandler
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(answer: Answer) => void} handleAnswer
- * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots
- *   after the first offer, and again when video slots are added.
- * @property {() => number} countRemoteVideos
+ * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
  * @property {(epoch: number) => void} handleTakeover A new owner's offer is about to be applied.
- * @property {(receiver: RTCRtpReceiver) => void} handleBeaconReceiver
- * @property {(receiver: RTCRtpReceiver, fallbackSlot?: number) => void} handleVideoReceiver
- * @property {() => Promise<void>} prepareReceivers The first offer waits for it.
+ * @property {(epoch: number) => void} handleOwnerEpoch Follows each applied offer. It falls after a selection without a takeover.
  * @property {(error: unknown) => void} handleFailure The session cannot continue.
  */
 
@@ -44,13 +37,9 @@ export class MediaSession {
   #cameraCodec;
   #handler;
   /** Serializes every change to the connection. */
-  #operations;
+  #operations = Promise.resolve();
+  #lastGeneration = -1;
   /** @type {Offer | undefined} */
-  #latestOffer;
-  /**
-   * The latest offer that has been applied.
-   * @type {Offer | undefined}
-   */
   #offer;
   /**
    * The held offers, in epoch order.
@@ -67,10 +56,8 @@ export class MediaSession {
   #selectedAddress = '';
   /** The selected address that the session acts on. */
   #followedAddress = '';
-  #senders;
-  #refreshTime = 0;
-  #sectionFilter = new SectionFilter();
-  #appliedSdp = '';
+  /** @type {Encodings} */
+  #steering = { camera: [], screen: [] };
 
   /**
    * @param {number} id
@@ -81,42 +68,20 @@ export class MediaSession {
     this.id = id;
     this.#cameraCodec = cameraCodec;
     this.#handler = handler;
-    this.#operations = handler.prepareReceivers();
-    this.#sectionFilter.videoCount = handler.countRemoteVideos() + 1;
-    // Chromium ignores a transform that is set after this event.
-    this.connection.addEventListener('track', ({ receiver, streams, transceiver }) => {
-      if (streams[0]?.id === 'beacon') handler.handleBeaconReceiver(receiver);
-      else if (receiver.track.kind === 'video')
-        handler.handleVideoReceiver(receiver, this.#sectionFilter.findFallbackSlot(Number(transceiver.mid)));
-    });
-    this.#senders = new Senders(this.connection, cameraCodec, handler.getLocalTrack, () => this.updateSenders());
   }
 
-  get isClosed() {
-    return this.connection.signalingState === 'closed';
+  get hasStandby() {
+    return this.#standbys.length > 0;
   }
 
   /** @param {Offer} offer */
   handleOffer(offer) {
-    const previous = this.#latestOffer;
-    if (previous && offer.generation < previous.generation) return;
-    if (offer.generation !== previous?.generation) {
-      const complete = offer.fragment && previous ? expandFragment(offer, previous) : offer;
-      this.#latestOffer = complete;
-      // A rejoin repeats its request, so on a busy CPU offers can arrive faster than they are applied.
-      this.#enqueue(async () => {
-        if (!this.#offer || complete === this.#latestOffer) await this.#applyOffer(complete);
-      });
-    }
-    this.sendAnswer();
-  }
-
-  /** Sends the answer to the latest offer, once that is applied. */
-  sendAnswer() {
+    if (offer.generation < this.#lastGeneration) return;
+    const isRepeated = offer.generation === this.#lastGeneration;
+    this.#lastGeneration = offer.generation;
     this.#enqueue(async () => {
-      if (!this.#offer) return;
-      const sdp = this.#offer.fragment ? extractCredentials(this.#answerSdp) : this.#answerSdp;
-      this.#handler.handleAnswer({ sessionId: this.id, generation: this.#offer.generation, sdp });
+      if (!isRepeated) await this.#applyOffer(offer);
+      this.#handler.handleAnswer({ sessionId: this.id, generation: offer.generation, sdp: this.#answerSdp });
     });
   }
 
@@ -142,8 +107,6 @@ export class MediaSession {
   handleSelectedAddress(address, port) {
     const selectedAddress = address.includes(':') ? `[${address}]:${port}` : `${address}:${port}`;
     if (selectedAddress === this.#selectedAddress) return;
-    // A new owner's keyframe request may be lost, or precede the nomination so that the old owner gets the keyframe.
-    if (this.#selectedAddress) this.refreshFallback(performance.now());
     this.#selectedAddress = selectedAddress;
     const followAddress = () => {
       this.#followedAddress = this.#selectedAddress;
@@ -157,48 +120,28 @@ export class MediaSession {
 
   /** @param {Encodings} encodings */
   handleEncodings(encodings) {
-    this.#senders.steering = encodings;
+    this.#steering = encodings;
     this.updateSenders();
-  }
-
-  /** Adds the video slots that the room has come to need. The node has offered them already, so no answer is sent. */
-  addMissingSlots() {
-    this.#enqueue(async () => {
-      this.#sectionFilter.videoCount = this.#handler.countRemoteVideos() + 1;
-      if (!this.#sectionFilter.lacksSlots) return;
-      await this.#negotiate(this.#appliedSdp);
-      this.#reportReceivers();
-    });
-  }
-
-  /**
-   * Gives the fallback stream a keyframe, unless it has just had one. Call it repeatedly while the downlink is stalled.
-   * @param {number} now
-   */
-  refreshFallback(now) {
-    const REFRESH_INTERVAL_MS = 100;
-    if (now - this.#refreshTime < REFRESH_INTERVAL_MS) return;
-    this.#refreshTime = now;
-    this.#enqueue(() => this.#senders.requestFallbackKeyframe());
   }
 
   /** Sends the handler's current local tracks. */
   updateSenders() {
     this.#enqueue(async () => {
-      if (this.#offer) await this.#senders.sendLocalTracks();
+      if (this.#offer)
+        await configureSenders(this.connection, this.#handler.getLocalTrack, this.#steering, this.#cameraCodec);
     });
   }
 
   close() {
-    this.#senders.close();
     this.connection.close();
   }
 
   /** @param {() => Promise<void>} operation */
   #enqueue(operation) {
+    const isOpen = () => this.connection.signalingState !== 'closed';
     this.#operations = this.#operations
-      .then(() => (this.isClosed ? undefined : operation()))
-      .catch((error) => (this.isClosed ? undefined : this.#handler.handleFailure(error)));
+      .then(() => (isOpen() ? operation() : undefined))
+      .catch((error) => (isOpen() ? this.#handler.handleFailure(error) : undefined));
   }
 
   /** @param {Offer} offer */
@@ -208,42 +151,25 @@ export class MediaSession {
     if (isFirstOffer) this.#isPassive = offer.allowsPassive ?? false;
     const iceServers = getRelayServers(offer.sdp);
     if (iceServers.length > 0) this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
-    if (isFirstOffer && offer.allowsPartial) await this.#startTransport(offer);
     // The restart of a new owner carries the media, so it must not wait for a standby.
     const isRelayed = offer.epoch === this.#appliedEpoch && this.#getSelectedPair()?.local.type === 'relay';
     this.#answerSdp = await this.#negotiate(isRelayed ? this.#deferCandidates(offer) : offer.sdp);
     this.#offer = offer;
     this.#standbys = listStandbyOffers(offer);
-    this.#appliedEpoch = offer.epoch;
+    this.#setAppliedEpoch(offer.epoch);
     if (!isFirstOffer) return;
 
-    this.#reportReceivers();
+    const receivers = this.connection.getReceivers();
+    this.#handler.handleReceivers(
+      receivers.slice(FIRST_AUDIO_SLOT_INDEX, FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT),
+      receivers.slice(FIRST_VIDEO_SLOT_INDEX),
+    );
     // Firefox lacks this event; there the path monitor reports the address from getStats.
-    this.connection.getReceivers()[0].transport?.iceTransport?.addEventListener('selectedcandidatepairchange', () => {
+    receivers[0].transport?.iceTransport?.addEventListener('selectedcandidatepairchange', () => {
       const remote = this.#getSelectedPair()?.remote;
       if (remote?.address && remote.port) this.handleSelectedAddress(remote.address, remote.port);
     });
     this.updateSenders();
-  }
-
-  /**
-   * Answers only the first m-line, so that ICE and DTLS run while the browser applies the others.
-   * @param {Offer} offer
-   */
-  async #startTransport({ sdp, generation }) {
-    const { connection } = this;
-    await connection.setRemoteDescription({ type: 'offer', sdp: requestPassiveRole(selectSections(sdp, [0])) });
-    const answer = await connection.createAnswer();
-    this.#handler.handleAnswer({ sessionId: this.id, generation, sdp: answer.sdp ?? '' });
-    await connection.setLocalDescription(answer);
-  }
-
-  #reportReceivers() {
-    const { audioSlots, videoSlots } = classifyTransceivers(this.connection);
-    this.#handler.handleReceivers(
-      audioSlots.map(({ receiver }) => receiver),
-      videoSlots.map(({ receiver }) => receiver),
-    );
   }
 
   /** Firefox does not report it. */
@@ -282,7 +208,13 @@ export class MediaSession {
     if (!offer || offer.epoch === this.#appliedEpoch) return;
     if (standby) this.#handler.handleTakeover(offer.epoch);
     await this.#negotiate(offer.sdp);
-    this.#appliedEpoch = offer.epoch;
+    this.#setAppliedEpoch(offer.epoch);
+  }
+
+  /** @param {number} epoch */
+  #setAppliedEpoch(epoch) {
+    this.#appliedEpoch = epoch;
+    this.#handler.handleOwnerEpoch(Math.max(epoch, this.#announcedEpoch));
   }
 
   /**
@@ -292,18 +224,18 @@ export class MediaSession {
   async #negotiate(offerSdp) {
     const { connection } = this;
     const senders = connection.getSenders();
-    const filteredSdp = this.#sectionFilter.filterOffer(offerSdp);
-    this.#appliedSdp = offerSdp;
     const sdp = markPausedLayers(
-      this.#isPassive ? requestPassiveRole(filteredSdp) : filteredSdp,
+      this.#isPassive ? requestPassiveRole(offerSdp) : offerSdp,
       (mediaIndex, rid) => senders[mediaIndex]?.getParameters().encodings[Number(rid)]?.active ?? true,
     );
     await connection.setRemoteDescription({
       type: 'offer',
       sdp: this.#cameraCodec === 'vp8' ? removeDependencyDescriptor(sdp) : sdp,
     });
-    for (const transceiver of classifyTransceivers(connection).uplinks) transceiver.direction = 'sendonly';
-    await connection.setLocalDescription();
-    return connection.localDescription?.sdp ?? '';
+    for (const transceiver of connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX))
+      transceiver.direction = 'sendonly';
+    const answerSdp = acceptAudioNack((await connection.createAnswer()).sdp ?? '');
+    await connection.setLocalDescription({ type: 'answer', sdp: answerSdp });
+    return answerSdp;
   }
 }

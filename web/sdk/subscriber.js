@@ -1,7 +1,7 @@
 /** @import { SendMessage, Tile } from './protocol.js' */
 /** @import { RemoteVideoTrack } from './track.js' */
 
-/** Merges the changes of one layout pass or window resize. It delays every new tile but the first ones. */
+/** Merges the changes of one layout pass or window resize. It delays a new tile's first frame by as much. */
 const UPDATE_DELAY_MS = 30;
 /** Heights are rounded up to a multiple of this, which divides every layer height, so that a resize sends few messages. */
 const HEIGHT_STEP = 90;
@@ -11,12 +11,10 @@ const MAX_TILE_COUNT = 32;
 /** Derives the subscription from the size and visibility of the attached elements. */
 export class Subscriber {
   #send;
-  #acceptsParity;
   /** @type {Map<Element, {track: RemoteVideoTrack, isVisible: boolean}>} */
   #elements = new Map();
   #lastTilesJson = '[]';
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #updateTimer;
+  #updateTimer = 0;
   #resizeObserver = new ResizeObserver(() => this.#scheduleUpdate());
   #intersectionObserver = new IntersectionObserver((entries) => {
     for (const { target, isIntersecting } of entries) {
@@ -27,19 +25,14 @@ export class Subscriber {
   });
 
   #scheduleUpdate = () => {
-    const delayMs = this.#lastTilesJson === '[]' ? 0 : UPDATE_DELAY_MS;
     this.#updateTimer ||= setTimeout(() => {
-      this.#updateTimer = undefined;
+      this.#updateTimer = 0;
       if (JSON.stringify(this.#computeTiles()) !== this.#lastTilesJson) this.sendSubscription();
-    }, delayMs);
+    }, UPDATE_DELAY_MS);
   };
 
-  /**
-   * @param {SendMessage} send
-   * @param {() => boolean} acceptsParity
-   */
-  constructor(send, acceptsParity) {
-    this.#acceptsParity = acceptsParity;
+  /** @param {SendMessage} send */
+  constructor(send) {
     this.#send = send;
     document.addEventListener('visibilitychange', this.#scheduleUpdate);
   }
@@ -72,7 +65,7 @@ export class Subscriber {
   sendSubscription() {
     const tiles = this.#computeTiles();
     this.#lastTilesJson = JSON.stringify(tiles);
-    this.#send({ subscribe: { tiles, acceptParity: this.#acceptsParity() } });
+    this.#send({ subscribe: { tiles } });
   }
 
   close() {
@@ -91,9 +84,7 @@ export class Subscriber {
     for (const [element, { track, isVisible }] of this.#elements) {
       if (element !== document.pictureInPictureElement && (!isVisible || document.hidden)) continue;
       // Layers are 16:9, so the width limits the picture in a narrow element.
-      const cssHeight = Math.min(element.clientHeight, (element.clientWidth * 9) / 16);
-      // Text needs every device pixel. For a face, they would triple the bitrate for little gain.
-      const height = track.source === 'screen' ? cssHeight * devicePixelRatio : cssHeight;
+      const height = Math.min(element.clientHeight, (element.clientWidth * 9) / 16);
       heights.set(track, Math.max(heights.get(track) ?? HEIGHT_STEP, Math.ceil(height / HEIGHT_STEP) * HEIGHT_STEP));
     }
     return [...heights]

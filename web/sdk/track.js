@@ -1,24 +1,15 @@
 /** @import { PauseReason, Source, VideoSource } from './protocol.js' */
-import { hasBufferedTracks } from './track-buffer.js';
-import { createFrameWriter } from './video-frames.js';
-
-/**
- * A video track that never has a frame.
- * @type {MediaStreamTrack | undefined}
- */
-let placeholderTrack;
 
 /** Media that can be shown in `<video>` elements. */
 export class Track {
   /** @type {Set<HTMLVideoElement>} */
   attachedElements = new Set();
   #stream = new MediaStream();
-  /** @type {MediaStreamTrack | null} */
-  #track = null;
+  #isFrozen = false;
 
   /** The browser's track, or null while there is none. It changes when the device or the receive slot does. */
   get mediaStreamTrack() {
-    return this.#track;
+    return this.#stream.getTracks().at(0) ?? null;
   }
 
   /**
@@ -27,9 +18,7 @@ export class Track {
    */
   attach(element = document.createElement('video')) {
     element.autoplay = element.playsInline = element.muted = true;
-    if (!this.#track) this.replaceStreamTrack(this.#stream, null);
-    // Firefox never leaves a placeholder that is an element's first track.
-    element.srcObject = this.#track || (this.#stream.active && !hasBufferedTracks) ? this.#stream : null;
+    element.srcObject = this.#isFrozen ? null : this.#stream;
     this.attachedElements.add(element);
     return element;
   }
@@ -50,9 +39,14 @@ export class Track {
    * @param {MediaStreamTrack | null} track
    */
   setMediaStreamTrack(track) {
-    if (track === this.#track) return;
-    this.#track = track;
-    this.replaceStreamTrack(this.#stream, track);
+    const previous = this.mediaStreamTrack;
+    if (track ? track === previous && !this.#isFrozen : this.#isFrozen) return;
+    this.#isFrozen = !track;
+    if (track && track !== previous) {
+      // Firefox renders an added track only if the stream has no other.
+      if (previous) this.#stream.removeTrack(previous);
+      this.#stream.addTrack(track);
+    }
     for (const element of this.attachedElements) {
       if (!track) {
         element.pause();
@@ -62,16 +56,6 @@ export class Track {
       // The promise is rejected only if a later pause() or detach() interrupts it.
       element.play().catch(() => {});
     }
-  }
-
-  /**
-   * @protected
-   * @param {MediaStream} stream
-   * @param {MediaStreamTrack | null} track
-   */
-  replaceStreamTrack(stream, track) {
-    for (const previous of stream.getTracks()) stream.removeTrack(previous);
-    if (track) stream.addTrack(track);
   }
 }
 
@@ -132,25 +116,5 @@ export class RemoteVideoTrack extends Track {
   detach(element) {
     for (const detached of element ? [element] : this.attachedElements) this.#observer.unobserve(detached, this);
     super.detach(element);
-  }
-
-  /**
-   * A slot's track leaves the stream even if none follows it: an element that the application plays would
-   * otherwise show the slot's next member. Browsers clear the picture of an empty stream, so a placeholder fills it.
-   * It also lets a new element create its player before the first frame, which it would otherwise miss.
-   * @override
-   * @protected
-   * @param {MediaStream} stream
-   * @param {MediaStreamTrack | null} track
-   */
-  replaceStreamTrack(stream, track) {
-    placeholderTrack ??= createFrameWriter().track;
-    const [previous] = stream.getTracks();
-    stream.addTrack(placeholderTrack);
-    // Firefox renders an added track only if it renders no other.
-    if (previous && previous !== placeholderTrack) stream.removeTrack(previous);
-    if (!track) return;
-    stream.addTrack(track);
-    stream.removeTrack(placeholderTrack);
   }
 }

@@ -1,34 +1,30 @@
-// Package liveness exchanges the heartbeats between processes, and measures
-// their round trips and delays. Its callers decide what each delay means.
+// Package liveness measures, with heartbeats, whether forwarding nodes respond.
+// It reports delays; its callers decide what each delay means.
 package liveness
 
 import (
-	"math"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
 	// TickInterval is the shortest heartbeat interval, and the resolution of
 	// failure detection. Halving it saves 12 ms of a mean gap and doubles the heartbeats.
 	TickInterval = 50 * time.Millisecond
-	// Stalls and round trips under noiseFloor count as 0, so that a timeout in a local network ends on a tick.
-	noiseFloor = 10 * time.Millisecond
-	// maxShortStall separates the delays of a busy machine, which recur, from failures, which predict nothing.
-	maxShortStall = 600 * time.Millisecond
-	// stallHalfLife is how fast a process forgets its own stalls, and stallThreshold the sum that marks it as stalling.
-	stallHalfLife  = 1500 * time.Millisecond
-	stallThreshold = 150 * time.Millisecond
+	// A reply that takes slowDelay marks its sender as slow, for slowMemory.
+	slowDelay  = 100 * time.Millisecond
+	slowMemory = 3 * time.Second
+	// A peer that has been silent for backoffDelay gets a heartbeat only every backoffInterval.
+	backoffDelay    = time.Second
+	backoffInterval = 500 * time.Millisecond
 )
 
 // Monitor sends heartbeats to the peers that it watches, and acts as a witness for others.
 type Monitor struct {
-	// PeerStallTime is when any peer last returned from a short stall.
-	PeerStallTime eventloop.Time
-
 	loop       *eventloop.Loop
 	network    wire.Network
 	peers      sorted.Map[string, *Peer]
@@ -37,20 +33,33 @@ type Monitor struct {
 	timer      *eventloop.Timer
 	nextTick   eventloop.Time
 	// stalledTime is the total lateness of ticks.
-	stalledTime  time.Duration
-	recentStall  decayingDuration
-	maxRoundTrip time.Duration
+	stalledTime time.Duration
+	stallHistory
 }
 
-// decayingDuration had the given value at updateTime, and falls exponentially.
-type decayingDuration struct {
-	value      time.Duration
-	updateTime eventloop.Time
+// Peer is the state of one watched node.
+type Peer struct {
+	Address string
+	// Interval is the time between heartbeats; the caller may change it.
+	Interval time.Duration
+	// LinkID is sent in each heartbeat; the caller may change it.
+	LinkID uint64
+	// Incarnation and Load are from the latest reply, whose heartbeat was sent at
+	// AnsweredTime. All are zero before the first reply.
+	Incarnation  uint64
+	Load         wire.Load
+	AnsweredTime eventloop.Time
+	// IsClosed means that the connection has failed since the latest reply.
+	IsClosed bool
+
+	monitor             *Monitor
+	sendTime, closeTime eventloop.Time
+	slowUntil           eventloop.Time
+	// unanswered holds the outstanding heartbeats, oldest first.
+	unanswered []heartbeat
 }
 
-func (d decayingDuration) getValue(now eventloop.Time, halfLife time.Duration) time.Duration {
-	return time.Duration(float64(d.value) * math.Exp2(-float64(now.Sub(d.updateTime))/float64(halfLife)))
-}
+type heartbeat struct{ sendTime, runningTime eventloop.Time }
 
 // New returns a Monitor that calls handleTick every TickInterval.
 func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
@@ -63,7 +72,7 @@ func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor
 func (m *Monitor) Watch(address string, interval time.Duration, linkID uint64) *Peer {
 	peer := m.peers.Get(address)
 	if peer == nil {
-		peer = &Peer{Address: address, LinkID: linkID, RoundTrip: m.GetResponseTime(address), monitor: m}
+		peer = &Peer{Address: address, Interval: interval, LinkID: linkID, monitor: m}
 		m.peers.Put(address, peer)
 		peer.SendHeartbeat()
 	}
@@ -80,41 +89,27 @@ func (m *Monitor) GetPeer(address string) *Peer { return m.peers.Get(address) }
 // ListPeers returns the watched peers in address order.
 func (m *Monitor) ListPeers() []*Peer { return m.peers.ListValues() }
 
-// GetMaxRoundTrip returns the longest round trip to a peer. A silent one counts too: its zone is as far as before.
-func (m *Monitor) GetMaxRoundTrip() time.Duration { return m.maxRoundTrip }
-
-// GetResponseTime returns how long the network takes to bring an answer from the process at address.
-// One that is not watched may be as far as any peer, and needs a TCP and a TLS handshake first.
-func (m *Monitor) GetResponseTime(address string) time.Duration {
-	if peer := m.peers.Get(address); peer != nil {
-		return peer.RoundTrip
-	}
-	return 3 * m.maxRoundTrip
-}
-
 // GetRunningTime returns a clock that stops while this process is stalled. A
 // timeout measured on it cannot blame a peer for the process's own pause.
 func (m *Monitor) GetRunningTime() eventloop.Time {
 	return min(m.loop.Now(), m.nextTick).Add(-m.stalledTime)
 }
 
-// GetRecentStall returns about how long this process has been kept from running in the last two seconds.
-func (m *Monitor) GetRecentStall() time.Duration {
-	now := m.loop.Now()
-	lateness := min(max(now.Sub(m.nextTick), 0), maxShortStall).Truncate(noiseFloor)
-	return m.recentStall.getValue(now, stallHalfLife) + lateness
-}
-
-// IsStalling reports whether this process was recently kept from running.
-func (m *Monitor) IsStalling() bool { return m.GetRecentStall() > stallThreshold }
-
 // HandleReply takes a HeartbeatReply from address.
 func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	m.finishProbes(func(probe *witnessProbe) bool {
 		return probe.request.Address == address && reply.SendTime >= probe.sendTime
 	}, wire.VerdictAlive)
-	if peer := m.peers.Get(address); peer != nil {
-		peer.handleReply(reply)
+	peer := m.peers.Get(address)
+	if peer == nil {
+		return
+	}
+	if delay := peer.GetDelay(); delay >= slowDelay && delay < backoffDelay && !peer.IsClosed {
+		peer.slowUntil = m.loop.Now().Add(slowMemory)
+	}
+	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
+	for len(peer.unanswered) > 0 && peer.unanswered[0].sendTime <= reply.SendTime {
+		peer.unanswered = peer.unanswered[1:]
 	}
 }
 
@@ -122,7 +117,6 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 func (m *Monitor) HandleDisconnect(address string) {
 	m.finishProbes(func(probe *witnessProbe) bool { return probe.request.Address == address }, wire.VerdictClosed)
 	if peer := m.peers.Get(address); peer != nil && !peer.IsClosed {
-		peer.WasClosedPromptly = peer.GetDelay() < maxShortStall
 		peer.IsClosed, peer.closeTime = true, m.loop.Now()
 		peer.SendHeartbeat()
 	}
@@ -130,19 +124,16 @@ func (m *Monitor) HandleDisconnect(address string) {
 
 func (m *Monitor) runTick() {
 	now := m.loop.Now()
-	m.stalledTime += now.Sub(m.nextTick)
-	m.recentStall = decayingDuration{m.GetRecentStall(), now}
+	lateness := now.Sub(m.nextTick)
+	m.stalledTime += lateness
+	m.recordLateness(lateness)
 	// On a grid, the heartbeats of a node's peers arrive together and share a wake-up.
 	m.nextTick = now.Add(TickInterval / 2).RoundUp(TickInterval)
 	m.timer.SetAt(m.nextTick)
-	m.maxRoundTrip = 0
 	for _, peer := range m.peers.ListValues() {
 		interval := peer.Interval
 		if peer.GetDelay() > backoffDelay {
 			interval = max(interval, backoffInterval)
-		}
-		if peer.Incarnation != 0 {
-			m.maxRoundTrip = max(m.maxRoundTrip, peer.RoundTrip)
 		}
 		if now.Sub(peer.sendTime) >= interval-TickInterval/2 {
 			peer.SendHeartbeat()
@@ -150,3 +141,40 @@ func (m *Monitor) runTick() {
 	}
 	m.handleTick()
 }
+
+// SendHeartbeat sends a heartbeat now, ahead of the interval.
+func (p *Peer) SendHeartbeat() {
+	p.sendTime = p.monitor.loop.Now()
+	sent := heartbeat{p.sendTime, p.monitor.GetRunningTime()}
+	if p.GetDelay() > backoffDelay {
+		// The oldest and the newest heartbeat describe a long silence.
+		p.unanswered = p.unanswered[:1]
+	}
+	p.unanswered = append(p.unanswered, sent)
+	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat}})
+}
+
+// GetDelay returns the running time since the oldest unanswered heartbeat, or 0.
+func (p *Peer) GetDelay() time.Duration {
+	if len(p.unanswered) == 0 {
+		return 0
+	}
+	return p.monitor.GetRunningTime().Sub(p.unanswered[0].runningTime)
+}
+
+// GetSilenceStart returns when the oldest unanswered heartbeat was sent, or eventloop.Never.
+func (p *Peer) GetSilenceStart() eventloop.Time {
+	if len(p.unanswered) == 0 {
+		return eventloop.Never
+	}
+	return p.unanswered[0].sendTime
+}
+
+// IsSlow reports whether a recent reply was late, as those of a loaded node are.
+func (p *Peer) IsSlow() bool { return p.monitor.loop.Now() < p.slowUntil }
+
+// IsDown reports whether the connection has failed or a reply is timeout late.
+func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDelay() >= timeout }
+
+// IsUp reports whether the peer has ever replied and is not down.
+func (p *Peer) IsUp(timeout time.Duration) bool { return p.Incarnation != 0 && !p.IsDown(timeout) }

@@ -5,22 +5,17 @@ import (
 	"testing"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/transport/sdp"
 	"github.com/curvato/steadycall/protocol"
 )
 
 func TestSessionDescriptionsAreCompressedAndArriveUnchanged(t *testing.T) {
-	description := sdp.BuildOffer(sdp.OfferConfig{
-		Epoch: 1, Layout: profile.Layout{VideoSlots: protocol.DefaultVideoSlots},
-	})
+	description := sdp.BuildOffer(sdp.OfferConfig{Epoch: 1, VideoSlots: protocol.DefaultVideoSlots})
 	tlsConfig := newClusterTLS(t)
 	first, second := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
 	for _, expected := range []*wire.Envelope{
 		{Delivery: &wire.Delivery{AttachmentIDs: []uint64{7}, Payload: []byte(description), IsFinal: true}},
-		{Request: &wire.Request{
-			AttachmentID: 7, Message: protocol.ClientMessage{Answer: &protocol.Answer{SessionID: 3, SDP: description}},
-		}},
+		{Request: &wire.Request{AttachmentID: 7, Message: protocol.ClientMessage{Answer: &protocol.Answer{SessionID: 3, SDP: description}}}},
 	} {
 		size := len(newFrame(expected).Compressed)
 		t.Logf("%d bytes compress to %d", len(description), size)

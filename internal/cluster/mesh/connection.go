@@ -2,31 +2,30 @@ package mesh
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/tcp"
 )
 
 const (
-	// ConnectTimeout bounds a TCP handshake, and a first dial with its TLS handshake. A shorter one
-	// reconnects sooner after a partition, and fails more often on an overloaded host.
-	ConnectTimeout = 2 * time.Second
+	// connectTimeout bounds a dial with its TLS handshake. A shorter one reconnects
+	// sooner after a partition, and fails more often on an overloaded host.
+	connectTimeout = 2 * time.Second
 	// maxQueuedEnvelopes bounds the memory held during a dial, and maxBacklogBytes that for a peer that does not read.
 	maxQueuedEnvelopes = 1 << 17
 	maxBacklogBytes    = 64 << 20
-	// maxPostedBytes bounds one peer's backlog on the loop. Beyond it TCP pushes back, and its heartbeats wait too.
+	// maxPostedBytes bounds one peer's backlog on the loop. Beyond it TCP pushes back, and urgent messages wait too.
 	maxPostedBytes = 512 << 10
 	bufferBytes    = 16 << 10
 )
@@ -49,8 +48,7 @@ type connection struct {
 	encoder *gob.Encoder
 	decoder *gob.Decoder
 
-	// The reading goroutine owns received, the envelopes that are decoded and not yet posted, and the size of their last
-	// read.
+	// The reading goroutine owns received, the envelopes that are decoded and not yet posted, and the size of their last read.
 	socket        *tls.Conn
 	received      []*wire.Envelope
 	readByteCount int
@@ -59,13 +57,13 @@ type connection struct {
 
 	mutex sync.Mutex
 	queue []*wire.Envelope
-	// isWritable is false before the handshake has ended, and while a call of flush writes.
-	isWritable bool
+	// isFlushing means that a call of flush is due or running. The first is made by run.
+	isFlushing bool
 }
 
 func newConnection(mesh *Mesh) *connection {
 	ctx, cancel := context.WithCancelCause(mesh.ctx)
-	return &connection{mesh: mesh, ctx: ctx, cancel: cancel, postedBytes: semaphore.NewWeighted(maxPostedBytes)}
+	return &connection{mesh: mesh, ctx: ctx, cancel: cancel, postedBytes: semaphore.NewWeighted(maxPostedBytes), isFlushing: true}
 }
 
 // attach starts TLS on socket with tls.Client or tls.Server.
@@ -78,18 +76,16 @@ func (c *connection) attach(socket *tcp.Conn, startTLS func(net.Conn, *tls.Confi
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 }
 
-func (c *connection) dial(address string, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeoutCause(c.ctx, timeout, errHandshakeTimeout)
+func (c *connection) dial(address string) error {
+	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
 	defer cancel()
-	connectContext, cancelConnect := context.WithTimeout(ctx, ConnectTimeout)
-	defer cancelConnect()
-	socket, err := tcp.Dial(connectContext, address)
+	socket, err := tcp.Dial(ctx, address)
 	if err != nil {
 		return err
 	}
 	c.attach(socket, tls.Client)
 	if err := c.socket.HandshakeContext(ctx); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+		return err
 	}
 	return c.encoder.Encode(frame{Address: c.mesh.config.Address})
 }
@@ -97,7 +93,7 @@ func (c *connection) dial(address string, timeout time.Duration) error {
 // accept completes the handshake and returns the dialler's advertised address.
 func (c *connection) accept(socket net.Conn) (string, error) {
 	c.attach(socket.(*tcp.Conn), tls.Server)
-	timeout := time.AfterFunc(maxHandshakeTimeout, func() { c.cancel(errHandshakeTimeout) })
+	timeout := time.AfterFunc(idleTimeout, func() { c.cancel(errIdle) })
 	defer timeout.Stop()
 	first, err := c.readFrame()
 	if err == nil && first.Address == "" {
@@ -118,32 +114,23 @@ func (c *connection) enqueue(envelope *wire.Envelope) (needsFlush bool) {
 		return false
 	}
 	c.queue = append(c.queue, envelope)
-	return len(c.queue) == 1
+	needsFlush, c.isFlushing = !c.isFlushing, true
+	return needsFlush
 }
 
-// flush writes the queue without blocking. It is safe for concurrent use.
+// flush writes the queue without blocking. What is queued meanwhile is left to a new goroutine.
 func (c *connection) flush() {
 	c.mutex.Lock()
-	if !c.isWritable {
-		c.mutex.Unlock()
-		return
-	}
 	batch := c.queue
-	c.queue, c.isWritable = nil, false
+	c.queue = nil
 	c.mutex.Unlock()
 	if err := c.writeFrames(batch); err != nil {
 		c.cancel(err)
 		return
 	}
-	c.allowWrites()
-}
-
-// allowWrites leaves what has been queued meanwhile to a new goroutine.
-func (c *connection) allowWrites() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isWritable = true
-	if len(c.queue) > 0 {
+	if c.isFlushing = len(c.queue) > 0; c.isFlushing {
 		go c.flush()
 	}
 }
@@ -157,32 +144,19 @@ func (c *connection) writeFrames(envelopes []*wire.Envelope) error {
 	return c.writer.Flush()
 }
 
-// run exchanges frames with the process at address until the connection ends, and returns the cause.
-// It calls handle on the loop.
-func (c *connection) run(address string, handle func(*wire.Envelope)) error {
+// run exchanges frames until the connection ends, and returns the cause. It calls handle on the loop.
+func (c *connection) run(handle func(*wire.Envelope)) error {
 	c.handle = handle
-	c.allowWrites()
-	sendReply := func(reply *wire.Envelope) { c.mesh.SendOffLoop(address, reply) }
+	go c.flush()
 	for c.ctx.Err() == nil {
 		received, err := c.readFrame()
 		if err != nil {
 			c.cancel(err)
 		} else if received.Envelope != nil {
-			c.receiveEnvelope(address, received.Envelope, sendReply)
+			c.received = append(c.received, received.Envelope)
 		}
 	}
 	return context.Cause(c.ctx)
-}
-
-func (c *connection) receiveEnvelope(address string, envelope *wire.Envelope, sendReply func(*wire.Envelope)) {
-	if envelope.SectionRelay != nil && c.mesh.HandleRelay != nil {
-		c.mesh.HandleRelay(envelope.SectionRelay)
-		return
-	}
-	if responder := c.mesh.responder; responder != nil && envelope.Heartbeat != nil {
-		responder.AnswerHeartbeat(eventloop.ReadClock(), address, envelope.Heartbeat, sendReply)
-	}
-	c.received = append(c.received, envelope)
 }
 
 // Read is the decoder's source. It first posts the envelopes of the previous read, so that they share a pass.
@@ -202,12 +176,25 @@ func (c *connection) postReceived() error {
 	if err := c.postedBytes.Acquire(c.ctx, byteCount); err != nil {
 		return err
 	}
+	var handleUrgent func()
+	if slices.ContainsFunc(envelopes, (*wire.Envelope).IsUrgent) {
+		handleUrgent = func() {
+			for index, envelope := range envelopes {
+				if envelope.IsUrgent() {
+					envelopes[index] = nil
+					c.handle(envelope)
+				}
+			}
+		}
+	}
 	c.mesh.config.Runner.PostAndRun(func() {
 		c.postedBytes.Release(byteCount)
 		for _, envelope := range envelopes {
-			c.handle(envelope)
+			if envelope != nil {
+				c.handle(envelope)
+			}
 		}
-	})
+	}, handleUrgent)
 	return nil
 }
 

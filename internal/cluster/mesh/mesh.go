@@ -11,43 +11,39 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/tcp"
 )
 
-// The limits of a connection. The simulator models the exported ones.
 const (
-	// RedialInterval spaces the dials to one address after a failure. A shorter
+	// redialInterval spaces the dials to one address after a failure. A shorter
 	// one finds a restarted peer sooner and spends more on a dead one.
-	RedialInterval = 50 * time.Millisecond
-	// A peer that sends nothing for IdleTimeout is disconnected. That frees the connections
+	redialInterval = 50 * time.Millisecond
+	// A peer that sends nothing for idleTimeout is disconnected. That frees the connections
 	// of one-off requests, and keeps TCP's retransmission backoff from delaying the recovery
 	// from a partition. It must exceed the longest heartbeat interval.
-	IdleTimeout = 5 * time.Second
+	idleTimeout = 5 * time.Second
 	// maxInlineEnvelopes is the most that the goroutine of a pass writes by itself. That saves
 	// a thread's wake-up for each connection, and delays that goroutine's next input.
 	maxInlineEnvelopes = 32
 	// acceptRetryInterval spaces Accept calls that fail, as when file descriptors run out.
 	acceptRetryInterval = 100 * time.Millisecond
-	// A Mesh with IsPaced starts HandshakeBurst inbound handshakes at once, and then one each HandshakeInterval. The Go
-	// scheduler runs them ahead of later heartbeats. A longer interval delays the connections to a node that has just
-	// started.
-	HandshakeBurst    = 8
-	HandshakeInterval = 20 * time.Millisecond
-	// MaxHandshakeDelay leaves the dialler time to finish. A connection whose turn would be later gets none.
-	MaxHandshakeDelay = ConnectTimeout * 3 / 4
+	// A Mesh with IsPaced starts handshakeBurst inbound handshakes at once, and then one each handshakeInterval. The Go
+	// scheduler runs them ahead of later heartbeats. A longer interval delays the connections to a node that has just started.
+	handshakeBurst    = 8
+	handshakeInterval = 20 * time.Millisecond
+	// maxHandshakeDelay leaves the dialler time to finish. A connection whose turn would be later gets none.
+	maxHandshakeDelay = connectTimeout * 3 / 4
 )
 
 var (
-	errHandshakeTimeout = errors.New("TLS handshake timed out")
-	errReplaced         = errors.New("peer opened a new connection")
-	errIdle             = errors.New("peer sent nothing for " + IdleTimeout.String())
+	errReplaced = errors.New("peer opened a new connection")
+	errIdle     = errors.New("peer sent nothing for " + idleTimeout.String())
 )
 
 // Config configures a Mesh.
@@ -71,20 +67,13 @@ type Mesh struct {
 	ctx              context.Context
 	cancel           context.CancelFunc
 	handshakeLimiter *rate.Limiter
-	responder        wire.Responder
-	// HandleRelay receives each SectionRelay on its connection's goroutine, and must not block. Set it before Start.
-	HandleRelay func(*wire.SectionRelay)
-	// senders maps an address to the *connection that carries the messages to it. It has an
-	// accepted connection before the loop does, so that the first heartbeat need not wait either.
-	senders sync.Map
 
 	// The loop owns the remaining fields.
 	handler wire.Handler
 	peers   map[string]*peer
-	// failed holds the addresses that disconnected within the last RedialInterval.
-	failed  map[string]bool
-	backoff HandshakeBackoff
-	output  *passOutput
+	// failed holds the addresses that disconnected within the last redialInterval.
+	failed map[string]bool
+	output *passOutput
 }
 
 // peer is the state between two HandleDisconnect calls for one address.
@@ -110,18 +99,17 @@ func Listen(config Config) (*Mesh, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	limit := rate.Inf
 	if config.IsPaced {
-		limit = rate.Every(HandshakeInterval)
+		limit = rate.Every(handshakeInterval)
 	}
 	return &Mesh{
-		config: config, listener: listener, ctx: ctx, cancel: cancel,
-		handshakeLimiter: rate.NewLimiter(limit, HandshakeBurst),
-		peers:            map[string]*peer{}, failed: map[string]bool{},
+		config: config, listener: listener, ctx: ctx, cancel: cancel, handshakeLimiter: rate.NewLimiter(limit, handshakeBurst),
+		peers: map[string]*peer{}, failed: map[string]bool{},
 	}, nil
 }
 
-// Start directs input to handler, and heartbeats also to responder unless it is nil. Call it before the Runner runs.
-func (m *Mesh) Start(handler wire.Handler, responder wire.Responder) {
-	m.handler, m.responder = handler, responder
+// Start directs input to handler. Call it before the Runner runs.
+func (m *Mesh) Start(handler wire.Handler) {
+	m.handler = handler
 	go m.acceptConnections()
 }
 
@@ -135,7 +123,12 @@ func (m *Mesh) Close() error {
 func (m *Mesh) Send(address string, envelope *wire.Envelope) {
 	target := m.peers[address]
 	if target == nil {
-		target = m.openPeer(address)
+		target = m.addPeer(address, newConnection(m))
+		var delay time.Duration
+		if m.failed[address] {
+			delay = redialInterval
+		}
+		go m.dialPeer(target, target.sending, delay)
 	}
 	target.sendTime = m.config.Runner.Loop.Now()
 	if m.output == nil {
@@ -145,35 +138,6 @@ func (m *Mesh) Send(address string, envelope *wire.Envelope) {
 	m.output.envelopeCount++
 	if target.sending.enqueue(envelope) {
 		m.output.connections = append(m.output.connections, target.sending)
-	}
-}
-
-// openPeer dials address, unless a connection from there waits for adoptConnection.
-func (m *Mesh) openPeer(address string) *peer {
-	dialled := newConnection(m)
-	sending, isAccepted := m.senders.LoadOrStore(address, dialled)
-	target := m.addPeer(address, sending.(*connection))
-	timeout := m.backoff.TakeTimeout(m.config.Runner.Loop.Now(), address)
-	target.idleTimer.SetAfter(IdleTimeout + timeout - ConnectTimeout)
-	switch {
-	case isAccepted:
-		dialled.cancel(errReplaced)
-	case m.failed[address]:
-		go m.dialPeer(target, dialled, RedialInterval, timeout)
-	default:
-		go m.dialPeer(target, dialled, 0, timeout)
-	}
-	return target
-}
-
-// SendOffLoop writes envelopes at once, behind what the loop has sent so far. It is
-// safe for concurrent use. It drops envelopes unless the loop has connected to address.
-func (m *Mesh) SendOffLoop(address string, envelopes ...*wire.Envelope) {
-	if sending, isConnected := m.senders.Load(address); isConnected {
-		for _, envelope := range envelopes {
-			sending.(*connection).enqueue(envelope)
-		}
-		sending.(*connection).flush()
 	}
 }
 
@@ -201,30 +165,24 @@ func (m *Mesh) takeOutput() func() {
 func (m *Mesh) addPeer(address string, sending *connection) *peer {
 	loop := m.config.Runner.Loop
 	added := &peer{address: address, sending: sending, receiveTime: loop.Now()}
-	added.idleTimer = loop.RunAfter(IdleTimeout, func() {
-		if deadline := added.receiveTime.Add(IdleTimeout); loop.Now() < deadline {
+	added.idleTimer = loop.RunAfter(idleTimeout, func() {
+		if deadline := added.receiveTime.Add(idleTimeout); loop.Now() < deadline {
 			added.idleTimer.SetAt(deadline)
 		} else {
 			m.disconnect(added, errIdle)
 		}
 	})
 	m.peers[address] = added
-	m.senders.Store(address, sending)
 	return added
 }
 
-func (m *Mesh) dialPeer(target *peer, dialled *connection, delay, timeout time.Duration) {
+func (m *Mesh) dialPeer(target *peer, dialled *connection, delay time.Duration) {
 	time.Sleep(delay)
-	err := dialled.dial(target.address, timeout)
+	err := dialled.dial(target.address)
 	if err == nil {
-		err = dialled.run(target.address, func(envelope *wire.Envelope) { m.handleEnvelope(target, dialled, envelope) })
+		err = dialled.run(func(envelope *wire.Envelope) { m.handleEnvelope(target, dialled, envelope) })
 	}
-	m.config.Runner.Post(func() {
-		if errors.Is(err, errHandshakeTimeout) {
-			m.backoff.RecordTimeout(m.config.Runner.Loop.Now(), target.address, timeout)
-		}
-		m.disconnect(target, err)
-	})
+	m.config.Runner.Post(func() { m.disconnect(target, err) })
 }
 
 func (m *Mesh) acceptConnections() {
@@ -241,7 +199,7 @@ func (m *Mesh) acceptConnections() {
 
 // waitForHandshake reports whether an inbound connection has got its turn.
 func (m *Mesh) waitForHandshake() bool {
-	ctx, cancel := context.WithTimeout(m.ctx, MaxHandshakeDelay)
+	ctx, cancel := context.WithTimeout(m.ctx, maxHandshakeDelay)
 	defer cancel()
 	if m.handshakeLimiter.Wait(ctx) != nil {
 		// A prompt close would look like the end of this process, and bring the next dial sooner.
@@ -263,10 +221,9 @@ func (m *Mesh) serveAccepted(socket net.Conn) {
 		m.config.Logger.Warn("refused a cluster connection", "remote", socket.RemoteAddr().String(), "error", err)
 		return
 	}
-	m.senders.LoadOrStore(address, accepted)
 	var source *peer
-	m.config.Runner.Post(func() { source = m.adoptConnection(address, accepted) })
-	err = accepted.run(address, func(envelope *wire.Envelope) { m.handleEnvelope(source, accepted, envelope) })
+	m.config.Runner.PostUrgent(func() { source = m.adoptConnection(address, accepted) })
+	err = accepted.run(func(envelope *wire.Envelope) { m.handleEnvelope(source, accepted, envelope) })
 	m.config.Runner.Post(func() { m.disconnect(source, err) })
 }
 
@@ -300,20 +257,19 @@ func (m *Mesh) disconnect(lost *peer, cause error) {
 		return
 	}
 	delete(m.peers, lost.address)
-	m.senders.Delete(lost.address)
 	lost.idleTimer.Stop()
 	lost.sending.cancel(cause)
 	if lost.accepted != nil {
 		lost.accepted.cancel(cause)
 	}
 	level := slog.LevelInfo
-	isUnused := m.config.Runner.Loop.Now().Sub(max(lost.sendTime, lost.receiveTime)) > IdleTimeout/2
+	isUnused := m.config.Runner.Loop.Now().Sub(max(lost.sendTime, lost.receiveTime)) > idleTimeout/2
 	if isUnused || m.failed[lost.address] || lost.receiving == nil && !isConfigurationError(cause) {
 		level = slog.LevelDebug
 	}
 	m.config.Logger.Log(m.ctx, level, "cluster connection ended", "peer", lost.address, "error", cause)
 	m.failed[lost.address] = true
-	m.config.Runner.Loop.RunAfter(RedialInterval, func() { delete(m.failed, lost.address) })
+	m.config.Runner.Loop.RunAfter(redialInterval, func() { delete(m.failed, lost.address) })
 	m.handler.HandleDisconnect(lost.address)
 }
 

@@ -5,13 +5,14 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/pki"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // input is one call of the handler; envelope is nil for HandleDisconnect.
@@ -33,13 +34,6 @@ func (n *testNode) HandleEnvelope(address string, envelope *wire.Envelope) {
 
 func (n *testNode) HandleDisconnect(address string) { n.inputs <- input{address: address} }
 
-// AnswerHeartbeat answers only a heartbeat with a SendTime.
-func (n *testNode) AnswerHeartbeat(_ eventloop.Time, _ string, heartbeat *wire.Heartbeat, send func(*wire.Envelope)) {
-	if heartbeat.SendTime != 0 {
-		send(&wire.Envelope{HeartbeatReply: &wire.HeartbeatReply{SendTime: heartbeat.SendTime}})
-	}
-}
-
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -58,14 +52,11 @@ func newClusterTLS(t *testing.T) *tls.Config {
 
 func startNode(t *testing.T, tlsConfig *tls.Config, listenAddress string) *testNode {
 	t.Helper()
-	mesh, err := Listen(Config{
-		Runner: eventloop.NewRunner(), ListenAddress: listenAddress, TLS: tlsConfig,
-		Logger: slog.New(slog.DiscardHandler), IsPaced: true,
-	})
+	mesh, err := Listen(Config{Runner: eventloop.NewRunner(), ListenAddress: listenAddress, TLS: tlsConfig, Logger: slog.New(slog.DiscardHandler), IsPaced: true})
 	requireNoError(t, err)
 	mesh.config.Address = mesh.listener.Addr().String()
 	node := &testNode{t: t, mesh: mesh, address: mesh.config.Address, inputs: make(chan input, 1<<16)}
-	mesh.Start(node, node)
+	mesh.Start(node)
 	go mesh.config.Runner.Run(t.Context())
 	t.Cleanup(func() { _ = mesh.Close() })
 	return node
@@ -172,8 +163,7 @@ func TestFullQueueDisconnects(t *testing.T) {
 func TestOnlyUnusedConnectionsAreClosed(t *testing.T) {
 	t.Parallel()
 	tlsConfig := newClusterTLS(t)
-	node, used, unused := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0"),
-		startNode(t, tlsConfig, "127.0.0.1:0")
+	node, used, unused := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
 	// If both ends dial, each connection carries one direction only.
 	exchangeMessages := func(number uint64) {
 		node.send(used.address, newNumberedEnvelope(number))
@@ -185,7 +175,7 @@ func TestOnlyUnusedConnectionsAreClosed(t *testing.T) {
 	used.send(unused.address, newNumberedEnvelope(1))
 	unused.expectNumber(used.address, 1)
 	for range 4 {
-		time.Sleep(IdleTimeout / 5)
+		time.Sleep(idleTimeout / 5)
 		exchangeMessages(2)
 	}
 	used.expectDisconnect(unused.address)
@@ -193,34 +183,36 @@ func TestOnlyUnusedConnectionsAreClosed(t *testing.T) {
 	exchangeMessages(3)
 }
 
-func TestHeartbeatsAreAnsweredWhileTheLoopIsBlocked(t *testing.T) {
+func TestHeartbeatOvertakesABacklog(t *testing.T) {
 	tlsConfig := newClusterTLS(t)
 	sender, receiver := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
-	// One pass runs all of these steps, and does not end.
-	steps := make(chan func())
-	defer close(steps)
-	receiver.mesh.config.Runner.Post(func() {
-		for step := range steps {
-			step()
+	sender.send(receiver.address, newNumberedEnvelope(1))
+	receiver.expectNumber(sender.address, 1)
+	// The backlog is one pass of 20 s, unless isFinished shortens it.
+	var isFinished atomic.Bool
+	defer isFinished.Store(true)
+	hasStarted := make(chan struct{})
+	runner := receiver.mesh.config.Runner
+	runner.Post(func() {
+		runner.Post(func() { close(hasStarted) })
+		for range 20_000 {
+			runner.Post(func() {
+				if !isFinished.Load() {
+					time.Sleep(time.Millisecond)
+				}
+			})
 		}
 	})
-	steps <- func() {}
-	expectReply := func(sendTime eventloop.Time) {
-		t.Helper()
-		envelope := sender.receive(receiver.address)
-		if envelope == nil || envelope.HeartbeatReply == nil || envelope.HeartbeatReply.SendTime != sendTime {
-			t.Fatalf("expected the reply to heartbeat %d, actual %+v", sendTime, envelope)
-		}
+	<-hasStarted
+	sender.send(receiver.address, &wire.Envelope{Detach: &wire.Detach{AttachmentID: 2}})
+	sender.send(receiver.address, newNumberedEnvelope(3))
+	if envelope := receiver.receive(sender.address); envelope == nil || envelope.Heartbeat == nil {
+		t.Fatalf("received %+v first, expected the heartbeat", envelope)
 	}
-	sender.send(receiver.address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: 1}})
-	expectReply(1)
-
-	// A reply never overtakes a message that the loop has sent.
-	steps <- func() { receiver.mesh.Send(sender.address, newNumberedEnvelope(7)) }
-	steps <- func() {}
-	sender.send(receiver.address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: 2}})
-	sender.expectNumber(receiver.address, 7)
-	expectReply(2)
+	isFinished.Store(true)
+	if envelope := receiver.receive(sender.address); envelope == nil || envelope.Detach == nil {
+		t.Fatalf("received %+v second, expected the detachment", envelope)
+	}
 }
 
 func TestInboundHandshakesArePaced(t *testing.T) {
@@ -228,15 +220,15 @@ func TestInboundHandshakesArePaced(t *testing.T) {
 	tlsConfig := newClusterTLS(t)
 	receiver := startNode(t, tlsConfig, "127.0.0.1:0")
 	startTime := time.Now()
-	for range HandshakeBurst + pacedCount {
+	for range handshakeBurst + pacedCount {
 		startNode(t, tlsConfig, "127.0.0.1:0").send(receiver.address, newNumberedEnvelope(1))
 	}
-	for range HandshakeBurst + pacedCount {
+	for range handshakeBurst + pacedCount {
 		if received := <-receiver.inputs; received.envelope == nil {
 			t.Fatalf("%s was disconnected, expected its message", received.address)
 		}
 	}
-	if elapsed := time.Since(startTime); elapsed < pacedCount*HandshakeInterval {
-		t.Errorf("the handshakes took %s, expected at least %s", elapsed, pacedCount*HandshakeInterval)
+	if elapsed := time.Since(startTime); elapsed < pacedCount*handshakeInterval {
+		t.Errorf("the handshakes took %s, expected at least %s", elapsed, pacedCount*handshakeInterval)
 	}
 }

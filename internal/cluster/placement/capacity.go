@@ -10,8 +10,7 @@ import (
 
 const (
 	// DefaultParticipantsPerWorker bounds a surge that outruns the CPU measurement.
-	// It counts inherited participants too. It is maxUtilization of the 530 with cameras that a core carries
-	// (docs/results.md); raise the limit for calls without.
+	// It counts inherited participants too. It is maxUtilization of the 530 with cameras that a core carries (docs/performance.md); raise the limit for calls without.
 	DefaultParticipantsPerWorker = 450
 	// defaultRoomSize is what a new room reserves without a hint: the mean size of a meeting.
 	defaultRoomSize = 6
@@ -88,8 +87,7 @@ func (c Capacity) Admit(load wire.Load, count int) *protocol.Error {
 	}
 	return &protocol.Error{
 		Code: protocol.ErrorNoCapacity, IsFatal: true, RetryAfterMillis: retryAfterMillis,
-		Message: fmt.Sprintf("the node's %s allows %d participants; %d are present or expected, and %d more are "+
-			"reserved for failover",
+		Message: fmt.Sprintf("the node's %s allows %d participants; %d are present or expected, and %d more are reserved for failover",
 			c.Resource, c.Count, load.ReservedCount, load.InheritedCount),
 	}
 }

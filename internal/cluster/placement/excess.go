@@ -15,8 +15,7 @@ const (
 	maxGrowthShare = 0.25
 )
 
-// HasExcessLoad reports whether a node's settled load is well above that of its peers, of which there must be at least
-// one.
+// HasExcessLoad reports whether a node's settled load is well above that of its peers, of which there must be at least one.
 func HasExcessLoad(load wire.Load, peerLoads []wire.Load) bool {
 	var counts []float64
 	for _, peerLoad := range peerLoads {
@@ -27,10 +26,9 @@ func HasExcessLoad(load wire.Load, peerLoads []wire.Load) bool {
 	return count > max(maxLoadRatio*median, median+minExcessCount) && float64(load.GrowthCount) <= maxGrowthShare*count
 }
 
-// IsWorthMoving reports whether a healthy target would be no busier than the owner after it has taken memberCount
-// participants.
+// IsWorthMoving reports whether a healthy target would be no busier than the owner after it has taken memberCount participants.
 func IsWorthMoving(owner, target wire.Load, memberCount int) bool {
-	return memberCount > 0 && !target.IsDegraded() && target.GetFreeCount() >= 0 &&
+	return memberCount > 0 && !target.IsDegraded() && !target.IsRecovering && target.GetFreeCount() >= 0 &&
 		scaleCount(target.ReservedCount+memberCount, target, owner) <= float64(owner.ParticipantCount-memberCount)
 }
 

@@ -26,9 +26,7 @@ type Candidate struct {
 
 // ChooseOwner returns the index of the best of a few random nodes among count,
 // or -1 if none is eligible. It keeps looking while every node seen is stale, full or degraded.
-func ChooseOwner(
-	random *rand.Rand, count int, getCandidate func(index int) (candidate Candidate, isEligible bool),
-) int {
+func ChooseOwner(random *rand.Rand, count int, getCandidate func(index int) (candidate Candidate, isEligible bool)) int {
 	bestIndex, bestScore, seenCount := -1, 0.0, 0
 	// swapped holds the moved elements of a Fisher-Yates shuffle of the indexes.
 	swapped := map[int]int{}
@@ -65,15 +63,11 @@ func scoreOwner(candidate Candidate) float64 {
 	if candidate.IsStale {
 		score += penalty
 	}
-	if load.IsUnreliable {
+	if load.IsDegraded() {
 		score += 2 * penalty
 	}
-	// A node that fails now is worse than one that failed recently.
-	if load.IsStalling || load.IsMediaSilent {
-		score += 4 * penalty
-	}
 	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
-		score += 8 * penalty
+		score += 4 * penalty
 	}
 	return score
 }
@@ -112,18 +106,14 @@ func OrderPeers(self registry.Node, nodes []*registry.Node) (peers []*registry.N
 // owner's behalf, so the score is the peer's load after this owner's failure.
 func ScoreStandby(load wire.Load, assignedCount int, isSameZone bool) float64 {
 	score := float64(load.ReservedCount + assignedCount)
-	if load.IsUnreliable {
+	if load.ReservedCount+assignedCount >= load.Capacity {
 		score += penalty
 	}
-	// A peer that has once stalled may do so again, but one that a takeover would overload is sure to.
-	if load.ReservedCount+assignedCount >= load.Capacity {
+	if load.IsDegraded() {
 		score += 2 * penalty
 	}
-	if load.IsStalling || load.IsMediaSilent || load.Quarantine != "" {
-		score += 4 * penalty
-	}
 	if isSameZone {
-		score += 8 * penalty
+		score += 4 * penalty
 	}
 	return score
 }
@@ -142,10 +132,4 @@ func IsWorthReplacing(standbyScore, peerScore float64, ownerCount int) bool {
 	gain := standbyScore - peerScore
 	isUnderloaded := math.Mod(peerScore, penalty) <= float64(ownerCount)
 	return gain > penalty/2 || isUnderloaded && gain > max(minGain, minGainShare*float64(ownerCount))
-}
-
-// IsWorthRelieving reports whether an idle peer should replace a standby that needs minGainShare of its resources.
-// On small nodes, minGain would keep that standby until a takeover overloads it.
-func IsWorthRelieving(standby, peer wire.Load) bool {
-	return peer.ReservedCount == 0 && standby.ReservedCount > 0 && standby.DemandShare > minGainShare
 }

@@ -34,21 +34,16 @@ func (v *View) NewPutTransaction(node Node) store.Transaction {
 	}
 	node.HasRingKey = true
 	return store.Transaction{
-		If: []store.Condition{condition},
-		Then: []store.Operation{
-			schema.NewPut(schema.GetNodeKey(node.Address), node), schema.NewPut(schema.GetRingKey(node.Address), node),
-		},
+		If:   []store.Condition{condition},
+		Then: []store.Operation{schema.NewPut(schema.GetNodeKey(node.Address), node), schema.NewPut(schema.GetRingKey(node.Address), node)},
 	}
 }
 
 // NewDeleteTransaction returns the transaction that removes node unless it has registered again.
 func NewDeleteTransaction(node *Node) store.Transaction {
 	return store.Transaction{
-		If: []store.Condition{node.version},
-		Then: []store.Operation{
-			{Kind: store.Delete, Key: schema.GetNodeKey(node.Address)},
-			{Kind: store.Delete, Key: schema.GetRingKey(node.Address)},
-		},
+		If:   []store.Condition{node.version},
+		Then: []store.Operation{{Kind: store.Delete, Key: schema.GetNodeKey(node.Address)}, {Kind: store.Delete, Key: schema.GetRingKey(node.Address)}},
 	}
 }
 

@@ -54,10 +54,8 @@ func checkCells(t *testing.T, views []*View) {
 	t.Helper()
 	var shares [][2]uint64
 	for _, view := range views {
-		if count := len(view.ListNodes()); view.GetNode(view.address) == nil || count < min(len(views), minCellSize) ||
-			count > 4*splitCellSize {
-			t.Fatalf("%s sees %d of %d nodes at depth %d, expected itself and a bounded cell",
-				view.address, count, len(views), view.depth)
+		if count := len(view.ListNodes()); view.GetNode(view.address) == nil || count < min(len(views), minCellSize) || count > 4*splitCellSize {
+			t.Fatalf("%s sees %d of %d nodes at depth %d, expected itself and a bounded cell", view.address, count, len(views), view.depth)
 		}
 		first, last := view.GetRingShare()
 		shares = append(shares, [2]uint64{first, last})
@@ -101,9 +99,7 @@ func TestRecordsWithoutRingKeyAreVisible(t *testing.T) {
 	source := &queuedStore{database: memstore.New()}
 	for index := range oldCount {
 		address := fmt.Sprintf("old-%d:7891", index)
-		source.database.Apply(store.Transaction{
-			Then: []store.Operation{schema.NewPut(schema.GetNodeKey(address), Node{Address: address})},
-		})
+		source.database.Apply(store.Transaction{Then: []store.Operation{schema.NewPut(schema.GetNodeKey(address), Node{Address: address})}})
 	}
 	for _, view := range source.registerNodes(newCount) {
 		if count := len(view.ListNodes()); count != oldCount+newCount {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -52,26 +52,16 @@ func (a *Archive) GetCopy(room string) *roster.Copy {
 // PutCopy takes an owner's state, unless the Archive has a later one.
 func (a *Archive) PutCopy(copied *roster.Copy) {
 	if known := a.GetCopy(copied.Header.Room); known == nil || !copied.Header.Precedes(known.Header) {
-		a.replaceCopy(copied)
+		a.copies[copied.Header.Room] = &archivedCopy{copied, a.loop.Now()}
 	}
 }
 
 // ApplyDelta takes what an owner has replicated.
 func (a *Archive) ApplyDelta(delta *roster.Delta) {
 	known := a.GetCopy(delta.Header.Room)
-	updated := known.ApplyDelta(delta, a.loop.Now())
-	if updated != known {
-		a.replaceCopy(updated)
+	if updated := known.ApplyDelta(delta); updated != known {
+		a.copies[delta.Header.Room] = &archivedCopy{updated, a.loop.Now()}
 	}
-}
-
-func (a *Archive) replaceCopy(copied *roster.Copy) {
-	usageTime := a.loop.Now()
-	// The copy of an ended room must not outlast the room by being passed from node to node.
-	if len(copied.Members) == 0 {
-		usageTime = copied.Header.LocalWriteTime
-	}
-	a.copies[copied.Header.Room] = &archivedCopy{copied, usageTime}
 }
 
 // RemoveExpired removes the copies of the rooms for which isHeld has been false for copyLifetime.
@@ -89,8 +79,7 @@ func (a *Archive) RemoveExpired(isHeld func(room string) bool) {
 // ListEndedRooms returns the copies of the rooms that have had no member for less than copyLifetime, in name order.
 func (a *Archive) ListEndedRooms() (copies []*roster.Copy) {
 	for _, room := range slices.Sorted(maps.Keys(a.copies)) {
-		copied := a.GetCopy(room)
-		if len(copied.Members) == 0 && a.loop.Now().Sub(copied.Header.LocalWriteTime) < copyLifetime {
+		if copied := a.GetCopy(room); len(copied.Members) == 0 && a.loop.Now().Sub(copied.Header.WriteTime) < copyLifetime {
 			copies = append(copies, copied)
 		}
 	}

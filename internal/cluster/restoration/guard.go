@@ -1,24 +1,22 @@
 // Package restoration keeps the cluster from using a store that has lost committed data.
 //
-// Processes tell each other the highest revision that they have seen. A reply with a lower one, or from
-// another store, proves a loss. From then on the store counts as unavailable, until every node has written its
+// Processes tell each other the highest revision that they have seen. A reply with a lower one
+// proves a loss. From then on the store counts as unavailable, until every node has written its
 // copies of rooms back or has failed. A gateway decides when that is, since it heartbeats every node.
 package restoration
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // ErrPending is the result of every transaction during a restoration.
@@ -44,13 +42,6 @@ type Guard struct {
 	// awaited holds the nodes that may have copies. A lost store has forgotten them.
 	awaited                sorted.Map[string, string]
 	isProbing, isFinishing bool
-	// Each failure and reconnection is an interruption, in which the store may
-	// have lost data. checkedCount of them precede a request that has succeeded.
-	interruptionCount, checkedCount uint64
-	// firstMarkRevision is that of the stored loss count in the first read, or nil before it.
-	firstMarkRevision *int64
-	// lossNoticeTime is when this process learned of the latest loss.
-	lossNoticeTime eventloop.Time
 }
 
 // NewGuard returns a Guard that knows of no loss.
@@ -58,7 +49,6 @@ func NewGuard(config Config) *Guard { return &Guard{config: config} }
 
 // GetStatus returns what the process knows, for another process's MergeStatus.
 func (g *Guard) GetStatus() wire.StoreStatus {
-	g.AdvanceLogicalTime()
 	status := g.status
 	if status.IsRestoring {
 		status.AwaitedAddresses = g.awaited.ListValues()
@@ -69,34 +59,17 @@ func (g *Guard) GetStatus() wire.StoreStatus {
 // GetLossCount returns the number of losses that the process knows of.
 func (g *Guard) GetLossCount() uint64 { return g.status.LossCount }
 
-// GetLossAge returns how long the process has known of the latest loss.
-func (g *Guard) GetLossAge() time.Duration { return g.config.Loop.Now().Sub(g.lossNoticeTime) }
-
-// AdvanceLogicalTime returns a time that follows every earlier result of which the
-// process has heard through MergeStatus, however far the hosts' clocks are apart.
-func (g *Guard) AdvanceLogicalTime() eventloop.Time {
-	g.status.LogicalTime = max(g.status.LogicalTime+1, g.config.Loop.GetWallTime())
-	return g.status.LogicalTime
-}
-
 // IsRestoring reports whether transactions fail with ErrPending.
 func (g *Guard) IsRestoring() bool { return g.status.IsRestoring || g.config.HasUnwrittenCopies() }
 
 // MergeStatus takes what another process knows.
 func (g *Guard) MergeStatus(other wire.StoreStatus) {
-	g.status.LogicalTime = max(g.status.LogicalTime, other.LogicalTime)
 	if other.LossCount > g.status.LossCount {
 		g.startRestoration(other)
 	}
 	if other.LossCount < g.status.LossCount {
 		return
 	}
-	if g.isOtherStore(other.StoreID) || g.isOtherMark(other.MarkRevision) {
-		g.startRestoration(g.newLossStatus())
-		return
-	}
-	g.status.StoreID = cmp.Or(g.status.StoreID, other.StoreID)
-	g.status.MarkRevision = cmp.Or(g.status.MarkRevision, other.MarkRevision)
 	g.status.Revision = max(g.status.Revision, other.Revision)
 	switch {
 	case !g.status.IsRestoring:
@@ -105,14 +78,6 @@ func (g *Guard) MergeStatus(other wire.StoreStatus) {
 	default:
 		g.endRestoration()
 	}
-}
-
-func (g *Guard) isOtherStore(storeID uint64) bool {
-	return storeID != 0 && g.status.StoreID != 0 && storeID != g.status.StoreID
-}
-
-func (g *Guard) isOtherMark(revision int64) bool {
-	return revision != 0 && g.status.MarkRevision != 0 && revision != g.status.MarkRevision
 }
 
 // ReportLoss starts a restoration, unless one is in progress.
@@ -129,47 +94,12 @@ func (g *Guard) FinishRestoration(done func()) {
 	}
 	g.isFinishing = true
 	lossCount := g.status.LossCount
-	g.executeUnguarded(store.Transaction{
-		If: newLossCountCondition(lossCount), Then: []store.Operation{{Kind: store.Delete, Key: schema.RestorationKey}},
-	}, func(result store.Result, err error) {
-		g.isFinishing = false
-		switch {
-		case err != nil || !g.status.IsRestoring || g.status.LossCount != lossCount:
-		case result.HasSucceeded:
+	g.executeUnguarded(store.Transaction{Then: []store.Operation{newLossCountPut(lossCount)}}, func(_ store.Result, err error) {
+		if g.isFinishing = false; err == nil && g.status.IsRestoring && g.status.LossCount == lossCount {
 			g.endRestoration()
 			done()
-		default:
-			g.startRestoration(g.newLossStatus())
 		}
 	})
-}
-
-// markStore writes the loss count to the store, unless another process has. It precedes the first write of
-// a room, so a mark that is missing at the end, or was written twice, proves a further loss meanwhile.
-func (g *Guard) markStore(done func(error)) {
-	lossCount := g.status.LossCount
-	g.executeChecked(store.Transaction{
-		If:   newLossCountCondition(lossCount),
-		Then: []store.Operation{{Kind: store.Get, Key: schema.LossCountKey}},
-		Else: []store.Operation{newLossCountPut(lossCount), schema.NewPut(schema.RestorationKey, lossCount)},
-	}, func(result store.Result, err error) {
-		revision := result.Revision
-		if result.HasSucceeded {
-			revision = result.Entries[0][0].Revision
-		}
-		switch {
-		case err != nil || g.status.LossCount != lossCount:
-		case g.isOtherMark(revision):
-			g.startRestoration(g.newLossStatus())
-		default:
-			g.status.MarkRevision = revision
-		}
-		done(err)
-	})
-}
-
-func newLossCountCondition(lossCount uint64) []store.Condition {
-	return []store.Condition{{Key: schema.LossCountKey, Value: string(newLossCountPut(lossCount).Value)}}
 }
 
 func newLossCountPut(lossCount uint64) store.Operation {
@@ -177,24 +107,19 @@ func newLossCountPut(lossCount uint64) store.Operation {
 }
 
 func (g *Guard) endRestoration() {
-	g.config.Logger.Info("store restored", "duration", g.GetLossAge())
+	g.config.Logger.Info("store restored", "duration", g.config.Loop.Now().Sub(g.status.LossTime))
 	g.status.IsRestoring, g.awaited = false, sorted.Map[string, string]{}
 }
 
 func (g *Guard) newLossStatus() wire.StoreStatus {
-	return wire.StoreStatus{LossCount: g.status.LossCount + 1, LossTime: g.config.Loop.GetWallTime(), IsRestoring: true}
+	return wire.StoreStatus{LossCount: g.status.LossCount + 1, LossTime: g.config.Loop.Now(), IsRestoring: true}
 }
 
 func (g *Guard) startRestoration(status wire.StoreStatus) {
-	status.AwaitedAddresses, status.LogicalTime = nil, g.status.LogicalTime
-	g.status, g.lossNoticeTime = status, g.config.Loop.Now()
-	if status.IsRestoring {
-		g.config.Logger.Error(
-			"the store has lost committed data; joins and leaves wait until the nodes have written their rooms back",
-		)
+	status.AwaitedAddresses = nil
+	if g.status = status; status.IsRestoring {
+		g.config.Logger.Error("the store has lost committed data; joins and leaves wait until the nodes have written their rooms back")
 		g.addAwaited(g.config.ListNodes())
-		// The probe marks the store at once, for the processes that start from now on.
-		g.probeRevision()
 	}
 	g.config.HandleLoss()
 }
@@ -207,33 +132,6 @@ func (g *Guard) addAwaited(addresses []string) {
 
 // Execute implements store.Store.
 func (g *Guard) Execute(transaction store.Transaction, done func(store.Result, error)) {
-	g.runAfterCheck(transaction, done, g.executeGuarded)
-}
-
-// runAfterCheck precedes a write that follows an interruption by a read. On a store that has lost
-// data, the write could build on a stale room, and would raise the revision that reveals the loss.
-func (g *Guard) runAfterCheck(
-	transaction store.Transaction, done func(store.Result, error),
-	execute func(store.Transaction, func(store.Result, error)),
-) {
-	if g.checkedCount == g.interruptionCount || g.IsRestoring() || isRead(transaction) {
-		execute(transaction, done)
-		return
-	}
-	g.executeChecked(newProbe(), func(_ store.Result, err error) {
-		if err != nil {
-			done(store.Result{}, err)
-			return
-		}
-		execute(transaction, done)
-	})
-}
-
-func newProbe() store.Transaction {
-	return store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.RestorationKey}}}
-}
-
-func (g *Guard) executeGuarded(transaction store.Transaction, done func(store.Result, error)) {
 	if g.IsRestoring() {
 		g.config.Loop.RunAfter(0, func() { done(store.Result{}, ErrPending) })
 		return
@@ -248,23 +146,9 @@ func (g *Guard) executeGuarded(transaction store.Transaction, done func(store.Re
 }
 
 func (g *Guard) executeUnguarded(transaction store.Transaction, done func(store.Result, error)) {
-	if !g.status.IsRestoring || g.status.MarkRevision != 0 {
-		g.executeChecked(transaction, done)
-		return
-	}
-	g.markStore(func(err error) {
-		if err != nil {
-			done(store.Result{}, err)
-			return
-		}
-		g.executeUnguarded(transaction, done)
-	})
-}
-
-// executeChecked runs transaction, and starts a restoration if its result proves a loss.
-func (g *Guard) executeChecked(transaction store.Transaction, done func(store.Result, error)) {
-	known, interruptionCount := g.status, g.interruptionCount
-	readsLossCount := !known.IsRestoring && isRead(transaction)
+	known := g.status
+	// A disk from before an earlier loss may have a higher revision than the restored store, but has another loss count.
+	readsLossCount := known.LossCount > 0 && !known.IsRestoring && isRead(transaction)
 	if readsLossCount {
 		transaction.Then = append(slices.Clip(transaction.Then), store.Operation{Kind: store.Get, Key: schema.LossCountKey})
 	}
@@ -272,7 +156,8 @@ func (g *Guard) executeChecked(transaction store.Transaction, done func(store.Re
 		isOtherHistory := false
 		if readsLossCount && err == nil {
 			last := len(result.Entries) - 1
-			isOtherHistory = g.checkLossCount(known.LossCount, result.Entries[last])
+			entries := result.Entries[last]
+			isOtherHistory = len(entries) == 0 || !bytes.Equal(entries[0].Value, newLossCountPut(known.LossCount).Value)
 			result.Entries = result.Entries[:last]
 		}
 		minRevision := known.Revision
@@ -280,39 +165,18 @@ func (g *Guard) executeChecked(transaction store.Transaction, done func(store.Re
 			minRevision++
 		}
 		switch {
-		case err != nil:
-			g.interruptionCount++
-		case known.LossCount != g.status.LossCount:
-		case result.Revision < minRevision || isOtherHistory || g.isOtherStore(result.StoreID):
+		case err != nil || known.LossCount != g.status.LossCount:
+		case result.Revision < minRevision || isOtherHistory:
 			g.startRestoration(g.newLossStatus())
 		default:
-			g.checkedCount = max(g.checkedCount, interruptionCount)
-			g.status.StoreID, g.status.Revision = result.StoreID, max(g.status.Revision, result.Revision)
+			g.status.Revision = max(g.status.Revision, result.Revision)
 		}
 		done(result, err)
 	})
 }
 
-// checkLossCount reports whether the stored loss count, in entries, reveals a loss that the revision may hide:
-// the store is an old disk with a higher revision, or other processes have begun to write their rooms back.
-func (g *Guard) checkLossCount(knownCount uint64, entries []store.Entry) (hasChanged bool) {
-	var stored store.Entry
-	if len(entries) > 0 {
-		stored = entries[0]
-	}
-	if knownCount > 0 {
-		return !bytes.Equal(stored.Value, newLossCountPut(knownCount).Value)
-	}
-	// The store may hold a count from before every running process started.
-	if g.firstMarkRevision == nil {
-		g.firstMarkRevision = &stored.Revision
-	}
-	return stored.Revision != *g.firstMarkRevision
-}
-
 func isRead(transaction store.Transaction) bool {
-	return len(transaction.If) == 0 &&
-		!slices.ContainsFunc(transaction.Then, func(operation store.Operation) bool { return operation.Kind != store.Get })
+	return len(transaction.If) == 0 && !slices.ContainsFunc(transaction.Then, func(operation store.Operation) bool { return operation.Kind != store.Get })
 }
 
 func isPut(operation store.Operation) bool { return operation.Kind == store.Put }
@@ -321,7 +185,6 @@ func isPut(operation store.Operation) bool { return operation.Kind == store.Put 
 func (g *Guard) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
 	return g.config.Store.Watch(prefix, func(event store.WatchEvent) {
 		if event.IsSnapshot {
-			g.interruptionCount++
 			// The snapshot is about to replace the registry from which the nodes are listed.
 			g.addAwaited(g.config.ListNodes())
 			g.probeRevision()
@@ -335,19 +198,11 @@ func (g *Guard) probeRevision() {
 		return
 	}
 	g.isProbing = true
-	g.executeUnguarded(newProbe(), func(result store.Result, err error) {
+	g.executeUnguarded(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}, func(_ store.Result, err error) {
 		g.isProbing = false
-		switch {
-		case err != nil:
+		if err != nil {
 			g.config.Loop.RunAfter(roster.RetryInterval, g.probeRevision)
-		case g.status.IsRestoring && g.status.MarkRevision == 0:
-			g.probeRevision()
-		case g.status.IsRestoring:
-		case len(result.Entries[0]) > 0:
-			// No process that knows of this restoration may be able to reach this one.
-			lossCount, _ := schema.Decode[uint64](result.Entries[0][0])
-			g.MergeStatus(wire.StoreStatus{LossCount: lossCount, LossTime: g.config.Loop.GetWallTime(), IsRestoring: true})
-		default:
+		} else if !g.status.IsRestoring {
 			g.awaited = sorted.Map[string, string]{}
 		}
 	})

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // ErrConflict is the result of a Claim or Restore whose header has changed since it was read.
@@ -12,26 +12,21 @@ var ErrConflict = errors.New("room header has changed")
 
 // Claim makes owner the owner of the room, unless header has changed. Only a standby that
 // ranked after it remains. It loads the roster in the same transaction, and does not retry.
-// The caller sets header.CreationTime for a room that is not stored.
 func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {
-	if header.IsIncomplete {
-		waitUntilAbandoned(loop, target, header, func(err error) {
-			if err != nil {
-				done(nil, err)
-				return
-			}
-			header.IsIncomplete = false
-			Claim(loop, target, header, owner, done)
-		})
+	if header.isBeingRestored(loop.Now()) {
+		loop.RunAfter(0, func() { done(nil, ErrIncomplete) })
 		return
 	}
 	claimed, isNew := header, !header.IsStored()
+	claimed.IsIncomplete = false
+	if isNew {
+		claimed.CreationTime = loop.Now()
+	}
 	claimed.Owner, claimed.Standby, claimed.SecondStandby = owner, Grant{}, Grant{}
 	if owner == header.Standby {
 		claimed.Standby = header.SecondStandby
 	}
-	claimed.LastEpoch = max(header.LastEpoch, owner.Epoch)
-	claimed.advanceWriteTime(loop)
+	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	claimed.encode()
 	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}
 	// A roster is deleted together with its header, so a room without one has nothing to load.
@@ -45,7 +40,6 @@ func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant,
 		stored := Copy{Header: claimed}
 		if err == nil && !isNew {
 			stored, err = parseRoom(result.Entries[1:])
-			stored.Header = claimed
 		}
 		if err != nil {
 			done(nil, err)

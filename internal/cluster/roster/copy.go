@@ -3,9 +3,7 @@ package roster
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -15,8 +13,6 @@ type Copy struct {
 	// Members is in ID order, and Log ends at Header.Version.
 	Members []Record
 	Log     []Change
-	// Overrides is in identity order.
-	Overrides []TokenOverride
 }
 
 // Delta brings a standby's Copy up to the owner's committed state.
@@ -24,14 +20,11 @@ type Delta struct {
 	Copy
 	// IsSnapshot means that Copy is whole. Otherwise it has only the header and the new changes.
 	IsSnapshot bool
-	// HeaderAge is how long ago the header was written.
-	HeaderAge time.Duration
 }
 
 // GetCopy returns the committed state.
 func (w *Writer) GetCopy() *Copy {
 	copied := &Copy{Header: w.header, Log: slices.Clone(w.Committed.log)}
-	copied.Overrides = slices.Clone(w.Committed.overrides)
 	for _, record := range w.Committed.ListRecords() {
 		copied.Members = append(copied.Members, *record)
 	}
@@ -44,36 +37,33 @@ func (w *Writer) GetDelta(previous Header) *Delta {
 	changes, isComplete := w.Committed.GetChanges(previous.Version)
 	switch {
 	case previous.Owner != w.header.Owner || !isComplete:
-		return w.GetCopy().NewSnapshot(w.loop.Now())
+		return w.GetCopy().NewSnapshot()
 	case previous.WriteTime == w.header.WriteTime:
 		return nil
 	default:
-		return newDelta(Copy{Header: w.header, Log: changes}, false, w.loop.Now())
+		return newDelta(Copy{Header: w.header, Log: changes}, false)
 	}
 }
 
 // NewSnapshot returns a Delta that carries all of c.
-func (c *Copy) NewSnapshot(now eventloop.Time) *Delta {
-	cloned := Copy{c.Header, slices.Clone(c.Members), slices.Clone(c.Log), slices.Clone(c.Overrides)}
-	return newDelta(cloned, true, now)
+func (c *Copy) NewSnapshot() *Delta {
+	return newDelta(Copy{c.Header, slices.Clone(c.Members), slices.Clone(c.Log)}, true)
 }
 
 // newDelta omits the header's stored value, which only its owner needs.
-func newDelta(content Copy, isSnapshot bool, now eventloop.Time) *Delta {
-	headerAge := now.Sub(content.Header.LocalWriteTime)
-	content.Header.Encoded, content.Header.LocalWriteTime = "", 0
-	return &Delta{content, isSnapshot, headerAge}
+func newDelta(content Copy, isSnapshot bool) *Delta {
+	content.Header.Encoded = ""
+	return &Delta{content, isSnapshot}
 }
 
 // ApplyDelta returns the later of c, which may be nil, and the state that delta describes. It may modify c.
-func (c *Copy) ApplyDelta(delta *Delta, now eventloop.Time) *Copy {
+func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 	switch {
 	case c != nil && !c.Header.Precedes(delta.Header):
 		return c
 	case delta.IsSnapshot:
-		c = &delta.NewSnapshot(now).Copy
-	case c == nil || c.Header.Owner != delta.Header.Owner ||
-		c.Header.Version+uint64(len(delta.Log)) != delta.Header.Version:
+		c = &delta.NewSnapshot().Copy
+	case c == nil || c.Header.Owner != delta.Header.Owner || c.Header.Version+uint64(len(delta.Log)) != delta.Header.Version:
 		// An earlier Delta was lost, and a snapshot follows.
 		return c
 	default:
@@ -82,15 +72,14 @@ func (c *Copy) ApplyDelta(delta *Delta, now eventloop.Time) *Copy {
 		}
 	}
 	c.Header = delta.Header
-	c.Header.LocalWriteTime = now.Add(-delta.HeaderAge)
-	for len(c.Log) > 0 && c.Header.hasExpired(&c.Log[0], c.Log[len(c.Log)-1].RoomAge) {
+	for len(c.Log) > 0 && c.Header.WriteTime.Sub(c.Log[0].Time) > Retention {
 		c.Log = c.Log[1:]
 	}
 	return c
 }
 
 func (c *Copy) applyChange(change Change) {
-	c.Log, c.Overrides = append(c.Log, change), putOverride(c.Overrides, change.Override)
+	c.Log = append(c.Log, change)
 	index, isFound := slices.BinarySearchFunc(c.Members, change.Record.ID, func(record Record, id protocol.MemberID) int {
 		return cmp.Compare(record.ID, id)
 	})

@@ -19,37 +19,35 @@ func putFirstFormatRoom(s *unreliableStore) {
 		schema.GetHeaderKey(room): `{"room":"meeting","owner":{"address":"old","incarnation":1,"epoch":1},"standby":{},"lastEpoch":1,"version":4,"memberCount":2,"writeTime":1}`,
 		getMemberKey(room, 1):     `{"id":1,"identity":"a",` + rest + `}`,
 		getMemberKey(room, 4):     `{"id":4,"identity":"c",` + rest + `}`,
-		getLogKey(room, 3): `{"version":3,"kind":"leave","reason":"requested","member":{"id":2,"identity":"b",` +
-			rest + `},"time":1}`,
-		getLogKey(room, 4): `{"version":4,"kind":"join","member":{"id":4,"identity":"c",` + rest + `},"time":1}`,
+		getLogKey(room, 3):        `{"version":3,"kind":"leave","reason":"requested","member":{"id":2,"identity":"b",` + rest + `},"time":1}`,
+		getLogKey(room, 4):        `{"version":4,"kind":"join","member":{"id":4,"identity":"c",` + rest + `},"time":1}`,
 	}
 	for key, value := range values {
-		s.database.Apply(store.Transaction{
-			Then: []store.Operation{{Kind: store.Put, Key: key, Value: []byte(`{"format":1,"record":` + value + `}`)}},
-		})
+		s.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: key, Value: []byte(`{"format":1,"record":` + value + `}`)}}})
 	}
 }
 
 func TestFirstFormatOpensWhole(t *testing.T) {
-	s := newUnreliableStore(1)
-	putFirstFormatRoom(s)
-	writer := s.claimRoom(t)
-	expected := []protocol.Member{{ID: 1, Identity: "a"}, {ID: 4, Identity: "c"}}
-	actual := s.readRoster(t)
-	if !slices.Equal(actual.Members, expected) || len(actual.Changes) != 2 || writer.Staged.FindRequest("b", "1") != 2 {
-		t.Fatalf("roster is %+v, expected members %+v and 2 changes", actual, expected)
-	}
-	writer.StageLeave(1, protocol.LeaveRequested)
-	s.loop.RunFor(time.Second)
-	actual = s.readRoster(t)
-	if !slices.Equal(actual.Members, expected[1:]) || !strings.HasPrefix(writer.header.Encoded, `{"format":2,`) {
-		t.Fatalf("members are %+v under header %s, expected %+v and format 2",
-			actual.Members, writer.header.Encoded, expected[1:])
+	for defersMembers, expectedPrefix := range map[bool]string{false: `{"format":1,`, true: `{"format":2,`} {
+		s := newUnreliableStore(1)
+		putFirstFormatRoom(s)
+		s.defersMembers = defersMembers
+		writer := s.claimRoom(t)
+		expected := []protocol.Member{{ID: 1, Identity: "a"}, {ID: 4, Identity: "c"}}
+		if actual := s.readRoster(t); !slices.Equal(actual.Members, expected) || len(actual.Changes) != 2 || writer.Staged.FindRequest("b", "1") != 2 {
+			t.Fatalf("defersMembers %t: roster is %+v, expected members %+v and 2 changes", defersMembers, actual, expected)
+		}
+		writer.StageLeave(1, protocol.LeaveRequested)
+		s.loop.RunFor(time.Second)
+		if actual := s.readRoster(t); !slices.Equal(actual.Members, expected[1:]) || !strings.HasPrefix(writer.header.Encoded, expectedPrefix) {
+			t.Fatalf("defersMembers %t: members are %+v under header %s, expected %+v and %s", defersMembers, actual.Members, writer.header.Encoded, expected[1:], expectedPrefix)
+		}
 	}
 }
 
 func TestDeferredMembersOutlastTheLog(t *testing.T) {
 	s := newUnreliableStore(1)
+	s.defersMembers = true
 	writer := s.claimRoom(t)
 	for step := range 300 {
 		// Some bursts need several transactions to expire.

@@ -31,10 +31,14 @@ func NewReadTransaction(room string) store.Transaction {
 
 // ParseCommitted decodes the result of NewReadTransaction. An absent room is empty, at version 0.
 func ParseCommitted(result store.Result) (Committed, error) {
-	state, err := ParseState(result)
+	stored, err := parseRoom(result.Entries)
+	if stored.Header.IsIncomplete {
+		err = ErrIncomplete
+	}
 	if err != nil {
 		return Committed{}, err
 	}
+	state := newState(stored)
 	return Committed{Version: state.version, Members: state.ListMembers(), Changes: ToProtocol(state.log)}, nil
 }
 
@@ -107,7 +111,6 @@ func newReadOperations(room string) []store.Operation {
 		newHeaderGet(room),
 		schema.NewPrefixOperation(store.Get, getMemberPrefix(room)),
 		schema.NewPrefixOperation(store.Get, getLogPrefix(room)),
-		schema.NewPrefixOperation(store.Get, getOverridePrefix(room)),
 	}
 }
 
@@ -125,13 +128,9 @@ func parseRoom(entries [][]store.Entry) (Copy, error) {
 	header, headerErr := parseHeader(entries[0])
 	members, membersErr := schema.DecodeAll[Record](entries[1])
 	log, logErr := schema.DecodeAll[Change](entries[2])
-	overrides, overridesErr := schema.DecodeAll[TokenOverride](entries[3])
 	room := Copy{Header: header, Members: members}
-	for index := range overrides {
-		room.Overrides = putOverride(room.Overrides, &overrides[index])
-	}
 	for _, change := range log {
 		room.applyChange(change)
 	}
-	return room, errors.Join(headerErr, membersErr, logErr, overridesErr)
+	return room, errors.Join(headerErr, membersErr, logErr)
 }

@@ -14,9 +14,7 @@ func TestScanHeadersVisitsEachRoomOnceInBoundedPages(t *testing.T) {
 		source := newUnreliableStore(1)
 		for index := range roomCount {
 			name := fmt.Sprint("room-", index)
-			source.database.Apply(store.Transaction{
-				Then: []store.Operation{schema.NewPut(schema.GetHeaderKey(name), Header{Room: name})},
-			})
+			source.database.Apply(store.Transaction{Then: []store.Operation{schema.NewPut(schema.GetHeaderKey(name), Header{Room: name})}})
 		}
 		isVisited, largestPageSize, doneCount := map[string]bool{}, 0, 0
 		ScanHeaders(source, func(headers []Header) {
@@ -28,15 +26,13 @@ func TestScanHeadersVisitsEachRoomOnceInBoundedPages(t *testing.T) {
 				isVisited[header.Room] = true
 			}
 		}, func(err error) {
-			doneCount++
-			if err != nil {
+			if doneCount++; err != nil {
 				t.Error(err)
 			}
 		})
 		source.loop.RunFor(time.Second)
 		if len(isVisited) != roomCount || largestPageSize > 2*headersPerPage || doneCount != 1 {
-			t.Errorf("visited %d of %d rooms in pages of up to %d, with %d calls of done",
-				len(isVisited), roomCount, largestPageSize, doneCount)
+			t.Errorf("visited %d of %d rooms in pages of up to %d, with %d calls of done", len(isVisited), roomCount, largestPageSize, doneCount)
 		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -41,30 +41,19 @@ type Header struct {
 	// SecondStandby ranks after Standby.
 	SecondStandby Grant `json:"secondStandby,omitzero"`
 	// LastEpoch is the highest epoch granted.
-	LastEpoch   profile.Epoch `json:"lastEpoch"`
-	Version     uint64        `json:"version"`
-	MemberCount int           `json:"memberCount"`
-	// WriteTime orders the writes of one epoch. It follows the writer's wall clock, but always rises.
-	WriteTime eventloop.Time `json:"writeTime"`
-	// RoomAge is how long the room had been owned at WriteTime. Each owner continues
-	// it with its own monotonic clock, so it needs no agreement between clocks.
-	RoomAge time.Duration `json:"roomAge,omitzero"`
-	// CreationTime orders the rooms that have had the same name. An older program writes none.
+	LastEpoch   profile.Epoch  `json:"lastEpoch"`
+	Version     uint64         `json:"version"`
+	MemberCount int            `json:"memberCount"`
+	WriteTime   eventloop.Time `json:"writeTime"`
+	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
 	CreationTime eventloop.Time `json:"creationTime,omitzero"`
-	// DefersMembers is set in every header that is written. The previous release reads it to learn
-	// that a member's key is written only when its change leaves the log.
+	// DefersMembers means that a member's key is written only when its change leaves the log, which
+	// spares the store one of the three keys of a join. It may be set once every process reads that format, and is never cleared.
 	DefersMembers bool `json:"defersMembers,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
-	// UnreportedVersion is that of the first change whose webhooks have not been delivered, or 0 if webhooks are off.
-	UnreportedVersion uint64 `json:"unreportedVersion,omitzero"`
-	// OverrideExpiryMillis is when the last TokenOverride expires. The room is not deleted before then.
-	OverrideExpiryMillis int64 `json:"overrideExpiry,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
 	Encoded string `json:"-"`
-	// LocalWriteTime is when the header was written, on the clock of this process.
-	// Only a header of a Writer, or of a Copy that came from one, has it.
-	LocalWriteTime eventloop.Time `json:"-"`
 }
 
 // IsStored reports whether the header was read from the store or written to it.
@@ -80,19 +69,16 @@ func (h Header) Precedes(other Header) bool {
 	if isRecreated {
 		return h.CreationTime < other.CreationTime
 	}
-	return cmp.Or(cmp.Compare(h.Owner.Epoch, other.Owner.Epoch), cmp.Compare(h.Version, other.Version),
-		cmp.Compare(h.WriteTime, other.WriteTime)) < 0
-}
-
-// advanceWriteTime makes the header's encoding differ from all earlier ones, which conditional writes rely on.
-func (h *Header) advanceWriteTime(loop *eventloop.Loop) {
-	h.WriteTime, h.LocalWriteTime = max(loop.GetWallTime(), h.WriteTime+1), loop.Now()
+	return cmp.Or(cmp.Compare(h.Owner.Epoch, other.Owner.Epoch), cmp.Compare(h.WriteTime, other.WriteTime)) < 0
 }
 
 // encode must follow the last change to a header that is to be written.
 func (h *Header) encode() {
-	h.DefersMembers = true
-	h.Encoded = string(schema.Encode(schema.HeaderFormat, *h))
+	format := schema.BaseFormat
+	if h.DefersMembers {
+		format = schema.DeferredMembersFormat
+	}
+	h.Encoded = string(schema.Encode(format, *h))
 }
 
 func (h Header) newPut() store.Operation {
@@ -101,39 +87,18 @@ func (h Header) newPut() store.Operation {
 
 // ListHolders returns the grants of the owner and the standbys that the room has.
 func (h Header) ListHolders() []Grant {
-	return slices.DeleteFunc([]Grant{h.Owner, h.Standby, h.SecondStandby}, func(grant Grant) bool {
-		return grant.Address == ""
-	})
+	return slices.DeleteFunc([]Grant{h.Owner, h.Standby, h.SecondStandby}, func(grant Grant) bool { return grant.Address == "" })
 }
 
 // Record is one member. Its ID is the version of its join.
 type Record struct {
 	protocol.Member
 	// RequestID and Identity together are the join's idempotency key.
-	RequestID string `json:"requestId"`
-	// Rights hides Member.Rights, which the previous release does not read from a message between processes.
+	RequestID        string          `json:"requestId"`
 	Rights           protocol.Rights `json:"rights"`
 	VideoSlots       int             `json:"videoSlots"`
-	ProtocolVersion  int             `json:"protocolVersion,omitempty"`
 	IsSignallingOnly bool            `json:"signallingOnly,omitempty"`
 	UpdateSequence   uint32          `json:"updateSequence,omitempty"`
-	MuteVersions     MuteVersions    `json:"muteVersions,omitzero"`
-	// Section is the part of the room that has the member's media session. It never changes.
-	Section int `json:"section,omitempty"`
-	// Token is the period of the access token with which the member joined.
-	Token protocol.TokenPeriod `json:"token,omitzero"`
-}
-
-// ToMember returns what clients see of the record.
-func (r *Record) ToMember() protocol.Member {
-	member := r.Member
-	member.Rights = r.Rights
-	return member
-}
-
-// GetLayout returns the m-line layout of the member's sessions.
-func (r *Record) GetLayout() profile.Layout {
-	return profile.Layout{VideoSlots: r.VideoSlots, IsExtended: r.ProtocolVersion >= 2}
 }
 
 // Change is one entry of the log.
@@ -142,32 +107,7 @@ type Change struct {
 	Kind    protocol.ChangeKind  `json:"kind"`
 	Reason  protocol.LeaveReason `json:"reason,omitempty"`
 	Record  Record               `json:"member"`
-	// Time is on the owner's wall clock, and is only for display.
-	Time eventloop.Time `json:"time"`
-	// RoomAge is as in Header, and decides when the change leaves the log.
-	RoomAge time.Duration `json:"roomAge,omitzero"`
-	// Origin is the member's command that made the change, or zero.
-	Origin CommandID `json:"origin,omitzero"`
-	// Override, if it is set, replaces that of the record's identity.
-	Override *TokenOverride `json:"override,omitempty"`
-}
-
-// CommandID is the idempotency key of a protocol.Command.
-type CommandID struct {
-	SenderID protocol.MemberID `json:"sender"`
-	Sequence uint32            `json:"sequence"`
-}
-
-// GetMemberCountDelta returns 1 for a join, -1 for a leave and 0 for an update.
-func (c *Change) GetMemberCountDelta() int {
-	switch c.Kind {
-	case protocol.ChangeJoin:
-		return 1
-	case protocol.ChangeLeave:
-		return -1
-	default:
-		return 0
-	}
+	Time    eventloop.Time       `json:"time"`
 }
 
 // ToProtocol returns what clients see of changes.
@@ -175,11 +115,7 @@ func ToProtocol(changes []Change) []protocol.RosterChange {
 	converted := make([]protocol.RosterChange, len(changes))
 	for index, change := range changes {
 		converted[index] = protocol.RosterChange{
-			Version: change.Version, Kind: change.Kind, Member: change.Record.ToMember(), Reason: change.Reason,
-			HasNewRights: change.Kind == protocol.ChangeUpdate && change.Override != nil,
-		}
-		if muted := change.Record.MuteVersions.getMutedAfter(change.Version - 1); muted != (protocol.Publishing{}) {
-			converted[index].Muted = new(muted)
+			Version: change.Version, Kind: change.Kind, Member: change.Record.Member, Reason: change.Reason,
 		}
 	}
 	return converted

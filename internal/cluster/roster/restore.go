@@ -8,7 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -22,41 +22,21 @@ const (
 // ErrIncomplete means that a room is being written back in several transactions.
 var ErrIncomplete = errors.New("the room is being restored")
 
-// waitUntilAbandoned succeeds once the incomplete header has stayed in the
-// store for incompleteTimeout. It fails with ErrIncomplete as soon as the header changes.
-func waitUntilAbandoned(loop *eventloop.Loop, source store.Store, header Header, done func(error)) {
-	deadline := loop.Now().Add(incompleteTimeout)
-	var checkHeader func()
-	checkHeader = func() {
-		ReadHeader(source, header.Room, func(current Header, err error) {
-			switch {
-			case err != nil:
-				done(err)
-			case current.Encoded != header.Encoded:
-				done(ErrIncomplete)
-			case loop.Now() >= deadline:
-				done(nil)
-			default:
-				loop.RunAfter(RetryInterval, checkHeader)
-			}
-		})
-	}
-	checkHeader()
+func (h Header) isBeingRestored(now eventloop.Time) bool {
+	return h.IsIncomplete && now.Sub(h.WriteTime) < incompleteTimeout
 }
 
 // IsLostFrom reports whether stored, which was read after h was committed, proves that the store has lost data.
 func (h Header) IsLostFrom(stored Header, now eventloop.Time) bool {
 	// After Retention, the room may have been deleted in the ordinary way.
-	return stored.Precedes(h) && (stored.IsStored() || now.Sub(h.LocalWriteTime) < Retention)
+	return stored.Precedes(h) && (stored.IsStored() || now.Sub(h.WriteTime) < Retention)
 }
 
 // Restore writes source back, unless the store has the same or a later state of the
 // room. Any number of nodes may do so at once: the latest Copy prevails. It does not retry.
 func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(error)) {
 	header, puts := source.Header, listRosterPuts(source)
-	read := []store.Operation{
-		newHeaderGet(header.Room), schema.NewPrefixOperation(store.Get, schema.GetRosterPrefix(header.Room)),
-	}
+	read := []store.Operation{newHeaderGet(header.Room), schema.NewPrefixOperation(store.Get, schema.GetRosterPrefix(header.Room))}
 	target.Execute(store.Transaction{Then: read}, func(result store.Result, err error) {
 		var stored Header
 		if err == nil {
@@ -65,24 +45,17 @@ func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(e
 		}
 		// The owner's next write compares the exact value of its header, which a standby's Copy lacks.
 		isOwnState := header.IsStored() && !header.Precedes(stored) && header.Encoded != stored.Encoded
-		writeRoom := func(err error) {
-			if err != nil {
-				done(err)
-				return
-			}
+		switch {
+		case err != nil:
+			done(err)
+		case stored.isBeingRestored(loop.Now()):
+			done(ErrIncomplete)
+		case stored.Precedes(header) || isOwnState:
 			if !header.IsStored() {
 				header.LastEpoch = max(header.LastEpoch+epochJump, stored.LastEpoch)
 				header.encode()
 			}
 			writeDifference(loop, target, stored, header, listDifference(result.Entries[1], puts), done)
-		}
-		switch {
-		case err != nil:
-			done(err)
-		case stored.IsIncomplete:
-			waitUntilAbandoned(loop, target, stored, writeRoom)
-		case stored.Precedes(header) || isOwnState:
-			writeRoom(nil)
 		default:
 			done(nil)
 		}
@@ -90,9 +63,6 @@ func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(e
 }
 
 func listRosterPuts(source *Copy) (puts []store.Operation) {
-	for _, override := range source.Overrides {
-		puts = append(puts, override.newPut(source.Header.Room))
-	}
 	for _, record := range source.Members {
 		puts = append(puts, schema.NewPut(getMemberKey(source.Header.Room, record.ID), record))
 	}
@@ -126,18 +96,13 @@ func listDifference(stored []store.Entry, puts []store.Operation) (operations []
 
 // writeDifference writes operations, and header with the last of them. Each earlier
 // transaction carries an incomplete header, which excludes readers and other writers.
-func writeDifference(
-	loop *eventloop.Loop, target store.Store, stored, header Header, operations []store.Operation, done func(error),
-) {
+func writeDifference(loop *eventloop.Loop, target store.Store, stored, header Header, operations []store.Operation, done func(error)) {
 	next, count := header, min(len(operations), store.MaxOperations-1)
 	if count < len(operations) {
-		next.IsIncomplete, next.WriteTime = true, stored.WriteTime
-		next.advanceWriteTime(loop)
+		next.IsIncomplete, next.WriteTime = true, max(loop.Now(), stored.WriteTime+1)
 		next.encode()
 	}
-	transaction := store.Transaction{
-		If: newHeaderCondition(stored), Then: append([]store.Operation{next.newPut()}, operations[:count]...),
-	}
+	transaction := store.Transaction{If: newHeaderCondition(stored), Then: append([]store.Operation{next.newPut()}, operations[:count]...)}
 	target.Execute(transaction, func(result store.Result, err error) {
 		switch {
 		case err != nil:

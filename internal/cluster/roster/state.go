@@ -2,9 +2,9 @@ package roster
 
 import (
 	"slices"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -18,9 +18,8 @@ type State struct {
 	members    sorted.Map[protocol.MemberID, *Record]
 	identities map[string]protocol.MemberID
 	// requests covers the members, and the former members whose leave is in log.
-	requests  map[requestKey]protocol.MemberID
-	log       []Change
-	overrides []TokenOverride
+	requests map[requestKey]protocol.MemberID
+	log      []Change
 }
 
 func newState(room Copy) *State {
@@ -29,7 +28,6 @@ func newState(room Copy) *State {
 		identities: map[string]protocol.MemberID{},
 		requests:   map[requestKey]protocol.MemberID{},
 		log:        slices.Clone(room.Log),
-		overrides:  slices.Clone(room.Overrides),
 	}
 	for _, change := range room.Log {
 		state.requests[getRequestKey(&change.Record)] = change.Record.ID
@@ -56,7 +54,7 @@ func (s *State) ListRecords() []*Record { return s.members.ListValues() }
 func (s *State) ListMembers() []protocol.Member {
 	members := make([]protocol.Member, 0, s.GetMemberCount())
 	for _, record := range s.ListRecords() {
-		members = append(members, record.ToMember())
+		members = append(members, record.Member)
 	}
 	return members
 }
@@ -79,9 +77,6 @@ func (s *State) FindLeave(id protocol.MemberID) *Change {
 	return nil
 }
 
-// GetLog returns the retained changes, in version order.
-func (s *State) GetLog() []Change { return s.log }
-
 // GetChanges returns the changes after version. isComplete is false if the log starts later.
 func (s *State) GetChanges(version uint64) (changes []Change, isComplete bool) {
 	if version >= s.version {
@@ -102,7 +97,7 @@ func (s *State) putMember(record Record) {
 
 func (s *State) applyChange(change Change) {
 	s.version = change.Version
-	s.log, s.overrides = append(s.log, change), putOverride(s.overrides, change.Override)
+	s.log = append(s.log, change)
 	if change.Kind == protocol.ChangeLeave {
 		s.members.Delete(change.Record.ID)
 		delete(s.identities, change.Record.Identity)
@@ -111,10 +106,10 @@ func (s *State) applyChange(change Change) {
 	}
 }
 
-// listExpiredChanges returns up to maxBatchSize of the changes that may leave the log under header.
-func (s *State) listExpiredChanges(header Header, roomAge time.Duration) []Change {
+// listExpiredChanges returns up to maxCount of the changes that are older than Retention.
+func (s *State) listExpiredChanges(now eventloop.Time, maxCount int) []Change {
 	count := 0
-	for count < min(len(s.log), maxBatchSize) && header.hasExpired(&s.log[count], roomAge) {
+	for count < min(len(s.log), maxCount) && now.Sub(s.log[count].Time) > Retention {
 		count++
 	}
 	return s.log[:count]

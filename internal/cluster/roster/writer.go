@@ -5,17 +5,13 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // RetryInterval is the pause before a failed store call is repeated. A shorter
 // one ends an outage sooner, and loads a recovering store more.
 const RetryInterval = 50 * time.Millisecond
-
-// batchSpacingPerMember spaces a room's transactions, since each is announced to every member. That bounds a room to
-// 50,000 messages a second, and delays a change in a room of 3,000 by at most 60 ms.
-const batchSpacingPerMember = 20 * time.Microsecond
 
 // Writer is the owner's handle on a room. A change is applied to Staged at once,
 // and to Committed when the store has it. One transaction is in flight at a
@@ -39,11 +35,8 @@ type Writer struct {
 	waiters              []waiter
 	batchCount           uint64
 	inFlight             *batch
-	nextBatchTime        eventloop.Time
 	timer                *eventloop.Timer
 	isClosed             bool
-	// ageOrigin is the time at which Change.RoomAge would have been 0.
-	ageOrigin eventloop.Time
 }
 
 // waiter runs once version and batchCount are both committed.
@@ -56,11 +49,6 @@ func newWriter(loop *eventloop.Loop, target store.Store, stored Copy) *Writer {
 	writer := &Writer{
 		Staged: newState(stored), Committed: newState(stored),
 		loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
-		ageOrigin: loop.Now().Add(-stored.Header.RoomAge),
-	}
-	// The previous release drops RoomAge from a header that it rewrites.
-	for _, change := range stored.Log {
-		writer.ageOrigin = min(writer.ageOrigin, loop.Now().Add(-change.RoomAge))
 	}
 	writer.timer = loop.NewTimer(writer.executeBatch)
 	return writer
@@ -70,19 +58,17 @@ func newWriter(loop *eventloop.Loop, target store.Store, stored Copy) *Writer {
 func (w *Writer) StageJoin(record Record) protocol.MemberID {
 	w.StageLeave(w.Staged.FindIdentity(record.Identity), protocol.LeaveReplaced)
 	record.ID = protocol.MemberID(w.Staged.version + 1)
-	w.StageChange(Change{Kind: protocol.ChangeJoin, Record: record})
+	w.stageChange(protocol.ChangeJoin, record, "")
 	return record.ID
 }
 
 // StageUpdate replaces the record of a member of Staged.
-func (w *Writer) StageUpdate(record Record) {
-	w.StageChange(Change{Kind: protocol.ChangeUpdate, Record: record})
-}
+func (w *Writer) StageUpdate(record Record) { w.stageChange(protocol.ChangeUpdate, record, "") }
 
 // StageLeave removes a member, if it is in Staged.
 func (w *Writer) StageLeave(id protocol.MemberID, reason protocol.LeaveReason) {
 	if record := w.Staged.GetMember(id); record != nil {
-		w.StageChange(Change{Kind: protocol.ChangeLeave, Record: *record, Reason: reason})
+		w.stageChange(protocol.ChangeLeave, *record, reason)
 	}
 }
 
@@ -136,26 +122,21 @@ func (w *Writer) hasCommitted(target waiter) bool {
 	return target.version <= w.Committed.version && target.batchCount <= w.batchCount
 }
 
-// StageChange gives change the next version and the present time, and applies it to Staged.
-func (w *Writer) StageChange(change Change) {
-	change.Version, change.Time, change.RoomAge = w.Staged.version+1, w.loop.GetWallTime(), w.getRoomAge()
-	w.Staged.applyChange(change)
+func (w *Writer) stageChange(kind protocol.ChangeKind, record Record, reason protocol.LeaveReason) {
+	w.Staged.applyChange(Change{Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.Now()})
 	w.scheduleBatch()
 }
-
-func (w *Writer) getRoomAge() time.Duration { return w.loop.Now().Sub(w.ageOrigin) }
 
 // scheduleBatch uses a timer so that the input of one loop iteration shares a transaction.
 func (w *Writer) scheduleBatch() {
 	if !w.isClosed && w.inFlight == nil && (w.isHeaderStaged || w.Staged.version > w.Committed.version) {
-		w.timer.SetNoLaterThan(max(w.loop.Now(), w.nextBatchTime))
+		w.timer.SetNoLaterThan(w.loop.Now())
 	}
 }
 
 func (w *Writer) executeBatch() {
 	if w.inFlight == nil {
 		w.inFlight = w.buildBatch()
-		w.nextBatchTime = w.loop.Now().Add(time.Duration(w.Committed.GetMemberCount()) * batchSpacingPerMember)
 	}
 	w.store.Execute(w.inFlight.transaction, w.handleResult)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -21,10 +21,11 @@ const room = "meeting"
 // unreliableStore times out on a share of its transactions, which then commit late or never.
 type unreliableStore struct {
 	store.Store
-	loop         *eventloop.Loop
-	database     *memstore.Database
-	random       *rand.Rand
-	timeoutShare float64
+	loop          *eventloop.Loop
+	database      *memstore.Database
+	random        *rand.Rand
+	timeoutShare  float64
+	defersMembers bool
 }
 
 func newUnreliableStore(seed uint64) *unreliableStore {
@@ -45,8 +46,8 @@ func (s *unreliableStore) Execute(transaction store.Transaction, done func(store
 func (s *unreliableStore) claimRoom(t *testing.T) (writer *Writer) {
 	t.Helper()
 	ReadHeader(s, room, func(header Header, _ error) {
-		Claim(s.loop, s, header, Grant{Address: "node", Epoch: header.LastEpoch + 1},
-			func(claimed *Writer, _ error) { writer = claimed })
+		header.DefersMembers = s.defersMembers
+		Claim(s.loop, s, header, Grant{Address: "node", Epoch: header.LastEpoch + 1}, func(claimed *Writer, _ error) { writer = claimed })
 	})
 	s.loop.RunFor(5 * time.Millisecond)
 	if writer == nil {
@@ -72,6 +73,7 @@ func newRecord(identity, requestID string) Record {
 func TestEveryChangeCommitsOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(20) {
 		s := newUnreliableStore(seed)
+		s.defersMembers = seed%2 == 1
 		writer := s.claimRoom(t)
 		s.timeoutShare = 0.4
 		var announced []protocol.RosterChange
@@ -99,8 +101,7 @@ func TestEveryChangeCommitsOnceAndInOrder(t *testing.T) {
 		s.loop.RunFor(time.Minute)
 		committed := s.readRoster(t)
 		if committed.Version != writer.Staged.GetVersion() || !slices.Equal(committed.Changes, announced) ||
-			!slices.Equal(committed.Members, writer.Staged.ListMembers()) ||
-			writer.header.MemberCount != len(committed.Members) {
+			!slices.Equal(committed.Members, writer.Staged.ListMembers()) || writer.header.MemberCount != len(committed.Members) {
 			t.Fatalf("seed %d: the store has %+v, which differs from the %d announced changes", seed, committed, len(announced))
 		}
 	}
@@ -119,8 +120,7 @@ func TestClaimFencesPreviousWriter(t *testing.T) {
 	Claim(s.loop, s, staleHeader, Grant{Epoch: 2}, func(_ *Writer, err error) { claimErr = err })
 	s.loop.RunFor(time.Second)
 	if fencedBy.Epoch != 2 || s.readRoster(t).Version != 0 || !errors.Is(claimErr, ErrConflict) {
-		t.Fatalf("fenced by %+v, stale claim %v, roster %+v; expected epoch 2, a conflict and no change",
-			fencedBy, claimErr, s.readRoster(t))
+		t.Fatalf("fenced by %+v, stale claim %v, roster %+v; expected epoch 2, a conflict and no change", fencedBy, claimErr, s.readRoster(t))
 	}
 }
 
@@ -138,8 +138,7 @@ func TestLogKeepsIdempotencyKeysForRetention(t *testing.T) {
 		s.loop.RunFor(time.Second)
 		writer = s.claimRoom(t)
 		_, isComplete := writer.Committed.GetChanges(0)
-		if id := writer.Staged.FindRequest("leaves", "1"); id != step.expectedID || isComplete != (id != 0) ||
-			writer.Staged.FindRequest("stays", "1") != 1 {
+		if id := writer.Staged.FindRequest("leaves", "1"); id != step.expectedID || isComplete != (id != 0) || writer.Staged.FindRequest("stays", "1") != 1 {
 			t.Fatalf("former member has ID %d (log complete: %t), expected %d", id, isComplete, step.expectedID)
 		}
 	}
@@ -147,26 +146,8 @@ func TestLogKeepsIdempotencyKeysForRetention(t *testing.T) {
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
 	s := newUnreliableStore(1)
-	s.database.Apply(store.Transaction{
-		Then: []store.Operation{{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: []byte(`{"format":3}`)}},
-	})
-	if _, err := ParseCommitted(s.database.Apply(NewReadTransaction(room))); err == nil ||
-		!strings.Contains(err.Error(), "format version is 3") {
+	s.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: []byte(`{"format":3}`)}}})
+	if _, err := ParseCommitted(s.database.Apply(NewReadTransaction(room))); err == nil || !strings.Contains(err.Error(), "format version is 3") {
 		t.Fatalf("error is %v, expected it to name format version 3", err)
-	}
-}
-
-func TestLargeRoomCommitsBurstOfJoinsInFewBatches(t *testing.T) {
-	s := newUnreliableStore(1)
-	writer := s.claimRoom(t)
-	messageCount := 0
-	writer.HandleCommit = func([]Change) { messageCount += writer.Committed.GetMemberCount() }
-	for index := range 3000 {
-		writer.StageJoin(newRecord(fmt.Sprint("member-", index), "request"))
-		s.loop.RunFor(2 * time.Millisecond)
-	}
-	s.loop.RunFor(70 * time.Millisecond)
-	if memberCount := writer.Committed.GetMemberCount(); memberCount != 3000 || messageCount > 320_000 {
-		t.Errorf("expected 3000 members after at most 320000 messages, actual %d after %d", memberCount, messageCount)
 	}
 }

@@ -15,30 +15,27 @@ import (
 // Every value carries the earliest format version that can read it. A version is
 // added only with a change that older programs must not read, and not for a new field.
 const (
-	baseFormat = 1
-	// HeaderFormat is that of a room's header, under which the member keys lag behind the log.
-	// It is the highest format that this program reads.
-	HeaderFormat = 2
+	BaseFormat = 1
+	// DeferredMembersFormat is that of the header of a room whose member keys lag behind its log.
+	DeferredMembersFormat = 2
+	// LatestFormat is the highest that this program reads.
+	LatestFormat = DeferredMembersFormat
 )
 
 // The prefixes of the key space. Names are percent-encoded, so that none can
 // reach another's keys.
 const (
-	NodePrefix      = "/steadycall/nodes/"
-	DeparturePrefix = "/steadycall/departures/"
-	ringPrefix      = "/steadycall/ring/"
-	HeaderPrefix    = "/steadycall/rooms/"
-	rosterPrefix    = "/steadycall/rosters/"
+	NodePrefix   = "/steadycall/nodes/"
+	ringPrefix   = "/steadycall/ring/"
+	HeaderPrefix = "/steadycall/rooms/"
+	rosterPrefix = "/steadycall/rosters/"
 )
 
 // ProbeKey is never written. It lies among the keys that an external cluster must let its client read.
 const ProbeKey = "/steadycall/probe"
 
-// LossCountKey holds the number of times that the nodes have begun to restore the store. It is absent before the first.
+// LossCountKey holds the number of times that the nodes have restored the store. It is absent before the first.
 const LossCountKey = "/steadycall/losses"
-
-// RestorationKey holds the same number until that restoration has ended.
-const RestorationKey = "/steadycall/restoration"
 
 // BucketCount is the number of hash buckets that divide the room headers, so
 // that a scan can be paged and shared between nodes.
@@ -46,9 +43,6 @@ const BucketCount = 1 << 12
 
 // GetNodeKey returns the key of the node with the given cluster address.
 func GetNodeKey(address string) string { return NodePrefix + url.PathEscape(address) }
-
-// GetDepartureKey returns the key of the record that the node with the given cluster address has left the registry.
-func GetDepartureKey(address string) string { return DeparturePrefix + url.PathEscape(address) }
 
 // MaxCellDepth is the number of bits of a node's ring position that its ring key spells out.
 const MaxCellDepth = 16
@@ -90,9 +84,9 @@ type value[T any] struct {
 	Record T   `json:"record"`
 }
 
-// NewPut returns the operation that stores record under key, in baseFormat.
+// NewPut returns the operation that stores record under key, in BaseFormat.
 func NewPut[T any](key string, record T) store.Operation {
-	return store.Operation{Kind: store.Put, Key: key, Value: Encode(baseFormat, record)}
+	return store.Operation{Kind: store.Put, Key: key, Value: Encode(BaseFormat, record)}
 }
 
 // Encode returns the value that holds record.
@@ -108,8 +102,8 @@ func Encode[T any](format int, record T) []byte {
 func Decode[T any](entry store.Entry) (T, error) {
 	var decoded value[T]
 	err := json.Unmarshal(entry.Value, &decoded)
-	if err == nil && (decoded.Format < baseFormat || decoded.Format > HeaderFormat) {
-		err = fmt.Errorf("format version is %d, this program reads %d to %d", decoded.Format, baseFormat, HeaderFormat)
+	if err == nil && (decoded.Format < BaseFormat || decoded.Format > LatestFormat) {
+		err = fmt.Errorf("format version is %d, this program reads %d to %d", decoded.Format, BaseFormat, LatestFormat)
 	}
 	if err != nil {
 		var zero T
@@ -123,8 +117,7 @@ func DecodeAll[T any](entries []store.Entry) ([]T, error) {
 	records := make([]T, len(entries))
 	for index, entry := range entries {
 		var err error
-		records[index], err = Decode[T](entry)
-		if err != nil {
+		if records[index], err = Decode[T](entry); err != nil {
 			return nil, err
 		}
 	}

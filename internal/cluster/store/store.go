@@ -14,8 +14,7 @@ const MaxOperations = 128
 // Store executes transactions and watches keys.
 type Store interface {
 	// Execute runs transaction atomically and calls done exactly once, within
-	// a short deadline (500 ms, and more between distant zones). It never retries.
-	// A write reaches a restarted store only if an error or a Watch's snapshot has preceded its call.
+	// a short deadline (about 500 ms). It never retries.
 	Execute(transaction Transaction, done func(Result, error))
 	// Watch reports the keys under prefix until cancel is called. It survives
 	// outages and compaction by reporting a new snapshot.
@@ -74,8 +73,6 @@ type Entry struct {
 // Result is the outcome of a Transaction.
 type Result struct {
 	HasSucceeded bool
-	// StoreID differs between stores that started empty at different times, whose revisions cannot be compared.
-	StoreID uint64
 	// Revision is the store's revision after the transaction, and so that of each key it wrote.
 	Revision int64
 	// Entries has one element for each operation of the branch that ran: for a Get, its entries in key order.

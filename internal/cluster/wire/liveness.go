@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // Heartbeat asks a node for a HeartbeatReply. The round trip proves that the
@@ -14,17 +14,15 @@ type Heartbeat struct {
 	// LinkID is set by a gateway, and changes whenever messages between it and
 	// the node may have been lost. Attachments do not outlive their link.
 	LinkID uint64
+	// StoreFormat is the latest format of stored values that the sender reads, or 0 from a program that reads only the first.
+	StoreFormat int
 }
 
 // HeartbeatReply is sent only while the node's media workers run.
 type HeartbeatReply struct {
 	// SendTime repeats that of the Heartbeat.
-	SendTime eventloop.Time
-	// ReplyTime is on the replying node's clock. It is 0 from an older program.
-	ReplyTime   eventloop.Time
+	SendTime    eventloop.Time
 	Incarnation uint64
-	// IsOffLoop is false from an older program, whose replies wait for its control loop.
-	IsOffLoop bool
 	// BrokenLinkID repeats the Heartbeat's LinkID if the node has dropped that link.
 	BrokenLinkID uint64
 	Load         Load
@@ -32,6 +30,8 @@ type HeartbeatReply struct {
 	// node has so many gateways that they take turns, and must send each other Alerts.
 	SlotDelay time.Duration
 	Store     StoreStatus
+	// StoreFormat is as in Heartbeat.
+	StoreFormat int
 	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
 	HasUnwrittenCopies bool
 }
@@ -52,22 +52,16 @@ type Load struct {
 	// Capacity follows from the configured limit and the measured CPU and egress.
 	Capacity   int  `json:"capacity"`
 	IsDraining bool `json:"draining"`
-	// DemandShare is the share of its CPU or egress that the node needs for full quality; it may exceed 1.
-	DemandShare float64 `json:"demandShare"`
-	// RelocationSource is the address of the one node that may now move a section here, or empty.
-	RelocationSource string `json:"-"`
-	// SupportsSections is false from a node of the previous release.
-	SupportsSections bool `json:"-"`
 	// IsStalling means that the process was recently kept from running.
 	IsStalling bool `json:"stalling"`
+	// LongestStallMillis is the longest short stall of the last minute.
+	LongestStallMillis int `json:"longestStallMs"`
+	// IsRecovering means that the node is absorbing a takeover, and may answer late.
+	IsRecovering bool `json:"recovering"`
 	// IsMediaSilent means that no datagram, or no acknowledgement, arrives from any client.
 	IsMediaSilent bool `json:"mediaSilent"`
-	// HasSharedLoss means that many clients have lately lost packets at once.
-	HasSharedLoss bool `json:"-"`
-	// IsUnreliable means that a room was recently taken from this process as if it had failed,
-	// or that it has found a fault of its own.
-	IsUnreliable bool            `json:"unreliable"`
-	Quarantine   QuarantineCause `json:"quarantine,omitempty"`
+	// IsUnreliable means that a room was recently taken from this process as if it had failed, or that it stalls chronically.
+	IsUnreliable bool `json:"unreliable"`
 }
 
 // IsDegraded reports whether the node should get new work only as a last resort.
@@ -88,9 +82,7 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	// VerdictUnknown means that the witness has no connection to the node.
-	VerdictUnknown Verdict = iota
-	VerdictAlive
+	VerdictAlive Verdict = iota + 1
 	VerdictSilent
 	// VerdictClosed means that the connection was closed or refused.
 	VerdictClosed

@@ -1,11 +1,9 @@
 package wire
 
 import (
-	"time"
-
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/ops/quality"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -17,7 +15,7 @@ const MaxStandbys = 2
 type Standby struct {
 	roster.Grant
 	Zone       string
-	Candidates []Candidate
+	Candidates []mediaplane.Candidate
 }
 
 // Replication carries a room's state from its owner to one standby, on a change
@@ -37,13 +35,12 @@ type Replication struct {
 	Members       []MemberState
 	RemovedIDs    []protocol.MemberID
 	Data          []protocol.Data
-	EndedCalls    []EndedCall
 	// Roster is the committed state for the recipient's archive, or nil if it has not changed.
 	Roster *roster.Delta
-	// Sections is what the owner knows of the room's other sections, or nil if that has not changed.
-	Sections *SectionList
 	// ReservedCount is the capacity that the standby keeps for the room.
 	ReservedCount int
+	// IsDamped asks for a longer suspicion timeout, because the room has just moved needlessly.
+	IsDamped bool
 	// IsHandover makes the standby take the room over now.
 	IsHandover bool
 	// IsAckOptional means that the owner needs a ReplicationAck only if the message cannot be applied.
@@ -64,38 +61,15 @@ type MemberState struct {
 	Record       roster.Record
 	Attempt      uint32
 	Subscription protocol.Subscription
-	// Update is the member's latest, which Record includes only after its commit.
-	Update protocol.Update
 	// IsLeaving means that the member has asked to leave, which may wait for the store.
 	IsLeaving bool
-	// IsDisconnected means that a gateway has reported the end of the member's latest signalling connection.
-	IsDisconnected bool
-	// Absence is how long the member has had neither signalling nor media.
-	Absence time.Duration
 	// DataSequence is that of the member's last accepted Data. It is unknown,
 	// and IsDataSequenceKnown false, after the loss of both owner and standby.
 	DataSequence        uint32
 	IsDataSequenceKnown bool
 	// DataIndex is the room's index at the member's join; earlier data is not for it.
 	DataIndex uint64
-	// LostDataIndex is that of the latest message for the member that the room no longer has.
-	LostDataIndex uint64
-	// RefusedDataSequence is that of the member's latest Data that was refused for lack of the right.
-	RefusedDataSequence uint32
-	Session             SessionState
-	Quality             quality.Record
-}
-
-// EndedCall is the quality record of a member who left at RosterVersion.
-type EndedCall struct {
-	MemberID      protocol.MemberID
-	RosterVersion uint64
-	Record        quality.Record
-}
-
-// GetPublishing returns the sources that are forwarded.
-func (s *MemberState) GetPublishing() protocol.Publishing {
-	return s.Record.GetPublishingAfter(s.Update)
+	Session   SessionState
 }
 
 // SessionState is one media session. Its ID is 0 if there is none.
@@ -106,13 +80,13 @@ type SessionState struct {
 	RemoteFingerprint string
 	Capabilities      profile.Capabilities
 	// ICE is the newest generation, whose offer lists the standbys of StandbyEpochs.
-	ICE           ICEGeneration
+	ICE           mediaplane.ICEGeneration
 	StandbyEpochs []profile.Epoch
 	// GenerationJump is added to the number of the next generation. It grows with each takeover until then.
 	GenerationJump uint32
 	// PreviousICE holds the generations before ICE that may still carry media.
-	PreviousICE []ICEGeneration
-	Replica     *SessionReplica
+	PreviousICE []mediaplane.ICEGeneration
+	Replica     *mediaplane.Replica
 }
 
 // ReplicationAck answers a Replication.
@@ -129,7 +103,7 @@ type ReplicationAck struct {
 // StandbyPath tells the owner whether the standby can reach a client.
 type StandbyPath struct {
 	// Key.Room has the standby's epoch.
-	Key        SessionKey
+	Key        mediaplane.SessionKey
 	Generation uint32
 	IsChecked  bool
 }

@@ -24,6 +24,8 @@ type Locate struct {
 	// MinVersion, if it is not 0, forbids a claim of a room at an earlier roster version. A member
 	// has shown that it existed, and a node that the gateway does not know may be about to restore it.
 	MinVersion uint64
+	// StoreFormat is the latest that every node reads.
+	StoreFormat int
 	// Store keeps a node that has just started from claiming a room that the store has lost.
 	Store StoreStatus
 }
@@ -69,8 +71,6 @@ type Attach struct {
 	SessionID uint64
 	// IsSessionLost means that the client has moved that session to a later owner.
 	IsSessionLost bool
-	// SupportsSections is false from a gateway of the previous release, and for a join while a node runs that release.
-	SupportsSections bool
 }
 
 // Cursor is how far a client has received the room's ordered messages.
@@ -83,8 +83,6 @@ type Cursor struct {
 type Attached struct {
 	AttachmentID uint64
 	Joined       protocol.Joined
-	// Section has the member's media session. Unless it is 0, the gateway attaches to that section too.
-	Section int
 }
 
 // Request is a validated message from a client.
@@ -105,8 +103,4 @@ type Delivery struct {
 }
 
 // Detach reports that a client's connection has closed.
-type Detach struct {
-	AttachmentID uint64
-	// IsRerouted means that the connection stays open, and goes to another owner.
-	IsRerouted bool
-}
+type Detach struct{ AttachmentID uint64 }

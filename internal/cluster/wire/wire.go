@@ -1,8 +1,5 @@
-// Package wire defines the messages between gateways and forwarding nodes. Two releases
-// exchange them during an upgrade, so a field may be added or removed, but not renamed or given another type.
+// Package wire defines the messages between gateways and forwarding nodes.
 package wire
-
-import "github.com/curvato/steadycall/internal/platform/eventloop"
 
 // Envelope holds one message. It is gob-encoded between processes and passed by
 // pointer in the simulator, so it is immutable once sent.
@@ -35,25 +32,19 @@ type Envelope struct {
 	Replication    *Replication
 	ReplicationAck *ReplicationAck
 	StandbyPath    *StandbyPath
-	PathRequest    *PathRequest
-	PathReport     *PathReport
-
-	// IsRelocationRequest asks a node to name the sender in Load.RelocationSource.
-	IsRelocationRequest bool
-	SectionUpdate       *SectionUpdate
-	// RoomOwner goes from a gateway to the owner of a section, and names the owner of section 0.
-	RoomOwner *Location
-	// SectionRelay goes from media workers to media workers. A Network passes it to no Handler.
-	SectionRelay *SectionRelay
 
 	AdminRequest *AdminRequest
 	AdminReply   *AdminReply
 }
 
+// IsUrgent reports whether the sender takes a late answer for a failure. Such a message
+// may overtake the others that wait for a busy receiver, so that a backlog does not look like a hang.
+func (e *Envelope) IsUrgent() bool { return e.Heartbeat != nil || e.Query != nil }
+
 // Network sends messages to other processes, named by their advertised cluster address.
 type Network interface {
 	// Send queues envelope and connects if necessary. Messages to one address
-	// arrive in order; any may be lost, but only together with a HandleDisconnect.
+	// arrive in order, urgent ones aside; any may be lost, but only together with a HandleDisconnect.
 	Send(address string, envelope *Envelope)
 }
 
@@ -63,11 +54,4 @@ type Handler interface {
 	// HandleDisconnect reports that the connection to address was closed,
 	// refused or timed out. A silent peer produces no prompt call.
 	HandleDisconnect(address string)
-}
-
-// Responder answers a node's heartbeats. A Network calls it as each one arrives, outside
-// the control loop, and then passes the heartbeat to the Handler too.
-type Responder interface {
-	// AnswerHeartbeat calls sendReply at most once, now or later and on any goroutine.
-	AnswerHeartbeat(now eventloop.Time, address string, heartbeat *Heartbeat, sendReply func(*Envelope))
 }

@@ -5,22 +5,22 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/ops/admin"
-	"github.com/curvato/steadycall/internal/ops/monitoring"
+	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/protocol"
 	"github.com/curvato/steadycall/web"
 )
 
 // contentSecurityPolicy lets a page connect to any gateway, and load nothing from elsewhere.
-const contentSecurityPolicy = "default-src 'self'; connect-src http: https: ws: wss:; " +
-	"img-src 'self' data: blob:; media-src blob:; worker-src 'self' blob:; base-uri 'none'"
+const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data: blob:; media-src blob:; base-uri 'none'"
 
 // Run runs the gateway role until ctx ends. Its clients then resume at another gateway.
 func Run(ctx context.Context, process *role.Process) error {
 	settings := &process.Config.Gateway
-	maxConnections, err := getConnectionLimit(settings.MaxConnections, process.Logger)
+	tlsConfig, err := pki.LoadPublicTLSConfig(settings.TLSCertFile, settings.TLSKeyFile)
 	if err != nil {
 		return err
 	}
@@ -30,35 +30,31 @@ func Run(ctx context.Context, process *role.Process) error {
 	}
 	defer peer.Close()
 	core := gateway.New(gateway.Config{
-		Loop:           peer.Runner.Loop,
-		Network:        peer.Mesh,
-		Store:          peer.Store,
-		Random:         peer.Random,
-		Logger:         process.Logger,
-		Keyring:        process.Keyring,
-		MaxConnections: maxConnections,
+		Loop:    peer.Runner.Loop,
+		Network: peer.Mesh,
+		Store:   peer.Store,
+		Random:  peer.Random,
+		Logger:  process.Logger,
+		Keyring: process.Keyring,
 	})
-	peer.Start(core, nil)
+	peer.Start(core)
 	getStatus := func(ctx context.Context) (monitoring.Status, error) {
 		status, err := role.CallLoop(ctx, peer.Runner, func(done func(gateway.Status)) { done(core.GetStatus()) })
-		return monitoring.Status{
-			Address: settings.ClusterAdvertise, IsReady: status.IsReady,
-			IsStoreReachable: peer.Store.IsConnected(), Gateway: gatewayMetrics(status),
-		}, err
+		return monitoring.Status{Address: settings.ClusterAdvertise, IsReady: status.IsReady, IsStoreReachable: peer.Store.IsConnected(), Gateway: &status}, err
 	}
 
 	routes := http.NewServeMux()
 	routes.Handle("/", serveFiles(http.FileServerFS(web.Files)))
 	routes.Handle("GET "+admin.PagePath, serveFiles(admin.NewPageHandler()))
-	routes.Handle(admin.APIPath, admin.NewHandler(core, peer, process.Keyring, process.Logger))
+	routes.Handle(admin.APIPath, admin.NewHandler(core, peer.Runner, process.Keyring, process.Logger))
 	routes.Handle("GET "+protocol.SignallingPath, &signallingHandler{
-		ctx:    ctx,
-		post:   peer.Runner.Post,
-		accept: func(socket gateway.Socket) connection { return core.Accept(socket) },
+		ctx:            ctx,
+		post:           peer.Runner.Post,
+		accept:         func(socket gateway.Socket) connection { return core.Accept(socket) },
+		maxConnections: int64(settings.MaxConnections),
 	})
-	addTokenRoutes(routes, core, peer.Runner, process.Keyring)
 	monitoring.AddProbes(routes, getStatus)
-	public, err := process.ServeHTTP("gateway.listen", settings.Listen, process.PublicCertificate.TLSConfig, routes)
+	public, err := process.ServeHTTP("gateway.listen", settings.Listen, tlsConfig, routes)
 	if err != nil {
 		return err
 	}
@@ -68,8 +64,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		return err
 	}
 	defer monitor.Close()
-	process.Logger.Info("gateway started", "listen", settings.Listen, "tls", process.PublicCertificate.TLSConfig != nil,
-		"address", settings.ClusterAdvertise)
+	process.Logger.Info("gateway started", "listen", settings.Listen, "tls", tlsConfig != nil, "address", settings.ClusterAdvertise)
 	<-ctx.Done()
 	return nil
 }

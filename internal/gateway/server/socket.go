@@ -1,12 +1,12 @@
 package server
 
 import (
-	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxQueuedBytes is the backlog at which a client that does not read is disconnected.
-	// It holds the roster of a room of several thousand. The client then resumes.
+	// It holds the roster of a room of several thousand. The client loses nothing: it resumes.
 	maxQueuedBytes = 4 << 20
 	// minCompressedBytes selects offers and large rosters, which would take over a second on a
 	// weak link. A lower threshold spends the compressor's set-up cost on routine messages.
@@ -39,22 +39,23 @@ type connection interface {
 // signallingHandler upgrades requests to WebSocket and attaches them to the gateway core.
 type signallingHandler struct {
 	// ctx ends every connection.
-	ctx     context.Context
-	post    func(callback func())
-	accept  func(gateway.Socket) connection
-	writers writerPool
+	ctx             context.Context
+	post            func(callback func())
+	accept          func(gateway.Socket) connection
+	maxConnections  int64
+	connectionCount atomic.Int64
+	writers         writerPool
 }
 
 func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	earlyJoin := protocol.DecodeEarlyJoin(
-		strings.Fields(strings.ReplaceAll(request.Header.Get("Sec-WebSocket-Protocol"), ",", " ")))
-	var subprotocols []string
-	if earlyJoin != nil {
-		subprotocols = []string{protocol.SubprotocolEarlyJoin}
+	defer h.connectionCount.Add(-1)
+	if h.connectionCount.Add(1) > h.maxConnections {
+		writer.Header().Set("Retry-After", "1")
+		http.Error(writer, fmt.Sprintf("gateway is at its limit of %d connections", h.maxConnections), http.StatusServiceUnavailable)
+		return
 	}
 	// Every origin may connect: the credential is the token in the first message, never a cookie.
 	webSocket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
-		Subprotocols:         subprotocols,
 		OriginPatterns:       []string{"*"},
 		CompressionMode:      websocket.CompressionNoContextTakeover,
 		CompressionThreshold: minCompressedBytes,
@@ -77,7 +78,7 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	defer h.post(func() { attached.HandleClose() })
 	// One message at a time is on the loop, so a fast sender only fills its own TCP window.
 	unhandled := make(chan struct{}, 1)
-	postMessage := func(message []byte) {
+	client.readMessages(func(message []byte) {
 		select {
 		case unhandled <- struct{}{}:
 			h.post(func() {
@@ -86,16 +87,6 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 			})
 		case <-client.ctx.Done():
 		}
-	}
-	if earlyJoin != nil {
-		postMessage(earlyJoin)
-	}
-	client.readMessages(func(message []byte) {
-		// The client repeats its Join if a proxy has changed the selected subprotocol.
-		if earlyJoin == nil || !bytes.Equal(message, earlyJoin) {
-			postMessage(message)
-		}
-		earlyJoin = nil
 	})
 }
 

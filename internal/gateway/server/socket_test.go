@@ -11,8 +11,8 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -45,19 +45,19 @@ type testServer struct {
 	closed chan struct{}
 }
 
-func startTestServer(t *testing.T, connectionCount int) *testServer {
+func startTestServer(t *testing.T, maxConnections int64) *testServer {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	runner, closed := eventloop.NewRunner(), make(chan struct{}, connectionCount)
+	runner, closed := eventloop.NewRunner(), make(chan struct{}, maxConnections)
 	go runner.Run(ctx)
 	server := httptest.NewUnstartedServer(&signallingHandler{
-		ctx:    ctx,
-		post:   runner.Post,
-		accept: func(socket gateway.Socket) connection { return &echoConnection{socket, closed} },
+		ctx:            ctx,
+		post:           runner.Post,
+		accept:         func(socket gateway.Socket) connection { return &echoConnection{socket, closed} },
+		maxConnections: maxConnections,
 	})
 	listener, err := tcp.Listen("127.0.0.1:0")
-	err = errors.Join(err, server.Listener.Close())
-	if err != nil {
+	if err = errors.Join(err, server.Listener.Close()); err != nil {
 		t.Fatal(err)
 	}
 	server.Listener, server.Config.ConnContext = listener, tcp.AttachConn
@@ -122,17 +122,12 @@ func TestClientThatDoesNotReadAffectsNoOther(t *testing.T) {
 	server.exchangeMessage(prompt, []byte("hello"), []byte("hello"))
 }
 
-func TestEarlyJoinIsHandledOnceWithoutAMessage(t *testing.T) {
-	server, expected := startTestServer(t, 1), []byte(`{"join":{"name":"Zoë?>"}}`)
-	options := &websocket.DialOptions{Subprotocols: protocol.EncodeEarlyJoin(expected)}
-	client, _, err := websocket.Dial(server.ctx, server.url, options) //nolint:bodyclose // Dial owns the body.
-	server.requireNoError(err)
-	defer client.CloseNow()
-	_, actual, err := client.Read(server.ctx)
-	server.requireNoError(err)
-	if !bytes.Equal(actual, expected) || client.Subprotocol() != protocol.SubprotocolEarlyJoin {
-		t.Fatalf("echo %q with subprotocol %q, expected %q as an early join", actual, client.Subprotocol(), expected)
+func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
+	server := startTestServer(t, 1)
+	admitted := server.connect()
+	_, response, err := websocket.Dial(server.ctx, server.url, nil) //nolint:bodyclose // Dial owns the body.
+	if err == nil || response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("expected HTTP 503, actual error %v", err)
 	}
-	server.requireNoError(client.Write(server.ctx, websocket.MessageText, expected))
-	server.exchangeMessage(client, []byte("next"), []byte("next"))
+	server.exchangeMessage(admitted, []byte("hello"), []byte("hello"))
 }

@@ -43,14 +43,11 @@ func TestAllocate(t *testing.T) {
 		{"stops at the tile's size", newTiles(1, Paused, Paused), newBudget(9000, 9000), nil, []Target{medium, medium}},
 		{"upgrades in priority order", newTiles(1, low, low), newBudget(650, 650), nil, []Target{medium, low}},
 		{"upgrades only within the lower budget", newTiles(1, low, low), newBudget(650, 400), nil, []Target{low, low}},
-		{"halves the frame rate before it needs a keyframe", newTiles(1, medium, medium), newBudget(620, 500), nil,
-			[]Target{{1, 1}, {1, 1}}},
+		{"halves the frame rate before it needs a keyframe", newTiles(1, medium, medium), newBudget(620, 500), nil, []Target{{1, 1}, {1, 1}}},
 		{"lowers the frame rate before it pauses", newTiles(1, low, low), newBudget(150, 150), nil, []Target{{0, 1}, {0, 1}}},
 		{"pauses the last tile first", newTiles(1, low, low), newBudget(60, 60), nil, []Target{{0, 0}, Paused}},
-		{"resumes a tile only if all can have half their frame rate", newTiles(0, low, Paused), newBudget(130, 130), nil,
-			[]Target{low, Paused}},
-		{"keeps a playing tile ahead of a paused one", newTiles(0, Paused, low), newBudget(80, 80), nil,
-			[]Target{Paused, {0, 1}}},
+		{"resumes a tile only if all can have half their frame rate", newTiles(0, low, Paused), newBudget(130, 130), nil, []Target{low, Paused}},
+		{"keeps a playing tile ahead of a paused one", newTiles(0, Paused, low), newBudget(80, 80), nil, []Target{Paused, {0, 1}}},
 		{"lets the speaker displace a playing tile", newTiles(0, low, Paused), newBudget(80, 80),
 			func(tiles []Tile) { tiles[1].IsPreferred = true }, []Target{Paused, {0, 1}}},
 		{"serves a large tile in full", newTiles(2, low, low, low), newBudget(1800, 1800),
@@ -63,8 +60,7 @@ func TestAllocate(t *testing.T) {
 		if test.adjust != nil {
 			test.adjust(test.tiles)
 		}
-		Allocate(test.tiles, test.budget)
-		if !slices.Equal(getTargets(test.tiles), test.expected) {
+		if Allocate(test.tiles, test.budget); !slices.Equal(getTargets(test.tiles), test.expected) {
 			t.Errorf("%s: expected %v, actual %v", test.name, test.expected, getTargets(test.tiles))
 		}
 	}
@@ -88,31 +84,6 @@ func TestAllocateFitsBudgetAndSettles(t *testing.T) {
 		}
 		if !slices.Equal(layers[0], layers[1]) {
 			t.Fatalf("budget %d: layers oscillate between %v and %v", current, layers[0], layers[1])
-		}
-	}
-}
-
-func TestSharpStreamsStopBeforeAllFallToTheirBaseFrames(t *testing.T) {
-	low := Target{0, 2}
-	tiles := newTiles(0, low, low, low, low)
-	for index := range tiles {
-		tiles[index].FallbackCosts = &[TemporalCount]bwe.Bitrate{15, 25, 25}
-	}
-	// The base frames of all eight streams need 252.
-	Allocate(tiles, Budget{Current: 350, FrameRate: 350, FallbackKeep: 300})
-	expected := []Target{{0, 1}, {0, 1}, {0, 1}, Paused}
-	if actual := getTargets(tiles); !slices.Equal(actual, expected) || tiles[3].Fallback == Paused {
-		t.Errorf("expected %v and a fallback for the last, actual %v and %v", expected, actual, tiles[3].Fallback)
-	}
-}
-
-func TestSpeakerStaysSharpDuringASecondVoice(t *testing.T) {
-	for previous, expectedLayer := range map[Target]int{{}: 0, Paused: -1} {
-		tiles := newTiles(0, previous)
-		tiles[0].IsPreferred, tiles[0].FallbackCosts = true, &[TemporalCount]bwe.Bitrate{17, 27, 27}
-		Allocate(tiles, Budget{Current: 110, SpeakerKeep: 200, FallbackKeep: 180})
-		if actual := tiles[0].Target.Layer; actual != expectedLayer {
-			t.Errorf("previous target %v: expected layer %d, actual %d", previous, expectedLayer, actual)
 		}
 	}
 }

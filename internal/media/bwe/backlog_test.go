@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -26,10 +26,6 @@ type path struct {
 	demand    bwe.Bitrate
 	// feedbackLoss is the share of feedback packets that are lost.
 	feedbackLoss float64
-	// extraLoss is the share of packets that are lost beyond the link's own.
-	extraLoss float64
-	// minBitrate is sent whatever the estimate, as audio is.
-	minBitrate bwe.Bitrate
 	// pauseEnd holds back arrivals, as a stalled host or a radio does.
 	pauseEnd eventloop.Time
 
@@ -40,7 +36,6 @@ type path struct {
 
 func newPath(link scenario.Link, demand bwe.Bitrate) *path {
 	p := &path{loop: eventloop.New(startTime), estimator: bwe.NewBacklogEstimator(800*bwe.Kbps, 0), demand: demand}
-	p.estimator.EnableCutTrials()
 	random := rand.New(rand.NewPCG(7, 7))
 	link.Delay, link.BurstLength = oneWayDelay, 2
 	if link.Queue == 0 {
@@ -49,9 +44,6 @@ func newPath(link scenario.Link, demand bwe.Bitrate) *path {
 	p.link = netem.NewLink(netem.Config{
 		Loop: p.loop, Start: startTime, Link: link, Random: random, Pool: &netem.BufferPool{},
 		Deliver: func(address netip.AddrPort, _ []byte) {
-			if p.extraLoss > 0 && random.Float64() < p.extraLoss {
-				return
-			}
 			result := &p.sent[address.Port()]
 			result.IsReceived, result.ArrivalTime = true, time.Duration(max(p.loop.Now(), p.pauseEnd))
 			p.receivedCount = max(p.receivedCount, int(address.Port())+1)
@@ -59,17 +51,10 @@ func newPath(link scenario.Link, demand bwe.Bitrate) *path {
 	})
 	p.loop.RunEvery(50*time.Millisecond, func() {
 		results := append([]bwe.PacketResult(nil), p.sent[p.reportedCount:p.receivedCount]...)
-		p.reportedCount = p.receivedCount
-		if random.Float64() >= p.feedbackLoss && len(results) > 0 {
+		if p.reportedCount = p.receivedCount; random.Float64() >= p.feedbackLoss && len(results) > 0 {
 			p.loop.RunAfter(oneWayDelay, func() {
+				p.estimator.SetPendingBytes(packetSize * (len(p.sent) - 1 - int(results[len(results)-1].Sequence)))
 				p.estimator.HandleFeedback(p.loop.Now(), results)
-				inFlight := p.sent[results[len(results)-1].Sequence+1:]
-				p.estimator.CorrectPrediction(p.loop.Now(), func(index int) (eventloop.Time, int) {
-					if index == len(inFlight) {
-						return 0, 0
-					}
-					return inFlight[index].SendTime, inFlight[index].Size
-				})
 			})
 		}
 	})
@@ -83,17 +68,13 @@ func (p *path) sendPacket(probe bwe.Probe) {
 		probe, _ = p.estimator.PollProbe(now, 5*bwe.Mbps)
 	}
 	probe.MinBytes, probe.MinPackets = probe.MinBytes-packetSize, probe.MinPackets-1
-	p.sent = append(p.sent, bwe.PacketResult{
-		Sequence: int64(len(p.sent)), SendTime: now, Size: packetSize, ProbeID: probe.ID,
-	})
+	p.sent = append(p.sent, bwe.PacketResult{Sequence: int64(len(p.sent)), SendTime: now, Size: packetSize, ProbeID: probe.ID})
 	p.link.Send(netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(len(p.sent)-1)), make([]byte, packetSize-28))
-	p.estimator.HandleSent(now, packetSize)
-	bitrate := max(min(p.estimator.GetEstimate(), p.demand), p.minBitrate)
+	bitrate := min(p.estimator.GetEstimate(), p.demand)
 	if probe.MinBytes > 0 || probe.MinPackets > 0 {
 		bitrate = probe.Bitrate
 	}
-	p.loop.RunAfter(max(bitrate.GetDuration(packetSize), p.estimator.GetDrainTime().Sub(now)),
-		func() { p.sendPacket(probe) })
+	p.loop.RunAfter(max(bitrate.GetDuration(packetSize), p.estimator.GetDrainTime().Sub(now)), func() { p.sendPacket(probe) })
 }
 
 // expectEstimate runs until elapsed and checks the estimate against a share of rate.

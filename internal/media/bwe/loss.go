@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -19,10 +19,6 @@ const (
 	// minOutage without a delivery is an outage, which says nothing about loss or rate.
 	minOutage       = 200 * time.Millisecond
 	maxExcessWindow = time.Second
-	// heavyLossMargin is the rise of a heavy random loss share that counts as overload.
-	heavyLossMargin = 0.15
-	// After heavyLossLifetime a new trial must confirm heavy random loss, so that a wrong result does not last.
-	heavyLossLifetime = 20 * time.Second
 )
 
 // lossModel separates a link's random loss from the loss that overload causes
@@ -30,21 +26,19 @@ const (
 type lossModel struct {
 	background  float64
 	sampleCount int
-	policer     policerDetector
 	// excessTime is the last excess, which packets sent before it cannot repeat.
 	excessTime eventloop.Time
 	// policedUntil ends the policedTime that follows it, in which the capacity is not raised.
 	policedUntil eventloop.Time
 	policedTime  time.Duration
-	trial        cutTrial
-	runsTrials   bool
-	// heavyLoss is a loss share above maxBackgroundLoss that a trial has shown to be random, or 0.
-	heavyLoss float64
 
-	deliveryTime eventloop.Time
-	lastSequence int64
-	lastSendTime eventloop.Time
-	window       lossWindow
+	deliveryTime   eventloop.Time
+	lastSequence   int64
+	lastSendTime   eventloop.Time
+	span           time.Duration
+	packetCount    int
+	lostCount      int
+	deliveredBytes int
 }
 
 // addPacket records the outcome of a packet that met no long queue.
@@ -53,106 +47,48 @@ func (l *lossModel) addPacket(result *PacketResult) {
 		return
 	}
 	// Packets whose feedback was lost leave a gap that is not part of the span.
-	var interval time.Duration
-	if l.lastSendTime != 0 && result.Sequence == l.lastSequence+1 {
-		interval = result.SendTime.Sub(l.lastSendTime)
-	}
-	l.window.addPacket(result, interval)
-	l.trial.addPacket(result, interval)
-	// Heavy random loss has as many gaps as a policer.
-	if l.heavyLoss == 0 {
-		l.policer.addPacket(result, interval)
+	if l.packetCount > 0 && result.Sequence == l.lastSequence+1 {
+		l.span += result.SendTime.Sub(l.lastSendTime)
 	}
 	l.lastSequence, l.lastSendTime = result.Sequence, result.SendTime
+	l.packetCount++
 	if result.IsReceived {
+		l.deliveredBytes += result.Size
 		l.deliveryTime = result.SendTime
-		return
-	}
-	if result.SendTime.Sub(l.deliveryTime) > minOutage {
-		l.discardEvidence()
+	} else if l.lostCount++; result.SendTime.Sub(l.deliveryTime) > minOutage {
+		l.discardWindow()
 	}
 }
 
-// pollExcess returns the delivered rate if the recent loss is too high to be
-// background. Otherwise it learns from a window that has ended. capacity is the present belief.
-func (l *lossModel) pollExcess(now eventloop.Time, capacity Bitrate) (delivered Bitrate, isExcessive bool) {
-	var evidence lossWindow
-	switch {
-	case l.policer.isOverloaded():
-		evidence = l.policer.window
-	case l.window.span >= maxExcessWindow/4 && float64(l.window.lostCount) > l.getMaxLostCount():
-		evidence = l.window
-	case l.window.span >= maxExcessWindow:
-		l.learnWindow(now)
+// pollExcess returns the delivered rate if the window's loss is too high to be
+// background. Otherwise it learns from a window that has ended.
+func (l *lossModel) pollExcess(now eventloop.Time) (delivered Bitrate, isExcessive bool) {
+	span := l.span
+	if l.packetCount == 0 || span < maxExcessWindow/4 {
 		return 0, false
-	default:
-		return 0, false
-	}
-	delivered, l.heavyLoss = evidence.getDeliveredRate(), 0
-	if l.runsTrials && l.trial.capacity == 0 {
-		l.trial = cutTrial{capacity: capacity, before: evidence}
-	}
-	// A policer passes a probe on its burst allowance, so probing backs off while the loss recurs after each probe.
-	// Loss that continues without a probe has another cause, and must not delay the recovery from it.
-	if now.Sub(l.policedUntil) > maxPolicedTime/2 || now < l.policedUntil && now.Sub(l.excessTime) < minPolicedTime {
-		l.policedTime = max(l.policedTime/2, minPolicedTime)
-	} else if now >= l.policedUntil {
-		l.policedTime = min(2*l.policedTime, maxPolicedTime)
-	}
-	// A probe costs a starved link almost nothing, and is its only way to recover.
-	if delivered < starvedCapacity {
-		l.policedTime = minPolicedTime
-	}
-	l.excessTime, l.policedUntil = now, now.Add(l.policedTime)
-	l.discardEvidence()
-	return delivered.Scale(1 / (1 - l.background)), true
-}
-
-// pollRestoredCapacity returns, once, the capacity before a cut that did not reduce the loss, and otherwise 0.
-func (l *lossModel) pollRestoredCapacity(now eventloop.Time) Bitrate {
-	if !l.trial.isComplete() {
-		return 0
-	}
-	trial := l.trial
-	l.trial = cutTrial{}
-	if !trial.isLossRandom() {
-		return 0
-	}
-	l.heavyLoss = (trial.before.getLossShare() + trial.after.getLossShare()) / 2
-	l.policedUntil, l.policedTime = now, minPolicedTime
-	l.discardEvidence()
-	return trial.capacity
-}
-
-// getMaxLostCount returns the most lost packets in the window that random loss explains.
-func (l *lossModel) getMaxLostCount() float64 {
-	packetCount := float64(l.window.packetCount)
-	if l.heavyLoss > 0 {
-		// The second term is three standard deviations at a share of one half.
-		return (l.heavyLoss+heavyLossMargin)*packetCount + 1.5*math.Sqrt(packetCount)
 	}
 	// Bursts make the variance of the count about three times its mean.
-	expected := max(l.background, 0.02, 0.1*(1-float64(l.sampleCount)/lossMemory)) * packetCount
-	return expected + 5*math.Sqrt(3*expected) + 8
+	expected := max(l.background, 0.02, 0.1*(1-float64(l.sampleCount)/lossMemory)) * float64(l.packetCount)
+	isExcessive = float64(l.lostCount) > expected+5*math.Sqrt(3*expected)+8
+	if !isExcessive && span < maxExcessWindow {
+		return 0, false
+	}
+	if isExcessive {
+		// A policer passes a probe on its burst allowance, so probing backs off while the loss recurs.
+		if l.policedTime = min(2*l.policedTime, maxPolicedTime); now.Sub(l.policedUntil) > maxPolicedTime/2 {
+			l.policedTime = minPolicedTime
+		}
+		l.excessTime, l.policedUntil = now, now.Add(l.policedTime)
+	} else {
+		l.sampleCount = min(l.sampleCount+l.packetCount, max(lossMemory, l.packetCount))
+		l.background += (float64(l.lostCount) - l.background*float64(l.packetCount)) / float64(l.sampleCount)
+		l.background = min(l.background, maxBackgroundLoss)
+	}
+	delivered = ComputeBitrate(l.deliveredBytes, span).Scale(1 / (1 - l.background))
+	l.discardWindow()
+	return delivered, isExcessive
 }
 
-// learnWindow takes the window's loss as random, and starts a new window.
-func (l *lossModel) learnWindow(now eventloop.Time) {
-	window := l.window
-	l.window = lossWindow{}
-	l.sampleCount = min(l.sampleCount+window.packetCount, max(lossMemory, window.packetCount))
-	l.background += (float64(window.lostCount) - l.background*float64(window.packetCount)) / float64(l.sampleCount)
-	l.background = min(l.background, maxBackgroundLoss)
-	if l.heavyLoss > 0 {
-		l.heavyLoss = (l.heavyLoss + window.getLossShare()) / 2
-	}
-	if l.heavyLoss <= maxBackgroundLoss || now.Sub(l.excessTime) > heavyLossLifetime {
-		l.heavyLoss = 0
-	}
-}
-
-// discardEvidence forgets the recent losses, whose cause is known.
-func (l *lossModel) discardEvidence() {
-	l.window = lossWindow{}
-	l.policer.resetScore()
+func (l *lossModel) discardWindow() {
+	l.span, l.packetCount, l.lostCount, l.deliveredBytes = 0, 0, 0, 0
 }

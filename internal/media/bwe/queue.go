@@ -3,22 +3,23 @@ package bwe
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
 	// minStandingDelay, above jitter, is a queue.
 	minStandingDelay = 20 * time.Millisecond
-	// TargetQueueDelay is the queue that may remain after a collapse before
+	// targetQueueDelay is the queue that may remain after a collapse before
 	// video resumes. Lower, frames wait at the node; higher, in the link.
-	TargetQueueDelay = 18 * time.Millisecond
-	// overflowLossCount is more than a burst of random loss usually takes.
-	overflowLossCount = 10
+	targetQueueDelay = 30 * time.Millisecond
+	// assumedQueueLimit bounds the wait after a collapse: a drop-tail buffer has
+	// discarded the rest, and a deeper one shows itself in later feedback.
+	assumedQueueLimit = 250 * time.Millisecond
 	// deepQueueDelay makes every frame late, so it is drained whoever built it.
 	deepQueueDelay = 500 * time.Millisecond
 	// maxDrainTime is how long a queue is taken to be ours. One that outlasts it
 	// belongs to a competing flow, for sharedHoldTime, and yielding would starve the call.
-	maxDrainTime   = 800 * time.Millisecond
+	maxDrainTime   = 1500 * time.Millisecond
 	sharedHoldTime = 4 * time.Second
 )
 
@@ -30,9 +31,6 @@ type queueModel struct {
 	standingDelay time.Duration
 	sharedUntil   eventloop.Time
 	drainTime     eventloop.Time
-	// excessLoss is the packets that the present queue has lost beyond maxBackgroundLoss.
-	excessLoss    float64
-	hasOverflowed bool
 }
 
 // queueReport summarizes one feedback packet.
@@ -42,9 +40,8 @@ type queueReport struct {
 	delay    time.Duration
 	minDelay time.Duration
 	jitter   time.Duration
-	// packetCount includes lostCount.
-	packetCount, lostCount int
-	isOwnQueue             bool
+	// pendingTime is the link time of the packets sent since.
+	pendingTime time.Duration
 }
 
 func (q *queueModel) isShared(now eventloop.Time) bool { return now < q.sharedUntil }
@@ -53,56 +50,33 @@ func (q *queueModel) isDraining(now eventloop.Time) bool {
 	return now.Sub(q.startTime) < maxDrainTime && !q.isShared(now)
 }
 
-func (q *queueModel) handleReport(now eventloop.Time, report queueReport, predictor *queuePredictor) {
+func (q *queueModel) handleReport(now eventloop.Time, report queueReport) {
 	if report.delay < report.jitter+minStandingDelay {
-		predictor.learnLimit(q.peakDelay, q.hasOverflowed)
-		q.startTime, q.peakDelay, q.standingDelay, q.excessLoss, q.hasOverflowed = 0, 0, 0, 0, false
+		q.startTime, q.peakDelay, q.standingDelay = 0, 0, 0
+		// The packets that waited out an outage reported a deep queue, which left with them.
+		if q.drainTime.Sub(now) > assumedQueueLimit {
+			q.drainTime = now
+		}
 		return
 	}
 	if q.startTime == 0 {
 		q.startTime = now
 	}
-	q.excessLoss = max(q.excessLoss+float64(report.lostCount)-maxBackgroundLoss*float64(report.packetCount), 0)
-	q.hasOverflowed = q.hasOverflowed || q.excessLoss > overflowLossCount
 	isDeep := report.delay >= deepQueueDelay
-	// A queue of ours falls once we send less than the link delivers. A deep one takes longer, and is reported later.
-	hasOutlastedDrain := now.Sub(q.startTime) > maxDrainTime && report.sendTime.Sub(q.startTime) > q.peakDelay*8/5
-	if hasOutlastedDrain && report.delay > q.peakDelay/2 && !isDeep && !report.isOwnQueue {
+	// A queue of ours falls once we send less than the link delivers.
+	if now.Sub(q.startTime) > maxDrainTime && report.delay > q.peakDelay/2 && !isDeep {
 		q.sharedUntil = now.Add(sharedHoldTime)
 	}
 	q.peakDelay, q.standingDelay = max(q.peakDelay, report.delay), 0
 	if !q.isShared(now) {
 		q.standingDelay = max(report.minDelay-report.jitter, 0)
 	}
-}
-
-// isOwnQueue reports whether the link is slow, and its queued packets never arrive faster than the capacity.
-// Audio and fallback streams take most of such a link, so a queue of our own drains slowly too.
-func (e *BacklogEstimator) isOwnQueue() bool {
-	const slowCapacity, minGain, maxPacketCount = 2 * minSharedCapacity, 1.3, 32
-	return e.capacity <= slowCapacity &&
-		e.meter.getPeakDeliveryRate(min(e.meter.runLength, maxPacketCount)) <= e.capacity.Scale(minGain)
-}
-
-// IsQueueShared reports whether the link's queue is that of a competing flow, and short enough to be ignored.
-func (e *BacklogEstimator) IsQueueShared(now eventloop.Time) bool {
-	return e.queue.isShared(now) && e.meter.queueDelay < deepQueueDelay
-}
-
-// GetBurstRate returns the rate at which packets arrive that were sent back to back. No competing flow lowers it.
-func (e *BacklogEstimator) GetBurstRate() Bitrate { return e.meter.getBurstRate() }
-
-// raisePeakCapacity learns the rate of a link that a competing flow has filled since before the call.
-// Wi-Fi overstates the burst rate, so a train that arrived at trainRate must confirm most of it.
-func (e *BacklogEstimator) raisePeakCapacity(now eventloop.Time, trainRate Bitrate) {
-	const maxTrainGain = 1.5
-	if e.queue.isShared(now) {
-		e.peakCapacity = max(e.peakCapacity, trainRate, min(e.GetBurstRate(), trainRate.Scale(maxTrainGain)))
+	// Packets sent before the last wait ended say nothing new about it.
+	if !isDeep && (q.isShared(now) || report.sendTime < q.drainTime) {
+		return
 	}
-}
-
-// ClaimFairShare raises the capacity towards its share beside a competing flow, for a sender that cannot send trains.
-func (e *BacklogEstimator) ClaimFairShare() {
-	share := min(e.GetBurstRate(), e.peakCapacity.Scale(fairShare))
-	e.setCapacity(max(e.capacity, min(share, probeGain*e.capacity)))
+	predicted := min(report.delay+report.pendingTime-now.Sub(report.sendTime), max(assumedQueueLimit, report.delay))
+	if predicted > targetQueueDelay {
+		q.drainTime = now.Add(predicted - targetQueueDelay)
+	}
 }

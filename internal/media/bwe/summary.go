@@ -4,9 +4,9 @@ import "time"
 
 // Summary is the result of a BacklogEstimator, without its measurements.
 type Summary struct {
-	Capacity    Bitrate
-	LossRate    float64
-	RTT, MinRTT time.Duration
+	capacity    Bitrate
+	lossRate    float64
+	rtt, minRTT time.Duration
 }
 
 // GetSummary returns the estimate, the loss rate and the round-trip times.
@@ -16,5 +16,5 @@ func (e *BacklogEstimator) GetSummary() Summary {
 
 // SetSummary makes an estimator that receives no feedback report the result of another.
 func (e *BacklogEstimator) SetSummary(summary Summary) {
-	e.capacity, e.loss.background, e.rtt, e.minRTT = summary.Capacity, summary.LossRate, summary.RTT, summary.MinRTT
+	e.capacity, e.loss.background, e.rtt, e.minRTT = summary.capacity, summary.lossRate, summary.rtt, summary.minRTT
 }

@@ -14,8 +14,7 @@ import (
 
 const firstSequence = 65530
 
-// testGroup holds the media packets and then the repair packets as sent, and the media packets as they must be
-// recovered.
+// testGroup holds the media packets and then the repair packets as sent, and the media packets as they must be recovered.
 type testGroup struct{ sent, expected [][]byte }
 
 func newTestGroup(mediaCount, repairCount, maxPayloadSize int) testGroup {
@@ -23,9 +22,7 @@ func newTestGroup(mediaCount, repairCount, maxPayloadSize int) testGroup {
 	var group testGroup
 	var encoder Encoder
 	for index := range mediaCount + repairCount {
-		header := rtppacket.Header{
-			SSRC: 7, Sequence: uint16(firstSequence + index), Timestamp: uint32(index / 3), Marker: index%3 == 2,
-		}
+		header := rtppacket.Header{SSRC: 7, Sequence: uint16(firstSequence + index), Timestamp: uint32(index / 3), Marker: index%3 == 2}
 		header.AddExtension(profile.ExtensionTransportSequence)
 		header.PayloadType, header.HasCSRC = profile.PayloadTypeVP8, index%2 == 0
 		plain := header.Append(nil)
@@ -39,8 +36,7 @@ func newTestGroup(mediaCount, repairCount, maxPayloadSize int) testGroup {
 		_, _ = random.Read(payload)
 		prefix := red.AppendPrefix(header.Append(nil), profile.PayloadTypeVP8)
 		encoder.AddPacket(prefix, payload)
-		group.sent, group.expected = append(group.sent, slices.Concat(prefix, payload)),
-			append(group.expected, append(plain, payload...))
+		group.sent, group.expected = append(group.sent, slices.Concat(prefix, payload)), append(group.expected, append(plain, payload...))
 	}
 	return group
 }
@@ -78,15 +74,12 @@ func (g *testGroup) expectRecovery(t *testing.T, lost ...int) {
 		})
 	}
 	if len(missing) > 0 {
-		t.Errorf("%d media and %d repair packets, lost %v: not recovered %v",
-			len(g.expected), len(g.sent)-len(g.expected), lost, missing)
+		t.Errorf("%d media and %d repair packets, lost %v: not recovered %v", len(g.expected), len(g.sent)-len(g.expected), lost, missing)
 	}
 }
 
 func TestAnySingleLossIsRecovered(t *testing.T) {
-	for _, counts := range [][2]int{
-		{1, 1}, {1, 3}, {5, 2}, {16, 1}, {17, 4}, {MaxMediaCount, 1}, {MaxMediaCount, MaxMediaCount},
-	} {
+	for _, counts := range [][2]int{{1, 1}, {1, 3}, {5, 2}, {16, 1}, {17, 4}, {MaxMediaCount, 1}, {MaxMediaCount, MaxMediaCount}} {
 		group := newTestGroup(counts[0], counts[1], 1100)
 		for lost := range group.sent {
 			group.expectRecovery(t, lost)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/media/ingest"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/sliceutil"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // maxAudibleCount is the number of sources that compete for each receiver's audio
@@ -15,46 +13,28 @@ const maxAudibleCount = 8
 
 // audibleSet holds the loudest sources of a room, whose frames are offered to every receiver.
 type audibleSet struct {
-	room    *Room
-	sources []*ingest.Microphone
+	sources []*microphone
 }
 
 // admitSource reports whether an audible source is in the set, which it enters in place of a silent or quieter one.
-func (s *audibleSet) admitSource(now eventloop.Time, source *ingest.Microphone) bool {
+func (s *audibleSet) admitSource(now eventloop.Time, source *microphone) bool {
 	if slices.Contains(s.sources, source) {
 		return true
 	}
 	if len(s.sources) == maxAudibleCount {
-		quietest := slices.MinFunc(s.sources, func(first, second *ingest.Microphone) int {
-			return cmp.Or(cmp.Compare(first.GetLoudness(now), second.GetLoudness(now)),
-				cmp.Compare(first.AudibleTime, second.AudibleTime))
+		quietest := slices.MinFunc(s.sources, func(first, second *microphone) int {
+			return cmp.Or(cmp.Compare(first.getLoudness(now), second.getLoudness(now)), cmp.Compare(first.audibleTime, second.audibleTime))
 		})
-		if source.GetLoudness(now) <= quietest.GetLoudness(now)+ingest.LoudnessMargin {
+		if source.getLoudness(now) <= quietest.getLoudness(now)+loudnessMargin {
 			return false
 		}
-		s.evictSource(quietest)
+		s.removeSource(quietest)
+		for _, receiver := range source.participant.room.participants {
+			receiver.audio.removeSource(quietest)
+		}
 	}
 	s.sources = append(s.sources, source)
 	return true
 }
 
-func (s *audibleSet) evictSource(source *ingest.Microphone) {
-	s.sources = sliceutil.RemoveElement(s.sources, source)
-	s.room.egress.RemoveAudioSource(source)
-}
-
-// HandleSpeech implements ingest.AudioSink.
-func (s *audibleSet) HandleSpeech(source *ingest.Microphone) { s.room.speakers.addSource(source) }
-
-// HandleFrame implements ingest.AudioSink.
-func (s *audibleSet) HandleFrame(now eventloop.Time, source *ingest.Microphone, f *ingest.AudioFrame) {
-	if s.admitSource(now, source) {
-		s.room.egress.ForwardAudio(now, source, f)
-	}
-}
-
-// RemoveSource implements ingest.AudioSink.
-func (s *audibleSet) RemoveSource(source *ingest.Microphone) {
-	s.room.speakers.removeSource(source)
-	s.evictSource(source)
-}
+func (s *audibleSet) removeSource(source *microphone) { s.sources = removeElement(s.sources, source) }

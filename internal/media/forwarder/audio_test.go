@@ -17,9 +17,7 @@ const audioFrameRate = 50
 
 // addSpeaker adds a client that sends only audio, at *level -dBov.
 func (c *testCall) addSpeaker(level *uint8, up scenario.Link) *testClient {
-	client := c.addClient(clientConfig{
-		uplink: uplink.Config{HasAudioRED: true, HasAudioNACK: true}, up: up, down: goodLink,
-	})
+	client := c.addClient(clientConfig{uplink: uplink.Config{HasAudioRED: true, HasAudioNACK: true}, up: up, down: goodLink})
 	client.participant.SetPublishing(protocol.Publishing{Microphone: true})
 	client.sender.SetPublishing(protocol.Publishing{Microphone: true})
 	c.loop.RunEvery(time.Second/audioFrameRate, func() {
@@ -29,8 +27,7 @@ func (c *testCall) addSpeaker(level *uint8, up scenario.Link) *testClient {
 	return client
 }
 
-// expectAudio runs the call for a second, then requires every frame of the expected members, and none of the others,
-// for another.
+// expectAudio runs the call for a second, then requires every frame of the expected members, and none of the others, for another.
 func (c *testClient) expectAudio(expected ...protocol.MemberID) {
 	c.call.t.Helper()
 	c.call.loop.RunFor(time.Second)

@@ -30,9 +30,7 @@ func TestFramesAreHeldOnlyWithCapacityToSpare(t *testing.T) {
 	if added := batched - unbatched; added < 15*time.Millisecond || added > 30*time.Millisecond {
 		t.Errorf("delay %v on the clean link and %v on the lossy one, expected 15 to 30 ms more", batched, unbatched)
 	}
-	call.loop.RunEvery(100*time.Millisecond, func() {
-		call.engine.SetEgressLimit(call.engine.GetEgressDemand().Scale(1.2))
-	})
+	call.loop.RunEvery(100*time.Millisecond, func() { call.engine.SetEgressLimit(call.engine.GetEgressDemand().Scale(1.2)) })
 	if actual := measureMedianDelay(clean); actual > batched-15*time.Millisecond {
 		t.Errorf("delay %v near the egress limit, expected less than the batched %v", actual, batched)
 	}
@@ -42,18 +40,14 @@ func TestBatchesOfUnequalFramesSurviveRepair(t *testing.T) {
 	call := newTestCall(t)
 	large, small := call.addSender(uplink.Config{}, goodLink), call.addSender(uplink.Config{}, goodLink)
 	// This loss needs retransmissions, and is too low to end the batching.
-	receiver := call.addClient(clientConfig{
-		capabilities: allCapabilities, up: goodLink, down: newLink(20*bwe.Mbps, 0.003),
-	})
+	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: newLink(20*bwe.Mbps, 0.003)})
 	receiver.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
 		{Track: protocol.Track{MemberID: large.id, Source: protocol.SourceCamera}, Height: 720},
 		{Track: protocol.Track{MemberID: small.id, Source: protocol.SourceCamera}, Height: 360},
 	}})
 	receiver.ignoresReferences = true
 	call.loop.RunFor(6 * time.Second)
-	if actual := len(receiver.collectPictures(20 * time.Second)); actual < 1180 ||
-		call.engine.Counters.Retransmissions == 0 {
-		t.Errorf("expected about 1,200 intact pictures, actual %d with %d retransmissions",
-			actual, call.engine.Counters.Retransmissions)
+	if actual := len(receiver.collectPictures(20 * time.Second)); actual < 1180 || call.engine.Counters.Retransmissions == 0 {
+		t.Errorf("expected about 1,200 intact pictures, actual %d with %d retransmissions", actual, call.engine.Counters.Retransmissions)
 	}
 }

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/netem"
@@ -25,13 +25,10 @@ const (
 	testEpoch      = profile.Epoch(1)
 	testStartTime  = eventloop.Time(1_800_000_000 * time.Second)
 	packetOverhead = 28
-	testSlotCount  = 2
 	maxRTPSize     = 1200
 )
 
-var allCapabilities = profile.Capabilities{
-	HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasVP9: true, HasH264: true,
-}
+var allCapabilities = profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasVP9: true, HasH264: true}
 
 // testCall connects SDK media endpoints to one forwarder room through emulated links, in virtual time.
 type testCall struct {
@@ -54,8 +51,7 @@ func newTestCall(t testing.TB) *testCall {
 
 func newLink(rate bwe.Bitrate, loss float64) scenario.Link {
 	return scenario.Link{
-		Rate: scenario.RateSchedule{{Rate: rate}}, Delay: 30 * time.Millisecond, Queue: 300 * time.Millisecond,
-		Loss: loss, BurstLength: 1,
+		Rate: scenario.RateSchedule{{Rate: rate}}, Delay: 30 * time.Millisecond, Queue: 300 * time.Millisecond, Loss: loss, BurstLength: 1,
 	}
 }
 
@@ -85,10 +81,9 @@ type testClient struct {
 	// ignoresReferences is for a client with several tiles, since decoded follows only one.
 	ignoresReferences bool
 
-	slots protocol.Slots
-	// pictures are those of the sharp slots.
-	pictures, fallbackPictures []receivedPicture
-	decoded                    map[frameKey]bool
+	slots    protocol.Slots
+	pictures []receivedPicture
+	decoded  map[frameKey]bool
 	// audioClockErrors are the capture times by sender reports less the true ones.
 	audioClockErrors []time.Duration
 	// audioCounts is the number of frames received from each member.
@@ -107,24 +102,20 @@ type clientConfig struct {
 
 func (c *testCall) addClient(config clientConfig) *testClient {
 	c.members++
-	client := &testClient{
-		call: c, id: protocol.MemberID(c.members), decoded: map[frameKey]bool{}, audioCounts: map[protocol.MemberID]int{},
-	}
+	client := &testClient{call: c, id: protocol.MemberID(c.members), decoded: map[frameKey]bool{}, audioCounts: map[protocol.MemberID]int{}}
 	client.participant = c.room.AddParticipant(forwarder.ParticipantConfig{
 		MemberID: client.id, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true},
-		VideoSlots: testSlotCount, Capabilities: config.capabilities, PacketOverhead: packetOverhead, Replica: config.replica,
+		VideoSlots: 2, Capabilities: config.capabilities, PacketOverhead: packetOverhead, Replica: config.replica,
 	}, nodeOutput{client})
 	config.uplink.PacketOverhead = packetOverhead
 	client.sender = uplink.New(c.loop, c.random, config.uplink, client)
 	client.receiver = downlink.New(c.loop, c.random, downlink.Config{
-		VideoSlots: 2 * testSlotCount, Capabilities: config.capabilities, AllowsReordering: true,
+		VideoSlots: 2, Capabilities: config.capabilities, AllowsReordering: true,
 		HandleVideoFrame: client.handleVideoFrame, HandleAudioFrame: client.handleAudioFrame,
 	}, client.sender, client)
 	client.receiver.SetEpoch(testEpoch)
 	client.up = c.newLink(config.up, func(packet []byte) {
-		forwarder.PrefetchPackets([]forwarder.ExpectedPacket{
-			{Participant: client.participant, SSRC: binary.BigEndian.Uint32(packet[8:]), HasMarker: packet[1] >= 0x80},
-		})
+		forwarder.PrefetchPackets([]forwarder.ExpectedPacket{{Participant: client.participant, SSRC: binary.BigEndian.Uint32(packet[8:]), HasMarker: packet[1] >= 0x80}})
 		client.participant.HandleRTP(packet)
 	}, func(compound []byte) {
 		forwarder.PrefetchPackets([]forwarder.ExpectedPacket{{Participant: client.participant, IsRTCP: true}})
@@ -152,9 +143,7 @@ func (c *testCall) newLink(link scenario.Link, handleRTP, handleRTCP func([]byte
 }
 
 // addReceiver adds a client that shows the sender's camera at the given height.
-func (c *testCall) addReceiver(
-	sender *testClient, height int, down scenario.Link, capabilities profile.Capabilities,
-) *testClient {
+func (c *testCall) addReceiver(sender *testClient, height int, down scenario.Link, capabilities profile.Capabilities) *testClient {
 	receiver := c.addClient(clientConfig{capabilities: capabilities, up: goodLink, down: down})
 	receiver.subscribe(sender, height)
 	return receiver
@@ -225,14 +214,6 @@ func (c *testClient) handleVideoFrame(frame *downlink.VideoFrame) {
 	tag, err := parseFrame(frame.Codec, frame.Data)
 	if err != nil {
 		c.call.t.Fatalf("frame %d: %v", frame.ID, err)
-	}
-	if frame.Slot >= testSlotCount {
-		if last := len(c.fallbackPictures) - 1; !tag.IsKeyframe && !c.ignoresReferences &&
-			c.fallbackPictures[last].Number != tag.Number-1 {
-			c.call.t.Fatalf("fallback frame %d was delivered without its reference", tag.Number)
-		}
-		c.fallbackPictures = append(c.fallbackPictures, receivedPicture{tag, *frame, c.call.loop.Now()})
-		return
 	}
 	if frame.IsKeyframe {
 		clear(c.decoded)

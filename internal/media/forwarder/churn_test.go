@@ -25,9 +25,7 @@ func TestRandomControlKeepsFramesDecodable(t *testing.T) {
 				down.Rate = append(down.Rate, scenario.RateStep{At: at, Rate: 150 * bwe.Kbps << random.IntN(6)})
 			}
 			down.Rate = append(down.Rate, scenario.RateStep{At: churnTime, Rate: 5 * bwe.Mbps})
-			senders := []*testEncoder{
-				call.addSender(uplink.Config{}, goodLink), call.addSender(uplink.Config{}, newLink(2*bwe.Mbps, 0.05)),
-			}
+			senders := []*testEncoder{call.addSender(uplink.Config{}, goodLink), call.addSender(uplink.Config{}, newLink(2*bwe.Mbps, 0.05))}
 			receiver := call.addReceiver(senders[0].testClient, 360, down, allCapabilities)
 			for call.loop.Now() < testStartTime.Add(churnTime) {
 				switch sender := senders[random.IntN(len(senders))]; random.IntN(6) {

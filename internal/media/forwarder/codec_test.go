@@ -32,8 +32,7 @@ var senderVariants = []senderVariant{
 	{name: "VP9", codec: codec.VP9},
 	{name: "VP9 without dependency descriptor", codec: codec.VP9, rewritePacket: removeDependencyDescriptor},
 	{name: "VP9 in non-flexible mode", codec: codec.VP9, rewritePacket: convertToNonFlexibleVP9},
-	{name: "VP9 with inter-layer prediction in every picture", codec: codec.VP9,
-		rewritePacket: linkVP9Layers, isFullSVC: true},
+	{name: "VP9 with inter-layer prediction in every picture", codec: codec.VP9, rewritePacket: linkVP9Layers, isFullSVC: true},
 	{name: "H264", codec: codec.H264},
 	{name: "H264 without dependency descriptor", codec: codec.H264, rewritePacket: removeDependencyDescriptor},
 }
@@ -42,15 +41,12 @@ func removeDependencyDescriptor(packet *rtppacket.Packet) {
 	packet.RemoveExtension(profile.ExtensionDependencyDescriptor)
 }
 
-// minimizeVP8Descriptor moves the layer information into a dependency descriptor, as Chromium does once that is
-// negotiated.
+// minimizeVP8Descriptor moves the layer information into a dependency descriptor, as Chromium does once that is negotiated.
 func minimizeVP8Descriptor(packet *rtppacket.Packet) {
 	var original vp8.Descriptor
 	data, _ := original.Parse(packet.Payload)
 	isKeyStart := original.IsFrameStart && vp8.IsKeyframe(data)
-	descriptor := dependency.Descriptor{
-		FrameNumber: 2 * original.PictureID, IsFrameStart: original.IsFrameStart, IsFrameEnd: packet.Marker,
-	}
+	descriptor := dependency.Descriptor{FrameNumber: 2 * original.PictureID, IsFrameStart: original.IsFrameStart, IsFrameEnd: packet.Marker}
 	descriptor.TemporalLayer = original.TemporalLayer
 	if !isKeyStart {
 		descriptor.ReferenceDiffs[0] = 8 >> original.TemporalLayer
@@ -100,8 +96,7 @@ func (v *senderVariant) addSender(call *testCall, counters *uplink.Counters, up 
 	}
 	sender.interceptRTP = func(data []byte) []byte {
 		var packet rtppacket.Packet
-		if err := packet.Parse(data); err != nil || len(packet.Payload) == 0 ||
-			packet.PayloadType == profile.PayloadTypeOpus {
+		if err := packet.Parse(data); err != nil || len(packet.Payload) == 0 || packet.PayloadType == profile.PayloadTypeOpus {
 			return data
 		}
 		var prefix []byte
@@ -154,8 +149,7 @@ func TestFramesStayDecodableOnLossyLinks(t *testing.T) {
 		actual := float64(len(receiver.collectPictures(duration))) / duration.Seconds()
 		t.Logf("%.1f frames a second, %d key pictures", actual, sender.keyPictureCount)
 		if actual < minFrameRate || receiver.pliCount > 1 {
-			t.Errorf("expected at least %d frames a second and at most 1 PLI, actual %.1f and %d",
-				minFrameRate, actual, receiver.pliCount)
+			t.Errorf("expected at least %d frames a second and at most 1 PLI, actual %.1f and %d", minFrameRate, actual, receiver.pliCount)
 		}
 	})
 }
@@ -173,8 +167,7 @@ func TestLostPacketDelaysOnlyItsSpatialLayer(t *testing.T) {
 		if hasDropped || packet.Parse(data) != nil || packet.PayloadType != profile.PayloadTypeVP9 {
 			return data
 		}
-		if _, err := descriptor.Parse(packet.Payload, &vp9.Structure{}); err != nil || descriptor.SpatialLayer != 2 ||
-			descriptor.TemporalLayer != 0 {
+		if _, err := descriptor.Parse(packet.Payload, &vp9.Structure{}); err != nil || descriptor.SpatialLayer != 2 || descriptor.TemporalLayer != 0 {
 			return data
 		}
 		hasDropped = true

@@ -8,10 +8,10 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/codec/bitstream"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -123,10 +123,6 @@ type testEncoder struct {
 	isFullSVC bool
 	// getVideoDelay, if set, delays each picture between capture and sending.
 	getVideoDelay func() time.Duration
-	// pageInterval, if set, makes the source send only one picture in that many, of pageSizes bytes in each layer.
-	pageInterval int
-	pageSizes    [uplink.MaxLayerCount]uint32
-	captureCount int
 
 	position        int
 	numbers         [uplink.MaxLayerCount]uint32
@@ -137,9 +133,7 @@ func (c *testCall) addSender(config uplink.Config, up scenario.Link) *testEncode
 	if config.Camera.Layers == nil {
 		config.Camera.Layers = cameraLayers
 	}
-	capabilities := allCapabilities
-	capabilities.HasFallback = config.FallbackMID != 0
-	client := c.addClient(clientConfig{uplink: config, capabilities: capabilities, up: up, down: goodLink})
+	client := c.addClient(clientConfig{uplink: config, capabilities: allCapabilities, up: up, down: goodLink})
 	encoder := &testEncoder{testClient: client, source: protocol.SourceCamera, layerCount: len(cameraLayers)}
 	publishing := protocol.Publishing{Microphone: true, Camera: true}
 	client.participant.SetPublishing(publishing)
@@ -163,10 +157,6 @@ func parseAudioCaptureTime(data []byte) eventloop.Time {
 }
 
 func (e *testEncoder) encodePicture(captureTime eventloop.Time) {
-	e.captureCount++
-	if e.pageInterval > 0 && e.captureCount%e.pageInterval != 0 {
-		return
-	}
 	target := e.sender.PollEncoderTarget(e.source)
 	if target.IsDropped {
 		return
@@ -186,20 +176,17 @@ func (e *testEncoder) encodePicture(captureTime eventloop.Time) {
 		e.numbers[layer]++
 		tag := frameTag{
 			frameKey: frameKey{uint8(layer), e.numbers[layer]}, ReferenceOffset: entry.referenceOffset,
-			IsKeyframe: target.IsKeyframe, CaptureTime: captureTime,
-			FillerSize: uint32(max(bitrate.GetBytes(time.Second/frameRate)-64, 0)),
+			IsKeyframe: target.IsKeyframe, CaptureTime: captureTime, FillerSize: uint32(max(bitrate.GetBytes(time.Second/frameRate)-64, 0)),
 		}
 		if target.IsKeyframe {
 			tag.ReferenceOffset, tag.FillerSize = 0, 4*tag.FillerSize
 		}
-		tag.FillerSize = max(tag.FillerSize, e.pageSizes[layer])
 		if target.Codec == codec.VP9 && layer > 0 && (target.IsKeyframe || e.isFullSVC) {
 			tag.LowerNumber = e.numbers[layer-1]
 		}
 		e.sender.SendVideo(&uplink.VideoFrame{
 			Source: e.source, Layer: layer, TemporalLayer: entry.temporalLayer, IsKeyframe: target.IsKeyframe,
-			IsLayerSync:      entry.temporalLayer > 0 && e.position%len(temporalPattern) < 3,
-			IsNonReference:   entry.temporalLayer == 2,
+			IsLayerSync: entry.temporalLayer > 0 && e.position%len(temporalPattern) < 3, IsNonReference: entry.temporalLayer == 2,
 			ReferenceOffsets: [2]uint8{tag.ReferenceOffset}, CaptureTime: captureTime, Data: tag.buildFrame(target.Codec),
 		})
 	}

@@ -3,39 +3,47 @@ package forwarder
 import (
 	"slices"
 
-	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/media/egress"
-	"github.com/curvato/steadycall/internal/media/ingest"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/media/red"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
 // Engine holds what the rooms of one event loop share: buffers, counters, and the egress and CPU budgets.
 type Engine struct {
-	Counters Counters
+	// inputTime is that of the latest packet from any client.
+	inputTime eventloop.Time
+	Counters  Counters
 
-	loop       *eventloop.Loop
-	rooms      []*Room
-	ingest     ingest.Engine
-	egress     *egress.Engine
-	lastDemand bwe.Bitrate
-	load       loadController
+	loop  *eventloop.Loop
+	rooms []*Room
+	pool  framePool
+	ready readyList
+	// receiverLimit is each receiver's fair share of the egress limit.
+	receiverLimit bwe.Bitrate
+	// hasSpareEgress permits padding.
+	hasSpareEgress bool
+	lastDemand     bwe.Bitrate
+	load           loadController
 	// openedCount is the number of rooms so far.
 	openedCount int
-	// Until relayCongestionEndTime, the connections to other nodes count as congested.
-	relayCongestionEndTime eventloop.Time
 
 	// Scratch space, valid within one call.
-	demands []bwe.Bitrate
-	rtcp    []byte
-	beacon  beacon.Beacon
+	packet        rtppacket.Packet
+	header        []byte
+	videoHeader   rtppacket.Header
+	payloadPrefix [rtppacket.RTXHeaderSize]byte
+	rtcp          []byte
+	paddedPayload []byte
+	sequences     []uint16
+	redBlocks     []red.Block
+	demands       []bwe.Bitrate
 }
 
 // NewEngine returns an Engine that sets its timers on loop.
 func NewEngine(loop *eventloop.Loop) *Engine {
-	e := &Engine{loop: loop}
-	e.ingest = ingest.Engine{Loop: loop, Counters: &e.Counters.Counters}
-	e.egress = egress.NewEngine(&e.ingest, &e.Counters.Retransmissions)
+	e := &Engine{loop: loop, receiverLimit: bwe.MaxEstimate, hasSpareEgress: true}
+	e.ready.timer = loop.NewTimer(e.ready.sendPackets)
 	return e
 }
 
@@ -43,13 +51,12 @@ func NewEngine(loop *eventloop.Loop) *Engine {
 // present demands; 0 means no limit. Call it several times a second.
 func (e *Engine) SetEgressLimit(limit bwe.Bitrate) {
 	fairShare := bwe.MaxEstimate
-	e.egress.HasSpareEgress = limit == 0 || limit >= e.lastDemand.Scale(egress.BatchHeadroom)
+	e.hasSpareEgress = limit == 0 || limit >= e.lastDemand.Scale(batchHeadroom)
 	if limit > 0 {
 		// limit follows the demand of the last call. After a takeover or a first join it
 		// is far too low, and the gradual rise would prolong that for seconds.
 		previousDemand := e.lastDemand
-		e.lastDemand = e.GetEgressDemand()
-		if e.lastDemand > previousDemand.Scale(1.25) {
+		if e.lastDemand = e.GetEgressDemand(); e.lastDemand > previousDemand.Scale(1.25) {
 			return
 		}
 		demands := e.collectDemands()
@@ -63,7 +70,7 @@ func (e *Engine) SetEgressLimit(limit bwe.Bitrate) {
 		}
 	}
 	// The share falls at once and rises gradually, so that receivers do not all upgrade together.
-	e.egress.ReceiverLimit = min(fairShare, e.egress.ReceiverLimit.Scale(1.02)) / bwe.Kbps * bwe.Kbps
+	e.receiverLimit = min(fairShare, e.receiverLimit.Scale(1.02)) / bwe.Kbps * bwe.Kbps
 }
 
 // GetEgressDemand returns what the receivers would take with no egress limit.
@@ -75,23 +82,19 @@ func (e *Engine) GetEgressDemand() bwe.Bitrate {
 	return total
 }
 
-// DeliveryTimes says until when packets have reached the clients.
-type DeliveryTimes = egress.DeliveryTimes
-
-// GetDeliveryTimes returns those of this engine's receivers.
-func (e *Engine) GetDeliveryTimes() DeliveryTimes { return e.egress.GetDeliveryTimes() }
-
-// ExtendDeliveryTerm takes DeliveryTimes.Lossless of the whole node.
-func (e *Engine) ExtendDeliveryTerm(losslessTime eventloop.Time) {
-	e.egress.ExtendDeliveryTerm(losslessTime)
-}
-
 func (e *Engine) collectDemands() []bwe.Bitrate {
 	e.demands = e.demands[:0]
 	for _, room := range e.rooms {
 		for _, participant := range room.participants {
-			e.demands = append(e.demands, participant.receiver.GetDemand())
+			e.demands = append(e.demands, min(participant.downlink.demand, participant.downlink.estimator.GetEstimate()))
 		}
 	}
 	return e.demands
+}
+
+func removeElement[T comparable](elements []T, element T) []T {
+	if index := slices.Index(elements, element); index >= 0 {
+		return slices.Delete(elements, index, index+1)
+	}
+	return elements
 }

@@ -17,21 +17,15 @@ import (
 func recordUplink(t testing.TB, video codec.Video) []byte {
 	var script []byte
 	call := newTestCall(t)
-	layers := []uplink.Layer{
-		{Width: 320, Height: 180, MaxBitrate: 30 * bwe.Kbps}, {Width: 640, Height: 360, MaxBitrate: 30 * bwe.Kbps},
-	}
-	sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: video, Layers: layers},
-		HasULPFEC: video == codec.VP8}, goodLink)
+	layers := []uplink.Layer{{Width: 320, Height: 180, MaxBitrate: 30 * bwe.Kbps}, {Width: 640, Height: 360, MaxBitrate: 30 * bwe.Kbps}}
+	sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: video, Layers: layers}, HasULPFEC: video == codec.VP8}, goodLink)
 	sender.interceptRTP = func(packet []byte) []byte {
 		if len(script) < 3000 {
 			script = append(binary.BigEndian.AppendUint16(script, uint16(len(packet))), packet...)
 		}
 		return nil
 	}
-	for _, packet := range [][]byte{
-		rtppacket.AppendPLI(nil, 1, testEpoch.GetVideoSSRC(0)),
-		rtppacket.AppendNACK(nil, 1, testEpoch.GetVideoSSRC(0), []uint16{1, 2}),
-	} {
+	for _, packet := range [][]byte{rtppacket.AppendPLI(nil, 1, testEpoch.GetVideoSSRC(0)), rtppacket.AppendNACK(nil, 1, testEpoch.GetVideoSSRC(0), []uint16{1, 2})} {
 		sender.interceptRTP(packet)
 	}
 	call.loop.RunFor(time.Second)

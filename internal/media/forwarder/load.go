@@ -3,7 +3,7 @@ package forwarder
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -84,8 +84,7 @@ func (e *Engine) UpdateShedding() float64 {
 	step := min(elapsed, 2*loadInterval)
 	smoothing := utilizationSmoothing * float64(step) / float64(loadInterval)
 	c.utilization += smoothing * (utilization - c.utilization)
-	c.backlogTime += step
-	if c.standingDelay <= maxStandingDelay {
+	if c.backlogTime += step; c.standingDelay <= maxStandingDelay {
 		c.backlogTime = 0
 	}
 	if c.level < maxUnpausedLevel {
@@ -134,8 +133,7 @@ func (c *loadController) getSessionCost() float64 {
 func (c *loadController) addInheritedSession() {
 	cost := c.getSessionCost()
 	c.sessionCount++
-	c.pendingUtilization += cost
-	if c.utilization+c.pendingUtilization > takeoverUtilization {
+	if c.pendingUtilization += cost; c.utilization+c.pendingUtilization > takeoverUtilization {
 		c.level = max(c.level, min(c.level+takeoverGain*cost, maxUnpausedLevel))
 	}
 }

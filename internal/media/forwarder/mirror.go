@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/media/ingest"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/sliceutil"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -17,127 +15,171 @@ const (
 	relayIdleTime = 5 * time.Second
 	// stateTicks bounds the age of a mirror's clocks and link summaries.
 	stateTicks = 6
-	// Sound below the level of speech starts no relaying once the relayed senders exceed the shown tracks by
-	// maxQuietSenders. Otherwise faint noise would keep half the microphones of a large audience relayed.
-	maxQuietSenders = 16
 )
 
+// senderState is what a mirror cannot learn from the sender's packets.
+type senderState struct {
+	publishing       protocol.Publishing
+	encodings        protocol.Encodings
+	uplink, downlink bwe.Summary
+	clock            senderClock
+	streams          []streamState
+	presence         presence
+}
+
+type streamState struct {
+	UplinkStream
+
+	// clock has no sender, which belongs to another thread.
+	clock streamClock
+}
+
 // extendRelaying sends the uplink to the other partitions, until relayIdleTime after now.
-func (p *Participant) extendRelaying(now eventloop.Time) {
-	isStarting := p.relayEndTime == 0
-	p.relayEndTime = now.Add(relayIdleTime)
-	if isStarting {
-		p.room.relay.senderCount++
-		p.relayState()
+func (u *uplink) extendRelaying(now eventloop.Time) {
+	isStarting := u.relayEndTime == 0
+	if u.relayEndTime = now.Add(relayIdleTime); isStarting {
+		u.relayState()
 	}
 }
 
 // updateRelaying runs at each tick.
-func (p *Participant) updateRelaying(now eventloop.Time) {
-	switch tracks := &p.uplink.Tracks; {
-	case tracks[0].RemoteDemand.TileCount+tracks[1].RemoteDemand.TileCount > 0:
-		p.extendRelaying(now)
-	case now > p.relayEndTime:
-		p.stopRelaying()
+func (u *uplink) updateRelaying(now eventloop.Time) {
+	switch {
+	case u.tracks[0].getRemoteDemand().tileCount+u.tracks[1].getRemoteDemand().tileCount > 0:
+		u.extendRelaying(now)
+	case now > u.relayEndTime:
+		u.stopRelaying()
 	}
-	if p.tickCount%stateTicks == 0 {
-		p.relayState()
+	if u.participant.tickCount%stateTicks == 0 {
+		u.relayState()
 	}
 }
 
-func (p *Participant) stopRelaying() {
-	if p.relayEndTime != 0 {
-		p.relayEndTime = 0
-		p.room.relay.senderCount--
-		p.room.relay.addEntry(RelayEntry{MemberID: p.config.MemberID})
+func (u *uplink) stopRelaying() {
+	if p := u.participant; u.relayEndTime != 0 {
+		u.relayEndTime = 0
+		p.room.relay.addEntry(relayEntry{memberID: p.config.MemberID})
 	}
 }
 
 // relayPacket takes a packet that the uplink has handled.
-func (p *Participant) relayPacket(data []byte) {
-	loop, source := p.engine.loop, &p.uplink.Microphone
-	relay := &p.room.relay
-	canRelay := p.relayEndTime != 0 || source.SpeechTime == loop.Now() ||
-		len(relay.mirrors)+relay.senderCount < len(relay.demands)+maxQuietSenders
-	if canRelay && source.IsAudible(loop.Now()) && slices.Contains(p.room.audible.sources, source) {
-		p.extendRelaying(loop.Now())
+func (u *uplink) relayPacket(now eventloop.Time, data []byte) {
+	p := u.participant
+	if !p.room.relay.isSpread {
+		return
 	}
-	if p.relayEndTime != 0 {
-		p.room.relay.addEntry(RelayEntry{MemberID: p.config.MemberID, Packet: data, ArrivalTime: loop.GetArrivalTime()})
+	if u.microphone.isAudible(now) && slices.Contains(p.room.audible.sources, &u.microphone) {
+		u.extendRelaying(now)
+	}
+	if u.relayEndTime != 0 {
+		p.room.relay.addEntry(relayEntry{memberID: p.config.MemberID, packet: data, arrivalTime: p.engine.loop.GetArrivalTime()})
 	}
 }
 
 // relayState updates the uplink's mirrors, if it has any.
-func (p *Participant) relayState() {
-	if p.relayEndTime != 0 {
-		p.room.relay.addEntry(RelayEntry{
-			MemberID: p.config.MemberID, State: p.uplink.GetState(), OwnerEpochs: p.room.relay.ownerEpochs,
-		})
+func (u *uplink) relayState() {
+	if u.relayEndTime == 0 {
+		return
 	}
+	p := u.participant
+	state := &senderState{
+		publishing: protocol.Publishing{Microphone: u.microphone.isPublished, Camera: u.tracks[0].isPublished, Screen: u.tracks[1].isPublished},
+		encodings:  u.encodings.encodings, uplink: u.steering.estimator.GetSummary(), downlink: p.downlink.estimator.GetSummary(),
+		clock: u.clock, streams: make([]streamState, len(u.bindings)), presence: p.presence,
+	}
+	for index := range u.bindings {
+		copied := &state.streams[index]
+		copied.UplinkStream = u.bindings[index].UplinkStream
+		if stream := u.getStream(&u.bindings[index]); stream != nil {
+			copied.clock = stream.clock
+			copied.clock.sender = nil
+		}
+	}
+	p.room.relay.addEntry(relayEntry{memberID: p.config.MemberID, state: state})
 }
 
 // mirror stands for a sender of another partition. It assembles that sender's
-// packets again, so that tiles and audio slots read only their own thread's memory.
+// packets again, so that tiles and audio slots read only their own thread's
+// memory. It is never connected, and so sends no feedback and no keyframe request.
 type mirror struct {
-	memberID protocol.MemberID
-	origin   *relayPeer
-	// stateTime is when origin last sent the state.
-	stateTime eventloop.Time
-	uplink    ingest.Uplink
-	// downlink holds the round-trip times that the sender's own partition has measured.
-	downlink bwe.BacklogEstimator
-	// acceptsVideo is false while origin relays to another owner of this section, and its batches reach this node
-	// for a further section. A keyframe that both owners forwarded could take a tile back in capture time.
-	acceptsVideo bool
+	Participant
+
+	partitionIndex int
 }
 
-func (r *relay) handleEntry(peer *relayPeer, entry *RelayEntry) {
-	switch m := r.mirrorsByMember[entry.MemberID]; {
-	case entry.State != nil:
-		r.handleState(peer, entry)
-	case m == nil || m.origin != peer:
-	case entry.Packet == nil:
-		r.removeMirror(entry.MemberID)
-	case r.isOwnSection(peer):
-		// Another section's packets do not show that clients reach this node.
-		r.room.engine.egress.InputTime = r.room.engine.loop.Now()
-		m.uplink.HandleMirroredPacket(entry.Packet, m.acceptsVideo)
-	case !r.isTooLate(peer):
-		m.uplink.HandleMirroredPacket(entry.Packet, m.acceptsVideo)
-	}
-}
-
-func (r *relay) handleState(peer *relayPeer, entry *RelayEntry) {
-	m := r.mirrorsByMember[entry.MemberID]
-	// A rejoin can move a member to another partition, this one included, before the previous one has ended its
-	// relaying. A section's previous owner also relays until it learns of the takeover.
-	if r.room.participantsByMember[entry.MemberID] != nil || m != nil && m.origin.id.Epoch > peer.id.Epoch {
-		return
-	}
-	if m == nil || m.origin != peer {
-		previous := m
-		r.removeMirror(entry.MemberID)
-		m = r.addMirror(peer, entry.MemberID)
-		if previous != nil {
-			m.uplink.InheritClock(&previous.uplink)
+func (r *relay) handleEntry(partitionIndex int, entry *relayEntry) {
+	m := r.mirrorsByMember[entry.memberID]
+	isFromOrigin := m != nil && m.partitionIndex == partitionIndex
+	switch {
+	case entry.state != nil && isFromOrigin:
+		m.setState(entry.state)
+	case entry.state != nil:
+		// A rejoin can move a member to another partition, this one included, before the previous one has ended its relaying.
+		if camera := r.room.tracks[protocol.Track{MemberID: entry.memberID, Source: protocol.SourceCamera}]; camera == nil || !camera.hasLocalSender() {
+			r.removeMirror(entry.memberID)
+			r.addMirror(partitionIndex, entry.memberID).setState(entry.state)
 		}
+	case !isFromOrigin:
+	case entry.packet != nil:
+		m.handlePacket(entry.packet)
+	default:
+		r.removeMirror(entry.memberID)
 	}
-	ownerEpoch := entry.OwnerEpochs[r.room.config.Section]
-	m.stateTime, m.acceptsVideo = peer.sendTime, ownerEpoch == 0 || ownerEpoch == r.room.config.Epoch
-	m.uplink.SetState(entry.State, peer.clockOffset, r.room.takeoverTime)
 }
 
-func (r *relay) addMirror(origin *relayPeer, memberID protocol.MemberID) *mirror {
-	m := &mirror{memberID: memberID, origin: origin}
-	r.room.openUplink(&m.uplink, ingest.Config{MemberID: memberID, Downlink: &m.downlink}, nil)
+func (r *relay) addMirror(partitionIndex int, memberID protocol.MemberID) *mirror {
+	m := &mirror{partitionIndex: partitionIndex}
+	m.engine, m.room = r.room.engine, r.room
+	m.config = ParticipantConfig{MemberID: memberID, Rights: protocol.Rights{CanPublish: true}}
+	m.downlink.estimator = *bwe.NewBacklogEstimator(initialEstimate, 0)
+	m.uplink.isMirror = true
+	m.uplink.initialize(&m.Participant, nil)
 	r.mirrors, r.mirrorsByMember[memberID] = append(r.mirrors, m), m
 	return m
 }
 
 func (r *relay) removeMirror(memberID protocol.MemberID) {
 	if m := r.mirrorsByMember[memberID]; m != nil {
-		r.room.closeUplink(&m.uplink, memberID)
-		r.mirrors = sliceutil.RemoveElement(r.mirrors, m)
+		m.uplink.close()
+		r.mirrors = removeElement(r.mirrors, m)
 		delete(r.mirrorsByMember, memberID)
 	}
+}
+
+func (m *mirror) setState(state *senderState) {
+	u := &m.uplink
+	u.encodings.encodings, u.clock, m.presence = state.encodings, state.clock, state.presence
+	u.steering.estimator.SetSummary(state.uplink)
+	m.downlink.estimator.SetSummary(state.downlink)
+	for _, copied := range state.streams {
+		if !slices.ContainsFunc(u.bindings, func(bound binding) bool { return bound.UplinkStream == copied.UplinkStream }) {
+			u.bindStream(copied.UplinkStream)
+		}
+		if stream := u.getStream(u.findBinding(copied.SSRC)); stream != nil {
+			stream.clock = copied.clock
+			stream.clock.sender = &u.clock
+		}
+	}
+	m.SetPublishing(state.publishing)
+	u.tracks[0].updateLayers(m.engine.loop.Now())
+}
+
+// handlePacket ignores errors, which the sender's own partition has counted.
+func (m *mirror) handlePacket(data []byte) {
+	m.recordInput()
+	packet := &m.engine.packet
+	if packet.Parse(data) != nil {
+		return
+	}
+	if bound := m.uplink.findBinding(packet.SSRC); bound != nil {
+		_ = m.uplink.dispatchPacket(m.engine.loop.Now(), bound, packet, data)
+	}
+}
+
+func (m *mirror) handleTick(now eventloop.Time) {
+	for _, source := range m.uplink.tracks {
+		source.handleTick(now)
+	}
+	// Building the NACKs expires the missing packets.
+	m.engine.rtcp = m.uplink.appendNACKs(m.engine.rtcp[:0], now)
 }

@@ -25,17 +25,16 @@ func newSpreadCall(t *testing.T) *spreadCall {
 		call.partitions[index] = forwarder.NewEngine(call.loop).NewRoom(forwarder.RoomConfig{
 			Epoch:          testEpoch,
 			HandleSpeakers: func(speakers protocol.Speakers) { call.speakers[index] = speakers },
-			WorkerIndex:    index,
 			SendRelay: func(batch *forwarder.RelayBatch) {
 				call.batchCount++
 				for otherIndex, other := range call.partitions {
 					if otherIndex != index {
-						call.loop.RunAfter(4*time.Millisecond, func() { other.HandleRelay(batch, 0) })
+						call.loop.RunAfter(4*time.Millisecond, func() { other.HandleRelay(index, batch) })
 					}
 				}
 			},
 		})
-		call.partitions[index].Spread(index == 0, nil)
+		call.partitions[index].Spread(index > 0)
 	}
 	return call
 }
@@ -98,9 +97,7 @@ func TestLoudestSpeakersAreChosenAcrossPartitions(t *testing.T) {
 	}
 	call.loop.RunFor(7 * time.Second)
 	call.batchCount = 0
-	call.loop.RunFor(time.Second)
-	// Only the reports for the beacons remain: one from each of three partitions at each tick.
-	if call.batchCount != 60 {
-		t.Errorf("batches in a second of silence: expected 60, actual %d", call.batchCount)
+	if call.loop.RunFor(time.Second); call.batchCount != 0 {
+		t.Errorf("batches in a second of silence: expected 0, actual %d", call.batchCount)
 	}
 }

@@ -1,39 +1,33 @@
 package forwarder
 
 import (
-	"github.com/curvato/steadycall/internal/media/egress"
-	"github.com/curvato/steadycall/internal/media/ingest"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/sliceutil"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // Room forwards media between its participants. Only an owner has one. A large
 // room has one on each of several event loops; see Spread.
 type Room struct {
-	engine               *Engine
-	config               RoomConfig
-	serial               int
-	participants         []*Participant
-	participantsByMember map[protocol.MemberID]*Participant
-	egress               egress.Room
-	speakers             speakerSet
-	audible              audibleSet
-	relay                relay
-	evidence             roomEvidence
-	// takeoverTime is when the room inherited its first session, or 0.
-	takeoverTime eventloop.Time
+	engine       *Engine
+	config       RoomConfig
+	serial       int
+	openTime     eventloop.Time
+	participants []*Participant
+	// tracks outlive their sender's session while anyone subscribes, so a sender's rejoin keeps every tile.
+	tracks   map[protocol.Track]*track
+	speakers speakerSet
+	audible  audibleSet
+	relay    relay
+	// batchTimer sends the frames that are held for the participants, unless audio comes first.
+	batchTimer eventloop.Timer
 }
 
 // NewRoom returns an empty Room.
 func (e *Engine) NewRoom(config RoomConfig) *Room {
 	e.openedCount++
-	room := &Room{
-		engine: e, config: config, serial: e.openedCount, participantsByMember: map[protocol.MemberID]*Participant{},
-	}
+	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.loop.Now(), tracks: map[protocol.Track]*track{}}
 	room.speakers = speakerSet{room: room, timer: e.loop.NewTimer(room.speakers.updateSpeakers)}
-	room.audible.room, room.evidence.room = room, room
-	room.egress.Initialize(e.egress, config.Epoch, room.relay.handleNewTrack)
+	room.batchTimer = *e.loop.NewTimer(room.flushBatches)
 	e.rooms = append(e.rooms, room)
 	return room
 }
@@ -45,29 +39,20 @@ func (r *Room) Close() {
 	}
 	r.relay.close()
 	r.speakers.timer.Stop()
-	r.egress.Close()
-	r.engine.rooms = sliceutil.RemoveElement(r.engine.rooms, r)
+	r.batchTimer.Stop()
+	r.engine.rooms = removeElement(r.engine.rooms, r)
 }
 
-// openUplink makes u the sender of its member's tracks.
-func (r *Room) openUplink(u *ingest.Uplink, config ingest.Config, replica *ingest.Replica) {
-	var tracks [ingest.TrackCount]*ingest.Track
-	for index, source := range ingest.Sources {
-		tracks[index] = r.egress.AcquireTrack(protocol.Track{MemberID: config.MemberID, Source: source})
+func (r *Room) acquireTrack(id protocol.Track) *track {
+	if r.tracks[id] == nil {
+		r.tracks[id] = newTrack(r, id)
+		r.relay.scheduleTick()
 	}
-	if replica != nil && r.takeoverTime == 0 {
-		r.takeoverTime = r.engine.loop.Now()
-	}
-	config.Epoch, config.Audio = r.config.Epoch, &r.audible
-	u.Initialize(&r.engine.ingest, config, tracks, replica)
+	return r.tracks[id]
 }
 
-func (r *Room) closeUplink(u *ingest.Uplink, memberID protocol.MemberID) {
-	u.Close()
-	for _, source := range ingest.Sources {
-		r.egress.ReleaseTrack(protocol.Track{MemberID: memberID, Source: source})
+func (r *Room) releaseTrack(source *track) {
+	if source.sender == nil && len(source.tiles) == 0 {
+		delete(r.tracks, source.id)
 	}
 }
-
-// PrefetchKeyframes prepares the tiles of a session whose handshake has begun.
-func (r *Room) PrefetchKeyframes(tiles []protocol.Tile) { r.egress.PrefetchKeyframes(tiles) }

@@ -1,12 +1,10 @@
 package forwarder_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -16,15 +14,11 @@ var allSources = protocol.Publishing{Microphone: true, Camera: true, Screen: tru
 
 // addPresenter adds a sender with a camera and a screen.
 func (c *testCall) addPresenter() (camera, screen *testEncoder) {
-	layers := []uplink.Layer{
-		{Width: 960, Height: 540, MaxBitrate: 200 * bwe.Kbps}, {Width: 1920, Height: 1080, MaxBitrate: 1200 * bwe.Kbps},
-	}
+	layers := []uplink.Layer{{Width: 960, Height: 540, MaxBitrate: 200 * bwe.Kbps}, {Width: 1920, Height: 1080, MaxBitrate: 1200 * bwe.Kbps}}
 	camera = c.addSender(uplink.Config{StartBitrate: 5 * bwe.Mbps, Screen: uplink.VideoConfig{Layers: layers}}, goodLink)
 	camera.participant.SetPublishing(allSources)
 	camera.sender.SetPublishing(allSources)
-	screen = &testEncoder{
-		testClient: camera.testClient, source: protocol.SourceScreen, layerCount: len(layers), isSingleTemporalLayer: true,
-	}
+	screen = &testEncoder{testClient: camera.testClient, source: protocol.SourceScreen, layerCount: len(layers), isSingleTemporalLayer: true}
 	c.loop.RunEvery(time.Second/frameRate, func() { screen.encodePicture(c.loop.Now()) })
 	return camera, screen
 }
@@ -46,34 +40,12 @@ func TestScreenIsLimitedOnlyWhileAReceiverIsSlow(t *testing.T) {
 	getLimit := func() int64 { return screen.participant.GetReplica().Encodings.Screen[0].MaxBitrate }
 	call.loop.RunFor(10 * time.Second)
 	receiver.expectLayer(4*time.Second, 0, frameRate-3)
-	if limit := getLimit(); limit < 75_000 || limit > 100_000 {
-		t.Fatalf("limit on 300 kbps: expected 75 to 100 kbps, actual %d bps", limit)
+	if limit := getLimit(); limit < 100_000 || limit > 150_000 {
+		t.Fatalf("limit on 300 kbps: expected 100 to 150 kbps, actual %d bps", limit)
 	}
-	call.loop.RunFor(9 * time.Second)
+	call.loop.RunFor(6 * time.Second)
 	if limit := getLimit(); limit != 0 {
 		t.Fatalf("limit on 5 Mbps: expected none, actual %d bps", limit)
-	}
-}
-
-func TestIdleScreenWithLargeFramesKeepsItsLayerWithoutKeyframes(t *testing.T) {
-	call := newTestCall(t)
-	_, screen := call.addPresenter()
-	receiver := call.addScreenReceiver(screen, goodLink)
-	receiver.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
-		{Track: protocol.Track{MemberID: screen.id, Source: protocol.SourceScreen}, Height: cameraLayers[1].Height},
-	}})
-	call.loop.RunFor(8 * time.Second)
-	screen.pageInterval, screen.pageSizes = 5*frameRate, [...]uint32{80_000, 400_000, 0}
-	requestCount := call.engine.Counters.KeyframeRequests
-	for range 4 {
-		receiver.expectLayer(5*time.Second, 1, 0.2)
-	}
-	// A browser reports picture loss after 3 s without a frame.
-	call.loop.RunFor(1500 * time.Millisecond)
-	receiver.receiver.RequestKeyframes()
-	call.loop.RunFor(time.Second)
-	if actual := call.engine.Counters.KeyframeRequests - requestCount; actual != 0 {
-		t.Errorf("keyframe requests: expected 0, actual %d", actual)
 	}
 }
 
@@ -85,8 +57,7 @@ func TestCameraAndScreenShareOneRequestAndItsLimit(t *testing.T) {
 	}{{false, time.Second, 1}, {true, 1500 * time.Millisecond, 3}} {
 		call := newTestCall(t)
 		camera, screen := call.addPresenter()
-		cameraReceiver, screenReceiver := call.addReceiver(camera.testClient, 180, goodLink, allCapabilities),
-			call.addScreenReceiver(screen, goodLink)
+		cameraReceiver, screenReceiver := call.addReceiver(camera.testClient, 180, goodLink, allCapabilities), call.addScreenReceiver(screen, goodLink)
 		call.loop.RunFor(8 * time.Second)
 		camera.dropsDownlink = func([]byte) bool { return test.isRequestLost }
 		requestCount := call.engine.Counters.KeyframeRequests
@@ -100,35 +71,5 @@ func TestCameraAndScreenShareOneRequestAndItsLimit(t *testing.T) {
 		call.loop.RunFor(2500*time.Millisecond - test.duration)
 		cameraReceiver.expectLayer(500*time.Millisecond, 0, frameRate-5)
 		screenReceiver.expectLayer(500*time.Millisecond, 0, frameRate-5)
-	}
-}
-
-func TestStalledScreenResumesAtItsFirstKeyframe(t *testing.T) {
-	call := newTestCall(t)
-	_, screen := call.addPresenter()
-	receiver := call.addScreenReceiver(screen, goodLink)
-	call.loop.RunFor(8 * time.Second)
-	// This delay makes each keyframe too old for a replay from the cache.
-	screen.interceptRTP = func(data []byte) []byte {
-		data = slices.Clone(data)
-		call.loop.NewTimer(func() { screen.sendPacket(screen.up, data) }).SetAfter(450 * time.Millisecond)
-		return nil
-	}
-	screen.dropsDownlink = func(data []byte) bool {
-		packet, _, _ := rtppacket.ParseRTCP(data)
-		isRequest := packet.Kind == rtppacket.KindPLI || packet.Kind == rtppacket.KindFIR
-		return isRequest && receiver.slots.Tiles[0].Paused != protocol.PauseSender
-	}
-	call.loop.RunFor(3 * time.Second)
-	screen.continueFromReplica(allSources)
-	screen.participant.SetConnected(true)
-	call.loop.RunFor(time.Second)
-	initialCount := screen.keyPictureCount
-	for step := 0; step < 300 && screen.keyPictureCount == initialCount; step++ {
-		call.loop.RunFor(10 * time.Millisecond)
-	}
-	keyframeTime := call.loop.Now()
-	if pictures := receiver.collectPictures(time.Second); len(pictures) == 0 || pictures[0].CaptureTime > keyframeTime {
-		t.Errorf("expected the first keyframe after the stall, actual %d pictures without it", len(pictures))
 	}
 }

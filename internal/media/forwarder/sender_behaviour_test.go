@@ -15,8 +15,7 @@ import (
 func expectAdvancingTimestamps(t *testing.T, pictures []receivedPicture) {
 	t.Helper()
 	for index := 1; index < len(pictures); index++ {
-		if previous, current := pictures[index-1].header.Timestamp,
-			pictures[index].header.Timestamp; int32(current-previous) <= 0 {
+		if previous, current := pictures[index-1].header.Timestamp, pictures[index].header.Timestamp; int32(current-previous) <= 0 {
 			t.Fatalf("timestamp %d of picture %d does not follow %d", current, index, previous)
 		}
 	}
@@ -67,18 +66,15 @@ func TestCountersWrapWithoutEffect(t *testing.T) {
 		}
 		medium.expectLayer(time.Second, 1, frameRate-1)
 		expectAdvancingTimestamps(t, small.pictures)
-		if actual := call.engine.Counters.KeyframeRequests - requestCount; actual != 0 ||
-			small.pliCount+medium.pliCount != 0 {
-			t.Errorf("expected no keyframe request, actual %d by the node and %d by receivers",
-				actual, small.pliCount+medium.pliCount)
+		if actual := call.engine.Counters.KeyframeRequests - requestCount; actual != 0 || small.pliCount+medium.pliCount != 0 {
+			t.Errorf("expected no keyframe request, actual %d by the node and %d by receivers", actual, small.pliCount+medium.pliCount)
 		}
 	})
 }
 
 func TestSingleLayerVP9IsForwardedAsItIs(t *testing.T) {
 	call := newTestCall(t)
-	sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: codec.VP9, Layers: cameraLayers[2:]}},
-		goodLink)
+	sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: codec.VP9, Layers: cameraLayers[2:]}}, goodLink)
 	sender.isSingleTemporalLayer = true
 	call.loop.RunFor(5 * time.Second)
 	large := call.addReceiver(sender.testClient, 720, goodLink, allCapabilities)
@@ -95,24 +91,20 @@ func TestSingleLayerVP9IsForwardedAsItIs(t *testing.T) {
 	}
 
 	audioCount := len(constrained.audioClockErrors)
-	if pictures := constrained.collectPictures(2 * time.Second); len(pictures) != 0 ||
-		constrained.slots.Tiles[0].Paused != protocol.PauseDownlink {
-		t.Errorf("expected a tile paused by the downlink, actual %d pictures and %+v",
-			len(pictures), constrained.slots.Tiles[0])
+	if pictures := constrained.collectPictures(2 * time.Second); len(pictures) != 0 || constrained.slots.Tiles[0].Paused != protocol.PauseDownlink {
+		t.Errorf("expected a tile paused by the downlink, actual %d pictures and %+v", len(pictures), constrained.slots.Tiles[0])
 	}
 	if actual := len(constrained.audioClockErrors) - audioCount; actual < 98 {
 		t.Errorf("expected 100 audio frames in 2 s, actual %d", actual)
 	}
 }
 
-// Nobody requests a keyframe for a track without receivers, so its stream can stay blocked until its 8-bit TL0PICIDX
-// repeats.
+// Nobody requests a keyframe for a track without receivers, so its stream can stay blocked until its 8-bit TL0PICIDX repeats.
 func TestBlockedStreamIsNotContinuedWhenItsCountersWrap(t *testing.T) {
 	const blockTime, wrapPeriod = time.Second, 256 * 4 * time.Second / frameRate
 	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
 		call := newTestCall(t)
-		sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: codec.VP8, Layers: cameraLayers[:1]}},
-			goodLink)
+		sender := call.addSender(uplink.Config{Camera: uplink.VideoConfig{Codec: codec.VP8, Layers: cameraLayers[:1]}}, goodLink)
 		sender.layerCount = 1
 		call.loop.RunFor(blockTime)
 		sender.interceptRTP = func(packet []byte) []byte {

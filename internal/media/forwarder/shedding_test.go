@@ -18,9 +18,7 @@ type busyClock struct {
 
 func (c *testCall) startBusyClock() *busyClock {
 	clock := &busyClock{}
-	c.loop.RunEvery(time.Millisecond, func() {
-		clock.busyTime += time.Duration(clock.utilization * float64(time.Millisecond))
-	})
+	c.loop.RunEvery(time.Millisecond, func() { clock.busyTime += time.Duration(clock.utilization * float64(time.Millisecond)) })
 	c.engine.EnableShedding(func() time.Duration { return clock.busyTime })
 	return clock
 }
@@ -50,10 +48,8 @@ func TestSheddingLowersFrameRateThenLayerThenPausesAndRecovers(t *testing.T) {
 		}
 	}
 	saturateUntil(8)
-	if count := len(receiver.collectPictures(time.Second)); count != 0 ||
-		receiver.slots.Tiles[0].Paused != protocol.PauseOverload {
-		t.Errorf("level 8: expected no picture and the pause reason %q, actual %d and %q",
-			protocol.PauseOverload, count, receiver.slots.Tiles[0].Paused)
+	if count := len(receiver.collectPictures(time.Second)); count != 0 || receiver.slots.Tiles[0].Paused != protocol.PauseOverload {
+		t.Errorf("level 8: expected no picture and the pause reason %q, actual %d and %q", protocol.PauseOverload, count, receiver.slots.Tiles[0].Paused)
 	}
 	clock.utilization = 0.3
 	call.loop.RunFor(12 * time.Second)
@@ -81,16 +77,14 @@ func TestTakeoverRaisesSheddingLevelInAdvance(t *testing.T) {
 		addSessions := func(count int, replica *forwarder.Replica) {
 			for range count {
 				call.members++
-				call.room.AddParticipant(forwarder.ParticipantConfig{MemberID: protocol.MemberID(call.members),
-					Replica: replica}, nodeOutput{})
+				call.room.AddParticipant(forwarder.ParticipantConfig{MemberID: protocol.MemberID(call.members), Replica: replica}, nodeOutput{})
 			}
 		}
 		addSessions(200, nil)
 		call.loop.RunFor(5 * time.Second)
 		addSessions(testCase.inheritedCount, &forwarder.Replica{})
 		if actual := call.engine.UpdateShedding(); actual < testCase.minLevel || actual > testCase.maxLevel {
-			t.Errorf("level after 200 sessions inherit %d: expected %g to %g, actual %.2f",
-				testCase.inheritedCount, testCase.minLevel, testCase.maxLevel, actual)
+			t.Errorf("level after 200 sessions inherit %d: expected %g to %g, actual %.2f", testCase.inheritedCount, testCase.minLevel, testCase.maxLevel, actual)
 		}
 	}
 }

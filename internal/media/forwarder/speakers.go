@@ -1,14 +1,11 @@
 package forwarder
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/media/ingest"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/sliceutil"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -18,51 +15,46 @@ const (
 	// one is silent, and after interruptionTime if louder. Each change may cost keyframes.
 	promotionTime    = 600 * time.Millisecond
 	interruptionTime = 2500 * time.Millisecond
+	// loudnessMargin, in dB, keeps sources of similar loudness from displacing each other.
+	loudnessMargin = 6
 )
 
 // speakerSet tracks who speaks in a room. It damps video decisions only; audio is admitted at once.
 type speakerSet struct {
 	room     *Room
 	timer    *eventloop.Timer
-	sources  []*ingest.Microphone
+	sources  []*microphone
+	dominant protocol.MemberID
 	reported protocol.Speakers
 }
 
-func (s *speakerSet) addSource(source *ingest.Microphone) {
-	if !source.IsListed && !s.room.relay.isFollower {
-		source.IsListed = true
+func (s *speakerSet) addSource(source *microphone) {
+	if !source.isListed && !s.room.relay.isFollower {
+		source.isListed = true
 		s.sources = append(s.sources, source)
 		s.timer.SetNoLaterThan(s.room.engine.loop.Now().RoundUp(speakerInterval))
 	}
 }
 
-func (s *speakerSet) removeSource(source *ingest.Microphone) {
-	source.IsListed = false
-	s.sources = sliceutil.RemoveElement(s.sources, source)
+func (s *speakerSet) removeSource(source *microphone) {
+	source.isListed = false
+	s.sources = removeElement(s.sources, source)
 }
 
 func (s *speakerSet) updateSpeakers() {
 	now := s.room.engine.loop.Now()
-	s.sources = slices.DeleteFunc(s.sources, func(source *ingest.Microphone) bool {
-		source.IsListed = now.Sub(source.SpeechTime) <= ingest.HangoverTime
-		return !source.IsListed
+	s.sources = slices.DeleteFunc(s.sources, func(source *microphone) bool {
+		source.isListed = now.Sub(source.speechTime) <= hangoverTime
+		return !source.isListed
 	})
 	s.updateDominant(now)
 	var storage [profile.AudioSlotCount]protocol.MemberID
 	active := storage[:0]
-	if len(s.sources) > len(storage) {
-		slices.SortStableFunc(s.sources, func(first, second *ingest.Microphone) int {
-			return s.rankSource(second) - s.rankSource(first)
-		})
-		slices.SortFunc(s.sources[:len(storage)], func(first, second *ingest.Microphone) int {
-			return cmp.Or(cmp.Compare(first.SpeechStart, second.SpeechStart), cmp.Compare(first.MemberID, second.MemberID))
-		})
-	}
 	for _, source := range s.sources[:min(len(s.sources), len(storage))] {
-		active = append(active, source.MemberID)
+		active = append(active, source.participant.config.MemberID)
 	}
-	if s.room.egress.Dominant != s.reported.Dominant || !slices.Equal(active, s.reported.Active) {
-		s.reported = protocol.Speakers{Dominant: s.room.egress.Dominant, Active: append([]protocol.MemberID{}, active...)}
+	if s.dominant != s.reported.Dominant || !slices.Equal(active, s.reported.Active) {
+		s.reported = protocol.Speakers{Dominant: s.dominant, Active: append([]protocol.MemberID{}, active...)}
 		s.room.config.HandleSpeakers(s.reported)
 	}
 	if len(s.sources) > 0 {
@@ -70,29 +62,16 @@ func (s *speakerSet) updateSpeakers() {
 	}
 }
 
-// rankSource puts voices above steady noise, and louder sources above quieter ones.
-func (s *speakerSet) rankSource(source *ingest.Microphone) int {
-	rank := source.GetPeakLoudness()
-	if !source.IsSteadyNoise() {
-		rank += ingest.SilentLevel
-	}
-	if slices.Contains(s.reported.Active, source.MemberID) {
-		rank += ingest.LoudnessMargin
-	}
-	return rank
-}
-
 func (s *speakerSet) updateDominant(now eventloop.Time) {
 	requiredTime, bestLoudness := promotionTime, 0.0
 	for _, source := range s.sources {
-		if source.MemberID == s.room.egress.Dominant && !source.IsSteadyNoise() {
-			requiredTime, bestLoudness = interruptionTime, source.Loudness+ingest.LoudnessMargin
+		if source.participant.config.MemberID == s.dominant {
+			requiredTime, bestLoudness = interruptionTime, source.loudness+loudnessMargin
 		}
 	}
 	for _, source := range s.sources {
-		loudness := source.GetLoudness(now)
-		if source.SpeechTime.Sub(source.SpeechStart) >= requiredTime && loudness > bestLoudness && !source.IsSteadyNoise() {
-			s.room.egress.Dominant, bestLoudness = source.MemberID, loudness
+		if loudness := source.getLoudness(now); source.speechTime.Sub(source.speechStart) >= requiredTime && loudness > bestLoudness {
+			s.dominant, bestLoudness = source.participant.config.MemberID, loudness
 		}
 	}
 }

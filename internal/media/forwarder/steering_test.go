@@ -16,8 +16,7 @@ import (
 // startSteeredCall returns a sender on the given uplink, and a receiver that shows it at height.
 func startSteeredCall(t *testing.T, up scenario.Link, height int) (sender *testEncoder, receiver *testClient) {
 	call := newTestCall(t)
-	sender = call.addSender(uplink.Config{StartBitrate: profile.UplinkStartKbps * bwe.Kbps, HasULPFEC: true,
-		HasAudioRED: true}, up)
+	sender = call.addSender(uplink.Config{StartBitrate: profile.UplinkStartKbps * bwe.Kbps, HasULPFEC: true, HasAudioRED: true}, up)
 	return sender, call.addReceiver(sender.testClient, height, goodLink, allCapabilities)
 }
 
@@ -34,9 +33,7 @@ func getLongestStall(pictures []receivedPicture) (longest time.Duration) {
 
 func TestSenderFollowsACollapseAndARecovery(t *testing.T) {
 	up := newLink(0, 0.03)
-	up.Rate = scenario.RateSchedule{
-		{Rate: 5 * bwe.Mbps}, {At: 10 * time.Second, Rate: 300 * bwe.Kbps}, {At: 20 * time.Second, Rate: 5 * bwe.Mbps},
-	}
+	up.Rate = scenario.RateSchedule{{Rate: 5 * bwe.Mbps}, {At: 10 * time.Second, Rate: 300 * bwe.Kbps}, {At: 20 * time.Second, Rate: 5 * bwe.Mbps}}
 	_, receiver := startSteeredCall(t, up, 720)
 	receiver.call.loop.RunFor(7 * time.Second)
 	receiver.expectLayer(2*time.Second, 2, frameRate-5)
@@ -75,10 +72,8 @@ func TestSenderUsesFECOnlyWithRoomForIt(t *testing.T) {
 			}
 			return data
 		}
-		if pictureCount := len(receiver.collectPictures(5 * time.Second)); (fecCount > 0) != expected ||
-			pictureCount < 5*(frameRate-5) {
-			t.Errorf("uplink of %d bps: expected FEC %t, actual %d FEC packets and %d pictures",
-				rate, expected, fecCount, pictureCount)
+		if pictureCount := len(receiver.collectPictures(5 * time.Second)); (fecCount > 0) != expected || pictureCount < 5*(frameRate-5) {
+			t.Errorf("uplink of %d bps: expected FEC %t, actual %d FEC packets and %d pictures", rate, expected, fecCount, pictureCount)
 		}
 	}
 }
@@ -95,8 +90,7 @@ func TestLayersThatNoTileNeedsArePaused(t *testing.T) {
 
 func TestReceiverWithoutFeedbackIsToldOfThePause(t *testing.T) {
 	call := newTestCall(t)
-	receiver := call.addReceiver(call.addSender(uplink.Config{}, goodLink).testClient, 360,
-		newLink(bwe.Mbps, 0), allCapabilities)
+	receiver := call.addReceiver(call.addSender(uplink.Config{}, goodLink).testClient, 360, newLink(bwe.Mbps, 0), allCapabilities)
 	receiver.call.loop.RunFor(5 * time.Second)
 	receiver.dropsRTCP = true
 	receiver.call.loop.RunFor(4 * time.Second)
@@ -109,46 +103,4 @@ func TestReceiverWithoutFeedbackIsToldOfThePause(t *testing.T) {
 	if actual := receiver.slots.Tiles[0].Paused; actual != "" {
 		t.Errorf("expected no pause reason, actual %q", actual)
 	}
-}
-
-func TestSenderThatIgnoresItsLimitsIsShownItsQueue(t *testing.T) {
-	up := newLink(0, 0)
-	up.Rate = scenario.RateSchedule{{Rate: 5 * bwe.Mbps}, {At: 5 * time.Second, Rate: bwe.Mbps}}
-	sender, _ := startSteeredCall(t, up, 720)
-	sender.call.loop.RunEvery(time.Millisecond, func() {
-		sender.sender.SetEncodings(protocol.Encodings{})
-		sender.sender.HandleRTCP(rtppacket.AppendREMB(nil, 1, bwe.MaxEstimate, 1))
-	})
-	sender.call.loop.RunFor(12 * time.Second)
-	if actual := sender.sender.GetEstimate(); actual > bwe.Mbps {
-		t.Errorf("sender's own estimate: expected at most %d, actual %d", bwe.Mbps, actual)
-	}
-}
-
-func TestVerySlowUplinkSendsOnlyFallbackUnlessReceiverLacksIt(t *testing.T) {
-	up := newLink(0, 0.02)
-	up.Rate = scenario.RateSchedule{
-		{Rate: bwe.Mbps}, {At: 5 * time.Second, Rate: 150 * bwe.Kbps}, {At: 20 * time.Second, Rate: bwe.Mbps},
-	}
-	call := newTestCall(t)
-	sender := call.addFallbackSender(up)
-	receiver := call.addReceiver(sender.testClient, 180, goodLink, fallbackCapabilities)
-	expectLowestLayer := func(after time.Duration, expected bool) {
-		t.Helper()
-		call.loop.RunFor(after)
-		if actual := sender.participant.GetReplica().Encodings.Camera[0].IsActive; actual != expected {
-			t.Fatalf("lowest layer active: expected %t, actual %t", expected, actual)
-		}
-	}
-	expectLowestLayer(10*time.Second, false)
-	if age := call.loop.Now().Sub(receiver.fallbackPictures[len(receiver.fallbackPictures)-1].CaptureTime); age >
-		400*time.Millisecond {
-		t.Errorf("age of the latest fallback picture: expected at most 400ms, actual %v", age)
-	}
-	plainReceiver := call.addReceiver(sender.testClient, 180, goodLink, allCapabilities)
-	expectLowestLayer(time.Second, true)
-	plainReceiver.participant.SetSubscription(protocol.Subscription{})
-	expectLowestLayer(4*time.Second, false)
-	expectLowestLayer(9*time.Second, true)
-	receiver.expectLayer(2*time.Second, 0, frameRate-5)
 }

@@ -1,7 +1,6 @@
 package forwarder_test
 
 import (
-	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -18,8 +18,7 @@ func TestOfflineSenderIsPausedAndMarkedInItsReplica(t *testing.T) {
 	expectState := func(after time.Duration, isOffline bool, reason protocol.PauseReason) {
 		t.Helper()
 		receiver.call.loop.RunFor(after)
-		if actual, paused := sender.participant.GetReplica().IsOffline,
-			receiver.slots.Tiles[0].Paused; actual != isOffline || paused != reason {
+		if actual, paused := sender.participant.GetReplica().IsOffline, receiver.slots.Tiles[0].Paused; actual != isOffline || paused != reason {
 			t.Fatalf("expected offline %t and pause %q, actual %t and %q", isOffline, reason, actual, paused)
 		}
 	}
@@ -36,8 +35,7 @@ func TestSenderNamesItsVideoUntilTheBindingCanBeReplicated(t *testing.T) {
 	var namedTime time.Duration
 	sender.interceptRTP = func(data []byte) []byte {
 		var packet rtppacket.Packet
-		if packet.Parse(data) == nil && packet.PayloadType != profile.PayloadTypeOpus &&
-			packet.HasExtension(profile.ExtensionRID) {
+		if packet.Parse(data) == nil && packet.PayloadType != profile.PayloadTypeOpus && packet.HasExtension(profile.ExtensionRID) {
 			namedTime = receiver.call.loop.Now().Sub(testStartTime)
 		}
 		return data
@@ -58,8 +56,7 @@ func TestSteeredSenderRestoresItsLowestLayerFirst(t *testing.T) {
 	sender.continueFromReplica(protocol.Publishing{Microphone: true, Camera: true})
 	requestCount := call.engine.Counters.KeyframeRequests
 	call.loop.RunFor(25 * time.Millisecond)
-	if call.engine.Counters.KeyframeRequests != requestCount+1 ||
-		sender.participant.GetReplica().Encodings.Camera[1].IsActive {
+	if call.engine.Counters.KeyframeRequests != requestCount+1 || sender.participant.GetReplica().Encodings.Camera[1].IsActive {
 		t.Fatalf("expected one keyframe request and one layer before the connection, actual %d requests and %+v",
 			call.engine.Counters.KeyframeRequests-requestCount, sender.participant.GetReplica().Encodings.Camera)
 	}
@@ -68,32 +65,12 @@ func TestSteeredSenderRestoresItsLowestLayerFirst(t *testing.T) {
 	receiver.expectLayer(time.Second, 1, frameRate-5)
 }
 
-func TestAudioFollowsTheNominationWithoutWaitingForItsResponse(t *testing.T) {
-	sender, receiver := startSteeredCall(t, goodLink, 180)
-	receiver.call.loop.RunFor(2 * time.Second)
-	receiver.continueFromReplica(protocol.Publishing{})
-	packetCount := 0
-	receiver.dropsDownlink = func(data []byte) bool {
-		var packet rtppacket.Packet
-		if packet.Parse(data) == nil && packet.SSRC == testEpoch.GetAudioSSRC(0) {
-			packetCount++
-		}
-		return true
-	}
-	sender.call.loop.RunFor(100 * time.Millisecond)
-	if packetCount < 4 {
-		t.Errorf("audio packets before the connection: expected at least 4, actual %d", packetCount)
-	}
-}
-
 // continueFromReplica replaces the client's session as a new owner would, up to the nomination.
 func (c *testClient) continueFromReplica(publishing protocol.Publishing) {
 	replica := c.participant.GetReplica()
 	c.participant.Remove()
 	c.participant = c.call.room.AddParticipant(forwarder.ParticipantConfig{
-		MemberID: c.id, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true},
-		PacketOverhead: packetOverhead, Replica: &replica, VideoSlots: testSlotCount,
-		Capabilities: profile.Capabilities{HasFallback: len(replica.FallbackUplinks) > 0},
+		MemberID: c.id, Rights: protocol.Rights{CanPublish: true}, PacketOverhead: packetOverhead, Replica: &replica,
 	}, nodeOutput{c})
 	c.participant.SetPublishing(publishing)
 	c.participant.HandleNomination()
@@ -119,8 +96,7 @@ func TestLostStartOfFirstKeyframeIsRepairedOnUplink(t *testing.T) {
 	sender.participant.SetConnected(true)
 	call.loop.RunFor(100 * time.Millisecond)
 	pictures := receiver.collectPictures(200 * time.Millisecond)
-	requestCount = call.engine.Counters.KeyframeRequests - requestCount
-	if len(pictures) == 0 || requestCount != 1 {
+	if requestCount = call.engine.Counters.KeyframeRequests - requestCount; len(pictures) == 0 || requestCount != 1 {
 		t.Fatalf("expected pictures after 1 request, actual %d pictures after %d", len(pictures), requestCount)
 	}
 }
@@ -138,147 +114,46 @@ func TestKeyframeThatNoFeedbackCoversIsResent(t *testing.T) {
 		return true
 	}
 	keyPictureCount := sender.keyPictureCount
-	if pictures := receiver.collectPictures(400 * time.Millisecond); len(pictures) == 0 ||
-		sender.keyPictureCount != keyPictureCount+1 {
-		t.Fatalf("expected pictures from 1 keyframe, actual %d pictures from %d",
-			len(pictures), sender.keyPictureCount-keyPictureCount)
+	if pictures := receiver.collectPictures(400 * time.Millisecond); len(pictures) == 0 || sender.keyPictureCount != keyPictureCount+1 {
+		t.Fatalf("expected pictures from 1 keyframe, actual %d pictures from %d", len(pictures), sender.keyPictureCount-keyPictureCount)
 	}
 }
 
 func TestKeyframeThatBrowserDiscardsAfterTakeoverIsRepeatedFromCache(t *testing.T) {
-	call := newTestCall(t)
-	sender := call.addFallbackSender(goodLink)
-	previous := call.addReceiver(sender.testClient, 180, newLink(5*bwe.Mbps, 0.03), fallbackCapabilities)
-	call.loop.RunFor(3 * time.Second)
+	sender, previous := startSteeredCall(t, goodLink, 180)
+	call := sender.call
+	call.loop.RunFor(5 * time.Second)
 	replica := previous.participant.GetReplica()
-	receiver := call.addClient(clientConfig{
-		capabilities: fallbackCapabilities, up: goodLink, down: goodLink, replica: &replica,
-	})
+	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
 	receiver.subscribe(sender.testClient, 180)
 	call.loop.RunFor(600 * time.Millisecond)
 	requestCount := call.engine.Counters.KeyframeRequests
-	receiver.participant.HandleRTCP(rtppacket.AppendPLI(nil, 1,
-		testEpoch.GetVideoSSRC(receiver.slots.Tiles[0].FallbackSlot)))
-	start := len(receiver.fallbackPictures)
-	call.loop.RunFor(200 * time.Millisecond)
-	hasKeyframe := slices.ContainsFunc(receiver.fallbackPictures[start:], func(p receivedPicture) bool {
-		return p.header.IsKeyframe
-	})
-	requestCount = call.engine.Counters.KeyframeRequests - requestCount
-	if !hasKeyframe || requestCount != 0 {
-		t.Fatalf("expected a keyframe and no request to the sender, actual keyframe %t and %d requests",
-			hasKeyframe, requestCount)
-	}
-	call.loop.RunFor(2 * time.Second)
-	receiver.expectLayer(time.Second, 0, frameRate-10)
-}
-
-// A client without a fallback stream shows every frame, so a replay from the cache would take it back in time.
-func TestSharpKeyframeThatBrowserDiscardsAfterTakeoverIsReplacedByALaterOne(t *testing.T) {
-	sender, previous := startSteeredCall(t, goodLink, 180)
-	call := sender.call
-	call.loop.RunFor(5 * time.Second)
-	replica := previous.participant.GetReplica()
-	receiver := call.addClient(clientConfig{
-		capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica,
-	})
-	receiver.subscribe(sender.testClient, 180)
-	shown := receiver.collectPictures(600 * time.Millisecond)
-	lastTimestamp, initialCount := shown[len(shown)-1].header.Timestamp, call.engine.Counters.KeyframeRequests
 	receiver.participant.HandleRTCP(rtppacket.AppendPLI(nil, 1, testEpoch.GetVideoSSRC(receiver.slots.Tiles[0].Slot)))
-	hasKeyframe := false
-	for _, picture := range receiver.collectPictures(200 * time.Millisecond) {
-		hasKeyframe = hasKeyframe || picture.header.IsKeyframe
-		if int32(picture.header.Timestamp-lastTimestamp) <= 0 {
-			t.Fatalf("a picture has timestamp %d, expected one after %d", picture.header.Timestamp, lastTimestamp)
-		}
-	}
-	if requestCount := call.engine.Counters.KeyframeRequests - initialCount; !hasKeyframe || requestCount != 1 {
-		t.Fatalf("expected a keyframe and 1 request, actual keyframe %t and %d requests", hasKeyframe, requestCount)
+	hasKeyframe := slices.ContainsFunc(receiver.collectPictures(200*time.Millisecond), func(p receivedPicture) bool { return p.header.IsKeyframe })
+	if requestCount = call.engine.Counters.KeyframeRequests - requestCount; !hasKeyframe || requestCount != 0 {
+		t.Fatalf("expected a keyframe and no request to the sender, actual keyframe %t and %d requests", hasKeyframe, requestCount)
 	}
 	receiver.expectLayer(time.Second, 0, frameRate-10)
 }
 
-// A browser that is short of CPU applies the new owner's offer late, and so may discard several keyframes.
-func TestRepeatedPictureLossAfterTakeoverGetsAKeyframeBeforeTheDeadline(t *testing.T) {
-	sender, previous := startSteeredCall(t, goodLink, 180)
-	call := sender.call
-	call.loop.RunFor(5 * time.Second)
-	receiver := call.addClient(clientConfig{
-		capabilities: allCapabilities, up: goodLink, down: goodLink, replica: new(previous.participant.GetReplica()),
-	})
-	receiver.subscribe(sender.testClient, 180)
-	// These requests use up the sender's limit.
-	for range 8 {
-		call.loop.RunFor(200 * time.Millisecond)
-		receiver.participant.HandleRTCP(rtppacket.AppendPLI(nil, 1, testEpoch.GetVideoSSRC(receiver.slots.Tiles[0].Slot)))
-	}
-	isKeyframe := func(picture receivedPicture) bool { return picture.header.IsKeyframe }
-	if !slices.ContainsFunc(receiver.collectPictures(900*time.Millisecond), isKeyframe) {
-		t.Error("no keyframe arrived between 1.6 and 2.5 s after the takeover")
-	}
-}
-
-// Two owners that start from one replica use the same transport sequence numbers. The second then gets reports with
-// the arrival times of the first one's packets, after which its own seem to have queued.
-func TestVideoContinuesAfterFeedbackWithTooEarlyArrivalTimes(t *testing.T) {
-	// The reference time is a 24-bit count of 64 ms units.
-	const referenceTimeOffset, referenceTimeStep = 4, 16
-	sender, receiver := startSteeredCall(t, goodLink, 180)
-	sender.call.loop.RunFor(2 * time.Second)
-	receiver.up = sender.call.newLink(goodLink, receiver.participant.HandleRTP, func(compound []byte) {
-		for remaining := compound; len(remaining) > 0; {
-			packet, rest, err := rtppacket.ParseRTCP(remaining)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if packet.Kind == rtppacket.KindTransportFeedback {
-				field := packet.Body[referenceTimeOffset:]
-				binary.BigEndian.PutUint32(field, binary.BigEndian.Uint32(field)+referenceTimeStep<<8)
-			}
-			remaining = rest
-		}
-		receiver.participant.HandleRTCP(compound)
-	})
-	sender.call.loop.RunFor(500 * time.Millisecond)
-	if pictureCount := len(receiver.collectPictures(2 * time.Second)); pictureCount < 55 {
-		t.Errorf("pictures in 2 s after a step of 1,024 ms: expected at least 55, actual %d", pictureCount)
-	}
-}
-
-func TestLostFirstKeyframeOfFallbackStreamIsRepairedAndHidden(t *testing.T) {
+func TestTileThatTheEgressLimitPausesGetsSnapshots(t *testing.T) {
 	call := newTestCall(t)
-	sender := call.addFallbackSender(goodLink)
-	receiver := call.addReceiver(sender.testClient, 720, newLink(bwe.Mbps, 0), fallbackCapabilities)
+	first, second := call.addSender(uplink.Config{}, goodLink), call.addSender(uplink.Config{}, goodLink)
+	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink})
+	receiver.ignoresReferences = true
+	receiver.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
+		{Track: protocol.Track{MemberID: first.id, Source: protocol.SourceCamera}, Height: 180},
+		{Track: protocol.Track{MemberID: second.id, Source: protocol.SourceCamera}, Height: 180},
+	}})
+	call.loop.RunEvery(100*time.Millisecond, func() { call.engine.SetEgressLimit(480 * bwe.Kbps) })
 	call.loop.RunFor(5 * time.Second)
-	fallbackSSRC, dropCount := sender.participant.GetReplica().FallbackUplinks[0].SSRC, 0
-	sender.interceptRTP = func(data []byte) []byte {
-		if binary.BigEndian.Uint32(data[8:]) != fallbackSSRC {
-			return data
-		}
-		dropCount++
-		return nil
+	pictures := receiver.collectPictures(6 * time.Second)
+	index := slices.IndexFunc(receiver.slots.Tiles, func(state protocol.TileState) bool { return state.Paused == protocol.PauseOverload })
+	if index < 0 {
+		t.Fatalf("expected a paused tile, actual %+v", receiver.slots)
 	}
-	// The next fallback picture is captured 5 ms after the takeover.
-	call.loop.RunFor(95 * time.Millisecond)
-	sender.dropsDownlink = func(data []byte) bool {
-		packet, _, _ := rtppacket.ParseRTCP(data)
-		return packet.Kind == rtppacket.KindPLI || packet.Kind == rtppacket.KindFIR
-	}
-	receiver.participant.SetSubscription(protocol.Subscription{})
-	sender.continueFromReplica(protocol.Publishing{Microphone: true, Camera: true})
-	sender.participant.SetConnected(true)
-	receiver.subscribe(sender.testClient, 720)
-	sender.sender.RefreshFallback()
-	for dropCount = 0; dropCount == 0; {
-		call.loop.RunFor(time.Millisecond)
-	}
-	sender.interceptRTP = nil
-	start := len(receiver.fallbackPictures)
-	call.loop.RunFor(time.Second)
-	pictures := receiver.fallbackPictures[start:]
-	isHidden := func(picture receivedPicture) bool { return picture.header.Timestamp&profile.HiddenTimestampBit != 0 }
-	if len(pictures) < 2 || !isHidden(pictures[0]) || isHidden(pictures[len(pictures)-1]) {
-		t.Fatalf("expected a hidden keyframe and then a visible picture, actual %d pictures", len(pictures))
+	pictures = slices.DeleteFunc(slices.Clone(pictures), func(picture receivedPicture) bool { return picture.header.Slot != receiver.slots.Tiles[index].Slot })
+	if len(pictures) < 3 || slices.ContainsFunc(pictures, func(picture receivedPicture) bool { return !picture.IsKeyframe }) {
+		t.Fatalf("expected at least 3 keyframes and no other frame in 6 s, actual %d pictures", len(pictures))
 	}
 }

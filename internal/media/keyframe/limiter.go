@@ -3,7 +3,7 @@ package keyframe
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // A sender gets at most burstLimit requests in any burstWindow, retries included.
@@ -62,9 +62,4 @@ func (l *Limiter) getFreeTime(spareCount int) eventloop.Time {
 func (l *Limiter) HandleRequestSent(now eventloop.Time) {
 	copy(l.requestTimes[:], l.requestTimes[1:])
 	l.requestTimes[burstLimit-1] = now
-}
-
-// IsShared reports whether a takeover or a stall is so recent that another node may have sent requests.
-func (l *Limiter) IsShared(now eventloop.Time) bool {
-	return now.Sub(max(l.takeoverTime, l.stallTime)) < burstWindow
 }

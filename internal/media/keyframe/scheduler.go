@@ -5,7 +5,7 @@ package keyframe
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // Urgency is the reason for a keyframe. A higher value is served sooner.
@@ -28,8 +28,8 @@ const (
 	// minSpacing exceeds the 300 ms within which Chromium discards a second request.
 	minSpacing = 330 * time.Millisecond
 	// recoveryCredit is the budget that may be borrowed: at the usual interval, three
-	// keyframes follow each other closely before the sustained rate applies. More shortens stalls after coincident
-	// failures and costs every other receiver of the source.
+	// keyframes follow each other closely before the sustained rate applies. More shortens stalls after coincident failures
+	// and costs every other receiver of the source.
 	recoveryCredit = 2600 * time.Millisecond
 )
 

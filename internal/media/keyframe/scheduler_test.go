@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const startTime = eventloop.Time(time.Hour)
@@ -36,8 +36,7 @@ func TestSchedulerLimitsRequests(t *testing.T) {
 			t.Errorf("%+v: actual count %d", test, len(times))
 		}
 		for index := 1; index < len(times); index++ {
-			if times[index].Sub(times[index-1]) <= 300*time.Millisecond ||
-				index >= 3 && times[index].Sub(times[index-3]) <= 3*time.Second {
+			if times[index].Sub(times[index-1]) <= 300*time.Millisecond || index >= 3 && times[index].Sub(times[index-3]) <= 3*time.Second {
 				t.Errorf("%+v: request %d at %v follows too closely", test, index, times[index].Sub(startTime))
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 func atMillis(millis int) eventloop.Time {
@@ -13,9 +13,7 @@ func atMillis(millis int) eventloop.Time {
 }
 
 func newTestGenerator() *Generator {
-	return &Generator{
-		Config: Config{RetryInterval: 100 * time.Millisecond, MaxRequestCount: 3, MaxAge: time.Second, MaxMissingCount: 10},
-	}
+	return &Generator{Config: Config{RetryInterval: 100 * time.Millisecond, MaxRequestCount: 3, MaxAge: time.Second, MaxMissingCount: 10}}
 }
 
 func TestHandlePacketClassifiesArrivals(t *testing.T) {
@@ -23,10 +21,7 @@ func TestHandlePacketClassifiesArrivals(t *testing.T) {
 	for _, step := range []struct {
 		sequence int64
 		expected Outcome
-	}{
-		{100, InOrder}, {101, InOrder}, {104, AfterGap}, {102, Repaired}, {102, Old}, {115, Overflow},
-		{103, Old}, {116, InOrder},
-	} {
+	}{{100, InOrder}, {101, InOrder}, {104, AfterGap}, {102, Repaired}, {102, Old}, {115, Overflow}, {103, Old}, {116, InOrder}} {
 		if actual := generator.HandlePacket(0, step.sequence); actual != step.expected {
 			t.Errorf("HandlePacket(%d): expected %d, actual %d", step.sequence, step.expected, actual)
 		}

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -18,9 +18,6 @@ const (
 	binCount    = int(Window/binDuration) + 1
 	// floorAllowance is in bytes per second.
 	floorAllowance = tolerance * float64(bwe.MinEstimate) / 8
-	// transitReserve is the bytes that every window leaves unused. A varying delay between the node and the
-	// link shifts packets into a later window, and at a low estimate the tolerance covers only 400 bytes.
-	transitReserve = 1200
 )
 
 // Limiter enforces the bitrate promise: in every Window, sent bytes stay within
@@ -57,7 +54,7 @@ func (l *Limiter) Charge(now eventloop.Time, size int) {
 func (l *Limiter) GetHeadroom(now eventloop.Time) int {
 	l.advanceLevel(now)
 	minimum := min(l.closedMinimum, l.binMinimum[l.bin%int64(binCount)])
-	return int(minimum + floorAllowance*Window.Seconds() - transitReserve - l.level)
+	return int(minimum + floorAllowance*Window.Seconds() - l.level)
 }
 
 // GetDelay returns the time after which deficit more bytes of headroom may exist.

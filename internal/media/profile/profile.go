@@ -28,9 +28,6 @@ const (
 	VideoClockRate = 90000
 )
 
-// HiddenTimestampBit is set in the RTP timestamp of a forwarded video frame that must be decoded but not shown.
-const HiddenTimestampBit = 1
-
 // Header extension IDs. MID, RID, repaired RID and audio level are offered on
 // the uplink only; playout delay and estimate on the downlink only.
 const (
@@ -63,7 +60,7 @@ const EstimateURI = "urn:steadycall:rtp-hdrext:estimate"
 const EstimateUnit = 1000
 
 // The m-lines, in order, are the microphone, camera and screen uplinks, then
-// AudioSlotCount audio slots, then those of the Layout. A MID is the m-line index
+// AudioSlotCount audio slots, then the video slots. A MID is the m-line index
 // in decimal. Audio slot i and video slot i share an msid stream, so a browser
 // synchronizes them. A RID is the simulcast layer index in decimal, lowest first.
 const (
@@ -86,19 +83,13 @@ func FormatMID(index int) string { return strconv.Itoa(index) }
 // It is also the value of the ICE NOMINATION attribute.
 type Epoch uint32
 
-const (
-	ssrcsPerEpoch    = 128
-	beaconSSRCOffset = 15
-)
+const ssrcsPerEpoch = 128
 
 // GetRTCPSSRC returns the sender SSRC of the epoch's feedback packets.
 func (e Epoch) GetRTCPSSRC() uint32 { return 1<<28 + uint32(e)*ssrcsPerEpoch }
 
 // GetAudioSSRC returns the SSRC of an audio slot.
 func (e Epoch) GetAudioSSRC(slot int) uint32 { return e.GetRTCPSSRC() + 1 + uint32(slot) }
-
-// GetBeaconSSRC returns the SSRC of the beacon.
-func (e Epoch) GetBeaconSSRC() uint32 { return e.GetRTCPSSRC() + beaconSSRCOffset }
 
 // GetVideoSSRC returns the SSRC of a video slot.
 func (e Epoch) GetVideoSSRC(slot int) uint32 { return e.GetRTCPSSRC() + 16 + 2*uint32(slot) }
@@ -115,7 +106,6 @@ const (
 	StreamAudio
 	StreamVideo
 	StreamRTX
-	StreamBeacon
 )
 
 // ParseSSRC inverts the Epoch's SSRC functions. The caller checks epoch and slot.
@@ -124,8 +114,6 @@ func ParseSSRC(ssrc uint32) (epoch Epoch, kind StreamKind, slot int) {
 	switch offset := int(ssrc % ssrcsPerEpoch); {
 	case offset == 0:
 		return epoch, StreamRTCP, 0
-	case offset == beaconSSRCOffset:
-		return epoch, StreamBeacon, 0
 	case offset < 16:
 		return epoch, StreamAudio, offset - 1
 	default:
@@ -143,10 +131,6 @@ type Capabilities struct {
 	HasEstimate     bool
 	HasVP9          bool
 	HasH264         bool
-	// HasFallback and HasBeacon mean that the session's Layout is extended.
-	// They follow from the protocol version of the join, not from the answer.
-	HasFallback bool
-	HasBeacon   bool
 	// IsDTLSPassive means that the client is the DTLS server.
 	IsDTLSPassive bool
 }

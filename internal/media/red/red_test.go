@@ -33,8 +33,7 @@ func FuzzParseBlocks(f *testing.F) {
 			return
 		}
 		primary := blocks[len(blocks)-1]
-		if actual := append(AppendPrefix(nil, primary.PayloadType, blocks[:len(blocks)-1]...),
-			primary.Data...); !bytes.Equal(actual, payload) {
+		if actual := append(AppendPrefix(nil, primary.PayloadType, blocks[:len(blocks)-1]...), primary.Data...); !bytes.Equal(actual, payload) {
 			t.Fatalf("expected %x, actual %x", payload, actual)
 		}
 	})

@@ -14,9 +14,8 @@ import (
 func newFullHeader(descriptorSize int) Header {
 	return Header{
 		SSRC: 1, Timestamp: 2, CSRC: 3, HasCSRC: true, Sequence: 4, PayloadType: 96, Marker: true, PaddingSize: 5,
-		Extensions: 0b11_1111_1110, TransportSequence: 6, Estimate: 7, SendTimeMillis: 8, MinPlayoutDelay: 9,
-		MaxPlayoutDelay: 4095,
-		AudioLevel:      127, IsVoice: true, MID: 12, RID: 0, RepairedRID: 2, AbsoluteSendTime: 0xabcdef,
+		Extensions: 0b11_1111_1110, TransportSequence: 6, Estimate: 7, SendTimeMillis: 8, MinPlayoutDelay: 9, MaxPlayoutDelay: 4095,
+		AudioLevel: 127, IsVoice: true, MID: 12, RID: 0, RepairedRID: 2, AbsoluteSendTime: 0xabcdef,
 		DependencyDescriptor: bytes.Repeat([]byte{7}, descriptorSize),
 	}
 }
@@ -47,8 +46,7 @@ func TestHeaderMatchesPionInBothExtensionFormats(t *testing.T) {
 		}
 		data, err := reference.Marshal()
 		var actual Packet
-		err = errors.Join(err, actual.Parse(data))
-		if err != nil {
+		if err = errors.Join(err, actual.Parse(data)); err != nil {
 			t.Fatal(err)
 		}
 		if !reflect.DeepEqual(actual.Header, header) || string(actual.Payload) != "payload" {
@@ -76,8 +74,7 @@ func TestParseRejectsMalformedPackets(t *testing.T) {
 func TestPacketPathDoesNotAllocate(t *testing.T) {
 	header, buffer := newFullHeader(3), make([]byte, 0, 1500)
 	var packet Packet
-	if count := testing.AllocsPerRun(10,
-		func() { _ = packet.Parse(AppendPadding(header.Append(buffer), 5)) }); count != 0 {
+	if count := testing.AllocsPerRun(10, func() { _ = packet.Parse(AppendPadding(header.Append(buffer), 5)) }); count != 0 {
 		t.Errorf("expected 0 allocations, actual %v", count)
 	}
 }
@@ -109,8 +106,7 @@ func FuzzPacket(f *testing.F) {
 			t.Fatal(err)
 		}
 		if parsed.Extensions != reparsed.Extensions || parsed.TransportSequence != reparsed.TransportSequence ||
-			!bytes.Equal(parsed.DependencyDescriptor, reparsed.DependencyDescriptor) ||
-			!bytes.Equal(parsed.Payload, reparsed.Payload) {
+			!bytes.Equal(parsed.DependencyDescriptor, reparsed.DependencyDescriptor) || !bytes.Equal(parsed.Payload, reparsed.Payload) {
 			t.Fatalf("expected %+v, actual %+v", parsed, reparsed)
 		}
 	})

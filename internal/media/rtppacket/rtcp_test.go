@@ -8,8 +8,8 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const testTime = eventloop.Time(1_800_000_000*time.Second + 123456789)
@@ -17,9 +17,7 @@ const testTime = eventloop.Time(1_800_000_000*time.Second + 123456789)
 var (
 	testSequences = []uint16{65530, 65535, 0, 10, 11, 500}
 	testInfo      = SenderInfo{NTPTime: 1 << 40, Timestamp: 3, PacketCount: 4, OctetCount: 5}
-	testBlock     = ReportBlock{
-		SSRC: 2, FractionLost: 3, TotalLost: 4, HighestSequence: 5, Jitter: 6, LastSenderReport: 7, DelaySinceSenderReport: 8,
-	}
+	testBlock     = ReportBlock{SSRC: 2, FractionLost: 3, TotalLost: 4, HighestSequence: 5, Jitter: 6, LastSenderReport: 7, DelaySinceSenderReport: 8}
 )
 
 func buildCompound() []byte {
@@ -44,8 +42,7 @@ func TestRTCPMatchesPion(t *testing.T) {
 	packets := map[RTCPKind]*RTCP{}
 	for rest := expected; len(rest) > 0; {
 		var packet RTCP
-		packet, rest, err = ParseRTCP(rest)
-		if err != nil {
+		if packet, rest, err = ParseRTCP(rest); err != nil {
 			t.Fatal(err)
 		}
 		packets[packet.Kind] = &packet
@@ -82,16 +79,14 @@ func TestReceiveStatsReportsLossAndRTT(t *testing.T) {
 	if block.TotalLost != 4 || block.FractionLost != 127 || block.HighestSequence != 1<<16+5 {
 		t.Errorf("expected 4 of 8 packets lost up to 65541, actual %+v", block)
 	}
-	if rtt, isValid := block.GetRTT(testTime.Add(1040 * time.Millisecond)); !isValid ||
-		rtt.Round(time.Millisecond) != 80*time.Millisecond {
+	if rtt, isValid := block.GetRTT(testTime.Add(1040 * time.Millisecond)); !isValid || rtt.Round(time.Millisecond) != 80*time.Millisecond {
 		t.Errorf("expected RTT 80ms, actual %v", rtt)
 	}
 	for range 5 {
 		stats.HandlePacket(testTime, 2, 0, 90000)
 	}
 	packet, _, _ := ParseRTCP(AppendReceiverReport(nil, 1, []ReportBlock{stats.BuildReportBlock(testTime, 1)}))
-	block = packet.GetReportBlock(0)
-	if block.TotalLost != -1 || block.FractionLost != 0 {
+	if block = packet.GetReportBlock(0); block.TotalLost != -1 || block.FractionLost != 0 {
 		t.Errorf("expected duplicates to lower TotalLost to -1, actual %+v", block)
 	}
 }
@@ -128,8 +123,7 @@ func FuzzRTCP(f *testing.F) {
 }
 
 func TestFIRMatchesPion(t *testing.T) {
-	expected, err := (&rtcp.FullIntraRequest{SenderSSRC: 1,
-		FIR: []rtcp.FIREntry{{SSRC: 8, SequenceNumber: 5}, {SSRC: 9, SequenceNumber: 5}}}).Marshal()
+	expected, err := (&rtcp.FullIntraRequest{SenderSSRC: 1, FIR: []rtcp.FIREntry{{SSRC: 8, SequenceNumber: 5}, {SSRC: 9, SequenceNumber: 5}}}).Marshal()
 	if actual := AppendFIR(nil, 1, 5, 8, 9); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("expected %x, actual %x, error %v", expected, actual, err)
 	}

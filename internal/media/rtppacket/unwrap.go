@@ -15,9 +15,6 @@ func unwrapBits(reference int64, value uint32, bitCount int) int64 {
 // use. Results are positive, and their low bits equal the input.
 type Unwrapper struct{ highest int64 }
 
-// NewUnwrapper returns a copy of the Unwrapper whose GetHighest returned highest.
-func NewUnwrapper(highest int64) Unwrapper { return Unwrapper{highest} }
-
 // UnwrapSequence unwraps a 16-bit counter.
 func (u *Unwrapper) UnwrapSequence(sequence uint16) int64 { return u.Unwrap(uint32(sequence), 16) }
 

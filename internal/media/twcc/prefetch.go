@@ -3,7 +3,7 @@ package twcc
 import (
 	"unsafe"
 
-	"github.com/curvato/steadycall/internal/platform/prefetch"
+	"github.com/curvato/steadycall/internal/prefetch"
 )
 
 // PrefetchNext prefetches the entries of the next count packets.
@@ -12,7 +12,6 @@ func (h *History) PrefetchNext(count int) { prefetch.Ring(h.packets, h.next, int
 // PrefetchInFlight prefetches the entries that the next feedback is expected to report.
 func (h *History) PrefetchInFlight() {
 	prefetch.Ring(h.packets, h.flightStart, h.next-h.flightStart)
-	prefetch.Slice(h.results)
 }
 
 // GetFlightStart returns the unwrapped number of the oldest packet in flight.

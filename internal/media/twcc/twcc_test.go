@@ -7,9 +7,9 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -54,8 +54,7 @@ func TestFeedbackReportsEachPacketOnceWithItsArrival(t *testing.T) {
 		}
 		results := exchangeFeedback(t, &recorder, history)
 		if len(results) != count || history.GetBytesInFlight() != 0 {
-			t.Fatalf("expected %d results and 0 bytes in flight, actual %d and %d",
-				count, len(results), history.GetBytesInFlight())
+			t.Fatalf("expected %d results and 0 bytes in flight, actual %d and %d", count, len(results), history.GetBytesInFlight())
 		}
 		for _, result := range results {
 			arrival, isReceived := arrivals[result.Sequence]
@@ -83,8 +82,7 @@ func TestLostFeedbackReleasesPacketsWithoutResults(t *testing.T) {
 	}
 	results := exchangeFeedback(t, &recorder, history)
 	if len(results) != 2 || results[0].Sequence != 4 || history.GetBytesInFlight() != packetSize {
-		t.Errorf("expected results for 4 and 5 and one packet in flight, actual %+v and %d bytes",
-			results, history.GetBytesInFlight())
+		t.Errorf("expected results for 4 and 5 and one packet in flight, actual %+v and %d bytes", results, history.GetBytesInFlight())
 	}
 }
 
@@ -96,8 +94,7 @@ func TestReorderedPacketIsNotReturnedTwice(t *testing.T) {
 	}
 	recorder.HandlePacket(startTime, 3)
 	recorder.HandlePacket(startTime.Add(time.Millisecond), 1)
-	if results := exchangeFeedback(t, &recorder, history); len(results) != 3 ||
-		results[0].ArrivalTime-results[2].ArrivalTime != time.Millisecond {
+	if results := exchangeFeedback(t, &recorder, history); len(results) != 3 || results[0].ArrivalTime-results[2].ArrivalTime != time.Millisecond {
 		t.Fatalf("expected packet 1 to arrive 1ms after packet 3, actual %+v", results)
 	}
 	recorder.HandlePacket(startTime.Add(2*time.Millisecond), 2)
@@ -147,10 +144,8 @@ func FuzzHistory(f *testing.F) {
 			}
 			remainingCount = 300 - int(result.Sequence)
 		}
-		if repeated, _ := history.HandleFeedback(body); len(repeated) != 0 ||
-			history.GetBytesInFlight() != remainingCount*packetSize {
-			t.Fatalf("%d repeated results, %d bytes in flight for %d packets",
-				len(repeated), history.GetBytesInFlight(), remainingCount)
+		if repeated, _ := history.HandleFeedback(body); len(repeated) != 0 || history.GetBytesInFlight() != remainingCount*packetSize {
+			t.Fatalf("%d repeated results, %d bytes in flight for %d packets", len(repeated), history.GetBytesInFlight(), remainingCount)
 		}
 	})
 }

@@ -162,8 +162,7 @@ func (b *frameBuffer) findReferences(frame *frame) resolution {
 
 // findVP9References converts the explicit references of flexible mode to IDs.
 func (b *frameBuffer) findVP9References(frame *frame) {
-	frame.id = b.vp9PictureIDs.Unwrap(uint32(frame.pictureID), vp9.PictureIDBits)*maxSpatialLayers +
-		int64(frame.spatialLayer)
+	frame.id = b.vp9PictureIDs.Unwrap(uint32(frame.pictureID), vp9.PictureIDBits)*maxSpatialLayers + int64(frame.spatialLayer)
 	for _, difference := range frame.referenceDiffs {
 		if difference != 0 {
 			frame.references = append(frame.references, frame.id-int64(difference)*maxSpatialLayers)
@@ -204,13 +203,8 @@ func (b *frameBuffer) deliverFrame(frame *frame) {
 		slot.missing.DiscardBelow(frame.lastSequence)
 		slot.packets.obsoleteBelow = frame.lastSequence
 	}
-	slot.waitStartTime = r.loop.Now()
-	if frame.marker {
-		// A keyframe alone may be a still picture, so it confirms the video only up to the frame before it.
-		slot.pictureTime, slot.decodeTime = slot.decodeTime, slot.waitStartTime
-		if !frame.isKeyframe {
-			slot.pictureTime = slot.decodeTime
-		}
+	if slot.waitStartTime = r.loop.Now(); frame.marker {
+		slot.pictureTime = slot.waitStartTime
 	}
 	if r.config.HandleVideoFrame == nil {
 		return
@@ -220,7 +214,6 @@ func (b *frameBuffer) deliverFrame(frame *frame) {
 		ID: frame.id, References: frame.references,
 		SpatialLayer: int(frame.spatialLayer), TemporalLayer: int(frame.temporalLayer), IsPictureEnd: frame.marker,
 		Timestamp: frame.timestamp, CaptureTime: slot.getCaptureTime(frame.timestamp),
-		DecodeTime: r.loop.Now(), PlayoutDelay: slot.playoutDelay,
 		Size: frame.size, Data: frame.data,
 	}
 	r.config.HandleVideoFrame(&r.videoFrame)

@@ -41,9 +41,7 @@ func (b *packetBuffer) find(sequence int64) *bufferedPacket {
 
 // insertPacket stores a packet. If maxFrameBytes is not 0, it copies only that
 // much of a frame's first packet. On overflow it discards every other packet.
-func (b *packetBuffer) insertPacket(
-	sequence int64, header *payloadHeader, data []byte, maxFrameBytes int,
-) (isNew, hasOverflowed bool) {
+func (b *packetBuffer) insertPacket(sequence int64, header *payloadHeader, data []byte, maxFrameBytes int) (isNew, hasOverflowed bool) {
 	if b.packets == nil {
 		b.packets = make([]bufferedPacket, minPacketCapacity)
 	}
@@ -67,9 +65,7 @@ func (b *packetBuffer) insertPacket(
 		}
 		data = data[:min(size, maxFrameBytes)]
 	}
-	*entry = bufferedPacket{
-		sequence: sequence, payloadHeader: *header, size: uint16(size), data: append(entry.data[:0], data...),
-	}
+	*entry = bufferedPacket{sequence: sequence, payloadHeader: *header, size: uint16(size), data: append(entry.data[:0], data...)}
 	return true, hasOverflowed
 }
 
@@ -85,8 +81,7 @@ func (b *packetBuffer) grow() {
 
 // findFrameEnd extends continuity from a new packet, and returns the last packet of its frame if that is now complete.
 func (b *packetBuffer) findFrameEnd(sequence int64) *bufferedPacket {
-	for packet := b.find(sequence); packet != nil && !packet.isEmpty &&
-		!packet.isAssembled; packet = b.find(packet.sequence + 1) {
+	for packet := b.find(sequence); packet != nil && !packet.isEmpty && !packet.isAssembled; packet = b.find(packet.sequence + 1) {
 		if !packet.isFrameStart {
 			previous := b.find(packet.sequence - 1)
 			if previous == nil || !previous.isContinuous || previous.isAssembled || previous.timestamp != packet.timestamp {
@@ -108,8 +103,7 @@ func (b *packetBuffer) findFrameEnd(sequence int64) *bufferedPacket {
 func (b *packetBuffer) assembleFrame(last *bufferedPacket, frame *frame) bool {
 	first := last
 	for !first.isFrameStart {
-		first = b.find(first.sequence - 1)
-		if first == nil {
+		if first = b.find(first.sequence - 1); first == nil {
 			return false
 		}
 	}

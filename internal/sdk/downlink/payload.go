@@ -42,9 +42,7 @@ type payloadParser struct {
 }
 
 // parsePayload fills the zero value header and returns the packet's part of the frame, valid until the next call.
-func (p *payloadParser) parsePayload(
-	packet *rtppacket.Packet, capabilities *profile.Capabilities, header *payloadHeader,
-) (data []byte, isValid bool) {
+func (p *payloadParser) parsePayload(packet *rtppacket.Packet, capabilities *profile.Capabilities, header *payloadHeader) (data []byte, isValid bool) {
 	header.timestamp, header.csrc = packet.Timestamp, packet.CSRC
 	header.marker, header.isFrameEnd = packet.Marker, packet.Marker
 	switch {
@@ -79,8 +77,7 @@ func (p *payloadParser) parseVP9(payload []byte, header *payloadHeader) (data []
 	data, err := descriptor.Parse(payload, &p.structure)
 	header.codec, header.isFrameStart, header.isFrameEnd = codec.VP9, descriptor.IsFrameStart, descriptor.IsFrameEnd
 	header.isKeyframe = descriptor.IsFrameStart && !descriptor.IsInterPicture && !descriptor.HasInterLayerReference
-	header.pictureID, header.temporalLayer, header.spatialLayer = descriptor.PictureID, descriptor.TemporalLayer,
-		descriptor.SpatialLayer
+	header.pictureID, header.temporalLayer, header.spatialLayer = descriptor.PictureID, descriptor.TemporalLayer, descriptor.SpatialLayer
 	header.hasInterLayerReference, header.referenceDiffs = descriptor.HasInterLayerReference, descriptor.ReferenceDiffs
 	return data, err == nil && descriptor.IsFlexible && descriptor.SpatialLayer < maxSpatialLayers
 }

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/codec/vp8"
 	"github.com/curvato/steadycall/internal/media/fec"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -37,9 +37,7 @@ func newTestDownlink(allowsReordering bool) *testDownlink {
 	d := &testDownlink{estimate: bwe.Mbps, rtcpCounts: map[rtppacket.RTCPKind]int{}}
 	d.Receiver = New(eventloop.New(eventloop.Time(1_800_000_000*time.Second)), rand.New(rand.NewPCG(1, 2)), Config{
 		VideoSlots: 1, AllowsReordering: allowsReordering,
-		Capabilities: profile.Capabilities{
-			HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasVP9: true, HasH264: true,
-		},
+		Capabilities:     profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasVP9: true, HasH264: true},
 		HandleVideoFrame: func(frame *VideoFrame) { d.videoFrames = append(d.videoFrames, int(frame.Timestamp)) },
 		HandleAudioFrame: func(frame *AudioFrame) { d.audioFrames = append(d.audioFrames, string(frame.Data)) },
 	}, d, d)
@@ -102,8 +100,7 @@ func TestVP8FramesWaitForTheirReferences(t *testing.T) {
 		"duplicates":              {true, []int{0, 0, 1, 1, 0}, []int{0, 1}},
 	} {
 		d := newTestDownlink(test.allowsReordering)
-		d.receiveFrames(test.received...)
-		if !slices.Equal(d.videoFrames, test.expected) {
+		if d.receiveFrames(test.received...); !slices.Equal(d.videoFrames, test.expected) {
 			t.Errorf("%s: expected frames %v, actual %v", name, test.expected, d.videoFrames)
 		}
 	}
@@ -117,8 +114,7 @@ func TestNACKRepeatsEachRTTUntilRTXArrives(t *testing.T) {
 	header.SSRC = testEpoch.GetRTXSSRC(0)
 	d.HandleRTP(appendFrame(binary.BigEndian.AppendUint16(header.Append(nil), header.Sequence), 4))
 	d.loop.RunFor(time.Second)
-	if expected := slices.Repeat([]uint16{header.Sequence}, 3); !slices.Equal(d.nacks, expected) ||
-		len(d.videoFrames) != 6 {
+	if expected := slices.Repeat([]uint16{header.Sequence}, 3); !slices.Equal(d.nacks, expected) || len(d.videoFrames) != 6 {
 		t.Errorf("expected requests %v and 6 frames, actual %v and %v", expected, d.nacks, d.videoFrames)
 	}
 }
@@ -126,8 +122,7 @@ func TestNACKRepeatsEachRTTUntilRTXArrives(t *testing.T) {
 func TestDecodableFrameEndsEarlierNACKs(t *testing.T) {
 	d := newTestDownlink(true)
 	d.receiveFrames(0, 1, 3, 4)
-	d.loop.RunFor(time.Second)
-	if len(d.nacks) != 1 {
+	if d.loop.RunFor(time.Second); len(d.nacks) != 1 {
 		t.Errorf("expected one request, actual %v", d.nacks)
 	}
 }
@@ -136,23 +131,16 @@ func TestDecodableFrameEndsEarlierNACKs(t *testing.T) {
 func buildProtectedPackets() (packets [][]byte) {
 	var encoder fec.Encoder
 	for index := range 2 {
-		packets = append(
-			packets, appendFrame(red.AppendPrefix(newVideoHeader(index, profile.PayloadTypeVideoRED).Append(nil),
-				profile.PayloadTypeVP8), index),
-		)
+		packets = append(packets, appendFrame(red.AppendPrefix(newVideoHeader(index, profile.PayloadTypeVideoRED).Append(nil), profile.PayloadTypeVP8), index))
 		encoder.AddPacket(packets[index], nil)
 	}
-	return append(
-		packets, encoder.AppendRepair(red.AppendPrefix(newVideoHeader(2, profile.PayloadTypeVideoRED).Append(nil),
-			profile.PayloadTypeULPFEC), 0, 1),
-	)
+	return append(packets, encoder.AppendRepair(red.AppendPrefix(newVideoHeader(2, profile.PayloadTypeVideoRED).Append(nil), profile.PayloadTypeULPFEC), 0, 1))
 }
 
 func TestFECRestoresAFrame(t *testing.T) {
 	d, packets := newTestDownlink(false), buildProtectedPackets()
 	d.HandleRTP(packets[0])
-	d.HandleRTP(packets[2])
-	if !slices.Equal(d.videoFrames, []int{0, 1}) {
+	if d.HandleRTP(packets[2]); !slices.Equal(d.videoFrames, []int{0, 1}) {
 		t.Errorf("expected frames 0 and 1, actual %v", d.videoFrames)
 	}
 }
@@ -171,8 +159,7 @@ func TestPLIFollowsChromiumTimeouts(t *testing.T) {
 	} {
 		d := newTestDownlink(false)
 		d.receiveFrames(test.received...)
-		d.loop.RunFor(test.duration)
-		if d.rtcpCounts[rtppacket.KindPLI] != test.expected {
+		if d.loop.RunFor(test.duration); d.rtcpCounts[rtppacket.KindPLI] != test.expected {
 			t.Errorf("%s: expected %d PLIs, actual %d", name, test.expected, d.rtcpCounts[rtppacket.KindPLI])
 		}
 	}
@@ -193,24 +180,17 @@ func TestFeedbackIntervalFollowsTheUplinkEstimate(t *testing.T) {
 }
 
 func buildAudioPacket(index int, previous, current string) []byte {
-	header := rtppacket.Header{
-		SSRC: testEpoch.GetAudioSSRC(0), PayloadType: profile.PayloadTypeAudioRED, Sequence: uint16(index),
-		Timestamp: uint32(960 * index),
-	}
+	header := rtppacket.Header{SSRC: testEpoch.GetAudioSSRC(0), PayloadType: profile.PayloadTypeAudioRED, Sequence: uint16(index), Timestamp: uint32(960 * index)}
 	block := red.Block{PayloadType: profile.PayloadTypeOpus, TimestampOffset: 960, Data: []byte(previous)}
 	return append(red.AppendPrefix(header.Append(nil), profile.PayloadTypeOpus, block), current...)
 }
 
 func TestAudioFramesAreDeliveredOnce(t *testing.T) {
 	d := newTestDownlink(false)
-	for _, packet := range [][]byte{
-		buildAudioPacket(1, "a", "b"), buildAudioPacket(4, "d", "e"), buildAudioPacket(2, "b", "c"),
-		buildAudioPacket(3, "c", "d"),
-	} {
+	for _, packet := range [][]byte{buildAudioPacket(1, "a", "b"), buildAudioPacket(4, "d", "e"), buildAudioPacket(2, "b", "c"), buildAudioPacket(3, "c", "d")} {
 		d.HandleRTP(packet)
 	}
-	if expected := []string{"a", "b", "d", "e", "c"}; !slices.Equal(d.audioFrames, expected) ||
-		!slices.Equal(d.nacks, []uint16{2, 3}) {
+	if expected := []string{"a", "b", "d", "e", "c"}; !slices.Equal(d.audioFrames, expected) || !slices.Equal(d.nacks, []uint16{2, 3}) {
 		t.Errorf("expected frames %v after requests for 2 and 3, actual %v and %v", expected, d.audioFrames, d.nacks)
 	}
 }
@@ -220,8 +200,7 @@ func TestNewEpochDropsTheOldStreams(t *testing.T) {
 	d.receiveFrames(0, 3)
 	d.SetEpoch(testEpoch + 1)
 	d.receiveFrames(1, 2)
-	d.loop.RunFor(10 * time.Second)
-	if len(d.videoFrames) != 1 || len(d.nacks) != 2 || d.rtcpCounts[rtppacket.KindPLI] != 0 {
+	if d.loop.RunFor(10 * time.Second); len(d.videoFrames) != 1 || len(d.nacks) != 2 || d.rtcpCounts[rtppacket.KindPLI] != 0 {
 		t.Errorf("expected no frame or request after the change, actual %v, %v and %v", d.videoFrames, d.nacks, d.rtcpCounts)
 	}
 }
@@ -233,12 +212,9 @@ func FuzzReceiver(f *testing.F) {
 	}
 	for _, packets := range [][][]byte{
 		{buildFramePacket(0), buildFramePacket(2), buildFramePacket(1), buildFramePacket(4), buildAudioPacket(1, "a", "b")},
-		append(buildProtectedPackets()[1:],
-			rtppacket.AppendSenderReport(nil, testEpoch.GetVideoSSRC(0), rtppacket.SenderInfo{})),
-		{buildPacket(0, profile.PayloadTypeVP9, "\xbc\x80\x01\x00a"),
-			buildPacket(1, profile.PayloadTypeVP9, "\xfc\x80\x02\x00\x02b")},
-		{buildPacket(0, profile.PayloadTypeH264, "\x78\x00\x02\x67\x42\x00\x02\x65\x88"),
-			buildPacket(1, profile.PayloadTypeH264, "\x41\x9a")},
+		append(buildProtectedPackets()[1:], rtppacket.AppendSenderReport(nil, testEpoch.GetVideoSSRC(0), rtppacket.SenderInfo{})),
+		{buildPacket(0, profile.PayloadTypeVP9, "\xbc\x80\x01\x00a"), buildPacket(1, profile.PayloadTypeVP9, "\xfc\x80\x02\x00\x02b")},
+		{buildPacket(0, profile.PayloadTypeH264, "\x78\x00\x02\x67\x42\x00\x02\x65\x88"), buildPacket(1, profile.PayloadTypeH264, "\x41\x9a")},
 	} {
 		var script []byte
 		for _, packet := range packets {
@@ -249,8 +225,7 @@ func FuzzReceiver(f *testing.F) {
 	f.Fuzz(func(t *testing.T, script []byte) {
 		d, hasKeyframe := newTestDownlink(true), false
 		d.config.HandleVideoFrame = func(frame *VideoFrame) {
-			hasKeyframe = hasKeyframe || frame.IsKeyframe
-			if !hasKeyframe {
+			if hasKeyframe = hasKeyframe || frame.IsKeyframe; !hasKeyframe {
 				t.Fatalf("frame %+v precedes every keyframe", frame)
 			}
 		}

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/nack"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -41,8 +41,7 @@ func (s *stream) getCaptureTime(timestamp uint32) eventloop.Time {
 	if s.senderReportTime == 0 {
 		return 0
 	}
-	return s.senderReportTime.Add(rtppacket.ConvertToDuration(int64(int32(timestamp-s.senderReportTimestamp)),
-		s.clockRate))
+	return s.senderReportTime.Add(rtppacket.ConvertToDuration(int64(int32(timestamp-s.senderReportTimestamp)), s.clockRate))
 }
 
 // sendDueReport sends a receiver report at random intervals around meanInterval, while packets arrive.
@@ -53,9 +52,7 @@ func (s *stream) sendDueReport(meanInterval time.Duration) {
 		return
 	}
 	s.nextReportTime = now.Add(meanInterval/2 + time.Duration(r.random.Int64N(int64(meanInterval))))
-	r.sendRTCP(rtppacket.AppendReceiverReport(r.buffer, r.ssrc, []rtppacket.ReportBlock{
-		s.stats.BuildReportBlock(now, s.ssrc),
-	}))
+	r.sendRTCP(rtppacket.AppendReceiverReport(r.buffer, r.ssrc, []rtppacket.ReportBlock{s.stats.BuildReportBlock(now, s.ssrc)}))
 }
 
 func (s *stream) sendDueNACKs() {

@@ -3,13 +3,13 @@ package downlink
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/fec"
 	"github.com/curvato/steadycall/internal/media/nack"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // These are libwebrtc's defaults.
@@ -39,17 +39,14 @@ type videoSlot struct {
 	nackTimer, keyframeTimer *eventloop.Timer
 	lastPacketTime           eventloop.Time
 	lastKeyframePacketTime   eventloop.Time
-	playoutDelay             time.Duration
 	keyframeTimestamp        uint32
 	// waitStartTime is when the slot last delivered a frame or timed out.
-	waitStartTime           eventloop.Time
-	pictureTime, decodeTime eventloop.Time
+	waitStartTime eventloop.Time
+	pictureTime   eventloop.Time
 }
 
 func newVideoSlot(r *Receiver, index int) *videoSlot {
-	v := &videoSlot{
-		stream: stream{receiver: r, index: index, ssrc: r.epoch.GetVideoSSRC(index), clockRate: profile.VideoClockRate},
-	}
+	v := &videoSlot{stream: stream{receiver: r, index: index, ssrc: r.epoch.GetVideoSSRC(index), clockRate: profile.VideoClockRate}}
 	v.missing.Config = nack.Config{MaxRequestCount: maxNACKCount, MaxAge: time.Minute, MaxMissingCount: maxMissingPackets}
 	v.frames.slot = v
 	v.nackTimer, v.keyframeTimer = r.loop.NewTimer(v.requestMissingPackets), r.loop.NewTimer(v.checkFrameTimeout)
@@ -94,9 +91,6 @@ func (v *videoSlot) recordArrival(packet *rtppacket.Packet) {
 	now := v.receiver.loop.Now()
 	v.stats.HandlePacket(now, packet.Sequence, packet.Timestamp, v.clockRate)
 	v.lastPacketTime = now
-	if packet.HasExtension(profile.ExtensionPlayoutDelay) {
-		v.playoutDelay = time.Duration(packet.MinPlayoutDelay) * rtppacket.PlayoutDelayUnit
-	}
 	if !v.keyframeTimer.IsSet() {
 		v.waitStartTime = now
 		v.checkFrameTimeout()
@@ -130,29 +124,21 @@ func (v *videoSlot) insertPacket(packet *rtppacket.Packet, isOriginal bool) {
 	if !isValid {
 		return
 	}
+	sequence := v.sequences.UnwrapSequence(packet.Sequence)
 	if header.isKeyframe {
 		v.keyframeTimestamp = packet.Timestamp
 	}
 	if isOriginal && packet.Timestamp == v.keyframeTimestamp {
 		v.lastKeyframePacketTime = v.receiver.loop.Now()
 	}
-	if v.bufferPayload(packet.Sequence, &header, data, isOriginal) {
-		v.receiver.addParityFrame(v.index, packet.Sequence, &header, data)
-	}
-}
-
-// bufferPayload delivers the frames that a payload makes decodable. It reports false for a duplicate.
-func (v *videoSlot) bufferPayload(wrappedSequence uint16, header *payloadHeader, data []byte, isOriginal bool) bool {
-	sequence := v.sequences.UnwrapSequence(wrappedSequence)
 	v.trackSequence(sequence, isOriginal)
-	isNew, hasOverflowed := v.packets.insertPacket(sequence, header, data, v.receiver.config.MaxFrameBytes)
+	isNew, hasOverflowed := v.packets.insertPacket(sequence, &header, data, v.receiver.config.MaxFrameBytes)
 	if hasOverflowed {
 		v.requestKeyframe()
 	}
 	if isNew {
 		v.frames.handleNewPacket(sequence)
 	}
-	return isNew
 }
 
 // trackSequence requests a gap at once. As in libwebrtc, only an original packet reveals one.

@@ -51,8 +51,7 @@ func (f *vp8Finder) findReferences(frame *frame) resolution {
 		return result
 	}
 	f.resolvedIDs.add(frame.id)
-	for interval := f.findInterval(frame.unwrappedTL0Index); interval !=
-		nil; interval = f.findInterval(interval.tl0Index + 1) {
+	for interval := f.findInterval(frame.unwrappedTL0Index); interval != nil; interval = f.findInterval(interval.tl0Index + 1) {
 		if interval.latest[frame.temporalLayer] > frame.id {
 			break
 		}

@@ -3,8 +3,8 @@ package uplink
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // The pacer's constants are libwebrtc's.
@@ -76,8 +76,7 @@ func (p *pacer) updateMediaBitrate() {
 	p.mediaBitrate = p.baseBitrate
 	if p.queuedCount > 0 {
 		averageWait := p.sender.loop.Now().Sub(p.sender.startTime) - p.queueTimeSum/time.Duration(p.queuedCount)
-		p.mediaBitrate = max(p.baseBitrate,
-			bwe.ComputeBitrate(p.queuedSize, max(maxQueueDuration-averageWait, time.Millisecond)))
+		p.mediaBitrate = max(p.baseBitrate, bwe.ComputeBitrate(p.queuedSize, max(maxQueueDuration-averageWait, time.Millisecond)))
 	}
 }
 

@@ -132,8 +132,7 @@ func (s *Sender) packetizeVP9(video *videoSource, frame *VideoFrame) {
 	descriptor := vp9.Descriptor{
 		PictureID: stream.pictureID & vp9.PictureIDMask, IsFrameStart: true, ReferenceDiffs: dependencies.pictureDiffs,
 		SpatialLayer: dependencies.SpatialLayer, TemporalLayer: dependencies.TemporalLayer, IsSwitchingUpPoint: true,
-		HasInterLayerReference:   frame.IsKeyframe && frame.Layer > 0,
-		IsNotInterLayerReference: isTopLayer || !frame.IsKeyframe,
+		HasInterLayerReference: frame.IsKeyframe && frame.Layer > 0, IsNotInterLayerReference: isTopLayer || !frame.IsKeyframe,
 	}
 	resolutions := make([]vp9.Resolution, 0, MaxLayerCount)
 	if descriptor.HasInterLayerReference {
@@ -143,8 +142,7 @@ func (s *Sender) packetizeVP9(video *videoSource, frame *VideoFrame) {
 			resolutions = append(resolutions, vp9.Resolution{Width: uint16(layer.Width), Height: uint16(layer.Height)})
 		}
 	}
-	splitter := newFrameSplitter(frame.Data, frame.SharedData,
-		s.getPayloadCapacity(dependencies.getMaxSize())-vp9.MaxDescriptorSize)
+	splitter := newFrameSplitter(frame.Data, frame.SharedData, s.getPayloadCapacity(dependencies.getMaxSize())-vp9.MaxDescriptorSize)
 	for splitter.remainingCount > 0 {
 		packet := s.beginVideoPacket(stream, frame)
 		descriptor.IsFrameEnd = splitter.remainingCount == 1

@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/bwe/gcc"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/twcc"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -34,14 +34,13 @@ type Sender struct {
 	audio        audioSource
 	camera       videoSource
 	screen       videoSource
-	fallback     videoSource
 	pacer        pacer
 	history      *twcc.History
 	tracked      [256]trackedPacket
 	estimator    *gcc.Estimator
 	processTimer *eventloop.Timer
 
-	rtt         time.Duration
+	rtt, minRTT time.Duration
 	hasFeedback bool
 	loss        lossFilter
 	// windowRatio is the share of the estimate that the congestion window allows.
@@ -55,16 +54,13 @@ type Sender struct {
 func New(loop *eventloop.Loop, random *rand.Rand, config Config, output Output) *Sender {
 	s := &Sender{
 		loop: loop, random: random, config: config, output: output, startTime: loop.Now(),
-		history: twcc.NewHistory(1),
-		estimator: gcc.New(gcc.Config{
-			StartBitrate: cmp.Or(config.StartBitrate, defaultStartBitrate), MinBitrate: minBitrate,
-		}),
-		rtt: defaultRTT, windowRatio: 1,
+		history:   twcc.NewHistory(1),
+		estimator: gcc.New(gcc.Config{StartBitrate: cmp.Or(config.StartBitrate, defaultStartBitrate), MinBitrate: minBitrate}),
+		rtt:       defaultRTT, windowRatio: 1,
 	}
 	s.audio.stream = s.addStream(profile.MicrophoneIndex, profile.AudioClockRate)
 	s.initializeSource(&s.camera, config.Camera, profile.CameraIndex)
 	s.initializeSource(&s.screen, config.Screen, profile.ScreenIndex)
-	s.initializeSource(&s.fallback, config.Fallback, config.FallbackMID)
 	s.pacer = pacer{sender: s, timer: loop.NewTimer(s.pacer.sendDuePackets), debtTime: loop.Now()}
 	s.processTimer = loop.RunEvery(processInterval, s.runPeriodicTasks)
 	s.allocateBitrate()
@@ -82,7 +78,6 @@ func (s *Sender) Close() {
 func (s *Sender) SetPublishing(publishing protocol.Publishing) {
 	s.audio.isPublished = publishing.Microphone
 	s.camera.isPublished, s.screen.isPublished = publishing.Camera, publishing.Screen
-	s.fallback.isPublished = publishing.Camera && s.config.FallbackMID != 0
 	s.estimator.HasPeriodicProbing = publishing.Screen
 	s.pollProbes(s.allocateBitrate())
 }
@@ -95,7 +90,6 @@ func (s *Sender) SetEncodings(encodings protocol.Encodings) {
 	}
 	s.camera.setEncodings(encodings.Camera)
 	s.screen.setEncodings(encodings.Screen)
-	s.fallback.setEncodings([]protocol.Encoding{encodings.Fallback})
 	s.allocateBitrate()
 }
 
@@ -104,6 +98,9 @@ func (s *Sender) GetEstimate() bwe.Bitrate { return s.estimator.GetEstimate() }
 
 // GetRTT returns the round-trip time from receiver reports, or 100 ms before the first.
 func (s *Sender) GetRTT() time.Duration { return s.rtt }
+
+// GetMaxDownlinkDelay returns the node's one-way delay if all the queueing in the round trip is on the downlink.
+func (s *Sender) GetMaxDownlinkDelay() time.Duration { return s.rtt - cmp.Or(s.minRTT, s.rtt)/2 }
 
 func (s *Sender) runPeriodicTasks() {
 	s.updateWindowRatio()

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/media/twcc"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -76,18 +76,14 @@ func newFastUplink(config Config) *testUplink {
 func (u *testUplink) getSSRC() uint32 { return u.camera.layers[0].stream.ssrc }
 
 func (u *testUplink) encodePicture() {
-	u.target = u.PollEncoderTarget(protocol.SourceCamera)
-	if u.target.IsDropped {
+	if u.target = u.PollEncoderTarget(protocol.SourceCamera); u.target.IsDropped {
 		return
 	}
 	if u.target.IsKeyframe {
 		u.keyframeCount++
 	}
 	for layer, bitrate := range u.target.Bitrates {
-		u.frame = VideoFrame{
-			Layer: layer, IsKeyframe: u.target.IsKeyframe, CaptureTime: u.loop.Now(),
-			SharedData: filler[:bitrate.GetBytes(time.Second/30)],
-		}
+		u.frame = VideoFrame{Layer: layer, IsKeyframe: u.target.IsKeyframe, CaptureTime: u.loop.Now(), SharedData: filler[:bitrate.GetBytes(time.Second/30)]}
 		u.SendVideo(&u.frame)
 	}
 }
@@ -112,8 +108,7 @@ func (u *testUplink) collectPackets(duration time.Duration, isMatch func(rtppack
 }
 
 func (u *testUplink) getLayerCount() int {
-	return len(slices.DeleteFunc(slices.Clone(u.target.Bitrates[:]),
-		func(bitrate bwe.Bitrate) bool { return bitrate == 0 }))
+	return len(slices.DeleteFunc(slices.Clone(u.target.Bitrates[:]), func(bitrate bwe.Bitrate) bool { return bitrate == 0 }))
 }
 
 func (u *testUplink) sendReport(block rtppacket.ReportBlock) {
@@ -123,9 +118,7 @@ func (u *testUplink) sendReport(block rtppacket.ReportBlock) {
 
 func TestLayersFollowTheLink(t *testing.T) {
 	u := newTestUplink(Config{}, 0, scenario.RateStep{Rate: 5 * bwe.Mbps},
-		scenario.RateStep{At: 10 * time.Second, Rate: 900 * bwe.Kbps}, scenario.RateStep{
-			At: 20 * time.Second, Rate: 200 * bwe.Kbps,
-		},
+		scenario.RateStep{At: 10 * time.Second, Rate: 900 * bwe.Kbps}, scenario.RateStep{At: 20 * time.Second, Rate: 200 * bwe.Kbps},
 		scenario.RateStep{At: 30 * time.Second, Rate: 5 * bwe.Mbps})
 	for _, step := range []struct {
 		seconds                  int
@@ -140,8 +133,7 @@ func TestLayersFollowTheLink(t *testing.T) {
 		{70, 2200 * bwe.Kbps, 5 * bwe.Mbps, 3},
 	} {
 		u.loop.RunUntil(startTime.Add(time.Duration(step.seconds) * time.Second))
-		if estimate := u.GetEstimate(); estimate < step.minEstimate || estimate > step.maxEstimate ||
-			u.getLayerCount() != step.layerCount {
+		if estimate := u.GetEstimate(); estimate < step.minEstimate || estimate > step.maxEstimate || u.getLayerCount() != step.layerCount {
 			t.Errorf("expected %+v, actual estimate %d and layers %v", step, estimate, u.target.Bitrates)
 		}
 	}
@@ -163,20 +155,15 @@ func TestRandomLossLimitsTheEstimateOnlyAboveFivePercent(t *testing.T) {
 func TestREMBAndEncodingsSteerTheLayers(t *testing.T) {
 	u := newFastUplink(Config{})
 	u.HandleRTCP(rtppacket.AppendREMB(nil, 1, 250*bwe.Kbps))
-	u.loop.RunFor(100 * time.Millisecond)
-	if u.getLayerCount() != 1 {
+	if u.loop.RunFor(100 * time.Millisecond); u.getLayerCount() != 1 {
 		t.Errorf("expected one layer under REMB, actual %v", u.target.Bitrates)
 	}
 	u.keyframeCount = 0
 	u.HandleRTCP(rtppacket.AppendREMB(nil, 1, 100*bwe.Mbps))
-	u.SetEncodings(protocol.Encodings{
-		Camera: []protocol.Encoding{{IsActive: true}, {IsActive: true, MaxBitrate: 300_000}, {}},
-	})
+	u.SetEncodings(protocol.Encodings{Camera: []protocol.Encoding{{IsActive: true}, {IsActive: true, MaxBitrate: 300_000}, {}}})
 	u.loop.RunFor(100 * time.Millisecond)
-	if expected := [...]bwe.Bitrate{120 * bwe.Kbps, 300 * bwe.Kbps, 0}; u.target.Bitrates != expected ||
-		u.keyframeCount != 2 {
-		t.Errorf("expected %v after a keyframe for the restart and one for the resumed layer, actual %v after %d",
-			expected, u.target.Bitrates, u.keyframeCount)
+	if expected := [...]bwe.Bitrate{120 * bwe.Kbps, 300 * bwe.Kbps, 0}; u.target.Bitrates != expected || u.keyframeCount != 2 {
+		t.Errorf("expected %v after a keyframe for the restart and one for the resumed layer, actual %v after %d", expected, u.target.Bitrates, u.keyframeCount)
 	}
 }
 
@@ -188,9 +175,7 @@ func TestStoppedLayerSendsNothingMore(t *testing.T) {
 	u.HandleRTCP(request)
 	u.HandleRTCP(rtppacket.AppendREMB(nil, 1, 250*bwe.Kbps))
 	u.HandleRTCP(request)
-	packets := u.collectPackets(time.Second, func(packet rtppacket.Packet) bool {
-		return u.findStream(packet.SSRC) == top
-	})
+	packets := u.collectPackets(time.Second, func(packet rtppacket.Packet) bool { return u.findStream(packet.SSRC) == top })
 	if len(packets) != 0 || len(u.sent) < 29 {
 		t.Errorf("expected only the lowest layer, actual %d of %d packets from the top layer", len(packets), len(u.sent))
 	}
@@ -223,8 +208,7 @@ func TestMIDAndRIDEndAtTheFirstReport(t *testing.T) {
 func TestNACKIsAnsweredOncePerRTT(t *testing.T) {
 	u := newFastUplink(Config{})
 	u.dropsPackets = true
-	original := u.collectPackets(100*time.Millisecond,
-		func(packet rtppacket.Packet) bool { return packet.SSRC == u.getSSRC() })[0]
+	original := u.collectPackets(100*time.Millisecond, func(packet rtppacket.Packet) bool { return packet.SSRC == u.getSSRC() })[0]
 	for _, expected := range []int{1, 0, 1} {
 		u.HandleRTCP(rtppacket.AppendNACK(nil, 1, u.getSSRC(), []uint16{original.Sequence}))
 		copies := u.collectPackets(75*time.Millisecond, func(packet rtppacket.Packet) bool {
@@ -239,11 +223,9 @@ func TestNACKIsAnsweredOncePerRTT(t *testing.T) {
 
 func TestAcknowledgedPacketIsNotRetransmitted(t *testing.T) {
 	u := newFastUplink(Config{})
-	original := u.collectPackets(300*time.Millisecond,
-		func(packet rtppacket.Packet) bool { return packet.SSRC == u.getSSRC() })[0]
+	original := u.collectPackets(300*time.Millisecond, func(packet rtppacket.Packet) bool { return packet.SSRC == u.getSSRC() })[0]
 	u.HandleRTCP(rtppacket.AppendNACK(nil, 1, u.getSSRC(), []uint16{original.Sequence}))
-	if copies := u.collectPackets(time.Second,
-		func(packet rtppacket.Packet) bool { return packet.PayloadType == profile.PayloadTypeVP8RTX }); len(copies) != 0 {
+	if copies := u.collectPackets(time.Second, func(packet rtppacket.Packet) bool { return packet.PayloadType == profile.PayloadTypeVP8RTX }); len(copies) != 0 {
 		t.Errorf("expected no retransmission, actual %d", len(copies))
 	}
 }
@@ -271,14 +253,11 @@ func TestAudioRepeatsThePreviousFrameAndResendsIdenticalBytes(t *testing.T) {
 	u := newFastUplink(Config{HasAudioRED: true, HasAudioNACK: true})
 	u.sent = nil
 	for index, data := range []string{"first", "second"} {
-		u.SendAudio(&AudioFrame{
-			CaptureTime: u.loop.Now().Add(time.Duration(index) * 20 * time.Millisecond), Level: 30, Data: []byte(data),
-		})
+		u.SendAudio(&AudioFrame{CaptureTime: u.loop.Now().Add(time.Duration(index) * 20 * time.Millisecond), Level: 30, Data: []byte(data)})
 	}
 	second := u.sent[1]
 	blocks, err := red.ParseBlocks(nil, second.Payload)
-	if err != nil || len(blocks) != 2 || string(blocks[0].Data) != "first" || blocks[0].TimestampOffset != 960 ||
-		second.AudioLevel != 30 {
+	if err != nil || len(blocks) != 2 || string(blocks[0].Data) != "first" || blocks[0].TimestampOffset != 960 || second.AudioLevel != 30 {
 		t.Fatalf("expected the first frame 960 ticks before the second, actual %+v, error %v", blocks, err)
 	}
 	u.HandleRTCP(rtppacket.AppendNACK(nil, 1, second.SSRC, []uint16{second.Sequence}))
@@ -303,18 +282,14 @@ func FuzzHandleRTCP(f *testing.F) {
 	for sequence := range uint16(20) {
 		recorder.HandlePacket(startTime.Add(time.Duration(sequence)*time.Millisecond), 2*sequence)
 	}
-	f.Add(rtppacket.AppendREMB(rtppacket.AppendNACK(recorder.AppendFeedback(nil, 1, ssrc), 1, ssrc,
-		[]uint16{1, 2}), 1, bwe.Mbps))
-	f.Add(rtppacket.AppendReceiverReport(nil, 1, []rtppacket.ReportBlock{
-		{SSRC: ssrc}, {SSRC: ssrc, HighestSequence: 50, TotalLost: 5},
-	}))
+	f.Add(rtppacket.AppendREMB(rtppacket.AppendNACK(recorder.AppendFeedback(nil, 1, ssrc), 1, ssrc, []uint16{1, 2}), 1, bwe.Mbps))
+	f.Add(rtppacket.AppendReceiverReport(nil, 1, []rtppacket.ReportBlock{{SSRC: ssrc}, {SSRC: ssrc, HighestSequence: 50, TotalLost: 5}}))
 	f.Fuzz(func(t *testing.T, compound []byte) {
 		u := newTestUplink(config, 0, scenario.RateStep{})
 		u.keepsPackets = false
 		u.loop.RunFor(400 * time.Millisecond)
 		u.HandleRTCP(compound)
-		u.loop.RunFor(200 * time.Millisecond)
-		if u.GetEstimate() < minBitrate {
+		if u.loop.RunFor(200 * time.Millisecond); u.GetEstimate() < minBitrate {
 			t.Fatalf("estimate %d is below %d", u.GetEstimate(), minBitrate)
 		}
 	})

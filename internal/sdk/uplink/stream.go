@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/fec"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -135,9 +135,7 @@ func (s *Sender) pushPacket(stream *stream, timestamp uint32) *storedPacket {
 		packets.start++
 	}
 	packet := packets.push()
-	*packet = storedPacket{
-		head: packet.head[:0], dependencyDescriptor: packet.dependencyDescriptor[:0], updateTime: now, timestamp: timestamp,
-	}
+	*packet = storedPacket{head: packet.head[:0], dependencyDescriptor: packet.dependencyDescriptor[:0], updateTime: now, timestamp: timestamp}
 	return packet
 }
 
@@ -166,7 +164,7 @@ func (s *Sender) newHeader(stream *stream, isRTX bool) rtppacket.Header {
 	}
 	if !isAcknowledged {
 		header.AddExtension(profile.ExtensionMID)
-		if stream.source != nil && stream.source != &s.fallback {
+		if stream.source != nil {
 			header.AddExtension(ridExtension)
 		}
 	}

@@ -49,8 +49,7 @@ func ParseURLs(baseURLs []string) ([]string, error) {
 		if err != nil || parsed.Host == "" || !isSupportedScheme(parsed.Scheme) {
 			return nil, fmt.Errorf("gateway URL %q is not an http, https, ws or wss URL with a host", baseURL)
 		}
-		parsed.Path = strings.TrimSuffix(strings.TrimSuffix(parsed.Path, "/"), protocol.SignallingPath) +
-			protocol.SignallingPath
+		parsed.Path = strings.TrimSuffix(strings.TrimSuffix(parsed.Path, "/"), protocol.SignallingPath) + protocol.SignallingPath
 		parsed.Fragment = ""
 		endpoints[index] = parsed.String()
 	}
@@ -62,13 +61,9 @@ func isSupportedScheme(scheme string) bool {
 }
 
 // Dial implements sdk.Dialer.
-func (d *Dialer) Dial(attempt uint32, earlyJoin *protocol.ClientMessage, handler sdk.ConnectionHandler) sdk.Connection {
+func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &connection{cancel: cancel}
-	if earlyJoin != nil {
-		c.subprotocols = protocol.EncodeEarlyJoin(earlyJoin.Encode())
-		c.Send(earlyJoin)
-	}
 	endpoint := d.URLs[(d.FirstIndex+int(attempt)-1)%len(d.URLs)]
 	go func() {
 		defer cancel()
@@ -88,8 +83,7 @@ func (d *Dialer) Dial(attempt uint32, earlyJoin *protocol.ClientMessage, handler
 
 // connection has one reading goroutine, and a writing one only while its queue is not empty.
 type connection struct {
-	cancel       context.CancelFunc
-	subprotocols []string
+	cancel context.CancelFunc
 
 	mutex     sync.Mutex
 	socket    *websocket.Conn
@@ -131,12 +125,9 @@ func (c *connection) writeQueue() {
 	}
 }
 
-func (c *connection) receiveMessages(
-	ctx context.Context, dialer *Dialer, endpoint string, handler sdk.ConnectionHandler,
-) error {
+func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, endpoint string, handler sdk.ConnectionHandler) error {
 	options := &websocket.DialOptions{
-		HTTPClient: dialer.HTTPClient, CompressionMode: websocket.CompressionNoContextTakeover,
-		CompressionThreshold: minCompressedBytes, Subprotocols: c.subprotocols,
+		HTTPClient: dialer.HTTPClient, CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: minCompressedBytes,
 	}
 	socket, _, err := websocket.Dial(ctx, endpoint, options) //nolint:bodyclose // Dial closes the body.
 	if err != nil {
@@ -147,9 +138,6 @@ func (c *connection) receiveMessages(
 	socket.SetReadLimit(maxMessageBytes)
 	c.mutex.Lock()
 	c.socket = socket
-	if socket.Subprotocol() == protocol.SubprotocolEarlyJoin {
-		c.queue = c.queue[1:]
-	}
 	c.startWriter()
 	c.mutex.Unlock()
 	backlog := make(chan struct{}, maxBacklog)

@@ -1,18 +1,68 @@
 package control
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/forwarder"
-	"github.com/curvato/steadycall/internal/sfu/session"
-	"github.com/curvato/steadycall/internal/sfu/wireconv"
 	"github.com/curvato/steadycall/protocol"
 )
 
+// RoomEventKind is the type of a RoomEvent.
+type RoomEventKind string
+
+// The kinds of RoomEvent. A room starts with its first member and ends when it has none.
+const (
+	EventRoomStarted   RoomEventKind = "room-started"
+	EventRoomEnded     RoomEventKind = "room-ended"
+	EventMemberJoined  RoomEventKind = "member-joined"
+	EventMemberUpdated RoomEventKind = "member-updated"
+	EventMemberLeft    RoomEventKind = "member-left"
+)
+
+// RoomEvent is one committed event. RosterVersion orders the events of a room.
+type RoomEvent struct {
+	Kind          RoomEventKind `json:"kind"`
+	Room          string        `json:"room"`
+	RosterVersion uint64        `json:"rosterVersion"`
+	Time          time.Time     `json:"time"`
+	// Member is nil for the room's own events.
+	Member *protocol.Member     `json:"member,omitempty"`
+	Reason protocol.LeaveReason `json:"reason,omitempty"`
+}
+
+// reportEvents runs before changes are applied to r.members.
+func (r *room) reportEvents(changes []roster.Change) {
+	handle, memberCount := r.node.config.HandleRoomEvent, r.members.GetCount()
+	if handle == nil {
+		return
+	}
+	for _, change := range changes {
+		report := func(kind RoomEventKind, member *protocol.Member) {
+			handle(RoomEvent{kind, r.key.Name, change.Version, change.Time.ToStandard().UTC(), member, change.Reason})
+		}
+		switch change.Kind {
+		case protocol.ChangeJoin:
+			if memberCount++; memberCount == 1 && !r.isReplacing {
+				report(EventRoomStarted, nil)
+			}
+			report(EventMemberJoined, &change.Record.Member)
+		case protocol.ChangeUpdate:
+			report(EventMemberUpdated, &change.Record.Member)
+		case protocol.ChangeLeave:
+			report(EventMemberLeft, &change.Record.Member)
+			if memberCount--; memberCount == 0 && change.Reason != protocol.LeaveReplaced {
+				report(EventRoomEnded, nil)
+			}
+		}
+		r.isReplacing = change.Reason == protocol.LeaveReplaced
+	}
+}
+
 func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
-	address = cmp.Or(request.ReplyAddress, address)
 	reply := func(result wire.AdminReply) {
 		result.ID = request.ID
 		n.send(address, &wire.Envelope{AdminReply: &result})
@@ -21,53 +71,76 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	case request.Action == wire.AdminDrain:
 		n.Drain(func() {})
 		reply(wire.AdminReply{})
-	case request.Action == wire.AdminInspectNode && request.Query != wire.NodeQuery{}:
-		reply(wire.AdminReply{Report: n.createReport(request.Query)})
-	case request.Action == wire.AdminInspectNode:
+	case request.Action == wire.AdminListTakeovers:
 		reply(wire.AdminReply{Takeovers: slices.Clone(n.takeovers.recent)})
 	case r == nil:
 		n.denyRoom(address, request.Room, request.Epoch)
-	case request.Action == wire.AdminGetStats && r.remoteMembers.Get(request.MemberID) != nil:
-		r.remoteMembers.Get(request.MemberID).forwardAdminRequest(address, *request)
 	default:
-		r.RunAfterLoad(func() { r.handleAdminRequest(request, reply) })
+		r.runAfterLoad(func() { r.handleAdminRequest(request, reply) })
 	}
 }
 
-func (r *ownedRoom) handleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	executeCommand := func(command protocol.Command) {
-		command.MemberID = request.MemberID
-		r.ExecuteCommand(0, command, func(err *protocol.Error) { reply(wire.AdminReply{Error: err}) })
-	}
-	switch m := r.members.Get(request.MemberID); {
+func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	confirm := func() { reply(wire.AdminReply{}) }
+	staged, m := r.writer.Staged.GetMember(request.MemberID), r.members.Get(request.MemberID)
+	switch {
 	case request.Action == wire.AdminEndRoom:
-		for _, record := range r.Writer.Staged.ListRecords() {
-			r.Writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
+		for _, record := range r.writer.Staged.ListRecords() {
+			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
 		}
-		r.runAfterRemoval(func() { reply(wire.AdminReply{}) })
-	case request.Action == wire.AdminCommand:
-		executeCommand(request.Command)
+		r.runAfterRemoval(confirm)
 	case request.Action == wire.AdminRemove:
-		executeCommand(protocol.Command{Action: protocol.ActionRemove})
+		r.writer.StageLeave(request.MemberID, protocol.LeaveRemoved)
+		r.runAfterRemoval(confirm)
+	case staged == nil || m == nil:
+		message := fmt.Sprintf("member %d has left room %q", request.MemberID, r.key.Name)
+		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: message}})
 	case request.Action == wire.AdminMute:
-		executeCommand(protocol.Command{Action: protocol.ActionMute, Sources: request.Sources})
-	case m == nil:
-		reply(wire.AdminReply{Error: r.NewNotFoundError(request.MemberID)})
+		record, muted := *staged, request.Sources
+		record.Publishing = protocol.Publishing{
+			Microphone: record.Publishing.Microphone && !muted.Microphone,
+			Camera:     record.Publishing.Camera && !muted.Camera,
+			Screen:     record.Publishing.Screen && !muted.Screen,
+		}
+		if record != *staged {
+			r.writer.StageUpdate(record)
+		}
+		r.writer.RunAfterCommit(confirm)
 	case request.Action == wire.AdminGetStats:
-		m.QueryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
+		m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
 	}
 }
 
-func (m *member) QueryStats(done func(wire.MemberStats)) {
-	stats := wire.MemberStats{IsAttached: m.IsAttached(), IsProtected: m.isProtected()}
-	if !m.media.HasSession() {
+// runAfterRemoval calls callback once the staged leaves are committed, and every
+// standby that could take over has applied them or has lost its grant.
+func (r *room) runAfterRemoval(callback func()) {
+	loop := r.node.loop
+	waitForExpiry := func(isAcknowledged bool) {
+		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
+		if !isAcknowledged {
+			delay = grantLifetime
+		}
+		loop.RunAfter(delay, func() {
+			// A new owner gets the request again from the gateway.
+			if !r.isClosed || r.isEmpty() {
+				callback()
+			}
+		})
+	}
+	// The write also proves that no later owner has the member.
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(func() { r.runAfterReplication(waitForExpiry) })
+}
+
+func (m *member) queryStats(done func(wire.MemberStats)) {
+	stats := wire.MemberStats{IsAttached: m.attachment != nil, IsProtected: m.isProtected()}
+	if m.session == nil {
 		done(stats)
 		return
 	}
-	stats.IsVideoOff = !m.State.GetPublishing().Camera && !m.State.GetPublishing().Screen
-	stats.IsMediaConnected = m.media.IsPathAlive()
-	m.room.node.workers.QueryStats(session.NewKey(m.room.key, &m.State), func(media forwarder.ParticipantStats) {
-		stats.Media = wireconv.EncodeStats(media)
+	stats.IsMediaConnected = m.session.isPathAlive
+	m.room.node.workers.queryStats(newSessionKey(m.room.key, &m.state), func(media forwarder.ParticipantStats) {
+		stats.Media = media
 		done(stats)
 	})
 }

@@ -5,30 +5,28 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/sfu/replication"
-	"github.com/curvato/steadycall/internal/sfu/scheduler"
 )
 
 // moveExcessRoom starts to move one room of a node whose rooms have outgrown the guess that placed them.
 // Rooms with a size hint, and those that have moved before, stay: a move costs its clients a short gap.
 func (n *Node) moveExcessRoom() {
 	var peerLoads []wire.Load
-	for _, candidate := range n.peers.Candidates {
-		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(replication.StandbyTimeout) && !peer.Load.IsDraining && !peer.Load.IsDegraded() {
+	for _, candidate := range n.peers.candidates {
+		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(standbyTimeout) && !peer.Load.IsDraining && !peer.Load.IsDegraded() {
 			peerLoads = append(peerLoads, peer.Load)
 		}
 	}
-	if len(peerLoads) < replication.MinPeerCount || n.hasRecentTakeover() {
+	if len(peerLoads) < minPeerCount || n.hasRecentTakeover() {
 		return
 	}
 	load, rooms := n.getLoad(), n.rooms.ListValues()
-	if !placement.HasExcessLoad(load, peerLoads) || slices.ContainsFunc(rooms, func(r *ownedRoom) bool { return r.move != nil }) {
+	if !placement.HasExcessLoad(load, peerLoads) || slices.ContainsFunc(rooms, func(r *room) bool { return r.move != nil }) {
 		return
 	}
-	var largest *ownedRoom
+	var largest *room
 	for _, r := range rooms {
 		target := r.getMoveTarget()
-		if r.isHinted || r.takeoverTime != 0 || target == nil || !placement.IsWorthMoving(load, target.Peer.Load, r.participantCount) {
+		if r.isHinted || r.takeoverTime != 0 || target == nil || !placement.IsWorthMoving(load, target.peer.Load, r.participantCount) {
 			continue
 		}
 		if largest == nil || r.participantCount > largest.participantCount {
@@ -36,6 +34,6 @@ func (n *Node) moveExcessRoom() {
 		}
 	}
 	if largest != nil {
-		largest.move = &scheduler.Move{StartTime: n.loop.Now()}
+		largest.move = &move{startTime: n.loop.Now()}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
 var cascadeCoreCount = flag.Float64("core-count", 2, "mean cores of a node in BenchmarkCascade")
@@ -161,7 +161,7 @@ func TestOverloadCausesNoCascade(t *testing.T) {
 
 func TestICERestartsArePacedAfterTakeover(t *testing.T) {
 	const memberCount = 100
-	c := controltest.New(t, controltest.Options{NodeCount: 4, SectionSize: memberCount})
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := c.StartRoom(room, memberCount)
 	owner, _ := c.GetRoles(room)
 	owner.Kill()

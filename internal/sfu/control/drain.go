@@ -6,53 +6,100 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/sfu/replication"
-	"github.com/curvato/steadycall/internal/sfu/scheduler"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
+	drainTimeout = 20 * time.Second
+	// protectionTimeout is how long a move waits for every client to be protected. The rest rejoin.
+	protectionTimeout = 3 * time.Second
+	// abortTimeout ends a move that has not completed, and lets its waiting joins proceed.
+	abortTimeout = protectionTimeout + time.Second
 	// minFreeShare is the part of its capacity that a node must have free to receive a refused room. It exceeds
 	// the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
 	minFreeShare = 0.3
+	// handoverOverlap is how long the old owner keeps forwarding for clients that have not moved yet.
+	handoverOverlap = 300 * time.Millisecond
 )
 
-func (r *ownedRoom) getMoveTarget() *replication.Link {
-	return scheduler.ChooseMoveTarget(r.standbys)
+// move is a planned takeover of a room that this node owns.
+type move struct {
+	startTime eventloop.Time
+	// target is the standby that has been told to take over, or nil.
+	target *standbyLink
+}
+
+// getMoveTarget returns the first standby that could take the room and keep it, or nil.
+func (r *room) getMoveTarget() *standbyLink {
+	for _, link := range r.standbys {
+		if link.isLive() && !link.peer.Load.IsDraining && !link.peer.IsDown(suspicionTimeout) {
+			return link
+		}
+	}
+	return nil
 }
 
 // moveIfOutgrown moves a room that was refused a member, if its standby can hold it with space to grow.
-func (r *ownedRoom) moveIfOutgrown() {
+func (r *room) moveIfOutgrown() {
 	link := r.getMoveTarget()
 	if r.move != nil || link == nil {
 		return
 	}
 	// The standby's free count has already set the room aside, as part of InheritedCount.
-	if load := link.Peer.Load; !load.IsDegraded() && load.GetFreeCount() > max(2*r.participantCount, int(minFreeShare*float64(load.Capacity))) {
-		r.move = &scheduler.Move{StartTime: r.node.loop.Now()}
+	if load := link.peer.Load; !load.IsDegraded() && load.GetFreeCount() > max(2*r.participantCount, int(minFreeShare*float64(load.Capacity))) {
+		r.move = &move{startTime: r.node.loop.Now()}
 	}
 }
 
-func (r *ownedRoom) advanceMove() {
+// shedRoom starts to move one room of a starved node, whose pauses may be too short for a takeover.
+func (n *Node) shedRoom() {
+	for _, r := range n.rooms.ListValues() {
+		link := r.getMoveTarget()
+		if r.move != nil || link == nil {
+			continue
+		}
+		// A standby that was unreliable earlier is still better than this node is now.
+		if load := link.peer.Load; !load.IsStalling && !load.IsMediaSilent && !load.IsRecovering && load.GetFreeCount() >= 0 {
+			r.move = &move{startTime: n.loop.Now()}
+			r.advanceMove()
+			return
+		}
+	}
+}
+
+func (r *room) advanceMove() {
 	if r.move == nil {
 		return
 	}
-	members := r.members.ListValues()
-	isReady := func(link *replication.Link) bool {
-		return !slices.ContainsFunc(members, func(m *member) bool { return !m.isReadyToMove(link) })
+	// The wait in this node's own restart queue is not held against a client.
+	if r.move.target == nil && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.session != nil && m.session.isQueued }) {
+		r.move.startTime = r.node.loop.Now()
 	}
-	hasQueuedRestarts := slices.ContainsFunc(members, func(m *member) bool { return m.media.IsRestartQueued() })
-	r.move.IsDrain = r.node.drain != nil
-	isAborted := r.move.AdvanceHandover(r.node.loop.Now(), r.standbys, hasQueuedRestarts, isReady)
-	if isAborted {
+	age := r.node.loop.Now().Sub(r.move.startTime)
+	if age > abortTimeout {
 		r.move = nil
-		r.RunDeferred()
+		r.runDeferred()
+		return
 	}
+	link := r.getMoveTarget()
+	if link == nil || r.appointed != nil {
+		return
+	}
+	for _, m := range r.members.ListValues() {
+		if link != r.move.target && age < protectionTimeout && m.session != nil && (!link.hasChecked(m) || len(m.state.Session.PreviousICE) > 0) {
+			return
+		}
+	}
+	r.move.target = link
+	link.sendChanges()
 }
 
 // drain is the state of a node that is giving up its rooms.
 type drain struct {
-	node *Node
-	scheduler.Drain
+	node      *Node
+	startTime eventloop.Time
+	// busyTime is when the node last had a room and somewhere to move it.
+	busyTime            eventloop.Time
 	isEnding, isDrained bool
 	callbacks           []func()
 }
@@ -62,7 +109,7 @@ type drain struct {
 func (n *Node) Drain(done func()) {
 	if n.drain == nil {
 		n.logger.Info("drain started", "rooms", n.rooms.GetCount(), "standbyRooms", n.standbyRooms.GetCount())
-		n.drain = &drain{node: n, Drain: scheduler.Drain{StartTime: n.loop.Now()}}
+		n.drain = &drain{node: n, startTime: n.loop.Now()}
 		for _, peer := range n.monitor.ListPeers() {
 			peer.SendHeartbeat()
 		}
@@ -74,28 +121,24 @@ func (n *Node) Drain(done func()) {
 	n.drain.callbacks = append(n.drain.callbacks, done)
 }
 
-// endedRoomTimeout is how long a draining node tries to deliver an ended room's webhooks, or to move the room. It then
-// releases the room, which passes the webhooks on without their quality records.
-const endedRoomTimeout = 2 * time.Second
-
 func (d *drain) moveRooms() {
 	n, now := d.node, d.node.loop.Now()
-	hasTarget := n.peers.HasPossibleTarget(n.store.hasRecentlyFailed())
-	// The drain outlasts the release of an ended room, whose commit passes its webhooks on.
-	hasEndedRoom := false
+	hasTarget := n.peers.hasPossibleTarget()
 	for _, r := range n.rooms.ListValues() {
-		hasEndedRoom = hasEndedRoom || r.IsEmpty()
-		_, backlogAge := r.GetEventBacklog()
-		isOverdue := min(backlogAge, now.Sub(d.StartTime)) >= endedRoomTimeout
-		if r.IsEmpty() && (!r.HasUndeliveredEvents() || isOverdue) {
+		if r.isEmpty() {
 			r.release()
 		} else if r.move == nil && r.getMoveTarget() != nil {
-			r.move = &scheduler.Move{StartTime: now}
+			r.move = &move{startTime: now}
 			r.advanceMove()
 		}
 	}
-	isFinished := d.UpdateProgress(now, n.rooms.GetCount(), n.standbyRooms.GetCount(), hasTarget)
-	if isFinished && !hasEndedRoom && !d.isEnding {
+	// Owners replace a draining standby at their next heartbeat, if they have another peer.
+	isStandbyNeeded := n.standbyRooms.GetCount() > 0 && now.Sub(d.startTime) < protectionTimeout
+	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) {
+		d.busyTime = now
+	}
+	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval
+	if !d.isEnding && (isIdle || now.Sub(d.startTime) >= drainTimeout-time.Second) {
 		d.isEnding = true
 		n.passOnEndedRooms()
 		d.unregisterNode()
@@ -113,8 +156,7 @@ func (d *drain) unregisterNode() {
 		}
 	}
 	if n.isRegistered() {
-		record := n.registry.GetNode(n.self.Address)
-		n.store.Execute(registry.NewDepartureTransaction(record, true, n.loop.GetWallTime()), finish)
+		n.store.Execute(registry.NewDeleteTransaction(n.registry.GetNode(n.self.Address)), finish)
 	} else {
 		finish(store.Result{}, nil)
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
 func TestRollingDrainDropsNoSession(t *testing.T) {
@@ -53,40 +53,20 @@ func TestDrainWaitsForSilentPeers(t *testing.T) {
 	checkSessionCount(t, clients, 1)
 }
 
-// stallRepeatedly pauses node often enough for a quarantine, and each time too briefly for a takeover.
-func stallRepeatedly(c *cluster, node *process) {
-	for step := range 8 {
-		pauseNode(c, node, time.Duration(min(170+130*step, 300))*time.Millisecond)
-		c.Loop.RunFor(100 * time.Millisecond)
-	}
-}
-
+// The pauses are too short for a takeover, and never end.
 func TestStarvedOwnerHandsItsRoomsOver(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)
-	stallRepeatedly(c, owner)
+	for step := range 8 {
+		owner.SetPaused(true)
+		c.Loop.RunFor(time.Duration(min(170+130*step, 300)) * time.Millisecond)
+		owner.SetPaused(false)
+		c.Loop.RunFor(100 * time.Millisecond)
+	}
 	if count := standby.Node.GetStatus().HandoverCount; count != 1 {
 		t.Fatalf("standby received %d rooms, expected 1", count)
 	}
 	checkTakeoverCount(t, c, 0)
 	checkSessionCount(t, clients, 1)
-}
-
-func TestDrainPassesOverQuarantinedStandby(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	c.StartRoom(room, 2)
-	owner, first := c.GetRoles(room)
-	second := c.ListStandbys(room)[1]
-	// Without the store, the owner cannot replace its first standby.
-	c.IsStoreDown = true
-	stallRepeatedly(c, first)
-	if first.Node.GetStatus().Load.Quarantine == "" {
-		t.Fatal("expected the first standby to be in quarantine")
-	}
-	owner.Run(func() { owner.Node.Drain(func() {}) })
-	c.WaitUntil(5*time.Second, "the room has moved", func() bool { return second.Node.GetStatus().HandoverCount == 1 })
-	if count := first.Node.GetStatus().HandoverCount; count != 0 {
-		t.Errorf("the quarantined standby received %d rooms, expected none", count)
-	}
 }

@@ -1,13 +1,139 @@
 package control
 
 import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/protocol"
 )
 
+const (
+	// gatewayTimeout is the silence after which a gateway's clients count as detached.
+	gatewayTimeout = 5 * time.Second
+	// A gateway whose link has broken is told of this node every announcementInterval, for
+	// restartPeriod. By then the node has noticed an outage of the store, which prolongs that.
+	announcementInterval = 400 * time.Millisecond
+	restartPeriod        = 2 * cleanupInterval
+	// gatewayMemory is how long a broken link is remembered, for a gateway that was only paused.
+	gatewayMemory = 10 * time.Minute
+	// More than maxUnscheduledGateways take turns, so that one heartbeat arrives every slotInterval.
+	// A longer slotInterval saves heartbeats, and delays the gateways' detection of a hang by as much.
+	maxUnscheduledGateways = 2
+	slotInterval           = 100 * time.Millisecond
+	// maxSlotPeriod keeps each gateway's heartbeats well within gatewayTimeout.
+	maxSlotPeriod = 2 * time.Second
+	// minSlotDelay lets a heartbeat that is a tick early count for its slot.
+	minSlotDelay = 75 * time.Millisecond
+)
+
+// gatewayLink is one link ID of one gateway, and the client connections that it carries.
+type gatewayLink struct {
+	node     *Node
+	address  string
+	id       uint64
+	isBroken bool
+	// hasExited means that the connection closed sooner than a silence would have closed it.
+	hasExited bool
+	// storeFormat is from the latest heartbeat.
+	storeFormat int
+	attachments sorted.Map[uint64, *attachment]
+	// The times are on the monitor's running clock.
+	receiveTime, announcementTime eventloop.Time
+}
+
+// attachment is one client connection. Its member is nil until the Attach is accepted.
+type attachment struct {
+	link     *gatewayLink
+	request  *wire.Attach
+	room     *room
+	member   *member
+	isClosed bool
+	// rosterVersion is the latest change that the client has been sent.
+	rosterVersion uint64
+}
+
+// getGatewayLink returns the link with linkID, which replaces any earlier link of that gateway.
+func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
+	link := n.gateways.Get(address)
+	if link == nil || link.id != linkID {
+		if link != nil {
+			link.breakLink()
+		}
+		link = &gatewayLink{node: n, address: address, id: linkID}
+		n.gateways.Put(address, link)
+	}
+	link.receiveTime = n.monitor.GetRunningTime()
+	return link
+}
+
+func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
+	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation, StoreFormat: schema.LatestFormat}
+	if heartbeat.LinkID != 0 {
+		link := n.getGatewayLink(address, heartbeat.LinkID)
+		if link.storeFormat = heartbeat.StoreFormat; link.isBroken {
+			reply.BrokenLinkID = heartbeat.LinkID
+		}
+	}
+	n.workers.runIfResponsive(address, func() {
+		reply.Load, reply.SlotDelay = n.getLoad(), n.getSlotDelay(address)
+		reply.Store, reply.HasUnwrittenCopies = n.store.GetStatus(), n.archive.HasUnwrittenCopies()
+		n.send(address, &wire.Envelope{HeartbeatReply: reply})
+	})
+}
+
+// getSlotDelay returns the time until the turn of the gateway at address, or 0 if it has none.
+func (n *Node) getSlotDelay(address string) time.Duration {
+	gateway := n.gateways.Get(address)
+	if gateway == nil {
+		return 0
+	}
+	links := slices.DeleteFunc(n.gateways.ListValues(), func(link *gatewayLink) bool { return link.isBroken })
+	index := slices.Index(links, gateway)
+	if index < 0 || len(links) <= maxUnscheduledGateways {
+		return 0
+	}
+	period := min(time.Duration(len(links))*slotInterval, maxSlotPeriod)
+	// The node's own phase spreads one gateway's heartbeats to all nodes over the period.
+	offset := period*time.Duration(index)/time.Duration(len(links)) + time.Duration(n.self.Incarnation%uint64(period))
+	return n.loop.Now().Add(minSlotDelay - offset).RoundUp(period).Add(offset).Sub(n.loop.Now())
+}
+
+func (n *Node) checkGateways() {
+	for _, link := range n.gateways.ListValues() {
+		switch silence := n.monitor.GetRunningTime().Sub(link.receiveTime); {
+		case silence > gatewayMemory:
+			n.gateways.Delete(link.address)
+		case silence > gatewayTimeout:
+			link.breakLink()
+		}
+		link.announceIfRestarting()
+	}
+}
+
+// announceIfRestarting introduces this node to a gateway that may have restarted, and cannot read the registry while the store is down.
+func (l *gatewayLink) announceIfRestarting() {
+	n, now := l.node, l.node.monitor.GetRunningTime()
+	if l.isBroken && now.Sub(l.announcementTime) >= announcementInterval && (now.Sub(l.receiveTime) < restartPeriod || n.store.hasRecentlyFailed()) {
+		l.announcementTime = now
+		n.sendDirectory(l.address)
+	}
+}
+
+func (n *Node) getAttachment(address string, id uint64) *attachment {
+	if link := n.gateways.Get(address); link != nil {
+		return link.attachments.Get(id)
+	}
+	return nil
+}
+
 func (n *Node) handleAttach(address string, request *wire.Attach) {
-	link := n.gateways.OpenLink(address, request.LinkID)
-	if link.IsBroken {
+	link := n.getGatewayLink(address, request.LinkID)
+	if link.isBroken {
 		return
 	}
 	room := n.getRoom(request.Room, request.Epoch)
@@ -15,28 +141,99 @@ func (n *Node) handleAttach(address string, request *wire.Attach) {
 		n.denyRoom(address, request.Room, request.Epoch)
 		return
 	}
-	link.AttachClient(room.Room, request)
+	added := &attachment{link: link, request: request, room: room}
+	link.attachments.Put(request.AttachmentID, added)
+	room.attachments[added] = struct{}{}
+	room.handleAttach(added)
+}
+
+func (n *Node) sendToGateways(envelope *wire.Envelope) {
+	for _, link := range n.gateways.ListValues() {
+		if !link.isBroken {
+			n.send(link.address, envelope)
+		}
+	}
 }
 
 func (n *Node) sendDirectory(address string) {
 	directory := &wire.Directory{}
 	for _, room := range n.rooms.ListValues() {
-		location := wire.Location{Room: room.key.Name, Owner: n.newGrant(room.key.Epoch)}
-		directory.Locations = append(directory.Locations, location)
+		directory.Locations = append(directory.Locations, wire.Location{Room: room.key.Name, Owner: n.newGrant(room.key.Epoch)})
 	}
 	n.send(address, &wire.Envelope{Directory: directory})
 }
 
 // denyRoom tells a gateway that this node does not own a room under epoch.
 func (n *Node) denyRoom(address, name string, epoch profile.Epoch) {
-	location := &wire.Location{Room: name, Owner: n.getKnownOwner(name), DeniedEpoch: epoch}
-	n.send(address, &wire.Envelope{Location: location})
+	n.send(address, &wire.Envelope{Location: &wire.Location{Room: name, Owner: n.getKnownOwner(name), DeniedEpoch: epoch}})
 }
 
-func (n *Node) sendToGateways(envelope *wire.Envelope) {
-	for _, link := range n.gateways.ListLinks() {
-		if !link.IsBroken {
-			n.send(link.Address, envelope)
+func (l *gatewayLink) breakLink() {
+	if !l.isBroken {
+		l.hasExited = l.node.monitor.GetRunningTime().Sub(l.receiveTime) < gatewayTimeout/2
+	}
+	l.isBroken = true
+	for _, attachment := range slices.Backward(l.attachments.ListValues()) {
+		attachment.close()
+	}
+}
+
+func (a *attachment) close() {
+	if a.isClosed {
+		return
+	}
+	a.isClosed = true
+	a.link.attachments.Delete(a.request.AttachmentID)
+	delete(a.room.attachments, a)
+	if a.member != nil {
+		a.member.attachment, a.member.presenceTime = nil, a.link.node.monitor.GetRunningTime()
+	}
+}
+
+func (a *attachment) send(message protocol.ServerMessage, cursor wire.Cursor) {
+	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), Cursor: cursor})
+}
+
+// sendFinal closes the client's connection after message.
+func (a *attachment) sendFinal(message protocol.ServerMessage) {
+	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), IsFinal: true})
+	a.close()
+}
+
+func (a *attachment) refuse(err *protocol.Error) {
+	err.IsFatal = true
+	a.sendFinal(protocol.ServerMessage{Error: err})
+}
+
+func (a *attachment) sendDelivery(delivery *wire.Delivery) {
+	if !a.isClosed {
+		delivery.AttachmentIDs = []uint64{a.request.AttachmentID}
+		a.link.node.send(a.link.address, &wire.Envelope{Delivery: delivery})
+	}
+}
+
+// broadcast encodes message once, and sends one Delivery to each gateway of members.
+func (r *room) broadcast(members []*member, message protocol.ServerMessage, cursor wire.Cursor) {
+	deliveries := map[string]*wire.Delivery{}
+	var addresses []string
+	var payload []byte
+	for _, member := range members {
+		if member.attachment == nil {
+			continue
 		}
+		if payload == nil {
+			payload = message.Encode()
+		}
+		address := member.attachment.link.address
+		delivery := deliveries[address]
+		if delivery == nil {
+			delivery = &wire.Delivery{Payload: payload, Cursor: cursor}
+			deliveries[address] = delivery
+			addresses = append(addresses, address)
+		}
+		delivery.AttachmentIDs = append(delivery.AttachmentIDs, member.attachment.request.AttachmentID)
+	}
+	for _, address := range addresses {
+		r.node.send(address, &wire.Envelope{Delivery: deliveries[address]})
 	}
 }

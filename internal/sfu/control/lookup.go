@@ -1,73 +1,169 @@
 package control
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/sfu/lookup"
-	"github.com/curvato/steadycall/protocol"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// takeoverTimeout leaves a claim and new sessions time within a rejoin's 5 s.
-// A shorter one replaces more sessions that the standby was about to continue.
-const takeoverTimeout = 1500 * time.Millisecond
+// queryTimeout is how long an owner and its standbys may take to answer before
+// their room is claimed, which makes every client rejoin. It outlasts the pauses
+// of a throttled node, and still lets the rejoin be announced within a second.
+const queryTimeout = 350 * time.Millisecond
 
-// lookupHost implements lookup.Host.
-type lookupHost struct{ node *Node }
-
-func (h lookupHost) GetKnownOwner(name string) roster.Grant { return h.node.getCredibleOwner(name) }
-func (h lookupHost) IsDraining() bool                       { return h.node.drain != nil }
-func (h lookupHost) WasRecentlyCutOff() bool                { return h.node.store.wasRecentlyLate() }
-func (h lookupHost) ReleaseReservation(reservedCount int)   { h.node.reservedCount -= reservedCount }
-
-func (h lookupHost) ReserveRoom(sizeHint int) (reservedCount int, refusal *protocol.Error) {
-	n, capacity := h.node, h.node.workers.GetResources().GetRoomCapacity()
-	reservedCount = placement.GetExpectedSize(sizeHint, capacity.Count)
-	refusal = capacity.Admit(n.getLoad(), reservedCount)
-	if refusal != nil {
-		n.refusalCount++
-		return 0, refusal
-	}
-	n.reservedCount += reservedCount
-	return reservedCount, nil
+// lookup answers Locate for a room that this node does not hold. It reads the
+// header, and claims the room if it is new, released, or lost with all its nodes.
+type lookup struct {
+	node    *Node
+	request wire.Locate
+	// gateways are the addresses that wait for the result.
+	gateways []string
+	header   roster.Header
+	// queried are the addresses whose Holding is outstanding.
+	queried []string
+	timer   *eventloop.Timer
 }
 
-func (h lookupHost) OpenRoom(claim lookup.Claim) {
-	n, name := h.node, claim.Previous.Room
-	n.yieldRoom(name, claim.Grant)
-	if n.getKnownOwner(name).Address == "" {
-		n.openClaimedRoom(claim.Previous, claim.Grant, claim.Writer).reserveGrowth(claim.ExpectedCount, claim.IsHinted)
+// handleLocate replies to the gateway at address, unless address is empty.
+func (n *Node) handleLocate(address string, request *wire.Locate) {
+	l := n.lookups[request.Room]
+	isNew := l == nil
+	if isNew {
+		l = &lookup{node: n, request: *request}
+		n.lookups[request.Room] = l
+	}
+	if address != "" && !slices.Contains(l.gateways, address) {
+		l.gateways = append(l.gateways, address)
+	}
+	if isNew && !l.finishIfHeld() {
+		l.readHeader()
 	}
 }
 
-// getCredibleOwner is getKnownOwner, except on a standby that stalls or reaches no client, and so cannot replace a
-// silent owner. To name that owner would keep every other node from claiming the room until the grant expires.
-func (n *Node) getCredibleOwner(name string) roster.Grant {
-	if s := n.standbyRooms.Get(name); s != nil && (n.monitor.IsStalling() || s.succession.HasOwnerFailed()) &&
-		s.watch.peer.GetSilenceStart() < n.loop.Now().Add(-takeoverTimeout) {
-		return roster.Grant{}
+func (l *lookup) finishIfHeld() bool {
+	owner := l.node.getKnownOwner(l.request.Room)
+	if owner.Address != "" {
+		l.finish(wire.Location{Owner: owner})
 	}
-	return n.getKnownOwner(name)
+	return owner.Address != ""
+}
+
+func (l *lookup) readHeader() {
+	roster.ReadHeader(l.node.store, l.request.Room, func(header roster.Header, err error) {
+		l.header = header
+		switch owner := header.Owner; {
+		case l.finishIfHeld():
+		case err != nil:
+			l.node.logger.Debug("room lookup failed", "room", l.request.Room, "error", err)
+			l.finish(wire.Location{})
+		case owner.Address != "" && owner.Epoch > l.request.LostEpoch:
+			l.finish(wire.Location{Owner: owner})
+		default:
+			l.queryHolders()
+		}
+	})
+}
+
+// queryHolders checks the gateway's suspicion, so that one cut-off gateway cannot move a room.
+func (l *lookup) queryHolders() {
+	for _, holder := range l.header.ListHolders() {
+		if address := holder.Address; address != l.node.self.Address {
+			l.queried = append(l.queried, address)
+			l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
+		}
+	}
+	if len(l.queried) == 0 {
+		l.claimRoom()
+		return
+	}
+	l.timer = l.node.monitor.RunAfter(queryTimeout, func() {
+		if l.request.MayBePartitioned || !l.request.HasLostMedia && l.node.store.wasRecentlyLate() {
+			l.finish(wire.Location{Owner: l.header.Owner})
+		} else {
+			l.claimRoom()
+		}
+	})
 }
 
 // handleQuery stays silent while a worker hangs, as heartbeats do.
 func (n *Node) handleQuery(address, name string) {
-	if !n.Responder.IsHung(n.loop.Now()) {
-		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: n.getCredibleOwner(name)}})
+	if !n.workers.isHung() {
+		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: n.getKnownOwner(name)}})
 	}
 }
 
-func (n *Node) adoptRoom(header roster.Header) {
-	n.resolver.HandleLocate("", &wire.Locate{Room: header.Room, LostEpoch: header.Owner.Epoch, IsAdmitted: true})
+// handleHolding takes a queried node's answer; owner is zero if it is dead or does not hold the room.
+func (l *lookup) handleHolding(address string, owner roster.Grant) {
+	index := slices.Index(l.queried, address)
+	if index < 0 {
+		return
+	}
+	l.queried = slices.Delete(l.queried, index, index+1)
+	switch {
+	case owner.Address != "":
+		l.timer.Stop()
+		l.finish(wire.Location{Owner: owner})
+	case len(l.queried) == 0:
+		l.timer.Stop()
+		l.claimRoom()
+	}
 }
 
-// requestAdoption asks a peer to claim the released room, sooner than its scan would.
-func (r *ownedRoom) requestAdoption() {
-	n := r.node
-	if peer := n.peers.ChooseStandby(nil); peer != nil {
-		locate := &wire.Locate{Room: r.key.Name, LostEpoch: r.key.Epoch, IsAdmitted: true, Store: n.store.GetStatus()}
-		n.send(peer.Address, &wire.Envelope{Locate: locate})
+func (l *lookup) claimRoom() {
+	n := l.node
+	l.queried = nil
+	if n.drain != nil || l.header.Version < l.request.MinVersion {
+		l.finish(wire.Location{})
+		return
+	}
+	expectedCount := 0
+	if l.header.MemberCount == 0 && !l.request.IsAdmitted {
+		capacity := n.workers.getResources().GetRoomCapacity()
+		expectedCount = placement.GetExpectedSize(l.request.SizeHint, capacity.Count)
+		if refusal := capacity.Admit(n.getLoad(), expectedCount); refusal != nil {
+			n.refusalCount++
+			l.finish(wire.Location{Refusal: refusal})
+			return
+		}
+	}
+	n.reservedCount += expectedCount
+	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
+	grant := n.newGrant(l.header.LastEpoch + 1)
+	l.header.DefersMembers = l.header.DefersMembers || l.isReadEverywhere(schema.DeferredMembersFormat)
+	roster.Claim(n.loop, n.store, l.header, grant, func(writer *roster.Writer, err error) {
+		n.reservedCount -= expectedCount
+		switch {
+		case errors.Is(err, roster.ErrConflict):
+			l.readHeader()
+		case err != nil:
+			n.logger.Debug("room claim failed", "room", l.request.Room, "error", err)
+			l.finish(wire.Location{})
+		default:
+			n.yieldRoom(l.request.Room, grant)
+			if !l.finishIfHeld() {
+				n.openClaimedRoom(l.header, grant, writer).reserveGrowth(expectedCount, l.request.SizeHint > 0)
+				l.finish(wire.Location{Owner: grant})
+			}
+		}
+	})
+}
+
+// isReadEverywhere reports whether every node and gateway reads format, which some do not during a rolling upgrade.
+func (l *lookup) isReadEverywhere(format int) bool {
+	isOutdated := func(link *gatewayLink) bool { return !link.isBroken && link.storeFormat < format }
+	return l.request.StoreFormat >= format && !slices.ContainsFunc(l.node.gateways.ListValues(), isOutdated)
+}
+
+func (l *lookup) finish(location wire.Location) {
+	location.Room = l.request.Room
+	delete(l.node.lookups, location.Room)
+	for _, address := range l.gateways {
+		l.node.send(address, &wire.Envelope{Location: &location})
 	}
 }

@@ -1,73 +1,172 @@
 package control
 
 import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/room"
-	"github.com/curvato/steadycall/internal/sfu/session"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// member is the media side of a room.Member. It implements room.Media.
+// memberTimeout is how long a member may have neither signalling nor media. A
+// longer one survives longer outages, and shows a vanished member for longer.
+const memberTimeout = 30 * time.Second
+
+// member is a committed member of a room that this node owns.
 type member struct {
-	*room.Member
-	room  *ownedRoom
-	media *session.Negotiator
-	// unreachableTime is since when the worker has reported the client as unreachable, or 0.
-	unreachableTime eventloop.Time
-	// wasOfflineAtTakeover means that the previous owner had reported the client as offline.
-	wasOfflineAtTakeover bool
+	room *room
+	// state is the part that is replicated.
+	state         wire.MemberState
+	attachment    *attachment
+	session       *session
+	lastSessionID uint64
+	// supersededSessionID is that of the session that the worker keeps until the client answers the
+	// offer of the next one, or 0. The offer may be delayed for seconds if the client's gateway fails.
+	supersededSessionID uint64
+	dataGap             dataGap
+	// presenceTime is when the member last had signalling or media, or when this node took it
+	// over, on the monitor's running clock.
+	presenceTime eventloop.Time
 }
 
-func (m *member) ResumeSession(request *wire.Attach) {
-	switch {
-	case m.State.Record.IsSignallingOnly:
-	case !m.media.HasSession() && request.SessionID == 0:
-		m.room.node.starts.EnqueueStart(m.startFirstSession)
-	default:
-		m.media.HandleAttach(request.SessionID, request.IsSessionLost)
+// putMember adds a committed member, or applies its new record.
+func (r *room) putMember(record *roster.Record) {
+	m := r.members.Get(record.ID)
+	if m == nil {
+		m = &member{room: r, presenceTime: r.node.monitor.GetRunningTime()}
+		// A member that joined under an earlier owner may have sent data that this one never saw.
+		if uint64(record.ID) > r.loadedVersion {
+			m.state.IsDataSequenceKnown, m.state.DataIndex = true, r.lastSerial
+		}
+		r.members.Put(record.ID, m)
+	} else if m.state.Record == *record {
+		return
 	}
-	m.room.sendSpeakers(m.Member)
+	m.state.Record = *record
+	m.markChanged(true)
+	if m.session != nil {
+		m.session.sendToWorker()
+	}
 }
 
-func (m *member) HandleSessionMessage(message *protocol.ClientMessage) {
+// remove ends the membership after its leave has committed.
+func (m *member) remove() {
+	r, id := m.room, m.state.Record.ID
+	m.endSession()
+	r.members.Delete(id)
+	m.markChanged(true)
+	if m.attachment == nil {
+		return
+	}
+	if err := r.newLeftError(id); err.LeaveReason == protocol.LeaveRequested {
+		m.attachment.sendFinal(protocol.ServerMessage{Ack: &protocol.Ack{HasLeft: true, RosterVersion: err.RosterVersion}})
+	} else {
+		m.attachment.refuse(err)
+	}
+}
+
+// markChanged schedules the member's replication: at once if isUrgent, and otherwise within a second.
+func (m *member) markChanged(isUrgent bool) {
+	for _, link := range m.room.standbys {
+		link.markChanged(m.state.Record.ID, isUrgent)
+	}
+}
+
+// send drops message if the member is detached; bindAttachment repeats what still matters.
+func (m *member) send(message protocol.ServerMessage) {
+	if m.attachment != nil {
+		m.attachment.send(message, wire.Cursor{})
+	}
+}
+
+func (m *member) sendError(code protocol.ErrorCode, message string) {
+	m.send(protocol.ServerMessage{Error: &protocol.Error{Code: code, Message: message}})
+}
+
+func (m *member) isProtected() bool {
+	return slices.ContainsFunc(m.room.standbys, func(link *standbyLink) bool { return link.isLive() && link.canReach(m) })
+}
+
+func (m *member) handleRequest(message *protocol.ClientMessage) {
+	r := m.room
 	switch {
-	case message.Answer != nil:
-		m.media.HandleAnswer(message.Answer)
-	case message.Quality != nil:
-		m.Quality.HandleClientReport(*message.Quality)
-		m.room.standbys.MarkChanged(m.State.Record.ID, false)
+	case message.Answer != nil && m.session != nil && message.Answer.SessionID > m.state.Session.ID:
+		m.recordClientSession(message.Answer.SessionID)
+		m.replaceSession("the client answered an offer of another owner")
+	case message.Answer != nil && m.session != nil:
+		m.session.handleAnswer(message.Answer)
 	case message.Rejoin != nil:
-		m.room.rejoinTime = m.room.node.loop.Now()
-		m.checkDeparture()
-		// A new session is counted when it gets its ID.
-		hasRestarted := m.media.HandleRejoin(message.Rejoin)
-		if hasRestarted {
-			m.Quality.HandleRejoin()
-		} else if m.room.node.isMediaSilent() {
-			// A standby that reached the client would have taken over before this second request.
-			m.room.standbys.RotateStandbys()
+		if m.session != nil && message.Rejoin.SessionID >= m.state.Session.ID {
+			r.logger.Info("client asked to rejoin", "member", m.state.Record.ID, "reason", fmt.Sprintf("%.64s", message.Rejoin.Reason))
+			m.recordClientSession(message.Rejoin.SessionID)
+			m.startSession()
+		}
+	case message.Subscribe != nil:
+		m.handleSubscription(*message.Subscribe)
+	case message.Update != nil:
+		r.runAfterLoad(func() { m.handleUpdate(message.Update) })
+	case message.Leave != nil:
+		m.state.IsLeaving = true
+		m.markChanged(true)
+		m.endSession()
+		r.runAfterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
+	case message.Sync != nil:
+		m.attachment.rosterVersion = message.Sync.RosterVersion
+		m.sendMissingChanges()
+	case message.Data != nil:
+		m.handleData(*message.Data)
+	}
+}
+
+func (m *member) handleSubscription(subscription protocol.Subscription) {
+	switch {
+	case slices.Equal(subscription.Tiles, m.state.Subscription.Tiles):
+	case !m.state.Record.Rights.CanSubscribe:
+		m.sendError(protocol.ErrorForbidden, "the token does not have the subscribe right")
+	default:
+		m.state.Subscription = subscription
+		m.markChanged(true)
+		if m.session != nil {
+			m.session.sendToWorker()
 		}
 	}
 }
 
-func (m *member) ApplyState()       { m.media.UpdateWorker() }
-func (m *member) IsConnected() bool { return m.media.IsPathAlive() }
-func (m *member) EndSession()       { m.media.EndSession() }
-
-func (m *member) CloseMedia() {
-	m.media.EndSession()
-	m.room.members.Delete(m.State.Record.ID)
-}
-
-func (m *member) startFirstSession() (hasStarted bool) {
-	// A detached member is queued again when it attaches.
-	r := m.room
-	if r.isClosed || r.members.Get(m.State.Record.ID) != m || !m.IsAttached() || m.media.HasSession() {
-		return false
+func (m *member) handleUpdate(update *protocol.Update) {
+	writer := m.room.writer
+	staged := writer.Staged.GetMember(m.state.Record.ID)
+	if staged == nil {
+		return
 	}
-	m.media.StartSession()
-	return true
+	if !staged.Rights.CanPublish && update.Publishing != (protocol.Publishing{}) {
+		m.sendError(protocol.ErrorForbidden, "the token does not have the publish right")
+		return
+	}
+	if update.Sequence > staged.UpdateSequence {
+		record := *staged
+		record.UpdateSequence, record.Publishing = update.Sequence, update.Publishing
+		writer.StageUpdate(record)
+	}
+	writer.RunAfterCommit(func() {
+		m.send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: m.room.rosterVersion}})
+	})
 }
 
-func (m *member) isProtected() bool { return m.room.standbys.IsProtected(&m.State) }
+func (m *member) runTick() {
+	r := m.room
+	now := r.node.monitor.GetRunningTime()
+	if m.attachment != nil || m.session != nil && m.session.isPathAlive {
+		m.presenceTime = now
+	}
+	// A client cannot resume while the store is down, so that time is not held against it.
+	if r.writer != nil && now.Sub(max(m.presenceTime, r.node.store.failureTime)) > memberTimeout {
+		r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
+	}
+	m.checkDataGap()
+	if m.session != nil {
+		m.session.addStandbys()
+	}
+}

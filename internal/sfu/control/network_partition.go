@@ -1,94 +1,104 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
-	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
-	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/protocol"
 )
 
-// redirectionPeriod is how long after one client's departure the others are sent
-// away. It covers several gateways, and bounds their lack of signalling if the suspicion is wrong.
-const redirectionPeriod = 10 * time.Second
+const (
+	// After a partition, TCP retransmits up to as long as it lasted. maxBackoffPeriod bounds the wait for that.
+	maxBackoffPeriod = 2 * time.Second
+	// A proof of majority that takes longer than maxProofDelay may have waited for a partition to heal.
+	maxProofDelay = 100 * time.Millisecond
+	// redirectionPeriod is how long after one client's departure the others are sent
+	// away. It covers several gateways, and bounds their lack of signalling if the suspicion is wrong.
+	redirectionPeriod = 10 * time.Second
+)
 
-// maxRosterProofAge exceeds a read of the store across distant zones.
-const maxRosterProofAge = 1500 * time.Millisecond
-
-// mayBeCutOffFrom reports whether a partition around this node's zone could explain the silence of peer. Of two zones,
-// peer may be the only node of its own, so only a gateway that fell silent with it suggests more than its failure.
-func (n *Node) mayBeCutOffFrom(peer *liveness.Peer) bool {
-	return n.getZone(peer.Address) != n.self.Zone && (n.countZones() > 2 || n.hasLostGateway(peer))
+// isConnectedToCluster reports whether the owner's silence cannot be due to a partition around this node.
+func (w *ownerWatch) isConnectedToCluster() bool {
+	now := w.node.loop.Now()
+	if w.doubtTime <= w.peer.AnsweredTime {
+		w.doubtTime, w.proofTime = now, 0
+	}
+	if w.node.monitor.GetRunningTime() < w.node.backoffEndTime || !w.isInMajority() {
+		return false
+	}
+	w.proofTime = cmp.Or(w.proofTime, now)
+	return w.proofTime.Sub(w.doubtTime) <= maxProofDelay || now.Sub(w.proofTime) >= min(w.proofTime.Sub(w.peer.AnsweredTime), maxBackoffPeriod)
 }
 
-// hasLostEveryGateway reports whether the last gateways fell silent together with peer.
-// The nodes that still answer, of any zone, may then be cut off together with this one.
-func (n *Node) hasLostEveryGateway(peer *liveness.Peer) bool {
-	return n.hasLostGateway(peer) && !slices.ContainsFunc(n.gateways.ListLinks(), func(link *gatewaylink.Link) bool {
-		return n.gateways.GetSilence(link) <= peer.GetDelay()-liveness.TickInterval
-	})
+// isInMajority reports whether this node's zone is known not to be cut off from the
+// rest of the cluster. In such a partition the local witnesses have lost the owner
+// too, while its clients have not, and a takeover would split the room.
+func (w *ownerWatch) isInMajority() bool {
+	n := w.node
+	if w.isRecent(w.majorityTime) || n.getZone(w.peer.Address) == n.self.Zone || !w.mayBeCutOff() {
+		return true
+	}
+	if !w.isReadingStore {
+		w.isReadingStore = true
+		requestTime := n.loop.Now()
+		roster.ReadHeader(n.store.GetUnguarded(), w.rooms.ListValues()[0].key.Name, func(_ roster.Header, err error) {
+			if w.isReadingStore = false; err == nil {
+				w.majorityTime = max(w.majorityTime, requestTime)
+				w.checkOwner()
+			}
+		})
+	}
+	return false
 }
 
-// hasLostGateway reports whether some gateway has not been heard since peer fell silent,
-// give or take a tick, and was until shortly before.
+// mayBeCutOff reports whether a partition could explain the owner's silence, and split its rooms. Of two zones,
+// the owner may be the only node of its own, so only a gateway that fell silent with it suggests more than its failure.
+func (w *ownerWatch) mayBeCutOff() bool {
+	return w.node.countZones() > 2 || w.node.hasLostGateway(w.peer)
+}
+
+// hasLostGateway reports whether some gateway has not been heard since peer fell silent, give or take a tick, and was until shortly before.
 func (n *Node) hasLostGateway(peer *liveness.Peer) bool {
-	return slices.ContainsFunc(n.gateways.ListLinks(), func(link *gatewaylink.Link) bool {
-		lead := n.gateways.GetSilence(link) - peer.GetDelay()
-		return lead > -liveness.TickInterval && lead <= liveness.MaxTurnPeriod && !link.HasExited
-	})
-}
-
-// hasSilentGateway reports whether a gateway has been out of reach for long enough to have a room claimed elsewhere.
-func (n *Node) hasSilentGateway() bool {
-	links := n.gateways.ListLinks()
-	return slices.ContainsFunc(links, func(link *gatewaylink.Link) bool {
-		return !link.HasExited && n.gateways.GetSilence(link) > liveness.GetTurnPeriod(len(links))+claimDelay
+	return slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
+		lead := n.monitor.GetRunningTime().Sub(link.receiveTime) - peer.GetDelay()
+		return lead > -liveness.TickInterval && lead <= maxSlotPeriod && !link.hasExited
 	})
 }
 
 // redirectIfSuperseded sends the clients to another gateway if a node beyond a partition seems to have taken the room.
-// Those that it could not reach would otherwise stay here, apart from the rest.
-// If it has not, they return and their media continues.
-func (r *ownedRoom) redirectIfSuperseded() {
-	if r.node.loop.Now().Sub(r.proof.rosterTerm.End) < replication.StandbyTimeout {
-		// The store still names this node, so it is the other side that is cut off.
-		return
-	}
-	isTakenByStandby := slices.ContainsFunc(r.standbys.Links, func(link *replication.Link) bool {
-		return r.hasLostClientTo(link.Peer)
-	})
+// Those that it could not reach would otherwise stay here, apart from the rest. If it has not, they return and their media continues.
+func (r *room) redirectIfSuperseded() {
+	isTakenByStandby := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return r.hasLostClientTo(link.peer) })
 	// Any node may claim the room of an owner that cannot reach the store.
-	lacksStore := r.node.store.hasRecentlyFailed() || r.node.loop.Now().Sub(r.proof.rosterTerm.End) > maxRosterProofAge
-	isClaimed := lacksStore && slices.ContainsFunc(r.node.monitor.ListPeers(), r.hasLostClientTo)
-	if !isTakenByStandby && !isClaimed {
+	if !isTakenByStandby && (!r.node.store.hasRecentlyFailed() || !slices.ContainsFunc(r.node.monitor.ListPeers(), r.hasLostClientTo)) {
 		return
 	}
-	r.RedirectClients("the room seems to have moved to a node that this gateway cannot reach")
+	for _, m := range r.members.ListValues() {
+		if m.attachment != nil {
+			m.attachment.refuse(&protocol.Error{Code: protocol.ErrorUnavailable, Message: "the room seems to have moved to a node that this gateway cannot reach"})
+		}
+	}
 }
 
-// hasLostClientTo reports whether peer and a gateway are silent, and a client has stopped sending since peer answered.
-func (r *ownedRoom) hasLostClientTo(peer *liveness.Peer) bool {
-	if peer.GetDelay() < replication.StandbyTimeout || !r.node.hasSilentGateway() {
+// hasLostClientTo reports whether peer has fallen silent together with a gateway, and a client has stopped sending since.
+func (r *room) hasLostClientTo(peer *liveness.Peer) bool {
+	if peer.GetDelay() < standbyTimeout || !r.node.hasLostGateway(peer) {
 		return false
 	}
 	return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
-		return m.media.IsNominated() && m.unreachableTime > peer.AnsweredTime &&
-			r.node.loop.Now().Sub(m.unreachableTime) < redirectionPeriod
+		return m.session != nil && m.session.unreachableTime > peer.AnsweredTime && r.node.loop.Now().Sub(m.session.unreachableTime) < redirectionPeriod
 	})
 }
 
 // handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
 // That shows a failure and not a partition, also of the owners that have no client at that gateway.
 func (n *Node) handleSilentRooms(names []string) {
-	for _, name := range names {
-		n.adoptIfOrphaned(name)
-	}
 	if slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
-		for _, watch := range n.ownerWatches.ListValues() {
-			watch.HandleMediaLoss(n.loop.Now())
-			watch.checkOwner()
-		}
+		n.clientSilenceTime = n.loop.Now()
+		n.checkOwners()
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -44,19 +44,6 @@ func TestOneOfTwoZonesTakesOverWithoutStoreOnlyWhenClientsLoseMedia(t *testing.T
 	}
 	waitForMedia(t, c, 200*time.Millisecond, clients, owner)
 	checkTakeoverCount(t, c, 1)
-}
-
-func TestNodesOfTwoZonesWithoutGatewayOrStoreTakeNothing(t *testing.T) {
-	c := controltest.New(t, controltest.Options{ZoneCount: 3})
-	clients := c.StartRoom(room, 2)
-	owner, _ := c.GetRoles(room)
-	c.IsStoreDown = true
-	for _, standby := range c.ListStandbys(room) {
-		standby.SetBlockedPeers(append(slices.Clone(c.Gateways), owner)...)
-	}
-	c.Loop.RunFor(2 * time.Second)
-	checkTakeoverCount(t, c, 0)
-	checkSessionCount(t, clients, 1)
 }
 
 func TestOnlyNodeOfZoneIsReplacedWithoutStoreOrClientReport(t *testing.T) {

@@ -1,64 +1,156 @@
 package control
 
 import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/sfu/replication"
-	"github.com/curvato/steadycall/internal/sfu/wireconv"
 )
 
-func (n *Node) updateWatches() {
-	duties := replication.Duties{ReservedCount: n.reservedCount}
-	for _, watch := range n.ownerWatches.ListValues() {
-		duties.Owners = append(duties.Owners, watch.peer.Address)
+const (
+	// A node spreads its standbys over one live peer for each participantsPerPeer, within these limits. More
+	// peers share a failure more thinly, which lets small nodes absorb a large one. Each costs 20 heartbeats a second.
+	minPeerCount, maxPeerCount = 8, 20
+	participantsPerPeer        = 40
+	// The heartbeat intervals to a node's standbys, and to peers with no duty.
+	standbyHeartbeatInterval = 200 * time.Millisecond
+	idleHeartbeatInterval    = time.Second
+	// standbyTimeout is the silence after which a standby is replaced. It is well
+	// above suspicionTimeout, because a replacement costs every client an ICE restart.
+	standbyTimeout = 600 * time.Millisecond
+)
+
+// peerSet is the bounded set of nodes among which this node chooses standbys.
+type peerSet struct {
+	node *Node
+	// ordered is every other node of the cell, most preferred first, and candidates the prefix of it that is watched.
+	ordered, candidates []*registry.Node
+	isOrderStale        bool
+	// assignedCounts holds, by rank and address, the participants that each standby covers.
+	assignedCounts [wire.MaxStandbys]map[string]int
+}
+
+// updateWatches extends candidates past unusable nodes, and sets every heartbeat interval.
+func (s *peerSet) updateWatches() {
+	n := s.node
+	if s.isOrderStale {
+		s.ordered, s.isOrderStale = placement.OrderPeers(n.self, n.registry.ListNodes()), false
 	}
+	intervals := map[string]time.Duration{}
+	usableCount := 0
+	s.candidates = nil
+	for index, candidate := range s.ordered {
+		if usableCount == min(max(n.reservedCount/participantsPerPeer, minPeerCount), maxPeerCount) {
+			break
+		}
+		s.candidates = s.ordered[:index+1]
+		intervals[candidate.Address] = idleHeartbeatInterval
+		peer := n.monitor.GetPeer(candidate.Address)
+		if peer == nil {
+			peer = n.monitor.Watch(candidate.Address, idleHeartbeatInterval, 0)
+		}
+		if !peer.IsDown(standbyTimeout) && !peer.Load.IsDraining {
+			usableCount++
+		}
+	}
+	// A takeover must not wait for a connection to the next standby.
 	for _, standby := range n.standbyRooms.ListValues() {
-		duties.Successors = append(duties.Successors, n.listHolders(standby.Sections)...)
-		if other := standby.Latest.OtherStandby; other != nil && !standby.Latest.IsSecond() {
-			duties.Successors = append(duties.Successors, other.Address)
+		if other := standby.otherStandby; other != nil && !standby.isSecond && intervals[other.Address] == 0 {
+			intervals[other.Address] = n.monitor.Watch(other.Address, idleHeartbeatInterval, 0).Interval
 		}
 	}
-	for _, r := range n.rooms.ListValues() {
-		if r.spread != nil {
-			duties.Successors = append(duties.Successors, n.listHolders(r.spread.ListStates())...)
+	for _, counts := range s.assignedCounts {
+		for address := range counts {
+			intervals[address] = standbyHeartbeatInterval
 		}
 	}
-	n.peers.UpdateWatches(n.registry, duties)
+	for _, watch := range n.ownerWatches.ListValues() {
+		intervals[watch.peer.Address] = liveness.TickInterval
+	}
+	for _, peer := range n.monitor.ListPeers() {
+		if peer.Interval = intervals[peer.Address]; peer.Interval == 0 {
+			n.monitor.Unwatch(peer.Address)
+		}
+	}
 }
 
-// rebalanceStandbys makes the best peer the first standby of at most one room. The
-// rooms themselves stay, because moving one costs its clients as much as a failure does.
-func (n *Node) rebalanceStandbys() {
-	best := n.peers.ChooseStandby(nil)
-	isBusy := n.restarts.GetLength() > 0 || n.hasRecentTakeover() || n.monitor.IsStalling()
-	if best == nil || isBusy || n.peers.GetObservedLoad(n.monitor.GetPeer(best.Address)).IsDegraded() {
+// chooseStandby returns the best live candidate for the rank after the standbys in earlier, or nil.
+func (s *peerSet) chooseStandby(earlier []wire.Standby) *registry.Node {
+	var best *registry.Node
+	var bestScore float64
+	for _, candidate := range s.candidates {
+		peer := s.node.monitor.GetPeer(candidate.Address)
+		isTaken, isSameZone := false, candidate.Zone == s.node.self.Zone
+		for _, standby := range earlier {
+			// Data messages wait for each standby, so a stalling peer serves only a room that has no other.
+			isTaken = isTaken || standby.Address == candidate.Address || peer.Load.IsStalling
+			isSameZone = isSameZone || standby.Zone == candidate.Zone
+		}
+		if isTaken || peer.IsDown(suspicionTimeout/2) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
+			continue
+		}
+		score := placement.ScoreStandby(peer.Load, s.assignedCounts[len(earlier)][candidate.Address], isSameZone)
+		if best == nil || score < bestScore {
+			best, bestScore = candidate, score
+		}
+	}
+	return best
+}
+
+// rebalance makes the best peer the first standby of at most one room, if its present
+// one shares this node's zone, lacks capacity, or if the best is underloaded.
+// So the next failure fills a node that has returned empty. The rooms themselves
+// stay, because moving one costs its clients as much as a failure does.
+func (s *peerSet) rebalance() {
+	n := s.node
+	best := s.chooseStandby(nil)
+	if best == nil || len(n.restarts.sessions) > 0 || n.hasRecentTakeover() || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}
+	getScore := func(address, zone string, addedCount int) float64 {
+		load := n.monitor.GetPeer(address).Load
+		// A stall or a silence usually passes, and a replacement would add to the overload behind it.
+		load.IsStalling, load.IsMediaSilent = false, false
+		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == n.self.Zone)
+	}
 	for _, r := range n.rooms.ListValues() {
-		hasStarted := r.move == nil && !r.isRelocating() && r.standbys.PreferStandby(best, n.reservedCount)
-		if hasStarted {
-			return
+		first := r.getLiveStandby()
+		if r.writer == nil || r.appointed != nil || r.move != nil || first == nil || first.rank != 0 {
+			continue
 		}
-	}
-}
-
-func (r *ownedRoom) checkStandbys() {
-	hasMembers := r.participantCount+r.remoteMembers.GetCount() > 0
-	r.standbys.CheckStandbys(r.node.hasNoClusterInput(), hasMembers || r.HasUndeliveredEvents())
-}
-
-func (r *ownedRoom) addStandbysToSessions() {
-	for _, member := range r.members.ListValues() {
-		member.media.AddStandbys()
-	}
-}
-
-func (n *Node) handleStandbyPath(path *wire.StandbyPath) {
-	link := n.getStandbyLink(path.Key.Room.Name, path.Key.Room.Epoch)
-	if link == nil {
+		if !placement.IsWorthReplacing(getScore(first.Address, first.Zone, -1), getScore(best.Address, best.Zone, r.reservedCount), n.reservedCount) {
+			continue
+		}
+		// The best peer takes the second rank, and moves up when it can reach the clients.
+		switch last := r.standbys[len(r.standbys)-1]; {
+		case last.Address == best.Address && last.isLive():
+			first.retire()
+			r.updateStandbyLoads()
+		case last.isCoveredBy([]*standbyLink{first}):
+			first.retire()
+			r.appointStandbys([]*standbyLink{first}, best)
+		default:
+			continue
+		}
 		return
 	}
-	if m := n.rooms.Get(path.Key.Room.Name).findSessionMember(wireconv.DecodeSessionKey(path.Key)); m != nil {
-		link.HandlePath(path)
-		m.handleStandbyPath(path)
+}
+
+// hasPossibleTarget reports whether some peer could take a room, now or after a silence.
+func (s *peerSet) hasPossibleTarget() bool {
+	return slices.ContainsFunc(s.candidates, func(candidate *registry.Node) bool {
+		peer := s.node.monitor.GetPeer(candidate.Address)
+		return !peer.Load.IsDraining && (!peer.IsClosed || s.node.store.hasRecentlyFailed())
+	})
+}
+
+// addAssigned changes the participants that the standby at address covers in rank.
+func (s *peerSet) addAssigned(rank int, address string, count int) {
+	counts := s.assignedCounts[rank]
+	if counts[address] += count; counts[address] == 0 {
+		delete(counts, address)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -93,14 +93,6 @@ func (s *lossSchedule) checkHistory() {
 	}
 }
 
-// stepNodeClocks keeps stepping the nodes' wall clocks by up to a day. The gateways need theirs for tokens.
-func stepNodeClocks(c *cluster, seed uint64) {
-	random := rand.New(rand.NewPCG(seed, 4))
-	c.Loop.RunEvery(500*time.Millisecond, func() {
-		c.Nodes[random.IntN(len(c.Nodes))].SetClockError(time.Duration(random.IntN(49)-24) * time.Hour)
-	})
-}
-
 // Every schedule leaves at least one copy of each committed change in some node's memory.
 func TestRandomStoreLossesLoseNoChange(t *testing.T) {
 	for seed := range *scheduleCount {
@@ -109,7 +101,6 @@ func TestRandomStoreLossesLoseNoChange(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 3))
 			c := controltest.New(t, controltest.Options{NodeCount: 3 + random.IntN(4), ZoneCount: 1 + random.IntN(3), Seed: seed})
 			c.StoreReplyJitter = time.Duration(seed%3) * 20 * time.Millisecond
-			stepNodeClocks(c, seed)
 			s := &lossSchedule{cluster: c, t: t, random: random}
 			// A fault before the loss can leave a change on its owner alone, so such schedules kill no node.
 			killCount, applyEarlyFault := random.IntN(3), func() {}

@@ -4,7 +4,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
 // registrationDelay lets the registry's watch show a write before it counts as lost.
@@ -17,12 +16,12 @@ func (n *Node) isRegistered() bool {
 
 func (n *Node) handleRegistryChange([]*registry.Node) {
 	n.registerSelf()
-	n.peers.HandleRegistryChange()
+	n.peers.isOrderStale = true
 	// A large cluster changes often, and waits for the next maintenance.
-	if len(n.peers.Candidates) < replication.MinPeerCount {
-		n.updateWatches()
+	if len(n.peers.candidates) < minPeerCount {
+		n.peers.updateWatches()
 	}
-	for _, candidate := range n.peers.Candidates {
+	for _, candidate := range n.peers.candidates {
 		record, peer := n.registry.GetNode(candidate.Address), n.monitor.GetPeer(candidate.Address)
 		if record != nil && peer.Incarnation != record.Incarnation && (peer.IsClosed || peer.GetDelay() == 0) {
 			peer.SendHeartbeat()

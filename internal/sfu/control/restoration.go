@@ -8,10 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/cleanup"
-	"github.com/curvato/steadycall/internal/sfu/detector"
-	"github.com/curvato/steadycall/internal/sfu/lookup"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // archiveSweepInterval spaces the scans for expired copies.
@@ -27,13 +24,12 @@ type observedStore struct {
 
 // hasRecentlyFailed reports a failure since the cleanup scan last sampled the store.
 func (s *observedStore) hasRecentlyFailed() bool {
-	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanup.Interval+time.Second
+	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanupInterval+time.Second
 }
 
-// wasRecentlyLate reports whether a partition may just have healed,
-// so that connections to other nodes are still retransmitting.
+// wasRecentlyLate reports whether a partition may just have healed, so that connections to other nodes are still retransmitting.
 func (s *observedStore) wasRecentlyLate() bool {
-	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < detector.MaxBackoffPeriod+lookup.QueryTimeout
+	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < maxBackoffPeriod+queryTimeout
 }
 
 func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
@@ -43,7 +39,7 @@ func (s *observedStore) Execute(transaction store.Transaction, done func(store.R
 		if err != nil {
 			s.failureTime = now
 		}
-		if err != nil || now.Sub(requestTime) > detector.GetStoreResponseLimit(s.monitor.GetMaxRoundTrip()) {
+		if err != nil || now.Sub(requestTime) > maxProofDelay {
 			s.delayTime = now
 		}
 		done(result, err)
@@ -80,14 +76,14 @@ func (n *Node) restoreRooms() {
 	n.archive.RestoreAll()
 }
 
-func (r *ownedRoom) archiveRoster() {
-	if r.Writer != nil {
-		r.node.archive.PutCopy(r.Writer.GetCopy())
+func (r *room) archiveRoster() {
+	if r.writer != nil {
+		r.node.archive.PutCopy(r.writer.GetCopy())
 	}
 }
 
 // reportLoss takes the finding that the store has an earlier state of the room than this node.
-func (r *ownedRoom) reportLoss() {
+func (r *room) reportLoss() {
 	r.archiveRoster()
 	r.node.store.ReportLoss()
 }
@@ -105,12 +101,25 @@ func (n *Node) archiveDelta(delta *roster.Delta) {
 
 // passOnEndedRooms gives a peer this node's copies of the rooms that no owner replicates any more, before it exits.
 func (n *Node) passOnEndedRooms() {
-	peer := n.peers.ChooseStandby(nil)
+	peer := n.peers.chooseStandby(nil)
 	if peer == nil {
 		return
 	}
 	for _, copied := range n.archive.ListEndedRooms() {
-		message := &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(n.loop.Now()), IsReleased: true}
-		n.send(peer.Address, &wire.Envelope{Replication: message})
+		n.send(peer.Address, &wire.Envelope{Replication: &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(), IsReleased: true}})
+	}
+}
+
+// takeRosterDelta sets message.Roster to the committed state that the standby has not been sent.
+func (l *standbyLink) takeRosterDelta(message *wire.Replication) {
+	if message.IsSnapshot {
+		l.sentHeader = roster.Header{}
+	}
+	if writer := l.room.writer; writer != nil {
+		if message.Roster = writer.GetDelta(l.sentHeader); message.Roster != nil {
+			l.sentHeader = message.Roster.Header
+		}
+	} else if inherited := l.room.node.archive.GetCopy(message.Room); inherited != nil && message.IsSnapshot {
+		message.Roster = inherited.NewSnapshot()
 	}
 }

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/replication"
-	"github.com/curvato/steadycall/internal/sfu/room"
-	"github.com/curvato/steadycall/internal/sfu/scheduler"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -27,36 +23,43 @@ const (
 	// verifyInterval spaces the writes by which an owner without clients learns
 	// whether they have gone to a later owner that could not tell it.
 	verifyInterval = 3 * time.Second
+	// serialBits is the width of the counter in session IDs and data indexes. The
+	// epoch above it makes both rise across owners without a write to the store.
+	serialBits = 30
 )
 
-// ownedRoom is a room that this node owns, with its media sessions, standbys and load.
-type ownedRoom struct {
-	*room.Room
-	node *Node
-	key  mediaplane.RoomKey
-	// name is key.Name without the section.
-	name   string
+// room is a room that this node owns.
+type room struct {
+	node   *Node
+	key    mediaplane.RoomKey
 	logger *slog.Logger
-	// members holds the media side of each member of this section, and remoteMembers that of the other members of Room.
-	remoteMembers sorted.Map[protocol.MemberID, *remoteMember]
+	// writer is nil from a takeover until its claim commits. Meanwhile members
+	// and rosterVersion are those that were replicated, and roster requests wait in deferred.
+	writer        *roster.Writer
+	deferred      []func()
 	members       sorted.Map[protocol.MemberID, *member]
-	speakers      *protocol.Speakers
-	proof         proofState
-	spread        *spread
+	rosterVersion uint64
+	// loadedVersion is the roster version at this node's claim.
+	loadedVersion uint64
+	attachments   map[*attachment]struct{}
+	speakers      speakerList
+	data          dataLog
+	lastSerial    uint64
+	// isReplacing means that the last reported change was a leave that a join will follow.
+	isReplacing bool
 
-	standbys *replication.Group
-	move     *scheduler.Move
-	// successionTime is when the room came from another owner, with or without its sessions, or 0.
-	successionTime eventloop.Time
-	// takeoverTime is when the room was taken from another node, or 0.
-	takeoverTime eventloop.Time
-	isFromDrain  bool
-	// isAdopted means that this node chose the epoch without the store.
-	isAdopted bool
-	// wasMovedForLoss means that the previous owner blamed itself for loss that may be the clients' own.
-	wasMovedForLoss bool
-	// rejoinTime is that of any member's latest rejoin request.
-	rejoinTime eventloop.Time
+	// standbys is in epoch order. appointed replaces it once the new grants are committed.
+	standbys, appointed []*standbyLink
+	// grantExpiryTime is when the last replaced standby can no longer take over.
+	grantExpiryTime eventloop.Time
+	move            *move
+	// previousOwner is the address from which the room was taken at takeoverTime.
+	previousOwner string
+	takeoverTime  eventloop.Time
+	// failureTime is when that node last answered, or 0.
+	failureTime eventloop.Time
+	isFromDrain bool
+	dampedUntil eventloop.Time
 
 	// participantCount, reservedCount and hintedCount are the room's part of the node's sums.
 	participantCount, reservedCount, hintedCount int
@@ -69,90 +72,35 @@ type ownedRoom struct {
 	isClosed     bool
 }
 
-func (n *Node) addRoom(key mediaplane.RoomKey) *ownedRoom {
-	name, index := schema.ParseSectionName(key.Name)
-	r := &ownedRoom{
-		node: n, key: key, name: name, logger: n.logger.With("room", name, "epoch", key.Epoch),
+func (n *Node) addRoom(key mediaplane.RoomKey) *room {
+	r := &room{
+		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
+		attachments: map[*attachment]struct{}{}, lastSerial: uint64(key.Epoch) << serialBits,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
-	if key.Epoch > 1 {
-		r.successionTime = n.loop.Now()
-	}
-	if index != 0 {
-		r.logger = r.logger.With("section", index)
-		r.openSpread().OpenPeer(0)
-	}
-	r.Room = room.New(key.Name, n.loop, roomOwner{r}, uint64(key.Epoch)<<replication.SerialBits)
-	r.standbys = replication.NewGroup(replication.Config{
-		Loop: n.loop, Network: n.config.Network, Logger: r.logger, Peers: n.peers, Archive: n.archive,
-		RoomName: key.Name, Room: r.Room, Owner: n.newGrant(key.Epoch), HandleNewStandby: r.addStandbysToSessions,
-	})
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
 }
 
 // openClaimedRoom starts to own a room without inheriting any session. previous is the header before the claim.
-func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer) *ownedRoom {
+func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer) *room {
 	r := n.addRoom(mediaplane.RoomKey{Name: previous.Room, Epoch: grant.Epoch})
 	r.sendCommand(mediaplane.OpenRoom{Room: r.key})
-	if previous.MemberCount > 0 || r.Section != 0 && previous.Owner.Address != "" {
-		r.reportRecovery(previous.Owner)
+	if previous.MemberCount > 0 {
+		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
+		n.takeovers.addTakeover(Takeover{Time: n.loop.Now(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
+		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
 	if previous.MemberCount > 0 {
-		r.resetSpeakers()
-	}
-	if r.Section != 0 {
-		r.spread.locateRoom()
+		r.awaitSenders()
 	}
 	return r
 }
 
-func (r *ownedRoom) reportRecovery(previousOwner roster.Grant) {
-	n := r.node
-	r.logger.Warn("room recovered without its standby", "previousOwner", previousOwner.Address)
-	n.takeovers.addTakeover(Takeover{
-		Time: n.loop.GetWallTime(), Room: r.name, Epoch: r.key.Epoch, PreviousOwner: previousOwner.Address,
-	})
-	r.announceOwnership()
-}
-
-// installWriter starts to write the roster, after a claim whose previous header was previous.
-func (r *ownedRoom) installWriter(previous roster.Header, writer *roster.Writer) {
-	writer.HandleFenced, writer.HandleLoss = r.yieldOwnership, r.reportLoss
-	for _, superseded := range previous.ListHolders() {
-		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
-			continue
-		}
-		if superseded.Address != r.node.self.Address {
-			r.sendLocation(superseded.Address)
-		}
-		if superseded != previous.Owner {
-			r.standbys.GrantExpiryTime = r.node.loop.Now().Add(replication.GrantLifetime)
-		}
-	}
-	lastID := r.getLastMemberID()
-	r.InstallWriter(writer, r.node.config.Webhooks)
-	if r.getLastMemberID() > lastID {
-		// The replica lacked this member, so the term so far has not covered its media.
-		r.proof.rosterTerm.Start = r.node.loop.Now()
-	}
-	r.updateCounts()
-	r.RunDeferred()
-	r.checkStandbys()
-}
-
-func (r *ownedRoom) getLastMemberID() protocol.MemberID {
-	members := r.members.ListValues()
-	if len(members) == 0 {
-		return 0
-	}
-	return members[len(members)-1].State.Record.ID
-}
-
 // reserveGrowth keeps capacity for a new room to reach expectedCount.
-func (r *ownedRoom) reserveGrowth(expectedCount int, isHinted bool) {
+func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
 	r.expectedCount, r.isHinted = expectedCount, isHinted
 	if isHinted {
 		r.growthEndTime = r.node.loop.Now().Add(hintedGrowthPeriod)
@@ -163,14 +111,10 @@ func (r *ownedRoom) reserveGrowth(expectedCount int, isHinted bool) {
 }
 
 // updateCounts refreshes the room's part of the node's load. Joins in flight count.
-func (r *ownedRoom) updateCounts() {
+func (r *room) updateCounts() {
 	n, participantCount := r.node, r.members.GetCount()
-	switch {
-	case r.Writer == nil || r.Section != 0:
-	case r.spread == nil:
-		participantCount = r.Writer.Staged.GetMemberCount()
-	default:
-		participantCount = r.countStagedMembers()[0]
+	if r.writer != nil {
+		participantCount = r.writer.Staged.GetMemberCount()
 	}
 	reservedCount := max(participantCount, r.expectedCount)
 	if r.isClosed {
@@ -182,92 +126,88 @@ func (r *ownedRoom) updateCounts() {
 	n.participantCount += participantCount - r.participantCount
 	n.reservedCount += reservedCount - r.reservedCount
 	r.participantCount, r.reservedCount = participantCount, reservedCount
-	n.workers.SetExpectedCount(r.key, r.expectedCount)
+	n.workers.setExpectedCount(r.key, r.expectedCount)
 	if r.isHinted {
 		n.hintedCount += reservedCount - participantCount - r.hintedCount
 		r.hintedCount = reservedCount - participantCount
 	}
-	r.standbys.SetReservedCount(reservedCount)
+	r.updateStandbyLoads()
 }
 
-func (r *ownedRoom) runTick() {
+func (r *room) runTick() {
 	now := r.node.loop.Now()
 	// On a grid, the replications of many rooms share a write and a wake-up.
-	r.timer.SetAt(now.Add(roomTickInterval - scheduler.MaintenanceInterval + 1).RoundUp(scheduler.MaintenanceInterval))
+	r.timer.SetAt(now.Add(roomTickInterval - maintenanceInterval + 1).RoundUp(maintenanceInterval))
 	if now > r.growthEndTime || r.participantCount >= r.expectedCount {
 		r.expectedCount = 0
 	}
 	r.updateCounts()
-	r.RunTick(r.node.store.failureTime)
+	r.data.removeExpired(now)
 	for _, member := range r.members.ListValues() {
-		member.media.AddStandbys()
+		member.runTick()
 	}
-	r.standbys.SendChanges()
-	if r.spread != nil {
-		r.spread.runTick()
+	r.sendReplication()
+	if r.speakers.reported != nil {
+		r.reportSpeakers()
 	}
-	if r.HasAttachments() {
+	if len(r.attachments) > 0 {
 		r.attachedTime = now
-	} else if r.Writer != nil && !r.IsEmpty() && now.Sub(r.attachedTime) >= verifyInterval {
+	} else if r.writer != nil && !r.isEmpty() && now.Sub(r.attachedTime) >= verifyInterval {
 		r.attachedTime = now
-		r.Writer.StageHeader()
+		r.writer.StageHeader()
 	}
-	if !r.IsEmpty() {
+	if !r.isEmpty() {
 		r.occupiedTime = now
-	} else if now.Sub(r.occupiedTime) >= emptyTimeout && !r.HasUndeliveredEvents() {
+	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
 		r.release()
 	}
 }
 
+func (r *room) isEmpty() bool {
+	return r.writer != nil && r.members.GetCount() == 0 && r.writer.Staged.GetVersion() == r.rosterVersion
+}
+
 // release gives up an empty room. Its log stays in the store, to answer delayed retries.
-func (r *ownedRoom) release() {
+func (r *room) release() {
 	r.close(roster.Grant{}, 0)
-	r.Writer.HandleCommit, r.Writer.HandleFenced = nil, func(roster.Grant) {}
-	r.Writer.StageRelease()
-	r.Writer.RunAfterCommit(r.archiveRoster)
-	if r.HasUndeliveredEvents() {
-		r.Writer.RunAfterCommit(r.requestAdoption)
-	}
+	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
+	r.writer.StageRelease()
+	r.writer.RunAfterCommit(r.archiveRoster)
 }
 
 // yieldOwnership ends the term in favour of owner, which is zero if it is unknown.
-func (r *ownedRoom) yieldOwnership(owner roster.Grant) {
+func (r *room) yieldOwnership(owner roster.Grant) {
 	r.logger.Info("room yielded", "owner", owner.Address, "ownerEpoch", owner.Epoch)
-	if r.Writer != nil {
-		r.Writer.Close()
+	r.node.inboundSilence.handleRoomLoss()
+	r.node.outboundSilence.handleRoomLoss()
+	if r.writer != nil {
+		r.writer.Close()
 	}
 	var closeDelay time.Duration
-	if r.standbys.GetHandoverTarget() != nil {
-		closeDelay = scheduler.HandoverOverlap
+	if r.move != nil && r.move.target != nil {
+		closeDelay = handoverOverlap
 	} else {
-		r.recordLostRoom()
+		r.node.unreliableUntil = r.node.loop.Now().Add(unreliablePeriod)
 	}
 	r.close(owner, closeDelay)
 }
 
 // close ends the term, and the forwarding after closeDelay.
-func (r *ownedRoom) close(owner roster.Grant, closeDelay time.Duration) {
+func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true
 	r.timer.Stop()
 	r.archiveRoster()
-	links := r.standbys.Links
-	r.standbys.Close(owner)
-	for _, link := range links {
-		if owner.Address != "" && link.Epoch > owner.Epoch {
-			// This follows the release, so it reaches only a standby that is left to the successor.
-			n.send(link.Address, &wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner}})
-		}
-	}
-	if r.spread != nil {
-		r.spread.stopReceiving()
-	}
+	r.dropStandbys(owner)
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)
 	for _, member := range r.members.ListValues() {
-		member.media.Stop()
+		member.stopSession()
 	}
-	r.Close()
+	// The order of this iteration has no effect on any output.
+	for attachment := range r.attachments {
+		attachment.close()
+	}
 	n.sendToGateways(&wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner, DeniedEpoch: r.key.Epoch}})
 	if closeDelay == 0 {
 		r.sendCommand(mediaplane.CloseRoom{Room: r.key})
@@ -276,22 +216,26 @@ func (r *ownedRoom) close(owner roster.Grant, closeDelay time.Duration) {
 	}
 }
 
-func (r *ownedRoom) newLocationEnvelope() *wire.Envelope {
+func (r *room) newLocationEnvelope() *wire.Envelope {
 	return &wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch)}}
 }
 
-func (r *ownedRoom) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope()) }
+func (r *room) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope()) }
 
-func (r *ownedRoom) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
+func (r *room) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
 
-func (r *ownedRoom) sendCommand(command mediaplane.Command) {
-	r.node.workers.SendCommand(command)
+func (r *room) sendCommand(command mediaplane.Command) {
+	r.node.workers.sendCommand(command)
 }
 
-// findSessionMember returns the member whose current session has key, or nil.
-func (r *ownedRoom) findSessionMember(key mediaplane.SessionKey) *member {
-	if m := r.members.Get(key.MemberID); m != nil && m.media.HasSession() && m.State.Session.ID == key.SessionID {
-		return m
+func (r *room) allocateSerial() uint64 {
+	r.lastSerial++
+	return r.lastSerial
+}
+
+func (r *room) getSession(key mediaplane.SessionKey) *session {
+	if member := r.members.Get(key.MemberID); member != nil && member.session != nil && member.state.Session.ID == key.SessionID {
+		return member.session
 	}
 	return nil
 }

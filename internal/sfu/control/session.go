@@ -2,58 +2,249 @@ package control
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/session"
-	"github.com/curvato/steadycall/internal/sfu/wireconv"
+	"github.com/curvato/steadycall/internal/transport/sdp"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// sessionHost implements session.Host.
-type sessionHost struct{ member *member }
+const (
+	// moveTimeout is how long a client has to acknowledge a takeover. It is a
+	// backstop: the client's watchdog is faster, and can tell a slow link from a dead one.
+	// A shorter one replaces the sessions of clients whose own link is out for a few seconds.
+	moveTimeout = 10 * time.Second
+	// maxClientSessionID leaves space below the protocol's limit of 2^53.
+	maxClientSessionID = 1 << 52
+)
 
-func (h sessionHost) IsAttached() bool                       { return h.member.IsAttached() }
-func (h sessionHost) SendCommand(command mediaplane.Command) { h.member.room.sendCommand(command) }
-func (h sessionHost) MarkChanged(isUrgent bool) {
-	h.member.room.standbys.MarkChanged(h.member.State.Record.ID, isUrgent)
+// session signals one media session. Its replicated part is member.state.Session.
+type session struct {
+	member *member
+	state  *wire.SessionState
+	// pendingOffer is the offer that has been sent and not answered.
+	pendingOffer *protocol.Offer
+	restartTime  eventloop.Time
+	// unreachableTime is since when the worker has reported the client as unreachable, or 0.
+	unreachableTime eventloop.Time
+	isQueued        bool
+	// isNominated means that the client has ever acknowledged this node's nomination.
+	isNominated, isPathAlive bool
+	// hasInput means that its media has reached this node, which may be well after that.
+	hasInput bool
+	// isInherited means that the session was taken over and has not had an ICE restart since.
+	isInherited          bool
+	holdTimer, moveTimer *eventloop.Timer
+	// slots and encodings are repeated to a client that attaches again.
+	slots     *protocol.Slots
+	encodings *protocol.Encodings
 }
 
-func (h sessionHost) SendMessage(message protocol.ServerMessage) {
-	h.member.SendMessage(message)
+func (m *member) newSession() *session {
+	s := &session{member: m, state: &m.state.Session}
+	s.holdTimer = m.room.node.loop.NewTimer(s.releaseNomination)
+	s.moveTimer = m.room.node.loop.NewTimer(func() { m.replaceSession("the client did not move to the new owner") })
+	m.session = s
+	return s
 }
 
-func (h sessionHost) RunAfterReplication(callback func()) {
-	h.member.room.standbys.RunAfterReplication(func(bool) { callback() })
-}
-
-func (h sessionHost) AllocateSessionID(isRejoin bool) uint64 {
-	r := h.member.room
-	h.member.unreachableTime = 0
-	if isRejoin {
+// startSession offers a new session in place of any earlier one.
+func (m *member) startSession() {
+	r := m.room
+	if m.session != nil {
 		r.node.rejoinCount++
-		h.member.Quality.HandleRejoin()
+		defer r.awaitNewSession(m.state.Record.ID)
 	}
-	return r.AllocateSerial()
+	if m.state.Session.Replica != nil {
+		m.supersededSessionID = m.state.Session.ID
+	}
+	m.stopSession()
+	r.node.recordSessionStart()
+	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)
+	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint}
+	s := m.newSession()
+	s.startGeneration(nil, false)
+	s.sendOffer()
 }
 
-func (h sessionHost) ListStandbys() []session.Standby {
-	standbys := make([]session.Standby, len(h.member.room.standbys.Links))
-	for index, link := range h.member.room.standbys.Links {
-		standbys[index] = session.Standby{
-			Epoch: link.Epoch, Candidates: wireconv.DecodeCandidates(link.Candidates),
-			IsLive: link.IsLive(), CanReach: link.CanReach(&h.member.State), HasChecked: link.HasChecked(&h.member.State),
+// replaceSession tells the client to rejoin. A detached one is told when it attaches.
+func (m *member) replaceSession(reason string) {
+	m.room.logger.Info("session replaced", "member", m.state.Record.ID, "reason", reason)
+	if m.attachment == nil {
+		m.endSession()
+		return
+	}
+	m.send(protocol.ServerMessage{Rejoin: &protocol.Rejoin{SessionID: m.state.Session.ID, Reason: reason}})
+	m.startSession()
+}
+
+// endSession removes the session from the worker and the standby.
+func (m *member) endSession() {
+	if m.session != nil {
+		key := newSessionKey(m.room.key, &m.state)
+		key.SessionID = cmp.Or(m.supersededSessionID, key.SessionID)
+		m.room.sendCommand(mediaplane.RemoveSession{Key: key})
+		m.stopSession()
+		m.state.Session, m.supersededSessionID = wire.SessionState{}, 0
+		m.markChanged(true)
+	}
+}
+
+func (m *member) stopSession() {
+	if m.session != nil {
+		m.session.holdTimer.Stop()
+		m.session.moveTimer.Stop()
+		m.session = nil
+	}
+}
+
+// recordClientSession keeps new IDs above the client's, which may come from a
+// later owner that died before its claim committed. A false one harms only that client.
+func (m *member) recordClientSession(id uint64) {
+	m.lastSessionID = max(m.lastSessionID, min(id, maxClientSessionID))
+}
+
+// resumeSession continues, repeats or replaces the session of a client that has just attached.
+func (m *member) resumeSession(request *wire.Attach) {
+	s, clientSessionID := m.session, request.SessionID
+	m.recordClientSession(clientSessionID)
+	switch {
+	case m.state.Record.IsSignallingOnly:
+	case s != nil && clientSessionID == s.state.ID && !request.IsSessionLost:
+		s.repeatState()
+	case s == nil && clientSessionID == 0:
+		m.room.node.starts.enqueue(m)
+	default:
+		if clientSessionID != 0 {
+			m.send(protocol.ServerMessage{Rejoin: &protocol.Rejoin{SessionID: clientSessionID, Reason: "the room's owner does not hold this session"}})
+		}
+		if s != nil && s.state.RemoteFingerprint == "" && s.state.ID > clientSessionID {
+			s.repeatState()
+		} else {
+			m.startSession()
 		}
 	}
-	return standbys
 }
 
-func (m *member) handleReplica(replica *mediaplane.Replica) {
-	m.unreachableTime = cmp.Or(m.unreachableTime, m.room.node.loop.Now())
-	if !replica.Media.IsUnreachable {
-		m.unreachableTime = 0
+func (s *session) repeatState() {
+	m := s.member
+	if s.isInherited {
+		takeover := &protocol.Takeover{Epoch: uint32(m.room.key.Epoch), IsDrain: m.room.isFromDrain}
+		if m.room.failureTime != 0 {
+			takeover.FailureAgeMillis = m.room.node.loop.Now().Sub(m.room.failureTime).Milliseconds()
+		}
+		m.send(protocol.ServerMessage{Takeover: takeover})
 	}
-	m.media.HandleReplica(replica)
-	if replica.Media.IsUnreachable {
-		m.room.redirectIfSuperseded()
+	if s.pendingOffer != nil {
+		m.send(protocol.ServerMessage{Offer: s.pendingOffer})
+	}
+	if s.slots != nil {
+		m.send(protocol.ServerMessage{Slots: s.slots})
+	}
+	if s.encodings != nil {
+		m.send(protocol.ServerMessage{Encodings: s.encodings})
+	}
+	s.addStandbys()
+}
+
+func (s *session) handleAnswer(answer *protocol.Answer) {
+	state := s.state
+	if s.pendingOffer == nil || answer.SessionID != state.ID || answer.Generation != state.ICE.Generation {
+		return
+	}
+	parsed, err := sdp.ParseAnswer(answer.SDP)
+	if err != nil {
+		s.member.sendError(protocol.ErrorBadRequest, "answer.sdp is invalid: "+err.Error())
+		return
+	}
+	s.pendingOffer, s.isInherited = nil, false
+	state.ICE.RemoteUsername, state.ICE.RemotePassword = parsed.Username, parsed.Password
+	if state.RemoteFingerprint == "" {
+		state.RemoteFingerprint, state.Capabilities = parsed.Fingerprint, parsed.Capabilities
+	}
+	s.sendToWorker()
+	if state.Replica != nil {
+		s.member.markChanged(true)
+	}
+	if state.ICE.IsNominationHeld {
+		s.holdTimer.SetAfter(holdTimeout)
+		s.releaseNominationIfChecked()
+		s.addStandbys()
+	}
+}
+
+func (s *session) handlePathChange(event mediaplane.PathChanged) {
+	s.isPathAlive = event.State == mediaplane.PathChecked || event.State == mediaplane.PathNominated
+	switch event.State {
+	case mediaplane.PathFailed:
+		s.member.replaceSession("the media transport failed: " + event.Cause)
+		return
+	case mediaplane.PathNominated:
+		s.isNominated = true
+		s.moveTimer.Stop()
+		kept := slices.DeleteFunc(slices.Clone(s.state.PreviousICE), func(g mediaplane.ICEGeneration) bool { return g.Generation < event.Generation })
+		if len(kept) < len(s.state.PreviousICE) {
+			s.state.PreviousICE = kept
+			s.member.markChanged(false)
+			s.sendToWorker()
+		}
+	}
+	s.addStandbys()
+}
+
+func (s *session) handleReplica(replica *mediaplane.Replica) {
+	previous := s.state.Replica
+	s.hasInput = replica.Media.HasInput
+	if s.unreachableTime = cmp.Or(s.unreachableTime, s.member.room.node.loop.Now()); !replica.Media.IsUnreachable {
+		s.unreachableTime = 0
+	}
+	// The next owner would not wait for a client that only this node has lost.
+	if previous != nil && replica.Media.IsUnreachable && s.member.room.node.mayHaveLostClients() {
+		return
+	}
+	s.state.Replica = replica
+	if previous == nil {
+		s.member.markChanged(true)
+		s.addStandbys()
+		return
+	}
+	hasSameSlot := func(a, b protocol.TileState) bool { return a.Track == b.Track && a.Slot == b.Slot }
+	s.member.markChanged(!slices.Equal(previous.Media.Uplinks, replica.Media.Uplinks) || previous.Media.IsUnreachable != replica.Media.IsUnreachable ||
+		!slices.EqualFunc(previous.Media.Tiles, replica.Media.Tiles, hasSameSlot))
+}
+
+// handleSlots marks the tiles of members whose leave waits for the store, so that the client expects no picture for them.
+// It unmarks those of a member who rejoins, whose silent session says nothing about its link.
+func (s *session) handleSlots(slots protocol.Slots) {
+	slots.Tiles = slices.Clone(slots.Tiles)
+	for index := range slots.Tiles {
+		tile := &slots.Tiles[index]
+		if sender := s.member.room.members.Get(tile.MemberID); sender != nil {
+			isRejoining := sender.session != nil && sender.state.Session.Replica == nil
+			tile.IsSenderUnreachable = sender.state.IsLeaving || tile.IsSenderUnreachable && !isRejoining
+		}
+	}
+	s.slots = &slots
+	s.member.send(protocol.ServerMessage{Slots: s.slots})
+}
+
+func (s *session) sendToWorker() {
+	s.member.supersededSessionID = 0
+	s.member.room.sendCommand(newPutSession(s.member.room.key, &s.member.state))
+}
+
+func newSessionKey(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.SessionKey {
+	return mediaplane.SessionKey{Room: room, MemberID: state.Record.ID, SessionID: state.Session.ID}
+}
+
+func newPutSession(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.PutSession {
+	return mediaplane.PutSession{
+		Key: newSessionKey(room, state), Rights: state.Record.Rights, VideoSlots: state.Record.VideoSlots,
+		ICE: append(slices.Clip(state.Session.PreviousICE), state.Session.ICE), RemoteFingerprint: state.Session.RemoteFingerprint,
+		Capabilities: state.Session.Capabilities, Publishing: state.Record.Publishing, Subscription: state.Subscription,
+		Replica: state.Session.Replica,
 	}
 }

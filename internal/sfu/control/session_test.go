@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -63,47 +63,4 @@ func TestLeaveWaitsForTheClaimAfterAnAbortedMove(t *testing.T) {
 	c.Loop.RunFor(6 * time.Second)
 	c.IsStoreDown = false
 	c.WaitUntil(5*time.Second, "the leave is acknowledged", func() bool { return clients[1].HasLeft })
-}
-
-func TestClosedBrowserTimesOutWhileItsRoomKeepsMoving(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	clients := c.StartRoom(room, 2)
-	clients[1].CloseBrowser()
-	for range 4 {
-		c.Loop.RunFor(5 * time.Second)
-		owner, _ := c.GetRoles(room)
-		owner.Run(func() { owner.Node.Drain(func() {}) })
-		c.Loop.RunFor(6 * time.Second)
-		owner.Restart()
-	}
-	if count := len(clients[0].Members); count != 1 {
-		t.Errorf("members 44 s after the close: expected 1, actual %d", count)
-	}
-	checkSessionCount(t, clients[:1], 1)
-}
-
-func TestRejoinThatKeepsTheSessionIsAnICERestart(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	clients := c.StartRoom(room, 2)
-	generation := clients[0].GetGeneration()
-	clients[0].Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: clients[0].GetSessionID(), KeepsSession: true}})
-	c.Loop.RunFor(time.Second)
-	if actual := clients[0].GetGeneration(); actual != generation+1 {
-		t.Errorf("generation: expected %d, actual %d", generation+1, actual)
-	}
-	checkSessionCount(t, clients, 1)
-	c.WaitUntilProtected(time.Second, room, 2)
-}
-
-func TestRepeatedRejoinRequestsCostOneICERestart(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	client := c.StartRoom(room, 2)[0]
-	generation := client.GetGeneration()
-	for range 10 {
-		client.Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: client.GetSessionID(), KeepsSession: true}})
-		c.Loop.RunFor(900 * time.Millisecond)
-	}
-	if actual := client.GetGeneration(); actual != generation+1 {
-		t.Errorf("generation: expected %d, actual %d", generation+1, actual)
-	}
 }

@@ -2,58 +2,100 @@ package control
 
 import (
 	"slices"
+	"time"
 
-	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
-// handleWorkerTotals takes the reply of every worker to one probe.
-func (n *Node) handleWorkerTotals(replies []mediaplane.ProbeReply) {
-	var packetCount, acknowledgementCount, mediaCount uint64
-	var lossReports detector.LossReports
-	for index := range replies {
-		reply := &replies[index]
-		packetCount += reply.PacketsIn
-		mediaCount += reply.RTPPacketsOut
-		acknowledgementCount += reply.CheckResponses + reply.Forwarding.FeedbackPackets
-		lossReports.TotalCount += reply.Forwarding.LossReports
-		lossReports.UnusualCount += reply.Forwarding.UnusualLossReports
-		lossReports.ShareSum += reply.Forwarding.LossShareSum
+const (
+	// A node's media is silent after silencePacketCount mean packet intervals
+	// without a datagram, within these bounds. The upper one exceeds the ICE keepalive interval.
+	silencePacketCount = 5
+	minSilence         = 100 * time.Millisecond
+	maxSilence         = 2500 * time.Millisecond
+	// silenceMemory is how long a node that lost rooms in a silence stays marked,
+	// unless a datagram arrives. It looks idle, and would attract every new room.
+	silenceMemory = time.Minute
+	// While sent media awaits acknowledgement, the silence lasts ackIntervalFactor mean intervals. A lower factor
+	// checks the clients of a nearly idle node after every lost report; a higher one adds to the gap.
+	ackIntervalFactor = 1.5
+	maxAckSilence     = 400 * time.Millisecond
+)
+
+// silenceDetector notices that a node receives no datagram of some kind from its
+// clients while its cluster traffic is fine. That may also mean that the clients
+// are gone, so the node only reports it; a standby that they answer then takes over.
+type silenceDetector struct {
+	node                   *Node
+	packetCount, sentCount uint64
+	// The times are on the monitor's running clock.
+	arrivalTime, nextCheckTime, quietUntil, memoryEndTime eventloop.Time
+	// sendTime is when the oldest media that may be unacknowledged was sent, or 0.
+	sendTime          eventloop.Time
+	packetInterval    time.Duration
+	hasSilentSessions bool
+}
+
+// handleCounts takes the workers' totals of such datagrams, and of the sent packets that cause them.
+func (d *silenceDetector) handleCounts(packetCount, sentCount uint64) {
+	now := d.node.monitor.GetRunningTime()
+	hasSent := sentCount > d.sentCount
+	d.sentCount = sentCount
+	if packetCount > d.packetCount {
+		// A pause in which nothing was sent says nothing about the rate of acknowledgements.
+		interval := min(now.Sub(max(d.arrivalTime, d.sendTime)), maxSilence) / time.Duration(packetCount-d.packetCount)
+		d.packetCount, d.arrivalTime, d.packetInterval = packetCount, now, (3*d.packetInterval+interval)/4
+		// The responses to the checks raise the packet rate, so idle clients would be checked again at once.
+		if d.nextCheckTime = 0; d.hasSilentSessions {
+			d.quietUntil = now.Add(maxSilence)
+		}
+		d.memoryEndTime, d.sendTime, d.hasSilentSessions = 0, 0, false
 	}
-	n.comparison.HandleMediaLoss(n.loop.Now(), lossReports)
-	n.sharedLoss.HandleTotals(n.loop.Now(), lossReports)
-	// The checks continue between bursts of loss, so that they sample the next one.
-	if n.sharedLoss.IsRecent(n.loop.Now()) {
-		n.comparison.StartComparison(n.loop.Now())
+	if hasSent && d.sendTime == 0 {
+		// It was sent since the previous probe.
+		d.sendTime = max(d.arrivalTime, now.Add(-liveness.TickInterval))
 	}
-	if n.workers.IsOverloaded() {
-		n.comparison.HandleOverload()
+	if now >= d.nextCheckTime && d.isOverdue(now) {
+		d.checkClients(now)
 	}
-	now := n.monitor.GetRunningTime()
-	isInputOverdue := n.inboundSilence.HandleCounts(now, packetCount, 0, n.hasClients)
-	isAckOverdue := n.outboundSilence.HandleAcknowledgements(now, n.workers.GetDeliveryTimes().Acknowledged,
-		acknowledgementCount, mediaCount, n.hasClients)
-	// A client answers every check with one of its own, so those of
-	// a node that receives nothing would displace all others.
-	if (isInputOverdue || isAckOverdue) && !n.hasNoClusterInput() {
-		for _, r := range n.rooms.ListValues() {
+}
+
+func (d *silenceDetector) isOverdue(now eventloop.Time) bool {
+	if d.sendTime != 0 {
+		timeout := min(max(time.Duration(ackIntervalFactor*float64(d.packetInterval)), minSilence), maxAckSilence)
+		return now.Sub(d.sendTime) >= timeout
+	}
+	return now >= d.quietUntil && now.Sub(d.arrivalTime) >= min(max(silencePacketCount*d.packetInterval, minSilence), maxSilence)
+}
+
+// checkClients makes a client that merely has nothing to send end the silence.
+func (d *silenceDetector) checkClients(now eventloop.Time) {
+	rooms := d.node.rooms.ListValues()
+	d.nextCheckTime = now.Add(evidenceLifetime / 2)
+	d.hasSilentSessions = slices.ContainsFunc(rooms, func(r *room) bool {
+		return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.RemoteFingerprint != "" })
+	})
+	// A client answers every check with one of its own, so those of a node that receives nothing would displace all others.
+	if d.hasSilentSessions && !d.node.hasNoClusterInput() {
+		for _, r := range rooms {
 			r.sendCommand(mediaplane.CheckClients{Room: r.key})
-			r.addStandbysToSessions()
 		}
 	}
-	n.publishState()
 }
 
-// hasClients reports whether a member of an owned room has answered an offer, or is replacing a session.
-func (n *Node) hasClients() bool {
-	hasAnswered := func(m *member) bool {
-		return m.State.Session.RemoteFingerprint != "" || m.media.HasSession() && m.media.HasConnected() && m.IsAttached()
+func (d *silenceDetector) handleRoomLoss() {
+	if d.hasSilentSessions {
+		d.memoryEndTime = d.node.monitor.GetRunningTime().Add(silenceMemory)
 	}
-	return slices.ContainsFunc(n.rooms.ListValues(), func(r *ownedRoom) bool {
-		return slices.ContainsFunc(r.members.ListValues(), hasAnswered)
-	})
 }
 
-func (n *Node) isMediaSilent() bool {
-	return n.inboundSilence.IsSilent() || n.outboundSilence.IsSilent()
+// mayHaveLostClients reports whether the absence of a client's packets could be this node's own fault.
+func (n *Node) mayHaveLostClients() bool {
+	return n.inboundSilence.hasSilentSessions || n.hasNoClusterInput()
+}
+
+func (d *silenceDetector) isSilent() bool {
+	return d.hasSilentSessions || d.node.monitor.GetRunningTime() < d.memoryEndTime
 }

@@ -2,37 +2,90 @@ package control
 
 import (
 	"slices"
+	"time"
 
-	"github.com/curvato/steadycall/internal/sfu/room"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// handleSpeakers tells the clients who speaks, unless they know.
-func (r *ownedRoom) handleSpeakers(speakers protocol.Speakers) {
-	if r.speakers != nil && r.speakers.Dominant == speakers.Dominant && slices.Equal(r.speakers.Active, speakers.Active) {
-		return
-	}
-	speakers.Active = append([]protocol.MemberID{}, speakers.Active...)
-	r.speakers = &speakers
-	r.BroadcastMessage(protocol.ServerMessage{Speakers: r.speakers})
+// senderCheckInterval is how late the clients may learn that every sender has connected.
+const senderCheckInterval = 50 * time.Millisecond
+
+// speakerList is what a room's clients are told about who speaks. After a
+// takeover it lets them distinguish missing audio from a pause in the conversation.
+type speakerList struct {
+	detected protocol.Speakers
+	// awaitedIDs are the inherited or rejoining members with a microphone whose media cannot arrive yet.
+	// One whose link is out counts too: it may speak for seconds before this node hears of its return.
+	awaitedIDs []protocol.MemberID
+	// reported is nil until there has been a speaker or a takeover.
+	reported *protocol.Speakers
 }
 
-func (r *ownedRoom) sendSpeakers(recipient *room.Member) {
-	if r.speakers != nil {
-		recipient.SendMessage(protocol.ServerMessage{Speakers: r.speakers})
-	}
+func (r *room) handleSpeakers(detected protocol.Speakers) {
+	r.speakers.detected = detected
+	r.reportSpeakers()
 }
 
-// resetSpeakers replaces the previous owner's list, whose speakers may have stopped.
-func (r *ownedRoom) resetSpeakers() {
-	var speakers protocol.Speakers
+// awaitSenders marks the list as incomplete until the inherited members can be heard.
+func (r *room) awaitSenders() {
+	list := &r.speakers
 	for _, m := range r.members.ListValues() {
-		if replica := m.State.Session.Replica; replica != nil && replica.Media.IsDominantSpeaker {
-			speakers.Dominant = m.State.Record.ID
+		list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
+		if replica := m.state.Session.Replica; replica != nil && replica.Media.IsDominantSpeaker {
+			list.detected.Dominant = m.state.Record.ID
 		}
 	}
-	// The workers of section 0 report a dominant speaker that another section knows.
-	if r.spread == nil || r.Section == 0 && speakers.Dominant != 0 {
-		r.handleSpeakers(speakers)
+	r.checkAwaitedSenders()
+}
+
+// awaitNewSession marks the list as incomplete while a member rejoins.
+func (r *room) awaitNewSession(id protocol.MemberID) {
+	list := &r.speakers
+	if slices.Contains(list.awaitedIDs, id) {
+		return
 	}
+	if list.awaitedIDs = append(list.awaitedIDs, id); len(list.awaitedIDs) == 1 {
+		r.checkAwaitedSenders()
+	}
+}
+
+func (r *room) checkAwaitedSenders() {
+	if r.isClosed {
+		return
+	}
+	list := &r.speakers
+	list.awaitedIDs = slices.DeleteFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
+		m := r.members.Get(id)
+		if m == nil {
+			return r.writer != nil
+		}
+		return m.state.IsLeaving || m.state.Record.IsSignallingOnly || !m.state.Record.Publishing.Microphone ||
+			m.session != nil && m.session.hasInput
+	})
+	r.reportSpeakers()
+	if len(list.awaitedIDs) > 0 {
+		r.node.loop.RunAfter(senderCheckInterval, r.checkAwaitedSenders)
+	}
+}
+
+func (r *room) reportSpeakers() {
+	list := &r.speakers
+	// The speakers may only seem to have stopped, and the clients must go on expecting them. A later tick reports the list.
+	if r.node.mayHaveLostClients() && len(list.awaitedIDs) == 0 && list.reported != nil && len(list.detected.Active) < len(list.reported.Active) {
+		return
+	}
+	speakers := &protocol.Speakers{
+		Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...), IsIncomplete: len(list.awaitedIDs) > 0,
+	}
+	speakers.AreSendersOffline = speakers.IsIncomplete && !slices.ContainsFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
+		m := r.members.Get(id)
+		return m == nil || m.state.Session.Replica == nil || !m.state.Session.Replica.Media.IsUnreachable
+	})
+	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant && previous.AreSendersOffline == speakers.AreSendersOffline &&
+		previous.IsIncomplete == speakers.IsIncomplete && slices.Equal(previous.Active, speakers.Active) {
+		return
+	}
+	list.reported = speakers
+	r.broadcast(r.members.ListValues(), protocol.ServerMessage{Speakers: speakers}, wire.Cursor{})
 }

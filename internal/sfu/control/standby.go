@@ -1,28 +1,42 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // standbyRoom is the replica of a room for which this node holds the standby's grant.
 type standbyRoom struct {
-	*replication.Replica
 	node  *Node
 	key   mediaplane.RoomKey
 	owner roster.Grant
-	// watch has been that of owner since openTime.
-	watch      *ownerWatch
-	openTime   eventloop.Time
-	succession detector.Succession
-	// inheritedCount is the room's reserved capacity while this node ranks first, and otherwise 0.
-	inheritedCount int
-	// measurementEndTime is when the latest wire.PathRequest expires.
-	measurementEndTime eventloop.Time
+	watch *ownerWatch
+	// otherStandby takes over before this node if isSecond, and otherwise becomes its standby. It may be nil.
+	otherStandby *wire.Standby
+	isSecond     bool
+
+	sequence      uint64
+	lastSerial    uint64
+	rosterVersion uint64
+	members       sorted.Map[protocol.MemberID, *wire.MemberState]
+	data          dataLog
+	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
+	reservedCount, inheritedCount int
+	isDamped, isOwnerDraining     bool
+	// checkedPaths holds the clients that this node can reach.
+	checkedPaths sorted.Map[protocol.MemberID, *wire.StandbyPath]
+
+	openTime, replicationTime eventloop.Time
+	// checkTime and responseTime are those of the latest CheckClients and ClientsResponded.
+	checkTime, responseTime eventloop.Time
+	// failureTime is when the owner was found to have failed, on the monitor's running clock, or 0.
+	failureTime eventloop.Time
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {
@@ -48,28 +62,24 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		n.openStandbyRoom(key, message.Owner)
 	}
 	s := n.getStandbyRoom(key)
-	isApplied := s != nil && s.applyReplication(message)
+	ack := &wire.ReplicationAck{Room: key.Name, StandbyEpoch: key.Epoch, Sequence: message.Sequence}
 	switch {
-	// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
-	case isApplied && message.IsHandover && n.drain == nil && s.watch.hasJustAnswered():
-		s.promote(true)
-	case !isApplied || !message.IsAckOptional:
-		n.send(address, &wire.Envelope{ReplicationAck: &wire.ReplicationAck{
-			Room: key.Name, StandbyEpoch: key.Epoch, Sequence: message.Sequence,
-			IsDeclined: s == nil, NeedsSnapshot: s != nil && !isApplied,
-		}})
+	case s == nil:
+		ack.IsDeclined = true
+	case !message.IsSnapshot && message.Sequence != s.sequence+1:
+		ack.NeedsSnapshot = true
+	default:
+		s.applyReplication(message)
+		// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
+		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.AnsweredTime) < suspicionTimeout {
+			s.promote(true)
+			return
+		}
+		if message.IsAckOptional {
+			return
+		}
 	}
-}
-
-// followSuccessor makes a standby watch the node to which its owner, at address, has yielded. If that node fails
-// before it adopts the standby, the standby would otherwise keep watching a live node, and naming it in lookups.
-func (n *Node) followSuccessor(address string, location *wire.Location) {
-	s, owner := n.standbyRooms.Get(location.Room), location.Owner
-	if s != nil && s.owner.Address == address && owner.Address != "" && owner.Address != n.self.Address &&
-		s.owner.Epoch < owner.Epoch && owner.Epoch < s.key.Epoch {
-		s.unregister()
-		s.register(owner)
-	}
+	n.send(address, &wire.Envelope{ReplicationAck: ack})
 }
 
 func (n *Node) openStandbyRoom(key mediaplane.RoomKey, owner roster.Grant) {
@@ -79,15 +89,14 @@ func (n *Node) openStandbyRoom(key mediaplane.RoomKey, owner roster.Grant) {
 		}
 		previous.close()
 	}
-	s := &standbyRoom{Replica: replication.NewReplica(key, n.config.Network, n.workers.SendCommand), node: n, key: key}
+	s := &standbyRoom{node: n, key: key}
 	s.register(owner)
 	s.sendCommand(mediaplane.OpenRoom{Room: key, IsStandby: true})
 }
 
 // register adds the replica to the node, and watches owner for it.
 func (s *standbyRoom) register(owner roster.Grant) {
-	s.owner, s.watch, s.openTime = owner, s.node.watchOwner(owner.Address), s.node.loop.Now()
-	s.succession = detector.Succession{}
+	s.owner, s.watch, s.openTime, s.failureTime = owner, s.node.watchOwner(owner.Address), s.node.loop.Now(), 0
 	s.node.standbyRooms.Put(s.key.Name, s)
 	s.watch.rooms.Put(s.key.Name, s)
 }
@@ -97,25 +106,85 @@ func (s *standbyRoom) setInheritedCount(count int) {
 	s.inheritedCount = count
 }
 
-func (s *standbyRoom) applyReplication(message *wire.Replication) (isApplied bool) {
-	isApplied = s.ApplyMessage(s.node.loop.Now(), message)
-	if !isApplied {
-		return false
-	}
-	s.succession.IsSecond = message.IsSecond() && !s.node.isCutOffFromClients(message.OtherStandby.Address)
-	if message.IsSecond() {
+func (s *standbyRoom) applyReplication(message *wire.Replication) {
+	now := s.node.loop.Now()
+	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
+	s.isOwnerDraining = message.IsDraining
+	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
+	if s.isSecond {
 		s.setInheritedCount(0)
 	} else {
-		s.setInheritedCount(message.ReservedCount)
+		s.setInheritedCount(s.reservedCount)
 	}
-	s.node.workers.SetExpectedCount(s.key, message.ReservedCount)
-	return true
+	s.node.workers.setExpectedCount(s.key, s.reservedCount)
+	if message.IsSnapshot {
+		s.resetToSnapshot(message)
+	}
+	for _, id := range message.RemovedIDs {
+		s.removeMember(id)
+	}
+	for _, state := range message.Members {
+		s.putMember(state)
+	}
+	for _, data := range message.Data {
+		s.data.appendMessage(now, data)
+	}
+	s.data.removeExpired(now)
 }
 
-// isCutOffFromClients reports whether the peer at address knows that no client reaches it, and so will take no room.
-func (n *Node) isCutOffFromClients(address string) bool {
-	peer := n.monitor.GetPeer(address)
-	return peer != nil && peer.Load.Quarantine == wire.CauseUnreachable
+func (s *standbyRoom) resetToSnapshot(message *wire.Replication) {
+	s.data = dataLog{}
+	isListed := make(map[protocol.MemberID]bool, len(message.Members))
+	for index := range message.Members {
+		isListed[message.Members[index].Record.ID] = true
+	}
+	for _, state := range s.members.ListValues() {
+		if !isListed[state.Record.ID] {
+			s.removeMember(state.Record.ID)
+		}
+	}
+	for _, path := range s.checkedPaths.ListValues() {
+		s.node.send(s.owner.Address, &wire.Envelope{StandbyPath: path})
+	}
+}
+
+// isOffered reports whether the member's newest offer lists this node.
+func (s *standbyRoom) isOffered(state *wire.MemberState) bool {
+	return state != nil && slices.Contains(state.Session.StandbyEpochs, s.key.Epoch)
+}
+
+func (s *standbyRoom) putMember(state wire.MemberState) {
+	id := state.Record.ID
+	state.Session.ICE.IsNominationHeld = false
+	if previous := s.members.Get(id); s.isOffered(previous) && (previous.Session.ID != state.Session.ID || !s.isOffered(&state)) {
+		s.removeMember(id)
+	}
+	s.members.Put(id, &state)
+	if s.isOffered(&state) {
+		s.sendCommand(newPutSession(s.key, &state))
+	}
+}
+
+func (s *standbyRoom) removeMember(id protocol.MemberID) {
+	if state := s.members.Get(id); s.isOffered(state) {
+		s.sendCommand(mediaplane.RemoveSession{Key: newSessionKey(s.key, state)})
+	}
+	s.members.Delete(id)
+	s.checkedPaths.Delete(id)
+}
+
+func (s *standbyRoom) handlePathChange(event mediaplane.PathChanged) {
+	state := s.members.Get(event.Key.MemberID)
+	if state == nil || state.Session.ID != event.Key.SessionID {
+		return
+	}
+	path := &wire.StandbyPath{Key: event.Key, Generation: event.Generation, IsChecked: event.State == mediaplane.PathChecked}
+	if path.IsChecked {
+		s.checkedPaths.Put(event.Key.MemberID, path)
+	} else {
+		s.checkedPaths.Delete(event.Key.MemberID)
+	}
+	s.node.send(s.owner.Address, &wire.Envelope{StandbyPath: path})
 }
 
 // unregister removes the replica from the node, and leaves the worker's room open.
@@ -134,5 +203,5 @@ func (s *standbyRoom) close() {
 }
 
 func (s *standbyRoom) sendCommand(command mediaplane.Command) {
-	s.node.workers.SendCommand(command)
+	s.node.workers.sendCommand(command)
 }

@@ -2,14 +2,10 @@ package control
 
 import (
 	"slices"
-	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/ops/quality"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/room"
 )
 
 // maxRecentTakeovers exceeds the rooms that one failure moves to one node.
@@ -36,11 +32,6 @@ type Status struct {
 	RefusalCount uint64
 	// RejoinCount counts the media sessions that were replaced by new ones.
 	RejoinCount uint64
-	// WebhookEvents counts the finished events. The oldest of the WebhookBacklogCount others is WebhookBacklogAge old.
-	WebhookEvents       room.EventCounters
-	WebhookBacklogCount int
-	WebhookBacklogAge   time.Duration
-	Quality             quality.Histograms
 	// RecentTakeovers holds the latest 1,024 takeovers and handovers, oldest first.
 	RecentTakeovers []Takeover
 	// Workers holds the latest cumulative counters of each worker.
@@ -49,10 +40,8 @@ type Status struct {
 
 // RoomStatus describes one room on a node.
 type RoomStatus struct {
-	Name string
-	// Section is the part of the room that the other fields describe.
-	Section int
-	Epoch   profile.Epoch
+	Name  string
+	Epoch profile.Epoch
 	// OwnerAddress and StandbyAddress are cluster addresses. StandbyAddress is that of the first live standby, or empty.
 	OwnerAddress     string
 	StandbyAddress   string
@@ -83,24 +72,16 @@ func (l *takeoverLog) addTakeover(takeover Takeover) {
 func (n *Node) GetStatus() Status {
 	status := Status{
 		IsReady: n.isRegistered() && n.drain == nil, IsDraining: n.drain != nil,
-		ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUtilization(),
+		ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount,
-		Quality:         *n.histograms,
-		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: slices.Clone(n.workers.ListReplies()),
-	}
-	if n.config.Webhooks != nil {
-		status.WebhookEvents = n.config.Webhooks.Counters
+		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: slices.Clone(n.workers.replies),
 	}
 	for _, room := range n.rooms.ListValues() {
-		backlogCount, backlogAge := room.GetEventBacklog()
-		status.WebhookBacklogCount += backlogCount
-		status.WebhookBacklogAge = max(status.WebhookBacklogAge, backlogAge)
 		roomStatus := RoomStatus{
-			Name: room.name, Section: room.Section, Epoch: room.key.Epoch,
-			OwnerAddress: n.self.Address, ParticipantCount: room.members.GetCount(),
+			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.members.GetCount(),
 		}
-		if link := room.standbys.GetLiveStandby(); link != nil {
+		if link := room.getLiveStandby(); link != nil {
 			roomStatus.StandbyAddress = link.Address
 		}
 		for _, member := range room.members.ListValues() {
@@ -111,28 +92,10 @@ func (n *Node) GetStatus() Status {
 		status.OwnedRooms = append(status.OwnedRooms, roomStatus)
 	}
 	for _, standby := range n.standbyRooms.ListValues() {
-		name, index := schema.ParseSectionName(standby.key.Name)
 		status.StandbyRooms = append(status.StandbyRooms, RoomStatus{
-			Name: name, Section: index, Epoch: standby.key.Epoch,
-			OwnerAddress: standby.owner.Address, StandbyAddress: n.self.Address,
-			ParticipantCount: standby.Members.GetCount(), ProtectedCount: standby.GetProtectedCount(),
+			Name: standby.key.Name, Epoch: standby.key.Epoch, OwnerAddress: standby.owner.Address, StandbyAddress: n.self.Address,
+			ParticipantCount: standby.members.GetCount(), ProtectedCount: standby.checkedPaths.GetCount(),
 		})
 	}
 	return status
-}
-
-func (n *Node) getLoad() wire.Load {
-	load := wire.Load{
-		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
-		Capacity:    n.workers.GetResources().GetRoomCapacity().Count,
-		DemandShare: n.workers.GetDemandShare(), SupportsSections: true, HasSharedLoss: n.sharedLoss.IsRecent(n.loop.Now()),
-		RelocationSource: n.relocations.getSource(n.loop.Now()),
-		IsDraining:       n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.isMediaSilent(),
-		IsUnreliable: n.loop.Now() < n.unreliableUntil || n.quarantine.HasFault(n.loop.Now()),
-		Quarantine:   n.quarantine.GetCause(),
-	}
-	for _, watch := range n.ownerWatches.ListValues() {
-		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)
-	}
-	return load
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
 // Neither takeover can use the store or a gateway.
@@ -72,64 +72,4 @@ func TestRevokedHandoverIsIgnored(t *testing.T) {
 		t.Fatalf("the replaced standby accepted %d handovers, expected 0", count)
 	}
 	checkSessionCount(t, clients, 1)
-}
-
-func TestStandbyThatLosesARaceForARoomIsNotQuarantined(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 4})
-	clients := c.StartRoom(room, 2)
-	c.Loop.RunFor(2 * time.Second)
-	owner, first := c.GetRoles(room)
-	first.SetBlockedPeers(c.ListStandbys(room)[1])
-	owner.Kill()
-	waitForMedia(t, c, time.Second, clients, owner, first)
-	first.SetBlockedPeers()
-	c.Loop.RunFor(2 * time.Second)
-	checkTakeoverCount(t, c, 2)
-	if load := first.Node.GetStatus().Load; load.IsDegraded() {
-		t.Errorf("the first standby has the load %+v, expected that of a healthy node", load)
-	}
-}
-
-// The node has no clients by which it could find its fault, and its lack of load attracts standby duty.
-func TestEmptyNodeThatLosesPacketsIsNotAppointedAgainAndAgain(t *testing.T) {
-	const roomCount = 12
-	c := controltest.New(t, controltest.Options{NodeCount: 4})
-	lossy := c.Nodes[3]
-	lossy.Kill()
-	for index := range roomCount {
-		c.StartRoom(fmt.Sprint(index), 8)
-	}
-	lossy.Restart()
-	countGrantsAfterOutages := func(outageCount int) (grantCount int) {
-		for range outageCount {
-			c.Loop.RunFor(3 * time.Second)
-			lossy.SetIsolation(false, true)
-			c.Loop.RunFor(time.Second)
-			lossy.SetIsolation(false, false)
-		}
-		for index := range roomCount {
-			name := fmt.Sprint(index)
-			standbys := c.ListStandbys(name)
-			status, _ := standbys[len(standbys)-1].FindStandbyRoom(name)
-			grantCount += int(status.Epoch)
-		}
-		return grantCount
-	}
-	expected := countGrantsAfterOutages(2)
-	actual := countGrantsAfterOutages(6)
-	if actual != expected {
-		t.Errorf("%d grants after further outages, expected still %d", actual, expected)
-	}
-}
-
-func TestSecondStandbyStartsAfterTheTransportSequenceOfTheFirst(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 4})
-	member := c.StartRoom(room, 2)[0]
-	var sequences []uint16
-	for _, standby := range c.ListStandbys(room) {
-		sequences = append(sequences, standby.Workers.GetSession(member).Replica.Media.TransportSequence)
-	}
-	if lead := int16(sequences[1] - sequences[0]); lead < 4000 {
-		t.Errorf("lead of the second standby: expected at least 4000 packets, actual %d", lead)
-	}
 }

@@ -1,109 +1,210 @@
 package control
 
 import (
+	"slices"
+	"time"
+
 	"github.com/curvato/steadycall/internal/cluster/liveness"
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
-// ownerWatch connects the failure detector to one owner, and to the rooms for which this node is its standby.
+// The delays are measured from the first unanswered heartbeat, which follows a
+// fault by up to liveness.TickInterval.
+const (
+	// inquiryDelay starts the witnesses and the client checks, so that their
+	// round trips are over when suspicionTimeout expires.
+	inquiryDelay = liveness.TickInterval - tickTolerance
+	// tickTolerance keeps the ordinary lateness of ticks, which the running clock omits, from costing a whole tick.
+	tickTolerance = 10 * time.Millisecond
+	// suspicionTimeout is the larger part of the gap after a hang. A shorter one
+	// would move rooms on the 200 ms pauses of a busy virtual machine.
+	suspicionTimeout = 200 * time.Millisecond
+	// dampedTimeout applies after a needless takeover, and while the owner shows
+	// overload. It stops a cascade under overload, and still keeps a gap under 1 s.
+	dampedTimeout = 450 * time.Millisecond
+	// Between the two, the timeout is stallFactor times the owner's longest recent stall.
+	stallFactor = 3
+	// successionDelay is how long the second standby waits for the first to take over. It adds to the gap
+	// when both the owner and the first have failed. With a shorter one, a busy first standby would cause two moves.
+	successionDelay = 150 * time.Millisecond
+	// inquiryInterval is the time between rounds of witness requests.
+	inquiryInterval = liveness.WitnessTimeout + 60*time.Millisecond
+	// evidenceLifetime is how long a verdict or a client's response counts.
+	evidenceLifetime = time.Second
+	// grantLifetime is how long after its last contact with the owner a standby may take over.
+	grantLifetime = 3 * time.Second
+	// silenceMargin lets the same client's packets reach the owner, and show in its
+	// heartbeat reply, when it was the client's link that had failed.
+	silenceMargin = 50 * time.Millisecond
+	// minResponseCount is how many client responses a standby needs during the owner's media silence.
+	// One can pass a lossy link by chance while the owner's do not. Each further one adds up to 20 ms.
+	minResponseCount = 5
+)
+
+// ownerWatch decides whether one owner has failed, for all the rooms that this node backs for it.
 type ownerWatch struct {
-	detector.Watch
-	node           *Node
-	peer           *liveness.Peer
-	rooms          sorted.Map[string, *standbyRoom]
-	reservedCount  int
-	startTime      eventloop.Time
-	isReadingStore bool
-	// otherZoneTime is that of the latest request that a witness of another zone has answered.
-	otherZoneTime eventloop.Time
+	node          *Node
+	peer          *liveness.Peer
+	rooms         sorted.Map[string, *standbyRoom]
+	reservedCount int
+	startTime     eventloop.Time
+
+	inquiryTime eventloop.Time
+	// These are the latest client check during the owner's media silence, and when the responses sufficed, or 0.
+	silenceCheckTime, silenceResponseTime eventloop.Time
+	responseCount                         int
+	// verdictTimes holds, by verdict, the request time of the latest one.
+	verdictTimes [wire.VerdictClosed + 1]eventloop.Time
+	// majorityTime is that of the latest request that another zone or the store has answered.
+	majorityTime eventloop.Time
+	// doubtTime is when such a proof was first needed in the present silence, and proofTime when it first held, or 0.
+	doubtTime, proofTime eventloop.Time
+	isReadingStore       bool
 }
 
 func (n *Node) watchOwner(address string) *ownerWatch {
 	watch := n.ownerWatches.Get(address)
 	if watch == nil {
-		peer := n.monitor.Watch(address, liveness.TickInterval, 0)
-		watch = &ownerWatch{node: n, peer: peer, startTime: n.loop.Now()}
+		watch = &ownerWatch{node: n, peer: n.monitor.Watch(address, liveness.TickInterval, 0), startTime: n.loop.Now()}
 		n.ownerWatches.Put(address, watch)
 	}
 	return watch
 }
 
-func (w *ownerWatch) observeOwner() detector.Observation {
-	n, peer := w.node, w.peer
-	observation := detector.Observation{
-		Now: n.loop.Now(), AnsweredTime: peer.AnsweredTime, Delay: peer.GetDelay(), Lateness: peer.GetLateness(),
-		IsClosed: peer.IsClosed, IsMediaSilent: peer.Load.IsMediaSilent && peer.AnsweredTime >= w.startTime,
-		RecentStall: n.monitor.GetRecentStall(), MaxRoundTrip: n.monitor.GetMaxRoundTrip(),
-		PeerStallTime: n.monitor.PeerStallTime, IsOverCapacity: peer.Load.ParticipantCount > peer.Load.Capacity,
+func (n *Node) checkOwners() {
+	for _, watch := range n.ownerWatches.ListValues() {
+		watch.checkOwner()
 	}
-	observation.MayBePartitioned = observation.IsSuspicious() && n.mayBeCutOffFrom(peer)
-	return observation
 }
 
-// checkOwner carries out the detector's decisions, and closes expired grants.
-func (w *ownerWatch) checkOwner() {
-	observation, peer := w.observeOwner(), w.peer
-	if observation.MayBePartitioned && !w.node.hasLostEveryGateway(peer) {
-		w.HandleMajorityProof(w.otherZoneTime)
+func (w *ownerWatch) handleVerdict(witness string, reply *wire.WitnessReply) {
+	if w.node.getZone(witness) != w.node.self.Zone {
+		w.majorityTime = max(w.majorityTime, reply.Request.RequestTime)
 	}
-	assessment := w.AssessOwner(&observation)
-	if assessment.NeedsWitnesses {
+	if link := w.node.gateways.Get(witness); link != nil {
+		link.receiveTime = w.node.monitor.GetRunningTime()
+	}
+	w.verdictTimes[reply.Verdict] = max(w.verdictTimes[reply.Verdict], reply.Request.RequestTime)
+	w.checkOwner()
+}
+
+// hasVerdict reports whether a witness has recently given verdict, and nobody has heard the owner since it was asked.
+func (w *ownerWatch) hasVerdict(verdict wire.Verdict) bool {
+	requestTime := w.verdictTimes[verdict]
+	return requestTime > w.verdictTimes[wire.VerdictAlive] && w.isRecent(requestTime)
+}
+
+// isRecent reports whether evidence from the given time concerns the owner's present silence.
+func (w *ownerWatch) isRecent(evidenceTime eventloop.Time) bool {
+	return evidenceTime > w.peer.AnsweredTime && w.node.loop.Now().Sub(evidenceTime) < evidenceLifetime
+}
+
+// getWitnessedSilence returns how long the owner has been silent, or 0 if no witness confirms it.
+// A witness's verdict also covers the time for which this node was stalled before it asked.
+func (w *ownerWatch) getWitnessedSilence() time.Duration {
+	switch {
+	case w.hasVerdict(wire.VerdictSilent) && w.peer.GetDelay() > 0:
+		return max(w.peer.GetDelay(), w.verdictTimes[wire.VerdictSilent].Sub(w.peer.GetSilenceStart())+liveness.WitnessTimeout) + tickTolerance
+	case w.hasVerdict(wire.VerdictClosed):
+		return w.peer.GetDelay() + tickTolerance
+	default:
+		return 0
+	}
+}
+
+// checkOwner takes over each room whose owner has failed by all the evidence, and closes expired grants.
+func (w *ownerWatch) checkOwner() {
+	now, peer := w.node.loop.Now(), w.peer
+	isSuspected := peer.IsDown(inquiryDelay)
+	if isSuspected && now.Sub(w.inquiryTime) >= inquiryInterval {
 		w.askWitnesses()
 	}
-	if assessment.NeedsStoreRead && !w.isReadingStore {
-		w.readStore()
-	}
+	// Two closed connections mean that no process is left to take the rooms from.
+	isDead := peer.IsClosed && w.hasVerdict(wire.VerdictClosed)
+	hasLostClients := w.hasLostClients()
+	silence := w.getWitnessedSilence()
 	for _, s := range w.rooms.ListValues() {
 		// These ages include this node's own pauses, during which it may have been replaced.
-		contactTime := min(s.UpdateTime.Add(roomTickInterval), max(peer.AnsweredTime, w.startTime))
-		if observation.Now.Sub(contactTime) > replication.GrantLifetime {
+		if now.Sub(min(s.replicationTime.Add(roomTickInterval), max(peer.AnsweredTime, w.startTime))) > grantLifetime {
 			s.close()
 			continue
 		}
-		state := assessment.State
-		if peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation {
-			state = detector.StateGone
-		}
-		switch action := s.succession.ChooseAction(&observation, state, s.HasCheckableClients); {
-		case action == detector.ActionTakeOver:
+		hasRestarted := peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation
+		isCertain, isSilent := isDead || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
+		isDue := s.isTurnDue(isCertain || isSilent && (w.isRecent(w.node.clientSilenceTime) || w.isConnectedToCluster()))
+		switch {
+		case isDue && (isCertain || s.canReachClients()):
 			s.promote(false)
-		case action == detector.ActionCheckClients || assessment.NeedsClientChecks:
-			s.sendCommand(mediaplane.CheckClients{Room: s.key})
+		// The first standby checks ahead of the verdicts, but only once: a node that receives nothing never gets one.
+		case isSilent || isSuspected && !s.isSecond && s.checkTime < peer.GetSilenceStart():
+			s.checkClients()
 		}
 	}
 }
 
-// readStore proves, if it succeeds, that this node is on the side of the store's majority.
-func (w *ownerWatch) readStore() {
-	w.isReadingStore = true
-	requestTime := w.node.loop.Now()
-	roster.ReadHeader(w.node.store.GetUnguarded(), w.rooms.ListValues()[0].key.Name, func(_ roster.Header, err error) {
-		w.isReadingStore = false
-		if err == nil && w.rooms.GetCount() > 0 {
-			w.HandleMajorityProof(requestTime)
-			w.checkOwner()
+// isTurnDue reports whether the owner has failed, and the first standby has had its time to take over.
+func (s *standbyRoom) isTurnDue(hasOwnerFailed bool) bool {
+	now := s.node.monitor.GetRunningTime()
+	switch {
+	case !hasOwnerFailed:
+		s.failureTime = 0
+	case s.failureTime == 0:
+		s.failureTime = now
+	}
+	return hasOwnerFailed && (!s.isSecond || now.Sub(s.failureTime) >= successionDelay-tickTolerance)
+}
+
+func (s *standbyRoom) checkClients() {
+	if now := s.node.loop.Now(); now.Sub(s.checkTime) >= evidenceLifetime/2 {
+		s.checkTime = now
+		s.sendCommand(mediaplane.CheckClients{Room: s.key})
+	}
+}
+
+// hasLostClients reports whether the owner still hears no client silenceMargin after they have answered this node.
+func (w *ownerWatch) hasLostClients() bool {
+	peer, now := w.peer, w.node.loop.Now()
+	switch {
+	case !peer.Load.IsMediaSilent || peer.AnsweredTime < w.startTime:
+		w.silenceCheckTime, w.silenceResponseTime, w.responseCount = 0, 0, 0
+	case w.silenceResponseTime != 0:
+		return peer.AnsweredTime.Sub(w.silenceResponseTime) >= silenceMargin
+	case now.Sub(w.silenceCheckTime) >= evidenceLifetime/2:
+		w.silenceCheckTime = now
+		for _, s := range w.rooms.ListValues() {
+			s.sendCommand(mediaplane.CheckClients{Room: s.key})
 		}
-	})
+	}
+	return false
 }
 
 func (s *standbyRoom) handleClientResponse() {
-	now := s.node.loop.Now()
-	s.succession.HandleClientResponse(now)
-	needsCheck := s.watch.HandleClientResponse(now)
-	if needsCheck {
-		s.sendCommand(mediaplane.CheckClients{Room: s.key})
+	s.responseTime = s.node.loop.Now()
+	if w := s.watch; w.silenceCheckTime != 0 && w.silenceResponseTime == 0 {
+		if w.responseCount++; w.responseCount >= minResponseCount {
+			w.silenceResponseTime = s.responseTime
+		} else {
+			s.sendCommand(mediaplane.CheckClients{Room: s.key})
+		}
 	}
 	s.watch.checkOwner()
 }
 
-// hasJustAnswered reports whether the owner's messages arrive without a delay that would cause a takeover.
-func (w *ownerWatch) hasJustAnswered() bool {
-	observation := w.observeOwner()
-	observation.RecentStall = 0
-	return observation.Now.Sub(observation.AnsweredTime) < w.peer.RoundTrip+observation.GetTimeout()
+func (s *standbyRoom) getSuspicionTimeout() time.Duration {
+	owner := s.watch.peer
+	if s.isDamped || owner.Load.IsRecovering || owner.IsSlow() {
+		return dampedTimeout
+	}
+	return min(max(stallFactor*time.Duration(owner.Load.LongestStallMillis)*time.Millisecond, suspicionTimeout), dampedTimeout)
+}
+
+// canReachClients reports whether a client has just answered this node, or none is expected to.
+func (s *standbyRoom) canReachClients() bool {
+	if s.node.loop.Now().Sub(s.responseTime) < evidenceLifetime {
+		return true
+	}
+	return !slices.ContainsFunc(s.members.ListValues(), s.isCheckable)
 }

@@ -1,25 +1,56 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/session"
-	"github.com/curvato/steadycall/protocol"
 )
 
 const (
-	// recoveryPeriod is how long the work of a takeover may last. Optional moves wait for that long.
-	recoveryPeriod = 3 * time.Second
+	// A takeover was needless if the old owner answers within needlessTakeoverWindow. The
+	// room then uses dampedTimeout for dampedPeriod.
+	needlessTakeoverWindow = time.Second
+	dampedPeriod           = 30 * time.Second
 	// unreliablePeriod is how long a node that was taken over alive gets new work last. It is now the
 	// emptiest node, and would attract rooms and standby duty. A longer period idles a node after one pause.
 	unreliablePeriod = 2 * time.Minute
-	// serialJump passes the serials that a superseded owner may still issue.
-	serialJump = 1 << 20
+	// serialJump and generationsPerEpoch pass the serials and ICE generations that a superseded owner may still issue.
+	serialJump          = 1 << 20
+	generationsPerEpoch = 100
 )
+
+// isCheckable reports whether the member has answered an offer that lists this node.
+func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
+	return s.isOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.checkedPaths.Get(state.Record.ID) != nil)
+}
+
+// inheritSession continues the member's session if both ends have its keys. A
+// client that has not answered an offer with this node in it gets one now, which
+// costs one round trip and saves the handshake. Any other client rejoins.
+func (m *member) inheritSession(previousEpoch profile.Epoch) {
+	state, epoch := &m.state.Session, m.room.key.Epoch
+	if state.Replica == nil || len(state.StandbyEpochs) == 0 && len(state.Replica.Media.Uplinks) == 0 {
+		*state = wire.SessionState{}
+		return
+	}
+	s := m.newSession()
+	s.isInherited = true
+	state.GenerationJump += generationsPerEpoch * uint32(epoch-previousEpoch)
+	s.moveTimer.SetAfter(moveTimeout)
+	if !slices.Contains(state.StandbyEpochs, epoch) {
+		state.ICE.RemoteUsername, state.PreviousICE = "", nil
+		s.startGeneration(m.room.standbys, false)
+	}
+	// A client that already has the old owner's offer of this generation repeats its answer.
+	if state.ICE.RemoteUsername == "" {
+		s.sendOffer()
+	}
+}
 
 // promote makes this node the owner. Media and signalling continue at once;
 // only roster writes wait for the claim in the store.
@@ -27,58 +58,48 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	n, now := s.node, s.node.loop.Now()
 	s.unregister()
 	r := n.addRoom(s.key)
-	r.expectedCount = s.Latest.ReservedCount
-	r.EndedCalls = s.EndedCalls
-	r.InheritReplica(s.Latest.RosterVersion, s.Latest.LastSerial+serialJump, s.Members.ListValues(), s.Data)
-	if s.Latest.OtherStandby != nil && !s.Latest.IsSecond() {
-		r.standbys.AdoptStandby(*s.Latest.OtherStandby)
+	r.rosterVersion, r.data, r.expectedCount = s.rosterVersion, s.data, s.reservedCount
+	r.lastSerial = max(r.lastSerial, s.lastSerial+serialJump)
+	r.data.deliveredIndex = r.lastSerial
+	if s.otherStandby != nil && !s.isSecond {
+		r.adoptStandby(*s.otherStandby)
 	}
-	r.takeoverTime, r.isFromDrain = now, isPlanned && s.Latest.IsDraining
-	r.wasMovedForLoss = isPlanned && s.watch.peer.Load.HasSharedLoss
-	if s.watch.peer.Load.HasSharedLoss {
-		r.proof.inheritedLossEndTime = now.Add(inheritedLossPeriod)
-	}
-	var failureTime eventloop.Time
+	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
 	if !isPlanned {
-		n.takeoverTime, failureTime = now, max(s.watch.peer.AnsweredTime, s.UpdateTime)
+		if !n.hasRecentTakeover() {
+			n.inheritedCount = 0
+		}
+		r.previousOwner, r.failureTime, n.takeoverTime = s.owner.Address, s.watch.peer.AnsweredTime, now
+		n.inheritedCount += s.members.GetCount()
 	}
-	notice := protocol.Takeover{Epoch: uint32(s.key.Epoch), IsDrain: r.isFromDrain, IsPlanned: isPlanned}
-	for _, m := range r.members.ListValues() {
-		m.Quality.HandleTakeover(failureTime)
-		replica := m.State.Session.Replica
-		m.wasOfflineAtTakeover = replica != nil && replica.Media.IsOffline
-		m.media.InheritSession(s.Latest.Owner.Epoch, notice)
-	}
-	if r.spread != nil {
-		r.spread.mergeStates(s.Sections)
-		r.spread.flushChanges()
+	for _, state := range s.members.ListValues() {
+		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime()}
+		r.members.Put(state.Record.ID, m)
+		m.inheritSession(s.owner.Epoch)
 	}
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
-	r.resetSpeakers()
+	r.awaitSenders()
 	r.updateCounts()
-	r.standbys.SendChanges()
+	r.sendReplication()
 	r.announceOwnership()
 	r.sendLocation(s.owner.Address)
-	if s.Latest.IsSecond() {
-		r.sendLocation(s.Latest.OtherStandby.Address)
+	if s.isSecond {
+		r.sendLocation(s.otherStandby.Address)
 	}
 	r.claimHeader()
-	n.loop.RunAfter(session.TakeoverRestartDelay, func() {
+	n.loop.RunAfter(settleDelay, func() {
 		if !r.isClosed {
 			r.addStandbysToSessions()
 		}
 	})
-	n.takeovers.addTakeover(Takeover{
-		Time: n.loop.GetWallTime(), Room: r.name, Epoch: s.key.Epoch,
-		PreviousOwner: s.owner.Address, IsPlanned: isPlanned,
-	})
+	n.takeovers.addTakeover(Takeover{Time: now, Room: s.key.Name, Epoch: s.key.Epoch, PreviousOwner: s.owner.Address, IsPlanned: isPlanned})
 	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.members.GetCount())
 }
 
 // claimHeader commits a takeover, and repeats until the store answers. It yields
 // only to a higher epoch. Even a grant that was revoked meanwhile wins over the
 // old owner, because the clients have moved and never move to a lower epoch.
-func (r *ownedRoom) claimHeader() {
+func (r *room) claimHeader() {
 	n, grant := r.node, r.node.newGrant(r.key.Epoch)
 	retry := func(err error) {
 		r.logger.Debug("claim failed", "error", err)
@@ -99,7 +120,7 @@ func (r *ownedRoom) claimHeader() {
 		case inherited.IsLostFrom(header, n.loop.Now()):
 			r.reportLoss()
 			retry(restoration.ErrPending)
-		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch && !r.isAdopted):
+		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):
 			r.yieldOwnership(header.Owner)
 		default:
 			roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
@@ -113,4 +134,22 @@ func (r *ownedRoom) claimHeader() {
 	})
 }
 
-func (n *Node) hasRecentTakeover() bool { return n.loop.Now().Sub(n.takeoverTime) < recoveryPeriod }
+// handlePeerReply acts on a reported media silence, and damps the rooms that
+// were just taken from a peer that turns out to be healthy.
+func (n *Node) handlePeerReply(address string, load wire.Load) {
+	if load.IsMediaSilent {
+		if watch := n.ownerWatches.Get(address); watch != nil {
+			watch.checkOwner()
+		}
+		return
+	}
+	now := n.loop.Now()
+	if now.Sub(n.takeoverTime) > needlessTakeoverWindow {
+		return
+	}
+	for _, r := range n.rooms.ListValues() {
+		if r.previousOwner == address && now.Sub(r.takeoverTime) <= needlessTakeoverWindow {
+			r.dampedUntil = now.Add(dampedPeriod)
+		}
+	}
+}

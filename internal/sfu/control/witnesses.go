@@ -3,53 +3,56 @@ package control
 import (
 	"slices"
 
-	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
-// witnessCount is the number of witnesses of each kind.
-const witnessCount = 3
+// witnessCount is the number that are asked among the gateways, the peers in the zones of the two nodes, and the other peers.
+const witnessCount = 2
 
-// askWitnesses asks a few gateways, other standbys of the owner, and peers of a third zone, chosen at
-// random among those that answer. Only the last can prove that this node's zone is not cut off.
+// askWitnesses asks a few gateways and peers, chosen at random among those that answer.
+//
+// A witness without a connection to the owner must dial it, and those handshakes can turn a short pause into a
+// takeover. So with enough gateways it asks more of those, and among the peers it prefers the owner's other standbys.
 func (w *ownerWatch) askWitnesses() {
 	n := w.node
-	var gateways, standbys, thirdZonePeers []string
-	for _, link := range n.gateways.ListLinks() {
-		if !link.IsBroken && n.gateways.GetSilence(link) < liveness.MaxTurnPeriod/2 {
-			gateways = append(gateways, link.Address)
+	w.inquiryTime = n.loop.Now()
+	var gateways, nearPeers, thirdZonePeers []string
+	for _, link := range n.gateways.ListValues() {
+		if !link.isBroken && n.monitor.GetRunningTime().Sub(link.receiveTime) < evidenceLifetime {
+			gateways = append(gateways, link.address)
 		}
 	}
-	rooms := w.rooms.ListValues()
 	for _, peer := range n.monitor.ListPeers() {
-		isShared := func(s *standbyRoom) bool {
-			return s.Latest.OtherStandby != nil && s.Latest.OtherStandby.Address == peer.Address
-		}
 		switch zone := n.getZone(peer.Address); {
-		case peer == w.peer || !peer.IsUp(detector.MinTimeout):
-		case zone != n.self.Zone && zone != n.getZone(w.peer.Address):
+		case peer == w.peer || !peer.IsUp(suspicionTimeout):
+		case zone == n.self.Zone || zone == n.getZone(w.peer.Address):
+			nearPeers = append(nearPeers, peer.Address)
+		default:
 			thirdZonePeers = append(thirdZonePeers, peer.Address)
-		case slices.ContainsFunc(rooms, isShared) || len(gateways) < witnessCount:
-			standbys = append(standbys, peer.Address)
 		}
 	}
-	envelope := &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: w.peer.Address, RequestTime: n.loop.Now()}}
-	for _, addresses := range [][]string{gateways, standbys, thirdZonePeers} {
-		for _, index := range n.config.Random.Perm(len(addresses))[:min(len(addresses), witnessCount)] {
+	gatewayCount := witnessCount
+	if len(gateways) >= 2*witnessCount {
+		gatewayCount, nearPeers = 2*witnessCount, w.selectStandbys(nearPeers)
+		if standbys := w.selectStandbys(thirdZonePeers); len(standbys) > 0 {
+			thirdZonePeers = standbys
+		}
+	}
+	envelope := &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: w.peer.Address, RequestTime: w.inquiryTime}}
+	askRandom := func(addresses []string, count int) {
+		for _, index := range n.config.Random.Perm(len(addresses))[:min(len(addresses), count)] {
 			n.send(addresses[index], envelope)
 		}
 	}
+	askRandom(gateways, gatewayCount)
+	askRandom(nearPeers, witnessCount)
+	askRandom(thirdZonePeers, witnessCount)
 }
 
-func (w *ownerWatch) handleVerdict(witness string, reply *wire.WitnessReply) {
-	n := w.node
-	if n.getZone(witness) != n.self.Zone {
-		w.otherZoneTime = max(w.otherZoneTime, reply.Request.RequestTime)
-	}
-	if link := n.gateways.GetLink(witness); link != nil {
-		link.ReceiveTime = n.monitor.GetRunningTime()
-	}
-	w.HandleVerdict(n.loop.Now(), reply.Request.RequestTime, reply.Verdict)
-	w.checkOwner()
+// selectStandbys returns those of addresses that share a room of the owner with this node.
+func (w *ownerWatch) selectStandbys(addresses []string) []string {
+	rooms := w.rooms.ListValues()
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return !slices.ContainsFunc(rooms, func(s *standbyRoom) bool { return s.otherStandby != nil && s.otherStandby.Address == address })
+	})
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
-	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
 func expectBalance(t *testing.T, label string, counts []int, maxDifference int) {
@@ -40,21 +40,6 @@ func TestLightLoadUsesFewWorkers(t *testing.T) {
 	}
 }
 
-func TestLightStandbyLoadUsesLastWorkers(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 2, WorkerCount: 16})
-	clients := startSurge(c, "", slices.Repeat([]int{2}, 150), time.Second, false)
-	waitForMedia(t, c, 10*time.Second, clients)
-	c.Loop.RunFor(5 * time.Second)
-	actual := c.Nodes[0].Workers.CountSessions(true)
-	if slices.Max(actual[:10]) != 0 || slices.Min(actual[11:]) == 0 || slices.Max(actual) > 32 {
-		t.Errorf("standby sessions of each worker: expected at most 32 on the last five or six, actual %v", actual)
-	}
-	c.Nodes[1].Kill()
-	c.Loop.RunFor(time.Second)
-	waitForMedia(t, c, time.Second, clients)
-	checkSessionCount(t, clients, 1)
-}
-
 func TestSizeHintReservesWorker(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 2})
 	first := c.NewClient("hinted")
@@ -67,7 +52,7 @@ func TestSizeHintReservesWorker(t *testing.T) {
 }
 
 func TestLargeRoomIsSpreadOnOwnerAndStandby(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 2, WorkerCount: 4, SectionSize: 200})
+	c := controltest.New(t, controltest.Options{NodeCount: 2, WorkerCount: 4})
 	clients := c.StartRoom(room, 200)
 	c.Loop.RunFor(5 * time.Second)
 	owner, standby := c.GetRoles(room)

@@ -1,7 +1,6 @@
 package mediaplane
 
 import (
-	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -22,24 +21,18 @@ type OpenRoom struct {
 type SpreadRoom struct {
 	Room          RoomKey
 	WorkerIndexes []int
-	Topology      Topology
 }
 
-// Relay carries media and demand between two workers of one section. The control loop never sees it.
+// Relay carries media and demand from one worker of a spread room to another. The control loop never sees it.
 type Relay struct {
-	Room  RoomKey
-	Batch *forwarder.RelayBatch
+	Room        RoomKey
+	SourceIndex int
+	Batch       *forwarder.RelayBatch
 }
 
 // PromoteRoom makes a standby the owner: it nominates every session that has a
 // Replica, until acknowledged, and forwards media.
 type PromoteRoom struct{ Room RoomKey }
-
-// SetProof lets an owner's workers raise the watermarks of the room's clients.
-type SetProof struct {
-	Room  RoomKey
-	Proof beacon.Proof
-}
 
 // CloseRoom ends a term and its sessions.
 type CloseRoom struct{ Room RoomKey }
@@ -55,12 +48,8 @@ type PutSession struct {
 	// RemoteFingerprint ("sha-256 AB:CD:...") and Capabilities are set once the first answer arrives.
 	RemoteFingerprint string
 	Capabilities      profile.Capabilities
-	// IsAnswerPartial means that Capabilities has only the DTLS role. The handshake then stops before its third flight.
-	IsAnswerPartial bool
-	Publishing      protocol.Publishing
-	Subscription    protocol.Subscription
-	// RejoinCount rises with each rejoin that keeps the session.
-	RejoinCount int
+	Publishing        protocol.Publishing
+	Subscription      protocol.Subscription
 	// Replica is the owner's latest state. Only a standby reads it.
 	Replica *Replica
 }
@@ -77,8 +66,6 @@ type Probe struct {
 	Sequence uint64
 	// EgressLimit is this worker's share of the node's egress; 0 means no limit.
 	EgressLimit bwe.Bitrate
-	// Delivery merges that of every worker's previous reply.
-	Delivery forwarder.DeliveryTimes
 }
 
 // QueryStats yields SessionStats.
@@ -91,7 +78,6 @@ func (OpenRoom) isCommand()      {}
 func (SpreadRoom) isCommand()    {}
 func (Relay) isCommand()         {}
 func (PromoteRoom) isCommand()   {}
-func (SetProof) isCommand()      {}
 func (CloseRoom) isCommand()     {}
 func (PutSession) isCommand()    {}
 func (RemoveSession) isCommand() {}

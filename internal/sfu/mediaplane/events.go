@@ -3,10 +3,9 @@ package mediaplane
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
-	"github.com/curvato/steadycall/internal/ops/quality"
-	"github.com/curvato/steadycall/internal/platform/latency"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -42,8 +41,6 @@ type PathChanged struct {
 type ReplicaChanged struct {
 	Key     SessionKey
 	Replica *Replica
-	// Samples are those since the previous event.
-	Samples quality.Samples
 }
 
 // SlotsChanged carries a message for the session's client.
@@ -79,16 +76,12 @@ type ProbeReply struct {
 	PacketsOut     uint64
 	BytesIn        uint64
 	BytesOut       uint64
-	// RelayBytesOut estimates the bytes relayed to other nodes, which are not part of BytesOut.
-	RelayBytesOut uint64
 	// RTPPacketsOut is the part of PacketsOut that clients acknowledge.
 	RTPPacketsOut uint64
 	// CheckResponses counts the clients' responses to ICE checks.
 	CheckResponses uint64
 	Dropped        DropCounters
 	Forwarding     forwarder.Counters
-	// Delivery covers ICE checks too.
-	Delivery forwarder.DeliveryTimes
 	// EgressDemand is what the worker's receivers would take with no EgressLimit.
 	EgressDemand bwe.Bitrate
 	// SheddingLevel is 0 unless the worker lowers video quality for lack of CPU. At 8 it forwards only audio.

@@ -3,7 +3,7 @@ package mediaserver
 import (
 	"sync"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
 
@@ -36,9 +36,7 @@ func (h *shard) enqueuePacket(source ice.Endpoint, arrivalTime eventloop.Time, p
 		h.queueDropCount.Add(1)
 		return
 	}
-	batch.data, batch.packets = append(batch.data, packet...), append(batch.packets, queuedPacket{
-		source, arrivalTime, len(packet),
-	})
+	batch.data, batch.packets = append(batch.data, packet...), append(batch.packets, queuedPacket{source, arrivalTime, len(packet)})
 	if len(batch.packets) == 1 {
 		h.runner.Post(h.drainInbox)
 	}

@@ -32,9 +32,7 @@ type routeEntry struct {
 }
 
 func newRouteTable() routeTable {
-	return routeTable{
-		entries: map[ice.Endpoint]routeEntry{}, shardIndexesByUsername: map[string]int{}, changed: make(chan struct{}, 1),
-	}
+	return routeTable{entries: map[ice.Endpoint]routeEntry{}, shardIndexesByUsername: map[string]int{}, changed: make(chan struct{}, 1)}
 }
 
 // SetRoute implements worker.Router.
@@ -75,12 +73,6 @@ func (h *shard) SendRelay(workerIndex int, relay mediaplane.Relay) {
 		relay.Batch.VisitArrivals(destination.runner.RecordArrival)
 	})
 }
-
-// SendToLocalSections implements worker.Router.
-func (h *shard) SendToLocalSections(relay mediaplane.SectionRelay) { h.server.HandleRelay(relay) }
-
-// SendToNodes implements worker.Router.
-func (h *shard) SendToNodes(relays []mediaplane.OutgoingRelay) { h.server.config.SendToNodes(relays) }
 
 // RedirectByUsername implements worker.Router.
 func (h *shard) RedirectByUsername(username []byte, source ice.Endpoint, packet []byte) bool {
@@ -126,8 +118,7 @@ func (s *Server) steerUntilDone(ctx context.Context) {
 		}
 		if err := s.shards[0].socket.SetSteering(s.routes.listMediaSources()); err != nil && !hasWarned {
 			hasWarned = true
-			s.config.Logger.Warn("kernel packet steering failed, so workers pass packets to each other at a higher CPU cost",
-				"error", err)
+			s.config.Logger.Warn("kernel packet steering failed, so workers pass packets to each other at a higher CPU cost", "error", err)
 		}
 		select {
 		case <-ctx.Done():

@@ -43,10 +43,6 @@ type Config struct {
 	Logger     *slog.Logger
 	// Emit receives the workers' events on their goroutines, and must not block.
 	Emit func(event mediaplane.Event)
-	// RecordProgress is called there too, for each datagram and command.
-	RecordProgress func(workerIndex int)
-	// SendToNodes passes each of relays to HandleRelay of its nodes. It is called there too.
-	SendToNodes func(relays []mediaplane.OutgoingRelay)
 }
 
 // Server implements mediaplane.Workers. Its methods are safe for concurrent use.
@@ -82,8 +78,7 @@ func Listen(config Config) (*Server, error) {
 		}
 	}
 	if granted, err := s.shards[0].socket.GetReceiveBufferSize(); err == nil && granted < config.BufferSize {
-		config.Logger.Warn("UDP receive buffer is smaller than requested, so bursts of keyframes may be "+
-			"dropped; raise the sysctl",
+		config.Logger.Warn("UDP receive buffer is smaller than requested, so bursts of keyframes may be dropped; raise the sysctl",
 			"requested_bytes", config.BufferSize, "granted_bytes", granted, "sysctl", getBufferSysctl())
 	}
 	return s, nil
@@ -128,15 +123,5 @@ func (s *Server) ListEligible(string) []int { return s.shardIndexes }
 // Send queues a command for a worker. It never blocks.
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {
 	h := s.shards[workerIndex]
-	h.runner.Post(func() {
-		s.config.RecordProgress(workerIndex)
-		h.worker.HandleCommand(command)
-	})
-}
-
-// HandleRelay queues a batch of another section for every worker. It never blocks.
-func (s *Server) HandleRelay(relay mediaplane.SectionRelay) {
-	for index := range s.shards {
-		s.Send(index, relay)
-	}
+	h.runner.Post(func() { h.worker.HandleCommand(command) })
 }

@@ -60,9 +60,7 @@ func TestEveryWorkerCarriesCallsOverUDPAndTCP(t *testing.T) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", loopback.String())
 	failOnError(t, err)
 	server, err := Listen(Config{
-		RecordProgress: func(int) {},
-		UDPAddress:     loopback, TCPListener: listener, WorkerCount: workerCount, Logger: slog.New(slog.DiscardHandler),
-		Emit: func(mediaplane.Event) {},
+		UDPAddress: loopback, TCPListener: listener, WorkerCount: workerCount, Logger: slog.New(slog.DiscardHandler), Emit: func(mediaplane.Event) {},
 	})
 	failOnError(t, err)
 	runUntilCleanup(t, server.Run)
@@ -86,8 +84,7 @@ func TestEveryWorkerCarriesCallsOverUDPAndTCP(t *testing.T) {
 			Key:             mediaplane.SessionKey{Room: room, MemberID: protocol.MemberID(i + 1), SessionID: 1},
 			NodeFingerprint: server.GetFingerprint(), Nodes: []netip.AddrPort{server.GetUDPAddress()},
 			HandleAudio: func(profile.Epoch) {
-				audioCount++
-				if audioCount == expectedAudioCount {
+				if audioCount++; audioCount == expectedAudioCount {
 					satisfied <- struct{}{}
 				}
 			},
@@ -115,9 +112,7 @@ func TestEveryWorkerCarriesCallsOverUDPAndTCP(t *testing.T) {
 
 func TestListenWarnsAboutSmallBuffer(t *testing.T) {
 	var log strings.Builder
-	server, err := Listen(Config{
-		UDPAddress: loopback, WorkerCount: 1, BufferSize: 1<<30 + 1, Logger: slog.New(slog.NewTextHandler(&log, nil)),
-	})
+	server, err := Listen(Config{UDPAddress: loopback, WorkerCount: 1, BufferSize: 1<<30 + 1, Logger: slog.New(slog.NewTextHandler(&log, nil))})
 	failOnError(t, err)
 	runUntilCleanup(t, server.Run)
 	for _, expected := range []string{"requested_bytes=1073741825", "granted_bytes=", getBufferSysctl()} {

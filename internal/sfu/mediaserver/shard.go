@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"github.com/curvato/steadycall/internal/platform/csprng"
-	"github.com/curvato/steadycall/internal/platform/latency"
+	"github.com/curvato/steadycall/internal/csprng"
+	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/worker"
 	"github.com/curvato/steadycall/internal/transport/dtls"
@@ -46,8 +46,7 @@ func (s *Server) addShard() error {
 	runner.MeasureResidence(&h.residenceTimes)
 	s.shards, s.shardIndexes = append(s.shards, h), append(s.shardIndexes, h.index)
 	if h.index == 0 {
-		h.socket, err = runner.Listen(udp.Config{Address: s.config.UDPAddress,
-			BufferSize: s.config.BufferSize}, h.handleDatagram)
+		h.socket, err = runner.Listen(udp.Config{Address: s.config.UDPAddress, BufferSize: s.config.BufferSize}, h.handleDatagram)
 	} else {
 		h.socket, err = runner.ListenShared(s.shards[0].socket, h.handleDatagram)
 	}
@@ -65,12 +64,10 @@ func (h *shard) prefetchBatch(batch []udp.Datagram) {
 }
 
 func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {
-	h.server.config.RecordProgress(h.index)
 	h.worker.HandlePacket(ice.Endpoint{Address: source}, packet)
 }
 
 func (h *shard) sendDatagram(destination ice.Endpoint, packet []byte) {
-	h.server.config.RecordProgress(h.index)
 	if destination.ConnectionID == 0 {
 		h.socket.Send(destination.Address, packet)
 	} else if !h.server.streams.Send(destination, packet) {

@@ -35,15 +35,10 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 	case s == nil:
 		return w.countUnlessRedirected(w.config.Router.RedirectBySource(source, packet))
 	case kind == secure.PacketDTLS:
-		if s.handshake != nil {
-			// Until the client has keys, only these packets show that it has moved to another checked pair.
-			s.agent.HandleMedia(source)
-		}
 		s.handleDTLS(packet)
 	case kind != secure.PacketSTUN:
 		s.handleSRTP(source, kind, packet)
 	case message.Kind == ice.MessageResponse && s.agent.HandleResponse(source, message):
-		s.recordResponse(source, message.TransactionID)
 		s.room.handleClientResponse()
 	}
 	return false
@@ -54,9 +49,7 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 	if len(sessions) == 0 {
 		return w.countUnlessRedirected(w.config.Router.RedirectByUsername(request.LocalUsername, source, packet))
 	}
-	s := slices.MaxFunc(sessions, func(first, second *session) int {
-		return cmp.Compare(first.room.key.Epoch, second.room.key.Epoch)
-	})
+	s := slices.MaxFunc(sessions, func(first, second *session) int { return cmp.Compare(first.room.key.Epoch, second.room.key.Epoch) })
 	if !s.agent.HandleRequest(source, request) {
 		w.totals.Dropped.Authentication++
 		return false
@@ -79,8 +72,7 @@ func (w *Worker) countUnlessRedirected(isRedirected bool) bool {
 // replaceUsernames indexes a session by its next generations instead of its previous ones.
 func (w *Worker) replaceUsernames(s *session, previous, next []ice.Generation) {
 	for _, generation := range previous {
-		remaining := slices.DeleteFunc(w.sessionsByUsername[generation.LocalUsername],
-			func(other *session) bool { return other == s })
+		remaining := slices.DeleteFunc(w.sessionsByUsername[generation.LocalUsername], func(other *session) bool { return other == s })
 		if len(remaining) == 0 {
 			delete(w.sessionsByUsername, generation.LocalUsername)
 		} else {

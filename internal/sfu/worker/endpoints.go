@@ -18,19 +18,19 @@ func getCacheIndex(endpoint ice.Endpoint) uint16 {
 	return (endpoint.Address.Port() + uint16(ip[14])<<8 + uint16(ip[15])*31) % endpointCacheSize
 }
 
-// getCacheEntry returns an entry that holds the endpoint's session, another one or nil.
-func (t *endpointTable) getCacheEntry(endpoint ice.Endpoint) **session {
-	return &t.cached[getCacheIndex(endpoint)]
+// guessSession reads no session, and may return nil or the wrong one.
+func (t *endpointTable) guessSession(endpoint ice.Endpoint) *session {
+	return t.cached[getCacheIndex(endpoint)]
 }
 
 func (t *endpointTable) findSession(endpoint ice.Endpoint) *session {
-	entry := t.getCacheEntry(endpoint)
+	entry := &t.cached[getCacheIndex(endpoint)]
 	if *entry != nil && (*entry).cachedEndpoint == endpoint {
 		return *entry
 	}
 	s := t.sessions[endpoint]
 	if s != nil {
-		if previous := t.getCacheEntry(s.cachedEndpoint); *previous == s {
+		if previous := &t.cached[getCacheIndex(s.cachedEndpoint)]; *previous == s {
 			*previous = nil
 		}
 		*entry, s.cachedEndpoint = s, endpoint
@@ -40,7 +40,7 @@ func (t *endpointTable) findSession(endpoint ice.Endpoint) *session {
 
 // setSession removes the endpoint if s is nil.
 func (t *endpointTable) setSession(endpoint ice.Endpoint, s *session) {
-	*t.getCacheEntry(endpoint) = nil
+	t.cached[getCacheIndex(endpoint)] = nil
 	if s == nil {
 		delete(t.sessions, endpoint)
 	} else {

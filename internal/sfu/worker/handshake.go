@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
@@ -12,6 +12,8 @@ import (
 const (
 	// maxEarlyPackets holds a fragmented ClientHello and its first retransmission.
 	maxEarlyPackets = 4
+	// maxEarlyMediaPackets holds the start of a first keyframe. More would cost memory during each handshake.
+	maxEarlyMediaPackets = 32
 	// An unanswered flight is sent again flightRepeatCount times, flightRepeatInterval apart, ahead
 	// of DTLS's own retransmission. A shorter interval repairs a loss sooner, and
 	// sends more needless copies, of up to 720 bytes, within a round trip.
@@ -29,33 +31,30 @@ type flightRepeater struct {
 	timer                     *eventloop.Timer
 }
 
-// handleDTLS keeps a flight that overtakes the whole answer or the first check's response.
+// earlyMedia is an SRTP or SRTCP packet that has overtaken the end of the handshake.
+type earlyMedia struct {
+	source ice.Endpoint
+	kind   secure.PacketKind
+	packet []byte
+}
+
+// holdEarlyMedia reports whether it has kept packet. A passive client has the keys half a round trip before the node.
+func (s *session) holdEarlyMedia(source ice.Endpoint, kind secure.PacketKind, packet []byte) bool {
+	if s.handshake == nil || len(s.earlyMedia) == maxEarlyMediaPackets {
+		return false
+	}
+	s.earlyMedia = append(s.earlyMedia, earlyMedia{source, kind, bytes.Clone(packet)})
+	return true
+}
+
+// handleDTLS keeps a ClientHello that overtakes the answer or the first check's response.
 func (s *session) handleDTLS(packet []byte) {
 	switch {
-	case s.canContinueHandshake():
+	case s.handshake != nil:
 		s.handshake.HandlePacket(packet)
-	case (s.handshake != nil || s.needsHandshake()) && len(s.earlyPackets) < maxEarlyPackets:
+	case s.needsHandshake() && len(s.earlyPackets) < maxEarlyPackets:
 		s.earlyPackets = append(s.earlyPackets, bytes.Clone(packet))
-	}
-}
-
-func (s *session) canContinueHandshake() bool {
-	return s.handshake != nil && !s.description.IsAnswerPartial
-}
-
-// advanceHandshake follows each change of the description or of the path.
-func (s *session) advanceHandshake() {
-	s.startHandshakeIfReady()
-	if s.handshake != nil && s.cipher == nil && !s.hasPrefetched && s.description.Rights.CanSubscribe {
-		s.room.media.PrefetchKeyframes(s.description.Subscription.Tiles)
-		s.hasPrefetched = len(s.description.Subscription.Tiles) > 0
-	}
-	if s.canContinueHandshake() {
-		packets := s.earlyPackets
-		s.earlyPackets = nil
-		for _, packet := range packets {
-			s.handleDTLS(packet)
-		}
+		s.startHandshakeIfReady()
 	}
 }
 
@@ -66,7 +65,7 @@ func (s *session) needsHandshake() bool {
 // handleCheck takes the source of an authentic ICE check.
 func (s *session) handleCheck(source ice.Endpoint) {
 	s.checkSource = source
-	s.advanceHandshake()
+	s.startHandshakeIfReady()
 }
 
 // startHandshakeIfReady waits for a selected path, which implies that the answer has arrived, so that no
@@ -86,15 +85,18 @@ func (s *session) startHandshakeIfReady() {
 		Send: func(packet []byte) {
 			s.flight.packet, s.flight.remainingCount = bytes.Clone(packet), 1
 			// Only the first transmissions are repeated, so a client that never answers costs no more.
-			s.flight.sentCount++
-			if s.flight.sentCount <= maxRepeatedFlights {
+			if s.flight.sentCount++; s.flight.sentCount <= maxRepeatedFlights {
 				s.flight.remainingCount += flightRepeatCount
 			}
 			s.sendFlight()
 		},
-		HandleEarlyKeys: s.handleKeys,
-		HandleResult:    s.handleHandshakeResult,
+		HandleResult: s.handleHandshakeResult,
 	})
+	packets := s.earlyPackets
+	s.earlyPackets = nil
+	for _, packet := range packets {
+		s.handleDTLS(packet)
+	}
 }
 
 func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
@@ -102,32 +104,17 @@ func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
 		s.fail(err)
 		return
 	}
-	if s.cipher == nil {
-		s.handleKeys(keys)
-	}
-	if s.isInFalseStart() {
-		s.confirmHandshake()
-	}
-}
-
-func (s *session) handleKeys(keys secure.Keys) {
+	held := s.earlyMedia
+	s.earlyMedia = nil
 	if s.description.Capabilities.IsDTLSPassive {
 		keys = keys.SwapRoles()
+		s.closeHandshake()
 	}
-	s.startMedia(keys, nil, nil)
-}
-
-// isInFalseStart reports whether the node sends media although the client may still reject the handshake.
-func (s *session) isInFalseStart() bool {
-	return s.handshake != nil && s.cipher != nil && s.description.Capabilities.IsDTLSPassive
-}
-
-// confirmHandshake records that the client has the keys, and so needs no further DTLS flight.
-func (s *session) confirmHandshake() {
-	if s.isInFalseStart() {
-		s.HandleReplicaChange()
+	if s.startMedia(keys, nil, nil) {
+		for _, media := range held {
+			s.handleSRTP(media.source, media.kind, media.packet)
+		}
 	}
-	s.closeHandshake()
 }
 
 func (s *session) sendFlight() {
@@ -138,8 +125,7 @@ func (s *session) sendFlight() {
 		s.sendControl(s.checkSource, s.flight.packet)
 	}
 	s.flight.timer.Stop()
-	s.flight.remainingCount--
-	if s.flight.remainingCount > 0 {
+	if s.flight.remainingCount--; s.flight.remainingCount > 0 {
 		s.flight.timer.SetAfter(flightRepeatInterval)
 	}
 }

@@ -19,8 +19,7 @@ type nonceGuard struct {
 	// audioSlot is that of the latest audio packet, as a hint for prefetching.
 	audioSlot  int
 	audio      [profile.AudioSlotCount]sequenceTracker
-	video, rtx [protocol.MaxVideoSlots + profile.MaxFallbackSlots]sequenceTracker
-	beacon     sequenceTracker
+	video, rtx [protocol.MaxVideoSlots]sequenceTracker
 	sentAudio  [profile.AudioSlotCount][audioHistorySize]sentAudio
 }
 
@@ -73,8 +72,6 @@ func (g *nonceGuard) admitRTP(packet []byte) bool {
 		return g.rtx[slot].acceptSequence(sequence)
 	case kind == profile.StreamAudio && slot < len(g.audio):
 		return g.admitAudio(slot, sentAudio{true, sequence, binary.BigEndian.Uint32(packet[len(packet)-4:])})
-	case kind == profile.StreamBeacon:
-		return g.beacon.acceptSequence(sequence)
 	default:
 		return false
 	}

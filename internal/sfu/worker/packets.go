@@ -23,7 +23,9 @@ func getHeaderSize(destination ice.Endpoint) int {
 
 func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet []byte) {
 	if s.cipher == nil {
-		s.worker.totals.Dropped.NotForwarding++
+		if !s.holdEarlyMedia(source, kind, packet) {
+			s.worker.totals.Dropped.NotForwarding++
+		}
 		return
 	}
 	var plaintext []byte
@@ -41,9 +43,9 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 		}
 		return
 	}
-	s.confirmHandshake()
+	// The client has the keys, so it needs no further DTLS flight.
+	s.closeHandshake()
 	s.agent.HandleMedia(source)
-	s.receivedBytes += uint32(len(packet))
 	switch {
 	case !s.limiter.admitPacket(s.worker.config.Loop.Now(), len(packet)):
 		s.worker.totals.Dropped.RateLimited++
@@ -74,7 +76,6 @@ func (s *session) sendEncrypted(packet []byte, isSafe bool) {
 	if !isSafe {
 		s.worker.totals.Dropped.UnsafeToSend++
 	} else if s.isConnected {
-		s.sentBytes += uint32(len(packet))
 		s.worker.sendDatagram(s.path.Selected, packet)
 	} else if nominee, isFound := s.agent.GetNominee(); isFound {
 		s.worker.sendDatagram(nominee, packet)
@@ -83,16 +84,11 @@ func (s *session) sendEncrypted(packet []byte, isSafe bool) {
 
 // SendSTUN implements ice.Listener.
 func (s *session) SendSTUN(destination ice.Endpoint, packet []byte) {
-	isSent := s.sendControl(destination, packet)
-	if id, isRequest := ice.GetRequestID(packet); isRequest {
-		s.recordRequest(destination, id, isSent)
-	}
+	s.sendControl(destination, packet)
 }
 
-func (s *session) sendControl(destination ice.Endpoint, packet []byte) (isSent bool) {
-	isSent = s.participant == nil || s.participant.AdmitControlBytes(len(packet)+getHeaderSize(destination))
-	if isSent {
+func (s *session) sendControl(destination ice.Endpoint, packet []byte) {
+	if s.participant == nil || s.participant.AdmitControlBytes(len(packet)+getHeaderSize(destination)) {
 		s.worker.sendDatagram(destination, packet)
 	}
-	return isSent
 }

@@ -5,7 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/curvato/steadycall/internal/media/forwarder"
-	"github.com/curvato/steadycall/internal/platform/prefetch"
+	"github.com/curvato/steadycall/internal/prefetch"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
@@ -14,8 +14,6 @@ const hotSessionSize = unsafe.Offsetof(session{}.description)
 
 // lookahead holds the packets that have been announced and not yet prefetched.
 type lookahead struct {
-	// entries are those of the endpointTable, for each of packets.
-	entries  []**session
 	sessions []*session
 	packets  []forwarder.ExpectedPacket
 }
@@ -28,36 +26,35 @@ func (w *Worker) ExpectPacket(source ice.Endpoint, packet []byte) {
 	if kind != secure.PacketRTP && kind != secure.PacketRTCP || len(packet) < headerSize {
 		return
 	}
-	entry := w.endpoints.getCacheEntry(source)
-	prefetch.Object(entry)
+	s := w.endpoints.guessSession(source)
+	if s == nil {
+		return
+	}
+	prefetch.Prefix(s, hotSessionSize)
 	expected := forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[8:]), HasMarker: packet[1]&markerFlag != 0}
 	if kind == secure.PacketRTCP {
 		expected = forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[4:]), IsRTCP: true}
 	}
 	l := &w.lookahead
-	if last := len(l.entries) - 1; last >= 0 && l.entries[last] == entry && l.packets[last].SSRC == expected.SSRC &&
-		l.packets[last].IsRTCP == expected.IsRTCP {
+	if last := len(l.sessions) - 1; last >= 0 && l.sessions[last] == s && l.packets[last].SSRC == expected.SSRC && l.packets[last].IsRTCP == expected.IsRTCP {
 		l.packets[last].HasMarker = l.packets[last].HasMarker || expected.HasMarker
 		return
 	}
-	l.entries, l.packets = append(l.entries, entry), append(l.packets, expected)
+	l.sessions, l.packets = append(l.sessions, s), append(l.packets, expected)
 }
 
 // PrefetchExpected loads the state that the announced packets will touch into the CPU's cache.
 func (w *Worker) PrefetchExpected() {
 	l, count := &w.lookahead, 0
-	for _, entry := range l.entries {
-		prefetch.Prefix(*entry, hotSessionSize)
-	}
-	for index, entry := range l.entries {
-		if s := *entry; s != nil && s.participant != nil {
-			l.sessions, l.packets[count] = append(l.sessions, s), l.packets[index]
+	for index, s := range l.sessions {
+		if s.participant != nil {
+			l.sessions[count], l.packets[count] = s, l.packets[index]
 			l.packets[count].Participant = s.participant
 			count++
 		}
 	}
 	for stage := range secure.PrefetchStageCount {
-		for index, s := range l.sessions {
+		for index, s := range l.sessions[:count] {
 			flow := secure.InboundRTP
 			if l.packets[index].IsRTCP {
 				flow = secure.InboundRTCP
@@ -69,7 +66,7 @@ func (w *Worker) PrefetchExpected() {
 	forwarder.PrefetchPackets(l.packets[:count])
 	clear(l.sessions)
 	clear(l.packets)
-	l.entries, l.sessions, l.packets = l.entries[:0], l.sessions[:0], l.packets[:0]
+	l.sessions, l.packets = l.sessions[:0], l.packets[:0]
 }
 
 // Prefetch implements forwarder.Output.

@@ -3,10 +3,7 @@ package worker
 import (
 	"slices"
 
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/media/forwarder"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/sliceutil"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -21,19 +18,12 @@ type room struct {
 	sessions          []*session
 	sessionsByMember  map[protocol.MemberID]*session
 	isCheckingClients bool
-	// checks counts those since measurementTime.
-	checks          mediaplane.CheckCounts
-	measurementTime eventloop.Time
-	// name and section are the parts of key.Name.
-	name    string
-	section int
-	// spread is zero unless the room has other partitions.
-	spread mediaplane.SpreadRoom
+	// workerIndexes is empty unless the room is spread.
+	workerIndexes []int
 }
 
 func newRoom(w *Worker, command mediaplane.OpenRoom) *room {
 	r := &room{worker: w, key: command.Room, sessionsByMember: map[protocol.MemberID]*session{}}
-	r.name, r.section = schema.ParseSectionName(r.key.Name)
 	if !command.IsStandby {
 		r.promote()
 	}
@@ -48,53 +38,36 @@ func (r *room) promote() {
 	}
 	r.isCheckingClients = false
 	r.media = r.worker.engine.NewRoom(forwarder.RoomConfig{
-		Epoch: r.key.Epoch, Section: r.section, WorkerIndex: r.worker.config.Index,
+		Epoch: r.key.Epoch,
 		HandleSpeakers: func(speakers protocol.Speakers) {
 			r.worker.config.Emit(mediaplane.SpeakersChanged{Room: r.key, Speakers: speakers})
 		},
 		SendRelay: r.sendRelay,
 	})
-	r.worker.ownedSections[r.name] = append(r.worker.ownedSections[r.name], r)
-	r.setSpread(r.spread)
+	r.setWorkers(r.workerIndexes)
 	for _, s := range r.sessions {
 		s.continueFromReplica()
 	}
 }
 
-func (r *room) setSpread(spread mediaplane.SpreadRoom) {
-	r.spread = spread
-	if r.isOwner() && len(spread.WorkerIndexes) > 0 {
-		r.media.Spread(spread.WorkerIndexes[0] == r.worker.config.Index, spread.Topology.Sections)
+func (r *room) setWorkers(workerIndexes []int) {
+	if r.workerIndexes = workerIndexes; r.isOwner() && len(workerIndexes) > 0 {
+		r.media.Spread(workerIndexes[0] != r.worker.config.Index)
 	}
 }
 
 func (r *room) sendRelay(batch *forwarder.RelayBatch) {
-	config, topology := &r.worker.config, &r.spread.Topology
-	for _, index := range r.spread.WorkerIndexes {
+	config := &r.worker.config
+	for _, index := range r.workerIndexes {
 		if index != config.Index {
-			config.Router.SendRelay(index, mediaplane.Relay{Room: r.key, Batch: batch})
+			config.Router.SendRelay(index, mediaplane.Relay{Room: r.key, SourceIndex: config.Index, Batch: batch})
 		}
-	}
-	if !batch.ConcernsOtherSections() {
-		return
-	}
-	relay := mediaplane.SectionRelay{Room: r.name, Incarnation: topology.Incarnation, Batch: batch}
-	if topology.HasLocalSection {
-		config.Router.SendToLocalSections(relay)
-	}
-	if len(topology.Addresses) > 0 {
-		r.worker.queueRelay(mediaplane.OutgoingRelay{SectionRelay: relay, Addresses: topology.Addresses})
 	}
 }
 
 func (r *room) close() {
 	if r.isOwner() {
 		r.media.Close()
-		sections := r.worker.ownedSections
-		sections[r.name] = sliceutil.RemoveElement(sections[r.name], r)
-		if len(sections[r.name]) == 0 {
-			delete(sections, r.name)
-		}
 	}
 	for _, s := range r.sessions {
 		s.participant = nil

@@ -25,33 +25,28 @@ type session struct {
 	isInherited bool
 	hasFailed   bool
 	isConnected bool
-	// sentBytes and receivedBytes count SRTP and SRTCP since the last quality sample.
-	sentBytes, receivedBytes uint32
-	handshake                secure.Handshake
-	limiter                  senderLimiter
+	handshake   secure.Handshake
+	limiter     senderLimiter
 	// cipher, nonces, participant and keys are set once an owner has the keys.
 	cipher      secure.Cipher
 	nonces      *nonceGuard
 	participant *forwarder.Participant
 
-	description   mediaplane.PutSession
-	room          *room
-	keys          secure.Keys
-	earlyPackets  [][]byte
-	hasPrefetched bool
+	description  mediaplane.PutSession
+	room         *room
+	keys         secure.Keys
+	earlyPackets [][]byte
+	earlyMedia   []earlyMedia
 	// checkSource is the address of the latest authentic check.
 	checkSource ice.Endpoint
-	checkMeter  checkMeter
 	flight      flightRepeater
 	replicator  replicator
-	sampler     qualitySampler
 }
 
 func newSession(r *room, key mediaplane.SessionKey) *session {
 	config := &r.worker.config
 	s := &session{worker: r.worker, room: r, description: mediaplane.PutSession{Key: key}, isInherited: !r.isOwner()}
 	s.replicator.timer = config.Loop.NewTimer(s.pollReplica)
-	s.sampler.timer = config.Loop.NewTimer(s.sampleQuality)
 	s.agent = ice.NewAgent(ice.AgentConfig{
 		Loop: config.Loop, Random: config.Random, Codec: &r.worker.codec, Epoch: key.Room.Epoch, Listener: s,
 	})
@@ -67,7 +62,6 @@ func (s *session) close() {
 	}
 	s.closeHandshake()
 	s.replicator.timer.Stop()
-	s.sampler.timer.Stop()
 	s.agent.Close()
 	s.worker.replaceUsernames(s, s.description.ICE, nil)
 }
@@ -76,17 +70,10 @@ func (s *session) setDescription(next mediaplane.PutSession) {
 	previous := s.description
 	s.description = next
 	if s.participant != nil {
-		if next.RejoinCount != previous.RejoinCount {
-			s.participant.HandleRejoin()
-		}
-		hasNewRights := next.Rights != previous.Rights
-		if hasNewRights {
-			s.participant.SetRights(next.Rights)
-		}
-		if hasNewRights || next.Publishing != previous.Publishing {
+		if next.Publishing != previous.Publishing {
 			s.participant.SetPublishing(next.Publishing)
 		}
-		if hasNewRights || !slices.Equal(next.Subscription.Tiles, previous.Subscription.Tiles) {
+		if !slices.Equal(next.Subscription.Tiles, previous.Subscription.Tiles) {
 			s.participant.SetSubscription(next.Subscription)
 		}
 	}
@@ -94,7 +81,7 @@ func (s *session) setDescription(next mediaplane.PutSession) {
 		s.worker.replaceUsernames(s, previous.ICE, next.ICE)
 		s.agent.SetGenerations(next.ICE)
 	}
-	s.advanceHandshake()
+	s.startHandshakeIfReady()
 	s.continueFromReplica()
 }
 
@@ -104,8 +91,7 @@ func (s *session) continueFromReplica() {
 	if !s.isInherited || !s.room.isOwner() || s.cipher != nil || s.hasFailed || replica == nil {
 		return
 	}
-	if s.startMedia(secure.Keys{Profile: replica.SRTPProfile, Material: replica.KeyingMaterial},
-		replica.UplinkIndexes, &replica.Media) {
+	if s.startMedia(secure.Keys{Profile: replica.SRTPProfile, Material: replica.KeyingMaterial}, replica.UplinkIndexes, &replica.Media) {
 		s.agent.StartNominating()
 		if _, isFound := s.agent.GetNominee(); isFound {
 			s.participant.HandleNomination()
@@ -135,7 +121,6 @@ func (s *session) startMedia(keys secure.Keys, indexes []secure.StreamIndex, rep
 	s.participant.SetSubscription(description.Subscription)
 	s.updateConnection()
 	s.HandleReplicaChange()
-	s.sampler.scheduleSample(s.worker.config.Loop.Now())
 	return true
 }
 
@@ -148,8 +133,7 @@ func (s *session) fail(cause error) {
 }
 
 func (s *session) updateConnection() {
-	if isConnected := s.path.HasSelected && s.path.State != ice.StateLost; s.participant != nil &&
-		isConnected != s.isConnected {
+	if isConnected := s.path.HasSelected && s.path.State != ice.StateLost; s.participant != nil && isConnected != s.isConnected {
 		s.isConnected = isConnected
 		s.participant.SetConnected(isConnected)
 	}
@@ -170,12 +154,10 @@ func (s *session) HandlePathChange(path ice.Path) {
 		s.reportRoute(path.Selected)
 	}
 	if !s.hasFailed && (path.State != previous.State || path.Generation != previous.Generation) {
-		s.worker.config.Emit(mediaplane.PathChanged{
-			Key: s.description.Key, Generation: path.Generation, State: pathStates[path.State],
-		})
+		s.worker.config.Emit(mediaplane.PathChanged{Key: s.description.Key, Generation: path.Generation, State: pathStates[path.State]})
 	}
 	s.updateConnection()
-	s.advanceHandshake()
+	s.startHandshakeIfReady()
 }
 
 func (s *session) reportRoute(endpoint ice.Endpoint) {

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/forwarder"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -29,7 +29,7 @@ type Config struct {
 	Emit func(event mediaplane.Event)
 	// ReadBusyTime returns the time that the loop has spent not waiting.
 	ReadBusyTime func() time.Duration
-	// Router is needed only by a node with several workers, and by a room with several sections.
+	// Router is needed only by a node with several workers.
 	Router Router
 }
 
@@ -41,10 +41,6 @@ type Router interface {
 	SetUsername(username string, isPresent bool)
 	// SendRelay queues relay as a command for another worker, in order.
 	SendRelay(workerIndex int, relay mediaplane.Relay)
-	// SendToLocalSections queues relay as a command for every worker of this node, in order.
-	SendToLocalSections(relay mediaplane.SectionRelay)
-	// SendToNodes does the same for other nodes, with one write to each. relays is valid only during the call.
-	SendToNodes(relays []mediaplane.OutgoingRelay)
 	// RedirectByUsername and RedirectBySource offer a datagram that belongs to no
 	// session of this worker, and report whether another worker took a copy.
 	RedirectByUsername(username []byte, source ice.Endpoint, packet []byte) bool
@@ -66,8 +62,6 @@ type singleWorkerRouter struct{}
 func (singleWorkerRouter) SetRoute(ice.Endpoint, Route)                         {}
 func (singleWorkerRouter) SetUsername(string, bool)                             {}
 func (singleWorkerRouter) SendRelay(int, mediaplane.Relay)                      {}
-func (singleWorkerRouter) SendToLocalSections(mediaplane.SectionRelay)          {}
-func (singleWorkerRouter) SendToNodes([]mediaplane.OutgoingRelay)               {}
 func (singleWorkerRouter) RedirectByUsername([]byte, ice.Endpoint, []byte) bool { return false }
 func (singleWorkerRouter) RedirectBySource(ice.Endpoint, []byte) bool           { return false }
 
@@ -76,8 +70,6 @@ type Worker struct {
 	config Config
 	engine *forwarder.Engine
 	rooms  map[mediaplane.RoomKey]*room
-	// ownedSections indexes the rooms that forward by their name without the section.
-	ownedSections map[string][]*room
 	// sessionsByUsername lists several sessions while two terms of a room overlap.
 	sessionsByUsername map[string][]*session
 	endpoints          endpointTable
@@ -86,9 +78,6 @@ type Worker struct {
 	lookahead          lookahead
 	receiveBuffer      []byte
 	sendBuffer         []byte
-	// outgoingRelays holds the batches of all rooms until relayTimer fires, at the end of the loop's pass.
-	outgoingRelays []mediaplane.OutgoingRelay
-	relayTimer     *eventloop.Timer
 }
 
 // New returns a Worker with no rooms.
@@ -98,18 +87,15 @@ func New(config Config) *Worker {
 	}
 	engine := forwarder.NewEngine(config.Loop)
 	engine.EnableShedding(config.ReadBusyTime)
-	w := &Worker{
+	return &Worker{
 		config:             config,
 		engine:             engine,
 		rooms:              map[mediaplane.RoomKey]*room{},
-		ownedSections:      map[string][]*room{},
 		sessionsByUsername: map[string][]*session{},
 		endpoints:          endpointTable{sessions: map[ice.Endpoint]*session{}},
 		receiveBuffer:      make([]byte, 0, MaxPacketSize),
 		sendBuffer:         make([]byte, 0, 2*MaxPacketSize),
 	}
-	w.relayTimer = config.Loop.NewTimer(w.flushRelays)
-	return w
 }
 
 // HandleCommand executes one command, given as a value.
@@ -120,16 +106,10 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 			w.rooms[command.Room] = newRoom(w, command)
 		}
 	case mediaplane.SpreadRoom:
-		w.runOnRoom(command.Room, func(r *room) { r.setSpread(command) })
+		w.runOnRoom(command.Room, func(r *room) { r.setWorkers(command.WorkerIndexes) })
 	case mediaplane.Relay:
 		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
-			r.media.HandleRelay(command.Batch, 0)
-		}
-	case mediaplane.SectionRelay:
-		w.handleSectionRelay(command)
-	case mediaplane.SetProof:
-		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
-			r.media.SetProof(command.Proof)
+			r.media.HandleRelay(command.SourceIndex, command.Batch)
 		}
 	case mediaplane.PromoteRoom:
 		w.runOnRoom(command.Room, (*room).promote)
@@ -138,8 +118,6 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		delete(w.rooms, command.Room)
 	case mediaplane.CheckClients:
 		w.runOnRoom(command.Room, (*room).checkClients)
-	case mediaplane.MeasurePaths:
-		w.runOnRoom(command.Room, (*room).measurePaths)
 	case mediaplane.PutSession:
 		w.runOnRoom(command.Key.Room, func(r *room) { r.putSession(command) })
 	case mediaplane.RemoveSession:
@@ -152,35 +130,12 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		}
 	case mediaplane.Probe:
 		w.engine.SetEgressLimit(command.EgressLimit)
-		w.engine.ExtendDeliveryTerm(command.Delivery.Lossless)
 		reply := w.totals
-		reply.Delivery = reply.Delivery.Merge(w.engine.GetDeliveryTimes())
 		reply.WorkerIndex, reply.Sequence = w.config.Index, command.Sequence
 		reply.Forwarding, reply.EgressDemand = w.engine.Counters, w.engine.GetEgressDemand()
 		reply.BusyTime, reply.SheddingLevel = w.config.ReadBusyTime(), w.engine.UpdateShedding()
 		w.config.Emit(reply)
 	}
-}
-
-func (w *Worker) handleSectionRelay(relay mediaplane.SectionRelay) {
-	for _, r := range w.ownedSections[relay.Room] {
-		clockOffset, isKnown := r.spread.Topology.ClockOffsets[relay.Incarnation]
-		if isKnown && r.section != relay.Batch.Source.Section {
-			r.media.HandleRelay(relay.Batch, clockOffset)
-		}
-	}
-}
-
-func (w *Worker) queueRelay(relay mediaplane.OutgoingRelay) {
-	w.totals.RelayBytesOut += uint64(len(relay.Addresses) * relay.Batch.EstimateSize())
-	w.outgoingRelays = append(w.outgoingRelays, relay)
-	w.relayTimer.SetAfter(0)
-}
-
-func (w *Worker) flushRelays() {
-	w.config.Router.SendToNodes(w.outgoingRelays)
-	clear(w.outgoingRelays)
-	w.outgoingRelays = w.outgoingRelays[:0]
 }
 
 // Close ends every term, which frees handshakes in progress.

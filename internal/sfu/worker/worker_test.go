@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/worker/workertest"
 	"github.com/curvato/steadycall/internal/testbed/simcrypto"
@@ -69,10 +69,8 @@ func newFixture() *fixture {
 		node.Worker = New(Config{
 			Loop: f.loop, Random: random, Suite: testSuite{simcrypto.NewSuite(f.loop, random)},
 			ReadBusyTime: func() time.Duration { return 0 },
-			Send: func(destination ice.Endpoint, packet []byte) {
-				f.sendPacket(node.address, destination.Address, packet)
-			},
-			Emit: func(event mediaplane.Event) { node.events = append(node.events, event) },
+			Send:         func(destination ice.Endpoint, packet []byte) { f.sendPacket(node.address, destination.Address, packet) },
+			Emit:         func(event mediaplane.Event) { node.events = append(node.events, event) },
 		})
 		node.HandleCommand(command)
 		f.hosts[node.address] = func(source netip.AddrPort, packet []byte) {
@@ -85,19 +83,15 @@ func newFixture() *fixture {
 	f.owner = addNode("192.0.2.1:1", mediaplane.OpenRoom{Room: ownerRoom})
 	f.standby = addNode("192.0.2.2:1", mediaplane.OpenRoom{Room: standbyRoom, IsStandby: true})
 	for i := range f.clients {
-		client := &testClient{
-			address: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.9"), uint16(i+1)), audioCounts: map[profile.Epoch]int{},
-		}
+		client := &testClient{address: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.9"), uint16(i+1)), audioCounts: map[profile.Epoch]int{}}
 		client.Client = workertest.NewClient(workertest.Config{
 			Loop: f.loop, Suite: testSuite{simcrypto.NewSuite(f.loop, random)},
 			Key:             mediaplane.SessionKey{Room: ownerRoom, MemberID: protocol.MemberID(i + 1), SessionID: 1},
 			NodeFingerprint: f.owner.config.Suite.GetFingerprint(),
 			Nodes:           []netip.AddrPort{f.owner.address, f.standby.address},
 			FirstSequence:   65536 - 100,
-			Send: func(destination netip.AddrPort, packet []byte) {
-				f.sendPacket(client.address, destination, packet)
-			},
-			HandleAudio: func(epoch profile.Epoch) { client.audioCounts[epoch]++ },
+			Send:            func(destination netip.AddrPort, packet []byte) { f.sendPacket(client.address, destination, packet) },
+			HandleAudio:     func(epoch profile.Epoch) { client.audioCounts[epoch]++ },
 		})
 		f.clients[i], f.hosts[client.address] = client, client.HandlePacket
 	}
@@ -158,11 +152,8 @@ func TestStandbyContinuesCallAfterSequenceWrap(t *testing.T) {
 	for _, change := range filterEvents[mediaplane.PathChanged](f.standby) {
 		states = append(states, change.State)
 	}
-	expected := []mediaplane.PathState{
-		mediaplane.PathChecked, mediaplane.PathChecked, mediaplane.PathNominated, mediaplane.PathNominated,
-	}
-	if dropped := f.standby.getDropCounters(); !slices.Equal(states, expected) ||
-		dropped.Authentication+dropped.UnsafeToSend != 0 {
+	expected := []mediaplane.PathState{mediaplane.PathChecked, mediaplane.PathChecked, mediaplane.PathNominated, mediaplane.PathNominated}
+	if dropped := f.standby.getDropCounters(); !slices.Equal(states, expected) || dropped.Authentication+dropped.UnsafeToSend != 0 {
 		t.Errorf("path states: expected %v, actual %v; drops %+v", expected, states, dropped)
 	}
 }
@@ -206,8 +197,7 @@ func TestRemovalFreesEverything(t *testing.T) {
 	f.owner.events = nil
 	f.loop.RunFor(time.Minute)
 	if w := f.owner; len(w.rooms)+len(w.sessionsByUsername)+len(w.endpoints.sessions)+len(w.events) != 0 {
-		t.Errorf("left over: rooms %v, usernames %v, endpoints %v, events %v",
-			w.rooms, w.sessionsByUsername, w.endpoints.sessions, w.events)
+		t.Errorf("left over: rooms %v, usernames %v, endpoints %v, events %v", w.rooms, w.sessionsByUsername, w.endpoints.sessions, w.events)
 	}
 }
 
@@ -218,17 +208,14 @@ func TestWrongFingerprintFailsSession(t *testing.T) {
 	f.owner.HandleCommand(description)
 	f.loop.RunFor(time.Second)
 	changes := filterEvents[mediaplane.PathChanged](f.owner)
-	if last := changes[len(changes)-1]; last.State != mediaplane.PathFailed || last.Cause == "" ||
-		len(filterEvents[mediaplane.ReplicaChanged](f.owner)) > 0 {
+	if last := changes[len(changes)-1]; last.State != mediaplane.PathFailed || last.Cause == "" || len(filterEvents[mediaplane.ReplicaChanged](f.owner)) > 0 {
 		t.Errorf("expected PathFailed with a cause and no replica, actual %+v", f.owner.events)
 	}
 }
 
 func TestBadPacketsAreCountedAndDisturbNoCall(t *testing.T) {
 	f := startCall()
-	known, unknown := ice.Endpoint{Address: f.clients[0].address}, ice.Endpoint{
-		Address: netip.MustParseAddrPort("192.0.2.99:9"),
-	}
+	known, unknown := ice.Endpoint{Address: f.clients[0].address}, ice.Endpoint{Address: netip.MustParseAddrPort("192.0.2.99:9")}
 	forgedRTP := append([]byte{0x80, profile.PayloadTypeOpus}, make([]byte, 100)...)
 	var codec ice.Codec
 	f.owner.HandlePacket(known, []byte{1})
@@ -236,9 +223,7 @@ func TestBadPacketsAreCountedAndDisturbNoCall(t *testing.T) {
 	f.owner.HandlePacket(known, append(forgedRTP, make([]byte, MaxPacketSize)...))
 	f.owner.HandlePacket(known, forgedRTP)
 	f.owner.HandlePacket(unknown, forgedRTP)
-	f.owner.HandlePacket(unknown, codec.EncodeRequest(ice.Request{
-		LocalUsername: "client", RemoteUsername: f.clients[0].Description.ICE[0].LocalUsername,
-	}))
+	f.owner.HandlePacket(unknown, codec.EncodeRequest(ice.Request{LocalUsername: "client", RemoteUsername: f.clients[0].Description.ICE[0].LocalUsername}))
 	expected := mediaplane.DropCounters{Malformed: 3, Authentication: 2, UnknownAddress: 1}
 	if actual := f.owner.getDropCounters(); actual != expected {
 		t.Errorf("expected %+v, actual %+v", expected, actual)

@@ -40,7 +40,9 @@ type nodeTraffic struct {
 	streams []*tappedStream
 
 	hasSequence, hasInvalidEstimate bool
-	nextSequence                    uint16
+	// isFirst marks the node that began the session. Only its first transport-wide sequence number is known.
+	isFirst      bool
+	nextSequence uint16
 	// gapCount counts the gaps in the transport-wide sequence, where packets were lost before the link.
 	gapCount int
 }
@@ -49,11 +51,8 @@ func (n *nodeTraffic) addPacket(packet *linkPacket, header *rtp.Header) {
 	recorder := n.window.recorder
 	if extension := header.GetExtension(profile.ExtensionTransportSequence); len(extension) >= 2 {
 		sequence := binary.BigEndian.Uint16(extension)
-		if !n.hasSequence {
-			n.nextSequence = sequence - (sequence-1)%profile.TransportSequenceAlignment
-		}
 		missingCount := int16(sequence - n.nextSequence)
-		if missingCount > 0 {
+		if (n.hasSequence || n.isFirst) && missingCount > 0 {
 			n.gapCount++
 			recorder.record.UnobservedPackets += int(missingCount)
 		}
@@ -195,9 +194,7 @@ func (w *bitrateWindow) checkWindow() {
 	if isViolation {
 		w.nextViolationTick = w.tick + windowMillis
 		w.recorder.addViolation(PromiseBitrate, window.EndAt,
-			"node %s (epoch %d) sent %d kbps in the %s up to this time, %.1f%% of its mean "+
-				"estimate of %d kbps (latest estimate %d kbps)",
-			w.node.address, w.node.epoch, window.Sent/bwe.Kbps, WindowLength, 100*sentBits/estimatedBits,
-			window.Estimate/bwe.Kbps, w.estimate)
+			"node %s (epoch %d) sent %d kbps in the %s up to this time, %.1f%% of its mean estimate of %d kbps (latest estimate %d kbps)",
+			w.node.address, w.node.epoch, window.Sent/bwe.Kbps, WindowLength, 100*sentBits/estimatedBits, window.Estimate/bwe.Kbps, w.estimate)
 	}
 }

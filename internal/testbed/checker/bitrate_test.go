@@ -16,8 +16,7 @@ import (
 func (n *testNode) sendRTX(epoch profile.Epoch, interval, duration time.Duration) {
 	const overhead = 28 + 16 + 24
 	for range duration / interval {
-		n.send(n.encryptRTP(rtp.Header{SSRC: epoch.GetRTXSSRC(0), PayloadType: profile.PayloadTypeVP8RTX},
-			make([]byte, 1000-overhead)))
+		n.send(n.encryptRTP(rtp.Header{SSRC: epoch.GetRTXSSRC(0), PayloadType: profile.PayloadTypeVP8RTX}, make([]byte, 1000-overhead)))
 		n.loop.RunFor(interval)
 	}
 }
@@ -35,8 +34,7 @@ func TestBitrate(t *testing.T) {
 		expected string
 	}{
 		"109 percent": {func(n *testNode) { n.estimateKbps = 917; n.sendRTX(testEpoch, 8*millisecond, 5*second) }, ""},
-		"111 percent": {func(n *testNode) { n.estimateKbps = 900; n.sendRTX(testEpoch, 8*millisecond, 5*second) },
-			"111.1% of its mean estimate of 900 kbps"},
+		"111 percent": {func(n *testNode) { n.estimateKbps = 900; n.sendRTX(testEpoch, 8*millisecond, 5*second) }, "111.1% of its mean estimate of 900 kbps"},
 		"rate follows a falling estimate": {func(n *testNode) {
 			n.estimateKbps = 4000
 			n.sendRTX(testEpoch, 2*millisecond, 3*second)
@@ -57,8 +55,7 @@ func TestBitrate(t *testing.T) {
 			n.sendRTX(testEpoch, millisecond, 100*millisecond)
 			n.sendRTX(testEpoch, 20*millisecond, 3*second)
 		}, "mean estimate"},
-		"burst in a term shorter than the window": {func(n *testNode) { n.sendRTX(testEpoch, millisecond, 300*millisecond) },
-			"120.0%"},
+		"burst in a term shorter than the window": {func(n *testNode) { n.sendRTX(testEpoch, millisecond, 300*millisecond) }, "120.0%"},
 		"delay before the link bunches the packets": {func(n *testNode) {
 			n.sendRTX(testEpoch, 8*millisecond, 3*second)
 			n.loop.RunFor(800 * millisecond)
@@ -77,22 +74,15 @@ func TestBitrate(t *testing.T) {
 			report := rtcp.ReceiverReport{SSRC: testEpoch.GetRTCPSSRC(), ProfileExtensions: make([]byte, 600)}
 			addToSteadyFlow(n, func() []byte { return n.encryptRTCP(n.requireNoError(report.Marshal()).([]byte)) })
 		}, "mean estimate"},
-		"STUN counts": {func(n *testNode) { addToSteadyFlow(n, func() []byte { return make([]byte, 600) }) },
-			"mean estimate"},
-		"STUN of a replaced owner counts while it forwards": {
-			func(n *testNode) { n.sendSTUNAfterTakeover(200 * millisecond) }, "mean estimate",
-		},
-		"so do its checks as a standby": {func(n *testNode) { n.sendSTUNAfterTakeover(second) }, "mean estimate"},
+		"STUN counts": {func(n *testNode) { addToSteadyFlow(n, func() []byte { return make([]byte, 600) }) }, "mean estimate"},
 		"a resend counts, and its stale estimate does not": {func(n *testNode) {
 			n.estimateKbps = 9000
 			packet := n.encryptRTP(rtp.Header{SSRC: testEpoch.GetAudioSSRC(0)}, make([]byte, 600))
 			n.estimateKbps = 1000
 			addToSteadyFlow(n, func() []byte { return packet })
 		}, "mean estimate"},
-		"estimate below the floor": {func(n *testNode) { n.estimateKbps = 40; n.sendRTX(testEpoch, second, second) },
-			"does not cover one audio stream"},
-		"no estimate": {func(n *testNode) { n.estimateKbps = 0; n.sendRTX(testEpoch, second, second) },
-			"without its estimate"},
+		"estimate below the floor": {func(n *testNode) { n.estimateKbps = 40; n.sendRTX(testEpoch, second, second) }, "does not cover one audio stream"},
+		"no estimate":              {func(n *testNode) { n.estimateKbps = 0; n.sendRTX(testEpoch, second, second) }, "without its estimate"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := newTestNode(t, secure.ProfileAESGCM)
@@ -109,21 +99,8 @@ func TestWindowsIntegrateTheEstimate(t *testing.T) {
 	node.sendRTX(testEpoch, 10*millisecond, 1500*millisecond)
 	node.estimateKbps = 3000
 	node.sendRTX(testEpoch, 10*millisecond, 1200*millisecond)
-	expected := []Window{
-		{2 * second, 800 * bwe.Kbps, 1500 * bwe.Kbps}, {2500 * millisecond, 800 * bwe.Kbps, 2000 * bwe.Kbps},
-	}
+	expected := []Window{{2 * second, 800 * bwe.Kbps, 1500 * bwe.Kbps}, {2500 * millisecond, 800 * bwe.Kbps, 2000 * bwe.Kbps}}
 	if actual := node.recorder.Finish().Windows; len(actual) != 2 || actual[0] != expected[0] || actual[1] != expected[1] {
 		t.Errorf("Windows: expected %v, actual %v", expected, actual)
-	}
-}
-
-// sendSTUNAfterTakeover makes a node at its estimate lose the session, and send 1 MB of STUN after delay.
-func (n *testNode) sendSTUNAfterTakeover(delay time.Duration) {
-	n.sendRTX(testEpoch, 8*millisecond, 3*second)
-	n.address = standbyAddress
-	n.sendRTX(testEpoch+1, 10*millisecond, delay)
-	n.address = ownerAddress
-	for range 1000 {
-		n.send(make([]byte, 1000))
 	}
 }

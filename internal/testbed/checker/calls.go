@@ -18,8 +18,8 @@ const (
 )
 
 // checkCalls checks promise 5 for one room.
-func checkCalls(roomMembers []*Subject, log *rosterLog, verdict *Verdict) {
-	for _, subject := range roomMembers {
+func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
+	for _, subject := range roommates {
 		if !subject.IsAdmitted() {
 			continue
 		}
@@ -34,16 +34,14 @@ func checkCalls(roomMembers []*Subject, log *rosterLog, verdict *Verdict) {
 			slow.Clip(Span{leave.seenAt - outageLookback, leave.seenAt}).GetDuration() >= minOutage:
 			verdict.LostToLink++
 		case wasRemoved:
-			verdict.add(PromiseDroppedCalls, name, leave.seenAt,
-				"roster version %d removed member %d with reason %q, although it had not asked to leave",
+			verdict.add(PromiseDroppedCalls, name, leave.seenAt, "roster version %d removed member %d with reason %q, although it had not asked to leave",
 				leave.change.Version, history.MemberID, leave.change.Reason)
 		case history.CloseError != "" && history.LeaveRequestAt == scenario.Forever:
 			verdict.add(PromiseDroppedCalls, name, record.EndAt, "the admitted call ended with error %s", history.CloseError)
 		case silence > maxFinalSilence && !subject.Room.IsSignallingOnly:
-			verdict.add(PromiseDroppedCalls, name, record.EndAt, "no node sent it SRTP or SRTCP in the last %s of its call",
-				formatTime(silence))
+			verdict.add(PromiseDroppedCalls, name, record.EndAt, "no node sent it SRTP or SRTCP in the last %s of its call", formatTime(silence))
 		case rejoinAt < record.EndAt && Spans{{rejoinAt, record.EndAt}}.Subtract(slow).GetDuration() > maxFinalSilence:
-			verdict.add(PromiseDroppedCalls, name, record.EndAt, "its rejoin at %s never ended", formatTime(rejoinAt))
+			verdict.add(PromiseDroppedCalls, name, record.EndAt, "its rejoin at %s never yielded a new session", formatTime(rejoinAt))
 		}
 	}
 }
@@ -53,8 +51,6 @@ func (s *Subject) findPendingRejoin() time.Duration {
 	if s.findPathIndex(s.Record.EndAt) < 0 {
 		return scenario.Forever
 	}
-	if rejoins := s.Record.Rejoins; len(rejoins) > 0 && rejoins[len(rejoins)-1].EndAt > s.Record.EndAt {
-		return rejoins[len(rejoins)-1].At
-	}
-	return scenario.Forever
+	_, actedAt := s.findRejoins(s.Record.EndAt)
+	return actedAt
 }

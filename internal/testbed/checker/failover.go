@@ -14,10 +14,10 @@ import (
 const (
 	maxAudioGap = time.Second
 	maxVideoGap = 3 * time.Second
-	// halvingStopLength is how long the clock stops after a link falls by half or more.
-	halvingStopLength = time.Second
-	// AttributionPeriod is how long after a fault, or after its recovery, its effects are attributed to it.
-	AttributionPeriod = 5 * time.Second
+	// halvingExcuse is how long the clock stops after a link falls by half or more.
+	halvingExcuse = time.Second
+	// Aftermath is how long after a fault, or after its recovery, its effects are attributed to it.
+	Aftermath = 5 * time.Second
 )
 
 // NoGap is the gap of a receiver that had nothing to resume, or that left before it could be checked.
@@ -30,82 +30,59 @@ type Failover struct {
 	// AudioGap and VideoGap are raw: no link stops their clock. Media that
 	// never resumes counts until the receiver leaves.
 	AudioGap, VideoGap time.Duration
-	// HasNewSession means that the rejoin replaced the peer connection.
-	HasRejoined, HasNewSession bool
+	HasRejoined        bool
 	// MovedAt is when media first came on a new path because of the fault, or scenario.Forever.
 	MovedAt time.Duration
 }
 
-// FailoverClocks holds durations that promise 3 limits.
-type FailoverClocks struct {
-	// Audio and Video end when that medium resumes or a rejoin starts. Rejoin ends when a rejoin has restored both.
-	Audio, Video, Rejoin time.Duration
-}
+// senderExcuse returns the times at which a sender stops the clock.
+type senderExcuse func(sender *Subject) Spans
 
-// senderStopFinder returns the times at which a sender stops the clock.
-type senderStopFinder func(sender *Subject) Spans
+func excuseLink(sender *Subject) Spans { return sender.excused }
 
-func findLinkStops(sender *Subject) Spans { return sender.clockStops }
-
-// findLinkAndRejoinStops only classifies violations. It adds the time from the last packet
+// excuseRejoins only classifies violations. It adds the time from the last packet
 // before each rejoin of the sender until its next path.
-func findLinkAndRejoinStops(sender *Subject) Spans {
-	clockStops := slices.Clone(sender.clockStops)
+func excuseRejoins(sender *Subject) Spans {
+	excused := slices.Clone(sender.excused)
 	for _, rejoin := range sender.Record.Rejoins {
-		if !rejoin.HasNewSession {
+		if rejoin.IsCancelled {
 			continue
 		}
 		span := Span{sender.Record.LastPacketAt, scenario.Forever}
 		if paths := sender.Record.Paths[sender.findPathIndex(rejoin.At)+1:]; len(paths) > 0 {
 			span = Span{paths[0].PreviousAt, paths[0].At}
 		}
-		clockStops.Add(span)
+		excused.Add(span)
 	}
-	return clockStops
+	return excused
 }
 
-// failoverCheck checks promise 3 for one receiver.
-type failoverCheck struct {
-	subject       *Subject
-	faults        []Fault
-	outages       outages
-	longestClocks *FailoverClocks
-}
-
-// isAffectedBy reports whether fault hit the node that was sending the receiver's media.
-func (s *Subject) isAffectedBy(fault *Fault) bool {
-	path, hasPath := s.FindPath(fault.At)
-	return hasPath && fault.HasHit(s, path.Address) && fault.At < s.Record.EndAt
-}
-
-func (c *failoverCheck) checkFaults(verdict *Verdict) {
-	for index := range c.faults {
-		fault := &c.faults[index]
-		if !c.subject.isAffectedBy(fault) {
+func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
+	for index := range faults {
+		fault := &faults[index]
+		path, hasPath := subject.FindPath(fault.At)
+		if !hasPath || !fault.HasHit(subject, path.Address) || fault.At >= subject.Record.EndAt {
 			continue
 		}
-		outcome, err := c.evaluateFault(fault, findLinkStops)
+		outcome, err := evaluateFailover(subject, fault, excuseLink)
 		verdict.Failovers = append(verdict.Failovers, outcome)
 		if err == nil {
 			continue
 		}
-		if _, remaining := c.evaluateFault(fault, findLinkAndRejoinStops); remaining == nil {
+		if _, remaining := evaluateFailover(subject, fault, excuseRejoins); remaining == nil {
 			verdict.RejoiningSenderViolations++
 			err = fmt.Errorf("%w; the missing media was that of a sender who was rejoining", err)
 		}
-		path, _ := c.subject.FindPath(fault.At)
-		verdict.add(PromiseFailover, DescribeParticipant(c.subject.Participant), fault.At,
-			"after %s of node %s, %v", fault.Action, path.Address, err)
+		verdict.add(PromiseFailover, DescribeParticipant(subject.Participant), fault.At, "after %s of node %s, %v", fault.Action, path.Address, err)
 	}
 }
 
-func (c *failoverCheck) evaluateFault(fault *Fault, findStops senderStopFinder) (outcome Failover, err error) {
-	subject := c.subject
-	audio, video := c.findRecoveries(fault.At, findStops)
+func evaluateFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome Failover, err error) {
+	audio, video := findAudioRecovery(subject, fault.At, excuse), findVideoRecovery(subject, fault.At, excuse)
 	outcome = Failover{Subject: subject, Fault: fault, AudioGap: audio.gap, VideoGap: video.gap, MovedAt: scenario.Forever}
-	err = c.checkInterruption(&outcome, fault.At, audio, video)
+	outcome.HasRejoined, err = checkInterruption(subject, fault.At, audio, video)
 	laterPaths := subject.Record.Paths[subject.findPathIndex(fault.At)+1:]
-	if len(laterPaths) == 0 || laterPaths[0].At >= fault.RecoverAt+AttributionPeriod {
+	if len(laterPaths) == 0 || laterPaths[0].At >= fault.RecoverAt+Aftermath {
 		return outcome, err
 	}
 	outcome.MovedAt = laterPaths[0].At
@@ -114,64 +91,39 @@ func (c *failoverCheck) evaluateFault(fault *Fault, findStops senderStopFinder) 
 	if err != nil || lastAt <= min(audio.resumeAt, video.resumeAt) {
 		return outcome, err
 	}
-	audio, video = c.findRecoveries(lastAt, findStops)
-	err = c.checkInterruption(&outcome, lastAt, audio, video)
+	hasRejoined, err := checkInterruption(subject, lastAt, findAudioRecovery(subject, lastAt, excuse), findVideoRecovery(subject, lastAt, excuse))
+	outcome.HasRejoined = outcome.HasRejoined || hasRejoined
 	if err != nil {
 		return outcome, fmt.Errorf("whose last packet came at %s, %w", formatTime(lastAt), err)
 	}
 	return outcome, nil
 }
 
-// findRecoveries returns how the media resumed after a failure. Speech that follows both a
-// pause and a further fault, of the receiver's node or address, counts only against that fault.
-func (c *failoverCheck) findRecoveries(at time.Duration, findStops senderStopFinder) (audio, video recovery) {
-	audio, video = findAudioRecovery(c.subject, at, findStops), findVideoRecovery(c.subject, at, findStops)
-	faultTimes := slices.Clone(c.subject.AddressChanges)
-	for index := range c.faults {
-		if fault := &c.faults[index]; c.subject.isAffectedBy(fault) {
-			faultTimes = append(faultTimes, fault.At)
-		}
-	}
-	speech := c.subject.getOthersSpeech(Span{at, audio.resumeAt})
-	faultTimes = slices.DeleteFunc(faultTimes, func(faultAt time.Duration) bool { return faultAt <= at })
-	if len(faultTimes) > 0 {
-		nextAt := slices.Min(faultTimes)
-		ongoing, isSpeaking := speech.Find(nextAt)
-		audio.clock = audio.clock.Clip(Span{at, max(nextAt, ongoing.End)})
-		if isSpeaking && ongoing != speech[0] {
-			audio.speechStartAt, audio.nextFaultAt = ongoing.Start, nextAt
-		}
-	}
-	return audio, video
-}
-
 // checkRecovery applies the limits to the part of the clocks that lies in window, which ends with a rejoin.
-func (c *failoverCheck) checkRecovery(audio, video recovery, window Span) error {
-	checkMedium := func(medium string, result recovery, limit time.Duration, longest *time.Duration) error {
-		elapsed := result.getElapsed(window)
-		*longest = max(*longest, elapsed)
-		if elapsed > limit {
+func checkRecovery(audio, video recovery, window Span) error {
+	checkMedium := func(medium string, result recovery, limit time.Duration) error {
+		if elapsed := result.clock.Clip(window).GetDuration(); elapsed > limit {
 			return fmt.Errorf("%s resumed at %s and a rejoin came at %s: the clock ran for %s, over the limit of %s; %s",
 				medium, formatTime(result.resumeAt), formatTime(window.End), formatTime(elapsed), limit, result.detail)
 		}
 		return nil
 	}
-	return cmp.Or(checkMedium("audio", audio, maxAudioGap, &c.longestClocks.Audio),
-		checkMedium("video", video, maxVideoGap, &c.longestClocks.Video))
+	return cmp.Or(checkMedium("audio", audio, maxAudioGap), checkMedium("video", video, maxVideoGap))
 }
 
-// checkInterruption checks the promise from one instant, and adds the rejoins that followed it to outcome.
-func (c *failoverCheck) checkInterruption(outcome *Failover, at time.Duration, audio, video recovery) error {
-	for _, rejoin := range c.subject.Record.Rejoins {
-		if rejoin.EndAt > at && rejoin.At < at+max(AttributionPeriod, audio.gap, video.gap) {
-			outcome.HasRejoined, outcome.HasNewSession = true, outcome.HasNewSession || rejoin.HasNewSession
-		}
+// checkInterruption checks the promise from one instant. A cancelled rejoin
+// restarts the clock, and counts as a rejoin if the promise needed it.
+func checkInterruption(subject *Subject, at time.Duration, audio, video recovery) (hasRejoined bool, err error) {
+	cancelled, actedAt := subject.findRejoins(at)
+	hasRejoined = actedAt < at+max(Aftermath, audio.gap, video.gap)
+	if checkRecovery(audio, video, Span{at, actedAt}) == nil {
+		return hasRejoined, nil
 	}
-	rejoin := c.subject.findRejoin(at)
-	if rejoin == nil {
-		return c.checkRecovery(audio, video, Span{at, scenario.Forever})
+	for _, rejoin := range cancelled {
+		err, at = cmp.Or(err, checkRecovery(audio, video, Span{at, rejoin.At})), rejoin.CancelledAt
 	}
-	return cmp.Or(c.checkRecovery(audio, video, Span{at, rejoin.At}), c.checkRejoinGap(max(at, rejoin.At), audio, video))
+	err = cmp.Or(err, checkRecovery(audio, video, Span{at, actedAt}))
+	return hasRejoined || err == nil, err
 }
 
 // FindPath returns the path on which the participant's media arrived at the given time.
@@ -187,11 +139,18 @@ func (s *Subject) findPathIndex(at time.Duration) int {
 	return sort.Search(len(s.Record.Paths), func(i int) bool { return s.Record.Paths[i].At > at }) - 1
 }
 
-// getPathSpan returns the time from the first packet on a path to the last.
-func (s *Subject) getPathSpan(index int) Span {
-	paths := s.Record.Paths
-	if index+1 < len(paths) {
-		return Span{paths[index].At, paths[index+1].PreviousAt}
+// findRejoins considers the rejoins that had neither yielded a new session nor been cancelled at the given time.
+// It returns when the client first acted on one, or scenario.Forever, and those that it cancelled before.
+func (s *Subject) findRejoins(at time.Duration) (cancelled []Rejoin, actedAt time.Duration) {
+	sessionStartAt := s.Record.Paths[s.findPathIndex(at)].SessionStartAt
+	for _, rejoin := range s.Record.Rejoins {
+		if rejoin.At <= sessionStartAt || rejoin.IsCancelled && rejoin.CancelledAt < at {
+			continue
+		}
+		if !rejoin.IsCancelled {
+			return cancelled, rejoin.At
+		}
+		cancelled = append(cancelled, rejoin)
 	}
-	return Span{paths[index].At, s.Record.LastPacketAt}
+	return cancelled, scenario.Forever
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -34,17 +34,10 @@ var (
 func newTestPlan(memberCount int) *scenario.Plan {
 	room := &scenario.Room{Name: "room", Codec: scenario.CodecVP8}
 	for index := range memberCount {
-		link := scenario.Link{
-			Rate: scenario.RateSchedule{{Rate: 5 * bwe.Mbps}}, Delay: 20 * millisecond, Queue: 300 * millisecond,
-		}
-		room.Members = append(room.Members, &scenario.Participant{
-			Index: index, Room: room, Identity: fmt.Sprint("m", index), Profile: "good", Down: link, Up: link,
-		})
+		link := scenario.Link{Rate: scenario.RateSchedule{{Rate: 5 * bwe.Mbps}}, Delay: 20 * millisecond, Queue: 300 * millisecond}
+		room.Members = append(room.Members, &scenario.Participant{Index: index, Room: room, Identity: fmt.Sprint("m", index), Profile: "good", Down: link, Up: link})
 	}
-	return &scenario.Plan{
-		Scenario: &scenario.Scenario{Cluster: scenario.Cluster{SFUNodes: 3, Gateways: 2}},
-		Duration: time.Minute, Rooms: []*scenario.Room{room}, Participants: room.Members,
-	}
+	return &scenario.Plan{Duration: time.Minute, Rooms: []*scenario.Room{room}, Participants: room.Members}
 }
 
 // expectViolation asserts that findings holds a violation of promise that
@@ -96,7 +89,7 @@ func newHandshakingNode(t testing.TB, srtpProfile uint16) *testNode {
 	materialSize := map[uint16]int{secure.ProfileAESGCM: 56, secure.ProfileAESCM: 60}[srtpProfile]
 	node := &testNode{
 		t: t, loop: loop, keys: secure.Keys{Profile: srtpProfile, Material: make([]byte, materialSize)},
-		address: ownerAddress, estimateKbps: 5000, transportSequence: 64513, sequences: map[uint32]uint16{},
+		address: ownerAddress, estimateKbps: 5000, transportSequence: 65530, sequences: map[uint32]uint16{},
 		recorder: NewRecorder(RecorderConfig{Loop: loop, Plan: plan, Member: plan.Participants[0], Crypto: srtpSuite{}}),
 	}
 	node.resetCipher()
@@ -122,16 +115,14 @@ func (n *testNode) requireNoError(value any, err error) any {
 
 // encryptRTP numbers, stamps and encrypts a packet. An estimate of 0 omits its extension.
 func (n *testNode) encryptRTP(header rtp.Header, payload []byte) []byte {
-	n.sequences[header.SSRC]++
 	header.Version, header.SequenceNumber = 2, n.sequences[header.SSRC]
-	n.requireNoError(nil, header.SetExtension(profile.ExtensionTransportSequence,
-		binary.BigEndian.AppendUint16(nil, n.transportSequence)))
+	n.sequences[header.SSRC]++
+	n.requireNoError(nil, header.SetExtension(profile.ExtensionTransportSequence, binary.BigEndian.AppendUint16(nil, n.transportSequence)))
 	n.transportSequence++
 	if n.estimateKbps > 0 {
 		// The offset makes the stamp wrap soon.
 		stamp := uint16((time.Duration(n.loop.Now()) - n.clockLag).Milliseconds() + 64000)
-		n.requireNoError(nil, header.SetExtension(profile.ExtensionEstimate,
-			binary.BigEndian.AppendUint32(nil, uint32(n.estimateKbps)<<16|uint32(stamp))))
+		n.requireNoError(nil, header.SetExtension(profile.ExtensionEstimate, binary.BigEndian.AppendUint32(nil, uint32(n.estimateKbps)<<16|uint32(stamp))))
 	}
 	plaintext := n.requireNoError((&rtp.Packet{Header: header, Payload: payload}).Marshal()).([]byte)
 	return n.requireNoError(n.cipher.EncryptRTP(append(make([]byte, 0, 1500), plaintext...))).([]byte)

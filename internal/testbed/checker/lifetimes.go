@@ -8,13 +8,12 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// roomRetention is how long the store must keep an empty room. A later join may find it deleted, and versions then
-// start again.
+// roomRetention is how long the store must keep an empty room. A later join may find it deleted, and versions then start again.
 const roomRetention = 10 * time.Minute
 
 // checkRoom checks promises 1 and 5 for each lifetime of one room.
-func checkRoom(run *Run, roomMembers []*Subject, final *FinalRoster, verdict *Verdict) {
-	remaining := slices.SortedStableFunc(slices.Values(roomMembers), func(a, b *Subject) int {
+func checkRoom(run *Run, roommates []*Subject, final *FinalRoster, verdict *Verdict) {
+	remaining := slices.SortedStableFunc(slices.Values(roommates), func(a, b *Subject) int {
 		return cmp.Compare(a.Record.History.JoinAckAt, b.Record.History.JoinAckAt)
 	})
 	for len(remaining) > 0 {
@@ -28,8 +27,7 @@ func checkRoom(run *Run, roomMembers []*Subject, final *FinalRoster, verdict *Ve
 	}
 }
 
-// findLifetime returns how many of the members, which are in order of admission, precede the room's first rightful
-// deletion.
+// findLifetime returns how many of the members, which are in order of admission, precede the room's first rightful deletion.
 func findLifetime(members []*Subject, final *FinalRoster) (count int, isDeleted bool) {
 	var emptyAt time.Duration
 	for index, member := range members {

@@ -72,9 +72,7 @@ func (s rosterState) applyOperation(operation *rosterOperation) (rosterState, er
 }
 
 func subtractMembers(members, others []protocol.Member) []protocol.Member {
-	return slices.DeleteFunc(slices.Clone(members), func(member protocol.Member) bool {
-		return slices.Contains(others, member)
-	})
+	return slices.DeleteFunc(slices.Clone(members), func(member protocol.Member) bool { return slices.Contains(others, member) })
 }
 
 // rosterModel accepts operations only in version order. That is stricter than
@@ -96,8 +94,7 @@ func (c *rosterCheck) checkLinearizability() {
 	reads := c.listReads()
 	operations := append(c.listWrites(reads), reads...)
 	slices.SortStableFunc(operations, func(a, b *rosterOperation) int {
-		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(min(len(a.reader), 1), min(len(b.reader), 1)),
-			cmp.Compare(a.Start, b.Start))
+		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(min(len(a.reader), 1), min(len(b.reader), 1)), cmp.Compare(a.Start, b.Start))
 	})
 	history := make([]porcupine.Operation, len(operations))
 	for rank, operation := range operations {
@@ -120,8 +117,7 @@ func explainHistory(operations []*rosterOperation) (time.Duration, error) {
 	latestRequest := operations[0]
 	for _, operation := range operations {
 		var err error
-		state, err = state.applyOperation(operation)
-		if err != nil {
+		if state, err = state.applyOperation(operation); err != nil {
 			return operation.End, fmt.Errorf("%s is illegal: %w", operation, err)
 		}
 		if operation.End < latestRequest.Start {
@@ -141,7 +137,7 @@ func (c *rosterCheck) listReads() []*rosterOperation {
 		members = slices.SortedFunc(slices.Values(members), compareMembers)
 		reads = append(reads, &rosterOperation{Span: span, version: version, reader: reader, members: members})
 	}
-	for _, subject := range c.roomMembers {
+	for _, subject := range c.roommates {
 		if history := &subject.Record.History; subject.IsAdmitted() {
 			addRead(subject.Identity, Span{history.JoinRequestAt, history.JoinAckAt}, history.SnapshotVersion, history.Snapshot)
 		}
@@ -155,8 +151,8 @@ func (c *rosterCheck) listReads() []*rosterOperation {
 
 // listWrites returns the logged changes, and the joins and leaves that are known only by their effect.
 func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
-	histories := make(map[string]*History, len(c.roomMembers))
-	for _, subject := range c.roomMembers {
+	histories := make(map[string]*History, len(c.roommates))
+	for _, subject := range c.roommates {
 		histories[subject.Identity] = &subject.Record.History
 	}
 	var writes []*rosterOperation
@@ -170,8 +166,7 @@ func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
 		case change.Kind == protocol.ChangeJoin:
 			write.Span = Span{history.JoinRequestAt, min(seenAt, history.JoinAckAt)}
 			if earlierID, isRepeat := joinedAs[change.Member.Identity]; isRepeat {
-				c.addViolation(seenAt, "%s asked to join once, but became members %d and %d",
-					change.Member.Identity, earlierID, change.Member.ID)
+				c.addViolation(seenAt, "%s asked to join once, but became members %d and %d", change.Member.Identity, earlierID, change.Member.ID)
 			}
 			joinedAs[change.Member.Identity] = change.Member.ID
 		case change.Reason == protocol.LeaveRequested:
@@ -209,11 +204,8 @@ func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
 // inferLeave returns the leave of a member that is in no log, from its
 // acknowledgement or the first read that lacks the member. A recorded member
 // that did not ask to leave has none, so a read that lacks it is illegal.
-func inferLeave(
-	join protocol.RosterChange, history *History, reads []*rosterOperation,
-) (leave protocol.RosterChange, seenAt time.Duration) {
-	leave, seenAt = protocol.RosterChange{Kind: protocol.ChangeLeave, Member: join.Member,
-		Reason: protocol.LeaveRequested}, scenario.Forever
+func inferLeave(join protocol.RosterChange, history *History, reads []*rosterOperation) (leave protocol.RosterChange, seenAt time.Duration) {
+	leave, seenAt = protocol.RosterChange{Kind: protocol.ChangeLeave, Member: join.Member, Reason: protocol.LeaveRequested}, scenario.Forever
 	if history != nil {
 		if history.LeaveRequestAt == scenario.Forever {
 			return leave, seenAt

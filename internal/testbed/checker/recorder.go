@@ -1,12 +1,12 @@
 // Package checker records what each synthetic participant observes, and checks
-// the records against the five promises of docs/testing.md. It shares no
+// the records against the five promises of docs/measurement.md. It shares no
 // decision logic with the servers. Every time is a duration since the start of the run.
 package checker
 
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -31,14 +31,11 @@ type Recorder struct {
 	sampleInterval time.Duration
 	// wasRefused means that the next join request starts a new wait for admission.
 	wasRefused bool
-	// rejoinMessageAt is when a message that can start a rejoin was last sent or received.
-	rejoinMessageAt time.Duration
 	// senders maps the roster's members to plan indexes.
-	senders map[protocol.MemberID]int
-	voices  map[int]*voiceRecorder
-	tiles   map[tileKey]*tileRecorder
-	// slotTiles caches the tile of each slot, modulo its length.
-	slotTiles [64]*tileRecorder
+	senders   map[protocol.MemberID]int
+	voices    map[int]*voiceRecorder
+	tiles     map[tileKey]*tileRecorder
+	slotTiles [protocol.MaxVideoSlots]*tileRecorder
 	tap       downlinkTap
 	uplink    uplinkTap
 }
@@ -82,12 +79,9 @@ func (r *Recorder) Finish() *Record {
 // HandleEvent records an event of the participant's SDK.
 func (r *Recorder) HandleEvent(event sdk.Event) {
 	now, record := r.getElapsed(), &r.record
-	r.handleRejoinEvent(event)
 	switch event := event.(type) {
 	case sdk.SlotsChanged:
 		r.handleSlots(event.Slots)
-	case sdk.SpeakersChanged:
-		record.DominantSpeakers = appendStep(record.DominantSpeakers, now, int(event.Speakers.Dominant))
 	case sdk.SessionStarted:
 		r.endStandby()
 		r.tap.startSession()
@@ -98,10 +92,13 @@ func (r *Recorder) HandleEvent(event sdk.Event) {
 		if event.IsProtected {
 			record.Standbys = append(record.Standbys, Standby{Span{now, scenario.Forever}, event.StandbyAddress})
 		}
-	case sdk.HandedOver:
-		record.PlannedEpochs = append(record.PlannedEpochs, event.Epoch)
 	case sdk.NodeDrained:
 		record.DrainEpochs = append(record.DrainEpochs, event.Epoch)
+	case sdk.Rejoining:
+		record.Rejoins = append(record.Rejoins, Rejoin{At: now, Cause: string(event.Cause)})
+	case sdk.RejoinCancelled:
+		last := &record.Rejoins[len(record.Rejoins)-1]
+		last.IsCancelled, last.CancelledAt = true, now
 	default:
 		r.handleRosterEvent(event)
 	}

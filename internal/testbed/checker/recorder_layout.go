@@ -20,9 +20,7 @@ func (r *Recorder) HandleLayout(shown []ShownTile) {
 	for _, tile := range shown {
 		sender, isKnown := r.senders[tile.MemberID]
 		if !isKnown {
-			position := slices.IndexFunc(members, func(member *scenario.Participant) bool {
-				return member.Identity == tile.Identity
-			})
+			position := slices.IndexFunc(members, func(member *scenario.Participant) bool { return member.Identity == tile.Identity })
 			if position < 0 {
 				continue
 			}

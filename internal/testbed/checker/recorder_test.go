@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
-	"github.com/curvato/steadycall/internal/testbed/testmedia"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -18,13 +18,13 @@ func newTestRecorder() (*Recorder, *eventloop.Loop) {
 	return NewRecorder(RecorderConfig{Loop: loop, Plan: plan, Member: plan.Participants[0]}), loop
 }
 
-func buildDecodedFrame(tag testmedia.VideoTag) *downlink.VideoFrame {
+func buildDecodedFrame(tag truth.VideoTag) *downlink.VideoFrame {
 	return &downlink.VideoFrame{Data: buildFrame(tag), Size: tag.Size, IsPictureEnd: true}
 }
 
 func buildAudioFrame(captureAt time.Duration) *downlink.AudioFrame {
 	frame := &downlink.AudioFrame{Data: make([]byte, 80)}
-	testmedia.AudioTag{Sender: 1, CaptureAt: captureAt}.Write(frame.Data)
+	truth.AudioTag{Sender: 1, CaptureAt: captureAt}.Write(frame.Data)
 	return frame
 }
 
@@ -32,15 +32,12 @@ func TestLipSyncIgnoresACommonClockOffset(t *testing.T) {
 	recorder, loop := newTestRecorder()
 	loop.SetNow(eventloop.Time(100 * millisecond))
 	audio, video := buildAudioFrame(40*millisecond), buildDecodedFrame(buildTag(1, 0, 0))
-	audio.CaptureTime, video.CaptureTime, video.Slot = eventloop.Time(time.Hour+40*millisecond),
-		eventloop.Time(time.Hour+(33-62)*millisecond), 4
+	audio.CaptureTime, video.CaptureTime, video.Slot = eventloop.Time(time.Hour+40*millisecond), eventloop.Time(time.Hour+(33-62)*millisecond), 4
 	recorder.HandleAudioFrame(audio)
 	recorder.HandleVideoFrame(video)
 	lipSync := recorder.Finish().LipSync
-	if offset, _ := lipSync.Offsets.GetQuantile(1); offset != 65*millisecond || lipSync.FrameCount != 1 ||
-		lipSync.PairedCount != 0 {
-		t.Errorf("expected one unpaired frame in the bin up to 65ms, actual offset %s, %d frames, %d paired",
-			offset, lipSync.FrameCount, lipSync.PairedCount)
+	if offset, _ := lipSync.Offsets.GetQuantile(1); offset != 65*millisecond || lipSync.FrameCount != 1 || lipSync.PairedCount != 0 {
+		t.Errorf("expected one unpaired frame in the bin up to 65ms, actual offset %s, %d frames, %d paired", offset, lipSync.FrameCount, lipSync.PairedCount)
 	}
 }
 
@@ -60,8 +57,7 @@ func TestOnlyUniqueOnTimeVideoCounts(t *testing.T) {
 	record := recorder.Finish()
 	expectViolation(t, &record.Findings, PromiseDecodability, "")
 	tile := record.Tiles[0]
-	if expected := (Spans{{33 * millisecond, 33*millisecond + 1},
-		{297 * millisecond, 429*millisecond + 1}}); !slices.Equal(tile.Playing, expected) {
+	if expected := (Spans{{33 * millisecond, 33*millisecond + 1}, {297 * millisecond, 429*millisecond + 1}}); !slices.Equal(tile.Playing, expected) {
 		t.Errorf("Playing: expected %v, actual %v", expected, tile.Playing)
 	}
 	if actual := tile.OnTimeBytes.Sum(Spans{{0, time.Minute}}); actual != 400 {
@@ -86,8 +82,7 @@ func TestOnlyOnTimeAudioCounts(t *testing.T) {
 	for _, captureAt := range []time.Duration{620 * millisecond, 580 * millisecond, 600 * millisecond, 600 * millisecond} {
 		recorder.HandleAudioFrame(buildAudioFrame(captureAt))
 	}
-	if expected, actual := (Spans{{600 * millisecond, 640 * millisecond}}),
-		recorder.Finish().FindVoice(1).OnTime; !slices.Equal(actual, expected) {
+	if expected, actual := (Spans{{600 * millisecond, 640 * millisecond}}), recorder.Finish().FindVoice(1).OnTime; !slices.Equal(actual, expected) {
 		t.Errorf("OnTime: expected %v, actual %v", expected, actual)
 	}
 }
@@ -98,8 +93,7 @@ func TestSpeechCountsFromAdmission(t *testing.T) {
 	loop.RunFor(second)
 	recorder.HandleEvent(sdk.Joined{})
 	recorder.HandleSpokenFrame(second)
-	if expected, actual := (Spans{{second, 1020 * millisecond}}),
-		recorder.Finish().Spoken; !slices.Equal(actual, expected) {
+	if expected, actual := (Spans{{second, 1020 * millisecond}}), recorder.Finish().Spoken; !slices.Equal(actual, expected) {
 		t.Errorf("Spoken: expected %v, actual %v", expected, actual)
 	}
 }
@@ -110,13 +104,9 @@ func TestPausesFollowSlots(t *testing.T) {
 	recorder.HandleLayout([]ShownTile{{protocol.Tile{Track: track, Height: 720}, "m1"}})
 	for _, reason := range []protocol.PauseReason{protocol.PauseSender, protocol.PauseSender, "", protocol.PauseDownlink} {
 		loop.RunFor(second)
-		recorder.HandleEvent(sdk.SlotsChanged{
-			Slots: protocol.Slots{Tiles: []protocol.TileState{{Track: track, Paused: reason}}},
-		})
+		recorder.HandleEvent(sdk.SlotsChanged{Slots: protocol.Slots{Tiles: []protocol.TileState{{Track: track, Paused: reason}}}})
 	}
-	expected := []Pause{
-		{Span{second, 3 * second}, protocol.PauseSender}, {Span{4 * second, scenario.Forever}, protocol.PauseDownlink},
-	}
+	expected := []Pause{{Span{second, 3 * second}, protocol.PauseSender}, {Span{4 * second, scenario.Forever}, protocol.PauseDownlink}}
 	if actual := recorder.Finish().Tiles[0].Pauses; !slices.Equal(actual, expected) {
 		t.Errorf("Pauses: expected %v, actual %v", expected, actual)
 	}
@@ -124,15 +114,12 @@ func TestPausesFollowSlots(t *testing.T) {
 
 func TestOnlyACapacityRefusalRestartsTheJoinClock(t *testing.T) {
 	recorder, loop := newTestRecorder()
-	for _, code := range []protocol.ErrorCode{
-		protocol.ErrorNoCapacity, protocol.ErrorUnavailable, protocol.ErrorUnavailable,
-	} {
+	for _, code := range []protocol.ErrorCode{protocol.ErrorNoCapacity, protocol.ErrorUnavailable, protocol.ErrorUnavailable} {
 		loop.RunFor(second)
 		recorder.HandleEvent(sdk.JoinRequested{})
 		recorder.HandleEvent(sdk.Refused{Error: protocol.Error{Code: code}, WillRetry: true})
 	}
-	if history := recorder.Finish().History; history.JoinRequestAt != second || history.AdmissionRequestAt != 2*second ||
-		history.RefusalCount != 3 {
+	if history := recorder.Finish().History; history.JoinRequestAt != second || history.AdmissionRequestAt != 2*second || history.RefusalCount != 3 {
 		t.Errorf("expected requests at 1s and 2s with 3 refusals, actual %+v", history)
 	}
 }

@@ -16,18 +16,8 @@ type recovery struct {
 	gap      time.Duration
 	// clock holds the times before resumeAt that count against the promise.
 	clock Spans
-	// nextFaultAt is set if a further fault struck in speech that had begun again, at speechStartAt, after a pause.
-	speechStartAt, nextFaultAt time.Duration
 	// detail says what was missing last.
 	detail string
-}
-
-// getElapsed returns how long the clock ran within window. The gaps of two faults are not added across a pause, so the
-// speech before the next fault and the spell of speech that spans it each count by themselves.
-func (r recovery) getElapsed(window Span) time.Duration {
-	clock := r.clock.Clip(window)
-	return max(clock.Clip(Span{0, r.nextFaultAt}).GetDuration(),
-		clock.Clip(Span{r.speechStartAt, scenario.Forever}).GetDuration())
 }
 
 // GetAudioGap returns the time from the given instant to the receiver's first
@@ -46,19 +36,17 @@ func (s *Subject) GetAudioGap(at time.Duration) time.Duration {
 	}
 }
 
-func findAudioRecovery(subject *Subject, faultAt time.Duration, findStops senderStopFinder) recovery {
-	result := recovery{
-		resumeAt: subject.Record.AudioArrivals.FindFirstAfter(faultAt).At, gap: subject.GetAudioGap(faultAt),
-	}
+func findAudioRecovery(subject *Subject, faultAt time.Duration, excuse senderExcuse) recovery {
+	result := recovery{resumeAt: subject.Record.AudioArrivals.FindFirstAfter(faultAt).At, gap: subject.GetAudioGap(faultAt)}
 	window := Span{faultAt, min(result.resumeAt, subject.Record.EndAt)}
 	var speakers []int
-	for _, sender := range subject.RoomMembers {
-		speech := sender.Record.Spoken.Clip(sender.connected.Intersect(window)).Subtract(findStops(sender))
+	for _, sender := range subject.Roommates {
+		speech := sender.Record.Spoken.Clip(sender.connected.Intersect(window)).Subtract(excuse(sender))
 		if sender != subject && len(speech) > 0 {
 			result.clock, speakers = result.clock.Unite(speech), append(speakers, sender.Index)
 		}
 	}
-	result.clock = result.clock.Subtract(subject.clockStops)
+	result.clock = result.clock.Subtract(subject.excused)
 	result.detail = fmt.Sprintf("participants %v were speaking", speakers)
 	return result
 }
@@ -66,27 +54,27 @@ func findAudioRecovery(subject *Subject, faultAt time.Duration, findStops sender
 // findVideoRecovery finds the first time at which every unpaused tile, and at
 // least the owed number, has decoded a frame captured after the fault. A tile
 // that appears after the fault is not awaited, but counts as an owed one once it plays.
-func findVideoRecovery(subject *Subject, faultAt time.Duration, findStops senderStopFinder) recovery {
+func findVideoRecovery(subject *Subject, faultAt time.Duration, excuse senderExcuse) recovery {
 	var tiles []recoveringTile
-	edges := []Spans{subject.clockStops}
+	edges := []Spans{subject.excused}
 	for _, tile := range subject.Tiles {
 		resumeAt := tile.Arrivals.FindFirstAfter(faultAt).At
 		if isOld := tile.IsShown(faultAt) && tile.Sender.connected.Contains(faultAt); isOld || resumeAt != scenario.Forever {
-			tiles = append(tiles, recoveringTile{tile, resumeAt, findStops(tile.Sender), isOld})
-			edges = append(edges, findStops(tile.Sender), Spans{{faultAt, resumeAt}})
+			tiles = append(tiles, recoveringTile{tile, resumeAt, excuse(tile.Sender), isOld})
+			edges = append(edges, excuse(tile.Sender), Spans{{faultAt, resumeAt}})
 		}
 	}
 	result := recovery{resumeAt: scenario.Forever, gap: NoGap}
 	if !slices.ContainsFunc(tiles, func(tile recoveringTile) bool { return tile.isOld }) {
 		return result
 	}
-	for _, segment := range subject.SplitWindow(Span{faultAt, subject.Record.EndAt}, edges...) {
+	for _, segment := range subject.Partition(Span{faultAt, subject.Record.EndAt}, edges...) {
 		owedCount := subject.GetOwedTiles(segment.Start)
 		if hasResumed(tiles, segment.Start, owedCount, false) {
 			result.resumeAt, result.gap = segment.Start, segment.Start-faultAt
 			return result
 		}
-		if !subject.clockStops.Contains(segment.Start) && !hasResumed(tiles, segment.Start, owedCount, true) {
+		if !subject.excused.Contains(segment.Start) && !hasResumed(tiles, segment.Start, owedCount, true) {
 			result.clock.Add(segment)
 			if result.clock.GetDuration() > maxVideoGap && result.detail == "" {
 				result.detail = describeMissingTiles(tiles, segment.Start, owedCount)
@@ -101,22 +89,22 @@ func findVideoRecovery(subject *Subject, faultAt time.Duration, findStops sender
 
 type recoveringTile struct {
 	*TileView
-	resumeAt   time.Duration
-	clockStops Spans
+	resumeAt time.Duration
+	excused  Spans
 	// isOld means that it was shown at the fault.
 	isOld bool
 }
 
-// hasResumed applies the definition of resumed video. With appliesSenderStops, a
+// hasResumed applies the definition of resumed video. With excusesSenders, a
 // tile whose sender stops the clock counts as resumed.
-func hasResumed(tiles []recoveringTile, at time.Duration, owedCount int, appliesSenderStops bool) bool {
+func hasResumed(tiles []recoveringTile, at time.Duration, owedCount int, excusesSenders bool) bool {
 	shownCount, resumedCount := 0, 0
 	for _, tile := range tiles {
 		if !tile.IsShown(at) || !tile.isOld && tile.resumeAt > at {
 			continue
 		}
 		shownCount++
-		if tile.resumeAt <= at || appliesSenderStops && tile.clockStops.Contains(at) {
+		if tile.resumeAt <= at || excusesSenders && tile.excused.Contains(at) {
 			resumedCount++
 		} else if !tile.Paused.Contains(at) {
 			return false

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/testmedia"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -14,11 +14,8 @@ import (
 type referenceTracker struct {
 	sender int
 	source protocol.Source
-	layers [testmedia.FallbackLayer + 1]layerHistory
+	layers [truth.MaxLayerCount]layerHistory
 }
-
-// historyLength is the number of bits in layerHistory.completeFrames.
-const historyLength = 64
 
 type layerHistory struct {
 	// hasKeyframe means that the layer is part of the slot's last key picture.
@@ -32,7 +29,7 @@ type layerHistory struct {
 var errNoKeyframe = errors.New("the sender, source or layer changed without a keyframe")
 
 // admitFrame takes the next frame of the slot, and returns why it cannot be decoded.
-func (t *referenceTracker) admitFrame(tag *testmedia.VideoTag) error {
+func (t *referenceTracker) admitFrame(tag *truth.VideoTag) error {
 	layer := &t.layers[tag.Layer]
 	isSameSource := t.sender == tag.Sender && t.source == tag.Source
 	if tag.HasInterLayerReference {
@@ -65,12 +62,12 @@ func (t *referenceTracker) admitFrame(tag *testmedia.VideoTag) error {
 }
 
 // completeFrame makes the frame that was just admitted available as a reference.
-func (t *referenceTracker) completeFrame(tag *testmedia.VideoTag) {
+func (t *referenceTracker) completeFrame(tag *truth.VideoTag) {
 	t.layers[tag.Layer].completeFrames |= 1
 }
 
 // assumeHistory continues from a frame whose predecessors could not be observed.
-func (t *referenceTracker) assumeHistory(tag *testmedia.VideoTag) {
+func (t *referenceTracker) assumeHistory(tag *truth.VideoTag) {
 	if t.sender != tag.Sender || t.source != tag.Source {
 		*t = referenceTracker{sender: tag.Sender, source: tag.Source}
 	}
@@ -79,10 +76,11 @@ func (t *referenceTracker) assumeHistory(tag *testmedia.VideoTag) {
 
 // tileDecoder follows the frames that a receiver truly decodes for one tile. A
 // repaired frame may follow a later one that does not reference it.
-type tileDecoder [testmedia.FallbackLayer + 1]layerHistory
+type tileDecoder [truth.MaxLayerCount]layerHistory
 
-// decodeFrame reports whether the frame shows a picture that no other frame of its stream has.
-func (d *tileDecoder) decodeFrame(tag *testmedia.VideoTag) (isNew bool, err error) {
+// decodeFrame reports whether the frame shows a picture that no other frame of the tile has.
+func (d *tileDecoder) decodeFrame(tag *truth.VideoTag) (isNew bool, err error) {
+	const historyLength = 64
 	layer := &d[tag.Layer]
 	if tag.Number > layer.latestNumber {
 		layer.completeFrames <<= tag.Number - layer.latestNumber
@@ -90,31 +88,20 @@ func (d *tileDecoder) decodeFrame(tag *testmedia.VideoTag) (isNew bool, err erro
 	}
 	age := layer.latestNumber - tag.Number
 	for _, offset := range tag.ReferenceOffsets {
-		if position := age + uint32(offset); offset != 0 && position < historyLength &&
-			layer.completeFrames>>position&1 == 0 {
+		if position := age + uint32(offset); offset != 0 && position < historyLength && layer.completeFrames>>position&1 == 0 {
 			return false, fmt.Errorf("its reference, frame %d, was not decoded", tag.Number-uint32(offset))
 		}
 	}
 	isNew = age < historyLength && layer.completeFrames>>age&1 == 0
 	layer.completeFrames |= 1 << age
-	if tag.Layer == testmedia.FallbackLayer {
-		return isNew, nil
-	}
-	for other := range testmedia.MaxLayerCount {
+	for other := range d {
 		isReference := tag.HasInterLayerReference && other < tag.Layer
 		isNew = isNew && (other == tag.Layer || isReference || d[other].latestCaptureAt < tag.CaptureAt)
 	}
 	return isNew, nil
 }
 
-// hasDecoded reports whether decodeFrame has accepted the frame, or the frame is older than the history.
-func (d *tileDecoder) hasDecoded(tag *testmedia.VideoTag) bool {
-	layer := &d[tag.Layer]
-	age := layer.latestNumber - tag.Number
-	return tag.Number <= layer.latestNumber && (age >= historyLength || layer.completeFrames>>age&1 == 1)
-}
-
-func describeFrame(tag testmedia.VideoTag) string {
+func describeFrame(tag truth.VideoTag) string {
 	return fmt.Sprintf("frame %d of participant %d's %s (layer %d, T%d, keyframe %t, captured at %s)",
 		tag.Number, tag.Sender, tag.Source, tag.Layer, tag.TemporalLayer, tag.IsKeyframe, formatTime(tag.CaptureAt))
 }

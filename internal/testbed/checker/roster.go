@@ -28,15 +28,15 @@ type logEntry struct {
 
 // rosterCheck checks promise 1 for one room.
 type rosterCheck struct {
-	verdict     *Verdict
-	roomMembers []*Subject
+	verdict   *Verdict
+	roommates []*Subject
 	// final is nil if the final read failed, or the room was deleted before it.
 	final *FinalRoster
 	log   *rosterLog
 }
 
-func newRosterCheck(roomMembers []*Subject, verdict *Verdict) *rosterCheck {
-	return &rosterCheck{verdict: verdict, roomMembers: roomMembers, log: &rosterLog{
+func newRosterCheck(roommates []*Subject, verdict *Verdict) *rosterCheck {
+	return &rosterCheck{verdict: verdict, roommates: roommates, log: &rosterLog{
 		entries: map[uint64]*logEntry{}, leaves: map[protocol.MemberID]*logEntry{},
 	}}
 }
@@ -56,7 +56,7 @@ func (c *rosterCheck) setFinalRead(run *Run, final *FinalRoster) {
 
 func (c *rosterCheck) checkHistories() *rosterLog {
 	c.collectChanges()
-	for _, subject := range c.roomMembers {
+	for _, subject := range c.roommates {
 		c.checkMember(subject)
 	}
 	c.checkLinearizability()
@@ -78,16 +78,15 @@ func isStoreDownAtEnd(run *Run) bool {
 }
 
 func (c *rosterCheck) addViolation(at time.Duration, format string, arguments ...any) {
-	c.verdict.add(PromiseRoster, "room "+c.roomMembers[0].Room.Name, at, format, arguments...)
+	c.verdict.add(PromiseRoster, "room "+c.roommates[0].Room.Name, at, format, arguments...)
 }
 
 func (c *rosterCheck) collectChanges() {
-	for _, subject := range c.roomMembers {
+	for _, subject := range c.roommates {
 		version := subject.Record.History.SnapshotVersion
 		for _, observed := range subject.Record.History.Changes {
 			if observed.Change.Version != version+1 {
-				c.addViolation(observed.At, "%s saw version %d after version %d",
-					subject.Identity, observed.Change.Version, version)
+				c.addViolation(observed.At, "%s saw version %d after version %d", subject.Identity, observed.Change.Version, version)
 			}
 			version = observed.Change.Version
 			c.addChange(logEntry{observed.Change, observed.At, subject.Identity})
@@ -125,11 +124,9 @@ func (c *rosterCheck) checkMember(subject *Subject) {
 	if !slices.ContainsFunc(history.Snapshot, func(member protocol.Member) bool {
 		return member.ID == history.MemberID && member.Identity == subject.Identity
 	}) {
-		c.addViolation(history.JoinAckAt, "the roster that acknowledged the join of %s lacks it as member %d",
-			subject.Identity, history.MemberID)
+		c.addViolation(history.JoinAckAt, "the roster that acknowledged the join of %s lacks it as member %d", subject.Identity, history.MemberID)
 	}
-	if leave := c.log.leaves[history.MemberID]; leave != nil && history.LeaveAckAt != scenario.Forever &&
-		leave.change.Version > history.LeaveVersion {
+	if leave := c.log.leaves[history.MemberID]; leave != nil && history.LeaveAckAt != scenario.Forever && leave.change.Version > history.LeaveVersion {
 		c.addViolation(history.LeaveAckAt, "the leave of %s was acknowledged at version %d, but committed at version %d",
 			subject.Identity, history.LeaveVersion, leave.change.Version)
 	}
@@ -138,8 +135,7 @@ func (c *rosterCheck) checkMember(subject *Subject) {
 		missedVersion = history.Changes[count-1].Change.Version + 1
 	}
 	if missed := c.log.entries[missedVersion]; missed != nil {
-		lag := Spans{{max(missed.seenAt, history.JoinAckAt),
-			subject.Record.EndAt}}.Subtract(subject.SlowDown).Subtract(subject.SlowUp).GetDuration()
+		lag := Spans{{max(missed.seenAt, history.JoinAckAt), subject.Record.EndAt}}.Subtract(subject.SlowDown).Subtract(subject.SlowUp).GetDuration()
 		if lag > maxRosterLag {
 			c.addViolation(subject.Record.EndAt, "%s never saw version %d, which %s saw at %s",
 				subject.Identity, missedVersion, missed.witness, formatTime(missed.seenAt))

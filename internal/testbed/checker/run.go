@@ -17,8 +17,6 @@ type Run struct {
 	Records      []*Record
 	Faults       []Fault
 	FinalRosters []FinalRoster
-	// StoreOutages holds the times at which the store could not commit. It is nil if the driver cannot observe that.
-	StoreOutages Spans
 }
 
 // Fault is one server fault as it happened.
@@ -66,8 +64,6 @@ type Verdict struct {
 	Subjects []*Subject
 	// Failovers has one entry for each fault and each receiver that it affected.
 	Failovers []Failover
-	// LongestClocks shows how near the run came to a violation of promise 3.
-	LongestClocks FailoverClocks
 	// RejoiningSenderViolations is the part of the failover violations in which the
 	// receiver lacked only the media of senders who were rejoining.
 	RejoiningSenderViolations int
@@ -80,17 +76,16 @@ type Verdict struct {
 // Check checks the five promises.
 func (r *Run) Check() *Verdict {
 	verdict := &Verdict{Subjects: r.buildSubjects()}
-	outages := findOutages(r, verdict.Subjects)
 	finalRosters := make(map[int]*FinalRoster, len(r.FinalRosters))
 	for index := range r.FinalRosters {
 		finalRosters[r.FinalRosters[index].RoomIndex] = &r.FinalRosters[index]
 	}
 	for _, subject := range verdict.Subjects {
-		if subject == subject.RoomMembers[0] {
-			checkRoom(r, subject.RoomMembers, finalRosters[subject.Room.Index], verdict)
+		if subject == subject.Roommates[0] {
+			checkRoom(r, subject.Roommates, finalRosters[subject.Room.Index], verdict)
 		}
 		verdict.merge(&subject.Record.Findings)
-		(&failoverCheck{subject, r.Faults, outages, &verdict.LongestClocks}).checkFaults(verdict)
+		checkFailovers(subject, r.Faults, verdict)
 	}
 	return verdict
 }
@@ -101,14 +96,14 @@ func (r *Run) buildSubjects() []*Subject {
 		byIndex[record.Index] = newSubject(r.Plan.Participants[record.Index], record)
 	}
 	for _, room := range r.Plan.Rooms {
-		var roomMembers []*Subject
+		var roommates []*Subject
 		for _, member := range room.Members {
 			if subject := byIndex[member.Index]; subject != nil {
-				roomMembers = append(roomMembers, subject)
+				roommates = append(roommates, subject)
 			}
 		}
-		for _, subject := range roomMembers {
-			subject.RoomMembers = roomMembers
+		for _, subject := range roommates {
+			subject.Roommates = roommates
 			for _, tile := range subject.Record.Tiles {
 				if sender := byIndex[tile.Sender]; sender != nil {
 					subject.Tiles = append(subject.Tiles, newTileView(tile, sender))

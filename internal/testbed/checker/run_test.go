@@ -21,20 +21,13 @@ func newRosterRun(memberCount int) *Run {
 	for index := range memberCount {
 		requestAt, version := time.Duration(index+1)*second, uint64(index+1)
 		members = append(members, buildMember(index))
-		run.announceChange(requestAt+50*millisecond, protocol.RosterChange{
-			Version: version, Kind: protocol.ChangeJoin, Member: members[index],
-		})
-		run.Records = append(run.Records, &Record{Index: index, EndAt: time.Minute,
-			LastPacketAt: time.Minute, History: History{
-				JoinRequestAt: requestAt, AdmissionRequestAt: requestAt, JoinAckAt: requestAt + 50*millisecond,
-				MemberID: members[index].ID,
-				Snapshot: slices.Clone(members), SnapshotVersion: version, LeaveRequestAt: scenario.Forever,
-				LeaveAckAt: scenario.Forever,
-			}})
+		run.announceChange(requestAt+50*millisecond, protocol.RosterChange{Version: version, Kind: protocol.ChangeJoin, Member: members[index]})
+		run.Records = append(run.Records, &Record{Index: index, EndAt: time.Minute, LastPacketAt: time.Minute, History: History{
+			JoinRequestAt: requestAt, AdmissionRequestAt: requestAt, JoinAckAt: requestAt + 50*millisecond, MemberID: members[index].ID,
+			Snapshot: slices.Clone(members), SnapshotVersion: version, LeaveRequestAt: scenario.Forever, LeaveAckAt: scenario.Forever,
+		}})
 	}
-	run.FinalRosters = []FinalRoster{
-		{RequestAt: time.Minute, ReplyAt: time.Minute + second, Version: uint64(memberCount), Members: members},
-	}
+	run.FinalRosters = []FinalRoster{{RequestAt: time.Minute, ReplyAt: time.Minute + second, Version: uint64(memberCount), Members: members}}
 	return run
 }
 
@@ -51,17 +44,12 @@ func (r *Run) announceChange(at time.Duration, change protocol.RosterChange) {
 func (r *Run) removeMember(index int, reason protocol.LeaveReason) {
 	record, final := r.Records[index], &r.FinalRosters[0]
 	final.Version++
-	final.Members = slices.DeleteFunc(final.Members, func(member protocol.Member) bool {
-		return member == buildMember(index)
-	})
+	final.Members = slices.DeleteFunc(final.Members, func(member protocol.Member) bool { return member == buildMember(index) })
 	record.EndAt = 30 * second
 	if reason == protocol.LeaveRequested {
-		record.History.LeaveRequestAt, record.History.LeaveAckAt, record.History.LeaveVersion = 30*second,
-			31*second, final.Version
+		record.History.LeaveRequestAt, record.History.LeaveAckAt, record.History.LeaveVersion = 30*second, 31*second, final.Version
 	}
-	r.announceChange(31*second, protocol.RosterChange{
-		Version: final.Version, Kind: protocol.ChangeLeave, Member: buildMember(index), Reason: reason,
-	})
+	r.announceChange(31*second, protocol.RosterChange{Version: final.Version, Kind: protocol.ChangeLeave, Member: buildMember(index), Reason: reason})
 }
 
 // deleteRoom has leaveCount members leave, and the final read find no room at the given time.
@@ -80,8 +68,7 @@ func (r *Run) restartRoom(at time.Duration) {
 	member.ID = 1
 	record.EndAt, record.LastPacketAt = at, at
 	history := &record.History
-	history.JoinRequestAt, history.JoinAckAt, history.MemberID, history.SnapshotVersion, history.Snapshot = at, at, 1, 1,
-		[]protocol.Member{member}
+	history.JoinRequestAt, history.JoinAckAt, history.MemberID, history.SnapshotVersion, history.Snapshot = at, at, 1, 1, []protocol.Member{member}
 	r.Records = []*Record{earlier.Records[0], earlier.Records[1], record}
 	r.FinalRosters[0] = FinalRoster{RequestAt: at, ReplyAt: at, Version: 1, Members: history.Snapshot}
 }
@@ -109,17 +96,12 @@ func TestRoster(t *testing.T) {
 				r.removeMember(index, protocol.LeaveRequested)
 			}
 		}, ""},
-		"room is deleted after its retention": {func(r *Run) { r.deleteRoom(3, 11*time.Minute) }, ""},
-		"room is deleted too early": {func(r *Run) { r.deleteRoom(3, 10*time.Minute) },
-			"the final read at version 0"},
-		"room is deleted with a member": {func(r *Run) { r.deleteRoom(2, time.Hour) },
-			"the final read at version 0"},
-		"room restarts after its retention": {func(r *Run) { r.restartRoom(11 * time.Minute) }, ""},
-		"room restarts too early": {func(r *Run) { r.restartRoom(10 * time.Minute) },
-			"not linearizable"},
-		"join that committed without an acknowledgement": {func(r *Run) {
-			r.Records[2].History.JoinAckAt = scenario.Forever
-		}, ""},
+		"room is deleted after its retention":            {func(r *Run) { r.deleteRoom(3, 11*time.Minute) }, ""},
+		"room is deleted too early":                      {func(r *Run) { r.deleteRoom(3, 10*time.Minute) }, "the final read at version 0"},
+		"room is deleted with a member":                  {func(r *Run) { r.deleteRoom(2, time.Hour) }, "the final read at version 0"},
+		"room restarts after its retention":              {func(r *Run) { r.restartRoom(11 * time.Minute) }, ""},
+		"room restarts too early":                        {func(r *Run) { r.restartRoom(10 * time.Minute) }, "not linearizable"},
+		"join that committed without an acknowledgement": {func(r *Run) { r.Records[2].History.JoinAckAt = scenario.Forever }, ""},
 		"acknowledged join is lost": {func(r *Run) {
 			r.FinalRosters[0].Members = r.FinalRosters[0].Members[:2]
 		}, "the read by the final read at version 3, between 60.000s and 61.000s is illegal: it lacks [{3 m2"},
@@ -134,26 +116,20 @@ func TestRoster(t *testing.T) {
 			r.removeMember(1, protocol.LeaveRequested)
 			r.Records[1].History.LeaveVersion--
 		}, "acknowledged at version 3, but committed at version 4"},
-		"members disagree about a version": {func(r *Run) { r.Records[1].History.Changes[0].Change.Member.Name = "other" },
-			"version 3 is"},
+		"members disagree about a version": {func(r *Run) { r.Records[1].History.Changes[0].Change.Member.Name = "other" }, "version 3 is"},
 		"stored log disagrees with the members": {func(r *Run) {
 			r.FinalRosters[0].Changes = []protocol.RosterChange{{Version: 2, Kind: protocol.ChangeJoin, Member: buildMember(2)}}
 		}, "for the final read"},
-		"changes out of order": {func(r *Run) { slices.Reverse(r.Records[0].History.Changes) },
-			"m0 saw version 3 after version 1"},
+		"changes out of order": {func(r *Run) { slices.Reverse(r.Records[0].History.Changes) }, "m0 saw version 3 after version 1"},
 		"repeated change": {func(r *Run) {
 			history := &r.Records[1].History
 			history.Changes = append(history.Changes, history.Changes[0])
 		}, "m1 saw version 3 after version 3"},
 		"member never sees a change": {func(r *Run) { r.Records[1].History.Changes = nil }, "m1 never saw version 3"},
-		"snapshot lacks a member": {func(r *Run) { r.Records[2].History.Snapshot = r.Records[2].History.Snapshot[1:] },
-			"it lacks [{1 m0"},
-		"snapshot lacks its reader": {func(r *Run) { r.Records[2].History.Snapshot = r.Records[2].History.Snapshot[:2] },
-			"lacks it as member 3"},
+		"snapshot lacks a member":    {func(r *Run) { r.Records[2].History.Snapshot = r.Records[2].History.Snapshot[1:] }, "it lacks [{1 m0"},
+		"snapshot lacks its reader":  {func(r *Run) { r.Records[2].History.Snapshot = r.Records[2].History.Snapshot[:2] }, "lacks it as member 3"},
 		"retry joins twice": {func(r *Run) {
-			r.announceChange(4*second, protocol.RosterChange{
-				Version: 4, Kind: protocol.ChangeJoin, Member: protocol.Member{ID: 4, Identity: "m2"},
-			})
+			r.announceChange(4*second, protocol.RosterChange{Version: 4, Kind: protocol.ChangeJoin, Member: protocol.Member{ID: 4, Identity: "m2"}})
 		}, "became members 3 and 4"},
 		"order contradicts real time": {func(r *Run) {
 			r.Records[0].History.JoinRequestAt, r.Records[0].History.JoinAckAt = 1, 10*second
@@ -165,9 +141,7 @@ func TestRoster(t *testing.T) {
 		"no final read":     {func(r *Run) { r.FinalRosters = nil }, "no final read"},
 		"scenario leaves the store down": {func(r *Run) {
 			r.FinalRosters[0].Error = "deadline exceeded"
-			r.Faults = []Fault{
-				{At: 5 * second, RecoverAt: scenario.Forever, Target: "store:all", Nodes: []string{"a", "b", "c"}},
-			}
+			r.Faults = []Fault{{At: 5 * second, RecoverAt: scenario.Forever, Target: "store:all", Nodes: []string{"a", "b", "c"}}}
 		}, ""},
 	})
 }
@@ -188,11 +162,9 @@ func TestRosterWithManyConcurrentJoins(t *testing.T) {
 
 func TestDroppedCalls(t *testing.T) {
 	checkRuns(t, PromiseDroppedCalls, func() *Run { return newRosterRun(3) }, map[string]runTest{
-		"requested leave": {func(r *Run) { r.removeMember(1, protocol.LeaveRequested) }, ""},
-		"removal": {func(r *Run) { r.removeMember(1, protocol.LeaveRemoved) },
-			`member 2 with reason "removed"`},
-		"timeout on a usable link": {func(r *Run) { r.removeMember(1, protocol.LeaveTimeout) },
-			`member 2 with reason "timeout"`},
+		"requested leave":          {func(r *Run) { r.removeMember(1, protocol.LeaveRequested) }, ""},
+		"removal":                  {func(r *Run) { r.removeMember(1, protocol.LeaveRemoved) }, `member 2 with reason "removed"`},
+		"timeout on a usable link": {func(r *Run) { r.removeMember(1, protocol.LeaveTimeout) }, `member 2 with reason "timeout"`},
 		"timeout in an outage of the member's link": {func(r *Run) {
 			r.Plan.Participants[1].Up.Rate = scenario.RateSchedule{{Rate: bwe.Mbps}, {At: 10 * second}}
 			r.removeMember(1, protocol.LeaveTimeout)
@@ -200,12 +172,12 @@ func TestDroppedCalls(t *testing.T) {
 		"fatal error":          {func(r *Run) { r.Records[1].History.CloseError = "no-capacity: full" }, "no-capacity: full"},
 		"media stops for good": {func(r *Run) { r.Records[1].LastPacketAt = 20 * second }, "in the last 40.000s"},
 		"rejoin never completes": {func(r *Run) {
-			r.Records[1].Rejoins = []Rejoin{{At: 20 * second, EndAt: scenario.Forever}}
-			r.Records[1].Paths = []Path{{At: 4 * second}}
-		}, "rejoin at 20.000s never ended"},
+			r.Records[1].Rejoins = []Rejoin{{At: 20 * second}}
+			r.Records[1].Paths = []Path{{At: 4 * second}, {At: 21 * second}}
+		}, "rejoin at 20.000s never yielded"},
 		"rejoin completes": {func(r *Run) {
-			r.Records[1].Rejoins = []Rejoin{{At: 20 * second, EndAt: 21 * second}}
-			r.Records[1].Paths = []Path{{At: 4 * second}}
+			r.Records[1].Rejoins = []Rejoin{{At: 20 * second}}
+			r.Records[1].Paths = []Path{{At: 4 * second}, {At: 21 * second, SessionStartAt: 20 * second}}
 		}, ""},
 	})
 }

@@ -57,26 +57,11 @@ func GetStepValue(steps []Step, at time.Duration) int {
 func GetStepMean(steps []Step, span Span) float64 {
 	first := sort.Search(len(steps), func(i int) bool { return steps[i].At > span.Start })
 	total, end := 0.0, span.End
-	for index := sort.Search(len(steps), func(i int) bool { return steps[i].At >= span.End }) - 1; index >= max(0,
-		first-1); index-- {
+	for index := sort.Search(len(steps), func(i int) bool { return steps[i].At >= span.End }) - 1; index >= max(0, first-1); index-- {
 		start := max(span.Start, steps[index].At)
 		total, end = total+float64(steps[index].Value)*(end-start).Seconds(), start
 	}
 	return total / span.GetDuration().Seconds()
-}
-
-// FindStepSpans returns the times at which the value in force satisfies isSelected.
-func FindStepSpans(steps []Step, isSelected func(value int) bool) (spans Spans) {
-	for index, step := range steps {
-		span := Span{step.At, scenario.Forever}
-		if index+1 < len(steps) {
-			span.End = steps[index+1].At
-		}
-		if isSelected(step.Value) {
-			spans.Add(span)
-		}
-	}
-	return spans
 }
 
 func appendStep(steps []Step, at time.Duration, value int) []Step {
@@ -132,8 +117,7 @@ func (h *DelayHistogram) GetQuantile(quantile float64) (delay time.Duration, has
 		total += float64(count)
 	}
 	for index, count := range h {
-		cumulative += float64(count)
-		if count == 0 || cumulative < quantile*total {
+		if cumulative += float64(count); count == 0 || cumulative < quantile*total {
 			continue
 		}
 		if index < fineBinCount {

@@ -26,10 +26,7 @@ func TestSpansMatchBitSets(t *testing.T) {
 			name     string
 			spans    Spans
 			expected uint64
-		}{
-			{"Unite", a.Unite(b), aBits | bBits}, {"Intersect", a.Intersect(b), aBits & bBits},
-			{"Subtract", a.Subtract(b), aBits &^ bBits},
-		} {
+		}{{"Unite", a.Unite(b), aBits | bBits}, {"Intersect", a.Intersect(b), aBits & bBits}, {"Subtract", a.Subtract(b), aBits &^ bBits}} {
 			for at := range time.Duration(64) {
 				if result.spans.Contains(at) != (result.expected>>at&1 == 1) {
 					t.Fatalf("%v.%s(%v) = %v is wrong at %d", a, result.name, b, result.spans, at)
@@ -59,8 +56,7 @@ func TestArrivalsResolveALateFaultToTheFrame(t *testing.T) {
 	for at := second; at < 20*second; at += 20 * millisecond {
 		arrivals.add(at, at+at/100, []scenario.Fault{{At: 10 * second}})
 	}
-	if actual := arrivals.FindFirstAfter(10190 * millisecond); actual.CaptureAt != 10200*millisecond ||
-		actual.At != 10302*millisecond {
+	if actual := arrivals.FindFirstAfter(10190 * millisecond); actual.CaptureAt != 10200*millisecond || actual.At != 10302*millisecond {
 		t.Errorf("expected capture 10.2s and arrival 10.302s, actual %+v", actual)
 	}
 	if len(arrivals.Marks) > 20 {

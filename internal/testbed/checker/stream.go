@@ -9,7 +9,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/testbed/testmedia"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 )
 
 // videoStream checks promise 2 on the packets of one video SSRC.
@@ -68,9 +68,9 @@ type frameAssembly struct {
 	isOpen, hasTag bool
 	timestamp      uint32
 	descriptor     descriptor
-	prefix         [testmedia.MinVideoFrameSize]byte
+	prefix         [truth.MinVideoFrameSize]byte
 	size           int
-	tag            testmedia.VideoTag
+	tag            truth.VideoTag
 }
 
 type videoContext struct {
@@ -91,7 +91,7 @@ func (s *videoStream) handlePacket(packet *rtp.Packet, context videoContext) Tra
 		traffic = TrafficFEC
 	}
 
-	isInOrder, err := s.checkSequence(packet.SequenceNumber, context)
+	isInOrder, err := s.checkSequence(packet.SequenceNumber, context.node)
 	switch {
 	case err != nil || !isInOrder:
 	case traffic == TrafficVideo:
@@ -108,8 +108,7 @@ func (s *videoStream) handlePacket(packet *rtp.Packet, context videoContext) Tra
 	return traffic
 }
 
-func (s *videoStream) checkSequence(sequence uint16, context videoContext) (isInOrder bool, err error) {
-	node := context.node
+func (s *videoStream) checkSequence(sequence uint16, node *nodeTraffic) (isInOrder bool, err error) {
 	missingCount, wasLossReported := int16(sequence-s.nextSequence), node.gapCount != s.nodeGapCount
 	if s.hasPacket && missingCount < 0 {
 		return false, nil
@@ -153,8 +152,7 @@ func (s *videoStream) handleMedia(packet *rtp.Packet, payloadType uint8, payload
 	copy(frame.prefix[min(frame.size, len(frame.prefix)):], data)
 	frame.size += len(data)
 	if !frame.hasTag && (frame.size >= len(frame.prefix) || descriptor.isLast) {
-		frame.tag, frame.hasTag = testmedia.ParseVideoTag(frame.prefix[:min(frame.size, len(frame.prefix))])
-		if !frame.hasTag {
+		if frame.tag, frame.hasTag = truth.ParseVideoTag(frame.prefix[:min(frame.size, len(frame.prefix))]); !frame.hasTag {
 			return errors.New("the frame does not start with a valid tag")
 		}
 		if err := s.startFrame(); err != nil {
@@ -196,8 +194,7 @@ func (s *videoStream) startFrame() error {
 // checkOrder verifies that each picture has a later timestamp and picture ID than the one before.
 func (s *videoStream) checkOrder() error {
 	frame := &s.frame
-	pictureStep, timestampStep := (frame.descriptor.pictureID-s.pictureID)&pictureIDMask,
-		int32(frame.timestamp-s.timestamp)
+	pictureStep, timestampStep := (frame.descriptor.pictureID-s.pictureID)&pictureIDMask, int32(frame.timestamp-s.timestamp)
 	switch {
 	case s.headers == nil, frame.tag.HasInterLayerReference && pictureStep == 0 && timestampStep == 0:
 		return nil
@@ -224,11 +221,10 @@ func (s *videoStream) endFrame(isPictureEnd bool, context videoContext) error {
 	if !isPictureEnd || tile == nil {
 		return nil
 	}
-	s.topLayer = cmp.Or(s.topLayer, tag.Layer+1)
-	if s.topLayer != tag.Layer+1 {
+	if s.topLayer = cmp.Or(s.topLayer, tag.Layer+1); s.topLayer != tag.Layer+1 {
 		return fmt.Errorf("%s: %w", describeFrame(*tag), errNoKeyframe)
 	}
-	if tag.IsKeyframe && tag.Layer != testmedia.FallbackLayer {
+	if tag.IsKeyframe {
 		tile.Keyframes = append(tile.Keyframes, tag.CaptureAt)
 	}
 	if recorder.canBeOnTime(context.at-tag.CaptureAt, GetDeadline(tag.Source)) {

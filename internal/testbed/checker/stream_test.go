@@ -7,7 +7,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/testbed/testmedia"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -15,26 +15,23 @@ import (
 // testSlot forwards frames into one video slot, with correct headers unless a test changes its fields.
 type testSlot struct {
 	*testNode
-	slot, sender, layer int
-	pictureID           uint16
-	baseIndex           uint8
-	timestamp           uint32
-	usesRED             bool
+	sender, layer int
+	pictureID     uint16
+	baseIndex     uint8
+	timestamp     uint32
+	usesRED       bool
 	// The following apply to the next frame only.
-	flipsSyncBit, omitsLastPacket, omitsLastByte, isLostBeforeLink, isFirstPacketLost bool
+	flipsSyncBit, omitsLastPacket, omitsLastByte, isLostBeforeLink, isBlocked bool
 }
 
 func newTestSlot(t testing.TB) *testSlot {
-	return &testSlot{
-		testNode: newTestNode(t, secure.ProfileAESGCM), sender: 1, pictureID: pictureIDMask - 3, baseIndex: 254,
-		timestamp: 1<<32 - 7000,
-	}
+	return &testSlot{testNode: newTestNode(t, secure.ProfileAESGCM), sender: 1, pictureID: pictureIDMask - 3, baseIndex: 254, timestamp: 1<<32 - 7000}
 }
 
 // buildTag describes a frame of Chromium's VP8 pattern. Every 16th is a keyframe.
-func buildTag(sender, layer int, number uint32) testmedia.VideoTag {
+func buildTag(sender, layer int, number uint32) truth.VideoTag {
 	position := number % 8
-	tag := testmedia.VideoTag{
+	tag := truth.VideoTag{
 		Sender: sender, Source: protocol.SourceCamera, Layer: layer, Number: number, IsKeyframe: number%16 == 0, Size: 100,
 		TemporalLayer: []int{0, 2, 1, 2}[position%4], CaptureAt: time.Duration(number+1) * 33 * millisecond,
 	}
@@ -44,7 +41,7 @@ func buildTag(sender, layer int, number uint32) testmedia.VideoTag {
 	return tag
 }
 
-func buildFrame(tag testmedia.VideoTag) []byte {
+func buildFrame(tag truth.VideoTag) []byte {
 	frame := make([]byte, tag.Size)
 	tag.Write(frame)
 	return frame
@@ -75,7 +72,7 @@ func (s *testSlot) forward(numbers ...uint32) {
 				s.sendPayload(profile.PayloadTypeVP8, append(descriptor, data...), index == 2)
 			}
 		}
-		s.flipsSyncBit, s.omitsLastPacket, s.omitsLastByte, s.isLostBeforeLink = false, false, false, false
+		s.flipsSyncBit, s.omitsLastPacket, s.omitsLastByte, s.isLostBeforeLink, s.isBlocked = false, false, false, false, false
 	}
 }
 
@@ -83,12 +80,12 @@ func (s *testSlot) sendPayload(payloadType uint8, payload []byte, hasMarker bool
 	if s.usesRED {
 		payloadType, payload = profile.PayloadTypeVideoRED, append([]byte{payloadType}, payload...)
 	}
-	packet := s.encryptRTP(rtp.Header{SSRC: testEpoch.GetVideoSSRC(s.slot), PayloadType: payloadType,
-		Timestamp: s.timestamp, Marker: hasMarker}, payload)
-	if !s.isLostBeforeLink && !s.isFirstPacketLost {
+	packet := s.encryptRTP(rtp.Header{SSRC: testEpoch.GetVideoSSRC(0), PayloadType: payloadType, Timestamp: s.timestamp, Marker: hasMarker}, payload)
+	if s.isBlocked {
+		s.recorder.HandleBlockedDatagram(packet)
+	} else if !s.isLostBeforeLink {
 		s.send(packet)
 	}
-	s.isFirstPacketLost = false
 }
 
 // forwardVP9 sends one spatial layer of the current picture, whose true reference is offset frames back.
@@ -117,11 +114,8 @@ func TestDecodability(t *testing.T) {
 		run      func(s *testSlot)
 		expected string
 	}{
-		"every frame across counter wraps": {func(s *testSlot) {
-			s.forward(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
-		}, ""},
-		"temporal layers dropped and resumed at sync frames": {func(s *testSlot) { s.forward(0, 4, 8, 9, 10, 11, 12, 14) },
-			""},
+		"every frame across counter wraps":                   {func(s *testSlot) { s.forward(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12) }, ""},
+		"temporal layers dropped and resumed at sync frames": {func(s *testSlot) { s.forward(0, 4, 8, 9, 10, 11, 12, 14) }, ""},
 		"layer and sender switch at keyframes": {func(s *testSlot) {
 			s.forward(0, 1)
 			s.layer = 2
@@ -148,30 +142,11 @@ func TestDecodability(t *testing.T) {
 			s.transportSequence = 1
 			s.forward(1)
 		}, "keyframe"},
-		"loss of a new owner's first keyframe before the link": {func(s *testSlot) {
+		"a fault drops a new owner's first keyframe": {func(s *testSlot) {
 			s.recorder.tap.nodes = []*nodeTraffic{{}}
-			s.isLostBeforeLink = true
+			s.isBlocked = true
 			s.forward(0, 1, 2, 3, 4, 5)
 		}, ""},
-		"loss of a new owner's first packet before the link": {func(s *testSlot) {
-			s.recorder.tap.nodes = []*nodeTraffic{{}}
-			s.isFirstPacketLost = true
-			s.forward(0, 1, 2, 3, 4, 5)
-		}, ""},
-		"a new owner never sends its first packet": {func(s *testSlot) {
-			s.recorder.tap.nodes = []*nodeTraffic{{}}
-			s.transportSequence, s.isFirstPacketLost = profile.TransportSequenceAlignment, true
-			s.forward(0)
-		}, "sequence 2: the packet does not continue the frame"},
-		"a skipped frame after the loss of a new owner's first packet": {func(s *testSlot) {
-			s.recorder.tap.nodes = []*nodeTraffic{{}}
-			s.isFirstPacketLost = true
-			s.forward(0, 4, 12)
-		}, "frame 8, was skipped"},
-		"a new owner's first frame is not a keyframe": {func(s *testSlot) {
-			s.recorder.tap.nodes = []*nodeTraffic{{}}
-			s.forward(4)
-		}, "without a keyframe"},
 		"loss before the link": {func(s *testSlot) {
 			s.forward(0, 1, 2, 3)
 			s.isLostBeforeLink = true
@@ -188,11 +163,10 @@ func TestDecodability(t *testing.T) {
 			s.sender = 2
 			s.forward(4)
 		}, "without a keyframe"},
-		"skipped base frame":                   {func(s *testSlot) { s.forward(0, 8) }, "frame 4, was skipped"},
-		"temporal step up between sync frames": {func(s *testSlot) { s.forward(0, 4, 6) }, "frame 2, was skipped"},
-		"repeated frame":                       {func(s *testSlot) { s.forward(0, 4, 4) }, "repeats or precedes"},
-		"headers need an absent temporal layer": {func(s *testSlot) { s.forward(0, 2, 3) },
-			"temporal layer 2 that was not forwarded"},
+		"skipped base frame":                     {func(s *testSlot) { s.forward(0, 8) }, "frame 4, was skipped"},
+		"temporal step up between sync frames":   {func(s *testSlot) { s.forward(0, 4, 6) }, "frame 2, was skipped"},
+		"repeated frame":                         {func(s *testSlot) { s.forward(0, 4, 4) }, "repeats or precedes"},
+		"headers need an absent temporal layer":  {func(s *testSlot) { s.forward(0, 2, 3) }, "temporal layer 2 that was not forwarded"},
 		"media of a participant in another room": {func(s *testSlot) { s.sender = 9; s.forward(0) }, "not another member"},
 		"reference to an abandoned frame": {func(s *testSlot) {
 			s.forward(0)
@@ -227,8 +201,7 @@ func TestDecodability(t *testing.T) {
 			s.forwardVP9(1, 2, 2, 2, true)
 			s.forwardVP9(1, 4, 4, 4, true)
 		}, ""},
-		"VP9 key picture without its lower layer": {func(s *testSlot) { s.forwardVP9(1, 0, 0, 0, true) },
-			"reference in layer 0"},
+		"VP9 key picture without its lower layer": {func(s *testSlot) { s.forwardVP9(1, 0, 0, 0, true) }, "reference in layer 0"},
 		"VP9 step down without a keyframe": {func(s *testSlot) {
 			startVP9(s)
 			s.forwardVP9(0, 4, 4, 4, true)

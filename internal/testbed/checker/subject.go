@@ -49,29 +49,26 @@ type Subject struct {
 	Sending Span
 	// SlowDown and SlowUp hold the times at which a link direction is under MinMeasuredRate.
 	SlowDown, SlowUp Spans
-	// RoomMembers lists the room's recorded participants, this one included.
-	RoomMembers []*Subject
-	Tiles       []*TileView
+	// Roommates lists the room's recorded participants, this one included.
+	Roommates []*Subject
+	Tiles     []*TileView
 
 	// connected is the part of Measured since its first media session, outside which it has no media to resume.
 	connected Span
-	// clockStops holds the times at which its link stops the clock of promise 3.
-	clockStops Spans
+	// excused holds the times at which its link stops the clock of promise 3.
+	excused Spans
 }
 
 func newSubject(member *scenario.Participant, record *Record) *Subject {
-	subject := &Subject{
-		Participant: member, Record: record, Sending: Span{0, record.EndAt}, SlowDown: findSlowSpans(member.Down.Rate),
-		SlowUp: findSlowSpans(member.Up.Rate),
-	}
+	subject := &Subject{Participant: member, Record: record, Sending: Span{0, record.EndAt}, SlowDown: findSlowSpans(member.Down.Rate), SlowUp: findSlowSpans(member.Up.Rate)}
 	if subject.IsAdmitted() {
 		subject.Measured = Span{record.History.AdmissionRequestAt + JoinGracePeriod, record.EndAt}
 	}
 	if len(record.Paths) > 0 {
 		subject.connected = subject.Measured.Intersect(Span{record.Paths[0].At, scenario.Forever})
 	}
-	subject.clockStops = subject.SlowDown.Unite(subject.SlowUp).
-		Unite(FindHalvings(member.Down.Rate, halvingStopLength)).Unite(FindHalvings(member.Up.Rate, halvingStopLength))
+	subject.excused = subject.SlowDown.Unite(subject.SlowUp).
+		Unite(FindHalvings(member.Down.Rate, halvingExcuse)).Unite(FindHalvings(member.Up.Rate, halvingExcuse))
 	return subject
 }
 
@@ -89,7 +86,7 @@ func (s *Subject) GetOwedTiles(at time.Duration) int {
 // getOthersSpeech returns when any other connected member spoke.
 func (s *Subject) getOthersSpeech(window Span) Spans {
 	var speech Spans
-	for _, sender := range s.RoomMembers {
+	for _, sender := range s.Roommates {
 		if sender != s {
 			speech = speech.Unite(sender.Record.Spoken.Clip(sender.connected.Intersect(window)))
 		}
@@ -97,9 +94,9 @@ func (s *Subject) getOthersSpeech(window Span) Spans {
 	return speech
 }
 
-// SplitWindow divides window at each instant where a link rate, the number of
+// Partition divides window at each instant where a link rate, the number of
 // owed tiles or a tile's subscription or pause changes, and at the edges of extra.
-func (s *Subject) SplitWindow(window Span, extra ...Spans) []Span {
+func (s *Subject) Partition(window Span, extra ...Spans) []Span {
 	instants := []time.Duration{window.Start, window.End}
 	addInstants := func(candidates ...time.Duration) {
 		for _, at := range candidates {
@@ -149,7 +146,16 @@ type TileView struct {
 
 func newTileView(tile *Tile, sender *Subject) *TileView {
 	view := &TileView{Tile: tile, Sender: sender}
-	view.Subscribed = FindStepSpans(tile.Heights, func(height int) bool { return height > 0 })
+	for index, step := range tile.Heights {
+		if step.Value == 0 {
+			continue
+		}
+		span := Span{step.At, scenario.Forever}
+		if index+1 < len(tile.Heights) {
+			span.End = tile.Heights[index+1].At
+		}
+		view.Subscribed.Add(span)
+	}
 	for _, pause := range tile.Pauses {
 		view.Paused.Add(pause.Span)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/testbed/testmedia"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -21,14 +21,17 @@ const maxEarlyPackets = 1024
 // downlinkTap inspects the packets that enter a participant's downlink. It
 // parses them with pion, so that a defect in the servers' parsers cannot hide itself.
 type downlinkTap struct {
-	recorder *Recorder
-	cipher   secure.Cipher
-	keys     secure.Keys
+	sessionStartAt time.Duration
+	recorder       *Recorder
+	cipher         secure.Cipher
+	keys           secure.Keys
 	// earlyPackets entered the link after the node finished the handshake, and before the client did.
 	earlyPackets        []linkPacket
 	hasSession, hasPath bool
 	nodes               []*nodeTraffic
 	transits            transitTable
+	// blockedSSRCs are those of which a fault has dropped an RTP packet in this session.
+	blockedSSRCs []uint32
 
 	packet  rtp.Packet
 	scratch []byte
@@ -53,6 +56,16 @@ func (r *Recorder) HandleLinkEntry(source netip.AddrPort, payload []byte, ipSize
 	r.tap.handlePacket(linkPacket{r.getElapsed(), source, payload, ipSize})
 }
 
+// HandleBlockedDatagram takes each datagram that a fault drops between its node and the link.
+func (r *Recorder) HandleBlockedDatagram(payload []byte) {
+	if secure.ClassifyPacket(payload) != secure.PacketRTP {
+		return
+	}
+	if ssrc := binary.BigEndian.Uint32(payload[8:]); !slices.Contains(r.tap.blockedSSRCs, ssrc) {
+		r.tap.blockedSSRCs = append(r.tap.blockedSSRCs, ssrc)
+	}
+}
+
 // HandleLinkExit takes each datagram that the downlink delivers.
 func (r *Recorder) HandleLinkExit(payload []byte) {
 	if enteredAt, isFound := r.tap.transits.find(payload); isFound {
@@ -64,6 +77,7 @@ func (r *Recorder) HandleLinkExit(payload []byte) {
 func (t *downlinkTap) startSession() {
 	t.closeSession()
 	t.cipher, t.earlyPackets, t.hasSession, t.hasPath = nil, nil, true, false
+	t.sessionStartAt, t.blockedSSRCs = t.recorder.getElapsed(), nil
 }
 
 func (t *downlinkTap) closeSession() {
@@ -74,22 +88,14 @@ func (t *downlinkTap) closeSession() {
 }
 
 func (t *downlinkTap) handleKeys(keys secure.Keys) {
-	cipher, err := t.recorder.config.Crypto.NewCipher(secure.CipherConfig{
-		Keys: keys, Role: secure.RoleClient, AcceptsReplays: true,
-	})
+	cipher, err := t.recorder.config.Crypto.NewCipher(secure.CipherConfig{Keys: keys, Role: secure.RoleClient, AcceptsReplays: true})
 	if err != nil {
-		t.recorder.addViolation(PromiseDecodability, t.recorder.getElapsed(),
-			"the session's packets cannot be decrypted: %v", err)
+		t.recorder.addViolation(PromiseDecodability, t.recorder.getElapsed(), "the session's packets cannot be decrypted: %v", err)
 		return
 	}
-	hadKeys := t.keys.Material != nil
 	t.cipher, t.keys = cipher, keys
 	for _, packet := range t.earlyPackets {
 		t.handlePacket(packet)
-	}
-	// A participant that has never had keys has no media that a fault could interrupt.
-	if paths := t.recorder.record.Paths; !hadKeys && len(paths) == 1 {
-		paths[0].At = t.recorder.getElapsed()
 	}
 	t.earlyPackets = nil
 }
@@ -141,8 +147,7 @@ func (t *downlinkTap) handleRTCP(packet *linkPacket) {
 
 	var header rtcp.Header
 	for ; header.Unmarshal(plaintext) == nil; plaintext = plaintext[min(len(plaintext), 4*(int(header.Length)+1)):] {
-		if header.Type == rtcp.TypePayloadSpecificFeedback &&
-			(header.Count == rtcp.FormatPLI || header.Count == rtcp.FormatFIR) {
+		if header.Type == rtcp.TypePayloadSpecificFeedback && (header.Count == rtcp.FormatPLI || header.Count == rtcp.FormatFIR) {
 			t.recorder.record.KeyframeRequests = append(t.recorder.record.KeyframeRequests, packet.at)
 		}
 	}
@@ -177,6 +182,10 @@ func (t *downlinkTap) handleRTP(packet *linkPacket) TrafficKind {
 		t.handleAudio(packet.at)
 		return TrafficAudio
 	case kind == profile.StreamVideo && !isRepeat:
+		if !stream.video.hasPacket {
+			// A new owner's first transport-wide sequence number is unknown, so no gap shows this loss.
+			stream.video.isResynchronizing = slices.Contains(t.blockedSSRCs, ssrc)
+		}
 		return stream.video.handlePacket(&t.packet, videoContext{t.recorder, node, slot, packet.at})
 	case len(t.packet.Payload) == 0:
 		return TrafficPadding
@@ -191,8 +200,7 @@ func (t *downlinkTap) handleAudio(at time.Duration) {
 	if t.packet.PayloadType == profile.PayloadTypeAudioRED {
 		_, frame = findPrimaryBlock(frame)
 	}
-	if tag, isSpoken := testmedia.ParseAudioTag(frame); isSpoken &&
-		t.recorder.canBeOnTime(at-tag.CaptureAt, MediaDeadline) && t.recorder.checkSender(tag.Sender) {
+	if tag, isSpoken := truth.ParseAudioTag(frame); isSpoken && t.recorder.canBeOnTime(at-tag.CaptureAt, MediaDeadline) && t.recorder.checkSender(tag.Sender) {
 		t.recorder.getVoice(tag.Sender).Forwarded.Add(getAudioSpan(tag.CaptureAt))
 	}
 }
@@ -238,10 +246,10 @@ func (t *downlinkTap) getNode(packet *linkPacket, ssrc uint32) *nodeTraffic {
 			return node
 		}
 	}
-	node := &nodeTraffic{epoch: epoch, address: packet.source}
+	node := &nodeTraffic{epoch: epoch, address: packet.source, isFirst: len(t.nodes) == 0, nextSequence: 1}
 	node.window = bitrateWindow{recorder: t.recorder, node: node}
 	if !t.hasPath || epoch > record.Paths[len(record.Paths)-1].Epoch {
-		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt}), true
+		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt, t.sessionStartAt}), true
 		for _, other := range t.nodes {
 			other.isCurrent = false
 		}

@@ -17,17 +17,6 @@ func TestPacketsBeforeTheClientHasKeysAreChecked(t *testing.T) {
 	expectViolation(t, &slot.recorder.Finish().Findings, PromiseDecodability, "frame 4, was skipped")
 }
 
-func TestFirstPathStartsWhenTheClientHasKeys(t *testing.T) {
-	slot := &testSlot{testNode: newHandshakingNode(t, secure.ProfileAESGCM), sender: 1}
-	slot.forward(0)
-	slot.loop.RunFor(second)
-	expected := slot.recorder.getElapsed()
-	slot.finishHandshake()
-	if actual := slot.recorder.Finish().Paths[0].At; actual != expected {
-		t.Errorf("start of the first path: expected %s, actual %s", expected, actual)
-	}
-}
-
 func TestNonceReuse(t *testing.T) {
 	audio := rtp.Header{SSRC: testEpoch.GetAudioSSRC(0), PayloadType: profile.PayloadTypeOpus}
 	sendPLI := func(node *testNode, mediaSSRC uint32) {
@@ -105,8 +94,7 @@ func FuzzTap(f *testing.F) {
 		payload = payload[:min(len(payload), 1200)]
 		node := newTestNode(t, secure.ProfileAESGCM)
 		for range 2 {
-			node.send(node.encryptRTP(rtp.Header{SSRC: testEpoch.GetRTCPSSRC() + uint32(ssrcOffset),
-				PayloadType: payloadType & 0x7f, Marker: true}, payload))
+			node.send(node.encryptRTP(rtp.Header{SSRC: testEpoch.GetRTCPSSRC() + uint32(ssrcOffset), PayloadType: payloadType & 0x7f, Marker: true}, payload))
 			node.send(payload)
 			node.recorder.HandleLinkExit(payload)
 			node.recorder.HandleUplinkEntry(payload, 0)

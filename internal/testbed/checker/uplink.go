@@ -47,8 +47,7 @@ func (r *Recorder) HandleUplinkEntry(payload []byte, estimate bwe.Bitrate) {
 		}
 		// Padding repeats the timestamp of the last frame, so only a frame's first packet counts.
 		if step := int32(timestamp - stream.timestamp); step > 0 {
-			stream.timestamp, stream.captureAt = timestamp,
-				min(now, stream.captureAt+time.Duration(step)*time.Second/profile.VideoClockRate)
+			stream.timestamp, stream.captureAt = timestamp, min(now, stream.captureAt+time.Duration(step)*time.Second/profile.VideoClockRate)
 			raiseMillis(&sample.PacerDelayMillis, now-stream.captureAt)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
-	"github.com/curvato/steadycall/internal/testbed/testmedia"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 )
 
 func parseVP8Descriptor(payload []byte, hasMarker bool) (descriptor, []byte, error) {
@@ -15,10 +15,8 @@ func parseVP8Descriptor(payload []byte, hasMarker bool) (descriptor, []byte, err
 	if err != nil {
 		return descriptor{}, nil, fmt.Errorf("malformed VP8 payload descriptor: %w", err)
 	}
-	if packet.I == 0 || packet.L == 0 || packet.T == 0 || packet.TID >= testmedia.TemporalLayerCount {
-		return descriptor{}, nil, errors.New(
-			"the VP8 payload descriptor lacks a picture ID, TL0PICIDX or valid temporal layer",
-		)
+	if packet.I == 0 || packet.L == 0 || packet.T == 0 || packet.TID >= truth.TemporalLayerCount {
+		return descriptor{}, nil, errors.New("the VP8 payload descriptor lacks a picture ID, TL0PICIDX or valid temporal layer")
 	}
 	return descriptor{
 		isFirst: packet.S == 1 && packet.PID == 0, isLast: hasMarker, pictureID: packet.PictureID,
@@ -37,7 +35,7 @@ type vp8Headers struct {
 	frameCount int
 	// lastHole is the number of the latest frame that follows a missing or incomplete picture.
 	lastHole int
-	latest   [testmedia.TemporalLayerCount]headerFrame
+	latest   [truth.TemporalLayerCount]headerFrame
 }
 
 type headerFrame struct {
@@ -51,15 +49,13 @@ type headerFrame struct {
 
 func (h *vp8Headers) admitFrame(frame *frameAssembly) error {
 	current, previous := frame.descriptor, h.previous
-	pictureStep, baseStep := (current.pictureID-previous.pictureID)&pictureIDMask,
-		int8(current.baseIndex-previous.baseIndex)
+	pictureStep, baseStep := (current.pictureID-previous.pictureID)&pictureIDMask, int8(current.baseIndex-previous.baseIndex)
 	isBaseStepValid := baseStep == 0
 	if current.temporalLayer == 0 {
 		isBaseStepValid = baseStep == 1 || baseStep > 1 && frame.tag.IsKeyframe
 	}
 	if h.frameCount > 0 && !isBaseStepValid {
-		return fmt.Errorf("TL0PICIDX %d in temporal layer %d does not follow %d",
-			current.baseIndex, current.temporalLayer, previous.baseIndex)
+		return fmt.Errorf("TL0PICIDX %d in temporal layer %d does not follow %d", current.baseIndex, current.temporalLayer, previous.baseIndex)
 	}
 	if pictureStep != 1 || h.isIncomplete {
 		h.lastHole = h.frameCount + 1
@@ -107,9 +103,7 @@ func (h *vp8Headers) checkReferences(frame *frameAssembly) error {
 func (h *vp8Headers) appendFrame(frame *frameAssembly) {
 	h.frameCount++
 	h.previous, h.isIncomplete = frame.descriptor, true
-	h.latest[frame.descriptor.temporalLayer] = headerFrame{
-		isPresent: true, position: h.frameCount, number: frame.tag.Number,
-	}
+	h.latest[frame.descriptor.temporalLayer] = headerFrame{isPresent: true, position: h.frameCount, number: frame.tag.Number}
 }
 
 func (h *vp8Headers) completeFrame(frame *frameAssembly) {

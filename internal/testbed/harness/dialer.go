@@ -1,9 +1,6 @@
 package harness
 
 import (
-	"time"
-
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/protocol"
@@ -16,21 +13,16 @@ const handshakeRoundTrips = 2
 type dialer struct {
 	raw      sdk.Dialer
 	down, up *netem.Link
-	loop     *eventloop.Loop
-	// uplinkTransit is the delay that up omits because raw adds it. A handshake's messages do not pass through raw.
-	uplinkTransit time.Duration
 	// addressGeneration counts address changes. A connection of an earlier one carries nothing.
 	addressGeneration int
 }
 
 func (d *dialer) disconnectSilently() { d.addressGeneration++ }
 
-func (d *dialer) Dial(attempt uint32, earlyJoin *protocol.ClientMessage, handler sdk.ConnectionHandler) sdk.Connection {
-	c := &connection{
-		dialer: d, handler: handler, addressGeneration: d.addressGeneration, down: d.down.NewStream(), up: d.up.NewStream(),
-	}
-	c.sendOn(c.up, func() { c.raw = d.raw.Dial(attempt, nil, c) })
-	c.runHandshake(handshakeRoundTrips, earlyJoin)
+func (d *dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
+	c := &connection{dialer: d, handler: handler, addressGeneration: d.addressGeneration, down: d.down.NewStream(), up: d.up.NewStream()}
+	c.sendOn(c.up, func() { c.raw = d.raw.Dial(attempt, c) })
+	c.runHandshake(handshakeRoundTrips)
 	return c
 }
 
@@ -52,16 +44,9 @@ func (c *connection) sendOn(stream *netem.Stream, deliver func()) {
 	})
 }
 
-// runHandshake delivers earlyJoin, unless it is nil, with the last request.
-func (c *connection) runHandshake(roundTrips int, earlyJoin *protocol.ClientMessage) {
+func (c *connection) runHandshake(roundTrips int) {
 	if roundTrips > 0 {
-		sendReply := func() { c.sendOn(c.down, func() { c.runHandshake(roundTrips-1, earlyJoin) }) }
-		c.sendOn(c.up, func() {
-			if roundTrips == 1 && earlyJoin != nil && !c.isClosed {
-				c.raw.Send(earlyJoin)
-			}
-			c.dialer.loop.RunAfter(c.dialer.uplinkTransit, sendReply)
-		})
+		c.sendOn(c.up, func() { c.sendOn(c.down, func() { c.runHandshake(roundTrips - 1) }) })
 		return
 	}
 	c.isOpen = true

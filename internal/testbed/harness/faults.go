@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -18,9 +18,9 @@ type Cluster interface {
 	ListProcesses() []Process
 	// ApplyFault starts a fault on a process that has none. It never receives
 	// scenario.ActionThrottle, which the FaultInjector makes of pauses.
-	ApplyFault(name string, fault scenario.Fault) error
+	ApplyFault(name string, action scenario.Action) error
 	// UndoFault ends the fault: it restarts, resumes or reconnects the process.
-	UndoFault(name string, fault scenario.Fault) error
+	UndoFault(name string, action scenario.Action) error
 }
 
 // FaultConfig configures a FaultInjector.
@@ -46,7 +46,7 @@ type FaultInjector struct {
 }
 
 type activeFault struct {
-	scenario.Fault
+	action scenario.Action
 	// isApplied is false while a throttled process runs.
 	isApplied     bool
 	throttleTimer *eventloop.Timer
@@ -55,8 +55,7 @@ type activeFault struct {
 // StartFaults schedules the faults of config.Plan.
 func StartFaults(config FaultConfig) *FaultInjector {
 	injector := &FaultInjector{
-		config: config, random: config.Plan.Scenario.NewRandom(scenario.StreamFaultTargets, 0),
-		active: map[string]*activeFault{},
+		config: config, random: config.Plan.Scenario.NewRandom(scenario.StreamFaultTargets, 0), active: map[string]*activeFault{},
 	}
 	for _, fault := range config.Plan.Faults {
 		config.Loop.NewTimer(func() {
@@ -74,13 +73,13 @@ func (i *FaultInjector) injectFault(fault scenario.Fault) {
 	isGroup := fault.Target == scenario.TargetAllStores || fault.Target == scenario.TargetRandomZone
 	candidates := slices.DeleteFunc(i.config.Cluster.ListProcesses(), func(process Process) bool {
 		active := i.active[process.Name]
-		return active != nil && (!isGroup || active.Action.EndsProcess())
+		return active != nil && (!isGroup || active.action.EndsProcess())
 	})
 	record := checker.Fault{Action: string(fault.Action), Target: string(fault.Target), RecoverAt: scenario.Forever}
 	var started []*activeFault
 	for _, process := range selectTargets(candidates, fault, i.random) {
 		i.endFault(process.Name, i.active[process.Name])
-		started = append(started, i.startFault(process.Name, fault))
+		started = append(started, i.startFault(process.Name, fault.Action))
 		record.Nodes = append(record.Nodes, process.Name)
 		record.MediaAddresses = append(record.MediaAddresses, process.MediaAddresses...)
 	}
@@ -98,11 +97,11 @@ func (i *FaultInjector) injectFault(fault scenario.Fault) {
 	}).SetAt(i.config.Start.Add(fault.At + fault.RecoverAfter))
 }
 
-func (i *FaultInjector) startFault(name string, fault scenario.Fault) *activeFault {
-	active := &activeFault{Fault: fault}
+func (i *FaultInjector) startFault(name string, action scenario.Action) *activeFault {
+	active := &activeFault{action: action}
 	i.active[name] = active
-	if fault.Action == scenario.ActionThrottle {
-		active.Action = scenario.ActionPause
+	if action == scenario.ActionThrottle {
+		active.action = scenario.ActionPause
 		active.throttleTimer = i.config.Loop.NewTimer(func() { i.toggleFault(name, active) })
 	}
 	i.toggleFault(name, active)
@@ -129,8 +128,8 @@ func (i *FaultInjector) toggleFault(name string, active *activeFault) {
 		change, verb, phaseLength = i.config.Cluster.UndoFault, "undo", scenario.ThrottleRunTime
 	}
 	active.isApplied = !active.isApplied
-	if err := change(name, active.Fault); err != nil {
-		i.err = cmp.Or(i.err, fmt.Errorf("%s fault %s on %s: %w", verb, active.Action, name, err))
+	if err := change(name, active.action); err != nil {
+		i.err = cmp.Or(i.err, fmt.Errorf("%s fault %s on %s: %w", verb, active.action, name, err))
 	}
 	if active.throttleTimer != nil {
 		active.throttleTimer.SetAfter(phaseLength)

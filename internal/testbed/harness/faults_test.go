@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -20,8 +20,7 @@ type recordingCluster struct {
 
 func (c *recordingCluster) ListProcesses() []Process {
 	return []Process{
-		{Name: "sfu-0", Role: RoleSFU, Zone: "a", ClusterAddress: "0",
-			OwnedRooms: []control.RoomStatus{{ParticipantCount: 7}}},
+		{Name: "sfu-0", Role: RoleSFU, Zone: "a", ClusterAddress: "0", OwnedRooms: []control.RoomStatus{{ParticipantCount: 7}}},
 		{Name: "sfu-1", Role: RoleSFU, Zone: "a", ClusterAddress: "1", OwnedRooms: []control.RoomStatus{
 			{ParticipantCount: 2, StandbyAddress: "0"}, {ParticipantCount: 6, StandbyAddress: "2"},
 		}},
@@ -33,13 +32,13 @@ func (c *recordingCluster) ListProcesses() []Process {
 	}
 }
 
-func (c *recordingCluster) ApplyFault(name string, fault scenario.Fault) error {
-	c.calls = append(c.calls, fmt.Sprintf("%05dms +%s %s", time.Duration(c.loop.Now()).Milliseconds(), fault.Action, name))
+func (c *recordingCluster) ApplyFault(name string, action scenario.Action) error {
+	c.calls = append(c.calls, fmt.Sprintf("%05dms +%s %s", time.Duration(c.loop.Now()).Milliseconds(), action, name))
 	return nil
 }
 
-func (c *recordingCluster) UndoFault(name string, fault scenario.Fault) error {
-	c.calls = append(c.calls, fmt.Sprintf("%05dms -%s %s", time.Duration(c.loop.Now()).Milliseconds(), fault.Action, name))
+func (c *recordingCluster) UndoFault(name string, action scenario.Action) error {
+	c.calls = append(c.calls, fmt.Sprintf("%05dms -%s %s", time.Duration(c.loop.Now()).Milliseconds(), action, name))
 	return nil
 }
 
@@ -50,8 +49,7 @@ func TestFaultsHitTheirTargetsOnSchedule(t *testing.T) {
 			"01000ms +kill sfu-1, 03000ms +kill sfu-1, 03000ms -kill sfu-1"},
 		{`{at: 1s, action: isolate, target: "sfu:standby-of-busiest"}`, "01000ms +isolate sfu-2"},
 		{`{at: 1s, action: drain, target: "gateway:busiest"}`, "01000ms +drain gateway-1"},
-		{`{at: 1s, action: kill, target: "zone:random"}`,
-			"01000ms +kill gateway-0, 01000ms +kill sfu-0, 01000ms +kill sfu-1, 01000ms +kill sfu-2"},
+		{`{at: 1s, action: kill, target: "zone:random"}`, "01000ms +kill gateway-0, 01000ms +kill sfu-0, 01000ms +kill sfu-1, 01000ms +kill sfu-2"},
 		{`{at: 1s, action: throttle, target: "store:leader", recover_after: 750ms}`,
 			"01000ms +pause store-1, 01300ms -pause store-1, 01400ms +pause store-1, 01700ms -pause store-1"},
 		{`{at: 1s, action: pause, target: "store:leader", recover_after: 2s}, {at: 2s, action: kill, target: "store:all"}`,

@@ -19,9 +19,7 @@ var ErrNotRestored = fmt.Errorf("no gateway served a roster within %s after the 
 
 // ReadFinalRoster reads a room's committed roster with execute. getElapsed
 // returns the time since the start of the run.
-func ReadFinalRoster(
-	room *scenario.Room, getElapsed func() time.Duration, execute func(store.Transaction) (store.Result, error),
-) checker.FinalRoster {
+func ReadFinalRoster(room *scenario.Room, getElapsed func() time.Duration, execute func(store.Transaction) (store.Result, error)) checker.FinalRoster {
 	final := checker.FinalRoster{RoomIndex: room.Index, RequestAt: getElapsed()}
 	result, err := execute(roster.NewReadTransaction(room.Name))
 	final.ReplyAt = getElapsed()

@@ -106,8 +106,7 @@ func (o *Options) WriteReport(summary io.Writer, result *report.Report) error {
 		errs = append(errs, result.WriteTimeline(summary, selector))
 	}
 	return errors.Join(append(errs,
-		result.WriteSummary(summary), writeFile(o.reportPath, result.WriteJSON), writeFile(o.htmlPath, result.WriteHTML),
-		result.GetError())...)
+		result.WriteSummary(summary), writeFile(o.reportPath, result.WriteJSON), writeFile(o.htmlPath, result.WriteHTML), result.GetError())...)
 }
 
 func writeFile(path string, write func(io.Writer) error) error {

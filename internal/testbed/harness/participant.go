@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/netem"
@@ -23,12 +23,11 @@ type ParticipantConfig struct {
 	// Environment's Dialer and Socket are the raw network, beyond the emulated
 	// link. Its Random is ignored: the client's generator comes from Member.Seed.
 	Environment sdk.Environment
-	// Start is time 0 of the plan, on the true clock. The clock of Environment.Loop is ClockOffset ahead of that.
-	Start       eventloop.Time
-	ClockOffset time.Duration
-	Plan        *scenario.Plan
-	Member      *scenario.Participant
-	Keyring     *protocol.Keyring
+	// Start is time 0 of the plan.
+	Start   eventloop.Time
+	Plan    *scenario.Plan
+	Member  *scenario.Participant
+	Keyring *protocol.Keyring
 	// Pool is shared by the participants of one thread.
 	Pool *netem.BufferPool
 	// UplinkTransit is the part of the uplink's delay that the raw network adds itself.
@@ -52,15 +51,15 @@ type Participant struct {
 // NewParticipant schedules the participant of config.Member.
 func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	member, environment := config.Member, config.Environment
-	token, err := config.Keyring.SignAccessTokenAt(protocol.AccessClaims{
+	token, err := config.Keyring.SignAccessToken(protocol.AccessClaims{
 		Room: member.Room.Name, Identity: member.Identity, SizeHint: member.Room.Size,
 		Rights: protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true},
-	}, config.Start.ToStandard(), config.Start.Add(member.JoinAt+tokenLifetime).ToStandard())
+	}, config.Start.Add(member.JoinAt+tokenLifetime).ToStandard())
 	if err != nil {
 		return nil, fmt.Errorf("sign the token of %s: %w", member.Identity, err)
 	}
-	participant, start := &Participant{}, config.Start.Add(config.ClockOffset)
-	link := netem.Config{Loop: environment.Loop, Start: start, Pool: config.Pool}
+	participant := &Participant{}
+	link := netem.Config{Loop: environment.Loop, Start: config.Start, Pool: config.Pool}
 	link.Link, link.Random = member.Down, config.Plan.Scenario.NewRandom(scenario.StreamLinks, 2*member.Index)
 	link.Deliver = func(source netip.AddrPort, packet []byte) { participant.client.HandleDatagram(source, packet) }
 	link.DeliveryWindow = config.DeliveryWindow
@@ -73,22 +72,18 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	}
 	participant.up = netem.NewLink(link)
 
-	participant.dialer = &dialer{
-		raw: environment.Dialer, down: participant.down, up: participant.up,
-		loop: environment.Loop, uplinkTransit: config.UplinkTransit,
-	}
+	participant.dialer = &dialer{raw: environment.Dialer, down: participant.down, up: participant.up}
 	environment.Dialer, environment.Socket = participant.dialer, uplinkSocket{participant.up}
 	environment.Random = rand.New(rand.NewPCG(member.Seed, 0))
 	participant.client = synthetic.New(synthetic.Config{
-		Environment: environment, Start: start, Plan: config.Plan, Member: member, Token: token,
-		NewClient: config.NewClient,
+		Environment: environment, Start: config.Start, Plan: config.Plan, Member: member, Token: token, NewClient: config.NewClient,
 	})
 	for _, at := range member.AddressChanges {
 		environment.Loop.NewTimer(func() {
 			config.ChangeAddress()
 			participant.dialer.disconnectSilently()
 			participant.client.HandleNetworkChange()
-		}).SetAt(start.Add(at))
+		}).SetAt(config.Start.Add(at))
 	}
 	return participant, nil
 }
@@ -98,8 +93,8 @@ func (p *Participant) HandleDatagram(source netip.AddrPort, payload []byte) {
 	p.HandleEgressDatagram(source, payload, 0, false)
 }
 
-// HandleEgressDatagram is HandleDatagram for a datagram that its node's network
-// interface has delayed or dropped. The recorder sees it as the node sent it.
+// HandleEgressDatagram is HandleDatagram for a datagram that its node's capped
+// egress has delayed or dropped. The recorder sees it as the node sent it.
 func (p *Participant) HandleEgressDatagram(source netip.AddrPort, payload []byte, delay time.Duration, isDropped bool) {
 	p.client.HandleLinkEntry(source, payload, netem.GetIPPacketSize(source, len(payload)))
 	if !isDropped {
@@ -107,8 +102,8 @@ func (p *Participant) HandleEgressDatagram(source netip.AddrPort, payload []byte
 	}
 }
 
-// CloseBrowser stops the client without a leave. Its links stay up, so the gateway sees the close.
-func (p *Participant) CloseBrowser() { p.client.Finish() }
+// HandleBlockedDatagram tells the recorder of a datagram that a fault of its node has dropped.
+func (p *Participant) HandleBlockedDatagram(payload []byte) { p.client.HandleBlockedDatagram(payload) }
 
 // Finish closes the client and its links and returns its record. Read the
 // room's final roster first, while its members are connected.

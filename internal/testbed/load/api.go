@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/curvato/steadycall/internal/ops/admin"
+	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -37,11 +37,8 @@ func (a *serverAPI) readRoster(ctx context.Context, room string) (committed admi
 	ctx, cancel := context.WithTimeout(ctx, readAttemptTimeout)
 	defer cancel()
 	failureCount := a.failureCount.Load()
-	client := admin.Client{
-		URL: a.urls[int(failureCount)%len(a.urls)], Token: a.keyring.SignAdminToken("load", time.Now().Add(time.Minute)),
-	}
-	err = client.Call(ctx, &committed, "members", room)
-	if err != nil {
+	client := admin.Client{URL: a.urls[int(failureCount)%len(a.urls)], Token: a.keyring.SignAdminToken("load", time.Now().Add(time.Minute))}
+	if err = client.Call(ctx, &committed, "members", room); err != nil {
 		a.failureCount.CompareAndSwap(failureCount, failureCount+1)
 	}
 	return committed, err
@@ -59,17 +56,14 @@ func (a *serverAPI) checkAccess(ctx context.Context) (err error) {
 	return fmt.Errorf("no gateway accepts the token key: %w", err)
 }
 
-func (a *serverAPI) readFinalRosters(
-	ctx context.Context, rooms []*scenario.Room, getElapsed func() time.Duration,
-) ([]checker.FinalRoster, error) {
+func (a *serverAPI) readFinalRosters(ctx context.Context, rooms []*scenario.Room, getElapsed func() time.Duration) ([]checker.FinalRoster, error) {
 	return readRooms(ctx, rooms, func(room *scenario.Room) checker.FinalRoster {
 		final := checker.FinalRoster{RoomIndex: room.Index, RequestAt: getElapsed()}
 		committed, err := a.readRoster(ctx, room.Name)
 		if err != nil {
 			final.Error = err.Error()
 		}
-		final.ReplyAt, final.Version, final.Members, final.Changes = getElapsed(), committed.RosterVersion,
-			committed.Members, committed.Changes
+		final.ReplyAt, final.Version, final.Members, final.Changes = getElapsed(), committed.RosterVersion, committed.Members, committed.Changes
 		return final
 	})
 }

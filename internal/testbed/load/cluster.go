@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -52,31 +52,23 @@ type localProcess struct {
 }
 
 func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devcluster.Options) (*localCluster, error) {
-	for _, fault := range plan.Faults {
-		if fault.Action == scenario.ActionClockStep {
-			return nil, fmt.Errorf("action %s needs the simulator: local processes share one clock", fault.Action)
-		}
-	}
 	servers := plan.Scenario.Cluster
 	c := &localCluster{processes: map[string]*localProcess{}}
 	options.StoreCount, options.GatewayCount, options.SFUCount = storeCount, servers.Gateways, servers.SFUNodes
-	options.ZoneCount, options.NodeMaxParticipants, options.NodeEgress = servers.Zones,
-		servers.NodeMaxParticipants, servers.NodeEgress
-	options.NodeSectionSize = servers.NodeSectionSize
-	options.IsPartitionable, options.ZoneRoundTrip = slices.ContainsFunc(plan.Faults, isNetworkFault), servers.ZoneRTT
+	options.ZoneCount, options.NodeMaxParticipants, options.NodeEgress = servers.Zones, servers.NodeMaxParticipants, servers.NodeEgress
+	options.IsPartitionable = slices.ContainsFunc(plan.Faults, isIsolation)
 	c.mayLoseData = slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool {
 		return fault.Action == scenario.ActionWipe || fault.Action == scenario.ActionRollback
 	})
-	options.NodeCPULimit, options.WorkerCount = servers.NodeCores, cmp.Or(options.WorkerCount, servers.GetWorkerCount())
 	options.HandleExit = c.handleExit
 	var err error
-	c.Cluster, err = devcluster.Start(ctx, options)
-	if err != nil {
+	if c.Cluster, err = devcluster.Start(ctx, options); err != nil {
 		return nil, fmt.Errorf("start the local cluster: %w", err)
 	}
 	c.network = serverNetwork{nodes: map[netip.AddrPort]*serverLink{}, gateways: map[string]*serverLink{}}
 	for _, child := range c.Processes {
-		process := &localProcess{Process: child, link: serverLink{process: child}}
+		process := &localProcess{Process: child}
+		process.link.egress.limit = servers.NodeEgress
 		c.processes[child.Name] = process
 		switch {
 		case child.Role == config.RoleSFU && (options.IsPartitionable || servers.NodeEgress > 0):
@@ -88,16 +80,15 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 	return c, nil
 }
 
-func isNetworkFault(fault scenario.Fault) bool {
-	action := fault.Action
-	return isIsolation(action) || action == scenario.ActionPacketLoss || action == scenario.ActionRateLimit
+func isIsolation(fault scenario.Fault) bool {
+	_, isFound := isolations[fault.Action]
+	return isFound
 }
 
 func (c *localCluster) handleExit(process *devcluster.Process, cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.exitError = errors.Join(c.exitError,
-		fmt.Errorf("%s ended without a fault: %w\n%s", process.Name, cause, process.ReadLogTail()))
+	c.exitError = errors.Join(c.exitError, fmt.Errorf("%s ended without a fault: %w\n%s", process.Name, cause, process.ReadLogTail()))
 }
 
 func (c *localCluster) getExitError() error {
@@ -115,10 +106,10 @@ func (c *localCluster) close() error {
 }
 
 // readStatuses returns the status of each process, or the zero value for one that does not answer.
-func (c *localCluster) readStatuses(processes []*devcluster.Process) []devcluster.Status {
+func (c *localCluster) readStatuses(processes []*devcluster.Process) []monitoring.Status {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
-	statuses := make([]devcluster.Status, len(processes))
+	statuses := make([]monitoring.Status, len(processes))
 	var readers sync.WaitGroup
 	c.mutex.Lock()
 	for index, process := range processes {
@@ -136,9 +127,7 @@ func (c *localCluster) ListProcesses() []harness.Process {
 	var processes []harness.Process
 	for index, status := range c.readStatuses(c.Processes) {
 		child := c.Processes[index]
-		process := harness.Process{
-			Name: child.Name, Role: string(child.Role), Zone: child.Zone, ClusterAddress: child.Address,
-		}
+		process := harness.Process{Name: child.Name, Role: string(child.Role), Zone: child.Zone, ClusterAddress: child.Address}
 		if child.Role == config.RoleSFU {
 			process.MediaAddresses = []netip.AddrPort{child.MediaAddress}
 		}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/latency"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/latency"
+	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -49,13 +49,11 @@ func (c *localCluster) readNodeStatuses() []NodeSample {
 	return samples
 }
 
-func newNodeSample(status *devcluster.Status) NodeSample {
+func newNodeSample(status *monitoring.Status) NodeSample {
 	if status.SFU == nil {
 		return NodeSample{}
 	}
-	sample := NodeSample{
-		CPUTime: status.CPUTime, Participants: status.SFU.ParticipantCount, ResidentBytes: status.ResidentBytes,
-	}
+	sample := NodeSample{CPUTime: status.CPUTime, Participants: status.SFU.ParticipantCount, ResidentBytes: status.ResidentBytes}
 	for _, worker := range status.SFU.Workers {
 		sample.Packets += worker.PacketsIn + worker.PacketsOut
 		sample.SheddingLevel += worker.SheddingLevel / float64(len(status.SFU.Workers))

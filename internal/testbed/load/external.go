@@ -38,22 +38,18 @@ type ExternalFault struct {
 	Address netip.AddrPort
 }
 
-// ParseExternalFault reads TIME or TIME=ADDRESS. TIME is a duration since the start of the run, or what ParseTime
-// reads.
+// ParseExternalFault reads TIME or TIME=ADDRESS. TIME is a duration since the start of the run, or what ParseTime reads.
 func ParseExternalFault(text string) (fault ExternalFault, err error) {
 	timeText, addressText, hasAddress := strings.Cut(text, "=")
 	if hasAddress {
-		fault.Address, err = netip.ParseAddrPort(addressText)
-		if err != nil {
+		if fault.Address, err = netip.ParseAddrPort(addressText); err != nil {
 			return ExternalFault{}, fmt.Errorf("media address %q is not ip:port: %w", addressText, err)
 		}
 	}
-	fault.Elapsed, err = time.ParseDuration(timeText)
-	if err == nil {
+	if fault.Elapsed, err = time.ParseDuration(timeText); err == nil {
 		return fault, nil
 	}
-	fault.Time, err = ParseTime(timeText)
-	if err != nil {
+	if fault.Time, err = ParseTime(timeText); err != nil {
 		return ExternalFault{}, fmt.Errorf("fault %w, nor a duration such as 40s", err)
 	}
 	return fault, nil
@@ -93,8 +89,7 @@ func (r *Result) AddExternalFaults(faults []ExternalFault) (unmatched []int) {
 				if !isRecorded[silence] {
 					r.Faults = append(r.Faults, checker.Fault{
 						At: silence.Start, RecoverAt: silence.End, Action: string(scenario.ActionCrash), Target: "sfu:external",
-						Nodes: []string{silence.Address.String()}, MediaAddresses: []netip.AddrPort{silence.Address},
-						RoomIndexes: part.RoomIndexes,
+						Nodes: []string{silence.Address.String()}, MediaAddresses: []netip.AddrPort{silence.Address}, RoomIndexes: part.RoomIndexes,
 					})
 				}
 				isRecorded[silence], isMatched[index] = true, true

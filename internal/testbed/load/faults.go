@@ -6,30 +6,25 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
 // injectFaults applies the plan's faults until ctx ends, and returns those that happened.
-func (c *localCluster) injectFaults(
-	ctx context.Context, plan *scenario.Plan, start eventloop.Time,
-) ([]checker.Fault, error) {
+func (c *localCluster) injectFaults(ctx context.Context, plan *scenario.Plan, start eventloop.Time) ([]checker.Fault, error) {
 	runner := eventloop.NewRunner()
 	var diskError error
 	for _, fault := range plan.Faults {
 		if fault.Action == scenario.ActionRollback {
-			runner.Loop.NewTimer(func() { diskError = cmp.Or(diskError, c.saveDisks()) }).SetAt(start.Add(max(0,
-				fault.At-scenario.RollbackAge)))
+			runner.Loop.NewTimer(func() { diskError = cmp.Or(diskError, c.saveDisks()) }).SetAt(start.Add(max(0, fault.At-scenario.RollbackAge)))
 			runner.Loop.NewTimer(c.selectRollbackImages).SetAt(start.Add(fault.At))
 		}
 	}
-	injector := harness.StartFaults(harness.FaultConfig{
-		Loop: runner.Loop, Start: start, Plan: plan, Cluster: c, ReadClock: eventloop.ReadClock,
-	})
+	injector := harness.StartFaults(harness.FaultConfig{Loop: runner.Loop, Start: start, Plan: plan, Cluster: c, ReadClock: eventloop.ReadClock})
 	runner.Run(ctx)
 	faults, err := injector.GetFaults()
 	return faults, cmp.Or(err, diskError)
@@ -61,11 +56,11 @@ func (c *localCluster) selectRollbackImages() {
 
 // ApplyFault implements harness.Cluster. It returns as soon as the signal is
 // sent, so that a group fails at one instant and the fault's time is exact.
-func (c *localCluster) ApplyFault(name string, fault scenario.Fault) error {
-	process, action := c.processes[name], fault.Action
+func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
+	process := c.processes[name]
 	process.hasFault.Store(true)
-	if isIsolation(action) {
-		return process.applyIsolation(action.GetIsolation())
+	if blocked, isFound := isolations[action]; isFound {
+		return process.applyIsolation(blocked)
 	}
 	switch action {
 	case scenario.ActionKill, scenario.ActionWipe, scenario.ActionRollback:
@@ -78,8 +73,6 @@ func (c *localCluster) ApplyFault(name string, fault scenario.Fault) error {
 		c.setPaused(process, true)
 	case scenario.ActionDrain:
 		process.Terminate()
-	case scenario.ActionPacketLoss, scenario.ActionRateLimit:
-		process.SetImpairment(fault.Share, fault.Rate)
 	default:
 		return fmt.Errorf("action %q does not apply to a server process", action)
 	}
@@ -87,18 +80,15 @@ func (c *localCluster) ApplyFault(name string, fault scenario.Fault) error {
 }
 
 // UndoFault implements harness.Cluster.
-func (c *localCluster) UndoFault(name string, fault scenario.Fault) error {
-	process, action := c.processes[name], fault.Action
+func (c *localCluster) UndoFault(name string, action scenario.Action) error {
+	process := c.processes[name]
 	process.hasFault.Store(false)
-	if isIsolation(action) {
-		return process.applyIsolation(scenario.Isolation{})
+	if _, isFound := isolations[action]; isFound {
+		return process.applyIsolation(isolation{})
 	}
 	switch action {
 	case scenario.ActionPause:
 		c.setPaused(process, false)
-		return nil
-	case scenario.ActionPacketLoss, scenario.ActionRateLimit:
-		process.SetImpairment(0, 0)
 		return nil
 	case scenario.ActionWipe, scenario.ActionRollback:
 		if err := process.RestoreDisk(process.restoredImage); err != nil {
@@ -122,16 +112,26 @@ func (c *localCluster) setPaused(process *localProcess, isPaused bool) {
 	}
 }
 
-func (p *localProcess) applyIsolation(blocked scenario.Isolation) error {
-	p.link.inbound.setBlocked(blocked.Clients.IsInboundBlocked)
-	p.link.outbound.setBlocked(blocked.Clients.IsOutboundBlocked)
-	return p.SetIsolation(devcluster.Isolation{
-		IsInboundBlocked: blocked.Servers.IsInboundBlocked, IsOutboundBlocked: blocked.Servers.IsOutboundBlocked,
-		IsPartitioned: blocked.IsPartitioned,
-	})
-}
+// isolation is what an action blocks between a process and the other servers, and between it and the clients.
+type isolation struct{ servers, clients devcluster.Isolation }
 
-func isIsolation(action scenario.Action) bool { return action.GetIsolation() != scenario.Isolation{} }
+var (
+	bothDirections = devcluster.Isolation{IsInboundBlocked: true, IsOutboundBlocked: true}
+	isolations     = map[scenario.Action]isolation{
+		scenario.ActionIsolate:                {bothDirections, bothDirections},
+		scenario.ActionIsolateInbound:         {devcluster.Isolation{IsInboundBlocked: true}, devcluster.Isolation{IsInboundBlocked: true}},
+		scenario.ActionIsolatePeers:           {servers: bothDirections},
+		scenario.ActionIsolateClients:         {clients: bothDirections},
+		scenario.ActionIsolateClientsOutbound: {clients: devcluster.Isolation{IsOutboundBlocked: true}},
+		scenario.ActionPartition:              {servers: devcluster.Isolation{IsPartitioned: true}},
+	}
+)
+
+func (p *localProcess) applyIsolation(blocked isolation) error {
+	p.link.inbound.setBlocked(blocked.clients.IsInboundBlocked)
+	p.link.outbound.setBlocked(blocked.clients.IsOutboundBlocked)
+	return p.SetIsolation(blocked.servers)
+}
 
 // sleepUntil returns an error if ctx ends before deadline.
 func sleepUntil(ctx context.Context, deadline eventloop.Time) error {

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -24,14 +24,10 @@ const (
 )
 
 // rosterReader reads the final roster of each room. getElapsed returns the time since the start of the run.
-type rosterReader func(
-	ctx context.Context, rooms []*scenario.Room, getElapsed func() time.Duration,
-) ([]checker.FinalRoster, error)
+type rosterReader func(ctx context.Context, rooms []*scenario.Room, getElapsed func() time.Duration) ([]checker.FinalRoster, error)
 
 // readRooms calls readRoom for each room, and repeats a failed read until finalReadTimeout.
-func readRooms(
-	ctx context.Context, rooms []*scenario.Room, readRoom func(*scenario.Room) checker.FinalRoster,
-) ([]checker.FinalRoster, error) {
+func readRooms(ctx context.Context, rooms []*scenario.Room, readRoom func(*scenario.Room) checker.FinalRoster) ([]checker.FinalRoster, error) {
 	rosters := make([]checker.FinalRoster, len(rooms))
 	deadline := time.Now().Add(finalReadTimeout)
 	var readers errgroup.Group
@@ -48,12 +44,10 @@ func readRooms(
 	return rosters, readers.Wait()
 }
 
-// waitForRestoration returns when a gateway first serves a roster, which none does while the nodes restore a lost
-// store.
+// waitForRestoration returns when a gateway first serves a roster, which none does while the nodes restore a lost store.
 func (c *localCluster) waitForRestoration(ctx context.Context) (isServed bool) {
 	api := &serverAPI{urls: c.GatewayURLs, keyring: c.Keyring}
-	for deadline := time.Now().Add(harness.RestorationTimeout); time.Now().Before(deadline) &&
-		ctx.Err() == nil; time.Sleep(readRetryDelay) {
+	for deadline := time.Now().Add(harness.RestorationTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(readRetryDelay) {
 		if api.checkAccess(ctx) == nil {
 			return true
 		}
@@ -67,11 +61,8 @@ func (c *localCluster) hasProcessWithoutFault(role config.Role) bool {
 	})
 }
 
-func (c *localCluster) readFinalRosters(
-	ctx context.Context, rooms []*scenario.Room, getElapsed func() time.Duration,
-) ([]checker.FinalRoster, error) {
-	isUnrestored := c.mayLoseData && c.hasProcessWithoutFault(config.RoleGateway) &&
-		c.hasProcessWithoutFault(config.RoleSFU) && !c.waitForRestoration(ctx)
+func (c *localCluster) readFinalRosters(ctx context.Context, rooms []*scenario.Room, getElapsed func() time.Duration) ([]checker.FinalRoster, error) {
+	isUnrestored := c.mayLoseData && c.hasProcessWithoutFault(config.RoleGateway) && c.hasProcessWithoutFault(config.RoleSFU) && !c.waitForRestoration(ctx)
 	client, err := c.OpenStore()
 	if err != nil {
 		return nil, err

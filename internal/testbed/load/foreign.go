@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/report"
@@ -15,9 +15,7 @@ import (
 )
 
 // ClientFactory creates the client of member. post runs a callback on the client's event loop.
-type ClientFactory func(
-	member *scenario.Participant, post func(func()), environment sdk.Environment, config sdk.Config,
-) synthetic.Client
+type ClientFactory func(member *scenario.Participant, post func(func()), environment sdk.Environment, config sdk.Config) synthetic.Client
 
 // ForeignOptions configure RunForeign.
 type ForeignOptions struct {
@@ -56,10 +54,9 @@ func RunForeign(ctx context.Context, plan *scenario.Plan, options ForeignOptions
 			return []NodeSample{sample}
 		})
 	}()
-	result, err := generator.runPlan(ctx,
-		start, func(context.Context, []*scenario.Room, func() time.Duration) ([]checker.FinalRoster, error) {
-			return nil, nil
-		})
+	result, err := generator.runPlan(ctx, start, func(context.Context, []*scenario.Room, func() time.Duration) ([]checker.FinalRoster, error) {
+		return nil, nil
+	})
 	cancel()
 	cost := <-costs
 	if err != nil {

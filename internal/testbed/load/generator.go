@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/hugepage"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -99,10 +99,7 @@ func startGenerator(config generatorConfig) (*generator, error) {
 			return nil, err
 		}
 		runner.SetReceiveInterval(receiveInterval)
-		g.loops = append(g.loops, &generatorLoop{
-			runner: runner, crypto: dtls.NewSuite(certificate, runner.Post), mediaActivity: activity{},
-			audioActivity: activity{},
-		})
+		g.loops = append(g.loops, &generatorLoop{runner: runner, crypto: dtls.NewSuite(certificate, runner.Post), mediaActivity: activity{}, audioActivity: activity{}})
 		g.running.Go(func() { runner.Run(ctx) })
 	}
 	for index, member := range members {
@@ -130,9 +127,8 @@ func (g *generator) scheduleParticipants(start eventloop.Time) error {
 			h.loop.start = start
 			config := harness.ParticipantConfig{
 				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: dialer, Socket: h, Crypto: h.loop.crypto},
-				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool,
-				DeliveryWindow: deliveryWindow,
-				ChangeAddress:  func() { h.err = errors.Join(h.err, h.openSocket()) },
+				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool, DeliveryWindow: deliveryWindow,
+				ChangeAddress: func() { h.err = errors.Join(h.err, h.openSocket()) },
 			}
 			if g.config.newClient != nil {
 				config.NewClient = func(environment sdk.Environment, clientConfig sdk.Config) synthetic.Client {
@@ -192,9 +188,7 @@ func (g *generator) runPlan(ctx context.Context, start eventloop.Time, readRoste
 	err := sleepUntil(ctx, start.Add(g.config.plan.Duration))
 	result := &Result{}
 	if err == nil {
-		result.FinalRosters, err = readRosters(ctx, g.config.rooms, func() time.Duration {
-			return eventloop.ReadClock().Sub(start)
-		})
+		result.FinalRosters, err = readRosters(ctx, g.config.rooms, func() time.Duration { return eventloop.ReadClock().Sub(start) })
 	}
 	var finishError error
 	result.Records, finishError = g.finishParticipants()

@@ -3,7 +3,6 @@ package load
 import (
 	"fmt"
 	"net/netip"
-	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/netem"
@@ -26,10 +25,7 @@ func (h *host) openSocket() error {
 	if h.member.Room.IsSignallingOnly {
 		return nil
 	}
-	socket, err := h.loop.runner.Listen(
-		udp.Config{Address: netip.AddrPortFrom(h.config.localAddress, 0), BufferSize: socketBufferSize},
-		h.handleDatagram,
-	)
+	socket, err := h.loop.runner.Listen(udp.Config{Address: netip.AddrPortFrom(h.config.localAddress, 0), BufferSize: socketBufferSize}, h.handleDatagram)
 	if err != nil {
 		return fmt.Errorf("open the media socket of participant %d: %w", h.member.Index, err)
 	}
@@ -53,36 +49,17 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 	case node == nil:
 		h.participant.HandleDatagram(source, payload)
 	case node.outbound.isBlocked.Load():
+		h.participant.HandleBlockedDatagram(payload)
 	default:
-		delay, isDropped := node.process.Outbound.AdmitPacket(now, netem.GetIPPacketSize(source, len(payload)))
+		delay, isDropped := node.egress.admitPacket(now, netem.GetIPPacketSize(source, len(payload)))
 		h.participant.HandleEgressDatagram(source, payload, delay, isDropped)
 	}
 }
 
 // SendDatagram implements sdk.Socket.
 func (h *host) SendDatagram(destination netip.AddrPort, payload []byte) {
-	loop := h.loop.runner.Loop
-	var delay time.Duration
-	if node := h.config.network.nodes[destination]; node != nil {
-		var isDropped bool
-		delay, isDropped = node.process.Inbound.AdmitPacket(
-			loop.Now(),
-			netem.GetIPPacketSize(destination, len(payload)),
-		)
-		if isDropped || node.inbound.isBlocked.Load() {
-			return
-		}
-	}
-	h.loop.sentPackets++
-	if delay == 0 {
+	if node := h.config.network.nodes[destination]; node == nil || !node.inbound.isBlocked.Load() {
+		h.loop.sentPackets++
 		h.socket.Send(destination, payload)
-		return
 	}
-	queued := h.loop.pool.ClonePacket(payload)
-	loop.RunAfter(delay, func() {
-		if h.participant != nil {
-			h.socket.Send(destination, queued)
-		}
-		h.loop.pool.ReleaseBuffer(queued)
-	})
 }

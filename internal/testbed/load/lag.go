@@ -3,7 +3,7 @@ package load
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/report"
 )
 
@@ -51,9 +51,7 @@ func (m *lagMonitor) start(loop *eventloop.Loop, start, end eventloop.Time) {
 
 func (g *generator) collectLag() (total Lag) {
 	g.visitLoops(func(loop *generatorLoop) {
-		total.add(Lag{
-			Histograms: [][lagBinCount]int{loop.lag.histogram}, Max: loop.lag.max, ReceivedPackets: loop.receivedPackets,
-		})
+		total.add(Lag{Histograms: [][lagBinCount]int{loop.lag.histogram}, Max: loop.lag.max, ReceivedPackets: loop.receivedPackets})
 		for _, host := range loop.hosts {
 			if host.socket != nil {
 				total.SocketDrops += int(host.socket.GetDropCount())
@@ -79,8 +77,7 @@ func (l *Lag) getP99() time.Duration {
 			total += count
 		}
 		for bin, tail := lagBinCount-1, 0; bin > worstBin; bin-- {
-			tail += histogram[bin]
-			if tail*100 > total {
+			if tail += histogram[bin]; tail*100 > total {
 				worstBin = bin
 			}
 		}
@@ -91,8 +88,7 @@ func (l *Lag) getP99() time.Duration {
 func (l *Lag) summarize() *report.Generator {
 	p99 := l.getP99()
 	return &report.Generator{
-		HasFallenBehind: p99 > maxLagP99 || l.Max > maxLag ||
-			float64(l.SocketDrops) > maxSocketDropShare*float64(l.ReceivedPackets),
-		LagP99Millis: p99.Seconds() * 1000, LagMaxMillis: l.Max.Seconds() * 1000, SocketDrops: l.SocketDrops,
+		HasFallenBehind: p99 > maxLagP99 || l.Max > maxLag || float64(l.SocketDrops) > maxSocketDropShare*float64(l.ReceivedPackets),
+		LagP99Millis:    p99.Seconds() * 1000, LagMaxMillis: l.Max.Seconds() * 1000, SocketDrops: l.SocketDrops,
 	}
 }

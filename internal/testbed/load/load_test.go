@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
@@ -68,15 +69,12 @@ func TestEachShardDatesFaultOnItsOwnClock(t *testing.T) {
 		}
 		result.Parts = append(result.Parts, Part{RoomIndexes: []int{index}, StartTime: start, Silences: seen.findSilences()})
 	}
-	unmatched := result.AddExternalFaults([]ExternalFault{
-		{Elapsed: 10 * time.Second}, {Time: start.Add(41 * time.Second)},
-	})
+	unmatched := result.AddExternalFaults([]ExternalFault{{Elapsed: 10 * time.Second}, {Time: start.Add(41 * time.Second)}})
 	if !slices.Equal(unmatched, []int{0}) || len(result.Faults) != 2 {
 		t.Fatalf("unmatched %v and faults %+v, expected [0] and one fault for each shard", unmatched, result.Faults)
 	}
 	for index, fault := range result.Faults {
-		if fault.At != lastPackets[index] || fault.MediaAddresses[0] != node ||
-			!slices.Equal(fault.RoomIndexes, []int{index}) {
+		if fault.At != lastPackets[index] || fault.MediaAddresses[0] != node || !slices.Equal(fault.RoomIndexes, []int{index}) {
 			t.Errorf("fault of shard %d is %+v, expected it at %s", index, fault, lastPackets[index])
 		}
 	}
@@ -116,6 +114,16 @@ func TestOneSlowLoopInvalidatesRun(t *testing.T) {
 	} {
 		if actual := test.lag.summarize().HasFallenBehind; actual != test.expected {
 			t.Errorf("%s: HasFallenBehind expected %t, actual %t", name, test.expected, actual)
+		}
+	}
+}
+
+func TestEgressQueueDelaysAndThenDrops(t *testing.T) {
+	queue := egressQueue{limit: 8 * bwe.Mbps}
+	for index := 1; index <= 60; index++ {
+		delay, isDropped := queue.admitPacket(0, 1000)
+		if isDropped != (index > 50) || !isDropped && delay != time.Duration(index)*time.Millisecond {
+			t.Fatalf("packet %d: delay %s, dropped %t", index, delay, isDropped)
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -33,9 +33,7 @@ type generatorLoop struct {
 func listPresenters(rooms []*scenario.Room) (presenters []*scenario.Participant) {
 	const minViewersPerCamera = 8
 	for _, room := range rooms {
-		cameras := slices.DeleteFunc(slices.Clone(room.Members), func(member *scenario.Participant) bool {
-			return !member.HasCamera
-		})
+		cameras := slices.DeleteFunc(slices.Clone(room.Members), func(member *scenario.Participant) bool { return !member.HasCamera })
 		if room.Size > participantsPerLoop && len(room.Members) >= minViewersPerCamera*len(cameras) {
 			presenters = append(presenters, cameras...)
 		}

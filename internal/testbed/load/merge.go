@@ -28,8 +28,7 @@ func computePlanDigest(plan *scenario.Plan) uint64 {
 	digest := fnv.New64a()
 	fmt.Fprintln(digest, plan.Duration)
 	for _, member := range plan.Participants {
-		fmt.Fprintln(digest, member.Room.Index, member.Identity, member.Profile, member.Seed, member.JoinAt, member.LeaveAt,
-			len(member.Down.Rate))
+		fmt.Fprintln(digest, member.Room.Index, member.Identity, member.Profile, member.Seed, member.JoinAt, member.LeaveAt, len(member.Down.Rate))
 	}
 	return digest.Sum64()
 }
@@ -68,8 +67,7 @@ func MergeFiles(plan *scenario.Plan, paths []string) (*Result, error) {
 		}
 		switch shard := result.Parts[0].Shard; {
 		case result.PlanDigest != merged.PlanDigest:
-			return nil, fmt.Errorf("%s comes from another plan: pass the scenario, --seed, --scale and --duration of its run",
-				path)
+			return nil, fmt.Errorf("%s comes from another plan: pass the scenario, --seed, --scale and --duration of its run", path)
 		case max(1, shard.Count) != len(paths):
 			return nil, fmt.Errorf("%s holds shard %s, but %d files were given", path, &shard, len(paths))
 		case pathsByShard[shard.Index] != "":

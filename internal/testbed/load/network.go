@@ -7,16 +7,22 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
-	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-// reservedFileCount covers the generator's loops, logs and status requests.
-const reservedFileCount = 200
+const (
+	// egressBuffer is the length of a capped node's transmit queue.
+	egressBuffer = 50 * time.Millisecond
+	// reservedFileCount covers the generator's loops, logs and status requests.
+	reservedFileCount = 200
+)
 
-// serverNetwork emulates the servers' end of the clients' traffic: partitions,
-// loss and rate limits. The zero value passes everything. The maps do not change during a run.
+// serverNetwork emulates the servers' end of the clients' traffic: partitions
+// and the egress cap. The zero value passes everything. The maps do not change during a run.
 type serverNetwork struct {
 	nodes map[netip.AddrPort]*serverLink
 	// gateways is keyed by host:port.
@@ -26,7 +32,7 @@ type serverNetwork struct {
 // serverLink is shared by every loop of the generator. Directions are the server's.
 type serverLink struct {
 	inbound, outbound gate
-	process           *devcluster.Process
+	egress            egressQueue
 }
 
 // gate drops datagrams and delays TCP streams while it is blocked.
@@ -51,21 +57,43 @@ func (g *gate) waitUntilOpen() {
 	defer g.mutex.RUnlock()
 }
 
-// relayConnection returns the client's end of a connection that passes through the link to server.
-func (l *serverLink) relayConnection(server net.Conn) net.Conn {
-	client, relay := net.Pipe()
-	copyStream := func(output, input net.Conn, gate *gate, shaper *devcluster.Shaper) {
-		defer output.Close()
-		path := devcluster.StreamPath{Shapers: []*devcluster.Shaper{shaper}, WaitUntilOpen: gate.waitUntilOpen}
-		path.CopyStream(output, input)
-	}
-	go copyStream(server, relay, &l.inbound, &l.process.Inbound)
-	go copyStream(relay, server, &l.outbound, &l.process.Outbound)
-	return client
+// egressQueue is a drop-tail queue at limit; 0 means no limit.
+type egressQueue struct {
+	limit         bwe.Bitrate
+	mutex         sync.Mutex
+	lastDeparture eventloop.Time
 }
 
-// checkFileLimit refuses a run whose sockets exceed the process's limit, since failed dials would look like a slow
-// cluster.
+func (q *egressQueue) admitPacket(now eventloop.Time, size int) (delay time.Duration, isDropped bool) {
+	if q.limit == 0 {
+		return 0, false
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	departure := max(now, q.lastDeparture).Add(q.limit.GetDuration(size))
+	if departure.Sub(now) > egressBuffer {
+		return 0, true
+	}
+	q.lastDeparture = departure
+	return departure.Sub(now), false
+}
+
+type gatedConnection struct {
+	net.Conn
+	link *serverLink
+}
+
+func (c gatedConnection) Read(buffer []byte) (int, error) {
+	defer c.link.outbound.waitUntilOpen()
+	return c.Conn.Read(buffer)
+}
+
+func (c gatedConnection) Write(buffer []byte) (int, error) {
+	c.link.inbound.waitUntilOpen()
+	return c.Conn.Write(buffer)
+}
+
+// checkFileLimit refuses a run whose sockets exceed the process's limit, since failed dials would look like a slow cluster.
 func checkFileLimit(rooms []*scenario.Room) error {
 	fileCount := reservedFileCount
 	for _, room := range rooms {
@@ -79,8 +107,7 @@ func checkFileLimit(rooms []*scenario.Room) error {
 		return err
 	}
 	if uint64(fileCount) > limit.Cur {
-		return fmt.Errorf("the run needs %d open files and the limit is %d: raise \"ulimit -n\", or use --scale or --shard",
-			fileCount, limit.Cur)
+		return fmt.Errorf("the run needs %d open files and the limit is %d: raise \"ulimit -n\", or use --scale or --shard", fileCount, limit.Cur)
 	}
 	return nil
 }

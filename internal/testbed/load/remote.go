@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -91,8 +91,7 @@ func RunRemote(ctx context.Context, plan *scenario.Plan, options RemoteOptions) 
 	}
 	generator, err := startGenerator(generatorConfig{
 		plan: plan, rooms: options.Shard.selectRooms(plan), signallingURLs: urls, keyring: options.Keyring,
-		localAddress: netip.IPv6Unspecified(), network: &serverNetwork{}, loopCount: int(options.LoopCount),
-		recordsSilences: true,
+		localAddress: netip.IPv6Unspecified(), network: &serverNetwork{}, loopCount: int(options.LoopCount), recordsSilences: true,
 	})
 	if err != nil {
 		return nil, err
@@ -102,8 +101,7 @@ func RunRemote(ctx context.Context, plan *scenario.Plan, options RemoteOptions) 
 	if !options.StartTime.IsZero() {
 		requested := eventloop.ReadClock().Add(time.Until(options.StartTime))
 		if requested < start {
-			return nil, fmt.Errorf("the start time %s is %s before the generator is ready",
-				options.StartTime.Format(time.RFC3339), start.Sub(requested).Round(time.Millisecond))
+			return nil, fmt.Errorf("the start time %s is %s before the generator is ready", options.StartTime.Format(time.RFC3339), start.Sub(requested).Round(time.Millisecond))
 		}
 		start = requested
 	}

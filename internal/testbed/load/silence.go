@@ -47,8 +47,7 @@ func (l *generatorLoop) recordActivity(source netip.AddrPort, payload []byte, du
 	}
 	bin, binCount := int(l.runner.Loop.Now().Sub(l.start)/activityBin), int(duration/activityBin)
 	l.mediaActivity.markBin(source, bin, binCount)
-	if payloadType := payload[1] & 0x7f; kind == secure.PacketRTP &&
-		(payloadType == profile.PayloadTypeOpus || payloadType == profile.PayloadTypeAudioRED) {
+	if payloadType := payload[1] & 0x7f; kind == secure.PacketRTP && (payloadType == profile.PayloadTypeOpus || payloadType == profile.PayloadTypeAudioRED) {
 		l.audioActivity.markBin(source, bin, binCount)
 	}
 }
@@ -108,8 +107,6 @@ func (a activity) findSilences() []Silence {
 			lastActive = bin
 		}
 	}
-	slices.SortFunc(silences, func(a, b Silence) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), a.Address.Compare(b.Address))
-	})
+	slices.SortFunc(silences, func(a, b Silence) int { return cmp.Or(cmp.Compare(a.Start, b.Start), a.Address.Compare(b.Address)) })
 	return silences
 }

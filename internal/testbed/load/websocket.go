@@ -26,23 +26,20 @@ type upgradeTransport struct{ network *serverNetwork }
 func (t upgradeTransport) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	ctx, url := request.Context(), request.URL
 	address := net.JoinHostPort(url.Hostname(), cmp.Or(url.Port(), url.Scheme))
-	var socket net.Conn
-	socket, err = tcp.Dial(ctx, address)
+	socket, err := tcp.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	if link := t.network.gateways[address]; link != nil {
-		socket = link.relayConnection(socket)
-	}
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	connection := socket
+	var connection net.Conn = socket
+	if link := t.network.gateways[address]; link != nil {
+		connection = gatedConnection{connection, link}
+	}
 	if url.Scheme == "https" {
 		connection = tls.Client(connection, &tls.Config{ServerName: url.Hostname()})
 	}
-	reader, writer := bufio.NewReaderSize(connection, upgradeBufferBytes),
-		bufio.NewWriterSize(connection, upgradeBufferBytes)
-	err = cmp.Or(request.Write(writer), writer.Flush())
-	if err == nil {
+	reader, writer := bufio.NewReaderSize(connection, upgradeBufferBytes), bufio.NewWriterSize(connection, upgradeBufferBytes)
+	if err = cmp.Or(request.Write(writer), writer.Flush()); err == nil {
 		response, err = http.ReadResponse(reader, request)
 	}
 	if err != nil {

@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/prefetch"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/prefetch"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
@@ -95,10 +95,6 @@ func (l *Link) SendDelayed(address netip.AddrPort, packet []byte, extraDelay tim
 }
 
 func (l *Link) admitPacket(entry time.Duration, address netip.AddrPort, packet []byte, extraDelay time.Duration) {
-	entry, isDropped := l.applySpike(entry)
-	if isDropped {
-		return
-	}
 	l.lastEntry = max(l.lastEntry, entry)
 	parameters, random := &l.config.Link, l.config.Random
 	departure, isAdmitted := l.bottleneck.admitPacket(l.lastEntry, GetIPPacketSize(address, len(packet)))
@@ -113,16 +109,9 @@ func (l *Link) admitPacket(entry time.Duration, address netip.AddrPort, packet [
 	queue.pushBack(packetInFlight{arrival, address, l.config.Pool.ClonePacket(packet)})
 	if queue.length == 1 {
 		l.timer.SetNoLaterThan(arrival)
-	} else if l.config.DeliveryWindow > 0 && l.reordered.length == 0 &&
-		arrival.Sub(queue.getFront().arrival) <= l.config.DeliveryWindow {
+	} else if l.config.DeliveryWindow > 0 && l.reordered.length == 0 && arrival.Sub(queue.getFront().arrival) <= l.config.DeliveryWindow {
 		l.timer.SetAt(arrival)
 	}
-}
-
-// applySpike returns when a packet that is sent at sendTime reaches the bottleneck.
-func (l *Link) applySpike(sendTime time.Duration) (entry time.Duration, isDropped bool) {
-	delay, loss := l.config.Link.Spikes.GetImpairment(sendTime)
-	return sendTime + delay, loss > 0 && l.config.Random.Float64() < loss
 }
 
 func (l *Link) drawDelay() time.Duration {
@@ -159,8 +148,7 @@ func (l *Link) deliverPackets() {
 // findBurstEnd returns the last arrival within DeliveryWindow of the first.
 func (l *Link) findBurstEnd(first eventloop.Time) eventloop.Time {
 	end := first
-	for index := 0; index < l.ordered.length &&
-		l.ordered.get(index).arrival.Sub(first) <= l.config.DeliveryWindow; index++ {
+	for index := 0; index < l.ordered.length && l.ordered.get(index).arrival.Sub(first) <= l.config.DeliveryWindow; index++ {
 		end = l.ordered.get(index).arrival
 	}
 	return end

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
@@ -53,29 +53,12 @@ func newConstantRate(rate bwe.Bitrate) scenario.RateSchedule {
 
 func TestQueuedPacketsFollowRateChangesAndOutages(t *testing.T) {
 	link := newTestLink(scenario.Link{Delay: 100 * ms, Rate: scenario.RateSchedule{
-		{At: 0, Rate: bwe.Mbps}, {At: 15 * ms, Rate: bwe.Mbps / 2}, {At: 35 * ms},
-		{At: time.Second, Rate: bwe.Mbps}, {At: 1010 * ms},
+		{At: 0, Rate: bwe.Mbps}, {At: 15 * ms, Rate: bwe.Mbps / 2}, {At: 35 * ms}, {At: time.Second, Rate: bwe.Mbps}, {At: 1010 * ms},
 	}})
 	link.sendPackets(5, 0)
 	link.loop.RunFor(time.Hour)
 	if expected := []time.Duration{110 * ms, 125 * ms, 1105 * ms}; !slices.Equal(link.arrivals, expected) {
 		t.Errorf("arrivals: expected %v, actual %v", expected, link.arrivals)
-	}
-}
-
-func TestSpikeDelaysOrDropsItsPackets(t *testing.T) {
-	for effect, expected := range map[scenario.SpikeEffect][]time.Duration{
-		{Delay: time.Second}:             {10 * ms, 260 * ms, 270 * ms, 310 * ms},
-		{Delay: 40 * ms, Rise: 100 * ms}: {10 * ms, 130 * ms, 250 * ms, 310 * ms},
-		{Loss: 1}:                        {10 * ms, 310 * ms},
-	} {
-		link := newTestLink(scenario.Link{Rate: newConstantRate(bwe.Mbps), Spikes: scenario.SpikeSchedule{
-			Intervals: []scenario.Interval{{Start: 50 * ms, End: 250 * ms}}, Effect: effect,
-		}})
-		link.sendPackets(4, 100*ms)
-		if !slices.Equal(link.arrivals, expected) {
-			t.Errorf("arrivals with %+v: expected %v, actual %v", effect, expected, link.arrivals)
-		}
 	}
 }
 
@@ -94,8 +77,7 @@ func TestBurstIsCutToBufferSize(t *testing.T) {
 		link.sendPackets(100, 0)
 		link.loop.RunFor(time.Second)
 		if len(link.arrivals) != test.expectedCount || slices.Max(link.arrivals) != test.expectedLast {
-			t.Errorf("%+v: expected %d packets by %s, actual %v",
-				test.parameters, test.expectedCount, test.expectedLast, link.arrivals)
+			t.Errorf("%+v: expected %d packets by %s, actual %v", test.parameters, test.expectedCount, test.expectedLast, link.arrivals)
 		}
 	}
 }
@@ -123,16 +105,14 @@ func TestOnlyReorderChangesPacketOrder(t *testing.T) {
 		link.sendPackets(1000, ms)
 		link.loop.RunFor(20 * ms)
 		if len(link.sequences) != 1000 || slices.IsSorted(link.sequences) != (reorder == 0) {
-			t.Errorf("reorder %g: %d packets arrived, in order: %t",
-				reorder, len(link.sequences), slices.IsSorted(link.sequences))
+			t.Errorf("reorder %g: %d packets arrived, in order: %t", reorder, len(link.sequences), slices.IsSorted(link.sequences))
 		}
 	}
 }
 
 func TestTCPFlowFillsQueueUntilItStops(t *testing.T) {
 	link := newTestLink(scenario.Link{
-		Rate: newConstantRate(2 * bwe.Mbps), Delay: 50 * ms, Queue: 300 * ms,
-		TCPFlow: scenario.Interval{End: 60 * time.Second},
+		Rate: newConstantRate(2 * bwe.Mbps), Delay: 50 * ms, Queue: 300 * ms, TCPFlow: scenario.Interval{End: 60 * time.Second},
 	})
 	link.sendPackets(70, time.Second)
 	var delays []time.Duration
@@ -146,9 +126,7 @@ func TestTCPFlowFillsQueueUntilItStops(t *testing.T) {
 }
 
 func TestStreamRetransmitsAcrossOutageInOrder(t *testing.T) {
-	link := newTestLink(scenario.Link{
-		Delay: 50 * ms, Rate: scenario.RateSchedule{{At: 0}, {At: 500 * ms, Rate: bwe.Mbps}},
-	})
+	link := newTestLink(scenario.Link{Delay: 50 * ms, Rate: scenario.RateSchedule{{At: 0}, {At: 500 * ms, Rate: bwe.Mbps}}})
 	stream := link.NewStream()
 	var actual []time.Duration
 	for range 3 {
@@ -162,9 +140,7 @@ func TestStreamRetransmitsAcrossOutageInOrder(t *testing.T) {
 }
 
 func TestSendDoesNotAllocate(t *testing.T) {
-	link := newTestLink(scenario.Link{
-		Rate: newConstantRate(5 * bwe.Mbps), Delay: 50 * ms, Queue: 300 * ms, Jitter: 5 * ms, Loss: 0.05, Reorder: 0.05,
-	})
+	link := newTestLink(scenario.Link{Rate: newConstantRate(5 * bwe.Mbps), Delay: 50 * ms, Queue: 300 * ms, Jitter: 5 * ms, Loss: 0.05, Reorder: 0.05})
 	link.config.Deliver = func(netip.AddrPort, []byte) {}
 	link.sendPackets(10_000, ms)
 	if allocations := testing.AllocsPerRun(1000, func() { link.sendPackets(1, ms) }); allocations > 0 {
@@ -187,8 +163,7 @@ func TestDeliveryWindowKeepsArrivalTimes(t *testing.T) {
 		link.SendDelayed(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 1), link.packet, 0)
 	}
 	link.loop.RunFor(time.Second)
-	if expected := []time.Duration{101 * ms, 102 * ms, 103 * ms, 104 * ms,
-		105 * ms}; !slices.Equal(link.arrivals, expected) {
+	if expected := []time.Duration{101 * ms, 102 * ms, 103 * ms, 104 * ms, 105 * ms}; !slices.Equal(link.arrivals, expected) {
 		t.Errorf("arrivals: expected %v, actual %v", expected, link.arrivals)
 	}
 	if expected := []time.Duration{103 * ms, 103 * ms, 103 * ms, 105 * ms, 105 * ms}; !slices.Equal(deliveries, expected) {

@@ -3,7 +3,7 @@ package netem
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
@@ -40,13 +40,10 @@ func (l *Link) NewStream() *Stream {
 func (s *Stream) Send(deliver func()) {
 	config, now := &s.link.config, s.link.getElapsed()
 	sendTime, timeout := now, 2*config.Link.Delay+minRetransmissionMargin
-	for sendTime <= now+scenario.MaxDuration {
-		entry, isDropped := s.link.applySpike(sendTime)
-		if !isDropped && config.Link.Rate.GetRate(sendTime) > 0 && config.Random.Float64() >= config.Link.Loss {
-			sendTime = entry
+	for config.Link.Rate.GetRate(sendTime) == 0 || config.Random.Float64() < config.Link.Loss {
+		if sendTime += timeout; sendTime > now+scenario.MaxDuration {
 			break
 		}
-		sendTime += timeout
 		timeout = min(2*timeout, maxRetransmissionTimeout)
 	}
 	s.lastArrival = max(s.lastArrival, max(sendTime, s.link.bottleneck.lastDeparture)+s.link.drawDelay())

@@ -30,20 +30,19 @@ type CauseTable struct {
 	Worst1Percent CauseShares `json:"worst_1_percent"`
 	// ByLinks is keyed "SENDER>RECEIVER" by profile. The entries of one receiver profile add up to its mean.
 	ByLinks map[string]CauseShares `json:"by_links"`
-	// Worst lists the worst participants, however briefly they were present.
+	// Worst lists the worst participants among those present for 30 s or more.
 	Worst []ParticipantOutcome `json:"worst_participants"`
 }
 
 // ParticipantOutcome is one participant's share of a figure.
 type ParticipantOutcome struct {
-	Index           int         `json:"index"`
-	Identity        string      `json:"identity"`
-	Profile         string      `json:"profile"`
-	RoomSize        int         `json:"room_size"`
-	PresenceSeconds float64     `json:"presence_s"`
-	Share           float64     `json:"share"`
-	Quality         *float64    `json:"quality"`
-	Causes          CauseShares `json:"causes"`
+	Index    int         `json:"index"`
+	Identity string      `json:"identity"`
+	Profile  string      `json:"profile"`
+	RoomSize int         `json:"room_size"`
+	Share    float64     `json:"share"`
+	Quality  *float64    `json:"quality"`
+	Causes   CauseShares `json:"causes"`
 }
 
 // figureSelector picks one figure of a measurement, with its causes.
@@ -73,9 +72,7 @@ func (r *Report) rankMeasurements(selectFigure figureSelector, presence time.Dur
 		figure, _ := selectFigure(m)
 		return figure.getValue()
 	}
-	ranked := slices.DeleteFunc(slices.Clone(r.measurements), func(m *measurement) bool {
-		return getShare(m) == nil || m.getPresence() < presence
-	})
+	ranked := slices.DeleteFunc(slices.Clone(r.measurements), func(m *measurement) bool { return getShare(m) == nil || m.getPresence() < presence })
 	slices.SortStableFunc(ranked, func(a, b *measurement) int { return cmp.Compare(*getShare(b), *getShare(a)) })
 	return ranked
 }
@@ -83,9 +80,8 @@ func (r *Report) rankMeasurements(selectFigure figureSelector, presence time.Dur
 func (r *Report) tabulateCauses(selectFigure figureSelector) CauseTable {
 	all, longPresent := r.rankMeasurements(selectFigure, 0), r.rankMeasurements(selectFigure, minPresence)
 	table := CauseTable{
-		Mean:          averageCauses(all, selectFigure),
-		Worst1Percent: averageCauses(longPresent[:getWorstCount(len(longPresent))], selectFigure),
-		ByLinks:       map[string]CauseShares{}, Worst: []ParticipantOutcome{},
+		Mean: averageCauses(all, selectFigure), Worst1Percent: averageCauses(longPresent[:getWorstCount(len(longPresent))], selectFigure),
+		ByLinks: map[string]CauseShares{}, Worst: []ParticipantOutcome{},
 	}
 	receiverCounts := map[string]float64{}
 	for _, m := range all {
@@ -101,12 +97,11 @@ func (r *Report) tabulateCauses(selectFigure figureSelector) CauseTable {
 			table.ByLinks[key][entry.cause] += entry.seconds / figure.whole / receiverCounts[m.Profile]
 		}
 	}
-	for _, m := range all[:min(len(all), listedWorstCount)] {
+	for _, m := range longPresent[:min(len(longPresent), listedWorstCount)] {
 		if figure, _ := selectFigure(m); figure.part > 0 {
 			table.Worst = append(table.Worst, ParticipantOutcome{
 				Index: m.Index, Identity: m.Identity, Profile: m.Profile, RoomSize: m.Room.Size, Share: *figure.getValue(),
-				PresenceSeconds: m.getPresence().Seconds(),
-				Quality:         m.quality.getValue(), Causes: averageCauses([]*measurement{m}, selectFigure),
+				Quality: m.quality.getValue(), Causes: averageCauses([]*measurement{m}, selectFigure),
 			})
 		}
 	}
@@ -126,9 +121,7 @@ func averageCauses(measurements []*measurement, selectFigure figureSelector) Cau
 
 // rankCauses returns the causes, the largest first.
 func (s CauseShares) rankCauses() []Cause {
-	return slices.SortedFunc(maps.Keys(s), func(a, b Cause) int {
-		return cmp.Or(cmp.Compare(s[b], s[a]), cmp.Compare(a, b))
-	})
+	return slices.SortedFunc(maps.Keys(s), func(a, b Cause) int { return cmp.Or(cmp.Compare(s[b], s[a]), cmp.Compare(a, b)) })
 }
 
 func (s CauseShares) getTotal() (total float64) {
@@ -149,9 +142,7 @@ func (t *CauseTable) describe(text *textBuilder, name string, participantCount i
 		return
 	}
 	keys := slices.Sorted(maps.Keys(t.ByLinks))
-	slices.SortStableFunc(keys, func(a, b string) int {
-		return cmp.Compare(t.ByLinks[b].getTotal(), t.ByLinks[a].getTotal())
-	})
+	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(t.ByLinks[b].getTotal(), t.ByLinks[a].getTotal()) })
 	keys = keys[:min(len(keys), maxLinkColumns)]
 	slices.Sort(keys)
 	header, columns := []string{name + " by cause, %", "worst 1%", "mean"}, []CauseShares{t.Worst1Percent, t.Mean}
@@ -178,8 +169,7 @@ func (t *CauseTable) describe(text *textBuilder, name string, participantCount i
 		for _, cause := range outcome.Causes.rankCauses()[:min(len(outcome.Causes), maxCausesPerParticipant)] {
 			causes = append(causes, fmt.Sprintf("%s %.1f", cause, 100*outcome.Causes[cause]))
 		}
-		text.addLine("  %s participant %d (%s, room of %d, for %.0f s): %s", formatPercent(&outcome.Share),
-			outcome.Index, outcome.Profile, outcome.RoomSize, outcome.PresenceSeconds, strings.Join(causes, "; "))
+		text.addLine("  %s participant %d (%s, room of %d): %s", formatPercent(&outcome.Share), outcome.Index, outcome.Profile, outcome.RoomSize, strings.Join(causes, "; "))
 	}
 	text.addRow()
 }

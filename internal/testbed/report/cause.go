@@ -12,34 +12,23 @@ import (
 // from the records, and affects no metric.
 type Cause string
 
-// The causes. Those of the uplink require that no other receiver was sent the same media in time.
+// The causes. docs/measurement.md lists the evidence for each.
 const (
-	// CauseFailover began within failoverLength of a fault that affected the receiver, or around a later move.
-	CauseFailover Cause = "failover"
-	// CauseLateJoin is audio from before the sender or the receiver had a media session.
-	CauseLateJoin Cause = "late join"
-	// CauseTileStart precedes a tile's first frame, and CauseSpeechStart is within speechStartLength of a turn's.
-	CauseTileStart   Cause = "tile start"
-	CauseSpeechStart Cause = "speech start"
-	// CauseUplinkCollapse means that the sender's pacer and uplink were congested.
-	CauseUplinkCollapse Cause = "uplink: rate collapse"
-	// CauseUplinkLayerOff means that the sender did not encode the tile's layer.
-	CauseUplinkLayerOff Cause = "uplink: layer stopped"
-	// On a lossy uplink, CauseUplinkKeyframe ended with a keyframe, and CauseUplinkLoss did not.
-	CauseUplinkKeyframe Cause = "uplink: keyframe wait"
-	CauseUplinkLoss     Cause = "uplink: loss"
-	// The media of these two entered the downlink in time. For CauseDownlinkQueue that was congested.
-	CauseDownlinkLoss  Cause = "downlink: loss"
-	CauseDownlinkQueue Cause = "downlink: collapse, sent"
-	// CauseDownlinkCollapse is media that was not forwarded in time to a congested downlink.
+	CauseFailover         Cause = "failover"
+	CauseLateJoin         Cause = "late join"
+	CauseTileStart        Cause = "tile start"
+	CauseSpeechStart      Cause = "speech start"
+	CauseUplinkLoss       Cause = "uplink: loss"
+	CauseUplinkCollapse   Cause = "uplink: rate collapse"
+	CauseUplinkKeyframe   Cause = "uplink: keyframe wait"
+	CauseUplinkLayerOff   Cause = "uplink: layer stopped"
+	CauseDownlinkLoss     Cause = "downlink: loss"
+	CauseDownlinkQueue    Cause = "downlink: collapse, sent"
 	CauseDownlinkCollapse Cause = "downlink: collapse, withheld"
-	// CauseDownlinkKeyframe is any other stall that ended with a keyframe.
 	CauseDownlinkKeyframe Cause = "downlink: keyframe wait"
-	// CauseDownlinkPaused is an owed tile that was paused, and CauseDownlinkResume the wait for a frame after a pause.
-	CauseDownlinkPaused Cause = "downlink: paused below owed"
-	CauseDownlinkResume Cause = "downlink: resume from pause"
-	// CauseWithheld is anything else, such as a repair on the uplink that left too little time for the downlink.
-	CauseWithheld Cause = "node: withheld or late"
+	CauseDownlinkResume   Cause = "downlink: resume from pause"
+	CauseDownlinkPaused   Cause = "downlink: paused below owed"
+	CauseWithheld         Cause = "node: withheld or late"
 )
 
 // Thresholds of the attribution.
@@ -50,8 +39,8 @@ const (
 	// Impairments that begin from checker.MediaDeadline before a fault to failoverLength after it belong to it.
 	failoverLength    = 1500 * time.Millisecond
 	speechStartLength = 100 * time.Millisecond
-	// maxOtherReceivers bounds the room members that are consulted about one impairment.
-	maxOtherReceivers = 30
+	// maxWitnesses bounds the roommates that are consulted about one impairment.
+	maxWitnesses = 30
 )
 
 // attribution assigns a cause to part of a receiver's stall or audio loss.
@@ -78,29 +67,24 @@ func (m *measurement) findCauses(sampleInterval time.Duration, faults []time.Dur
 	for _, stall := range m.video.stalls {
 		offset := getPlayoutOffset(stall.tile)
 		captured := checker.Spans{stall.Span}.Shift(-offset)
-		for index, parts := range []checker.Spans{
-			captured.Subtract(stall.tile.Forwarded), stall.tile.Forwarded.Intersect(captured),
-		} {
+		for index, parts := range []checker.Spans{captured.Subtract(stall.tile.Forwarded), stall.tile.Forwarded.Intersect(captured)} {
 			for _, part := range parts {
 				m.stallCauses = append(m.stallCauses, attribution{
-					Span:   checker.Span{Start: part.Start + offset, End: part.End + offset},
-					cause:  finder.explainStall(&stall, part, index == 1),
+					Span: checker.Span{Start: part.Start + offset, End: part.End + offset}, cause: finder.explainStall(&stall, part, index == 1),
 					sender: stall.tile.Sender, tile: stall.tile, seconds: stall.weight * part.GetDuration().Seconds(),
 				})
 			}
 		}
 	}
 	for position, lost := range m.lostAudio {
-		sender := m.RoomMembers[position]
+		sender := m.Roommates[position]
 		if len(lost) == 0 {
 			continue
 		}
 		forwarded := m.Record.FindVoice(sender.Index).Forwarded
 		for index, parts := range []checker.Spans{lost.Subtract(forwarded), forwarded.Intersect(lost)} {
 			for _, part := range parts {
-				m.lossCauses = append(m.lossCauses, attribution{
-					part, finder.explainAudioLoss(sender, part, index == 1), sender, nil, part.GetDuration().Seconds(),
-				})
+				m.lossCauses = append(m.lossCauses, attribution{part, finder.explainAudioLoss(sender, part, index == 1), sender, nil, part.GetDuration().Seconds()})
 			}
 		}
 	}
@@ -111,6 +95,7 @@ func (f *causeFinder) explainStall(stall *stall, part checker.Span, wasForwarded
 	tile, offset := stall.tile, getPlayoutOffset(stall.tile)
 	// The cause is sought from the start of the gap, so that its recovery is attributed alike.
 	gap := checker.Span{Start: stall.gap.Start - offset, End: part.End}
+	subscription, _ := tile.Subscribed.Find(stall.Start)
 	var pauseReason protocol.PauseReason
 	for _, pause := range tile.Pauses {
 		if pause.Start <= stall.Start && pause.End > stall.gap.Start {
@@ -125,7 +110,7 @@ func (f *causeFinder) explainStall(stall *stall, part checker.Span, wasForwarded
 		return CauseFailover
 	case isPausedByDownlink:
 		return CauseDownlinkResume
-	case isFirstGap(tile, stall.gap):
+	case stall.gap.Start == subscription.Start:
 		return CauseTileStart
 	case wasForwarded && f.isDownlinkCongested(gap):
 		return CauseDownlinkQueue
@@ -135,17 +120,17 @@ func (f *causeFinder) explainStall(stall *stall, part checker.Span, wasForwarded
 
 	layer := checker.GetStepValue(tile.Layers, gap.Start)
 	_, endsWithKeyframe := slices.BinarySearch(tile.Keyframes, stall.gap.End-offset)
-	reachedOthers := f.hasOtherReceiver(func(receiver *checker.Subject) bool {
-		return slices.ContainsFunc(receiver.Tiles, func(other *checker.TileView) bool {
+	hasWitness := f.hasWitness(func(witness *checker.Subject) bool {
+		return slices.ContainsFunc(witness.Tiles, func(other *checker.TileView) bool {
 			return other.Sender == tile.Sender && other.Source == tile.Source &&
 				other.Forwarded.Contains(getMidpoint(part)) && checker.GetStepValue(other.Layers, part.Start) == layer
 		})
 	})
-	isUplinkSuspect := !reachedOthers && (tile.Sender.Up.Loss > 0 || pauseReason == protocol.PauseSender)
+	isUplinkSuspect := !hasWitness && (tile.Sender.Up.Loss > 0 || pauseReason == protocol.PauseSender)
 	switch {
-	case !reachedOthers && f.isUplinkCongested(tile.Sender, gap):
+	case !hasWitness && f.isUplinkCongested(tile.Sender, gap):
 		return CauseUplinkCollapse
-	case !reachedOthers && f.hasLayerStopped(tile, layer, gap):
+	case !hasWitness && f.hasLayerStopped(tile, layer, gap):
 		return CauseUplinkLayerOff
 	case f.isDownlinkCongested(gap):
 		return CauseDownlinkCollapse
@@ -171,14 +156,14 @@ func (f *causeFinder) explainAudioLoss(sender *checker.Subject, part checker.Spa
 	case wasForwarded:
 		return CauseDownlinkLoss
 	}
-	reachedOthers := f.hasOtherReceiver(func(receiver *checker.Subject) bool {
-		return receiver.Record.FindVoice(sender.Index).Forwarded.Contains(getMidpoint(part))
+	hasWitness := f.hasWitness(func(witness *checker.Subject) bool {
+		return witness.Record.FindVoice(sender.Index).Forwarded.Contains(getMidpoint(part))
 	})
 	turn, _ := sender.Record.Spoken.Find(part.Start)
 	switch {
-	case !reachedOthers && f.isUplinkCongested(sender, part):
+	case !hasWitness && f.isUplinkCongested(sender, part):
 		return CauseUplinkCollapse
-	case !reachedOthers && sender.Up.Loss > 0:
+	case !hasWitness && sender.Up.Loss > 0:
 		return CauseUplinkLoss
 	case f.isDownlinkCongested(part):
 		return CauseDownlinkCollapse
@@ -201,11 +186,10 @@ func (f *causeFinder) isFailover(startAt time.Duration) bool {
 	})
 }
 
-// hasOtherReceiver reports whether the node forwarded the same media to another receiver in time.
-func (f *causeFinder) hasOtherReceiver(wasForwarded func(receiver *checker.Subject) bool) bool {
-	return slices.ContainsFunc(f.RoomMembers[:min(len(f.RoomMembers),
-		maxOtherReceivers)], func(receiver *checker.Subject) bool {
-		return receiver != f.Subject && wasForwarded(receiver)
+// hasWitness reports whether the node forwarded the same media to another receiver in time.
+func (f *causeFinder) hasWitness(wasForwarded func(witness *checker.Subject) bool) bool {
+	return slices.ContainsFunc(f.Roommates[:min(len(f.Roommates), maxWitnesses)], func(witness *checker.Subject) bool {
+		return witness != f.Subject && wasForwarded(witness)
 	})
 }
 
@@ -218,8 +202,7 @@ func getSamples(subject *checker.Subject, span checker.Span, interval time.Durat
 
 func (f *causeFinder) isDownlinkCongested(captured checker.Span) bool {
 	transit := checker.Span{Start: captured.Start, End: captured.End + checker.MediaDeadline/2}
-	return len(f.halvings.Clip(transit)) > 0 || slices.ContainsFunc(getSamples(f.Subject, transit,
-		f.sampleInterval), func(sample checker.Sample) bool {
+	return len(f.halvings.Clip(transit)) > 0 || slices.ContainsFunc(getSamples(f.Subject, transit, f.sampleInterval), func(sample checker.Sample) bool {
 		return int64(sample.QueueDelayMillis) >= congestionDelay.Milliseconds()
 	})
 }

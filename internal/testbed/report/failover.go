@@ -13,10 +13,8 @@ const keyframeRequestWindow = 3 * time.Second
 
 // Gaps summarizes the receivers whose forwarding node a fault hit.
 type Gaps struct {
-	Affected int `json:"affected"`
-	Rejoins  int `json:"rejoins"`
-	// NewSessions is the part of Rejoins that replaced the peer connection.
-	NewSessions                  int      `json:"new_sessions"`
+	Affected                     int      `json:"affected"`
+	Rejoins                      int      `json:"rejoins"`
 	AudioGapP50Millis            *float64 `json:"audio_gap_p50_ms"`
 	AudioGapP99Millis            *float64 `json:"audio_gap_p99_ms"`
 	AudioGapMaxMillis            *float64 `json:"audio_gap_max_ms"`
@@ -33,16 +31,11 @@ type Gaps struct {
 type Failover struct {
 	Gaps
 	// SpuriousTakeovers counts the rooms' changes of owner that no fault of the previous owner explains.
-	SpuriousTakeovers int `json:"spurious_takeovers"`
-	// PlannedMoves is the part of SpuriousTakeovers that the previous owner asked for, as to balance load.
-	// NeedlessTakeovers is the rest, in which a node was replaced as if it had failed.
-	PlannedMoves      int      `json:"planned_moves"`
-	NeedlessTakeovers int      `json:"needless_takeovers"`
+	SpuriousTakeovers int      `json:"spurious_takeovers"`
 	UnprotectedShare  *float64 `json:"unprotected_share"`
 	// AllRejoins counts every rejoin of the run, with or without a fault.
-	AllRejoins          int            `json:"all_rejoins"`
-	RejoinsWithoutFault RejoinCost     `json:"rejoins_without_fault"`
-	Faults              []FaultOutcome `json:"faults"`
+	AllRejoins int            `json:"all_rejoins"`
+	Faults     []FaultOutcome `json:"faults"`
 }
 
 // FaultOutcome is the effect of one fault.
@@ -59,59 +52,41 @@ type FaultOutcome struct {
 }
 
 func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
-	failures := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool {
-		return failover.Fault.IsDrain()
-	})
+	failures := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return failover.Fault.IsDrain() })
 	summary := Failover{Gaps: summarizeGaps(failures, run.Faults), Faults: []FaultOutcome{}}
 	for _, entries := range groupFaults(run.Faults) {
 		fault := entries[0]
-		affected := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool {
-			return !slices.Contains(entries, failover.Fault)
-		})
+		affected := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return !slices.Contains(entries, failover.Fault) })
 		summary.Faults = append(summary.Faults, FaultOutcome{
 			AtSeconds: fault.At.Seconds(), Action: fault.Action, Target: fault.Target, Nodes: fault.Nodes,
 			Gaps: summarizeGaps(affected, run.Faults), LongestAudioGapMillis: findLongestAudioGaps(affected),
 		})
 	}
 
+	type takeover struct {
+		room  int
+		epoch profile.Epoch
+	}
+	spurious := map[takeover]bool{}
 	var unprotected ratio
 	for _, subject := range verdict.Subjects {
-		summary.AllRejoins += len(subject.Record.Rejoins)
+		for index, paths := 1, subject.Record.Paths; index < len(paths); index++ {
+			if paths[index].Epoch != paths[index-1].Epoch && !isExplained(subject, paths[index-1], paths[index].At, run.Faults) {
+				spurious[takeover{subject.Room.Index, paths[index].Epoch}] = true
+			}
+		}
+		for _, rejoin := range subject.Record.Rejoins {
+			if !rejoin.IsCancelled {
+				summary.AllRejoins++
+			}
+		}
 		if !subject.Room.IsSignallingOnly {
 			measured := subject.Measured.GetDuration().Seconds()
-			unprotected.add(ratio{
-				measured - getSeconds(findProtection(subject, subject.Record.Standbys, run.Faults).Clip(subject.Measured)),
-				measured,
-			})
+			unprotected.add(ratio{measured - getSeconds(findProtection(subject, subject.Record.Standbys, run.Faults).Clip(subject.Measured)), measured})
 		}
 	}
-	summary.RejoinsWithoutFault = summarizeRejoinsWithoutFault(verdict)
-	summary.UnprotectedShare = unprotected.getValue()
-	summary.SpuriousTakeovers, summary.PlannedMoves = countUnexplainedMoves(verdict.Subjects, run.Faults)
-	summary.NeedlessTakeovers = summary.SpuriousTakeovers - summary.PlannedMoves
+	summary.SpuriousTakeovers, summary.UnprotectedShare = len(spurious), unprotected.getValue()
 	return summary
-}
-
-// countUnexplainedMoves counts the changes of owner without a fault, and those that any client was told were planned.
-func countUnexplainedMoves(subjects []*checker.Subject, faults []checker.Fault) (moveCount, plannedCount int) {
-	type move struct {
-		roomIndex int
-		epoch     profile.Epoch
-	}
-	moves, plannedMoves := map[move]bool{}, map[move]bool{}
-	for _, subject := range subjects {
-		for index, paths := 1, subject.Record.Paths; index < len(paths); index++ {
-			path, previous := paths[index], paths[index-1]
-			if path.Epoch == previous.Epoch || isExplained(subject, previous, path.At, faults) {
-				continue
-			}
-			moves[move{subject.Room.Index, path.Epoch}] = true
-			if slices.Contains(subject.Record.PlannedEpochs, path.Epoch) {
-				plannedMoves[move{subject.Room.Index, path.Epoch}] = true
-			}
-		}
-	}
-	return len(moves), len(plannedMoves)
 }
 
 // groupFaults joins the entries in which several shards recorded one fault. faults is in time order.
@@ -119,8 +94,7 @@ func groupFaults(faults []checker.Fault) (groups [][]*checker.Fault) {
 	for index := range faults {
 		fault := &faults[index]
 		groupIndex := slices.IndexFunc(groups, func(entries []*checker.Fault) bool {
-			return fault.RoomIndexes != nil && slices.Equal(entries[0].Nodes, fault.Nodes) &&
-				fault.At-entries[0].At < checker.AttributionPeriod
+			return fault.RoomIndexes != nil && slices.Equal(entries[0].Nodes, fault.Nodes) && fault.At-entries[0].At < checker.Aftermath
 		})
 		if groupIndex < 0 {
 			groups = append(groups, []*checker.Fault{fault})
@@ -134,14 +108,12 @@ func groupFaults(faults []checker.Fault) (groups [][]*checker.Fault) {
 // isExplained reports whether a fault hit the node of a path that ended at endAt.
 func isExplained(subject *checker.Subject, path checker.Path, endAt time.Duration, faults []checker.Fault) bool {
 	return slices.ContainsFunc(faults, func(fault checker.Fault) bool {
-		return fault.HasHit(subject, path.Address) && fault.At <= endAt && path.At < fault.RecoverAt+checker.AttributionPeriod
+		return fault.HasHit(subject, path.Address) && fault.At <= endAt && path.At < fault.RecoverAt+checker.Aftermath
 	})
 }
 
 // findProtection returns when the participant was connected to one of standbys that no fault had hit.
-func findProtection(
-	subject *checker.Subject, standbys []checker.Standby, faults []checker.Fault,
-) (protection checker.Spans) {
+func findProtection(subject *checker.Subject, standbys []checker.Standby, faults []checker.Fault) (protection checker.Spans) {
 	for _, standby := range standbys {
 		spans := checker.Spans{standby.Span}
 		for _, fault := range faults {
@@ -164,9 +136,6 @@ func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 		if failover.HasRejoined {
 			gaps.Rejoins++
 		}
-		if failover.HasNewSession {
-			gaps.NewSessions++
-		}
 		if subject.HasCamera || subject.HasScreen {
 			first, _ := slices.BinarySearch(subject.Record.KeyframeRequests, faultAt)
 			end, _ := slices.BinarySearch(subject.Record.KeyframeRequests, faultAt+keyframeRequestWindow)
@@ -186,12 +155,9 @@ func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 			}
 		}
 	}
-	gaps.AudioGapP50Millis, gaps.AudioGapP99Millis, gaps.AudioGapMaxMillis = audio.getQuantile(0.5),
-		audio.getQuantile(0.99), audio.getQuantile(1)
-	gaps.VideoGapP50Millis, gaps.VideoGapP99Millis, gaps.VideoGapMaxMillis = video.getQuantile(0.5),
-		video.getQuantile(0.99), video.getQuantile(1)
-	gaps.KeyframeRequestsPerSenderMax, gaps.NewStandbyP99Millis = requestCounts.getQuantile(1),
-		standbyDelays.getQuantile(0.99)
+	gaps.AudioGapP50Millis, gaps.AudioGapP99Millis, gaps.AudioGapMaxMillis = audio.getQuantile(0.5), audio.getQuantile(0.99), audio.getQuantile(1)
+	gaps.VideoGapP50Millis, gaps.VideoGapP99Millis, gaps.VideoGapMaxMillis = video.getQuantile(0.5), video.getQuantile(0.99), video.getQuantile(1)
+	gaps.KeyframeRequestsPerSenderMax, gaps.NewStandbyP99Millis = requestCounts.getQuantile(1), standbyDelays.getQuantile(0.99)
 	return gaps
 }
 
@@ -199,14 +165,12 @@ func findLongestAudioGaps(failovers []checker.Failover) map[string]float64 {
 	longest := map[string]float64{}
 	for _, failover := range failovers {
 		subject := failover.Subject
-		window := checker.Span{
-			Start: failover.Fault.At - checker.MediaDeadline, End: failover.Fault.At + checker.AttributionPeriod,
-		}
+		window := checker.Span{Start: failover.Fault.At - checker.MediaDeadline, End: failover.Fault.At + checker.Aftermath}
 		if movedAt := failover.MovedAt; movedAt != scenario.Forever {
-			window.End = movedAt + checker.AttributionPeriod
+			window.End = movedAt + checker.Aftermath
 		}
 		window.End = min(window.End, subject.Record.EndAt-checker.MediaDeadline)
-		for _, sender := range subject.RoomMembers {
+		for _, sender := range subject.Roommates {
 			speech := sender.Record.Spoken.Clip(window.Intersect(sender.Sending).Intersect(subject.Measured))
 			if sender == subject || sender.Profile != subject.Profile || len(speech) == 0 {
 				continue

@@ -38,31 +38,24 @@ func newTestRun() *checker.Run {
 	var members []protocol.Member
 	for index := range room.Size {
 		link := scenario.Link{Rate: scenario.RateSchedule{{Rate: 5 * bwe.Mbps}}}
-		room.Members = append(room.Members, &scenario.Participant{
-			Index: index, Room: room, Identity: fmt.Sprint("m", index), Profile: "sender", Down: link, Up: link,
-		})
+		room.Members = append(room.Members, &scenario.Participant{Index: index, Room: room, Identity: fmt.Sprint("m", index), Profile: "sender", Down: link, Up: link})
 		members = append(members, protocol.Member{ID: protocol.MemberID(index + 1), Identity: room.Members[index].Identity})
 	}
 	for index, member := range members {
-		run.Records = append(run.Records, &checker.Record{Index: index, EndAt: runLength,
-			LastPacketAt: runLength, History: checker.History{
-				JoinAckAt: 80 * time.Millisecond, MemberID: member.ID, Snapshot: members, SnapshotVersion: 4,
-				LeaveRequestAt: scenario.Forever, LeaveAckAt: scenario.Forever,
-			}})
+		run.Records = append(run.Records, &checker.Record{Index: index, EndAt: runLength, LastPacketAt: runLength, History: checker.History{
+			JoinAckAt: 80 * time.Millisecond, MemberID: member.ID, Snapshot: members, SnapshotVersion: 4, LeaveRequestAt: scenario.Forever, LeaveAckAt: scenario.Forever,
+		}})
 	}
 	run.FinalRosters[0].Members, room.Members[0].Profile = members, "receiver"
 	run.Plan = &scenario.Plan{
-		Scenario: &scenario.Scenario{
-			Name: "<b>test</b>", Links: []*scenario.LinkProfile{{Name: "receiver"}, {Name: "sender"}, {Name: "unused"}},
-		},
+		Scenario: &scenario.Scenario{Name: "<b>test</b>", Links: []*scenario.LinkProfile{{Name: "receiver"}, {Name: "sender"}, {Name: "unused"}}},
 		Duration: runLength, Rooms: []*scenario.Room{room}, Participants: room.Members,
 	}
 	always, receiver := checker.Spans{{End: runLength}}, run.Records[0]
 	for sender := 1; sender < room.Size; sender++ {
 		receiver.Tiles = append(receiver.Tiles, &checker.Tile{
-			Sender: sender, Source: protocol.SourceCamera, Heights: []checker.Step{{Value: 360}},
-			Layers:  []checker.Step{{Value: 1}},
-			Playing: always, PlayingByArrival: always, PlayingShown: always, Forwarded: always,
+			Sender: sender, Source: protocol.SourceCamera, Heights: []checker.Step{{Value: 360}}, Layers: []checker.Step{{Value: 1}},
+			Playing: always, PlayingByArrival: always, Forwarded: always,
 			OnTimeBytes: checker.Bins{Counts: slices.Repeat([]uint32{250_000 / 8 / 2}, 205)},
 		})
 	}
@@ -75,7 +68,6 @@ func newTestRun() *checker.Run {
 func stopTile(run *checker.Run, position int, start, end float64) *checker.Tile {
 	tile := run.Records[0].Tiles[position]
 	tile.Playing = tile.Playing.Subtract(checker.Spans{buildSpan(start, end)})
-	tile.PlayingShown = tile.Playing
 	return tile
 }
 
@@ -86,10 +78,7 @@ func pauseTile(run *checker.Run, position int, start, end float64) {
 
 // setRate lowers a link to kbps from start to end.
 func setRate(link *scenario.Link, kbps bwe.Bitrate, start, end float64) {
-	link.Rate = scenario.RateSchedule{
-		{Rate: 5 * bwe.Mbps}, {At: convertSeconds(start), Rate: kbps * bwe.Kbps},
-		{At: convertSeconds(end), Rate: 5 * bwe.Mbps},
-	}
+	link.Rate = scenario.RateSchedule{{Rate: 5 * bwe.Mbps}, {At: convertSeconds(start), Rate: kbps * bwe.Kbps}, {At: convertSeconds(end), Rate: 5 * bwe.Mbps}}
 }
 
 func expectFigure(t *testing.T, name string, expected float64, actual *float64) {

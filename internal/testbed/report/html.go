@@ -30,8 +30,6 @@ const (
 	plottedWorstCount = 3
 )
 
-const slowLinkTitle = "missing while a link was under 300 kbps"
-
 type htmlPage struct {
 	Title, Summary       string
 	TimeTicks, RateTicks []chartMark
@@ -78,15 +76,13 @@ func (r *Report) WriteHTML(writer io.Writer) error {
 		page.TimeTicks = append(page.TimeTicks, chartMark{r.mapTime(at), fmt.Sprintf("%g s", at.Seconds())})
 	}
 	for _, rate := range []bwe.Bitrate{100 * bwe.Kbps, 300 * bwe.Kbps, bwe.Mbps, 3 * bwe.Mbps, 10 * bwe.Mbps} {
-		page.RateTicks = append(page.RateTicks, chartMark{
-			mapRate(rate), fmt.Sprintf("%g Mbps", float64(rate)/float64(bwe.Mbps)),
-		})
+		page.RateTicks = append(page.RateTicks, chartMark{mapRate(rate), fmt.Sprintf("%g Mbps", float64(rate)/float64(bwe.Mbps))})
 	}
 	for _, fault := range r.run.Faults {
 		page.Faults = append(page.Faults, chartMark{r.mapTime(fault.At), fmt.Sprintf("%s %v", fault.Action, fault.Nodes)})
 	}
 
-	ranked := r.rankMeasurements(selectStall, 0)
+	ranked := r.rankForDisplay(selectStall)
 	byProfile := map[string][]*measurement{}
 	for rank, m := range ranked {
 		byProfile[m.Profile] = append(byProfile[m.Profile], m)
@@ -108,9 +104,7 @@ func (r *Report) mapTime(at time.Duration) float64 {
 
 func mapRate(rate bwe.Bitrate) float64 {
 	clamped := float64(max(minPlottedRate, min(rate, maxPlottedRate)))
-	return roundCoordinate(
-		plotHeight * math.Log(float64(maxPlottedRate)/clamped) / math.Log(float64(maxPlottedRate/minPlottedRate)),
-	)
+	return roundCoordinate(plotHeight * math.Log(float64(maxPlottedRate)/clamped) / math.Log(float64(maxPlottedRate/minPlottedRate)))
 }
 
 func roundCoordinate(value float64) float64 { return math.Round(value*10) / 10 }
@@ -130,11 +124,9 @@ func (r *Report) buildChart(title string, m *measurement) chart {
 		}
 	}
 	result := chart{
-		Title: title + ": " + describeLink(m.Subject), TrueRate: trueRate.String(), Estimate: estimate.String(),
-		Sent: sent.String(),
-		Figures: fmt.Sprintf("Video stall %s, audio loss %s, quality %s, room of %d, present for %.0f s.",
-			formatPercent(m.video.stall.getValue()), formatPercent(m.audioLoss.getValue()), formatPercent(m.quality.getValue()),
-			m.Room.Size, m.getPresence().Seconds()),
+		Title: title + ": " + describeLink(m.Subject), TrueRate: trueRate.String(), Estimate: estimate.String(), Sent: sent.String(),
+		Figures: fmt.Sprintf("Video stall %s, audio loss %s, quality %s, room of %d.",
+			formatPercent(m.video.stall.getValue()), formatPercent(m.audioLoss.getValue()), formatPercent(m.quality.getValue()), m.Room.Size),
 		AxisY: plotHeight + tileRowHeight/2,
 	}
 	addRow := func(label string, blocks []chartBlock) {
@@ -145,9 +137,6 @@ func (r *Report) buildChart(title string, m *measurement) chart {
 		addRow(fmt.Sprintf("%s %d (%s)", tile.Source, tile.Sender.Index, tile.Sender.Profile), r.buildTileBlocks(m, tile))
 	}
 	var lostAudio []chartBlock
-	for _, span := range m.slowLostAudio {
-		lostAudio = append(lostAudio, r.buildBlock(span, "slow", slowLinkTitle))
-	}
 	for _, entry := range m.lossCauses {
 		lostAudio = append(lostAudio, r.buildBlock(entry.Span, "stall", string(entry.cause)))
 	}
@@ -155,7 +144,7 @@ func (r *Report) buildChart(title string, m *measurement) chart {
 	return result
 }
 
-// buildTileBlocks draws the layers where they played, then the other gaps, the pauses and the stalls.
+// buildTileBlocks draws the layers, then the pauses over them, then the stalls.
 func (r *Report) buildTileBlocks(m *measurement, tile *checker.TileView) (blocks []chartBlock) {
 	shown := tile.Subscribed.Clip(m.window.Intersect(tile.Sender.Sending))
 	addBlocks := func(span checker.Span, class, title string) {
@@ -163,19 +152,12 @@ func (r *Report) buildTileBlocks(m *measurement, tile *checker.TileView) (blocks
 			blocks = append(blocks, r.buildBlock(part, class, title))
 		}
 	}
-	gaps := findGaps(m.Subject, tile, tile.Playing.Shift(getPlayoutOffset(tile)))
 	for index, step := range tile.Layers {
 		span := checker.Span{Start: step.At, End: m.window.End}
 		if index+1 < len(tile.Layers) {
 			span.End = tile.Layers[index+1].At
 		}
-		for _, part := range (checker.Spans{span}).Subtract(gaps) {
-			addBlocks(part, fmt.Sprintf("layer%d", step.Value), fmt.Sprintf("layer %d", step.Value))
-		}
-	}
-	_, slow := m.getPairTime(tile.Sender)
-	for _, gap := range gaps.Intersect(slow) {
-		addBlocks(gap, "slow", slowLinkTitle)
+		addBlocks(span, fmt.Sprintf("layer%d", step.Value), fmt.Sprintf("layer %d", step.Value))
 	}
 	for _, pause := range tile.Pauses {
 		addBlocks(pause.Span, "paused", "paused: "+string(pause.Reason))

@@ -41,17 +41,14 @@ func summarizeJoinPeriods(subjects []*checker.Subject) []JoinPeriod {
 	for _, period := range slices.SortedFunc(maps.Keys(subjectsByPeriod), func(a, b scenario.Interval) int {
 		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
 	}) {
-		periods = append(periods, JoinPeriod{
-			period.Start.Seconds(), period.End.Seconds(), summarizeJoins(subjectsByPeriod[period]),
-		})
+		periods = append(periods, JoinPeriod{period.Start.Seconds(), period.End.Seconds(), summarizeJoins(subjectsByPeriod[period])})
 	}
 	return periods
 }
 
 func (j *Joins) formatSummary() string {
 	return fmt.Sprintf("%d admitted, %d refused, %d never admitted; p99: ack %s, first audio %s, first video %s",
-		j.Admitted, j.Refused, j.NeverAdmitted, formatMillis(j.AckP99Millis), formatMillis(j.FirstAudioP99Millis),
-		formatMillis(j.FirstVideoP99Millis))
+		j.Admitted, j.Refused, j.NeverAdmitted, formatMillis(j.AckP99Millis), formatMillis(j.FirstAudioP99Millis), formatMillis(j.FirstVideoP99Millis))
 }
 
 func summarizeJoins(subjects []*checker.Subject) (joins Joins) {
@@ -73,8 +70,7 @@ func summarizeJoins(subjects []*checker.Subject) (joins Joins) {
 		firstAudio.addMillis(subject.GetAudioGap(history.AdmissionRequestAt))
 		firstVideo.addMillis(getFirstVideoDelay(subject))
 	}
-	joins.AckP50Millis, joins.AckP99Millis, joins.AckMaxMillis = acks.getQuantile(0.5),
-		acks.getQuantile(0.99), acks.getQuantile(1)
+	joins.AckP50Millis, joins.AckP99Millis, joins.AckMaxMillis = acks.getQuantile(0.5), acks.getQuantile(0.99), acks.getQuantile(1)
 	joins.FirstAudioP99Millis, joins.FirstVideoP99Millis = firstAudio.getQuantile(0.99), firstVideo.getQuantile(0.99)
 	return joins
 }

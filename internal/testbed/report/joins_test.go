@@ -19,8 +19,7 @@ func TestJoinPeriodsSeparateTheSurge(t *testing.T) {
 		subjects = append(subjects, run.Check().Subjects...)
 	}
 	periods := summarizeJoinPeriods(subjects)
-	if len(periods) != 2 || *periods[0].AckP99Millis != 80 || *periods[1].AckP99Millis != 500 ||
-		periods[1].StartSeconds != 100 || periods[1].Admitted != 4 {
+	if len(periods) != 2 || *periods[0].AckP99Millis != 80 || *periods[1].AckP99Millis != 500 || periods[1].StartSeconds != 100 || periods[1].Admitted != 4 {
 		t.Errorf("expected acknowledgements after 80 ms, then 4 after 500 ms from 100 s, actual %+v", periods)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/checker"
-	"github.com/curvato/steadycall/internal/testbed/testmedia"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 )
 
 // uplinkShare is the part of a sender's true uplink that its layers and audio are expected to fit in.
@@ -19,21 +19,16 @@ type measurement struct {
 	// window is the measured time, less the end in which media could not yet be late.
 	window checker.Span
 
-	video    videoMeasurement
-	pictures pictureMeasurement
+	video videoMeasurement
 	// audioLoss and slowAudioLoss divide spoken time by whether a link was under checker.MinMeasuredRate.
 	audioLoss, slowAudioLoss ratio
-	// lostAudio holds the capture times behind audioLoss, for each room member.
+	// lostAudio holds the capture times behind audioLoss, for each roommate.
 	lostAudio []checker.Spans
-	// slowLostAudio holds those behind slowAudioLoss, of all room members together.
-	slowLostAudio checker.Spans
 	// quality is on-time payload over usable capacity, in bits.
 	quality ratio
 	// demand is the layout's demand in bits per second.
 	demand []checker.Step
 
-	// limitedWindows is the share of the measured windows that underruns and estimateErrors cover.
-	limitedWindows ratio
 	underruns      ratio
 	estimateErrors samples
 
@@ -64,9 +59,6 @@ func measureSubject(subject *checker.Subject) *measurement {
 	result := &measurement{Subject: subject, window: subject.Measured}
 	result.window.End -= checker.MediaDeadline
 	result.video = measureVideo(subject, result.window)
-	for _, tile := range subject.Tiles {
-		result.pictures.add(result.measurePictures(tile))
-	}
 	speech := result.measureAudio()
 	result.measureQuality(speech)
 	result.measureEstimate()
@@ -83,8 +75,8 @@ func (m *measurement) getPairTime(sender *checker.Subject) (normal, slow checker
 
 // measureAudio returns the measured speech of each other member that spoke.
 func (m *measurement) measureAudio() (speech []checker.Spans) {
-	m.lostAudio = make([]checker.Spans, len(m.RoomMembers))
-	for position, sender := range m.RoomMembers {
+	m.lostAudio = make([]checker.Spans, len(m.Roommates))
+	for position, sender := range m.Roommates {
 		if sender == m.Subject || len(sender.Record.Spoken) == 0 {
 			continue
 		}
@@ -94,23 +86,22 @@ func (m *measurement) measureAudio() (speech []checker.Spans) {
 		m.lostAudio[position] = normal.Subtract(onTime)
 		m.audioLoss.add(ratio{getSeconds(m.lostAudio[position]), getSeconds(normal)})
 		m.slowAudioLoss.add(ratio{getSeconds(slow.Subtract(onTime)), getSeconds(slow)})
-		m.slowLostAudio = m.slowLostAudio.Unite(slow.Subtract(onTime))
 		speech = append(speech, normal)
 	}
 	return speech
 }
 
 func (m *measurement) measureQuality(speech []checker.Spans) {
-	m.quality.part = (m.audioLoss.whole - m.audioLoss.part) * float64(testmedia.AudioBitrate)
+	m.quality.part = (m.audioLoss.whole - m.audioLoss.part) * float64(truth.AudioBitrate)
 	for _, tile := range m.Tiles {
 		normal, _ := m.getPairTime(tile.Sender)
 		m.quality.part += 8 * tile.OnTimeBytes.Sum(normal.Intersect(tile.Subscribed))
 	}
-	for _, segment := range m.SplitWindow(m.window, speech...) {
+	for _, segment := range m.Partition(m.window, speech...) {
 		var demand bwe.Bitrate
 		for _, spans := range speech {
 			if spans.Contains(segment.Start) {
-				demand += testmedia.AudioBitrate
+				demand += truth.AudioBitrate
 			}
 		}
 		for _, tile := range m.Tiles {
@@ -131,14 +122,12 @@ func (m *measurement) measureQuality(speech []checker.Spans) {
 // at the best that fits its sender's uplink with all lower layers and audio.
 func getTileDemand(tile *checker.TileView, segment checker.Span) (demand bwe.Bitrate) {
 	height := checker.GetStepValue(tile.Heights, segment.Start)
-	budget := tile.Sender.Up.Rate.GetRate(segment.Start).Scale(uplinkShare) - testmedia.AudioBitrate
-	for _, layer := range testmedia.GetLayers(tile.Source, tile.Sender.Room.Codec) {
-		budget -= layer.Bitrate
-		if budget < 0 {
+	budget := tile.Sender.Up.Rate.GetRate(segment.Start).Scale(uplinkShare) - truth.AudioBitrate
+	for _, layer := range truth.GetLayers(tile.Source, tile.Sender.Room.Codec) {
+		if budget -= layer.Bitrate; budget < 0 {
 			break
 		}
-		demand = layer.Bitrate
-		if layer.Height >= height {
+		if demand = layer.Bitrate; layer.Height >= height {
 			break
 		}
 	}
@@ -149,14 +138,9 @@ func getTileDemand(tile *checker.TileView, segment checker.Span) (demand bwe.Bit
 func (m *measurement) measureEstimate() {
 	for _, window := range m.Record.Windows {
 		span := checker.Span{Start: window.EndAt - checker.WindowLength, End: window.EndAt}
-		if span.Intersect(m.window) != span {
+		if span.Intersect(m.window) != span || checker.GetStepMean(m.demand, span) <= float64(window.Estimate) {
 			continue
 		}
-		m.limitedWindows.whole++
-		if checker.GetStepMean(m.demand, span) <= float64(window.Estimate) {
-			continue
-		}
-		m.limitedWindows.part++
 		m.underruns.whole++
 		if window.Sent < window.Estimate.Scale(checker.MinWindowRatio) {
 			m.underruns.part++

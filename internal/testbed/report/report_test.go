@@ -23,14 +23,10 @@ func TestVideoStall(t *testing.T) {
 		expected float64
 		cause    Cause
 	}{
-		"a gap of 200 ms is none": {func(run *checker.Run) { stopTile(run, 0, 10, 10.2) }, 0, ""},
-		"a longer gap counts whole": {func(run *checker.Run) { stopTile(run, 0, 10, 10.21) },
-			0.21 / 300, CauseDownlinkLoss},
-		"a screen share may pause for a second": {func(run *checker.Run) {
-			stopTile(run, 0, 10, 11).Source = protocol.SourceScreen
-		}, 0, ""},
-		"the first two seconds are not measured": {func(run *checker.Run) { stopTile(run, 0, 0, 2.1) },
-			0.1 / 300, CauseTileStart},
+		"a gap of 200 ms is none":                {func(run *checker.Run) { stopTile(run, 0, 10, 10.2) }, 0, ""},
+		"a longer gap counts whole":              {func(run *checker.Run) { stopTile(run, 0, 10, 10.21) }, 0.21 / 300, CauseDownlinkLoss},
+		"a screen share may pause for a second":  {func(run *checker.Run) { stopTile(run, 0, 10, 11).Source = protocol.SourceScreen }, 0, ""},
+		"the first two seconds are not measured": {func(run *checker.Run) { stopTile(run, 0, 0, 2.1) }, 0.1 / 300, CauseTileStart},
 		"a tile that never plays": {func(run *checker.Run) {
 			*run.Records[0].Tiles[0] = checker.Tile{Sender: 1, Heights: []checker.Step{{Value: 360}}, MinDelay: scenario.Forever}
 		}, 1.0 / 3, CauseTileStart},
@@ -70,8 +66,7 @@ func TestVideoStall(t *testing.T) {
 			expectFigure(t, "mean", test.expected, report.VideoStall.Mean)
 			expectFigure(t, "worst 1%", test.expected, report.VideoStall.Worst1Percent)
 			expectFigure(t, "receiver's mean", test.expected, report.Links["receiver"].VideoStallMean)
-			expectFigure(t, "cause "+string(test.cause), test.expected,
-				new(report.Breakdown.VideoStall.ByLinks["sender>receiver"][test.cause]))
+			expectFigure(t, "cause "+string(test.cause), test.expected, new(report.Breakdown.VideoStall.ByLinks["sender>receiver"][test.cause]))
 		})
 	}
 }
@@ -105,14 +100,11 @@ func TestQuality(t *testing.T) {
 		change   func(members []*scenario.Participant)
 		expected float64
 	}{
-		"limited by the layout": {func([]*scenario.Participant) {}, payload / (3*500 + 32)},
-		"limited by the downlink": {func(members []*scenario.Participant) { setRate(&members[0].Down, 1000, 1, 200) },
-			payload / 1000},
+		"limited by the layout":   {func([]*scenario.Participant) {}, payload / (3*500 + 32)},
+		"limited by the downlink": {func(members []*scenario.Participant) { setRate(&members[0].Down, 1000, 1, 200) }, payload / 1000},
 		// 360p needs 120 + 500 + 32 kbps in 80% of the uplink, so 815 kbps.
-		"uplink that just fits": {func(members []*scenario.Participant) { setRate(&members[1].Up, 815, 1, 200) },
-			payload / (3*500 + 32)},
-		"limited by an uplink": {func(members []*scenario.Participant) { setRate(&members[1].Up, 814, 1, 200) },
-			payload / (120 + 2*500 + 32)},
+		"uplink that just fits":   {func(members []*scenario.Participant) { setRate(&members[1].Up, 815, 1, 200) }, payload / (3*500 + 32)},
+		"limited by an uplink":    {func(members []*scenario.Participant) { setRate(&members[1].Up, 814, 1, 200) }, payload / (120 + 2*500 + 32)},
 		"slow uplink is left out": {func(members []*scenario.Participant) { setRate(&members[1].Up, 200, 1, 200) }, 0.5},
 	} {
 		run := newTestRun()
@@ -124,15 +116,10 @@ func TestQuality(t *testing.T) {
 func TestEstimateIsMeasuredWhileDemandExceedsIt(t *testing.T) {
 	run := newTestRun()
 	setRate(&run.Plan.Participants[0].Down, 1000, 1, 200)
-	for index, kbps := range [][2]bwe.Bitrate{
-		{100, 2000}, {890, 1000}, {810, 900}, {700, 700}, {1200, 1200}, {1400, 1400},
-	} {
-		run.Records[0].Windows = append(run.Records[0].Windows, checker.Window{
-			EndAt: time.Duration(10+index) * time.Second, Sent: kbps[0] * bwe.Kbps, Estimate: kbps[1] * bwe.Kbps,
-		})
+	for index, kbps := range [][2]bwe.Bitrate{{100, 2000}, {890, 1000}, {810, 900}, {700, 700}, {1200, 1200}, {1400, 1400}} {
+		run.Records[0].Windows = append(run.Records[0].Windows, checker.Window{EndAt: time.Duration(10+index) * time.Second, Sent: kbps[0] * bwe.Kbps, Estimate: kbps[1] * bwe.Kbps})
 	}
 	link := Build(run, Driver{}).Links["receiver"]
-	expectFigure(t, "limited share", 5.0/6, link.LimitedShare)
 	expectFigure(t, "underrun share", 0.2, link.UnderrunShare)
 	expectFigure(t, "estimate error", 0.2, link.EstimateErrorMedian)
 }
@@ -149,23 +136,15 @@ func TestWorstMean(t *testing.T) {
 
 func TestFailoverFigures(t *testing.T) {
 	run := newTestRun()
-	run.Faults = []checker.Fault{
-		{At: 20 * time.Second, RecoverAt: 30 * time.Second, Action: "kill", MediaAddresses: []netip.AddrPort{ownerAddress}},
-	}
+	run.Faults = []checker.Fault{{At: 20 * time.Second, RecoverAt: 30 * time.Second, Action: "kill", MediaAddresses: []netip.AddrPort{ownerAddress}}}
 	receiver := run.Records[0]
 	run.Plan.Participants[0].HasCamera = true
-	receiver.Paths = []checker.Path{
-		{At: time.Second, Address: ownerAddress, Epoch: 1}, {At: convertSeconds(20.4), Address: standbyAddress, Epoch: 2},
-		{At: time.Minute, Address: ownerAddress, Epoch: 3},
-	}
-	receiver.Standbys = []checker.Standby{
-		{Span: buildSpan(1, 20.4), Address: standbyAddress}, {Span: buildSpan(22.4, 200)},
-	}
+	receiver.Paths = []checker.Path{{At: time.Second, Address: ownerAddress, Epoch: 1}, {At: convertSeconds(20.4), Address: standbyAddress, Epoch: 2}, {At: time.Minute, Address: ownerAddress, Epoch: 3}}
+	receiver.Standbys = []checker.Standby{{Span: buildSpan(1, 20.4), Address: standbyAddress}, {Span: buildSpan(22.4, 200)}}
 	receiver.KeyframeRequests = []time.Duration{19 * time.Second, 21 * time.Second, 22 * time.Second, 23 * time.Second}
 	buildArrivals := func(resumeAt float64) checker.Arrivals {
 		return checker.Arrivals{LatestCaptureAt: runLength, Marks: []checker.Arrival{
-			{CaptureAt: time.Second, At: convertSeconds(1.1)},
-			{PreviousCaptureAt: convertSeconds(19.9), CaptureAt: convertSeconds(resumeAt - 0.1), At: convertSeconds(resumeAt)},
+			{CaptureAt: time.Second, At: convertSeconds(1.1)}, {PreviousCaptureAt: convertSeconds(19.9), CaptureAt: convertSeconds(resumeAt - 0.1), At: convertSeconds(resumeAt)},
 		}}
 	}
 	for _, sender := range run.Records[1:] {
@@ -179,11 +158,6 @@ func TestFailoverFigures(t *testing.T) {
 	if failover.Affected != 1 || failover.Rejoins != 0 || failover.SpuriousTakeovers != 1 {
 		t.Errorf("expected 1 affected, 0 rejoins and 1 spurious takeover, actual %+v", failover)
 	}
-	receiver.PlannedEpochs = append(receiver.PlannedEpochs, 2, 3)
-	planned := Build(run, Driver{}).Failover
-	if failover.NeedlessTakeovers != 1 || planned.NeedlessTakeovers != 0 || planned.PlannedMoves != 1 {
-		t.Errorf("expected 1 needless takeover to become 1 planned move, actual %+v and %+v", failover, planned)
-	}
 	expectFigure(t, "audio gap", 500, failover.AudioGapMaxMillis)
 	expectFigure(t, "video gap", 1200, failover.VideoGapP99Millis)
 	expectFigure(t, "keyframe requests", 2, failover.KeyframeRequestsPerSenderMax)
@@ -191,8 +165,7 @@ func TestFailoverFigures(t *testing.T) {
 	expectFigure(t, "unprotected share", (2+3*100.4)/(4*100.4), failover.UnprotectedShare)
 
 	receiver.Standbys[0].End = convertSeconds(20.5)
-	expectFigure(t, "new standby, if the client learns of the takeover after the move", 2400,
-		Build(run, Driver{}).Failover.NewStandbyP99Millis)
+	expectFigure(t, "new standby, if the client learns of the takeover after the move", 2400, Build(run, Driver{}).Failover.NewStandbyP99Millis)
 	receiver.Standbys[1].Start = convertSeconds(20.5)
 	expectFigure(t, "remaining standby", 500, Build(run, Driver{}).Failover.NewStandbyP99Millis)
 }
@@ -211,19 +184,13 @@ func TestJSONHasEveryKeyAndNullWithoutSamples(t *testing.T) {
 		t.Fatal(err)
 	}
 	for paths, isNull := range map[string]bool{
-		`participants rooms violations.roster violations.decodability violations.failover violations.bitrate
-		violations.dropped_calls video_stall.mean video_stall.worst_1_percent
-		video_stall.worst_1_percent_with_pauses audio_loss.mean audio_loss.worst_1_percent failover.affected
-		failover.rejoins failover.spurious_takeovers failover.unprotected_share joins.admitted joins.refused
-		joins.ack_p99_ms layer_switches_per_tile_minute`: false,
-		`links.unused.video_stall_mean links.unused.audio_loss_mean links.unused.quality_mean
-		links.unused.quality_p5 links.unused.delay_p95_ms links.unused.paused_share links.unused.fallback_share
-		links.unused.speaker_fallback_share links.unused.picture_changes_per_tile_minute
-		links.unused.estimate_error_median links.unused.underrun_share failover.audio_gap_p99_ms
-		failover.audio_gap_max_ms failover.video_gap_p99_ms failover.video_gap_max_ms
-		failover.keyframe_requests_per_sender_max joins.first_audio_p99_ms joins.first_video_p99_ms
-		keyframes_per_sender_minute cost.participants_per_core cost.cpu_ns_per_packet
-		cost.rss_bytes_per_participant`: true,
+		`participants rooms violations.roster violations.decodability violations.failover violations.bitrate violations.dropped_calls
+		video_stall.mean video_stall.worst_1_percent audio_loss.mean audio_loss.worst_1_percent failover.affected failover.rejoins
+		failover.spurious_takeovers failover.unprotected_share joins.admitted joins.refused joins.ack_p99_ms layer_switches_per_tile_minute`: false,
+		`links.unused.video_stall_mean links.unused.audio_loss_mean links.unused.quality_mean links.unused.quality_p5 links.unused.delay_p95_ms
+		links.unused.estimate_error_median links.unused.underrun_share failover.audio_gap_p99_ms failover.audio_gap_max_ms
+		failover.video_gap_p99_ms failover.video_gap_max_ms failover.keyframe_requests_per_sender_max joins.first_audio_p99_ms
+		joins.first_video_p99_ms keyframes_per_sender_minute cost.participants_per_core cost.cpu_ns_per_packet cost.rss_bytes_per_participant`: true,
 	} {
 		for path := range strings.FieldsSeq(paths) {
 			value, isPresent := any(document), false
@@ -266,9 +233,7 @@ func TestGetError(t *testing.T) {
 	if err := report.WriteSummary(&summary); err != nil {
 		t.Fatal(err)
 	}
-	for _, expected := range []string{
-		"FAIL: promises were violated: dropped_calls 1", "participant 2 (m2, sender)", "evicted", "generator fell behind",
-	} {
+	for _, expected := range []string{"FAIL: promises were violated: dropped_calls 1", "participant 2 (m2, sender)", "evicted", "generator fell behind"} {
 		if !strings.Contains(summary.String(), expected) {
 			t.Errorf("expected %q in the summary, actual %s", expected, &summary)
 		}
@@ -292,42 +257,7 @@ func TestTimelineAndHTMLShowAStall(t *testing.T) {
 	if err := report.WriteHTML(&page); err != nil {
 		t.Fatal(err)
 	}
-	if html := page.String(); !strings.Contains(html, "10.00 to 10.50 s, downlink: loss") ||
-		strings.Contains(html, "<b>") {
+	if html := page.String(); !strings.Contains(html, "10.00 to 10.50 s, downlink: loss") || strings.Contains(html, "<b>") {
 		t.Errorf("expected the stall and an escaped scenario name, actual %s", html)
-	}
-}
-
-func TestHTMLDrawsNoLayerDuringAnOutage(t *testing.T) {
-	run := newTestRun()
-	setRate(&run.Plan.Participants[0].Down, 0, 10, 17)
-	stopTile(run, 0, 10, 17)
-	report := Build(run, Driver{})
-	var actual []string
-	for _, block := range report.buildChart("", report.measurements[0]).Rows[0].Blocks {
-		actual = append(actual, block.Title)
-	}
-	expected := []string{"2.00 to 10.00 s, layer 1", "17.00 to 102.00 s, layer 1", "10.00 to 17.00 s, " + slowLinkTitle}
-	if !slices.Equal(actual, expected) {
-		t.Errorf("expected %q, actual %q", expected, actual)
-	}
-}
-
-func TestSummaryNamesWhatItsFiguresLeaveOut(t *testing.T) {
-	run := newTestRun()
-	run.Plan.Scenario.Faults = []scenario.Fault{{At: runLength}}
-	run.Records[0].History.AdmissionRequestAt = 90 * time.Second
-	stopTile(run, 0, 95, 98)
-	var summary strings.Builder
-	if err := Build(run, Driver{}).WriteSummary(&summary); err != nil {
-		t.Fatal(err)
-	}
-	for _, expected := range []string{
-		"worst 1% 10.00% among 1 who stayed under 30 s", "10.00% participant 0 (receiver, room of 4, for 12 s)",
-		"1 of the scenario's faults came after the end",
-	} {
-		if !strings.Contains(summary.String(), expected) {
-			t.Errorf("expected %q in the summary, actual %s", expected, &summary)
-		}
 	}
 }

@@ -13,9 +13,6 @@ const minPresence = 30 * time.Second
 type Impairment struct {
 	Mean          *float64 `json:"mean"`
 	Worst1Percent *float64 `json:"worst_1_percent"`
-	// Worst1Percent leaves out the ShortStays participants who were present for under 30 s.
-	ShortStays                int      `json:"short_stays"`
-	Worst1PercentOfShortStays *float64 `json:"worst_1_percent_of_short_stays"`
 	// OnSlowLinks is the pooled share in the time that is reported apart, when
 	// the receiver's downlink or the sender's uplink was under 300 kbps.
 	OnSlowLinks     *float64 `json:"on_slow_links"`
@@ -25,12 +22,6 @@ type Impairment struct {
 // VideoStall is the Impairment of video.
 type VideoStall struct {
 	Impairment
-	// These two count the first 400 ms of every freeze, even if the tile was declared paused.
-	MeanWithPauses          *float64 `json:"mean_with_pauses"`
-	Worst1PercentWithPauses *float64 `json:"worst_1_percent_with_pauses"`
-	// These two leave out the on-time frames that no tile showed.
-	MeanShown          *float64 `json:"mean_shown"`
-	Worst1PercentShown *float64 `json:"worst_1_percent_shown"`
 	// MeanByArrival is Mean with gaps measured between decode times.
 	MeanByArrival *float64 `json:"mean_by_arrival"`
 	// MeanWithoutSenderStart is Mean less the stalls within 2 s of the sender's join request.
@@ -60,35 +51,11 @@ type Link struct {
 	DelayP95MillisBySender map[string]*float64 `json:"delay_p95_ms_by_sender"`
 	EstimateErrorMedian    *float64            `json:"estimate_error_median"`
 	UnderrunShare          *float64            `json:"underrun_share"`
-	// LimitedShare is the part of all windows in which demand exceeded the estimate. The two figures above cover
-	// only those windows, which on a fast link are the few in which its first tile appears.
-	LimitedShare *float64 `json:"limited_share"`
-	// The display delay runs from capture until a tile shows the picture.
-	DisplayDelayP50Millis *float64 `json:"display_delay_p50_ms"`
-	DisplayDelayP95Millis *float64 `json:"display_delay_p95_ms"`
-	// PausedShare and FallbackShare are parts of all tile time. SpeakerFallbackShare covers the dominant speaker's tile.
-	PausedShare          *float64 `json:"paused_share"`
-	FallbackShare        *float64 `json:"fallback_share"`
-	SpeakerFallbackShare *float64 `json:"speaker_fallback_share"`
-	// PictureChangesPerTileMinute counts the changes between paused, fallback, and 180p or better.
-	PictureChangesPerTileMinute *float64 `json:"picture_changes_per_tile_minute"`
 }
 
 func (r *Report) addSmoothness() {
-	r.VideoStall.Impairment = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) {
-		return m.video.stall, m.video.slowStall
-	})
-	r.AudioLoss = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) {
-		return m.audioLoss, m.slowAudioLoss
-	})
-	withPauses := summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) {
-		return m.video.stallWithPauses, ratio{}
-	})
-	r.VideoStall.MeanWithPauses, r.VideoStall.Worst1PercentWithPauses = withPauses.Mean, withPauses.Worst1Percent
-	shown := summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) {
-		return m.video.shownStall, ratio{}
-	})
-	r.VideoStall.MeanShown, r.VideoStall.Worst1PercentShown = shown.Mean, shown.Worst1Percent
+	r.VideoStall.Impairment = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) { return m.video.stall, m.video.slowStall })
+	r.AudioLoss = summarizeImpairment(r.measurements, func(m *measurement) (ratio, ratio) { return m.audioLoss, m.slowAudioLoss })
 
 	var arrivalStalls, settledStalls samples
 	var offsets checker.DelayHistogram
@@ -109,10 +76,7 @@ func (r *Report) addSmoothness() {
 	r.VideoStall.MeanByArrival, r.VideoStall.PausedShare = arrivalStalls.getMean(), paused.getValue()
 	r.LayerSwitchesPerTileMinute, r.KeyframesPerSenderMinute = switches.getValue(), keyframes.getValue()
 	r.VideoStall.MeanWithoutSenderStart = settledStalls.getMean()
-	r.LipSync = LipSync{
-		OffsetP50Millis: getQuantileMillis(&offsets, 0.5), OffsetP99Millis: getQuantileMillis(&offsets, 0.99),
-		PairedShare: paired.getValue(),
-	}
+	r.LipSync = LipSync{OffsetP50Millis: getQuantileMillis(&offsets, 0.5), OffsetP99Millis: getQuantileMillis(&offsets, 0.99), PairedShare: paired.getValue()}
 	r.Links = map[string]*Link{}
 	for _, profile := range r.run.Plan.Scenario.Links {
 		r.Links[profile.Name] = summarizeLink(byProfile[profile.Name])
@@ -128,30 +92,23 @@ func (m *measurement) getPresence() time.Duration {
 }
 
 func summarizeImpairment(measurements []*measurement, selectRatios func(*measurement) (normal, slow ratio)) Impairment {
-	var all, longPresent, shortStays samples
+	var all, longPresent samples
 	var slowTotal ratio
 	for _, m := range measurements {
 		normal, slow := selectRatios(m)
 		all.addRatio(normal)
 		if m.getPresence() >= minPresence {
 			longPresent.addRatio(normal)
-		} else {
-			shortStays.addRatio(normal)
 		}
 		slowTotal.add(slow)
 	}
-	return Impairment{
-		Mean: all.getMean(), Worst1Percent: longPresent.getWorstMean(),
-		ShortStays: len(shortStays), Worst1PercentOfShortStays: shortStays.getWorstMean(),
-		OnSlowLinks: slowTotal.getValue(), SlowLinkSeconds: slowTotal.whole,
-	}
+	return Impairment{Mean: all.getMean(), Worst1Percent: longPresent.getWorstMean(), OnSlowLinks: slowTotal.getValue(), SlowLinkSeconds: slowTotal.whole}
 }
 
 func summarizeLink(measurements []*measurement) *Link {
 	var stalls, losses, qualities, estimateErrors samples
-	var underruns, limitedWindows ratio
-	var pictures pictureMeasurement
-	var delays, displayDelays checker.DelayHistogram
+	var underruns ratio
+	var delays checker.DelayHistogram
 	delaysBySender := map[string]*checker.DelayHistogram{}
 	for _, m := range measurements {
 		stalls.addRatio(m.video.stall)
@@ -159,9 +116,6 @@ func summarizeLink(measurements []*measurement) *Link {
 		qualities.addRatio(m.quality)
 		estimateErrors = append(estimateErrors, m.estimateErrors...)
 		underruns.add(m.underruns)
-		limitedWindows.add(m.limitedWindows)
-		pictures.add(m.pictures)
-		displayDelays.Merge(&m.Record.DisplayDelays)
 		for profile, histogram := range m.Record.Delays {
 			if delaysBySender[profile] == nil {
 				delaysBySender[profile] = &checker.DelayHistogram{}
@@ -175,11 +129,6 @@ func summarizeLink(measurements []*measurement) *Link {
 		QualityMean: qualities.getMean(), QualityP5: qualities.getQuantile(0.05),
 		DelayP95Millis: getQuantileMillis(&delays, 0.95), DelayP95MillisBySender: map[string]*float64{},
 		EstimateErrorMedian: estimateErrors.getQuantile(0.5), UnderrunShare: underruns.getValue(),
-		LimitedShare:          limitedWindows.getValue(),
-		DisplayDelayP50Millis: getQuantileMillis(&displayDelays, 0.5),
-		DisplayDelayP95Millis: getQuantileMillis(&displayDelays, 0.95),
-		PausedShare:           pictures.paused.getValue(), PictureChangesPerTileMinute: pictures.changes.getValue(),
-		FallbackShare: pictures.fallback.getValue(), SpeakerFallbackShare: pictures.speakerFallback.getValue(),
 	}
 	for profile, histogram := range delaysBySender {
 		link.DelayP95MillisBySender[profile] = getQuantileMillis(histogram, 0.95)

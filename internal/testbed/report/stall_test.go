@@ -71,7 +71,6 @@ func TestVideoStallMatchesItsDefinitionOnRandomRecords(t *testing.T) {
 		}
 		report, expected := Build(run, Driver{}), computeStallOnGrid(run)
 		expectFigure(t, fmt.Sprint("stall of seed ", seed), expected, report.VideoStall.Mean)
-		expectFigure(t, fmt.Sprint("sum of causes of seed ", seed), expected,
-			new(report.Breakdown.VideoStall.Mean.getTotal()))
+		expectFigure(t, fmt.Sprint("sum of causes of seed ", seed), expected, new(report.Breakdown.VideoStall.Mean.getTotal()))
 	}
 }

@@ -41,8 +41,7 @@ func formatMillis(millis *float64) string { return formatFigure("%.0f ms", milli
 // WriteSummary writes the figures for a reader, ending with the verdict.
 func (r *Report) WriteSummary(writer io.Writer) error {
 	var text textBuilder
-	text.addLine("%s (%s, seed %d): %d participants in %d rooms for %g s\n",
-		r.Scenario, r.Driver, r.Seed, r.Participants, r.Rooms, r.DurationSeconds)
+	text.addLine("%s (%s, seed %d): %d participants in %d rooms for %g s\n", r.Scenario, r.Driver, r.Seed, r.Participants, r.Rooms, r.DurationSeconds)
 	r.describeSmoothness(&text)
 	r.describeBreakdown(&text)
 	r.describeFailover(&text)
@@ -53,30 +52,18 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 
 func (r *Report) describeSmoothness(text *textBuilder) {
 	describeImpairment := func(name string, impairment Impairment) {
-		line := fmt.Sprintf("%s\tworst 1%% %s, mean %s",
-			name, formatPercent(impairment.Worst1Percent), formatPercent(impairment.Mean))
-		if impairment.ShortStays > 0 {
-			line += fmt.Sprintf("; apart, worst 1%% %s among %d who stayed under 30 s",
-				formatPercent(impairment.Worst1PercentOfShortStays), impairment.ShortStays)
-		}
+		line := fmt.Sprintf("%s\tworst 1%% %s, mean %s", name, formatPercent(impairment.Worst1Percent), formatPercent(impairment.Mean))
 		if impairment.OnSlowLinks != nil {
-			line += fmt.Sprintf("; apart, %s of %.0f s on links under 300 kbps",
-				formatPercent(impairment.OnSlowLinks), impairment.SlowLinkSeconds)
+			line += fmt.Sprintf("; apart, %s of %.0f s on links under 300 kbps", formatPercent(impairment.OnSlowLinks), impairment.SlowLinkSeconds)
 		}
 		text.addRow(line)
 	}
 	describeImpairment("Video stall", r.VideoStall.Impairment)
-	text.addLine("  with pauses\tworst 1%% %s, mean %s",
-		formatPercent(r.VideoStall.Worst1PercentWithPauses), formatPercent(r.VideoStall.MeanWithPauses))
-	text.addLine("  shown frames\tworst 1%% %s, mean %s",
-		formatPercent(r.VideoStall.Worst1PercentShown), formatPercent(r.VideoStall.MeanShown))
 	describeImpairment("Audio loss", r.AudioLoss)
 	text.addLine("Video\t%s keyframes a sender minute, %s layer switches a tile minute, %s of tile time paused",
-		formatFigure("%.1f", r.KeyframesPerSenderMinute, 1), formatFigure("%.1f", r.LayerSwitchesPerTileMinute, 1),
-		formatPercent(r.VideoStall.PausedShare))
+		formatFigure("%.1f", r.KeyframesPerSenderMinute, 1), formatFigure("%.1f", r.LayerSwitchesPerTileMinute, 1), formatPercent(r.VideoStall.PausedShare))
 	text.addLine("Lip sync\toffset p50 %s, p99 %s; %s of speakers' frames in a paired slot",
-		formatMillis(r.LipSync.OffsetP50Millis), formatMillis(r.LipSync.OffsetP99Millis),
-		formatPercent(r.LipSync.PairedShare))
+		formatMillis(r.LipSync.OffsetP50Millis), formatMillis(r.LipSync.OffsetP99Millis), formatPercent(r.LipSync.PairedShare))
 	text.addLine("Joins\t%s", r.Joins.formatSummary())
 	if len(r.JoinPeriods) > 1 {
 		for _, period := range r.JoinPeriods {
@@ -85,21 +72,15 @@ func (r *Report) describeSmoothness(text *textBuilder) {
 	}
 	text.addLine("")
 
-	text.addRow("Link", "members", "stall", "audio loss", "quality", "quality p5", "delay p95", "from same link",
-		"limited", "estimate error", "underruns", "paused", "fallback", "speaker fallback",
-		"changes/min", "shown after p50")
+	text.addRow("Link", "members", "stall", "audio loss", "quality", "quality p5", "delay p95", "from same link", "estimate error", "underruns")
 	for _, name := range slices.Sorted(maps.Keys(r.Links)) {
 		link := r.Links[name]
 		if link.Participants == 0 {
 			continue
 		}
-		text.addRow(name, fmt.Sprint(link.Participants), formatPercent(link.VideoStallMean),
-			formatPercent(link.AudioLossMean),
+		text.addRow(name, fmt.Sprint(link.Participants), formatPercent(link.VideoStallMean), formatPercent(link.AudioLossMean),
 			formatPercent(link.QualityMean), formatPercent(link.QualityP5), formatMillis(link.DelayP95Millis),
-			formatMillis(link.DelayP95MillisBySender[name]), formatPercent(link.LimitedShare),
-			formatPercent(link.EstimateErrorMedian), formatPercent(link.UnderrunShare), formatPercent(link.PausedShare),
-			formatPercent(link.FallbackShare), formatPercent(link.SpeakerFallbackShare),
-			formatFigure("%.1f", link.PictureChangesPerTileMinute, 1), formatMillis(link.DisplayDelayP50Millis))
+			formatMillis(link.DelayP95MillisBySender[name]), formatPercent(link.EstimateErrorMedian), formatPercent(link.UnderrunShare))
 	}
 	text.addRow()
 }
@@ -107,36 +88,27 @@ func (r *Report) describeSmoothness(text *textBuilder) {
 func (r *Report) describeFailover(text *textBuilder) {
 	addGaps := func(name string, gaps *Gaps, longestAudioGap string) {
 		formatQuantiles := func(median, p99, maximum *float64) string {
-			return formatFigure("%.0f", median, 1) + " / " + formatFigure("%.0f", p99, 1) + " / " +
-				formatFigure("%.0f", maximum, 1)
+			return formatFigure("%.0f", median, 1) + " / " + formatFigure("%.0f", p99, 1) + " / " + formatFigure("%.0f", maximum, 1)
 		}
-		text.addRow(name, fmt.Sprint(gaps.Affected), fmt.Sprint(gaps.Rejoins), fmt.Sprint(gaps.NewSessions),
+		text.addRow(name, fmt.Sprint(gaps.Affected), fmt.Sprint(gaps.Rejoins),
 			formatQuantiles(gaps.AudioGapP50Millis, gaps.AudioGapP99Millis, gaps.AudioGapMaxMillis),
 			formatQuantiles(gaps.VideoGapP50Millis, gaps.VideoGapP99Millis, gaps.VideoGapMaxMillis),
 			formatFigure("%.0f", gaps.KeyframeRequestsPerSenderMax, 1), formatMillis(gaps.NewStandbyP99Millis), longestAudioGap)
 	}
 	failover := &r.Failover
 	if len(failover.Faults) > 0 {
-		text.addRow("Fault", "affected", "rejoins", "new sessions",
-			"audio p50/p99/max ms", "video p50/p99/max ms", "max PLIs", "new standby p99", "longest lost audio")
+		text.addRow("Fault", "affected", "rejoins", "audio p50/p99/max ms", "video p50/p99/max ms", "max PLIs", "new standby p99", "longest lost audio")
 		for _, fault := range failover.Faults {
 			var gaps []string
 			for _, profile := range slices.Sorted(maps.Keys(fault.LongestAudioGapMillis)) {
 				gaps = append(gaps, fmt.Sprintf("%s %.0f ms", profile, fault.LongestAudioGapMillis[profile]))
 			}
-			addGaps(fmt.Sprintf("%.0f s %s %s", fault.AtSeconds, fault.Action, fault.Target), &fault.Gaps,
-				strings.Join(gaps, ", "))
+			addGaps(fmt.Sprintf("%.0f s %s %s", fault.AtSeconds, fault.Action, fault.Target), &fault.Gaps, strings.Join(gaps, ", "))
 		}
 		addGaps("all failures", &failover.Gaps, "")
 	}
-	text.addLine("%d spurious takeovers (%d planned), %d rejoins in all, %s of participant time unprotected\n",
-		failover.SpuriousTakeovers, failover.PlannedMoves, failover.AllRejoins, formatPercent(failover.UnprotectedShare))
-	if cost := failover.RejoinsWithoutFault; cost.Count > 0 {
-		text.addLine("%d rejoins without a fault (%s a participant-hour), %d with a new session; each "+
-			"lost at most %s of audio\n",
-			cost.Count, formatFigure("%.1f", cost.PerParticipantHour, 1), cost.NewSessions,
-			formatMillis(cost.LostAudioMeanMillis))
-	}
+	text.addLine("%d spurious takeovers, %d rejoins in all, %s of participant time unprotected\n",
+		failover.SpuriousTakeovers, failover.AllRejoins, formatPercent(failover.UnprotectedShare))
 }
 
 func (r *Report) describeResources(text *textBuilder) {
@@ -145,15 +117,13 @@ func (r *Report) describeResources(text *textBuilder) {
 			formatFigure("%.0f", cost.ParticipantsPerCore, 1), formatFigure("%.2f", cost.CPUNanosPerPacket, 1e-3),
 			formatFigure("%.0f", cost.PacketsPerSecond, 1), formatFigure("%.2f", cost.RSSBytesPerParticipant, 1e-6))
 		text.addLine("In node\tp50 %s ms, p99 %s ms, without pacing; shedding level %s",
-			formatFigure("%.1f", cost.ResidenceP50Millis, 1), formatFigure("%.1f", cost.ResidenceP99Millis, 1),
-			formatFigure("%.2f", cost.SheddingLevel, 1))
+			formatFigure("%.1f", cost.ResidenceP50Millis, 1), formatFigure("%.1f", cost.ResidenceP99Millis, 1), formatFigure("%.2f", cost.SheddingLevel, 1))
 	}
 	if generator := r.Generator; generator != nil {
 		text.addLine("Generator\tlag p99 %.1f ms, max %.1f ms, %d socket drops, fell behind: %t",
 			generator.LagP99Millis, generator.LagMaxMillis, generator.SocketDrops, generator.HasFallenBehind)
 	}
-	text.addLine("Checks\tbusiest window at %s of its estimate, %d packets lost before the links, %d "+
-		"rooms unread, %d members lost to their own link",
+	text.addLine("Checks\tbusiest window at %s of its estimate, %d packets lost before the links, %d rooms unread, %d members lost to their own link",
 		formatPercent(r.Checks.PeakWindowRatio), r.Checks.UnobservedPackets, r.Checks.UnreadRooms, r.Checks.LostToLink)
 }
 
@@ -163,22 +133,16 @@ func (r *Report) describeVerdict(text *textBuilder) {
 	for promise := range checker.PromiseCount {
 		name := promise.String()
 		counts = append(counts, fmt.Sprintf("%s %d", name, r.Violations[name]))
-		own := slices.DeleteFunc(slices.Clone(r.ViolationMessages), func(message string) bool {
-			return !strings.HasPrefix(message, name)
-		})
+		own := slices.DeleteFunc(slices.Clone(r.ViolationMessages), func(message string) bool { return !strings.HasPrefix(message, name) })
 		messages = append(messages, own[:min(len(own), maxMessagesPerPromise)]...)
 	}
 	text.addLine("Violations\t%s", strings.Join(counts, ", "))
 	for _, message := range messages {
 		text.addLine("  %s", message)
 	}
-	switch err := r.GetError(); {
-	case err != nil:
+	if err := r.GetError(); err != nil {
 		text.addLine("FAIL: %v", err)
-	case r.Checks.OmittedFaults > 0:
-		text.addLine("PASS in part: every promise held, but %d of the scenario's faults "+
-			"came after the end or found no target", r.Checks.OmittedFaults)
-	default:
+	} else {
 		text.addLine("PASS: every promise held")
 	}
 }

@@ -16,10 +16,7 @@ import (
 // maxTimelineSenders is how many senders' uplinks a text timeline shows.
 const maxTimelineSenders = 3
 
-// layerSymbols is indexed by layer. The last is testmedia.FallbackLayer.
-const layerSymbols = "012f"
-
-// The states of a tile, beside the symbol of its shown layer.
+// The states of a tile, beside the digit of its decoded layer.
 const (
 	tileHidden     = '.'
 	tileStalled    = 'X'
@@ -33,10 +30,7 @@ const (
 func (r *Report) WriteTimeline(writer io.Writer, selector string) error {
 	m := r.findMeasurement(selector)
 	if m == nil {
-		return fmt.Errorf(
-			"timeline %q matches no measured participant; expected an index, an identity, worst, median or worst-audio",
-			selector,
-		)
+		return fmt.Errorf("timeline %q matches no measured participant; expected an index, an identity, worst, median or worst-audio", selector)
 	}
 	interval, senders := checker.GetSampleInterval(r.run.Plan), m.rankSenders()
 	var text textBuilder
@@ -45,14 +39,10 @@ func (r *Report) WriteTimeline(writer io.Writer, selector string) error {
 	for position, tile := range m.Tiles {
 		text.addLine("tile %d: %s of %s", position, tile.Source, describeLink(tile.Sender))
 	}
-	text.addLine("Rates are kbps and delays ms. A tile shows its layer (f is the fallback), "+
-		"or %c stalled, %c paused, %c paused but owed, %c on a slow link, %c not shown.",
+	text.addLine("Rates are kbps and delays ms. A tile shows its layer, or %c stalled, %c paused, %c paused but owed, %c on a slow link, %c not shown.",
 		tileStalled, tilePaused, tilePausedOwed, tileSlow, tileHidden)
 	text.addLine("A sender's column is its uplink: true/estimate/sent, pacer+queue delay, layers encoded.")
-	header := []string{
-		"time", "true", "estimate", "sent", "audio", "video", "rtx", "fec", "padding", "control", "queue", "demand", "owed",
-		"tiles", "lost audio",
-	}
+	header := []string{"time", "true", "estimate", "sent", "audio", "video", "rtx", "fec", "padding", "control", "queue", "demand", "owed", "tiles", "lost audio"}
 	for _, sender := range senders {
 		header = append(header, fmt.Sprintf("sender %d", sender.Index))
 	}
@@ -75,8 +65,7 @@ func (r *Report) WriteTimeline(writer io.Writer, selector string) error {
 		for _, lost := range m.lostAudio {
 			lostAudio += lost.Clip(span).GetDuration()
 		}
-		cells = append(cells, fmt.Sprint(sample.QueueDelayMillis),
-			formatKbps(bwe.Bitrate(checker.GetStepMean(m.demand, span))),
+		cells = append(cells, fmt.Sprint(sample.QueueDelayMillis), formatKbps(bwe.Bitrate(checker.GetStepMean(m.demand, span))),
 			fmt.Sprint(m.GetOwedTiles(span.Start)), string(tiles), fmt.Sprint(lostAudio.Milliseconds()))
 		for _, sender := range senders {
 			cells = append(cells, describeUplink(sender, index, interval))
@@ -100,7 +89,7 @@ func (r *Report) findMeasurement(selector string) *measurement {
 		}
 		return nil
 	}
-	ranked := r.rankMeasurements(selectFigure, 0)
+	ranked := r.rankForDisplay(selectFigure)
 	if len(ranked) == 0 {
 		return nil
 	}
@@ -108,6 +97,14 @@ func (r *Report) findMeasurement(selector string) *measurement {
 		return ranked[len(ranked)/2]
 	}
 	return ranked[0]
+}
+
+// rankForDisplay ranks the participants behind the worst 1%, or all if the run is too short to have any.
+func (r *Report) rankForDisplay(selectFigure figureSelector) []*measurement {
+	if ranked := r.rankMeasurements(selectFigure, minPresence); len(ranked) > 0 {
+		return ranked
+	}
+	return r.rankMeasurements(selectFigure, 0)
 }
 
 // rankSenders returns the senders of the most stalled tiles.
@@ -146,7 +143,7 @@ func (m *measurement) getTileState(tile *checker.TileView, span checker.Span) by
 	case m.SlowDown.Contains(at) || tile.Sender.SlowUp.Contains(at):
 		return tileSlow
 	default:
-		return layerSymbols[checker.GetStepValue(tile.Layers, at-getPlayoutOffset(tile))]
+		return '0' + byte(checker.GetStepValue(tile.Layers, at-getPlayoutOffset(tile)))
 	}
 }
 
@@ -163,7 +160,7 @@ func (r *Report) listEvents(m *measurement, span checker.Span) (events []string)
 	}
 	for _, rejoin := range m.Record.Rejoins {
 		if span.Contains(rejoin.At) {
-			events = append(events, fmt.Sprintf("rejoin (%s, new session %t)", rejoin.Cause, rejoin.HasNewSession))
+			events = append(events, fmt.Sprintf("rejoin (%s, cancelled %t)", rejoin.Cause, rejoin.IsCancelled))
 		}
 	}
 	for position, tile := range m.Tiles {
@@ -189,14 +186,13 @@ func describeUplink(sender *checker.Subject, index int, interval time.Duration) 
 		return "-"
 	}
 	sample, span := &sender.Record.Samples[index].Uplink, getSampleSpan(index, interval)
-	layers := []byte(layerSymbols)
+	layers := []byte("012")
 	for layer := range layers {
 		if (sample.CameraLayers|sample.ScreenLayers)>>layer&1 == 0 {
 			layers[layer] = '-'
 		}
 	}
-	description := fmt.Sprintf("%s/%d/%s %d+%d %s",
-		formatKbps(sender.Up.Rate.GetMeanRate(span.Start, span.End)), sample.EstimateKbps,
+	description := fmt.Sprintf("%s/%d/%s %d+%d %s", formatKbps(sender.Up.Rate.GetMeanRate(span.Start, span.End)), sample.EstimateKbps,
 		formatKbps(bwe.ComputeBitrate(int(sample.Bytes), interval)), sample.PacerDelayMillis, sample.QueueDelayMillis, layers)
 	if slices.ContainsFunc(sender.Record.KeyframeRequests, span.Contains) {
 		description += " PLI"

@@ -19,8 +19,6 @@ const (
 
 	maxRoomSize  = 10_000
 	maxNameBytes = 64
-	minNodeCores = 0.01
-	maxNodeCores = 64
 	// minPeriod bounds everything that repeats, and so the size of a Plan.
 	minPeriod = 100 * time.Millisecond
 )
@@ -79,17 +77,16 @@ func Parse(data []byte, directory string) (*Scenario, error) {
 				scenario.Links = append(scenario.Links, readLinkProfile(readText(entry.key), entry.value, directory))
 			}
 		},
-		// Rooms refer to the links, and faults to the duration, which may follow them in the file.
-		"rooms":  func(value) {},
-		"faults": func(value) {},
+		// Rooms refer to links, which may follow them in the file.
+		"rooms": func(value) {},
+		"faults": func(v value) {
+			for _, item := range v.listItems() {
+				scenario.Faults = append(scenario.Faults, readFault(item))
+			}
+		},
 	}, "duration", "links", "rooms")
 	if err == nil {
 		scenario.readRoomGroups(present["rooms"])
-	}
-	if faults, isSet := present["faults"]; isSet {
-		for _, item := range faults.listItems() {
-			scenario.Faults = append(scenario.Faults, readFault(item, scenario.Duration))
-		}
 	}
 	if err != nil {
 		return nil, err
@@ -103,16 +100,9 @@ func (c *Cluster) read(v value) {
 		"sfu_nodes":             assign(&c.SFUNodes, readCount),
 		"gateways":              assign(&c.Gateways, readCount),
 		"zones":                 assign(&c.Zones, readCount),
-		"zone_rtt":              assign(&c.ZoneRTT, readDuration),
-		"node_cores":            assign(&c.NodeCores, newNumberReader(0, maxNodeCores)),
-		"machine":               assign(&c.Machine, newEnumReader(MachineNative, MachineSmallVM)),
 		"node_egress":           assign(&c.NodeEgress, readRate),
 		"node_max_participants": assign(&c.NodeMaxParticipants, newIntegerReader(0, MaxParticipants)),
-		"node_section_size":     assign(&c.NodeSectionSize, newIntegerReader(0, MaxParticipants)),
 	})
-	if c.NodeCores > 0 && c.NodeCores < minNodeCores {
-		present["node_cores"].fail("expected 0 or at least %g", minNodeCores)
-	}
 	if _, isSet := present["gateways"]; !isSet {
 		const nodesPerGateway = 20
 		c.Gateways = max(defaultGatewayCount, c.SFUNodes/nodesPerGateway)
@@ -146,7 +136,6 @@ func (s *Scenario) readRoomGroup(v value, index int) *RoomGroup {
 			}
 		},
 		"screen_shares":       assign(&group.ScreenShares, readMemberCount),
-		"dense_text":          assign(&group.HasDenseText, readBool),
 		"keyframe_requesters": assign(&group.KeyframeRequesters, readMemberCount),
 		"codec":               assign(&group.Codec, newEnumReader(CodecVP8, CodecVP9SVC)),
 		"view":                assign(&group.View, newEnumReader(ViewGrid, ViewSpeaker)),
@@ -181,16 +170,13 @@ func (s *Scenario) findLinkProfile(v value) *LinkProfile {
 	return nil
 }
 
-func readFault(v value, duration time.Duration) Fault {
+func readFault(v value) Fault {
 	fault := Fault{Count: 1}
 	present := v.readFields(fields{
 		"at": assign(&fault.At, readDuration),
-		"action": assign(&fault.Action, newEnumReader(ActionKill, ActionCrash, ActionPause, ActionIsolate,
-			ActionIsolateInbound,
-			ActionIsolatePeers, ActionIsolateClients, ActionIsolateClientsOutbound, ActionPartition, ActionPacketLoss,
-			ActionRateLimit, ActionClockStep, ActionThrottle, ActionDrain, ActionWipe, ActionRollback, ActionRebind)),
-		"target": assign(&fault.Target, newEnumReader(TargetBusiestSFU, TargetRandomSFU, TargetStandbyOfBusiest,
-			TargetRandomGateway,
+		"action": assign(&fault.Action, newEnumReader(ActionKill, ActionCrash, ActionPause, ActionIsolate, ActionIsolateInbound,
+			ActionIsolatePeers, ActionIsolateClients, ActionIsolateClientsOutbound, ActionPartition, ActionThrottle, ActionDrain, ActionWipe, ActionRollback, ActionRebind)),
+		"target": assign(&fault.Target, newEnumReader(TargetBusiestSFU, TargetRandomSFU, TargetStandbyOfBusiest, TargetRandomGateway,
 			TargetBusiestGateway, TargetStoreLeader, TargetRandomStore, TargetAllStores, TargetRandomZone, TargetRandomClient)),
 		"count": assign(&fault.Count, newIntegerReader(1, MaxParticipants)),
 		"recover_after": func(v value) {
@@ -199,33 +185,14 @@ func readFault(v value, duration time.Duration) Fault {
 				fault.RecoverAfter = max(readDuration(v), time.Millisecond)
 			}
 		},
-		"every":  assign(&fault.Every, readDuration),
-		"share":  assign(&fault.Share, readShare),
-		"rate":   assign(&fault.Rate, readRate),
-		"offset": assign(&fault.Offset, newDurationReader(-MaxDuration)),
+		"every": assign(&fault.Every, readDuration),
 	}, "at", "action", "target")
-	checkParameter := func(key string, action Action) {
-		switch parameter, isSet := present[key]; {
-		case isSet && fault.Action != action:
-			parameter.fail("the key belongs to action %s, got %q", action, fault.Action)
-		case !isSet && fault.Action == action:
-			v.fail("action %s needs the key %q", action, key)
-		}
-	}
-	checkParameter("share", ActionPacketLoss)
-	checkParameter("rate", ActionRateLimit)
-	checkParameter("offset", ActionClockStep)
 	isClient := fault.Target == TargetRandomClient
 	switch {
-	case fault.At >= duration:
-		v.fail("the fault at %s would never happen, because the scenario ends at %s", fault.At, duration)
-	case fault.Action == ActionRateLimit && fault.Rate == 0:
-		v.fail("action %s needs a rate above 0kbps; action %s drops all traffic", ActionRateLimit, ActionIsolate)
 	case fault.Every > 0 && fault.Every < minPeriod:
 		present["every"].fail("expected at least %s", minPeriod)
 	case isClient && fault.Action != ActionIsolate && fault.Action != ActionRebind:
-		v.fail("target %s supports the actions %s and %s, got %q",
-			TargetRandomClient, ActionIsolate, ActionRebind, fault.Action)
+		v.fail("target %s supports the actions %s and %s, got %q", TargetRandomClient, ActionIsolate, ActionRebind, fault.Action)
 	case !isClient && fault.Action == ActionRebind:
 		v.fail("action %s needs the target %s, got %q", ActionRebind, TargetRandomClient, fault.Target)
 	}

@@ -13,9 +13,7 @@ import (
 
 func readLinkProfile(name string, v value, directory string) *LinkProfile {
 	const defaultQueue = 300 * time.Millisecond
-	profile := &LinkProfile{
-		Name: name, BurstLength: Range[float64]{1, 1}, Queue: Range[time.Duration]{defaultQueue, defaultQueue},
-	}
+	profile := &LinkProfile{Name: name, BurstLength: Range[float64]{1, 1}, Queue: Range[time.Duration]{defaultQueue, defaultQueue}}
 	readDurationRange, readShareRange := newRangeReader(readDuration), newRangeReader(readShare)
 	v.readFields(fields{
 		"rtt":          assign(&profile.RTT, readDurationRange),
@@ -42,7 +40,6 @@ func (d *Direction) read(v value, directory string) {
 		"trace":   assign(&tracePath, readText),
 		"scale":   assign(&scale, newNumberReader(1e-6, 1e6)),
 		"policer": assign(&d.Policer, readDuration),
-		"spikes":  assign(&d.Spikes, readSpikes),
 		"tcp_flow": func(v value) {
 			d.TCPFlow.End = Forever
 			v.readFields(fields{"start": assign(&d.TCPFlow.Start, readDuration), "stop": assign(&d.TCPFlow.End, readDuration)})
@@ -66,8 +63,7 @@ func (d *Direction) read(v value, directory string) {
 	case hasKey("scale") && !hasKey("trace"):
 		present["scale"].fail("scale applies only to trace")
 	case d.Repeat > 0 && len(d.Steps) > 0 && (d.Repeat <= d.Steps[len(d.Steps)-1].At || d.Repeat < minPeriod):
-		present["repeat"].fail("expected at least %s, and more than the last step's time %s",
-			minPeriod, d.Steps[len(d.Steps)-1].At)
+		present["repeat"].fail("expected at least %s, and more than the last step's time %s", minPeriod, d.Steps[len(d.Steps)-1].At)
 	case hasKey("trace") && *v.firstError == nil:
 		if !filepath.IsAbs(tracePath) {
 			tracePath = filepath.Join(directory, tracePath)
@@ -112,8 +108,7 @@ func (d *Direction) loadTrace(path string, scale float64) error {
 	if err != nil {
 		return fmt.Errorf("read trace: %w", err)
 	}
-	d.Steps, err = parseTrace(string(data), scale)
-	if err != nil {
+	if d.Steps, err = parseTrace(string(data), scale); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	// The last sample lasts as long as the mean sample.
@@ -138,18 +133,14 @@ func parseTrace(text string, scale float64) ([]RateStep, error) {
 		seconds, isTimeValid := parseNumber(columns[0], 0, math.MaxUint32)
 		megabits, isRateValid := parseNumber(columns[len(columns)-1], 0, float64(maxRate/bwe.Mbps)/scale)
 		if len(columns) != 2 || !isTimeValid || !isRateValid {
-			return nil, fmt.Errorf("line %d: expected \"seconds megabits_per_second\", got %.80q",
-				index+1, strings.TrimSpace(line))
+			return nil, fmt.Errorf("line %d: expected \"seconds megabits_per_second\", got %.80q", index+1, strings.TrimSpace(line))
 		}
 		if len(steps) == 0 {
 			firstSeconds = seconds
 		}
-		step := RateStep{
-			time.Duration(math.Round((seconds - firstSeconds) * 1e9)), bwe.Bitrate(math.Round(megabits * scale * 1e6)),
-		}
+		step := RateStep{time.Duration(math.Round((seconds - firstSeconds) * 1e9)), bwe.Bitrate(math.Round(megabits * scale * 1e6))}
 		if len(steps) > 0 && step.At <= steps[len(steps)-1].At || step.At > MaxDuration {
-			return nil, fmt.Errorf("line %d: time %s must be after the previous line's and within %s of the first",
-				index+1, columns[0], MaxDuration)
+			return nil, fmt.Errorf("line %d: time %s must be after the previous line's and within %s of the first", index+1, columns[0], MaxDuration)
 		}
 		steps = append(steps, step)
 	}

@@ -23,7 +23,6 @@ type Room struct {
 	View  View
 	// MaxTileHeight is as in RoomGroup.
 	MaxTileHeight int
-	HasDenseText  bool
 	// Size is the planned number of simultaneous members.
 	Size             int
 	IsSignallingOnly bool
@@ -75,7 +74,6 @@ type Link struct {
 	// Policer and TCPFlow are as in Direction.
 	Policer time.Duration
 	TCPFlow Interval
-	Spikes  SpikeSchedule
 }
 
 // IsPresent reports whether at lies between the planned join and leave.

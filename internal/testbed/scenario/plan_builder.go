@@ -34,8 +34,7 @@ func (s *Scenario) BuildPlan() (*Plan, error) {
 	roomCounts := map[string]int{}
 	for groupIndex, group := range s.Rooms {
 		for index := range group.Count {
-			if err := builder.addRoom(group, roomCounts[group.Name]+index,
-				s.NewRandom(streamRoom, groupIndex<<24|index)); err != nil {
+			if err := builder.addRoom(group, roomCounts[group.Name]+index, s.NewRandom(streamRoom, groupIndex<<24|index)); err != nil {
 				return nil, err
 			}
 		}
@@ -54,8 +53,7 @@ type planBuilder struct {
 func (b *planBuilder) addRoom(group *RoomGroup, index int, random *rand.Rand) error {
 	room := &Room{
 		Index: len(b.plan.Rooms), Name: fmt.Sprintf("%s-%d", group.Name, index), Codec: group.Codec,
-		View: group.View, MaxTileHeight: group.MaxTileHeight,
-		HasDenseText: group.HasDenseText, Size: drawWeighted(random, group.Sizes), IsSignallingOnly: group.IsSignallingOnly,
+		View: group.View, MaxTileHeight: group.MaxTileHeight, Size: drawWeighted(random, group.Sizes), IsSignallingOnly: group.IsSignallingOnly,
 		JoinPeriod: Interval{group.JoinStart, group.JoinStart + group.JoinOver},
 	}
 	b.plan.Rooms = append(b.plan.Rooms, room)
@@ -102,10 +100,8 @@ func (b *planBuilder) addParticipant(room *Room, profile *LinkProfile, roomRando
 	// The number of draws for a schedule depends on the duration; a generator
 	// for each keeps a shortened run a prefix of the full one.
 	common := Link{
-		Delay: profile.RTT.draw(roomRandom) / 2, Jitter: profile.Jitter.draw(roomRandom),
-		Queue:   profile.Queue.draw(roomRandom),
-		Reorder: profile.Reorder.draw(roomRandom), Loss: profile.Loss.draw(roomRandom),
-		BurstLength: profile.BurstLength.draw(roomRandom),
+		Delay: profile.RTT.draw(roomRandom) / 2, Jitter: profile.Jitter.draw(roomRandom), Queue: profile.Queue.draw(roomRandom),
+		Reorder: profile.Reorder.draw(roomRandom), Loss: profile.Loss.draw(roomRandom), BurstLength: profile.BurstLength.draw(roomRandom),
 	}
 	drawLink := func(direction *Direction) Link {
 		link := common
@@ -115,8 +111,6 @@ func (b *planBuilder) addParticipant(room *Room, profile *LinkProfile, roomRando
 			link.Rate = direction.drawSchedule(random, b.plan.Duration+scheduleMargin, false)
 			b.entryCount += len(link.Rate)
 		}
-		link.Spikes = direction.Spikes.drawSchedule(member.Seed, b.plan.Duration+scheduleMargin)
-		b.entryCount += len(link.Spikes.Intervals)
 		return link
 	}
 	member.Down, member.Up = drawLink(&profile.Down), drawLink(&profile.Up)

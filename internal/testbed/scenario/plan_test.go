@@ -116,8 +116,7 @@ func TestSynchronizedLinksShareOneSchedule(t *testing.T) {
 func TestClientIsolationBecomesLinkOutage(t *testing.T) {
 	plan := mustBuildPlan(t, mustParse(t, `{duration: 20s, links: {a: {rtt: 20ms, down: {rate: 1Mbps}, up: {rate: 1Mbps}}},
 rooms: [{size: 1, links: a}], faults: [{at: 8s, action: isolate, target: "client:random", recover_after: 2s}]}`))
-	checkEqual(t, "uplink", RateSchedule{{0, bwe.Mbps}, {8 * time.Second, 0}, {10 * time.Second, bwe.Mbps}},
-		plan.Participants[0].Up.Rate)
+	checkEqual(t, "uplink", RateSchedule{{0, bwe.Mbps}, {8 * time.Second, 0}, {10 * time.Second, bwe.Mbps}}, plan.Participants[0].Up.Rate)
 	checkEqual(t, "server faults", 0, len(plan.Faults))
 }
 

@@ -39,8 +39,7 @@ func drawWeighted[T any](random *rand.Rand, choices []Weighted[T]) T {
 	}
 	remaining := random.Float64() * total
 	for _, choice := range choices {
-		remaining -= choice.Weight
-		if remaining < 0 {
+		if remaining -= choice.Weight; remaining < 0 {
 			return choice.Value
 		}
 	}

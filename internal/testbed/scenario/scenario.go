@@ -27,30 +27,11 @@ type Cluster struct {
 	Gateways int
 	// Zones is the number of failure zones; process i of each role is in zone i % Zones.
 	Zones int
-	// ZoneRTT is the round trip between servers of different zones.
-	ZoneRTT time.Duration
-	// NodeCores is the CPU of each node; 0 means no limit. Machine selects the costs of its work in the simulator.
-	NodeCores float64
-	Machine   Machine
 	// NodeEgress caps one node's egress; 0 means no cap.
 	NodeEgress bwe.Bitrate
 	// NodeMaxParticipants is the admission limit of one node; 0 means the product's default.
 	NodeMaxParticipants int
-	// NodeSectionSize is the number of members after which a room spans a further node; 0 derives it.
-	NodeSectionSize int
 }
-
-// GetWorkerCount returns the number of media workers that a node with NodeCores starts, or 0 without a limit.
-func (c Cluster) GetWorkerCount() int { return int(math.Ceil(c.NodeCores)) }
-
-// Machine is a kind of machine.
-type Machine string
-
-// The kinds of machine.
-const (
-	MachineNative  Machine = "native"
-	MachineSmallVM Machine = "small-vm"
-)
 
 // Range is the closed interval of a uniform draw.
 type Range[T ~int64 | ~float64] struct{ Low, High T }
@@ -88,7 +69,6 @@ type Direction struct {
 	Policer time.Duration
 	// TCPFlow is when a bulk TCP flow competes for the link; empty for never.
 	TCPFlow Interval
-	Spikes  Spikes
 }
 
 // Swing is a rate that is redrawn, log-uniformly, at random intervals.
@@ -124,8 +104,6 @@ type RoomGroup struct {
 	CameraShare  float64
 	CameraCount  int
 	ScreenShares int
-	// HasDenseText gives the screens the frame sizes of a page of small text.
-	HasDenseText bool
 	// KeyframeRequesters is the number of members with Participant.RequestsKeyframes.
 	KeyframeRequesters int
 	Codec              Codec
@@ -165,12 +143,6 @@ const (
 	ActionIsolateClientsOutbound Action = "isolate-clients-outbound"
 	// ActionPartition leaves the targets reaching only one another and the clients.
 	ActionPartition Action = "partition"
-	// ActionPacketLoss drops Fault.Share of the packets that the process sends, to clients and to servers.
-	ActionPacketLoss Action = "packet-loss"
-	// ActionRateLimit caps the network of the process at Fault.Rate in each direction. The process is not told.
-	ActionRateLimit Action = "rate-limit"
-	// ActionClockStep sets the wall clock of the machine Fault.Offset ahead of the true time.
-	ActionClockStep Action = "clock-step"
 	// ActionThrottle runs the process for ThrottleRunTime in every ThrottlePeriod.
 	ActionThrottle Action = "throttle"
 	// ActionDrain asks the process to hand over its work and exit.
@@ -213,10 +185,6 @@ type Fault struct {
 	Action Action
 	Target Target
 	Count  int
-	// Share is the parameter of ActionPacketLoss, Rate that of ActionRateLimit, and Offset that of ActionClockStep.
-	Share  float64
-	Rate   bwe.Bitrate
-	Offset time.Duration
 	// RecoverAfter is the length of the fault; 0 means to the end.
 	RecoverAfter time.Duration
 	// Every is the period of repetition; 0 means once.

@@ -44,9 +44,7 @@ func (r *Room) drawSpeech(random *rand.Rand, turnLength Range[time.Duration], du
 
 // drawSpeaker returns a present member other than excluded, or nil.
 func (r *Room) drawSpeaker(random *rand.Rand, at time.Duration, excluded *Participant) *Participant {
-	candidates := slices.DeleteFunc(listPresent(r.Members, at), func(member *Participant) bool {
-		return member == excluded
-	})
+	candidates := slices.DeleteFunc(listPresent(r.Members, at), func(member *Participant) bool { return member == excluded })
 	if len(candidates) == 0 {
 		return nil
 	}

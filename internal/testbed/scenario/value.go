@@ -19,8 +19,7 @@ type value struct {
 
 func (v value) fail(format string, arguments ...any) {
 	if *v.firstError == nil {
-		*v.firstError = fmt.Errorf("line %d: %s: %w",
-			v.node.Line, strings.TrimPrefix(v.path, "."), fmt.Errorf(format, arguments...))
+		*v.firstError = fmt.Errorf("line %d: %s: %w", v.node.Line, strings.TrimPrefix(v.path, "."), fmt.Errorf(format, arguments...))
 	}
 }
 
@@ -83,8 +82,7 @@ func (v value) readFields(readers fields, requiredKeys ...string) map[string]val
 		name := strings.ToLower(entry.key.node.Value)
 		read, isKnown := readers[name]
 		if !isKnown {
-			entry.key.fail("unknown key %q; expected one of %s",
-				entry.key.node.Value, strings.Join(slices.Sorted(maps.Keys(readers)), ", "))
+			entry.key.fail("unknown key %q; expected one of %s", entry.key.node.Value, strings.Join(slices.Sorted(maps.Keys(readers)), ", "))
 			continue
 		}
 		present[name] = entry.value

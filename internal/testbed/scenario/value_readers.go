@@ -31,8 +31,7 @@ func readToken(v value) string {
 
 func readBool(v value) bool {
 	var result bool
-	readText(v)
-	if v.node.Decode(&result) != nil {
+	if readText(v); v.node.Decode(&result) != nil {
 		v.fail("expected true or false, got %q", v.node.Value)
 	}
 	return result

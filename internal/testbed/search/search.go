@@ -39,25 +39,18 @@ type Finding struct {
 
 // FormatYAML returns the finding as a scenario file that starts with a comment on the failure.
 func (f *Finding) FormatYAML() string {
-	return fmt.Sprintf("# %s: %s\n%s",
-		f.Failure.Kind, strings.ReplaceAll(f.Failure.Detail, "\n", "\n# "), f.Schedule.FormatYAML())
+	return fmt.Sprintf("# %s: %s\n%s", f.Failure.Kind, strings.ReplaceAll(f.Failure.Detail, "\n", "\n# "), f.Schedule.FormatYAML())
 }
 
 // CheckScenario simulates a scenario that ends quietly, and returns its first failure or nil.
-func CheckScenario(ctx context.Context, text string) (*Failure, error) {
-	failure, _, err := runScenario(ctx, text)
-	return failure, err
-}
-
-// runScenario is CheckScenario, and also returns the longest clocks of promise 3.
-func runScenario(ctx context.Context, text string) (failure *Failure, clocks checker.FailoverClocks, err error) {
+func CheckScenario(ctx context.Context, text string) (failure *Failure, err error) {
 	parsed, err := scenario.Parse([]byte(text), "")
 	if err != nil {
-		return nil, clocks, err
+		return nil, err
 	}
 	plan, err := parsed.BuildPlan()
 	if err != nil {
-		return nil, clocks, err
+		return nil, err
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -66,43 +59,35 @@ func runScenario(ctx context.Context, text string) (failure *Failure, clocks che
 	}()
 	run, divergence, err := sim.RunToConvergence(ctx, plan, sim.Options{ThreadCount: 1})
 	if err != nil {
-		return nil, clocks, err
+		return nil, err
 	}
 	verdict := run.Check()
-	clocks = verdict.LongestClocks
 	for promise, violations := range verdict.Listed {
 		if len(violations) > 0 {
 			kind := checker.Promise(promise).String()
-			return &Failure{kind, strings.TrimPrefix(violations[0].String(), kind+": ")}, clocks, nil
+			return &Failure{kind, strings.TrimPrefix(violations[0].String(), kind+": ")}, nil
 		}
 	}
 	if divergence != nil {
-		return &Failure{"convergence", divergence.Error()}, clocks, nil
+		return &Failure{"convergence", divergence.Error()}, nil
 	}
-	return nil, clocks, nil
+	return nil, nil
 }
 
-// Options select the schedules of a search.
-type Options struct {
-	DrawSchedule         func(seed uint64) Schedule
-	FirstSeed, SeedCount uint64
-	// MutationCount is how many consecutive mutations of a near miss may come no nearer to a deadline of promise 3.
-	MutationCount int
-}
-
-// Run checks the schedules on every core. It calls handleFinding for one finding at a time.
-func Run(ctx context.Context, options Options, handleFinding func(*Finding) error) error {
+// Run checks the schedules of count seeds on every core. It calls handleFinding for one finding at a time.
+func Run(ctx context.Context, firstSeed, count uint64, handleFinding func(*Finding) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mutex sync.Mutex
-	for offset := uint64(0); offset < options.SeedCount && groupContext.Err() == nil; offset++ {
+	for offset := uint64(0); offset < count && groupContext.Err() == nil; offset++ {
 		group.Go(func() error {
-			finding, err := findFailure(groupContext, options.DrawSchedule(options.FirstSeed+offset), options.MutationCount)
-			if finding == nil {
+			schedule := DrawSchedule(firstSeed + offset)
+			failure, err := CheckScenario(groupContext, schedule.FormatYAML())
+			if failure == nil {
 				return err
 			}
-			err = errors.Join(finding.removeItems(groupContext, &finding.Schedule.Faults, 0),
-				finding.removeItems(groupContext, &finding.Schedule.Rooms, 1))
+			finding := &Finding{schedule, *failure}
+			err = errors.Join(finding.removeItems(groupContext, &finding.Schedule.Faults, 0), finding.removeItems(groupContext, &finding.Schedule.Rooms, 1))
 			if err != nil {
 				return err
 			}
@@ -117,8 +102,7 @@ func Run(ctx context.Context, options Options, handleFinding func(*Finding) erro
 	return ctx.Err()
 }
 
-// removeItems removes, down to minCount, each element of a list of f.Schedule without which the same kind of failure
-// occurs.
+// removeItems removes, down to minCount, each element of a list of f.Schedule without which the same kind of failure occurs.
 func (f *Finding) removeItems(ctx context.Context, items *[]string, minCount int) error {
 	for index := len(*items) - 1; index >= 0 && len(*items) > minCount; index-- {
 		original := *items

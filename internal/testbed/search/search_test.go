@@ -1,57 +1,20 @@
 package search
 
 import (
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-
-	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
 func TestRandomSchedulesFindNoNewFailure(t *testing.T) {
-	options := Options{DrawSchedule: DrawSchedule, FirstSeed: 1, SeedCount: 40}
-	err := Run(t.Context(), options, func(finding *Finding) error {
+	const scheduleCount = 40
+	err := Run(t.Context(), 1, scheduleCount, func(finding *Finding) error {
 		t.Errorf("this scenario fails:\n%s", finding.FormatYAML())
 		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-func TestRandomSchedulesWithSpreadRoomsFindNoNewFailure(t *testing.T) {
-	options := Options{DrawSchedule: DrawSpreadSchedule, FirstSeed: 1, SeedCount: 12}
-	err := Run(t.Context(), options, func(finding *Finding) error {
-		t.Errorf("this scenario fails:\n%s", finding.FormatYAML())
-		return nil
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestMutationsStayWithinTheLimitsOfASchedule(t *testing.T) {
-	original, random := DrawSchedule(1), rand.New(rand.NewPCG(1, 1))
-	schedule, distinctTexts := original, map[string]bool{}
-	const mutationCount = 500
-	for range mutationCount {
-		schedule = schedule.drawMutation(random)
-		distinctTexts[schedule.FormatYAML()] = true
-		parsed, err := scenario.Parse([]byte(schedule.FormatYAML()), "")
-		if err != nil {
-			t.Fatal(err)
-		}
-		for index, fault := range parsed.Faults {
-			if index >= maxFaultCount || fault.At > activeTime || fault.RecoverAfter > maxFaultLength {
-				t.Fatalf("fault %d exceeds the limits:\n%s", index, schedule.FormatYAML())
-			}
-		}
-	}
-	if len(distinctTexts) < mutationCount/2 || original.FormatYAML() != DrawSchedule(1).FormatYAML() {
-		t.Errorf("expected distinct mutations and an unchanged original, actual %d of:\n%s",
-			len(distinctTexts), original.FormatYAML())
 	}
 }
 

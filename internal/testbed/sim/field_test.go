@@ -33,20 +33,8 @@ func runHealthyScenario(t *testing.T, text string) (*checker.Verdict, *report.Re
 func checkNoRejoin(t *testing.T, verdict *checker.Verdict) {
 	t.Helper()
 	for _, subject := range verdict.Subjects {
-		if len(subject.Record.Rejoins) > 0 {
+		if slices.ContainsFunc(subject.Record.Rejoins, func(rejoin checker.Rejoin) bool { return !rejoin.IsCancelled }) {
 			t.Errorf("%s rejoined: %+v", subject.Identity, subject.Record.Rejoins)
-		}
-	}
-}
-
-// checkAtMostOneRestart is for an outage of a link, which its client cannot tell from a failure within 1 s.
-// The restart must start in window.
-func checkAtMostOneRestart(t *testing.T, verdict *checker.Verdict, window checker.Span) {
-	t.Helper()
-	for _, subject := range verdict.Subjects {
-		rejoins := subject.Record.Rejoins
-		if len(rejoins) > 1 || len(rejoins) == 1 && (rejoins[0].HasNewSession || !window.Contains(rejoins[0].At)) {
-			t.Errorf("%s: expected at most one ICE restart in %v, actual %+v", subject.Identity, window, rejoins)
 		}
 	}
 }
@@ -57,8 +45,7 @@ func TestHungNodeLosesItsRoomAndNewcomersJoinTheOthers(t *testing.T) {
 	verdict, result := runHealthyScenario(t, `{duration: 36s, links: {good: `+goodLink+`},
 rooms: [{size: 6, cameras: 2, links: good, join: {over: 16s}}],
 faults: [{at: 10s, action: pause, target: "sfu:busiest", recover_after: 20s}]}`)
-	if result.Failover.Affected < 2 ||
-		!slices.ContainsFunc(verdict.Subjects, func(s *checker.Subject) bool { return s.JoinAt > 10*time.Second }) {
+	if result.Failover.Affected < 2 || !slices.ContainsFunc(verdict.Subjects, func(s *checker.Subject) bool { return s.JoinAt > 10*time.Second }) {
 		t.Fatalf("expected members before and after the pause; %d were affected", result.Failover.Affected)
 	}
 	expected, _ := verdict.Subjects[0].FindPath(29 * time.Second)
@@ -69,21 +56,17 @@ faults: [{at: 10s, action: pause, target: "sfu:busiest", recover_after: 20s}]}`)
 	}
 }
 
-func TestTakeoverDuringClientOutageNeedsNoNewSession(t *testing.T) {
+func TestTakeoverDuringClientOutageNeedsNoRejoin(t *testing.T) {
 	t.Parallel()
-	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+
-		goodLink+`}, rooms: [{size: 3, cameras: 1, links: good}],
-faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s},
-  {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
-	checkAtMostOneRestart(t, verdict, checker.Span{Start: 9 * time.Second, End: 13 * time.Second})
+	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 1, links: good}],
+faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	checkNoRejoin(t, verdict)
 }
 
 func TestOfflineMemberCostsTheOthersAtMostOneRejoin(t *testing.T) {
 	t.Parallel()
-	verdict, _ := runHealthyScenario(t, `{duration: 50s, links: {good: `+
-		goodLink+`}, rooms: [{size: 4, cameras: 0, speaker_turn: [15s, 20s], links: good}],
-faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 26s},
-  {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	verdict, _ := runHealthyScenario(t, `{duration: 50s, links: {good: `+goodLink+`}, rooms: [{size: 4, cameras: 0, speaker_turn: [15s, 20s], links: good}],
+faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 26s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
 	for _, subject := range verdict.Subjects {
 		if rejoins := subject.Record.Rejoins; subject.Down.Rate.GetRate(20*time.Second) > 0 && len(rejoins) > 1 {
 			t.Errorf("%s: expected at most 1 rejoin, actual %+v", subject.Identity, rejoins)
@@ -100,24 +83,20 @@ faults: [{at: 20s, action: isolate, target: "client:random", count: 3, recover_a
 	verdict := run.Check()
 	for _, subject := range verdict.Subjects {
 		for _, observed := range subject.Record.History.Changes {
-			if subject.Down.Rate.GetRate(21*time.Second) == 0 &&
-				(checker.Span{Start: 28 * time.Second, End: 32 * time.Second}).Contains(observed.At) {
+			if subject.Down.Rate.GetRate(21*time.Second) == 0 && (checker.Span{Start: 28 * time.Second, End: 32 * time.Second}).Contains(observed.At) {
 				missedCount++
 			}
 		}
 	}
 	if missedCount == 0 || verdict.LostToLink > 0 || verdict.Counts[checker.PromiseRoster] > 0 {
-		t.Errorf("%d changes caught up, %d members timed out, violations %v",
-			missedCount, verdict.LostToLink, verdict.Listed[checker.PromiseRoster])
+		t.Errorf("%d changes caught up, %d members timed out, violations %v", missedCount, verdict.LostToLink, verdict.Listed[checker.PromiseRoster])
 	}
 }
 
 func TestCallOutlivesItsToken(t *testing.T) {
 	t.Parallel()
-	_, result := runHealthyScenario(t, `{duration: 160s, links: {good: `+
-		goodLink+`}, rooms: [{size: 3, cameras: 0, links: good}],
-faults: [{at: 130s, action: isolate, target: "client:random", count: 3, recover_after: 4s},
-  {at: 150s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	_, result := runHealthyScenario(t, `{duration: 160s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 0, links: good}],
+faults: [{at: 130s, action: isolate, target: "client:random", count: 3, recover_after: 4s}, {at: 150s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
 	if result.Failover.Affected != 3 {
 		t.Errorf("expected 3 affected members, actual %d", result.Failover.Affected)
 	}
@@ -152,12 +131,10 @@ func TestEstimateRecoversAfterVideoPause(t *testing.T) {
 	const recoveryTime, topLayer = 30 * time.Second, 2
 	verdict, _ := runHealthyScenario(t, `{duration: 50s, rooms: [{count: 2, size: 2, links: held, join: {over: 1s}}],
 links: {held: {rtt: 80ms, down: {steps: [[0s, 5Mbps], [10s, 90kbps], [30s, 5Mbps]]}, up: {rate: 8Mbps}}}}`)
-	checkAtMostOneRestart(t, verdict, checker.Span{Start: 10 * time.Second, End: 11 * time.Second})
+	checkNoRejoin(t, verdict)
 	for _, subject := range verdict.Subjects {
 		tile := subject.Tiles[0]
-		if !slices.ContainsFunc(tile.Pauses, func(pause checker.Pause) bool {
-			return pause.Reason == protocol.PauseDownlink
-		}) {
+		if !slices.ContainsFunc(tile.Pauses, func(pause checker.Pause) bool { return pause.Reason == protocol.PauseDownlink }) {
 			t.Errorf("%s was not told of a pause: %v", subject.Identity, tile.Pauses)
 		}
 		if !tile.Playing.Contains(recoveryTime + 5*time.Second) {
@@ -168,8 +145,7 @@ links: {held: {rtt: 80ms, down: {steps: [[0s, 5Mbps], [10s, 90kbps], [30s, 5Mbps
 		}
 		spoken := tile.Sender.Record.Spoken.Clip(checker.Span{Start: 15 * time.Second, End: recoveryTime})
 		if lost := spoken.Subtract(subject.Record.Voices[0].OnTime); lost.GetDuration() > spoken.GetDuration()/20 {
-			t.Errorf("%s lost %s of %s of audio while video was paused",
-				subject.Identity, lost.GetDuration(), spoken.GetDuration())
+			t.Errorf("%s lost %s of %s of audio while video was paused", subject.Identity, lost.GetDuration(), spoken.GetDuration())
 		}
 	}
 }
@@ -200,10 +176,8 @@ links: {lossy: {rtt: 80ms, loss: %d%%, down: {rate: 5Mbps}, up: {rate: 8Mbps}}}}
 
 func TestTakeoverOnCappedNodeGetsItsEgressShare(t *testing.T) {
 	t.Parallel()
-	_, result := runHealthyScenario(t,
-		`{duration: 20s, cluster: {sfu_nodes: 3, node_egress: 20Mbps}, links: {good: `+goodLink+`},
-rooms: [{count: 6, size: 5, links: good}],
-faults: [{at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	_, result := runHealthyScenario(t, `{duration: 20s, cluster: {sfu_nodes: 3, node_egress: 20Mbps}, links: {good: `+goodLink+`},
+rooms: [{count: 6, size: 5, links: good}], faults: [{at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
 	if result.Failover.Affected == 0 {
 		t.Error("the fault affected nobody")
 	}
@@ -211,8 +185,7 @@ faults: [{at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
 
 func TestSecondStandbyCountsAsProtectionWhenTheFirstIsDead(t *testing.T) {
 	t.Parallel()
-	_, result := runHealthyScenario(t, `{duration: 50s, cluster: {sfu_nodes: 3}, links: {good: `+
-		goodLink+`}, rooms: [{count: 9, size: 2, cameras: 0, links: good}],
+	_, result := runHealthyScenario(t, `{duration: 50s, cluster: {sfu_nodes: 3}, links: {good: `+goodLink+`}, rooms: [{count: 9, size: 2, cameras: 0, links: good}],
 faults: [{at: 10s, action: kill, target: "sfu:busiest", recover_after: 30s}]}`)
 	if actual := *result.Failover.UnprotectedShare; actual > 0.06 {
 		t.Errorf("unprotected share: expected at most 0.06, actual %.3f", actual)

@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/report"
-	"github.com/curvato/steadycall/internal/testbed/sim/servers"
 )
 
 // measureWorkers returns the summed busy time and shedding level of the running nodes' workers.
 func (s *simulation) measureWorkers() (busyTime time.Duration, level float64) {
 	for _, node := range s.nodes {
-		if node.Instance != nil {
-			for _, reply := range node.Node.GetStatus().Workers {
+		if node.instance != nil {
+			for _, reply := range node.instance.node.GetStatus().Workers {
 				busyTime, level = busyTime+reply.BusyTime, level+reply.SheddingLevel
 			}
 		}
@@ -25,13 +24,12 @@ func (s *simulation) measureWorkers() (busyTime time.Duration, level float64) {
 func TestNewOwnerShedsOverloadAndRecovers(t *testing.T) {
 	t.Parallel()
 	s, err := newSimulation(buildPlan(t, `{duration: 40s, cluster: {sfu_nodes: 2}, links: {good: `+goodLink+`},
-rooms: [{size: 6, links: good, join: {over: 1s}}], faults: [{at: 10s, action: kill, target: "sfu:busiest"}]}`),
-		Options{})
+rooms: [{size: 6, links: good, join: {over: 1s}}], faults: [{at: 10s, action: kill, target: "sfu:busiest"}]}`), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	runAt := func(seconds int, callback func()) {
-		s.Loop.NewTimer(callback).SetAt(startTime.Add(time.Duration(seconds) * time.Second))
+		s.scheduler.NewTimer(callback).SetAt(startTime.Add(time.Duration(seconds) * time.Second))
 	}
 	// measureSpan passes the utilization of four seconds, and the shedding level at their end.
 	measureSpan := func(endSeconds int, handle func(utilization, level float64)) {
@@ -44,17 +42,15 @@ rooms: [{size: 6, links: good, join: {over: 1s}}], faults: [{at: 10s, action: ki
 	}
 	var fullUtilization float64
 	measureSpan(9, func(utilization, _ float64) { fullUtilization = utilization })
-	runAt(10, func() { s.Costs.Packet = time.Duration(2 / fullUtilization * float64(servers.NativeCosts.Packet)) })
+	runAt(10, func() { s.cpuPerPacket = time.Duration(2 / fullUtilization * float64(defaultCPUPerPacket)) })
 	measureSpan(26, func(utilization, level float64) {
-		s.Costs.Packet = servers.NativeCosts.Packet
-		if utilization < 0.7 || utilization > 1 {
+		if s.cpuPerPacket = defaultCPUPerPacket; utilization < 0.7 || utilization > 1 {
 			t.Errorf("utilization in overload: expected 0.7 to 1, actual %.2f at shedding level %.1f", utilization, level)
 		}
 	})
 	measureSpan(39, func(utilization, level float64) {
 		if level != 0 || utilization < 0.9*fullUtilization {
-			t.Errorf("after the overload: expected level 0 and utilization %.4f, actual %.1f and %.4f",
-				fullUtilization, level, utilization)
+			t.Errorf("after the overload: expected level 0 and utilization %.4f, actual %.1f and %.4f", fullUtilization, level, utilization)
 		}
 	})
 	run, err := s.runPlan(t.Context())
@@ -79,7 +75,7 @@ rooms: [{size: 16, links: good}], faults: [{at: 12s, action: kill, target: "sfu:
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Costs.Packet = 600 * time.Microsecond
+	s.cpuPerPacket = 600 * time.Microsecond
 	run, err := s.runPlan(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -90,8 +86,7 @@ rooms: [{size: 16, links: good}], faults: [{at: 12s, action: kill, target: "sfu:
 	}
 	for _, failover := range failovers {
 		if failover.HasRejoined || failover.VideoGap > 2*time.Second {
-			t.Errorf("%s: expected no rejoin and a video gap of at most 2s, actual %t and %s",
-				failover.Subject.Identity, failover.HasRejoined, failover.VideoGap)
+			t.Errorf("%s: expected no rejoin and a video gap of at most 2s, actual %t and %s", failover.Subject.Identity, failover.HasRejoined, failover.VideoGap)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/wireconv"
 	"github.com/curvato/steadycall/internal/sfu/worker"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
@@ -12,27 +11,24 @@ import (
 // relayDelay is the wait for the next pass of the worker that receives a relayed batch.
 const relayDelay = 3 * time.Millisecond
 
-// routeTable says which of a workerHost's workers serves each endpoint and ICE username.
+// routeTable says which of a mediaWorker's cores serves each endpoint and ICE username.
 type routeTable struct {
 	byEndpoint map[ice.Endpoint]*router
 	byUsername map[string]*router
 }
 
-// router implements worker.Router for one worker. Datagrams reach the first worker, which redirects them.
+// router implements worker.Router for one core. Datagrams reach the first core, which redirects them.
 type router struct {
-	host   *workerHost
-	worker *worker.Worker
-	// busyTime is the modelled cost of the worker's first chargedCount packets, if the node's CPU is unlimited.
+	host *mediaWorker
+	core *worker.Worker
+	// busyTime is the modelled cost of the core's first chargedCount packets.
 	busyTime     time.Duration
 	chargedCount uint64
 }
 
 func (r *router) readBusyTime() time.Duration {
-	if thread := r.host.thread; thread.IsLimited() {
-		return thread.GetBusyTime()
-	}
-	packetCount := r.worker.GetPacketCount()
-	r.busyTime += time.Duration(packetCount-r.chargedCount) * r.host.sim.Costs.Packet
+	packetCount := r.core.GetPacketCount()
+	r.busyTime += time.Duration(packetCount-r.chargedCount) * r.host.instance.sim.cpuPerPacket
 	r.chargedCount = packetCount
 	return r.busyTime
 }
@@ -54,25 +50,8 @@ func setEntry[K comparable](entries map[K]*router, key K, r *router, isPresent b
 }
 
 func (r *router) SendRelay(workerIndex int, relay mediaplane.Relay) {
-	destination := r.host.routers[workerIndex].worker
+	destination := r.host.instance.routers[workerIndex].core
 	r.host.loop.RunAfter(relayDelay, func() { destination.HandleCommand(relay) })
-}
-
-func (r *router) SendToLocalSections(relay mediaplane.SectionRelay) {
-	r.host.loop.RunAfter(relayDelay, func() {
-		for _, destination := range r.host.workers {
-			destination.HandleCommand(relay)
-		}
-	})
-}
-
-func (r *router) SendToNodes(relays []mediaplane.OutgoingRelay) {
-	host, writes := r.host, wireconv.EncodeRelays(relays)
-	host.shard.outbox = append(host.shard.outbox, controlMessage{host.getTrueTime(), func() {
-		for _, write := range writes {
-			host.instance.SendRelays(write)
-		}
-	}})
 }
 
 func (r *router) RedirectByUsername(username []byte, source ice.Endpoint, packet []byte) bool {
@@ -87,6 +66,6 @@ func (r *router) redirect(destination *router, source ice.Endpoint, packet []byt
 	if destination == nil || destination == r {
 		return false
 	}
-	destination.worker.HandlePacket(source, packet)
+	destination.core.HandlePacket(source, packet)
 	return true
 }

@@ -1,5 +1,5 @@
 // Package sim runs a scenario in virtual time, on the production gateway core,
-// node control plane, media workers and client core. The store, the machines, the networks
+// node control plane, media workers and client core. The store, the networks
 // and the cryptography are models. One seed gives one result on any number of threads.
 //
 // Time advances in windows of three phases: the control plane (gateways,
@@ -7,7 +7,7 @@
 // clients. A message to a later phase arrives within the same window. One to an
 // earlier phase waits for the next window, which is never longer than a client's
 // one-way delay. The clients of some rooms and the workers that may serve them form
-// a shard, so media never crosses shards, and they run in parallel.
+// a partition, so media never crosses partitions, and they run in parallel.
 // A window skips the workers and clients that are not due.
 package sim
 
@@ -17,17 +17,15 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
-	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
-	"github.com/curvato/steadycall/internal/testbed/sim/servers"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // startTime is time 0 of every plan. The servers start bootTime earlier.
@@ -57,18 +55,24 @@ type Options struct {
 	TracedRoom string
 }
 
-// simulation is the state of one run. Shards only read it.
+// simulation is the state of one run. Partitions only read it.
 type simulation struct {
-	*servers.Cluster
-	plan    *scenario.Plan
-	options Options
-	window  time.Duration
+	plan         *scenario.Plan
+	options      Options
+	logger       *slog.Logger
+	keyring      *protocol.Keyring
+	window       time.Duration
+	cpuPerPacket time.Duration
+	// scheduler orders every event of the control plane.
+	scheduler *eventloop.Loop
+	random    *rand.Rand
 
-	nodes, gateways  []*servers.Process
-	shards, runOrder []*shard
-	clients          []*client
-	// finalStatuses has the status of each running node at the end of the plan, before the clients close.
-	finalStatuses map[string]control.Status
+	store                *storeCluster
+	nodes, gateways      []*process
+	processes            []*process
+	processesByName      map[string]*process
+	partitions, runOrder []*partition
+	clients              []*client
 }
 
 // Run executes plan and returns its record.
@@ -81,93 +85,48 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*checker.Ru
 }
 
 func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
-	s := &simulation{plan: plan, options: options, window: maxWindow}
-	for _, member := range plan.Participants {
-		s.window = max(minWindow, min(s.window, member.Up.Delay.Truncate(minWindow)))
-	}
-	cluster := plan.Scenario.Cluster
-	config := servers.Config{
-		Loop: eventloop.New(startTime.Add(-bootTime)), Random: plan.Scenario.NewRandom(scenario.StreamServers, 0),
-		Logger: s.newLogger(), ZoneCount: cluster.Zones, ZoneRoundTrip: cluster.ZoneRTT, Costs: servers.NativeCosts,
-	}
-	if cluster.Machine == scenario.MachineSmallVM {
-		config.Costs = servers.SmallVMCosts
-	}
-	var err error
-	s.Cluster, err = servers.New(config)
+	keyring, err := protocol.NewKeyring(protocol.Key{ID: "sim", Secret: make([]byte, protocol.MinSecretBytes)})
 	if err != nil {
 		return nil, err
 	}
+	s := &simulation{
+		plan: plan, options: options, keyring: keyring, window: maxWindow, cpuPerPacket: defaultCPUPerPacket, processesByName: map[string]*process{},
+		scheduler: eventloop.New(startTime.Add(-bootTime)), random: plan.Scenario.NewRandom(scenario.StreamServers, 0),
+	}
+	for _, member := range plan.Participants {
+		s.window = max(minWindow, min(s.window, member.Up.Delay.Truncate(minWindow)))
+	}
+	s.logger = s.newLogger()
+	if err := s.createPartitions(); err != nil {
+		return nil, err
+	}
 	s.startServers()
-	s.scheduleRollbackImages()
-	return s, s.createShards()
-}
-
-func (s *simulation) startServers() {
-	cluster := s.plan.Scenario.Cluster
-	configureNode := func(instance *servers.Instance, config *control.Config) {
-		config.Workers, config.Fingerprint = s.startWorkers(instance)
-		config.MaxParticipants, config.EgressLimit = cluster.NodeMaxParticipants, cluster.NodeEgress
-		config.SectionSize = cluster.NodeSectionSize
-	}
-	for index := range cluster.SFUNodes {
-		node := s.AddNode(encodeAddress(nodeNetwork, index, 0), configureNode)
-		s.nodes, node.CoreCount = append(s.nodes, node), cluster.NodeCores
-	}
-	for range cluster.Gateways {
-		s.gateways = append(s.gateways, s.AddGateway(func(*gateway.Config) {}))
-	}
-	for _, process := range slices.Concat(s.nodes, s.gateways) {
-		// Staggered starts keep the processes' periodic timers out of phase.
-		s.Loop.RunAfter(s.DrawDuration(0, bootTime/2), process.Restart)
-	}
-}
-
-func (s *simulation) scheduleRollbackImages() {
-	for _, fault := range s.plan.Faults {
-		if fault.Action == scenario.ActionRollback {
-			s.Loop.NewTimer(func() {
-				image := s.Database.Clone()
-				s.Loop.NewTimer(func() { s.RollbackImage = image }).SetAt(startTime.Add(fault.At - 1))
-			}).SetAt(startTime.Add(max(0, fault.At-scenario.RollbackAge) - 1))
-		}
-	}
+	return s, nil
 }
 
 func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	// Faults take effect between windows, so that all three phases see them at one instant.
-	faultLoop := eventloop.New(s.Loop.Now())
-	injector := harness.StartFaults(harness.FaultConfig{
-		Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: s, ReadClock: faultLoop.Now,
-	})
+	faultLoop := eventloop.New(s.scheduler.Now())
+	injector := harness.StartFaults(harness.FaultConfig{Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: s, ReadClock: faultLoop.Now})
 	defaultThreadCount := min(runtime.GOMAXPROCS(0), 1+len(s.plan.Participants)/participantsPerThread)
-	pool := newThreadPool(min(cmp.Or(s.options.ThreadCount, defaultThreadCount), len(s.shards)))
+	pool := newThreadPool(min(cmp.Or(s.options.ThreadCount, defaultThreadCount), len(s.partitions)))
 	defer pool.close()
 
-	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients)), StoreOutages: checker.Spans{}}
-	s.HandleOutage = func(start, end eventloop.Time) {
-		run.StoreOutages.Add(checker.Span{Start: start.Sub(startTime), End: end.Sub(startTime)})
-	}
-	for end := startTime.Add(s.plan.Duration); s.Loop.Now() < end; {
-		faultLoop.RunDue(s.Loop.Now())
+	for end := startTime.Add(s.plan.Duration); s.scheduler.Now() < end; {
+		faultLoop.RunDue(s.scheduler.Now())
 		if _, err := injector.GetFaults(); err != nil || ctx.Err() != nil {
 			return nil, cmp.Or(err, ctx.Err())
 		}
-		s.runWindow(pool, min(s.Loop.Now().Add(s.window), end))
+		s.runWindow(pool, min(s.scheduler.Now().Add(s.window), end))
 	}
 
-	s.LogTraffic(s.nodes, s.plan.Duration)
-	s.LogTraffic(s.gateways, s.plan.Duration)
+	s.logTraffic(s.nodes)
+	s.logTraffic(s.gateways)
+	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
-	s.extendDrains(run.Faults)
-	s.recordFinalStatuses()
-	if s.HasLostData {
-		// A quorum does not show when the nodes have finished restoring the store.
-		run.StoreOutages, s.HandleOutage = nil, nil
-	}
-	pool.runTasks(len(s.shards), func(index int) {
-		for _, client := range s.shards[index].clients {
-			client.runUntil(s.Loop.Now())
+	pool.runTasks(len(s.partitions), func(index int) {
+		for _, client := range s.partitions[index].clients {
+			client.runUntil(s.scheduler.Now())
 			run.Records[client.member.Index] = client.participant.Finish()
 		}
 	})
@@ -175,36 +134,32 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	return run, nil
 }
 
-// extendDrains moves the end of each drain that outlasted its recover_after to the node's restart.
-func (s *simulation) extendDrains(faults []checker.Fault) {
-	for index := range faults {
-		fault := &faults[index]
-		for _, node := range s.nodes {
-			exitIndex, _ := slices.BinarySearch(node.ExitTimes, startTime.Add(fault.At))
-			if fault.IsDrain() && slices.Contains(fault.Nodes, node.Address) && exitIndex < len(node.ExitTimes) {
-				fault.RecoverAt = max(fault.RecoverAt, node.ExitTimes[exitIndex].Sub(startTime))
-			}
-		}
-	}
-}
-
 func (s *simulation) runWindow(pool *threadPool, end eventloop.Time) {
-	s.Loop.RunUntil(end)
-	pool.runTasks(len(s.shards), func(index int) { s.runOrder[index].runWindow(end) })
-	for _, shard := range s.shards {
-		for _, message := range shard.outbox {
-			s.Loop.NewTimer(message.deliver).SetAt(max(message.time, end))
+	s.scheduler.RunUntil(end)
+	pool.runTasks(len(s.partitions), func(index int) { s.runOrder[index].runWindow(end) })
+	for _, partition := range s.partitions {
+		for _, message := range partition.outbox {
+			s.scheduler.NewTimer(message.deliver).SetAt(max(message.time, end))
 		}
-		clear(shard.outbox)
-		shard.outbox = shard.outbox[:0]
-		for _, worker := range shard.activeHosts {
-			worker.instance.Process.AddMediaBytes(worker.ingressBytes, worker.egressBytes)
+		clear(partition.outbox)
+		partition.outbox = partition.outbox[:0]
+	}
+	if s.plan.Scenario.Cluster.NodeEgress > 0 {
+		for _, node := range s.nodes {
+			s.updateEgress(node)
 		}
 	}
-	s.EndWindow(s.window)
 }
 
-func (s *simulation) getElapsed() time.Duration { return s.Loop.Now().Sub(startTime) }
+func (s *simulation) getElapsed() time.Duration { return s.scheduler.Now().Sub(startTime) }
+
+func (s *simulation) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.random.Int64N(int64(high-low)))
+}
+
+func (s *simulation) forkRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64()))
+}
 
 // newLogger returns a logger for the control plane's phase that prints virtual time.
 func (s *simulation) newLogger() *slog.Logger {
@@ -226,7 +181,6 @@ func (s *simulation) newLogger() *slog.Logger {
 func (s *simulation) traceMessage(source, label string, message []byte) {
 	const maxTracedBytes = 600
 	if s.options.Log != nil {
-		_, _ = fmt.Fprintf(s.options.Log, "time=%.4f %s %s %s\n",
-			s.getElapsed().Seconds(), source, label, message[:min(len(message), maxTracedBytes)])
+		_, _ = fmt.Fprintf(s.options.Log, "time=%.4f %s %s %s\n", s.getElapsed().Seconds(), source, label, message[:min(len(message), maxTracedBytes)])
 	}
 }

@@ -2,11 +2,15 @@ package sim
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -68,33 +72,117 @@ faults:
 	}
 }
 
-func TestJoinTakesTwoRoundTrips(t *testing.T) {
-	const roundTripTime = 100 * time.Millisecond
-	run := runScenario(t, `
-duration: 3s
-links: {distant: {rtt: 100ms, down: {rate: 10Mbps}, up: {rate: 10Mbps}}}
-rooms: [{size: 2, cameras: 0, links: distant, join: {over: 1s}}]
-`, Options{})
-	history := &run.Records[0].History
-	if actual := history.JoinAckAt - history.AdmissionRequestAt; actual.Round(roundTripTime) != 2*roundTripTime {
-		t.Errorf("join took %s, expected two round trips of %s: TCP, and the upgrade with the join", actual, roundTripTime)
+// newIdleSimulation returns a simulation at time 0, of which the caller advances only the control plane.
+func newIdleSimulation(t *testing.T) *simulation {
+	t.Helper()
+	s, err := newSimulation(buildPlan(t, `{duration: 1s, cluster: {sfu_nodes: 1, node_egress: 8Mbps},
+links: {a: {rtt: 20ms, down: {rate: 1Mbps}, up: {rate: 1Mbps}}}, rooms: [{size: 1, links: a}]}`), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.scheduler.RunUntil(startTime)
+	return s
+}
+
+func holdFault(t *testing.T, s *simulation, name string, action scenario.Action, duration time.Duration) {
+	t.Helper()
+	if err := s.ApplyFault(name, action); err != nil {
+		t.Fatal(err)
+	}
+	s.scheduler.RunAfter(duration, func() {
+		if err := s.UndoFault(name, action); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// meshRecorder logs the input from gateway-0 or gateway-1, with whole seconds.
+type meshRecorder struct {
+	sim    *simulation
+	events *[]string
+}
+
+func (r meshRecorder) recordEvent(address, event string) {
+	if address != "sfu-0" {
+		*r.events = append(*r.events, fmt.Sprintf("%s %s at %s", address, event, r.sim.getElapsed().Truncate(time.Second)))
 	}
 }
 
-func TestFirstAudioTakesFourRoundTrips(t *testing.T) {
-	const roundTripTime = 200 * time.Millisecond
-	run := runScenario(t, `
-duration: 12s
-links: {distant: {rtt: 200ms, down: {rate: 10Mbps}, up: {rate: 10Mbps}}}
-rooms: [{size: 8, cameras: 0, links: distant, join: {over: 10s}}]
-`, Options{})
-	actual := scenario.Forever
-	for _, record := range run.Records {
-		requestTime := record.History.AdmissionRequestAt
-		actual = min(actual, record.AudioArrivals.FindFirstAfter(requestTime).At-requestTime)
+func (r meshRecorder) HandleEnvelope(address string, _ *wire.Envelope) {
+	r.recordEvent(address, "is heard")
+}
+func (r meshRecorder) HandleDisconnect(address string) { r.recordEvent(address, "is lost") }
+
+// Retransmissions after a 2 s outage arrive at 3 s.
+func TestMeshBehavesLikeTCP(t *testing.T) {
+	for action, expected := range map[scenario.Action][]string{
+		scenario.ActionKill:           {"gateway-1 is lost at 0s"},
+		scenario.ActionCrash:          {"gateway-1 is lost at 3s"},
+		scenario.ActionPause:          {"gateway-0 is heard at 2s"},
+		scenario.ActionIsolate:        {"gateway-0 is heard at 3s"},
+		scenario.ActionIsolateInbound: {"gateway-0 is heard at 3s"},
+	} {
+		s := newIdleSimulation(t)
+		var actual []string
+		sender, receiver := s.gateways[0].instance, s.gateways[1].instance
+		sender.handler, receiver.handler = meshRecorder{s, &actual}, meshRecorder{s, &actual}
+		sender.Send("gateway-1", &wire.Envelope{})
+		s.scheduler.RunFor(10 * time.Millisecond)
+		actual = nil
+
+		holdFault(t, s, "gateway-1", action, 2*time.Second)
+		sender.Send("gateway-1", &wire.Envelope{})
+		s.scheduler.RunFor(4 * time.Second)
+		if !slices.Equal(actual, expected) {
+			t.Errorf("%s: expected %q, actual %q", action, expected, actual)
+		}
 	}
-	if actual.Round(roundTripTime) != 4*roundTripTime {
-		t.Errorf("first audio took %s, expected four round trips of %s: two for the join, two for DTLS",
-			actual, roundTripTime)
+}
+
+func TestStoreCommitsSomeRequestsAfterTheirTimeout(t *testing.T) {
+	const requestCount = 100
+	s := newIdleSimulation(t)
+	instance := s.gateways[0].instance
+	client := &storeClient{cluster: s.store, instance: instance, endpoint: s.store.leader.index + 1}
+	holdFault(t, s, s.store.leader.name, scenario.ActionKill, time.Minute)
+	timeoutCount, initialKeyCount := 0, s.store.database.GetKeyCount()
+	instance.handleInput(func() {
+		for index := range requestCount {
+			client.Execute(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: fmt.Sprint("test/", index)}}},
+				func(_ store.Result, err error) {
+					if errors.Is(err, store.ErrUnknownOutcome) {
+						timeoutCount++
+					}
+				})
+		}
+	})
+	s.scheduler.RunFor(2 * time.Second)
+	commitCount := s.store.database.GetKeyCount() - initialKeyCount
+	if timeoutCount != requestCount || commitCount < requestCount/10 || commitCount >= requestCount {
+		t.Errorf("expected %d timeouts and some commits, actual %d and %d", requestCount, timeoutCount, commitCount)
+	}
+}
+
+func TestStoreWithoutQuorumWaitsForEveryMember(t *testing.T) {
+	s := newIdleSimulation(t)
+	for index, member := range s.store.members {
+		holdFault(t, s, member.name, scenario.ActionKill, time.Duration(1+5*index)*time.Second)
+	}
+	for _, expected := range []bool{false, false, true} {
+		if s.scheduler.RunFor(5 * time.Second); s.store.isAvailable() != expected {
+			t.Errorf("at %s: expected availability %t", s.getElapsed(), expected)
+		}
+	}
+}
+
+func TestEgressQueueDropsTheExcess(t *testing.T) {
+	s := newIdleSimulation(t)
+	for range 10 {
+		// Twice the cap of 10,000 bytes a window.
+		s.partitions[0].workers[0].egressBytes = 20_000
+		s.updateEgress(s.nodes[0])
+	}
+	if expected := (egressQueue{egressBuffer, 0.5}); s.nodes[0].egress != expected {
+		t.Errorf("expected %+v, actual %+v", expected, s.nodes[0].egress)
 	}
 }

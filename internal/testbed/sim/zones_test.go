@@ -50,10 +50,8 @@ func TestShortPartitionMovesNoRoomToTheZoneThatWasCutOff(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			text := fmt.Sprintf(zoneScenario, seed, 6, 3, "partition")
-			text = strings.NewReplacer("at: 3s", "at: 6s", "recover_after: 18s", "recover_after: 700ms", "duration: 24s",
-				"duration: 12s").Replace(text)
-			if count := report.Build(runScenario(t, text, Options{}),
-				report.Driver{Name: "sim"}).Failover.SpuriousTakeovers; count > 0 {
+			text = strings.NewReplacer("at: 3s", "at: 6s", "recover_after: 18s", "recover_after: 700ms", "duration: 24s", "duration: 12s").Replace(text)
+			if count := report.Build(runScenario(t, text, Options{}), report.Driver{Name: "sim"}).Failover.SpuriousTakeovers; count > 0 {
 				t.Errorf("expected no spurious takeover, actual %d", count)
 			}
 		})

@@ -10,7 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -111,8 +111,7 @@ func (h *handshake) HandlePacket(packet []byte) {
 		return
 	}
 	carriesCertificate := flight == flightServerHello || flight == flightClientFinished
-	if carriesCertificate &&
-		formatIdentity(binary.BigEndian.Uint64(packet[identityOffset:])) != h.config.RemoteFingerprint {
+	if carriesCertificate && formatIdentity(binary.BigEndian.Uint64(packet[identityOffset:])) != h.config.RemoteFingerprint {
 		h.fail(errFingerprint)
 		return
 	}
@@ -122,9 +121,6 @@ func (h *handshake) HandlePacket(packet []byte) {
 	} else {
 		h.sentFlight = flight + 1
 		h.sendFlight()
-	}
-	if flight == flightServerHello && h.config.HandleEarlyKeys != nil {
-		h.config.HandleEarlyKeys(keys)
 	}
 	if flight >= flightClientFinished {
 		h.stopTimers()

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -46,8 +46,7 @@ func TestHandshakeAgreesOnKeysUnderLoss(t *testing.T) {
 }
 
 func TestHandshakeRejectsUnsignalledIdentity(t *testing.T) {
-	if _, errs := runHandshake(1, 0, true); !errors.Is(errs[secure.RoleClient], errFingerprint) ||
-		!errors.Is(errs[secure.RoleServer], errTimeout) {
+	if _, errs := runHandshake(1, 0, true); !errors.Is(errs[secure.RoleClient], errFingerprint) || !errors.Is(errs[secure.RoleServer], errTimeout) {
 		t.Errorf("expected a timeout and a fingerprint error, actual %v", errs)
 	}
 }
@@ -65,8 +64,7 @@ func TestTagDependsOnKeyAndContent(t *testing.T) {
 		t.Errorf("wrong key: expected ErrAuthentication, actual %v", err)
 	}
 	plaintext[50]++
-	if other, _ := client.EncryptRTP(plaintext); bytes.Equal(other[100:], packet[100:]) ||
-		len(other) != 100+keys.GetRTPOverhead() {
+	if other, _ := client.EncryptRTP(plaintext); bytes.Equal(other[100:], packet[100:]) || len(other) != 100+keys.GetRTPOverhead() {
 		t.Errorf("tags % x and % x: expected different tags of the real size", other[100:], packet[100:])
 	}
 }

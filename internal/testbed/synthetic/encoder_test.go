@@ -9,13 +9,13 @@ import (
 
 	pionvp9 "github.com/pion/rtp/codecs/vp9"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/codec/vp8"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
-	"github.com/curvato/steadycall/internal/testbed/testmedia"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -23,7 +23,7 @@ import (
 type testOutput struct {
 	t       *testing.T
 	target  uplink.EncoderTarget
-	tags    []testmedia.VideoTag
+	tags    []truth.VideoTag
 	headers [][]byte
 	audio   []uplink.AudioFrame
 }
@@ -31,9 +31,8 @@ type testOutput struct {
 func (o *testOutput) PollEncoderTarget(protocol.Source) uplink.EncoderTarget { return o.target }
 
 func (o *testOutput) SendVideo(frame *uplink.VideoFrame) {
-	tag, isValid := testmedia.ParseVideoTag(frame.Data)
-	if !isValid || tag.Size != len(frame.Data)+len(frame.SharedData) || tag.Layer != frame.Layer ||
-		tag.IsKeyframe != frame.IsKeyframe {
+	tag, isValid := truth.ParseVideoTag(frame.Data)
+	if !isValid || tag.Size != len(frame.Data)+len(frame.SharedData) || tag.Layer != frame.Layer || tag.IsKeyframe != frame.IsKeyframe {
 		o.t.Fatalf("tag %+v (valid %t) does not describe its frame", tag, isValid)
 	}
 	o.tags, o.headers = append(o.tags, tag), append(o.headers, slices.Clone(frame.Data))
@@ -45,11 +44,7 @@ func (o *testOutput) SendAudio(frame *uplink.AudioFrame) {
 }
 
 func newTestConfig(t *testing.T, codec scenario.Codec) (encoderConfig, *testOutput) {
-	member := &scenario.Participant{
-		Index: 3, Room: &scenario.Room{Codec: codec}, Speech: []scenario.Interval{
-			{Start: 4 * time.Second, End: 24 * time.Second},
-		},
-	}
+	member := &scenario.Participant{Index: 3, Room: &scenario.Room{Codec: codec}, Speech: []scenario.Interval{{Start: 4 * time.Second, End: 24 * time.Second}}}
 	output := &testOutput{t: t}
 	recorder := checker.NewRecorder(checker.RecorderConfig{Loop: eventloop.New(0), Plan: &scenario.Plan{}, Member: member})
 	return encoderConfig{member: member, random: rand.New(rand.NewPCG(1, 2)), output: output, recorder: recorder}, output
@@ -121,10 +116,8 @@ func TestResumedLayerKeysEveryLayer(t *testing.T) {
 	}
 	for layer, tag := range output.tags {
 		factor := float64(tag.Size) / (float64(output.target.Bitrates[layer]) / 8 / 30)
-		if _, height := vp8.ParseDimensions(output.headers[layer]); !tag.IsKeyframe || height != 180<<layer ||
-			factor < 3 || factor > 9 {
-			t.Errorf("layer %d: expected a %dp keyframe of 3 to 9 mean frames, actual %dp, %.1f mean frames, %+v",
-				layer, 180<<layer, height, factor, tag)
+		if _, height := vp8.ParseDimensions(output.headers[layer]); !tag.IsKeyframe || height != 180<<layer || factor < 3 || factor > 9 {
+			t.Errorf("layer %d: expected a %dp keyframe of 3 to 9 mean frames, actual %dp, %.1f mean frames, %+v", layer, 180<<layer, height, factor, tag)
 		}
 	}
 }
@@ -138,8 +131,7 @@ func TestVP9KeyPicture(t *testing.T) {
 		}
 	}
 	var header pionvp9.Header
-	if err := header.Unmarshal(output.headers[0]); err != nil || header.NonKeyFrame || header.Width() != 320 ||
-		header.Height() != 180 {
+	if err := header.Unmarshal(output.headers[0]); err != nil || header.NonKeyFrame || header.Width() != 320 || header.Height() != 180 {
 		t.Errorf("expected a 320x180 keyframe, actual %+v, error %v", header, err)
 	}
 }
@@ -168,9 +160,8 @@ func TestAudioUsesDTXOutsideSpeech(t *testing.T) {
 	captureFor(28*time.Second, (&audioEncoder{encoderConfig: config}).captureFrame)
 	var spokenBytes, spokenCount, silentCount float64
 	for _, frame := range output.audio {
-		tag, isSpoken := testmedia.ParseAudioTag(frame.Data)
-		if isSpoken != frame.IsVoice || isSpoken != (frame.Level < 50) ||
-			isSpoken && tag != (testmedia.AudioTag{Sender: 3, CaptureAt: time.Duration(frame.CaptureTime)}) {
+		tag, isSpoken := truth.ParseAudioTag(frame.Data)
+		if isSpoken != frame.IsVoice || isSpoken != (frame.Level < 50) || isSpoken && tag != (truth.AudioTag{Sender: 3, CaptureAt: time.Duration(frame.CaptureTime)}) {
 			t.Fatalf("tag %+v (valid %t) does not describe frame %+v", tag, isSpoken, frame)
 		}
 		if isSpoken {

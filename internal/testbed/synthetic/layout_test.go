@@ -37,9 +37,7 @@ func TestSelectTiles(t *testing.T) {
 	} {
 		var members []protocol.Member
 		for id := range protocol.MemberID(test.memberCount) {
-			members = append(members, protocol.Member{
-				ID: id + 1, Publishing: protocol.Publishing{Camera: true, Screen: id+1 == test.sharer},
-			})
+			members = append(members, protocol.Member{ID: id + 1, Publishing: protocol.Publishing{Camera: true, Screen: id+1 == test.sharer}})
 		}
 		view := layout{view: test.view}
 		for _, speaker := range test.speakers {

@@ -33,13 +33,12 @@ const (
 var silentLoggers = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 
 type handshake struct {
-	suite    *suite
-	config   secure.HandshakeConfig
-	inbound  *packetio.Buffer
-	cancel   context.CancelFunc
-	exporter earlyExporter
-	// isClosed and hasReportedEarlyKeys belong to the event loop.
-	isClosed, hasReportedEarlyKeys bool
+	suite   *suite
+	config  secure.HandshakeConfig
+	inbound *packetio.Buffer
+	cancel  context.CancelFunc
+	// isClosed belongs to the event loop.
+	isClosed bool
 }
 
 func (s *suite) StartHandshake(config secure.HandshakeConfig) secure.Handshake {
@@ -69,16 +68,12 @@ func (h *handshake) postUnlessClosed(callback func()) {
 }
 
 func (h *handshake) run(ctx context.Context) {
-	h.suite.waitForTurn()
 	var keys secure.Keys
 	conn, err := h.newConn()
 	if err == nil {
 		// The connection outlives the handshake to repeat the last flight.
 		defer func() { context.AfterFunc(ctx, func() { _ = conn.Close() }) }()
 		keys, err = exchangeKeys(ctx, conn)
-	}
-	if err == nil {
-		err = h.exporter.verifyKeys(keys)
 	}
 	if err != nil {
 		err = fmt.Errorf("DTLS handshake: %w", err)
@@ -92,8 +87,7 @@ func (h *handshake) newConn() (*piondtls.Conn, error) {
 		piondtls.WithCertificates(h.suite.keyPair),
 		piondtls.WithInsecureSkipVerify(true),
 		piondtls.WithVerifyPeerCertificate(h.verifyFingerprint),
-		piondtls.WithCipherSuites(piondtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
-			piondtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256),
+		piondtls.WithCipherSuites(piondtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, piondtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256),
 		piondtls.WithEllipticCurves(elliptic.P256), // Faster in Go than X25519.
 		piondtls.WithFlightInterval(flightInterval),
 		piondtls.WithDisableRetransmitBackoff(true),
@@ -102,9 +96,6 @@ func (h *handshake) newConn() (*piondtls.Conn, error) {
 	}
 	// The server chooses the profile, and Chromium prefers AES-CM, which costs six times as much.
 	clientOptions := []piondtls.ClientOption{piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM)}
-	if h.config.HandleEarlyKeys != nil {
-		clientOptions = append(clientOptions, piondtls.WithKeyLogWriter(&h.exporter))
-	}
 	// ICE has already validated the address, so the cookie exchange is skipped.
 	serverOptions := []piondtls.ServerOption{
 		piondtls.WithClientAuth(piondtls.RequireAnyClientCert), piondtls.WithInsecureSkipVerifyHello(true),
@@ -141,7 +132,7 @@ func exchangeKeys(ctx context.Context, conn *piondtls.Conn) (secure.Keys, error)
 		return secure.Keys{}, err
 	}
 	state, _ := conn.ConnectionState() // An empty state fails the export.
-	material, err := state.ExportKeyingMaterial(exporterLabel, nil, materialSize)
+	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, materialSize)
 	return secure.Keys{Profile: uint16(profile), Material: material}, err
 }
 
@@ -152,26 +143,13 @@ var placeholderAddress = &net.UDPAddr{}
 type packetConn struct{ handshake *handshake }
 
 func (c packetConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	// Datagrams that have arrived during one turn share it, so retransmissions cost a waiting handshake no further one.
-	needsTurn := c.handshake.inbound.Count() == 0
 	size, _, err := c.handshake.inbound.Read(buffer, nil)
-	if err == nil && needsTurn {
-		c.handshake.suite.waitForTurn()
-	}
-	c.handshake.exporter.inspectDatagram(buffer[:size])
 	return size, placeholderAddress, err
 }
 
 func (c packetConn) WriteTo(packet []byte, _ net.Addr) (int, error) {
 	packet = bytes.Clone(packet)
-	h, earlyKeys := c.handshake, c.handshake.exporter.keys.Load()
-	h.postUnlessClosed(func() {
-		h.config.Send(packet)
-		if earlyKeys != nil && !h.hasReportedEarlyKeys {
-			h.hasReportedEarlyKeys = true
-			h.config.HandleEarlyKeys(*earlyKeys)
-		}
-	})
+	c.handshake.postUnlessClosed(func() { c.handshake.config.Send(packet) })
 	return len(packet), nil
 }
 

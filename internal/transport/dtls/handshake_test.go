@@ -3,7 +3,6 @@ package dtls
 import (
 	"bytes"
 	"context"
-	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,10 +12,8 @@ import (
 )
 
 type handshakeResult struct {
-	keys, earlyKeys secure.Keys
-	// earlyDatagramCount is the number of datagrams that both ends sent before earlyKeys.
-	earlyDatagramCount int
-	err                error
+	keys secure.Keys
+	err  error
 }
 
 func newCertificate(t testing.TB) *Certificate {
@@ -29,30 +26,23 @@ func newCertificate(t testing.TB) *Certificate {
 }
 
 // runHandshake connects two ends, indexed by role, and drops the datagram with lostIndex.
-func runHandshake(
-	certificates [2]*Certificate, expectedFingerprints [2]string, lostIndex int,
-) (results [2]handshakeResult) {
+func runHandshake(certificates [2]*Certificate, expectedFingerprints [2]string, lostIndex int) (results [2]handshakeResult) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	posted := make(chan func(), 64)
 	var handshakes [2]secure.Handshake
 	datagramCount, resultCount := 0, 0
 	for role := range handshakes {
-		handshakes[role] = NewSuite(certificates[role],
-			func(callback func()) { posted <- callback }).StartHandshake(secure.HandshakeConfig{
+		handshakes[role] = NewSuite(certificates[role], func(callback func()) { posted <- callback }).StartHandshake(secure.HandshakeConfig{
 			Role:              secure.Role(role),
 			RemoteFingerprint: expectedFingerprints[role],
 			Send: func(packet []byte) {
-				datagramCount++
-				if datagramCount-1 != lostIndex {
+				if datagramCount++; datagramCount-1 != lostIndex {
 					handshakes[1-role].HandlePacket(packet)
 				}
 			},
-			HandleEarlyKeys: func(keys secure.Keys) {
-				results[role].earlyKeys, results[role].earlyDatagramCount = keys, datagramCount
-			},
 			HandleResult: func(keys secure.Keys, err error) {
-				results[role].keys, results[role].err = keys, err
+				results[role] = handshakeResult{keys, err}
 				resultCount++
 			},
 		})
@@ -74,8 +64,7 @@ func TestHandshakeSurvivesLossOfAnyFlight(t *testing.T) {
 	for lostIndex := -1; lostIndex < 4; lostIndex++ {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			results := runHandshake([2]*Certificate{server, client},
-				[2]string{client.fingerprint, server.fingerprint}, lostIndex)
+			results := runHandshake([2]*Certificate{server, client}, [2]string{client.fingerprint, server.fingerprint}, lostIndex)
 			if results[0].err != nil || results[1].err != nil || results[0].keys.Profile != secure.ProfileAESGCM ||
 				!bytes.Equal(results[0].keys.Material, results[1].keys.Material) {
 				t.Errorf("lostIndex %d: expected equal AES-GCM keys, actual %+v", lostIndex, results)
@@ -87,27 +76,6 @@ func TestHandshakeSurvivesLossOfAnyFlight(t *testing.T) {
 	}
 }
 
-func TestClientHasTheKeysAfterTheThirdFlight(t *testing.T) {
-	server, client := newCertificate(t), newCertificate(t)
-	synctest.Test(t, func(t *testing.T) {
-		results := runHandshake([2]*Certificate{server, client}, [2]string{client.fingerprint, server.fingerprint}, -1)
-		actual, expected := results[secure.RoleClient], results[secure.RoleServer].keys
-		if actual.earlyDatagramCount != 3 || !reflect.DeepEqual(actual.earlyKeys, expected) {
-			t.Errorf("expected early keys %v after 3 datagrams, actual %+v", expected, actual)
-		}
-	})
-}
-
-func TestClientHasNoEarlyKeysFromUnsignalledServer(t *testing.T) {
-	server, client := newCertificate(t), newCertificate(t)
-	synctest.Test(t, func(t *testing.T) {
-		results := runHandshake([2]*Certificate{server, client}, [2]string{client.fingerprint, client.fingerprint}, -1)
-		if actual := results[secure.RoleClient].earlyKeys; actual.Material != nil {
-			t.Errorf("expected no early keys, actual %v", actual)
-		}
-	})
-}
-
 func TestHandshakeRejectsUnsignalledCertificate(t *testing.T) {
 	server, client := newCertificate(t), newCertificate(t)
 	for role := range 2 {
@@ -115,8 +83,7 @@ func TestHandshakeRejectsUnsignalledCertificate(t *testing.T) {
 			fingerprints := [2]string{client.fingerprint, server.fingerprint}
 			fingerprints[role] = secure.FormatFingerprint([32]byte{})
 			results := runHandshake([2]*Certificate{server, client}, fingerprints, -1)
-			if results[role].err == nil || !strings.Contains(results[role].err.Error(), "fingerprint") ||
-				results[1-role].err == nil {
+			if results[role].err == nil || !strings.Contains(results[role].err.Error(), "fingerprint") || results[1-role].err == nil {
 				t.Errorf("role %d: expected a fingerprint error, actual %+v", role, results)
 			}
 		})

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
-	"runtime"
 
 	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
 
@@ -40,22 +39,12 @@ func computeFingerprint(certificateDER []byte) string {
 type suite struct {
 	*Certificate
 	post func(callback func())
-	// turn is full while a handshake waits in the run queue.
-	turn chan struct{}
 }
 
 // NewSuite returns the Suite of one event loop. post runs a callback on that
 // loop; it is called from other goroutines and must not block.
 func NewSuite(certificate *Certificate, post func(callback func())) secure.Suite {
-	return &suite{certificate, post, make(chan struct{}, 1)}
-}
-
-// waitForTurn precedes a handshake's computation. The Go scheduler has no priorities, so a goroutine that answers
-// heartbeats waits for all that are runnable. Handshakes therefore join the end of the run queue one at a time.
-func (s *suite) waitForTurn() {
-	s.turn <- struct{}{}
-	runtime.Gosched()
-	<-s.turn
+	return &suite{certificate, post}
 }
 
 func (*suite) NewCipher(config secure.CipherConfig) (secure.Cipher, error) {

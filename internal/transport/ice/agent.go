@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -94,8 +94,7 @@ func (a *Agent) SetGenerations(generations []Generation) {
 	previous := a.generations
 	a.generations = make([]*Generation, len(generations))
 	for i, generation := range generations {
-		if index := slices.IndexFunc(previous,
-			func(known *Generation) bool { return known.LocalUsername == generation.LocalUsername }); index >= 0 {
+		if index := slices.IndexFunc(previous, func(known *Generation) bool { return known.LocalUsername == generation.LocalUsername }); index >= 0 {
 			a.generations[i] = previous[index]
 		} else {
 			a.generations[i] = new(Generation)
@@ -123,7 +122,7 @@ func (a *Agent) StartNominating() {
 // kept, since its response may be on the way and would otherwise be discarded.
 func (a *Agent) CheckNow() {
 	p, now := a.preferred, a.config.Loop.Now()
-	if p == nil || !a.isConfirmed(p.endpoint) {
+	if p == nil {
 		return
 	}
 	if !p.check.isPending {
@@ -136,9 +135,7 @@ func (a *Agent) CheckNow() {
 // HandleRequest answers the request that the Codec has just decoded, and
 // reports whether it was authentic.
 func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
-	index := slices.IndexFunc(a.generations, func(g *Generation) bool {
-		return g.LocalUsername == string(request.LocalUsername)
-	})
+	index := slices.IndexFunc(a.generations, func(g *Generation) bool { return g.LocalUsername == string(request.LocalUsername) })
 	if index < 0 {
 		return false
 	}
@@ -147,8 +144,7 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 		!a.config.Codec.Verify(generation.LocalPassword) {
 		return false
 	}
-	a.config.Listener.SendSTUN(source,
-		a.config.Codec.EncodeResponse(request.TransactionID, source.Address, generation.LocalPassword))
+	a.config.Listener.SendSTUN(source, a.config.Codec.EncodeResponse(request.TransactionID, source.Address, generation.LocalPassword))
 	p := a.getOrAddPair(source, generation)
 	if p.remoteUsername != string(request.RemoteUsername) {
 		p.remoteUsername = string(request.RemoteUsername)
@@ -156,14 +152,13 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 	isReturning := p.isFailing(a.config.Loop.Now())
 	now := a.recordReceipt(p)
 	p.networkID, p.lastRequestTime = request.NetworkID, now
-	p.checkBudget, p.backoffInterval = min(p.checkBudget+1, maxUnconfirmedChecks), 0
 	// A triggered check (RFC 8445, 7.3.1.4): the retries have slowed down during an outage that has now ended.
 	if isReturning {
 		p.check.nextSendTime, p.check.urgentUntil = now, now.Add(urgentPeriod)
 	}
-	if best := a.preferred; best != nil && best.endpoint != source &&
-		(best.generation == generation || best.networkID != p.networkID) {
-		best.mayHaveMoved = true
+	if best := a.preferred; best != nil && best.endpoint != source && (best.generation == generation || best.networkID != p.networkID) &&
+		!best.check.isPending && now.Sub(best.lastReceiveTime) >= moveTimeout {
+		a.startCheck(best, false)
 	}
 	a.updatePairs()
 	return true
@@ -173,8 +168,7 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 // reports whether it was an authentic answer to a check or to one of its retransmissions.
 func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 	index := slices.IndexFunc(a.pairs, func(p *pair) bool {
-		return p.endpoint == source && (p.check.isPending && p.check.id == response.TransactionID ||
-			p.isValid && p.answeredID == response.TransactionID)
+		return p.endpoint == source && (p.check.isPending && p.check.id == response.TransactionID || p.isValid && p.answeredID == response.TransactionID)
 	})
 	if index < 0 || !a.config.Codec.Verify(a.pairs[index].generation.RemotePassword) {
 		return false
@@ -222,7 +216,7 @@ func (a *Agent) HandleMedia(source Endpoint) {
 
 func (a *Agent) recordReceipt(p *pair) eventloop.Time {
 	now := a.config.Loop.Now()
-	p.lastReceiveTime, p.mayHaveMoved, a.lastReceiveTime = now, false, now
+	p.lastReceiveTime, a.lastReceiveTime = now, now
 	return now
 }
 
@@ -232,12 +226,11 @@ func (a *Agent) getOrAddPair(source Endpoint, generation *Generation) *pair {
 		if p.endpoint == source && p.generation == generation {
 			return p
 		}
-		if p != a.selected && p != a.preferred &&
-			(evictionIndex < 0 || p.lastReceiveTime < a.pairs[evictionIndex].lastReceiveTime) {
+		if p != a.selected && p != a.preferred && (evictionIndex < 0 || p.lastReceiveTime < a.pairs[evictionIndex].lastReceiveTime) {
 			evictionIndex = i
 		}
 	}
-	p := &pair{endpoint: source, generation: generation, checkBudget: maxUnconfirmedChecks}
+	p := &pair{endpoint: source, generation: generation}
 	a.pairs = append(a.pairs, p)
 	if len(a.pairs) > maxPairs {
 		a.removePair(evictionIndex)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -66,8 +66,7 @@ func (f *fixture) SendSTUN(destination Endpoint, packet []byte) {
 	if message.Kind != MessageRequest {
 		return
 	}
-	password := map[string]string{"remote1": "remotePassword1",
-		"remote2": "remotePassword2"}[string(message.LocalUsername)]
+	password := map[string]string{"remote1": "remotePassword1", "remote2": "remotePassword2"}[string(message.LocalUsername)]
 	if !f.clientCodec.Verify(password) || message.UseCandidate != (message.Nomination == testEpoch) {
 		f.t.Fatalf("invalid check %+v", message)
 	}
@@ -86,8 +85,7 @@ func (f *fixture) SendSTUN(destination Endpoint, packet []byte) {
 
 func (f *fixture) sendRequest(source Endpoint, generation Generation) bool {
 	request, err := f.agentCodec.Decode(f.clientCodec.EncodeRequest(Request{
-		LocalUsername: generation.RemoteUsername, RemoteUsername: generation.LocalUsername,
-		RemotePassword: generation.LocalPassword,
+		LocalUsername: generation.RemoteUsername, RemoteUsername: generation.LocalUsername, RemotePassword: generation.LocalPassword,
 	}))
 	request.NetworkID = f.networkIDs[source]
 	return err == nil && f.agent.HandleRequest(source, request)
@@ -95,8 +93,7 @@ func (f *fixture) sendRequest(source Endpoint, generation Generation) bool {
 
 func (f *fixture) expectPathAfter(duration time.Duration, expected Path) {
 	f.t.Helper()
-	f.loop.RunFor(duration)
-	if f.path != expected {
+	if f.loop.RunFor(duration); f.path != expected {
 		f.t.Fatalf("path: expected %+v, actual %+v", expected, f.path)
 	}
 }
@@ -105,8 +102,7 @@ func TestOwnerNominatesOnlyUntilAcknowledged(t *testing.T) {
 	f := newConnectedOwner(t)
 	f.expectPathAfter(time.Minute, Path{1, StateNominated, firstAddress, true})
 	if len(f.nominations) > 3 || f.checkCount < 25 || f.checkCount > 33 {
-		t.Errorf("expected nominations for one round trip and a check every 2 s, actual %d and %d checks",
-			len(f.nominations), f.checkCount)
+		t.Errorf("expected nominations for one round trip and a check every 2 s, actual %d and %d checks", len(f.nominations), f.checkCount)
 	}
 }
 
@@ -230,15 +226,6 @@ func TestOwnerFollowsAddressChange(t *testing.T) {
 	}
 }
 
-// A client in its handshake sends no media, and its next check may be seconds away.
-func TestOwnerFollowsAddressChangeThatDirectlyFollowsTraffic(t *testing.T) {
-	f := newConnectedOwner(t)
-	f.sendRequest(firstAddress, firstGeneration)
-	f.isUnreachable[firstAddress] = true
-	f.sendRequest(secondAddress, firstGeneration)
-	f.expectPathAfter(moveTimeout+failureTimeout+retryInterval, Path{1, StateNominated, secondAddress, true})
-}
-
 func TestSecondWorkingAddressIsNotNominated(t *testing.T) {
 	f := newConnectedOwner(t)
 	for range 10 {
@@ -286,9 +273,7 @@ func TestPairCountIsBounded(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	var codec Codec
-	f.Add(slices.Clone(codec.EncodeRequest(Request{
-		LocalUsername: "a", RemoteUsername: "b", RemotePassword: "c", Nomination: 1,
-	})))
+	f.Add(slices.Clone(codec.EncodeRequest(Request{LocalUsername: "a", RemoteUsername: "b", RemotePassword: "c", Nomination: 1})))
 	f.Add(slices.Clone(codec.EncodeResponse(TransactionID{}, secondAddress.Address, "c")))
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		if message, err := codec.Decode(packet); err == nil && codec.Verify("unused password") {

@@ -3,7 +3,7 @@ package ice
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -23,11 +23,6 @@ const (
 	failureTimeout = 600 * time.Millisecond
 	// consentTimeout removes a pair, as RFC 7675 requires.
 	consentTimeout = 30 * time.Second
-	// The source of a request may be forged. So an address that has never answered is sent only
-	// maxUnconfirmedChecks checks (RFC 8489, 6.2.1), and one more for each further request.
-	maxUnconfirmedChecks = 7
-	// unconfirmedBackoff spreads those of a nomination over 7 s, which outlasts a short outage.
-	unconfirmedBackoff = 3
 )
 
 // pair is a client address under one generation of credentials. It exists
@@ -38,8 +33,6 @@ type pair struct {
 	// remoteUsername is from the request, which can precede the answer.
 	remoteUsername string
 	networkID      uint16
-	// mayHaveMoved means that a request has come from another address since the latest packet from this one.
-	mayHaveMoved bool
 	// isValid means that the client has answered a check.
 	isValid bool
 	// isNominated means that the client has answered a check with USE-CANDIDATE.
@@ -50,9 +43,6 @@ type pair struct {
 	check            check
 	// answeredID is that of the last completed check.
 	answeredID TransactionID
-	// checkBudget and backoffInterval limit the checks until the address has answered one.
-	checkBudget     int
-	backoffInterval time.Duration
 }
 
 // check is a STUN transaction. The zero value is no transaction.

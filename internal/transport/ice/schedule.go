@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // updatePairs expires pairs, chooses the preferred one, sends due checks and reports the path.
@@ -109,9 +109,6 @@ func (a *Agent) runCheck(p *pair, now eventloop.Time) eventloop.Time {
 	keepaliveTime := eventloop.Never
 	if isInUse {
 		keepaliveTime = p.lastResponseTime.Add(keepaliveInterval)
-		if p.mayHaveMoved {
-			keepaliveTime = min(keepaliveTime, p.lastReceiveTime.Add(moveTimeout))
-		}
 	}
 	switch {
 	case a.isNominating && p == a.preferred && !p.isNominated && !p.check.isNomination:
@@ -123,29 +120,8 @@ func (a *Agent) runCheck(p *pair, now eventloop.Time) eventloop.Time {
 	default:
 		return keepaliveTime
 	}
-	if !a.isConfirmed(p.endpoint) {
-		return a.runUnconfirmedCheck(p, now)
-	}
 	if now >= p.check.nextSendTime {
 		p.check.nextSendTime = now.Add(p.check.getRetryInterval(now))
-		a.sendCheck(p)
-	}
-	return p.check.nextSendTime
-}
-
-// isConfirmed reports whether endpoint has answered a check of any generation.
-func (a *Agent) isConfirmed(endpoint Endpoint) bool {
-	return slices.ContainsFunc(a.pairs, func(p *pair) bool { return p.isValid && p.endpoint == endpoint })
-}
-
-func (a *Agent) runUnconfirmedCheck(p *pair, now eventloop.Time) eventloop.Time {
-	if p.checkBudget == 0 {
-		return eventloop.Never
-	}
-	if now >= p.check.nextSendTime {
-		p.checkBudget--
-		p.backoffInterval = min(max(p.check.getRetryInterval(now), unconfirmedBackoff*p.backoffInterval), silenceTimeout)
-		p.check.nextSendTime = now.Add(p.backoffInterval)
 		a.sendCheck(p)
 	}
 	return p.check.nextSendTime
@@ -172,9 +148,7 @@ func (a *Agent) computePath(now eventloop.Time) Path {
 		path.Selected = a.selected.endpoint
 	}
 	for _, p := range a.pairs {
-		// A standby sends no media, so only a response shows that its packets arrive.
-		isChecked := p.isValid && (a.isNominating || now.Sub(p.lastResponseTime) < silenceTimeout)
-		if isChecked && (path.State == StateNew || p.generation.Generation > path.Generation) {
+		if p.isValid && (path.State == StateNew || p.generation.Generation > path.Generation) {
 			path.State, path.Generation = StateChecked, p.generation.Generation
 		}
 	}

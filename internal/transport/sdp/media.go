@@ -23,9 +23,6 @@ const (
 	uriPlayoutDelay         = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 )
 
-// startBitrate is a format parameter of every uplink video codec.
-var startBitrate = fmt.Sprintf("x-google-start-bitrate=%d", profile.UplinkStartKbps)
-
 // section collects the formats and attributes of an m-line.
 type section struct {
 	kind       string
@@ -99,7 +96,7 @@ func formatVideo(isUplink bool, capabilities profile.Capabilities) string {
 		video.addExtension(profile.ExtensionRepairedRID, uriRepairedRID)
 		video.addExtension(profile.ExtensionLayersAllocation, uriLayersAllocation)
 		feedback = append(feedback, "goog-remb")
-		parameters = []string{startBitrate}
+		parameters = []string{fmt.Sprintf("x-google-start-bitrate=%d", profile.UplinkStartKbps)}
 	} else if capabilities.HasPlayoutDelay {
 		video.addExtension(profile.ExtensionPlayoutDelay, uriPlayoutDelay)
 	}
@@ -110,8 +107,7 @@ func formatVideo(isUplink bool, capabilities profile.Capabilities) string {
 		video.addRTX(profile.PayloadTypeVP9RTX, profile.PayloadTypeVP9)
 	}
 	if capabilities.HasH264 {
-		video.addCodec(profile.PayloadTypeH264, "H264/90000",
-			formatParameters("level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f"), feedback...)
+		video.addCodec(profile.PayloadTypeH264, "H264/90000", formatParameters("level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f"), feedback...)
 		video.addRTX(profile.PayloadTypeH264RTX, profile.PayloadTypeH264)
 	}
 	if capabilities.HasULPFEC {
@@ -119,15 +115,6 @@ func formatVideo(isUplink bool, capabilities profile.Capabilities) string {
 		video.addRTX(profile.PayloadTypeREDRTX, profile.PayloadTypeVideoRED)
 		video.addCodec(profile.PayloadTypeULPFEC, "ulpfec/90000", "")
 	}
-	return video.format()
-}
-
-// formatFallbackCamera returns the uplink of the fallback layer, which has no RID and no FEC.
-func formatFallbackCamera() string {
-	video := section{kind: "video"}
-	video.addExtensions(true, profile.Capabilities{})
-	video.addCodec(profile.PayloadTypeVP8, "VP8/90000", startBitrate, "transport-cc", "nack", "nack pli", "goog-remb")
-	video.addRTX(profile.PayloadTypeVP8RTX, profile.PayloadTypeVP8)
 	return video.format()
 }
 
@@ -146,8 +133,6 @@ func formatSimulcast(layerCount int, direction string) string {
 type template struct {
 	uplinks              [profile.FirstAudioSlotIndex]string
 	audioSlot, videoSlot string
-
-	fallbackSlot, fallbackCamera, beacon string
 }
 
 func newTemplate(isOffer bool, capabilities profile.Capabilities) template {
@@ -159,41 +144,28 @@ func newTemplate(isOffer bool, capabilities profile.Capabilities) template {
 	}
 	formatRoles := func(direction string) string { return "a=setup:" + setup + "\r\na=" + direction + "only\r\n" }
 	uplinkVideo := formatVideo(true, capabilities) + formatRoles(uplink)
-	vp8Only := capabilities
-	vp8Only.HasVP9, vp8Only.HasH264 = false, false
-	opusOnly := profile.Capabilities{HasEstimate: capabilities.HasEstimate}
 	var camera section
 	camera.addExtension(profile.ExtensionDependencyDescriptor, uriDependencyDescriptor)
 	return template{
 		uplinks: [...]string{
 			profile.MicrophoneIndex: formatAudio(true, capabilities) + formatRoles(uplink),
-			profile.CameraIndex: uplinkVideo + camera.attributes.String() +
-				formatSimulcast(profile.CameraLayerCount, uplink),
-			profile.ScreenIndex: uplinkVideo + formatSimulcast(profile.ScreenLayerCount, uplink),
+			profile.CameraIndex:     uplinkVideo + camera.attributes.String() + formatSimulcast(profile.CameraLayerCount, uplink),
+			profile.ScreenIndex:     uplinkVideo + formatSimulcast(profile.ScreenLayerCount, uplink),
 		},
-		audioSlot:      formatAudio(false, capabilities) + formatRoles(downlink),
-		videoSlot:      formatVideo(false, capabilities) + formatRoles(downlink),
-		fallbackSlot:   formatVideo(false, vp8Only) + formatRoles(downlink),
-		fallbackCamera: formatFallbackCamera() + formatRoles(uplink),
-		beacon:         formatAudio(false, opusOnly) + formatRoles(downlink),
+		audioSlot: formatAudio(false, capabilities) + formatRoles(downlink),
+		videoSlot: formatVideo(false, capabilities) + formatRoles(downlink),
 	}
 }
 
 // writeSection writes the m-line with the given index.
-func (t *template) writeSection(output *strings.Builder, layout profile.Layout, index int) {
+func (t *template) writeSection(output *strings.Builder, index int) {
 	switch {
 	case index < profile.FirstAudioSlotIndex:
 		output.WriteString(t.uplinks[index])
 	case index < profile.FirstVideoSlotIndex:
 		output.WriteString(t.audioSlot)
-	case index < profile.FirstVideoSlotIndex+layout.VideoSlots:
-		output.WriteString(t.videoSlot)
-	case index < layout.GetFallbackCameraIndex():
-		output.WriteString(t.fallbackSlot)
-	case index == layout.GetFallbackCameraIndex():
-		output.WriteString(t.fallbackCamera)
 	default:
-		output.WriteString(t.beacon)
+		output.WriteString(t.videoSlot)
 	}
 	output.WriteString("a=mid:" + profile.FormatMID(index) + "\r\n")
 }

@@ -32,32 +32,27 @@ type OfferConfig struct {
 	SessionID  uint64
 	Generation uint32
 	// Epoch selects the downlink SSRCs.
-	Epoch  profile.Epoch
-	Layout profile.Layout
+	Epoch      profile.Epoch
+	VideoSlots int
 	// Nodes are the owner and, if there is one, the standby.
 	Nodes []Node
 }
 
 var offerTemplate = newTemplate(true, profile.Capabilities{
-	HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasPlayoutDelay: true, HasEstimate: true,
-	HasVP9: true, HasH264: true,
+	HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasPlayoutDelay: true, HasEstimate: true, HasVP9: true, HasH264: true,
 })
 
 // BuildOffer returns a node's offer.
 func BuildOffer(config OfferConfig) string {
 	var output strings.Builder
-	layout := config.Layout
-	sectionCount := layout.CountSections()
+	sectionCount := profile.FirstVideoSlotIndex + config.VideoSlots
 	// Each offer that a client applies raises Generation or Epoch, so their sum is a valid version.
 	writeSession(&output, config.SessionID, uint64(config.Generation)+uint64(config.Epoch), config.Transport, sectionCount)
 	for index := range sectionCount {
-		offerTemplate.writeSection(&output, layout, index)
+		offerTemplate.writeSection(&output, index)
 		switch {
 		case index == 0:
 			writeCandidates(&output, config.Nodes)
-		case index == layout.GetFallbackCameraIndex():
-		case index == layout.GetBeaconIndex():
-			fmt.Fprintf(&output, "a=msid:beacon beacon\r\na=ssrc:%d cname:steadycall\r\n", config.Epoch.GetBeaconSSRC())
 		case index >= profile.FirstVideoSlotIndex:
 			slot := index - profile.FirstVideoSlotIndex
 			media, rtx := config.Epoch.GetVideoSSRC(slot), config.Epoch.GetRTXSSRC(slot)
@@ -65,8 +60,7 @@ func BuildOffer(config OfferConfig) string {
 				"a=ssrc:%[2]d cname:steadycall\r\na=ssrc:%d cname:steadycall\r\n", slot, media, rtx)
 		case index >= profile.FirstAudioSlotIndex:
 			slot := index - profile.FirstAudioSlotIndex
-			fmt.Fprintf(&output, "a=msid:slot%d audio%[1]d\r\na=ssrc:%d cname:steadycall\r\n",
-				slot, config.Epoch.GetAudioSSRC(slot))
+			fmt.Fprintf(&output, "a=msid:slot%d audio%[1]d\r\na=ssrc:%d cname:steadycall\r\n", slot, config.Epoch.GetAudioSSRC(slot))
 		}
 	}
 	return output.String()
@@ -98,7 +92,7 @@ type Offer struct {
 	Transport
 	// Epoch is the epoch of the downlink SSRCs.
 	Epoch      profile.Epoch
-	Layout     profile.Layout
+	VideoSlots int
 	Candidates []OfferedCandidate
 }
 
@@ -111,7 +105,7 @@ type OfferedCandidate struct {
 // ParseOffer reads an offer from BuildOffer.
 func ParseOffer(text string) (Offer, error) {
 	var offer Offer
-	scanned, err := scanDescription(text, func(sectionIndex int, name, value string) error {
+	transport, sectionCount, err := scanDescription(text, func(sectionIndex int, name, value string) error {
 		switch {
 		case name == "candidate":
 			candidate, err := parseCandidate(value)
@@ -125,13 +119,10 @@ func ParseOffer(text string) (Offer, error) {
 		}
 		return nil
 	})
-	if err == nil {
-		offer.Layout, err = inferLayout(scanned.sectionCount, scanned.endsWithAudio)
-	}
 	if err != nil {
 		return Offer{}, fmt.Errorf("invalid SDP offer: %w", err)
 	}
-	offer.Transport = scanned.Transport
+	offer.Transport, offer.VideoSlots = transport, sectionCount-profile.FirstVideoSlotIndex
 	return offer, nil
 }
 

@@ -22,32 +22,13 @@ const (
 // scanDescription returns the transport parameters and the m-line count, and
 // passes every other attribute to visit, with its name in lower case. The
 // session level has sectionIndex -1.
-func scanDescription(text string, visit func(sectionIndex int, name, value string) error) (scannedLines, error) {
-	scanned, err := scanLines(text, visit)
-	if err == nil && scanned.sectionCount < profile.FirstVideoSlotIndex {
-		err = fmt.Errorf("m-line count %d is below %d", scanned.sectionCount, profile.FirstVideoSlotIndex)
-	}
-	fingerprint, fingerprintErr := normalizeFingerprint(scanned.Fingerprint)
-	scanned.Fingerprint = fingerprint
-	return scanned, cmp.Or(err, fingerprintErr)
-}
-
-type scannedLines struct {
-	Transport
-	sectionCount  int
-	endsWithAudio bool
-}
-
-// scanLines is the part of scanDescription that applies to a fragment too. It checks only the ICE credentials.
-func scanLines(text string, visit func(sectionIndex int, name, value string) error) (scannedLines, error) {
+func scanDescription(text string, visit func(sectionIndex int, name, value string) error) (Transport, int, error) {
 	var transport Transport
-	var isAudio bool
 	sectionIndex := -1
 	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
 		line = strings.TrimSpace(line)
 		if strings.HasPrefix(line, "m=") {
 			sectionIndex++
-			isAudio = strings.HasPrefix(line, "m=audio")
 		}
 		attribute, isAttribute := strings.CutPrefix(line, "a=")
 		if !isAttribute {
@@ -64,37 +45,28 @@ func scanLines(text string, visit func(sectionIndex int, name, value string) err
 			transport.Fingerprint = cmp.Or(transport.Fingerprint, value)
 		default:
 			if err := visit(sectionIndex, name, value); err != nil {
-				return scannedLines{}, fmt.Errorf("attribute %.20q with value %.80q: %w", name, value, err)
+				return Transport{}, 0, fmt.Errorf("attribute %.20q with value %.80q: %w", name, value, err)
 			}
 		}
 	}
-	// The copies keep a session from retaining the whole description.
-	transport.Username, transport.Password = strings.Clone(transport.Username), strings.Clone(transport.Password)
-	return scannedLines{transport, sectionIndex + 1, isAudio}, cmp.Or(
-		checkCredential("ice-ufrag", transport.Username, minUsernameLength),
-		checkCredential("ice-pwd", transport.Password, minPasswordLength))
-}
-
-// inferLayout returns the layout of sectionCount m-lines. An extended layout ends with the beacon, which is audio.
-func inferLayout(sectionCount int, endsWithAudio bool) (profile.Layout, error) {
-	isExtended := endsWithAudio && sectionCount > profile.FirstVideoSlotIndex
-	for videoSlots := range protocol.MaxVideoSlots + 1 {
-		layout := profile.Layout{VideoSlots: videoSlots, IsExtended: isExtended}
-		if layout.CountSections() == sectionCount {
-			return layout, nil
-		}
+	const maxSectionCount = profile.FirstVideoSlotIndex + protocol.MaxVideoSlots
+	sectionCount := sectionIndex + 1
+	if sectionCount < profile.FirstVideoSlotIndex || sectionCount > maxSectionCount {
+		return Transport{}, 0, fmt.Errorf("m-line count %d is outside %d to %d", sectionCount, profile.FirstVideoSlotIndex, maxSectionCount)
 	}
-	return profile.Layout{}, fmt.Errorf("m-line count %d matches no layout of 0 to %d video slots",
-		sectionCount, protocol.MaxVideoSlots)
+	fingerprint, fingerprintErr := normalizeFingerprint(transport.Fingerprint)
+	// The copies keep a session from retaining the whole description.
+	return Transport{strings.Clone(transport.Username), strings.Clone(transport.Password), fingerprint}, sectionCount, cmp.Or(
+		checkCredential("ice-ufrag", transport.Username, minUsernameLength),
+		checkCredential("ice-pwd", transport.Password, minPasswordLength),
+		fingerprintErr)
 }
 
 func checkCredential(name, value string, minLength int) error {
 	if len(value) < minLength || len(value) > maxCredentialLength {
 		return fmt.Errorf("%s length %d is outside %d to %d", name, len(value), minLength, maxCredentialLength)
 	}
-	if strings.ContainsFunc(value, func(character rune) bool {
-		return character <= ' ' || character > '~' || character == ':'
-	}) {
+	if strings.ContainsFunc(value, func(character rune) bool { return character <= ' ' || character > '~' || character == ':' }) {
 		return fmt.Errorf("%s contains a colon, a space or a character outside printable ASCII", name)
 	}
 	return nil

@@ -1,7 +1,6 @@
 package sdp
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -17,12 +16,9 @@ import (
 
 var testTransport = Transport{"user", "0123456789abcdef012345", secure.FormatFingerprint([32]byte{0xAB, 0xCD})}
 
-var smallLayout = profile.Layout{VideoSlots: 1, IsExtended: true}
-
 func newOfferConfig() OfferConfig {
 	return OfferConfig{
-		Transport: testTransport, SessionID: 7, Generation: 2, Epoch: 4,
-		Layout: profile.Layout{VideoSlots: protocol.DefaultVideoSlots, IsExtended: true},
+		Transport: testTransport, SessionID: 7, Generation: 2, Epoch: 4, VideoSlots: protocol.DefaultVideoSlots,
 		Nodes: []Node{
 			{4, []ice.Candidate{
 				{Address: netip.MustParseAddrPort("192.0.2.1:7000"), Protocol: ice.ProtocolUDP},
@@ -39,41 +35,15 @@ func TestParseOfferInvertsBuildOffer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if offer.Transport != config.Transport || offer.Epoch != config.Epoch || offer.Layout != config.Layout {
+	if offer.Transport != config.Transport || offer.Epoch != config.Epoch || offer.VideoSlots != config.VideoSlots {
 		t.Errorf("expected %+v, actual %+v", config, offer)
 	}
 	expected := slices.Concat(config.Nodes[0].Candidates, config.Nodes[1].Candidates)
-	if !slices.EqualFunc(expected, offer.Candidates, func(a ice.Candidate, b OfferedCandidate) bool {
-		return a == b.Candidate
-	}) {
+	if !slices.EqualFunc(expected, offer.Candidates, func(a ice.Candidate, b OfferedCandidate) bool { return a == b.Candidate }) {
 		t.Fatalf("candidates: expected %v, actual %v", expected, offer.Candidates)
 	}
-	if first, second, standby := offer.Candidates[0].Priority, offer.Candidates[1].Priority,
-		offer.Candidates[2].Priority; standby <= first || first <= second {
+	if first, second, standby := offer.Candidates[0].Priority, offer.Candidates[1].Priority, offer.Candidates[2].Priority; standby <= first || first <= second {
 		t.Errorf("priorities: expected standby %d > first %d > second %d", standby, first, second)
-	}
-}
-
-func TestEveryLayoutIsParsedAndHasUniqueSSRCs(t *testing.T) {
-	config := newOfferConfig()
-	for videoSlots := range protocol.MaxVideoSlots + 1 {
-		for _, isExtended := range []bool{false, true} {
-			config.Layout = profile.Layout{VideoSlots: videoSlots, IsExtended: isExtended}
-			text := BuildOffer(config)
-			offer, err := ParseOffer(text)
-			if err != nil || offer.Layout != config.Layout {
-				t.Errorf("expected %+v, actual %+v, error %v", config.Layout, offer.Layout, err)
-			}
-			isUsed := map[uint32]bool{}
-			for line := range strings.Lines(text) {
-				var ssrc uint32
-				matchCount, _ := fmt.Sscanf(line, "a=ssrc:%d", &ssrc)
-				if epoch, _, _ := profile.ParseSSRC(ssrc); matchCount == 1 && (isUsed[ssrc] || epoch != config.Epoch) {
-					t.Errorf("layout %+v: SSRC %d is repeated or outside epoch %d", config.Layout, ssrc, config.Epoch)
-				}
-				isUsed[ssrc] = true
-			}
-		}
 	}
 }
 
@@ -83,15 +53,12 @@ func TestBuildOfferMatchesProfile(t *testing.T) {
 		t.Fatal(err)
 	}
 	for index, section := range description.MediaDescriptions {
-		isDownlink := index >= profile.FirstAudioSlotIndex && index != newOfferConfig().Layout.GetFallbackCameraIndex()
+		isDownlink := index >= profile.FirstAudioSlotIndex
 		mid, _ := section.Attribute("mid")
 		_, isSendOnly := section.Attribute("sendonly")
 		_, hasSSRC := section.Attribute("ssrc")
-		hasMIDExtension := slices.ContainsFunc(section.Attributes, func(a pionsdp.Attribute) bool {
-			return strings.HasSuffix(a.Value, uriMID)
-		})
-		if mid != profile.FormatMID(index) || isSendOnly != isDownlink || hasSSRC != isDownlink ||
-			hasMIDExtension == isDownlink {
+		hasMIDExtension := slices.ContainsFunc(section.Attributes, func(a pionsdp.Attribute) bool { return strings.HasSuffix(a.Value, uriMID) })
+		if mid != profile.FormatMID(index) || isSendOnly != isDownlink || hasSSRC != isDownlink || hasMIDExtension == isDownlink {
 			t.Errorf("m-line %d: mid=%q sendonly=%t ssrc=%t MID extension=%t", index, mid, isSendOnly, hasSSRC, hasMIDExtension)
 		}
 	}
@@ -102,8 +69,7 @@ func TestStandbyOfferDiffersOnlyInSSRCsAndVersion(t *testing.T) {
 	ownerLines := strings.Split(BuildOffer(config), "\n")
 	config.Epoch++
 	for i, line := range strings.Split(BuildOffer(config), "\n") {
-		if expected := strings.HasPrefix(line, "a=ssrc") ||
-			strings.HasPrefix(line, "o="); (line != ownerLines[i]) != expected {
+		if expected := strings.HasPrefix(line, "a=ssrc") || strings.HasPrefix(line, "o="); (line != ownerLines[i]) != expected {
 			t.Errorf("owner %q, standby %q: expected difference %t", ownerLines[i], line, expected)
 		}
 	}
@@ -111,12 +77,11 @@ func TestStandbyOfferDiffersOnlyInSSRCsAndVersion(t *testing.T) {
 
 func TestParseAnswerReportsCapabilities(t *testing.T) {
 	for _, capabilities := range []profile.Capabilities{
-		{}, {HasAudioRED: true}, {HasAudioNACK: true}, {HasULPFEC: true}, {HasPlayoutDelay: true}, {HasEstimate: true},
-		{HasVP9: true}, {HasH264: true},
+		{}, {HasAudioRED: true}, {HasAudioNACK: true}, {HasULPFEC: true}, {HasPlayoutDelay: true}, {HasEstimate: true}, {HasVP9: true}, {HasH264: true},
 		{IsDTLSPassive: true},
 	} {
 		expected := Answer{testTransport, capabilities}
-		text := BuildAnswer(expected, smallLayout)
+		text := BuildAnswer(expected, 2)
 		variant := "\ufeff" + strings.NewReplacer("\r\n", "\n", "sha-256 AB:CD", "SHA-256 ab:cd").Replace(text)
 		for _, input := range []string{text, variant} {
 			if actual, err := ParseAnswer(input); err != nil || actual != expected {
@@ -127,7 +92,7 @@ func TestParseAnswerReportsCapabilities(t *testing.T) {
 }
 
 func TestParseAnswerNamesTheCause(t *testing.T) {
-	valid := BuildAnswer(Answer{Transport: testTransport}, smallLayout)
+	valid := BuildAnswer(Answer{Transport: testTransport}, 2)
 	for _, testCase := range []struct{ original, replacement, expected string }{
 		{"m=", "x=", "m-line count 0"},
 		{"ice-ufrag:user", "ice-ufrag:u", "ice-ufrag length 1"},
@@ -146,13 +111,13 @@ func TestParseAnswerNamesTheCause(t *testing.T) {
 }
 
 func FuzzParseAnswer(f *testing.F) {
-	f.Add(BuildAnswer(Answer{Transport: testTransport}, smallLayout))
+	f.Add(BuildAnswer(Answer{Transport: testTransport}, 1))
 	f.Fuzz(func(t *testing.T, text string) {
 		answer, err := ParseAnswer(text)
 		if err != nil {
 			return
 		}
-		if again, err := ParseAnswer(BuildAnswer(answer, smallLayout)); err != nil || again.Transport != answer.Transport {
+		if again, err := ParseAnswer(BuildAnswer(answer, 1)); err != nil || again.Transport != answer.Transport {
 			t.Errorf("round trip: expected %+v, actual %+v, error %v", answer, again, err)
 		}
 	})
@@ -160,39 +125,22 @@ func FuzzParseAnswer(f *testing.F) {
 
 func FuzzParseOffer(f *testing.F) {
 	config := newOfferConfig()
-	config.Layout = smallLayout
+	config.VideoSlots = 1
 	f.Add(BuildOffer(config))
 	f.Fuzz(func(t *testing.T, text string) {
-		if offer, err := ParseOffer(text); err == nil && uint(offer.Layout.VideoSlots) > protocol.MaxVideoSlots {
-			t.Errorf("accepted VideoSlots %d", offer.Layout.VideoSlots)
+		if offer, err := ParseOffer(text); err == nil && (offer.VideoSlots < 0 || offer.VideoSlots > protocol.MaxVideoSlots) {
+			t.Errorf("accepted VideoSlots %d", offer.VideoSlots)
 		}
 	})
 }
 
 func BenchmarkOfferAndAnswer(b *testing.B) {
 	config := newOfferConfig()
-	answer := BuildAnswer(Answer{Transport: testTransport}, config.Layout)
+	answer := BuildAnswer(Answer{Transport: testTransport}, config.VideoSlots)
 	for b.Loop() {
 		BuildOffer(config)
 		if _, err := ParseAnswer(answer); err != nil {
 			b.Fatal(err)
-		}
-	}
-}
-
-func TestPartialAnswerHasOnePassiveSection(t *testing.T) {
-	whole := BuildAnswer(Answer{testTransport, profile.Capabilities{IsDTLSPassive: true}}, smallLayout)
-	partial, _, _ := strings.Cut(whole, "m=video")
-	if actual, isPartial := ParsePartialAnswer(partial); !isPartial || actual != testTransport {
-		t.Errorf("isPartial %t with %+v, expected %+v", isPartial, actual, testTransport)
-	}
-	for name, text := range map[string]string{
-		"whole":  whole,
-		"active": strings.ReplaceAll(partial, "passive", "active"),
-		"SHA-1":  strings.ReplaceAll(partial, "sha-256", "sha-1"),
-	} {
-		if _, isPartial := ParsePartialAnswer(text); isPartial {
-			t.Errorf("the %s answer was accepted as partial", name)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Role is the DTLS role.
+// Role is the DTLS role. A node is always the server.
 type Role uint8
 
 // The DTLS roles.
@@ -83,9 +83,6 @@ type HandshakeConfig struct {
 	RemoteFingerprint string
 	// Send transmits one datagram, which is valid only during the call.
 	Send func(packet []byte)
-	// HandleEarlyKeys, if set, may get the keys of RoleClient right after its last flight is first sent, one round trip
-	// before HandleResult (False Start, RFC 7918). The server is authenticated by then, but may not get that flight.
-	HandleEarlyKeys func(keys Keys)
 	// HandleResult is called at most once.
 	HandleResult func(keys Keys, err error)
 }
@@ -106,7 +103,7 @@ type CipherConfig struct {
 	// Role selects the key that encrypts; the other key decrypts.
 	Role Role
 	// InboundIndexes continues the inbound streams of another Cipher. Each may
-	// be up to 65,536 packets out of date. Packets up to it are refused as replays.
+	// be up to 65,536 packets out of date.
 	InboundIndexes []StreamIndex
 	// MaxInboundSSRCs bounds the state that the peer can create, for RTP and
 	// RTCP separately; 0 means no limit.
@@ -115,12 +112,11 @@ type CipherConfig struct {
 	AcceptsReplays bool
 }
 
-// StreamIndex has the highest packet indexes of one SSRC. Each is 0 if no such packet has arrived.
+// StreamIndex is the highest packet index of one SSRC: the rollover counter
+// above the 16-bit sequence number.
 type StreamIndex struct {
-	SSRC uint32
-	// Index is that of RTP: the rollover counter above the 16-bit sequence number.
-	Index     uint64
-	RTCPIndex uint64
+	SSRC  uint32
+	Index uint64
 }
 
 // Flow is one protocol in one direction.
@@ -150,7 +146,7 @@ type Cipher interface {
 	DecryptRTP(scratch, packet []byte) ([]byte, error)
 	// DecryptRTCP is DecryptRTP for a compound RTCP packet.
 	DecryptRTCP(scratch, packet []byte) ([]byte, error)
-	// GetInboundIndexes returns a copy of the inbound streams' indexes.
+	// GetInboundIndexes returns a copy of the inbound RTP streams' indexes.
 	GetInboundIndexes() []StreamIndex
 	// Prefetch runs one of PrefetchStageCount stages for a packet of flow; see package prefetch.
 	Prefetch(stage int, flow Flow)

@@ -10,7 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
@@ -55,8 +54,7 @@ func NewCipher(config secure.CipherConfig) (secure.Cipher, error) {
 		secure.InboundRTCP:  {newTransform(config.Keys, !isServer, labelRTCP), inbound},
 	}}
 	for _, restored := range config.InboundIndexes {
-		c.flows[secure.InboundRTP].streams.restoreStream(restored.SSRC, restored.Index)
-		c.flows[secure.InboundRTCP].streams.restoreStream(restored.SSRC, restored.RTCPIndex)
+		c.flows[secure.InboundRTP].streams.addStream(stream{ssrc: restored.SSRC, highestIndex: restored.Index})
 	}
 	return c, nil
 }
@@ -68,8 +66,7 @@ func getRTPHeaderSize(packet []byte) int {
 	}
 	size := rtpHeaderSize + 4*int(packet[0]&0x0F)
 	if hasExtension := packet[0]&0x10 != 0; hasExtension {
-		size += 4
-		if size <= len(packet) {
+		if size += 4; size <= len(packet) {
 			size += 4 * int(binary.BigEndian.Uint16(packet[size-2:]))
 		}
 	}
@@ -114,19 +111,17 @@ func (c *sessionCipher) DecryptRTP(scratch, packet []byte) ([]byte, error) {
 		return nil, err
 	}
 	index := s.estimateIndex(binary.BigEndian.Uint16(packet[2:]))
-	var plaintext []byte
-	ok, failure := false, secure.ErrReplay
-	if !s.isReplay(index) {
-		plaintext, ok = f.transform.openRTP(scratch, packet, headerSize, s.ssrc, index)
-		failure = secure.ErrAuthentication
+	if s.isReplay(index) {
+		return nil, secure.ErrReplay
 	}
+	plaintext, ok := f.transform.openRTP(scratch, packet, headerSize, s.ssrc, index)
 	if !ok && !s.hasStarted {
 		// The sequence number may have wrapped since the replica, or before the first packet that arrived.
 		index += 1 << 16
 		plaintext, ok = f.transform.openRTP(scratch, packet, headerSize, s.ssrc, index)
 	}
 	if !ok {
-		return nil, failure
+		return nil, secure.ErrAuthentication
 	}
 	f.streams.acceptInbound(s, index)
 	return plaintext, nil
@@ -159,13 +154,6 @@ func (c *sessionCipher) GetInboundIndexes() []secure.StreamIndex {
 	indexes := make([]secure.StreamIndex, len(streams))
 	for i := range streams {
 		indexes[i] = secure.StreamIndex{SSRC: streams[i].ssrc, Index: streams[i].highestIndex}
-	}
-	for _, s := range c.flows[secure.InboundRTCP].streams.streams {
-		i := slices.IndexFunc(indexes, func(index secure.StreamIndex) bool { return index.SSRC == s.ssrc })
-		if i < 0 {
-			i, indexes = len(indexes), append(indexes, secure.StreamIndex{SSRC: s.ssrc})
-		}
-		indexes[i].RTCPIndex = s.highestIndex
 	}
 	return indexes
 }

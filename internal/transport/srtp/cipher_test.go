@@ -29,8 +29,7 @@ func newTestCipher(t testing.TB, profile uint16, config secure.CipherConfig) sec
 }
 
 func newCipherPair(t testing.TB, profile uint16) (client, server secure.Cipher) {
-	return newTestCipher(t, profile, secure.CipherConfig{Role: secure.RoleClient}), newTestCipher(t, profile,
-		secure.CipherConfig{MaxInboundSSRCs: 2})
+	return newTestCipher(t, profile, secure.CipherConfig{Role: secure.RoleClient}), newTestCipher(t, profile, secure.CipherConfig{MaxInboundSSRCs: 2})
 }
 
 func writeRTP(buffer []byte, ssrc uint32, sequence uint16) []byte {

@@ -50,8 +50,7 @@ func (t *gcmTransform) getAssociatedData(packet []byte, index uint32) []byte {
 }
 
 func (t *gcmTransform) sealRTCP(packet []byte, ssrc, index uint32) []byte {
-	packet = t.aead.Seal(packet[:rtcpHeaderSize], t.getNonce(ssrc, uint64(index)), packet[rtcpHeaderSize:],
-		t.getAssociatedData(packet, index))
+	packet = t.aead.Seal(packet[:rtcpHeaderSize], t.getNonce(ssrc, uint64(index)), packet[rtcpHeaderSize:], t.getAssociatedData(packet, index))
 	return binary.BigEndian.AppendUint32(packet, encryptedFlag|index)
 }
 

@@ -32,27 +32,22 @@ func TestCiphertextsEqualPions(t *testing.T) {
 	for _, profile := range []uint16{secure.ProfileAESGCM, secure.ProfileAESCM} {
 		for _, role := range []secure.Role{secure.RoleServer, secure.RoleClient} {
 			reference, random := newReferenceSender(t, profile, role), rand.New(rand.NewPCG(uint64(profile), uint64(role)))
-			sender, receiver := newTestCipher(t, profile, secure.CipherConfig{Role: role}),
-				newTestCipher(t, profile, secure.CipherConfig{Role: 1 - role})
+			sender, receiver := newTestCipher(t, profile, secure.CipherConfig{Role: role}), newTestCipher(t, profile, secure.CipherConfig{Role: 1 - role})
 			headers := []rtp.Header{{Version: 2, SSRC: random.Uint32()}, {Version: 2, SSRC: random.Uint32(), CSRC: []uint32{7}}}
 			_ = headers[1].SetExtension(1, []byte{1, 2, 3, 4, 5})
 			for step := range 1000 {
 				header := &headers[step%2]
 				header.SequenceNumber += uint16(1 + random.IntN(2000))
-				plaintext, _ := (&rtp.Packet{Header: *header,
-					Payload: bytes.Repeat([]byte{byte(step)}, random.IntN(1200))}).Marshal()
+				plaintext, _ := (&rtp.Packet{Header: *header, Payload: bytes.Repeat([]byte{byte(step)}, random.IntN(1200))}).Marshal()
 				expected, _ := reference.EncryptRTP(nil, plaintext, nil)
 				actual, _ := sender.EncryptRTP(slices.Clone(plaintext))
-				if decrypted, err := receiver.DecryptRTP(nil, expected); !bytes.Equal(actual, expected) ||
-					!bytes.Equal(decrypted, plaintext) {
+				if decrypted, err := receiver.DecryptRTP(nil, expected); !bytes.Equal(actual, expected) || !bytes.Equal(decrypted, plaintext) {
 					t.Fatalf("profile %d, role %d, step %d: RTP differs; error %v", profile, role, step, err)
 				}
-				plaintext = append([]byte{0x80, 201, 0, 1, 0xAB, 0xCD, 0, byte(step % 3)},
-					bytes.Repeat([]byte{byte(step)}, 4*random.IntN(20))...)
+				plaintext = append([]byte{0x80, 201, 0, 1, 0xAB, 0xCD, 0, byte(step % 3)}, bytes.Repeat([]byte{byte(step)}, 4*random.IntN(20))...)
 				expected, _ = reference.EncryptRTCP(nil, plaintext, nil)
 				actual, _ = sender.EncryptRTCP(slices.Clone(plaintext))
-				if decrypted, err := receiver.DecryptRTCP(nil, expected); !bytes.Equal(actual, expected) ||
-					!bytes.Equal(decrypted, plaintext) {
+				if decrypted, err := receiver.DecryptRTCP(nil, expected); !bytes.Equal(actual, expected) || !bytes.Equal(decrypted, plaintext) {
 					t.Fatalf("profile %d, role %d, step %d: RTCP differs; error %v", profile, role, step, err)
 				}
 				if _, err := receiver.DecryptRTCP(nil, expected); !errors.Is(err, secure.ErrReplay) {

@@ -67,9 +67,7 @@ func newTransform(keys secure.Keys, isServerKey bool, protocolLabel byte) transf
 	block, _ := aes.NewCipher(deriveKey(labelEncryption, keySize))
 	salt := deriveKey(labelSalt, len(masterSalt))
 	if keys.Profile == secure.ProfileAESCM {
-		return &cmTransform{
-			block: block, mac: hmac.New(sha1.New, deriveKey(labelAuthentication, sha1.Size)), salt: [cmSaltSize]byte(salt),
-		}
+		return &cmTransform{block: block, mac: hmac.New(sha1.New, deriveKey(labelAuthentication, sha1.Size)), salt: [cmSaltSize]byte(salt)}
 	}
 	aead, _ := cipher.NewGCM(block) // Fails only for other block sizes.
 	return &gcmTransform{aead: aead, salt: [gcmSaltSize]byte(salt)}

@@ -25,8 +25,7 @@ func TestSwappedKeysReplaceTheOtherRole(t *testing.T) {
 			return packet
 		}
 		expected := encryptPacket(secure.CipherConfig{Keys: keys, Role: secure.RoleClient})
-		if actual := encryptPacket(secure.CipherConfig{Keys: keys.SwapRoles(),
-			Role: secure.RoleServer}); !bytes.Equal(expected, actual) {
+		if actual := encryptPacket(secure.CipherConfig{Keys: keys.SwapRoles(), Role: secure.RoleServer}); !bytes.Equal(expected, actual) {
 			t.Errorf("profile %d: ciphertext is %x, expected %x", profile, actual, expected)
 		}
 	}

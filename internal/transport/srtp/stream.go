@@ -1,10 +1,6 @@
 package srtp
 
-import (
-	"math"
-
-	"github.com/curvato/steadycall/internal/transport/secure"
-)
+import "github.com/curvato/steadycall/internal/transport/secure"
 
 // replayWindowSize is in packets, and equals Chromium's. A larger window
 // accepts later reordering and costs one bit per packet and SSRC.
@@ -44,7 +40,7 @@ func (s *stream) estimateIndex(sequence uint16) uint64 {
 }
 
 func (s *stream) isReplay(index uint64) bool {
-	if s.window == nil || index > s.highestIndex {
+	if s.window == nil || !s.hasStarted || index > s.highestIndex {
 		return false
 	}
 	word, mask := s.locateBit(index)
@@ -93,19 +89,6 @@ func (t *streamTable) addStream(s stream) *stream {
 	}
 	t.streams = append(t.streams, s)
 	return &t.streams[len(t.streams)-1]
-}
-
-// restoreStream continues a stream of another Cipher, and counts every index up to highestIndex as received.
-func (t *streamTable) restoreStream(ssrc uint32, highestIndex uint64) {
-	if highestIndex == 0 {
-		return
-	}
-	s := t.addStream(stream{ssrc: ssrc, highestIndex: highestIndex, currentWord: math.MaxUint64})
-	if s.window != nil {
-		for i := range s.window {
-			s.window[i] = math.MaxUint64
-		}
-	}
 }
 
 func (t *streamTable) getOrAddStream(ssrc uint32) *stream {

@@ -53,8 +53,7 @@ func writeFrames(c *connection) {
 			return
 		}
 		binary.BigEndian.PutUint16(frame, uint16(size))
-		_, err = writer.Write(frame[:lengthSize+size])
-		if err == nil && c.outbound.Count() == 0 {
+		if _, err = writer.Write(frame[:lengthSize+size]); err == nil && c.outbound.Count() == 0 {
 			err = writer.Flush()
 		}
 		if err != nil {

@@ -36,8 +36,7 @@ func (c *Conn) writeOrQueue(data []byte) (int, error) {
 	if err != nil {
 		return writtenCount, err
 	}
-	b.drainingBytes = len(data) - writtenCount
-	if b.drainingBytes > 0 {
+	if b.drainingBytes = len(data) - writtenCount; b.drainingBytes > 0 {
 		go c.drainBacklog(append([]byte(nil), data[writtenCount:]...))
 	}
 	return len(data), nil

@@ -65,8 +65,7 @@ func TestReadReportsDeadlineAndClosure(t *testing.T) {
 	buffer := make([]byte, 1)
 	requireNoError(t, receiver.SetReadDeadline(time.Now().Add(time.Millisecond)))
 	var networkError net.Error
-	if _, err := receiver.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) || !errors.As(err, &networkError) ||
-		!networkError.Timeout() {
+	if _, err := receiver.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) || !errors.As(err, &networkError) || !networkError.Timeout() {
 		t.Errorf("expected a timeout, actual %v", err)
 	}
 	requireNoError(t, errors.Join(receiver.SetReadDeadline(time.Time{}), sender.Close()))

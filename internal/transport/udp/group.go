@@ -1,10 +1,8 @@
 package udp
 
 import (
-	"cmp"
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 )
@@ -13,8 +11,8 @@ const (
 	// packedLoad is the load up to which Runners are put on one thread, and
 	// splitLoad the load at which they are separated again. Higher values save
 	// wake-ups and lengthen each pass.
-	packedLoad = 0.65
-	splitLoad  = 0.85
+	packedLoad = 0.45
+	splitLoad  = 0.65
 	// repackInterval is how soon threads are merged after the load has fallen.
 	repackInterval = 2 * time.Second
 )
@@ -55,22 +53,19 @@ func RunGroup(ctx context.Context, runners []*Runner) {
 	}
 }
 
-// packRunners balances the Runners over the fewest threads such that each has at most packedLoad, or one Runner.
-func packRunners(runners []*Runner) [][]*Runner {
-	runners = slices.SortedStableFunc(slices.Values(runners), func(first, second *Runner) int {
-		return cmp.Compare(second.load, first.load)
-	})
-	isOverloaded := func(assigned []*Runner) bool { return len(assigned) > 1 && sumLoad(assigned) > packedLoad }
-	for threadCount := 1; ; threadCount++ {
-		assignments, loads := make([][]*Runner, threadCount), make([]float64, threadCount)
-		for _, r := range runners {
-			index := slices.Index(loads, slices.Min(loads))
-			assignments[index], loads[index] = append(assignments[index], r), loads[index]+r.load
+// packRunners assigns each Runner to the first thread that has capacity for it.
+func packRunners(runners []*Runner) (assignments [][]*Runner) {
+	for _, r := range runners {
+		index := 0
+		for index < len(assignments) && sumLoad(assignments[index])+r.load > packedLoad {
+			index++
 		}
-		if !slices.ContainsFunc(assignments, isOverloaded) {
-			return assignments
+		if index == len(assignments) {
+			assignments = append(assignments, nil)
 		}
+		assignments[index] = append(assignments[index], r)
 	}
+	return assignments
 }
 
 func sumLoad(runners []*Runner) (load float64) {

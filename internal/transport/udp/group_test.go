@@ -8,53 +8,14 @@ import (
 	"time"
 )
 
-func TestPackRunnersBalancesFewestThreads(t *testing.T) {
-	for _, testCase := range []struct {
-		loads    []float64
-		expected [][]float64
-	}{
-		{[]float64{0, 0, 0}, [][]float64{{0, 0, 0}}},
-		{[]float64{0.1, 0.3, 0.2}, [][]float64{{0.3, 0.2, 0.1}}},
-		{[]float64{0.2, 0.2, 0.2, 0.2}, [][]float64{{0.2, 0.2}, {0.2, 0.2}}},
-		{[]float64{0.1, 0.9, 0.2, 0.4, 0, 0.15}, [][]float64{{0.9}, {0.4, 0}, {0.2, 0.15, 0.1}}},
-		{[]float64{1, 0, 1}, [][]float64{{1}, {1}, {0}}},
-	} {
-		var runners []*Runner
-		for _, load := range testCase.loads {
-			runners = append(runners, &Runner{load: load})
-		}
-		var actual [][]float64
-		for _, assigned := range packRunners(runners) {
-			var loads []float64
-			for _, r := range assigned {
-				loads = append(loads, r.load)
-			}
-			actual = append(actual, loads)
-		}
-		if !slices.EqualFunc(testCase.expected, actual, slices.Equal) {
-			t.Errorf("loads %v: expected %v, actual %v", testCase.loads, testCase.expected, actual)
-		}
+func TestPackRunnersUsesFewestThreads(t *testing.T) {
+	var runners []*Runner
+	for _, load := range []float64{0.1, 0.9, 0.2, 0.3, 0, 0.1} {
+		runners = append(runners, &Runner{load: load})
 	}
-}
-
-func TestThreadPollsIdleSocketsLessOften(t *testing.T) {
-	runner := newTestRunner(t)
-	defer runner.close()
-	for range 2 {
-		if _, err := runner.Listen(Config{Address: loopback}, nil); err != nil {
-			t.Fatal(err)
-		}
-	}
-	now := runner.sockets[1].activeTime.Add(2 * socketIdleTime)
-	runner.sockets[1].activeTime = now
-	polling := &thread{runners: []*Runner{runner}}
-	for _, step := range []struct {
-		elapsed  time.Duration
-		expected []*Socket
-	}{{0, runner.sockets}, {idlePollInterval / 2, runner.sockets[1:]}, {idlePollInterval, runner.sockets}} {
-		if actual := polling.pollSockets(now.Add(step.elapsed)); !slices.Equal(step.expected, actual) {
-			t.Errorf("after %v: expected sockets %v, actual %v", step.elapsed, step.expected, actual)
-		}
+	expected := [][]*Runner{{runners[0], runners[2], runners[4], runners[5]}, {runners[1]}, {runners[3]}}
+	if actual := packRunners(runners); !slices.EqualFunc(expected, actual, slices.Equal) {
+		t.Errorf("expected %v, actual %v", expected, actual)
 	}
 }
 
@@ -76,8 +37,7 @@ func TestRunGroupAddsThreadUnderLoad(t *testing.T) {
 		})
 	}
 
-	RunGroup(ctx, runners)
-	if !didOverlap.Load() {
+	if RunGroup(ctx, runners); !didOverlap.Load() {
 		t.Error("two saturated Runners never ran in parallel")
 	}
 }

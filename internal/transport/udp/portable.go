@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 // receiveBatchSize is how many datagrams share one reading of the clock.
@@ -41,8 +41,7 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 			return false
 		}
 		socket.handler(convertFromSockaddr(source), r.buffer[:size])
-		socket.runner.RecordArrival(socket.runner.Loop.Now())
-		if socket.isClosed {
+		if socket.runner.RecordArrival(socket.runner.Loop.Now()); socket.isClosed {
 			return false
 		}
 	}

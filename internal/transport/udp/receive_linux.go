@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -58,8 +58,7 @@ func (a *rawAddress) encode(address netip.AddrPort, isIPv6 bool) {
 // call bypasses the scheduler, which would otherwise hand the processor to
 // another thread during a long batch.
 func transferMessages(call uintptr, socket *Socket, headers []messageHeader) (int, unix.Errno) {
-	count, _, errno := unix.RawSyscall6(call, uintptr(socket.descriptor), uintptr(unsafe.Pointer(&headers[0])),
-		uintptr(len(headers)), 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(call, uintptr(socket.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
 	return int(count), errno
 }
 
@@ -93,9 +92,7 @@ type receiver struct {
 
 func (r *receiver) prepareHeader(i int) {
 	r.vectors[i] = unix.Iovec{Base: &r.buffers[i][0], Len: receiveBufferSize}
-	r.headers[i].Msghdr = unix.Msghdr{
-		Name: &r.sources[i][0], Namelen: uint32(len(r.sources[i])), Iov: &r.vectors[i], Iovlen: 1,
-	}
+	r.headers[i].Msghdr = unix.Msghdr{Name: &r.sources[i][0], Namelen: uint32(len(r.sources[i])), Iov: &r.vectors[i], Iovlen: 1}
 	r.headers[i].Control = (*byte)(unsafe.Pointer(&r.controls[i]))
 	r.headers[i].SetControllen(int(unsafe.Sizeof(r.controls[i])))
 }

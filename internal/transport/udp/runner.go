@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/platform/latency"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/latency"
 )
 
 const (
@@ -108,7 +108,6 @@ func (r *Runner) runPass(start eventloop.Time, readable []*Socket) (didWork bool
 	}
 	r.Loop.SetNow(start)
 	for _, socket := range readable {
-		socket.activeTime = start
 		for range maxBatchesPerPass {
 			if socket.isClosed || !r.batches.receiver.receiveBatch(socket) {
 				break

@@ -48,15 +48,11 @@ func TestSendPreservesDatagramBoundariesAndOrder(t *testing.T) {
 	for range 40 {
 		sizes = append(sizes, 500)
 	}
-	for _, addresses := range [][2]string{
-		{"127.0.0.1:0", "127.0.0.1:0"}, {"[::1]:0", "[::1]:0"}, {"[::ffff:127.0.0.1]:0", "127.0.0.1:0"},
-	} {
+	for _, addresses := range [][2]string{{"127.0.0.1:0", "127.0.0.1:0"}, {"[::1]:0", "[::1]:0"}, {"[::ffff:127.0.0.1]:0", "127.0.0.1:0"}} {
 		t.Run(addresses[0], func(t *testing.T) {
 			client, runner := listenStandard(t, netip.MustParseAddrPort(addresses[1])), newTestRunner(t)
 			var socket *Socket
-			socket, err := runner.Listen(Config{Address: netip.MustParseAddrPort(addresses[0])}, func(
-				source netip.AddrPort, packet []byte,
-			) {
+			socket, err := runner.Listen(Config{Address: netip.MustParseAddrPort(addresses[0])}, func(source netip.AddrPort, packet []byte) {
 				for i, size := range sizes {
 					socket.Send(source, bytes.Repeat([]byte{packet[0] + byte(i)}, size))
 				}
@@ -68,8 +64,7 @@ func TestSendPreservesDatagramBoundariesAndOrder(t *testing.T) {
 			_, _ = client.WriteToUDPAddrPort([]byte{7}, socket.GetAddress())
 			buffer := make([]byte, 65536)
 			for i, expected := range sizes {
-				if size, err := client.Read(buffer); err != nil ||
-					!bytes.Equal(buffer[:size], bytes.Repeat([]byte{7 + byte(i)}, expected)) {
+				if size, err := client.Read(buffer); err != nil || !bytes.Equal(buffer[:size], bytes.Repeat([]byte{7 + byte(i)}, expected)) {
 					t.Fatalf("datagram %d: expected size %d, actual %d, error %v", i, expected, size, err)
 				}
 			}
@@ -131,8 +126,7 @@ func TestListenRefusesSharedPortOfAnotherServer(t *testing.T) {
 	if _, err := runner.ListenShared(first, nil); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := runner.Listen(Config{Address: first.GetAddress()}, nil); err == nil ||
-		!strings.Contains(err.Error(), "in use") {
+	if _, err := runner.Listen(Config{Address: first.GetAddress()}, nil); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("expected an address-in-use error, actual %v", err)
 	}
 	startRunner(t, runner)

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -66,24 +66,20 @@ func (s *Socket) enableOffloads() {
 	_, err := unix.GetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.canSegment = err == nil
 	_ = unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without it, the input delay is 0.
-	// Without it, each datagram arrives alone.
-	_ = unix.SetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_GRO, 1)
+	_ = unix.SetsockoptInt(s.descriptor, unix.SOL_UDP, unix.UDP_GRO, 1)           // Without it, each datagram arrives alone.
 }
 
 func (q *sendQueue) add(socket *Socket, destination netip.AddrPort, packet []byte) {
 	index := &q.latestIndexes[uint8(destination.Port())]
 	latest := &q.messages[*index]
-	if int(*index) >= q.messageCount || !latest.canAppend(socket, destination, len(packet)) ||
-		!q.moveToEnd(latest, len(packet)) {
+	if int(*index) >= q.messageCount || !latest.canAppend(socket, destination, len(packet)) || !q.moveToEnd(latest, len(packet)) {
 		if q.messageCount == maxQueuedMessages || q.byteCount+len(packet) > maxQueuedBytes-flushReserve {
 			q.flush()
 			socket.runner.Loop.SetDepartureTime(eventloop.ReadClock())
 		}
 		*index = uint8(q.messageCount)
 		latest = &q.messages[*index]
-		*latest = message{
-			socket: socket, destination: destination, data: q.storage[q.byteCount:q.byteCount], segmentSize: len(packet),
-		}
+		*latest = message{socket: socket, destination: destination, data: q.storage[q.byteCount:q.byteCount], segmentSize: len(packet)}
 		q.messageCount++
 	}
 	latest.data = append(latest.data, packet...)
@@ -129,9 +125,7 @@ func (q *sendQueue) prepareHeader(i int) {
 	q.destinations[i].encode(m.destination, m.socket.isIPv6())
 	q.vectors[i].Base = unsafe.SliceData(m.data)
 	q.vectors[i].SetLen(len(m.data))
-	header.Msghdr = unix.Msghdr{
-		Name: &q.destinations[i][0], Namelen: uint32(len(q.destinations[i])), Iov: &q.vectors[i], Iovlen: 1,
-	}
+	header.Msghdr = unix.Msghdr{Name: &q.destinations[i][0], Namelen: uint32(len(q.destinations[i])), Iov: &q.vectors[i], Iovlen: 1}
 	if m.segmentCount > 1 {
 		control := &q.controls[i]
 		control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT

@@ -10,8 +10,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // MaxDatagramSize is the largest datagram that is sent. A longer one may reach
@@ -43,8 +41,6 @@ type Socket struct {
 	handler    Handler
 	prefetch   func([]Datagram)
 	isClosed   bool
-	// activeTime is when the socket was opened, or last had a datagram.
-	activeTime eventloop.Time
 	// canSegment means that the kernel splits a send into equal datagrams.
 	canSegment    bool
 	sendDropCount uint64
@@ -69,7 +65,7 @@ func (r *Runner) listen(config Config, handler Handler, isShared bool) (*Socket,
 	if !config.Address.IsValid() {
 		return nil, errors.New("listen on UDP: the address has no IP")
 	}
-	s := &Socket{runner: r, config: config, handler: handler, activeTime: eventloop.ReadClock()}
+	s := &Socket{runner: r, config: config, handler: handler}
 	descriptors, err := openDescriptors(func() ([]int, error) {
 		family := unix.AF_INET
 		if s.isIPv6() {
@@ -80,8 +76,7 @@ func (r *Runner) listen(config Config, handler Handler, isShared bool) (*Socket,
 	})
 	if err == nil {
 		s.descriptor = descriptors[0]
-		err = s.bind(isShared)
-		if err != nil {
+		if err = s.bind(isShared); err != nil {
 			_ = unix.Close(s.descriptor)
 		}
 	}

@@ -41,9 +41,7 @@ func (s *Socket) SetSteering(socketIndexes map[netip.AddrPort]int) error {
 		ranges = append(ranges, keyRange{binary.BigEndian.Uint32(ip[12:]) ^ uint32(source.Port())<<16, uint32(index)})
 	}
 	slices.SortFunc(ranges, func(first, second keyRange) int { return cmp.Compare(first.firstKey, second.firstKey) })
-	ranges = slices.CompactFunc(ranges, func(first, second keyRange) bool {
-		return first.socketIndex == second.socketIndex
-	})
+	ranges = slices.CompactFunc(ranges, func(first, second keyRange) bool { return first.socketIndex == second.socketIndex })
 	if len(ranges) > maxSteeringRanges {
 		// For an index out of range the kernel hashes, so that no one socket gets all the remaining sources.
 		ranges = ranges[:maxSteeringRanges]
@@ -52,8 +50,7 @@ func (s *Socket) SetSteering(socketIndexes map[netip.AddrPort]int) error {
 	program := appendSearch(slices.Clone(loadKey), ranges)
 	filter := unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}
 	if err := unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &filter); err != nil {
-		return fmt.Errorf("attach a steering program of %d instructions (limited by net.core.optmem_max): %w",
-			len(program), err)
+		return fmt.Errorf("attach a steering program of %d instructions (limited by net.core.optmem_max): %w", len(program), err)
 	}
 	return nil
 }

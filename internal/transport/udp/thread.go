@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -16,10 +16,6 @@ const (
 	idleTicks = 3
 	// maxWait bounds a timeout when no timer is set.
 	maxWait = time.Minute
-	// A ticking thread checks a socket that has had no datagram for socketIdleTime only every idlePollInterval.
-	// A node with many cores has many such sockets. The interval delays only the first datagram after that time.
-	socketIdleTime   = 3 * time.Second
-	idlePollInterval = 20 * time.Millisecond
 )
 
 // thread runs the passes of some Runners on one goroutine.
@@ -31,8 +27,8 @@ type thread struct {
 	waiter      waiter
 	// sockets are those of descriptors, and waitedSockets those of the latest wait.
 	sockets, waitedSockets []*Socket
-	// pollTime is the earliest next check of any socket, and idlePollTime that of the idle ones.
-	pollTime, idlePollTime eventloop.Time
+	// pollTime is the earliest next check of the sockets.
+	pollTime eventloop.Time
 }
 
 // run returns when ctx ends. It calls repack if the Runners need more threads.
@@ -64,43 +60,31 @@ func (t *thread) run(ctx context.Context, runners []*Runner, repack func()) {
 	}
 }
 
-// listSockets lists the sockets that have been active since minActiveTime, in the order of their Runners.
-func (t *thread) listSockets(minActiveTime eventloop.Time) {
+func (t *thread) listSockets() {
 	t.descriptors, t.sockets = t.descriptors[:0], t.sockets[:0]
 	for _, r := range t.runners {
+		t.sockets = append(t.sockets, r.sockets...)
 		for _, socket := range r.sockets {
-			if socket.activeTime >= minActiveTime {
-				t.sockets = append(t.sockets, socket)
-				t.descriptors = append(t.descriptors, unix.PollFd{Fd: int32(socket.descriptor), Events: unix.POLLIN})
-			}
+			t.descriptors = append(t.descriptors, unix.PollFd{Fd: int32(socket.descriptor), Events: unix.POLLIN})
 		}
 	}
-}
-
-// pollSockets checks the sockets that are due, and returns them. Their results are in descriptors.
-func (t *thread) pollSockets(now eventloop.Time) []*Socket {
-	if now < t.pollTime {
-		return nil
-	}
-	t.pollTime = now.Add(t.runners[0].receiveInterval)
-	minActiveTime := now.Add(-socketIdleTime)
-	if now >= t.idlePollTime {
-		minActiveTime, t.idlePollTime = 0, now.Add(idlePollInterval)
-	}
-	t.listSockets(minActiveTime)
-	pollWithoutBlocking(t.descriptors)
-	return t.sockets
 }
 
 func (t *thread) runPasses(now eventloop.Time) (didWork bool) {
-	polled, index := t.pollSockets(now), 0
+	t.listSockets()
+	if now >= t.pollTime {
+		t.pollTime = now.Add(t.runners[0].receiveInterval)
+		pollWithoutBlocking(t.descriptors)
+	}
+	results := t.descriptors
 	for _, r := range t.runners {
 		t.readable = t.readable[:0]
-		for ; index < len(polled) && polled[index].runner == r; index++ {
-			if t.descriptors[index].Revents != 0 {
-				t.readable = append(t.readable, polled[index])
+		for index, socket := range r.sockets {
+			if results[index].Revents != 0 {
+				t.readable = append(t.readable, socket)
 			}
 		}
+		results = results[len(r.sockets):]
 		didWork = r.runPass(now, t.readable) || didWork
 		now = r.loadTime
 	}
@@ -108,8 +92,8 @@ func (t *thread) runPasses(now eventloop.Time) (didWork bool) {
 }
 
 func (t *thread) waitForEvent() {
-	t.pollTime, t.idlePollTime = 0, 0
-	t.listSockets(0)
+	t.pollTime = 0
+	t.listSockets()
 	// A new socket may have the descriptor of a closed one.
 	if !slices.Equal(t.sockets, t.waitedSockets) {
 		t.waiter.unregisterAll()

@@ -15,29 +15,18 @@ import (
 // five, because it also wakes the runtime's monitor and a spinning thread. The
 // runtime's preemption signal ends the sleep early, so garbage collection never waits for it.
 func sleepWithoutScheduler(duration time.Duration) {
-	start := time.Now()
-	yieldProcessor()
-	duration -= time.Since(start)
 	if duration > 0 {
 		timeout := unix.NsecToTimespec(int64(duration))
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 	}
 }
 
-// yieldProcessor starts a new time slice on the same thread. Without it the runtime preempts a ticking goroutine
-// every 10 ms, which costs a signal, wakes another thread and often moves the goroutine to a core with a cold cache.
-// runtime.Gosched also wakes a thread. The runtime keeps this symbol for external use (go.dev/issue/67401).
-//
-//go:linkname yieldProcessor runtime.goyield
-func yieldProcessor()
-
 // pollWithoutBlocking fills in Revents, and reports whether any is set.
 func pollWithoutBlocking(descriptors []unix.PollFd) (isReadable bool) {
 	for {
 		var timeout unix.Timespec
 		count, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
-			uintptr(unsafe.Pointer(unsafe.SliceData(descriptors))), uintptr(len(descriptors)),
-			uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+			uintptr(unsafe.Pointer(unsafe.SliceData(descriptors))), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 		if errno != unix.EINTR {
 			return count != 0
 		}
@@ -75,8 +64,7 @@ func (w *waiter) waitUntilReadable(descriptors []unix.PollFd, timeout time.Durat
 
 func (w *waiter) registerAll(descriptors []unix.PollFd) (err error) {
 	if w.file == nil {
-		w.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-		if err != nil {
+		if w.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 			return err
 		}
 		_ = unix.SetNonblock(w.epoll, true) // Fails only for an invalid descriptor.
@@ -84,8 +72,7 @@ func (w *waiter) registerAll(descriptors []unix.PollFd) (err error) {
 		w.conn, _ = w.file.SyscallConn() // Fails only for a nil file.
 	}
 	for _, entry := range descriptors[len(w.registered):] {
-		if err := unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, int(entry.Fd),
-			&unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {
+		if err := unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, int(entry.Fd), &unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {
 			return err
 		}
 		w.registered = append(w.registered, entry.Fd)
@@ -96,8 +83,7 @@ func (w *waiter) registerAll(descriptors []unix.PollFd) (err error) {
 // unregisterAll also precedes ticking, since a registered socket would wake a thread for each datagram between ticks.
 func (w *waiter) unregisterAll() {
 	for _, descriptor := range w.registered {
-		// Fails for a closed socket, which the kernel has removed.
-		_ = unix.EpollCtl(w.epoll, unix.EPOLL_CTL_DEL, int(descriptor), nil)
+		_ = unix.EpollCtl(w.epoll, unix.EPOLL_CTL_DEL, int(descriptor), nil) // Fails for a closed socket, which the kernel has removed.
 	}
 	w.registered = w.registered[:0]
 }

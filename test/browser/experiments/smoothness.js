@@ -74,3 +74,72 @@ export function computeStall(tiles, steps, durationMs, isIncluded = () => true) 
   }
   return { stalledShare: totals.stalled / totals.expected, pausedShare: totals.paused / totals.all };
 }
+
+/**
+ * Runs in the page before its scripts, and records the size of each complete frame that the
+ * receivers assemble. Headers, FEC, audio redundancy, padding and duplicates are not part of it.
+ */
+export function installPayloadCounter() {
+  const runWorker = () =>
+    addEventListener('rtctransform', (/** @type {any} */ { transformer }) => {
+      const seenFrames = new Set();
+      const count = new TransformStream({
+        transform(frame, controller) {
+          const { synchronizationSource, rtpTimestamp, mimeType } = frame.getMetadata();
+          const data = new Uint8Array(frame.data);
+          let bytes = data.length;
+          if (mimeType === 'audio/red') {
+            for (let offset = 0; data[offset] & 0x80; offset += 4)
+              bytes -= 4 + (((data[offset + 2] & 3) << 8) | data[offset + 3]);
+          }
+          const key = `${synchronizationSource}/${rtpTimestamp}/${frame.getMetadata().spatialIndex}`;
+          if (!seenFrames.has(key)) postMessage({ time: Date.now(), bytes, isKeyframe: frame.type === 'key' });
+          seenFrames.add(key);
+          controller.enqueue(frame);
+        },
+      });
+      transformer.readable.pipeThrough(count).pipeTo(transformer.writable);
+    });
+  const worker = new Worker(URL.createObjectURL(new Blob([`(${runWorker})()`])));
+  probe.payloads = [];
+  worker.onmessage = ({ data }) => probe.payloads.push(data);
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    /** @param {RTCConfiguration} [configuration] */
+    constructor(configuration) {
+      super(configuration);
+      this.addEventListener('track', ({ receiver }) => (receiver.transform ??= new RTCRtpScriptTransform(worker)));
+    }
+  };
+}
+
+/**
+ * Prints stall and link use for each rate, and for the whole run.
+ * @param {TileRecord[]} tiles
+ * @param {{time: number, bytes: number, isKeyframe: boolean}[]} payloads Times are from the first step, as in `tiles`.
+ * @param {RateSteps} steps
+ * @param {number} durationMs
+ */
+export function printSmoothness(tiles, payloads, steps, durationMs) {
+  const formatShare = (/** @type {number} */ share) => `${(100 * share).toFixed(1)}%`;
+  /** @param {(time: number) => boolean} isIncluded */
+  const summarize = (isIncluded) => {
+    const { stalledShare, pausedShare } = computeStall(tiles, steps, durationMs, isIncluded);
+    const included = payloads.filter(({ time }) => time >= 0 && time < durationMs && isIncluded(time));
+    const capacityBits = steps.reduce(
+      (sum, [start, kbps], index) =>
+        sum + (isIncluded(start) ? kbps * ((steps[index + 1]?.[0] ?? durationMs) - start) : 0),
+      0,
+    );
+    return {
+      frozen: formatShare(stalledShare),
+      paused: formatShare(pausedShare),
+      'link use': formatShare(included.reduce((sum, { bytes }) => sum + 8 * bytes, 0) / capacityBits),
+      keyframes: included.filter(({ isKeyframe }) => isKeyframe).length,
+    };
+  };
+  const rows = [...new Set(steps.map(([, kbps]) => kbps))].map((kbps) => [
+    `${kbps} kbps`,
+    summarize((time) => getRate(steps, time) === kbps),
+  ]);
+  console.table(Object.fromEntries([...rows, ['whole run', summarize(() => true)]]));
+}

@@ -26,7 +26,7 @@ test('gaps after the owner fails', async (context) => {
   for (const [identity, browser] of Object.entries({
     'chromium-1': chromium,
     'chromium-2': chromium,
-    firefox: await launchFirefox(context, FULL_CAMERA),
+    firefox: await launchFirefox(context),
   })) {
     const link = await Link.start(context, call.cluster.mediaAddresses, {
       roundTripMs: Number(flags['round-trip-ms']),

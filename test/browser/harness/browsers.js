@@ -1,25 +1,19 @@
 /** @import { Scope } from './process.js' */
 import { existsSync, mkdtempSync, rmSync } from 'node:fs';
-import { availableParallelism, tmpdir } from 'node:os';
+import { tmpdir } from 'node:os';
 import { delimiter, join } from 'node:path';
 import puppeteer from 'puppeteer-core';
 import { writeSpeechFile, writeVideoFile } from './capture-files.js';
 
-/** Three clients saturate 2 cores, so such a machine renders less. */
-export const hasFewCores = availableParallelism() < 4;
-const REDUCED_DISPLAY_RATE = 20;
-
-/** Two simulcast layers at a low frame rate. */
+/** Two simulcast layers at a low frame rate, so that a call fits 2 cores. */
 export const SMALL_CAMERA = { height: 360, frameRate: 10 };
-/** The smallest camera that has two layers. */
-export const TINY_CAMERA = { height: 288, frameRate: 10 };
 export const FULL_CAMERA = { height: 720, frameRate: 30 };
 
 /**
  * @param {string} variable The environment variable that overrides the search.
  * @param {string[]} names
  */
-export function findExecutable(variable, names) {
+function findExecutable(variable, names) {
   const candidates = (process.env.PATH ?? '')
     .split(delimiter)
     .flatMap((directory) => names.map((name) => join(directory, name)));
@@ -32,9 +26,8 @@ export function findExecutable(variable, names) {
  * @param {Scope} scope
  * @param {{height: number, frameRate: number}} camera
  * @param {string[]} extraFlags
- * @param {{isThrottled?: boolean}} options Puppeteer otherwise keeps the timers of hidden tabs at full speed.
  */
-export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = [], { isThrottled = false } = {}) {
+export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = []) {
   const directory = mkdtempSync(join(tmpdir(), 'steadycall-capture-'));
   scope.after(() => rmSync(directory, { recursive: true }));
   writeSpeechFile(join(directory, 'speech.wav'));
@@ -42,20 +35,12 @@ export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = 
   const browser = await puppeteer.launch({
     acceptInsecureCerts: true,
     executablePath: findExecutable('CHROMIUM_PATH', ['chromium', 'chromium-browser', 'google-chrome']),
-    ignoreDefaultArgs: isThrottled && [
-      '--disable-background-timer-throttling',
-      '--disable-renderer-backgrounding',
-      '--disable-backgrounding-occluded-windows',
-    ],
     args: [
       '--use-fake-ui-for-media-stream',
       '--use-fake-device-for-media-stream',
       `--use-file-for-fake-audio-capture=${join(directory, 'speech.wav')}`,
       `--use-file-for-fake-video-capture=${join(directory, 'camera.y4m')}`,
       '--disable-features=WebRtcHideLocalIpsWithMdns',
-      // The browser's own interface otherwise takes 2 CPU seconds for each window, during the call's start.
-      '--disable-features=WebUIOmniboxPopup,WebUIOmniboxAimPopup,InitialWebUI,PreloadTopChromeWebUI',
-      ...(hasFewCores ? [`--fake-vsync-rate=${REDUCED_DISPLAY_RATE}`, '--window-size=320,240'] : []),
       '--disable-component-update',
       '--disable-gpu',
       '--ignore-certificate-errors',
@@ -67,21 +52,14 @@ export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = 
   return browser;
 }
 
-/**
- * Launch it before a call begins: its start takes several CPU seconds, which on 2 cores interrupts the media.
- * @param {Scope} scope
- * @param {{frameRate: number}} camera
- */
-export async function launchFirefox(scope, camera = SMALL_CAMERA) {
+/** @param {Scope} scope */
+export async function launchFirefox(scope) {
   const browser = await puppeteer.launch({
     acceptInsecureCerts: true,
     browser: 'firefox',
     executablePath: findExecutable('FIREFOX_PATH', ['firefox-esr', 'firefox']),
     extraPrefsFirefox: {
       'media.navigator.streams.fake': true,
-      // The fake camera ignores a frameRate constraint.
-      'media.navigator.video.default_fps': camera.frameRate,
-      'layout.frame_rate': hasFewCores ? REDUCED_DISPLAY_RATE : -1,
       'media.navigator.permission.disabled': true,
       // Firefox pairs a loopback server only with a loopback candidate. It gathers one only with
       // this preference, and only for a page that has a capture permission.

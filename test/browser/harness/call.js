@@ -28,24 +28,14 @@ export class Call {
    * @param {ClientOptions} [options]
    */
   async addClient(browser, identity, options) {
-    const client = await this.openClient(browser, identity, options);
-    await this.joinClients(client);
-    return client;
-  }
-
-  /**
-   * Opens a client that joins later. Opening a window during a call can interrupt its media on 2 cores.
-   * @param {Browser} browser
-   * @param {string} identity
-   * @param {ClientOptions} [options]
-   */
-  async openClient(browser, identity, options) {
-    return Client.open(browser, identity, await this.cluster.fetchMeetingLink(this.room, identity), options);
-  }
-
-  /** @param {Client[]} clients */
-  async joinClients(...clients) {
-    for (const client of clients) this.clients.push(await client.join());
+    const client = await Client.open(
+      browser,
+      identity,
+      await this.cluster.fetchMeetingLink(this.room, identity),
+      options,
+    );
+    this.clients.push(client);
+    return client.join();
   }
 
   /** @param {Client} receiver */

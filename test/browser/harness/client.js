@@ -1,6 +1,6 @@
 /** @import { Browser, Page } from 'puppeteer-core' */
 /** @import { Link } from './link.js' */
-import { hasFewCores, SMALL_CAMERA } from './browsers.js';
+import { SMALL_CAMERA } from './browsers.js';
 import { installProbe, recordPlayback, recordRoomEvents } from './probe.js';
 import { waitUntil } from './process.js';
 
@@ -61,9 +61,6 @@ export class Client {
       ['microphone', 'camera'].filter((source) => !sources.some((enabled) => enabled === source)),
     );
     await page.goto(options.codec ? `${url}&codec=${options.codec}` : url);
-    // Software compositing would take a quarter of 2 cores. Transparent tiles still decode and present every frame.
-    if (hasFewCores && !process.env.SCREENSHOT_DIRECTORY)
-      await page.evaluate(() => (document.body.style.opacity = '0'));
     return client;
   }
 
@@ -97,15 +94,13 @@ export class Client {
    * Returns the frames that a tile has presented since a time.
    * @param {string} tile "identity/source".
    * @param {number} startTime
-   * @returns {Promise<import('./probe.js').Frame[]>}
    */
-  async getFrames(tile, startTime) {
-    const json = await this.page.evaluate(
-      (key, start) => JSON.stringify((probe.frames[key] ?? []).filter(({ time }) => time >= start)),
+  getFrames(tile, startTime) {
+    return this.page.evaluate(
+      (key, start) => (probe.frames[key] ?? []).filter(({ time }) => time >= start),
       tile,
       startTime,
     );
-    return JSON.parse(json);
   }
 
   /**
@@ -113,13 +108,11 @@ export class Client {
    * @param {string} type
    * @returns {Promise<Record<string, any>[]>}
    */
-  async getStats(type) {
-    // Firefox's remote protocol takes much CPU to serialize objects.
-    const json = await this.page.evaluate(async (expectedType) => {
+  getStats(type) {
+    return this.page.evaluate(async (expectedType) => {
       const report = await probe.room.getStats();
-      return JSON.stringify([...(report?.values() ?? [])].filter((stats) => stats.type === expectedType));
+      return [...(report?.values() ?? [])].filter((stats) => stats.type === expectedType);
     }, type);
-    return JSON.parse(json);
   }
 
   /**
@@ -132,25 +125,7 @@ export class Client {
     await waitUntil(`${this.identity} plays ${tile} with ${isExpectedHeight}`, async () => {
       const frames = (await this.getFrames(tile, startTime)).slice(-10);
       return frames.length === 10 && frames.every(({ height }) => isExpectedHeight(height));
-    }).catch(async (cause) => {
-      throw new Error(`${cause.message}: ${await this.#describeVideo(tile, startTime)}`, { cause });
     });
-  }
-
-  /**
-   * @param {string} tile
-   * @param {number} startTime
-   */
-  async #describeVideo(tile, startTime) {
-    const slots = (await this.getStats('inbound-rtp'))
-      .filter(({ kind, packetsReceived }) => kind === 'video' && packetsReceived)
-      .map(({ mid, framesReceived, framesDecoded }) => `mid ${mid} decoded ${framesDecoded} of ${framesReceived}`);
-    const events = (await this.page.evaluate(() => probe.events))
-      .filter(({ name }) => name !== 'activeSpeakersChanged')
-      .slice(-15)
-      .map(({ time, name, detail }) => `${time - startTime} ms ${name} ${detail}`);
-    const frameCount = (await this.getFrames(tile, startTime)).length;
-    return [`${frameCount} frames were presented`, ...slots, ...events, ...this.pageErrors].join(', ');
   }
 
   /**

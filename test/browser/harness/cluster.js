@@ -2,7 +2,7 @@
 import { buildCommand, startProcess, waitUntil } from './process.js';
 
 /** @typedef {{name: string, role: string, pid: number, address: string, statusUrl: string, url?: string, mediaAddress?: string}} ClusterProcess */
-/** @typedef {{Name: string, Section: number, Epoch: number, ProtectedCount: number}} RoomStatus */
+/** @typedef {{Name: string, Epoch: number, ProtectedCount: number}} RoomStatus */
 
 /** A `steadycall dev` cluster of real processes. */
 export class Cluster {
@@ -52,14 +52,14 @@ export class Cluster {
   }
 
   /**
-   * Waits until `memberCount` members of a room's section are connected to its standby, and returns the owner.
+   * Waits until `memberCount` members of a room are connected to its standby, and returns the owner.
    * @param {string} room
    * @param {number} memberCount
    */
-  waitUntilProtected(room, memberCount, section = 0) {
+  waitUntilProtected(room, memberCount) {
     return waitUntil(`${memberCount} members of room ${room} are protected`, async () => {
       for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
-        if ((await this.#fetchRoom(node, room, 'OwnedRooms', section))?.ProtectedCount === memberCount) return node;
+        if ((await this.#fetchRoom(node, room))?.ProtectedCount === memberCount) return node;
       }
       return undefined;
     });
@@ -86,11 +86,11 @@ export class Cluster {
    * @param {string} room
    * @param {'OwnedRooms' | 'StandbyRooms'} list
    */
-  async #fetchRoom(node, room, list = 'OwnedRooms', section = 0) {
+  async #fetchRoom(node, room, list = 'OwnedRooms') {
     const response = await fetch(node.statusUrl, { headers: { Authorization: `Bearer ${this.adminToken}` } });
     /** @type {RoomStatus[]} */
     const rooms = (await response.json()).SFU[list] ?? [];
-    return rooms.find(({ Name, Section }) => Name === room && Section === section);
+    return rooms.find(({ Name }) => Name === room);
   }
 
   /**

@@ -15,7 +15,7 @@
  * @property {{time: number, name: string, detail: string}[]} events The room's events.
  * @property {Record<string, Frame[]>} frames The presented frames of each remote tile, by "identity/source".
  * @property {Record<number, number>} firstAudioTimes When each audio SSRC was first played.
- * @property {(data: string, deliverMessage: () => void) => void} [interceptMessage] Takes each message of the server.
+ * @property {{time: number, bytes: number, isKeyframe: boolean}[]} payloads Filled by installPayloadCounter.
  */
 
 /** @typedef {{time: number, height: number, ssrc: number}} Frame */
@@ -46,16 +46,15 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
   /** @param {() => void} action */
   const runAfterDelay = (action) => (signallingDelayMs ? setTimeout(action, signallingDelayMs) : action());
   window.WebSocket = class extends WebSocket {
-    /** @param {ConstructorParameters<typeof WebSocket>} values */
-    constructor(...values) {
-      super(...values);
+    /** @param {string | URL} url */
+    constructor(url) {
+      super(url);
       probe.sockets.push(this);
       this.addEventListener('message', (event) => {
         if (!event.isTrusted) return;
         event.stopImmediatePropagation();
         const data = typeof event.data === 'string' ? rewriteAddresses(event.data) : event.data;
-        const deliverMessage = () => this.dispatchEvent(new MessageEvent('message', { data }));
-        runAfterDelay(() => (probe.interceptMessage ? probe.interceptMessage(data, deliverMessage) : deliverMessage()));
+        runAfterDelay(() => this.dispatchEvent(new MessageEvent('message', { data })));
       });
     }
 
@@ -75,10 +74,6 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
       audio: audio && { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
       video: video && { ...camera, width: (camera.height * 16) / 9 },
     });
-  // Encoding the fake screen at its own size would saturate 2 cores.
-  const getDisplayMedia = navigator.mediaDevices?.getDisplayMedia.bind(navigator.mediaDevices);
-  MediaDevices.prototype.getDisplayMedia = (/** @type {DisplayMediaStreamOptions} */ options) =>
-    getDisplayMedia({ ...options, video: { ...Object(options.video), ...camera, width: (camera.height * 16) / 9 } });
 }
 
 /** Records the meeting page's room events. */
@@ -101,14 +96,7 @@ export async function recordRoomEvents() {
 }
 
 /** Records every frame that a remote tile presents, and the first playout of each audio SSRC. */
-export async function recordPlayback() {
-  const { SlotMerger } = await import(String('/sdk/slot-merger.js'));
-  const { setInputs } = SlotMerger.prototype;
-  const mergersByTrack = new Map();
-  SlotMerger.prototype.setInputs = function (/** @type {unknown} */ inputs) {
-    mergersByTrack.set(this.track, this);
-    setInputs.call(this, inputs);
-  };
+export function recordPlayback() {
   const getReceivers = () =>
     probe.connections.flatMap((connection) =>
       connection.signalingState === 'closed' ? [] : connection.getReceivers(),
@@ -122,18 +110,14 @@ export async function recordPlayback() {
   const recordFrames = (video, frames) =>
     video.requestVideoFrameCallback((_, { height }) => {
       const track = /** @type {MediaStream | null} */ (video.srcObject)?.getVideoTracks()[0];
-      const slotTrack = mergersByTrack.get(track)?.shownSlot.track ?? track;
-      const receiver = getReceivers().find((candidate) => candidate.track === slotTrack);
+      const receiver = getReceivers().find((candidate) => candidate.track === track);
       if (receiver)
         frames.push({ time: Date.now(), height, ssrc: receiver.getSynchronizationSources()[0]?.source ?? 0 });
       recordFrames(video, frames);
     });
 
   setInterval(() => {
-    // Each read blocks on another thread. The first audio m-line is the microphone, and the fifth the beacon.
-    for (const receiver of getReceivers()
-      .filter(({ track }) => track.kind === 'audio')
-      .slice(1, 4)) {
+    for (const receiver of getReceivers().filter(({ track }) => track.kind === 'audio')) {
       for (const { source } of receiver.getSynchronizationSources()) probe.firstAudioTimes[source] ??= Date.now();
     }
     for (const video of document.querySelectorAll('video')) {

@@ -16,7 +16,7 @@ export async function joinWithoutMedia(scope, cluster, room, identity) {
   const send = (/** @type {object} */ message) => socket.send(JSON.stringify(message));
   await once(socket, 'open');
   send({ join: { token, requestId: identity, attempt: 1, signallingOnly: true } });
-  const pingTimer = setInterval(() => send({ ping: {} }), 5000);
+  const pingTimer = setInterval(() => send({ ping: {} }), 1000);
   socket.on('close', () => clearInterval(pingTimer));
   scope.after(() => socket.terminate());
   await new Promise((resolve, reject) =>

@@ -28,9 +28,7 @@ type archive struct {
 }
 
 func readEntries(execute Executor) ([]store.Entry, error) {
-	result, err := execute(store.Transaction{
-		Then: []store.Operation{{Kind: store.Get, Key: keyPrefix, End: store.GetPrefixEnd(keyPrefix)}},
-	})
+	result, err := execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: keyPrefix, End: store.GetPrefixEnd(keyPrefix)}}})
 	if err != nil {
 		return nil, fmt.Errorf("read the store: %w", err)
 	}

@@ -14,9 +14,7 @@ import (
 func newExecutor(keyCount int, value string) Executor {
 	database := memstore.New()
 	for index := range keyCount {
-		database.Apply(store.Transaction{
-			Then: []store.Operation{{Kind: store.Put, Key: fmt.Sprint(keyPrefix, index), Value: []byte(value)}},
-		})
+		database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: fmt.Sprint(keyPrefix, index), Value: []byte(value)}}})
 	}
 	return func(transaction store.Transaction) (store.Result, error) { return database.Apply(transaction), nil }
 }
@@ -54,9 +52,7 @@ func TestRestoreKeepsTheRevisionsOfEqualKeys(t *testing.T) {
 
 func TestRefusedRestoreChangesNothing(t *testing.T) {
 	saved := saveToString(t, newExecutor(5, "old"))
-	for expectedText, content := range map[string]string{
-		"not empty": saved, "not a complete backup": saved[:len(saved)/2], "format 2": `{"format":2}`,
-	} {
+	for expectedText, content := range map[string]string{"not empty": saved, "not a complete backup": saved[:len(saved)/2], "format 2": `{"format":2}`} {
 		target := newExecutor(2, "live")
 		before := saveToString(t, target)
 		if _, err := Restore(target, strings.NewReader(content)); err == nil || !strings.Contains(err.Error(), expectedText) {

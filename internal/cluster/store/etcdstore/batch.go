@@ -29,8 +29,7 @@ const (
 // several times, and adds no delay while fewer than maxInFlight are running.
 type batcher struct {
 	send func(*pb.TxnRequest) (*pb.TxnResponse, error)
-	// maxOperations is etcd's limit. It applies to the sum of a batch's size and of the operations of any transaction in
-	// it.
+	// maxOperations is etcd's limit. It applies to the sum of a batch's size and of the operations of any transaction in it.
 	maxOperations int
 	// maxInFlight is the number of concurrent requests. More would shorten
 	// the queueing at moderate load, and make smaller batches at high load.
@@ -88,7 +87,7 @@ func NewBatchInterceptor(server pb.KVServer) grpc.UnaryServerInterceptor {
 func (b *batcher) enqueue(request *pb.TxnRequest, done func(*pb.TxnResponse, error)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.queue = append(b.queue, queuedRequest{request, done, time.Now().Add(minRequestTimeout)})
+	b.queue = append(b.queue, queuedRequest{request, done, time.Now().Add(requestTimeout)})
 	if b.inFlightCount < b.maxInFlight {
 		b.inFlightCount++
 		go b.runSlot()
@@ -111,7 +110,7 @@ func (b *batcher) takeBatch() []queuedRequest {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for now := time.Now(); len(b.queue) > 0 && now.After(b.queue[0].deadline); b.queue = b.queue[1:] {
-		b.queue[0].done(nil, fmt.Errorf("%w: queued for over %s", store.ErrUnknownOutcome, minRequestTimeout))
+		b.queue[0].done(nil, fmt.Errorf("%w: queued for over %s", store.ErrUnknownOutcome, requestTimeout))
 	}
 	if len(b.queue) == 0 {
 		b.queue = nil
@@ -138,7 +137,7 @@ func (b *batcher) runBatch(batch []queuedRequest) {
 		var nested *pb.TxnResponse
 		if err == nil {
 			nested = response.Responses[index].GetResponseTxn()
-			nested.Header = &pb.ResponseHeader{ClusterId: response.Header.ClusterId, Revision: response.Header.Revision}
+			nested.Header = &pb.ResponseHeader{Revision: response.Header.Revision}
 		}
 		queued.done(nested, err)
 	}

@@ -10,24 +10,16 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-// minRequestTimeout bounds Execute on a local network. A write that was forwarded to a dead
-// leader gets no answer, so a shorter one recovers sooner, and fails more requests on a slow disk.
-const minRequestTimeout = 500 * time.Millisecond
-
-// GetRequestTimeout returns the bound on Execute when a linearizable read takes readLatency. Such a read and a write
-// both cross three round trips: to the member, from it to the leader, and from the leader to a majority.
-func GetRequestTimeout(readLatency time.Duration) time.Duration {
-	return minRequestTimeout + 2*readLatency
-}
+// requestTimeout bounds Execute. A write that was forwarded to a dead leader gets no
+// answer, so a shorter one recovers sooner, and fails more requests on a slow disk.
+const requestTimeout = 500 * time.Millisecond
 
 // Config configures a Client.
 type Config struct {
@@ -47,10 +39,7 @@ type Client struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	// Reads have their own batches, which need no entry in the log.
-	reads  *batcher
-	writes atomic.Pointer[batcher]
-	// maxConnectionNumber is that of the latest connection that writes may use, or 0 before the first interruption.
-	maxConnectionNumber atomic.Uint64
+	reads, writes *batcher
 }
 
 // Open returns a Client, which connects in the background.
@@ -61,17 +50,13 @@ func Open(config Config) (*Client, error) {
 	}
 	client := &Client{config: config, selector: selector}
 	client.ctx, client.cancel = context.WithCancel(requireLeader(context.Background()))
-	client.reads = client.newBatcher(anyConnection)
-	client.writes.Store(client.newBatcher(anyConnection))
+	send := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+		return client.sendRequest(request, requestTimeout)
+	}
+	client.reads = &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
+	client.writes = &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
 	client.running.Go(func() { selector.run(client.ctx) })
 	return client, nil
-}
-
-func (c *Client) newBatcher(maxConnectionNumber uint64) *batcher {
-	send := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
-		return c.sendRequest(request, GetRequestTimeout(c.selector.readLatency.GetMinimum()), maxConnectionNumber)
-	}
-	return &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
 }
 
 // Close ends all requests and watches.
@@ -86,7 +71,7 @@ func (c *Client) IsConnected() bool { return c.selector.isConnected() }
 
 // Execute implements store.Store.
 func (c *Client) Execute(transaction store.Transaction, done func(store.Result, error)) {
-	request, queue := encodeTransaction(transaction), c.writes.Load()
+	request, queue := encodeTransaction(transaction), c.writes
 	if isReadOnly(request) {
 		queue = c.reads
 	}
@@ -95,35 +80,27 @@ func (c *Client) Execute(transaction store.Transaction, done func(store.Result, 
 		if err == nil {
 			result = decodeResult(response)
 		}
-		c.config.Post(func() {
-			if err != nil {
-				c.allowOpenConnections()
-			}
-			done(result, err)
-		})
+		c.config.Post(func() { done(result, err) })
 	})
 }
 
 // Run is a blocking Execute, for callers without an event loop. It is safe for concurrent use.
 func (c *Client) Run(transaction store.Transaction, timeout time.Duration) (store.Result, error) {
-	response, err := c.sendRequest(encodeTransaction(transaction), timeout, anyConnection)
+	response, err := c.sendRequest(encodeTransaction(transaction), timeout)
 	if err != nil {
 		return store.Result{}, err
 	}
 	return decodeResult(response), nil
 }
 
-func (c *Client) sendRequest(
-	request *pb.TxnRequest, timeout time.Duration, maxConnectionNumber uint64,
-) (*pb.TxnResponse, error) {
+func (c *Client) sendRequest(request *pb.TxnRequest, timeout time.Duration) (*pb.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	selected, err := c.selector.waitForSelection(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", store.ErrUnknownOutcome, err)
 	}
-	check := grpc.PerRPCCredentials(connectionCheck{selected.endpoint, maxConnectionNumber})
-	response, err := selected.endpoint.kv.Txn(ctx, request, check)
+	response, err := selected.endpoint.kv.Txn(ctx, request)
 	if err != nil {
 		selected.reportFailure()
 		return nil, fmt.Errorf("%w: member %s: %w", store.ErrUnknownOutcome, selected.endpoint.address, err)

@@ -32,19 +32,14 @@ func encodeOperations(operations []store.Operation) []*pb.RequestOp {
 		case store.Put:
 			requests[index].Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: operation.Value}}
 		case store.Delete:
-			requests[index].Request = &pb.RequestOp_RequestDeleteRange{
-				RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end},
-			}
+			requests[index].Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end}}
 		}
 	}
 	return requests
 }
 
 func decodeResult(response *pb.TxnResponse) store.Result {
-	result := store.Result{
-		HasSucceeded: response.Succeeded, StoreID: response.Header.ClusterId, Revision: response.Header.Revision,
-		Entries: make([][]store.Entry, len(response.Responses)),
-	}
+	result := store.Result{HasSucceeded: response.Succeeded, Revision: response.Header.Revision, Entries: make([][]store.Entry, len(response.Responses))}
 	for index, operation := range response.Responses {
 		result.Entries[index] = decodeEntries(operation.GetResponseRange().GetKvs()...)
 	}

@@ -50,8 +50,7 @@ func countIndependent(queue []queuedRequest, maxCount int) int {
 	var needed footprint
 	for index, queued := range queue[:min(len(queue), maxCount)] {
 		needed.writes = needed.writes[:0]
-		if needed.addTransaction(queued.TxnRequest) > maxCount || needed.byteCount > maxBatchBytes ||
-			slices.ContainsFunc(needed.writes, used.hasOverlap) {
+		if needed.addTransaction(queued.TxnRequest) > maxCount || needed.byteCount > maxBatchBytes || slices.ContainsFunc(needed.writes, used.hasOverlap) {
 			return max(1, index)
 		}
 		for _, write := range needed.writes {
@@ -76,8 +75,7 @@ func (s *keySet) addRange(added keyRange) {
 	}
 }
 
-// hasOverlap relies on keys holding the start of each range: of two ranges that overlap, one contains the other's
-// start.
+// hasOverlap relies on keys holding the start of each range: of two ranges that overlap, one contains the other's start.
 func (s *keySet) hasOverlap(other keyRange) bool {
 	index, isFound := slices.BinarySearchFunc(s.keys, other.key, bytes.Compare)
 	return isFound || index < len(s.keys) && other.contains(s.keys[index]) ||
@@ -104,7 +102,5 @@ func isReadOnly(request *pb.TxnRequest) bool {
 }
 
 func hasRangeRead(request *pb.TxnRequest) bool {
-	return hasOperation(request, func(operation *pb.RequestOp) bool {
-		return len(operation.GetRequestRange().GetRangeEnd()) > 0
-	})
+	return hasOperation(request, func(operation *pb.RequestOp) bool { return len(operation.GetRequestRange().GetRangeEnd()) > 0 })
 }

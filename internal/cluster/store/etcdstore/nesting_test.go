@@ -54,8 +54,7 @@ func TestCountIndependentStopsAtWhatEtcdCannotNest(t *testing.T) {
 func TestCountIndependentSeesIntoAClientsBatch(t *testing.T) {
 	put := encodeTransaction(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: "a"}}})
 	nested := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: put}}}}
-	if actual := countIndependent([]queuedRequest{{TxnRequest: nested}, {TxnRequest: put}}, 64); actual != 1 ||
-		isReadOnly(nested) {
+	if actual := countIndependent([]queuedRequest{{TxnRequest: nested}, {TxnRequest: put}}, 64); actual != 1 || isReadOnly(nested) {
 		t.Errorf("count is %d and isReadOnly %t, expected 1 and false", actual, isReadOnly(nested))
 	}
 }

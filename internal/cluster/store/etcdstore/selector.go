@@ -6,23 +6,18 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/platform/latency"
 )
 
 // FlowControlBytes is the HTTP/2 window at both ends. It is fixed, because gRPC sizes
@@ -32,10 +27,7 @@ const FlowControlBytes = 4 << 20
 const (
 	// healthCheckInterval is how soon an idle client leaves a silent member, at one read for each interval.
 	healthCheckInterval = 2 * time.Second
-	// A probe's timeout exceeds that of a request by probeTimeoutMargin. During a search, each probe
-	// that times out adds the margin again, up to maxProbeTimeoutMargin, until one measures the latency.
-	probeTimeoutMargin    = 500 * time.Millisecond
-	maxProbeTimeoutMargin = 2 * time.Second
+	probeTimeout        = time.Second
 	// probeRetryInterval is the delay that probing adds to the end of an election.
 	probeRetryInterval = 40 * time.Millisecond
 	// otherMemberProbeDelay delays the probes of the other members, so that a
@@ -50,8 +42,6 @@ type endpoint struct {
 	address    string
 	connection *grpc.ClientConn
 	kv         pb.KVClient
-	// connectionNumber is that of its latest TCP connection.
-	connectionNumber atomic.Uint64
 }
 
 // selection is the member that receives requests until one of them fails.
@@ -67,9 +57,6 @@ type selection struct {
 type selector struct {
 	endpoints []*endpoint
 	logger    *slog.Logger
-	// readLatency is measured by the probes.
-	readLatency     latency.RecentMinimum
-	connectionCount atomic.Uint64
 
 	mutex sync.Mutex
 	// current is nil during a search, and found is closed when that ends.
@@ -85,29 +72,23 @@ func requireLeader(ctx context.Context) context.Context {
 func newSelector(config Config) (*selector, error) {
 	created := &selector{logger: config.Logger, found: make(chan struct{})}
 	for _, address := range config.Endpoints {
-		member := &endpoint{address: address}
 		connection, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)),
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-				return created.dialMember(ctx, member)
-			}),
+			grpc.WithNoProxy(),
 			grpc.WithStaticStreamWindowSize(FlowControlBytes),
 			grpc.WithStaticConnWindowSize(FlowControlBytes),
 			grpc.WithIdleTimeout(0),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff: backoff.Config{
-					BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 400 * time.Millisecond,
-				},
+				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
 				MinConnectTimeout: 3 * time.Second,
 			}))
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("store endpoint %q: %w", address, err), created.close())
 		}
 		connection.Connect()
-		member.connection, member.kv = connection, pb.NewKVClient(connection)
-		created.endpoints = append(created.endpoints, member)
+		created.endpoints = append(created.endpoints, &endpoint{address, connection, pb.NewKVClient(connection)})
 	}
 	return created, nil
 }
@@ -171,7 +152,7 @@ func (s *selector) useMember(ctx context.Context, member *endpoint) *endpoint {
 		healthy, reportFailure := context.WithCancel(ctx)
 		s.setSelection(&selection{member, lifetime, reportFailure})
 		for sleepUnlessCancelled(healthy, healthCheckInterval) {
-			if s.probeMember(healthy, member, probeTimeoutMargin) != nil {
+			if s.probeMember(healthy, member) != nil {
 				break
 			}
 		}
@@ -190,19 +171,15 @@ func (s *selector) findMember(ctx context.Context, previous *endpoint) *endpoint
 	answered := make(chan *endpoint, len(s.endpoints))
 	for _, member := range s.endpoints {
 		go func() {
-			delay, margin := otherMemberProbeDelay, probeTimeoutMargin
+			delay := otherMemberProbeDelay
 			if member == previous {
 				delay = 0
 			}
-			warningTime := time.Now().Add(outageWarningInterval)
-			for ; sleepUnlessCancelled(ctx, delay); delay = probeRetryInterval {
-				err := s.probeMember(ctx, member, margin)
+			for warningTime := time.Now().Add(outageWarningInterval); sleepUnlessCancelled(ctx, delay); delay = probeRetryInterval {
+				err := s.probeMember(ctx, member)
 				if err == nil {
 					answered <- member
 					return
-				}
-				if status.Code(err) == codes.DeadlineExceeded {
-					margin = min(margin+probeTimeoutMargin, maxProbeTimeoutMargin)
 				}
 				if ctx.Err() == nil && time.Now().After(warningTime) {
 					s.logger.Warn("store is unavailable", "endpoint", member.address, "error", err)
@@ -219,14 +196,10 @@ func (s *selector) findMember(ctx context.Context, previous *endpoint) *endpoint
 	}
 }
 
-func (s *selector) probeMember(ctx context.Context, member *endpoint, margin time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, GetRequestTimeout(s.readLatency.GetMinimum())+margin)
+func (s *selector) probeMember(ctx context.Context, member *endpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	startTime := time.Now()
 	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
-	if err == nil {
-		s.readLatency.AddSample(time.Since(startTime))
-	}
 	return err
 }
 

@@ -27,13 +27,9 @@ func (c *Client) Watch(prefix string, handle func(store.WatchEvent)) (cancel fun
 	ctx, cancel := context.WithCancel(c.ctx)
 	report := func(event store.WatchEvent) {
 		c.config.Post(func() {
-			if ctx.Err() != nil {
-				return
+			if ctx.Err() == nil {
+				handle(event)
 			}
-			if event.IsSnapshot {
-				c.allowOpenConnections()
-			}
-			handle(event)
 		})
 	}
 	go func() {
@@ -75,9 +71,7 @@ func (c *Client) watchMember(ctx context.Context, prefix string, report func(sto
 		return err
 	}
 	create := &pb.WatchCreateRequest{Key: key, RangeEnd: end, StartRevision: snapshot.Header.Revision + 1}
-	if err := stream.Send(&pb.WatchRequest{
-		RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create},
-	}); err != nil {
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}); err != nil {
 		return err
 	}
 	for {
@@ -86,8 +80,7 @@ func (c *Client) watchMember(ctx context.Context, prefix string, report func(sto
 			return err
 		}
 		if response.Canceled {
-			return fmt.Errorf("member cancelled the watch: compact revision %d, reason %q",
-				response.CompactRevision, response.CancelReason)
+			return fmt.Errorf("member cancelled the watch: compact revision %d, reason %q", response.CompactRevision, response.CancelReason)
 		}
 		// One event for each change keeps a deletion and a later write of one key in order.
 		for _, event := range response.Events {

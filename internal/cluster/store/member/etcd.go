@@ -1,42 +1,34 @@
 package member
 
 import (
-	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/url"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
-	"github.com/curvato/steadycall/internal/cluster/store/recovery"
-	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
 
 const (
 	// A dead leader stops writes for one to two election timeouts. A shorter
 	// one deposes a leader whose disk or network stalls briefly.
-	heartbeatMillis = 50
-	electionTimeout = 500 * time.Millisecond
-	// An election takes two round trips, and candidates that start within one of each other split the vote.
-	electionRoundTripCount = 3
+	heartbeatMillis       = 50
+	electionTimeoutMillis = 500
 	// historyRetention is how long overwritten values are kept, and so bounds the database
 	// at the live keys plus two such periods of writes. No reader needs the history.
 	historyRetention   = 30 * time.Second
 	databaseQuotaBytes = 8 << 30
 	// maxRequestBytes leaves room for store.MaxOperations large records.
 	maxRequestBytes = 8 << 20
-	// streamWorkerCount goroutines keep their grown stacks between requests. Further requests, and watches beyond it, get
-	// new ones.
+	// streamWorkerCount goroutines keep their grown stacks between requests. Further requests, and watches beyond it, get new ones.
 	streamWorkerCount = 256
 )
 
@@ -68,60 +60,51 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: hostname, AllowedHostnames: []string{hostname},
 	}
 	etcdConfig.TlsMinVersion = "TLS1.3"
-	etcdConfig.TickMs = heartbeatMillis
-	etcdConfig.ElectionMs = uint(m.addRoundTrips(electionTimeout, electionRoundTripCount).Milliseconds())
-	// The strict check refuses every change for 5 s after a member has connected.
-	// The leader removes only stopped identities.
+	etcdConfig.TickMs, etcdConfig.ElectionMs = heartbeatMillis, electionTimeoutMillis
+	// The strict check refuses every change for 5 s after a member has connected. The leader removes only stopped identities.
 	etcdConfig.StrictReconfigCheck = false
 	etcdConfig.MaxLearners = len(m.config.Endpoints)
-	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic,
-		historyRetention.String()
+	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
 	etcdConfig.QuotaBackendBytes = databaseQuotaBytes
 	etcdConfig.MaxRequestBytes, etcdConfig.MaxTxnOps = maxRequestBytes, etcdstore.MemberMaxOperations
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger))
 	return etcdConfig, nil
 }
 
-// startAlone starts a cluster of one from merged content, in a new generation.
-func (m *Member) startAlone(lineage recovery.Lineage, content recovery.Content) (*instance, error) {
-	// Clients learn from a new cluster ID that the store has started empty.
-	content.ClusterID = cmp.Or(content.ClusterID, rand.Uint64())
-	self := membership.NewMember(m.config.Address, []url.URL{getRaftURL(m.config.Address)}, "", nil)
-	self.ID = types.ID(rand.Uint64())
-	directory, err := m.disk.createGeneration(lineage, func(directory string) error {
-		return recovery.WriteContent(directory, self, content)
+// startAlone starts a cluster of one from log, or an empty one if log is the zero raftLog.
+func (m *Member) startAlone(log raftLog) (*instance, error) {
+	if log.directory == "" {
+		return m.startInstance("", func(*embed.Config) {})
+	}
+	if err := log.commitAllEntries(); err != nil {
+		return nil, fmt.Errorf("commit the log in %s: %w", log.directory, err)
+	}
+	return m.startInstance(log.directory, func(etcdConfig *embed.Config) { etcdConfig.ForceNewCluster = true })
+}
+
+func (m *Member) startLearner(initialCluster string) (*instance, error) {
+	return m.startInstance("", func(etcdConfig *embed.Config) {
+		etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, initialCluster
 	})
-	if err != nil {
-		return nil, err
-	}
-	return m.startInstance(directory, lineage, "")
 }
 
-func (m *Member) startLearner(admitted admission) (*instance, error) {
-	directory, err := m.disk.createGeneration(admitted.Lineage, func(string) error { return nil })
-	if err != nil {
-		return nil, err
+// startInstance starts etcd in directory, or in a new generation if directory is empty.
+func (m *Member) startInstance(directory string, configure func(*embed.Config)) (_ *instance, err error) {
+	if directory == "" {
+		if directory, err = m.disk.createGeneration(); err != nil {
+			return nil, err
+		}
 	}
-	return m.startInstance(directory, admitted.Lineage, admitted.InitialCluster)
-}
-
-// startInstance starts etcd in directory, as a learner unless initialCluster is empty.
-func (m *Member) startInstance(directory string, lineage recovery.Lineage, initialCluster string) (*instance, error) {
 	etcdConfig, err := m.newEtcdConfig(directory)
 	if err != nil {
 		return nil, err
 	}
-	isJoining := initialCluster != ""
-	if isJoining {
-		etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, initialCluster
-	}
+	configure(etcdConfig)
 	etcd, err := embed.StartEtcd(etcdConfig)
 	if err != nil {
-		return nil, fmt.Errorf("start etcd: %w", err)
+		return nil, err
 	}
-	return &instance{
-		member: m, etcd: etcd, server: etcd.Server, directory: directory, lineage: lineage, isJoining: isJoining,
-	}, nil
+	return &instance{member: m, etcd: etcd, server: etcd.Server, directory: directory, isJoining: !etcdConfig.IsNewCluster()}, nil
 }
 
 func (i *instance) serveClients() error {

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -10,13 +9,11 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"google.golang.org/grpc"
-
-	"github.com/curvato/steadycall/internal/cluster/store/recovery"
 )
 
 const (
-	// joinAbortElectionCount is for how many election timeouts a learner outlasts the absence of a leader.
-	joinAbortElectionCount = 6
+	// joinAbortTimeout is how long a learner outlasts the absence of a leader. It spans a few elections.
+	joinAbortTimeout = 3 * time.Second
 	// handoverTimeout bounds the stop of a leader whose successor is stopping too.
 	handoverTimeout = time.Second
 	// A follower defragments once defragmentBytes, and half its database, are
@@ -30,7 +27,6 @@ type instance struct {
 	etcd      *embed.Etcd
 	server    *etcdserver.EtcdServer
 	directory string
-	lineage   recovery.Lineage
 	// isCaughtUp means that the member has applied every entry that was committed
 	// at its start. Before that, its view of the membership is out of date.
 	isCaughtUp bool
@@ -50,7 +46,7 @@ func (i *instance) close() {
 	go i.server.Stop()
 	select {
 	case <-i.server.StopNotify():
-	case <-time.After(i.member.addRoundTrips(handoverTimeout, electionRoundTripCount)):
+	case <-time.After(handoverTimeout):
 		i.server.HardStop()
 	}
 	if i.clientServer != nil {
@@ -62,7 +58,7 @@ func (i *instance) close() {
 // checkCaughtUp sets isCaughtUp once a linearizable read succeeds. etcd's own readiness signal
 // is 6 s late whenever the entry that it waits for arrives inside a snapshot.
 func (i *instance) checkCaughtUp(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, i.member.addRoundTrips(pollTimeout, 4))
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if !i.isCaughtUp && i.server.Leader() != 0 {
 		i.isCaughtUp = i.server.LinearizableReadNotify(ctx) == nil
@@ -102,8 +98,7 @@ func (i *instance) supervise(ctx context.Context) error {
 		case slices.ContainsFunc(states, func(state peerState) bool { return state.IsLeader }):
 			i.defragmentIfSparse()
 			leaderSeenTime = time.Now()
-		case i.isCaughtUp && hasLostQuorum(voters, states),
-			i.isJoining && time.Since(leaderSeenTime) > joinAbortElectionCount*i.server.Cfg.ElectionTimeout():
+		case i.isCaughtUp && hasLostQuorum(voters, states), i.isJoining && time.Since(leaderSeenTime) > joinAbortTimeout:
 			logger.Warn("the running members cannot elect a leader; stopping to recover with the others")
 			return nil
 		}
@@ -122,17 +117,13 @@ func (i *instance) advanceRole(voters []*membership.Member) error {
 	if err := i.serveClients(); err != nil {
 		return err
 	}
-	i.server.GoAttach(i.recordChecksums)
-	i.member.config.Logger.Info("store member votes and serves clients", "id", i.server.MemberID().String(),
-		"voters", len(voters))
-	return i.member.disk.removeGenerationsExcept(filepath.Base(i.directory))
+	i.member.config.Logger.Info("store member votes and serves clients", "id", i.server.MemberID().String(), "voters", len(voters))
+	return i.member.disk.removeGenerationsExcept(i.directory)
 }
 
 func (i *instance) publishState(voterCount int) {
 	i.member.publishState(
-		peerState{
-			MemberID: uint64(i.server.MemberID()), IsCaughtUp: i.isCaughtUp, IsLeader: i.isLeader(), Admission: i.admission,
-		},
+		peerState{MemberID: uint64(i.server.MemberID()), IsCaughtUp: i.isCaughtUp, IsLeader: i.isLeader(), Admission: i.admission},
 		Status{
 			IsReady:       i.clientServer != nil && i.server.Leader() != 0,
 			IsLeader:      i.isLeader(),

@@ -20,15 +20,11 @@ const (
 	// admissionTimeout is how long an admitted member that has not started delays the
 	// next admission. A starting etcd waits for each listed member that is starting too.
 	admissionTimeout = 3 * time.Second
-	// admissionRoundTripCount covers the connections and requests with which etcd starts.
-	admissionRoundTripCount = 20
 )
 
 func findByAddress(members []*membership.Member, address string) *membership.Member {
 	raftURL := getRaftURL(address)
-	index := slices.IndexFunc(members, func(candidate *membership.Member) bool {
-		return slices.Contains(candidate.PeerURLs, raftURL.String())
-	})
+	index := slices.IndexFunc(members, func(candidate *membership.Member) bool { return slices.Contains(candidate.PeerURLs, raftURL.String()) })
 	if index < 0 {
 		return nil
 	}
@@ -37,7 +33,7 @@ func findByAddress(members []*membership.Member, address string) *membership.Mem
 
 // manageMembers makes at most one membership change, since each invalidates members.
 func (i *instance) manageMembers(ctx context.Context, members []*membership.Member, states []peerState) {
-	ctx, cancel := context.WithTimeout(ctx, i.member.addRoundTrips(reconfigurationTimeout, 4))
+	ctx, cancel := context.WithTimeout(ctx, reconfigurationTimeout)
 	defer cancel()
 	if err := i.changeMembership(ctx, members, states); err != nil && !errors.Is(err, etcderrors.ErrLearnerNotReady) {
 		i.member.config.Logger.Warn("cannot change the store's membership", "error", err)
@@ -61,12 +57,11 @@ func (i *instance) changeMembership(ctx context.Context, members []*membership.M
 		}
 		isAnyStarting = isAnyStarting || state.MemberID == 0 && (state.WaitID == "" || state.WaitID == i.admission.WaitID)
 	}
-	if isAnyStarting && time.Since(i.admissionTime) < i.member.addRoundTrips(admissionTimeout, admissionRoundTripCount) {
+	if isAnyStarting && time.Since(i.admissionTime) < admissionTimeout {
 		return nil
 	}
 	for _, state := range states {
-		isWritable := state.Disk == nil || state.Disk.WriteError == ""
-		if state.WaitID != "" && state.WaitID != i.admission.WaitID && isWritable {
+		if state.WaitID != "" && state.WaitID != i.admission.WaitID {
 			return i.admitLearner(ctx, findByAddress(members, state.Address), state)
 		}
 	}
@@ -94,8 +89,7 @@ func (i *instance) admitLearner(ctx context.Context, oldIdentity *membership.Mem
 		}
 		initialCluster = append(initialCluster, name+"="+listed.PeerURLs[0])
 	}
-	i.admission, i.admissionTime = admission{waiting.WaitID, strings.Join(initialCluster, ","), i.lineage}, time.Now()
-	i.member.config.Logger.Info("admitted a store member as a learner", "address", waiting.Address,
-		"id", learner.ID.String())
+	i.admission, i.admissionTime = admission{waiting.WaitID, strings.Join(initialCluster, ",")}, time.Now()
+	i.member.config.Logger.Info("admitted a store member as a learner", "address", waiting.Address, "id", learner.ID.String())
 	return nil
 }

@@ -16,8 +16,7 @@ import (
 const repeatedMessageInterval = 30 * time.Second
 
 var (
-	// actionableWarnings matches the warnings about resources and certificates.
-	// The others accompany every restart of a member.
+	// actionableWarnings matches the warnings about resources and certificates. The others accompany every restart of a member.
 	actionableWarnings = regexp.MustCompile(`slow|took too long|space|clock|rejected connection`)
 	// expectedErrors matches the errors of every new member's first seconds, and of every stop.
 	expectedErrors = regexp.MustCompile(`failed to update storage version|setting up serving from embedded etcd failed`)
@@ -25,8 +24,7 @@ var (
 
 // newEtcdLogger returns a zap logger that writes to logger. Whatever needs no action becomes a debug message.
 func newEtcdLogger(logger *slog.Logger) *zap.Logger {
-	return zap.New(zapcore.NewSamplerWithOptions(slogCore{logger.With("component", "etcd")},
-		repeatedMessageInterval, 1, 0))
+	return zap.New(zapcore.NewSamplerWithOptions(slogCore{logger.With("component", "etcd")}, repeatedMessageInterval, 1, 0))
 }
 
 // slogCore is a zapcore.Core.
@@ -55,8 +53,7 @@ func convertFields(fields []zapcore.Field) []any {
 }
 
 func (c slogCore) Enabled(level zapcore.Level) bool {
-	return level > zapcore.InfoLevel ||
-		level == zapcore.InfoLevel && c.logger.Enabled(context.Background(), slog.LevelDebug)
+	return level > zapcore.InfoLevel || level == zapcore.InfoLevel && c.logger.Enabled(context.Background(), slog.LevelDebug)
 }
 
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {

@@ -2,12 +2,12 @@
 //
 // A process cannot tell whether its disk is stale, and a member that votes with
 // a stale log can lose acknowledged writes. So a starting member never resumes
-// its Raft identity. It waits, and publishes what its disk holds:
+// its Raft identity. It waits, and publishes the position of its log:
 //
 //   - If the others have a leader, the leader removes the old identity and admits
 //     a learner with a new one, which starts empty and votes once it has caught up.
-//   - If every member is waiting, one merges their data as package recovery plans it, starts
-//     as a cluster of one and admits the others. A new cluster starts in the same way.
+//   - If every member is waiting, the one with the most advanced log restarts as a
+//     cluster of one and admits the others. A new cluster starts in the same way.
 //   - A running member whose quorum is among the waiting stops and waits too.
 //
 // Clients are served only once a majority of the configured members vote.
@@ -15,8 +15,11 @@ package member
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -36,8 +39,12 @@ const (
 	PortCount = 3
 )
 
-// pollInterval is the period at which members read each other's state. A rejoin takes about four.
-const pollInterval = 100 * time.Millisecond
+const (
+	// pollInterval is the period at which members read each other's state. A rejoin takes about four.
+	pollInterval = 100 * time.Millisecond
+	// waitLogInterval spaces the log lines that say which members are awaited.
+	waitLogInterval = 5 * time.Second
+)
 
 // Config configures a Member. Addresses are host:port of the client port.
 type Config struct {
@@ -59,8 +66,6 @@ type Status struct {
 	VoterCount    int
 	AppliedIndex  uint64
 	DatabaseBytes int64
-	// WaitReason says why the member does not run etcd, if it is waiting.
-	WaitReason string `json:",omitempty"`
 }
 
 // Member is one store process.
@@ -68,8 +73,6 @@ type Member struct {
 	config Config
 	disk   *disk
 	client *http.Client
-	// peers has the other members, by address.
-	peers map[string]*peer
 
 	mutex  sync.Mutex
 	state  peerState
@@ -79,14 +82,7 @@ type Member struct {
 // New returns a Member that is not yet running.
 func New(config Config) *Member {
 	config.Endpoints = slices.Sorted(slices.Values(config.Endpoints))
-	peers := map[string]*peer{}
-	for _, address := range config.Endpoints {
-		peers[address] = &peer{}
-	}
-	delete(peers, config.Address)
-	return &Member{
-		config: config, disk: &disk{directory: config.DataDirectory}, client: newStateClient(config.Identity), peers: peers,
-	}
+	return &Member{config: config, client: newStateClient(config.Identity)}
 }
 
 // GetStatus returns a snapshot. It is safe for concurrent use.
@@ -104,13 +100,11 @@ func (m *Member) publishState(state peerState, status Status) {
 }
 
 // Run runs the member until ctx ends.
-func (m *Member) Run(ctx context.Context) error {
-	// The others may be waiting for this member, so it must answer them even if its disk is full.
-	err := m.disk.acquireLock()
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+func (m *Member) Run(ctx context.Context) (err error) {
+	if m.disk, err = openDisk(m.config.DataDirectory, m.config.Logger); err != nil {
 		return err
 	}
-	defer m.disk.releaseLock()
+	defer m.disk.close()
 	m.publishState(peerState{}, Status{})
 	stopServing, err := m.serveState()
 	if err != nil {
@@ -127,17 +121,64 @@ func (m *Member) Run(ctx context.Context) error {
 
 // runIdentity waits for a safe way to start etcd, and runs it until it has to stop.
 func (m *Member) runIdentity(ctx context.Context) error {
-	report := m.disk.readLogs(m.config.Address)
-	if report.ReadError != "" {
-		m.config.Logger.Error("store.data_directory has damaged data", "error", report.ReadError)
-	}
-	waiting := &waiter{member: m, disk: report, logTime: time.Now().Add(waitLogInterval)}
-	running, err := waiting.waitUntilStarted(ctx)
-	if running == nil {
+	best, hasUnreadableLog := m.disk.findBestLog()
+	waiting := peerState{WaitID: rand.Text(), Position: best.position, HasUnreadableLog: hasUnreadableLog}
+	m.publishState(waiting, Status{})
+	initialCluster, err := m.waitForTurn(ctx, waiting.WaitID)
+	if err != nil || ctx.Err() != nil {
 		return err
+	}
+	m.publishState(peerState{}, Status{})
+	var running *instance
+	if initialCluster == "" {
+		m.config.Logger.Info("every member is waiting; continuing from this member's log", "term", best.position.Term, "index", best.position.Index)
+		running, err = m.startAlone(best)
+	} else {
+		m.config.Logger.Info("joining the store as a learner")
+		if err := m.disk.removeGenerationsExcept(best.directory); err != nil {
+			return err
+		}
+		running, err = m.startLearner(initialCluster)
+		if err != nil && !errors.Is(err, syscall.EADDRINUSE) {
+			m.config.Logger.Warn("cannot join the store; waiting for a new admission", "error", err)
+			return nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("start etcd: %w", err)
 	}
 	defer running.close()
 	return running.supervise(ctx)
+}
+
+// waitForTurn returns the initial cluster of an admission, or "" if this member has to start alone or ctx has ended.
+func (m *Member) waitForTurn(ctx context.Context, waitID string) (initialCluster string, err error) {
+	var previousWaitIDs map[string]string
+	logTime := time.Now().Add(waitLogInterval)
+	for ticks := time.Tick(pollInterval); ctx.Err() == nil; <-ticks {
+		states, pollErr := m.pollStates(ctx)
+		waitIDs := map[string]string{}
+		for _, state := range states {
+			if state.Admission.WaitID == waitID {
+				return state.Admission.InitialCluster, nil
+			}
+			if state.WaitID != "" {
+				waitIDs[state.Address] = state.WaitID
+			}
+		}
+		// A poll is not atomic, but two equal ones prove an instant at which no member ran.
+		if len(waitIDs) == len(m.config.Endpoints) && maps.Equal(waitIDs, previousWaitIDs) {
+			if address, err := selectMostAdvanced(states); err != nil || address == m.config.Address {
+				return "", err
+			}
+		}
+		previousWaitIDs = waitIDs
+		if time.Now().After(logTime) {
+			m.config.Logger.Warn("waiting for a leader, or for every member of store.endpoints", "answering", len(states), "error", pollErr)
+			logTime = time.Now().Add(waitLogInterval)
+		}
+	}
+	return "", nil
 }
 
 // offsetPort returns the validated host:port address with offset added to its port.

@@ -1,45 +1,33 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/store/recovery"
 	"github.com/curvato/steadycall/internal/pki"
-	"github.com/curvato/steadycall/internal/platform/latency"
 )
 
-const (
-	// pollTimeout, and two round trips, is how long a silent member delays one poll.
-	pollTimeout = 500 * time.Millisecond
-	// stateRequestTimeout is longer, so that a request that is too late for its poll
-	// still completes the connection and measures the round trip for the next.
-	stateRequestTimeout = 3 * time.Second
-)
+// pollTimeout is how long a silent member delays one poll.
+const pollTimeout = 500 * time.Millisecond
 
 // peerState is what a member tells the others. A member with neither WaitID nor MemberID is starting etcd.
 type peerState struct {
 	Address   string
 	Endpoints []string
 
-	// WaitID is set while etcd is stopped. It changes with each such period, and with Disk.
-	WaitID string
-	// Disk is nil from the previous release, which reads and sends only Position and HasUnreadableLog.
-	Disk             *recovery.Disk
-	Clock            recovery.HostClock
-	Position         recovery.Position
+	// WaitID is set while etcd is stopped, and differs for each such period.
+	WaitID           string
+	Position         logPosition
 	HasUnreadableLog bool
 
 	// MemberID is set while etcd runs.
@@ -53,29 +41,25 @@ type peerState struct {
 type admission struct {
 	WaitID         string
 	InitialCluster string
-	Lineage        recovery.Lineage
 }
 
-// peer is the path to another member.
-type peer struct {
-	hasPendingRequest atomic.Bool
-	roundTrip         latency.RecentMinimum
-}
-
-// addRoundTrips returns timeout plus count round trips to the farthest member.
-func (m *Member) addRoundTrips(timeout time.Duration, count int) time.Duration {
-	var roundTrip time.Duration
-	for _, other := range m.peers {
-		roundTrip = max(roundTrip, other.roundTrip.GetMinimum())
+// selectMostAdvanced returns the address of the member from whose log the cluster continues.
+func selectMostAdvanced(states []peerState) (string, error) {
+	best := slices.MaxFunc(states, func(left, right peerState) int {
+		return cmp.Or(left.Position.compare(right.Position), cmp.Compare(right.Address, left.Address))
+	})
+	for _, state := range states {
+		if state.HasUnreadableLog && best.Position == (logPosition{}) {
+			return "", fmt.Errorf("the only log of the store, on member %s, is unreadable; repair it, or empty its store.data_directory to start with no data", state.Address)
+		}
 	}
-	return timeout + time.Duration(count)*roundTrip
+	return best.Address, nil
 }
 
 func newStateClient(identity *pki.Identity) *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: stateRequestTimeout}).DialContext,
-		TLSClientConfig: identity.NewStoreTLSConfig(), TLSHandshakeTimeout: stateRequestTimeout,
-	}}
+	transport := &http.Transport{TLSClientConfig: identity.NewStoreTLSConfig(), TLSHandshakeTimeout: 4 * pollTimeout, MaxConnsPerHost: 2}
+	transport.DialContext = (&net.Dialer{Timeout: 4 * pollTimeout}).DialContext
+	return &http.Client{Transport: transport, Timeout: pollTimeout}
 }
 
 func (m *Member) getState() peerState {
@@ -85,19 +69,13 @@ func (m *Member) getState() peerState {
 }
 
 func (m *Member) serveState() (stop func(), err error) {
-	address := offsetPort(m.config.ListenAddress, statePortOffset)
-	listener, err := tls.Listen("tcp", address, m.config.Identity.NewTLSConfig())
+	listener, err := tls.Listen("tcp", offsetPort(m.config.ListenAddress, statePortOffset), m.config.Identity.NewTLSConfig())
 	if err != nil {
 		return nil, fmt.Errorf("store.listen: %w", err)
 	}
-	routes := http.NewServeMux()
-	routes.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(writer).Encode(m.getState())
-	})
-	routes.HandleFunc("GET "+contentPath+"{name}", m.serveContent)
 	server := &http.Server{
-		Handler:           routes,
-		ReadHeaderTimeout: stateRequestTimeout,
+		Handler:           http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(m.getState()) }),
+		ReadHeaderTimeout: 4 * pollTimeout,
 		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),
 	}
 	go func() { _ = server.Serve(listener) }()
@@ -105,79 +83,37 @@ func (m *Member) serveState() (stop func(), err error) {
 }
 
 // pollStates returns the state of this member and of each other one that answers, and why the rest did not.
-// Each state was read after the call began.
 func (m *Member) pollStates(ctx context.Context) ([]peerState, error) {
 	states := make([]peerState, len(m.config.Endpoints))
 	problems := make([]error, len(states))
 	var group sync.WaitGroup
 	for index, address := range m.config.Endpoints {
-		group.Go(func() { states[index], problems[index] = m.pollState(ctx, address) })
+		group.Go(func() { states[index], problems[index] = m.fetchState(ctx, address) })
 	}
 	group.Wait()
 	return slices.DeleteFunc(states, func(state peerState) bool { return state.Address == "" }), errors.Join(problems...)
 }
 
-func (m *Member) pollState(ctx context.Context, address string) (peerState, error) {
+func (m *Member) fetchState(ctx context.Context, address string) (peerState, error) {
 	if address == m.config.Address {
 		return m.getState(), nil
 	}
-	wasPending := m.peers[address].hasPendingRequest.Swap(true)
-	if !wasPending {
-		var state peerState
-		result := make(chan error, 1)
-		go func() {
-			err := m.fetchState(ctx, address, &state)
-			m.peers[address].hasPendingRequest.Store(false)
-			result <- err
-		}()
-		select {
-		case err := <-result:
-			if err != nil {
-				return peerState{}, err
-			}
-			return state, nil
-		case <-time.After(m.addRoundTrips(pollTimeout, 2)):
-		}
-	}
-	return peerState{}, fmt.Errorf("member %s does not answer: %w", address, context.DeadlineExceeded)
-}
-
-func (m *Member) fetchState(ctx context.Context, address string, state *peerState) error {
-	ctx, cancel := context.WithTimeout(ctx, stateRequestTimeout)
-	defer cancel()
-	var sendTime time.Time
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sendTime = time.Now() }}
-	err := m.fetchPath(httptrace.WithClientTrace(ctx, trace), address, "/", func(body io.Reader) error {
-		return json.NewDecoder(body).Decode(state)
-	})
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+offsetPort(address, statePortOffset), nil)
 	if err != nil {
-		return err
-	}
-	m.peers[address].roundTrip.AddSample(time.Since(sendTime))
-	if state.Address != address || !slices.Equal(state.Endpoints, m.config.Endpoints) {
-		return fmt.Errorf("member %s has store.advertise %q and store.endpoints %q, expected store.endpoints %q",
-			address, state.Address, state.Endpoints, m.config.Endpoints)
-	}
-	return nil
-}
-
-// fetchPath sends a request to the state port of the member at address.
-func (m *Member) fetchPath(ctx context.Context, address, path string, decode func(body io.Reader) error) error {
-	url := "https://" + offsetPort(address, statePortOffset) + path
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
+		return peerState{}, err
 	}
 	response, err := m.client.Do(request)
 	if err != nil {
-		return err
+		return peerState{}, err
 	}
 	defer response.Body.Close()
-	err = decode(response.Body)
-	if err != nil {
-		return fmt.Errorf("member %s answered %s with status %s: %w", address, path, response.Status, err)
+	var state peerState
+	if err := json.NewDecoder(response.Body).Decode(&state); err != nil {
+		return peerState{}, fmt.Errorf("member %s: %w", address, err)
 	}
-	// The connection is reused only if the body has been read to its end.
-	_, err = io.Copy(io.Discard, response.Body)
-	return err
+	if state.Address != address || !slices.Equal(state.Endpoints, m.config.Endpoints) {
+		return peerState{}, fmt.Errorf("member %s has store.advertise %q and store.endpoints %q, expected store.endpoints %q",
+			address, state.Address, state.Endpoints, m.config.Endpoints)
+	}
+	return state, nil
 }

@@ -17,9 +17,6 @@ const treeDegree = 16
 // Database is one linearizable key space. It is not safe for concurrent use.
 // Values are shared with the caller and must not be modified.
 type Database struct {
-	// ID is the StoreID of every result.
-	ID uint64
-
 	entries  *btree.BTreeG[store.Entry]
 	revision int64
 	watches  []*watch
@@ -42,7 +39,7 @@ func (d *Database) Apply(transaction store.Transaction) store.Result {
 	if err := validateTransaction(transaction); err != nil {
 		panic(err)
 	}
-	result := store.Result{HasSucceeded: true, StoreID: d.ID}
+	result := store.Result{HasSucceeded: true}
 	operations := transaction.Then
 	for _, condition := range transaction.If {
 		if entry, _ := d.entries.Get(store.Entry{Key: condition.Key}); !isSatisfied(condition, entry) {
@@ -93,7 +90,7 @@ func (d *Database) Watch(prefix string, handle func(store.WatchEvent)) (cancel f
 
 // Clone returns a copy of the keys and the revision, without the watches.
 func (d *Database) Clone() *Database {
-	return &Database{ID: d.ID, entries: d.entries.Clone(), revision: d.revision}
+	return &Database{entries: d.entries.Clone(), revision: d.revision}
 }
 
 // GetRevision returns the revision of the latest write.
@@ -101,16 +98,14 @@ func (d *Database) GetRevision() int64 { return d.revision }
 
 // Restore replaces the keys and the revision with those of image, and sends every watch a snapshot.
 func (d *Database) Restore(image *Database) {
-	d.ID, d.entries, d.revision = image.ID, image.entries.Clone(), image.revision
+	d.entries, d.revision = image.entries.Clone(), image.revision
 	for _, watch := range d.watches {
 		d.sendSnapshot(watch)
 	}
 }
 
 func (d *Database) sendSnapshot(target *watch) {
-	target.handle(store.WatchEvent{
-		IsSnapshot: true, Updated: d.readRange(target.prefix, store.GetPrefixEnd(target.prefix)),
-	})
+	target.handle(store.WatchEvent{IsSnapshot: true, Updated: d.readRange(target.prefix, store.GetPrefixEnd(target.prefix))})
 }
 
 // GetKeyCount returns the number of keys.

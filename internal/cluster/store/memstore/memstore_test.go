@@ -18,15 +18,13 @@ func TestApplyComparesRevisionsAndNotifiesWatches(t *testing.T) {
 	}
 	first, second := database.Apply(create), database.Apply(create)
 	created := []store.Entry{{Key: "a/1", Revision: first.Revision}}
-	if !first.HasSucceeded || second.HasSucceeded || second.Revision != first.Revision ||
-		!reflect.DeepEqual(second.Entries[0], created) {
+	if !first.HasSucceeded || second.HasSucceeded || second.Revision != first.Revision || !reflect.DeepEqual(second.Entries[0], created) {
 		t.Fatalf("results are %+v and %+v, expected one creation and then a read of it", first, second)
 	}
 	database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: "a", End: "c"}}})
 	cancel()
 	database.Apply(create)
-	if expected := []store.WatchEvent{{IsSnapshot: true}, {Updated: created},
-		{Deleted: []string{"a/1"}}}; !reflect.DeepEqual(events, expected) {
+	if expected := []store.WatchEvent{{IsSnapshot: true}, {Updated: created}, {Deleted: []string{"a/1"}}}; !reflect.DeepEqual(events, expected) {
 		t.Fatalf("events are %+v, expected %+v", events, expected)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -54,9 +54,7 @@ func (c *aimdController) handleOveruse(now eventloop.Time, throughput bwe.Bitrat
 }
 
 // handleNoOveruse holds the rate while a queue drains, and otherwise raises it.
-func (c *aimdController) handleNoOveruse(
-	now eventloop.Time, state linkState, throughput bwe.Bitrate, rtt time.Duration,
-) {
+func (c *aimdController) handleNoOveruse(now eventloop.Time, state linkState, throughput bwe.Bitrate, rtt time.Duration) {
 	if state == linkUnderused || throughput == 0 {
 		c.isIncreasing = false
 		return

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -115,9 +115,7 @@ func (e *Estimator) HandleFeedback(now eventloop.Time, results []bwe.PacketResul
 	}
 	if len(e.received) > 0 {
 		e.updateRTT(now)
-		slices.SortStableFunc(e.received, func(a, b bwe.PacketResult) int {
-			return cmp.Compare(a.ArrivalTime, b.ArrivalTime)
-		})
+		slices.SortStableFunc(e.received, func(a, b bwe.PacketResult) int { return cmp.Compare(a.ArrivalTime, b.ArrivalTime) })
 		e.updateDelayBasedBitrate(now)
 	}
 	e.loss.handleFeedback(results, e.rateControl.bitrate, e.throughput.bitrate, e.limiter.isLimited())
@@ -181,8 +179,7 @@ func (e *Estimator) updateEstimate(now eventloop.Time) {
 		}
 	}
 	e.estimate = max(estimate, e.MinBitrate)
-	e.probes.setEstimate(now, e.estimate,
-		isFeedbackLate || e.detector.state != linkNormal || e.loss.state != lossUnlimited)
+	e.probes.setEstimate(now, e.estimate, isFeedbackLate || e.detector.state != linkNormal || e.loss.state != lossUnlimited)
 }
 
 // PollProbe returns a probe that is due. It also runs the timeouts, so call it about every 25 ms.

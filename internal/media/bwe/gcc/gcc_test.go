@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -27,10 +27,7 @@ type testPath struct {
 }
 
 func newTestPath(capacity bwe.Bitrate) *testPath {
-	return &testPath{
-		Estimator: New(Config{StartBitrate: 300 * bwe.Kbps, MinBitrate: 30 * bwe.Kbps}),
-		now:       eventloop.Time(time.Hour), capacity: capacity,
-	}
+	return &testPath{Estimator: New(Config{StartBitrate: 300 * bwe.Kbps, MinBitrate: 30 * bwe.Kbps}), now: eventloop.Time(time.Hour), capacity: capacity}
 }
 
 func (p *testPath) runFor(duration time.Duration) {
@@ -46,9 +43,7 @@ func (p *testPath) runFor(duration time.Duration) {
 }
 
 func (p *testPath) sendPacket() {
-	result := bwe.PacketResult{
-		SendTime: p.now, Size: packetSize, ProbeID: p.probe.ID, IsReceived: p.idleTime.Sub(p.now) < maxQueueDelay,
-	}
+	result := bwe.PacketResult{SendTime: p.now, Size: packetSize, ProbeID: p.probe.ID, IsReceived: p.idleTime.Sub(p.now) < maxQueueDelay}
 	if result.IsReceived {
 		p.idleTime = max(p.idleTime, p.now).Add(p.capacity.GetDuration(packetSize))
 	}

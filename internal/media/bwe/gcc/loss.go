@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 type lossState uint8
@@ -67,9 +67,7 @@ func (l *lossEstimator) setBitrate(bitrate bwe.Bitrate) {
 	l.model.capacity, l.bitrate, l.state = bitrate, bitrate, lossUnlimited
 }
 
-func (l *lossEstimator) handleFeedback(
-	results []bwe.PacketResult, delayBased, throughput bwe.Bitrate, isApplicationLimited bool,
-) {
+func (l *lossEstimator) handleFeedback(results []bwe.PacketResult, delayBased, throughput bwe.Bitrate, isApplicationLimited bool) {
 	if !l.addResults(results) {
 		return
 	}
@@ -109,8 +107,7 @@ func (l *lossEstimator) addResults(results []bwe.PacketResult) bool {
 		return false
 	}
 	l.window.addObservation(observation{
-		bwe.ComputeBitrate(l.partialTotalSize, duration), float64(l.partialTotalSize) / 1000,
-		float64(l.partialLostSize) / 1000,
+		bwe.ComputeBitrate(l.partialTotalSize, duration), float64(l.partialTotalSize) / 1000, float64(l.partialLostSize) / 1000,
 	})
 	l.observationTime, l.partialTotalSize, l.partialLostSize = l.observationTime.Add(duration), 0, 0
 	return true

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -49,9 +49,7 @@ func (c *probeController) setEstimate(now eventloop.Time, estimate bwe.Bitrate, 
 }
 
 // startDueProbes starts the probes that are due. limitStartTime is 0 unless the sender is application limited.
-func (c *probeController) startDueProbes(
-	now eventloop.Time, demand bwe.Bitrate, limitStartTime eventloop.Time, isPeriodic bool,
-) {
+func (c *probeController) startDueProbes(now eventloop.Time, demand bwe.Bitrate, limitStartTime eventloop.Time, isPeriodic bool) {
 	hasDemandChanged := demand != c.demand
 	c.demand = demand
 	if now.Sub(c.lastProbeTime) > probeTimeout {

@@ -9,9 +9,7 @@ import (
 func TestAppendRoundTrips(t *testing.T) {
 	for spatialLayerCount := 1; spatialLayerCount <= 3; spatialLayerCount++ {
 		var parser Parser
-		steady := Descriptor{
-			Frame: getTemplate(3*spatialLayerCount-1, spatialLayerCount), FrameNumber: 65535, IsFrameEnd: true,
-		}
+		steady := Descriptor{Frame: getTemplate(3*spatialLayerCount-1, spatialLayerCount), FrameNumber: 65535, IsFrameEnd: true}
 		if _, err := parser.Parse(steady.Append(nil, spatialLayerCount, false)); !errors.Is(err, ErrUnknownTemplate) {
 			t.Errorf("expected ErrUnknownTemplate before a structure, actual %v", err)
 		}
@@ -21,8 +19,7 @@ func TestAppendRoundTrips(t *testing.T) {
 			{Frame: Frame{TemporalLayer: 1, ReferenceDiffs: [MaxReferences]uint16{1, 16, 17, 4096}}},
 		} {
 			data := expected.Append(nil, spatialLayerCount, index == 0)
-			if actual, err := parser.Parse(data); err != nil || actual != expected ||
-				(len(data) == mandatorySize) != (expected == steady) {
+			if actual, err := parser.Parse(data); err != nil || actual != expected || (len(data) == mandatorySize) != (expected == steady) {
 				t.Errorf("Parse(%x): expected %+v, actual %+v, error %v", data, expected, actual, err)
 			}
 		}

@@ -146,8 +146,7 @@ func (s *structure) parse(reader *bitstream.Reader) (isValid bool) {
 			return false
 		}
 	}
-	s.chainCount = reader.ReadNonSymmetric(s.decodeTargetCount + 1)
-	if s.chainCount > 0 {
+	if s.chainCount = reader.ReadNonSymmetric(s.decodeTargetCount + 1); s.chainCount > 0 {
 		for range s.decodeTargetCount {
 			reader.ReadNonSymmetric(s.chainCount)
 		}

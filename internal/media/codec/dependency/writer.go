@@ -75,8 +75,7 @@ func writeStructure(writer *bitstream.Writer, spatialLayerCount int) {
 	for template := range count {
 		for target := range count {
 			// A key picture uses the base-layer templates, and its frames serve the higher spatial layers too.
-			if target >= template && (template%TemporalLayerCount == 0 ||
-				target/TemporalLayerCount == template/TemporalLayerCount) {
+			if target >= template && (template%TemporalLayerCount == 0 || target/TemporalLayerCount == template/TemporalLayerCount) {
 				writer.WriteBits(targetRequired, 2)
 			} else {
 				writer.WriteBits(targetNotPresent, 2)

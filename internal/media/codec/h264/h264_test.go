@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	// baselineSPS is for 640x360, which is cropped from 368 rows. highSPS is for 1920x1080, with an emulation prevention
-	// byte.
+	// baselineSPS is for 640x360, which is cropped from 368 rows. highSPS is for 1920x1080, with an emulation prevention byte.
 	baselineSPS = "\x67\x42\xc0\x1e\xda\x02\x80\xbf\xe5\x84\x00\x00\x03\x00\x04\x00\x00\x03\x00\xf0\x3c\x58\xba\x80"
 	highSPS     = "\x67\x64\x00\x28\xac\xd9\x40\x78\x02\x27\xe5\x84\x00\x00\x03\x00\x04\x00\x00\x03\x00\xf0\x3c\x60\xc6\x58"
 	pps         = "\x68\xce\x3c\x80"

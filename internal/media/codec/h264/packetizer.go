@@ -18,8 +18,7 @@ func cutUnit(data []byte) (unit, rest []byte) {
 		if end := bytes.Index(data, shortStartCode); end >= 0 {
 			unit, rest = data[:end], data[end:]
 		}
-		unit = bytes.TrimRight(unit, "\x00")
-		if len(unit) > 0 {
+		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
 			return unit, rest
 		}
 	}

@@ -63,8 +63,7 @@ func appendUnescaped(buffer, escaped []byte) []byte {
 
 func readChromaFields(reader *bitstream.Reader) (chromaFormat int) {
 	listCount := 8
-	chromaFormat = reader.ReadExpGolomb()
-	if chromaFormat == 3 {
+	if chromaFormat = reader.ReadExpGolomb(); chromaFormat == 3 {
 		listCount = 12
 		reader.SkipBits(1) // separate_colour_plane_flag
 	}

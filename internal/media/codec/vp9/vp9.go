@@ -104,8 +104,7 @@ func (d *Descriptor) Parse(payload []byte, structure *Structure) (data []byte, e
 	if d.HasStructure {
 		structure.parse(&reader)
 	}
-	data = reader.GetRemainingBytes()
-	if len(data) == 0 {
+	if data = reader.GetRemainingBytes(); len(data) == 0 {
 		return nil, ErrMalformed
 	}
 	return data, nil

@@ -24,15 +24,12 @@ func TestParseReadsScalabilityStructure(t *testing.T) {
 
 func TestAppendMatchesPion(t *testing.T) {
 	descriptor := Descriptor{
-		PictureID: 0x7ffe, IsFrameEnd: true, SpatialLayer: 2, TemporalLayer: 1, HasInterLayerReference: true,
-		ReferenceDiffs: ReferenceDiffs{2, 127},
+		PictureID: 0x7ffe, IsFrameEnd: true, SpatialLayer: 2, TemporalLayer: 1, HasInterLayerReference: true, ReferenceDiffs: ReferenceDiffs{2, 127},
 	}
 	var actual codecs.VP9Packet
 	data, err := actual.Unmarshal(append(descriptor.Append(nil, []Resolution{{320, 180}}), "data"...))
-	if err != nil || string(data) != "data" || actual.PictureID != 0x7ffe || !actual.F || !actual.P || actual.B ||
-		!actual.E || !actual.D ||
-		actual.SID != 2 || actual.TID != 1 || !slices.Equal(actual.PDiff, []uint8{2, 127}) ||
-		!slices.Equal(actual.Height, []uint16{180}) {
+	if err != nil || string(data) != "data" || actual.PictureID != 0x7ffe || !actual.F || !actual.P || actual.B || !actual.E || !actual.D ||
+		actual.SID != 2 || actual.TID != 1 || !slices.Equal(actual.PDiff, []uint8{2, 127}) || !slices.Equal(actual.Height, []uint16{180}) {
 		t.Errorf("expected %+v, actual %+v, error %v", descriptor, actual, err)
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -55,14 +55,10 @@ func NewClient(config Config) *Client {
 		Publishing:        protocol.Publishing{Microphone: true},
 		RemoteFingerprint: config.Suite.GetFingerprint(),
 		ICE: []ice.Generation{{
-			Generation: 1, LocalUsername: username, LocalPassword: password, RemoteUsername: "client",
-			RemotePassword: "password",
+			Generation: 1, LocalUsername: username, LocalPassword: password, RemoteUsername: "client", RemotePassword: "password",
 		}},
 	}}
-	c.header = rtppacket.Header{
-		SSRC: uint32(memberID), Sequence: config.FirstSequence, PayloadType: profile.PayloadTypeOpus,
-		AudioLevel: 20, IsVoice: true,
-	}
+	c.header = rtppacket.Header{SSRC: uint32(memberID), Sequence: config.FirstSequence, PayloadType: profile.PayloadTypeOpus, AudioLevel: 20, IsVoice: true}
 	c.header.AddExtension(profile.ExtensionAudioLevel)
 	c.header.AddExtension(profile.ExtensionMID)
 	config.Loop.RunEvery(100*time.Millisecond, c.sendChecks)
@@ -74,8 +70,7 @@ func (c *Client) sendChecks() {
 	generation := c.Description.ICE[0]
 	for _, node := range c.config.Nodes {
 		c.config.Send(node, c.codec.EncodeRequest(ice.Request{
-			LocalUsername: generation.RemoteUsername, RemoteUsername: generation.LocalUsername,
-			RemotePassword: generation.LocalPassword,
+			LocalUsername: generation.RemoteUsername, RemoteUsername: generation.LocalUsername, RemotePassword: generation.LocalPassword,
 		}))
 	}
 }
@@ -119,12 +114,8 @@ func (c *Client) handleSTUN(source netip.AddrPort, packet []byte) {
 		c.selected = source
 	}
 	if message.UseCandidate && c.handshake == nil {
-		role := secure.RoleClient
-		if c.Description.Capabilities.IsDTLSPassive {
-			role = secure.RoleServer
-		}
 		c.handshake = c.config.Suite.StartHandshake(secure.HandshakeConfig{
-			Role:              role,
+			Role:              secure.RoleClient,
 			RemoteFingerprint: c.config.NodeFingerprint,
 			Send:              func(packet []byte) { c.config.Send(c.selected, packet) },
 			HandleResult:      c.handleKeys,
@@ -133,16 +124,11 @@ func (c *Client) handleSTUN(source netip.AddrPort, packet []byte) {
 }
 
 func (c *Client) handleKeys(keys secure.Keys, err error) {
+	c.handshake.Close()
 	if err != nil {
 		return
 	}
-	if c.Description.Capabilities.IsDTLSPassive {
-		keys = keys.SwapRoles()
-	} else {
-		c.handshake.Close()
-	}
-	c.cipher, err = c.config.Suite.NewCipher(secure.CipherConfig{Keys: keys, Role: secure.RoleClient})
-	if err != nil {
+	if c.cipher, err = c.config.Suite.NewCipher(secure.CipherConfig{Keys: keys, Role: secure.RoleClient}); err != nil {
 		panic(fmt.Sprintf("the handshake's keys are invalid: %v", err))
 	}
 }

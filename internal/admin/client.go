@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/protocol"
+)
+
+// requestTimeout exceeds the time after which a gateway gives up on a node.
+const requestTimeout = 15 * time.Second
+
+// Client calls the server API of one gateway.
+type Client struct {
+	// URL is the gateway's base URL, and Token an admin token.
+	URL   string
+	Token string
+}
+
+// Call runs the named operation with the values of its parameters, in order, and
+// decodes the reply into result. A refusal is a *protocol.Error.
+func (c Client) Call(ctx context.Context, result any, name string, values ...string) error {
+	operation, query := operations[name], url.Values{}
+	for index, parameter := range operation.parameters {
+		query.Set(parameter, values[index])
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, operation.method, strings.TrimSuffix(c.URL, "/")+APIPath+name+"?"+query.Encode(), nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusOK && json.Unmarshal(body, result) == nil {
+		return nil
+	}
+	var refusal protocol.Error
+	if json.Unmarshal(body, &refusal) == nil && refusal.Code != "" {
+		return &refusal
+	}
+	return fmt.Errorf("%s answered %s with %.80q, expected a reply of a Steadycall gateway", c.URL, response.Status, body)
+}

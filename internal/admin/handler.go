@@ -1,0 +1,87 @@
+// Package admin is the server API: its HTTP handler, its client and the status page.
+//
+// Names are query parameters, not path segments, because proxies and browsers
+// rewrite segments that contain a slash or consist of dots.
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/role"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// The locations of the server API and of the status page on a gateway.
+const (
+	APIPath  = "/v1/admin/"
+	PagePath = "/admin/"
+)
+
+var statusCodes = map[protocol.ErrorCode]int{protocol.ErrorBadRequest: http.StatusBadRequest, protocol.ErrorNotFound: http.StatusNotFound}
+
+// NewHandler returns the handler of APIPath, for a core that runs on runner.
+func NewHandler(core *gateway.Gateway, runner *eventloop.Runner, keyring *protocol.Keyring, logger *slog.Logger) http.Handler {
+	routes := http.NewServeMux()
+	for name, operation := range operations {
+		routes.HandleFunc(operation.method+" "+APIPath+name, func(writer http.ResponseWriter, request *http.Request) {
+			body, err := operation.run(request, core, runner)
+			if operation.method == http.MethodPost {
+				logger.Info("server API request", "operation", name, "query", request.URL.RawQuery, "subject", monitoring.GetAdminSubject(request), "succeeded", err == nil)
+			}
+			if err != nil {
+				monitoring.WriteJSON(writer, cmp.Or(statusCodes[err.Code], http.StatusServiceUnavailable), err)
+				return
+			}
+			monitoring.WriteJSON(writer, http.StatusOK, body)
+		})
+	}
+	return monitoring.RequireAdminToken(keyring, routes)
+}
+
+func (o operation) run(request *http.Request, core *gateway.Gateway, runner *eventloop.Runner) (any, *protocol.Error) {
+	values, refusal := o.parseQuery(request.URL.RawQuery)
+	if refusal != nil {
+		return nil, refusal
+	}
+	type outcome struct {
+		body any
+		err  *protocol.Error
+	}
+	result, err := role.CallLoop(request.Context(), runner, func(done func(outcome)) {
+		o.start(core, values, func(body any, err *protocol.Error) { done(outcome{body, err}) })
+	})
+	if err != nil {
+		return nil, &protocol.Error{Code: protocol.ErrorUnavailable, Message: err.Error()}
+	}
+	return result.body, result.err
+}
+
+func newBadRequest(format string, arguments ...any) *protocol.Error {
+	return &protocol.Error{Code: protocol.ErrorBadRequest, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (o operation) parseQuery(rawQuery string) ([]string, *protocol.Error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, newBadRequest("query: %v", err)
+	}
+	var values []string
+	for _, name := range o.parameters {
+		if len(query[name]) != 1 || query.Get(name) == "" {
+			return nil, newBadRequest("expected one non-empty query parameter %q", name)
+		}
+		values = append(values, query.Get(name))
+		query.Del(name)
+	}
+	for name := range query {
+		return nil, newBadRequest("unknown query parameter %q, expected %q", name, o.parameters)
+	}
+	return values, nil
+}

@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// maxListedTakeovers bounds the reply to GET takeovers.
+const maxListedTakeovers = 200
+
+// Roster is the reply to GET members.
+type Roster struct {
+	RosterVersion uint64            `json:"rosterVersion"`
+	Members       []protocol.Member `json:"members"`
+	// Changes are the recent changes, in version order.
+	Changes []protocol.RosterChange `json:"changes"`
+}
+
+// Takeover is an element of the reply to GET takeovers.
+type Takeover struct {
+	Time time.Time `json:"time"`
+	Room string    `json:"room"`
+	// From and To are node names, or the cluster address of a node that is no longer registered.
+	From      string `json:"from"`
+	To        string `json:"to"`
+	IsPlanned bool   `json:"planned"`
+}
+
+// reply ends an operation with its body or its error.
+type reply func(body any, err *protocol.Error)
+
+func (r reply) sendConfirmation(err *protocol.Error) { r(struct{}{}, err) }
+
+func forwardTo[Body any](done reply) func(Body, *protocol.Error) {
+	return func(body Body, err *protocol.Error) { done(body, err) }
+}
+
+// operation is one endpoint. start runs on the gateway's loop, with the values of parameters in order.
+type operation struct {
+	method     string
+	parameters []string
+	start      func(core *gateway.Gateway, values []string, done reply)
+}
+
+var operations = map[string]operation{
+	"nodes":     {http.MethodGet, nil, listNodes},
+	"takeovers": {http.MethodGet, nil, listTakeovers},
+	"rooms": {http.MethodGet, nil, func(core *gateway.Gateway, _ []string, done reply) {
+		core.ListRooms(forwardTo[[]gateway.RoomSummary](done))
+	}},
+	"members": {http.MethodGet, []string{"room"}, func(core *gateway.Gateway, values []string, done reply) {
+		core.ReadRoster(values[0], func(committed roster.Committed, err *protocol.Error) {
+			done(Roster{committed.Version, committed.Members, committed.Changes}, err)
+		})
+	}},
+	"quality": {http.MethodGet, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
+		core.GetMemberStats(values[0], values[1], func(stats wire.MemberStats, err *protocol.Error) { done(describeQuality(stats), err) })
+	}},
+	"mute": {http.MethodPost, []string{"room", "identity", "sources"}, muteMember},
+	"remove": {http.MethodPost, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
+		core.RemoveMember(values[0], values[1], done.sendConfirmation)
+	}},
+	"end": {http.MethodPost, []string{"room"}, func(core *gateway.Gateway, values []string, done reply) {
+		core.EndRoom(values[0], done.sendConfirmation)
+	}},
+	"drain": {http.MethodPost, []string{"node"}, func(core *gateway.Gateway, values []string, done reply) {
+		core.DrainNode(values[0], done.sendConfirmation)
+	}},
+}
+
+// listNodes sorts by name, and leaves out the last load of a node that is down, whose rooms have moved.
+func listNodes(core *gateway.Gateway, _ []string, done reply) {
+	nodes := core.ListNodes()
+	for index := range nodes {
+		if !nodes[index].IsUp {
+			nodes[index].Load = wire.Load{}
+		}
+	}
+	slices.SortStableFunc(nodes, func(left, right gateway.NodeSummary) int { return strings.Compare(left.Name, right.Name) })
+	done(nodes, nil)
+}
+
+func muteMember(core *gateway.Gateway, values []string, done reply) {
+	var sources protocol.Publishing
+	for name := range strings.SplitSeq(values[2], ",") {
+		source := map[string]*bool{"microphone": &sources.Microphone, "camera": &sources.Camera, "screen": &sources.Screen}[strings.ToLower(strings.TrimSpace(name))]
+		if source == nil {
+			done(nil, newBadRequest("sources has %q, expected microphone, camera or screen", name))
+			return
+		}
+		*source = true
+	}
+	core.MuteMember(values[0], values[1], sources, done.sendConfirmation)
+}
+
+// listTakeovers merges the takeovers of the nodes that answer, newest first.
+func listTakeovers(core *gateway.Gateway, _ []string, done reply) {
+	nodes, names, merged := core.ListNodes(), map[string]string{}, []Takeover{}
+	pendingCount := 1
+	finishOne := func() {
+		if pendingCount--; pendingCount == 0 {
+			slices.SortStableFunc(merged, func(left, right Takeover) int { return right.Time.Compare(left.Time) })
+			done(merged[:min(len(merged), maxListedTakeovers)], nil)
+		}
+	}
+	for _, node := range nodes {
+		names[node.Address] = node.Name
+	}
+	for _, node := range nodes {
+		if !node.IsUp {
+			continue
+		}
+		pendingCount++
+		core.ListTakeovers(node.Address, func(takeovers []wire.Takeover, _ *protocol.Error) {
+			for _, takeover := range takeovers[max(0, len(takeovers)-maxListedTakeovers):] {
+				from := cmp.Or(names[takeover.PreviousOwner], takeover.PreviousOwner)
+				merged = append(merged, Takeover{takeover.Time.ToStandard().UTC(), takeover.Room, from, node.Name, takeover.IsPlanned})
+			}
+			finishOne()
+		})
+	}
+	finishOne()
+}

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// writeTable writes one line for each item. It escapes control characters, so a name cannot forge a line or steer the terminal.
+func writeTable[Item any](output io.Writer, headings string, items []Item, listCells func(Item) []any) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, strings.ReplaceAll(headings, " ", "\t"))
+	for _, item := range items {
+		var cells []string
+		for _, cell := range listCells(item) {
+			quoted := strconv.Quote(fmt.Sprint(cell))
+			cells = append(cells, cmp.Or(quoted[1:len(quoted)-1], "-"))
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	return table.Flush()
+}
+
+// WriteNodes writes the reply to GET nodes as text.
+func WriteNodes(output io.Writer, nodes []gateway.NodeSummary) error {
+	return writeTable(output, "NODE ADDRESS ZONE UP DRAINING MEMBERS STANDBY_RESERVE CAPACITY", nodes, func(node gateway.NodeSummary) []any {
+		return []any{node.Name, node.Address, node.Zone, node.IsUp, node.Load.IsDraining, node.Load.ParticipantCount, node.Load.InheritedCount, node.Load.Capacity}
+	})
+}
+
+// WriteTakeovers writes the reply to GET takeovers as text.
+func WriteTakeovers(output io.Writer, takeovers []Takeover) error {
+	return writeTable(output, "TIME ROOM FROM TO PLANNED", takeovers, func(takeover Takeover) []any {
+		return []any{takeover.Time.Format(time.RFC3339), takeover.Room, takeover.From, takeover.To, takeover.IsPlanned}
+	})
+}
+
+// WriteRooms writes the reply to GET rooms as text.
+func WriteRooms(output io.Writer, rooms []gateway.RoomSummary) error {
+	return writeTable(output, "ROOM MEMBERS OWNER STANDBY", rooms, func(room gateway.RoomSummary) []any {
+		return []any{room.Name, room.MemberCount, room.OwnerAddress, room.StandbyAddress}
+	})
+}
+
+// WriteRoster writes the reply to GET members as text.
+func WriteRoster(output io.Writer, roster Roster) error {
+	return writeTable(output, "ID IDENTITY NAME MICROPHONE CAMERA SCREEN", roster.Members, func(member protocol.Member) []any {
+		return []any{member.ID, member.Identity, member.Name, member.Publishing.Microphone, member.Publishing.Camera, member.Publishing.Screen}
+	})
+}
+
+// WriteQuality writes the reply to GET quality as text.
+func WriteQuality(output io.Writer, quality Quality) error {
+	fmt.Fprintf(output, "%s\n\nDownlink: %d kbps estimated, %.1f%% loss\nUplink: %d kbps, %.1f%% loss\nRound trip: %d ms\n\n", strings.Join(quality.Findings, "\n"),
+		quality.DownlinkEstimate/bwe.Kbps, 100*quality.DownlinkLossRate, quality.UplinkBitrate/bwe.Kbps, 100*quality.UplinkLossRate, quality.RTTMillis)
+	return writeTable(output, "SENDER SOURCE REQUESTED FORWARDED PAUSED", quality.Tiles, func(tile Tile) []any {
+		return []any{tile.MemberID, tile.Source, tile.RequestedHeight, tile.ForwardedHeight, tile.Paused}
+	})
+}
+
+// WriteConfirmation writes the reply to a POST as text.
+func WriteConfirmation(output io.Writer, _ struct{}) error {
+	_, err := fmt.Fprintln(output, "Done.")
+	return err
+}

@@ -1,0 +1,96 @@
+package forwarder
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/allocator"
+	"github.com/curvato/steadycall/internal/media/bwe"
+)
+
+const (
+	// costWindow is the capture time over which a layer's bitrate is measured.
+	costWindow = 500 * time.Millisecond
+	// A frame counts for at most maxFrameCost of its layer's bitrate.
+	maxFrameCost = 400 * time.Millisecond
+	// packetHeaderSize is the typical overhead of a forwarded packet, from IP to payload descriptor.
+	packetHeaderSize = 74
+)
+
+// layerDefaults are assumed until a layer's packets tell otherwise.
+type layerDefaults struct {
+	height  int
+	bitrate bwe.Bitrate
+}
+
+var (
+	cameraDefaults = [allocator.LayerCount]layerDefaults{{180, 120 * bwe.Kbps}, {360, 500 * bwe.Kbps}, {720, 1500 * bwe.Kbps}}
+	screenDefaults = [allocator.LayerCount]layerDefaults{{540, 200 * bwe.Kbps}, {1080, 1200 * bwe.Kbps}, {1080, 1200 * bwe.Kbps}}
+)
+
+// layer is what a track has learned about one simulcast or spatial layer.
+type layer struct {
+	stream *videoStream
+	height int
+	// costs includes packet headers and excludes keyframes.
+	costs       [allocator.TemporalCount]bwe.Bitrate
+	isAvailable bool
+
+	// packetTime is the arrival of the latest packet that was still needed.
+	packetTime eventloop.Time
+	// blockedTime is the first packet since the latest decodable frame, or 0.
+	blockedTime eventloop.Time
+	// isBroken means that only a keyframe can continue the layer.
+	isBroken bool
+
+	captureTime   eventloop.Time
+	frameInterval time.Duration
+	windowStart   eventloop.Time
+	windowBytes   [allocator.TemporalCount]int
+}
+
+func newLayer(defaults layerDefaults) layer {
+	cost := defaults.bitrate.Scale(1.1)
+	return layer{
+		height: defaults.height, frameInterval: 33 * time.Millisecond,
+		costs: [...]bwe.Bitrate{cost.Scale(0.4), cost.Scale(0.6), cost},
+	}
+}
+
+// measureFrame updates the layer's size, frame rate and bitrate. A pause of
+// over maxGap means that the layer was off, not that it is cheap.
+func (l *layer) measureFrame(f *frame, maxGap time.Duration) {
+	if f.height > 0 {
+		l.height = f.height
+	}
+	interval := f.captureTime.Sub(l.captureTime)
+	l.captureTime = f.captureTime
+	if interval > maxGap || f.isKey {
+		l.windowStart = 0
+	} else {
+		l.frameInterval += (max(interval, 0) - l.frameInterval) / 16
+	}
+	if f.temporal == 0 && !f.isKey {
+		span := f.captureTime.Sub(l.windowStart)
+		if l.windowStart != 0 && span >= costWindow {
+			byteCount := 0
+			for temporal, layerBytes := range l.windowBytes {
+				byteCount += layerBytes
+				l.costs[temporal] = (l.costs[temporal] + max(bwe.ComputeBitrate(byteCount, span), 10*bwe.Kbps)) / 2
+			}
+		}
+		if span >= costWindow {
+			l.windowStart, l.windowBytes = f.captureTime, [allocator.TemporalCount]int{}
+		}
+	}
+	// A change of scene costs as much as a keyframe, and says as little about the frames that follow.
+	l.windowBytes[f.temporal] += min(len(f.data)+packetHeaderSize*len(f.packetEnds), l.costs[allocator.TemporalCount-1].GetBytes(maxFrameCost))
+}
+
+// getBlockedDuration returns how long packets have arrived without yielding a decodable frame.
+func (l *layer) getBlockedDuration(now eventloop.Time) time.Duration {
+	if l.blockedTime == 0 {
+		return 0
+	}
+	return now.Sub(l.blockedTime)
+}

@@ -1,0 +1,156 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/nack"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/red"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+)
+
+const (
+	// audioHistorySize is the number of frames, 20 ms each, kept for redundancy and repair.
+	audioHistorySize = 32
+	// Audio levels are in -dBov. Anything up to audibleLevel is forwarded.
+	audibleLevel = 70
+	silentLevel  = 127
+	// hangoverTime keeps a source forwarded through the pauses within speech.
+	hangoverTime      = 500 * time.Millisecond
+	maxAudioFrameSize = red.MaxBlockSize
+)
+
+// microphone is one member's audio source.
+type microphone struct {
+	incomingStream
+
+	participant *Participant
+	isPublished bool
+	frames      [audioHistorySize]audioFrame
+
+	// loudness is the smoothed level in dB above silence, as of audibleTime.
+	loudness    float64
+	audibleTime eventloop.Time
+	// speechStart and speechTime bound the current or latest spell of speech.
+	speechStart eventloop.Time
+	speechTime  eventloop.Time
+	isListed    bool
+}
+
+type audioFrame struct {
+	sequence    int64
+	timestamp   int64
+	captureTime eventloop.Time
+	hasMarker   bool
+	data        []byte
+}
+
+func (m *microphone) bindSSRC(ssrc uint32) {
+	m.close()
+	m.incomingStream = newIncomingStream(&m.participant.uplink, ssrc, profile.AudioClockRate, 300*time.Millisecond)
+	clear(m.frames[:])
+}
+
+// close detaches the source from every audio slot.
+func (m *microphone) close() {
+	if m.audibleTime == 0 {
+		return
+	}
+	room := m.participant.room
+	room.speakers.removeSource(m)
+	room.audible.removeSource(m)
+	for _, receiver := range room.participants {
+		receiver.audio.removeSource(m)
+	}
+}
+
+func (m *microphone) handlePacket(now eventloop.Time, packet *rtppacket.Packet) error {
+	engine := m.participant.engine
+	m.stats.HandlePacket(now, packet.Sequence, packet.Timestamp, profile.AudioClockRate)
+	sequence := m.sequences.UnwrapSequence(packet.Sequence)
+	timestamp := m.clock.handlePacket(m.participant.uplink.getSendTime(now), packet.Timestamp)
+	blocks := engine.redBlocks[:0]
+	if packet.PayloadType == profile.PayloadTypeAudioRED && len(packet.Payload) > 0 {
+		var err error
+		if blocks, err = red.ParseBlocks(blocks, packet.Payload); err != nil {
+			return err
+		}
+	} else {
+		blocks = append(blocks, red.Block{PayloadType: packet.PayloadType, Data: packet.Payload})
+	}
+	engine.redBlocks = blocks
+	m.updateLevel(now, packet)
+	for index, block := range blocks {
+		// A redundant block repeats one of the immediately preceding packets.
+		blockSequence := sequence - int64(len(blocks)-1-index)
+		if m.missing.HandlePacket(now, blockSequence) == nack.AfterGap {
+			m.participant.uplink.hasNewLoss = true
+		}
+		if len(block.Data) == 0 {
+			continue
+		}
+		if block.PayloadType != profile.PayloadTypeOpus || len(block.Data) > maxAudioFrameSize {
+			return errUnknownPayloadType
+		}
+		m.handleFrame(now, blockSequence, timestamp-int64(block.TimestampOffset), packet.Marker && blockSequence == sequence, block.Data)
+	}
+	return nil
+}
+
+func (m *microphone) handleFrame(now eventloop.Time, sequence, timestamp int64, hasMarker bool, data []byte) {
+	stored := &m.frames[sequence%audioHistorySize]
+	if sequence <= stored.sequence || !m.isPublished {
+		return
+	}
+	*stored = audioFrame{sequence, timestamp, m.clock.getCaptureTime(timestamp), hasMarker, append(stored.data[:0], data...)}
+	if !m.isAudible(now) || !m.participant.room.audible.admitSource(now, m) {
+		return
+	}
+	m.participant.room.batchTimer.Stop()
+	for receivers := range slices.Chunk(m.participant.room.participants, prefetchGroupSize) {
+		prefetchSends(receivers, m)
+		for _, receiver := range receivers {
+			receiver.downlink.flushBatch()
+			if receiver != m.participant && receiver.isConnected && receiver.config.Rights.CanSubscribe {
+				receiver.audio.forwardFrame(now, m, stored)
+			}
+		}
+	}
+}
+
+// getFrame returns nil for a frame that is missing or too old.
+func (m *microphone) getFrame(sequence int64) *audioFrame {
+	if stored := &m.frames[sequence%audioHistorySize]; stored.sequence == sequence {
+		return stored
+	}
+	return nil
+}
+
+func (m *microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
+	level := packet.AudioLevel
+	if !packet.HasExtension(profile.ExtensionAudioLevel) {
+		level = profile.SpeechLevel
+	}
+	if !m.isPublished || level > audibleLevel {
+		return
+	}
+	loudness, previous := float64(silentLevel-level), m.getLoudness(now)
+	m.loudness, m.audibleTime = max(loudness, previous+(loudness-previous)/16), now
+	if level <= profile.SpeechLevel {
+		if now.Sub(m.speechTime) > hangoverTime {
+			m.speechStart = now
+		}
+		m.speechTime = now
+		m.participant.room.speakers.addSource(m)
+	}
+}
+
+func (m *microphone) isAudible(now eventloop.Time) bool { return now.Sub(m.audibleTime) < hangoverTime }
+
+// getLoudness fades by 1 dB for each 5 ms that the source is silent beyond a few lost packets.
+func (m *microphone) getLoudness(now eventloop.Time) float64 {
+	silence := max(now.Sub(m.audibleTime)-60*time.Millisecond, 0)
+	return max(m.loudness-float64(silence)/float64(5*time.Millisecond), 0)
+}

@@ -1,0 +1,84 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/keyframe"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// A snapshot is one keyframe for a paused tile that the link itself might carry. Each such tile gets one after a
+// takeover, whose inherited estimate may be too low, and regularly while the node's egress limit keeps it paused.
+const (
+	// After a takeover, snapshots start at snapshotDelay, behind the keyframes of the playing tiles, and end at snapshotTime.
+	snapshotDelay = 500 * time.Millisecond
+	snapshotTime  = 3 * time.Second
+	// A link then gets one picture, playing or not, for each snapshotBitrate of its estimate, and one more.
+	snapshotBitrate = 100 * bwe.Kbps
+	// snapshotInterval separates the snapshots of a tile, within the source's keyframe budget. Each costs every receiver of the source a keyframe.
+	snapshotInterval = 1200 * time.Millisecond
+	// maxSnapshotTransferTime excludes a large screen.
+	maxSnapshotTransferTime = 500 * time.Millisecond
+	// snapshotBias ranks a snapshot between the base-layer frames of other tiles and their upper temporal layers.
+	snapshotBias = 50 * time.Millisecond
+)
+
+// sendSnapshots requests the keyframes for the snapshots that are due, and queues one of them, or as many urgent ones as the link takes.
+func (v *view) sendSnapshots(now eventloop.Time) {
+	link, elapsed := &v.participant.downlink, now.Sub(v.takeoverTime)
+	isCapped := link.isCapped()
+	if !isCapped && elapsed >= snapshotTime {
+		return
+	}
+	spareCount := int(link.estimate/snapshotBitrate) + 1
+	canSend, isUrgent := elapsed >= snapshotDelay && now >= link.estimator.GetDrainTime(), v.hasUrgentSnapshot(now)
+	for _, t := range v.tiles {
+		if t.target.Layer >= 0 || t.hasDeliveredKeyframe {
+			spareCount--
+		}
+		canSend = canSend && (isUrgent || t.layer >= 0 || len(t.queue) == 0)
+	}
+	for _, t := range v.tiles {
+		if t.target.Layer >= 0 || t.layer >= 0 || t.paused != protocol.PauseDownlink && t.paused != protocol.PauseOverload ||
+			len(t.queue) > 0 || now.Sub(t.slot.keyframeTime) < snapshotInterval {
+			continue
+		}
+		chain := t.track.cache.chain
+		switch {
+		case elapsed < snapshotTime && !t.hasDeliveredKeyframe && (spareCount > 0 || t.isSnapshotUrgent(now)):
+			if spareCount--; len(chain) == 0 {
+				t.requestSnapshot(now, keyframe.Recovery)
+				continue
+			}
+		case !isCapped || isUrgent || v.participant.getShedding().pausedShare > 0:
+			continue
+		case len(chain) == 0 || chain[0].captureTime < max(t.slot.keyframeTime, now.Add(-snapshotInterval)):
+			t.requestSnapshot(now, keyframe.Upgrade)
+			continue
+		}
+		if canSend && t.canDecode(chain[0]) && link.estimate.GetDuration(len(chain[0].data)) <= maxSnapshotTransferTime {
+			t.enqueueFrame(now, chain[0])
+			canSend = isUrgent && link.getQueueTime(now) < maxAgeCredit
+			link.timer.SetNoLaterThan(now)
+		}
+	}
+}
+
+// hasUrgentSnapshot reports whether the node's egress or CPU still denies some tile its first picture after a takeover.
+// Such snapshots precede the other tiles' frames, and no paused tile resumes meanwhile.
+func (v *view) hasUrgentSnapshot(now eventloop.Time) bool {
+	return now.Sub(v.takeoverTime) < snapshotTime && slices.ContainsFunc(v.tiles, func(t *tile) bool { return t.isSnapshotUrgent(now) })
+}
+
+func (t *tile) isSnapshotUrgent(now eventloop.Time) bool {
+	return !t.hasDeliveredKeyframe && now.Sub(t.view.takeoverTime) < snapshotTime && t.getState().Paused == protocol.PauseOverload
+}
+
+// requestSnapshot asks for a keyframe. The need lapses at a keyframe, or unless the next allocation renews it.
+func (t *tile) requestSnapshot(now eventloop.Time, urgency keyframe.Urgency) {
+	t.snapshotUrgency = urgency
+	t.track.requestKeyframe(now, urgency)
+}

@@ -1,0 +1,161 @@
+package monitoring
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/curvato/steadycall/internal/cluster/store/member"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/latency"
+	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
+
+func newMetricsHandler(role config.Role, source Source) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(statusCollector{source})
+	gatherers := prometheus.Gatherers{registry}
+	if role == config.RoleStore {
+		// etcd registers its metrics globally, beside those of the Go runtime and the process.
+		gatherers = append(gatherers, prometheus.DefaultGatherer)
+	} else {
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	}
+	return promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{})
+}
+
+// statusCollector derives the metrics from a Status at each scrape, so the cores know nothing of Prometheus.
+type statusCollector struct{ source Source }
+
+// Describe describes nothing, which makes the collector unchecked.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	status, err := c.source.getStatus(context.Background())
+	writer := metricWriter{metrics: metrics}
+	writer.writeFlag("healthy", "Whether the event loop answers.", err == nil)
+	if err != nil {
+		return
+	}
+	writer.writeFlag("ready", "Whether the process can take new work.", status.IsReady)
+	writer.writeMetric("certificate_expiry_timestamp_seconds", "End of the cluster certificate's validity.", float64(status.CertificateExpiry.Unix()))
+	if status.Store != nil {
+		writer.writeStore(status.Store)
+		return
+	}
+	writer.writeFlag("store_reachable", "Whether a store member with a quorum answers.", status.IsStoreReachable)
+	if status.Gateway != nil {
+		writer.writeGateway(status.Gateway)
+		return
+	}
+	writer.writeNode(status.SFU)
+	writer.writeCounters("webhook_events_total", "Webhook events, by outcome.", "outcome", status.Webhooks)
+}
+
+type metricWriter struct {
+	metrics chan<- prometheus.Metric
+	labels  prometheus.Labels
+}
+
+func (w metricWriter) cloneWithLabel(name, value string) metricWriter {
+	labels := prometheus.Labels{name: value}
+	maps.Copy(labels, w.labels)
+	return metricWriter{w.metrics, labels}
+}
+
+// writeMetric emits a counter if name ends in _total, and a gauge otherwise.
+func (w metricWriter) writeMetric(name, help string, value float64) {
+	valueType := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		valueType = prometheus.CounterValue
+	}
+	w.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("steadycall_"+name, help, nil, w.labels), valueType, value)
+}
+
+func (w metricWriter) writeFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeMetric(name, help, value)
+}
+
+func (w metricWriter) writeHistogram(name, help string, histogram *latency.Histogram) {
+	buckets := map[float64]uint64{}
+	var count uint64
+	for index, bucketCount := range histogram.Counts[:latency.BoundCount] {
+		count += bucketCount
+		buckets[latency.GetBound(index).Seconds()] = count
+	}
+	w.metrics <- prometheus.MustNewConstHistogram(prometheus.NewDesc("steadycall_"+name, help, nil, w.labels), histogram.GetCount(), histogram.Sum.Seconds(), buckets)
+}
+
+// wordBoundary matches the positions at which a Go name's words start, except the first.
+var wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])|([A-Z])([A-Z][a-z])`)
+
+// writeCounters emits each uint64 field of the struct counters, with its name in snake case as the value of label.
+func (w metricWriter) writeCounters(name, help, label string, counters any) {
+	for field, value := range reflect.ValueOf(counters).Fields() {
+		if value.Kind() == reflect.Uint64 {
+			w.cloneWithLabel(label, strings.ToLower(wordBoundary.ReplaceAllString(field.Name, "${1}${3}_${2}${4}"))).writeMetric(name, help, float64(value.Uint()))
+		}
+	}
+}
+
+func (w metricWriter) writeStore(status *member.Status) {
+	w.writeFlag("store_leader", "Whether this member leads.", status.IsLeader)
+	w.writeMetric("store_voters", "Voting members, as this member knows them.", float64(status.VoterCount))
+	w.writeMetric("store_database_bytes", "Size of the database file.", float64(status.DatabaseBytes))
+}
+
+func (w metricWriter) writeGateway(status *gateway.Status) {
+	w.writeMetric("gateway_connections", "Open signalling connections.", float64(status.ConnectionCount))
+	w.writeMetric("gateway_nodes", "Forwarding nodes that answer.", float64(status.NodeCount))
+	for code, count := range status.ErrorCounts {
+		w.cloneWithLabel("code", string(code)).writeMetric("gateway_errors_total", "Errors that the gateway has sent to clients, by code.", float64(count))
+	}
+}
+
+func (w metricWriter) writeNode(status *control.Status) {
+	protectedCount := 0
+	for _, room := range status.OwnedRooms {
+		protectedCount += room.ProtectedCount
+	}
+	w.writeFlag("sfu_draining", "Whether the node is moving its calls away.", status.IsDraining)
+	w.writeMetric("sfu_participants", "Members of the rooms that the node owns.", float64(status.ParticipantCount))
+	w.writeMetric("sfu_protected_participants", "Participants with a checked path to a standby.", float64(protectedCount))
+	w.writeMetric("sfu_capacity_participants", "Participants that the node can carry.", float64(status.Load.Capacity))
+	w.writeMetric("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(status.Load.GetFreeCount()))
+	w.writeMetric("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
+	w.writeMetric("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))
+	w.writeMetric("sfu_owned_rooms", "Rooms that the node owns.", float64(len(status.OwnedRooms)))
+	w.writeMetric("sfu_standby_rooms", "Rooms for which the node is the standby.", float64(len(status.StandbyRooms)))
+	w.writeMetric("sfu_takeovers_total", "Rooms taken from a failed owner.", float64(status.TakeoverCount))
+	w.writeMetric("sfu_handovers_total", "Rooms received in a planned move.", float64(status.HandoverCount))
+	for index := range status.Workers {
+		w.cloneWithLabel("worker", strconv.Itoa(index)).writeWorker(&status.Workers[index])
+	}
+}
+
+func (w metricWriter) writeWorker(worker *mediaplane.ProbeReply) {
+	w.writeMetric("sfu_busy_seconds_total", "Time that the worker has spent not waiting.", worker.BusyTime.Seconds())
+	w.writeMetric("sfu_shedding_level", "Video quality given up for lack of CPU, from 0 (none) to 8 (audio only).", worker.SheddingLevel)
+	w.writeHistogram("sfu_residence_seconds", "Time from a datagram's arrival until what it caused was sent, without pacing.", &worker.ResidenceTimes)
+	w.writeMetric("sfu_received_packets_total", "Datagrams received.", float64(worker.PacketsIn))
+	w.writeMetric("sfu_sent_packets_total", "Datagrams sent.", float64(worker.PacketsOut))
+	w.writeMetric("sfu_received_bytes_total", "Bytes received.", float64(worker.BytesIn))
+	w.writeMetric("sfu_sent_bytes_total", "Bytes sent.", float64(worker.BytesOut))
+	w.writeCounters("sfu_dropped_packets_total", "Datagrams discarded, by cause.", "cause", worker.Dropped)
+	w.writeCounters("sfu_forwarding_events_total", "Events in the forwarder, by kind.", "kind", worker.Forwarding)
+}

@@ -1,0 +1,33 @@
+// Package monitoring serves the health, readiness, metrics and status of one process.
+package monitoring
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store/member"
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/webhook"
+)
+
+// Status is the body of GET /status. Of Store, Gateway and SFU, the one for Role is set.
+type Status struct {
+	Name    string
+	Role    config.Role
+	Zone    string
+	Address string
+	IsReady bool
+	// IsStoreReachable means that a gateway or forwarding node has a store member with a quorum.
+	IsStoreReachable bool
+	// CertificateExpiry is that of the cluster certificate.
+	CertificateExpiry time.Time
+	// CPUTime is the user and kernel time of the process so far.
+	CPUTime time.Duration
+	// ResidentBytes is the resident set size, or 0 on a system without /proc.
+	ResidentBytes int64
+	Store         *member.Status   `json:",omitempty"`
+	Gateway       *gateway.Status  `json:",omitempty"`
+	SFU           *control.Status  `json:",omitempty"`
+	Webhooks      webhook.Counters `json:",omitzero"`
+}

@@ -1,0 +1,171 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// retirementTimeout bounds how long a working standby is kept for a client that
+// only it can reach. It outlasts a client's change of gateway.
+const retirementTimeout = 10 * time.Second
+
+// getLiveStandby returns the first standby that holds the room and answers, or nil.
+func (r *room) getLiveStandby() *standbyLink {
+	for _, link := range r.standbys {
+		if link.isLive() {
+			return link
+		}
+	}
+	return nil
+}
+
+// checkStandbys appoints standbys for the vacant ranks, and in place of dispensable
+// ones. A silent standby is kept while no other peer could replace it.
+func (r *room) checkStandbys() {
+	var kept []*standbyLink
+	for index, link := range r.standbys {
+		if link.hasFailed() {
+			link.releaseWaiters()
+			continue
+		}
+		if link.peer.Load.IsDraining {
+			link.retire()
+		}
+		if link.retirementTime == 0 || !link.isCoveredBy(slices.Concat(kept, r.standbys[index+1:])) {
+			kept = append(kept, link)
+		}
+	}
+	// A node that hears nobody must not revoke the grant that is about to replace it.
+	hasNoClusterInput := len(r.standbys) > 0 && r.node.hasNoClusterInput()
+	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil || r.participantCount == 0 {
+		return
+	}
+	var taken []wire.Standby
+	for _, link := range kept {
+		taken = append(taken, link.Standby)
+	}
+	var chosen []*registry.Node
+	for len(taken) < wire.MaxStandbys {
+		node := r.node.peers.chooseStandby(taken)
+		if node == nil {
+			break
+		}
+		chosen, taken = append(chosen, node), append(taken, wire.Standby{Grant: roster.Grant{Address: node.Address}, Zone: node.Zone})
+	}
+	hasReleasable := len(kept) > 0 && slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
+		return link.peer.Load.IsDraining && !slices.Contains(kept, link)
+	})
+	if len(chosen) > 0 || hasReleasable {
+		r.appointStandbys(kept, chosen...)
+	}
+}
+
+// retire asks for the standby's replacement, once the other one protects its clients.
+func (l *standbyLink) retire() {
+	if l.retirementTime == 0 {
+		l.retirementTime = l.room.node.loop.Now()
+	}
+}
+
+// isCoveredBy reports whether one of others can reach every client that this standby can.
+func (l *standbyLink) isCoveredBy(others []*standbyLink) bool {
+	isOverdue := l.retirementTime != 0 && l.room.node.loop.Now().Sub(l.retirementTime) > retirementTimeout
+	return slices.ContainsFunc(others, func(other *standbyLink) bool {
+		return other.isLive() && (isOverdue || !slices.ContainsFunc(l.room.members.ListValues(), func(m *member) bool {
+			return l.canReach(m) && !other.canReach(m)
+		}))
+	})
+}
+
+// appointStandbys commits grants for nodes, which rank after kept. The other standbys
+// are released only after that commit, so that they can still take over during a store outage.
+func (r *room) appointStandbys(kept []*standbyLink, nodes ...*registry.Node) {
+	r.appointed = slices.Clone(kept)
+	for _, node := range nodes {
+		grant := r.writer.IssueGrant(node.Address, node.Incarnation)
+		r.appointed = append(r.appointed, r.newStandbyLink(wire.Standby{Grant: grant, Zone: node.Zone, Candidates: node.Candidates}))
+	}
+	var grants [wire.MaxStandbys]roster.Grant
+	for index, link := range r.appointed {
+		grants[index] = link.Grant
+	}
+	r.writer.StageStandbys(grants[0], grants[1])
+	r.updateStandbyLoads()
+	r.writer.RunAfterCommit(func() {
+		if !r.isClosed {
+			r.installStandbys()
+		}
+	})
+}
+
+func (r *room) installStandbys() {
+	previous := r.standbys
+	r.standbys, r.appointed = r.appointed, nil
+	for _, link := range r.standbys {
+		link.peer = r.node.monitor.Watch(link.Address, standbyHeartbeatInterval, 0)
+	}
+	for _, link := range previous {
+		if slices.Contains(r.standbys, link) {
+			continue
+		}
+		r.logger.Info("standby replaced", "previous", link.Address, "last", r.standbys[len(r.standbys)-1].Address)
+		r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
+		r.broadcast(r.members.ListValues(), protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}}, wire.Cursor{})
+		// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
+		r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))
+		link.release()
+	}
+	if r.move != nil && !slices.Contains(r.standbys, r.move.target) {
+		r.move.target = nil
+	}
+	r.sendReplication()
+}
+
+// adoptStandby continues the grant of the standby that ranked after this node.
+func (r *room) adoptStandby(standby wire.Standby) {
+	link := r.newStandbyLink(standby)
+	// Sequence 1 would open the grant again if it has been closed.
+	link.sequence = 1
+	link.peer = r.node.monitor.Watch(link.Address, standbyHeartbeatInterval, 0)
+	r.standbys = append(r.standbys, link)
+}
+
+// updateStandbyLoads charges the room to its standbys. The first that is not retiring would inherit it.
+func (r *room) updateStandbyLoads() {
+	links, rank := r.standbys, 0
+	if r.appointed != nil {
+		links = r.appointed
+	}
+	for _, link := range links {
+		if link.retirementTime != 0 {
+			link.setLoad(1, 1)
+			continue
+		}
+		link.setLoad(rank, max(1, r.reservedCount))
+		rank++
+	}
+}
+
+// dropStandbys ends the replication of a room that closes. Those that rank
+// after successor are not released, because it continues their grants.
+func (r *room) dropStandbys(successor roster.Grant) {
+	for _, link := range r.appointed {
+		link.setLoad(0, 0)
+	}
+	links := r.standbys
+	r.standbys, r.appointed = nil, nil
+	isAdopted := false
+	for _, link := range links {
+		if link.waiters = nil; isAdopted {
+			link.stop()
+		} else {
+			link.release()
+		}
+		isAdopted = isAdopted || link.Grant == successor
+	}
+}

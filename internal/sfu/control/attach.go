@@ -1,0 +1,161 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// maxChangesPerMessage keeps a catch-up message near 50 KB.
+const maxChangesPerMessage = 256
+
+// handleAttach binds a connection to its member, and commits the join first if it is new.
+func (r *room) handleAttach(a *attachment) {
+	if a.isClosed {
+		return
+	}
+	request := &a.request.Member
+	if member := r.members.Get(request.ID); member != nil && member.state.Record.RequestID == request.RequestID {
+		member.bindAttachment(a)
+		return
+	}
+	if r.writer == nil && request.ID != 0 {
+		// The member joined after the last replication that reached this node.
+		r.awaitNewSession(request.ID)
+	}
+	// A join that waits out a move lands on the new owner, instead of rejoining there.
+	if r.writer == nil || r.move != nil && request.ID == 0 {
+		r.deferred = append(r.deferred, func() { r.handleAttach(a) })
+		return
+	}
+	if request.ID != 0 {
+		// The member may have joined under a later owner, so "left" is true only if this one can still write.
+		if r.writer.Committed.FindLeave(request.ID) == nil {
+			r.writer.StageHeader()
+		}
+		r.writer.RunAfterCommit(func() { a.refuse(r.newLeftError(request.ID)) })
+		return
+	}
+	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
+	if member := r.members.Get(id); member != nil {
+		member.bindAttachment(a)
+		return
+	}
+	if id == 0 {
+		if refusal := r.admitMember(request.Identity); refusal != nil {
+			a.refuse(refusal)
+			return
+		}
+		id = r.writer.StageJoin(*request)
+		r.updateCounts()
+		r.checkStandbys()
+	}
+	r.writer.RunAfterCommit(func() {
+		if member := r.members.Get(id); member == nil {
+			a.refuse(r.newLeftError(id))
+		} else if !a.isClosed {
+			member.bindAttachment(a)
+		}
+	})
+}
+
+// admitMember returns nil if the node has capacity for one more member of this room.
+func (r *room) admitMember(identity string) *protocol.Error {
+	n := r.node
+	resources := n.workers.getResources()
+	isReserved := r.participantCount < r.reservedCount && n.participantCount < resources.MaxParticipants
+	if isReserved || r.writer.Staged.FindIdentity(identity) != 0 {
+		return nil
+	}
+	refusal := resources.GetMemberCapacity().Admit(n.getLoad(), 1)
+	if refusal != nil {
+		n.refusalCount++
+		r.moveIfOutgrown()
+	}
+	return refusal
+}
+
+func (r *room) newLeftError(id protocol.MemberID) *protocol.Error {
+	err := &protocol.Error{Code: protocol.ErrorLeft, LeaveReason: protocol.LeaveTimeout}
+	if leave := r.writer.Committed.FindLeave(id); leave != nil {
+		err.LeaveReason, err.RosterVersion = leave.Reason, leave.Version
+	}
+	err.Message = fmt.Sprintf("member %d is no longer in the room: %s", id, err.LeaveReason)
+	return err
+}
+
+func newStaleAttemptError(attempt, latestAttempt uint32) *protocol.Error {
+	return &protocol.Error{
+		Code: protocol.ErrorStaleAttempt, Message: fmt.Sprintf("attempt %d is superseded by attempt %d", attempt, latestAttempt),
+	}
+}
+
+// bindAttachment makes a the member's connection, and brings the client up to date.
+func (m *member) bindAttachment(a *attachment) {
+	r, request := m.room, a.request
+	if request.Attempt < m.state.Attempt {
+		a.refuse(newStaleAttemptError(request.Attempt, m.state.Attempt))
+		return
+	}
+	if m.attachment != nil {
+		m.attachment.refuse(newStaleAttemptError(m.state.Attempt, request.Attempt))
+	}
+	m.attachment, m.dataGap, a.member, a.rosterVersion = a, dataGap{}, m, request.Cursor.RosterVersion
+	if m.state.Attempt != request.Attempt {
+		m.state.Attempt = request.Attempt
+		m.markChanged(true)
+	}
+	if r.writer != nil && (a.rosterVersion > r.rosterVersion || request.SessionID > r.lastSerial) {
+		// The client has seen a later owner. The write will fail and name it.
+		r.writer.StageHeader()
+	}
+	if request.Member.ID == 0 {
+		m.sendJoined(true)
+	} else if !m.sendSnapshotIfBehind() {
+		m.sendJoined(false)
+		m.sendMissingChanges()
+	}
+	m.resumeSession(request)
+	if r.speakers.reported != nil {
+		m.send(protocol.ServerMessage{Speakers: r.speakers.reported})
+	}
+	m.replayData(request.Cursor.DataIndex)
+}
+
+func (m *member) sendJoined(hasSnapshot bool) {
+	r, a, record := m.room, m.attachment, &m.state.Record
+	joined := protocol.Joined{Room: r.key.Name, MemberID: record.ID, Rights: record.Rights, RosterVersion: max(r.rosterVersion, a.rosterVersion)}
+	if hasSnapshot {
+		joined.Members, joined.RosterVersion, a.rosterVersion = r.writer.Committed.ListMembers(), r.rosterVersion, r.rosterVersion
+	}
+	r.node.send(a.link.address, &wire.Envelope{Attached: &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined}})
+}
+
+// sendSnapshotIfBehind sends the whole roster if the log no longer reaches the client's version.
+func (m *member) sendSnapshotIfBehind() bool {
+	if m.room.writer == nil {
+		return false
+	}
+	_, isComplete := m.room.writer.Committed.GetChanges(m.attachment.rosterVersion)
+	if !isComplete {
+		m.sendJoined(true)
+	}
+	return !isComplete
+}
+
+// sendMissingChanges sends the committed changes after the attachment's version.
+func (m *member) sendMissingChanges() {
+	a := m.attachment
+	if a == nil || m.room.writer == nil || m.sendSnapshotIfBehind() {
+		return
+	}
+	changes, _ := m.room.writer.Committed.GetChanges(a.rosterVersion)
+	for chunk := range slices.Chunk(changes, maxChangesPerMessage) {
+		a.rosterVersion = chunk[len(chunk)-1].Version
+		message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(chunk)}}
+		a.send(message, wire.Cursor{RosterVersion: a.rosterVersion})
+	}
+}

@@ -1,0 +1,224 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// secondStandbyInterval spaces the routine changes, which are estimates and packet indexes, for the
+// standby of the second rank. A longer one saves CPU, and gives a double failure an older estimate.
+const secondStandbyInterval = 5 * time.Second
+
+// standbyLink is the owner's side of the replication to one standby.
+type standbyLink struct {
+	wire.Standby
+	room                      *room
+	peer                      *liveness.Peer
+	isDeclined, needsSnapshot bool
+	// rank and assignedCount are the room's part of the peer's load.
+	rank, assignedCount int
+	// retirementTime is when its replacement was first requested, or 0.
+	retirementTime eventloop.Time
+	// paths holds the standby's latest report on each client.
+	paths map[protocol.MemberID]*wire.StandbyPath
+
+	sequence, ackedSequence, snapshotSequence uint64
+	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
+	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
+	changeDueTime eventloop.Time
+	// sentHeader is that of the latest roster.Delta.
+	sentHeader roster.Header
+	unsentData []protocol.Data
+	waiters    []ackWaiter
+	timer      *eventloop.Timer
+}
+
+type ackWaiter struct {
+	sequence uint64
+	callback func(isAcknowledged bool)
+}
+
+func (r *room) newStandbyLink(standby wire.Standby) *standbyLink {
+	link := &standbyLink{Standby: standby, room: r, needsSnapshot: true, paths: map[protocol.MemberID]*wire.StandbyPath{}}
+	link.timer = r.node.loop.NewTimer(link.sendChanges)
+	return link
+}
+
+// isLive reports whether the standby holds the room and answers.
+func (l *standbyLink) isLive() bool { return l.ackedSequence > 0 && !l.hasFailed() }
+
+func (l *standbyLink) hasFailed() bool {
+	return l.isDeclined || l.peer.IsDown(standbyTimeout) || l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation
+}
+
+// canReach reports whether the standby has a checked path to the member's session, under any ICE generation.
+func (l *standbyLink) canReach(m *member) bool {
+	path := l.paths[m.state.Record.ID]
+	return path != nil && path.IsChecked && path.Key.SessionID == m.state.Session.ID
+}
+
+// hasChecked reports whether that path is of the session's newest generation.
+func (l *standbyLink) hasChecked(m *member) bool {
+	return l.canReach(m) && l.paths[m.state.Record.ID].Generation == m.state.Session.ICE.Generation
+}
+
+func (l *standbyLink) handlePath(path *wire.StandbyPath) {
+	if s := l.room.getSession(path.Key); s != nil {
+		l.paths[path.Key.MemberID] = path
+		s.releaseNominationIfChecked()
+	}
+}
+
+func (l *standbyLink) stop() {
+	l.timer.Stop()
+	l.setLoad(0, 0)
+}
+
+func (l *standbyLink) release() {
+	l.stop()
+	l.room.node.send(l.Address, &wire.Envelope{Replication: &wire.Replication{Room: l.room.key.Name, Standby: l.Grant, IsReleased: true}})
+	l.releaseWaiters()
+}
+
+func (l *standbyLink) releaseWaiters() {
+	waiters := l.waiters
+	l.waiters = nil
+	for _, waiter := range waiters {
+		waiter.callback(false)
+	}
+}
+
+func (l *standbyLink) setLoad(rank, count int) {
+	l.room.node.peers.addAssigned(l.rank, l.Address, -l.assignedCount)
+	l.room.node.peers.addAssigned(rank, l.Address, count)
+	l.rank, l.assignedCount = rank, count
+}
+
+func (l *standbyLink) markChanged(id protocol.MemberID, isUrgent bool) {
+	l.changedIDs.Put(id, id)
+	if isUrgent {
+		l.changeDueTime = 0
+		l.timer.SetNoLaterThan(l.room.node.loop.Now())
+	}
+}
+
+// runAfterReplication calls callback once each standby has the room's present state, or has
+// failed. Callbacks run in the order of the calls.
+func (r *room) runAfterReplication(callback func(isAcknowledged bool)) {
+	pendingCount, hasEveryAck := 1, true
+	handleResult := func(isAcknowledged bool) {
+		hasEveryAck = hasEveryAck && isAcknowledged
+		if pendingCount--; pendingCount == 0 {
+			callback(hasEveryAck)
+		}
+	}
+	for _, link := range r.standbys {
+		pendingCount++
+		if link.hasFailed() && len(link.waiters) == 0 {
+			handleResult(false)
+			continue
+		}
+		link.waiters = append(link.waiters, ackWaiter{link.sequence + 1, handleResult})
+		link.timer.SetNoLaterThan(r.node.loop.Now())
+	}
+	handleResult(true)
+}
+
+func (r *room) sendReplication() {
+	for _, link := range r.standbys {
+		link.sendChanges()
+	}
+}
+
+func (l *standbyLink) sendChanges() {
+	r := l.room
+	l.timer.Stop()
+	if l.isDeclined || l.sequence > 0 && l.peer.IsClosed {
+		return
+	}
+	l.sequence++
+	message := &wire.Replication{
+		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.Grant, Sequence: l.sequence,
+		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, Data: l.unsentData,
+		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
+		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial,
+	}
+	for _, other := range r.standbys {
+		if other != l && !other.hasFailed() {
+			message.OtherStandby = new(other.Standby)
+		}
+	}
+	if l.needsSnapshot {
+		l.needsSnapshot, l.snapshotSequence, message.Data = false, l.sequence, r.data.listMessages()
+		for _, member := range r.members.ListValues() {
+			l.changedIDs.Put(member.state.Record.ID, member.state.Record.ID)
+		}
+	}
+	if message.IsSnapshot || message.IsHandover || !message.IsSecond() || r.node.loop.Now() >= l.changeDueTime {
+		l.takeChanges(message)
+	}
+	l.takeRosterDelta(message)
+	l.unsentData = nil
+	message.IsAckOptional = l.ackedSequence > 0 && len(l.waiters) == 0
+	r.node.send(l.Address, &wire.Envelope{Replication: message})
+}
+
+func (l *standbyLink) takeChanges(message *wire.Replication) {
+	for _, id := range l.changedIDs.ListValues() {
+		if member := l.room.members.Get(id); member != nil {
+			message.Members = append(message.Members, member.state)
+		} else {
+			message.RemovedIDs = append(message.RemovedIDs, id)
+			delete(l.paths, id)
+		}
+	}
+	l.changedIDs = sorted.Map[protocol.MemberID, protocol.MemberID]{}
+	l.changeDueTime = l.room.node.loop.Now().Add(secondStandbyInterval)
+}
+
+func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
+	r := l.room
+	switch {
+	case ack.IsDeclined:
+		l.isDeclined = true
+	case ack.NeedsSnapshot:
+		if ack.Sequence >= l.snapshotSequence {
+			l.needsSnapshot = true
+			l.sendChanges()
+		}
+	default:
+		isFirst := l.ackedSequence == 0
+		l.ackedSequence = ack.Sequence
+		for len(l.waiters) > 0 && l.waiters[0].sequence <= ack.Sequence {
+			callback := l.waiters[0].callback
+			l.waiters = l.waiters[1:]
+			callback(true)
+		}
+		if isFirst {
+			r.addStandbysToSessions()
+		}
+	}
+}
+
+func (r *room) addStandbysToSessions() {
+	for _, member := range r.members.ListValues() {
+		if member.session != nil {
+			member.session.addStandbys()
+		}
+	}
+}
+
+// appendData queues a data message. While the connection is closed, a later snapshot carries it instead.
+func (l *standbyLink) appendData(message protocol.Data) {
+	if l.isDeclined || l.peer.IsClosed {
+		l.needsSnapshot = true
+		return
+	}
+	l.unsentData = append(l.unsentData, message)
+}

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// ICE restarts are restartSpacing apart on a node with one worker, and closer
+	// with more, down to minRestartSpacing. Each moves about 80 KB of SDP. Sent at
+	// once after a takeover, they delay heartbeat replies enough to cause the next one.
+	restartSpacing    = 16 * time.Millisecond
+	minRestartSpacing = 2 * time.Millisecond
+)
+
+// restartQueue paces the ICE restarts of a node, in the order of their requests.
+type restartQueue struct {
+	node     *Node
+	sessions []*session
+	timer    *eventloop.Timer
+	nextTime eventloop.Time
+}
+
+func newRestartQueue(node *Node) *restartQueue {
+	queue := &restartQueue{node: node}
+	queue.timer = node.loop.NewTimer(queue.startNext)
+	return queue
+}
+
+func (q *restartQueue) enqueue(s *session) {
+	if !s.isQueued {
+		s.isQueued, q.sessions = true, append(q.sessions, s)
+		q.timer.SetNoLaterThan(q.nextTime)
+	}
+}
+
+// startNext starts one restart however late it runs, so a busy loop lowers the rate.
+func (q *restartQueue) startNext() {
+	for hasStarted := false; !hasStarted && len(q.sessions) > 0; q.sessions = q.sessions[1:] {
+		s := q.sessions[0]
+		s.isQueued, q.sessions[0] = false, nil
+		if hasStarted = s.member.session == s && s.needsRestart(); hasStarted {
+			s.restartICE()
+			spacing := max(minRestartSpacing, restartSpacing/time.Duration(q.node.config.Workers.GetCount()))
+			q.nextTime = q.node.loop.Now().Add(spacing)
+		}
+	}
+	if len(q.sessions) > 0 {
+		q.timer.SetAt(q.nextTime)
+	}
+}

@@ -1,0 +1,70 @@
+package control
+
+import (
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// installWriter reconciles the room with its committed roster, and runs what waited for that.
+func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
+	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
+	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
+	for _, superseded := range previous.ListHolders() {
+		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
+			continue
+		}
+		if superseded.Address != r.node.self.Address {
+			r.sendLocation(superseded.Address)
+		}
+		if superseded != previous.Owner {
+			r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
+		}
+	}
+	for _, record := range writer.Committed.ListRecords() {
+		r.putMember(record)
+	}
+	for _, member := range r.members.ListValues() {
+		member.sendMissingChanges()
+		if writer.Committed.GetMember(member.state.Record.ID) == nil {
+			member.remove()
+		}
+	}
+	r.updateCounts()
+	r.runDeferred()
+	r.checkStandbys()
+}
+
+// runAfterLoad calls callback once the roster can be written.
+func (r *room) runAfterLoad(callback func()) {
+	if r.writer == nil {
+		// The end of a move also runs the deferred callbacks, and may precede the claim.
+		r.deferred = append(r.deferred, func() { r.runAfterLoad(callback) })
+		return
+	}
+	callback()
+}
+
+func (r *room) runDeferred() {
+	deferred := r.deferred
+	r.deferred = nil
+	for _, callback := range deferred {
+		callback()
+	}
+}
+
+func (r *room) handleCommit(changes []roster.Change) {
+	r.rosterVersion = changes[len(changes)-1].Version
+	r.reportEvents(changes)
+	members := r.members.ListValues()
+	message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(changes)}}
+	r.broadcast(members, message, wire.Cursor{RosterVersion: r.rosterVersion})
+	for index := range changes {
+		if change := &changes[index]; change.Kind == protocol.ChangeLeave {
+			r.members.Get(change.Record.ID).remove()
+		} else {
+			r.putMember(&change.Record)
+		}
+	}
+	r.updateCounts()
+}

@@ -1,0 +1,280 @@
+package controltest
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/transport/sdp"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	clientTickInterval = 250 * time.Millisecond
+	signallingTimeout  = 3 * time.Second
+	// TokenLifetime is that of each Client's access token.
+	TokenLifetime = time.Minute
+)
+
+// Client follows the protocol as an SDK does, and fails the test on a gap in the
+// roster's versions. Without a SilenceTimeout, every recovery is the servers' work.
+type Client struct {
+	Claims protocol.AccessClaims
+	// Join is the first message, until Joined arrives.
+	Join protocol.Join
+	// AnswerDelay is how long the client takes to answer an offer.
+	AnswerDelay time.Duration
+	// SilenceTimeout, if it is positive, is the time without media after which the client asks to rejoin.
+	SilenceTimeout time.Duration
+	// IsOffline drops the client's signalling and media.
+	IsOffline bool
+
+	MemberID      protocol.MemberID
+	ResumeToken   string
+	RosterVersion uint64
+	Members       []protocol.Member
+	// Changes holds the roster changes applied, and Data the messages received.
+	Changes []protocol.RosterChange
+	Data    []protocol.Data
+	Errors  []protocol.Error
+	// HasLeft means that the server has acknowledged a leave or reported one.
+	HasLeft bool
+	// SessionCount counts the media sessions; more than one is a rejoin.
+	SessionCount int
+	// JoinTime is when Joined first arrived, and RejoinTime when Rejoin last did.
+	JoinTime, RejoinTime eventloop.Time
+
+	cluster      *Cluster
+	socket       *Socket
+	gatewayIndex int
+	isAttached   bool
+	// pending holds the requests that are repeated after each Joined.
+	pending                      []protocol.ClientMessage
+	updateSequence, dataSequence uint32
+	dataIndex                    uint64
+	heardTime, retryTime         eventloop.Time
+
+	offer     protocol.Offer
+	answer    *protocol.Answer
+	epoch     profile.Epoch
+	mediaNode *Process
+	mediaTime eventloop.Time
+}
+
+// NewClient returns a client with all rights that connects at Start.
+func (c *Cluster) NewClient(room string) *Client {
+	c.clientCount++
+	identity := fmt.Sprintf("user-%d", c.clientCount)
+	return &Client{
+		cluster: c, gatewayIndex: c.clientCount,
+		Claims: protocol.AccessClaims{Room: room, Identity: identity, Rights: protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true}},
+		Join:   protocol.Join{RequestID: "request-" + identity, VideoSlots: 1, Publishing: protocol.Publishing{Microphone: true, Camera: true}},
+	}
+}
+
+// StartRoom joins count clients to room, and waits until all are protected.
+func (c *Cluster) StartRoom(room string, count int) (clients []*Client) {
+	c.t.Helper()
+	for range count {
+		clients = append(clients, c.NewClient(room).Start())
+	}
+	c.WaitUntilProtected(2*time.Second, room, count)
+	c.Loop.RunFor(200 * time.Millisecond)
+	return clients
+}
+
+// SignToken returns an access token for claims.
+func (c *Cluster) SignToken(claims protocol.AccessClaims) string {
+	token, err := c.Keyring.SignAccessToken(claims, c.Loop.Now().Add(TokenLifetime).ToStandard())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return token
+}
+
+// Start connects the client, and keeps it connected until it has left.
+func (c *Client) Start() *Client {
+	c.Join.Token = c.cluster.SignToken(c.Claims)
+	c.connect()
+	c.cluster.Loop.RunEvery(clientTickInterval, c.runTick)
+	return c
+}
+
+// GetMediaNode returns the node from which the client is receiving media, or nil.
+func (c *Client) GetMediaNode() *Process {
+	if c.cluster.Loop.Now().Sub(c.mediaTime) > mediaRoundTrip {
+		return nil
+	}
+	return c.mediaNode
+}
+
+// GetGeneration returns that of the latest offer that the client has accepted.
+func (c *Client) GetGeneration() uint32 { return c.offer.Generation }
+
+// GetGateway returns the gateway that the client dialled last.
+func (c *Client) GetGateway() *Process {
+	return c.cluster.Gateways[c.gatewayIndex%len(c.cluster.Gateways)]
+}
+
+// GetPendingCount returns the number of unacknowledged requests.
+func (c *Client) GetPendingCount() int { return len(c.pending) }
+
+// Publish requests an update.
+func (c *Client) Publish(publishing protocol.Publishing) {
+	c.updateSequence++
+	c.sendRequest(protocol.ClientMessage{Update: &protocol.Update{Sequence: c.updateSequence, Publishing: publishing}})
+}
+
+// SendData sends a data message.
+func (c *Client) SendData(text string, to ...protocol.MemberID) {
+	c.dataSequence++
+	c.sendRequest(protocol.ClientMessage{Data: &protocol.Data{Sequence: c.dataSequence, Text: text, To: to}})
+}
+
+// Leave requests a leave.
+func (c *Client) Leave() { c.sendRequest(protocol.ClientMessage{Leave: &protocol.Leave{}}) }
+
+// Send sends message once, if the client is attached.
+func (c *Client) Send(message protocol.ClientMessage) {
+	if c.isAttached && !c.IsOffline {
+		c.socket.Send(message)
+	}
+}
+
+func (c *Client) sendRequest(message protocol.ClientMessage) {
+	c.pending = append(c.pending, message)
+	c.Send(message)
+}
+
+func (c *Client) connect() {
+	c.gatewayIndex++
+	c.Join.Attempt++
+	c.socket, c.isAttached, c.heardTime = c.cluster.Dial(c.GetGateway()), false, c.cluster.Loop.Now()
+	c.socket.handle = c.handleMessage
+	if c.ResumeToken == "" {
+		c.socket.Send(protocol.ClientMessage{Join: &c.Join})
+		return
+	}
+	c.socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{
+		ResumeToken: c.ResumeToken, Attempt: c.Join.Attempt, RosterVersion: c.RosterVersion, SessionID: c.offer.SessionID, DataIndex: c.dataIndex,
+	}})
+}
+
+func (c *Client) runTick() {
+	now := c.cluster.Loop.Now()
+	switch {
+	case c.HasLeft || now < c.retryTime:
+	case c.IsOffline:
+		// The gateway sees no close, and the connection does not survive the outage.
+		c.socket.IsClosed = true
+	case c.socket.IsClosed || !c.socket.instance.isAlive() || now.Sub(c.heardTime) > signallingTimeout:
+		c.socket.IsClosed = true
+		c.connect()
+	case c.SilenceTimeout > 0 && c.epoch != 0 && now.Sub(c.mediaTime) > c.SilenceTimeout:
+		c.socket.Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: c.offer.SessionID}})
+	case now.Sub(c.heardTime) > time.Second/2:
+		c.socket.Send(protocol.ClientMessage{Ping: &protocol.Ping{}})
+	}
+}
+
+func (c *Client) handleMessage(message *protocol.ServerMessage) {
+	if c.IsOffline {
+		c.socket.IsClosed = true
+		return
+	}
+	c.heardTime = c.cluster.Loop.Now()
+	switch {
+	case message.Joined != nil:
+		c.handleJoined(message.Joined)
+	case message.Roster != nil:
+		for _, change := range message.Roster.Changes {
+			c.applyChange(change)
+		}
+	case message.Ack != nil:
+		c.HasLeft = c.HasLeft || message.Ack.HasLeft
+		c.pending = slices.DeleteFunc(c.pending, func(m protocol.ClientMessage) bool {
+			return m.Update != nil && m.Update.Sequence <= message.Ack.UpdateSequence
+		})
+	case message.Offer != nil:
+		c.cluster.Loop.RunAfter(c.AnswerDelay, func() { c.handleOffer(message.Offer) })
+	case message.Rejoin != nil:
+		c.RejoinTime = c.heardTime
+	case message.Data != nil:
+		c.Data, c.dataIndex = append(c.Data, *message.Data), max(c.dataIndex, message.Data.Index)
+		c.pending = slices.DeleteFunc(c.pending, func(m protocol.ClientMessage) bool {
+			return m.Data != nil && message.Data.From == c.MemberID && m.Data.Sequence <= message.Data.Sequence
+		})
+	case message.Error != nil:
+		c.Errors = append(c.Errors, *message.Error)
+		c.HasLeft = c.HasLeft || message.Error.Code == protocol.ErrorLeft
+		c.retryTime = c.heardTime.Add(time.Duration(message.Error.RetryAfterMillis) * time.Millisecond)
+	}
+}
+
+func (c *Client) handleJoined(joined *protocol.Joined) {
+	if c.MemberID == 0 {
+		c.MemberID, c.JoinTime = joined.MemberID, c.heardTime
+	}
+	if joined.MemberID != c.MemberID || joined.Rights != c.Claims.Rights {
+		c.cluster.t.Fatalf("%s is member %d with rights %v, and was told %+v", c.Claims.Identity, c.MemberID, c.Claims.Rights, joined)
+	}
+	c.ResumeToken, c.isAttached = joined.ResumeToken, true
+	if joined.Members != nil {
+		c.Members, c.RosterVersion = joined.Members, joined.RosterVersion
+	}
+	for _, message := range c.pending {
+		c.Send(message)
+	}
+}
+
+func (c *Client) applyChange(change protocol.RosterChange) {
+	if change.Version != c.RosterVersion+1 {
+		c.cluster.t.Fatalf("%s at roster version %d received version %d", c.Claims.Identity, c.RosterVersion, change.Version)
+	}
+	c.RosterVersion, c.Changes = change.Version, append(c.Changes, change)
+	if change.Kind == protocol.ChangeJoin {
+		c.Members = append(c.Members, change.Member)
+		return
+	}
+	index := slices.IndexFunc(c.Members, func(member protocol.Member) bool { return member.ID == change.Member.ID })
+	if c.Members[index] = change.Member; change.Kind == protocol.ChangeLeave {
+		c.Members = slices.Delete(c.Members, index, index+1)
+	}
+}
+
+func (c *Client) handleOffer(offer *protocol.Offer) {
+	if offer.SessionID > c.offer.SessionID {
+		c.SessionCount++
+		c.offer, c.epoch = protocol.Offer{SessionID: offer.SessionID}, 0
+	}
+	if offer.SessionID == c.offer.SessionID && offer.Generation > c.offer.Generation {
+		parsed, err := sdp.ParseOffer(offer.SDP)
+		if err != nil {
+			c.cluster.t.Fatal(err)
+		}
+		c.offer, c.cluster.clientsByUsername[parsed.Username] = *offer, c
+		transport := sdp.Transport{Username: fmt.Sprintf("client%d", offer.Generation), Password: parsed.Password, Fingerprint: fingerprint}
+		c.answer = &protocol.Answer{SessionID: offer.SessionID, Generation: offer.Generation, SDP: sdp.BuildAnswer(sdp.Answer{Transport: transport}, parsed.VideoSlots)}
+	}
+	c.Send(protocol.ClientMessage{Answer: c.answer})
+}
+
+// canReach reports whether the client answers the checks of the node that holds key.
+func (c *Client) canReach(key mediaplane.SessionKey) bool {
+	epoch := uint32(key.Room.Epoch)
+	isListed := epoch == c.offer.Epoch || c.offer.Standby != nil && epoch == c.offer.Standby.Epoch ||
+		c.offer.SecondStandby != nil && epoch == c.offer.SecondStandby.Epoch
+	return isListed && key.SessionID == c.offer.SessionID && !c.IsOffline && !c.HasLeft
+}
+
+// receiveMedia follows the highest epoch, as a client follows nominations.
+func (c *Client) receiveMedia(node *Process, epoch profile.Epoch) bool {
+	if epoch < c.epoch {
+		return false
+	}
+	c.epoch, c.mediaNode, c.mediaTime = epoch, node, c.cluster.Loop.Now()
+	return true
+}

@@ -1,0 +1,218 @@
+// Package controltest runs gateways and node control planes against scripted
+// clients, in virtual time on one goroutine. Media is reduced to which node each
+// client's path leads to, so a test of a large cluster takes a moment.
+package controltest
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Options describe a Cluster. Zero counts mean 3 nodes, 2 gateways, 1 zone and 1 worker.
+type Options struct {
+	NodeCount, GatewayCount, ZoneCount, WorkerCount int
+	MaxParticipants                                 int
+	EgressLimit                                     bwe.Bitrate
+	Seed                                            uint64
+	// NodeName names every node; if it is empty, each node's address is its name.
+	NodeName string
+}
+
+// Cluster is a set of processes, their store and their clients.
+type Cluster struct {
+	// Loop is the world's clock; each process has its own, which stops while it is paused.
+	Loop     *eventloop.Loop
+	Nodes    []*Process
+	Gateways []*Process
+	Database *memstore.Database
+	Keyring  *protocol.Keyring
+	// IsStoreDown makes every transaction time out without effect. With
+	// AreStoreRepliesLost they take effect and time out.
+	IsStoreDown, AreStoreRepliesLost bool
+	// StoreReplyJitter is the longest random delay between a transaction and its reply.
+	StoreReplyJitter time.Duration
+	// WriteCount counts the transactions that changed the store.
+	WriteCount int
+	// Events holds what the nodes reported through HandleRoomEvent.
+	Events []control.RoomEvent
+
+	t         testing.TB
+	options   Options
+	random    *rand.Rand
+	processes map[string]*Process
+	paths     map[[2]*Process]*path
+	// clientsByUsername finds the client that has answered an offer with the node's ICE username.
+	clientsByUsername map[string]*Client
+	clientCount       int
+	hasCPUModel       bool
+}
+
+// New starts a Cluster and runs it until its processes know each other.
+func New(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	keyring, err := protocol.NewKeyring(protocol.Key{ID: "test", Secret: make([]byte, protocol.MinSecretBytes)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{
+		Loop: eventloop.New(eventloop.Time(1_800_000_000 * time.Second)), Database: memstore.New(), Keyring: keyring,
+		t: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 1)),
+		processes: map[string]*Process{}, paths: map[[2]*Process]*path{}, clientsByUsername: map[string]*Client{},
+	}
+	for range cmp.Or(options.NodeCount, 3) {
+		c.AddNode()
+	}
+	for index := range cmp.Or(options.GatewayCount, 2) {
+		c.Gateways = append(c.Gateways, c.addProcess(fmt.Sprintf("gateway-%d", index), c.startGateway))
+	}
+	c.Loop.RunFor(time.Second)
+	return c
+}
+
+// AddNode starts one more forwarding node.
+func (c *Cluster) AddNode() *Process {
+	index := len(c.Nodes)
+	zone := fmt.Sprintf("zone-%d", index%max(1, c.options.ZoneCount))
+	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}), 10000)
+	node := c.addProcess(fmt.Sprintf("sfu-%d", index), func(i *instance) {
+		p := i.process
+		p.Zone, p.Workers = zone, newWorkers(i, max(1, c.options.WorkerCount))
+		p.Node = control.New(control.Config{
+			Loop: i.loop, Network: i, Store: i, Workers: p.Workers, Random: c.forkRandom(), Logger: slog.New(slog.DiscardHandler),
+			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Fingerprint: fingerprint,
+			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
+			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
+			HandleRoomEvent: func(event control.RoomEvent) { c.Events = append(c.Events, event) },
+		})
+		i.handler = p.Node
+	})
+	c.Nodes = append(c.Nodes, node)
+	return node
+}
+
+func (c *Cluster) startGateway(i *instance) {
+	i.process.Gateway = gateway.New(gateway.Config{
+		Loop: i.loop, Network: i, Store: i, Random: c.forkRandom(), Logger: slog.New(slog.DiscardHandler), Keyring: c.Keyring,
+	})
+	i.handler = i.process.Gateway
+}
+
+func (c *Cluster) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(c.random.Uint64(), 0)) }
+
+// WaitUntil runs the cluster until condition holds, and returns how long that
+// took. It fails the test after timeout.
+func (c *Cluster) WaitUntil(timeout time.Duration, description string, condition func() bool) time.Duration {
+	c.t.Helper()
+	start := c.Loop.Now()
+	for !condition() {
+		if c.Loop.Now().Sub(start) >= timeout {
+			c.t.Fatalf("not within %s: %s", timeout, description)
+		}
+		c.Loop.RunFor(10 * time.Millisecond)
+	}
+	return c.Loop.Now().Sub(start)
+}
+
+// ListOwners returns the running nodes that believe they own room.
+func (c *Cluster) ListOwners(room string) (owners []*Process) {
+	for _, node := range c.Nodes {
+		if _, isOwner := node.FindRoom(room); isOwner {
+			owners = append(owners, node)
+		}
+	}
+	return owners
+}
+
+// GetRoles returns the only owner of room, and its standby or nil.
+func (c *Cluster) GetRoles(room string) (owner, standby *Process) {
+	c.t.Helper()
+	owners := c.ListOwners(room)
+	if len(owners) != 1 {
+		c.t.Fatalf("room %q has %d owners, expected 1", room, len(owners))
+	}
+	status, _ := owners[0].FindRoom(room)
+	return owners[0], c.processes[status.StandbyAddress]
+}
+
+// ListStandbys returns the running nodes that hold a replica of room, first rank first.
+func (c *Cluster) ListStandbys(room string) []*Process {
+	byEpoch := map[profile.Epoch]*Process{}
+	for _, node := range c.Nodes {
+		if status, isFound := node.FindStandbyRoom(room); isFound {
+			byEpoch[status.Epoch] = node
+		}
+	}
+	var standbys []*Process
+	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
+		standbys = append(standbys, byEpoch[epoch])
+	}
+	return standbys
+}
+
+// WaitUntilProtected waits until room has one owner, and memberCount members that are all protected.
+func (c *Cluster) WaitUntilProtected(timeout time.Duration, room string, memberCount int) {
+	c.t.Helper()
+	c.WaitUntil(timeout, fmt.Sprintf("room %q has one owner and %d protected members", room, memberCount), func() bool {
+		owners := c.ListOwners(room)
+		if len(owners) != 1 {
+			return false
+		}
+		status, _ := owners[0].FindRoom(room)
+		return status.ParticipantCount == memberCount && status.ProtectedCount == memberCount
+	})
+}
+
+// CountTakeovers returns the unplanned takeovers by the running nodes.
+func (c *Cluster) CountTakeovers() (count uint64) {
+	for _, node := range c.Nodes {
+		if node.instance != nil {
+			count += node.Node.GetStatus().TakeoverCount
+		}
+	}
+	return count
+}
+
+// ReadRoster returns the committed roster of room.
+func (c *Cluster) ReadRoster(room string) roster.Committed {
+	c.t.Helper()
+	committed, err := roster.ParseCommitted(c.Database.Apply(roster.NewReadTransaction(room)))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return committed
+}
+
+// CheckRosters fails the test unless each client has the committed roster of its room.
+func (c *Cluster) CheckRosters(clients ...*Client) {
+	c.t.Helper()
+	rosters := map[string]roster.Committed{}
+	for _, client := range clients {
+		committed, isRead := rosters[client.Claims.Room]
+		if !isRead {
+			committed = c.ReadRoster(client.Claims.Room)
+			rosters[client.Claims.Room] = committed
+		}
+		if client.RosterVersion != committed.Version || !slices.Equal(client.Members, committed.Members) {
+			c.t.Fatalf("%s has members %v at version %d, expected %v at version %d",
+				client.Claims.Identity, client.Members, client.RosterVersion, committed.Members, committed.Version)
+		}
+	}
+}

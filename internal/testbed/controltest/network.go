@@ -1,0 +1,116 @@
+package controltest
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// path is the ordered one-way channel between two processes.
+type path struct {
+	queue []func()
+	timer *eventloop.Timer
+}
+
+func (c *Cluster) getPath(source, target *Process) *path {
+	p := c.paths[[2]*Process{source, target}]
+	if p == nil {
+		p = &path{}
+		p.timer = c.Loop.NewTimer(func() {
+			if source.isOutboundBlocked || target.isInboundBlocked || slices.Contains(source.blockedPeers, target) || slices.Contains(target.blockedPeers, source) {
+				p.timer.SetAfter(20 * time.Millisecond)
+				return
+			}
+			queue := p.queue
+			p.queue = nil
+			for _, deliver := range queue {
+				deliver()
+			}
+		})
+		c.paths[[2]*Process{source, target}] = p
+	}
+	return p
+}
+
+func (c *Cluster) enqueue(source, target *Process, deliver func()) {
+	p := c.getPath(source, target)
+	p.queue = append(p.queue, deliver)
+	p.timer.SetNoLaterThan(c.Loop.Now().Add(networkLatency))
+}
+
+func (c *Cluster) sendDisconnect(source, target *Process) {
+	receiver := target.instance
+	c.enqueue(source, target, func() { receiver.post(func() { receiver.handler.HandleDisconnect(source.Address) }) })
+}
+
+// Send implements wire.Network.
+func (i *instance) Send(address string, envelope *wire.Envelope) {
+	source, c := i.process, i.process.cluster
+	target := c.processes[address]
+	if target == nil || target == source {
+		c.t.Fatalf("%s sent to address %q", source.Address, address)
+	}
+	source.SentCount++
+	receiver, cost := target.instance, getEnvelopeCost(envelope)
+	if c.hasCPUModel && !slices.Contains(i.recipients, target) {
+		i.recipients, cost = append(i.recipients, target), cost+segmentCost
+	}
+	i.chargeCPUTime(cost)
+	deliver := func() {
+		if !receiver.isAlive() {
+			c.sendDisconnect(target, source)
+			return
+		}
+		if !slices.Contains(receiver.peers, source) {
+			receiver.peers = append(receiver.peers, source)
+		}
+		receiver.postInput(input{func() {
+			receiver.chargeCPUTime(cost)
+			receiver.handler.HandleEnvelope(source.Address, envelope)
+		}, envelope.IsUrgent()})
+	}
+	i.output = append(i.output, func() { i.connect(receiver, func() { c.enqueue(source, target, deliver) }) })
+}
+
+// Execute implements store.Store.
+func (i *instance) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	p, c := i.process, i.process.cluster
+	timeout := i.loop.RunAfter(storeTimeout, func() { done(store.Result{}, fmt.Errorf("%w: timeout", store.ErrUnknownOutcome)) })
+	c.Loop.RunAfter(storeLatency, func() {
+		if c.IsStoreDown || p.isOutboundBlocked {
+			return
+		}
+		result := c.Database.Apply(transaction)
+		if result.HasSucceeded && slices.ContainsFunc(transaction.Then, func(o store.Operation) bool { return o.Kind != store.Get }) {
+			c.WriteCount++
+		}
+		if c.AreStoreRepliesLost || p.isInboundBlocked {
+			return
+		}
+		c.Loop.RunAfter(time.Duration(c.random.Int64N(int64(c.StoreReplyJitter)+1)), func() {
+			i.post(func() {
+				if timeout.IsSet() {
+					timeout.Stop()
+					done(result, nil)
+				}
+			})
+		})
+	})
+}
+
+// Watch implements store.Store. A new watch gets its snapshot only while the store is up.
+func (i *instance) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
+	cluster := i.process.cluster
+	if !cluster.IsStoreDown {
+		return cluster.Database.Watch(prefix, func(event store.WatchEvent) { i.post(func() { handle(event) }) })
+	}
+	var cancelLater func()
+	timer := i.loop.RunAfter(roster.RetryInterval, func() { cancelLater = i.Watch(prefix, handle) })
+	cancelLater = timer.Stop
+	return func() { cancelLater() }
+}

@@ -1,0 +1,204 @@
+package controltest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/sfu/control"
+)
+
+const (
+	networkLatency = 500 * time.Microsecond
+	storeLatency   = 2 * time.Millisecond
+	storeTimeout   = 500 * time.Millisecond
+)
+
+// Process is a gateway or a node, across restarts.
+type Process struct {
+	Address, Zone string
+	// Node and Workers are set for a node, and Gateway for a gateway.
+	Node    *control.Node
+	Workers *Workers
+	Gateway *gateway.Gateway
+	// SentCount counts the envelopes that the process has sent.
+	SentCount int
+	// ConnectionCount counts the connections that the process has dialled or accepted.
+	ConnectionCount int
+	// CoreCount is the CPU of a node's machine, or 0 if it is unlimited. See Cluster.EnableCPUModel.
+	CoreCount float64
+	// IsMediaBlocked cuts a node off from its clients, and IsEgressBlocked only what it sends them.
+	IsMediaBlocked, IsEgressBlocked bool
+
+	cluster *Cluster
+	start   func(*instance)
+	// instance is nil while the process is dead.
+	instance                            *instance
+	isPaused                            bool
+	isInboundBlocked, isOutboundBlocked bool
+	blockedPeers                        []*Process
+}
+
+// instance is one start of a Process.
+type instance struct {
+	process *Process
+	loop    *eventloop.Loop
+	handler wire.Handler
+	wake    *eventloop.Timer
+	// backlog is the rest of a pass that has begun, and inbox the input for the next one.
+	backlog, inbox []input
+	// peers are the processes to which it has a connection.
+	peers       []*Process
+	connections map[*instance]*connection
+
+	// output and sliceCost are those of the slice of a pass that is running, and recipients the processes that its output goes to.
+	output      []func()
+	sliceCost   time.Duration
+	recipients  []*Process
+	busyEndTime eventloop.Time
+	// acceptDebtTime is when the inbound handshakes so far are paid off.
+	acceptDebtTime eventloop.Time
+}
+
+// input is a posted function. An urgent one overtakes a backlog, as with eventloop.Runner.
+type input struct {
+	callback func()
+	isUrgent bool
+}
+
+func (c *Cluster) addProcess(address string, start func(*instance)) *Process {
+	p := &Process{Address: address, cluster: c, start: start}
+	c.processes[address] = p
+	p.Restart()
+	return p
+}
+
+// Restart starts a new instance, and kills the running one first.
+func (p *Process) Restart() {
+	p.Kill()
+	// The offset keeps the processes' timers from firing in step.
+	i := &instance{process: p, loop: eventloop.New(p.cluster.Loop.Now().Add(-time.Duration(p.cluster.random.Int64N(int64(50 * time.Millisecond)))))}
+	i.connections = map[*instance]*connection{}
+	i.wake = p.cluster.Loop.NewTimer(i.runInputs)
+	p.instance, p.isPaused = i, false
+	p.start(i)
+	i.runInputs()
+}
+
+// Kill ends the process and closes its connections.
+func (p *Process) Kill() {
+	if i := p.instance; i != nil {
+		i.wake.Stop()
+		p.instance = nil
+		for _, peer := range i.peers {
+			p.cluster.sendDisconnect(p, peer)
+		}
+	}
+}
+
+// SetPaused stops or continues the process. Its input waits meanwhile.
+func (p *Process) SetPaused(isPaused bool) {
+	p.isPaused = isPaused
+	p.Run(func() {})
+}
+
+// SetIsolation blocks what the process receives from, or sends to, other processes
+// and the store. Like TCP, the network delivers blocked messages after it heals.
+func (p *Process) SetIsolation(isInboundBlocked, isOutboundBlocked bool) {
+	p.isInboundBlocked, p.isOutboundBlocked = isInboundBlocked, isOutboundBlocked
+}
+
+// SetBlockedPeers blocks the traffic between the process and peers, in both directions.
+func (p *Process) SetBlockedPeers(peers ...*Process) { p.blockedPeers = peers }
+
+// ResetConnection loses the messages in flight between two processes, and tells both.
+func (p *Process) ResetConnection(peer *Process) {
+	for _, ends := range [][2]*Process{{p, peer}, {peer, p}} {
+		p.cluster.getPath(ends[0], ends[1]).queue = nil
+		p.cluster.sendDisconnect(ends[0], ends[1])
+	}
+}
+
+// Run calls callback on the process's loop.
+func (p *Process) Run(callback func()) { p.instance.post(callback) }
+
+// FindRoom returns the status of a room that the node owns.
+func (p *Process) FindRoom(room string) (control.RoomStatus, bool) {
+	return findRoomStatus(p.getStatus().OwnedRooms, room)
+}
+
+// FindStandbyRoom returns the status of a room of which the node holds a replica.
+func (p *Process) FindStandbyRoom(room string) (control.RoomStatus, bool) {
+	return findRoomStatus(p.getStatus().StandbyRooms, room)
+}
+
+func (p *Process) getStatus() control.Status {
+	if p.instance == nil || p.isPaused {
+		return control.Status{}
+	}
+	return p.Node.GetStatus()
+}
+
+func findRoomStatus(statuses []control.RoomStatus, room string) (control.RoomStatus, bool) {
+	for _, status := range statuses {
+		if status.Name == room {
+			return status, true
+		}
+	}
+	return control.RoomStatus{}, false
+}
+
+func (i *instance) isAlive() bool { return i != nil && i.process.instance == i }
+
+func (i *instance) post(callback func()) { i.postInput(input{callback: callback}) }
+
+func (i *instance) postInput(added input) {
+	if i.isAlive() {
+		i.inbox = append(i.inbox, added)
+		i.wake.SetNoLaterThan(i.process.cluster.Loop.Now())
+	}
+}
+
+func (i *instance) runInputs() {
+	if i.process.isPaused {
+		return
+	}
+	now := i.process.cluster.Loop.Now()
+	if now < i.busyEndTime {
+		i.wake.SetAt(i.busyEndTime)
+		return
+	}
+	if len(i.backlog) == 0 {
+		i.backlog, i.inbox = i.inbox, nil
+		i.loop.SetNow(now)
+	} else {
+		inbox := i.inbox
+		i.inbox = nil
+		i.backlog, inbox = runUrgentInputs(i.backlog), runUrgentInputs(inbox)
+		i.inbox = append(inbox, i.inbox...)
+	}
+	// Each slice also does some ordinary work.
+	for urgentCost := i.sliceCost; len(i.backlog) > 0 && i.getDuration(i.sliceCost-urgentCost) < eventloop.SliceDuration; i.backlog = i.backlog[1:] {
+		i.backlog[0].callback()
+	}
+	if len(i.backlog) == 0 {
+		i.loop.RunDue(i.loop.Now())
+		i.wake.SetNoLaterThan(i.loop.GetDeadline())
+	}
+	if len(i.backlog)+len(i.inbox) > 0 {
+		i.wake.SetNoLaterThan(now)
+	}
+	i.finishSlice()
+}
+
+// runUrgentInputs returns the other inputs.
+func runUrgentInputs(inputs []input) []input {
+	return slices.DeleteFunc(inputs, func(waiting input) bool {
+		if waiting.isUrgent {
+			waiting.callback()
+		}
+		return waiting.isUrgent
+	})
+}

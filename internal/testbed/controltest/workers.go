@@ -1,0 +1,228 @@
+package controltest
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// mediaRoundTrip is the period of the model: each step is one ICE check of every session.
+	mediaRoundTrip = 40 * time.Millisecond
+	pathTimeout    = 5 * time.Second
+)
+
+var fingerprint = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
+
+// Workers models a node's media workers: ICE checks, nomination and load, without packets.
+type Workers struct {
+	// IsHung stops the workers, and leaves the control loop running.
+	IsHung bool
+	// CPUPerSession and EgressPerSession are the load of each owned session.
+	CPUPerSession    float64
+	EgressPerSession bwe.Bitrate
+	// EgressLimits holds each worker's latest share of the node's egress.
+	EgressLimits []bwe.Bitrate
+
+	instance *instance
+	rooms    []*workerRoom
+	opened   map[partitionKey]bool
+	totals   []mediaplane.ProbeReply
+	// ownedCount is the number of owned sessions at the latest checks.
+	ownedCount int
+}
+
+type partitionKey struct {
+	key         mediaplane.RoomKey
+	workerIndex int
+}
+
+type workerRoom struct {
+	partitionKey
+
+	isStandby, isChecking bool
+	sessions              sorted.Map[protocol.MemberID, *workerSession]
+}
+
+type workerSession struct {
+	mediaplane.PutSession
+	reported mediaplane.PathChanged
+	hasKeys  bool
+	// client is the one that knows the ICE username clientUsername. It saves a lookup for each check.
+	client         *Client
+	clientUsername string
+	responseTime   eventloop.Time
+}
+
+func newWorkers(i *instance, count int) *Workers {
+	w := &Workers{
+		instance: i, opened: map[partitionKey]bool{},
+		totals: make([]mediaplane.ProbeReply, count), EgressLimits: make([]bwe.Bitrate, count),
+	}
+	i.loop.RunEvery(mediaRoundTrip, w.runChecks)
+	return w
+}
+
+// GetCount implements mediaplane.Workers.
+func (w *Workers) GetCount() int { return len(w.totals) }
+
+// ListEligible implements mediaplane.Workers.
+func (w *Workers) ListEligible(string) (workerIndexes []int) {
+	for index := range w.totals {
+		workerIndexes = append(workerIndexes, index)
+	}
+	return workerIndexes
+}
+
+// CountSessions returns each worker's number of standby or owned sessions.
+func (w *Workers) CountSessions(isStandby bool) []int {
+	counts := make([]int, len(w.totals))
+	for _, room := range w.rooms {
+		if room.isStandby == isStandby {
+			counts[room.workerIndex] += room.sessions.GetCount()
+		}
+	}
+	return counts
+}
+
+// HasSession reports whether the node, as owner or standby, could send media to client.
+func (w *Workers) HasSession(client *Client) bool {
+	return slices.ContainsFunc(w.rooms, func(room *workerRoom) bool {
+		return room.key.Name == client.Claims.Room && room.sessions.Get(client.MemberID) != nil
+	})
+}
+
+// Send implements mediaplane.Workers.
+func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
+	if w.IsHung {
+		return
+	}
+	switch command := command.(type) {
+	case mediaplane.OpenRoom:
+		partition := partitionKey{command.Room, workerIndex}
+		if w.opened[partition] {
+			w.instance.process.cluster.t.Fatalf("room %v is opened twice", command.Room)
+		}
+		w.opened[partition] = true
+		w.rooms = append(w.rooms, &workerRoom{partitionKey: partition, isStandby: command.IsStandby})
+	case mediaplane.PromoteRoom:
+		room := w.getRoom(workerIndex, command.Room)
+		room.isStandby = false
+		w.instance.chargeCPUTime(time.Duration(room.sessions.GetCount()) * promotionCost)
+	case mediaplane.CloseRoom:
+		room := w.getRoom(workerIndex, command.Room)
+		w.rooms = slices.DeleteFunc(w.rooms, func(other *workerRoom) bool { return other == room })
+	case mediaplane.CheckClients:
+		w.getRoom(workerIndex, command.Room).isChecking = true
+	case mediaplane.PutSession:
+		sessions := &w.getRoom(workerIndex, command.Key.Room).sessions
+		if session := sessions.Get(command.Key.MemberID); session != nil && session.Key == command.Key {
+			session.PutSession = command
+		} else {
+			sessions.Put(command.Key.MemberID, &workerSession{PutSession: command})
+		}
+	case mediaplane.RemoveSession:
+		w.getRoom(workerIndex, command.Key.Room).sessions.Delete(command.Key.MemberID)
+	case mediaplane.QueryStats:
+		w.emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: forwarder.ParticipantStats{RTTMillis: mediaRoundTrip.Milliseconds()}})
+	case mediaplane.Probe:
+		reply := w.totals[workerIndex]
+		reply.WorkerIndex, reply.Sequence, w.EgressLimits[workerIndex] = workerIndex, command.Sequence, command.EgressLimit
+		w.emit(reply)
+	}
+}
+
+func (w *Workers) getRoom(workerIndex int, key mediaplane.RoomKey) *workerRoom {
+	index := slices.IndexFunc(w.rooms, func(room *workerRoom) bool { return room.partitionKey == partitionKey{key, workerIndex} })
+	if index < 0 {
+		w.instance.process.cluster.t.Fatalf("%s has a command for room %v, which is not open", w.instance.process.Address, key)
+	}
+	return w.rooms[index]
+}
+
+func (w *Workers) emit(event mediaplane.Event) {
+	_, isProbeReply := event.(mediaplane.ProbeReply)
+	w.instance.postInput(input{func() { w.instance.process.Node.HandleEvent(event) }, isProbeReply})
+}
+
+func (w *Workers) runChecks() {
+	if w.IsHung {
+		return
+	}
+	for index := range w.totals {
+		w.totals[index].EgressDemand = 0
+	}
+	w.ownedCount = 0
+	for _, room := range w.rooms {
+		for _, session := range room.sessions.ListValues() {
+			w.checkSession(room, session)
+			if totals := &w.totals[room.workerIndex]; !room.isStandby {
+				w.ownedCount++
+				totals.BusyTime += time.Duration(w.CPUPerSession * float64(mediaRoundTrip))
+				totals.BytesOut += uint64(w.EgressPerSession.GetBytes(mediaRoundTrip))
+				totals.EgressDemand += w.EgressPerSession
+			}
+		}
+	}
+}
+
+func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
+	process, now := w.instance.process, w.instance.loop.Now()
+	for _, generation := range slices.Backward(session.ICE) {
+		if session.client == nil || session.clientUsername != generation.LocalUsername {
+			session.client, session.clientUsername = process.cluster.clientsByUsername[generation.LocalUsername], generation.LocalUsername
+		}
+		client := session.client
+		if generation.RemoteUsername == "" || client == nil || process.IsMediaBlocked || !client.canReach(session.Key) {
+			continue
+		}
+		w.totals[room.workerIndex].PacketsIn++
+		if !room.isStandby {
+			w.totals[room.workerIndex].RTPPacketsOut++
+		}
+		if process.IsEgressBlocked {
+			continue
+		}
+		session.responseTime = now
+		w.totals[room.workerIndex].CheckResponses++
+		if room.isChecking {
+			room.isChecking = false
+			w.emit(mediaplane.ClientsResponded{Room: room.key})
+		}
+		state := mediaplane.PathChecked
+		if !room.isStandby && !generation.IsNominationHeld {
+			state = mediaplane.PathNominated
+		}
+		if !room.isStandby && !client.receiveMedia(process, room.key.Epoch) {
+			break
+		}
+		w.reportPath(session, generation.Generation, state)
+		if state == mediaplane.PathNominated && !session.hasKeys {
+			session.hasKeys = true
+			if session.Replica == nil {
+				w.instance.chargeCPUTime(mediaHandshakeCost)
+			}
+			replica := &mediaplane.Replica{KeyingMaterial: []byte{1}}
+			replica.Media.HasInput = true
+			w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: replica})
+		}
+		return
+	}
+	if session.responseTime != 0 && now.Sub(session.responseTime) > pathTimeout {
+		w.reportPath(session, session.reported.Generation, mediaplane.PathLost)
+	}
+}
+
+func (w *Workers) reportPath(session *workerSession, generation uint32, state mediaplane.PathState) {
+	if event := (mediaplane.PathChanged{Key: session.Key, Generation: generation, State: state}); event != session.reported {
+		session.reported = event
+		w.emit(event)
+	}
+}

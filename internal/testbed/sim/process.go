@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/testbed/harness"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/transport/ice"
+)
+
+// process is one server across its restarts. Its name is also its cluster address.
+type process struct {
+	name, role, zone string
+	// index counts the processes of one role.
+	index        int
+	mediaAddress netip.AddrPort
+	// fault is the action in force, or empty.
+	fault scenario.Action
+	// instance is nil while the process is down, and for store members.
+	instance *instance
+	egress   egressQueue
+	traffic  traffic
+}
+
+// instance is one run of a gateway or forwarding node, from its start to its end.
+type instance struct {
+	sim     *simulation
+	process *process
+	loop    *eventloop.Loop
+	// wakeTimer is on the scheduler, and follows the loop's deadline.
+	wakeTimer *eventloop.Timer
+	// backlog holds the input that arrived during a pause.
+	backlog []func()
+
+	handler wire.Handler
+	gateway *gateway.Gateway
+	node    *control.Node
+	// routers is indexed by worker.
+	routers []*router
+	// sockets lists the open TCP connections, to peers and clients, oldest first.
+	sockets         []*socket
+	peers           map[string]*meshPeer
+	disconnectTimes map[string]eventloop.Time
+}
+
+func (s *simulation) startServers() {
+	cluster := s.plan.Scenario.Cluster
+	s.store = newStoreCluster(s, s.createProcesses(harness.RoleStore, storeMemberCount))
+	s.nodes = s.createProcesses(harness.RoleSFU, cluster.SFUNodes)
+	s.gateways = s.createProcesses(harness.RoleGateway, cluster.Gateways)
+	for _, process := range s.processes[storeMemberCount:] {
+		// Staggered starts keep the processes' periodic timers out of phase.
+		s.scheduler.RunAfter(s.drawDuration(0, bootTime/2), func() { s.startInstance(process) })
+	}
+}
+
+func (s *simulation) createProcesses(role string, count int) []*process {
+	processes := make([]*process, count)
+	for index := range processes {
+		processes[index] = &process{
+			name: fmt.Sprintf("%s-%d", role, index), role: role, index: index,
+			zone: fmt.Sprintf("zone-%d", index%s.plan.Scenario.Cluster.Zones),
+		}
+		if role == harness.RoleSFU {
+			processes[index].mediaAddress = encodeAddress(nodeNetwork, index, 0)
+		}
+		s.processesByName[processes[index].name] = processes[index]
+	}
+	s.processes = append(s.processes, processes...)
+	return processes
+}
+
+func (s *simulation) startInstance(process *process) {
+	i := &instance{
+		sim: s, process: process, loop: eventloop.New(s.scheduler.Now()),
+		peers: map[string]*meshPeer{}, disconnectTimes: map[string]eventloop.Time{},
+	}
+	i.wakeTimer = s.scheduler.NewTimer(i.runTimers)
+	process.instance = i
+	logger := s.logger.With("process", process.name)
+	storeClient := &storeClient{cluster: s.store, instance: i}
+	if process.role == harness.RoleGateway {
+		i.gateway = gateway.New(gateway.Config{
+			Loop: i.loop, Network: i, Store: storeClient, Random: s.forkRandom(), Logger: logger, Keyring: s.keyring,
+		})
+		i.handler = i.gateway
+	} else {
+		cluster := s.plan.Scenario.Cluster
+		fingerprint := i.startWorkers()
+		i.node = control.New(control.Config{
+			Loop: i.loop, Network: i, Store: storeClient, Workers: workerSet{i}, Random: s.forkRandom(), Logger: logger,
+			Name: process.name, Address: process.name, Zone: process.zone, Fingerprint: fingerprint,
+			Candidates:      []mediaplane.Candidate{{Address: process.mediaAddress, Protocol: ice.ProtocolUDP}},
+			MaxParticipants: cluster.NodeMaxParticipants, EgressLimit: cluster.NodeEgress,
+		})
+		i.handler = i.node
+	}
+	i.wakeTimer.SetAt(i.loop.GetDeadline())
+}
+
+func (i *instance) isAlive() bool { return i.process.instance == i }
+
+func (i *instance) isPaused() bool { return i.process.fault == scenario.ActionPause }
+
+// handleInput runs handle on the instance's loop: now, after a pause, or never if the instance has ended.
+func (i *instance) handleInput(handle func()) {
+	switch {
+	case !i.isAlive():
+	case i.isPaused() || len(i.backlog) > 0:
+		i.backlog = append(i.backlog, handle)
+	default:
+		i.loop.SetNow(i.sim.scheduler.Now())
+		handle()
+		i.wakeTimer.SetNoLaterThan(max(i.loop.GetDeadline(), i.loop.Now()))
+	}
+}
+
+func (i *instance) runTimers() {
+	if i.isAlive() && !i.isPaused() {
+		i.loop.RunDue(i.sim.scheduler.Now())
+		i.wakeTimer.SetAt(i.loop.GetDeadline())
+	}
+}
+
+// resume continues after a pause. As in a real process, the overdue timers
+// race with the goroutines that read the sockets.
+func (i *instance) resume() {
+	const raceInterval = time.Millisecond
+	i.wakeTimer.SetAfter(i.sim.drawDuration(0, raceInterval))
+	i.sim.scheduler.RunAfter(i.sim.drawDuration(0, raceInterval), func() {
+		backlog := i.backlog
+		i.backlog = nil
+		for _, handle := range backlog {
+			i.handleInput(handle)
+		}
+	})
+}
+
+// stop ends the instance. The kernel closes its connections unless the machine has crashed.
+func (i *instance) stop() {
+	if !i.isAlive() {
+		return
+	}
+	i.process.instance = nil
+	i.sim.logger.Info("process stopped", "process", i.process.name)
+	for len(i.sockets) > 0 && i.process.fault != scenario.ActionCrash {
+		i.sockets[0].close()
+	}
+}

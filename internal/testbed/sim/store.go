@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// The model of the store, after etcd on a local network.
+const (
+	storeMemberCount   = 3
+	storeTickInterval  = 50 * time.Millisecond
+	minCommitLatency   = time.Millisecond
+	maxCommitLatency   = 8 * time.Millisecond
+	minElectionTimeout = 600 * time.Millisecond
+	maxElectionTimeout = 1200 * time.Millisecond
+	// catchUpTime is how long a restarted member is a learner.
+	catchUpTime    = 2 * time.Second
+	requestTimeout = 500 * time.Millisecond
+	// abandonProbability is the chance, in each tick, that a stuck request is
+	// lost for good. Otherwise it may commit long after its caller's timeout.
+	abandonProbability = 0.03
+)
+
+var errStoreTimeout = fmt.Errorf("%w: no reply in %s", store.ErrUnknownOutcome, requestTimeout)
+
+// storeCluster models the availability of a replicated store around one
+// linearizable database. It does not model the consensus protocol.
+type storeCluster struct {
+	sim      *simulation
+	database *memstore.Database
+	members  []*process
+	states   [storeMemberCount]memberState
+	leader   *process
+	// rollbackImage is the database of scenario.RollbackAge before the latest rollback.
+	rollbackImage *memstore.Database
+	hasLostData   bool
+	// electionTime is when the members that miss a leader elect one, or Never.
+	electionTime eventloop.Time
+}
+
+type memberState struct {
+	isLearner       bool
+	catchUpProgress time.Duration
+	// staleDisk is what a wipe or rollback has left of the database, or nil if the member has all of it.
+	staleDisk *memstore.Database
+}
+
+func newStoreCluster(sim *simulation, members []*process) *storeCluster {
+	cluster := &storeCluster{
+		sim: sim, database: memstore.New(), members: members, leader: members[sim.random.IntN(len(members))], electionTime: eventloop.Never,
+	}
+	sim.scheduler.RunEvery(storeTickInterval, cluster.updateMembers)
+	for _, fault := range sim.plan.Faults {
+		if fault.Action == scenario.ActionRollback {
+			sim.scheduler.NewTimer(func() {
+				image := cluster.database.Clone()
+				sim.scheduler.NewTimer(func() { cluster.rollbackImage = image }).SetAt(startTime.Add(fault.At - 1))
+			}).SetAt(startTime.Add(max(0, fault.At-scenario.RollbackAge) - 1))
+		}
+	}
+	return cluster
+}
+
+func (c *storeCluster) handleFault(member *process) {
+	if !member.fault.EndsProcess() {
+		return
+	}
+	state := &c.states[member.index]
+	state.isLearner, state.catchUpProgress = true, 0
+	switch member.fault {
+	case scenario.ActionWipe:
+		state.staleDisk = memstore.New()
+	case scenario.ActionRollback:
+		state.staleDisk = c.rollbackImage
+	default:
+	}
+	// With no complete disk left, the members continue from the most advanced one.
+	if !slices.ContainsFunc(c.states[:], func(state memberState) bool { return state.staleDisk == nil }) {
+		best := slices.MaxFunc(c.states[:], func(a, b memberState) int { return cmp.Compare(a.staleDisk.GetRevision(), b.staleDisk.GetRevision()) })
+		c.database.Restore(best.staleDisk)
+		c.hasLostData = true
+	}
+}
+
+func (c *storeCluster) isVoting(member *process) bool {
+	return isHealthy(member) && !c.states[member.index].isLearner
+}
+
+// isHealthy reports whether a store member runs and reaches the others. It has no clients in the sense of a fault.
+func isHealthy(member *process) bool {
+	return member.fault == "" || member.fault == scenario.ActionIsolateClients || member.fault == scenario.ActionIsolateClientsOutbound
+}
+
+func (c *storeCluster) listVoters() []*process {
+	return slices.DeleteFunc(slices.Clone(c.members), func(member *process) bool { return !c.isVoting(member) })
+}
+
+func (c *storeCluster) isAvailable() bool {
+	return c.isVoting(c.leader) && len(c.listVoters()) > storeMemberCount/2
+}
+
+func (c *storeCluster) updateMembers() {
+	// Without a quorum, restarted members wait for all the others.
+	canCatchUp := c.isAvailable() || !slices.ContainsFunc(c.members, func(member *process) bool { return !isHealthy(member) })
+	for index, member := range c.members {
+		if state := &c.states[index]; state.isLearner && isHealthy(member) && canCatchUp {
+			if state.catchUpProgress += storeTickInterval; state.catchUpProgress >= catchUpTime {
+				*state = memberState{}
+			}
+		}
+	}
+	now, voters := c.sim.scheduler.Now(), c.listVoters()
+	switch {
+	case c.isVoting(c.leader) || len(voters) <= storeMemberCount/2:
+		c.electionTime = eventloop.Never
+	case c.electionTime == eventloop.Never:
+		c.electionTime = now.Add(c.sim.drawDuration(minElectionTimeout, maxElectionTimeout))
+	case now >= c.electionTime:
+		c.leader = voters[c.sim.random.IntN(len(voters))]
+		c.sim.logger.Info("store leader elected", "process", c.leader.name)
+	}
+}
+
+// storeClient implements store.Store for one instance.
+type storeClient struct {
+	cluster  *storeCluster
+	instance *instance
+	// endpoint is the member in use. The client moves on after a timeout or a closed connection.
+	endpoint int
+}
+
+func (c *storeClient) selectMember() *process {
+	members := c.cluster.members
+	for range members {
+		if member := members[c.endpoint%len(members)]; !member.fault.EndsProcess() || member.fault == scenario.ActionCrash {
+			break
+		}
+		c.endpoint++
+	}
+	return members[c.endpoint%len(members)]
+}
+
+func (c *storeClient) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	c.instance.process.traffic.transactions++
+	sim, member, endpoint := c.cluster.sim, c.selectMember(), c.endpoint
+	timeout := c.instance.loop.RunAfter(requestTimeout, func() {
+		c.endpoint = max(c.endpoint, endpoint+1)
+		done(store.Result{}, errStoreTimeout)
+	})
+	hasArrived := canReach(c.instance.process, member)
+	var tryCommit func()
+	tryCommit = func() {
+		hasArrived = hasArrived || canReach(c.instance.process, member) && c.instance.isAlive()
+		if !hasArrived || !c.cluster.isVoting(member) || !c.cluster.isAvailable() {
+			if sim.random.Float64() >= abandonProbability {
+				sim.scheduler.RunAfter(storeTickInterval, tryCommit)
+			}
+			return
+		}
+		result := c.cluster.database.Apply(transaction)
+		sim.scheduler.RunAfter(sim.drawDuration(minLatency, maxLatency), func() {
+			if !canReach(member, c.instance.process) {
+				return
+			}
+			c.instance.handleInput(func() {
+				if timeout.IsSet() {
+					timeout.Stop()
+					done(result, nil)
+				}
+			})
+		})
+	}
+	sim.scheduler.RunAfter(sim.drawDuration(minCommitLatency, maxCommitLatency), tryCommit)
+}
+
+func (c *storeClient) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
+	isCancelled := false
+	events := pipe{sim: c.cluster.sim, isPathUp: func() bool {
+		return !c.instance.isAlive() || c.cluster.isAvailable() && canExchange(c.instance.process, c.cluster.leader)
+	}}
+	cancelWatch := c.cluster.database.Watch(prefix, func(event store.WatchEvent) {
+		if !c.instance.isAlive() {
+			return
+		}
+		c.instance.process.traffic.watchedKeys += len(event.Updated) + len(event.Deleted)
+		events.send(func() {
+			c.instance.handleInput(func() {
+				if !isCancelled {
+					handle(event)
+				}
+			})
+		})
+	})
+	return func() {
+		isCancelled = true
+		cancelWatch()
+	}
+}
