@@ -7,6 +7,7 @@ import "time"
 // fire in the order in which they were set.
 type Loop struct {
 	now           Time
+	wallOffset    time.Duration
 	inputDelay    time.Duration
 	departureTime Time
 	heap          []heapEntry
@@ -28,6 +29,13 @@ func New(now Time) *Loop { return &Loop{now: now} }
 
 // Now returns the time of the event that is being handled.
 func (l *Loop) Now() Time { return l.now }
+
+// GetWallTime returns Now by the host's wall clock, which an operator or NTP may step in either direction.
+// Use it to check a token and to date an event, and never to measure a duration.
+func (l *Loop) GetWallTime() Time { return l.now.Add(l.wallOffset) }
+
+// SetWallOffset tells the loop how far the host's wall clock is ahead of Now.
+func (l *Loop) SetWallOffset(offset time.Duration) { l.wallOffset = offset }
 
 // SetInputDelay tells the loop how long the datagram that is handled next waited in a buffer.
 func (l *Loop) SetInputDelay(delay time.Duration) { l.inputDelay = delay }

@@ -23,6 +23,9 @@ type Runner struct {
 	// functions and timers.
 	Loop *Loop
 
+	// readWallClock is replaced by tests, which cannot step the host's clock.
+	readWallClock func() Time
+
 	// wake makes Run start a pass, as wakeTimer does at wakeTime.
 	wake      chan struct{}
 	wakeTimer *time.Timer
@@ -42,7 +45,7 @@ type Runner struct {
 
 // NewRunner returns a Runner with a new Loop.
 func NewRunner() *Runner {
-	return &Runner{Loop: New(ReadClock()), wake: make(chan struct{}, 1), wakeTimer: time.NewTimer(0)}
+	return &Runner{Loop: New(ReadClock()), readWallClock: readWallClock, wake: make(chan struct{}, 1), wakeTimer: time.NewTimer(0)}
 }
 
 // Post queues callback to run on the loop, in posting order. It never blocks,
@@ -113,12 +116,13 @@ func (r *Runner) runPassAndUnlock() {
 		r.mutex.Unlock()
 		return
 	}
-	now := ReadClock()
+	now, wallTime := ReadClock(), r.readWallClock()
 	r.isIdle, r.needsPass = false, false
 	r.running, r.posted = r.posted, r.running[:0]
 	r.mutex.Unlock()
 
 	r.Loop.SetNow(now)
+	r.Loop.SetWallOffset(wallTime.Sub(now))
 	r.runTasks(now)
 	r.Loop.RunDue(now)
 	if deadline := r.Loop.GetDeadline(); deadline != r.wakeTime {

@@ -37,3 +37,5 @@ var processStart = time.Now()
 func ReadClock() Time {
 	return Time(processStart.UnixNano()).Add(time.Since(processStart))
 }
+
+func readWallClock() Time { return Time(time.Now().UnixNano()) }

@@ -127,7 +127,7 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 	g, sizeHint := c.gateway, 0
 	switch join, resume := message.Join, message.Resume; {
 	case join != nil:
-		claims, err := g.config.Keyring.VerifyAccessToken(join.Token, g.loop.Now().ToStandard())
+		claims, err := g.config.Keyring.VerifyAccessToken(join.Token, g.loop.GetWallTime().ToStandard())
 		if err != nil {
 			return err
 		}

@@ -39,6 +39,8 @@ type Process struct {
 	isPaused                            bool
 	isInboundBlocked, isOutboundBlocked bool
 	blockedPeers                        []*Process
+	// clockOffset is how far the wall clock of the process's host is ahead of the world's.
+	clockOffset time.Duration
 }
 
 // instance is one start of a Process.
@@ -47,6 +49,8 @@ type instance struct {
 	loop    *eventloop.Loop
 	handler wire.Handler
 	wake    *eventloop.Timer
+	// startOffset is the process's clockOffset at this start. As with eventloop.ReadClock, it stays in loop.Now.
+	startOffset time.Duration
 	// backlog is the rest of a pass that has begun, and inbox the input for the next one.
 	backlog, inbox []input
 	// peers are the processes to which it has a connection.
@@ -79,7 +83,8 @@ func (c *Cluster) addProcess(address string, start func(*instance)) *Process {
 func (p *Process) Restart() {
 	p.Kill()
 	// The offset keeps the processes' timers from firing in step.
-	i := &instance{process: p, loop: eventloop.New(p.cluster.Loop.Now().Add(-time.Duration(p.cluster.random.Int64N(int64(50 * time.Millisecond)))))}
+	i := &instance{process: p, startOffset: p.clockOffset}
+	i.loop = eventloop.New(p.cluster.Loop.Now().Add(i.startOffset - time.Duration(p.cluster.random.Int64N(int64(50*time.Millisecond)))))
 	i.connections = map[*instance]*connection{}
 	i.wake = p.cluster.Loop.NewTimer(i.runInputs)
 	p.instance, p.isPaused = i, false
@@ -102,6 +107,14 @@ func (p *Process) Kill() {
 func (p *Process) SetPaused(isPaused bool) {
 	p.isPaused = isPaused
 	p.Run(func() {})
+}
+
+// StepClock moves the wall clock of the process's host by step. After a Restart, the loop's own clock has that skew too.
+func (p *Process) StepClock(step time.Duration) {
+	p.clockOffset += step
+	if i := p.instance; i != nil {
+		i.loop.SetWallOffset(p.clockOffset - i.startOffset)
+	}
 }
 
 // SetIsolation blocks what the process receives from, or sends to, other processes
@@ -172,7 +185,7 @@ func (i *instance) runInputs() {
 	}
 	if len(i.backlog) == 0 {
 		i.backlog, i.inbox = i.inbox, nil
-		i.loop.SetNow(now)
+		i.loop.SetNow(now.Add(i.startOffset))
 	} else {
 		inbox := i.inbox
 		i.inbox = nil
@@ -185,7 +198,9 @@ func (i *instance) runInputs() {
 	}
 	if len(i.backlog) == 0 {
 		i.loop.RunDue(i.loop.Now())
-		i.wake.SetNoLaterThan(i.loop.GetDeadline())
+		if deadline := i.loop.GetDeadline(); deadline != eventloop.Never {
+			i.wake.SetNoLaterThan(deadline.Add(-i.startOffset))
+		}
 	}
 	if len(i.backlog)+len(i.inbox) > 0 {
 		i.wake.SetNoLaterThan(now)
