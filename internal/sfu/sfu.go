@@ -39,9 +39,6 @@ func Run(ctx context.Context, process *role.Process) error {
 	if s.webhooks, err = startWebhooks(process); err != nil {
 		return err
 	}
-	if s.webhooks != nil {
-		defer s.webhooks.Close()
-	}
 	if s.peer, err = process.OpenPeer(settings.ClusterListen, settings.ClusterAdvertise); err != nil {
 		return err
 	}
@@ -94,9 +91,16 @@ func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.C
 		HandleSurge:     func() { go gctuner.Pause(collectionPause) },
 	}
 	if s.webhooks != nil {
-		controlConfig.HandleRoomEvent = s.webhooks.Send
+		controlConfig.PostRoomEvent = s.postRoomEvent
 	}
 	return controlConfig
+}
+
+func (s *server) postRoomEvent(event control.RoomEvent, done func(isRetryable bool, err error)) {
+	go func() {
+		isRetryable, err := s.webhooks.PostEvent(event)
+		s.peer.Runner.Post(func() { done(isRetryable, err) })
+	}()
 }
 
 // postWorkerEvent passes an event from a worker's thread to the control loop.
@@ -113,9 +117,7 @@ func (s *server) getStatus(ctx context.Context) (monitoring.Status, error) {
 	nodeStatus, err := role.CallLoop(ctx, s.peer.Runner, func(done func(control.Status)) { done(s.node.GetStatus()) })
 	status := monitoring.Status{
 		Address: s.process.Config.SFU.ClusterAdvertise, IsReady: nodeStatus.IsReady, IsStoreReachable: s.peer.Store.IsConnected(), SFU: &nodeStatus,
-	}
-	if s.webhooks != nil {
-		status.Webhooks = s.webhooks.GetCounters()
+		Webhooks: nodeStatus.EventCounters,
 	}
 	return status, err
 }
@@ -133,5 +135,5 @@ func startWebhooks(process *role.Process) (*webhook.Sender, error) {
 	if err != nil {
 		return nil, fmt.Errorf("webhook.secret_file: %w", err)
 	}
-	return webhook.NewSender(settings.URL, secret, process.Logger), nil
+	return webhook.NewSender(settings.URL, secret), nil
 }

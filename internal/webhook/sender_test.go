@@ -7,21 +7,19 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"strconv"
+	"sync"
 	"testing"
-	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/protocol"
 )
 
-func TestEventsAreSignedOrderedAndRetried(t *testing.T) {
-	secret := bytes.Repeat([]byte("s"), protocol.MinSecretBytes)
-	statusCodes := []int{http.StatusServiceUnavailable, http.StatusOK, http.StatusNoContent, http.StatusBadRequest, http.StatusOK}
-	var kinds, ids []string
+var secret = bytes.Repeat([]byte("s"), protocol.MinSecretBytes)
+
+func TestEventsAreSignedAndTheirStatusIsClassified(t *testing.T) {
 	application := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		mac := hmac.New(sha256.New, secret)
@@ -30,26 +28,41 @@ func TestEventsAreSignedOrderedAndRetried(t *testing.T) {
 			t.Errorf("signature: expected %s, actual %s", expected, actual)
 		}
 		var event control.RoomEvent
-		if err := json.Unmarshal(body, &event); err != nil {
-			t.Error(err)
+		if err := json.Unmarshal(body, &event); err != nil || event.Kind != control.EventRoomStarted {
+			t.Errorf("body %s: %v", body, err)
 		}
-		writer.WriteHeader(statusCodes[len(kinds)])
-		kinds, ids = append(kinds, string(event.Kind)), append(ids, request.Header.Get("Webhook-Id"))
+		statusCode, _ := strconv.Atoi(request.Header.Get("Webhook-Id"))
+		writer.WriteHeader(statusCode)
 	}))
-	sender := NewSender(application.URL, secret, slog.New(slog.DiscardHandler))
-	for _, kind := range []control.RoomEventKind{control.EventRoomStarted, control.EventMemberJoined, control.EventMemberLeft, control.EventRoomEnded} {
-		sender.Send(control.RoomEvent{Kind: kind, Room: "standup", Time: time.Now()})
+	defer application.Close()
+	sender := NewSender(application.URL, secret)
+	for statusCode, expected := range map[int]struct{ isRetryable, hasError bool }{
+		200: {false, false}, 204: {false, false}, 302: {false, true}, 400: {false, true}, 408: {true, true}, 429: {true, true}, 503: {true, true},
+	} {
+		isRetryable, err := sender.PostEvent(control.RoomEvent{ID: strconv.Itoa(statusCode), Kind: control.EventRoomStarted})
+		if isRetryable != expected.isRetryable || (err != nil) != expected.hasError {
+			t.Errorf("status %d: expected %+v, actual isRetryable %t and error %v", statusCode, expected, isRetryable, err)
+		}
 	}
-	sender.Close()
-	application.Close()
+}
 
-	if expected := []string{"room-started", "room-started", "member-joined", "member-left", "room-ended"}; !slices.Equal(kinds, expected) {
-		t.Fatalf("requests: expected %q, actual %q", expected, kinds)
+func TestHungRequestsDoNotBlockOthers(t *testing.T) {
+	const requestCount = 2 * maxRequestCount
+	var arrivals, posts sync.WaitGroup
+	arrivals.Add(requestCount)
+	// No request is answered until all have arrived.
+	application := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		arrivals.Done()
+		arrivals.Wait()
+	}))
+	defer application.Close()
+	sender := NewSender(application.URL, secret)
+	for range requestCount {
+		posts.Go(func() {
+			if _, err := sender.PostEvent(control.RoomEvent{}); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-	if ids[0] != ids[1] || ids[1] == ids[2] {
-		t.Errorf("expected only the retry to repeat its ID, actual %q", ids)
-	}
-	if expected, actual := (Counters{Delivered: 3, Dropped: 1}), sender.GetCounters(); actual != expected {
-		t.Errorf("counters: expected %+v, actual %+v", expected, actual)
-	}
+	posts.Wait()
 }

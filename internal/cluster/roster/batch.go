@@ -31,10 +31,10 @@ func (w *Writer) buildBatch() *batch {
 	}
 	var expired []Change
 	if w.header.DefersMembers {
-		expired = w.Committed.listExpiredChanges(w.loop.Now(), maxBatchSize)
+		expired = w.Committed.listExpiredChanges(built.header, w.loop.Now(), maxBatchSize)
 		operations = appendMemberWrites(operations, room, expired)
 	} else {
-		expired = w.Committed.listExpiredChanges(w.loop.Now(), math.MaxInt)
+		expired = w.Committed.listExpiredChanges(built.header, w.loop.Now(), math.MaxInt)
 		operations = appendMemberWrites(operations, room, built.changes)
 	}
 	if len(expired) > 0 {
@@ -49,12 +49,7 @@ func (w *Writer) buildHeader(changes []Change) Header {
 	header := w.stagedHeader
 	header.Version, header.MemberCount = w.Committed.version+uint64(len(changes)), w.Committed.GetMemberCount()
 	for _, change := range changes {
-		switch change.Kind {
-		case protocol.ChangeJoin:
-			header.MemberCount++
-		case protocol.ChangeLeave:
-			header.MemberCount--
-		}
+		header.MemberCount += change.GetMemberCountDelta()
 	}
 	// A rising WriteTime makes each header's encoding unique, which the condition and handleResult rely on.
 	header.WriteTime = max(w.loop.Now(), w.header.WriteTime+1)

@@ -72,7 +72,7 @@ func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 		}
 	}
 	c.Header = delta.Header
-	for len(c.Log) > 0 && c.Header.WriteTime.Sub(c.Log[0].Time) > Retention {
+	for len(c.Log) > 0 && c.Header.hasExpired(&c.Log[0], c.Header.WriteTime) {
 		c.Log = c.Log[1:]
 	}
 	return c

@@ -50,6 +50,9 @@ type Header struct {
 	// DefersMembers means that a member's key is written only when its change leaves the log, which
 	// spares the store one of the three keys of a join. It may be set once every process reads that format, and is never cleared.
 	DefersMembers bool `json:"defersMembers,omitzero"`
+	// UnreportedVersion is the first change whose webhooks may not have been delivered, or 0 if the
+	// owner sends none. The log keeps it and the later ones, whatever their age.
+	UnreportedVersion uint64 `json:"unreportedVersion,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.

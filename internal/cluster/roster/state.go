@@ -106,10 +106,10 @@ func (s *State) applyChange(change Change) {
 	}
 }
 
-// listExpiredChanges returns up to maxCount of the changes that are older than Retention.
-func (s *State) listExpiredChanges(now eventloop.Time, maxCount int) []Change {
+// listExpiredChanges returns up to maxCount of the changes that header lets leave the log.
+func (s *State) listExpiredChanges(header Header, now eventloop.Time, maxCount int) []Change {
 	count := 0
-	for count < min(len(s.log), maxCount) && now.Sub(s.log[count].Time) > Retention {
+	for count < min(len(s.log), maxCount) && header.hasExpired(&s.log[count], now) {
 		count++
 	}
 	return s.log[:count]

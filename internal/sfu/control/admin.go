@@ -3,64 +3,11 @@ package control
 import (
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/protocol"
 )
-
-// RoomEventKind is the type of a RoomEvent.
-type RoomEventKind string
-
-// The kinds of RoomEvent. A room starts with its first member and ends when it has none.
-const (
-	EventRoomStarted   RoomEventKind = "room-started"
-	EventRoomEnded     RoomEventKind = "room-ended"
-	EventMemberJoined  RoomEventKind = "member-joined"
-	EventMemberUpdated RoomEventKind = "member-updated"
-	EventMemberLeft    RoomEventKind = "member-left"
-)
-
-// RoomEvent is one committed event. RosterVersion orders the events of a room.
-type RoomEvent struct {
-	Kind          RoomEventKind `json:"kind"`
-	Room          string        `json:"room"`
-	RosterVersion uint64        `json:"rosterVersion"`
-	Time          time.Time     `json:"time"`
-	// Member is nil for the room's own events.
-	Member *protocol.Member     `json:"member,omitempty"`
-	Reason protocol.LeaveReason `json:"reason,omitempty"`
-}
-
-// reportEvents runs before changes are applied to r.members.
-func (r *room) reportEvents(changes []roster.Change) {
-	handle, memberCount := r.node.config.HandleRoomEvent, r.members.GetCount()
-	if handle == nil {
-		return
-	}
-	for _, change := range changes {
-		report := func(kind RoomEventKind, member *protocol.Member) {
-			handle(RoomEvent{kind, r.key.Name, change.Version, change.Time.ToStandard().UTC(), member, change.Reason})
-		}
-		switch change.Kind {
-		case protocol.ChangeJoin:
-			if memberCount++; memberCount == 1 && !r.isReplacing {
-				report(EventRoomStarted, nil)
-			}
-			report(EventMemberJoined, &change.Record.Member)
-		case protocol.ChangeUpdate:
-			report(EventMemberUpdated, &change.Record.Member)
-		case protocol.ChangeLeave:
-			report(EventMemberLeft, &change.Record.Member)
-			if memberCount--; memberCount == 0 && change.Reason != protocol.LeaveReplaced {
-				report(EventRoomEnded, nil)
-			}
-		}
-		r.isReplacing = change.Reason == protocol.LeaveReplaced
-	}
-}
 
 func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	reply := func(result wire.AdminReply) {

@@ -42,7 +42,7 @@ func (r *room) checkStandbys() {
 	}
 	// A node that hears nobody must not revoke the grant that is about to replace it.
 	hasNoClusterInput := len(r.standbys) > 0 && r.node.hasNoClusterInput()
-	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil || r.participantCount == 0 {
+	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil || r.participantCount == 0 && r.outbox.isEmpty() {
 		return
 	}
 	var taken []wire.Standby

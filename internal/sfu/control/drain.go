@@ -15,6 +15,8 @@ const (
 	protectionTimeout = 3 * time.Second
 	// abortTimeout ends a move that has not completed, and lets its waiting joins proceed.
 	abortTimeout = protectionTimeout + time.Second
+	// eventFlushTimeout is how long a node that cannot move its rooms delivers their events. The next owner delivers the rest.
+	eventFlushTimeout = 5 * time.Second
 	// minFreeShare is the part of its capacity that a node must have free to receive a refused room. It exceeds
 	// the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
 	minFreeShare = 0.3
@@ -98,7 +100,7 @@ func (r *room) advanceMove() {
 type drain struct {
 	node      *Node
 	startTime eventloop.Time
-	// busyTime is when the node last had a room and somewhere to move it.
+	// busyTime is when the node last had a room and somewhere to move it, or events to flush.
 	busyTime            eventloop.Time
 	isEnding, isDrained bool
 	callbacks           []func()
@@ -123,9 +125,11 @@ func (n *Node) Drain(done func()) {
 
 func (d *drain) moveRooms() {
 	n, now := d.node, d.node.loop.Now()
-	hasTarget := n.peers.hasPossibleTarget()
+	hasTarget, hasUndeliveredEvents := n.peers.hasPossibleTarget(), false
 	for _, r := range n.rooms.ListValues() {
-		if r.isEmpty() {
+		r.outbox.writeProgress()
+		hasUndeliveredEvents = hasUndeliveredEvents || !r.outbox.isEmpty()
+		if r.isEmpty() && r.outbox.isEmpty() {
 			r.release()
 		} else if r.move == nil && r.getMoveTarget() != nil {
 			r.move = &move{startTime: now}
@@ -134,7 +138,7 @@ func (d *drain) moveRooms() {
 	}
 	// Owners replace a draining standby at their next heartbeat, if they have another peer.
 	isStandbyNeeded := n.standbyRooms.GetCount() > 0 && now.Sub(d.startTime) < protectionTimeout
-	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) {
+	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) || hasUndeliveredEvents && now.Sub(d.startTime) < eventFlushTimeout {
 		d.busyTime = now
 	}
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval

@@ -42,9 +42,9 @@ type Config struct {
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
 	EgressLimit bwe.Bitrate
-	// HandleRoomEvent, if it is set, receives the events of the rooms that this
-	// node owns, after their commit. A crash just after a commit loses them.
-	HandleRoomEvent func(event RoomEvent)
+	// PostRoomEvent, if it is set, makes one attempt to deliver an event of a room
+	// that this node owns, and later calls done on Loop.
+	PostRoomEvent func(event RoomEvent, done func(isRetryable bool, err error))
 	// HandleSurge, if it is set, is called when a takeover or a burst of joins is about to add many sessions.
 	HandleSurge func()
 }
@@ -99,6 +99,7 @@ type Node struct {
 	unreliableUntil eventloop.Time
 	refusalCount    uint64
 	rejoinCount     uint64
+	eventCounters   EventCounters
 }
 
 // New starts a Node, which registers itself in the store.

@@ -45,8 +45,7 @@ type room struct {
 	speakers      speakerList
 	data          dataLog
 	lastSerial    uint64
-	// isReplacing means that the last reported change was a leave that a join will follow.
-	isReplacing bool
+	outbox        outbox
 
 	// standbys is in epoch order. appointed replaces it once the new grants are committed.
 	standbys, appointed []*standbyLink
@@ -158,7 +157,7 @@ func (r *room) runTick() {
 	}
 	if !r.isEmpty() {
 		r.occupiedTime = now
-	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
+	} else if now.Sub(r.occupiedTime) >= emptyTimeout && r.outbox.isEmpty() {
 		r.release()
 	}
 }
@@ -197,6 +196,7 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true
 	r.timer.Stop()
+	r.outbox.close()
 	r.archiveRoster()
 	r.dropStandbys(owner)
 	r.updateCounts()

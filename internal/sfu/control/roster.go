@@ -10,6 +10,7 @@ import (
 func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
+	r.openOutbox()
 	for _, superseded := range previous.ListHolders() {
 		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
 			continue
@@ -55,7 +56,7 @@ func (r *room) runDeferred() {
 
 func (r *room) handleCommit(changes []roster.Change) {
 	r.rosterVersion = changes[len(changes)-1].Version
-	r.reportEvents(changes)
+	r.outbox.addChanges(changes)
 	members := r.members.ListValues()
 	message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(changes)}}
 	r.broadcast(members, message, wire.Cursor{RosterVersion: r.rosterVersion})

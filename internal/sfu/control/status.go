@@ -32,6 +32,8 @@ type Status struct {
 	RefusalCount uint64
 	// RejoinCount counts the media sessions that were replaced by new ones.
 	RejoinCount uint64
+	// EventCounters is served beside this Status, not in it.
+	EventCounters EventCounters `json:"-"`
 	// RecentTakeovers holds the latest 1,024 takeovers and handovers, oldest first.
 	RecentTakeovers []Takeover
 	// Workers holds the latest cumulative counters of each worker.
@@ -74,7 +76,7 @@ func (n *Node) GetStatus() Status {
 		IsReady: n.isRegistered() && n.drain == nil, IsDraining: n.drain != nil,
 		ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
-		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount,
+		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount, EventCounters: n.eventCounters,
 		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: slices.Clone(n.workers.replies),
 	}
 	for _, room := range n.rooms.ListValues() {

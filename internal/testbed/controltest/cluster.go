@@ -51,8 +51,10 @@ type Cluster struct {
 	StoreReplyJitter time.Duration
 	// WriteCount counts the transactions that changed the store.
 	WriteCount int
-	// Events holds what the nodes reported through HandleRoomEvent.
+	// Events holds the webhook events that the receiver has accepted, repetitions included.
 	Events []control.RoomEvent
+	// GetWebhookFailure, if it is set, returns the receiver's answer to event. A nil err accepts it.
+	GetWebhookFailure func(event control.RoomEvent) (isRetryable bool, err error)
 
 	t         testing.TB
 	options   Options
@@ -100,7 +102,7 @@ func (c *Cluster) AddNode() *Process {
 			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
-			HandleRoomEvent: func(event control.RoomEvent) { c.Events = append(c.Events, event) },
+			PostRoomEvent: i.postRoomEvent,
 		})
 		i.handler = p.Node
 	})

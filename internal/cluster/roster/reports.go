@@ -1,0 +1,33 @@
+package roster
+
+import (
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// hasExpired reports whether change may leave the log at now. The last reported
+// change stays too, because it tells whether the next join replaces a member.
+func (h Header) hasExpired(change *Change, now eventloop.Time) bool {
+	return now.Sub(change.Time) > Retention && (h.UnreportedVersion == 0 || change.Version+1 < h.UnreportedVersion)
+}
+
+// GetUnreportedVersion returns the committed Header.UnreportedVersion.
+func (w *Writer) GetUnreportedVersion() uint64 { return w.header.UnreportedVersion }
+
+// SetUnreportedVersion sets Header.UnreportedVersion for the next write. It does not cause one.
+func (w *Writer) SetUnreportedVersion(version uint64) { w.stagedHeader.UnreportedVersion = version }
+
+// GetLog returns the log in version order. The caller must not modify it.
+func (s *State) GetLog() []Change { return s.log }
+
+// GetMemberCountDelta returns the effect of c on the number of members.
+func (c *Change) GetMemberCountDelta() int {
+	switch c.Kind {
+	case protocol.ChangeJoin:
+		return 1
+	case protocol.ChangeLeave:
+		return -1
+	default:
+		return 0
+	}
+}

@@ -1,0 +1,17 @@
+package controltest
+
+import "github.com/curvato/steadycall/internal/sfu/control"
+
+// postRoomEvent passes event to the cluster's webhook receiver.
+func (i *instance) postRoomEvent(event control.RoomEvent, done func(isRetryable bool, err error)) {
+	c := i.process.cluster
+	var isRetryable bool
+	var err error
+	if c.GetWebhookFailure != nil {
+		isRetryable, err = c.GetWebhookFailure(event)
+	}
+	if err == nil {
+		c.Events = append(c.Events, event)
+	}
+	i.loop.RunAfter(2*networkLatency, func() { done(isRetryable, err) })
+}
