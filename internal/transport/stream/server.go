@@ -14,6 +14,7 @@ import (
 	"github.com/pion/transport/v5/packetio"
 
 	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/unauthenticated"
 )
 
 const (
@@ -21,8 +22,11 @@ const (
 	// answers only authentic checks, so this also ends unauthenticated
 	// connections. Chromium checks a backup pair every 25 s.
 	idleTimeout = 35 * time.Second
-	// maxConnections bounds memory; further connections are closed at once.
-	maxConnections = 20_000
+	// maxUnauthenticated bounds the connections to which the node has sent nothing yet.
+	maxUnauthenticated = 5000
+	// maxConnections bounds memory; further connections are closed at once. Admission keeps a node below it:
+	// it exceeds the sessions that 64 cores own or stand by for.
+	maxConnections = 100_000
 	// maxQueuedBytes bounds what waits behind a blocked connection. More would
 	// only arrive too late; dropped datagrams are repaired like any loss.
 	maxQueuedBytes = 256 << 10
@@ -37,21 +41,27 @@ type Handler func(source ice.Endpoint, packet []byte)
 
 // Server holds the connections of all listeners. It is safe for concurrent use.
 type Server struct {
-	handler     Handler
-	mutex       sync.RWMutex
-	connections map[uint32]*connection
-	lastID      uint32
+	handler         Handler
+	mutex           sync.RWMutex
+	connections     map[uint32]*connection
+	lastID          uint32
+	unauthenticated unauthenticated.Set
 }
 
 type connection struct {
 	net.Conn
 	id       uint32
 	outbound *packetio.Buffer
+	// removeUnauthenticated takes the connection out of Server.unauthenticated.
+	removeUnauthenticated func()
 }
 
 // NewServer returns a Server with no listeners.
 func NewServer(handler Handler) *Server {
-	return &Server{handler: handler, connections: map[uint32]*connection{}}
+	return &Server{
+		handler: handler, connections: map[uint32]*connection{},
+		unauthenticated: unauthenticated.Set{Limit: maxUnauthenticated},
+	}
 }
 
 // Send queues a copy of a datagram without blocking. It reports false if the
@@ -63,6 +73,7 @@ func (s *Server) Send(destination ice.Endpoint, packet []byte) (ok bool) {
 	if c == nil {
 		return true
 	}
+	c.removeUnauthenticated()
 	_, err := c.outbound.Write(packet, nil)
 	return !errors.Is(err, packetio.ErrFull)
 }
@@ -104,11 +115,15 @@ func (s *Server) addConnection(conn net.Conn) *connection {
 	c := &connection{Conn: conn, id: s.lastID, outbound: packetio.NewBuffer()}
 	c.outbound.SetLimitSize(maxQueuedBytes)
 	c.extendDeadline()
+	// Close may block on a TLS connection, so an expired deadline ends it instead.
+	abort := func() { _ = conn.SetDeadline(time.Now()) }
+	c.removeUnauthenticated = sync.OnceFunc(s.unauthenticated.AddConnection(abort))
 	s.connections[c.id] = c
 	return c
 }
 
 func (s *Server) removeConnection(c *connection) {
+	c.removeUnauthenticated()
 	_ = c.outbound.Close() // Never fails.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
