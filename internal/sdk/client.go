@@ -154,6 +154,7 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	}
 	if isFirst {
 		c.roster.reset(joined.Members, joined.RosterVersion)
+		c.applyMutes()
 		c.emit(Joined{
 			Room: joined.Room, MemberID: joined.MemberID, Rights: joined.Rights,
 			Members: joined.Members, RosterVersion: joined.RosterVersion,
@@ -162,6 +163,7 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	}
 	if len(joined.Members) > 0 && joined.RosterVersion > c.roster.version {
 		c.roster.reset(joined.Members, joined.RosterVersion)
+		c.applyMutes()
 		c.emit(RosterReplaced{Members: joined.Members, RosterVersion: joined.RosterVersion})
 	}
 	if !wasAttached {

@@ -56,7 +56,7 @@ func newFixture(t *testing.T) *fixture {
 
 func newJoinedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.acknowledgeJoin(protocol.Member{ID: 1, Identity: "ada"}, protocol.Member{ID: ownID, Identity: "bob"})
+	f.acknowledgeJoin(protocol.Member{ID: 1, Identity: "ada"}, protocol.Member{ID: ownID, Identity: "bob", Publishing: f.client.config.Publishing})
 	return f
 }
 

@@ -137,11 +137,11 @@ func (c *Client) SendVideo(frame *uplink.VideoFrame) {
 	}
 }
 
-// SendAudio sends one Opus frame, if a session is connected.
+// SendAudio sends one Opus frame, if the microphone is on and a session is connected.
 func (c *Client) SendAudio(frame *uplink.AudioFrame) {
-	if sender := c.getSender(); sender != nil {
+	if sender := c.getSender(); sender != nil && c.publishing.Microphone {
 		sender.SendAudio(frame)
-		if frame.Level <= profile.SpeechLevel && c.publishing.Microphone {
+		if frame.Level <= profile.SpeechLevel {
 			c.watchdog.recovery.handleOwnSpeech()
 		}
 	}

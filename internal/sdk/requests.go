@@ -31,6 +31,10 @@ type requests struct {
 	subscription   *protocol.Subscription
 	updateSequence uint32
 	pendingUpdate  *protocol.Update
+	// requestVersions holds the roster version at which each source was last turned on.
+	requestVersions protocol.SourceVersions
+	// uncommittedSources were turned on by an update that the client's roster may not include yet.
+	uncommittedSources protocol.Publishing
 	// acknowledgedVersion separates the client's own updates from later ones by the server.
 	acknowledgedVersion uint64
 	dataSequence        uint32
@@ -44,26 +48,6 @@ type requests struct {
 	sentDataCount                                 int
 	nextSendTime                                  eventloop.Time
 	flushTimer                                    *eventloop.Timer
-}
-
-// SetPublishing declares which sources are on. Acknowledged follows the commit.
-func (c *Client) SetPublishing(publishing protocol.Publishing) {
-	if c.isClosed || c.requests.isLeaving {
-		return
-	}
-	c.applyPublishing(publishing)
-	c.requests.updateSequence++
-	update := &protocol.Update{Sequence: c.requests.updateSequence, Publishing: publishing}
-	c.requests.pendingUpdate, c.requests.isUpdateSent = update, false
-	c.flushRequests()
-	c.emit(UpdateRequested{Update: *update})
-}
-
-func (c *Client) applyPublishing(publishing protocol.Publishing) {
-	c.publishing = publishing
-	if sender := c.getSender(); sender != nil {
-		sender.SetPublishing(publishing)
-	}
 }
 
 // SetSubscription replaces the tiles that the client shows. It keeps subscription.Tiles.
@@ -154,6 +138,7 @@ func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
 func (c *Client) handleAck(ack protocol.Ack) {
 	if pending := c.requests.pendingUpdate; pending != nil && ack.UpdateSequence >= pending.Sequence {
 		c.requests.pendingUpdate, c.requests.acknowledgedVersion = nil, ack.RosterVersion
+		c.applyMutes()
 	}
 	c.emit(Acknowledged{Ack: ack})
 	if ack.HasLeft {

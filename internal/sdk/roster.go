@@ -56,24 +56,14 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 			return
 		}
 		c.roster.applyChange(change)
-		if change.Kind == protocol.ChangeUpdate && change.Member.ID == c.memberID &&
-			c.requests.pendingUpdate == nil && change.Version > c.requests.acknowledgedVersion {
-			c.applyMute(change.Member.Publishing)
+		if change.Member.ID == c.memberID || change.Version == c.requests.acknowledgedVersion {
+			c.applyMutes()
 		}
 		c.emit(RosterChanged{Change: change})
 		if change.Kind == protocol.ChangeLeave {
 			c.handleMemberLeft(change)
 		}
 	}
-}
-
-// applyMute turns off the sources that the server has turned off. The server can turn none on.
-func (c *Client) applyMute(committed protocol.Publishing) {
-	c.applyPublishing(protocol.Publishing{
-		Microphone: c.publishing.Microphone && committed.Microphone,
-		Camera:     c.publishing.Camera && committed.Camera,
-		Screen:     c.publishing.Screen && committed.Screen,
-	})
 }
 
 func (c *Client) handleMemberLeft(change protocol.RosterChange) {

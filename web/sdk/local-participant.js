@@ -1,6 +1,7 @@
 /** @import { Rights, Source } from './protocol.js' */
 import { SteadycallError } from './errors.js';
 import { Participant } from './participant.js';
+import { SOURCES } from './protocol.js';
 import { LocalTrack } from './track.js';
 
 /** @type {Record<Source, MediaTrackConstraints>} */
@@ -43,16 +44,27 @@ export class LocalParticipant extends Participant {
   tracks = new Map();
   #constraints = structuredClone(DEFAULT_CONSTRAINTS);
   /**
-   * Serializes the changes of each source, so that the last call wins while a permission prompt is open.
+   * The latest call that enabled each source. A source without an entry is off, and its pending capture is discarded.
+   * @type {Map<Source, symbol>}
+   */
+  #requests = new Map();
+  /**
+   * Serializes the captures of each source.
    * @type {Map<Source, Promise<unknown>>}
    */
   #operations = new Map();
+  #isClosed = false;
   #handleChange;
+  #handleRequest;
 
-  /** @param {(source: Source) => void} handleChange */
-  constructor(handleChange) {
+  /**
+   * @param {(source: Source) => void} handleChange
+   * @param {(source: Source) => void} handleRequest The application has enabled a source that was off.
+   */
+  constructor(handleChange, handleRequest) {
     super();
     this.#handleChange = handleChange;
+    this.#handleRequest = handleRequest;
   }
 
   /**
@@ -83,19 +95,29 @@ export class LocalParticipant extends Participant {
   }
 
   /**
-   * Opens or releases a source, and resolves to its track. A capture error rejects, and leaves the source disabled.
+   * Opens or releases a source, and resolves to its track. Disabling takes effect at once, also during a capture.
+   * A capture error rejects, discards `constraints` and leaves the source disabled.
    * @param {Source} source
    * @param {boolean} isEnabled
    * @param {MediaTrackConstraints} [constraints]
    * @returns {Promise<LocalTrack | undefined>}
    */
-  setSourceEnabled(source, isEnabled, constraints) {
-    const change = async () => {
-      if (isEnabled && !this.rights.publish)
-        throw new SteadycallError('forbidden', 'the token lacks the right to publish');
+  async setSourceEnabled(source, isEnabled, constraints) {
+    if (!isEnabled) {
       Object.assign(this.#constraints[source], constraints);
-      if (!isEnabled) this.#setTrack(source, null);
-      else if (constraints || !this.tracks.has(source)) await this.#openDevice(source);
+      this.disableSources([source]);
+      return undefined;
+    }
+    if (this.#isClosed)
+      throw new SteadycallError('disconnected', `the ${source} cannot start after the room has ended`);
+    if (!this.rights.publish) throw new SteadycallError('forbidden', 'the token lacks the right to publish');
+    if (!this.#requests.has(source)) this.#handleRequest(source);
+    const request = Symbol(source);
+    this.#requests.set(source, request);
+    const change = async () => {
+      if (this.#requests.has(source) && (constraints || !this.tracks.has(source)))
+        await this.#openDevice(source, request, constraints);
+      Object.assign(this.#constraints[source], constraints);
       return this.tracks.get(source);
     };
     const result = (this.#operations.get(source) ?? Promise.resolve()).then(change, change);
@@ -104,48 +126,73 @@ export class LocalParticipant extends Participant {
   }
 
   /**
-   * Releases every device.
+   * Releases the devices of all `sources` before it reports the first change.
    * @internal
+   * @param {Source[]} sources
    */
-  disableSources() {
-    for (const source of this.#operations.keys()) {
-      this.#setTrack(source, null);
-      void this.setSourceEnabled(source, false); // Follows a capture that is still pending.
-    }
+  disableSources(sources) {
+    for (const source of sources) this.#requests.delete(source);
+    sources.filter((source) => this.#removeTrack(source)).forEach((source) => this.#handleChange(source));
   }
 
-  /** @param {Source} source */
-  async #openDevice(source) {
-    // Phones cannot open a second camera, nor Firefox a second microphone, while the first is open.
-    this.tracks.get(source)?.mediaStreamTrack?.stop();
-    /** @type {MediaStreamTrack | null} */
-    let track = null;
-    try {
-      track = await captureTrack(source, this.#constraints[source]);
-      // The device was unplugged, or the user stopped sharing through the browser's own control.
-      track.onended = () => this.#setTrack(source, null);
-    } finally {
-      this.#setTrack(source, track);
-    }
+  /**
+   * Releases every device, and refuses to open another.
+   * @internal
+   */
+  close() {
+    this.#isClosed = true;
+    this.disableSources(SOURCES);
   }
 
   /**
    * @param {Source} source
-   * @param {MediaStreamTrack | null} mediaStreamTrack
+   * @param {symbol} request
+   * @param {MediaTrackConstraints} [constraints]
+   */
+  async #openDevice(source, request, constraints) {
+    // Phones cannot open a second camera, nor Firefox a second microphone, while the first is open.
+    this.tracks.get(source)?.mediaStreamTrack?.stop();
+    const kept = this.#constraints[source];
+    let track;
+    try {
+      track = await captureTrack(source, { ...kept, ...constraints }).catch((error) => {
+        const hasKeptDevice = kept.deviceId && !constraints?.deviceId;
+        if (error.name !== 'OverconstrainedError' || !hasKeptDevice || !this.#requests.has(source)) throw error;
+        // The device that an earlier call chose has been unplugged.
+        return captureTrack(source, { ...kept, ...constraints, deviceId: undefined });
+      });
+    } catch (error) {
+      if (this.#requests.get(source) === request) this.#requests.delete(source);
+      if (this.#removeTrack(source)) this.#handleChange(source);
+      throw error;
+    }
+    if (this.#requests.has(source)) this.#setTrack(source, track);
+    else track.stop();
+  }
+
+  /**
+   * @param {Source} source
+   * @param {MediaStreamTrack} mediaStreamTrack
    */
   #setTrack(source, mediaStreamTrack) {
+    // The device was unplugged, or the user stopped sharing through the browser's own control.
+    mediaStreamTrack.onended = () => this.disableSources([source]);
     const track = this.tracks.get(source);
-    if (!track && !mediaStreamTrack) return;
-    if (!mediaStreamTrack) {
-      track?.mediaStreamTrack?.stop();
-      track?.detach();
-      this.tracks.delete(source);
-    } else if (track) {
-      track.setMediaStreamTrack(mediaStreamTrack);
-    } else {
-      this.tracks.set(source, new LocalTrack(source, mediaStreamTrack));
-    }
-    this.publishing = { ...this.publishing, [source]: mediaStreamTrack !== null };
+    if (track) track.setMediaStreamTrack(mediaStreamTrack);
+    else this.tracks.set(source, new LocalTrack(source, mediaStreamTrack));
+    this.publishing = { ...this.publishing, [source]: true };
     this.#handleChange(source);
+  }
+
+  /**
+   * Releases a source's device, and returns whether it had one.
+   * @param {Source} source
+   */
+  #removeTrack(source) {
+    const track = this.tracks.get(source);
+    track?.mediaStreamTrack?.stop();
+    track?.detach();
+    this.publishing = { ...this.publishing, [source]: false };
+    return this.tracks.delete(source);
   }
 }

@@ -1,7 +1,8 @@
 /** @import { DisconnectReason } from './events.js' */
-/** @import { ClientMessage, Data, Joined, Publishing, RosterChange, ServerError, ServerMessage } from './protocol.js' */
+/** @import { ClientMessage, Data, Joined, Publishing, RosterChange, ServerError, ServerMessage, Source } from './protocol.js' */
 import { DataExchange } from './data.js';
 import { SteadycallError } from './errors.js';
+import { PublishingAnnouncer } from './publishing.js';
 import { RosterSequencer } from './roster.js';
 import { Signalling } from './signalling.js';
 
@@ -11,7 +12,7 @@ import { Signalling } from './signalling.js';
  * @property {() => {sessionId: number, mediaSilent: boolean}} getSessionState
  * @property {(joined: Joined) => void} handleJoined
  * @property {(change: RosterChange) => void} handleRosterChange A change of another member.
- * @property {(publishing: Publishing) => void} handleServerUpdate An operator has changed what this member publishes.
+ * @property {(mutedSources: Source[]) => void} handleServerUpdate An administrator has turned these sources off.
  * @property {(data: Data) => void} handleData
  * @property {(message: ServerMessage) => void} handleMessage Receives every message.
  * @property {(cause: SteadycallError) => void} handleInterruption
@@ -30,10 +31,12 @@ export class Membership {
   #roster = new RosterSequencer(this.send, (change) => this.#handleRosterChange(change));
   #handler;
   #resumeToken = '';
-  #updateSequence = 0;
-  #acknowledgedSequence = 0;
-  /** The roster version that includes every acknowledged Update. */
-  #acknowledgedVersion = 0;
+  #announcer;
+  /**
+   * What the roster shows for this member.
+   * @type {Publishing | undefined}
+   */
+  #committedPublishing;
   #dataIndex = 0;
   #isLeaving = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -46,6 +49,7 @@ export class Membership {
    */
   constructor(gatewayUrls, request, handler) {
     this.#handler = handler;
+    this.#announcer = new PublishingAnnouncer(this.send, handler.getPublishing());
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join('-');
     this.signalling = new Signalling(gatewayUrls, {
       createFirstMessage: (attempt) => {
@@ -64,8 +68,15 @@ export class Membership {
 
   /** Announces a change of the handler's Publishing. */
   updatePublishing() {
-    this.#updateSequence++;
-    this.#sendUpdate();
+    if (!this.#isLeaving) this.#announcer.setPublishing(this.#handler.getPublishing());
+  }
+
+  /**
+   * Records that the application has asked for a source, which overrides the mutes that this client has received.
+   * @param {Source} source
+   */
+  recordSourceRequest(source) {
+    this.#announcer.recordRequest(source, this.#roster.version);
   }
 
   /** A join in flight is completed first, so that it cannot leave an entry behind. */
@@ -76,6 +87,7 @@ export class Membership {
 
   close() {
     clearTimeout(this.#resendTimer);
+    this.#announcer.close();
     this.signalling.close();
     this.data.rejectPending(
       new SteadycallError('disconnected', 'the room disconnected before the message was acknowledged'),
@@ -103,10 +115,8 @@ export class Membership {
     if (roster) this.#roster.handleChanges(roster.changes ?? []);
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
     if (data) this.#handleData(data);
-    if (ack?.updateSequence && ack.updateSequence > this.#acknowledgedSequence) {
-      this.#acknowledgedSequence = ack.updateSequence;
-      this.#acknowledgedVersion = ack.rosterVersion;
-    }
+    if (ack?.updateSequence) this.#announcer.handleAck(ack.updateSequence, ack.rosterVersion);
+    if (ack) this.#applyMutes();
     if (ack?.left) this.#endWithLeave('requested');
     if (error?.retryAfterMs) {
       clearTimeout(this.#resendTimer);
@@ -122,16 +132,23 @@ export class Membership {
     this.#resumeToken = joined.resumeToken;
     if (members) this.#roster.version = joined.rosterVersion;
     if (!this.#isLeaving) this.#handler.handleJoined({ ...joined, members });
+    if (members) this.#committedPublishing = members.find(({ id }) => id === this.memberId)?.publishing;
+    this.#applyMutes();
     this.#resendRequests();
   }
 
   /** @param {RosterChange} change */
   #handleRosterChange(change) {
-    const followsOwnUpdates =
-      this.#acknowledgedSequence === this.#updateSequence && change.version > this.#acknowledgedVersion;
     if (change.member.id !== this.memberId) this.#handler.handleRosterChange(change);
     else if (change.kind === 'leave') this.#endWithLeave(change.reason ?? 'requested');
-    else if (followsOwnUpdates) this.#handler.handleServerUpdate(change.member.publishing);
+    else this.#committedPublishing = change.member.publishing;
+    this.#applyMutes();
+  }
+
+  #applyMutes() {
+    if (!this.#committedPublishing || this.#isLeaving) return;
+    const mutedSources = this.#announcer.takeMutedSources(this.#committedPublishing, this.#roster.version);
+    if (mutedSources.length > 0) this.#handler.handleServerUpdate(mutedSources);
   }
 
   /** @param {Data} data */
@@ -151,12 +168,8 @@ export class Membership {
     this.#handler.handleEnd(reason, new SteadycallError('left', `the member left the room: ${reason}`));
   }
 
-  #sendUpdate() {
-    this.send({ update: { sequence: this.#updateSequence, publishing: this.#handler.getPublishing() } });
-  }
-
   #resendRequests() {
-    if (this.#acknowledgedSequence < this.#updateSequence) this.#sendUpdate();
+    this.#announcer.sendPending();
     this.data.resendPending();
     if (this.#isLeaving) this.requestLeave();
   }

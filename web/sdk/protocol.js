@@ -9,6 +9,7 @@ export const MAX_RECIPIENT_COUNT = 1000;
 
 /** The m-line index of each uplink. */
 export const UPLINK_INDEXES = { microphone: 0, camera: 1, screen: 2 };
+export const SOURCES = /** @type {Source[]} */ (Object.keys(UPLINK_INDEXES));
 export const FIRST_AUDIO_SLOT_INDEX = 3;
 export const AUDIO_SLOT_COUNT = 3;
 export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
@@ -88,7 +89,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number, dataIndex: number}} [resume]
  * @property {Answer} [answer]
  * @property {Rejoin} [rejoin]
- * @property {{sequence: number, publishing: Publishing}} [update]
+ * @property {{sequence: number, publishing: Publishing, requestVersions: Partial<Record<Source, number>>}} [update]
  * @property {{tiles: Tile[]}} [subscribe]
  * @property {Data} [data]
  * @property {{rosterVersion: number}} [sync]

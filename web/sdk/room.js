@@ -2,13 +2,14 @@
 /** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
 /** @import { PathSample } from './path-monitor.js' */
-/** @import { Joined, Publishing, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
+/** @import { Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
 import { AudioPlayer } from './audio.js';
 import { Emitter } from './emitter.js';
 import { SteadycallError } from './errors.js';
 import { LocalParticipant } from './local-participant.js';
 import { MediaSupervisor } from './media.js';
 import { Membership } from './membership.js';
+import { SOURCES } from './protocol.js';
 import { rateConnection } from './quality.js';
 import { RemoteMembers } from './remote-members.js';
 import { readStats } from './stats.js';
@@ -37,7 +38,10 @@ export class Room extends Emitter {
   state = 'disconnected';
   /** @type {ConnectionQuality} */
   connectionQuality = 'good';
-  localParticipant = new LocalParticipant((source) => this.#handleLocalChange(source));
+  localParticipant = new LocalParticipant(
+    (source) => this.#handleLocalChange(source),
+    (source) => this.#membership?.recordSourceRequest(source),
+  );
   /** @type {Participant[]} */
   activeSpeakers = [];
   /**
@@ -114,7 +118,7 @@ export class Room extends Emitter {
         getSessionState: () => this.#media.sessionState,
         handleJoined: (joined) => this.#handleJoined(joined),
         handleRosterChange: (change) => this.#handleRosterChange(change),
-        handleServerUpdate: (publishing) => this.#handleServerUpdate(publishing),
+        handleServerUpdate: (mutedSources) => this.#handleServerUpdate(mutedSources),
         handleData: ({ from = 0, text, topic = '' }) =>
           this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) }),
         handleMessage: (message) => this.#handleMessage(message),
@@ -140,6 +144,7 @@ export class Room extends Emitter {
     this.#joined.reject(error);
     this.#membership.requestLeave();
     this.#media.close();
+    this.localParticipant.close();
     const timer = setTimeout(end, LEAVE_TIMEOUT_MS);
     await this.#ended.promise;
     clearTimeout(timer);
@@ -180,7 +185,7 @@ export class Room extends Emitter {
     const local = this.localParticipant;
     this.name = room;
     local.rights = rights;
-    if (!rights.publish) local.disableSources();
+    if (!rights.publish) local.disableSources(SOURCES);
     const ownMember = members?.find(({ id }) => id === memberId);
     if (ownMember) local.setMember(ownMember);
     if (members) this.#members.replaceMembers(members.filter((member) => member !== ownMember));
@@ -199,13 +204,10 @@ export class Room extends Emitter {
     else this.#members.putMember(member);
   }
 
-  /** @param {Publishing} publishing */
-  #handleServerUpdate(publishing) {
-    for (const source of this.localParticipant.tracks.keys()) {
-      if (publishing[source]) continue;
-      void this.localParticipant.setSourceEnabled(source, false);
-      this.emit('mutedByServer', source);
-    }
+  /** @param {Source[]} mutedSources */
+  #handleServerUpdate(mutedSources) {
+    this.localParticipant.disableSources(mutedSources);
+    for (const source of mutedSources) this.emit('mutedByServer', source);
   }
 
   /** @param {ServerMessage} message */
@@ -278,7 +280,7 @@ export class Room extends Emitter {
     this.#hasEnded = true;
     const previousState = this.state;
     for (const part of [this.#membership, this.#media, this.#members, this.#audio]) part?.close();
-    this.localParticipant.disableSources();
+    this.localParticipant.close();
     this.#ended.resolve();
     if (previousState === 'disconnected') return;
     this.#setState('disconnected');

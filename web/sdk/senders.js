@@ -1,9 +1,7 @@
 /** @import { VideoCodec } from './encodings.js' */
 /** @import { Encodings, Source, VideoSource } from './protocol.js' */
 import { computeEncodings, mergeSpatialLayers } from './encodings.js';
-import { UPLINK_INDEXES } from './protocol.js';
-
-const SOURCES = /** @type {Source[]} */ (Object.keys(UPLINK_INDEXES));
+import { SOURCES, UPLINK_INDEXES } from './protocol.js';
 
 /**
  * Makes a negotiated connection send the local tracks, with the layers and codec that the server asks for.
@@ -25,8 +23,26 @@ export async function configureSenders(connection, getLocalTrack, steering, came
         source === 'camera' && !steering.needsVp8 ? cameraCodec : 'vp8',
       );
     }
-    if (sender.track !== track) await sender.replaceTrack(track);
+    if (sender.track !== track)
+      await (source === 'microphone' ? replaceAudio(sender, track) : sender.replaceTrack(track));
   }
+}
+
+/**
+ * Replaces the track while the encoding is inactive. Chromium advances its RTP timestamp over a gap in the capture
+ * only when the encoding restarts. Receivers would otherwise measure the gap as jitter, and delay the audio by it.
+ * @param {RTCRtpSender} sender
+ * @param {MediaStreamTrack | null} track
+ */
+async function replaceAudio(sender, track) {
+  const setActive = (/** @type {boolean} */ active) => {
+    const parameters = sender.getParameters();
+    parameters.encodings[0].active = active;
+    return sender.setParameters(parameters);
+  };
+  await setActive(false);
+  await sender.replaceTrack(track);
+  if (track) await setActive(true);
 }
 
 /**

@@ -15,7 +15,8 @@ export class SlotRouter {
   #slots = [];
   /** @type {Map<RemoteVideoTrack, number>} */
   #slotIndexes = new Map();
-  #pollTimer = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #pollTimer;
 
   /** @param {RTCRtpReceiver[]} receivers The video slots of a new session. */
   setReceivers(receivers) {

@@ -14,7 +14,8 @@ export class Subscriber {
   /** @type {Map<Element, {track: RemoteVideoTrack, isVisible: boolean}>} */
   #elements = new Map();
   #lastTilesJson = '[]';
-  #updateTimer = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #updateTimer;
   #resizeObserver = new ResizeObserver(() => this.#scheduleUpdate());
   #intersectionObserver = new IntersectionObserver((entries) => {
     for (const { target, isIntersecting } of entries) {
@@ -26,7 +27,7 @@ export class Subscriber {
 
   #scheduleUpdate = () => {
     this.#updateTimer ||= setTimeout(() => {
-      this.#updateTimer = 0;
+      this.#updateTimer = undefined;
       if (JSON.stringify(this.#computeTiles()) !== this.#lastTilesJson) this.sendSubscription();
     }, UPDATE_DELAY_MS);
   };

@@ -1,0 +1,36 @@
+package protocol
+
+// Union returns the sources that are on in p or in other.
+func (p Publishing) Union(other Publishing) Publishing {
+	return Publishing{p.Microphone || other.Microphone, p.Camera || other.Camera, p.Screen || other.Screen}
+}
+
+// Subtract returns the sources that are on in p and off in other.
+func (p Publishing) Subtract(other Publishing) Publishing {
+	return Publishing{p.Microphone && !other.Microphone, p.Camera && !other.Camera, p.Screen && !other.Screen}
+}
+
+// SourceVersions holds one roster version for each source.
+type SourceVersions struct {
+	Microphone uint64 `json:"microphone,omitempty"`
+	Camera     uint64 `json:"camera,omitempty"`
+	Screen     uint64 `json:"screen,omitempty"`
+}
+
+// SetVersion assigns version to each of sources.
+func (v *SourceVersions) SetVersion(sources Publishing, version uint64) {
+	if sources.Microphone {
+		v.Microphone = version
+	}
+	if sources.Camera {
+		v.Camera = version
+	}
+	if sources.Screen {
+		v.Screen = version
+	}
+}
+
+// GetLaterSources returns the sources whose version is higher in v than in other.
+func (v SourceVersions) GetLaterSources(other SourceVersions) Publishing {
+	return Publishing{v.Microphone > other.Microphone, v.Camera > other.Camera, v.Screen > other.Screen}
+}

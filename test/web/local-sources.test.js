@@ -1,0 +1,207 @@
+/** @import { TestContext } from 'node:test' */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setImmediate as runPendingTasks } from 'node:timers/promises';
+import { Room } from '../../web/sdk/room.js';
+
+const OWN_ID = 1;
+const ALL_OFF = { microphone: false, camera: false, screen: false };
+
+// Node.js 20 lacks it.
+Reflect.set(Promise, 'withResolvers', () => {
+  const resolvers = {};
+  const promise = new Promise((resolve, reject) => Object.assign(resolvers, { resolve, reject }));
+  return { promise, ...resolvers };
+});
+
+/** The parts of a browser that a Room without a media session uses. A capture takes until `finishCaptures`. */
+class FakeBrowser {
+  /** @type {{kind: string, isLive: boolean}[]} */
+  tracks = [];
+  deviceIds = ['built-in', 'usb'];
+  /** @type {Record<string, any>[]} */
+  sent = [];
+  socket = {
+    onopen: () => {},
+    onmessage: (/** @type {{data: string}} */ _) => {},
+    send: (/** @type {string} */ text) => this.sent.push(JSON.parse(text)),
+    close: () => {},
+  };
+  /** @type {((value?: unknown) => void)[]} */
+  #pendingCaptures = [];
+
+  constructor() {
+    const ignore = () => {};
+    const { socket } = this;
+    class FakeObserver {
+      disconnect = ignore;
+    }
+    const globals = {
+      navigator: { mediaDevices: { getUserMedia: this.#getUserMedia } },
+      document: { addEventListener: ignore, removeEventListener: ignore },
+      ResizeObserver: FakeObserver,
+      IntersectionObserver: FakeObserver,
+      Audio: class {},
+      MediaStream: class {
+        #tracks;
+        constructor(/** @type {object[]} */ tracks = []) {
+          this.#tracks = new Set(tracks);
+        }
+        getTracks = () => [...this.#tracks];
+        addTrack = (/** @type {object} */ track) => this.#tracks.add(track);
+        removeTrack = (/** @type {object} */ track) => this.#tracks.delete(track);
+      },
+      WebSocket: function () {
+        return socket;
+      },
+    };
+    for (const [name, value] of Object.entries(globals))
+      Object.defineProperty(globalThis, name, { value, configurable: true });
+  }
+
+  #getUserMedia = async (/** @type {Record<string, any>} */ { audio, video }) => {
+    await new Promise((resolve) => this.#pendingCaptures.push(resolve));
+    const deviceId = (audio ?? video).deviceId?.exact;
+    if (deviceId && !this.deviceIds.includes(deviceId)) throw new DOMException('', 'OverconstrainedError');
+    const track = { kind: audio ? 'audio' : 'video', deviceId, isLive: true, stop: () => (track.isLive = false) };
+    this.tracks.push(track);
+    return { getTracks: () => [track] };
+  };
+
+  async finishCaptures() {
+    await runPendingTasks();
+    while (this.#pendingCaptures.length > 0) {
+      this.#pendingCaptures.shift()?.();
+      await runPendingTasks();
+    }
+  }
+
+  listLiveKinds = () => this.tracks.filter(({ isLive }) => isLive).map(({ kind }) => kind);
+  listUpdates = () => this.sent.flatMap(({ update }) => update ?? []);
+  receive = (/** @type {object} */ message) => this.socket.onmessage({ data: JSON.stringify(message) });
+
+  /**
+   * @param {number} version
+   * @param {object} enabledSources
+   */
+  receiveOwnUpdate(version, enabledSources) {
+    const member = { id: OWN_ID, publishing: { ...ALL_OFF, ...enabledSources } };
+    this.receive({ roster: { changes: [{ version, kind: 'update', member }] } });
+  }
+
+  /**
+   * @param {number} rosterVersion
+   * @param {object} publishing
+   */
+  receiveSnapshot(rosterVersion, publishing) {
+    const members = [{ id: OWN_ID, publishing }];
+    this.receive({ joined: { memberId: OWN_ID, rights: { publish: true }, rosterVersion, members } });
+  }
+}
+
+/**
+ * Joins at roster version 1, in virtual time.
+ * @param {TestContext} context
+ * @param {('microphone' | 'camera')[]} sources
+ */
+async function joinRoom(context, ...sources) {
+  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval', 'Date'] });
+  context.mock.method(performance, 'now', () => Date.now());
+  const browser = new FakeBrowser();
+  const room = new Room();
+  const local = room.localParticipant;
+  /** @type {string[]} */
+  const mutedSources = [];
+  room.on('mutedByServer', (source) => mutedSources.push(source));
+  for (const source of sources) void local.setSourceEnabled(source, true);
+  await browser.finishCaptures();
+  const connected = room.connect('http://127.0.0.1', 'token');
+  browser.socket.onopen();
+  browser.receiveSnapshot(1, local.publishing);
+  await connected;
+  return { browser, room, local, mutedSources };
+}
+
+test('a mute is obeyed while an update of another source is unacknowledged', async (context) => {
+  const { browser, local, mutedSources } = await joinRoom(context, 'microphone', 'camera');
+  await local.setCameraEnabled(false);
+  browser.receiveOwnUpdate(2, { camera: true });
+  await runPendingTasks();
+  assert.deepEqual([mutedSources, browser.listLiveKinds()], [['microphone'], []]);
+
+  void local.setMicrophoneEnabled(true);
+  await browser.finishCaptures();
+  browser.receiveOwnUpdate(3, {});
+  assert.deepEqual(browser.listUpdates().at(-1).requestVersions, { microphone: 2 });
+  assert.deepEqual(browser.listLiveKinds(), ['audio']);
+});
+
+for (const kind of ['change', 'snapshot']) {
+  test(`a mute of two sources in a ${kind} releases both, and enables neither again`, async (context) => {
+    const { browser, mutedSources } = await joinRoom(context, 'microphone', 'camera');
+    if (kind === 'change') browser.receiveOwnUpdate(2, {});
+    else browser.receiveSnapshot(9, ALL_OFF);
+    await runPendingTasks();
+    assert.deepEqual(
+      [mutedSources, browser.listLiveKinds(), browser.listUpdates()],
+      [['microphone', 'camera'], [], []],
+    );
+  });
+}
+
+test('a mute overrides an earlier request whose device opens after it', async (context) => {
+  const { browser, local, mutedSources } = await joinRoom(context);
+  void local.setMicrophoneEnabled(true);
+  browser.receiveOwnUpdate(2, {});
+  await browser.finishCaptures();
+  assert.deepEqual(browser.listUpdates().at(-1).requestVersions, { microphone: 1 });
+  browser.receiveOwnUpdate(3, {});
+  browser.receive({ ack: { updateSequence: 1, rosterVersion: 3 } });
+  assert.deepEqual([mutedSources, browser.listLiveKinds()], [['microphone'], []]);
+});
+
+test('a source that is disabled during its capture is never published', async (context) => {
+  const { browser, local } = await joinRoom(context);
+  void local.setCameraEnabled(true);
+  await runPendingTasks();
+  void local.setCameraEnabled(false);
+  await browser.finishCaptures();
+  assert.deepEqual([browser.tracks.length, browser.listLiveKinds(), browser.listUpdates()], [1, [], []]);
+});
+
+test('disconnect releases the devices before the server answers, and no device opens later', async (context) => {
+  const { browser, room, local } = await joinRoom(context, 'camera');
+  void local.setMicrophoneEnabled(true);
+  await runPendingTasks();
+  void room.disconnect();
+  assert.deepEqual(browser.listLiveKinds(), []);
+  const refused = assert.rejects(local.setCameraEnabled(true), { code: 'disconnected' });
+  await browser.finishCaptures();
+  await refused;
+  assert.deepEqual(browser.listLiveKinds(), []);
+});
+
+for (const isUnpluggedFirst of [true, false]) {
+  test(`a camera starts after the chosen one was unplugged ${isUnpluggedFirst ? 'before' : 'after'} the choice`, async (context) => {
+    const { browser, local } = await joinRoom(context, 'camera');
+    if (isUnpluggedFirst) browser.deviceIds.pop();
+    const change = local.setCameraEnabled(true, { deviceId: { exact: 'usb' } });
+    await Promise.all([isUnpluggedFirst ? assert.rejects(change) : change, browser.finishCaptures()]);
+    await local.setCameraEnabled(false);
+    browser.deviceIds = ['built-in'];
+    await Promise.all([local.setCameraEnabled(true), browser.finishCaptures()]);
+    assert.deepEqual(browser.listLiveKinds(), ['video']);
+  });
+}
+
+test("20 toggles a second stay within the gateway's rate limit, and the last state is sent", async (context) => {
+  const { browser, local } = await joinRoom(context);
+  for (let index = 0; index <= 40; index++) {
+    await Promise.all([local.setMicrophoneEnabled(index % 2 === 0), browser.finishCaptures()]);
+    context.mock.timers.tick(50);
+  }
+  context.mock.timers.tick(800);
+  const updates = browser.listUpdates();
+  assert.ok(updates.length <= 10, `${updates.length} updates cost more than the 100 units that data messages leave`);
+  assert.deepEqual(updates.at(-1).publishing, { ...ALL_OFF, microphone: true });
+});
