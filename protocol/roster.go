@@ -1,5 +1,7 @@
 package protocol
 
+import "fmt"
+
 // MemberID identifies one roster entry of a room. It is never 0. RTP packets
 // name their source by it, as the CSRC.
 type MemberID uint32
@@ -47,7 +49,14 @@ const (
 	LeaveReplaced  LeaveReason = "replaced"
 	LeaveRemoved   LeaveReason = "removed"
 	LeaveRoomEnded LeaveReason = "room-ended"
+	// LeaveRosterLost is only in an Error. The store has lost the member's entry, or was restored from an earlier backup.
+	LeaveRosterLost LeaveReason = "roster-lost"
 )
+
+// NewLeftError returns the fatal Error that tells member id why it is not in the roster.
+func NewLeftError(id MemberID, reason LeaveReason) *Error {
+	return &Error{Code: ErrorLeft, IsFatal: true, LeaveReason: reason, Message: fmt.Sprintf("member %d is no longer in the room: %s", id, reason)}
+}
 
 // RosterChange is one committed change. Versions are consecutive within a room.
 type RosterChange struct {

@@ -79,6 +79,8 @@ type ResumeClaims struct {
 	// RequestID is that of the Join that created the member.
 	RequestID string `json:"request"`
 	Rights    Rights `json:"rights"`
+	// OwnerHash identifies the node that served the member. It may hold the roster if the store does not.
+	OwnerHash uint64 `json:"owner,omitempty,string"`
 }
 
 type accessToken struct {

@@ -20,14 +20,24 @@ import (
 const backupTimeout = 30 * time.Second
 
 func newBackupCommand() *cobra.Command {
-	return newStoreFileCommand("backup FILE", "Copy the store to a new file", "Saved", func(execute backup.Executor, path string) (int, error) {
+	var isUnconfirmed bool
+	command := newStoreFileCommand("backup FILE", "Copy the store to a new file", "Saved", func(execute backup.Executor, path string) (int, error) {
 		var content bytes.Buffer
-		keyCount, err := backup.Save(execute, &content)
+		save := backup.SaveConfirmed
+		if isUnconfirmed {
+			save = backup.Save
+		}
+		keyCount, err := save(execute, &content)
+		if errors.Is(err, backup.ErrUnconfirmed) {
+			err = fmt.Errorf("%w; try again, or pass --unconfirmed to save the store of a stopped cluster as it is", err)
+		}
 		if err != nil {
 			return 0, err
 		}
 		return keyCount, fileutil.WriteNewFile(path, content.Bytes(), 0o600)
 	})
+	command.Flags().BoolVar(&isUnconfirmed, "unconfirmed", false, "do not wait for a gateway to confirm that the store is complete")
+	return command
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -83,6 +84,9 @@ func (g *Gateway) readCommitted(room string, done func(roster.Committed, *protoc
 		var committed roster.Committed
 		if err == nil {
 			committed, err = roster.ParseCommitted(result)
+		}
+		if err == nil && g.mayLackRoom(room, committed) {
+			err = errors.New(awaitedCopyMessage)
 		}
 		if err != nil {
 			done(committed, newUnavailable(fmt.Sprintf("read room %q: %v", room, err)))

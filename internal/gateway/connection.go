@@ -57,6 +57,8 @@ type Connection struct {
 	silenceTime eventloop.Time
 	// servedEpoch is that of the owner that last accepted the connection.
 	servedEpoch profile.Epoch
+	// ownerHash is that of the latest resume token.
+	ownerHash uint64
 	// lastAnswer is repeated to the next owner, in case the last one died before it could use it.
 	lastAnswer *protocol.Answer
 	answerTime eventloop.Time
@@ -138,7 +140,7 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 		if err != nil {
 			return err
 		}
-		c.isMediaSilent = resume.IsMediaSilent
+		c.isMediaSilent, c.ownerHash = resume.IsMediaSilent, claims.OwnerHash
 		c.state = wire.Attach{
 			Room: claims.Room, Attempt: resume.Attempt, SessionID: resume.SessionID,
 			Member: roster.Record{Member: protocol.Member{ID: claims.MemberID}, RequestID: claims.RequestID},
@@ -152,7 +154,6 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 	c.servedTime = g.monitor.GetRunningTime()
 	c.route = g.openRoute(c.state.Room)
 	c.route.sizeHint = max(c.route.sizeHint, sizeHint)
-	c.route.minVersion = max(c.route.minVersion, uint64(c.state.Member.ID))
 	c.route.addUser(c.id, c)
 	return nil
 }
@@ -223,8 +224,9 @@ func (c *Connection) handleAttached(joined protocol.Joined) {
 	if joined.Members != nil {
 		c.state.Cursor.RosterVersion = joined.RosterVersion
 	}
+	c.ownerHash = c.route.link.addressHash
 	joined.ResumeToken = c.gateway.config.Keyring.SignResumeToken(protocol.ResumeClaims{
-		Room: joined.Room, MemberID: joined.MemberID, RequestID: c.state.Member.RequestID, Rights: joined.Rights,
+		Room: joined.Room, MemberID: joined.MemberID, RequestID: c.state.Member.RequestID, Rights: joined.Rights, OwnerHash: c.ownerHash,
 	})
 	c.socket.Send(protocol.ServerMessage{Joined: &joined}.Encode())
 	if c.lastAnswer != nil {
@@ -280,6 +282,8 @@ func (c *Connection) runTick() {
 		c.closeSocket()
 	case c.route != nil && runningTime.Sub(max(c.servedTime, c.gateway.replyTime)) >= isolationTimeout:
 		c.refuse(newUnavailable("this gateway reaches no forwarding node"))
+	case c.route != nil && !c.route.isUsable() && runningTime.Sub(c.servedTime) >= ownerTimeout && c.route.isCopyAwaited:
+		c.refuse(newUnavailable(awaitedCopyMessage))
 	case c.route != nil && !c.route.isUsable() && runningTime.Sub(c.servedTime) >= ownerTimeout:
 		c.refuse(newUnavailable(fmt.Sprintf("no owner of the room was reached for %s; a node or the store is unreachable", ownerTimeout)))
 	case c.route != nil && runningTime.Sub(c.servedTime) >= commitTimeout:

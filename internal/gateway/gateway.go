@@ -64,6 +64,11 @@ type Gateway struct {
 	startTime, firstReplyTime           eventloop.Time
 	silenceTimer                        *eventloop.Timer
 	errorCounts                         map[protocol.ErrorCode]uint64
+	// unreportedAddresses names the nodes that may have copies which they have not written back since the latest loss of the store.
+	unreportedAddresses []string
+	awaitedRooms        sorted.Map[string, *awaitedRoom]
+	// awaitedAnnouncementTime is when, on the monitor's running clock, the nodes were last told of awaitedRooms.
+	awaitedAnnouncementTime eventloop.Time
 }
 
 // New starts a Gateway.

@@ -36,6 +36,7 @@ const (
 type nodeLink struct {
 	gateway     *Gateway
 	peer        *liveness.Peer
+	addressHash uint64
 	incarnation uint64
 	routes      sorted.Map[string, *route]
 	// isDown is the state that routes were last told.
@@ -59,7 +60,7 @@ type nodeLink struct {
 func (g *Gateway) openLink(address string) *nodeLink {
 	link := g.links.Get(address)
 	if link == nil {
-		link = &nodeLink{gateway: g, peer: g.monitor.Watch(address, heartbeatInterval, g.allocateID())}
+		link = &nodeLink{gateway: g, addressHash: schema.HashAddress(address), peer: g.monitor.Watch(address, heartbeatInterval, g.allocateID())}
 		g.links.Put(address, link)
 		g.linkList = g.links.ListValues()
 	}
@@ -90,6 +91,7 @@ func (g *Gateway) checkLinks() {
 	g.checkIsolation()
 	g.sendAlerts()
 	g.advanceRestoration()
+	g.checkAwaitedRooms()
 	g.storeFormat = schema.LatestFormat
 	if len(g.unlinked) > 0 {
 		g.storeFormat = schema.BaseFormat
@@ -97,7 +99,7 @@ func (g *Gateway) checkLinks() {
 	for _, link := range g.linkList {
 		g.storeFormat = min(g.storeFormat, link.storeFormat)
 		link.updateState()
-		if link.isDown && !g.store.IsRestoring() {
+		if link.isDown && !g.store.IsRestoring() && !slices.Contains(g.unreportedAddresses, link.peer.Address) {
 			link.removeIfDead()
 		}
 	}

@@ -16,14 +16,14 @@ const (
 	// minRestorationTime lets a gateway that has just started hear of the nodes that other gateways await.
 	minRestorationTime = 2 * nodeTimeout
 	// restorationTimeout is how long after a loss of the store a silent node is awaited. All joins and
-	// leaves wait meanwhile. A shorter one loses the rooms of which only such nodes have a copy sooner.
+	// leaves wait meanwhile. Afterwards only the rooms do whose members are resuming.
 	restorationTimeout = 30 * time.Second
 	// statusExchangeTime is how long news of a loss takes to reach a gateway through a node that has just started.
 	// A read waits for that, up to statusExchangeTimeout.
 	statusExchangeTime    = 500 * time.Millisecond
 	statusExchangeTimeout = 1500 * time.Millisecond
-	// A node has exited if minFailedDialCount connections in a row each fail within
-	// refusalInterval. One that is paused or cut off lets them time out, which takes longer.
+	// A node refuses connections if minFailedDialCount in a row each fail within refusalInterval. It has
+	// probably exited, but a firewall or a missing route looks the same. A paused one lets them time out.
 	minFailedDialCount = 3
 	refusalInterval    = time.Second
 )
@@ -53,6 +53,7 @@ func (g *Gateway) openStore() {
 		ListNodes:  g.listKnownNodes,
 		HandleLoss: g.announceStoreStatus, HasUnwrittenCopies: func() bool { return false },
 	})
+	g.watchBackupRequests()
 }
 
 // runAfterStatusExchange delays a read by a gateway that cannot know of a loss of the store, since
@@ -119,32 +120,32 @@ func (g *Gateway) advanceRestoration() {
 	if !g.store.IsRestoring() {
 		return
 	}
-	status := g.store.GetStatus()
-	age := g.loop.Now().Sub(status.LossTime)
-	var pendingAddresses []string
-	for _, address := range slices.Concat(status.AwaitedAddresses, g.listKnownNodes()) {
-		if g.openLink(address).isAwaited(status.LossCount, age > restorationTimeout) {
-			pendingAddresses = append(pendingAddresses, address)
+	addresses := slices.Concat(g.store.GetStatus().AwaitedAddresses, g.listKnownNodes())
+	slices.Sort(addresses)
+	g.unreportedAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return g.openLink(address).hasReported() })
+	age := g.store.GetLossAge()
+	// Fewer nodes than hold one room cannot have all its copies.
+	mayHoldAllCopies := len(g.unreportedAddresses) > wire.MaxStandbys
+	isPending := slices.ContainsFunc(g.unreportedAddresses, func(address string) bool {
+		link := g.openLink(address)
+		if age > restorationTimeout {
+			return link.peer.IsUp(nodeTimeout) && link.restoration.hasUnwrittenCopies
 		}
-	}
+		return mayHoldAllCopies || !link.isRefusing()
+	})
 	switch {
-	case len(pendingAddresses) == 0 && age >= minRestorationTime:
+	case !isPending && age >= minRestorationTime:
 		g.store.FinishRestoration(g.announceStoreStatus)
 	case g.loop.Now().Sub(g.announcementTime) >= nodeTimeout:
 		g.announcementTime = g.loop.Now()
-		g.config.Logger.Debug("restoration of the store waits for nodes", "addresses", pendingAddresses)
+		g.config.Logger.Debug("restoration of the store waits for nodes", "addresses", g.unreportedAddresses)
 		g.announceStoreStatus()
 	}
 }
 
-func (l *nodeLink) isAwaited(lossCount uint64, isOverdue bool) bool {
-	progress := l.restoration
-	switch {
-	case progress.failedDialCount >= minFailedDialCount:
-		return false
-	case isOverdue:
-		return l.peer.IsUp(nodeTimeout) && progress.hasUnwrittenCopies
-	default:
-		return progress.lossCount != lossCount || progress.hasUnwrittenCopies
-	}
+// hasReported reports whether the node has written back its copies since the latest loss.
+func (l *nodeLink) hasReported() bool {
+	return l.restoration.lossCount == l.gateway.store.GetLossCount() && !l.restoration.hasUnwrittenCopies
 }
+
+func (l *nodeLink) isRefusing() bool { return l.restoration.failedDialCount >= minFailedDialCount }

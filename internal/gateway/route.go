@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
@@ -56,8 +57,11 @@ type route struct {
 	ownerChangeTime eventloop.Time
 	denialTime      eventloop.Time
 	sizeHint        int
-	// minVersion is the latest join that a resume token has proved.
-	minVersion uint64
+	// locateID is that of the latest Locate, and askedUsers the admitted users at that time.
+	locateID   uint64
+	askedUsers []routeUser
+	// isCopyAwaited is from the latest Location.
+	isCopyAwaited bool
 	// askedLink is the recipient of the outstanding Locate, and refusingLinks those that were full.
 	askedLink     *nodeLink
 	refusingLinks []*nodeLink
@@ -121,7 +125,7 @@ func (r *route) attachOrLocate() {
 		return
 	}
 	r.locateTimer.Stop()
-	r.askedLink, r.refusingLinks, r.recoveryCount = nil, nil, 0
+	r.askedLink, r.askedUsers, r.refusingLinks, r.recoveryCount = nil, nil, nil, 0
 	for _, user := range r.users.ListValues() {
 		user.attach()
 	}
@@ -163,12 +167,10 @@ func (r *route) sendLocate() {
 	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
 	locate.HasLostMedia = hasLostMedia(r)
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
-	if r.gateway.hasJustStarted() {
-		locate.MinVersion = r.minVersion
-	}
-	for _, user := range r.users.ListValues() {
-		locate.IsAdmitted = locate.IsAdmitted || user.isAdmitted()
-	}
+	r.addEvidence(locate)
+	r.locateID = r.gateway.allocateID()
+	r.askedUsers = slices.DeleteFunc(r.users.ListValues(), func(user routeUser) bool { return !user.isAdmitted() })
+	locate.ID, locate.IsAdmitted, locate.HasNoJoin = r.locateID, len(r.askedUsers) > 0, len(r.askedUsers) == r.users.GetCount()
 	r.askedLink.pendingCount += placement.GetExpectedSize(r.sizeHint, r.askedLink.peer.Load.Capacity)
 	r.askedLink.send(&wire.Envelope{Locate: locate})
 	r.locateTimer.SetAfter(locateTimeout)
@@ -200,6 +202,7 @@ func (g *Gateway) sendToLiveNodes(envelope *wire.Envelope) {
 func (r *route) handleLocation(address string, location *wire.Location) {
 	isAsked := r.askedLink != nil && r.askedLink.peer.Address == address
 	owner := location.Owner
+	r.isCopyAwaited = location.IsCopyAwaited
 	// The epoch can fall once its holder is gone: it may have died before its
 	// claim committed, or the room may have been deleted and created again.
 	isOwnerGone := r.link == nil || isAsked && r.link.peer.IsClosed
@@ -223,6 +226,14 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		r.attachOrLocate()
 	case location.Refusal != nil && location.Refusal.Code == protocol.ErrorNoCapacity:
 		r.handleRefusal(location.Refusal)
+	case location.IsCopyAwaited:
+		r.awaitCopy()
+		r.locateTimer.SetAfter(locateRetryInterval)
+	case location.Absence != nil:
+		r.locateTimer.SetAfter(locateRetryInterval)
+		if location.Absence.LocateID == r.locateID {
+			r.refuseAbsentMembers(location.Absence)
+		}
 	default:
 		if owner.Address == "" {
 			r.gateway.lookupFailureTime = r.gateway.loop.Now()

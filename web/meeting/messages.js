@@ -20,6 +20,7 @@ export const END_MESSAGES = {
   replaced: 'You joined this meeting from another tab or device',
   removed: 'You were removed from the meeting',
   'room-ended': 'The meeting has ended',
+  'roster-lost': 'The server has lost its record of this call',
   'invalid-token': 'This meeting link is not valid',
   'token-expired': 'This meeting link has expired',
   'no-capacity': 'The service is full; try again in a minute',

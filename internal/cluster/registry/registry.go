@@ -21,6 +21,8 @@ type Node struct {
 	Candidates  []ice.Candidate `json:"candidates"`
 	// HasRingKey means that the record has a copy under its ring key. An older program writes none.
 	HasRingKey bool `json:"ringKey"`
+	// StoreFormat is the latest format of stored values that the node reads. An older program writes none.
+	StoreFormat int `json:"storeFormat,omitzero"`
 	// version holds while the key that the record was read from is unchanged.
 	version store.Condition
 }
@@ -32,7 +34,7 @@ func (v *View) NewPutTransaction(node Node) store.Transaction {
 	if known := v.GetNode(node.Address); known != nil {
 		condition = known.version
 	}
-	node.HasRingKey = true
+	node.HasRingKey, node.StoreFormat = true, schema.LatestFormat
 	return store.Transaction{
 		If:   []store.Condition{condition},
 		Then: []store.Operation{schema.NewPut(schema.GetNodeKey(node.Address), node), schema.NewPut(schema.GetRingKey(node.Address), node)},

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -42,6 +43,8 @@ type Guard struct {
 	// awaited holds the nodes that may have copies. A lost store has forgotten them.
 	awaited                sorted.Map[string, string]
 	isProbing, isFinishing bool
+	// lossNoticeTime is when this process learned of the latest loss.
+	lossNoticeTime eventloop.Time
 }
 
 // NewGuard returns a Guard that knows of no loss.
@@ -59,11 +62,23 @@ func (g *Guard) GetStatus() wire.StoreStatus {
 // GetLossCount returns the number of losses that the process knows of.
 func (g *Guard) GetLossCount() uint64 { return g.status.LossCount }
 
+// GetLossAge returns how long the process has known of the latest loss.
+func (g *Guard) GetLossAge() time.Duration { return g.config.Loop.Now().Sub(g.lossNoticeTime) }
+
+// RaiseFloor records numbers that a room has used. Those of the rooms that are created after a loss exceed them.
+func (g *Guard) RaiseFloor(floor roster.Floor) { g.status.Floor = g.status.Floor.Merge(floor) }
+
+// GetLossFloor returns a Floor that bounds the numbers which a lost store may have held.
+func (g *Guard) GetLossFloor() roster.Floor {
+	return g.status.Floor.AddLossMargin(g.config.Loop.GetWallTime().ToStandard())
+}
+
 // IsRestoring reports whether transactions fail with ErrPending.
 func (g *Guard) IsRestoring() bool { return g.status.IsRestoring || g.config.HasUnwrittenCopies() }
 
 // MergeStatus takes what another process knows.
 func (g *Guard) MergeStatus(other wire.StoreStatus) {
+	g.RaiseFloor(other.Floor)
 	if other.LossCount > g.status.LossCount {
 		g.startRestoration(other)
 	}
@@ -94,11 +109,17 @@ func (g *Guard) FinishRestoration(done func()) {
 	}
 	g.isFinishing = true
 	lossCount := g.status.LossCount
-	g.executeUnguarded(store.Transaction{Then: []store.Operation{newLossCountPut(lossCount)}}, func(_ store.Result, err error) {
-		if g.isFinishing = false; err == nil && g.status.IsRestoring && g.status.LossCount == lossCount {
-			g.endRestoration()
-			done()
+	roster.RaiseLossFloor(g.GetUnguarded(), g.GetLossFloor(), func(err error) {
+		if err != nil || g.status.LossCount != lossCount {
+			g.isFinishing = false
+			return
 		}
+		g.executeUnguarded(store.Transaction{Then: []store.Operation{newLossCountPut(lossCount)}}, func(_ store.Result, err error) {
+			if g.isFinishing = false; err == nil && g.status.IsRestoring && g.status.LossCount == lossCount {
+				g.endRestoration()
+				done()
+			}
+		})
 	})
 }
 
@@ -107,7 +128,7 @@ func newLossCountPut(lossCount uint64) store.Operation {
 }
 
 func (g *Guard) endRestoration() {
-	g.config.Logger.Info("store restored", "duration", g.config.Loop.Now().Sub(g.status.LossTime))
+	g.config.Logger.Info("store restored", "duration", g.GetLossAge())
 	g.status.IsRestoring, g.awaited = false, sorted.Map[string, string]{}
 }
 
@@ -116,7 +137,7 @@ func (g *Guard) newLossStatus() wire.StoreStatus {
 }
 
 func (g *Guard) startRestoration(status wire.StoreStatus) {
-	status.AwaitedAddresses = nil
+	status.AwaitedAddresses, status.Floor, g.lossNoticeTime = nil, g.status.Floor, g.config.Loop.Now()
 	if g.status = status; status.IsRestoring {
 		g.config.Logger.Error("the store has lost committed data; joins and leaves wait until the nodes have written their rooms back")
 		g.addAwaited(g.config.ListNodes())

@@ -13,14 +13,15 @@ var ErrConflict = errors.New("room header has changed")
 // Claim makes owner the owner of the room, unless header has changed. Only a standby that
 // ranked after it remains. It loads the roster in the same transaction, and does not retry.
 func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {
-	if header.isBeingRestored(loop.Now()) {
-		loop.RunAfter(0, func() { done(nil, ErrIncomplete) })
-		return
-	}
+	runUnlessBeingRestored(loop, target, header, func(err error) { done(nil, err) }, func() { writeClaim(loop, target, header, owner, done) })
+}
+
+func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {
 	claimed, isNew := header, !header.IsStored()
-	claimed.IsIncomplete = false
+	claimed.IsIncomplete, claimed.Floors = false, Floors{}
 	if isNew {
-		claimed.CreationTime = loop.Now()
+		// The earlier room's host may have had a later clock.
+		claimed.CreationTime = max(loop.GetWallTime(), header.CreationTime+1)
 	}
 	claimed.Owner, claimed.Standby, claimed.SecondStandby = owner, Grant{}, Grant{}
 	if owner == header.Standby {
@@ -30,7 +31,9 @@ func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant,
 	claimed.encode()
 	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}
 	// A roster is deleted together with its header, so a room without one has nothing to load.
-	if !isNew {
+	if isNew {
+		transaction.If = append(transaction.If, header.newFloorCondition())
+	} else {
 		transaction.Then = append(transaction.Then, newReadOperations(header.Room)...)
 	}
 	target.Execute(transaction, func(result store.Result, err error) {

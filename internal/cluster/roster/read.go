@@ -42,12 +42,15 @@ func ParseCommitted(result store.Result) (Committed, error) {
 	return Committed{Version: state.version, Members: state.ListMembers(), Changes: ToProtocol(state.log)}, nil
 }
 
-// ReadHeader reads the header of room. If the room does not exist, it is not IsStored.
+// ReadHeader reads the header of room, with its Floors. If the room does not exist, it is not IsStored.
 func ReadHeader(source store.Store, room string, done func(Header, error)) {
-	source.Execute(store.Transaction{Then: []store.Operation{newHeaderGet(room)}}, func(result store.Result, err error) {
+	source.Execute(store.Transaction{Then: append(newFloorGets(room), newHeaderGet(room))}, func(result store.Result, err error) {
 		var header Header
 		if err == nil {
-			header, err = parseHeader(result.Entries[0])
+			header, err = parseHeader(result.Entries[len(result.Entries)-1])
+		}
+		if err == nil {
+			header.Floors, err = parseFloors(result.Entries)
 		}
 		header.Room = room
 		done(header, err)
@@ -88,14 +91,6 @@ func ScanHeaders(source store.Store, visit func([]Header), done func(error)) {
 		})
 	}
 	readPage(0, firstPageBucketCount)
-}
-
-// NewDeleteTransaction returns the transaction that deletes a room unless header has changed.
-func NewDeleteTransaction(header Header) store.Transaction {
-	return store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{
-		{Kind: store.Delete, Key: schema.GetHeaderKey(header.Room)},
-		schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(header.Room)),
-	}}
 }
 
 func newHeaderGet(room string) store.Operation {

@@ -53,10 +53,14 @@ type Header struct {
 	// UnreportedVersion is the first change whose webhooks may not have been delivered, or 0 if the
 	// owner sends none. The log keeps it and the later ones, whatever their age.
 	UnreportedVersion uint64 `json:"unreportedVersion,omitzero"`
+	// LostVersions is the latest range that the room has skipped, because a history that the store lacks may have used it.
+	LostVersions VersionRange `json:"lostVersions,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
 	Encoded string `json:"-"`
+	// Floors is set only by ReadHeader.
+	Floors Floors `json:"-"`
 }
 
 // IsStored reports whether the header was read from the store or written to it.

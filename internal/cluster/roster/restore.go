@@ -22,43 +22,67 @@ const (
 // ErrIncomplete means that a room is being written back in several transactions.
 var ErrIncomplete = errors.New("the room is being restored")
 
-func (h Header) isBeingRestored(now eventloop.Time) bool {
-	return h.IsIncomplete && now.Sub(h.WriteTime) < incompleteTimeout
+// runUnlessBeingRestored calls write unless stored is incomplete and changes within incompleteTimeout.
+// It measures that on this process's clock, since the header's WriteTime is from another.
+func runUnlessBeingRestored(loop *eventloop.Loop, source store.Store, stored Header, fail func(error), write func()) {
+	deadline := loop.Now().Add(incompleteTimeout)
+	var checkHeader func(Header, error)
+	checkHeader = func(latest Header, err error) {
+		switch {
+		case err != nil:
+			fail(err)
+		case latest.Encoded != stored.Encoded:
+			fail(ErrIncomplete)
+		case !stored.IsIncomplete || loop.Now() >= deadline:
+			write()
+		default:
+			loop.RunAfter(RetryInterval, func() { ReadHeader(source, stored.Room, checkHeader) })
+		}
+	}
+	checkHeader(stored, nil)
 }
 
-// IsLostFrom reports whether stored, which was read after h was committed, proves that the store has lost data.
-func (h Header) IsLostFrom(stored Header, now eventloop.Time) bool {
-	// After Retention, the room may have been deleted in the ordinary way.
-	return stored.Precedes(h) && (stored.IsStored() || now.Sub(h.WriteTime) < Retention)
+// IsLostFrom reports whether stored, which ReadHeader returned after h was committed, proves that the store has lost data.
+func (h Header) IsLostFrom(stored Header) bool {
+	if !stored.IsStored() {
+		// A deletion in the ordinary way raises the floor.
+		return stored.Floors.Deleted.Version < h.Version
+	}
+	return stored.Precedes(h)
 }
 
 // Restore writes source back, unless the store has the same or a later state of the
 // room. Any number of nodes may do so at once: the latest Copy prevails. It does not retry.
 func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(error)) {
-	header, puts := source.Header, listRosterPuts(source)
-	read := []store.Operation{newHeaderGet(header.Room), schema.NewPrefixOperation(store.Get, schema.GetRosterPrefix(header.Room))}
-	target.Execute(store.Transaction{Then: read}, func(result store.Result, err error) {
-		var stored Header
-		if err == nil {
-			stored, err = parseHeader(result.Entries[0])
-			stored.Room = header.Room
-		}
+	// ApplyDelta may modify source meanwhile.
+	copied := *source
+	copied.Members = slices.Clone(source.Members)
+	ReadHeader(target, copied.Header.Room, func(stored Header, err error) {
+		header := copied.Header
 		// The owner's next write compares the exact value of its header, which a standby's Copy lacks.
-		isOwnState := header.IsStored() && !header.Precedes(stored) && header.Encoded != stored.Encoded
-		switch {
-		case err != nil:
+		isOwnState := header.IsStored() && stored.IsStored() && !header.Precedes(stored) && header.Encoded != stored.Encoded
+		if err != nil || !header.IsLostFrom(stored) && !isOwnState {
 			done(err)
-		case stored.isBeingRestored(loop.Now()):
-			done(ErrIncomplete)
-		case stored.Precedes(header) || isOwnState:
-			if !header.IsStored() {
-				header.LastEpoch = max(header.LastEpoch+epochJump, stored.LastEpoch)
-				header.encode()
-			}
-			writeDifference(loop, target, stored, header, listDifference(result.Entries[1], puts), done)
-		default:
-			done(nil)
+			return
 		}
+		runUnlessBeingRestored(loop, target, stored, done, func() { replaceRoom(loop, target, stored, &copied, done) })
+	})
+}
+
+func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source *Copy, done func(error)) {
+	header := source.Header
+	if !header.IsStored() {
+		header.LastEpoch = max(header.LastEpoch+epochJump, stored.LastEpoch)
+		header.encode()
+	}
+	// The first write compares stored, and so fails if the keys have changed since it was read.
+	read := schema.NewPrefixOperation(store.Get, schema.GetRosterPrefix(header.Room))
+	target.Execute(store.Transaction{Then: []store.Operation{read}}, func(result store.Result, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		writeDifference(loop, target, stored, header, listDifference(result.Entries[0], listRosterPuts(source)), done)
 	})
 }
 

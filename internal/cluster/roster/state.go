@@ -77,13 +77,13 @@ func (s *State) FindLeave(id protocol.MemberID) *Change {
 	return nil
 }
 
-// GetChanges returns the changes after version. isComplete is false if the log starts later.
+// GetChanges returns the changes after version. isComplete is false if the log starts later, or skips some.
 func (s *State) GetChanges(version uint64) (changes []Change, isComplete bool) {
 	if version >= s.version {
 		return nil, true
 	}
 	missingCount := s.version - version
-	if missingCount > uint64(len(s.log)) {
+	if missingCount > uint64(len(s.log)) || s.log[len(s.log)-int(missingCount)].Version != version+1 {
 		return nil, false
 	}
 	return s.log[len(s.log)-int(missingCount):], true

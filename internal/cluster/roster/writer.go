@@ -153,17 +153,41 @@ func (w *Writer) handleResult(result store.Result, err error) {
 		// An earlier copy, whose outcome was unknown, wrote this header.
 		w.commitBatch()
 	default:
-		// An undecodable header names no owner, and fences this Writer all the same.
-		header, err := parseHeader(result.Entries[0])
-		if err == nil && w.header.IsLostFrom(header, w.loop.Now()) {
-			w.HandleLoss()
-			w.timer.SetAfter(RetryInterval)
-			return
-		}
-		w.Close()
-		w.HandleFenced(header.Owner)
+		w.handleConflict(result.Entries[0])
 	}
 }
+
+func (w *Writer) handleConflict(entries []store.Entry) {
+	if len(entries) > 0 {
+		// An undecodable header names no owner, and fences this Writer all the same.
+		header, err := parseHeader(entries)
+		w.handleOtherHeader(header, err == nil && w.header.IsLostFrom(header))
+		return
+	}
+	// Only the floor tells a deletion from a loss.
+	ReadHeader(w.store, w.header.Room, func(header Header, err error) {
+		switch {
+		case w.isClosed:
+		case err != nil || header.IsStored():
+			w.timer.SetAfter(RetryInterval)
+		default:
+			w.handleOtherHeader(header, w.header.IsLostFrom(header))
+		}
+	})
+}
+
+func (w *Writer) handleOtherHeader(header Header, isLoss bool) {
+	if isLoss {
+		w.HandleLoss()
+		w.timer.SetAfter(RetryInterval)
+		return
+	}
+	w.Close()
+	w.HandleFenced(header.Owner)
+}
+
+// GetHeader returns the committed header.
+func (w *Writer) GetHeader() Header { return w.header }
 
 func (w *Writer) commitBatch() {
 	committed := w.inFlight

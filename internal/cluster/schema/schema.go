@@ -37,6 +37,17 @@ const ProbeKey = "/steadycall/probe"
 // LossCountKey holds the number of times that the nodes have restored the store. It is absent before the first.
 const LossCountKey = "/steadycall/losses"
 
+// The floors bound the versions and epochs of earlier rooms. LossFloorKey is absent before the
+// first loss of the store, and BackupFloorKey before the first restore of a backup.
+const (
+	FloorPrefix    = "/steadycall/floors/"
+	LossFloorKey   = FloorPrefix + "loss"
+	BackupFloorKey = FloorPrefix + "backup"
+)
+
+// BackupRequestPrefix has one key for each backup in progress. A gateway changes its value from false to true if the store is complete.
+const BackupRequestPrefix = "/steadycall/backups/"
+
 // BucketCount is the number of hash buckets that divide the room headers, so
 // that a scan can be paged and shared between nodes.
 const BucketCount = 1 << 12
@@ -68,8 +79,13 @@ func GetBucketKey(bucket int) string { return fmt.Sprintf("%s%04x/", HeaderPrefi
 
 // GetHeaderKey returns the key of a room's header.
 func GetHeaderKey(room string) string {
-	return GetBucketKey(int(crc32.ChecksumIEEE([]byte(room))%BucketCount)) + url.PathEscape(room)
+	return GetBucketKey(getBucket(room)) + url.PathEscape(room)
 }
+
+// GetFloorKey returns the key of the floor of the deleted rooms in a room's bucket.
+func GetFloorKey(room string) string { return fmt.Sprintf("%s%04x", FloorPrefix, getBucket(room)) }
+
+func getBucket(room string) int { return int(crc32.ChecksumIEEE([]byte(room)) % BucketCount) }
 
 // GetRosterPrefix returns the prefix of a room's members and change log.
 func GetRosterPrefix(room string) string { return rosterPrefix + url.PathEscape(room) + "/" }

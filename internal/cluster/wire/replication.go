@@ -61,6 +61,9 @@ type MemberState struct {
 	Record       roster.Record
 	Attempt      uint32
 	Subscription protocol.Subscription
+	// MaxRosterVersion, if it is not 0, is the latest version that the member can have seen: it
+	// has not been attached since an owner loaded that version from the store.
+	MaxRosterVersion uint64
 	// IsLeaving means that the member has asked to leave, which may wait for the store.
 	IsLeaving bool
 	// DataSequence is that of the member's last accepted Data. It is unknown,

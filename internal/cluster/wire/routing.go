@@ -9,11 +9,15 @@ import (
 // Locate asks any node for the owner of Room; the reply is Location. The node
 // claims the room if it has no owner, or if its owner and standby are both lost.
 type Locate struct {
+	// ID is unique within the gateway's process.
+	ID   uint64
 	Room string
 	// LostEpoch is that of an owner which the gateway cannot reach, or which has denied the room.
 	LostEpoch profile.Epoch
 	// IsAdmitted bypasses admission, on behalf of an existing member.
 	IsAdmitted bool
+	// HasNoJoin forbids the creation of the room.
+	HasNoJoin bool
 	// MayBePartitioned forbids a claim from holders that are merely silent: the store was
 	// unreachable a moment ago, and the clients have not reported a loss of media.
 	MayBePartitioned bool
@@ -21,8 +25,10 @@ type Locate struct {
 	HasLostMedia bool
 	// SizeHint is the expected number of members, or 0.
 	SizeHint int
-	// MinVersion, if it is not 0, forbids a claim of a room at an earlier roster version. A member
-	// has shown that it existed, and a node that the gateway does not know may be about to restore it.
+	// Evidence forbids a claim of a room that is behind it, unless HasWaitedForCopy: another node may be about to restore the room.
+	Evidence         roster.Evidence
+	HasWaitedForCopy bool
+	// MinVersion is what an older program sends and reads instead of Evidence.
 	MinVersion uint64
 	// StoreFormat is the latest that every node reads.
 	StoreFormat int
@@ -40,6 +46,18 @@ type Location struct {
 	DeniedEpoch profile.Epoch
 	// Refusal says why the sender did not claim the room.
 	Refusal *protocol.Error
+	// IsCopyAwaited means that the store is behind a gateway's Evidence.
+	IsCopyAwaited bool
+	// Absence means that the room does not exist, and that the Locate had no join.
+	Absence *Absence
+}
+
+// Absence is the finding that a room does not exist.
+type Absence struct {
+	// LocateID is that of the Locate which preceded the read. The finding may be outdated for any other.
+	LocateID uint64
+	// DeletedVersion bounds the member IDs of the rooms of that name that were deleted in the ordinary way.
+	DeletedVersion uint64
 }
 
 // Directory lists the rooms that a node owns.

@@ -1,10 +1,14 @@
 package wire
 
-import "github.com/curvato/steadycall/internal/eventloop"
+import (
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
 
 // StoreStatus is what a process knows of the store's progress and losses.
 type StoreStatus struct {
-	// LossCount counts the times that the store has lost committed data; the latest was noticed at LossTime.
+	// LossCount counts the times that the store has lost committed data; the latest was noticed at
+	// LossTime, on the clock of the process that noticed it. Only an older program reads that time.
 	LossCount uint64
 	LossTime  eventloop.Time
 	// Revision is the highest that any process is known to have seen since then.
@@ -13,4 +17,16 @@ type StoreStatus struct {
 	IsRestoring bool
 	// AwaitedAddresses names such nodes, which the recipient may not know.
 	AwaitedAddresses []string
+	// Floor bounds the numbers of every room that any process is known to have seen.
+	Floor roster.Floor
+}
+
+// AwaitedRooms lists all the rooms that a gateway's resuming members know, and of which an unreachable node may have
+// the only copy. No node claims or creates one while the store is behind its Evidence. A node that has a copy writes it back.
+type AwaitedRooms struct{ Rooms []AwaitedRoom }
+
+// AwaitedRoom is one element of AwaitedRooms.
+type AwaitedRoom struct {
+	Room     string
+	Evidence roster.Evidence
 }

@@ -11,7 +11,8 @@ type Envelope struct {
 	Alert          *Alert
 
 	// StoreStatus is from a gateway, during a restoration of the store and at its end.
-	StoreStatus *StoreStatus
+	StoreStatus  *StoreStatus
+	AwaitedRooms *AwaitedRooms
 
 	Locate   *Locate
 	Location *Location

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,7 +20,13 @@ func (r *room) handleAttach(a *attachment) {
 	}
 	request := &a.request.Member
 	if member := r.members.Get(request.ID); member != nil && member.state.Record.RequestID == request.RequestID {
-		member.bindAttachment(a)
+		if member.hasOtherHistory(a.request.Cursor.RosterVersion) {
+			// The client has seen a later owner, unless this write succeeds.
+			r.writer.StageHeader()
+			r.bindAfterCommit(a, request.ID)
+		} else {
+			member.bindAttachment(a)
+		}
 		return
 	}
 	if r.writer == nil && request.ID != 0 {
@@ -33,10 +40,10 @@ func (r *room) handleAttach(a *attachment) {
 	}
 	if request.ID != 0 {
 		// The member may have joined under a later owner, so "left" is true only if this one can still write.
-		if r.writer.Committed.FindLeave(request.ID) == nil {
+		if r.findLeave(request) == nil {
 			r.writer.StageHeader()
 		}
-		r.writer.RunAfterCommit(func() { a.refuse(r.newLeftError(request.ID)) })
+		r.writer.RunAfterCommit(func() { a.refuse(r.newLeftError(request)) })
 		return
 	}
 	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
@@ -53,9 +60,13 @@ func (r *room) handleAttach(a *attachment) {
 		r.updateCounts()
 		r.checkStandbys()
 	}
+	r.bindAfterCommit(a, id)
+}
+
+func (r *room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	r.writer.RunAfterCommit(func() {
 		if member := r.members.Get(id); member == nil {
-			a.refuse(r.newLeftError(id))
+			a.refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.request.Member.RequestID}))
 		} else if !a.isClosed {
 			member.bindAttachment(a)
 		}
@@ -78,13 +89,26 @@ func (r *room) admitMember(identity string) *protocol.Error {
 	return refusal
 }
 
-func (r *room) newLeftError(id protocol.MemberID) *protocol.Error {
-	err := &protocol.Error{Code: protocol.ErrorLeft, LeaveReason: protocol.LeaveTimeout}
-	if leave := r.writer.Committed.FindLeave(id); leave != nil {
-		err.LeaveReason, err.RosterVersion = leave.Reason, leave.Version
+// findLeave returns the leave of the member with the ID and RequestID of record, or nil.
+func (r *room) findLeave(record *roster.Record) *roster.Change {
+	if leave := r.writer.Committed.FindLeave(record.ID); leave != nil && leave.Record.RequestID == record.RequestID {
+		return leave
 	}
-	err.Message = fmt.Sprintf("member %d is no longer in the room: %s", id, err.LeaveReason)
-	return err
+	return nil
+}
+
+func (r *room) newLeftError(record *roster.Record) *protocol.Error {
+	if leave := r.findLeave(record); leave != nil {
+		err := protocol.NewLeftError(record.ID, leave.Reason)
+		err.RosterVersion = leave.Version
+		return err
+	}
+	committed := r.writer.Committed
+	isIssuedAgain := committed.GetMember(record.ID) != nil || committed.FindLeave(record.ID) != nil
+	if isIssuedAgain || uint64(record.ID) > r.rosterVersion || r.writer.GetHeader().LostVersions.Contains(uint64(record.ID)) {
+		return protocol.NewLeftError(record.ID, protocol.LeaveRosterLost)
+	}
+	return protocol.NewLeftError(record.ID, protocol.LeaveTimeout)
 }
 
 func newStaleAttemptError(attempt, latestAttempt uint32) *protocol.Error {
@@ -108,12 +132,13 @@ func (m *member) bindAttachment(a *attachment) {
 		m.state.Attempt = request.Attempt
 		m.markChanged(true)
 	}
-	if r.writer != nil && (a.rosterVersion > r.rosterVersion || request.SessionID > r.lastSerial) {
+	if r.writer != nil && request.SessionID > r.lastSerial {
 		// The client has seen a later owner. The write will fail and name it.
 		r.writer.StageHeader()
 	}
 	if request.Member.ID == 0 {
 		m.sendJoined(true)
+		m.clearMaxRosterVersion()
 	} else if !m.sendSnapshotIfBehind() {
 		m.sendJoined(false)
 		m.sendMissingChanges()
@@ -134,16 +159,32 @@ func (m *member) sendJoined(hasSnapshot bool) {
 	r.node.send(a.link.address, &wire.Envelope{Attached: &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined}})
 }
 
-// sendSnapshotIfBehind sends the whole roster if the log no longer reaches the client's version.
+// sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's.
 func (m *member) sendSnapshotIfBehind() bool {
 	if m.room.writer == nil {
 		return false
 	}
 	_, isComplete := m.room.writer.Committed.GetChanges(m.attachment.rosterVersion)
-	if !isComplete {
+	needsSnapshot := !isComplete || m.hasOtherHistory(m.attachment.rosterVersion)
+	if needsSnapshot {
 		m.sendJoined(true)
 	}
-	return !isComplete
+	m.clearMaxRosterVersion()
+	return needsSnapshot
+}
+
+// clearMaxRosterVersion records that the client has this owner's history.
+func (m *member) clearMaxRosterVersion() {
+	if m.state.MaxRosterVersion != 0 {
+		m.state.MaxRosterVersion = 0
+		m.markChanged(true)
+	}
+}
+
+// hasOtherHistory reports whether a client at rosterVersion has seen changes that the loaded roster lacks.
+func (m *member) hasOtherHistory(rosterVersion uint64) bool {
+	r := m.room
+	return r.writer != nil && (rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) || r.writer.GetHeader().LostVersions.Contains(rosterVersion))
 }
 
 // sendMissingChanges sends the committed changes after the attachment's version.

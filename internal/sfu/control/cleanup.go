@@ -6,7 +6,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
@@ -62,7 +61,7 @@ func (n *Node) adoptIfOrphaned(header roster.Header) {
 	}
 	registry.ReadNode(n.store, header.Owner.Address, func(node *registry.Node, err error) {
 		if err == nil && !isOwner(node) {
-			n.handleLocate("", &wire.Locate{Room: header.Room, LostEpoch: header.Owner.Epoch, IsAdmitted: true})
+			n.handleLocate("", &wire.Locate{Room: header.Room, LostEpoch: header.Owner.Epoch, IsAdmitted: true, HasNoJoin: true})
 		}
 	})
 }
@@ -72,7 +71,7 @@ func (n *Node) deleteRooms(headers []roster.Header) {
 	if len(headers) == 0 {
 		return
 	}
-	n.store.Execute(roster.NewDeleteTransaction(headers[0]), func(_ store.Result, err error) {
+	roster.DeleteRoom(n.store, headers[0], func(err error) {
 		if err == nil {
 			n.deleteRooms(headers[1:])
 		}

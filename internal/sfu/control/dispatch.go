@@ -34,6 +34,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.sendToGateways(envelope)
 	case envelope.StoreStatus != nil:
 		n.store.MergeStatus(*envelope.StoreStatus)
+	case envelope.AwaitedRooms != nil:
+		n.handleAwaitedRooms(address, envelope.AwaitedRooms)
 	case envelope.Locate != nil:
 		n.store.MergeStatus(envelope.Locate.Store)
 		n.handleLocate(address, envelope.Locate)

@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // queryTimeout is how long an owner and its standbys may take to answer before
@@ -57,6 +58,7 @@ func (l *lookup) finishIfHeld() bool {
 func (l *lookup) readHeader() {
 	roster.ReadHeader(l.node.store, l.request.Room, func(header roster.Header, err error) {
 		l.header = header
+		l.node.store.RaiseFloor(header.GetFloor().Merge(header.Floors.Deleted))
 		switch owner := header.Owner; {
 		case l.finishIfHeld():
 		case err != nil:
@@ -115,10 +117,43 @@ func (l *lookup) handleHolding(address string, owner roster.Grant) {
 	}
 }
 
+// isCopyAwaited reports whether a claim could override a later state of the room, which an unreachable node holds.
+func (l *lookup) isCopyAwaited() bool {
+	evidence := l.node.getAwaitedEvidence(l.request.Room)
+	if !l.request.HasWaitedForCopy {
+		evidence = evidence.Merge(l.request.Evidence).Merge(roster.Evidence{MemberID: protocol.MemberID(l.request.MinVersion)})
+	}
+	return l.header.IsBehind(evidence) || l.header.IsIncomplete && evidence.MemberID != 0
+}
+
+// reportAbsence answers members whose room is gone. If that reveals a loss, the floor records it first.
+func (l *lookup) reportAbsence() {
+	absence := &wire.Absence{LocateID: l.request.ID, DeletedVersion: l.header.Floors.Deleted.Version}
+	evidence := l.request.Evidence
+	if !l.header.IsBehind(evidence) || uint64(evidence.MemberID) <= l.header.Floors.Lost.Version {
+		l.finish(wire.Location{Absence: absence})
+		return
+	}
+	l.node.store.RaiseFloor(roster.Floor{Version: uint64(evidence.MemberID)})
+	roster.RaiseLossFloor(l.node.store, l.node.store.GetLossFloor(), func(err error) {
+		if err != nil {
+			absence = nil
+		}
+		l.finish(wire.Location{Absence: absence})
+	})
+}
+
 func (l *lookup) claimRoom() {
 	n := l.node
 	l.queried = nil
-	if n.drain != nil || l.header.Version < l.request.MinVersion {
+	switch {
+	case l.isCopyAwaited():
+		l.finish(wire.Location{IsCopyAwaited: true})
+		return
+	case !l.header.IsStored() && l.request.HasNoJoin:
+		l.reportAbsence()
+		return
+	case n.drain != nil:
 		l.finish(wire.Location{})
 		return
 	}
@@ -133,6 +168,7 @@ func (l *lookup) claimRoom() {
 		}
 	}
 	n.reservedCount += expectedCount
+	l.header.SkipUsedNumbers(l.request.Evidence, n.loop.GetWallTime().ToStandard())
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
 	grant := n.newGrant(l.header.LastEpoch + 1)
 	l.header.DefersMembers = l.header.DefersMembers || l.isReadEverywhere(schema.DeferredMembersFormat)

@@ -40,6 +40,8 @@ func (r *room) putMember(record *roster.Record) {
 		// A member that joined under an earlier owner may have sent data that this one never saw.
 		if uint64(record.ID) > r.loadedVersion {
 			m.state.IsDataSequenceKnown, m.state.DataIndex = true, r.lastSerial
+		} else {
+			m.state.MaxRosterVersion = r.loadedVersion
 		}
 		r.members.Put(record.ID, m)
 	} else if m.state.Record == *record {
@@ -61,7 +63,7 @@ func (m *member) remove() {
 	if m.attachment == nil {
 		return
 	}
-	if err := r.newLeftError(id); err.LeaveReason == protocol.LeaveRequested {
+	if err := r.newLeftError(&m.state.Record); err.LeaveReason == protocol.LeaveRequested {
 		m.attachment.sendFinal(protocol.ServerMessage{Ack: &protocol.Ack{HasLeft: true, RosterVersion: err.RosterVersion}})
 	} else {
 		m.attachment.refuse(err)

@@ -20,6 +20,8 @@ type observedStore struct {
 	monitor *liveness.Monitor
 	// failureTime and delayTime, that of the latest failure or late reply, are on the monitor's running clock.
 	failureTime, delayTime eventloop.Time
+	// awaitedLists is by gateway address.
+	awaitedLists map[string]awaitedList
 }
 
 // hasRecentlyFailed reports a failure since the cleanup scan last sampled the store.
@@ -52,7 +54,7 @@ func (n *Node) openStore() {
 		Loop: n.loop, Store: n.config.Store, Logger: n.logger, ListNodes: n.listKnownNodes, HandleLoss: n.restoreRooms,
 		HasUnwrittenCopies: func() bool { return n.archive.HasUnwrittenCopies() },
 	})
-	n.store = &observedStore{Guard: guard, monitor: n.monitor}
+	n.store = &observedStore{Guard: guard, monitor: n.monitor, awaitedLists: map[string]awaitedList{}}
 	n.archive = restoration.NewArchive(n.loop, n.logger, guard.GetUnguarded())
 	n.loop.RunEvery(archiveSweepInterval, func() {
 		n.archive.RemoveExpired(func(name string) bool { return n.getKnownOwner(name).Address != "" })
@@ -76,8 +78,16 @@ func (n *Node) restoreRooms() {
 	n.archive.RestoreAll()
 }
 
+func (n *Node) restoreRoom(name string) {
+	if r := n.rooms.Get(name); r != nil {
+		r.archiveRoster()
+	}
+	n.archive.RestoreRoom(name)
+}
+
 func (r *room) archiveRoster() {
 	if r.writer != nil {
+		r.node.store.RaiseFloor(r.writer.GetHeader().GetFloor())
 		r.node.archive.PutCopy(r.writer.GetCopy())
 	}
 }
@@ -94,6 +104,7 @@ func (n *Node) archiveDelta(delta *roster.Delta) {
 		return
 	}
 	n.archive.ApplyDelta(delta)
+	n.store.RaiseFloor(delta.Header.GetFloor())
 	if n.store.GetStatus().IsRestoring {
 		n.archive.RestoreRoom(delta.Header.Room)
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
@@ -200,6 +202,8 @@ func TestResumeTokenOfDeletedRoomOpensNoNewerMember(t *testing.T) {
 	former := c.StartRoom(room, 1)[0]
 	former.Leave()
 	c.Loop.RunFor(roster.Retention + 2*time.Minute)
+	// An older program leaves no floor.
+	c.Database.Apply(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Delete, schema.FloorPrefix)}})
 	if successor := c.StartRoom(room, 1)[0]; successor.MemberID != former.MemberID {
 		t.Fatalf("member ID is %d, expected the deleted room to start again at %d", successor.MemberID, former.MemberID)
 	}
@@ -221,8 +225,8 @@ func TestStoreReturnsToItsInitialSize(t *testing.T) {
 	c.Nodes[1].Restart()
 	c.Nodes[2].Restart()
 	c.Loop.RunFor(roster.Retention + 5*time.Minute)
-	if count := c.Database.GetKeyCount(); count != 4 {
-		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes", count)
+	if count := c.Database.GetKeyCount(); count != 4+5 {
+		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes, and the floors of 5 buckets", count)
 	}
 }
 

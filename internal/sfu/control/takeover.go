@@ -117,7 +117,7 @@ func (r *room) claimHeader() {
 		case r.isClosed:
 		case err != nil:
 			retry(err)
-		case inherited.IsLostFrom(header, n.loop.Now()):
+		case inherited.IsLostFrom(header):
 			r.reportLoss()
 			retry(restoration.ErrPending)
 		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):

@@ -62,7 +62,7 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 	}
 	i.chargeCPUTime(cost)
 	deliver := func() {
-		if !receiver.isAlive() {
+		if !receiver.isAlive() || slices.Contains(source.RefusedPeers, target) || slices.Contains(target.RefusedPeers, source) {
 			c.sendDisconnect(target, source)
 			return
 		}
@@ -82,7 +82,7 @@ func (i *instance) Execute(transaction store.Transaction, done func(store.Result
 	p, c := i.process, i.process.cluster
 	timeout := i.loop.RunAfter(storeTimeout, func() { done(store.Result{}, fmt.Errorf("%w: timeout", store.ErrUnknownOutcome)) })
 	c.Loop.RunAfter(storeLatency, func() {
-		if c.IsStoreDown || p.isOutboundBlocked {
+		if c.IsStoreDown || p.IsStoreBlocked || p.isOutboundBlocked {
 			return
 		}
 		result := c.Database.Apply(transaction)

@@ -31,6 +31,10 @@ type Process struct {
 	CoreCount float64
 	// IsMediaBlocked cuts a node off from its clients, and IsEgressBlocked only what it sends them.
 	IsMediaBlocked, IsEgressBlocked bool
+	// IsStoreBlocked makes the process's transactions time out without effect.
+	IsStoreBlocked bool
+	// RefusedPeers are the processes whose connections to and from this one fail at once, as through a firewall that rejects them.
+	RefusedPeers []*Process
 
 	cluster *Cluster
 	start   func(*instance)

@@ -8,7 +8,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
@@ -27,12 +31,34 @@ type archive struct {
 	Values map[string][]byte `json:"values"`
 }
 
+// getFloor bounds the numbers of every room, present or deleted.
+func (a archive) getFloor() (floor roster.Floor, err error) {
+	for key, value := range a.Values {
+		var used roster.Floor
+		if entry := (store.Entry{Key: key, Value: value}); strings.HasPrefix(key, schema.FloorPrefix) {
+			used, err = schema.Decode[roster.Floor](entry)
+		} else if strings.HasPrefix(key, schema.HeaderPrefix) {
+			var header roster.Header
+			header, err = schema.Decode[roster.Header](entry)
+			used = header.GetFloor()
+		}
+		if err != nil {
+			return roster.Floor{}, err
+		}
+		floor = floor.Merge(used)
+	}
+	return floor, nil
+}
+
+// readEntries omits the keys that belong to one run of a backup or a restore.
 func readEntries(execute Executor) ([]store.Entry, error) {
 	result, err := execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: keyPrefix, End: store.GetPrefixEnd(keyPrefix)}}})
 	if err != nil {
 		return nil, fmt.Errorf("read the store: %w", err)
 	}
-	return result.Entries[0], nil
+	return slices.DeleteFunc(result.Entries[0], func(entry store.Entry) bool {
+		return entry.Key == schema.BackupFloorKey || strings.HasPrefix(entry.Key, schema.BackupRequestPrefix)
+	}), nil
 }
 
 // Save writes every key, as of one instant, and returns their number.
@@ -62,6 +88,10 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	floor, err := saved.getFloor()
+	if err != nil {
+		return 0, fmt.Errorf("the backup cannot be read: %w", err)
+	}
 	keyCount = len(saved.Values)
 	for _, entry := range entries {
 		if value, isSaved := saved.Values[entry.Key]; !isSaved || !bytes.Equal(value, entry.Value) {
@@ -69,7 +99,8 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 		}
 		delete(saved.Values, entry.Key)
 	}
-	var writes []store.Operation
+	// Versions, member IDs and epochs may have been issued since the backup.
+	writes := []store.Operation{schema.NewPut(schema.BackupFloorKey, floor.AddLossMargin(time.Now()))}
 	for key, value := range saved.Values {
 		writes = append(writes, store.Operation{Kind: store.Put, Key: key, Value: value})
 	}
