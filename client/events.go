@@ -19,7 +19,7 @@ type (
 	Joined = sdk.Joined
 	// RosterChanged carries one join, update or leave. Every member sees the same order.
 	RosterChanged = sdk.RosterChanged
-	// RosterReplaced carries a new roster, after an absence too long to replay.
+	// RosterReplaced carries a new roster, after an absence too long to replay or a loss of the room's changes.
 	RosterReplaced = sdk.RosterReplaced
 	// Acknowledged reports that a SetPublishing or Leave is committed.
 	Acknowledged = sdk.Acknowledged

@@ -146,6 +146,11 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	isFirst := c.memberID == 0
 	wasAttached := c.signalling.isAttached
 	c.memberID, c.rights, c.resumeToken = joined.MemberID, joined.Rights, joined.ResumeToken
+	if joined.IsReset {
+		c.roster.reset(joined.Members, joined.RosterVersion)
+		c.requests.lastDataSequences = nil
+		c.restorePublishing()
+	}
 	c.signalling.markAttached()
 	c.repeatRequests()
 	c.watchdog.handleJoined()
@@ -161,7 +166,7 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 		})
 		return
 	}
-	if len(joined.Members) > 0 && joined.RosterVersion > c.roster.version {
+	if len(joined.Members) > 0 && (joined.IsReset || joined.RosterVersion > c.roster.version) {
 		c.roster.reset(joined.Members, joined.RosterVersion)
 		c.applyMutes()
 		c.emit(RosterReplaced{Members: joined.Members, RosterVersion: joined.RosterVersion})

@@ -16,8 +16,33 @@ func (c *Client) SetPublishing(publishing protocol.Publishing) {
 	requests.requestVersions.SetVersion(enabled, c.roster.version)
 	requests.uncommittedSources = requests.uncommittedSources.Union(enabled)
 	c.applyPublishing(publishing)
+	c.requestUpdate()
+}
+
+// restorePublishing repeats the client's state to a room that has lost some of its updates.
+// Only the sources that are on in the roster count as requested after its mutes.
+func (c *Client) restorePublishing() {
+	requests := &c.requests
+	committed, _ := c.getCommittedPublishing()
+	requests.acknowledgedVersion, requests.requestVersions, requests.uncommittedSources = 0, protocol.SourceVersions{}, c.publishing
+	requests.requestVersions.SetVersion(committed, c.roster.version)
+	if !requests.isLeaving && (committed != c.publishing || requests.pendingUpdate != nil) {
+		c.requestUpdate()
+	}
+}
+
+func (c *Client) getCommittedPublishing() (publishing protocol.Publishing, isListed bool) {
+	index := slices.IndexFunc(c.roster.members, func(member protocol.Member) bool { return member.ID == c.memberID })
+	if index < 0 {
+		return protocol.Publishing{}, false
+	}
+	return c.roster.members[index].Publishing, true
+}
+
+func (c *Client) requestUpdate() {
+	requests := &c.requests
 	requests.updateSequence++
-	update := &protocol.Update{Sequence: requests.updateSequence, Publishing: publishing, RequestVersions: new(requests.requestVersions)}
+	update := &protocol.Update{Sequence: requests.updateSequence, Publishing: c.publishing, RequestVersions: new(requests.requestVersions)}
 	requests.pendingUpdate, requests.isUpdateSent = update, false
 	c.flushRequests()
 	c.emit(UpdateRequested{Update: *update})
@@ -34,14 +59,14 @@ func (c *Client) applyPublishing(publishing protocol.Publishing) {
 // request that turned the source on. The server can turn none on.
 func (c *Client) applyMutes() {
 	requests := &c.requests
-	index := slices.IndexFunc(c.roster.members, func(member protocol.Member) bool { return member.ID == c.memberID })
-	if index < 0 {
+	committed, isListed := c.getCommittedPublishing()
+	if !isListed {
 		return
 	}
 	if requests.pendingUpdate == nil && c.roster.version >= requests.acknowledgedVersion {
 		requests.uncommittedSources = protocol.Publishing{}
 	}
-	muted := c.publishing.Subtract(c.roster.members[index].Publishing).Subtract(requests.uncommittedSources)
+	muted := c.publishing.Subtract(committed).Subtract(requests.uncommittedSources)
 	if muted == (protocol.Publishing{}) {
 		return
 	}

@@ -99,3 +99,14 @@ test('a connection that has heartbeats but no Joined is replaced after 10 s', (c
   context.mock.timers.tick(100);
   assert.equal(sockets.length, 2);
 });
+
+test('a reset replaces a later roster, and repeats what the member publishes', (context) => {
+  const { membership, sockets, events } = startJoin(context);
+  const change = { roster: { changes: [{ version: 2, kind: 'join', member: { id: 2 } }] } };
+  const members = [{ id: 1, publishing: { camera: true } }];
+  [JOINED, change, { data: { from: 2, sequence: 1 } }].forEach(sockets[0].receive);
+  [{ joined: { ...JOINED.joined, members, reset: true } }, change].forEach(sockets[0].receive);
+  assert.deepEqual(events, ['snapshot', 'change 2', 'snapshot', 'change 2']);
+  assert.equal(sockets[0].sent.at(-1)?.update.publishing.camera, false);
+  assert.ok(membership.data.acceptDelivery(2, 1));
+});

@@ -102,6 +102,11 @@ export class DataExchange {
     return true;
   }
 
+  /** Follows a reset of the roster, after which a member ID may name someone else. */
+  forgetSenders() {
+    this.#lastSequenceBySender.clear();
+  }
+
   /** @param {Error} error */
   rejectPending(error) {
     for (const { reject } of this.#pendingBySequence.values()) reject(error);

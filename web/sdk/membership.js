@@ -127,12 +127,16 @@ export class Membership {
   /** @param {Joined} joined */
   #handleJoined(joined) {
     // A repeated Joined can carry a roster that is older than the delivered changes.
-    const members = joined.rosterVersion > this.#roster.version ? joined.members : undefined;
+    const members = joined.reset || joined.rosterVersion > this.#roster.version ? joined.members : undefined;
     this.memberId = joined.memberId;
     this.#resumeToken = joined.resumeToken;
     if (members) this.#roster.version = joined.rosterVersion;
     if (!this.#isLeaving) this.#handler.handleJoined({ ...joined, members });
     if (members) this.#committedPublishing = members.find(({ id }) => id === this.memberId)?.publishing;
+    if (joined.reset && this.#committedPublishing) {
+      this.#announcer.restorePublishing(this.#committedPublishing, joined.rosterVersion);
+      this.data.forgetSenders();
+    }
     this.#applyMutes();
     this.#resendRequests();
   }

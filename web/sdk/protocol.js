@@ -19,7 +19,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {Record<Source, boolean>} Publishing */
 /** @typedef {{publish: boolean, subscribe: boolean, data: boolean}} Rights */
 /** @typedef {{id: number, identity: string, name?: string, publishing: Publishing}} Member */
-/** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended'} LeaveReason */
+/** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended' | 'roster-lost'} LeaveReason */
 /** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
@@ -61,6 +61,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {string} resumeToken
  * @property {Member[]} [members]
  * @property {number} rosterVersion
+ * @property {boolean} [reset] The room has lost changes that the client has seen.
  */
 
 /** @typedef {{dominant: number, active: number[] | null, senderMissing?: boolean, sendersOffline?: boolean}} Speakers */

@@ -56,6 +56,19 @@ export class PublishingAnnouncer {
     this.sendPending();
   }
 
+  /**
+   * Prepares to repeat the state to a room that has lost some Updates.
+   * Only the sources that are on in its roster count as requested after its mutes.
+   * @param {Publishing} committed This member's roster entry.
+   * @param {number} rosterVersion
+   */
+  restorePublishing(committed, rosterVersion) {
+    this.#acknowledgedVersion = 0;
+    this.#uncommittedSources = new Set(SOURCES);
+    for (const source of SOURCES) this.#requestVersions[source] = committed[source] ? rosterVersion : 0;
+    if (SOURCES.some((source) => !committed[source] !== !this.#publishing[source])) this.#sequence++;
+  }
+
   /** Sends the unacknowledged state when the rate limit allows. An Update that waits is superseded by the next. */
   sendPending() {
     clearTimeout(this.#pacingTimer);

@@ -25,9 +25,10 @@ export class RemoteMembers {
 
   /** @param {Member[]} members The complete roster. It does not say why the missing members left. */
   replaceMembers(members) {
-    const memberIds = new Set(members.map(({ id }) => id));
-    for (const memberId of this.participants.keys()) {
-      if (!memberIds.has(memberId)) this.removeMember(memberId, 'timeout');
+    // After a reset of the roster, an ID may name someone else.
+    const identities = new Map(members.map(({ id, identity }) => [id, identity]));
+    for (const [memberId, { identity }] of this.participants) {
+      if (identities.get(memberId) !== identity) this.removeMember(memberId, 'timeout');
     }
     for (const member of members) this.putMember(member);
   }
