@@ -40,6 +40,8 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 		s.handleSRTP(source, kind, packet)
 	case message.Kind == ice.MessageResponse && s.agent.HandleResponse(source, message):
 		s.room.handleClientResponse()
+	default:
+		w.totals.Dropped.Authentication++
 	}
 	return false
 }
@@ -50,10 +52,16 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 		return w.countUnlessRedirected(w.config.Router.RedirectByUsername(request.LocalUsername, source, packet))
 	}
 	s := slices.MaxFunc(sessions, func(first, second *session) int { return cmp.Compare(first.room.key.Epoch, second.room.key.Epoch) })
+	if s.limiter.isExhausted(w.config.Loop.Now()) {
+		w.totals.Dropped.RateLimited++
+		return false
+	}
 	if !s.agent.HandleRequest(source, request) {
 		w.totals.Dropped.Authentication++
 		return false
 	}
+	// Only an authentic check is charged, so that a forged one cannot displace the client's media.
+	s.limiter.admitPacket(w.config.Loop.Now(), len(packet))
 	if w.endpoints.findSession(source) != s {
 		w.endpoints.setSession(source, s)
 		s.reportRoute(source)

@@ -55,6 +55,8 @@ func (s *session) handleDTLS(packet []byte) {
 	case s.needsHandshake() && len(s.earlyPackets) < maxEarlyPackets:
 		s.earlyPackets = append(s.earlyPackets, bytes.Clone(packet))
 		s.startHandshakeIfReady()
+	default:
+		s.worker.totals.Dropped.NotForwarding++
 	}
 }
 

@@ -21,8 +21,12 @@ const (
 // senderLimiter polices a session's authenticated packets.
 type senderLimiter struct{ bucket pacer.Pacer }
 
+func (l *senderLimiter) isExhausted(now eventloop.Time) bool {
+	return l.bucket.GetBacklog(now) >= maxSenderBurst
+}
+
 func (l *senderLimiter) admitPacket(now eventloop.Time, size int) bool {
-	if l.bucket.GetBacklog(now) >= maxSenderBurst {
+	if l.isExhausted(now) {
 		return false
 	}
 	l.bucket.Charge(now, max(size, minChargedSize), maxSenderBitrate)

@@ -122,7 +122,7 @@ func (a *Agent) StartNominating() {
 // kept, since its response may be on the way and would otherwise be discarded.
 func (a *Agent) CheckNow() {
 	p, now := a.preferred, a.config.Loop.Now()
-	if p == nil {
+	if p == nil || !a.isConfirmed(p.endpoint) {
 		return
 	}
 	if !p.check.isPending {
@@ -152,6 +152,7 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 	isReturning := p.isFailing(a.config.Loop.Now())
 	now := a.recordReceipt(p)
 	p.networkID, p.lastRequestTime = request.NetworkID, now
+	p.checkBudget, p.backoffInterval = min(p.checkBudget+1, maxUnconfirmedChecks), 0
 	// A triggered check (RFC 8445, 7.3.1.4): the retries have slowed down during an outage that has now ended.
 	if isReturning {
 		p.check.nextSendTime, p.check.urgentUntil = now, now.Add(urgentPeriod)
@@ -230,7 +231,7 @@ func (a *Agent) getOrAddPair(source Endpoint, generation *Generation) *pair {
 			evictionIndex = i
 		}
 	}
-	p := &pair{endpoint: source, generation: generation}
+	p := &pair{endpoint: source, generation: generation, checkBudget: maxUnconfirmedChecks}
 	a.pairs = append(a.pairs, p)
 	if len(a.pairs) > maxPairs {
 		a.removePair(evictionIndex)

@@ -23,6 +23,11 @@ const (
 	failureTimeout = 600 * time.Millisecond
 	// consentTimeout removes a pair, as RFC 7675 requires.
 	consentTimeout = 30 * time.Second
+	// The source of a request may be forged. So an address that has never answered is sent only
+	// maxUnconfirmedChecks checks (RFC 8489, 6.2.1), and one more for each further request.
+	maxUnconfirmedChecks = 7
+	// unconfirmedBackoff spreads those of a nomination over 7 s, which outlasts a short outage.
+	unconfirmedBackoff = 3
 )
 
 // pair is a client address under one generation of credentials. It exists
@@ -43,6 +48,9 @@ type pair struct {
 	check            check
 	// answeredID is that of the last completed check.
 	answeredID TransactionID
+	// checkBudget and backoffInterval limit the checks until the address has answered one.
+	checkBudget     int
+	backoffInterval time.Duration
 }
 
 // check is a STUN transaction. The zero value is no transaction.
@@ -75,6 +83,15 @@ func (p *pair) isFailing(now eventloop.Time) bool {
 func (p *pair) isExpired(now eventloop.Time) bool {
 	// Between the two halves of an ICE restart, Chromium pairs its old ports with the new candidates.
 	isMismatched := p.generation.RemoteUsername != "" && !p.canCheck()
-	return isMismatched || now.Sub(p.lastReceiveTime) >= consentTimeout ||
-		p.check.isPending && now.Sub(p.check.startTime) >= consentTimeout
+	return isMismatched || now >= p.getExpiryTime()
+}
+
+// getExpiryTime returns the end of consent. A pending check counts from the response
+// before it, unless the pair was not in use, and so not checked, in between.
+func (p *pair) getExpiryTime() eventloop.Time {
+	start := p.lastReceiveTime
+	if p.check.isPending {
+		start = min(start, max(p.lastResponseTime, p.check.startTime.Add(-keepaliveInterval)))
+	}
+	return start.Add(consentTimeout)
 }

@@ -24,7 +24,7 @@ func (a *Agent) updatePairs() {
 	a.setPreferred(best)
 	deadline := eventloop.Never
 	for _, p := range a.pairs {
-		deadline = min(deadline, p.lastReceiveTime.Add(consentTimeout), a.runCheck(p, now))
+		deadline = min(deadline, a.runCheck(p, now), p.getExpiryTime())
 	}
 	if lossTime := a.lastReceiveTime.Add(silenceTimeout); lossTime > now {
 		deadline = min(deadline, lossTime)
@@ -120,8 +120,29 @@ func (a *Agent) runCheck(p *pair, now eventloop.Time) eventloop.Time {
 	default:
 		return keepaliveTime
 	}
+	if !a.isConfirmed(p.endpoint) {
+		return a.runUnconfirmedCheck(p, now)
+	}
 	if now >= p.check.nextSendTime {
 		p.check.nextSendTime = now.Add(p.check.getRetryInterval(now))
+		a.sendCheck(p)
+	}
+	return p.check.nextSendTime
+}
+
+// isConfirmed reports whether endpoint has answered a check of any generation.
+func (a *Agent) isConfirmed(endpoint Endpoint) bool {
+	return slices.ContainsFunc(a.pairs, func(p *pair) bool { return p.isValid && p.endpoint == endpoint })
+}
+
+func (a *Agent) runUnconfirmedCheck(p *pair, now eventloop.Time) eventloop.Time {
+	if p.checkBudget == 0 {
+		return eventloop.Never
+	}
+	if now >= p.check.nextSendTime {
+		p.checkBudget--
+		p.backoffInterval = min(max(p.check.getRetryInterval(now), unconfirmedBackoff*p.backoffInterval), silenceTimeout)
+		p.check.nextSendTime = now.Add(p.backoffInterval)
 		a.sendCheck(p)
 	}
 	return p.check.nextSendTime

@@ -117,6 +117,8 @@ type CipherConfig struct {
 type StreamIndex struct {
 	SSRC  uint32
 	Index uint64
+	// RTCPIndex is the highest SRTCP index. Either index is 0 if no such packet has arrived.
+	RTCPIndex uint64
 }
 
 // Flow is one protocol in one direction.
@@ -146,7 +148,7 @@ type Cipher interface {
 	DecryptRTP(scratch, packet []byte) ([]byte, error)
 	// DecryptRTCP is DecryptRTP for a compound RTCP packet.
 	DecryptRTCP(scratch, packet []byte) ([]byte, error)
-	// GetInboundIndexes returns a copy of the inbound RTP streams' indexes.
+	// GetInboundIndexes returns a copy of the inbound streams' indexes.
 	GetInboundIndexes() []StreamIndex
 	// Prefetch runs one of PrefetchStageCount stages for a packet of flow; see package prefetch.
 	Prefetch(stage int, flow Flow)

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
@@ -54,7 +55,8 @@ func NewCipher(config secure.CipherConfig) (secure.Cipher, error) {
 		secure.InboundRTCP:  {newTransform(config.Keys, !isServer, labelRTCP), inbound},
 	}}
 	for _, restored := range config.InboundIndexes {
-		c.flows[secure.InboundRTP].streams.addStream(stream{ssrc: restored.SSRC, highestIndex: restored.Index})
+		c.flows[secure.InboundRTP].streams.restoreStream(restored.SSRC, restored.Index)
+		c.flows[secure.InboundRTCP].streams.restoreStream(restored.SSRC, restored.RTCPIndex)
 	}
 	return c, nil
 }
@@ -111,17 +113,19 @@ func (c *sessionCipher) DecryptRTP(scratch, packet []byte) ([]byte, error) {
 		return nil, err
 	}
 	index := s.estimateIndex(binary.BigEndian.Uint16(packet[2:]))
-	if s.isReplay(index) {
-		return nil, secure.ErrReplay
+	var plaintext []byte
+	ok, failure := false, secure.ErrReplay
+	if !s.isReplay(index) {
+		plaintext, ok = f.transform.openRTP(scratch, packet, headerSize, s.ssrc, index)
+		failure = secure.ErrAuthentication
 	}
-	plaintext, ok := f.transform.openRTP(scratch, packet, headerSize, s.ssrc, index)
 	if !ok && !s.hasStarted {
 		// The sequence number may have wrapped since the replica, or before the first packet that arrived.
 		index += 1 << 16
 		plaintext, ok = f.transform.openRTP(scratch, packet, headerSize, s.ssrc, index)
 	}
 	if !ok {
-		return nil, secure.ErrAuthentication
+		return nil, failure
 	}
 	f.streams.acceptInbound(s, index)
 	return plaintext, nil
@@ -154,6 +158,13 @@ func (c *sessionCipher) GetInboundIndexes() []secure.StreamIndex {
 	indexes := make([]secure.StreamIndex, len(streams))
 	for i := range streams {
 		indexes[i] = secure.StreamIndex{SSRC: streams[i].ssrc, Index: streams[i].highestIndex}
+	}
+	for _, s := range c.flows[secure.InboundRTCP].streams.streams {
+		i := slices.IndexFunc(indexes, func(index secure.StreamIndex) bool { return index.SSRC == s.ssrc })
+		if i < 0 {
+			i, indexes = len(indexes), append(indexes, secure.StreamIndex{SSRC: s.ssrc})
+		}
+		indexes[i].RTCPIndex = s.highestIndex
 	}
 	return indexes
 }

@@ -1,6 +1,10 @@
 package srtp
 
-import "github.com/curvato/steadycall/internal/transport/secure"
+import (
+	"math"
+
+	"github.com/curvato/steadycall/internal/transport/secure"
+)
 
 // replayWindowSize is in packets, and equals Chromium's. A larger window
 // accepts later reordering and costs one bit per packet and SSRC.
@@ -40,7 +44,7 @@ func (s *stream) estimateIndex(sequence uint16) uint64 {
 }
 
 func (s *stream) isReplay(index uint64) bool {
-	if s.window == nil || !s.hasStarted || index > s.highestIndex {
+	if s.window == nil || index > s.highestIndex {
 		return false
 	}
 	word, mask := s.locateBit(index)
@@ -49,7 +53,8 @@ func (s *stream) isReplay(index uint64) bool {
 
 func (s *stream) markReceived(index uint64) {
 	if s.window != nil {
-		for skipped := s.highestIndex + 1; skipped < min(index, s.highestIndex+1+replayWindowSize); skipped++ {
+		// Before the first packet, a restored stream's skipped indexes may have reached the earlier Cipher, and stay marked.
+		for skipped := s.highestIndex + 1; s.hasStarted && skipped < min(index, s.highestIndex+1+replayWindowSize); skipped++ {
 			word, mask := s.locateBit(skipped)
 			*word &^= mask
 		}
@@ -89,6 +94,19 @@ func (t *streamTable) addStream(s stream) *stream {
 	}
 	t.streams = append(t.streams, s)
 	return &t.streams[len(t.streams)-1]
+}
+
+// restoreStream continues a stream of another Cipher, and counts every index before its next packet as received.
+func (t *streamTable) restoreStream(ssrc uint32, highestIndex uint64) {
+	if highestIndex == 0 {
+		return
+	}
+	s := t.addStream(stream{ssrc: ssrc, highestIndex: highestIndex, currentWord: math.MaxUint64})
+	if s.window != nil {
+		for i := range s.window {
+			s.window[i] = math.MaxUint64
+		}
+	}
 }
 
 func (t *streamTable) getOrAddStream(ssrc uint32) *stream {

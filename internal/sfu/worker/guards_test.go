@@ -1,0 +1,70 @@
+package worker
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/transport/ice"
+	"github.com/curvato/steadycall/internal/transport/secure"
+)
+
+func TestChecksAreRateLimitedAndStrayPacketsCounted(t *testing.T) {
+	f := startCall()
+	source, generation := ice.Endpoint{Address: f.clients[0].address}, f.clients[0].Description.ICE[0]
+	var codec ice.Codec
+	before := f.owner.getDropCounters()
+	f.owner.HandlePacket(source, []byte("\x16\x02 a DTLS record after the handshake"))
+	f.owner.HandlePacket(source, codec.EncodeResponse(ice.TransactionID{}, source.Address, "wrong"))
+	const checkCount = 10_000
+	for range checkCount {
+		f.owner.HandlePacket(source, codec.EncodeRequest(ice.Request{
+			LocalUsername: generation.RemoteUsername, RemoteUsername: generation.LocalUsername, RemotePassword: generation.LocalPassword,
+		}))
+	}
+	actual, admittedCount := f.owner.getDropCounters(), uint64(maxSenderBitrate/8/minChargedSize)+1
+	if actual.NotForwarding != before.NotForwarding+1 || actual.Authentication != before.Authentication+1 || actual.RateLimited < checkCount-admittedCount {
+		t.Errorf("counters went from %+v to %+v", before, actual)
+	}
+}
+
+// checkReplayAfterTakeover lets a client speak and then be silent for idleDuration, and replays its last packet to the next owner.
+func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration) {
+	f := startCall()
+	f.loop.RunFor(2 * maxReplicaAge)
+	isSilent, deliver := false, f.hosts[f.owner.address]
+	var lastPacket []byte
+	f.hosts[f.owner.address] = func(source netip.AddrPort, packet []byte) {
+		if source == f.clients[0].address && secure.ClassifyPacket(packet) == secure.PacketRTP {
+			if isSilent {
+				return
+			}
+			lastPacket = append(lastPacket[:0], packet...)
+		}
+		deliver(source, packet)
+	}
+	f.loop.RunFor(1500 * time.Millisecond)
+	isSilent = true
+	f.loop.RunFor(idleDuration)
+	for _, change := range filterEvents[mediaplane.ReplicaChanged](f.owner) {
+		description := f.clients[change.Key.MemberID-1].Description
+		description.Key.Room, description.Replica = standbyRoom, change.Replica
+		f.standby.HandleCommand(description)
+	}
+	f.standby.HandleCommand(mediaplane.PromoteRoom{Room: standbyRoom})
+	f.standby.HandlePacket(ice.Endpoint{Address: f.clients[0].address}, lastPacket)
+	if dropped := f.standby.getDropCounters(); dropped.Duplicate != 1 {
+		t.Errorf("drops are %+v, expected 1 duplicate", dropped)
+	}
+}
+
+func TestNewOwnerRefusesReplayOfIdleStream(t *testing.T) {
+	checkReplayAfterTakeover(t, 2*time.Second)
+}
+
+func TestNewOwnerRefusesReplayFromJustBeforeTakeover(t *testing.T) {
+	expectedfailure.Mark(t, "a standby lacks the indexes of the last packets, until the client sends another")
+	checkReplayAfterTakeover(t, 0)
+}

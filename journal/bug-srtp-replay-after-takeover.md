@@ -1,0 +1,15 @@
+# A new owner accepted replayed SRTP packets
+
+**Found by** an independent tester (a model): 100 packets of speech, sent again to the new owner 7 s later, were all heard again.
+
+**Cause.** The replicated index only estimated the rollover counter. The replay window started empty, and SRTCP indexes were not replicated.
+
+**Fix.** A restored stream counts every index up to the replicated one as received, for SRTP and SRTCP. A replica can be 5 s old, so
+the first accepted packet also marks all before it. An idle stream has no such packet, so its last index is replicated once it has been idle for one poll.
+
+**What remains.** A copy of a packet from the last seconds before a takeover is accepted if it arrives before the client's next
+packet. Closing that needs the standby's acknowledgement of every packet before it is forwarded, which would add a round trip between zones to all media.
+
+**Cost.** One more replica when a stream goes idle. Packets that are reordered across the very first one after a takeover are dropped.
+
+**Tests.** `TestRestoredCipherRefusesReplays` and `TestNewOwnerRefusesReplayOfIdleStream`. `TestNewOwnerRefusesReplayFromJustBeforeTakeover` is an expected failure.
