@@ -28,7 +28,7 @@ func (r *route) chooseResolver() *nodeLink {
 	r.recoveryCount++
 	for offset := range links {
 		link := links[(first+offset)%len(links)]
-		if load := link.peer.Load; link.acceptsRooms() && !load.IsDegraded() && load.GetFreeCount() > 0 && !slices.Contains(r.refusingLinks, link) {
+		if load := link.peer.Load; link.acceptsRooms() && !load.IsDegraded() && !load.IsStoreUnreachable && load.GetFreeCount() > 0 && !slices.Contains(r.refusingLinks, link) {
 			return link
 		}
 	}

@@ -129,7 +129,8 @@ func (g *Gateway) advanceRestoration() {
 	isPending := slices.ContainsFunc(g.unreportedAddresses, func(address string) bool {
 		link := g.openLink(address)
 		if age > restorationTimeout {
-			return link.peer.IsUp(nodeTimeout) && link.restoration.hasUnwrittenCopies
+			// A node that cannot reach the store has given its copies to a peer.
+			return link.peer.IsUp(nodeTimeout) && link.restoration.hasUnwrittenCopies && !link.peer.Load.IsStoreUnreachable
 		}
 		return mayHoldAllCopies || !link.isRefusing()
 	})

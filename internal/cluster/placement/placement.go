@@ -69,6 +69,9 @@ func scoreOwner(candidate Candidate) float64 {
 	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
 		score += 4 * penalty
 	}
+	if load.IsStoreUnreachable {
+		score += 8 * penalty
+	}
 	return score
 }
 

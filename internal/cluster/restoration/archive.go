@@ -13,7 +13,7 @@ import (
 
 const (
 	// copyLifetime is how long a copy outlasts the node's role in its room. It is shorter than
-	// roster.Retention, so that no copy is left of a room that was deleted in the ordinary way.
+	// roster.Retention, so that a lost store seldom regains a room that was deleted in the ordinary way.
 	copyLifetime = roster.Retention - time.Minute
 	// maxWriteCount rooms are written at once. More end a restoration sooner, until the store's deadline is exceeded.
 	maxWriteCount = 16
@@ -24,21 +24,24 @@ type Archive struct {
 	loop   *eventloop.Loop
 	logger *slog.Logger
 	target store.Store
-	copies map[string]*archivedCopy
-	// unwritten holds the names that wait for one of the writeCount writes to end.
-	unwritten  []string
-	writeCount int
+	copies map[string]*ArchivedCopy
+	// unwritten holds the names that wait for one of the writes in progress to end.
+	unwritten []string
+	writing   []*roster.Copy
 }
 
-type archivedCopy struct {
+// ArchivedCopy is one room in an Archive.
+type ArchivedCopy struct {
 	*roster.Copy
+	// Holders are the processes that are known to keep a copy.
+	Holders []roster.Grant
 	// usageTime is when the node last owned the room or stood by for it.
 	usageTime eventloop.Time
 }
 
 // NewArchive returns an empty Archive that writes to target.
 func NewArchive(loop *eventloop.Loop, logger *slog.Logger, target store.Store) *Archive {
-	return &Archive{loop: loop, logger: logger, target: target, copies: map[string]*archivedCopy{}}
+	return &Archive{loop: loop, logger: logger, target: target, copies: map[string]*ArchivedCopy{}}
 }
 
 // GetCopy returns the copy of room, or nil. The next ApplyDelta may modify it.
@@ -52,16 +55,32 @@ func (a *Archive) GetCopy(room string) *roster.Copy {
 // PutCopy takes an owner's state, unless the Archive has a later one.
 func (a *Archive) PutCopy(copied *roster.Copy) {
 	if known := a.GetCopy(copied.Header.Room); known == nil || !copied.Header.Precedes(known.Header) {
-		a.copies[copied.Header.Room] = &archivedCopy{copied, a.loop.Now()}
+		a.replaceCopy(copied)
 	}
 }
 
-// ApplyDelta takes what an owner has replicated.
-func (a *Archive) ApplyDelta(delta *roster.Delta) {
+// ApplyDelta takes what an owner has replicated, or what a holder of an ended room has sent to holders.
+func (a *Archive) ApplyDelta(delta *roster.Delta, holders []roster.Grant) {
 	known := a.GetCopy(delta.Header.Room)
 	if updated := known.ApplyDelta(delta); updated != known {
-		a.copies[delta.Header.Room] = &archivedCopy{updated, a.loop.Now()}
+		a.replaceCopy(updated)
 	}
+	archived := a.copies[delta.Header.Room]
+	if len(holders) == 0 && archived != nil && archived.Header.WriteTime == delta.Header.WriteTime {
+		holders = delta.Header.ListHolders()
+	}
+	if len(holders) > 0 && archived != nil {
+		archived.Holders = holders
+	}
+}
+
+func (a *Archive) replaceCopy(copied *roster.Copy) {
+	archived := &ArchivedCopy{copied, copied.Header.ListHolders(), a.loop.Now()}
+	if previous := a.copies[copied.Header.Room]; previous != nil && len(archived.Holders) == 0 {
+		// The header of a released room names nobody.
+		archived.Holders = previous.Holders
+	}
+	a.copies[copied.Header.Room] = archived
 }
 
 // RemoveExpired removes the copies of the rooms for which isHeld has been false for copyLifetime.
@@ -76,10 +95,21 @@ func (a *Archive) RemoveExpired(isHeld func(room string) bool) {
 	}
 }
 
-// ListEndedRooms returns the copies of the rooms that have had no member for less than copyLifetime, in name order.
-func (a *Archive) ListEndedRooms() (copies []*roster.Copy) {
+// ListEndedRooms returns the copies of the rooms that have no member, in name order.
+func (a *Archive) ListEndedRooms() (copies []*ArchivedCopy) {
 	for _, room := range slices.Sorted(maps.Keys(a.copies)) {
-		if copied := a.GetCopy(room); len(copied.Members) == 0 && a.loop.Now().Sub(copied.Header.WriteTime) < copyLifetime {
+		if archived := a.copies[room]; len(archived.Members) == 0 {
+			copies = append(copies, archived)
+		}
+	}
+	return copies
+}
+
+// ListUnwrittenCopies returns the copies that a restoration has yet to write.
+func (a *Archive) ListUnwrittenCopies() []*roster.Copy {
+	copies := slices.Clone(a.writing)
+	for _, room := range a.unwritten {
+		if copied := a.GetCopy(room); copied != nil {
 			copies = append(copies, copied)
 		}
 	}
@@ -94,19 +124,21 @@ func (a *Archive) RestoreAll() {
 
 // RestoreRoom is RestoreAll for one room.
 func (a *Archive) RestoreRoom(room string) {
-	a.unwritten = append(a.unwritten, room)
+	if !slices.Contains(a.unwritten, room) {
+		a.unwritten = append(a.unwritten, room)
+	}
 	a.startWrites()
 }
 
 // HasUnwrittenCopies reports whether a restoration is in progress.
-func (a *Archive) HasUnwrittenCopies() bool { return a.writeCount > 0 }
+func (a *Archive) HasUnwrittenCopies() bool { return len(a.writing) > 0 }
 
 func (a *Archive) startWrites() {
-	for a.writeCount < maxWriteCount && len(a.unwritten) > 0 {
+	for len(a.writing) < maxWriteCount && len(a.unwritten) > 0 {
 		room := a.unwritten[0]
 		a.unwritten = a.unwritten[1:]
 		if copied := a.GetCopy(room); copied != nil {
-			a.writeCount++
+			a.writing = append(a.writing, copied)
 			a.writeCopy(copied)
 		}
 	}
@@ -119,7 +151,8 @@ func (a *Archive) writeCopy(copied *roster.Copy) {
 			a.loop.RunAfter(roster.RetryInterval, func() { a.writeCopy(copied) })
 			return
 		}
-		a.writeCount--
+		index := slices.Index(a.writing, copied)
+		a.writing = slices.Delete(a.writing, index, index+1)
 		a.startWrites()
 	})
 }

@@ -62,10 +62,17 @@ type Load struct {
 	IsMediaSilent bool `json:"mediaSilent"`
 	// IsUnreliable means that a room was recently taken from this process as if it had failed, or that it stalls chronically.
 	IsUnreliable bool `json:"unreliable"`
+	// IsStoreUnreachable means that the node's transactions keep failing, and IsStoreIsolated that its peers' succeed meanwhile.
+	IsStoreUnreachable bool `json:"storeUnreachable"`
+	IsStoreIsolated    bool `json:"-"`
+	// StoreReplyAge is the time since the store last replied to the node, or 0 if it never has.
+	StoreReplyAge time.Duration `json:"-"`
 }
 
 // IsDegraded reports whether the node should get new work only as a last resort.
-func (l Load) IsDegraded() bool { return l.IsStalling || l.IsMediaSilent || l.IsUnreliable }
+func (l Load) IsDegraded() bool {
+	return l.IsStalling || l.IsMediaSilent || l.IsUnreliable || l.IsStoreIsolated
+}
 
 // GetFreeCount returns the participants that the node has room for; it may be negative.
 func (l Load) GetFreeCount() int { return l.Capacity - l.ReservedCount - l.InheritedCount }

@@ -37,6 +37,10 @@ type Replication struct {
 	Data          []protocol.Data
 	// Roster is the committed state for the recipient's archive, or nil if it has not changed.
 	Roster *roster.Delta
+	// CopyHolders names the processes that keep Roster, if the room has ended.
+	CopyHolders []roster.Grant
+	// IsUnwritten asks the recipient to write Roster back, because the sender cannot reach the store.
+	IsUnwritten bool
 	// ReservedCount is the capacity that the standby keeps for the room.
 	ReservedCount int
 	// IsDamped asks for a longer suspicion timeout, because the room has just moved needlessly.

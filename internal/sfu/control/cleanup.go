@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/profile"
 )
 
 const (
@@ -39,6 +40,7 @@ func (n *Node) startCleanup() {
 }
 
 func (n *Node) cleanRooms(headers []roster.Header) {
+	n.queriedOwners = map[string]roster.Grant{}
 	var expired []roster.Header
 	for _, header := range headers {
 		switch age := n.loop.Now().Sub(header.WriteTime); {
@@ -46,24 +48,46 @@ func (n *Node) cleanRooms(headers []roster.Header) {
 			if age > roster.Retention {
 				expired = append(expired, header)
 			}
-		case age > orphanAge:
+		case age.Abs() > orphanAge:
 			n.adoptIfOrphaned(header)
 		}
 	}
 	n.deleteRooms(expired)
 }
 
-// adoptIfOrphaned claims a room whose owner is not registered. After a failure the next scan repeats it.
+// adoptIfOrphaned claims a room whose owner is not registered, or denies holding it. After a failure the next scan repeats it.
 func (n *Node) adoptIfOrphaned(header roster.Header) {
 	isOwner := func(node *registry.Node) bool { return node != nil && node.Incarnation == header.Owner.Incarnation }
-	if isOwner(n.registry.GetNode(header.Owner.Address)) {
-		return
-	}
-	registry.ReadNode(n.store, header.Owner.Address, func(node *registry.Node, err error) {
-		if err == nil && !isOwner(node) {
-			n.handleLocate("", &wire.Locate{Room: header.Room, LostEpoch: header.Owner.Epoch, IsAdmitted: true, HasNoJoin: true})
+	checkOwner := func(node *registry.Node, err error) {
+		switch {
+		case err != nil:
+		case !isOwner(node):
+			n.adoptRoom(header.Room, header.Owner.Epoch)
+		case node.Address != n.self.Address:
+			// A rollback of the store, or a claim that timed out and committed, names an owner that does not know of the room.
+			n.queriedOwners[header.Room] = header.Owner
+			n.send(node.Address, &wire.Envelope{Query: &wire.Query{Room: header.Room}})
+		case n.getKnownOwner(header.Room).Address == "":
+			n.adoptRoom(header.Room, header.Owner.Epoch)
 		}
-	})
+	}
+	if node := n.registry.GetNode(header.Owner.Address); isOwner(node) {
+		checkOwner(node, nil)
+	} else {
+		registry.ReadNode(n.store, header.Owner.Address, checkOwner)
+	}
+}
+
+// handleOwnerHolding takes the answer to a Query of the scan. An owner's silence proves nothing.
+func (n *Node) handleOwnerHolding(address string, holding *wire.Holding) {
+	if owner := n.queriedOwners[holding.Room]; owner.Address == address && holding.Owner.Address == "" {
+		delete(n.queriedOwners, holding.Room)
+		n.adoptRoom(holding.Room, owner.Epoch)
+	}
+}
+
+func (n *Node) adoptRoom(name string, lostEpoch profile.Epoch) {
+	n.handleLocate("", &wire.Locate{Room: name, LostEpoch: lostEpoch, IsAdmitted: true, HasNoJoin: true})
 }
 
 // deleteRooms deletes one room at a time. After a failure the next scan finds the rest.

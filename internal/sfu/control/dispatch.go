@@ -50,6 +50,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Holding != nil:
 		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
 			lookup.handleHolding(address, envelope.Holding.Owner)
+		} else {
+			n.handleOwnerHolding(address, envelope.Holding)
 		}
 	case envelope.Attach != nil:
 		n.handleAttach(address, envelope.Attach)

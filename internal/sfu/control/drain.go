@@ -32,13 +32,17 @@ type move struct {
 }
 
 // getMoveTarget returns the first standby that could take the room and keep it, or nil.
-func (r *room) getMoveTarget() *standbyLink {
+func (r *room) getMoveTarget() (fallback *standbyLink) {
 	for _, link := range r.standbys {
-		if link.isLive() && !link.peer.Load.IsDraining && !link.peer.IsDown(suspicionTimeout) {
+		switch {
+		case !link.isLive() || link.peer.Load.IsDraining || link.peer.IsDown(suspicionTimeout):
+		case !link.peer.Load.IsStoreIsolated:
 			return link
+		case fallback == nil:
+			fallback = link
 		}
 	}
-	return nil
+	return fallback
 }
 
 // moveIfOutgrown moves a room that was refused a member, if its standby can hold it with space to grow.
@@ -84,7 +88,8 @@ func (r *room) advanceMove() {
 		return
 	}
 	link := r.getMoveTarget()
-	if link == nil || r.appointed != nil {
+	// An isolated node cannot complete an appointment.
+	if link == nil || r.appointed != nil && !r.node.storePath.isIsolated {
 		return
 	}
 	for _, m := range r.members.ListValues() {

@@ -61,6 +61,7 @@ type Node struct {
 	// self is the node's record in the registry.
 	self       registry.Node
 	store      *observedStore
+	storePath  *storePath
 	monitor    *liveness.Monitor
 	registry   *registry.View
 	workers    *workerPool
@@ -77,6 +78,8 @@ type Node struct {
 	gateways     sorted.Map[string, *gatewayLink]
 	lookups      map[string]*lookup
 	archive      *restoration.Archive
+	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
+	queriedOwners map[string]roster.Grant
 	// participantCount, reservedCount and hintedCount are the sums over rooms.
 	participantCount, reservedCount, hintedCount int
 	growth                                       placement.GrowthForecast
@@ -129,6 +132,7 @@ func (n *Node) runMaintenance() {
 	n.workers.measureLoad()
 	n.peers.updateWatches()
 	n.checkGateways()
+	n.storePath.checkIsolation()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.advanceMove()
@@ -137,6 +141,8 @@ func (n *Node) runMaintenance() {
 	switch {
 	case n.drain != nil:
 		n.drain.moveRooms()
+	case n.storePath.isIsolated:
+		n.storePath.giveUpRooms()
 	case n.monitor.IsStarved():
 		n.shedRoom()
 	default:

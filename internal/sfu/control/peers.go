@@ -92,7 +92,7 @@ func (s *peerSet) chooseStandby(earlier []wire.Standby) *registry.Node {
 		if isTaken || peer.IsDown(suspicionTimeout/2) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
 			continue
 		}
-		score := placement.ScoreStandby(peer.Load, s.assignedCounts[len(earlier)][candidate.Address], isSameZone)
+		score := placement.ScoreStandby(peer.Load, s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address], isSameZone)
 		if best == nil || score < bestScore {
 			best, bestScore = candidate, score
 		}

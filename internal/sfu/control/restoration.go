@@ -50,8 +50,9 @@ func (s *observedStore) Execute(transaction store.Transaction, done func(store.R
 
 // openStore sets up the node's access to the store, and the archive from which it restores a lost one.
 func (n *Node) openStore() {
+	n.storePath = &storePath{Store: n.config.Store, node: n}
 	guard := restoration.NewGuard(restoration.Config{
-		Loop: n.loop, Store: n.config.Store, Logger: n.logger, ListNodes: n.listKnownNodes, HandleLoss: n.restoreRooms,
+		Loop: n.loop, Store: n.storePath, Logger: n.logger, ListNodes: n.listKnownNodes, HandleLoss: n.restoreRooms,
 		HasUnwrittenCopies: func() bool { return n.archive.HasUnwrittenCopies() },
 	})
 	n.store = &observedStore{Guard: guard, monitor: n.monitor, awaitedLists: map[string]awaitedList{}}
@@ -59,6 +60,8 @@ func (n *Node) openStore() {
 	n.loop.RunEvery(archiveSweepInterval, func() {
 		n.archive.RemoveExpired(func(name string) bool { return n.getKnownOwner(name).Address != "" })
 	})
+	n.loop.RunEvery(copyCheckInterval, n.replenishCopies)
+	n.loop.RunEvery(unwrittenCopyInterval, n.passOnUnwrittenCopies)
 }
 
 func (n *Node) listKnownNodes() (addresses []string) {
@@ -96,29 +99,6 @@ func (r *room) archiveRoster() {
 func (r *room) reportLoss() {
 	r.archiveRoster()
 	r.node.store.ReportLoss()
-}
-
-// archiveDelta keeps an owner's committed state, whether or not this node is still its standby.
-func (n *Node) archiveDelta(delta *roster.Delta) {
-	if delta == nil {
-		return
-	}
-	n.archive.ApplyDelta(delta)
-	n.store.RaiseFloor(delta.Header.GetFloor())
-	if n.store.GetStatus().IsRestoring {
-		n.archive.RestoreRoom(delta.Header.Room)
-	}
-}
-
-// passOnEndedRooms gives a peer this node's copies of the rooms that no owner replicates any more, before it exits.
-func (n *Node) passOnEndedRooms() {
-	peer := n.peers.chooseStandby(nil)
-	if peer == nil {
-		return
-	}
-	for _, copied := range n.archive.ListEndedRooms() {
-		n.send(peer.Address, &wire.Envelope{Replication: &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(), IsReleased: true}})
-	}
 }
 
 // takeRosterDelta sets message.Roster to the committed state that the standby has not been sent.

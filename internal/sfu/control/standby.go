@@ -40,7 +40,7 @@ type standbyRoom struct {
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {
-	n.archiveDelta(message.Roster)
+	n.archiveDelta(message)
 	key := mediaplane.RoomKey{Name: message.Room, Epoch: message.Standby.Epoch}
 	switch s := n.getStandbyRoom(key); {
 	case message.IsReleased:

@@ -170,6 +170,7 @@ func (n *Node) getLoad() wire.Load {
 		IsUnreliable: n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
 		IsRecovering: n.isRecovering(),
 	}
+	n.storePath.reportLoad(&load)
 	for _, watch := range n.ownerWatches.ListValues() {
 		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)
 	}

@@ -1,0 +1,94 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+const (
+	// copyCheckInterval spaces the checks that each ended room has its copies.
+	copyCheckInterval = 2 * time.Second
+	// unwrittenCopyInterval spaces the attempts to have a peer write this node's copies back.
+	unwrittenCopyInterval = 5 * time.Second
+)
+
+// archiveDelta keeps an owner's committed state, whether or not this node is still its standby.
+func (n *Node) archiveDelta(message *wire.Replication) {
+	delta := message.Roster
+	if delta == nil {
+		return
+	}
+	n.archive.ApplyDelta(delta, message.CopyHolders)
+	n.store.RaiseFloor(delta.Header.GetFloor())
+	if message.IsUnwritten || n.store.GetStatus().IsRestoring {
+		n.archive.RestoreRoom(delta.Header.Room)
+	}
+}
+
+// replenishCopies replaces the failed holders of the rooms that no owner replicates any more. The first running holder of each does so.
+func (n *Node) replenishCopies() {
+	for _, ended := range n.archive.ListEndedRooms() {
+		holders := slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool { return !n.isRunning(holder) })
+		if len(holders) > 0 && holders[0].Address == n.self.Address && n.getKnownOwner(ended.Header.Room).Address == "" {
+			n.addCopyHolders(ended.Copy, holders)
+		}
+	}
+}
+
+// passOnEndedRooms replaces this node as a holder of ended rooms, before it exits.
+func (n *Node) passOnEndedRooms() {
+	for _, ended := range n.archive.ListEndedRooms() {
+		n.addCopyHolders(ended.Copy, slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
+			return holder.Address == n.self.Address || !n.isRunning(holder)
+		}))
+	}
+}
+
+func (n *Node) isRunning(process roster.Grant) bool {
+	record, peer := n.registry.GetNode(process.Address), n.monitor.GetPeer(process.Address)
+	return record != nil && record.Incarnation == process.Incarnation && (peer == nil || !peer.IsDown(standbyTimeout))
+}
+
+// addCopyHolders extends holders to as many as a live room has, if there are peers for that, and sends each the copy.
+func (n *Node) addCopyHolders(copied *roster.Copy, holders []roster.Grant) {
+	var taken []wire.Standby
+	for _, holder := range holders {
+		taken = append(taken, wire.Standby{Grant: holder})
+	}
+	previousCount := len(holders)
+	for len(holders) <= wire.MaxStandbys {
+		peer := n.peers.chooseStandby(taken)
+		if peer == nil {
+			break
+		}
+		added := roster.Grant{Address: peer.Address, Incarnation: peer.Incarnation}
+		holders, taken = append(holders, added), append(taken, wire.Standby{Grant: added, Zone: peer.Zone})
+	}
+	if len(holders) == previousCount {
+		return
+	}
+	message := &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(), CopyHolders: holders, IsReleased: true}
+	n.archive.ApplyDelta(message.Roster, holders)
+	for _, holder := range holders {
+		if holder.Address != n.self.Address {
+			n.send(holder.Address, &wire.Envelope{Replication: message})
+		}
+	}
+}
+
+// passOnUnwrittenCopies has a peer write back what this node cannot, for lack of a path to the store.
+func (n *Node) passOnUnwrittenCopies() {
+	peers := n.monitor.ListPeers()
+	index := slices.IndexFunc(peers, n.storePath.hasReachedStore)
+	if index < 0 || n.storePath.failureStartTime == 0 {
+		return
+	}
+	for _, copied := range n.archive.ListUnwrittenCopies() {
+		n.send(peers[index].Address, &wire.Envelope{Replication: &wire.Replication{
+			Room: copied.Header.Room, Roster: copied.NewSnapshot(), IsUnwritten: true, IsReleased: true,
+		}})
+	}
+}

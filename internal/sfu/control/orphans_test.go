@@ -1,0 +1,51 @@
+package control_test
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+)
+
+func TestRoomThatItsOwnerHasForgottenIsAdopted(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	member := c.StartRoom(room, 1)[0]
+	image := c.Database.Clone()
+	member.Leave()
+	// Every copy expires.
+	c.Loop.RunFor(roster.Retention)
+	loseStore(c, image)
+	c.WaitUntil(2*time.Minute, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+}
+
+func TestScanLeavesRoomOfUnreachableOwner(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients, holders := c.StartRoom(room, 2), c.Nodes
+	for range 3 {
+		c.AddNode().RefusedPeers = holders
+	}
+	c.Loop.RunFor(3 * time.Minute)
+	checkTakeoverCount(t, c, 0)
+	checkSessionCount(t, clients, 1)
+}
+
+func TestLogOfEndedRoomOutlivesSuccessiveCrashes(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
+		c.StartRoom(room, 1)[0].Leave()
+		c.Loop.RunFor(10 * time.Second)
+		expected := c.ReadRoster(room)
+		for _, node := range c.Nodes {
+			node.Restart()
+			c.Loop.RunFor(5 * time.Second)
+		}
+		loseStore(c, memstore.New())
+		c.Loop.RunFor(time.Second)
+		if actual := c.ReadRoster(room); !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("with %d nodes the roster is %+v, expected %+v", nodeCount, actual, expected)
+		}
+	}
+}
