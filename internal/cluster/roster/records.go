@@ -106,6 +106,10 @@ type Record struct {
 	VideoSlots       int             `json:"videoSlots"`
 	IsSignallingOnly bool            `json:"signallingOnly,omitempty"`
 	UpdateSequence   uint32          `json:"updateSequence,omitempty"`
+	// MuteVersions holds the version of each source's latest mute by an administrator.
+	MuteVersions protocol.SourceVersions `json:"muteVersions,omitzero"`
+	// WithheldSources are on in the member's latest update or join, and off in Publishing because of a mute.
+	WithheldSources protocol.Publishing `json:"withheldSources,omitzero"`
 }
 
 // Change is one entry of the log.

@@ -68,6 +68,8 @@ type MemberState struct {
 	// MaxRosterVersion, if it is not 0, is the latest version that the member can have seen: it
 	// has not been attached since an owner loaded that version from the store.
 	MaxRosterVersion uint64
+	// LatestUpdate is the member's latest, with RequestVersions. Media follows it before Record has it.
+	LatestUpdate protocol.Update
 	// IsLeaving means that the member has asked to leave, which may wait for the store.
 	IsLeaving bool
 	// DataSequence is that of the member's last accepted Data. It is unknown,

@@ -43,22 +43,15 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		message := fmt.Sprintf("member %d has left room %q", request.MemberID, r.key.Name)
 		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: message}})
 	case request.Action == wire.AdminMute:
-		record, muted := *staged, request.Sources
-		record.Publishing = protocol.Publishing{
-			Microphone: record.Publishing.Microphone && !muted.Microphone,
-			Camera:     record.Publishing.Camera && !muted.Camera,
-			Screen:     record.Publishing.Screen && !muted.Screen,
-		}
-		if record != *staged {
-			r.writer.StageUpdate(record)
-		}
-		r.writer.RunAfterCommit(confirm)
+		// A source that is off gets a version too, since a request to turn it on may be in flight.
+		r.writer.StageUpdate(staged.ApplyMute(request.Sources, r.writer.Staged.GetVersion()+1))
+		r.runAfterRemoval(confirm)
 	case request.Action == wire.AdminGetStats:
 		m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
 	}
 }
 
-// runAfterRemoval calls callback once the staged leaves are committed, and every
+// runAfterRemoval calls callback once the staged leaves and mutes are committed, and every
 // standby that could take over has applied them or has lost its grant.
 func (r *room) runAfterRemoval(callback func()) {
 	loop := r.node.loop

@@ -128,6 +128,7 @@ func (m *member) bindAttachment(a *attachment) {
 		m.attachment.refuse(newStaleAttemptError(m.state.Attempt, request.Attempt))
 	}
 	m.attachment, m.dataGap, a.member, a.rosterVersion = a, dataGap{}, m, request.Cursor.RosterVersion
+	m.recordSendTime = r.node.loop.Now()
 	if m.state.Attempt != request.Attempt {
 		m.state.Attempt = request.Attempt
 		m.markChanged(true)

@@ -30,6 +30,8 @@ type member struct {
 	// presenceTime is when the member last had signalling or media, or when this node took it
 	// over, on the monitor's running clock.
 	presenceTime eventloop.Time
+	// recordSendTime is when the record last changed, or the client last attached.
+	recordSendTime eventloop.Time
 }
 
 // putMember adds a committed member, or applies its new record.
@@ -47,7 +49,7 @@ func (r *room) putMember(record *roster.Record) {
 	} else if m.state.Record == *record {
 		return
 	}
-	m.state.Record = *record
+	m.state.Record, m.recordSendTime = *record, r.node.loop.Now()
 	m.markChanged(true)
 	if m.session != nil {
 		m.session.sendToWorker()
@@ -109,7 +111,7 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 	case message.Subscribe != nil:
 		m.handleSubscription(*message.Subscribe)
 	case message.Update != nil:
-		r.runAfterLoad(func() { m.handleUpdate(message.Update) })
+		m.handleUpdate(*message.Update)
 	case message.Leave != nil:
 		m.state.IsLeaving = true
 		m.markChanged(true)
@@ -135,26 +137,6 @@ func (m *member) handleSubscription(subscription protocol.Subscription) {
 			m.session.sendToWorker()
 		}
 	}
-}
-
-func (m *member) handleUpdate(update *protocol.Update) {
-	writer := m.room.writer
-	staged := writer.Staged.GetMember(m.state.Record.ID)
-	if staged == nil {
-		return
-	}
-	if !staged.Rights.CanPublish && update.Publishing != (protocol.Publishing{}) {
-		m.sendError(protocol.ErrorForbidden, "the token does not have the publish right")
-		return
-	}
-	if update.Sequence > staged.UpdateSequence {
-		record := *staged
-		record.UpdateSequence, record.Publishing = update.Sequence, update.Publishing
-		writer.StageUpdate(record)
-	}
-	writer.RunAfterCommit(func() {
-		m.send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: m.room.rosterVersion}})
-	})
 }
 
 func (m *member) runTick() {

@@ -244,7 +244,7 @@ func newPutSession(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.
 	return mediaplane.PutSession{
 		Key: newSessionKey(room, state), Rights: state.Record.Rights, VideoSlots: state.Record.VideoSlots,
 		ICE: append(slices.Clip(state.Session.PreviousICE), state.Session.ICE), RemoteFingerprint: state.Session.RemoteFingerprint,
-		Capabilities: state.Session.Capabilities, Publishing: state.Record.Publishing, Subscription: state.Subscription,
+		Capabilities: state.Session.Capabilities, Publishing: getEffectiveRecord(state).Publishing, Subscription: state.Subscription,
 		Replica: state.Session.Replica,
 	}
 }

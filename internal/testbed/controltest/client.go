@@ -122,10 +122,13 @@ func (c *Client) GetGateway() *Process {
 // GetPendingCount returns the number of unacknowledged requests.
 func (c *Client) GetPendingCount() int { return len(c.pending) }
 
-// Publish requests an update.
-func (c *Client) Publish(publishing protocol.Publishing) {
+// Publish requests an update without RequestVersions.
+func (c *Client) Publish(publishing protocol.Publishing) { c.PublishWithVersions(publishing, nil) }
+
+// PublishWithVersions requests an update.
+func (c *Client) PublishWithVersions(publishing protocol.Publishing, versions *protocol.SourceVersions) {
 	c.updateSequence++
-	c.sendRequest(protocol.ClientMessage{Update: &protocol.Update{Sequence: c.updateSequence, Publishing: publishing}})
+	c.sendRequest(protocol.ClientMessage{Update: &protocol.Update{Sequence: c.updateSequence, Publishing: publishing, RequestVersions: versions}})
 }
 
 // SendData sends a data message.

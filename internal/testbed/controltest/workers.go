@@ -99,6 +99,16 @@ func (w *Workers) HasSession(client *Client) bool {
 	})
 }
 
+// GetForwardedSources returns the sources that the node, as owner, forwards from client.
+func (w *Workers) GetForwardedSources(client *Client) protocol.Publishing {
+	for _, room := range w.rooms {
+		if session := room.sessions.Get(client.MemberID); session != nil && !room.isStandby && room.key.Name == client.Claims.Room {
+			return session.Publishing
+		}
+	}
+	return protocol.Publishing{}
+}
+
 // Send implements mediaplane.Workers.
 func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 	if w.IsHung {

@@ -1,0 +1,30 @@
+package roster
+
+import "github.com/curvato/steadycall/protocol"
+
+// ApplyMute returns the record after an administrator has muted sources in the change with the given version.
+func (r Record) ApplyMute(sources protocol.Publishing, version uint64) Record {
+	r.MuteVersions.SetVersion(sources, version)
+	r.setSources(r.GetRequestedSources(), r.WithheldSources.Union(sources))
+	return r
+}
+
+// ApplyUpdate returns the record after update, which must have RequestVersions unless its Sequence is outdated.
+// A source stays off if it was muted after the member asked for it.
+func (r Record) ApplyUpdate(update protocol.Update) Record {
+	if update.Sequence > r.UpdateSequence {
+		r.UpdateSequence = update.Sequence
+		r.setSources(update.Publishing, r.MuteVersions.GetLaterSources(*update.RequestVersions))
+	}
+	return r
+}
+
+// GetRequestedSources returns the sources that are on in the member's latest update or join.
+func (r Record) GetRequestedSources() protocol.Publishing {
+	return r.Publishing.Union(r.WithheldSources)
+}
+
+func (r *Record) setSources(requested, muted protocol.Publishing) {
+	r.Publishing = requested.Subtract(muted)
+	r.WithheldSources = requested.Subtract(r.Publishing)
+}

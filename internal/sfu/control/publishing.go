@@ -1,0 +1,79 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// muteDeliveryTimeout is how long an update without RequestVersions may predate a mute that has been sent to its
+// client. It exceeds the 3 s of silence after which a client resumes. A longer one refuses more genuine unmutes.
+const muteDeliveryTimeout = 5 * time.Second
+
+// getEffectiveRecord returns the committed record with the member's latest update applied, which
+// may wait for the store. It decides what is forwarded; clients see only the committed record.
+func getEffectiveRecord(state *wire.MemberState) roster.Record {
+	return state.Record.ApplyUpdate(state.LatestUpdate)
+}
+
+func (m *member) handleUpdate(update protocol.Update) {
+	if !m.state.Record.Rights.CanPublish && update.Publishing != (protocol.Publishing{}) {
+		m.sendError(protocol.ErrorForbidden, "the token does not have the publish right")
+		return
+	}
+	isEstimated := update.RequestVersions == nil
+	if update.Sequence > getEffectiveRecord(&m.state).UpdateSequence {
+		if isEstimated {
+			update.RequestVersions = m.estimateRequestVersions(update)
+		}
+		m.state.LatestUpdate = update
+		m.markChanged(true)
+		if m.session != nil {
+			m.session.sendToWorker()
+		}
+	}
+	r, latest := m.room, m.state.LatestUpdate
+	r.runAfterLoad(func() {
+		staged := r.writer.Staged.GetMember(m.state.Record.ID)
+		if staged == nil {
+			return
+		}
+		if record := staged.ApplyUpdate(latest); record != *staged {
+			r.writer.StageUpdate(record)
+		}
+		r.writer.RunAfterCommit(func() {
+			m.send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: r.rosterVersion}})
+			if isEstimated {
+				m.repeatMute(update.Sequence)
+			}
+		})
+	})
+}
+
+// estimateRequestVersions dates the requests in an update that has no RequestVersions. While the client may
+// not know of a mute, the update overrides it only if the client can have had no other reason to send it.
+func (m *member) estimateRequestVersions(update protocol.Update) *protocol.SourceVersions {
+	record := getEffectiveRecord(&m.state)
+	isMuteDelivered := record.UpdateSequence == m.state.Record.UpdateSequence &&
+		m.room.node.loop.Now().Sub(m.recordSendTime) >= muteDeliveryTimeout
+	hasOtherChange := update.Publishing != record.GetRequestedSources() || update.Sequence > record.UpdateSequence+1
+	requested := update.Publishing
+	if hasOtherChange && !isMuteDelivered {
+		requested = requested.Subtract(record.WithheldSources)
+	}
+	versions := &protocol.SourceVersions{}
+	versions.SetVersion(requested, m.room.rosterVersion)
+	return versions
+}
+
+// repeatMute commits the record again if a mute has overridden the update with the given sequence. A
+// client that sends no RequestVersions recognizes a mute only in a change that follows its Ack.
+func (m *member) repeatMute(sequence uint32) {
+	writer := m.room.writer
+	staged := writer.Staged.GetMember(m.state.Record.ID)
+	if staged != nil && staged.UpdateSequence == sequence && staged.WithheldSources != (protocol.Publishing{}) {
+		writer.StageUpdate(*staged)
+	}
+}
