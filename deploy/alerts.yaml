@@ -11,7 +11,10 @@ groups:
         for: 30s
         labels: {severity: critical}
       - alert: SteadycallStoreWithoutRedundancy
-        expr: count(steadycall_ready == 1 and steadycall_store_voters) < 3
+        # Fewer ready members than one beyond a majority: 3 of 3, or 4 of 5. A member that is down exports no size.
+        expr: >-
+          (count(steadycall_ready == 1 and steadycall_store_voters) or vector(0))
+          < floor((max(steadycall_store_voters) or max(last_over_time(steadycall_store_voters[1h]))) / 2) + 2
         for: 2m
         labels: {severity: critical}
       - alert: SteadycallStoreDiskSlow
@@ -26,7 +29,7 @@ groups:
         for: 10m
         labels: {severity: warning}
       - alert: SteadycallCallsUnprotected
-        expr: sum(steadycall_sfu_protected_participants) < 0.95 * sum(steadycall_sfu_participants)
+        expr: sum(steadycall_sfu_protected_participants) < 0.95 * sum(steadycall_sfu_media_participants)
         for: 5m
         labels: {severity: warning}
       - alert: SteadycallRepeatedTakeovers
@@ -46,4 +49,7 @@ groups:
         labels: {severity: warning}
       - alert: SteadycallCertificateExpiring
         expr: steadycall_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+      - alert: SteadycallPublicCertificateExpiring
+        expr: steadycall_public_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/role"
+	"github.com/curvato/steadycall/internal/sfu"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -36,6 +38,17 @@ func (s *configSource) loadProcess(name config.Role) (*role.Process, error) {
 	return role.LoadProcess(name, settings)
 }
 
+func (s *configSource) checkRole(name config.Role) error {
+	process, err := s.loadProcess(name)
+	if err != nil {
+		return err
+	}
+	if name == config.RoleSFU {
+		err = sfu.CheckSettings(process)
+	}
+	return errors.Join(err, process.CheckPublicCertificate())
+}
+
 func newConfigCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "config [ROLE]",
@@ -49,7 +62,7 @@ func newConfigCommand() *cobra.Command {
 		case len(arguments) == 0:
 			_, err = source.loadConfig()
 		case slices.Contains(config.Roles, config.Role(arguments[0])):
-			_, err = source.loadProcess(config.Role(arguments[0]))
+			err = source.checkRole(config.Role(arguments[0]))
 		default:
 			err = fmt.Errorf("role is %q, expected one of %q", arguments[0], config.Roles)
 		}

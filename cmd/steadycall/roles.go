@@ -31,6 +31,11 @@ func newRoleCommand(name config.Role, summary string, run func(context.Context, 
 		if err != nil {
 			return err
 		}
+		defer process.FlushLog()
+		// The process starts all the same, or an expiry would turn each restart into an outage for the clients that need no TLS.
+		if err := process.CheckPublicCertificate(); err != nil {
+			process.Logger.Error("clients will refuse the public certificate", "error", err)
+		}
 		return run(command.Context(), process)
 	}
 	return command

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -92,15 +93,26 @@ func applyNode(setting *pflag.Flag, value *yaml.Node, baseDirectory string) erro
 		return fmt.Errorf("%s is a list or a mapping, expected %s", getKey(setting), typeDescriptions[setting.Value.Type()])
 	}
 	for index, item := range values {
-		if item = strings.TrimSpace(item); item != "" && pathKeyPattern.MatchString(getKey(setting)) && !filepath.IsAbs(item) {
-			values[index] = filepath.Join(baseDirectory, item)
-		}
+		values[index] = resolvePath(setting, strings.TrimSpace(item), baseDirectory)
 	}
 	return applyValues(setting, values)
 }
 
+// resolvePath puts baseDirectory before a value that is a relative path.
+func resolvePath(setting *pflag.Flag, value, baseDirectory string) string {
+	if value == "" || !pathKeyPattern.MatchString(getKey(setting)) || filepath.IsAbs(value) {
+		return value
+	}
+	return filepath.Join(baseDirectory, value)
+}
+
 // WriteYAML writes the current value of every key as a commented configuration file.
+// Its paths are absolute, so that it can be saved in any directory.
 func (l *Loader) WriteYAML(output io.Writer) error {
+	workingDirectory, err := os.Getwd()
+	if err != nil {
+		return err
+	}
 	root := &yaml.Node{Kind: yaml.MappingNode}
 	var sectionName string
 	var section *yaml.Node
@@ -112,23 +124,24 @@ func (l *Loader) WriteYAML(output io.Writer) error {
 		}
 		key := newStringNode(field)
 		key.HeadComment = setting.Usage
-		section.Content = append(section.Content, key, newValueNode(setting.Value))
+		section.Content = append(section.Content, key, newValueNode(setting, workingDirectory))
 	})
 	encoder := yaml.NewEncoder(output)
 	encoder.SetIndent(2)
 	return errors.Join(encoder.Encode(root), encoder.Close())
 }
 
-func newValueNode(value pflag.Value) *yaml.Node {
+func newValueNode(setting *pflag.Flag, workingDirectory string) *yaml.Node {
+	value := setting.Value
 	if list, isList := value.(pflag.SliceValue); isList {
 		sequence := &yaml.Node{Kind: yaml.SequenceNode, Style: yaml.FlowStyle}
 		for _, item := range list.GetSlice() {
-			sequence.Content = append(sequence.Content, newStringNode(item))
+			sequence.Content = append(sequence.Content, newStringNode(resolvePath(setting, item, workingDirectory)))
 		}
 		return sequence
 	}
 	if value.Type() == "string" {
-		return newStringNode(value.String())
+		return newStringNode(resolvePath(setting, value.String(), workingDirectory))
 	}
 	return &yaml.Node{Kind: yaml.ScalarNode, Value: value.String()}
 }

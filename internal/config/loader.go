@@ -71,7 +71,8 @@ func (l *Loader) applyEnvironment(environment []string) error {
 			continue
 		}
 		setting, err := l.findSetting(section, field)
-		if err == nil {
+		// An empty variable clears a key that may be empty, and otherwise counts as unset.
+		if err == nil && (strings.TrimSpace(value) != "" || setting.DefValue == "" || setting.DefValue == "[]") {
 			err = applyText(setting, value)
 		}
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
 )
 
 func newMetricsHandler(role config.Role, source Source) http.Handler {
@@ -49,7 +50,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	writer.writeFlag("ready", "Whether the process can take new work.", status.IsReady)
-	writer.writeMetric("certificate_expiry_timestamp_seconds", "End of the cluster certificate's validity.", float64(status.CertificateExpiry.Unix()))
+	writer.writeMetric("certificate_expiry_timestamp_seconds", "Earliest expiry of the cluster certificate, its authority and the certificate for an external etcd.", float64(status.CertificateExpiry.Unix()))
+	if !status.PublicCertificateExpiry.IsZero() {
+		writer.writeMetric("public_certificate_expiry_timestamp_seconds", "Expiry of the certificate that clients see.", float64(status.PublicCertificateExpiry.Unix()))
+	}
 	if status.Store != nil {
 		writer.writeStore(status.Store)
 		return
@@ -122,21 +126,30 @@ func (w metricWriter) writeStore(status *member.Status) {
 func (w metricWriter) writeGateway(status *gateway.Status) {
 	w.writeMetric("gateway_connections", "Open signalling connections.", float64(status.ConnectionCount))
 	w.writeMetric("gateway_nodes", "Forwarding nodes that answer.", float64(status.NodeCount))
-	for code, count := range status.ErrorCounts {
+	// An alert sees no increase in a series that starts with the first refusal.
+	errorCounts := map[protocol.ErrorCode]uint64{protocol.ErrorNoCapacity: 0}
+	maps.Copy(errorCounts, status.ErrorCounts)
+	for code, count := range errorCounts {
 		w.cloneWithLabel("code", string(code)).writeMetric("gateway_errors_total", "Errors that the gateway has sent to clients, by code.", float64(count))
 	}
 }
 
 func (w metricWriter) writeNode(status *control.Status) {
-	protectedCount := 0
+	protectedCount, mediaCount := 0, 0
 	for _, room := range status.OwnedRooms {
 		protectedCount += room.ProtectedCount
+		mediaCount += room.MediaCount
+	}
+	capacity, freeCount := status.Load.Capacity, status.Load.GetFreeCount()
+	if status.IsDraining {
+		capacity, freeCount = 0, 0
 	}
 	w.writeFlag("sfu_draining", "Whether the node is moving its calls away.", status.IsDraining)
 	w.writeMetric("sfu_participants", "Members of the rooms that the node owns.", float64(status.ParticipantCount))
+	w.writeMetric("sfu_media_participants", "Participants that have not joined as signalling-only.", float64(mediaCount))
 	w.writeMetric("sfu_protected_participants", "Participants with a checked path to a standby.", float64(protectedCount))
-	w.writeMetric("sfu_capacity_participants", "Participants that the node can carry.", float64(status.Load.Capacity))
-	w.writeMetric("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(status.Load.GetFreeCount()))
+	w.writeMetric("sfu_capacity_participants", "Participants that the node can carry; 0 once it drains.", float64(capacity))
+	w.writeMetric("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(freeCount))
 	w.writeMetric("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
 	w.writeMetric("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))
 	w.writeMetric("sfu_owned_rooms", "Rooms that the node owns.", float64(len(status.OwnedRooms)))

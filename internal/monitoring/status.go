@@ -19,8 +19,10 @@ type Status struct {
 	IsReady bool
 	// IsStoreReachable means that a gateway or forwarding node has a store member with a quorum.
 	IsStoreReachable bool
-	// CertificateExpiry is that of the cluster certificate.
+	// CertificateExpiry is the earliest of the cluster certificate, its authority and the certificate for an external etcd.
 	CertificateExpiry time.Time
+	// PublicCertificateExpiry is that of the certificate that clients see, if the process has one.
+	PublicCertificateExpiry time.Time `json:",omitzero"`
 	// CPUTime is the user and kernel time of the process so far.
 	CPUTime time.Duration
 	// ResidentBytes is the resident set size, or 0 on a system without /proc.

@@ -1,10 +1,11 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/config"
@@ -35,6 +36,7 @@ type Identity struct {
 	Files       Files
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	expiry      time.Time
 }
 
 // LoadIdentity reads files.
@@ -43,7 +45,7 @@ func LoadIdentity(files Files) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := os.ReadFile(files.CA)
+	content, err := config.ReadSecret(files.CA)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +53,7 @@ func LoadIdentity(files Files) (*Identity, error) {
 	if !authorities.AppendCertsFromPEM(content) {
 		return nil, fmt.Errorf("%s has no PEM certificate", files.CA)
 	}
-	return &Identity{Files: files, certificate: certificate, authorities: authorities}, nil
+	return &Identity{Files: files, certificate: certificate, authorities: authorities, expiry: certificate.Leaf.NotAfter}, nil
 }
 
 // LoadRoleIdentity reads the files of role in directory, and checks that the
@@ -61,14 +63,29 @@ func LoadRoleIdentity(directory string, role config.Role) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("secrets.tls_directory: %w", err)
 	}
-	if _, err := identity.certificate.Leaf.Verify(x509.VerifyOptions{Roots: identity.authorities, DNSName: GetRoleHostname(role)}); err != nil {
-		return nil, fmt.Errorf("secrets.tls_directory: verify %s against %s: %w", identity.Files.Certificate, identity.Files.CA, err)
+	for _, options := range []x509.VerifyOptions{
+		{DNSName: GetRoleHostname(role)}, {DNSName: clusterHostname}, {KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}},
+	} {
+		options.Roots = identity.authorities
+		chains, err := identity.certificate.Leaf.Verify(options)
+		if err != nil {
+			return nil, fmt.Errorf("secrets.tls_directory: verify %s against %s, for server and client authentication: %w", identity.Files.Certificate, identity.Files.CA, err)
+		}
+		var expiries []time.Time
+		for _, chain := range chains {
+			expiries = append(expiries, getChainExpiry(chain))
+		}
+		identity.expiry = slices.MaxFunc(expiries, time.Time.Compare)
 	}
 	return identity, nil
 }
 
-// GetExpiry returns the end of the certificate's validity.
-func (i *Identity) GetExpiry() time.Time { return i.certificate.Leaf.NotAfter }
+func getChainExpiry(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(first, second *x509.Certificate) int { return first.NotAfter.Compare(second.NotAfter) }).NotAfter
+}
+
+// GetExpiry returns the end of the certificate's validity. For a role's identity, that includes its authority's.
+func (i *Identity) GetExpiry() time.Time { return i.expiry }
 
 // NewTLSConfig returns the mutual TLS configuration for both ends of a
 // connection between any two processes of the cluster.
@@ -116,8 +133,27 @@ func LoadPublicTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
 	return &tls.Config{Certificates: []tls.Certificate{certificate}}, err
 }
 
-func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
-	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+// CheckPublicCertificate reports why clients would refuse the certificate of tlsConfig, which may be nil. An empty host is not checked.
+func CheckPublicCertificate(tlsConfig *tls.Config, host string, now time.Time) error {
+	if tlsConfig == nil {
+		return nil
+	}
+	leaf := tlsConfig.Certificates[0].Leaf
+	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("certificate has expired or is not yet valid: it is valid from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	}
+	if host == "" {
+		return nil
+	}
+	return leaf.VerifyHostname(host)
+}
+
+func loadKeyPair(certificateFile, keyFile string) (certificate tls.Certificate, err error) {
+	certificateText, certificateErr := config.ReadSecret(certificateFile)
+	keyText, keyErr := config.ReadSecret(keyFile)
+	if err = cmp.Or(certificateErr, keyErr); err == nil {
+		certificate, err = tls.X509KeyPair(certificateText, keyText)
+	}
 	if err != nil {
 		err = fmt.Errorf("load certificate %s with key %s: %w", certificateFile, keyFile, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/gctuner"
+	"github.com/curvato/steadycall/internal/logbuffer"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/internal/transport/tcp"
@@ -26,7 +28,8 @@ const (
 	httpReadTimeout  = 10 * time.Second
 	httpWriteTimeout = time.Minute
 	httpIdleTimeout  = 2 * time.Minute
-	maxHeaderBytes   = 32 << 10
+	// maxHeaderBytes yields a limit of 32 KiB, because net/http allows 4 KiB more.
+	maxHeaderBytes = 28 << 10
 )
 
 // Process is the validated configuration and the secrets of one role.
@@ -36,6 +39,12 @@ type Process struct {
 	Logger   *slog.Logger
 	Identity *pki.Identity
 	Keyring  *protocol.Keyring
+	// PublicTLS is that of the role's listener for clients, or nil.
+	PublicTLS *tls.Config
+	// FlushLog writes the queued log lines before an exit.
+	FlushLog func()
+
+	storeTLS *tls.Config
 }
 
 // LoadProcess validates settings for role and reads the secrets.
@@ -51,8 +60,35 @@ func LoadProcess(role config.Role, settings *config.Config) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	process := &Process{Role: role, Config: settings, Identity: identity, Keyring: keyring}
+	if process.storeTLS, err = pki.LoadStoreClientTLSConfig(settings, role); err != nil {
+		return nil, err
+	}
+	switch role {
+	case config.RoleGateway:
+		process.PublicTLS, err = pki.LoadPublicTLSConfig(settings.Gateway.TLSCertFile, settings.Gateway.TLSKeyFile)
+	case config.RoleSFU:
+		process.PublicTLS, err = pki.LoadPublicTLSConfig(settings.SFU.TLSCertFile, settings.SFU.TLSKeyFile)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s.tls_cert_file: %w", role, err)
+	}
 	gctuner.Tune(collectorSettings[role].percent, collectorSettings[role].minGrowthBytes)
-	return &Process{Role: role, Config: settings, Logger: settings.NewLogger(os.Stderr), Identity: identity, Keyring: keyring}, nil
+	log := logbuffer.New(os.Stderr, settings.NewLogger)
+	process.Logger, process.FlushLog = log.Logger, log.Flush
+	return process, nil
+}
+
+// CheckPublicCertificate reports why clients would refuse the certificate of PublicTLS.
+func (p *Process) CheckPublicCertificate() error {
+	var host string
+	if p.Role == config.RoleSFU {
+		host, _, _ = net.SplitHostPort(p.Config.SFU.TLSAdvertise) // It is valid or empty.
+	}
+	if err := pki.CheckPublicCertificate(p.PublicTLS, host, time.Now()); err != nil {
+		return fmt.Errorf("%s.tls_cert_file: %w", p.Role, err)
+	}
+	return nil
 }
 
 // ServeHTTP serves handler at address, the value of key, until the server is closed. tlsConfig may be nil.
@@ -83,6 +119,13 @@ func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*ht
 		status, err := source(ctx)
 		status.Name, status.Role, status.Zone, status.CPUTime = p.Config.Node.Name, p.Role, p.Config.Node.Zone, readCPUTime()
 		status.ResidentBytes, status.CertificateExpiry = readResidentBytes(), p.Identity.GetExpiry()
+		if p.PublicTLS != nil {
+			status.PublicCertificateExpiry = p.PublicTLS.Certificates[0].Leaf.NotAfter
+		}
+		// With an external etcd, this is a certificate of its own.
+		if expiry := p.storeTLS.Certificates[0].Leaf.NotAfter; expiry.Before(status.CertificateExpiry) {
+			status.CertificateExpiry = expiry
+		}
 		return status, err
 	}, p.Keyring))
 }

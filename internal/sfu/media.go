@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/config"
-	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/mediaserver"
@@ -63,11 +62,7 @@ func listenForMedia(process *role.Process, candidates []mediaplane.Candidate, em
 		}
 	}
 	if settings.TLSListen != "" {
-		tlsConfig, err := pki.LoadPublicTLSConfig(settings.TLSCertFile, settings.TLSKeyFile)
-		if err != nil {
-			return nil, err
-		}
-		if serverConfig.TLSListener, err = tls.Listen("tcp", settings.TLSListen, tlsConfig); err != nil {
+		if serverConfig.TLSListener, err = tls.Listen("tcp", settings.TLSListen, process.PublicTLS); err != nil {
 			return nil, fmt.Errorf("sfu.tls_listen: %w", err)
 		}
 		serverConfig.TLSPeerAddress = candidates[len(candidates)-1].Address

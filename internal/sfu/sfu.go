@@ -3,6 +3,7 @@ package sfu
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"time"
@@ -26,6 +27,13 @@ const heapBytesPerCore = 512 << 20
 // collectionPause covers a takeover or a burst of joins. Their sessions grow the heap at once, and the
 // collections that this triggers would free little and take half of each core when the workers need it most.
 const collectionPause = 4 * time.Second
+
+// CheckSettings reports what Run would refuse besides its listeners.
+func CheckSettings(process *role.Process) error {
+	_, candidatesErr := listCandidates(&process.Config.SFU)
+	_, webhooksErr := startWebhooks(process)
+	return errors.Join(candidatesErr, webhooksErr)
+}
 
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {

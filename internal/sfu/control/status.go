@@ -48,6 +48,8 @@ type RoomStatus struct {
 	OwnerAddress     string
 	StandbyAddress   string
 	ParticipantCount int
+	// MediaCount counts the participants of an owned room that are not signalling-only.
+	MediaCount int
 	// ProtectedCount counts the participants whose standby path is checked.
 	ProtectedCount int
 }
@@ -87,6 +89,9 @@ func (n *Node) GetStatus() Status {
 			roomStatus.StandbyAddress = link.Address
 		}
 		for _, member := range room.members.ListValues() {
+			if !member.state.Record.IsSignallingOnly {
+				roomStatus.MediaCount++
+			}
 			if member.isProtected() {
 				roomStatus.ProtectedCount++
 			}
