@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -80,11 +79,7 @@ func (g *Gateway) ReadRoster(room string, done func(roster.Committed, *protocol.
 }
 
 func (g *Gateway) readCommitted(room string, done func(roster.Committed, *protocol.Error)) {
-	g.store.Execute(roster.NewReadTransaction(room), func(result store.Result, err error) {
-		var committed roster.Committed
-		if err == nil {
-			committed, err = roster.ParseCommitted(result)
-		}
+	roster.ReadCommitted(g.loop, g.store, room, func(committed roster.Committed, err error) {
 		if err == nil && g.mayLackRoom(room, committed) {
 			err = errors.New(awaitedCopyMessage)
 		}

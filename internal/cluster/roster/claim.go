@@ -11,7 +11,7 @@ import (
 var ErrConflict = errors.New("room header has changed")
 
 // Claim makes owner the owner of the room, unless header has changed. Only a standby that
-// ranked after it remains. It loads the roster in the same transaction, and does not retry.
+// ranked after it remains. It loads the roster, in the same transaction if its log is short, and does not retry.
 func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {
 	runUnlessBeingRestored(loop, target, header, func(err error) { done(nil, err) }, func() { writeClaim(loop, target, header, owner, done) })
 }
@@ -29,25 +29,31 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	}
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	claimed.encode()
-	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}
-	// A roster is deleted together with its header, so a room without one has nothing to load.
-	if isNew {
-		transaction.If = append(transaction.If, header.newFloorCondition())
-	} else {
-		transaction.Then = append(transaction.Then, newReadOperations(header.Room)...)
-	}
-	target.Execute(transaction, func(result store.Result, err error) {
-		if err == nil && !result.HasSucceeded {
-			err = ErrConflict
-		}
-		stored := Copy{Header: claimed}
-		if err == nil && !isNew {
-			stored, err = parseRoom(result.Entries[1:])
-		}
+	roomLoader := newLoader(loop, target, claimed, func(stored Copy, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		done(newWriter(loop, target, stored), nil)
+	})
+	roomLoader.isExclusive = true
+	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}
+	// A roster is deleted together with its header, so a room without one has nothing to load.
+	if isNew {
+		transaction.If = append(transaction.If, header.newFloorCondition())
+	} else {
+		transaction.Then = append(transaction.Then, roomLoader.newOperations()...)
+	}
+	target.Execute(transaction, func(result store.Result, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case !result.HasSucceeded:
+			done(nil, ErrConflict)
+		case isNew:
+			done(newWriter(loop, target, Copy{Header: claimed}), nil)
+		default:
+			roomLoader.handlePage(result.Entries[1:])
+		}
 	})
 }

@@ -10,54 +10,90 @@ import (
 // Copy is a committed state of a room, outside the store.
 type Copy struct {
 	Header Header
-	// Members is in ID order, and Log ends at Header.Version.
+	// Members is in ID order, and Log is in version order. Copies may share a Log, whose elements are immutable.
 	Members []Record
 	Log     []Change
+}
+
+// newCopy applies log over members.
+func newCopy(header Header, members []Record, log []Change) Copy {
+	copied := Copy{Header: header, Members: members, Log: log}
+	for index := range log {
+		copied.applyToMembers(&log[index])
+	}
+	return copied
 }
 
 // Delta brings a standby's Copy up to the owner's committed state.
 type Delta struct {
 	Copy
-	// IsSnapshot means that Copy is whole. Otherwise it has only the header and the new changes.
+	// IsSnapshot means that Copy has every member, and the last LogPageSize changes. Otherwise it has only the header and the new changes.
 	IsSnapshot bool
+	// OlderChanges is the page of the log before version OlderChangesEnd, the oldest that the standby has been sent.
+	OlderChanges    []Change
+	OlderChangesEnd uint64
 }
 
 // GetCopy returns the committed state.
 func (w *Writer) GetCopy() *Copy {
-	copied := &Copy{Header: w.header, Log: slices.Clone(w.Committed.log)}
+	copied := &Copy{Header: w.header, Log: slices.Clip(w.Committed.log)}
 	for _, record := range w.Committed.ListRecords() {
 		copied.Members = append(copied.Members, *record)
 	}
 	return copied
 }
 
-// GetDelta returns what a standby lacks that has been sent the state with header previous, or nil.
-// previous is zero if the standby needs a snapshot.
-func (w *Writer) GetDelta(previous Header) *Delta {
-	changes, isComplete := w.Committed.GetChanges(previous.Version)
-	switch {
-	case previous.Owner != w.header.Owner || !isComplete:
-		return w.GetCopy().NewSnapshot()
-	case previous.WriteTime == w.header.WriteTime:
-		return nil
-	default:
-		return newDelta(Copy{Header: w.header, Log: changes}, false)
-	}
+// DeltaCursor is what a standby has been sent. The zero value needs a snapshot.
+type DeltaCursor struct {
+	header Header
+	// firstVersion is that of the oldest change, or 0 if there is no older one to send.
+	firstVersion uint64
 }
 
-// NewSnapshot returns a Delta that carries all of c.
-func (c *Copy) NewSnapshot() *Delta {
-	return newDelta(Copy{c.Header, slices.Clone(c.Members), slices.Clone(c.Log)}, true)
+// TakeDelta returns the next part of what a standby lacks, or nil, and advances cursor.
+func (w *Writer) TakeDelta(cursor *DeltaCursor) *Delta {
+	previous, log := cursor.header, w.Committed.log
+	cursor.header = w.header
+	changes, isComplete := w.Committed.GetChanges(previous.Version)
+	if previous.Owner != w.header.Owner || !isComplete {
+		delta := w.GetCopy().NewSnapshot()
+		if cursor.firstVersion = 0; len(delta.Log) < len(log) {
+			cursor.firstVersion = delta.Log[0].Version
+		}
+		return delta
+	}
+	unsentCount, _ := slices.BinarySearchFunc(log, cursor.firstVersion, func(change Change, version uint64) int { return cmp.Compare(change.Version, version) })
+	if previous.WriteTime == w.header.WriteTime && unsentCount == 0 {
+		return nil
+	}
+	delta := newDelta(Copy{Header: w.header, Log: changes}, false)
+	if unsentCount > 0 {
+		delta.OlderChanges = getLastPage(log[:unsentCount])
+		delta.OlderChangesEnd, cursor.firstVersion = cursor.firstVersion, delta.OlderChanges[0].Version
+	}
+	return delta
 }
+
+// NewSnapshot returns a Delta that replaces any earlier Copy.
+func (c *Copy) NewSnapshot() *Delta {
+	content := *c
+	content.Members, content.Log = slices.Clone(c.Members), getLastPage(c.Log)
+	return newDelta(content, true)
+}
+
+func getLastPage(log []Change) []Change { return slices.Clip(log[max(0, len(log)-LogPageSize):]) }
 
 // newDelta omits the header's stored value, which only its owner needs.
 func newDelta(content Copy, isSnapshot bool) *Delta {
 	content.Header.Encoded = ""
-	return &Delta{content, isSnapshot}
+	return &Delta{Copy: content, IsSnapshot: isSnapshot}
 }
 
 // ApplyDelta returns the later of c, which may be nil, and the state that delta describes. It may modify c.
 func (c *Copy) ApplyDelta(delta *Delta) *Copy {
+	if c != nil && c.Header.CreationTime == delta.Header.CreationTime && len(c.Log) > 0 && c.Log[0].Version == delta.OlderChangesEnd {
+		c.Log = slices.Concat(delta.OlderChanges, c.Log)
+	}
 	switch {
 	case c != nil && !c.Header.Precedes(delta.Header):
 		return c
@@ -67,8 +103,9 @@ func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 		// An earlier Delta was lost, and a snapshot follows.
 		return c
 	default:
-		for _, change := range delta.Log {
-			c.applyChange(change)
+		c.Log = append(c.Log, delta.Log...)
+		for index := range delta.Log {
+			c.applyToMembers(&delta.Log[index])
 		}
 	}
 	c.Header = delta.Header
@@ -78,8 +115,7 @@ func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 	return c
 }
 
-func (c *Copy) applyChange(change Change) {
-	c.Log = append(c.Log, change)
+func (c *Copy) applyToMembers(change *Change) {
 	index, isFound := slices.BinarySearchFunc(c.Members, change.Record.ID, func(record Record, id protocol.MemberID) int {
 		return cmp.Compare(record.ID, id)
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -24,7 +25,18 @@ type Committed struct {
 	Changes []protocol.RosterChange
 }
 
-// NewReadTransaction returns the transaction whose result ParseCommitted takes.
+// ReadCommitted reads a room whose log may have any length. An absent room is empty, at version 0.
+func ReadCommitted(loop *eventloop.Loop, source store.Store, room string, done func(Committed, error)) {
+	ReadHeader(source, room, func(header Header, err error) {
+		if err != nil || !header.IsStored() {
+			done(Committed{}, err)
+			return
+		}
+		newLoader(loop, source, header, func(stored Copy, err error) { done(stored.toCommitted(), err) }).readPage()
+	})
+}
+
+// NewReadTransaction returns the transaction whose result ParseCommitted takes. It reads the whole room at once.
 func NewReadTransaction(room string) store.Transaction {
 	return store.Transaction{Then: newReadOperations(room)}
 }
@@ -38,8 +50,15 @@ func ParseCommitted(result store.Result) (Committed, error) {
 	if err != nil {
 		return Committed{}, err
 	}
-	state := newState(stored)
-	return Committed{Version: state.version, Members: state.ListMembers(), Changes: ToProtocol(state.log)}, nil
+	return stored.toCommitted(), nil
+}
+
+func (c *Copy) toCommitted() Committed {
+	committed := Committed{Version: c.Header.Version, Members: make([]protocol.Member, len(c.Members)), Changes: ToProtocol(c.Log)}
+	for index := range c.Members {
+		committed.Members[index] = c.Members[index].Member
+	}
+	return committed
 }
 
 // ReadHeader reads the header of room, with its Floors. If the room does not exist, it is not IsStored.
@@ -123,9 +142,5 @@ func parseRoom(entries [][]store.Entry) (Copy, error) {
 	header, headerErr := parseHeader(entries[0])
 	members, membersErr := schema.DecodeAll[Record](entries[1])
 	log, logErr := schema.DecodeAll[Change](entries[2])
-	room := Copy{Header: header, Members: members}
-	for _, change := range log {
-		room.applyChange(change)
-	}
-	return room, errors.Join(headerErr, membersErr, logErr)
+	return newCopy(header, members, log), errors.Join(headerErr, membersErr, logErr)
 }

@@ -52,7 +52,7 @@ func (h Header) IsLostFrom(stored Header) bool {
 }
 
 // Restore writes source back, unless the store has the same or a later state of the
-// room. Any number of nodes may do so at once: the latest Copy prevails. It does not retry.
+// room. Any number of nodes may do so at once: the latest Copy prevails. After an error it must be called again.
 func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(error)) {
 	// ApplyDelta may modify source meanwhile.
 	copied := *source
@@ -70,29 +70,30 @@ func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(e
 }
 
 func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source *Copy, done func(error)) {
-	header := source.Header
-	if !header.IsStored() {
-		header.LastEpoch = max(header.LastEpoch+epochJump, stored.LastEpoch)
-		header.encode()
+	w := &restoreWriter{loop: loop, target: target, stored: stored, header: source.Header, log: source.Log, done: done}
+	room := w.header.Room
+	if !w.header.IsStored() {
+		w.header.LastEpoch = max(w.header.LastEpoch+epochJump, stored.LastEpoch)
+		w.header.encode()
 	}
 	// The first write compares stored, and so fails if the keys have changed since it was read.
-	read := schema.NewPrefixOperation(store.Get, schema.GetRosterPrefix(header.Room))
+	read := schema.NewPrefixOperation(store.Get, getMemberPrefix(room))
 	target.Execute(store.Transaction{Then: []store.Operation{read}}, func(result store.Result, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		writeDifference(loop, target, stored, header, listDifference(result.Entries[0], listRosterPuts(source)), done)
+		w.operations = listDifference(result.Entries[0], listMemberPuts(source))
+		if w.mustDeleteLog = stored.IsStored(); w.mustDeleteLog {
+			w.operations = append(w.operations, schema.NewPrefixOperation(store.Delete, getLogPrefix(room)))
+		}
+		w.writeNextBatch()
 	})
 }
 
-func listRosterPuts(source *Copy) (puts []store.Operation) {
+func listMemberPuts(source *Copy) (puts []store.Operation) {
 	for _, record := range source.Members {
 		puts = append(puts, schema.NewPut(getMemberKey(source.Header.Room, record.ID), record))
-	}
-	// Newest first, so that an abandoned restoration leaves the end of the log.
-	for _, change := range slices.Backward(source.Log) {
-		puts = append(puts, schema.NewPut(getLogKey(source.Header.Room, change.Version), change))
 	}
 	return puts
 }
@@ -118,25 +119,54 @@ func listDifference(stored []store.Entry, puts []store.Operation) (operations []
 	return append(deletes, operations...)
 }
 
-// writeDifference writes operations, and header with the last of them. Each earlier
-// transaction carries an incomplete header, which excludes readers and other writers.
-func writeDifference(loop *eventloop.Loop, target store.Store, stored, header Header, operations []store.Operation, done func(error)) {
-	next, count := header, min(len(operations), store.MaxOperations-1)
-	if count < len(operations) {
-		next.IsIncomplete, next.WriteTime = true, max(loop.Now(), stored.WriteTime+1)
+// restoreWriter writes operations and then log, and header with the last of them. Each
+// earlier transaction carries an incomplete header, which excludes readers and other writers.
+type restoreWriter struct {
+	loop           *eventloop.Loop
+	target         store.Store
+	stored, header Header
+	operations     []store.Operation
+	// log is encoded one batch at a time. mustDeleteLog means that operations has a deletion which no put of it may share a transaction with.
+	log           []Change
+	mustDeleteLog bool
+	done          func(error)
+}
+
+func (w *restoreWriter) writeNextBatch() {
+	count := min(len(w.operations), store.MaxOperations-1)
+	batch := slices.Clone(w.operations[:count])
+	w.operations = w.operations[count:]
+	// Newest first, so that an abandoned restoration leaves the end of the log.
+	for ; !w.mustDeleteLog && len(w.log) > 0 && len(batch) < store.MaxOperations-1; w.log = w.log[:len(w.log)-1] {
+		change := w.log[len(w.log)-1]
+		batch = append(batch, schema.NewPut(getLogKey(w.header.Room, change.Version), change))
+	}
+	w.mustDeleteLog = w.mustDeleteLog && len(w.operations) > 0
+	next := w.header
+	if len(w.operations)+len(w.log) > 0 {
+		next.IsIncomplete, next.WriteTime = true, max(w.loop.Now(), w.stored.WriteTime+1)
 		next.encode()
 	}
-	transaction := store.Transaction{If: newHeaderCondition(stored), Then: append([]store.Operation{next.newPut()}, operations[:count]...)}
-	target.Execute(transaction, func(result store.Result, err error) {
+	w.executeBatch(next, store.Transaction{
+		If: newHeaderCondition(w.stored), Then: append(batch, next.newPut()), Else: []store.Operation{newHeaderGet(next.Room)},
+	})
+}
+
+func (w *restoreWriter) executeBatch(next Header, transaction store.Transaction) {
+	w.target.Execute(transaction, func(result store.Result, err error) {
 		switch {
+		case err != nil && w.stored.IsIncomplete:
+			// Another attempt would start from the beginning.
+			w.loop.RunAfter(RetryInterval, func() { w.executeBatch(next, transaction) })
 		case err != nil:
-			done(err)
-		case !result.HasSucceeded:
-			done(ErrConflict)
+			w.done(err)
+		case !result.HasSucceeded && (len(result.Entries[0]) == 0 || string(result.Entries[0][0].Value) != next.Encoded):
+			w.done(ErrConflict)
 		case next.IsIncomplete:
-			writeDifference(loop, target, next, header, operations[count:], done)
+			w.stored = next
+			w.writeNextBatch()
 		default:
-			done(nil)
+			w.done(nil)
 		}
 	})
 }

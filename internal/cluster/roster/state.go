@@ -27,10 +27,12 @@ func newState(room Copy) *State {
 		version:    room.Header.Version,
 		identities: map[string]protocol.MemberID{},
 		requests:   map[requestKey]protocol.MemberID{},
-		log:        slices.Clone(room.Log),
+		log:        slices.Clip(room.Log),
 	}
-	for _, change := range room.Log {
-		state.requests[getRequestKey(&change.Record)] = change.Record.ID
+	for index := range room.Log {
+		if change := &room.Log[index]; change.Kind == protocol.ChangeLeave {
+			state.requests[getRequestKey(&change.Record)] = change.Record.ID
+		}
 	}
 	for _, record := range room.Members {
 		state.putMember(record)

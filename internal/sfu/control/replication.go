@@ -32,11 +32,10 @@ type standbyLink struct {
 	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
 	changeDueTime eventloop.Time
-	// sentHeader is that of the latest roster.Delta.
-	sentHeader roster.Header
-	unsentData []protocol.Data
-	waiters    []ackWaiter
-	timer      *eventloop.Timer
+	rosterCursor  roster.DeltaCursor
+	unsentData    []protocol.Data
+	waiters       []ackWaiter
+	timer         *eventloop.Timer
 }
 
 type ackWaiter struct {

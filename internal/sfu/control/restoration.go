@@ -104,12 +104,10 @@ func (r *room) reportLoss() {
 // takeRosterDelta sets message.Roster to the committed state that the standby has not been sent.
 func (l *standbyLink) takeRosterDelta(message *wire.Replication) {
 	if message.IsSnapshot {
-		l.sentHeader = roster.Header{}
+		l.rosterCursor = roster.DeltaCursor{}
 	}
 	if writer := l.room.writer; writer != nil {
-		if message.Roster = writer.GetDelta(l.sentHeader); message.Roster != nil {
-			l.sentHeader = message.Roster.Header
-		}
+		message.Roster = writer.TakeDelta(&l.rosterCursor)
 	} else if inherited := l.room.node.archive.GetCopy(message.Room); inherited != nil && message.IsSnapshot {
 		message.Roster = inherited.NewSnapshot()
 	}
