@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -14,9 +16,6 @@ const MinSecretBytes = 32
 
 // MaxTokenBytes is the length of the longest token that a Keyring parses.
 const MaxTokenBytes = 4096
-
-// notBeforeLeeway is the clock skew tolerated between a token's issuer and a gateway.
-const notBeforeLeeway = time.Minute
 
 // Each kind of token has its own audience, so that one cannot stand in for another.
 const (
@@ -32,7 +31,7 @@ type Key struct {
 }
 
 // Keyring signs tokens with its first key and verifies them with any of its
-// keys. It is immutable, deterministic and safe for concurrent use.
+// keys. It is immutable and safe for concurrent use.
 type Keyring struct {
 	signingKey Key
 	secrets    map[string][]byte
@@ -86,6 +85,8 @@ type ResumeClaims struct {
 type accessToken struct {
 	jwt.RegisteredClaims
 	AccessClaims
+	// IssueSeconds replaces the library's claim, which drops the fraction that orders a token and a removal.
+	IssueSeconds json.Number `json:"iat"`
 }
 
 type resumeToken struct {
@@ -93,29 +94,45 @@ type resumeToken struct {
 	ResumeClaims
 }
 
-// SignAccessToken returns a token that admits joins until expiry.
+// SignAccessToken returns a token, issued now, that admits joins until expiry.
 func (k *Keyring) SignAccessToken(claims AccessClaims, expiry time.Time) (string, error) {
+	return k.SignAccessTokenAt(claims, time.Now(), expiry)
+}
+
+// SignAccessTokenAt is SignAccessToken with a given issueTime.
+func (k *Keyring) SignAccessTokenAt(claims AccessClaims, issueTime, expiry time.Time) (string, error) {
 	if err := claims.validate(); err != nil {
 		return "", err
 	}
-	return k.signToken(accessToken{newRegisteredClaims(audienceAccess, claims.Identity, expiry), claims}), nil
+	issueSeconds := json.Number(fmt.Sprintf("%.3f", float64(issueTime.UnixMilli())/1000))
+	return k.signToken(accessToken{newRegisteredClaims(audienceAccess, claims.Identity, expiry), claims, issueSeconds}), nil
 }
 
 // VerifyAccessToken returns the claims of token, or an Error with the code
 // ErrorInvalidToken or ErrorTokenExpired.
 func (k *Keyring) VerifyAccessToken(token string, now time.Time) (AccessClaims, *Error) {
-	var parsed accessToken
-	if err := k.parseToken(token, audienceAccess, &parsed); err != nil {
+	claims, period, err := k.ParseAccessToken(token, now)
+	if err == nil {
+		err = period.CheckExpiry(now)
+	}
+	if err != nil {
 		return AccessClaims{}, err
 	}
-	parsed.Identity = parsed.Subject
-	if err := parsed.validate(); err != nil {
-		return AccessClaims{}, newInvalidTokenError(err)
+	return claims, nil
+}
+
+// ParseAccessToken is VerifyAccessToken, except that the caller must call CheckExpiry on the period that it returns.
+func (k *Keyring) ParseAccessToken(token string, now time.Time) (AccessClaims, TokenPeriod, *Error) {
+	parsed, refusal := k.parseToken(token, audienceAccess)
+	if refusal != nil {
+		return AccessClaims{}, TokenPeriod{}, refusal
 	}
-	if err := checkValidityPeriod(&parsed.RegisteredClaims, now); err != nil {
-		return AccessClaims{}, err
+	claims, claimsErr := parsed.decodeAccessClaims()
+	period, periodErr := parsed.decodePeriod(now)
+	if err := cmp.Or(claimsErr, periodErr); err != nil {
+		return AccessClaims{}, TokenPeriod{}, newInvalidTokenError(err)
 	}
-	return parsed.AccessClaims, nil
+	return claims, period, nil
 }
 
 // SignResumeToken returns the token for Joined.ResumeToken.
@@ -125,11 +142,16 @@ func (k *Keyring) SignResumeToken(claims ResumeClaims) string {
 
 // VerifyResumeToken returns the claims of token, or an Error with the code ErrorInvalidToken.
 func (k *Keyring) VerifyResumeToken(token string) (ResumeClaims, *Error) {
-	var parsed resumeToken
-	if err := k.parseToken(token, audienceResume, &parsed); err != nil {
-		return ResumeClaims{}, err
+	parsed, refusal := k.parseToken(token, audienceResume)
+	if refusal != nil {
+		return ResumeClaims{}, refusal
 	}
-	return parsed.ResumeClaims, nil
+	// Only gateways sign these tokens, so they have no claims of an application.
+	var claims ResumeClaims
+	if err := convertJSON(parsed, &claims); err != nil {
+		return ResumeClaims{}, newInvalidTokenError(err)
+	}
+	return claims, nil
 }
 
 // SignAdminToken returns a token that permits the server API and the status
@@ -141,14 +163,19 @@ func (k *Keyring) SignAdminToken(subject string, expiry time.Time) string {
 // VerifyAdminToken returns the subject of token, or an Error with the code
 // ErrorInvalidToken or ErrorTokenExpired.
 func (k *Keyring) VerifyAdminToken(token string, now time.Time) (string, *Error) {
-	var parsed jwt.RegisteredClaims
-	if err := k.parseToken(token, audienceAdmin, &parsed); err != nil {
-		return "", err
+	parsed, refusal := k.parseToken(token, audienceAdmin)
+	if refusal != nil {
+		return "", refusal
 	}
-	if err := checkValidityPeriod(&parsed, now); err != nil {
-		return "", err
+	var subject string
+	period, err := parsed.decodePeriod(now)
+	if err = cmp.Or(err, parsed.decodeClaim("sub", &subject)); err != nil {
+		return "", newInvalidTokenError(err)
 	}
-	return parsed.Subject, nil
+	if refusal := period.CheckExpiry(now); refusal != nil {
+		return "", refusal
+	}
+	return subject, nil
 }
 
 func (c *AccessClaims) validate() error {
@@ -188,21 +215,22 @@ func (k *Keyring) signToken(claims jwt.Claims) string {
 	return signed
 }
 
-// tokenParser leaves the time claims to checkValidityPeriod, which takes the time as a parameter.
-var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+// tokenParser leaves the time claims to decodePeriod, which takes the time as a parameter.
+var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation(), jwt.WithJSONNumber())
 
-// parseToken verifies the signature and audience of token and fills claims.
-func (k *Keyring) parseToken(token, audience string, claims jwt.Claims) *Error {
+// parseToken verifies the signature and audience of token.
+func (k *Keyring) parseToken(token, audience string) (claimSet, *Error) {
 	if len(token) > MaxTokenBytes {
-		return newInvalidTokenError(fmt.Errorf("token has %d bytes, the limit is %d", len(token), MaxTokenBytes))
+		return nil, newInvalidTokenError(fmt.Errorf("token has %d bytes, the limit is %d", len(token), MaxTokenBytes))
 	}
+	claims := jwt.MapClaims{}
 	if _, err := tokenParser.ParseWithClaims(token, claims, k.findSecret); err != nil {
-		return newInvalidTokenError(err)
+		return nil, newInvalidTokenError(err)
 	}
 	if actual, _ := claims.GetAudience(); len(actual) != 1 || actual[0] != audience {
-		return newInvalidTokenError(fmt.Errorf("token has audience %q, expected %q", []string(actual), audience))
+		return nil, newInvalidTokenError(fmt.Errorf("token has audience %q, expected %q", []string(actual), audience))
 	}
-	return nil
+	return claimSet(claims), nil
 }
 
 func (k *Keyring) findSecret(token *jwt.Token) (any, error) {
@@ -212,18 +240,6 @@ func (k *Keyring) findSecret(token *jwt.Token) (any, error) {
 		return nil, fmt.Errorf("key ID %q in header \"kid\" is unknown", keyID)
 	}
 	return secret, nil
-}
-
-func checkValidityPeriod(claims *jwt.RegisteredClaims, now time.Time) *Error {
-	switch {
-	case claims.ExpiresAt == nil:
-		return newInvalidTokenError(errors.New("token has no \"exp\" claim"))
-	case !now.Before(claims.ExpiresAt.Time):
-		return &Error{Code: ErrorTokenExpired, IsFatal: true, Message: "token expired at " + claims.ExpiresAt.UTC().Format(time.RFC3339)}
-	case claims.NotBefore != nil && now.Add(notBeforeLeeway).Before(claims.NotBefore.Time):
-		return newInvalidTokenError(fmt.Errorf("token is not valid before %s", claims.NotBefore.UTC().Format(time.RFC3339)))
-	}
-	return nil
 }
 
 func newInvalidTokenError(cause error) *Error {

@@ -88,7 +88,7 @@ func (c *Cluster) StartRoom(room string, count int) (clients []*Client) {
 
 // SignToken returns an access token for claims.
 func (c *Cluster) SignToken(claims protocol.AccessClaims) string {
-	token, err := c.Keyring.SignAccessToken(claims, c.Loop.Now().Add(TokenLifetime).ToStandard())
+	token, err := c.Keyring.SignAccessTokenAt(claims, c.Loop.Now().ToStandard(), c.Loop.Now().Add(TokenLifetime).ToStandard())
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -51,10 +51,10 @@ type Participant struct {
 // NewParticipant schedules the participant of config.Member.
 func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	member, environment := config.Member, config.Environment
-	token, err := config.Keyring.SignAccessToken(protocol.AccessClaims{
+	token, err := config.Keyring.SignAccessTokenAt(protocol.AccessClaims{
 		Room: member.Room.Name, Identity: member.Identity, SizeHint: member.Room.Size,
 		Rights: protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true},
-	}, config.Start.Add(member.JoinAt+tokenLifetime).ToStandard())
+	}, config.Start.ToStandard(), config.Start.Add(member.JoinAt+tokenLifetime).ToStandard())
 	if err != nil {
 		return nil, fmt.Errorf("sign the token of %s: %w", member.Identity, err)
 	}
