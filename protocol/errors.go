@@ -39,3 +39,11 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Message) }
+
+// unavailableRetryMillis is short because a server's own timeout has already spaced the attempts.
+const unavailableRetryMillis = 250
+
+// NewUnavailableError returns the fatal Error that sends a client to the next gateway.
+func NewUnavailableError(message string) *Error {
+	return &Error{Code: ErrorUnavailable, Message: message, IsFatal: true, RetryAfterMillis: unavailableRetryMillis}
+}

@@ -124,7 +124,7 @@ func (c *Config) defineSettings(settings *pflag.FlagSet) {
 	settings.StringVar(&c.Gateway.Listen, "gateway.listen", ":7880", "HTTP address for signalling, the meeting page and the server API.")
 	settings.StringVar(&c.Gateway.TLSCertFile, "gateway.tls_cert_file", "", "Certificate chain that turns gateway.listen into HTTPS. Empty behind a proxy that terminates TLS.")
 	settings.StringVar(&c.Gateway.TLSKeyFile, "gateway.tls_key_file", "", "Private key of gateway.tls_cert_file.")
-	settings.IntVar(&c.Gateway.MaxConnections, "gateway.max_connections", 50000, "Signalling connections at once. Further ones get HTTP 503.")
+	settings.IntVar(&c.Gateway.MaxConnections, "gateway.max_connections", 50000, "Signalling connections at which joins are refused. Members can still resume.")
 	settings.StringVar(&c.Gateway.ClusterListen, "gateway.cluster_listen", ":7881", "TCP address for forwarding nodes.")
 	settings.StringVar(&c.Gateway.ClusterAdvertise, "gateway.cluster_advertise", "", "host:port at which other processes reach gateway.cluster_listen.")
 	settings.StringVar(&c.Gateway.MonitoringListen, "gateway.monitoring_listen", "127.0.0.1:7889", "HTTP address for metrics, health and status.")

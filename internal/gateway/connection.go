@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	silenceLifetime = 500 * time.Millisecond
 	// answerRetention outlasts a takeover. An answer is about 30 KB.
 	answerRetention = time.Second
-	// unavailableRetryMillis is short because ownerTimeout has already spaced the attempts.
-	unavailableRetryMillis = 250
 )
 
 // Socket is the driver's side of one client connection. Its methods must not
@@ -46,11 +43,17 @@ type Connection struct {
 	gateway *Gateway
 	socket  Socket
 	id      uint64
-	// route is nil before the first message.
+	// openTime precedes the client's first message, however long that was delayed.
+	openTime eventloop.Time
+	// markAuthenticated takes the connection out of Gateway.unauthenticated.
+	markAuthenticated func()
+	// route is nil until the token of the first message is accepted.
 	route *route
 	// state is what the next Attach says. Its AttachmentID is 0 while none is outstanding or accepted.
 	state      wire.Attach
 	isAttached bool
+	// isJoinCancelled means that the client has sent Leave before its first Joined.
+	isJoinCancelled bool
 	// isMediaSilent is from Resume or Rejoin. A new owner is not told: it may continue the session, and else the client asks again.
 	isMediaSilent bool
 	// silenceTime is that of the latest Ping that reported silence.
@@ -63,7 +66,7 @@ type Connection struct {
 	lastAnswer *protocol.Answer
 	answerTime eventloop.Time
 	isClosed   bool
-	limiter    rateLimiter
+	limiter    wire.RateLimiter
 	timer      *eventloop.Timer
 	// inputTime and servedTime are on the monitor's running clock.
 	inputTime, servedTime eventloop.Time
@@ -71,11 +74,15 @@ type Connection struct {
 }
 
 // Accept registers a new client connection.
-func (g *Gateway) Accept(socket Socket) *Connection {
+func (g *Gateway) Accept(socket Socket) *Connection { return g.AcceptAt(socket, g.loop.Now()) }
+
+// AcceptAt is Accept for a connection whose handshake began at openTime.
+func (g *Gateway) AcceptAt(socket Socket, openTime eventloop.Time) *Connection {
 	runningTime := g.monitor.GetRunningTime()
-	c := &Connection{gateway: g, socket: socket, id: g.allocateID(), inputTime: runningTime, servedTime: runningTime}
+	c := &Connection{gateway: g, socket: socket, id: g.allocateID(), openTime: openTime, inputTime: runningTime, servedTime: runningTime}
 	c.timer = g.loop.RunEvery(clientHeartbeatInterval, c.runTick)
 	g.connectionCount++
+	c.markAuthenticated = g.unauthenticated.AddConnection(c.closeSocket)
 	return c
 }
 
@@ -87,7 +94,8 @@ func (c *Connection) HandleMessage(text []byte) {
 	}
 	c.inputTime = c.gateway.monitor.GetRunningTime()
 	message, err := parseMessage(text)
-	if limitErr := c.limiter.chargeMessage(c.gateway.loop.Now(), &message, len(text)); limitErr != nil {
+	units := wire.GetMessageUnits(&message, len(text))
+	if limitErr := c.limiter.ChargeUnits(c.gateway.loop.Now(), units, wire.BurstUnits); limitErr != nil {
 		err = limitErr
 	}
 	switch {
@@ -99,12 +107,15 @@ func (c *Connection) HandleMessage(text []byte) {
 			c.route.reportIfSilent()
 		}
 		c.sendHeartbeat()
-	case c.route == nil:
+	case c.state.Room == "":
 		err = c.handleFirstMessage(&message)
 	case message.Join != nil || message.Resume != nil:
 		err = newBadRequest("join or resume is valid only as a connection's first message")
+	case message.Leave != nil && !c.isAdmitted():
+		c.isJoinCancelled = true
+		c.sendCancellation()
 	default:
-		c.relayMessage(message)
+		c.relayMessage(message, units)
 	}
 	if err != nil {
 		c.refuse(err)
@@ -119,22 +130,19 @@ func (c *Connection) HandleClose() {
 	c.isClosed = true
 	c.timer.Stop()
 	c.gateway.connectionCount--
+	c.markAuthenticated()
 	if c.route != nil {
+		c.gateway.routedCount--
 		c.detach()
 		c.route.removeUser(c.id)
 	}
 }
 
 func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protocol.Error {
-	g, sizeHint := c.gateway, 0
+	g := c.gateway
 	switch join, resume := message.Join, message.Resume; {
 	case join != nil:
-		claims, err := g.config.Keyring.VerifyAccessToken(join.Token, g.loop.GetWallTime().ToStandard())
-		if err != nil {
-			return err
-		}
-		sizeHint = claims.SizeHint
-		c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims)}
+		return c.handleJoin(join)
 	case resume != nil:
 		claims, err := g.config.Keyring.VerifyResumeToken(resume.ResumeToken)
 		if err != nil {
@@ -151,27 +159,22 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 		err.IsFatal = true
 		return err
 	}
+	c.enterRoute(0)
+	return nil
+}
+
+func (c *Connection) enterRoute(sizeHint int) {
+	g := c.gateway
+	c.markAuthenticated()
+	g.routedCount++
 	c.servedTime = g.monitor.GetRunningTime()
 	c.route = g.openRoute(c.state.Room)
 	c.route.sizeHint = max(c.route.sizeHint, sizeHint)
 	c.route.addUser(c.id, c)
-	return nil
-}
-
-func newRecord(join *protocol.Join, claims protocol.AccessClaims) roster.Record {
-	record := roster.Record{
-		Member:    protocol.Member{Identity: claims.Identity, Name: cmp.Or(claims.Name, join.Name)},
-		RequestID: join.RequestID, Rights: claims.Rights, IsSignallingOnly: join.IsSignallingOnly,
-		VideoSlots: cmp.Or(join.VideoSlots, protocol.DefaultVideoSlots),
-	}
-	if claims.Rights.CanPublish {
-		record.Publishing = join.Publishing
-	}
-	return record
 }
 
 // relayMessage drops a message while no owner is attached; the client repeats it after Joined.
-func (c *Connection) relayMessage(message protocol.ClientMessage) {
+func (c *Connection) relayMessage(message protocol.ClientMessage, units int) {
 	if message.Answer != nil {
 		c.lastAnswer, c.answerTime = message.Answer, c.gateway.loop.Now()
 	}
@@ -182,7 +185,7 @@ func (c *Connection) relayMessage(message protocol.ClientMessage) {
 		c.state.SessionID, c.isMediaSilent = message.Rejoin.SessionID, true
 	}
 	if c.isAttached {
-		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message}})
+		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message, Units: units}})
 	}
 }
 
@@ -203,6 +206,7 @@ func (c *Connection) attach() {
 	c.gateway.attachments[c.state.AttachmentID] = c
 	attach := c.state
 	c.route.link.send(&wire.Envelope{Attach: &attach})
+	c.sendCancellation()
 }
 
 func (c *Connection) detach() {
@@ -230,7 +234,7 @@ func (c *Connection) handleAttached(joined protocol.Joined) {
 	})
 	c.socket.Send(protocol.ServerMessage{Joined: &joined}.Encode())
 	if c.lastAnswer != nil {
-		c.relayMessage(protocol.ClientMessage{Answer: c.lastAnswer})
+		c.relayMessage(protocol.ClientMessage{Answer: c.lastAnswer}, 0)
 	}
 }
 
@@ -285,6 +289,7 @@ func (c *Connection) runTick() {
 	case c.route != nil && !c.route.isUsable() && runningTime.Sub(c.servedTime) >= ownerTimeout && c.route.isCopyAwaited:
 		c.refuse(newUnavailable(awaitedCopyMessage))
 	case c.route != nil && !c.route.isUsable() && runningTime.Sub(c.servedTime) >= ownerTimeout:
+		c.reportResumeAttempt()
 		c.refuse(newUnavailable(fmt.Sprintf("no owner of the room was reached for %s; a node or the store is unreachable", ownerTimeout)))
 	case c.route != nil && runningTime.Sub(c.servedTime) >= commitTimeout:
 		c.refuse(newUnavailable(fmt.Sprintf("the room's owner could not commit for %s; the store is unreachable or overloaded", commitTimeout)))
@@ -293,6 +298,4 @@ func (c *Connection) runTick() {
 	}
 }
 
-func newUnavailable(message string) *protocol.Error {
-	return &protocol.Error{Code: protocol.ErrorUnavailable, Message: message, IsFatal: true, RetryAfterMillis: unavailableRetryMillis}
-}
+func newUnavailable(message string) *protocol.Error { return protocol.NewUnavailableError(message) }

@@ -15,6 +15,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/transport/unauthenticated"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -27,6 +28,8 @@ type Config struct {
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Keyring *protocol.Keyring
+	// MaxConnections is the number of members' connections at which joins are refused.
+	MaxConnections int
 }
 
 // Gateway is one gateway process. All its methods run on Config.Loop.
@@ -51,6 +54,9 @@ type Gateway struct {
 	// at random, so that a restarted gateway repeats no ID.
 	lastID          uint64
 	connectionCount int
+	// routedCount counts the connections whose token has been accepted, and unauthenticated holds the others.
+	routedCount     int
+	unauthenticated unauthenticated.Set
 	// sweepTime is that of the latest heartbeats to all nodes, and alertBudgetTime when the alerts sent so far are paid off.
 	sweepTime, alertBudgetTime eventloop.Time
 	// directoryTime is that of the latest directory request, and replyTime, on the
@@ -78,6 +84,7 @@ func New(config Config) *Gateway {
 		routes: map[string]*route{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
 		errorCounts: map[protocol.ErrorCode]uint64{},
 	}
+	g.unauthenticated.Limit = max(minUnauthenticatedLimit, config.MaxConnections/4)
 	g.monitor = liveness.New(g.loop, config.Network, g.checkLinks)
 	g.silenceTimer = g.loop.NewTimer(g.reportSilentRooms)
 	g.openStore()
@@ -97,6 +104,10 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Attached != nil:
 		if connection := g.attachments[envelope.Attached.AttachmentID]; connection != nil {
 			connection.handleAttached(envelope.Attached.Joined)
+		}
+	case envelope.Replacement != nil:
+		if connection := g.attachments[envelope.Replacement.AttachmentID]; connection != nil {
+			connection.handleReplacement(envelope.Replacement)
 		}
 	case envelope.HeartbeatReply != nil:
 		g.monitor.HandleReply(address, envelope.HeartbeatReply)
@@ -137,7 +148,7 @@ func (g *Gateway) HandleDisconnect(address string) {
 
 // Status is a snapshot of a Gateway.
 type Status struct {
-	// IsReady means that NodeCount is positive.
+	// IsReady means that a node answers. One that drains still serves the members of its rooms.
 	IsReady bool
 	// NodeCount counts the forwarding nodes that answer and are not draining.
 	NodeCount       int
@@ -153,8 +164,8 @@ func (g *Gateway) GetStatus() Status {
 		if link.acceptsRooms() {
 			status.NodeCount++
 		}
+		status.IsReady = status.IsReady || link.peer.IsUp(nodeTimeout)
 	}
-	status.IsReady = status.NodeCount > 0
 	return status
 }
 

@@ -34,3 +34,12 @@ func (r *route) chooseResolver() *nodeLink {
 	}
 	return r.gateway.chooseNode(r.refusingLinks)
 }
+
+// chooseDrainingNode returns a node to ask for the owner of a room that has members, although it accepts no new room, or nil.
+func (r *route) chooseDrainingNode() *nodeLink {
+	links := slices.DeleteFunc(slices.Clone(r.gateway.linkList), func(link *nodeLink) bool { return !link.peer.IsUp(nodeTimeout) })
+	if len(links) == 0 || !slices.ContainsFunc(r.users.ListValues(), routeUser.isAdmitted) {
+		return nil
+	}
+	return links[r.gateway.config.Random.IntN(len(links))]
+}

@@ -159,13 +159,17 @@ func (r *route) setLink(link *nodeLink) {
 
 func (r *route) sendLocate() {
 	r.askedLink = r.chooseResolver()
+	areAllNodesDraining := r.askedLink == nil && len(r.refusingLinks) == 0
+	if areAllNodesDraining {
+		r.askedLink = r.chooseDrainingNode()
+	}
 	if r.askedLink == nil {
 		r.refusingLinks = nil
 		r.locateTimer.SetAfter(locateRetryInterval)
 		return
 	}
 	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
-	locate.HasLostMedia = hasLostMedia(r)
+	locate.HasLostMedia, locate.AreAllNodesDraining = hasLostMedia(r), areAllNodesDraining
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
 	r.addEvidence(locate)
 	r.locateID = r.gateway.allocateID()

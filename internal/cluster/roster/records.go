@@ -110,6 +110,8 @@ type Record struct {
 	MuteVersions protocol.SourceVersions `json:"muteVersions,omitzero"`
 	// WithheldSources are on in the member's latest update or join, and off in Publishing because of a mute.
 	WithheldSources protocol.Publishing `json:"withheldSources,omitzero"`
+	// Token is the period of the join's access token. An older program writes none.
+	Token protocol.TokenPeriod `json:"token,omitzero"`
 }
 
 // Change is one entry of the log.

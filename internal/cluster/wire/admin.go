@@ -18,6 +18,8 @@ const (
 	AdminGetStats
 	AdminDrain
 	AdminListTakeovers
+	// AdminFindJoin fails with ErrorNotFound unless the room has accepted the join with Identity and RequestID.
+	AdminFindJoin
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.
@@ -28,7 +30,8 @@ type AdminRequest struct {
 	Epoch    profile.Epoch
 	MemberID protocol.MemberID
 	// Sources are those that AdminMute turns off.
-	Sources protocol.Publishing
+	Sources             protocol.Publishing
+	Identity, RequestID string
 }
 
 // AdminReply answers the AdminRequest with the same ID.

@@ -67,6 +67,8 @@ type Load struct {
 	IsStoreIsolated    bool `json:"-"`
 	// StoreReplyAge is the time since the store last replied to the node, or 0 if it never has.
 	StoreReplyAge time.Duration `json:"-"`
+	// HasGateway means that some gateway reaches the node.
+	HasGateway bool `json:"-"`
 }
 
 // IsDegraded reports whether the node should get new work only as a last resort.

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
@@ -70,6 +72,10 @@ type MemberState struct {
 	MaxRosterVersion uint64
 	// LatestUpdate is the member's latest, with RequestVersions. Media follows it before Record has it.
 	LatestUpdate protocol.Update
+	// AbsenceDuration is the part of the member's timeout that has passed.
+	AbsenceDuration time.Duration
+	// HasClosedConnection means that a gateway has seen the member's latest connection end.
+	HasClosedConnection bool
 	// IsLeaving means that the member has asked to leave, which may wait for the store.
 	IsLeaving bool
 	// DataSequence is that of the member's last accepted Data. It is unknown,

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
@@ -18,6 +20,8 @@ type Locate struct {
 	IsAdmitted bool
 	// HasNoJoin forbids the creation of the room.
 	HasNoJoin bool
+	// AreAllNodesDraining lets a draining node claim a room that has members.
+	AreAllNodesDraining bool
 	// MayBePartitioned forbids a claim from holders that are merely silent: the store was
 	// unreachable a moment ago, and the clients have not reported a loss of media.
 	MayBePartitioned bool
@@ -89,6 +93,25 @@ type Attach struct {
 	SessionID uint64
 	// IsSessionLost means that the client has moved that session to a later owner.
 	IsSessionLost bool
+	// AnswersReplacement means that the gateway answers a Replacement. An older program does not.
+	AnswersReplacement bool
+}
+
+// Replacement asks a gateway whether a join may replace the member with the same identity. The gateway returns the
+// message if the join's connection opened after that member had joined. Otherwise its client may have given it up.
+type Replacement struct {
+	AttachmentID uint64
+	MemberID     protocol.MemberID
+	// MemberAge is a lower bound of the time since the member's join.
+	MemberAge time.Duration
+}
+
+// ResumeAttempt tells a room's owner, through another node, that a member is resuming at a gateway that cannot reach it.
+type ResumeAttempt struct {
+	OwnerAddress string
+	Room         string
+	MemberID     protocol.MemberID
+	RequestID    string
 }
 
 // Cursor is how far a client has received the room's ordered messages.
@@ -107,6 +130,8 @@ type Attached struct {
 type Request struct {
 	AttachmentID uint64
 	Message      protocol.ClientMessage
+	// Units is what the message costs its sender, or 0 from an older program.
+	Units int
 }
 
 // Delivery is one message for any number of a gateway's clients.

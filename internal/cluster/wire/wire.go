@@ -30,6 +30,9 @@ type Envelope struct {
 	Delivery *Delivery
 	Detach   *Detach
 
+	Replacement   *Replacement
+	ResumeAttempt *ResumeAttempt
+
 	Replication    *Replication
 	ReplicationAck *ReplicationAck
 	StandbyPath    *StandbyPath

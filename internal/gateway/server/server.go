@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/curvato/steadycall/internal/admin"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
@@ -24,18 +25,23 @@ func Run(ctx context.Context, process *role.Process) error {
 	if err != nil {
 		return err
 	}
+	maxConnections, err := getConnectionLimit(settings.MaxConnections, process.Logger)
+	if err != nil {
+		return err
+	}
 	peer, err := process.OpenPeer(settings.ClusterListen, settings.ClusterAdvertise)
 	if err != nil {
 		return err
 	}
 	defer peer.Close()
 	core := gateway.New(gateway.Config{
-		Loop:    peer.Runner.Loop,
-		Network: peer.Mesh,
-		Store:   peer.Store,
-		Random:  peer.Random,
-		Logger:  process.Logger,
-		Keyring: process.Keyring,
+		Loop:           peer.Runner.Loop,
+		Network:        peer.Mesh,
+		Store:          peer.Store,
+		Random:         peer.Random,
+		Logger:         process.Logger,
+		Keyring:        process.Keyring,
+		MaxConnections: maxConnections,
 	})
 	peer.Start(core)
 	getStatus := func(ctx context.Context) (monitoring.Status, error) {
@@ -48,10 +54,11 @@ func Run(ctx context.Context, process *role.Process) error {
 	routes.Handle("GET "+admin.PagePath, serveFiles(admin.NewPageHandler()))
 	routes.Handle(admin.APIPath, admin.NewHandler(core, peer.Runner, process.Keyring, process.Logger))
 	routes.Handle("GET "+protocol.SignallingPath, &signallingHandler{
-		ctx:            ctx,
-		post:           peer.Runner.Post,
-		accept:         func(socket gateway.Socket) connection { return core.Accept(socket) },
-		maxConnections: int64(settings.MaxConnections),
+		ctx:  ctx,
+		post: peer.Runner.Post,
+		accept: func(socket gateway.Socket, openTime eventloop.Time) connection {
+			return core.AcceptAt(socket, openTime)
+		},
 	})
 	monitoring.AddProbes(routes, getStatus)
 	public, err := process.ServeHTTP("gateway.listen", settings.Listen, tlsConfig, routes)

@@ -2,15 +2,14 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
@@ -39,21 +38,14 @@ type connection interface {
 // signallingHandler upgrades requests to WebSocket and attaches them to the gateway core.
 type signallingHandler struct {
 	// ctx ends every connection.
-	ctx             context.Context
-	post            func(callback func())
-	accept          func(gateway.Socket) connection
-	maxConnections  int64
-	connectionCount atomic.Int64
-	writers         writerPool
+	ctx     context.Context
+	post    func(callback func())
+	accept  func(socket gateway.Socket, openTime eventloop.Time) connection
+	writers writerPool
 }
 
 func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	defer h.connectionCount.Add(-1)
-	if h.connectionCount.Add(1) > h.maxConnections {
-		writer.Header().Set("Retry-After", "1")
-		http.Error(writer, fmt.Sprintf("gateway is at its limit of %d connections", h.maxConnections), http.StatusServiceUnavailable)
-		return
-	}
+	openTime := eventloop.ReadClock()
 	// Every origin may connect: the credential is the token in the first message, never a cookie.
 	webSocket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
 		OriginPatterns:       []string{"*"},
@@ -74,7 +66,7 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	context.AfterFunc(client.ctx, func() { _ = webSocket.CloseNow() })
 
 	var attached connection
-	h.post(func() { attached = h.accept(client) })
+	h.post(func() { attached = h.accept(client, openTime) })
 	defer h.post(func() { attached.HandleClose() })
 	// One message at a time is on the loop, so a fast sender only fills its own TCP window.
 	unhandled := make(chan struct{}, 1)

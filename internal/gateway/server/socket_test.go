@@ -45,16 +45,15 @@ type testServer struct {
 	closed chan struct{}
 }
 
-func startTestServer(t *testing.T, maxConnections int64) *testServer {
+func startTestServer(t *testing.T, connectionCount int64) *testServer {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	runner, closed := eventloop.NewRunner(), make(chan struct{}, maxConnections)
+	runner, closed := eventloop.NewRunner(), make(chan struct{}, connectionCount)
 	go runner.Run(ctx)
 	server := httptest.NewUnstartedServer(&signallingHandler{
-		ctx:            ctx,
-		post:           runner.Post,
-		accept:         func(socket gateway.Socket) connection { return &echoConnection{socket, closed} },
-		maxConnections: maxConnections,
+		ctx:    ctx,
+		post:   runner.Post,
+		accept: func(socket gateway.Socket, _ eventloop.Time) connection { return &echoConnection{socket, closed} },
 	})
 	listener, err := tcp.Listen("127.0.0.1:0")
 	if err = errors.Join(err, server.Listener.Close()); err != nil {
@@ -120,14 +119,4 @@ func TestClientThatDoesNotReadAffectsNoOther(t *testing.T) {
 	server.requireNoError(slow.Write(server.ctx, websocket.MessageText, []byte("flood")))
 	server.waitForClose()
 	server.exchangeMessage(prompt, []byte("hello"), []byte("hello"))
-}
-
-func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
-	server := startTestServer(t, 1)
-	admitted := server.connect()
-	_, response, err := websocket.Dial(server.ctx, server.url, nil) //nolint:bodyclose // Dial owns the body.
-	if err == nil || response.StatusCode != http.StatusServiceUnavailable {
-		t.Errorf("expected HTTP 503, actual error %v", err)
-	}
-	server.exchangeMessage(admitted, []byte("hello"), []byte("hello"))
 }

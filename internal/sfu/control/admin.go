@@ -16,7 +16,7 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	}
 	switch r := n.getRoom(request.Room, request.Epoch); {
 	case request.Action == wire.AdminDrain:
-		n.Drain(func() {})
+		n.startDrain()
 		reply(wire.AdminReply{})
 	case request.Action == wire.AdminListTakeovers:
 		reply(wire.AdminReply{Takeovers: slices.Clone(n.takeovers.recent)})
@@ -31,6 +31,8 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	confirm := func() { reply(wire.AdminReply{}) }
 	staged, m := r.writer.Staged.GetMember(request.MemberID), r.members.Get(request.MemberID)
 	switch {
+	case request.Action == wire.AdminFindJoin:
+		r.findJoin(request, reply)
 	case request.Action == wire.AdminEndRoom:
 		for _, record := range r.writer.Staged.ListRecords() {
 			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)

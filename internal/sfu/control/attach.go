@@ -15,7 +15,11 @@ const maxChangesPerMessage = 256
 
 // handleAttach binds a connection to its member, and commits the join first if it is new.
 func (r *room) handleAttach(a *attachment) {
-	if a.isClosed {
+	if a.isClosed || a.isCancelled || a.member != nil {
+		return
+	}
+	if r.proof.isOverdue {
+		a.refuse(newCutOffError())
 		return
 	}
 	request := &a.request.Member
@@ -25,7 +29,7 @@ func (r *room) handleAttach(a *attachment) {
 			r.writer.StageHeader()
 			r.bindAfterCommit(a, request.ID)
 		} else {
-			member.bindAttachment(a)
+			member.bindIfProven(a)
 		}
 		return
 	}
@@ -48,15 +52,14 @@ func (r *room) handleAttach(a *attachment) {
 	}
 	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
 	if member := r.members.Get(id); member != nil {
-		member.bindAttachment(a)
+		member.bindIfProven(a)
 		return
 	}
 	if id == 0 {
-		if refusal := r.admitMember(request.Identity); refusal != nil {
-			a.refuse(refusal)
+		if !r.admitJoin(a) {
 			return
 		}
-		id = r.writer.StageJoin(*request)
+		id, a.hasStagedJoin = r.writer.StageJoin(*request), true
 		r.updateCounts()
 		r.checkStandbys()
 	}
@@ -67,7 +70,7 @@ func (r *room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	r.writer.RunAfterCommit(func() {
 		if member := r.members.Get(id); member == nil {
 			a.refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.request.Member.RequestID}))
-		} else if !a.isClosed {
+		} else if !a.isClosed && a.member == nil {
 			member.bindAttachment(a)
 		}
 	})
@@ -123,6 +126,16 @@ func (m *member) bindAttachment(a *attachment) {
 	if request.Attempt < m.state.Attempt {
 		a.refuse(newStaleAttemptError(request.Attempt, m.state.Attempt))
 		return
+	}
+	m.recordPresence()
+	// The first attachment of a new member has been charged as its join.
+	if !a.hasStagedJoin && !a.chargeUnits(m.state.Record.Identity, wire.CostlyUnits) {
+		return
+	}
+	isReturning := m.hasQuit() && m.session != nil && !m.session.hasInput
+	m.setConnectionClosed(false)
+	if isReturning {
+		r.awaitNewSession(m.state.Record.ID)
 	}
 	if m.attachment != nil {
 		m.attachment.refuse(newStaleAttemptError(m.state.Attempt, request.Attempt))

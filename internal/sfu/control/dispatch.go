@@ -56,11 +56,21 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Attach != nil:
 		n.handleAttach(address, envelope.Attach)
 	case envelope.Request != nil:
-		if attachment := n.getAttachment(address, envelope.Request.AttachmentID); attachment != nil && attachment.member != nil {
-			attachment.member.handleRequest(&envelope.Request.Message)
+		if attachment := n.getAttachment(address, envelope.Request.AttachmentID); attachment != nil {
+			attachment.handleRequest(envelope.Request)
 		}
+	case envelope.Replacement != nil:
+		if attachment := n.getAttachment(address, envelope.Replacement.AttachmentID); attachment != nil {
+			attachment.replacedID = envelope.Replacement.MemberID
+			attachment.room.handleAttach(attachment)
+		}
+	case envelope.ResumeAttempt != nil:
+		n.handleResumeAttempt(envelope)
 	case envelope.Detach != nil:
 		if attachment := n.getAttachment(address, envelope.Detach.AttachmentID); attachment != nil {
+			if attachment.member != nil {
+				attachment.member.setConnectionClosed(true)
+			}
 			attachment.close()
 		}
 	case envelope.Replication != nil:

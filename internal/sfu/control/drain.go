@@ -36,6 +36,7 @@ func (r *room) getMoveTarget() (fallback *standbyLink) {
 	for _, link := range r.standbys {
 		switch {
 		case !link.isLive() || link.peer.Load.IsDraining || link.peer.IsDown(suspicionTimeout):
+		case r.node.isUnserved() && (!link.peer.Load.HasGateway || link.peer.Load.IsStoreIsolated):
 		case !link.peer.Load.IsStoreIsolated:
 			return link
 		case fallback == nil:
@@ -106,14 +107,23 @@ type drain struct {
 	node      *Node
 	startTime eventloop.Time
 	// busyTime is when the node last had a room and somewhere to move it, or events to flush.
-	busyTime            eventloop.Time
-	isEnding, isDrained bool
-	callbacks           []func()
+	busyTime                             eventloop.Time
+	isEnding, isDrained, isUnregistering bool
+	callbacks                            []func()
 }
 
 // Drain refuses new rooms, moves the live calls to other nodes, unregisters the
 // node and calls done, after at most 20 s. The process may then exit.
 func (n *Node) Drain(done func()) {
+	n.startDrain()
+	if n.drain.isDrained {
+		done()
+		return
+	}
+	n.drain.callbacks = append(n.drain.callbacks, done)
+}
+
+func (n *Node) startDrain() {
 	if n.drain == nil {
 		n.logger.Info("drain started", "rooms", n.rooms.GetCount(), "standbyRooms", n.standbyRooms.GetCount())
 		n.drain = &drain{node: n, startTime: n.loop.Now()}
@@ -121,11 +131,6 @@ func (n *Node) Drain(done func()) {
 			peer.SendHeartbeat()
 		}
 	}
-	if n.drain.isDrained {
-		done()
-		return
-	}
-	n.drain.callbacks = append(n.drain.callbacks, done)
 }
 
 func (d *drain) moveRooms() {
@@ -150,6 +155,10 @@ func (d *drain) moveRooms() {
 	if !d.isEnding && (isIdle || now.Sub(d.startTime) >= drainTimeout-time.Second) {
 		d.isEnding = true
 		n.passOnEndedRooms()
+	}
+	// While a node that keeps running has a room, a gateway that starts must be able to find it.
+	if d.isEnding && !d.isUnregistering && (n.rooms.GetCount() == 0 || len(d.callbacks) > 0) {
+		d.isUnregistering = true
 		d.unregisterNode()
 	}
 }

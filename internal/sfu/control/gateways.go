@@ -55,6 +55,11 @@ type attachment struct {
 	isClosed bool
 	// rosterVersion is the latest change that the client has been sent.
 	rosterVersion uint64
+	arrivalTime   eventloop.Time
+	// replacedID is the member that the gateway has allowed this join to replace.
+	replacedID protocol.MemberID
+	// isCancelled means that the client has sent Leave before its join was answered.
+	hasStagedJoin, hasRequestedProof, isCancelled bool
 }
 
 // getGatewayLink returns the link with linkID, which replaces any earlier link of that gateway.
@@ -106,7 +111,8 @@ func (n *Node) getSlotDelay(address string) time.Duration {
 func (n *Node) checkGateways() {
 	for _, link := range n.gateways.ListValues() {
 		switch silence := n.monitor.GetRunningTime().Sub(link.receiveTime); {
-		case silence > gatewayMemory:
+		// Without the store, a silent gateway is the sign of a partition.
+		case silence > gatewayMemory && !n.store.hasRecentlyFailed():
 			n.gateways.Delete(link.address)
 		case silence > gatewayTimeout:
 			link.breakLink()
@@ -141,7 +147,7 @@ func (n *Node) handleAttach(address string, request *wire.Attach) {
 		n.denyRoom(address, request.Room, request.Epoch)
 		return
 	}
-	added := &attachment{link: link, request: request, room: room}
+	added := &attachment{link: link, request: request, room: room, arrivalTime: n.loop.Now()}
 	link.attachments.Put(request.AttachmentID, added)
 	room.attachments[added] = struct{}{}
 	room.handleAttach(added)

@@ -153,7 +153,7 @@ func (l *lookup) claimRoom() {
 	case !l.header.IsStored() && l.request.HasNoJoin:
 		l.reportAbsence()
 		return
-	case n.drain != nil:
+	case n.drain != nil && (!l.request.AreAllNodesDraining || l.header.MemberCount == 0):
 		l.finish(wire.Location{})
 		return
 	}

@@ -27,18 +27,22 @@ type member struct {
 	// offer of the next one, or 0. The offer may be delayed for seconds if the client's gateway fails.
 	supersededSessionID uint64
 	dataGap             dataGap
-	// presenceTime is when the member last had signalling or media, or when this node took it
-	// over, on the monitor's running clock.
+	// presenceTime is when the member last had signalling or media, or when this node
+	// loaded it from the store, on the monitor's running clock.
 	presenceTime eventloop.Time
 	// recordSendTime is when the record last changed, or the client last attached.
 	recordSendTime eventloop.Time
+	// joinTime is when this node learned of the member from the store, or 0 after a takeover.
+	joinTime eventloop.Time
+	// hasSentMedia means that its media has ever reached this owner.
+	hasSentMedia bool
 }
 
 // putMember adds a committed member, or applies its new record.
 func (r *room) putMember(record *roster.Record) {
 	m := r.members.Get(record.ID)
 	if m == nil {
-		m = &member{room: r, presenceTime: r.node.monitor.GetRunningTime()}
+		m = &member{room: r, presenceTime: r.node.monitor.GetRunningTime(), joinTime: r.node.loop.Now()}
 		// A member that joined under an earlier owner may have sent data that this one never saw.
 		if uint64(record.ID) > r.loadedVersion {
 			m.state.IsDataSequenceKnown, m.state.DataIndex = true, r.lastSerial
@@ -140,15 +144,7 @@ func (m *member) handleSubscription(subscription protocol.Subscription) {
 }
 
 func (m *member) runTick() {
-	r := m.room
-	now := r.node.monitor.GetRunningTime()
-	if m.attachment != nil || m.session != nil && m.session.isPathAlive {
-		m.presenceTime = now
-	}
-	// A client cannot resume while the store is down, so that time is not held against it.
-	if r.writer != nil && now.Sub(max(m.presenceTime, r.node.store.failureTime)) > memberTimeout {
-		r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
-	}
+	m.checkPresence()
 	m.checkDataGap()
 	if m.session != nil {
 		m.session.addStandbys()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/protocol"
 )
 
 const (
@@ -76,11 +75,7 @@ func (r *room) redirectIfSuperseded() {
 	if !isTakenByStandby && (!r.node.store.hasRecentlyFailed() || !slices.ContainsFunc(r.node.monitor.ListPeers(), r.hasLostClientTo)) {
 		return
 	}
-	for _, m := range r.members.ListValues() {
-		if m.attachment != nil {
-			m.attachment.refuse(&protocol.Error{Code: protocol.ErrorUnavailable, Message: "the room seems to have moved to a node that this gateway cannot reach"})
-		}
-	}
+	r.redirectMembers()
 }
 
 // hasLostClientTo reports whether peer has fallen silent together with a gateway, and a client has stopped sending since.

@@ -91,9 +91,12 @@ type Node struct {
 	backoffEndTime eventloop.Time
 	// clientSilenceTime is when a gateway last reported that the clients of an owner for which this node stands by have no media.
 	clientSilenceTime eventloop.Time
-	isRegistering     bool
-	drain             *drain
-	takeovers         takeoverLog
+	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
+	// last not alone in that. Both are on the monitor's running clock.
+	gatewayLossTime, servedTime eventloop.Time
+	isRegistering               bool
+	drain                       *drain
+	takeovers                   takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
 	// inheritedCount counts the members of that takeover and of those just before it.
@@ -133,10 +136,12 @@ func (n *Node) runMaintenance() {
 	n.peers.updateWatches()
 	n.checkGateways()
 	n.storePath.checkIsolation()
+	n.moveUnservedRooms()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.advanceMove()
 		room.redirectIfSuperseded()
+		room.checkOwnership()
 	}
 	switch {
 	case n.drain != nil:

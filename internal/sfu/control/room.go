@@ -2,6 +2,7 @@ package control
 
 import (
 	"log/slog"
+	"maps"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -47,6 +48,12 @@ type room struct {
 	lastSerial    uint64
 	outbox        outbox
 
+	proof ownershipProof
+	// unprovenAttachments wait for a proof of ownership.
+	unprovenAttachments []*attachment
+	// rateLimiters holds, by identity, the buckets that are not full.
+	rateLimiters map[string]wire.RateLimiter
+
 	// standbys is in epoch order. appointed replaces it once the new grants are committed.
 	standbys, appointed []*standbyLink
 	// grantExpiryTime is when the last replaced standby can no longer take over.
@@ -74,7 +81,7 @@ type room struct {
 func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 	r := &room{
 		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
-		attachments: map[*attachment]struct{}{}, lastSerial: uint64(key.Epoch) << serialBits,
+		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{}, lastSerial: uint64(key.Epoch) << serialBits,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
@@ -88,7 +95,7 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 	r.sendCommand(mediaplane.OpenRoom{Room: r.key})
 	if previous.MemberCount > 0 {
 		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
-		n.takeovers.addTakeover(Takeover{Time: n.loop.Now(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
+		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
@@ -142,6 +149,7 @@ func (r *room) runTick() {
 	}
 	r.updateCounts()
 	r.data.removeExpired(now)
+	maps.DeleteFunc(r.rateLimiters, func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) })
 	for _, member := range r.members.ListValues() {
 		member.runTick()
 	}

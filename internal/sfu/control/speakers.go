@@ -60,7 +60,7 @@ func (r *room) checkAwaitedSenders() {
 		if m == nil {
 			return r.writer != nil
 		}
-		return m.state.IsLeaving || m.state.Record.IsSignallingOnly || !getEffectiveRecord(&m.state).Publishing.Microphone ||
+		return m.state.IsLeaving || m.hasQuit() || m.state.Record.IsSignallingOnly || !getEffectiveRecord(&m.state).Publishing.Microphone ||
 			m.session != nil && m.session.hasInput
 	})
 	r.reportSpeakers()

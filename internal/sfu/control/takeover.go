@@ -65,7 +65,12 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		r.adoptStandby(*s.otherStandby)
 	}
 	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
+	r.proof.takeoverTime = n.monitor.GetRunningTime()
 	if !isPlanned {
+		if !s.watch.peer.IsClosed {
+			// The previous owner may be beyond a partition, and needs this long to stop serving.
+			r.grantExpiryTime = now.Add(grantLifetime)
+		}
 		if !n.hasRecentTakeover() {
 			n.inheritedCount = 0
 		}
@@ -73,7 +78,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		n.inheritedCount += s.members.GetCount()
 	}
 	for _, state := range s.members.ListValues() {
-		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime()}
+		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime().Add(-state.AbsenceDuration)}
 		r.members.Put(state.Record.ID, m)
 		m.inheritSession(s.owner.Epoch)
 	}
@@ -92,7 +97,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 			r.addStandbysToSessions()
 		}
 	})
-	n.takeovers.addTakeover(Takeover{Time: now, Room: s.key.Name, Epoch: s.key.Epoch, PreviousOwner: s.owner.Address, IsPlanned: isPlanned})
+	n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: s.key.Name, Epoch: s.key.Epoch, PreviousOwner: s.owner.Address, IsPlanned: isPlanned})
 	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.members.GetCount())
 }
 

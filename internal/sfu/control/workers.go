@@ -168,7 +168,7 @@ func (n *Node) getLoad() wire.Load {
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
 		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.inboundSilence.isSilent() || n.outboundSilence.isSilent(),
 		IsUnreliable: n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
-		IsRecovering: n.isRecovering(),
+		IsRecovering: n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
 	}
 	n.storePath.reportLoad(&load)
 	for _, watch := range n.ownerWatches.ListValues() {

@@ -1,6 +1,7 @@
 package controltest
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ type Client struct {
 	SilenceTimeout time.Duration
 	// IsOffline drops the client's signalling and media.
 	IsOffline bool
+	// OnlyGateway, if it is set, takes every further connection of the client.
+	OnlyGateway *Process
 
 	MemberID      protocol.MemberID
 	ResumeToken   string
@@ -40,6 +43,8 @@ type Client struct {
 	Changes []protocol.RosterChange
 	Data    []protocol.Data
 	Errors  []protocol.Error
+	// Speakers is the latest list received.
+	Speakers protocol.Speakers
 	// HasLeft means that the server has acknowledged a leave or reported one.
 	HasLeft bool
 	// SessionCount counts the media sessions; more than one is a rejoin.
@@ -116,8 +121,14 @@ func (c *Client) GetGeneration() uint32 { return c.offer.Generation }
 
 // GetGateway returns the gateway that the client dialled last.
 func (c *Client) GetGateway() *Process {
-	return c.cluster.Gateways[c.gatewayIndex%len(c.cluster.Gateways)]
+	return cmp.Or(c.OnlyGateway, c.cluster.Gateways[c.gatewayIndex%len(c.cluster.Gateways)])
 }
+
+// Disconnect closes the client's connection. It connects again unless it is offline.
+func (c *Client) Disconnect() { c.socket.Close() }
+
+// IsAttached reports whether Joined has arrived on a connection that is still open.
+func (c *Client) IsAttached() bool { return c.isAttached && !c.socket.IsClosed }
 
 // GetPendingCount returns the number of unacknowledged requests.
 func (c *Client) GetPendingCount() int { return len(c.pending) }
@@ -203,6 +214,8 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		})
 	case message.Offer != nil:
 		c.cluster.Loop.RunAfter(c.AnswerDelay, func() { c.handleOffer(message.Offer) })
+	case message.Speakers != nil:
+		c.Speakers = *message.Speakers
 	case message.Rejoin != nil:
 		c.RejoinTime = c.heardTime
 	case message.Data != nil:

@@ -29,7 +29,7 @@ import (
 // Options describe a Cluster. Zero counts mean 3 nodes, 2 gateways, 1 zone and 1 worker.
 type Options struct {
 	NodeCount, GatewayCount, ZoneCount, WorkerCount int
-	MaxParticipants                                 int
+	MaxParticipants, MaxConnections                 int
 	EgressLimit                                     bwe.Bitrate
 	Seed                                            uint64
 	// NodeName names every node; if it is empty, each node's address is its name.
@@ -113,6 +113,7 @@ func (c *Cluster) AddNode() *Process {
 func (c *Cluster) startGateway(i *instance) {
 	i.process.Gateway = gateway.New(gateway.Config{
 		Loop: i.loop, Network: i, Store: i, Random: c.forkRandom(), Logger: slog.New(slog.DiscardHandler), Keyring: c.Keyring,
+		MaxConnections: cmp.Or(c.options.MaxConnections, gateway.DefaultMaxConnections),
 	})
 	i.handler = i.process.Gateway
 }

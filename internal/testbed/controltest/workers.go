@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	offlineTimeout = 700 * time.Millisecond
 	// mediaRoundTrip is the period of the model: each step is one ICE check of every session.
 	mediaRoundTrip = 40 * time.Millisecond
 	pathTimeout    = 5 * time.Second
@@ -55,6 +56,9 @@ type workerSession struct {
 	mediaplane.PutSession
 	reported mediaplane.PathChanged
 	hasKeys  bool
+	// mediaTime is when the client last sent media to this node.
+	mediaTime     eventloop.Time
+	isUnreachable bool
 	// client is the one that knows the ICE username clientUsername. It saves a lookup for each check.
 	client         *Client
 	clientUsername string
@@ -214,6 +218,8 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 			break
 		}
 		w.reportPath(session, generation.Generation, state)
+		session.mediaTime = now
+		w.reportPresence(session, false)
 		if state == mediaplane.PathNominated && !session.hasKeys {
 			session.hasKeys = true
 			if session.Replica == nil {
@@ -225,8 +231,20 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 		}
 		return
 	}
+	if now.Sub(session.mediaTime) > offlineTimeout {
+		w.reportPresence(session, true)
+	}
 	if session.responseTime != 0 && now.Sub(session.responseTime) > pathTimeout {
 		w.reportPath(session, session.reported.Generation, mediaplane.PathLost)
+	}
+}
+
+func (w *Workers) reportPresence(session *workerSession, isUnreachable bool) {
+	if session.hasKeys && session.isUnreachable != isUnreachable {
+		session.isUnreachable = isUnreachable
+		replica := &mediaplane.Replica{KeyingMaterial: []byte{1}}
+		replica.Media.HasInput, replica.Media.IsUnreachable = true, isUnreachable
+		w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: replica})
 	}
 }
 

@@ -89,6 +89,7 @@ func (s *simulation) startInstance(process *process) {
 	if process.role == harness.RoleGateway {
 		i.gateway = gateway.New(gateway.Config{
 			Loop: i.loop, Network: i, Store: storeClient, Random: s.forkRandom(), Logger: logger, Keyring: s.keyring,
+			MaxConnections: gateway.DefaultMaxConnections,
 		})
 		i.handler = i.gateway
 	} else {

@@ -1,0 +1,71 @@
+package control
+
+import (
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// identityBurstUnits exceeds a connection's burst, because messages that a gateway has accepted may arrive together after a stall.
+const identityBurstUnits = 2 * wire.BurstUnits
+
+// chargeUnits applies the rate limit to an identity, across its connections and joins. It refuses a if that is exceeded.
+func (a *attachment) chargeUnits(identity string, units int) (isAccepted bool) {
+	limiter := a.room.rateLimiters[identity]
+	refusal := limiter.ChargeUnits(a.room.node.loop.Now(), units, identityBurstUnits)
+	if refusal != nil {
+		a.refuse(refusal)
+		return false
+	}
+	a.room.rateLimiters[identity] = limiter
+	return true
+}
+
+func (a *attachment) handleRequest(request *wire.Request) {
+	switch data := request.Message.Data; {
+	case a.member == nil && a.request.Member.ID == 0 && request.Message.Leave != nil:
+		a.cancelJoin()
+	case a.member == nil:
+	// A client repeats its unacknowledged data after each resume. A charge for that would leave it less than its rate.
+	case data != nil && data.Sequence <= a.member.state.DataSequence, a.chargeUnits(a.member.state.Record.Identity, request.Units):
+		a.member.handleRequest(&request.Message)
+	}
+}
+
+// cancelJoin removes the member that this join, or an earlier attempt of it, has added.
+func (a *attachment) cancelJoin() {
+	r, request := a.room, &a.request.Member
+	a.isCancelled = true
+	r.runAfterLoad(func() {
+		id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
+		r.writer.StageLeave(id, protocol.LeaveRequested)
+		r.writer.RunAfterCommit(func() { a.refuse(protocol.NewLeftError(id, protocol.LeaveRequested)) })
+	})
+}
+
+// admitJoin reports whether a new join may be staged. Otherwise it has refused a, or has asked its gateway.
+func (r *room) admitJoin(a *attachment) bool {
+	request := &a.request.Member
+	if id := r.writer.Staged.FindIdentity(request.Identity); id != 0 && id != a.replacedID && a.request.AnswersReplacement {
+		replacement := &wire.Replacement{AttachmentID: a.request.AttachmentID, MemberID: id}
+		if m := r.members.Get(id); m != nil {
+			replacement.MemberAge = r.node.loop.Now().Sub(max(m.joinTime, r.takeoverTime))
+		}
+		r.node.send(a.link.address, &wire.Envelope{Replacement: replacement})
+		return false
+	}
+	if refusal := r.admitMember(request.Identity); refusal != nil {
+		a.refuse(refusal)
+		return false
+	}
+	return a.chargeUnits(request.Identity, wire.CostlyUnits)
+}
+
+// findJoin answers AdminFindJoin. Without a proof of ownership, the gateway's request times out.
+func (r *room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	switch {
+	case r.writer.Staged.FindRequest(request.Identity, request.RequestID) != 0:
+		reply(wire.AdminReply{})
+	case r.hasRecentProof() || !r.mayBeSuperseded():
+		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"}})
+	}
+}

@@ -1,0 +1,144 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// startMixedRoom starts mediaCount members with media, and then two without.
+func startMixedRoom(c *cluster, mediaCount int) (clients []*client) {
+	for index := range mediaCount + 2 {
+		member := c.NewClient(room)
+		member.Join.IsSignallingOnly = index >= mediaCount
+		clients = append(clients, member.Start())
+	}
+	c.Loop.RunFor(3 * time.Second)
+	return clients
+}
+
+func listZone(c *cluster, zone string) []*process {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node.Zone != zone })
+}
+
+func checkAllAttached(t *testing.T, c *cluster, timeout time.Duration, clients []*client) {
+	t.Helper()
+	c.WaitUntil(timeout, "every client is attached", func() bool {
+		return !slices.ContainsFunc(clients, func(member *client) bool { return !member.IsAttached() })
+	})
+}
+
+func removeMember(t *testing.T, c *cluster, gateway *process, identity string) {
+	t.Helper()
+	isDone := false
+	gateway.Run(func() {
+		gateway.Gateway.RemoveMember(room, identity, func(err *protocol.Error) {
+			if isDone = true; err != nil {
+				t.Errorf("RemoveMember failed: %v", err)
+			}
+		})
+	})
+	c.WaitUntil(10*time.Second, "the removal is confirmed", func() bool { return isDone })
+}
+
+func checkResumeIsRefused(t *testing.T, c *cluster, gateway *process, member *client) {
+	t.Helper()
+	socket := c.Dial(gateway)
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000, RosterVersion: uint64(member.MemberID)}})
+	c.WaitUntil(10*time.Second, "the resume is answered", func() bool { return len(socket.Received) > 0 })
+	if err := socket.Received[0].Error; err == nil || err.Code != protocol.ErrorLeft && err.RetryAfterMillis == 0 {
+		t.Fatalf("the first reply is %s, expected left or an error with retryAfterMs", socket.Received[0].Encode())
+	}
+}
+
+func TestSupersededOwnerServesNobody(t *testing.T) {
+	for _, zoneCount := range []int{1, 2, 3} {
+		for _, mediaCount := range []int{0, 2} {
+			t.Run(fmt.Sprintf("%d zones, %d members with media", zoneCount, mediaCount), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: zoneCount})
+				clients := startMixedRoom(c, mediaCount)
+				remaining, removed := clients[:len(clients)-1], clients[len(clients)-1]
+				owner, _ := c.GetRoles(room)
+				minority := []*process{c.Gateways[0], owner}
+				if zoneCount > 1 {
+					minority = append(listZone(c, owner.Zone), c.Gateways[0])
+				}
+				majority := slices.DeleteFunc(slices.Concat(c.Nodes, c.Gateways), func(p *process) bool { return slices.Contains(minority, p) })
+				for _, p := range minority {
+					p.IsStoreBlocked = true
+					p.SetBlockedPeers(majority...)
+				}
+				removeMember(t, c, c.Gateways[1], removed.Claims.Identity)
+				checkResumeIsRefused(t, c, c.Gateways[0], removed)
+
+				// The second delay exceeds the time for which a node remembers a silent gateway.
+				for _, delay := range []time.Duration{20 * time.Second, 11 * time.Minute} {
+					c.Loop.RunFor(delay)
+					for _, member := range remaining {
+						member.Disconnect()
+					}
+					checkResumeIsRefused(t, c, c.Gateways[0], removed)
+					checkAllAttached(t, c, 5*time.Second, remaining)
+					checkRoomWorks(t, c, remaining)
+					for _, member := range remaining {
+						for _, err := range member.Errors {
+							if err.RetryAfterMillis == 0 {
+								t.Fatalf("%s received %+v, expected retryAfterMs", member.Claims.Identity, err)
+							}
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestOwnerThatWakesConfirmsNoResumeOfRemovedMember(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	removed := c.StartRoom(room, 2)[0]
+	owner, _ := c.GetRoles(room)
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(p *process) bool { return p == owner })
+	c.Gateways[0].SetBlockedPeers(others...)
+	owner.SetBlockedPeers(append(others, c.Gateways[1])...)
+	owner.SetPaused(true)
+	removeMember(t, c, c.Gateways[1], removed.Claims.Identity)
+	owner.SetPaused(false)
+	checkResumeIsRefused(t, c, c.Gateways[0], removed)
+}
+
+func TestMembersResumeWithoutStoreWhileOneZoneHangs(t *testing.T) {
+	for _, test := range []struct {
+		zoneCount, mediaCount int
+		isOwnerZone           bool
+	}{{3, 0, false}, {3, 2, false}, {3, 0, true}, {3, 2, true}, {2, 2, false}, {2, 2, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: 2 * test.zoneCount, ZoneCount: test.zoneCount})
+			clients := startMixedRoom(c, test.mediaCount)
+			owner, failed := c.GetRoles(room)
+			if test.isOwnerZone {
+				failed = owner
+			}
+			c.IsStoreDown = true
+			for _, p := range append(listZone(c, failed.Zone), c.Gateways[0]) {
+				p.SetPaused(true)
+			}
+			for _, member := range clients[:test.mediaCount] {
+				member.SilenceTimeout = 700 * time.Millisecond
+			}
+			c.Loop.RunFor(20 * time.Second)
+			for _, member := range clients {
+				member.OnlyGateway = c.Gateways[1]
+				member.Disconnect()
+			}
+			checkAllAttached(t, c, time.Second, clients)
+			attempt := clients[0].Join.Attempt
+			if c.Loop.RunFor(10 * time.Second); clients[0].Join.Attempt != attempt {
+				t.Fatalf("the client was sent away: %v", clients[0].Errors)
+			}
+		})
+	}
+}

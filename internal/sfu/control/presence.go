@@ -1,0 +1,100 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// unservedTimeout is how long only other nodes must have had a gateway before a node gives them its
+// rooms. A shorter one would move rooms when all gateways restart, and reach one node before another.
+const unservedTimeout = 3 * time.Second
+
+// checkPresence removes a member that has had neither signalling nor media for memberTimeout.
+func (m *member) checkPresence() {
+	r := m.room
+	now := r.node.monitor.GetRunningTime()
+	m.hasSentMedia = m.hasSentMedia || m.isSendingMedia()
+	if m.attachment != nil || m.session != nil && m.session.isPathAlive {
+		m.presenceTime = now
+	}
+	// A client may be unable to resume while the store is down or no gateway reaches this node, so that time is not held against it.
+	m.setAbsence(now.Sub(max(m.presenceTime, r.node.store.failureTime, r.node.gatewayLossTime)))
+	if r.writer != nil && m.state.AbsenceDuration > memberTimeout {
+		r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
+	}
+}
+
+// setAbsence replicates duration, so that a takeover does not restart the timeout.
+func (m *member) setAbsence(duration time.Duration) {
+	if previous := m.state.AbsenceDuration; duration != previous {
+		m.state.AbsenceDuration = duration
+		m.markChanged(duration < previous)
+	}
+}
+
+// recordPresence restarts the timeout.
+func (m *member) recordPresence() {
+	m.presenceTime = m.room.node.monitor.GetRunningTime()
+	m.setAbsence(0)
+}
+
+func (m *member) setConnectionClosed(isClosed bool) {
+	if m.state.HasClosedConnection != isClosed {
+		m.state.HasClosedConnection = isClosed
+		m.markChanged(true)
+	}
+}
+
+// hasQuit reports whether the client has closed its connection and sends no media, as a closed browser does.
+// One whose link is out cannot close its connection.
+func (m *member) hasQuit() bool {
+	replica := m.state.Session.Replica
+	return m.state.HasClosedConnection && (replica == nil || replica.Media.IsUnreachable)
+}
+
+func (n *Node) handleResumeAttempt(envelope *wire.Envelope) {
+	attempt := envelope.ResumeAttempt
+	if attempt.OwnerAddress != n.self.Address {
+		n.send(attempt.OwnerAddress, envelope)
+	} else if r := n.rooms.Get(attempt.Room); r != nil {
+		if m := r.members.Get(attempt.MemberID); m != nil && m.state.Record.RequestID == attempt.RequestID {
+			m.recordPresence()
+		}
+	}
+}
+
+func (n *Node) hasGateway() bool {
+	return slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
+		return !link.isBroken && n.monitor.GetRunningTime().Sub(link.receiveTime) < maxSlotPeriod+gatewayDelay
+	})
+}
+
+// moveUnservedRooms gives up the rooms of a node that no gateway reaches, to standbys that one does.
+func (n *Node) moveUnservedRooms() {
+	now, hasGateway := n.monitor.GetRunningTime(), n.hasGateway()
+	if !hasGateway {
+		n.gatewayLossTime = now
+	}
+	isUnserved := false
+	for _, peer := range n.monitor.ListPeers() {
+		isUnserved = isUnserved || !hasGateway && peer.Load.HasGateway && peer.IsUp(standbyTimeout)
+	}
+	if !isUnserved {
+		n.servedTime = now
+	}
+	if !n.isUnserved() {
+		return
+	}
+	for _, r := range n.rooms.ListValues() {
+		if r.move == nil && r.getMoveTarget() != nil {
+			r.move = &move{startTime: n.loop.Now()}
+		}
+	}
+}
+
+func (n *Node) isUnserved() bool {
+	return n.servedTime != 0 && n.monitor.GetRunningTime().Sub(n.servedTime) >= unservedTimeout
+}
