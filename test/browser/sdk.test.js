@@ -4,35 +4,11 @@ import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { GREY_STEP, joinGreySenders } from './harness/grey-senders.js';
 import { waitUntil } from './harness/process.js';
 
 /** More senders than audio slots, so that a new speaker's video changes its slot. */
 const SENDER_COUNT = 5;
-const GREY_STEP = 40;
-
-/**
- * Runs in the page: joins members whose cameras show one grey level each.
- * @param {string[]} tokens
- * @param {number} greyStep
- */
-async function joinGreySenders(tokens, greyStep) {
-  const { Room } = await import(String('/sdk/index.js'));
-  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
-  const rooms = [];
-  for (const [index, token] of tokens.entries()) {
-    const canvas = Object.assign(document.createElement('canvas'), { width: 160, height: 90 });
-    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
-    context.fillStyle = `rgb(${Array(3).fill(greyStep * (index + 1))})`;
-    setInterval(() => context.fillRect(0, 0, canvas.width, canvas.height), 66);
-    navigator.mediaDevices.getUserMedia = async (constraints) =>
-      constraints?.video ? canvas.captureStream() : getUserMedia(constraints);
-    const room = new Room();
-    await room.localParticipant.setCameraEnabled(true);
-    await room.connect(location.origin, token, { videoSlots: 1 });
-    rooms.push(room);
-  }
-  return rooms;
-}
 
 /**
  * Runs in the page: records, at every display frame, whose grey level each playing tile shows, and from which slot.
@@ -53,7 +29,8 @@ function recordPictures(greyStep) {
       const identity = video.parentElement?.dataset.identity;
       // Firefox can show one black frame between two slots; that is nobody's picture.
       if (level > 0) record.pictures.add(`${identity} shows sender-${level - 1}`);
-      record.slots.add(`${identity} ${/** @type {MediaStream} */ (video.srcObject).getTracks()[0].id}`);
+      for (const { id } of /** @type {MediaStream} */ (video.srcObject).getTracks())
+        record.slots.add(`${identity} ${id}`);
     }
     requestAnimationFrame(sampleTiles);
   };

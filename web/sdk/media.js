@@ -16,6 +16,7 @@ const STANDBY_OFFER_MS = 5000;
  * @property {SendMessage} send
  * @property {() => void} expectMessage The server follows this event with a message.
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
+ * @property {(connection: RTCPeerConnection) => Promise<void>} prepareConnection
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
  * @property {(epoch: number) => void} handleTakeover
  * @property {(sample: PathSample) => void} handleSample Packets are arriving.
@@ -112,6 +113,7 @@ export class MediaSupervisor {
     this.#session?.close();
     const session = new MediaSession(sessionId, this.cameraCodec, {
       getLocalTrack: this.#handler.getLocalTrack,
+      prepareConnection: this.#handler.prepareConnection,
       handleReceivers: this.#handler.handleReceivers,
       handleTakeover: (epoch) => {
         this.#noteTakeover(epoch);

@@ -59,6 +59,7 @@ export class Room extends Emitter {
   #media = new MediaSupervisor({
     send: this.#send,
     getLocalTrack: (source) => this.localParticipant.tracks.get(source)?.mediaStreamTrack ?? null,
+    prepareConnection: (connection) => this.#members.slotRouter.prepareConnection(connection),
     handleReceivers: (audio, video) => {
       this.#audio.setReceivers(audio);
       this.#members.slotRouter.setReceivers(video);
@@ -131,6 +132,7 @@ export class Room extends Emitter {
       },
     );
     this.#membership.signalling.open();
+    this.#members.slotRouter.startGate();
     this.#setState('connecting');
     const timer = setTimeout(() => this.#end('timeout', lastCause), timeoutMs);
     await this.#joined.promise.finally(() => clearTimeout(timer));

@@ -23,6 +23,7 @@ const SECOND_STANDBY_DELAY_MS = 150;
 /**
  * @typedef {object} SessionHandler
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
+ * @property {(connection: RTCPeerConnection) => Promise<void>} [prepareConnection] The first offer waits for it.
  * @property {(answer: Answer) => void} handleAnswer
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
  * @property {(epoch: number) => void} handleTakeover A new owner's offer is about to be applied.
@@ -68,6 +69,7 @@ export class MediaSession {
     this.id = id;
     this.#cameraCodec = cameraCodec;
     this.#handler = handler;
+    this.#enqueue(async () => handler.prepareConnection?.(this.connection));
   }
 
   get hasStandby() {

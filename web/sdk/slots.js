@@ -1,4 +1,6 @@
 /** @import { RemoteVideoTrack } from './track.js' */
+import { KeyframeGate } from './keyframe-gate.js';
+import { VideoSlot } from './video-slot.js';
 
 /** While a track waits for its first keyframe in a slot, the slot is polled about once a display frame. */
 const PENDING_POLL_INTERVAL_MS = 16;
@@ -7,20 +9,42 @@ const IDLE_POLL_INTERVAL_MS = 100;
 
 /**
  * Connects remote video tracks to receive slots. A track plays a slot only while two sources agree:
- * the server's Slots message, and the CSRC of the slot's last keyframe. Signalling and media
+ * the server's Slots message, and the member of the slot's frames. Signalling and media
  * travel separately, so either alone would briefly show one member in another's tile.
  */
 export class SlotRouter {
-  /** @type {{receiver: RTCRtpReceiver, memberId: number}[]} */
+  /** @type {(VideoSlot | undefined)[]} */
   #slots = [];
+  /** @type {WeakMap<RTCRtpReceiver, VideoSlot>} */
+  #slotsByReceiver = new WeakMap();
   /** @type {Map<RemoteVideoTrack, number>} */
   #slotIndexes = new Map();
+  /** @type {KeyframeGate | undefined} */
+  #gate;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #pollTimer;
 
+  /** Starts the gate's worker, for which the first session would otherwise wait. */
+  startGate() {
+    return (this.#gate ??= new KeyframeGate());
+  }
+
+  /**
+   * Resolves when a new session's connection can take its first offer.
+   * @param {RTCPeerConnection} connection
+   */
+  prepareConnection(connection) {
+    const gate = this.startGate();
+    connection.addEventListener('track', ({ receiver }) => {
+      if (receiver.track.kind !== 'video' || this.#slotsByReceiver.has(receiver)) return;
+      this.#slotsByReceiver.set(receiver, new VideoSlot(receiver, gate, () => this.#routeTracks()));
+    });
+    return gate.started;
+  }
+
   /** @param {RTCRtpReceiver[]} receivers The video slots of a new session. */
   setReceivers(receivers) {
-    this.#slots = receivers.map((receiver) => ({ receiver, memberId: 0 }));
+    this.#slots = receivers.map((receiver) => this.#slotsByReceiver.get(receiver));
     this.#routeTracks();
   }
 
@@ -34,20 +58,22 @@ export class SlotRouter {
   }
 
   close() {
-    clearTimeout(this.#pollTimer);
+    this.#gate?.close();
+    this.#slots = [];
+    this.setAssignments(new Map());
   }
 
   #routeTracks() {
     let isPending = false;
     for (const [track, slotIndex] of this.#slotIndexes) {
       const slot = this.#slots[slotIndex];
-      // The list is newest first, and forgets a CSRC after 10 s.
-      if (slot) slot.memberId = slot.receiver.getContributingSources()[0]?.source ?? slot.memberId;
+      slot?.pollDecoder();
       const isConfirmed = slot?.memberId === track.memberId;
-      track.setMediaStreamTrack(isConfirmed ? slot.receiver.track : null);
-      isPending ||= slot && !isConfirmed && !track.pauseReason;
+      track.setMediaStreamTrack(isConfirmed ? slot.track : null);
+      isPending ||= Boolean(slot) && !isConfirmed && !track.pauseReason;
     }
     clearTimeout(this.#pollTimer);
+    if (this.#slots.length === 0) return;
     this.#pollTimer = setTimeout(
       () => this.#routeTracks(),
       isPending ? PENDING_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS,

@@ -7,23 +7,57 @@ const UPDATE_DELAY_MS = 30;
 const HEIGHT_STEP = 90;
 /** The protocol's limit on video slots; further tiles could never play. */
 const MAX_TILE_COUNT = 32;
+/** No event reports that an element has moved to another window. Its video can pause for this long after a move. */
+const DOCUMENT_POLL_INTERVAL_MS = 1000;
+const DOCUMENT_EVENTS = ['visibilitychange', 'enterpictureinpicture', 'leavepictureinpicture'];
+
+/** Watches an element's size and visibility from its own window, since a hidden window runs no observers. */
+class ElementWatcher {
+  #element;
+  #isIntersecting = false;
+  #abortController = new AbortController();
+
+  /**
+   * @param {HTMLVideoElement} element
+   * @param {RemoteVideoTrack} track
+   * @param {() => void} handleChange
+   */
+  constructor(element, track, handleChange) {
+    this.#element = element;
+    this.track = track;
+    this.document = element.ownerDocument;
+    const { signal } = this.#abortController;
+    const { ResizeObserver, IntersectionObserver } = this.document.defaultView ?? window;
+    const intersectionObserver = new IntersectionObserver((entries) => {
+      this.#isIntersecting = entries[entries.length - 1].isIntersecting;
+      handleChange();
+    });
+    for (const observer of [intersectionObserver, new ResizeObserver(handleChange)]) {
+      observer.observe(element);
+      signal.addEventListener('abort', () => observer.disconnect());
+    }
+    for (const name of DOCUMENT_EVENTS) this.document.addEventListener(name, handleChange, { signal });
+  }
+
+  get isVisible() {
+    return this.#element === this.document.pictureInPictureElement || (this.#isIntersecting && !this.document.hidden);
+  }
+
+  close() {
+    this.#abortController.abort();
+  }
+}
 
 /** Derives the subscription from the size and visibility of the attached elements. */
 export class Subscriber {
   #send;
-  /** @type {Map<Element, {track: RemoteVideoTrack, isVisible: boolean}>} */
+  /** @type {Map<HTMLVideoElement, ElementWatcher>} */
   #elements = new Map();
   #lastTilesJson = '[]';
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #updateTimer;
-  #resizeObserver = new ResizeObserver(() => this.#scheduleUpdate());
-  #intersectionObserver = new IntersectionObserver((entries) => {
-    for (const { target, isIntersecting } of entries) {
-      const state = this.#elements.get(target);
-      if (state) state.isVisible = isIntersecting;
-    }
-    this.#scheduleUpdate();
-  });
+  /** @type {ReturnType<typeof setInterval> | undefined} */
+  #documentTimer;
 
   #scheduleUpdate = () => {
     this.#updateTimer ||= setTimeout(() => {
@@ -35,7 +69,6 @@ export class Subscriber {
   /** @param {SendMessage} send */
   constructor(send) {
     this.#send = send;
-    document.addEventListener('visibilitychange', this.#scheduleUpdate);
   }
 
   /**
@@ -46,9 +79,8 @@ export class Subscriber {
     const previous = this.#elements.get(element)?.track;
     if (previous === track) return;
     previous?.detach(element);
-    this.#elements.set(element, { track, isVisible: false });
-    this.#resizeObserver.observe(element);
-    this.#intersectionObserver.observe(element);
+    this.#watchElement(element, track);
+    this.#documentTimer ??= setInterval(() => this.#followMovedElements(), DOCUMENT_POLL_INTERVAL_MS);
   }
 
   /**
@@ -57,9 +89,8 @@ export class Subscriber {
    */
   unobserve(element, track) {
     if (this.#elements.get(element)?.track !== track) return;
+    this.#elements.get(element)?.close();
     this.#elements.delete(element);
-    this.#resizeObserver.unobserve(element);
-    this.#intersectionObserver.unobserve(element);
     this.#scheduleUpdate();
   }
 
@@ -70,9 +101,23 @@ export class Subscriber {
   }
 
   close() {
-    document.removeEventListener('visibilitychange', this.#scheduleUpdate);
-    this.#resizeObserver.disconnect();
-    this.#intersectionObserver.disconnect();
+    clearInterval(this.#documentTimer);
+    for (const watcher of this.#elements.values()) watcher.close();
+  }
+
+  /**
+   * @param {HTMLVideoElement} element
+   * @param {RemoteVideoTrack} track
+   */
+  #watchElement(element, track) {
+    this.#elements.get(element)?.close();
+    this.#elements.set(element, new ElementWatcher(element, track, this.#scheduleUpdate));
+  }
+
+  #followMovedElements() {
+    for (const [element, { document, track }] of this.#elements) {
+      if (element.ownerDocument !== document) this.#watchElement(element, track);
+    }
   }
 
   /**
@@ -83,7 +128,7 @@ export class Subscriber {
     /** @type {Map<RemoteVideoTrack, number>} */
     const heights = new Map();
     for (const [element, { track, isVisible }] of this.#elements) {
-      if (element !== document.pictureInPictureElement && (!isVisible || document.hidden)) continue;
+      if (!isVisible) continue;
       // Layers are 16:9, so the width limits the picture in a narrow element.
       const height = Math.min(element.clientHeight, (element.clientWidth * 9) / 16);
       heights.set(track, Math.max(heights.get(track) ?? HEIGHT_STEP, Math.ceil(height / HEIGHT_STEP) * HEIGHT_STEP));

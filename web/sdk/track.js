@@ -5,7 +5,6 @@ export class Track {
   /** @type {Set<HTMLVideoElement>} */
   attachedElements = new Set();
   #stream = new MediaStream();
-  #isFrozen = false;
 
   /** The browser's track, or null while there is none. It changes when the device or the receive slot does. */
   get mediaStreamTrack() {
@@ -18,7 +17,7 @@ export class Track {
    */
   attach(element = document.createElement('video')) {
     element.autoplay = element.playsInline = element.muted = true;
-    element.srcObject = this.#isFrozen ? null : this.#stream;
+    element.srcObject = this.#stream;
     this.attachedElements.add(element);
     return element;
   }
@@ -34,27 +33,18 @@ export class Track {
   }
 
   /**
-   * Plays another browser track. With null, the elements keep their last frame.
+   * Plays another browser track, or nothing. A new stream makes each element discard its picture at once,
+   * and the previous track cannot reach it again.
    * @internal
    * @param {MediaStreamTrack | null} track
    */
   setMediaStreamTrack(track) {
-    const previous = this.mediaStreamTrack;
-    if (track ? track === previous && !this.#isFrozen : this.#isFrozen) return;
-    this.#isFrozen = !track;
-    if (track && track !== previous) {
-      // Firefox renders an added track only if the stream has no other.
-      if (previous) this.#stream.removeTrack(previous);
-      this.#stream.addTrack(track);
-    }
+    if (track === this.mediaStreamTrack) return;
+    this.#stream = new MediaStream(track ? [track] : []);
     for (const element of this.attachedElements) {
-      if (!track) {
-        element.pause();
-        continue;
-      }
-      if (element.srcObject !== this.#stream) element.srcObject = this.#stream;
-      // The promise is rejected only if a later pause() or detach() interrupts it.
-      element.play().catch(() => {});
+      element.srcObject = this.#stream;
+      // The promise is rejected only if a later change or detach() interrupts it.
+      if (track) element.play().catch(() => {});
     }
   }
 }
