@@ -157,3 +157,6 @@ type Encodings struct {
 	// its present codec. It stays set for the rest of the session.
 	NeedsVP8 bool `json:"needsVp8,omitempty"`
 }
+
+// MaxTiles bounds a Subscription, including the tiles that get no slot.
+const MaxTiles = 256

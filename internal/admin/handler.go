@@ -8,8 +8,11 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
@@ -42,7 +45,20 @@ func NewHandler(core *gateway.Gateway, runner *eventloop.Runner, keyring *protoc
 			monitoring.WriteJSON(writer, http.StatusOK, body)
 		})
 	}
+	routes.HandleFunc(APIPath, refuseRequest)
 	return monitoring.RequireAdminToken(keyring, routes)
+}
+
+// refuseRequest answers a request whose method and path match no operation.
+func refuseRequest(writer http.ResponseWriter, request *http.Request) {
+	name := strings.TrimPrefix(request.URL.Path, APIPath)
+	if operation, isKnown := operations[name]; isKnown {
+		writer.Header().Set("Allow", operation.method)
+		monitoring.WriteJSON(writer, http.StatusMethodNotAllowed, newBadRequest("method is %s, expected %s", request.Method, operation.method))
+		return
+	}
+	message := fmt.Sprintf("unknown operation %q, expected one of %q", name, slices.Sorted(maps.Keys(operations)))
+	monitoring.WriteJSON(writer, http.StatusNotFound, protocol.Error{Code: protocol.ErrorNotFound, Message: message})
 }
 
 func (o operation) run(request *http.Request, core *gateway.Gateway, runner *eventloop.Runner) (any, *protocol.Error) {

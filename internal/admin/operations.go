@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -58,6 +59,9 @@ var operations = map[string]operation{
 	}},
 	"members": {http.MethodGet, []string{"room"}, func(core *gateway.Gateway, values []string, done reply) {
 		core.ReadRoster(values[0], func(committed roster.Committed, err *protocol.Error) {
+			if err == nil && len(committed.Members)+len(committed.Changes) == 0 {
+				err = &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("room %q has no members and no recent changes", values[0])}
+			}
 			done(Roster{committed.Version, committed.Members, committed.Changes}, err)
 		})
 	}},

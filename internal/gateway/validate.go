@@ -8,11 +8,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-const (
-	// maxTileCount bounds a subscription, which is replicated. Tiles beyond the slots get no video anyway.
-	maxTileCount      = 256
-	maxRecipientCount = 1000
-)
+const maxRecipientCount = 1000
 
 // parseMessage decodes one client message and checks it against the limits.
 // Unknown fields are ignored, so that a newer client can use an older gateway.
@@ -67,7 +63,7 @@ func validateJoin(join *protocol.Join) *protocol.Error {
 }
 
 func validateSubscription(subscription *protocol.Subscription) *protocol.Error {
-	if err := checkSize("subscribe.tiles", len(subscription.Tiles), maxTileCount, "tiles"); err != nil {
+	if err := checkSize("subscribe.tiles", len(subscription.Tiles), protocol.MaxTiles, "tiles"); err != nil {
 		return err
 	}
 	tracks := make(map[protocol.Track]bool, len(subscription.Tiles))

@@ -38,7 +38,11 @@ func (a *serverAPI) readRoster(ctx context.Context, room string) (committed admi
 	defer cancel()
 	failureCount := a.failureCount.Load()
 	client := admin.Client{URL: a.urls[int(failureCount)%len(a.urls)], Token: a.keyring.SignAdminToken("load", time.Now().Add(time.Minute))}
-	if err = client.Call(ctx, &committed, "members", room); err != nil {
+	err = client.Call(ctx, &committed, "members", room)
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Code == protocol.ErrorNotFound {
+		return admin.Roster{}, nil
+	}
+	if err != nil {
 		a.failureCount.CompareAndSwap(failureCount, failureCount+1)
 	}
 	return committed, err
