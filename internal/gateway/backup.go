@@ -11,7 +11,7 @@ import (
 
 // watchBackupRequests answers `steadycall backup`, which cannot tell from the store alone whether it has lost data.
 func (g *Gateway) watchBackupRequests() {
-	g.config.Store.Watch(schema.BackupRequestPrefix, func(event store.WatchEvent) {
+	g.store.Watch(schema.BackupRequestPrefix, func(event store.WatchEvent) {
 		for _, entry := range event.Updated {
 			if isConfirmed, err := schema.Decode[bool](entry); err == nil && !isConfirmed {
 				g.confirmBackup(entry)

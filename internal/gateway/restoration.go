@@ -34,6 +34,8 @@ type restorationProgress struct {
 	incarnation, lossCount uint64
 	hasUnwrittenCopies     bool
 	failedDialCount        int
+	// lossReplyTime is that of the first reply with this incarnation and lossCount.
+	lossReplyTime eventloop.Time
 	// disconnectTime is on the monitor's running clock.
 	disconnectTime eventloop.Time
 }
@@ -104,7 +106,13 @@ func (g *Gateway) announceStoreStatus() {
 func (l *nodeLink) handleStoreStatus(reply *wire.HeartbeatReply) {
 	g := l.gateway
 	isNewProcess := l.restoration.incarnation != reply.Incarnation
-	l.restoration = restorationProgress{incarnation: reply.Incarnation, lossCount: reply.Store.LossCount, hasUnwrittenCopies: reply.HasUnwrittenCopies}
+	lossReplyTime := l.restoration.lossReplyTime
+	if isNewProcess || l.restoration.lossCount != reply.Store.LossCount {
+		lossReplyTime = g.loop.Now()
+	}
+	l.restoration = restorationProgress{
+		incarnation: reply.Incarnation, lossCount: reply.Store.LossCount, hasUnwrittenCopies: reply.HasUnwrittenCopies, lossReplyTime: lossReplyTime,
+	}
 	g.firstReplyTime = cmp.Or(g.firstReplyTime, g.loop.Now())
 	g.statusRequestTime = max(g.statusRequestTime, reply.SendTime)
 	g.store.MergeStatus(reply.Store)
@@ -135,13 +143,20 @@ func (g *Gateway) advanceRestoration() {
 		return mayHoldAllCopies || !link.isRefusing()
 	})
 	switch {
-	case !isPending && age >= minRestorationTime:
+	case !isPending && age >= minRestorationTime && g.knowsAwaitedNodes():
 		g.store.FinishRestoration(g.announceStoreStatus)
 	case g.loop.Now().Sub(g.announcementTime) >= nodeTimeout:
 		g.announcementTime = g.loop.Now()
 		g.config.Logger.Debug("restoration of the store waits for nodes", "addresses", g.unreportedAddresses)
 		g.announceStoreStatus()
 	}
+}
+
+// knowsAwaitedNodes is false while no node can have told a new gateway which nodes the other gateways await.
+func (g *Gateway) knowsAwaitedNodes() bool {
+	return !g.hasJustStarted() || slices.ContainsFunc(g.linkList, func(link *nodeLink) bool {
+		return link.restoration.lossCount == g.store.GetLossCount() && link.peer.AnsweredTime.Sub(link.restoration.lossReplyTime) >= minRestorationTime
+	})
 }
 
 // hasReported reports whether the node has written back its copies since the latest loss.

@@ -7,6 +7,7 @@ package restoration
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -43,6 +44,11 @@ type Guard struct {
 	// awaited holds the nodes that may have copies. A lost store has forgotten them.
 	awaited                sorted.Map[string, string]
 	isProbing, isFinishing bool
+	// Each failure and reconnection is an interruption, in which the store may
+	// have lost data. checkedCount of them precede a request that has succeeded.
+	interruptionCount, checkedCount uint64
+	// firstMarkRevision is that of the stored loss count in the first read, or nil before it.
+	firstMarkRevision *int64
 	// lossNoticeTime is when this process learned of the latest loss.
 	lossNoticeTime eventloop.Time
 }
@@ -85,6 +91,11 @@ func (g *Guard) MergeStatus(other wire.StoreStatus) {
 	if other.LossCount < g.status.LossCount {
 		return
 	}
+	if g.isOtherMark(other.MarkRevision) {
+		g.startRestoration(g.newLossStatus())
+		return
+	}
+	g.status.MarkRevision = cmp.Or(g.status.MarkRevision, other.MarkRevision)
 	g.status.Revision = max(g.status.Revision, other.Revision)
 	switch {
 	case !g.status.IsRestoring:
@@ -93,6 +104,10 @@ func (g *Guard) MergeStatus(other wire.StoreStatus) {
 	default:
 		g.endRestoration()
 	}
+}
+
+func (g *Guard) isOtherMark(revision int64) bool {
+	return revision != 0 && g.status.MarkRevision != 0 && revision != g.status.MarkRevision
 }
 
 // ReportLoss starts a restoration, unless one is in progress.
@@ -114,13 +129,53 @@ func (g *Guard) FinishRestoration(done func()) {
 			g.isFinishing = false
 			return
 		}
-		g.executeUnguarded(store.Transaction{Then: []store.Operation{newLossCountPut(lossCount)}}, func(_ store.Result, err error) {
-			if g.isFinishing = false; err == nil && g.status.IsRestoring && g.status.LossCount == lossCount {
-				g.endRestoration()
-				done()
-			}
-		})
+		g.unmarkStore(done)
 	})
+}
+
+func (g *Guard) unmarkStore(done func()) {
+	lossCount := g.status.LossCount
+	g.executeUnguarded(store.Transaction{
+		If: newLossCountCondition(lossCount), Then: []store.Operation{{Kind: store.Delete, Key: schema.RestorationKey}},
+	}, func(result store.Result, err error) {
+		g.isFinishing = false
+		switch {
+		case err != nil || !g.status.IsRestoring || g.status.LossCount != lossCount:
+		case result.HasSucceeded:
+			g.endRestoration()
+			done()
+		default:
+			g.startRestoration(g.newLossStatus())
+		}
+	})
+}
+
+// markStore writes the loss count to the store, unless another process has. It precedes the first write of
+// a room, so a mark that is missing at the end, or was written twice, proves a further loss meanwhile.
+func (g *Guard) markStore(done func(error)) {
+	lossCount := g.status.LossCount
+	g.executeChecked(store.Transaction{
+		If:   newLossCountCondition(lossCount),
+		Then: []store.Operation{{Kind: store.Get, Key: schema.LossCountKey}},
+		Else: []store.Operation{newLossCountPut(lossCount), schema.NewPut(schema.RestorationKey, lossCount)},
+	}, func(result store.Result, err error) {
+		revision := result.Revision
+		if result.HasSucceeded {
+			revision = result.Entries[0][0].Revision
+		}
+		switch {
+		case err != nil || g.status.LossCount != lossCount:
+		case g.isOtherMark(revision):
+			g.startRestoration(g.newLossStatus())
+		default:
+			g.status.MarkRevision = revision
+		}
+		done(err)
+	})
+}
+
+func newLossCountCondition(lossCount uint64) []store.Condition {
+	return []store.Condition{{Key: schema.LossCountKey, Value: string(newLossCountPut(lossCount).Value)}}
 }
 
 func newLossCountPut(lossCount uint64) store.Operation {
@@ -137,10 +192,13 @@ func (g *Guard) newLossStatus() wire.StoreStatus {
 }
 
 func (g *Guard) startRestoration(status wire.StoreStatus) {
-	status.AwaitedAddresses, status.Floor, g.lossNoticeTime = nil, g.status.Floor, g.config.Loop.Now()
-	if g.status = status; status.IsRestoring {
+	status.AwaitedAddresses, status.Floor = nil, g.status.Floor
+	g.status, g.lossNoticeTime = status, g.config.Loop.Now()
+	if status.IsRestoring {
 		g.config.Logger.Error("the store has lost committed data; joins and leaves wait until the nodes have written their rooms back")
 		g.addAwaited(g.config.ListNodes())
+		// The probe marks the store at once, for the processes that start from now on.
+		g.probeRevision()
 	}
 	g.config.HandleLoss()
 }
@@ -153,6 +211,33 @@ func (g *Guard) addAwaited(addresses []string) {
 
 // Execute implements store.Store.
 func (g *Guard) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	g.runAfterCheck(transaction, done, g.executeGuarded)
+}
+
+// runAfterCheck precedes a write that follows an interruption by a read. On a store that has lost
+// data, the write could build on a stale room, and would raise the revision that reveals the loss.
+func (g *Guard) runAfterCheck(
+	transaction store.Transaction, done func(store.Result, error),
+	execute func(store.Transaction, func(store.Result, error)),
+) {
+	if g.checkedCount == g.interruptionCount || g.IsRestoring() || isRead(transaction) {
+		execute(transaction, done)
+		return
+	}
+	g.executeChecked(newProbe(), func(_ store.Result, err error) {
+		if err != nil {
+			done(store.Result{}, err)
+			return
+		}
+		execute(transaction, done)
+	})
+}
+
+func newProbe() store.Transaction {
+	return store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.RestorationKey}}}
+}
+
+func (g *Guard) executeGuarded(transaction store.Transaction, done func(store.Result, error)) {
 	if g.IsRestoring() {
 		g.config.Loop.RunAfter(0, func() { done(store.Result{}, ErrPending) })
 		return
@@ -167,9 +252,23 @@ func (g *Guard) Execute(transaction store.Transaction, done func(store.Result, e
 }
 
 func (g *Guard) executeUnguarded(transaction store.Transaction, done func(store.Result, error)) {
-	known := g.status
-	// A disk from before an earlier loss may have a higher revision than the restored store, but has another loss count.
-	readsLossCount := known.LossCount > 0 && !known.IsRestoring && isRead(transaction)
+	if !g.status.IsRestoring || g.status.MarkRevision != 0 {
+		g.executeChecked(transaction, done)
+		return
+	}
+	g.markStore(func(err error) {
+		if err != nil {
+			done(store.Result{}, err)
+			return
+		}
+		g.executeUnguarded(transaction, done)
+	})
+}
+
+// executeChecked runs transaction, and starts a restoration if its result proves a loss.
+func (g *Guard) executeChecked(transaction store.Transaction, done func(store.Result, error)) {
+	known, interruptionCount := g.status, g.interruptionCount
+	readsLossCount := !known.IsRestoring && isRead(transaction)
 	if readsLossCount {
 		transaction.Then = append(slices.Clip(transaction.Then), store.Operation{Kind: store.Get, Key: schema.LossCountKey})
 	}
@@ -177,8 +276,7 @@ func (g *Guard) executeUnguarded(transaction store.Transaction, done func(store.
 		isOtherHistory := false
 		if readsLossCount && err == nil {
 			last := len(result.Entries) - 1
-			entries := result.Entries[last]
-			isOtherHistory = len(entries) == 0 || !bytes.Equal(entries[0].Value, newLossCountPut(known.LossCount).Value)
+			isOtherHistory = g.checkLossCount(known.LossCount, result.Entries[last])
 			result.Entries = result.Entries[:last]
 		}
 		minRevision := known.Revision
@@ -186,18 +284,39 @@ func (g *Guard) executeUnguarded(transaction store.Transaction, done func(store.
 			minRevision++
 		}
 		switch {
-		case err != nil || known.LossCount != g.status.LossCount:
+		case err != nil:
+			g.interruptionCount++
+		case known.LossCount != g.status.LossCount:
 		case result.Revision < minRevision || isOtherHistory:
 			g.startRestoration(g.newLossStatus())
 		default:
+			g.checkedCount = max(g.checkedCount, interruptionCount)
 			g.status.Revision = max(g.status.Revision, result.Revision)
 		}
 		done(result, err)
 	})
 }
 
+// checkLossCount reports whether the stored loss count, in entries, reveals a loss that the revision may hide:
+// the store is an old disk with a higher revision, or other processes have begun to write their rooms back.
+func (g *Guard) checkLossCount(knownCount uint64, entries []store.Entry) (hasChanged bool) {
+	var stored store.Entry
+	if len(entries) > 0 {
+		stored = entries[0]
+	}
+	if knownCount > 0 {
+		return !bytes.Equal(stored.Value, newLossCountPut(knownCount).Value)
+	}
+	// The store may hold a count from before every running process started.
+	if g.firstMarkRevision == nil {
+		g.firstMarkRevision = &stored.Revision
+	}
+	return stored.Revision != *g.firstMarkRevision
+}
+
 func isRead(transaction store.Transaction) bool {
-	return len(transaction.If) == 0 && !slices.ContainsFunc(transaction.Then, func(operation store.Operation) bool { return operation.Kind != store.Get })
+	return len(transaction.If) == 0 &&
+		!slices.ContainsFunc(transaction.Then, func(operation store.Operation) bool { return operation.Kind != store.Get })
 }
 
 func isPut(operation store.Operation) bool { return operation.Kind == store.Put }
@@ -206,6 +325,7 @@ func isPut(operation store.Operation) bool { return operation.Kind == store.Put 
 func (g *Guard) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
 	return g.config.Store.Watch(prefix, func(event store.WatchEvent) {
 		if event.IsSnapshot {
+			g.interruptionCount++
 			// The snapshot is about to replace the registry from which the nodes are listed.
 			g.addAwaited(g.config.ListNodes())
 			g.probeRevision()
@@ -219,11 +339,19 @@ func (g *Guard) probeRevision() {
 		return
 	}
 	g.isProbing = true
-	g.executeUnguarded(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}, func(_ store.Result, err error) {
+	g.executeUnguarded(newProbe(), func(result store.Result, err error) {
 		g.isProbing = false
-		if err != nil {
+		switch {
+		case err != nil:
 			g.config.Loop.RunAfter(roster.RetryInterval, g.probeRevision)
-		} else if !g.status.IsRestoring {
+		case g.status.IsRestoring && g.status.MarkRevision == 0:
+			g.probeRevision()
+		case g.status.IsRestoring:
+		case len(result.Entries[0]) > 0:
+			// No process that knows of this restoration may be able to reach this one.
+			lossCount, _ := schema.Decode[uint64](result.Entries[0][0])
+			g.MergeStatus(wire.StoreStatus{LossCount: lossCount, LossTime: g.config.Loop.Now(), IsRestoring: true})
+		default:
 			g.awaited = sorted.Map[string, string]{}
 		}
 	})

@@ -37,6 +37,9 @@ const ProbeKey = "/steadycall/probe"
 // LossCountKey holds the number of times that the nodes have restored the store. It is absent before the first.
 const LossCountKey = "/steadycall/losses"
 
+// RestorationKey holds the same number until that restoration has ended.
+const RestorationKey = "/steadycall/restoration"
+
 // The floors bound the versions and epochs of earlier rooms. LossFloorKey is absent before the
 // first loss of the store, and BackupFloorKey before the first restore of a backup.
 const (

@@ -15,7 +15,9 @@ type StoreStatus struct {
 	Revision int64
 	// IsRestoring means that some node may still have rooms to write back.
 	IsRestoring bool
-	// AwaitedAddresses names such nodes, which the recipient may not know.
+	// MarkRevision is that at which LossCount was written to the store, or 0 if that is unknown.
+	MarkRevision int64
+	// AwaitedAddresses names the nodes that may have rooms, which the recipient may not know.
 	AwaitedAddresses []string
 	// Floor bounds the numbers of every room that any process is known to have seen.
 	Floor roster.Floor
