@@ -34,6 +34,9 @@ type Socket interface {
 	// Send queues one text message, which is immutable and may be shared with
 	// other sockets. The driver closes a connection whose backlog grows too large.
 	Send(message []byte)
+	// RunWhenDrained calls callback on the Gateway's loop once the network has taken the
+	// messages queued so far. It may never do so if the connection ends.
+	RunWhenDrained(callback func())
 	// Close ends the connection after the queued messages.
 	Close()
 }
@@ -67,6 +70,7 @@ type Connection struct {
 	answerTime eventloop.Time
 	isClosed   bool
 	limiter    wire.RateLimiter
+	data       dataQueue
 	timer      *eventloop.Timer
 	// inputTime and servedTime are on the monitor's running clock.
 	inputTime, servedTime eventloop.Time
@@ -205,6 +209,7 @@ func (c *Connection) attach() {
 	c.state.AttachmentID, c.state.LinkID, c.state.Epoch = c.gateway.allocateID(), c.route.link.peer.LinkID, c.route.owner.Epoch
 	c.gateway.attachments[c.state.AttachmentID] = c
 	attach := c.state
+	attach.SendsDataReceipts = true
 	c.route.link.send(&wire.Envelope{Attach: &attach})
 	c.sendCancellation()
 }
@@ -241,7 +246,16 @@ func (c *Connection) handleAttached(joined protocol.Joined) {
 func (c *Connection) handleDelivery(delivery *wire.Delivery) {
 	cursor := &c.state.Cursor
 	cursor.RosterVersion = max(cursor.RosterVersion, delivery.Cursor.RosterVersion)
-	cursor.DataIndex = max(cursor.DataIndex, delivery.Cursor.DataIndex)
+	if delivery.Cursor.DataIndex != 0 {
+		// The index falls only with a DataGap, for a client that is ahead of its room.
+		cursor.DataIndex = delivery.Cursor.DataIndex
+		c.queueData(delivery.Payload)
+		return
+	}
+	// A member's messages precede its leave, unless that would delay the roster.
+	if delivery.IsFinal || delivery.Cursor.RosterVersion != 0 && c.data.queuedBytes <= dataBatchBytes {
+		c.flushData()
+	}
 	c.socket.Send(delivery.Payload)
 	if delivery.IsFinal {
 		c.closeSocket()
@@ -282,7 +296,7 @@ func (c *Connection) runTick() {
 		}
 	}
 	switch {
-	case runningTime.Sub(c.inputTime) >= clientTimeout, c.route == nil && runningTime.Sub(c.servedTime) >= clientTimeout:
+	case runningTime.Sub(c.inputTime) >= clientTimeout, c.hasStoppedReading(), c.route == nil && runningTime.Sub(c.servedTime) >= clientTimeout:
 		c.closeSocket()
 	case c.route != nil && runningTime.Sub(max(c.servedTime, c.gateway.replyTime)) >= isolationTimeout:
 		c.refuse(newUnavailable("this gateway reaches no forwarding node"))

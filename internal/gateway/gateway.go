@@ -96,6 +96,9 @@ func New(config Config) *Gateway {
 func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 	switch {
 	case envelope.Delivery != nil:
+		if link := g.links.Get(address); link != nil && envelope.Delivery.Cursor.DataIndex != 0 {
+			link.countDelivery(envelope.Delivery)
+		}
 		for _, id := range envelope.Delivery.AttachmentIDs {
 			if connection := g.attachments[id]; connection != nil {
 				connection.handleDelivery(envelope.Delivery)

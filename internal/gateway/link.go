@@ -55,6 +55,9 @@ type nodeLink struct {
 	// storeFormat is from the latest reply.
 	storeFormat int
 	restoration restorationProgress
+	// receipt collects what the next DataReceipt reports.
+	receipt      wire.DataReceipt
+	isReceiptDue bool
 }
 
 func (g *Gateway) openLink(address string) *nodeLink {

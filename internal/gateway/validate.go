@@ -8,8 +8,6 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-const maxRecipientCount = 1000
-
 // parseMessage decodes one client message and checks it against the limits.
 // Unknown fields are ignored, so that a newer client can use an older gateway.
 func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
@@ -88,7 +86,7 @@ func validateData(data *protocol.Data) *protocol.Error {
 	return cmp.Or(
 		checkSize("data.text", len(data.Text), protocol.MaxDataBytes, "bytes"),
 		checkSize("data.topic", len(data.Topic), protocol.MaxNameBytes, "bytes"),
-		checkSize("data.to", len(data.To), maxRecipientCount, "members"))
+		checkSize("data.to", len(data.To), protocol.MaxRecipientCount, "members"))
 }
 
 func checkSize(field string, size, limit int, unit string) *protocol.Error {

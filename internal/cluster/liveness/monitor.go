@@ -21,6 +21,8 @@ const (
 	// A peer that has been silent for backoffDelay gets a heartbeat only every backoffInterval.
 	backoffDelay    = time.Second
 	backoffInterval = 500 * time.Millisecond
+	// maxExitDelay exceeds the interval between a node's heartbeats, and is below the timeouts of its connections.
+	maxExitDelay = 1500 * time.Millisecond
 )
 
 // Monitor sends heartbeats to the peers that it watches, and acts as a witness for others.
@@ -175,6 +177,9 @@ func (p *Peer) IsSlow() bool { return p.monitor.loop.Now() < p.slowUntil }
 
 // IsDown reports whether the connection has failed or a reply is timeout late.
 func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDelay() >= timeout }
+
+// HasExited reports whether the connection has closed sooner than a silence would have closed it.
+func (p *Peer) HasExited() bool { return p.IsClosed && p.closeTime.Sub(p.AnsweredTime) < maxExitDelay }
 
 // IsUp reports whether the peer has ever replied and is not down.
 func (p *Peer) IsUp(timeout time.Duration) bool { return p.Incarnation != 0 && !p.IsDown(timeout) }

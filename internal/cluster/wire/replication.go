@@ -31,12 +31,16 @@ type Replication struct {
 	Sequence     uint64
 	// LastSerial is the owner's latest session ID or data index.
 	LastSerial uint64
-	// IsSnapshot means that Members and Data replace the standby's state.
+	// IsSnapshot means that Members replaces the standby's members, and that PreviousDataIndex precedes the owner's log.
 	IsSnapshot    bool
 	RosterVersion uint64
 	Members       []MemberState
 	RemovedIDs    []protocol.MemberID
-	Data          []protocol.Data
+	// Data holds the entries of the owner's log that follow PreviousDataIndex.
+	Data              []protocol.Data
+	PreviousDataIndex uint64
+	// DeliveredDataIndex is the last entry that clients may see. It is 0 from an owner that predates it.
+	DeliveredDataIndex uint64
 	// Roster is the committed state for the recipient's archive, or nil if it has not changed.
 	Roster *roster.Delta
 	// CopyHolders names the processes that keep Roster, if the room has ended.
@@ -84,7 +88,9 @@ type MemberState struct {
 	IsDataSequenceKnown bool
 	// DataIndex is the room's index at the member's join; earlier data is not for it.
 	DataIndex uint64
-	Session   SessionState
+	// LostDataIndex is that of the last message for the member that the log no longer holds.
+	LostDataIndex uint64
+	Session       SessionState
 }
 
 // SessionState is one media session. Its ID is 0 if there is none.
@@ -109,6 +115,8 @@ type ReplicationAck struct {
 	Room         string
 	StandbyEpoch profile.Epoch
 	Sequence     uint64
+	// DataIndex is the end of the standby's data log.
+	DataIndex uint64
 	// NeedsSnapshot reports a gap before Sequence.
 	NeedsSnapshot bool
 	// IsDeclined means that the sender does not hold the grant, and never will.

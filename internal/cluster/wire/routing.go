@@ -95,6 +95,8 @@ type Attach struct {
 	IsSessionLost bool
 	// AnswersReplacement means that the gateway answers a Replacement. An older program does not.
 	AnswersReplacement bool
+	// SendsDataReceipts is false from a gateway that predates DataReceipt.
+	SendsDataReceipts bool
 }
 
 // Replacement asks a gateway whether a join may replace the member with the same identity. The gateway returns the

@@ -32,6 +32,7 @@ type Envelope struct {
 
 	Replacement   *Replacement
 	ResumeAttempt *ResumeAttempt
+	DataReceipt   *DataReceipt
 
 	Replication    *Replication
 	ReplicationAck *ReplicationAck

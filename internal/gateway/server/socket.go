@@ -19,6 +19,8 @@ const (
 	// maxQueuedBytes is the backlog at which a client that does not read is disconnected.
 	// It holds the roster of a room of several thousand. The client loses nothing: it resumes.
 	maxQueuedBytes = 4 << 20
+	// maxUnsentBytes is what the kernel may hold unsent. A heartbeat or an offer cannot overtake those bytes.
+	maxUnsentBytes = 8 << 10
 	// minCompressedBytes selects offers and large rosters, which would take over a second on a
 	// weak link. A lower threshold spends the compressor's set-up cost on routine messages.
 	minCompressedBytes = 4 << 10
@@ -58,8 +60,12 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	defer webSocket.CloseNow()
 	// The core refuses an oversized message with a protocol error, from its first bytes.
 	webSocket.SetReadLimit(maxDiscardedBytes)
-	tcp.GetAttachedConn(request.Context()).EnableBacklog(maxQueuedBytes)
-	client := &socket{webSocket: webSocket, writers: &h.writers}
+	conn := tcp.GetAttachedConn(request.Context())
+	conn.EnableBacklog(maxQueuedBytes)
+	if conn.LimitUnsentBytes(maxUnsentBytes) != nil {
+		return // The connection has closed.
+	}
+	client := &socket{webSocket: webSocket, conn: conn, post: h.post, writers: &h.writers}
 	client.ctx, client.abort = context.WithCancel(h.ctx)
 	defer client.abort()
 	// One registration for the connection is much cheaper than a context for each read and write.
@@ -85,16 +91,24 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 // socket is a gateway.Socket. It has a writer only while its queue is not empty.
 type socket struct {
 	webSocket *websocket.Conn
+	conn      *tcp.Conn
+	post      func(callback func())
 	writers   *writerPool
 	ctx       context.Context
 	// abort closes the connection without sending the queue.
 	abort context.CancelFunc
 
 	mutex       sync.Mutex
-	queue       [][]byte
+	queue       []queuedWrite
 	queuedBytes int
 	isWriting   bool
 	isClosing   bool
+}
+
+// queuedWrite is a message, or a callback of RunWhenDrained.
+type queuedWrite struct {
+	message     []byte
+	handleDrain func()
 }
 
 func (s *socket) readMessages(handle func(message []byte)) {
@@ -126,8 +140,18 @@ func (s *socket) Send(message []byte) {
 	case s.queuedBytes > maxQueuedBytes:
 		s.abort()
 	default:
-		s.queue = append(s.queue, message)
+		s.queue = append(s.queue, queuedWrite{message: message})
 		s.queuedBytes += len(message)
+		s.startWriter()
+	}
+}
+
+// RunWhenDrained implements gateway.Socket.
+func (s *socket) RunWhenDrained(callback func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosing {
+		s.queue = append(s.queue, queuedWrite{handleDrain: callback})
 		s.startWriter()
 	}
 }
@@ -156,7 +180,7 @@ func (s *socket) startWriter() {
 
 func (s *socket) writeQueue() {
 	for {
-		message, hasMessage, isClosing := s.dequeue()
+		next, hasMessage, isClosing := s.dequeue()
 		if !hasMessage {
 			if isClosing {
 				// Close waits for the client's reply. The reader observes the outcome.
@@ -164,7 +188,9 @@ func (s *socket) writeQueue() {
 			}
 			return
 		}
-		if s.webSocket.Write(context.Background(), websocket.MessageText, message) != nil {
+		if next.handleDrain != nil {
+			s.conn.RunWhenDrained(func() { s.post(next.handleDrain) })
+		} else if s.webSocket.Write(context.Background(), websocket.MessageText, next.message) != nil {
 			s.abort()
 			return
 		}
@@ -172,14 +198,14 @@ func (s *socket) writeQueue() {
 }
 
 // dequeue returns the oldest message. If there is none, it ends the writer's turn.
-func (s *socket) dequeue() (message []byte, hasMessage, isClosing bool) {
+func (s *socket) dequeue() (next queuedWrite, hasMessage, isClosing bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queue) == 0 {
 		s.queue, s.isWriting = nil, false
-		return nil, false, s.isClosing
+		return queuedWrite{}, false, s.isClosing
 	}
-	message, s.queue = s.queue[0], s.queue[1:]
-	s.queuedBytes -= len(message)
-	return message, true, s.isClosing
+	next, s.queue = s.queue[0], s.queue[1:]
+	s.queuedBytes -= len(next.message)
+	return next, true, s.isClosing
 }

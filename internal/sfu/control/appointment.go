@@ -72,11 +72,11 @@ func (l *standbyLink) retire() {
 	}
 }
 
-// isCoveredBy reports whether one of others can reach every client that this standby can.
+// isCoveredBy reports whether one of others has the data messages, and can reach every client that this standby can.
 func (l *standbyLink) isCoveredBy(others []*standbyLink) bool {
 	isOverdue := l.retirementTime != 0 && l.room.node.loop.Now().Sub(l.retirementTime) > retirementTimeout
 	return slices.ContainsFunc(others, func(other *standbyLink) bool {
-		return other.isLive() && (isOverdue || !slices.ContainsFunc(l.room.members.ListValues(), func(m *member) bool {
+		return other.isLive() && (isOverdue || other.hasHistory() && !slices.ContainsFunc(l.room.members.ListValues(), func(m *member) bool {
 			return l.canReach(m) && !other.canReach(m)
 		}))
 	})
@@ -118,6 +118,9 @@ func (r *room) installStandbys() {
 		r.broadcast(r.members.ListValues(), protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}}, wire.Cursor{})
 		// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
 		r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))
+		if link.hasFailed() {
+			r.data.replacedStandbys = append(r.data.replacedStandbys, link)
+		}
 		link.release()
 	}
 	if r.move != nil && !slices.Contains(r.standbys, r.move.target) {

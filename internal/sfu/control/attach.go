@@ -140,8 +140,8 @@ func (m *member) bindAttachment(a *attachment) {
 	if m.attachment != nil {
 		m.attachment.refuse(newStaleAttemptError(m.state.Attempt, request.Attempt))
 	}
-	m.attachment, m.dataGap, a.member, a.rosterVersion = a, dataGap{}, m, request.Cursor.RosterVersion
 	m.recordSendTime = r.node.loop.Now()
+	m.attachment, a.member, a.rosterVersion = a, m, request.Cursor.RosterVersion
 	if m.state.Attempt != request.Attempt {
 		m.state.Attempt = request.Attempt
 		m.markChanged(true)
@@ -150,6 +150,7 @@ func (m *member) bindAttachment(a *attachment) {
 		// The client has seen a later owner. The write will fail and name it.
 		r.writer.StageHeader()
 	}
+	m.startData()
 	if request.Member.ID == 0 {
 		m.sendJoined(true)
 		m.clearMaxRosterVersion()
@@ -161,7 +162,7 @@ func (m *member) bindAttachment(a *attachment) {
 	if r.speakers.reported != nil {
 		m.send(protocol.ServerMessage{Speakers: r.speakers.reported})
 	}
-	m.replayData(request.Cursor.DataIndex)
+	m.replayData()
 }
 
 func (m *member) sendJoined(hasSnapshot bool) {
@@ -209,6 +210,10 @@ func (m *member) sendMissingChanges() {
 		return
 	}
 	changes, _ := m.room.writer.Committed.GetChanges(a.rosterVersion)
+	a.sendChangesAfterData(changes)
+}
+
+func (a *attachment) sendChanges(changes []roster.Change) {
 	for chunk := range slices.Chunk(changes, maxChangesPerMessage) {
 		a.rosterVersion = chunk[len(chunk)-1].Version
 		message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(chunk)}}

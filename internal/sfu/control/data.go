@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,128 +11,174 @@ import (
 )
 
 const (
-	// dataRetention covers the longest absence from which a member can resume.
-	dataRetention = 2 * memberTimeout
-	// maxDataLogBytes bounds a room's retained messages, each counted as its text
-	// plus dataEntryBytes. Past it, a client that resumes late misses the oldest.
-	maxDataLogBytes = 4 << 20
-	dataEntryBytes  = 256
-	// dataGapTimeout exceeds any round trip on which a client keeps its connection.
-	dataGapTimeout = 5 * time.Second
+	// sequenceGapTimeout is how long a client without Data.FirstPending may take to fill a gap in its sequence.
+	// A shorter one closes the connections of more clients whose repeats are only delayed.
+	sequenceGapTimeout = 5 * time.Second
+	// maxPendingDataBytes bounds a room's messages that wait for replication. It is
+	// below maxDataLogBytes, so that none of them expires when all are delivered at once.
+	maxPendingDataBytes = maxDataLogBytes / 2
+	// The delays after which a sender reconnects, when its sequence is unknown and when maxPendingDataBytes is reached.
+	sequenceRetryDelay = 50 * time.Millisecond
+	backlogRetryDelay  = time.Second
 )
 
-// dataLog retains a room's recent data messages, in index order, for clients that resume.
-type dataLog struct {
-	entries   []dataEntry
-	byteCount int
-	// deliveredIndex is the highest index that clients may see: the standby has it, or there is none.
-	deliveredIndex uint64
+// roomData is the owner's state for data messages. It orders a message, replicates it and then delivers it.
+type roomData struct {
+	dataLog
+	// inheritedIndex separates the entries of earlier owners from this node's own.
+	inheritedIndex uint64
+	// gapIndex is that of the gap entry that this node has added, or 0.
+	gapIndex uint64
+	// verifiedIndex is the last index that was accepted before the store confirmed this node's ownership.
+	verifiedIndex uint64
+	isVerifying   bool
+	// replacedStandbys may still take the room over. They have no part in its replication.
+	replacedStandbys []*standbyLink
+	waiters          []deliveryWaiter
 }
 
-type dataEntry struct {
-	message protocol.Data
-	time    eventloop.Time
+type deliveryWaiter struct {
+	index    uint64
+	callback func()
 }
 
-func getDataSize(message *protocol.Data) int {
-	return dataEntryBytes + len(message.Text) + 4*len(message.To)
+// senderState is what an owner knows of a sender, apart from its replicated sequence.
+type senderState struct {
+	// gapTime is when a message without FirstPending first followed a gap, on the monitor's running clock, or 0.
+	gapTime eventloop.Time
+	// minAttempt, if it is not 0, is the lowest Attempt of a connection that was opened after restartSender.
+	minAttempt uint32
+	// isRestarted means that the next message is the first of such a connection.
+	isRestarted bool
 }
 
-func (l *dataLog) appendMessage(now eventloop.Time, message protocol.Data) {
-	l.entries = append(l.entries, dataEntry{message, now})
-	l.byteCount += getDataSize(&message)
-	l.removeExpired(now)
-}
-
-func (l *dataLog) removeExpired(now eventloop.Time) {
-	for len(l.entries) > 0 && (l.byteCount > maxDataLogBytes || now.Sub(l.entries[0].time) > dataRetention) {
-		l.byteCount -= getDataSize(&l.entries[0].message)
-		l.entries[0] = dataEntry{}
-		l.entries = l.entries[1:]
-	}
-}
-
-func (l *dataLog) listMessages() (messages []protocol.Data) {
-	for _, entry := range l.entries {
-		messages = append(messages, entry.message)
-	}
-	return messages
-}
-
-// handleData orders a message, replicates it and then delivers it. The sender's
-// echo is the acknowledgement, so an acknowledged message survives a takeover.
+// handleData accepts the sender's next message. The echo is its acknowledgement.
 func (m *member) handleData(message protocol.Data) {
-	r := m.room
-	if !m.state.Record.Rights.CanSendData {
+	r, state := m.room, &m.state
+	if !state.Record.Rights.CanSendData {
 		m.sendError(protocol.ErrorForbidden, "the token does not have the data right")
 		return
 	}
-	if m.state.IsDataSequenceKnown && message.Sequence <= m.state.DataSequence {
-		m.acknowledgeRepeat(message)
-		return
-	}
-	// A message after a gap is repeated, in order, after Joined.
-	if m.state.IsDataSequenceKnown && message.Sequence != m.state.DataSequence+1 {
-		if m.dataGap.sequence == 0 || message.Sequence < m.dataGap.sequence {
-			m.dataGap = dataGap{message.Sequence, r.node.monitor.GetRunningTime()}
+	m.skipEchoedSequences(&message)
+	hasFirstPending := message.FirstPending != 0
+	message.From, message.FromIdentity, message.FromName = state.Record.ID, state.Record.Identity, state.Record.Name
+	message.Index, message.FirstPending = 0, 0
+	switch {
+	case !state.IsDataSequenceKnown:
+		m.restartSender()
+	case message.Sequence <= state.DataSequence:
+		m.acknowledgeRepeat(&message)
+	case message.Sequence != state.DataSequence+1:
+		// A message after a gap is repeated, in order, after Joined.
+		if m.sender.gapTime == 0 && !hasFirstPending {
+			m.sender.gapTime = r.node.monitor.GetRunningTime()
 		}
-		return
-	}
-	m.dataGap = dataGap{}
-	m.state.DataSequence, m.state.IsDataSequenceKnown = message.Sequence, true
-	m.markChanged(true)
-	message.From, message.Index = m.state.Record.ID, r.allocateSerial()
-	r.data.appendMessage(r.node.loop.Now(), message)
-	for _, link := range r.standbys {
-		link.appendData(message)
-	}
-	r.runAfterReplication(func(bool) { r.deliverData(&message) })
-}
-
-// acknowledgeRepeat echoes an accepted message, unless the replay or its pending delivery does.
-func (m *member) acknowledgeRepeat(message protocol.Data) {
-	message.From, message.Index = m.state.Record.ID, 0
-	cursor := m.attachment.request.Cursor.DataIndex
-	if !slices.ContainsFunc(m.room.data.entries, func(entry dataEntry) bool {
-		return entry.message.From == message.From && entry.message.Sequence == message.Sequence && entry.message.Index > cursor
-	}) {
-		m.send(protocol.ServerMessage{Data: &message})
+	case r.data.pendingBytes > maxPendingDataBytes:
+		m.closeForRetry(backlogRetryDelay, fmt.Sprintf("over %d bytes of data messages wait for replication", maxPendingDataBytes))
+	default:
+		m.sender.gapTime, state.DataSequence, message.Index = 0, message.Sequence, r.allocateSerial()
+		m.markChanged(true)
+		r.appendData(message)
 	}
 }
 
-// dataGap is the lowest sequence refused for following a gap, and when; zero if there is none.
-type dataGap struct {
-	sequence uint32
-	time     eventloop.Time
+// skipEchoedSequences passes the sequences that the sender will not repeat, because an earlier
+// owner has echoed them. Only the sender knows those: a later message can overtake its repeats.
+func (m *member) skipEchoedSequences(message *protocol.Data) {
+	firstPending := min(message.FirstPending, message.Sequence)
+	if firstPending == 0 && (m.sender.isRestarted || message.Sequence == 1) {
+		firstPending = message.Sequence
+	}
+	m.sender.isRestarted = false
+	if firstPending != 0 {
+		m.state.DataSequence, m.state.IsDataSequenceKnown = max(m.state.DataSequence, firstPending-1), true
+	}
 }
 
-// checkDataGap accepts a gap that the client does not fill. An owner that has
-// since died acknowledged those messages, so the client will never repeat them.
+// restartSender finds the first pending message of a client that does not name it: a new connection begins with that message.
+func (m *member) restartSender() {
+	m.sender.minAttempt = m.state.Attempt + 1
+	m.closeForRetry(sequenceRetryDelay, "the owner cannot tell the next data.sequence; resume, and repeat the unacknowledged messages")
+}
+
+func (m *member) closeForRetry(delay time.Duration, cause string) {
+	m.attachment.refuse(&protocol.Error{Code: protocol.ErrorUnavailable, Message: cause, RetryAfterMillis: delay.Milliseconds()})
+}
+
 func (m *member) checkDataGap() {
-	if m.attachment == nil || m.dataGap.sequence == 0 || m.room.node.monitor.GetRunningTime().Sub(m.dataGap.time) < dataGapTimeout {
-		return
+	if m.attachment != nil && m.sender.gapTime != 0 && m.room.node.monitor.GetRunningTime().Sub(m.sender.gapTime) >= sequenceGapTimeout {
+		m.restartSender()
 	}
-	m.state.DataSequence, m.dataGap = m.dataGap.sequence-1, dataGap{}
-	m.sendJoined(false)
 }
 
-func (r *room) deliverData(message *protocol.Data) {
-	r.data.deliveredIndex = message.Index
-	recipients := slices.DeleteFunc(r.members.ListValues(), func(m *member) bool { return !m.isRecipient(message) })
-	r.broadcast(recipients, protocol.ServerMessage{Data: message}, wire.Cursor{DataIndex: message.Index})
+// acknowledgeRepeat echoes an accepted message, unless the attachment receives it from the log.
+func (m *member) acknowledgeRepeat(message *protocol.Data) {
+	if !slices.ContainsFunc(m.room.data.listAfter(m.attachment.data.startIndex), func(entry dataEntry) bool {
+		return entry.message.From == message.From && entry.message.Sequence == message.Sequence
+	}) {
+		m.send(protocol.ServerMessage{Data: message})
+	}
 }
 
-func (m *member) isRecipient(message *protocol.Data) bool {
-	id := m.state.Record.ID
-	return message.Index > m.state.DataIndex && (id == message.From || len(message.To) == 0 || slices.Contains(message.To, id))
+func (r *room) appendData(message protocol.Data) {
+	r.data.appendMessage(r.node.loop.Now(), message)
+	r.deliverReplicatedData()
 }
 
-// replayData sends the delivered messages after index.
-func (m *member) replayData(index uint64) {
-	log := &m.room.data
-	for position := range log.entries {
-		if message := &log.entries[position].message; message.Index > index && message.Index <= log.deliveredIndex && m.isRecipient(message) {
-			m.attachment.send(protocol.ServerMessage{Data: message}, wire.Cursor{DataIndex: message.Index})
+// reportDataLoss tells every member, once in this node's term, that messages of an earlier owner may be missing.
+func (r *room) reportDataLoss() {
+	if r.data.gapIndex == 0 {
+		r.data.gapIndex = r.allocateSerial()
+		r.appendData(newGapEntry(r.data.gapIndex))
+	}
+}
+
+// runAfterOwnData calls callback once the member's accepted messages are delivered.
+func (m *member) runAfterOwnData(callback func()) {
+	data := &m.room.data
+	if slices.ContainsFunc(data.listPending(), func(entry dataEntry) bool { return entry.message.From == m.state.Record.ID }) {
+		data.waiters = append(data.waiters, deliveryWaiter{data.getLastIndex(), callback})
+	} else {
+		callback()
+	}
+}
+
+// deliverData releases the pending entries up to index to the clients.
+func (r *room) deliverData(index uint64) {
+	r.data.markDelivered(index)
+	r.sendDeliveredData()
+	for len(r.data.waiters) > 0 && r.data.waiters[0].index <= index {
+		callback := r.data.waiters[0].callback
+		r.data.waiters = r.data.waiters[1:]
+		callback()
+	}
+	r.removeExpiredData()
+}
+
+// removeExpiredData keeps the entries that are still being copied to a standby.
+func (r *room) removeExpiredData() {
+	index := r.data.findExpiredIndex(r.node.loop.Now())
+	for _, link := range r.standbys {
+		if !link.hasFailed() {
+			index = min(index, link.data.sentIndex)
 		}
 	}
+	if index <= r.data.baseIndex {
+		return
+	}
+	for _, entry := range r.data.entries {
+		if entry.message.Index > index {
+			break
+		}
+		// A sender that reads slowly loses the message's position, but not its acknowledgement.
+		if sender := r.members.Get(entry.message.From); sender != nil && sender.attachment != nil && sender.attachment.data.sentIndex < entry.message.Index {
+			entry.message.Index = 0
+			sender.send(protocol.ServerMessage{Data: &entry.message})
+		}
+	}
+	var states []*wire.MemberState
+	for _, m := range r.members.ListValues() {
+		states = append(states, &m.state)
+	}
+	r.data.removeThrough(index, states)
 }

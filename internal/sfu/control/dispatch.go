@@ -66,6 +66,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.ResumeAttempt != nil:
 		n.handleResumeAttempt(envelope)
+	case envelope.DataReceipt != nil:
+		if link := n.gateways.Get(address); link != nil {
+			link.handleDataReceipt(envelope.DataReceipt)
+		}
 	case envelope.Detach != nil:
 		if attachment := n.getAttachment(address, envelope.Detach.AttachmentID); attachment != nil {
 			if attachment.member != nil {

@@ -93,6 +93,9 @@ func (r *room) advanceMove() {
 	if link == nil || r.appointed != nil && !r.node.storePath.isIsolated {
 		return
 	}
+	if link != r.move.target && !link.hasHistory() && r.canAwaitHistory() {
+		return
+	}
 	for _, m := range r.members.ListValues() {
 		if link != r.move.target && age < protectionTimeout && m.session != nil && (!link.hasChecked(m) || len(m.state.Session.PreviousICE) > 0) {
 			return
@@ -100,6 +103,15 @@ func (r *room) advanceMove() {
 	}
 	r.move.target = link
 	link.sendChanges()
+}
+
+// canAwaitHistory reports whether a move may wait for the data messages to be copied to its target. A drain waits longer, and restarts the move's clock.
+func (r *room) canAwaitHistory() bool {
+	now := r.node.loop.Now()
+	if drain := r.node.drain; drain != nil && now.Sub(drain.startTime) < drainTimeout/2 {
+		r.move.startTime = now
+	}
+	return now.Sub(r.move.startTime) < protectionTimeout
 }
 
 // drain is the state of a node that is giving up its rooms.

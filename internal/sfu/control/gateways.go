@@ -42,6 +42,7 @@ type gatewayLink struct {
 	// storeFormat is from the latest heartbeat.
 	storeFormat int
 	attachments sorted.Map[uint64, *attachment]
+	data        gatewayData
 	// The times are on the monitor's running clock.
 	receiveTime, announcementTime eventloop.Time
 }
@@ -60,6 +61,7 @@ type attachment struct {
 	replacedID protocol.MemberID
 	// isCancelled means that the client has sent Leave before its join was answered.
 	hasStagedJoin, hasRequestedProof, isCancelled bool
+	data                                          attachmentData
 }
 
 // getGatewayLink returns the link with linkID, which replaces any earlier link of that gateway.
@@ -178,7 +180,7 @@ func (l *gatewayLink) breakLink() {
 	if !l.isBroken {
 		l.hasExited = l.node.monitor.GetRunningTime().Sub(l.receiveTime) < gatewayTimeout/2
 	}
-	l.isBroken = true
+	l.isBroken, l.data.waiting = true, nil
 	for _, attachment := range slices.Backward(l.attachments.ListValues()) {
 		attachment.close()
 	}

@@ -26,7 +26,7 @@ type member struct {
 	// supersededSessionID is that of the session that the worker keeps until the client answers the
 	// offer of the next one, or 0. The offer may be delayed for seconds if the client's gateway fails.
 	supersededSessionID uint64
-	dataGap             dataGap
+	sender              senderState
 	// presenceTime is when the member last had signalling or media, or when this node
 	// loaded it from the store, on the monitor's running clock.
 	presenceTime eventloop.Time
@@ -44,6 +44,8 @@ func (r *room) putMember(record *roster.Record) {
 	if m == nil {
 		m = &member{room: r, presenceTime: r.node.monitor.GetRunningTime(), joinTime: r.node.loop.Now()}
 		// A member that joined under an earlier owner may have sent data that this one never saw.
+		// Its join follows every inherited message, or it would have been replicated with that message.
+		m.state.DataIndex = r.data.inheritedIndex
 		if uint64(record.ID) > r.loadedVersion {
 			m.state.IsDataSequenceKnown, m.state.DataIndex = true, r.lastSerial
 		} else {
@@ -120,7 +122,9 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 		m.state.IsLeaving = true
 		m.markChanged(true)
 		m.endSession()
-		r.runAfterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
+		m.runAfterOwnData(func() {
+			r.runAfterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
+		})
 	case message.Sync != nil:
 		m.attachment.rosterVersion = message.Sync.RosterVersion
 		m.sendMissingChanges()

@@ -80,6 +80,8 @@ type Node struct {
 	archive      *restoration.Archive
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
+	// replicationWindows is keyed by the standby's address.
+	replicationWindows map[string]*replicationWindow
 	// participantCount, reservedCount and hintedCount are the sums over rooms.
 	participantCount, reservedCount, hintedCount int
 	growth                                       placement.GrowthForecast
@@ -112,6 +114,7 @@ type Node struct {
 func New(config Config) *Node {
 	n := &Node{
 		config: config, loop: config.Loop, logger: config.Logger, lookups: map[string]*lookup{},
+		replicationWindows: map[string]*replicationWindow{},
 		self: registry.Node{
 			Name: config.Name, Address: config.Address, Zone: config.Zone,
 			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,
@@ -139,6 +142,7 @@ func (n *Node) runMaintenance() {
 	n.moveUnservedRooms()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
+		room.deliverReplicatedData()
 		room.advanceMove()
 		room.redirectIfSuperseded()
 		room.checkOwnership()

@@ -33,7 +33,7 @@ type standbyLink struct {
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
 	changeDueTime eventloop.Time
 	rosterCursor  roster.DeltaCursor
-	unsentData    []protocol.Data
+	data          standbyData
 	waiters       []ackWaiter
 	timer         *eventloop.Timer
 }
@@ -76,6 +76,7 @@ func (l *standbyLink) handlePath(path *wire.StandbyPath) {
 
 func (l *standbyLink) stop() {
 	l.timer.Stop()
+	l.stopData()
 	l.setLoad(0, 0)
 }
 
@@ -141,10 +142,12 @@ func (l *standbyLink) sendChanges() {
 	if l.isDeclined || l.sequence > 0 && l.peer.IsClosed {
 		return
 	}
+	// The log may have expired past a standby that was silent.
+	l.needsSnapshot = l.needsSnapshot || l.data.sentIndex < r.data.baseIndex
 	l.sequence++
 	message := &wire.Replication{
 		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.Grant, Sequence: l.sequence,
-		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, Data: l.unsentData,
+		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount,
 		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
 		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial,
 	}
@@ -154,17 +157,17 @@ func (l *standbyLink) sendChanges() {
 		}
 	}
 	if l.needsSnapshot {
-		l.needsSnapshot, l.snapshotSequence, message.Data = false, l.sequence, r.data.listMessages()
+		l.needsSnapshot, l.snapshotSequence = false, l.sequence
 		for _, member := range r.members.ListValues() {
 			l.changedIDs.Put(member.state.Record.ID, member.state.Record.ID)
 		}
 	}
+	l.takeData(message)
 	if message.IsSnapshot || message.IsHandover || !message.IsSecond() || r.node.loop.Now() >= l.changeDueTime {
 		l.takeChanges(message)
 	}
 	l.takeRosterDelta(message)
-	l.unsentData = nil
-	message.IsAckOptional = l.ackedSequence > 0 && len(l.waiters) == 0
+	message.IsAckOptional = l.data.isPositionKnown && len(l.waiters) == 0 && len(l.data.unacked) == 0
 	r.node.send(l.Address, &wire.Envelope{Replication: message})
 }
 
@@ -177,6 +180,7 @@ func (l *standbyLink) takeChanges(message *wire.Replication) {
 			delete(l.paths, id)
 		}
 	}
+	l.excludeUnsentData(message.Members)
 	l.changedIDs = sorted.Map[protocol.MemberID, protocol.MemberID]{}
 	l.changeDueTime = l.room.node.loop.Now().Add(secondStandbyInterval)
 }
@@ -194,6 +198,7 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 	default:
 		isFirst := l.ackedSequence == 0
 		l.ackedSequence = ack.Sequence
+		l.handleDataAck(ack)
 		for len(l.waiters) > 0 && l.waiters[0].sequence <= ack.Sequence {
 			callback := l.waiters[0].callback
 			l.waiters = l.waiters[1:]
@@ -211,13 +216,4 @@ func (r *room) addStandbysToSessions() {
 			member.session.addStandbys()
 		}
 	}
-}
-
-// appendData queues a data message. While the connection is closed, a later snapshot carries it instead.
-func (l *standbyLink) appendData(message protocol.Data) {
-	if l.isDeclined || l.peer.IsClosed {
-		l.needsSnapshot = true
-		return
-	}
-	l.unsentData = append(l.unsentData, message)
 }

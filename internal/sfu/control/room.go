@@ -44,7 +44,7 @@ type room struct {
 	loadedVersion uint64
 	attachments   map[*attachment]struct{}
 	speakers      speakerList
-	data          dataLog
+	data          roomData
 	lastSerial    uint64
 	outbox        outbox
 
@@ -84,6 +84,7 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{}, lastSerial: uint64(key.Epoch) << serialBits,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
+	r.inheritData(newDataLog(r.lastSerial))
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
@@ -101,6 +102,7 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 	r.installWriter(previous, writer)
 	if previous.MemberCount > 0 {
 		r.awaitSenders()
+		r.reportDataLoss()
 	}
 	return r
 }
@@ -148,8 +150,8 @@ func (r *room) runTick() {
 		r.expectedCount = 0
 	}
 	r.updateCounts()
-	r.data.removeExpired(now)
 	maps.DeleteFunc(r.rateLimiters, func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) })
+	r.removeExpiredData()
 	for _, member := range r.members.ListValues() {
 		member.runTick()
 	}

@@ -70,6 +70,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		ack.NeedsSnapshot = true
 	default:
 		s.applyReplication(message)
+		ack.DataIndex = s.data.getLastIndex()
 		// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
 		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.AnsweredTime) < suspicionTimeout {
 			s.promote(true)
@@ -126,14 +127,10 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	for _, state := range message.Members {
 		s.putMember(state)
 	}
-	for _, data := range message.Data {
-		s.data.appendMessage(now, data)
-	}
-	s.data.removeExpired(now)
+	s.applyData(message)
 }
 
 func (s *standbyRoom) resetToSnapshot(message *wire.Replication) {
-	s.data = dataLog{}
 	isListed := make(map[protocol.MemberID]bool, len(message.Members))
 	for index := range message.Members {
 		isListed[message.Members[index].Record.ID] = true
@@ -156,6 +153,9 @@ func (s *standbyRoom) isOffered(state *wire.MemberState) bool {
 func (s *standbyRoom) putMember(state wire.MemberState) {
 	id := state.Record.ID
 	state.Session.ICE.IsNominationHeld = false
+	if previous := s.members.Get(id); previous != nil {
+		state.LostDataIndex = max(state.LostDataIndex, previous.LostDataIndex)
+	}
 	if previous := s.members.Get(id); s.isOffered(previous) && (previous.Session.ID != state.Session.ID || !s.isOffered(&state)) {
 		s.removeMember(id)
 	}

@@ -136,7 +136,7 @@ func (w *ownerWatch) checkOwner() {
 		isCertain, isSilent := isDead || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
 		isDue := s.isTurnDue(isCertain || isSilent && (w.isRecent(w.node.clientSilenceTime) || w.isConnectedToCluster()))
 		switch {
-		case isDue && (isCertain || s.canReachClients()):
+		case isDue && (isCertain || s.canReachClients() || s.isHistoryAtRisk(silence)):
 			s.promote(false)
 		// The first standby checks ahead of the verdicts, but only once: a node that receives nothing never gets one.
 		case isSilent || isSuspected && !s.isSecond && s.checkTime < peer.GetSilenceStart():

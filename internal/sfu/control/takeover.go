@@ -58,9 +58,8 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	n, now := s.node, s.node.loop.Now()
 	s.unregister()
 	r := n.addRoom(s.key)
-	r.rosterVersion, r.data, r.expectedCount = s.rosterVersion, s.data, s.reservedCount
+	r.rosterVersion, r.expectedCount = s.rosterVersion, s.reservedCount
 	r.lastSerial = max(r.lastSerial, s.lastSerial+serialJump)
-	r.data.deliveredIndex = r.lastSerial
 	if s.otherStandby != nil && !s.isSecond {
 		r.adoptStandby(*s.otherStandby)
 	}
@@ -82,6 +81,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		r.members.Put(state.Record.ID, m)
 		m.inheritSession(s.owner.Epoch)
 	}
+	r.inheritData(s.data)
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.awaitSenders()
 	r.updateCounts()

@@ -34,6 +34,12 @@ type Client struct {
 	IsOffline bool
 	// OnlyGateway, if it is set, takes every further connection of the client.
 	OnlyGateway *Process
+	// BytesPerSecond is that of the client's later connections.
+	BytesPerSecond int
+	// UplinkDelay is the additional delay of its data messages.
+	UplinkDelay time.Duration
+	// SendsFirstPending sets Data.FirstPending.
+	SendsFirstPending bool
 
 	MemberID      protocol.MemberID
 	ResumeToken   string
@@ -45,6 +51,10 @@ type Client struct {
 	Errors  []protocol.Error
 	// Speakers is the latest list received.
 	Speakers protocol.Speakers
+	// DataVersions holds the RosterVersion at which each of Data arrived.
+	DataVersions []uint64
+	// DataGaps holds the length of Data at each DataGap.
+	DataGaps []int
 	// HasLeft means that the server has acknowledged a leave or reported one.
 	HasLeft bool
 	// SessionCount counts the media sessions; more than one is a rejoin.
@@ -153,8 +163,18 @@ func (c *Client) Leave() { c.sendRequest(protocol.ClientMessage{Leave: &protocol
 
 // Send sends message once, if the client is attached.
 func (c *Client) Send(message protocol.ClientMessage) {
-	if c.isAttached && !c.IsOffline {
-		c.socket.Send(message)
+	if !c.isAttached || c.IsOffline {
+		return
+	}
+	if message.Data != nil && c.SendsFirstPending {
+		first := slices.IndexFunc(c.pending, func(m protocol.ClientMessage) bool { return m.Data != nil })
+		message.Data = new(*message.Data)
+		message.Data.FirstPending = c.pending[first].Data.Sequence
+	}
+	if socket := c.socket; message.Data != nil && c.UplinkDelay > 0 {
+		c.cluster.Loop.RunAfter(c.UplinkDelay, func() { socket.Send(message) })
+	} else {
+		socket.Send(message)
 	}
 }
 
@@ -167,7 +187,7 @@ func (c *Client) connect() {
 	c.gatewayIndex++
 	c.Join.Attempt++
 	c.socket, c.isAttached, c.heardTime = c.cluster.Dial(c.GetGateway()), false, c.cluster.Loop.Now()
-	c.socket.handle = c.handleMessage
+	c.socket.handle, c.socket.BytesPerSecond = c.handleMessage, c.BytesPerSecond
 	if c.ResumeToken == "" {
 		c.socket.Send(protocol.ClientMessage{Join: &c.Join})
 		return
@@ -219,10 +239,13 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	case message.Rejoin != nil:
 		c.RejoinTime = c.heardTime
 	case message.Data != nil:
-		c.Data, c.dataIndex = append(c.Data, *message.Data), max(c.dataIndex, message.Data.Index)
+		c.Data, c.dataIndex = append(c.Data, *message.Data), cmp.Or(message.Data.Index, c.dataIndex)
+		c.DataVersions = append(c.DataVersions, c.RosterVersion)
 		c.pending = slices.DeleteFunc(c.pending, func(m protocol.ClientMessage) bool {
 			return m.Data != nil && message.Data.From == c.MemberID && m.Data.Sequence <= message.Data.Sequence
 		})
+	case message.DataGap != nil:
+		c.DataGaps, c.dataIndex = append(c.DataGaps, len(c.Data)), message.DataGap.Index
 	case message.Error != nil:
 		c.Errors = append(c.Errors, *message.Error)
 		c.HasLeft = c.HasLeft || message.Error.Code == protocol.ErrorLeft

@@ -16,6 +16,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/media/bwe"
@@ -55,6 +56,8 @@ type Cluster struct {
 	Events []control.RoomEvent
 	// GetWebhookFailure, if it is set, returns the receiver's answer to event. A nil err accepts it.
 	GetWebhookFailure func(event control.RoomEvent) (isRetryable bool, err error)
+	// ObserveEnvelope, if it is set, sees each envelope when it is sent.
+	ObserveEnvelope func(source, target *Process, envelope *wire.Envelope)
 
 	t         testing.TB
 	options   Options

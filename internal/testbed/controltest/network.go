@@ -56,6 +56,9 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 		c.t.Fatalf("%s sent to address %q", source.Address, address)
 	}
 	source.SentCount++
+	if c.ObserveEnvelope != nil {
+		c.ObserveEnvelope(source, target, envelope)
+	}
 	receiver, cost := target.instance, getEnvelopeCost(envelope)
 	if c.hasCPUModel && !slices.Contains(i.recipients, target) {
 		i.recipients, cost = append(i.recipients, target), cost+segmentCost

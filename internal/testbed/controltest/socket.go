@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -16,11 +17,15 @@ type Socket struct {
 	Received []protocol.ServerMessage
 	// IsClosed means that either end has closed the connection.
 	IsClosed bool
+	// BytesPerSecond, if it is positive, is the rate at which the client receives.
+	BytesPerSecond int
 
 	cluster    *Cluster
 	instance   *instance
 	connection *gateway.Connection
 	handle     func(*protocol.ServerMessage)
+	// drainTime is when the messages so far have passed BytesPerSecond.
+	drainTime eventloop.Time
 }
 
 // Dial opens a connection to a gateway.
@@ -53,12 +58,21 @@ func (s *Socket) runOnGateway(callback func()) {
 	s.cluster.Loop.RunAfter(clientLatency, func() { s.instance.post(callback) })
 }
 
+// queueBytes returns the time until byteCount more bytes have passed BytesPerSecond.
+func (s *Socket) queueBytes(byteCount int) time.Duration {
+	now := s.cluster.Loop.Now()
+	if s.drainTime = max(s.drainTime, now); s.BytesPerSecond > 0 {
+		s.drainTime = s.drainTime.Add(time.Duration(byteCount) * time.Second / time.Duration(s.BytesPerSecond))
+	}
+	return s.drainTime.Sub(now)
+}
+
 // gatewaySocket implements gateway.Socket.
 type gatewaySocket struct{ client *Socket }
 
 func (g gatewaySocket) Send(text []byte) {
 	s := g.client
-	s.cluster.Loop.RunAfter(clientLatency, func() {
+	s.cluster.Loop.RunAfter(s.queueBytes(len(text))+clientLatency, func() {
 		var message protocol.ServerMessage
 		if err := json.Unmarshal(text, &message); err != nil {
 			s.cluster.t.Fatalf("server message %q: %v", text, err)
@@ -69,6 +83,11 @@ func (g gatewaySocket) Send(text []byte) {
 	})
 }
 
+func (g gatewaySocket) RunWhenDrained(callback func()) {
+	s := g.client
+	s.cluster.Loop.RunAfter(max(0, s.drainTime.Sub(s.cluster.Loop.Now())), func() { s.instance.post(callback) })
+}
+
 func (g gatewaySocket) Close() {
-	g.client.cluster.Loop.RunAfter(clientLatency, func() { g.client.IsClosed = true })
+	g.client.cluster.Loop.RunAfter(g.client.queueBytes(0)+clientLatency, func() { g.client.IsClosed = true })
 }

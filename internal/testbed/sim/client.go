@@ -150,4 +150,9 @@ func (s gatewaySocket) Send(text []byte) {
 	})
 }
 
+// RunWhenDrained does not wait, because a simulated signalling connection has no limit on its rate.
+func (s gatewaySocket) RunWhenDrained(callback func()) {
+	s.connection.socket.remote.instance.loop.RunAfter(0, callback)
+}
+
 func (s gatewaySocket) Close() { s.connection.socket.remote.close() }

@@ -3,9 +3,12 @@ package tcp
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // backlog holds what the socket has not taken. A goroutine writes it while drainingBytes is positive.
@@ -15,11 +18,39 @@ type backlog struct {
 	// waiting follows the drainingBytes that the goroutine is writing.
 	waiting       []byte
 	drainingBytes int
+	// handleDrain is the callback of RunWhenDrained, or nil.
+	handleDrain func()
 }
 
 // EnableBacklog makes every later Write return without blocking, and fail once over
 // maxBytes are waiting. Close discards them. No Write may be in progress.
 func (c *Conn) EnableBacklog(maxBytes int) { c.backlog.maxBytes = maxBytes }
+
+// LimitUnsentBytes makes the socket take no more data while the kernel holds maxBytes that it has not sent.
+func (c *Conn) LimitUnsentBytes(maxBytes int) (err error) {
+	controlErr := c.raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxBytes)
+	})
+	return errors.Join(controlErr, err)
+}
+
+// RunWhenDrained calls callback, on any goroutine, once the backlog is empty. It replaces an earlier callback.
+func (c *Conn) RunWhenDrained(callback func()) {
+	c.backlog.mutex.Lock()
+	c.backlog.handleDrain = callback
+	c.backlog.unlockAndNotify()
+}
+
+func (b *backlog) unlockAndNotify() {
+	var callback func()
+	if b.drainingBytes == 0 {
+		callback, b.handleDrain = b.handleDrain, nil
+	}
+	b.mutex.Unlock()
+	if callback != nil {
+		callback()
+	}
+}
 
 func (c *Conn) writeOrQueue(data []byte) (int, error) {
 	b := &c.backlog
@@ -50,7 +81,7 @@ func (c *Conn) drainBacklog(data []byte) {
 		}
 		b.mutex.Lock()
 		data, b.waiting, b.drainingBytes = b.waiting, nil, len(b.waiting)
-		b.mutex.Unlock()
+		b.unlockAndNotify()
 	}
 }
 

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// dataBatchBytes of data messages are passed to a socket before it must drain. Every other
+	// message waits behind them on a slow link. A smaller batch costs more calls between goroutines.
+	dataBatchBytes = 16 << 10
+	// drainTimeout is how long a client may take to read one batch. It exceeds the silence after which a client
+	// reconnects by itself. One that has stopped reading is disconnected while its messages are still in the room's log.
+	drainTimeout = 5 * time.Second
+	// maxQueuedDataBytes applies to an owner that predates wire.DataReceipt, and may send a whole log at once.
+	maxQueuedDataBytes = 8 << 20
+	// A receipt is sent when a window has been used by 1/receiptsPerWindow.
+	receiptsPerWindow = 4
+)
+
+// dataQueue holds the data messages that wait for one client's socket. Other messages overtake them.
+type dataQueue struct {
+	payloads    [][]byte
+	queuedBytes int
+	// batchBytes have been passed to the socket since it last drained, and unreportedBytes since the latest receipt.
+	batchBytes, unreportedBytes int
+	// drainTime is when the socket was asked to drain, on the monitor's running clock, or 0.
+	drainTime eventloop.Time
+}
+
+func (c *Connection) queueData(payload []byte) {
+	c.data.payloads = append(c.data.payloads, payload)
+	if c.data.queuedBytes += len(payload); c.data.queuedBytes > maxQueuedDataBytes {
+		c.closeSocket()
+		return
+	}
+	c.writeData()
+}
+
+func (c *Connection) writeData() {
+	queue := &c.data
+	for len(queue.payloads) > 0 && queue.drainTime == 0 {
+		payload := queue.payloads[0]
+		queue.payloads[0], queue.payloads = nil, queue.payloads[1:]
+		c.socket.Send(payload)
+		queue.queuedBytes -= len(payload)
+		queue.unreportedBytes += len(payload)
+		if queue.batchBytes += len(payload); queue.batchBytes >= dataBatchBytes {
+			queue.drainTime = c.gateway.monitor.GetRunningTime()
+			c.socket.RunWhenDrained(c.handleDrain)
+		}
+	}
+	if queue.unreportedBytes >= wire.AttachmentDataWindow/receiptsPerWindow && c.isAttached {
+		link := c.route.link
+		link.receipt.Written = append(link.receipt.Written, wire.WrittenData{AttachmentID: c.state.AttachmentID, ByteCount: queue.unreportedBytes})
+		queue.unreportedBytes = 0
+		link.scheduleReceipt()
+	}
+}
+
+func (c *Connection) handleDrain() {
+	if !c.isClosed {
+		c.data.drainTime, c.data.batchBytes = 0, 0
+		c.writeData()
+	}
+}
+
+// flushData passes the whole queue to the socket, although it has not drained.
+func (c *Connection) flushData() {
+	for _, payload := range c.data.payloads {
+		c.socket.Send(payload)
+	}
+	c.data.unreportedBytes += c.data.queuedBytes
+	c.data.payloads, c.data.queuedBytes = nil, 0
+}
+
+func (c *Connection) hasStoppedReading() bool {
+	return c.data.drainTime != 0 && c.gateway.monitor.GetRunningTime().Sub(c.data.drainTime) >= drainTimeout
+}
+
+// countDelivery adds a delivery of a data message to the next receipt.
+func (l *nodeLink) countDelivery(delivery *wire.Delivery) {
+	if l.receipt.Cost += delivery.GetCost(); l.receipt.Cost >= wire.LinkDataWindow/receiptsPerWindow {
+		l.scheduleReceipt()
+	}
+}
+
+// scheduleReceipt uses a timer so that the input of one loop iteration shares a receipt.
+func (l *nodeLink) scheduleReceipt() {
+	if l.isReceiptDue {
+		return
+	}
+	l.isReceiptDue = true
+	l.gateway.loop.RunAfter(0, func() {
+		l.send(&wire.Envelope{DataReceipt: new(l.receipt)})
+		l.receipt, l.isReceiptDue = wire.DataReceipt{}, false
+	})
+}

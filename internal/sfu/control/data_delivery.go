@@ -1,0 +1,203 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// attachmentData is one client's position in its room's data log. Each client reads the log at its own pace.
+type attachmentData struct {
+	// startIndex is the position at which the client attached, and sentIndex the present one.
+	startIndex, sentIndex uint64
+	// unconfirmedBytes have been sent to the gateway, which has not reported them as written to the client.
+	unconfirmedBytes int
+	// hasUnknownIndex means that the client attached with an index that the log has never had.
+	hasUnknownIndex bool
+	isWaiting       bool
+}
+
+// gatewayData paces the data messages to one gateway, over all rooms.
+type gatewayData struct {
+	// sendsReceipts is false for a gateway that predates DataReceipt. No window applies to it.
+	sendsReceipts   bool
+	unconfirmedCost int
+	// waiting holds the attachments that may have a message to receive, in the order of their turns.
+	waiting []*attachment
+}
+
+// startData sets the positions from which the member's new attachment sends and receives.
+func (m *member) startData() {
+	r, a := m.room, m.attachment
+	m.sender = senderState{isRestarted: m.sender.minAttempt != 0 && a.request.Attempt >= m.sender.minAttempt}
+	a.link.data.sendsReceipts = a.request.SendsDataReceipts
+	index := a.request.Cursor.DataIndex
+	// An unknown index shows that another owner has delivered a message that this node never received.
+	isUnknown := index > r.data.baseIndex && !r.data.hasEntry(index)
+	if isUnknown {
+		index = min(index, cmp.Or(r.data.gapIndex, r.lastSerial+1)-1)
+	}
+	index = max(index, m.state.DataIndex)
+	a.data.startIndex, a.data.sentIndex = index, index
+	a.data.hasUnknownIndex = isUnknown
+}
+
+func (l *gatewayLink) isDataWindowOpen() bool {
+	return !l.data.sendsReceipts || l.data.unconfirmedCost < wire.LinkDataWindow
+}
+
+func (a *attachment) isDataWindowOpen() bool {
+	return !a.isClosed && (!a.link.data.sendsReceipts || a.data.unconfirmedBytes < wire.AttachmentDataWindow)
+}
+
+// findNextData returns the next delivered entry for the client, a gap entry in place of those that have expired, or nil.
+func (a *attachment) findNextData() *protocol.Data {
+	state, log := &a.member.state, &a.room.data
+	if a.data.sentIndex < state.LostDataIndex {
+		return new(newGapEntry(state.LostDataIndex))
+	}
+	entries := log.listAfter(a.data.sentIndex)
+	for position := 0; position < len(entries) && entries[position].message.Index <= log.deliveredIndex; position++ {
+		message := &entries[position].message
+		if isRecipient(state, message) {
+			return message
+		}
+		a.data.sentIndex = message.Index
+	}
+	return nil
+}
+
+func (a *attachment) queueForData() {
+	if !a.data.isWaiting {
+		a.link.data.waiting, a.data.isWaiting = append(a.link.data.waiting, a), true
+	}
+}
+
+// replayData sends the delivered messages that the client has missed, as the windows allow.
+func (m *member) replayData() {
+	if m.attachment.data.hasUnknownIndex {
+		m.room.reportDataLoss()
+	}
+	m.attachment.queueForData()
+	m.attachment.link.sendWaitingData()
+}
+
+func (r *room) sendDeliveredData() {
+	var links []*gatewayLink
+	for _, m := range r.members.ListValues() {
+		if a := m.attachment; a != nil {
+			a.queueForData()
+			if !slices.Contains(links, a.link) {
+				links = append(links, a.link)
+			}
+		}
+	}
+	for _, link := range links {
+		link.sendWaitingData()
+	}
+}
+
+// sendWaitingData serves the waiting attachments in rounds of one message each. Those that need the same message share a Delivery.
+func (l *gatewayLink) sendWaitingData() {
+	type groupKey struct {
+		room  *room
+		index uint64
+	}
+	type group struct {
+		message    *protocol.Data
+		recipients []*attachment
+	}
+	for len(l.data.waiting) > 0 && l.isDataWindowOpen() {
+		var groups []group
+		positions := map[groupKey]int{}
+		for _, a := range l.data.waiting {
+			if a.data.isWaiting = false; !a.isDataWindowOpen() {
+				continue
+			}
+			if message := a.findNextData(); message != nil {
+				key := groupKey{a.room, message.Index}
+				if _, isFound := positions[key]; !isFound {
+					positions[key], groups = len(groups), append(groups, group{message: message})
+				}
+				groups[positions[key]].recipients = append(groups[positions[key]].recipients, a)
+			}
+		}
+		l.data.waiting = nil
+		sentCount := 0
+		for ; sentCount < len(groups) && l.isDataWindowOpen(); sentCount++ {
+			l.sendData(groups[sentCount].message, groups[sentCount].recipients...)
+		}
+		for _, next := range slices.Concat(groups[sentCount:], groups[:sentCount]) {
+			for _, a := range next.recipients {
+				a.queueForData()
+			}
+		}
+	}
+}
+
+func (l *gatewayLink) sendData(data *protocol.Data, recipients ...*attachment) {
+	message := protocol.ServerMessage{Data: data}
+	if isGapEntry(data) {
+		message = protocol.ServerMessage{DataGap: &protocol.DataGap{Index: data.Index}}
+	}
+	delivery := &wire.Delivery{Payload: message.Encode(), Cursor: wire.Cursor{DataIndex: data.Index}}
+	for _, a := range recipients {
+		delivery.AttachmentIDs = append(delivery.AttachmentIDs, a.request.AttachmentID)
+		a.data.sentIndex = data.Index
+		a.data.unconfirmedBytes += len(delivery.Payload)
+	}
+	l.data.unconfirmedCost += delivery.GetCost()
+	l.node.send(l.address, &wire.Envelope{Delivery: delivery})
+}
+
+// handleDataReceipt may get counts that include an earlier link or attachment, so no window exceeds its size.
+func (l *gatewayLink) handleDataReceipt(receipt *wire.DataReceipt) {
+	l.data.unconfirmedCost = max(0, l.data.unconfirmedCost-receipt.Cost)
+	for _, written := range receipt.Written {
+		if a := l.attachments.Get(written.AttachmentID); a != nil && a.member != nil {
+			a.data.unconfirmedBytes = max(0, a.data.unconfirmedBytes-written.ByteCount)
+			a.queueForData()
+		}
+	}
+	l.sendWaitingData()
+}
+
+// findLastMessages returns the index of each sender's last message among those that fit the attachment's window.
+func (a *attachment) findLastMessages() map[protocol.MemberID]uint64 {
+	indexes, byteCount := map[protocol.MemberID]uint64{}, 0
+	for _, entry := range a.room.data.listAfter(a.data.sentIndex) {
+		if byteCount += getDataSize(&entry.message); byteCount > wire.AttachmentDataWindow {
+			break
+		}
+		indexes[entry.message.From] = entry.message.Index
+	}
+	return indexes
+}
+
+// sendChangesAfterData sends changes, and puts each member's messages before its leave.
+// The roster never waits for a window, so a client that is far behind gets the leave first.
+func (a *attachment) sendChangesAfterData(changes []roster.Change) {
+	if len(changes) == 0 {
+		return
+	}
+	lastIndexes, start := a.findLastMessages(), 0
+	for position := range changes {
+		lastIndex := lastIndexes[changes[position].Record.ID]
+		if changes[position].Kind != protocol.ChangeLeave || lastIndex <= a.data.sentIndex {
+			continue
+		}
+		a.sendChanges(changes[start:position])
+		start = position
+		for a.isDataWindowOpen() && a.link.isDataWindowOpen() {
+			message := a.findNextData()
+			if message == nil || message.Index > lastIndex {
+				break
+			}
+			a.link.sendData(message, a)
+		}
+	}
+	a.sendChanges(changes[start:])
+}

@@ -1,0 +1,147 @@
+package control
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// dataRetention covers the longest absence from which a member without media can resume.
+	dataRetention = 2 * memberTimeout
+	// maxDataLogBytes bounds a room's delivered messages, each counted as its text plus dataEntryBytes.
+	// A larger log serves slower readers, and takes longer to copy to a new standby.
+	maxDataLogBytes = 4 << 20
+	dataEntryBytes  = 256
+)
+
+// dataLog holds a room's recent data messages in index order. An index identifies
+// one message, so two logs that share an entry agree on the entries before it.
+type dataLog struct {
+	entries []dataEntry
+	// baseIndex precedes every entry. The messages up to it are no longer held.
+	baseIndex uint64
+	// deliveredIndex is the highest index that clients may see. Later entries are pending.
+	deliveredIndex               uint64
+	deliveredBytes, pendingBytes int
+}
+
+type dataEntry struct {
+	message protocol.Data
+	time    eventloop.Time
+}
+
+func newDataLog(baseIndex uint64) dataLog {
+	return dataLog{baseIndex: baseIndex, deliveredIndex: baseIndex}
+}
+
+// newGapEntry returns an entry that clients receive as a DataGap. It is
+// addressed to member 0, so that a node that predates such entries skips it.
+func newGapEntry(index uint64) protocol.Data {
+	return protocol.Data{Index: index, To: []protocol.MemberID{0}}
+}
+
+func isGapEntry(message *protocol.Data) bool { return message.From == 0 }
+
+func getDataSize(message *protocol.Data) int {
+	return dataEntryBytes + len(message.Text) + 4*len(message.To)
+}
+
+func isRecipient(state *wire.MemberState, message *protocol.Data) bool {
+	id := state.Record.ID
+	isAddressed := id == message.From || len(message.To) == 0 || isGapEntry(message) || slices.Contains(message.To, id)
+	return isAddressed && message.Index > state.DataIndex
+}
+
+// listAfter returns the entries whose index exceeds index. The slice is valid until the log changes.
+func (l *dataLog) listAfter(index uint64) []dataEntry {
+	return l.entries[sort.Search(len(l.entries), func(position int) bool { return l.entries[position].message.Index > index }):]
+}
+
+func (l *dataLog) listPending() []dataEntry { return l.listAfter(l.deliveredIndex) }
+
+func (l *dataLog) hasEntry(index uint64) bool {
+	entries := l.listAfter(index - 1)
+	return len(entries) > 0 && entries[0].message.Index == index
+}
+
+func (l *dataLog) getLastIndex() uint64 {
+	if len(l.entries) == 0 {
+		return l.baseIndex
+	}
+	return l.entries[len(l.entries)-1].message.Index
+}
+
+// countBytes adds the size of message to the log's totals if sign is 1, and subtracts it if sign is -1.
+func (l *dataLog) countBytes(message *protocol.Data, sign int) {
+	if message.Index <= l.deliveredIndex {
+		l.deliveredBytes += sign * getDataSize(message)
+	} else {
+		l.pendingBytes += sign * getDataSize(message)
+	}
+}
+
+func (l *dataLog) appendMessage(now eventloop.Time, message protocol.Data) {
+	l.entries = append(l.entries, dataEntry{message, now})
+	l.countBytes(&message, 1)
+}
+
+// mergeMessages stores the messages that follow previousIndex in the owner's log.
+// An entry that the owner does not have is removed, with all the entries after it.
+func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messages []protocol.Data) {
+	for _, message := range messages {
+		later := l.listAfter(previousIndex)
+		previousIndex = message.Index
+		if message.Index <= l.baseIndex || len(later) > 0 && later[0].message.Index == message.Index {
+			continue
+		}
+		for position := range later {
+			l.countBytes(&later[position].message, -1)
+		}
+		l.entries = l.entries[:len(l.entries)-len(later)]
+		l.appendMessage(now, message)
+	}
+}
+
+// markDelivered raises deliveredIndex to index.
+func (l *dataLog) markDelivered(index uint64) {
+	for _, entry := range l.listPending() {
+		if entry.message.Index > index {
+			break
+		}
+		l.pendingBytes -= getDataSize(&entry.message)
+		l.deliveredBytes += getDataSize(&entry.message)
+	}
+	l.deliveredIndex = max(l.deliveredIndex, index)
+}
+
+// findExpiredIndex returns the index up to which the delivered entries exceed the limits on age and size.
+func (l *dataLog) findExpiredIndex(now eventloop.Time) uint64 {
+	index, byteCount := l.baseIndex, l.deliveredBytes
+	for _, entry := range l.entries {
+		if entry.message.Index > l.deliveredIndex || byteCount <= maxDataLogBytes && now.Sub(entry.time) <= dataRetention {
+			break
+		}
+		index, byteCount = entry.message.Index, byteCount-getDataSize(&entry.message)
+	}
+	return index
+}
+
+// removeThrough raises baseIndex to index, and records each removed entry in the state of its recipients.
+func (l *dataLog) removeThrough(index uint64, states []*wire.MemberState) {
+	for len(l.entries) > 0 && l.entries[0].message.Index <= index {
+		message := &l.entries[0].message
+		for _, state := range states {
+			if isRecipient(state, message) {
+				state.LostDataIndex = max(state.LostDataIndex, message.Index)
+			}
+		}
+		l.countBytes(message, -1)
+		l.entries[0] = dataEntry{}
+		l.entries = l.entries[1:]
+	}
+	l.baseIndex = max(l.baseIndex, index)
+}
