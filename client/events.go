@@ -25,6 +25,10 @@ type (
 	Acknowledged = sdk.Acknowledged
 	// DataReceived carries a data message of another member.
 	DataReceived = sdk.DataReceived
+	// DataLost reports that data messages may be missing, and cannot be replayed.
+	DataLost = sdk.DataLost
+	// DataUnconfirmed carries the Room's own data messages that were unacknowledged when it ended.
+	DataUnconfirmed = sdk.DataUnconfirmed
 	// SlotsChanged says which tiles play, and why others are paused.
 	SlotsChanged = sdk.SlotsChanged
 	// SpeakersChanged says who is speaking.

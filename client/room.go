@@ -2,12 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/transport/udp"
 	"github.com/curvato/steadycall/protocol"
 )
+
+// ErrDataUnconfirmed is part of the error of a Leave that has ended before every data message was acknowledged.
+var ErrDataUnconfirmed = errors.New("data messages are unacknowledged")
 
 // Room is one member's connection to a call. Its methods are safe for concurrent use.
 type Room struct {
@@ -21,6 +25,8 @@ type Room struct {
 	err  error
 	// retryCause is why the latest attempt to join failed.
 	retryCause error
+	// dataErr is set if the Room has ended with unacknowledged data messages.
+	dataErr error
 }
 
 func (r *Room) handleEvent(event sdk.Event) {
@@ -29,6 +35,8 @@ func (r *Room) handleEvent(event sdk.Event) {
 		close(r.joined)
 	case sdk.Refused:
 		r.retryCause = &event.Error
+	case sdk.DataUnconfirmed:
+		r.dataErr = fmt.Errorf("%w: the last %d may not have been delivered", ErrDataUnconfirmed, len(event.Messages))
 	case sdk.Closed:
 		if event.Error != nil {
 			r.err = event.Error
@@ -75,7 +83,7 @@ func (r *Room) GetMembers() (members []protocol.Member) {
 	return members
 }
 
-// SendData sends text once and in order to the recipients, or to every other member if there are none.
+// SendData sends UTF-8 text once and in order to the recipients, or to every other member if there are none.
 func (r *Room) SendData(topic, text string, recipients ...protocol.MemberID) error {
 	return r.runOnLoop(func() error { return r.core.SendData(topic, text, recipients) })
 }
@@ -84,8 +92,14 @@ func (r *Room) SendData(topic, text string, recipients ...protocol.MemberID) err
 // so that it moves the call without waiting for a timeout.
 func (r *Room) HandleNetworkChange() { r.runner.Post(r.core.HandleNetworkChange) }
 
-// Leave removes the member, and returns when that is committed. If ctx ends first it closes the Room.
-func (r *Room) Leave(ctx context.Context) error {
+// Leave waits until the data messages are acknowledged, removes the member, and returns when that is committed.
+// If ctx ends first it closes the Room.
+func (r *Room) Leave(ctx context.Context) (err error) {
+	defer func() {
+		if r.dataErr != nil {
+			err = errors.Join(err, r.dataErr)
+		}
+	}()
 	r.runner.Post(r.core.Leave)
 	select {
 	case <-r.done:

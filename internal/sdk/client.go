@@ -50,7 +50,7 @@ func New(environment Environment, config Config) *Client {
 // Join starts to join the room and retries until Joined or Closed. Call it once.
 func (c *Client) Join() { c.signalling.dial() }
 
-// Leave ends the media session and removes the member from the roster. Closed
+// Leave ends the media session, waits for the echoes of the data messages, and removes the member from the roster. Closed
 // follows when the leave is committed. A join in flight is completed first, so
 // that it cannot leave an entry behind.
 func (c *Client) Leave() {
@@ -110,6 +110,7 @@ func (c *Client) closeWithError(cause *protocol.Error) {
 	c.closeSession()
 	c.signalling.stop()
 	c.requests.flushTimer.Stop()
+	c.reportUnconfirmedData()
 	c.config.HandleEvent(Closed{Error: cause})
 }
 
@@ -130,6 +131,8 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.handleAck(*message.Ack)
 	case message.Data != nil:
 		c.handleData(*message.Data)
+	case message.DataGap != nil:
+		c.handleDataGap(*message.DataGap)
 	case message.Slots != nil:
 		c.watchdog.recovery.tiles, c.watchdog.recovery.downlinkBitrate = message.Slots.Tiles, message.Slots.DownlinkBitrate
 		c.emit(SlotsChanged{Slots: *message.Slots})

@@ -65,6 +65,12 @@ type SpeakersChanged struct{ Speakers protocol.Speakers }
 // DataReceived reports a data message from another member.
 type DataReceived struct{ Data protocol.Data }
 
+// DataLost reports that data messages for this member may be missing at this point, and cannot be replayed.
+type DataLost struct{}
+
+// DataUnconfirmed precedes Closed if the server has not acknowledged Messages. Their recipients may not have them.
+type DataUnconfirmed struct{ Messages []protocol.Data }
+
 // SessionStarted reports the first offer of a media session. The previous session has ended.
 type SessionStarted struct {
 	SessionID uint64
@@ -144,6 +150,8 @@ func (SignallingChanged) isEvent() {}
 func (SlotsChanged) isEvent()      {}
 func (SpeakersChanged) isEvent()   {}
 func (DataReceived) isEvent()      {}
+func (DataLost) isEvent()          {}
+func (DataUnconfirmed) isEvent()   {}
 func (SessionStarted) isEvent()    {}
 func (SessionConnected) isEvent()  {}
 func (PathSelected) isEvent()      {}

@@ -1,10 +1,12 @@
 package sdk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -15,10 +17,10 @@ const (
 	maxPendingData = 1024
 	// A gateway closes a connection that exceeds its rate limit. These values
 	// leave a part of that limit for pings, answers and rejoins.
-	requestInterval  = 25 * time.Millisecond
-	requestBurst     = 100
-	updateCost       = 10
-	dataBytesPerCost = 2 << 10
+	requestInterval = 25 * time.Millisecond
+	requestBurst    = 100
+	updateCost      = 10
+	bytesPerCost    = 2 << 10
 )
 
 // ErrDataBacklog is returned by SendData while too many messages are unacknowledged.
@@ -80,13 +82,26 @@ func (c *Client) validateData(data *protocol.Data) error {
 		return fmt.Errorf("text has %d bytes, the limit is %d", len(data.Text), protocol.MaxDataBytes)
 	case len(data.Topic) > protocol.MaxNameBytes:
 		return fmt.Errorf("topic has %d bytes, the limit is %d", len(data.Topic), protocol.MaxNameBytes)
+	case !utf8.ValidString(data.Text):
+		return errors.New("text is not valid UTF-8; split text between characters, and encode binary data")
+	case !utf8.ValidString(data.Topic):
+		return fmt.Errorf("topic %q is not valid UTF-8", data.Topic)
+	case len(data.To) > protocol.MaxRecipientCount:
+		return fmt.Errorf("recipients has %d members, the limit is %d", len(data.To), protocol.MaxRecipientCount)
+	case slices.Contains(data.To, 0):
+		return errors.New("recipients contains 0, which is not a member ID")
 	case len(c.requests.pendingData) >= maxPendingData:
 		return ErrDataBacklog
 	}
-	if encoded := (protocol.ClientMessage{Data: data}).Encode(); len(encoded) > protocol.MaxMessageBytes {
+	if encoded := newDataMessage(*data, data.Sequence).Encode(); len(encoded) > protocol.MaxMessageBytes {
 		return fmt.Errorf("the message has %d bytes as JSON, the limit is %d", len(encoded), protocol.MaxMessageBytes)
 	}
 	return nil
+}
+
+func newDataMessage(data protocol.Data, firstPending uint32) *protocol.ClientMessage {
+	data.FirstPending = firstPending
+	return &protocol.ClientMessage{Data: &data}
 }
 
 // repeatRequests marks every unacknowledged request as unsent.
@@ -110,11 +125,13 @@ func (c *Client) flushRequests() {
 		if message == nil {
 			return
 		}
+		cost += len(message.Encode()) / bytesPerCost
 		requests.nextSendTime = max(requests.nextSendTime, now.Add(-requestBurst*requestInterval)).Add(time.Duration(cost) * requestInterval)
 		c.signalling.send(message)
 	}
 }
 
+// takeUnsent returns the next message, and its cost apart from its size.
 func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
 	switch {
 	case r.subscription != nil && !r.isSubscriptionSent:
@@ -126,8 +143,9 @@ func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
 	case r.sentDataCount < len(r.pendingData):
 		data := r.pendingData[r.sentDataCount]
 		r.sentDataCount++
-		return &protocol.ClientMessage{Data: data}, 1 + len(data.Text)/dataBytesPerCost
-	case r.isLeaving && !r.isLeaveSent:
+		return newDataMessage(*data, r.pendingData[0].Sequence), 1
+	case r.isLeaving && !r.isLeaveSent && len(r.pendingData) == 0:
+		// An earlier leave could reach a new owner ahead of the repeats of the data messages.
 		r.isLeaveSent = true
 		return &protocol.ClientMessage{Leave: &protocol.Leave{}}, 1
 	default:
@@ -148,11 +166,12 @@ func (c *Client) handleAck(ack protocol.Ack) {
 
 func (c *Client) handleData(data protocol.Data) {
 	requests := &c.requests
-	requests.lastDataIndex = max(requests.lastDataIndex, data.Index)
+	requests.lastDataIndex = cmp.Or(data.Index, requests.lastDataIndex)
 	if data.From == c.memberID {
 		for len(requests.pendingData) > 0 && requests.pendingData[0].Sequence <= data.Sequence {
 			requests.pendingData, requests.sentDataCount = requests.pendingData[1:], max(0, requests.sentDataCount-1)
 		}
+		c.flushRequests()
 		return
 	}
 	if data.Sequence <= requests.lastDataSequences[data.From] {
@@ -163,4 +182,20 @@ func (c *Client) handleData(data protocol.Data) {
 	}
 	requests.lastDataSequences[data.From] = data.Sequence
 	c.emit(DataReceived{Data: data})
+}
+
+func (c *Client) handleDataGap(gap protocol.DataGap) {
+	c.requests.lastDataIndex = gap.Index
+	c.emit(DataLost{})
+}
+
+// reportUnconfirmedData precedes Closed.
+func (c *Client) reportUnconfirmedData() {
+	var messages []protocol.Data
+	for _, data := range c.requests.pendingData {
+		messages = append(messages, *data)
+	}
+	if len(messages) > 0 {
+		c.config.HandleEvent(DataUnconfirmed{Messages: messages})
+	}
 }

@@ -104,6 +104,9 @@ func TestDataIsPacedAndLeaveFollowsIt(t *testing.T) {
 	expectEqual(t, "early leaves", 0, len(getSent(f, getLeave)))
 	f.loop.RunFor(41 * requestInterval)
 	expectEqual(t, "data count", requestBurst+40, len(getSent(f, getData)))
+	f.receive(protocol.ServerMessage{Data: &protocol.Data{From: ownID, Sequence: requestBurst + 39}})
+	expectEqual(t, "leaves before the last echo", 0, len(getSent(f, getLeave)))
+	f.receive(protocol.ServerMessage{Data: &protocol.Data{From: ownID, Sequence: requestBurst + 40}})
 	expectEqual(t, "leaves", 1, len(getSent(f, getLeave)))
 }
 

@@ -20,8 +20,35 @@ function checkLimit(quantity, value, limit) {
   if (value > limit) throw new SteadycallError('too-large', `${quantity} is ${value}; the limit is ${limit}`);
 }
 
+/**
+ * The server would refuse another type, and replace half of a surrogate pair.
+ * @param {string} name
+ * @param {unknown} value
+ */
+function checkText(name, value) {
+  if (typeof value !== 'string')
+    throw new SteadycallError('bad-request', `${name} is of type ${typeof value}, expected a string`);
+  if (!value.isWellFormed())
+    throw new SteadycallError('bad-request', `${name} contains half of a surrogate pair; split it between characters`);
+}
+
+/**
+ * Returns the member IDs of the `to` option of sendData.
+ * @param {{id: number}[]} to
+ */
+export function getRecipientIds(to) {
+  if (!Array.isArray(to)) throw new SteadycallError('bad-request', 'to is not an array of participants');
+  return Array.from(to, (participant, index) => {
+    const id = participant?.id;
+    if (Number.isInteger(id) && id > 0 && id < 2 ** 32) return id;
+    throw new SteadycallError('bad-request', `to[${index}] is not a participant, such as one of remoteParticipants`);
+  });
+}
+
 /** Sends data messages until the server echoes them, and filters repeated deliveries. */
 export class DataExchange {
+  /** Is called for each message that the server acknowledges. */
+  handleProgress = () => {};
   #send;
   #nextSequence = 1;
   #lastSentSequence = 0;
@@ -45,7 +72,10 @@ export class DataExchange {
    * @returns {Promise<void>}
    */
   sendData(content) {
-    const data = { ...content, sequence: this.#nextSequence };
+    checkText('text', content.text);
+    checkText('topic', content.topic ?? '');
+    // This firstPending is the longest that a later transmission can have.
+    const data = { ...content, sequence: this.#nextSequence, firstPending: this.#nextSequence };
     const messageBytes = countBytes(JSON.stringify({ data }));
     checkLimit('the byte count of text', countBytes(data.text), MAX_DATA_BYTES);
     checkLimit('the byte count of topic', countBytes(data.topic ?? ''), MAX_TOPIC_BYTES);
@@ -63,6 +93,11 @@ export class DataExchange {
     });
   }
 
+  /** The number of messages without an echo. */
+  get pendingCount() {
+    return this.#pendingBySequence.size;
+  }
+
   resendPending() {
     this.#lastSentSequence = 0;
     this.#sendQueued();
@@ -71,6 +106,7 @@ export class DataExchange {
   /** Sends the unsent messages in order, as fast as the rate limit allows. */
   #sendQueued() {
     clearTimeout(this.#pacingTimer);
+    const [firstPending] = this.#pendingBySequence.keys();
     for (const { data, cost } of this.#pendingBySequence.values()) {
       if (data.sequence <= this.#lastSentSequence) continue;
       const now = performance.now();
@@ -81,14 +117,18 @@ export class DataExchange {
       }
       this.#refillTime = Math.max(this.#refillTime, now) + cost * UNIT_INTERVAL_MS;
       this.#lastSentSequence = data.sequence;
-      this.#send({ data });
+      this.#send({ data: { ...data, firstPending } });
     }
   }
 
-  /** @param {Data} echo */
+  /** @param {Data} echo It also acknowledges the messages before it. */
   handleEcho(echo) {
-    this.#pendingBySequence.get(echo.sequence)?.resolve();
-    this.#pendingBySequence.delete(echo.sequence);
+    for (const [sequence, { resolve }] of this.#pendingBySequence) {
+      if (sequence > echo.sequence) return;
+      resolve();
+      this.#pendingBySequence.delete(sequence);
+      this.handleProgress();
+    }
   }
 
   /**
@@ -109,6 +149,7 @@ export class DataExchange {
 
   /** @param {Error} error */
   rejectPending(error) {
+    clearTimeout(this.#pacingTimer);
     for (const { reject } of this.#pendingBySequence.values()) reject(error);
     this.#pendingBySequence.clear();
   }

@@ -28,6 +28,7 @@
  *   mutedByServer: [source: Source],
  *   activeSpeakersChanged: [speakers: Participant[], dominantSpeaker: Participant | undefined],
  *   dataReceived: [message: DataMessage],
+ *   dataLost: [],
  *   audioPlaybackChanged: [canPlayAudio: boolean],
  *   error: [error: SteadycallError],
  * }} RoomEvents

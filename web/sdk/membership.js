@@ -39,6 +39,7 @@ export class Membership {
   #committedPublishing;
   #dataIndex = 0;
   #isLeaving = false;
+  #isUnloading = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #resendTimer;
 
@@ -79,10 +80,23 @@ export class Membership {
     this.#announcer.recordRequest(source, this.#roster.version);
   }
 
-  /** A join in flight is completed first, so that it cannot leave an entry behind. */
+  get isLeaving() {
+    return this.#isLeaving;
+  }
+
+  /**
+   * A join in flight is completed first, so that it cannot leave an entry behind. So are the data
+   * messages, since the leave could reach a new owner ahead of their repeats.
+   */
   requestLeave() {
     this.#isLeaving = true;
-    this.send({ leave: {} });
+    if (this.data.pendingCount === 0 || this.#isUnloading) this.send({ leave: {} });
+  }
+
+  /** @param {boolean} isUnloading Whether the client is about to stop, so that a leave cannot wait for echoes. */
+  setUnloading(isUnloading) {
+    this.#isUnloading = isUnloading;
+    if (this.#isLeaving && this.data.pendingCount > 0) this.requestLeave();
   }
 
   close() {
@@ -109,12 +123,13 @@ export class Membership {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    const { joined, roster, heartbeat, ack, data, error } = message;
+    const { joined, roster, heartbeat, ack, data, dataGap, error } = message;
     if (joined) this.#handleJoined(joined);
     this.#handler.handleMessage(message);
     if (roster) this.#roster.handleChanges(roster.changes ?? []);
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
     if (data) this.#handleData(data);
+    if (dataGap) this.#dataIndex = dataGap.index;
     if (ack?.updateSequence) this.#announcer.handleAck(ack.updateSequence, ack.rosterVersion);
     if (ack) this.#applyMutes();
     if (ack?.left) this.#endWithLeave('requested');
@@ -130,6 +145,8 @@ export class Membership {
     const members = joined.reset || joined.rosterVersion > this.#roster.version ? joined.members : undefined;
     this.memberId = joined.memberId;
     this.#resumeToken = joined.resumeToken;
+    if (this.data.pendingCount > 0 && !joined.rights.data)
+      this.data.rejectPending(new SteadycallError('forbidden', 'the token lacks the right to send data'));
     if (members) this.#roster.version = joined.rosterVersion;
     if (!this.#isLeaving) this.#handler.handleJoined({ ...joined, members });
     if (members) this.#committedPublishing = members.find(({ id }) => id === this.memberId)?.publishing;
@@ -157,9 +174,15 @@ export class Membership {
 
   /** @param {Data} data */
   #handleData(data) {
-    this.#dataIndex = Math.max(this.#dataIndex, data.index ?? 0);
-    if (data.from === this.memberId) this.data.handleEcho(data);
+    this.#dataIndex = data.index ?? this.#dataIndex;
+    if (data.from === this.memberId) this.#handleEcho(data);
     else if (this.data.acceptDelivery(data.from ?? 0, data.sequence)) this.#handler.handleData(data);
+  }
+
+  /** @param {Data} echo */
+  #handleEcho(echo) {
+    this.data.handleEcho(echo);
+    if (this.#isLeaving) this.requestLeave();
   }
 
   /** @param {ServerError} error */

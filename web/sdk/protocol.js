@@ -37,7 +37,10 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {Standbys & {allowsPassive?: boolean}} OfferOptions */
 /** @typedef {{sessionId: number, generation: number, sdp: string}} Answer */
 /** @typedef {{sessionId: number, reason: string}} Rejoin */
-/** @typedef {{from?: number, index?: number, sequence: number, to?: number[], topic?: string, text: string}} Data */
+/**
+ * @typedef {{from?: number, fromIdentity?: string, fromName?: string, index?: number, sequence: number,
+ *   firstPending?: number, to?: number[], topic?: string, text: string}} Data
+ */
 
 /**
  * @typedef {'bad-request' | 'too-large' | 'rate-limited' | 'invalid-token' | 'token-expired' | 'forbidden'
@@ -79,6 +82,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {Speakers} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]
+ * @property {{index: number}} [dataGap]
  * @property {{rosterVersion: number} & OwnerReport} [heartbeat]
  * @property {ServerError} [error]
  */

@@ -1,6 +1,6 @@
 /** @import { Emitter } from './emitter.js' */
 /** @import { RoomEvents } from './events.js' */
-/** @import { LeaveReason, Member, SendMessage, TileState } from './protocol.js' */
+/** @import { Data, LeaveReason, Member, SendMessage, TileState } from './protocol.js' */
 import { RemoteParticipant } from './participant.js';
 import { SlotRouter } from './slots.js';
 import { Subscriber } from './subscriber.js';
@@ -56,6 +56,18 @@ export class RemoteMembers {
     this.#updateTracks(participant);
     this.participants.delete(memberId);
     this.#events.emit('participantDisconnected', participant, reason);
+  }
+
+  /**
+   * Returns the sender of a message. One that is not in the roster has no tracks.
+   * @param {Data} data
+   */
+  getSender({ from = 0, fromIdentity, fromName }) {
+    const listed = this.participants.get(from);
+    if (listed || !fromIdentity) return listed;
+    const sender = new RemoteParticipant();
+    sender.setMember({ id: from, identity: fromIdentity, name: fromName, publishing: sender.publishing });
+    return sender;
   }
 
   /** @param {TileState[]} tiles */

@@ -4,6 +4,7 @@
 /** @import { PathSample } from './path-monitor.js' */
 /** @import { Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
 import { AudioPlayer } from './audio.js';
+import { getRecipientIds } from './data.js';
 import { Emitter } from './emitter.js';
 import { SteadycallError } from './errors.js';
 import { LocalParticipant } from './local-participant.js';
@@ -15,8 +16,9 @@ import { RemoteMembers } from './remote-members.js';
 import { readStats } from './stats.js';
 
 const VIDEO_CODECS = ['vp8', 'vp9', 'h264'];
+const PAGE_EVENT_TYPES = ['pagehide', 'pageshow'];
 const DEFAULT_CONNECT_TIMEOUT_MS = 30_000;
-/** How long disconnect() waits for its acknowledgement. After it, the server's timeout removes the member. */
+/** How long disconnect() waits for the next acknowledgement. After it, the server's timeout removes the member. */
 const LEAVE_TIMEOUT_MS = 3000;
 
 /**
@@ -81,6 +83,8 @@ export class Room extends Emitter {
   /** @type {PromiseWithResolvers<void>} */
   #ended = Promise.withResolvers();
   #hasEnded = false;
+  /** @param {Event} event */
+  #handlePageTransition = ({ type }) => this.#membership?.setUnloading(type === 'pagehide');
 
   /**
    * The other members by ID, in the order in which they joined.
@@ -120,8 +124,10 @@ export class Room extends Emitter {
         handleJoined: (joined) => this.#handleJoined(joined),
         handleRosterChange: (change) => this.#handleRosterChange(change),
         handleServerUpdate: (mutedSources) => this.#handleServerUpdate(mutedSources),
-        handleData: ({ from = 0, text, topic = '' }) =>
-          this.emit('dataReceived', { text, topic, participant: this.remoteParticipants.get(from) }),
+        handleData: (data) => {
+          const { text, topic = '' } = data;
+          this.emit('dataReceived', { text, topic, participant: this.#members.getSender(data) });
+        },
         handleMessage: (message) => this.#handleMessage(message),
         handleInterruption: (cause) => {
           lastCause = cause;
@@ -131,6 +137,7 @@ export class Room extends Emitter {
         handleEnd: (reason, error) => this.#end(reason, error),
       },
     );
+    for (const type of PAGE_EVENT_TYPES) globalThis.addEventListener?.(type, this.#handlePageTransition);
     this.#membership.signalling.open();
     this.#members.slotRouter.startGate();
     this.#setState('connecting');
@@ -138,7 +145,10 @@ export class Room extends Emitter {
     await this.#joined.promise.finally(() => clearTimeout(timer));
   }
 
-  /** Releases the devices and leaves the room. Resolves when the leave is committed, or after 3 s. */
+  /**
+   * Releases the devices, sends the queued data messages and leaves the room. Resolves when
+   * the leave is committed, or when the server has acknowledged nothing for 3 s.
+   */
   async disconnect() {
     const error = new SteadycallError('disconnected', 'disconnect() was called during connect()');
     const end = () => this.#end('requested', error);
@@ -147,23 +157,34 @@ export class Room extends Emitter {
     this.#membership.requestLeave();
     this.#media.close();
     this.localParticipant.close();
-    const timer = setTimeout(end, LEAVE_TIMEOUT_MS);
+    const membership = this.#membership;
+    /** @type {ReturnType<typeof setTimeout> | undefined} */
+    let timer;
+    const restartTimer = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => {
+        membership.setUnloading(true);
+        end();
+      }, LEAVE_TIMEOUT_MS);
+    };
+    restartTimer();
+    membership.data.handleProgress = restartTimer;
     await this.#ended.promise;
     clearTimeout(timer);
   }
 
   /**
-   * Sends up to 32 KiB of text, delivered once and in order. Resolves when the server has relayed it.
+   * Sends up to 32 KiB of text, delivered once and in order. Resolves when the server has replicated and relayed it.
    * @param {string} text
    * @param {{topic?: string, to?: Participant[]}} [options] Without `to`, every other member receives it.
    */
   async sendData(text, { topic, to } = {}) {
-    if (!this.#membership || this.#hasEnded) throw new SteadycallError('disconnected', 'the room is not connected');
+    if (!this.#membership || this.#membership.isLeaving || this.#hasEnded)
+      throw new SteadycallError('disconnected', 'the room is not connected');
     if (!this.localParticipant.rights.data)
       throw new SteadycallError('forbidden', 'the token lacks the right to send data');
-    if (typeof text !== 'string')
-      throw new SteadycallError('bad-request', `text is of type ${typeof text}, expected a string`);
-    if (to?.length !== 0) await this.#membership.data.sendData({ text, topic, to: to?.map(({ id }) => id) });
+    const recipientIds = to === undefined || to === null ? undefined : getRecipientIds(to);
+    if (recipientIds?.length !== 0) await this.#membership.data.sendData({ text, topic, to: recipientIds });
   }
 
   /** Starts audio that the browser's autoplay policy has blocked. Call it from a user gesture. */
@@ -214,7 +235,7 @@ export class Room extends Emitter {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    const { slots, speakers, error } = message;
+    const { slots, speakers, dataGap, error } = message;
     this.#media.handleMessage(message);
     if (slots) {
       const tiles = slots.tiles ?? [];
@@ -223,6 +244,7 @@ export class Room extends Emitter {
       this.#members.handleSlots(tiles);
     }
     if (speakers) this.#handleSpeakers(speakers.active ?? [], speakers.dominant);
+    if (dataGap) this.emit('dataLost');
     if (error) this.emit('error', new SteadycallError(error.code, error.message));
   }
 
@@ -283,6 +305,7 @@ export class Room extends Emitter {
     const previousState = this.state;
     for (const part of [this.#membership, this.#media, this.#members, this.#audio]) part?.close();
     this.localParticipant.close();
+    for (const type of PAGE_EVENT_TYPES) globalThis.removeEventListener?.(type, this.#handlePageTransition);
     this.#ended.resolve();
     if (previousState === 'disconnected') return;
     this.#setState('disconnected');

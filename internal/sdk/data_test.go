@@ -1,0 +1,99 @@
+package sdk
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/protocol"
+)
+
+func newEcho(sequence uint32) protocol.ServerMessage {
+	return protocol.ServerMessage{Data: &protocol.Data{From: ownID, Sequence: sequence, Index: 100 + uint64(sequence)}}
+}
+
+func (f *fixture) sendTexts(texts ...string) {
+	f.t.Helper()
+	for _, text := range texts {
+		expectEqual(f.t, "SendData error", nil, f.client.SendData("", text, nil))
+	}
+}
+
+func TestEachTransmissionNamesTheFirstPendingSequence(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.sendTexts("a", "b")
+	f.receive(newEcho(1))
+	f.sendTexts("c")
+	f.acknowledgeJoin()
+	var actual []string
+	for _, data := range getSent(f, getData) {
+		actual = append(actual, fmt.Sprintf("%d/%d", data.Sequence, data.FirstPending))
+	}
+	expectEqual(t, "sequence/firstPending", "1/1 2/1 3/2 2/2 3/2", strings.Join(actual, " "))
+}
+
+func TestLeaveFollowsTheEchoFromANewOwner(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.sendTexts("a")
+	f.client.Leave()
+	f.acknowledgeJoin()
+	expectEqual(t, "transmissions", 2, len(getSent(f, getData)))
+	expectEqual(t, "leaves before the echo", 0, len(getSent(f, getLeave)))
+	f.receive(newEcho(1))
+	expectEqual(t, "leaves", 1, len(getSent(f, getLeave)))
+	f.receive(protocol.ServerMessage{Ack: &protocol.Ack{HasLeft: true}})
+	expectEqual(t, "DataUnconfirmed events", 0, len(getEvents[DataUnconfirmed](f)))
+}
+
+func TestUnacknowledgedDataIsReportedBeforeClosed(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.sendTexts("a", "b")
+	f.receive(newEcho(1))
+	f.receive(protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorLeft, LeaveReason: protocol.LeaveRemoved, IsFatal: true}})
+	event, _ := f.events[len(f.events)-2].(DataUnconfirmed)
+	if len(event.Messages) != 1 || event.Messages[0].Text != "b" {
+		t.Errorf("the event before Closed is %+v, expected DataUnconfirmed with the second message", f.events[len(f.events)-2])
+	}
+}
+
+func TestDataGapIsReportedAndSetsTheResumeIndex(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.receive(protocol.ServerMessage{Data: &protocol.Data{From: 1, Sequence: 1, Index: 90}})
+	f.receive(protocol.ServerMessage{DataGap: &protocol.DataGap{Index: 40}})
+	f.reconnect()
+	expectEqual(t, "DataLost events", 1, len(getEvents[DataLost](f)))
+	expectEqual(t, "DataIndex", 40, f.getConnection().sent[0].Resume.DataIndex)
+}
+
+func TestSendDataRefusesWhatCannotArriveIntact(t *testing.T) {
+	f := newJoinedFixture(t)
+	for expected, err := range map[string]error{
+		"text is not valid UTF-8":   f.client.SendData("", "é"[:1], nil),
+		`"\xff" is not valid UTF-8`: f.client.SendData("\xff", "", nil),
+		"1001 members":              f.client.SendData("", "", make([]protocol.MemberID, protocol.MaxRecipientCount+1)),
+		"contains 0":                f.client.SendData("", "", []protocol.MemberID{1, 0}),
+	} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("expected an error with %q, actual %v", expected, err)
+		}
+	}
+	f.sendTexts("a")
+	expectEqual(t, "first sequence", 1, getSent(f, getData)[0].Sequence)
+}
+
+func TestDataIsPacedByItsEncodedSize(t *testing.T) {
+	f := newJoinedFixture(t)
+	for range 100 {
+		f.sendTexts(strings.Repeat("\x01", 2000))
+	}
+	f.loop.RunFor(2 * time.Second)
+	unitCount := 0
+	for _, message := range f.getConnection().sent {
+		unitCount += 1 + len(message.Encode())/2048
+	}
+	// A gateway allows 200 units at once, and 50 more each second.
+	if unitCount < 150 || unitCount > 300 {
+		t.Errorf("sent %d rate units in 2 s, expected 150 to 300", unitCount)
+	}
+}

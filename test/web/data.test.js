@@ -1,0 +1,132 @@
+/** @import { TestContext } from 'node:test' */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setImmediate as runPendingTasks } from 'node:timers/promises';
+import { Room } from '../../web/sdk/room.js';
+import { ALL_OFF, FakeBrowser, OWN_ID } from './fake-browser.js';
+
+const OTHER_ID = 2;
+
+/**
+ * Starts a join in virtual time.
+ * @param {TestContext} context
+ */
+function startJoin(context) {
+  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval', 'Date'] });
+  context.mock.method(performance, 'now', () => Date.now());
+  const browser = new FakeBrowser();
+  const pageEvents = new EventTarget();
+  Reflect.set(globalThis, 'addEventListener', pageEvents.addEventListener.bind(pageEvents));
+  const room = new Room();
+  void room.connect('http://127.0.0.1', 'token');
+  browser.socket.onopen();
+  const members = [OWN_ID, OTHER_ID].map((id) => ({ id, identity: `user-${id}`, publishing: ALL_OFF }));
+  return {
+    browser,
+    room,
+    pageEvents,
+    receiveJoined: (rights = { data: true }) =>
+      browser.receive({ joined: { memberId: OWN_ID, resumeToken: 'resume', rights, rosterVersion: 2, members } }),
+    receiveEcho: (/** @type {number} */ sequence) => browser.receive({ data: { from: OWN_ID, sequence } }),
+    listSentData: () => browser.sent.flatMap(({ data }) => data ?? []),
+    countLeaves: () => browser.sent.filter(({ leave }) => leave).length,
+  };
+}
+
+/** @param {TestContext} context */
+function joinRoom(context) {
+  const fixture = startJoin(context);
+  fixture.receiveJoined();
+  return fixture;
+}
+
+test('each transmission names the first pending sequence', (context) => {
+  const { room, receiveEcho, receiveJoined, listSentData } = joinRoom(context);
+  void room.sendData('a');
+  void room.sendData('b');
+  receiveEcho(1);
+  void room.sendData('c');
+  receiveJoined();
+  const actual = listSentData().map(({ sequence, firstPending }) => `${sequence}/${firstPending}`);
+  assert.deepEqual(actual, ['1/1', '2/1', '3/2', '2/2', '3/2']);
+});
+
+test('disconnect sends the whole queue, and leaves after the last echo', async (context) => {
+  const { browser, room, receiveEcho, listSentData, countLeaves } = joinRoom(context);
+  const messageCount = 300;
+  const sends = Array.from({ length: messageCount }, () => room.sendData('text'));
+  const disconnection = room.disconnect();
+  await assert.rejects(room.sendData('late'), { code: 'disconnected' });
+  for (let sequence = 1; sequence <= messageCount; sequence++) {
+    context.mock.timers.tick(40);
+    assert.deepEqual([listSentData()[sequence - 1]?.sequence, countLeaves()], [sequence, 0]);
+    receiveEcho(sequence);
+  }
+  assert.equal(countLeaves(), 1);
+  browser.receive({ ack: { left: true, rosterVersion: 3 } });
+  await Promise.all([disconnection, ...sends]);
+});
+
+test('disconnect rejects a message without an echo after 3 s, and still sends the leave', async (context) => {
+  const { browser, room, countLeaves } = joinRoom(context);
+  const sending = room.sendData('text');
+  void room.disconnect();
+  for (let second = 0; second < 3; second++) {
+    assert.equal(countLeaves(), 0);
+    browser.receive({ heartbeat: {} });
+    context.mock.timers.tick(1000);
+  }
+  await assert.rejects(sending, { code: 'disconnected' });
+  assert.equal(countLeaves(), 1);
+});
+
+test('the leave does not wait for an echo while the page unloads', (context) => {
+  const { room, pageEvents, countLeaves } = joinRoom(context);
+  void room.sendData('text');
+  void room.disconnect();
+  assert.equal(countLeaves(), 0);
+  pageEvents.dispatchEvent(new Event('pagehide'));
+  assert.equal(countLeaves(), 1);
+});
+
+test('a message from before the join is rejected if the token lacks the right', async (context) => {
+  const { room, receiveJoined, listSentData } = startJoin(context);
+  const outcomes = /** @type {string[]} */ ([]);
+  room.sendData('text').catch(({ code }) => outcomes.push(code));
+  receiveJoined({ data: false });
+  await runPendingTasks();
+  assert.deepEqual([outcomes, listSentData()], [['forbidden'], []]);
+});
+
+test('input that cannot arrive intact is refused, and uses no sequence number', async (context) => {
+  const { room, listSentData } = joinRoom(context);
+  for (const [text, options, message] of /** @type {[any, any, RegExp][]} */ ([
+    ['text', { to: [OTHER_ID] }, /to\[0\] is not a participant/],
+    ['text', { to: ['user-2'] }, /to\[0\] is not a participant/],
+    ['text', { to: [room.remoteParticipants.get(OTHER_ID), undefined] }, /to\[1\] is not a participant/],
+    ['text', { to: '' }, /to is not an array/],
+    ['text', { topic: 7 }, /topic is of type number/],
+    [7, {}, /text is of type number/],
+    ['😀'.slice(0, 1), {}, /half of a surrogate pair/],
+  ])) {
+    const rejection = assert.rejects(room.sendData(text, options), { code: 'bad-request', message });
+    assert.deepEqual(listSentData(), []);
+    await rejection;
+  }
+  void room.sendData('text', { to: [...room.remoteParticipants.values()] });
+  assert.deepEqual(listSentData(), [{ text: 'text', to: [OTHER_ID], sequence: 1, firstPending: 1 }]);
+});
+
+test('a message names a sender who has left, and a gap is reported in its position', (context) => {
+  const { browser, room } = joinRoom(context);
+  const events = /** @type {string[]} */ ([]);
+  room.on('dataReceived', ({ participant }) => events.push(`${participant?.identity} ${participant?.name}`));
+  room.on('dataLost', () => events.push('lost'));
+  browser.receive({ data: { from: 9, fromIdentity: 'visitor', fromName: 'Ada', index: 90, sequence: 1, text: '' } });
+  browser.receive({ dataGap: { index: 95 } });
+  assert.deepEqual(events, ['visitor Ada', 'lost']);
+  context.mock.timers.tick(3000);
+  context.mock.timers.tick(100);
+  browser.socket.onopen();
+  assert.equal(browser.sent.at(-1)?.resume.dataIndex, 95);
+});
