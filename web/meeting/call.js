@@ -8,11 +8,17 @@ import { Stage } from './stage.js';
 
 const ERROR_DISPLAY_MS = 8000;
 let errorTimer = 0;
+let errorTopic = '';
 
-/** @param {string} message */
-export function showCallError(message) {
+/**
+ * @param {string} message The empty string hides the banner if it shows a message of `topic`.
+ * @param {string} [topic]
+ */
+export function showCallError(message, topic = '') {
+  if (!message && topic !== errorTopic) return;
+  errorTopic = topic;
   setText('#call-error', message);
-  setVisible('#call-error', true);
+  setVisible('#call-error', Boolean(message));
   clearTimeout(errorTimer);
   errorTimer = setTimeout(() => setVisible('#call-error', false), ERROR_DISPLAY_MS);
 }
@@ -40,11 +46,11 @@ export function showCall(room) {
     .on('connectionStateChanged', renderStatus)
     .on('connectionQualityChanged', renderStatus)
     .on('audioPlaybackChanged', renderStatus)
-    .on('mutedByServer', (source) => showCallError(`An administrator turned off your ${source}.`))
     .on('error', ({ message }) => showCallError(message));
   renderStatus();
 
   getElement('#start-audio', HTMLButtonElement).onclick = () => room.startAudio();
   getElement('#leave-button', HTMLButtonElement).onclick = () => room.disconnect();
-  getElement('#controls button:enabled', HTMLButtonElement).focus();
+  // On a device's button, the key that has submitted the join form could repeat and turn the device on.
+  Object.assign(getElement('#room-name', HTMLElement), { tabIndex: -1 }).focus();
 }

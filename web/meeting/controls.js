@@ -29,7 +29,10 @@ export function bindPanels(handleOpen) {
   setOpenPanel();
 }
 
-/** Binds each control's `aria-keyshortcuts` letter, and lists it in the settings panel and the tooltip. */
+/**
+ * Binds each control's `aria-keyshortcuts` letter, and lists it in the settings panel and the tooltip.
+ * While a panel with a text field is open, characters go to that field wherever the focus is.
+ */
 export function bindShortcuts() {
   /** @type {Map<string, HTMLButtonElement>} */
   const buttonsByKey = new Map();
@@ -44,10 +47,14 @@ export function bindShortcuts() {
     );
   }
   document.addEventListener('keydown', (event) => {
-    const isTyping = event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement;
-    const button = buttonsByKey.get(event.key.toUpperCase());
-    if (!button?.checkVisibility() || isTyping || event.repeat || event.ctrlKey || event.metaKey || event.altKey)
+    if (event.repeat || event.ctrlKey || event.metaKey || event.altKey) return;
+    const textField = document.querySelector('.panel:not([hidden]) :is(input, textarea)');
+    if (textField instanceof HTMLElement) {
+      if (/^\S$/u.test(event.key)) textField.focus();
       return;
+    }
+    const button = buttonsByKey.get(event.key.toUpperCase());
+    if (!button?.checkVisibility() || event.target instanceof HTMLSelectElement) return;
     event.preventDefault();
     button.click();
   });

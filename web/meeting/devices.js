@@ -1,5 +1,5 @@
 /** @import { Room, Source } from '../sdk/index.js' */
-import { cloneTemplate, getElement } from './dom.js';
+import { cloneTemplate, getElement, setText } from './dom.js';
 import { describeCaptureError } from './messages.js';
 
 /** @type {Partial<Record<string, Source>>} */
@@ -12,24 +12,43 @@ export class Devices {
   /** The menus, which move from the pre-join screen to the settings panel. */
   element = cloneTemplate('#devices-template');
   #room;
-  #showError;
+  #showNotice;
+  /**
+   * The latest request for each source whose device has not opened yet. The source counts as on.
+   * @type {Map<Source, symbol>}
+   */
+  #startingRequests = new Map();
+  /**
+   * Why a source, or `audiooutput`, is not as the user has asked, until the next request for it.
+   * @type {Map<string, string>}
+   */
+  #problems = new Map();
+  /** @type {Set<string>} */
+  #mutedSources = new Set();
   #buttons = /** @type {NodeListOf<HTMLButtonElement>} */ (document.querySelectorAll('button[data-source]'));
 
   /**
    * @param {Room} room
-   * @param {(message: string) => void} showError
+   * @param {(message: string) => void} showNotice Replaces the previous notice. The empty string removes it.
    */
-  constructor(room, showError) {
+  constructor(room, showNotice) {
     this.#room = room;
-    this.#showError = showError;
+    this.#showNotice = showNotice;
     for (const button of this.#buttons) {
       const source = /** @type {Source} */ (button.dataset.source);
-      button.onclick = () => this.#toggleSource(source);
+      button.onclick = ({ detail: clickCount }) => {
+        // After a click, a space or Enter that is meant for the chat would press the focused button again.
+        if (clickCount > 0) button.blur();
+        void this.#toggleSource(source);
+      };
     }
     for (const menu of this.element.querySelectorAll('select')) {
       menu.onchange = () => this.#selectDevice(menu.dataset.kind ?? '', menu.value);
     }
-    room.on('localTrackChanged', () => this.#render()).on('connectionStateChanged', () => this.#render());
+    room
+      .on('localTrackChanged', (source, track) => this.#handleTrackChange(source, track?.mediaStreamTrack))
+      .on('mutedByServer', (source) => this.#handleMute(source))
+      .on('connectionStateChanged', () => this.#render());
     navigator.mediaDevices?.addEventListener('devicechange', () => this.#render());
     void this.#render();
   }
@@ -47,8 +66,13 @@ export class Devices {
   }
 
   /** @param {Source} source */
+  #isRequested(source) {
+    return this.#startingRequests.has(source) || this.#room.localParticipant.publishing[source];
+  }
+
+  /** @param {Source} source */
   #toggleSource(source) {
-    const isEnabled = !this.#room.localParticipant.publishing[source];
+    const isEnabled = !this.#isRequested(source);
     localStorage.setItem(source, isEnabled ? 'on' : 'off');
     return this.#setEnabled(source, isEnabled);
   }
@@ -58,15 +82,22 @@ export class Devices {
    * @param {boolean} isEnabled
    */
   async #setEnabled(source, isEnabled) {
+    const local = this.#room.localParticipant;
     const kind = KINDS_BY_SOURCE[source];
+    const request = Symbol(source);
+    const isLatest = () => this.#startingRequests.get(source) === request;
+    if (isEnabled) this.#startingRequests.set(source, request);
+    else this.#startingRequests.delete(source);
+    this.#clearProblem(source);
+    void this.#render();
     try {
       const constraints = isEnabled && kind ? { deviceId: await getDeviceConstraint(kind) } : undefined;
-      await this.#room.localParticipant.setSourceEnabled(source, isEnabled, constraints);
+      if (!isEnabled || isLatest()) await local.setSourceEnabled(source, isEnabled, constraints);
     } catch (error) {
-      const isPickerCancelled =
-        source === 'screen' && error instanceof DOMException && error.name === 'NotAllowedError';
-      if (!isPickerCancelled) this.#showError(describeCaptureError(source, error));
+      if (isLatest()) this.#reportProblem(source, describeCaptureError(source, error));
     }
+    if (isLatest()) this.#startingRequests.delete(source);
+    void this.#render();
   }
 
   /**
@@ -76,20 +107,66 @@ export class Devices {
   async #selectDevice(kind, deviceId) {
     localStorage.setItem(kind, deviceId);
     const source = SOURCES_BY_KIND[kind];
-    if (source) await this.#setEnabled(source, this.#room.localParticipant.publishing[source]);
-    else
-      await this.#room
-        .setAudioOutputDevice(deviceId)
-        .catch(({ message }) => this.#showError(`The speaker cannot be used: ${message}`));
+    if (source) return this.#isRequested(source) ? this.#setEnabled(source, true) : undefined;
+    this.#clearProblem(kind);
+    await this.#room
+      .setAudioOutputDevice(deviceId)
+      .catch(({ message }) => this.#reportProblem(kind, `The speaker cannot be used: ${message}`));
+  }
+
+  /**
+   * @param {Source} source
+   * @param {MediaStreamTrack | null | undefined} track
+   */
+  #handleTrackChange(source, track) {
+    // A screen's track ends when the user stops sharing through the browser's own control.
+    if (source !== 'screen') {
+      const message = `Your ${source} was disconnected. Turn it on again, or choose another in the settings.`;
+      track?.addEventListener('ended', () => this.#reportProblem(source, message));
+    }
+    void this.#render();
+  }
+
+  /** @param {Source} source */
+  #handleMute(source) {
+    localStorage.setItem(source, 'off');
+    // The SDK has disabled the source. This cancels a change of device that it has not been asked for yet.
+    this.#startingRequests.delete(source);
+    this.#mutedSources.add(source);
+    this.#renderNotice();
+    void this.#render();
+  }
+
+  /**
+   * @param {string} subject
+   * @param {string} message
+   */
+  #reportProblem(subject, message) {
+    this.#problems.set(subject, message);
+    this.#renderNotice();
+  }
+
+  /** @param {string} subject */
+  #clearProblem(subject) {
+    const wasMuted = this.#mutedSources.delete(subject);
+    if (this.#problems.delete(subject) || wasMuted) this.#renderNotice();
+  }
+
+  #renderNotice() {
+    const muted = new Intl.ListFormat('en-GB').format(this.#mutedSources);
+    const muteNotices = muted ? [`An administrator turned off your ${muted}.`] : [];
+    this.#showNotice([...muteNotices, ...this.#problems.values()].join(' '));
   }
 
   async #render() {
-    const { publishing, rights, tracks } = this.#room.localParticipant;
+    const { rights, tracks } = this.#room.localParticipant;
+    setText('#preview-placeholder', this.#isRequested('camera') ? 'Camera is starting…' : 'Camera is off');
     for (const button of this.#buttons) {
       const source = /** @type {Source} */ (button.dataset.source);
-      const icon = publishing[source] || source === 'screen' ? source : `${source}-off`;
+      const icon = this.#isRequested(source) || source === 'screen' ? source : `${source}-off`;
       getElement('use', SVGUseElement, button).setAttribute('href', `meeting/icons.svg#${icon}`);
-      button.ariaPressed = String(publishing[source]);
+      button.ariaPressed = String(this.#isRequested(source));
+      button.ariaBusy = String(this.#startingRequests.has(source));
       button.disabled = !rights.publish;
       button.hidden = source === 'screen' && !navigator.mediaDevices?.getDisplayMedia; // Phones lack it.
     }

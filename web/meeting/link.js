@@ -27,7 +27,7 @@ export function parseMeetingLink(href) {
     videoCodec: /** @type {VideoCodec | undefined} */ (parameters.get('codec')?.toLowerCase()),
     room: String(claims.room ?? ''),
     name: String(claims.name ?? ''),
-    canPublish: claims.rights?.publish !== false,
+    canPublish: claims.rights?.publish === true,
   };
 }
 

@@ -30,7 +30,7 @@ async function runMeeting() {
   room.localParticipant.rights.publish = link.canPublish;
   const devices = new Devices(room, (message) => {
     if (getElement('#call', HTMLElement).hidden) setText('#prejoin-error', message);
-    else showCallError(message);
+    else showCallError(message, 'devices');
   });
   getElement('#prejoin-devices', HTMLElement).append(devices.element);
   if (link.canPublish) void devices.restoreChoices();
@@ -46,6 +46,7 @@ getElement('#rejoin-button', HTMLButtonElement).onclick = () => location.reload(
 addEventListener('hashchange', () => location.reload());
 addEventListener('pagehide', () => room.disconnect());
 runMeeting().catch((error) => {
+  void room.disconnect(); // Releases the preview's devices.
   const code = error instanceof SteadycallError ? error.code : undefined;
   const canRejoin = code !== undefined && code !== 'invalid-token' && code !== 'token-expired';
   showEnd(END_MESSAGES[code ?? ''] ?? 'You cannot join this meeting', error.message, canRejoin);

@@ -36,6 +36,9 @@ export function describeCaptureError(source, error) {
   const { name, message } = /** @type {Error} */ (error);
   switch (name) {
     case 'NotAllowedError':
+      // Browsers report a closed picker and a refusal by the system alike.
+      if (source === 'screen')
+        return 'Your screen is not shared. You cancelled, or your browser or system does not allow it.';
       return `Access to your ${source} was not allowed. You can allow it in the browser's site settings.`;
     case 'NotFoundError':
     case 'OverconstrainedError':

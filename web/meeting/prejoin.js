@@ -34,10 +34,13 @@ export async function runPrejoin(room, link) {
   if (!link.name) localStorage.setItem('name', nameInput.value);
   joinButton.disabled = true;
   joinButton.textContent = 'Joining…';
-  room.off('localTrackChanged', renderPreview).on('connectionStateChanged', (state) => {
-    if (state !== 'connecting') tracks.get('camera')?.detach(video);
+  room.on('connectionStateChanged', (state) => {
+    if (state === 'connecting') return;
+    room.off('localTrackChanged', renderPreview);
+    tracks.get('camera')?.detach(video);
+    stopMeter();
+    stopMeter = () => {};
   });
-  stopMeter();
   return nameInput.value.trim();
 }
 

@@ -69,7 +69,7 @@ export class Client {
     await this.page.evaluate(recordRoomEvents);
     await this.page.evaluate(recordPlayback);
     for (const source of this.#sources)
-      await this.page.waitForSelector(`#prejoin [data-source=${source}][aria-pressed=true]`);
+      await this.page.waitForSelector(`#prejoin [data-source=${source}][aria-pressed=true][aria-busy=false]`);
   }
 
   /** Joins from the pre-join screen. */
