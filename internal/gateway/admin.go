@@ -106,7 +106,7 @@ func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing,
 	g.callForMember(wire.AdminRequest{Action: wire.AdminMute, Room: room, Sources: sources}, identity, keepError(done))
 }
 
-// RemoveMember commits a member's leave. Once it is done, no takeover can send media to the member.
+// RemoveMember commits a member's leave, and revokes the identity's earlier tokens. Once it is done, no takeover can send media to the member.
 func (g *Gateway) RemoveMember(room, identity string, done func(*protocol.Error)) {
 	g.callForMember(wire.AdminRequest{Action: wire.AdminRemove, Room: room}, identity, keepError(done))
 }
@@ -150,6 +150,7 @@ func newNotFound(format string, arguments ...any) *protocol.Error {
 
 // callForMember resolves identity to an ID first, so that a repeated request cannot hit a later join.
 func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done func(wire.AdminReply)) {
+	request.Identity, request.WallTime = identity, g.loop.GetWallTime()
 	g.ListMembers(request.Room, func(members []protocol.Member, err *protocol.Error) {
 		index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Identity == identity })
 		if index < 0 {

@@ -18,23 +18,42 @@ type batch struct {
 	header         Header
 	changes        []Change
 	expiredVersion uint64
+	// removals are the first of the staged ones, and expiredRemovals are deleted.
+	removals, expiredRemovals []Removal
 }
 
 func (w *Writer) buildBatch() *batch {
 	changes, _ := w.Staged.GetChanges(w.Committed.version)
-	built := &batch{changes: changes[:min(len(changes), maxBatchSize)]}
-	built.header, w.isHeaderStaged = w.buildHeader(built.changes), false
+	built := &batch{removals: w.listNextRemovals()}
+	// A removal takes the place of a change, and commits no later than its leave.
+	freeCount := maxBatchSize - len(built.removals)
+	if len(built.removals) < len(w.stagedRemovals) {
+		freeCount = 0
+	}
+	built.changes = slices.Clone(changes[:min(len(changes), freeCount)])
+	built.header, w.isHeaderStaged = w.buildHeader(built.changes), len(built.removals) < len(w.stagedRemovals)
 	room := w.header.Room
 	operations := []store.Operation{built.header.newPut()}
-	for _, change := range built.changes {
+	for index := range built.changes {
+		change := &built.changes[index]
+		change.LogTime = built.header.LogTime
 		operations = append(operations, schema.NewPut(getLogKey(room, change.Version), change))
+	}
+	for _, removal := range built.removals {
+		operations = append(operations, removal.newPut(room))
+	}
+	if len(built.removals) == 0 {
+		built.expiredRemovals = w.listExpiredRemovals(freeCount - len(built.changes))
+	}
+	for _, removal := range built.expiredRemovals {
+		operations = append(operations, store.Operation{Kind: store.Delete, Key: getRemovalKey(room, removal.Identity)})
 	}
 	var expired []Change
 	if w.header.DefersMembers {
-		expired = w.Committed.listExpiredChanges(built.header, w.loop.Now(), maxBatchSize)
+		expired = w.Committed.listExpiredChanges(built.header, maxBatchSize)
 		operations = appendMemberWrites(operations, room, expired)
 	} else {
-		expired = w.Committed.listExpiredChanges(built.header, w.loop.Now(), math.MaxInt)
+		expired = w.Committed.listExpiredChanges(built.header, math.MaxInt)
 		operations = appendMemberWrites(operations, room, built.changes)
 	}
 	if len(expired) > 0 {
@@ -53,6 +72,7 @@ func (w *Writer) buildHeader(changes []Change) Header {
 	}
 	// A rising WriteTime makes each header's encoding unique, which the condition and handleResult rely on.
 	header.WriteTime = max(w.loop.Now(), w.header.WriteTime+1)
+	header.LogTime = w.loop.Now().Add(w.logClockOffset)
 	header.encode()
 	return header
 }

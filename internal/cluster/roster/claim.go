@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -27,6 +28,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	if owner == header.Standby {
 		claimed.Standby = header.SecondStandby
 	}
+	claimed.LogTime = cmp.Or(header.getLogTime(), loop.GetWallTime())
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	claimed.encode()
 	roomLoader := newLoader(loop, target, claimed, func(stored Copy, err error) {

@@ -13,6 +13,8 @@ type Copy struct {
 	// Members is in ID order, and Log is in version order. Copies may share a Log, whose elements are immutable.
 	Members []Record
 	Log     []Change
+	// Removals is immutable and in identity order. A Delta has it only if it has changed.
+	Removals []Removal
 }
 
 // newCopy applies log over members.
@@ -36,7 +38,7 @@ type Delta struct {
 
 // GetCopy returns the committed state.
 func (w *Writer) GetCopy() *Copy {
-	copied := &Copy{Header: w.header, Log: slices.Clip(w.Committed.log)}
+	copied := &Copy{Header: w.header, Log: slices.Clip(w.Committed.log), Removals: w.removals}
 	for _, record := range w.Committed.ListRecords() {
 		copied.Members = append(copied.Members, *record)
 	}
@@ -48,12 +50,14 @@ type DeltaCursor struct {
 	header Header
 	// firstVersion is that of the oldest change, or 0 if there is no older one to send.
 	firstVersion uint64
+	removalCount int
 }
 
 // TakeDelta returns the next part of what a standby lacks, or nil, and advances cursor.
 func (w *Writer) TakeDelta(cursor *DeltaCursor) *Delta {
 	previous, log := cursor.header, w.Committed.log
-	cursor.header = w.header
+	hasNewRemovals := cursor.removalCount != w.removalCount
+	cursor.header, cursor.removalCount = w.header, w.removalCount
 	changes, isComplete := w.Committed.GetChanges(previous.Version)
 	if previous.Owner != w.header.Owner || !isComplete {
 		delta := w.GetCopy().NewSnapshot()
@@ -67,6 +71,9 @@ func (w *Writer) TakeDelta(cursor *DeltaCursor) *Delta {
 		return nil
 	}
 	delta := newDelta(Copy{Header: w.header, Log: changes}, false)
+	if hasNewRemovals {
+		delta.Removals = w.removals
+	}
 	if unsentCount > 0 {
 		delta.OlderChanges = getLastPage(log[:unsentCount])
 		delta.OlderChangesEnd, cursor.firstVersion = cursor.firstVersion, delta.OlderChanges[0].Version
@@ -104,12 +111,15 @@ func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 		return c
 	default:
 		c.Log = append(c.Log, delta.Log...)
+		if len(delta.Removals) > 0 {
+			c.Removals = delta.Removals
+		}
 		for index := range delta.Log {
 			c.applyToMembers(&delta.Log[index])
 		}
 	}
 	c.Header = delta.Header
-	for len(c.Log) > 0 && c.Header.hasExpired(&c.Log[0], c.Header.WriteTime) {
+	for len(c.Log) > 0 && c.Header.hasExpired(&c.Log[0]) {
 		c.Log = c.Log[1:]
 	}
 	return c

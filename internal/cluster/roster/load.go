@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -54,7 +55,7 @@ func (l *loader) newOperations() []store.Operation {
 		{Kind: store.Get, Key: getLogKey(room, l.lastVersion+1), End: store.GetPrefixEnd(getLogPrefix(room))},
 	}
 	if start == 0 {
-		operations = append(operations, schema.NewPrefixOperation(store.Get, getMemberPrefix(room)))
+		operations = append(operations, schema.NewPrefixOperation(store.Get, getMemberPrefix(room)), schema.NewPrefixOperation(store.Get, getRemovalPrefix(room)))
 	}
 	return operations
 }
@@ -80,8 +81,11 @@ func (l *loader) handlePage(entries [][]store.Entry) {
 		l.done(Copy{}, err)
 		return
 	case start == 0:
-		members, err := schema.DecodeAll[Record](entries[3])
-		l.done(newCopy(header, members, slices.Concat(l.pages...)), err)
+		members, membersErr := schema.DecodeAll[Record](entries[3])
+		removals, removalsErr := schema.DecodeAll[Removal](entries[4])
+		loaded := newCopy(header, members, slices.Concat(l.pages...))
+		loaded.Removals = slices.SortedFunc(slices.Values(removals), compareRemovals)
+		l.done(loaded, errors.Join(membersErr, removalsErr))
 		return
 	case lost.Contains(start):
 		l.firstVersion = lost.After + 1

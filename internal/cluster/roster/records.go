@@ -45,6 +45,11 @@ type Header struct {
 	Version     uint64         `json:"version"`
 	MemberCount int            `json:"memberCount"`
 	WriteTime   eventloop.Time `json:"writeTime"`
+	// LogTime is the room's own clock at this write. Each owner continues it with its monotonic clock, so it
+	// is never ahead of the time that has passed. An older program writes none, and WriteTime stands in for it.
+	LogTime eventloop.Time `json:"logTime,omitzero"`
+	// RemovalExpiryMillis is the latest ExpiryMillis of the room's Removals. The room is not deleted before it.
+	RemovalExpiryMillis int64 `json:"removalExpiry,omitzero"`
 	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
 	CreationTime eventloop.Time `json:"creationTime,omitzero"`
 	// DefersMembers means that a member's key is written only when its change leaves the log, which
@@ -120,7 +125,10 @@ type Change struct {
 	Kind    protocol.ChangeKind  `json:"kind"`
 	Reason  protocol.LeaveReason `json:"reason,omitempty"`
 	Record  Record               `json:"member"`
-	Time    eventloop.Time       `json:"time"`
+	// Time is the owner's wall time when the change was staged.
+	Time eventloop.Time `json:"time"`
+	// LogTime is that of the header with which it was committed. An older program writes none, and Time stands in for it.
+	LogTime eventloop.Time `json:"logTime,omitzero"`
 }
 
 // ToProtocol returns what clients see of changes.

@@ -1,15 +1,19 @@
 package roster
 
 import (
+	"cmp"
+
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// hasExpired reports whether change may leave the log at now. The last reported
+// hasExpired reports whether change may leave the log at h.LogTime. The last reported
 // change stays too, because it tells whether the next join replaces a member.
-func (h Header) hasExpired(change *Change, now eventloop.Time) bool {
-	return now.Sub(change.Time) > Retention && (h.UnreportedVersion == 0 || change.Version+1 < h.UnreportedVersion)
+func (h Header) hasExpired(change *Change) bool {
+	return h.getLogTime().Sub(cmp.Or(change.LogTime, change.Time)) > Retention && (h.UnreportedVersion == 0 || change.Version+1 < h.UnreportedVersion)
 }
+
+func (h Header) getLogTime() eventloop.Time { return cmp.Or(h.LogTime, h.WriteTime) }
 
 // GetUnreportedVersion returns the committed Header.UnreportedVersion.
 func (w *Writer) GetUnreportedVersion() uint64 { return w.header.UnreportedVersion }

@@ -84,6 +84,9 @@ func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source
 			return
 		}
 		w.operations = listDifference(result.Entries[0], listMemberPuts(source))
+		for _, removal := range source.Removals {
+			w.operations = append(w.operations, removal.newPut(room))
+		}
 		if w.mustDeleteLog = stored.IsStored(); w.mustDeleteLog {
 			w.operations = append(w.operations, schema.NewPrefixOperation(store.Delete, getLogPrefix(room)))
 		}

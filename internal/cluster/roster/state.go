@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/sorted"
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -109,9 +108,9 @@ func (s *State) applyChange(change Change) {
 }
 
 // listExpiredChanges returns up to maxCount of the changes that header lets leave the log.
-func (s *State) listExpiredChanges(header Header, now eventloop.Time, maxCount int) []Change {
+func (s *State) listExpiredChanges(header Header, maxCount int) []Change {
 	count := 0
-	for count < min(len(s.log), maxCount) && header.hasExpired(&s.log[count], now) {
+	for count < min(len(s.log), maxCount) && header.hasExpired(&s.log[count]) {
 		count++
 	}
 	return s.log[:count]

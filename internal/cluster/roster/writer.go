@@ -13,6 +13,9 @@ import (
 // one ends an outage sooner, and loads a recovering store more.
 const RetryInterval = 50 * time.Millisecond
 
+// maxCountedDelay exceeds an ordinary commit. The log's clock runs during those, or it would stop in a busy room.
+const maxCountedDelay = time.Second
+
 // Writer is the owner's handle on a room. A change is applied to Staged at once,
 // and to Committed when the store has it. One transaction is in flight at a
 // time, and carries every change that was staged while the previous one ran.
@@ -37,11 +40,17 @@ type Writer struct {
 	inFlight             *batch
 	timer                *eventloop.Timer
 	isClosed             bool
+	// logClockOffset is how far Header.LogTime is ahead of the loop's clock.
+	logClockOffset time.Duration
+	// removals is committed, immutable and in identity order. removalCount counts those that this Writer has committed.
+	removals, stagedRemovals []Removal
+	removalCount             int
 }
 
-// waiter runs once version and batchCount are both committed.
+// waiter runs once version, batchCount and removalCount are all committed.
 type waiter struct {
 	version, batchCount uint64
+	removalCount        int
 	callback            func()
 }
 
@@ -49,6 +58,11 @@ func newWriter(loop *eventloop.Loop, target store.Store, stored Copy) *Writer {
 	writer := &Writer{
 		Staged: newState(stored), Committed: newState(stored),
 		loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
+		logClockOffset: stored.Header.LogTime.Sub(loop.Now()), removals: stored.Removals,
+	}
+	// An older program drops this field from a header that it writes.
+	for _, removal := range stored.Removals {
+		writer.stagedHeader.RemovalExpiryMillis = max(writer.stagedHeader.RemovalExpiryMillis, removal.ExpiryMillis)
 	}
 	writer.timer = loop.NewTimer(writer.executeBatch)
 	return writer
@@ -98,7 +112,7 @@ func (w *Writer) StageHeader() {
 
 // RunAfterCommit calls callback once everything staged so far is committed; at once if it is.
 func (w *Writer) RunAfterCommit(callback func()) {
-	next := waiter{w.Staged.version, w.batchCount, callback}
+	next := waiter{w.Staged.version, w.batchCount, w.removalCount + len(w.stagedRemovals), callback}
 	if w.inFlight != nil {
 		next.batchCount++
 	}
@@ -119,11 +133,11 @@ func (w *Writer) Close() {
 }
 
 func (w *Writer) hasCommitted(target waiter) bool {
-	return target.version <= w.Committed.version && target.batchCount <= w.batchCount
+	return target.version <= w.Committed.version && target.batchCount <= w.batchCount && target.removalCount <= w.removalCount
 }
 
 func (w *Writer) stageChange(kind protocol.ChangeKind, record Record, reason protocol.LeaveReason) {
-	w.Staged.applyChange(Change{Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.Now()})
+	w.Staged.applyChange(Change{Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.GetWallTime()})
 	w.scheduleBatch()
 }
 
@@ -194,6 +208,11 @@ func (w *Writer) commitBatch() {
 	w.inFlight = nil
 	w.batchCount++
 	w.header = committed.header
+	// The time for which the store delayed the changes does not count toward their Retention.
+	if delay := w.loop.Now().Add(w.logClockOffset).Sub(w.header.LogTime); delay > maxCountedDelay {
+		w.logClockOffset -= delay
+	}
+	w.commitRemovals(committed)
 	for _, change := range committed.changes {
 		w.Committed.applyChange(change)
 	}

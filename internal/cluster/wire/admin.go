@@ -30,8 +30,11 @@ type AdminRequest struct {
 	Epoch    profile.Epoch
 	MemberID protocol.MemberID
 	// Sources are those that AdminMute turns off.
-	Sources             protocol.Publishing
+	Sources protocol.Publishing
+	// Identity is that of the member, or empty from an older program.
 	Identity, RequestID string
+	// WallTime is when the gateway received the request, so that a repeated AdminRemove revokes no later token.
+	WallTime eventloop.Time
 }
 
 // AdminReply answers the AdminRequest with the same ID.

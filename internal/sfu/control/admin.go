@@ -1,9 +1,11 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/protocol"
@@ -39,7 +41,7 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		}
 		r.runAfterRemoval(confirm)
 	case request.Action == wire.AdminRemove:
-		r.writer.StageLeave(request.MemberID, protocol.LeaveRemoved)
+		r.stageRemoval(request)
 		r.runAfterRemoval(confirm)
 	case staged == nil || m == nil:
 		message := fmt.Sprintf("member %d has left room %q", request.MemberID, r.key.Name)
@@ -51,6 +53,21 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	case request.Action == wire.AdminGetStats:
 		m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
 	}
+}
+
+// stageRemoval revokes the identity's tokens, and removes its member, who may have joined again since the gateway read the roster.
+func (r *room) stageRemoval(request *wire.AdminRequest) {
+	staged := r.writer.Staged
+	record := staged.GetMember(request.MemberID)
+	if leave := staged.FindLeave(request.MemberID); record == nil && leave != nil {
+		record = &leave.Record
+	}
+	record = cmp.Or(record, &roster.Record{Member: protocol.Member{Identity: request.Identity}})
+	r.writer.StageRemoval(roster.NewRemoval(record.Identity, record.Token, cmp.Or(request.WallTime, r.node.loop.GetWallTime()).ToStandard().UnixMilli()))
+	if present := staged.GetMember(staged.FindIdentity(record.Identity)); present != nil && r.writer.IsTokenRevoked(present) {
+		r.writer.StageLeave(present.ID, protocol.LeaveRemoved)
+	}
+	r.writer.StageLeave(request.MemberID, protocol.LeaveRemoved)
 }
 
 // runAfterRemoval calls callback once the staged leaves and mutes are committed, and every

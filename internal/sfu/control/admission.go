@@ -45,6 +45,11 @@ func (a *attachment) cancelJoin() {
 // admitJoin reports whether a new join may be staged. Otherwise it has refused a, or has asked its gateway.
 func (r *room) admitJoin(a *attachment) bool {
 	request := &a.request.Member
+	if r.writer.IsTokenRevoked(request) {
+		message := "the identity was removed from the room, and needs a token whose \"iat\" claim is later than that"
+		r.writer.RunAfterCommit(func() { a.refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
+		return false
+	}
 	if id := r.writer.Staged.FindIdentity(request.Identity); id != 0 && id != a.replacedID && a.request.AnswersReplacement {
 		replacement := &wire.Replacement{AttachmentID: a.request.AttachmentID, MemberID: id}
 		if m := r.members.Get(id); m != nil {

@@ -1,12 +1,14 @@
 package control
 
 import (
+	"maps"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
 )
 
@@ -22,7 +24,8 @@ const (
 // startCleanup keeps the store bounded. It deletes rooms that have been empty for
 // roster.Retention, and adopts those that lost owner and clients, whose members then time out.
 func (n *Node) startCleanup() {
-	step := 0
+	step, releases := 0, &releaseTracker{loop: n.loop, observations: map[string]releaseObservation{}}
+	n.loop.RunEvery(roster.Retention, releases.removeStaleObservations)
 	n.loop.RunEvery(cleanupInterval, func() {
 		step = (step + 1) % cleanupStepCount
 		first, last := n.registry.GetRingShare()
@@ -34,18 +37,19 @@ func (n *Node) startCleanup() {
 			if err != nil {
 				n.logger.Warn("room scan failed", "error", err)
 			}
-			n.cleanRooms(headers)
+			n.cleanRooms(headers, releases)
 		})
 	})
 }
 
-func (n *Node) cleanRooms(headers []roster.Header) {
+func (n *Node) cleanRooms(headers []roster.Header, releases *releaseTracker) {
 	n.queriedOwners = map[string]roster.Grant{}
 	var expired []roster.Header
 	for _, header := range headers {
 		switch age := n.loop.Now().Sub(header.WriteTime); {
 		case header.Owner.Address == "":
-			if age > roster.Retention {
+			hasRemovals := n.loop.GetWallTime().ToStandard().UnixMilli() < header.RemovalExpiryMillis
+			if !hasRemovals && releases.observeHeader(header) >= roster.Retention {
 				expired = append(expired, header)
 			}
 		case age.Abs() > orphanAge:
@@ -99,5 +103,31 @@ func (n *Node) deleteRooms(headers []roster.Header) {
 		if err == nil {
 			n.deleteRooms(headers[1:])
 		}
+	})
+}
+
+// releaseTracker measures how long released rooms stay unchanged. A header's WriteTime cannot tell that, because it is on another host's clock.
+type releaseTracker struct {
+	loop         *eventloop.Loop
+	observations map[string]releaseObservation
+}
+
+// releaseObservation is the period in which a room's header had writeTime.
+type releaseObservation struct{ writeTime, firstTime, lastTime eventloop.Time }
+
+// observeHeader returns the time since the first call with an equal header.
+func (t *releaseTracker) observeHeader(header roster.Header) time.Duration {
+	observed := t.observations[header.Room]
+	if observed.writeTime != header.WriteTime {
+		observed = releaseObservation{writeTime: header.WriteTime, firstTime: t.loop.Now()}
+	}
+	observed.lastTime = t.loop.Now()
+	t.observations[header.Room] = observed
+	return observed.lastTime.Sub(observed.firstTime)
+}
+
+func (t *releaseTracker) removeStaleObservations() {
+	maps.DeleteFunc(t.observations, func(_ string, observed releaseObservation) bool {
+		return t.loop.Now().Sub(observed.lastTime) > roster.Retention
 	})
 }

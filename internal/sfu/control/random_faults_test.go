@@ -61,33 +61,39 @@ func TestRandomFaultSchedulesConverge(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 2))
-			c := controltest.New(t, controltest.Options{NodeCount: 2 + random.IntN(4), ZoneCount: 1 + random.IntN(3), Seed: seed})
-			c.StoreReplyJitter = time.Duration(seed%3) * 20 * time.Millisecond
-			rooms := map[string][]*client{"0": c.StartRoom("0", 2), "1": c.StartRoom("1", 2), "2": nil}
-			for range 100 {
-				name := fmt.Sprint(random.IntN(len(rooms)))
-				switch members := rooms[name]; {
-				case random.IntN(5) == 0:
-					undo := applyRandomFault(c, random)
-					c.Loop.RunAfter(time.Duration(random.ExpFloat64()*float64(time.Second))%(5*time.Second), undo)
-				case len(members) == 0 || random.IntN(6) == 0:
-					rooms[name] = append(members, c.NewClient(name).Start())
-				case random.IntN(8) == 0:
-					members[0].Leave()
-					rooms[name] = members[1:]
-				default:
-					member := members[random.IntN(len(members))]
-					member.Publish(protocol.Publishing{Camera: random.IntN(2) == 0})
-					member.SendData("text")
-				}
-				c.Loop.RunFor(time.Duration(random.IntN(200)) * time.Millisecond)
-			}
-			c.Loop.RunFor(25 * time.Second)
-			for name, members := range rooms {
-				checkConvergence(t, c, name, members)
-			}
+			runFaultSchedule(t, seed, func(*cluster) {})
 		})
+	}
+}
+
+func runFaultSchedule(t *testing.T, seed uint64, prepare func(*cluster)) {
+	t.Helper()
+	random := rand.New(rand.NewPCG(seed, 2))
+	c := controltest.New(t, controltest.Options{NodeCount: 2 + random.IntN(4), ZoneCount: 1 + random.IntN(3), Seed: seed})
+	c.StoreReplyJitter = time.Duration(seed%3) * 20 * time.Millisecond
+	prepare(c)
+	rooms := map[string][]*client{"0": c.StartRoom("0", 2), "1": c.StartRoom("1", 2), "2": nil}
+	for range 100 {
+		name := fmt.Sprint(random.IntN(len(rooms)))
+		switch members := rooms[name]; {
+		case random.IntN(5) == 0:
+			undo := applyRandomFault(c, random)
+			c.Loop.RunAfter(time.Duration(random.ExpFloat64()*float64(time.Second))%(5*time.Second), undo)
+		case len(members) == 0 || random.IntN(6) == 0:
+			rooms[name] = append(members, c.NewClient(name).Start())
+		case random.IntN(8) == 0:
+			members[0].Leave()
+			rooms[name] = members[1:]
+		default:
+			member := members[random.IntN(len(members))]
+			member.Publish(protocol.Publishing{Camera: random.IntN(2) == 0})
+			member.SendData("text")
+		}
+		c.Loop.RunFor(time.Duration(random.IntN(200)) * time.Millisecond)
+	}
+	c.Loop.RunFor(25 * time.Second)
+	for name, members := range rooms {
+		checkConvergence(t, c, name, members)
 	}
 }
 
