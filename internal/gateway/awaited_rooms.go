@@ -18,43 +18,49 @@ const (
 	copyTimeout      = 10 * time.Minute
 	// copySettleTime lets a node that has become reachable write its copy back.
 	copySettleTime = 2 * time.Second
+	// awaitedAnnouncementInterval spaces the repetitions of an unchanged list of awaited rooms.
+	awaitedAnnouncementInterval = 2 * time.Second
 	// evidenceLifetime outlasts a client's attempts at the other gateways.
 	evidenceLifetime = 30 * time.Second
 )
 
 const awaitedCopyMessage = "the store has lost changes of the room, and a node that may have a copy is unreachable"
 
-// awaitedRoom is a room of which resuming members know more than the store may.
+// awaitedRoom is a room of which resuming members, or its owner's last heartbeat reply, show more than the store may have.
 // It is neither claimed nor created while a node that may have a copy is unreachable.
 type awaitedRoom struct {
 	name     string
 	evidence roster.Evidence
 	// ownerHashes identifies the nodes that last served those members.
 	ownerHashes []uint64
-	// hasMedia and hasLostMedia are from the members that resumed last.
+	// hasMedia and hasLostMedia are from the members that resumed last. If none has, nobody is known to have media.
 	hasMedia, hasLostMedia bool
 	// The times are on the monitor's running clock. waitTime is the latest at which a reason to wait was found.
-	startTime, resumeTime, waitTime eventloop.Time
-	isAnnounced                     bool
+	startTime, evidenceTime, waitTime eventloop.Time
+	isAnnounced                       bool
 }
 
 func (g *Gateway) isWaiting(room *awaitedRoom) bool {
 	return g.monitor.GetRunningTime().Sub(room.waitTime) < copySettleTime
 }
 
+func (g *Gateway) awaitRoom(name string, evidence roster.Evidence) *awaitedRoom {
+	room, now := g.awaitedRooms.Get(name), g.monitor.GetRunningTime()
+	if room == nil {
+		room = &awaitedRoom{name: name, hasLostMedia: true, startTime: now, waitTime: now}
+		g.awaitedRooms.Put(name, room)
+	}
+	room.evidence, room.evidenceTime = room.evidence.Merge(evidence), now
+	return room
+}
+
 // awaitCopy records the evidence of the route's members.
 func (r *route) awaitCopy() {
-	g, now := r.gateway, r.gateway.monitor.GetRunningTime()
 	connections := r.listResumingConnections()
 	if len(connections) == 0 {
 		return
 	}
-	room := g.awaitedRooms.Get(r.room)
-	if room == nil {
-		room = &awaitedRoom{name: r.room, startTime: now, waitTime: now}
-		g.awaitedRooms.Put(r.room, room)
-	}
-	room.evidence, room.resumeTime = room.evidence.Merge(r.getEvidence()), now
+	room := r.gateway.awaitRoom(r.room, r.getEvidence())
 	room.hasMedia, room.hasLostMedia = false, false
 	for _, c := range connections {
 		room.hasMedia = room.hasMedia || c.state.SessionID != 0 && !c.hasLostMedia()
@@ -87,6 +93,11 @@ func (g *Gateway) checkAwaitedRooms() {
 	g.unreportedAddresses = slices.DeleteFunc(g.unreportedAddresses, func(address string) bool {
 		return g.openLink(address).hasReported() || g.store.GetLossAge() > copyTimeout
 	})
+	for _, address := range g.unreportedAddresses {
+		if link := g.openLink(address); link.isDown {
+			link.awaitHeldRooms()
+		}
+	}
 	if g.awaitedRooms.GetCount() == 0 {
 		return
 	}
@@ -96,7 +107,7 @@ func (g *Gateway) checkAwaitedRooms() {
 	}
 	message, hasChanged := &wire.AwaitedRooms{}, false
 	for _, room := range g.awaitedRooms.ListValues() {
-		isExpired := now.Sub(room.resumeTime) > evidenceLifetime
+		isExpired := now.Sub(room.evidenceTime) > evidenceLifetime
 		if g.mayHaveUnreachableCopy(room, linksByHash) {
 			room.waitTime = now
 		}
@@ -108,7 +119,7 @@ func (g *Gateway) checkAwaitedRooms() {
 			g.awaitedRooms.Delete(room.name)
 		}
 	}
-	if hasChanged || len(message.Rooms) > 0 && now.Sub(g.awaitedAnnouncementTime) >= nodeTimeout {
+	if hasChanged || len(message.Rooms) > 0 && now.Sub(g.awaitedAnnouncementTime) >= awaitedAnnouncementInterval {
 		g.awaitedAnnouncementTime = now
 		g.sendToLiveNodes(&wire.Envelope{AwaitedRooms: message})
 	}

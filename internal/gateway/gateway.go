@@ -45,7 +45,7 @@ type Gateway struct {
 	routes      map[string]*route
 	attachments map[uint64]*Connection
 	adminCalls  map[uint64]*adminCall
-	// storeFormat is the latest that every node is known to read.
+	// storeFormat is the latest that every process is known to read.
 	storeFormat int
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
 	unlinked  []string
@@ -72,7 +72,9 @@ type Gateway struct {
 	errorCounts                         map[protocol.ErrorCode]uint64
 	// unreportedAddresses names the nodes that may have copies which they have not written back since the latest loss of the store.
 	unreportedAddresses []string
-	awaitedRooms        sorted.Map[string, *awaitedRoom]
+	// roomOwners holds, by room, the link that has it in roomVersions.
+	roomOwners   map[string]*nodeLink
+	awaitedRooms sorted.Map[string, *awaitedRoom]
 	// awaitedAnnouncementTime is when, on the monitor's running clock, the nodes were last told of awaitedRooms.
 	awaitedAnnouncementTime eventloop.Time
 }
@@ -81,7 +83,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, loop: config.Loop, lastID: config.Random.Uint64() >> 1,
-		routes: map[string]*route{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
+		routes: map[string]*route{}, roomOwners: map[string]*nodeLink{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
 		errorCounts: map[protocol.ErrorCode]uint64{},
 	}
 	g.unauthenticated.Limit = max(minUnauthenticatedLimit, config.MaxConnections/4)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,6 +56,8 @@ type nodeLink struct {
 	// storeFormat is from the latest reply.
 	storeFormat int
 	restoration restorationProgress
+	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
+	roomVersions map[string]uint64
 	// receipt collects what the next DataReceipt reports.
 	receipt      wire.DataReceipt
 	isReceiptDue bool
@@ -64,6 +67,7 @@ func (g *Gateway) openLink(address string) *nodeLink {
 	link := g.links.Get(address)
 	if link == nil {
 		link = &nodeLink{gateway: g, addressHash: schema.HashAddress(address), peer: g.monitor.Watch(address, heartbeatInterval, g.allocateID())}
+		link.roomVersions = map[string]uint64{}
 		g.links.Put(address, link)
 		g.linkList = g.links.ListValues()
 	}
@@ -95,7 +99,7 @@ func (g *Gateway) checkLinks() {
 	g.sendAlerts()
 	g.advanceRestoration()
 	g.checkAwaitedRooms()
-	g.storeFormat = schema.LatestFormat
+	g.storeFormat = g.monitor.GetCommonFormat()
 	if len(g.unlinked) > 0 {
 		g.storeFormat = schema.BaseFormat
 	}
@@ -136,7 +140,8 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 		l.resetID()
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
-	l.storeFormat = reply.StoreFormat
+	l.storeFormat = cmp.Or(reply.CommonStoreFormat, reply.StoreFormat)
+	l.handleRoomVersions(reply.RoomVersions)
 	l.scheduleSlot(reply)
 	l.handleStoreStatus(reply)
 	if l.hasBeenReset {
@@ -178,6 +183,7 @@ func (l *nodeLink) removeIfDead() {
 	node := g.registry.GetNode(l.peer.Address)
 	switch {
 	case node == nil && l.routes.GetCount() == 0:
+		l.forgetRooms()
 		g.monitor.Unwatch(l.peer.Address)
 		g.links.Delete(l.peer.Address)
 		g.linkList = g.links.ListValues()

@@ -20,6 +20,10 @@ const (
 func (r *route) chooseResolver() *nodeLink {
 	links := r.gateway.linkList
 	if r.owner.Address == "" || len(links) <= maxUnrestrictedNodes {
+		// A node that takes no room stays the least loaded.
+		if link := r.gateway.chooseNode(append(slices.Clip(r.refusingLinks), r.failedLink)); link != nil {
+			return link
+		}
 		return r.gateway.chooseNode(r.refusingLinks)
 	}
 	getHash := func(text string) int { return int(crc32.ChecksumIEEE([]byte(text)) >> 1) }

@@ -16,7 +16,7 @@ const (
 	// minRestorationTime lets a gateway that has just started hear of the nodes that other gateways await.
 	minRestorationTime = 2 * nodeTimeout
 	// restorationTimeout is how long after a loss of the store a silent node is awaited. All joins and
-	// leaves wait meanwhile. Afterwards only the rooms do whose members are resuming.
+	// leaves wait meanwhile. Afterwards only the awaited rooms do.
 	restorationTimeout = 30 * time.Second
 	// statusExchangeTime is how long news of a loss takes to reach a gateway through a node that has just started.
 	// A read waits for that, up to statusExchangeTimeout.
@@ -116,6 +116,10 @@ func (l *nodeLink) handleStoreStatus(reply *wire.HeartbeatReply) {
 	g.firstReplyTime = cmp.Or(g.firstReplyTime, g.loop.Now())
 	g.statusRequestTime = max(g.statusRequestTime, reply.SendTime)
 	g.store.MergeStatus(reply.Store)
+	if reply.RoomVersions.IsComplete {
+		// The link is new, so the node may lack the list of awaited rooms.
+		g.awaitedAnnouncementTime = 0
+	}
 	// Revision 0 is that of an older program, which takes no part.
 	hasMissedLoss := reply.Store.Revision != 0 && reply.Store.LossCount < g.store.GetLossCount()
 	if isNewProcess || hasMissedLoss || reply.Store.IsRestoring && !g.store.IsRestoring() {

@@ -60,6 +60,8 @@ type route struct {
 	// locateID is that of the latest Locate, and askedUsers the admitted users at that time.
 	locateID   uint64
 	askedUsers []routeUser
+	// failedLink is the node that last could not answer a Locate.
+	failedLink *nodeLink
 	// isCopyAwaited is from the latest Location.
 	isCopyAwaited bool
 	// askedLink is the recipient of the outstanding Locate, and refusingLinks those that were full.
@@ -240,7 +242,7 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		}
 	default:
 		if owner.Address == "" {
-			r.gateway.lookupFailureTime = r.gateway.loop.Now()
+			r.failedLink, r.gateway.lookupFailureTime = r.askedLink, r.gateway.loop.Now()
 			r.gateway.requestDirectory()
 		}
 		r.reportIfSilent()

@@ -37,6 +37,8 @@ type Monitor struct {
 	// stalledTime is the total lateness of ticks.
 	stalledTime time.Duration
 	stallHistory
+	// outdatedProcesses is by address.
+	outdatedProcesses map[string]outdatedProcess
 }
 
 // Peer is the state of one watched node.
@@ -66,6 +68,7 @@ type heartbeat struct{ sendTime, runningTime eventloop.Time }
 // New returns a Monitor that calls handleTick every TickInterval.
 func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
 	monitor := &Monitor{loop: loop, network: network, handleTick: handleTick, nextTick: loop.Now().Add(TickInterval)}
+	monitor.outdatedProcesses = map[string]outdatedProcess{}
 	monitor.timer = loop.RunAfter(TickInterval, monitor.runTick)
 	return monitor
 }
@@ -99,6 +102,7 @@ func (m *Monitor) GetRunningTime() eventloop.Time {
 
 // HandleReply takes a HeartbeatReply from address.
 func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
+	m.RecordFormat(address, reply.StoreFormat)
 	m.finishProbes(func(probe *witnessProbe) bool {
 		return probe.request.Address == address && reply.SendTime >= probe.sendTime
 	}, wire.VerdictAlive)

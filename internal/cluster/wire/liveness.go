@@ -30,8 +30,11 @@ type HeartbeatReply struct {
 	// node has so many gateways that they take turns, and must send each other Alerts.
 	SlotDelay time.Duration
 	Store     StoreStatus
-	// StoreFormat is as in Heartbeat.
-	StoreFormat int
+	// StoreFormat is as in Heartbeat. CommonStoreFormat is the latest that the node and every process
+	// that it has recently heard read, or 0 from an older program.
+	StoreFormat, CommonStoreFormat int
+	// RoomVersions is set for a gateway.
+	RoomVersions RoomVersions
 	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
 	HasUnwrittenCopies bool
 }

@@ -32,3 +32,16 @@ type AwaitedRoom struct {
 	Room     string
 	Evidence roster.Evidence
 }
+
+// RoomVersions lists the rooms of a node that have changed since its previous reply on a gateway's link.
+type RoomVersions struct {
+	// IsComplete means that there was no previous reply.
+	IsComplete bool
+	Rooms      []RoomVersion
+}
+
+// RoomVersion is a room's committed roster version, or 0 if it has no member or the node no longer owns it.
+type RoomVersion struct {
+	Name    string
+	Version uint64
+}

@@ -10,8 +10,12 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// maxChangesPerMessage keeps a catch-up message near 50 KB.
-const maxChangesPerMessage = 256
+const (
+	// maxChangesPerMessage keeps a catch-up message near 50 KB.
+	maxChangesPerMessage = 256
+	// maxReplayedChanges take about 20 ms to encode. A client that is further behind gets a snapshot.
+	maxReplayedChanges = 8192
+)
 
 // handleAttach binds a connection to its member, and commits the join first if it is new.
 func (r *room) handleAttach(a *attachment) {
@@ -180,8 +184,8 @@ func (m *member) sendSnapshotIfBehind() bool {
 	if m.room.writer == nil {
 		return false
 	}
-	_, isComplete := m.room.writer.Committed.GetChanges(m.attachment.rosterVersion)
-	needsSnapshot := !isComplete || m.hasOtherHistory(m.attachment.rosterVersion)
+	changes, isComplete := m.room.writer.Committed.GetChanges(m.attachment.rosterVersion)
+	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.hasOtherHistory(m.attachment.rosterVersion)
 	if needsSnapshot {
 		m.sendJoined(true)
 	}

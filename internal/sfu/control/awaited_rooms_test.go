@@ -8,6 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -166,5 +167,63 @@ func TestRestorationWaitIgnoresOtherClocks(t *testing.T) {
 				t.Fatalf("the restoration waited %s for a silent node, expected 30 s", duration)
 			}
 		})
+	}
+}
+
+// The members' signalling is on the far side of the partition too, so only the owner's heartbeat replies have told of the room.
+func TestNewcomerWaitsForRoomWhoseMembersDoNotResume(t *testing.T) {
+	for _, isRollback := range []bool{false, true} {
+		t.Run(fmt.Sprintf("rollback %t", isRollback), func(t *testing.T) {
+			t.Parallel()
+			h := startHeldRoom(t)
+			for _, member := range h.clients {
+				member.OnlyGateway = h.Gateways[0]
+				member.Disconnect()
+			}
+			h.Loop.RunFor(time.Second)
+			h.others = []*process{h.others[0], h.Gateways[1]}
+			h.Gateways[0].SetBlockedPeers(h.others...)
+			h.Gateways[0].IsStoreBlocked = true
+			h.setHoldersReachable(false, false)
+			if !isRollback {
+				h.image = memstore.New()
+			}
+			loseStore(h.cluster, h.image)
+			newcomer := h.NewClient(room)
+			newcomer.OnlyGateway = h.Gateways[1]
+			newcomer.Start()
+			h.Loop.RunFor(50 * time.Second)
+			h.Gateways[0].SetBlockedPeers()
+			h.Gateways[0].IsStoreBlocked = false
+			h.setHoldersReachable(true, false)
+			h.WaitUntil(5*time.Second, "the newcomer is member 4", func() bool { return newcomer.MemberID == 4 })
+			checkRoomWorks(t, h.cluster, append(h.clients, newcomer))
+		})
+	}
+}
+
+func TestRosterSurvivesNewcomerWhenNoReachableProcessKnowsOfTheRoom(t *testing.T) {
+	expectedfailure.Mark(t, "the newcomer's room is acknowledged under the same member IDs and versions, and prevails")
+	h := startHeldRoom(t)
+	h.setHoldersReachable(false, false)
+	for _, member := range h.clients {
+		member.IsOffline = true
+	}
+	for _, other := range h.others {
+		other.Kill()
+	}
+	loseStore(h.cluster, memstore.New())
+	for _, other := range h.others {
+		other.Restart()
+	}
+	h.NewClient(room).Start()
+	h.Loop.RunFor(5 * time.Second)
+	h.setHoldersReachable(true, false)
+	for _, member := range h.clients {
+		member.IsOffline = false
+	}
+	h.Loop.RunFor(10 * time.Second)
+	if members := h.ReadRoster(room).Members; len(members) != 4 {
+		t.Fatalf("members are %+v, expected the three of the call and the newcomer", members)
 	}
 }

@@ -39,10 +39,10 @@ type gatewayLink struct {
 	isBroken bool
 	// hasExited means that the connection closed sooner than a silence would have closed it.
 	hasExited bool
-	// storeFormat is from the latest heartbeat.
-	storeFormat int
-	attachments sorted.Map[uint64, *attachment]
-	data        gatewayData
+	// reportedVersions holds the roster versions that the gateway has been told, by room. It is nil before the first reply.
+	reportedVersions map[string]uint64
+	attachments      sorted.Map[uint64, *attachment]
+	data             gatewayData
 	// The times are on the monitor's running clock.
 	receiveTime, announcementTime eventloop.Time
 }
@@ -80,15 +80,17 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 
 func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation, StoreFormat: schema.LatestFormat}
-	if heartbeat.LinkID != 0 {
-		link := n.getGatewayLink(address, heartbeat.LinkID)
-		if link.storeFormat = heartbeat.StoreFormat; link.isBroken {
-			reply.BrokenLinkID = heartbeat.LinkID
-		}
+	n.monitor.RecordFormat(address, heartbeat.StoreFormat)
+	if heartbeat.LinkID != 0 && n.getGatewayLink(address, heartbeat.LinkID).isBroken {
+		reply.BrokenLinkID = heartbeat.LinkID
 	}
 	n.workers.runIfResponsive(address, func() {
 		reply.Load, reply.SlotDelay = n.getLoad(), n.getSlotDelay(address)
 		reply.Store, reply.HasUnwrittenCopies = n.store.GetStatus(), n.archive.HasUnwrittenCopies()
+		reply.CommonStoreFormat = n.monitor.GetCommonFormat()
+		if link := n.gateways.Get(address); link != nil {
+			reply.RoomVersions = link.takeRoomVersions()
+		}
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})
 	})
 }

@@ -29,6 +29,8 @@ type lookup struct {
 	// queried are the addresses whose Holding is outstanding.
 	queried []string
 	timer   *eventloop.Timer
+	// grant is that of the claim in progress, which takes a while if the room's log is long.
+	grant roster.Grant
 }
 
 // handleLocate replies to the gateway at address, unless address is empty.
@@ -95,8 +97,12 @@ func (l *lookup) queryHolders() {
 
 // handleQuery stays silent while a worker hangs, as heartbeats do.
 func (n *Node) handleQuery(address, name string) {
+	owner := n.getKnownOwner(name)
+	if l := n.lookups[name]; l != nil && owner.Address == "" {
+		owner = l.grant
+	}
 	if !n.workers.isHung() {
-		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: n.getKnownOwner(name)}})
+		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner}})
 	}
 }
 
@@ -172,7 +178,9 @@ func (l *lookup) claimRoom() {
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
 	grant := n.newGrant(l.header.LastEpoch + 1)
 	l.header.DefersMembers = l.header.DefersMembers || l.isReadEverywhere(schema.DeferredMembersFormat)
+	l.grant = grant
 	roster.Claim(n.loop, n.store, l.header, grant, func(writer *roster.Writer, err error) {
+		l.grant = roster.Grant{}
 		n.reservedCount -= expectedCount
 		switch {
 		case errors.Is(err, roster.ErrConflict):
@@ -192,8 +200,7 @@ func (l *lookup) claimRoom() {
 
 // isReadEverywhere reports whether every node and gateway reads format, which some do not during a rolling upgrade.
 func (l *lookup) isReadEverywhere(format int) bool {
-	isOutdated := func(link *gatewayLink) bool { return !link.isBroken && link.storeFormat < format }
-	return l.request.StoreFormat >= format && !slices.ContainsFunc(l.node.gateways.ListValues(), isOutdated)
+	return min(l.request.StoreFormat, l.node.monitor.GetCommonFormat()) >= format
 }
 
 func (l *lookup) finish(location wire.Location) {

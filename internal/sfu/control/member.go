@@ -27,6 +27,8 @@ type member struct {
 	// offer of the next one, or 0. The offer may be delayed for seconds if the client's gateway fails.
 	supersededSessionID uint64
 	sender              senderState
+	// pacedUpdate stages the update that waits in the room's pacedMembers, or is nil.
+	pacedUpdate func()
 	// presenceTime is when the member last had signalling or media, or when this node
 	// loaded it from the store, on the monitor's running clock.
 	presenceTime eventloop.Time

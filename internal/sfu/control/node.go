@@ -96,9 +96,11 @@ type Node struct {
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
 	gatewayLossTime, servedTime eventloop.Time
-	isRegistering               bool
-	drain                       *drain
-	takeovers                   takeoverLog
+	// requiredFormat is the latest of the headers that this node has owned. A standby must read it.
+	requiredFormat int
+	isRegistering  bool
+	drain          *drain
+	takeovers      takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
 	// inheritedCount counts the members of that takeover and of those just before it.

@@ -89,7 +89,8 @@ func (s *peerSet) chooseStandby(earlier []wire.Standby) *registry.Node {
 			isTaken = isTaken || standby.Address == candidate.Address || peer.Load.IsStalling
 			isSameZone = isSameZone || standby.Zone == candidate.Zone
 		}
-		if isTaken || peer.IsDown(suspicionTimeout/2) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
+		isOutdated := s.node.monitor.GetFormat(candidate.Address) < s.node.requiredFormat
+		if isTaken || isOutdated || peer.IsDown(suspicionTimeout/2) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
 			continue
 		}
 		score := placement.ScoreStandby(peer.Load, s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address], isSameZone)

@@ -35,7 +35,7 @@ func (m *member) handleUpdate(update protocol.Update) {
 		}
 	}
 	r, latest := m.room, m.state.LatestUpdate
-	r.runAfterLoad(func() {
+	stage := func() {
 		staged := r.writer.Staged.GetMember(m.state.Record.ID)
 		if staged == nil {
 			return
@@ -49,7 +49,8 @@ func (m *member) handleUpdate(update protocol.Update) {
 				m.repeatMute(update.Sequence)
 			}
 		})
-	})
+	}
+	r.runAfterLoad(func() { m.stageWhenDue(stage) })
 }
 
 // estimateRequestVersions dates the requests in an update that has no RequestVersions. While the client may

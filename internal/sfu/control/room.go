@@ -54,6 +54,9 @@ type room struct {
 	// rateLimiters holds, by identity, the buckets that are not full.
 	rateLimiters map[string]wire.RateLimiter
 
+	// pacedMembers holds the members whose update waits for its turn.
+	pacedMembers []*member
+
 	// standbys is in epoch order. appointed replaces it once the new grants are committed.
 	standbys, appointed []*standbyLink
 	// grantExpiryTime is when the last replaced standby can no longer take over.

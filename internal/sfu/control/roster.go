@@ -2,6 +2,7 @@ package control
 
 import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -11,6 +12,9 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
 	r.openOutbox()
+	if writer.GetHeader().DefersMembers {
+		r.node.requiredFormat = schema.DeferredMembersFormat
+	}
 	for _, superseded := range previous.ListHolders() {
 		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
 			continue
