@@ -1,14 +1,28 @@
-/** @import { Room } from '../sdk/index.js' */
-import { cloneTemplate, getElement, setText } from './dom.js';
+/** @import { Participant, Room, SteadycallError } from '../sdk/index.js' */
+import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
 
 const CHAT_TOPIC = 'chat';
 /** Bounds the page's memory in a long meeting; older messages are removed. */
 const MAX_MESSAGE_COUNT = 1000;
+const OWN_LABEL = 'You';
 
-/** The chat panel, on the SDK's data messages. */
+/**
+ * Returns a key that is equal for names that read alike.
+ * @param {string} name
+ */
+const getNameKey = (name) =>
+  name
+    .normalize('NFKC')
+    .toLowerCase()
+    .replace(/[\s\p{Default_Ignorable_Code_Point}]/gu, '');
+
+/** The chat panel. An own message waits below the others until the server has ordered it, so everyone sees one order. */
 export class Chat {
   #panel = getElement('#chat-panel', HTMLElement);
   #log = getElement('#chat-log', HTMLElement);
+  #input = getElement('#chat-input', HTMLTextAreaElement);
+  #room;
+  #showError;
   #unreadCount = 0;
 
   /**
@@ -16,30 +30,36 @@ export class Chat {
    * @param {(message: string) => void} showError
    */
   constructor(room, showError) {
+    this.#room = room;
+    this.#showError = showError;
     room.on('dataReceived', ({ topic, text, participant }) => {
       if (topic !== CHAT_TOPIC) return;
-      this.#appendMessage(participant?.name ?? 'A former participant', text);
-      if (this.#panel.hidden) setText('#unread-count', String(++this.#unreadCount));
+      const message = createMessage(participant?.name ?? 'A former participant', text);
+      this.#insertEntry(message);
+      if (participant) this.#identifySender(message, participant);
+      this.#countUnread();
+    });
+    room.on('dataLost', () => {
+      if (this.#log.querySelector('.chat-gap:not(:has(~ :not(.pending)))')) return;
+      this.#insertEntry(cloneTemplate('#gap-template'));
+      this.#countUnread();
     });
 
-    const input = getElement('#chat-input', HTMLInputElement);
-    input.disabled = !room.localParticipant.rights.data;
-    getElement('#chat-form', HTMLFormElement).onsubmit = async (event) => {
+    const form = getElement('#chat-form', HTMLFormElement);
+    if (!room.localParticipant.rights.data) {
+      this.#input.readOnly = getElement('button', HTMLButtonElement, form).disabled = true;
+      this.#input.placeholder = 'Your link does not allow sending';
+    }
+    this.#input.onkeydown = (event) => {
+      if (event.key !== 'Enter' || event.shiftKey || event.isComposing) return;
       event.preventDefault();
-      const text = input.value.trim();
-      if (!text) return;
-      input.value = '';
-      const message = this.#appendMessage('You', text);
-      message.classList.add('pending');
-      this.markRead();
-      try {
-        await room.sendData(text, { topic: CHAT_TOPIC });
-        message.classList.remove('pending');
-      } catch (error) {
-        message.remove();
-        input.value ||= text;
-        showError(`The message was not sent: ${/** @type {Error} */ (error).message}`);
-      }
+      form.requestSubmit();
+    };
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      this.#input.focus();
+      const text = this.#input.value.trim();
+      if (text) void this.#sendMessage(text);
     };
   }
 
@@ -49,19 +69,74 @@ export class Chat {
     this.#log.scrollTop = this.#log.scrollHeight;
   }
 
-  /**
-   * @param {string} senderName
-   * @param {string} text
-   */
-  #appendMessage(senderName, text) {
-    const isScrolledToEnd = this.#log.scrollHeight - this.#log.scrollTop - this.#log.clientHeight < 20;
-    const message = cloneTemplate('#message-template');
-    setText('bdi', senderName, message);
-    setText('time', new Date().toLocaleTimeString([], { timeStyle: 'short' }), message);
-    setText('p', text, message);
-    this.#log.append(message);
-    if (this.#log.childElementCount > MAX_MESSAGE_COUNT) this.#log.firstElementChild?.remove();
-    if (isScrolledToEnd) this.#log.scrollTop = this.#log.scrollHeight;
-    return message;
+  #countUnread() {
+    if (this.#panel.hidden) setText('#unread-count', String(++this.#unreadCount));
   }
+
+  /** @param {string} text */
+  async #sendMessage(text) {
+    this.#input.value = '';
+    const message = createMessage(OWN_LABEL, text);
+    message.classList.add('own', 'pending');
+    this.#log.append(message);
+    this.markRead();
+    try {
+      await this.#room.sendData(text, { topic: CHAT_TOPIC });
+      // This runs before the next message from the server, and the message is the first pending one.
+      message.classList.remove('pending');
+      this.#removeOldestEntry();
+    } catch (error) {
+      const { code, message: cause } = /** @type {SteadycallError} */ (error);
+      if (code === 'disconnected') {
+        getElement('#unsent-messages', HTMLElement).append(message);
+        setVisible('#unsent-messages', true);
+        return;
+      }
+      message.remove();
+      this.#input.value = `${text}\n${this.#input.value}`.trim();
+      this.#showError(`The message was not sent${code === 'too-large' ? ' because it is too long' : ''}: ${cause}`);
+    }
+  }
+
+  /** @param {HTMLElement} entry */
+  #insertEntry(entry) {
+    const isScrolledToEnd = this.#log.scrollHeight - this.#log.scrollTop - this.#log.clientHeight < 20;
+    this.#log.insertBefore(entry, this.#log.querySelector('.pending'));
+    this.#removeOldestEntry();
+    if (isScrolledToEnd) this.#log.scrollTop = this.#log.scrollHeight;
+  }
+
+  #removeOldestEntry() {
+    if (this.#log.childElementCount > MAX_MESSAGE_COUNT) this.#log.querySelector(':scope > :not(.pending)')?.remove();
+  }
+
+  /**
+   * Adds the identity to every message under the sender's name, if that name could mean someone else.
+   * @param {HTMLElement} message
+   * @param {Participant} sender
+   */
+  #identifySender(message, { name, identity }) {
+    const nameKey = getNameKey(name);
+    Object.assign(message.dataset, { nameKey, identity });
+    const entries = /** @type {HTMLElement[]} */ ([...this.#log.children]);
+    const namesakes = entries.filter(({ dataset }) => dataset.nameKey === nameKey);
+    const participants = [this.#room.localParticipant, ...this.#room.remoteParticipants.values()];
+    const isAmbiguous =
+      nameKey === getNameKey(OWN_LABEL) ||
+      namesakes.some(({ dataset }) => dataset.identity !== identity) ||
+      participants.some((other) => other.identity !== identity && getNameKey(other.name) === nameKey);
+    if (isAmbiguous) for (const entry of namesakes) setText('.identity', `(${entry.dataset.identity})`, entry);
+  }
+}
+
+/**
+ * @param {string} senderName
+ * @param {string} text
+ */
+function createMessage(senderName, text) {
+  const message = cloneTemplate('#message-template');
+  setText('bdi', senderName, message);
+  setText('time', new Date().toLocaleTimeString([], { timeStyle: 'short' }), message);
+  setText('p', text, message);
+  return message;
 }

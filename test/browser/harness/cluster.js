@@ -37,9 +37,10 @@ export class Cluster {
   /**
    * @param {string} room
    * @param {string} identity
+   * @param {string} [name]
    */
-  async fetchMeetingLink(room, identity) {
-    const url = `${this.joinUrl.split('?')[0]}?${new URLSearchParams({ room, identity, name: identity })}`;
+  async fetchMeetingLink(room, identity, name = identity) {
+    const url = `${this.joinUrl.split('?')[0]}?${new URLSearchParams({ room, identity, name })}`;
     return String((await fetch(url, { redirect: 'manual' })).headers.get('location'));
   }
 
