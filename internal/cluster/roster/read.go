@@ -76,7 +76,7 @@ func ReadHeader(source store.Store, room string, done func(Header, error)) {
 	})
 }
 
-// ListHeaders reads the headers in the buckets [firstBucket, endBucket).
+// ListHeaders reads the headers in the buckets [firstBucket, endBucket). If one is undecodable, done gets the others and an error.
 func ListHeaders(source store.Store, firstBucket, endBucket int, done func([]Header, error)) {
 	get := store.Operation{Kind: store.Get, Key: schema.GetBucketKey(firstBucket), End: schema.GetBucketKey(endBucket)}
 	source.Execute(store.Transaction{Then: []store.Operation{get}}, func(result store.Result, err error) {
@@ -84,9 +84,13 @@ func ListHeaders(source store.Store, firstBucket, endBucket int, done func([]Hea
 			done(nil, err)
 			return
 		}
-		headers, err := schema.DecodeAll[Header](result.Entries[0])
-		for index := range headers {
-			headers[index].Encoded = string(result.Entries[0][index].Value)
+		headers := make([]Header, 0, len(result.Entries[0]))
+		for index := range result.Entries[0] {
+			if header, decodeErr := parseHeader(result.Entries[0][index:]); decodeErr == nil {
+				headers = append(headers, header)
+			} else {
+				err = decodeErr
+			}
 		}
 		done(headers, err)
 	})

@@ -28,7 +28,7 @@ const (
 	NodePrefix   = "/steadycall/nodes/"
 	ringPrefix   = "/steadycall/ring/"
 	HeaderPrefix = "/steadycall/rooms/"
-	rosterPrefix = "/steadycall/rosters/"
+	RosterPrefix = "/steadycall/rosters/"
 )
 
 // ProbeKey is never written. It lies among the keys that an external cluster must let its client read.
@@ -91,7 +91,7 @@ func GetFloorKey(room string) string { return fmt.Sprintf("%s%04x", FloorPrefix,
 func getBucket(room string) int { return int(crc32.ChecksumIEEE([]byte(room)) % BucketCount) }
 
 // GetRosterPrefix returns the prefix of a room's members and change log.
-func GetRosterPrefix(room string) string { return rosterPrefix + url.PathEscape(room) + "/" }
+func GetRosterPrefix(room string) string { return RosterPrefix + url.PathEscape(room) + "/" }
 
 // NewPrefixOperation returns a Get or Delete of every key under prefix.
 func NewPrefixOperation(kind store.OperationKind, prefix string) store.Operation {

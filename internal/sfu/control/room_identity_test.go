@@ -61,8 +61,6 @@ func TestOwnerOfDeletedRoomDisturbsNoLaterCall(t *testing.T) {
 	c.Loop.RunFor(10 * time.Second)
 	former := c.StartRoom(room, 1)[0]
 	frozen, _ := c.GetRoles(room)
-	// The deleted room's creation time is later than the present on every other host.
-	frozen.StepClock(time.Hour)
 	frozen.SetPaused(true)
 	others := slices.DeleteFunc(slices.Concat(c.Nodes, c.Gateways), func(p *process) bool { return p == frozen })
 	frozen.RefusedPeers = others
@@ -85,6 +83,25 @@ func TestOwnerOfDeletedRoomDisturbsNoLaterCall(t *testing.T) {
 	if actual, _ := c.GetRoles(room); actual != owner {
 		t.Fatalf("owner is %s, expected %s", actual.Address, owner.Address)
 	}
+}
+
+func TestRoomRecreatedUnderSlowClockFollowsItsPredecessor(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 1)[0].Leave()
+	c.Loop.RunFor(10 * time.Second)
+	// The room is deleted while the nodes still have their copies.
+	target := directStore{cluster: c}
+	roster.ReadHeader(target, room, func(header roster.Header, _ error) { roster.DeleteRoom(target, header, func(error) {}) })
+	for _, node := range c.Nodes {
+		node.StepClock(-15 * time.Minute)
+	}
+	c.Loop.RunFor(time.Second)
+	clients := c.StartRoom(room, 2)
+	owner, _ := c.GetRoles(room)
+	owner.Kill()
+	c.Loop.RunFor(3 * time.Second)
+	checkSessionCount(t, clients, 1)
+	checkRoomWorks(t, c, clients)
 }
 
 func newExecutor(database *memstore.Database) backup.Executor {

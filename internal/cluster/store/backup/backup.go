@@ -11,44 +11,15 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-const (
-	formatVersion = 1
-	// keyPrefix starts every key of a cluster.
-	keyPrefix = "/steadycall/"
-)
+// keyPrefix starts every key of a cluster.
+const keyPrefix = "/steadycall/"
 
 // Executor runs one transaction and waits for its result.
 type Executor func(store.Transaction) (store.Result, error)
-
-type archive struct {
-	Format int `json:"format"`
-	// Values are by key.
-	Values map[string][]byte `json:"values"`
-}
-
-// getFloor bounds the numbers of every room, present or deleted.
-func (a archive) getFloor() (floor roster.Floor, err error) {
-	for key, value := range a.Values {
-		var used roster.Floor
-		if entry := (store.Entry{Key: key, Value: value}); strings.HasPrefix(key, schema.FloorPrefix) {
-			used, err = schema.Decode[roster.Floor](entry)
-		} else if strings.HasPrefix(key, schema.HeaderPrefix) {
-			var header roster.Header
-			header, err = schema.Decode[roster.Header](entry)
-			used = header.GetFloor()
-		}
-		if err != nil {
-			return roster.Floor{}, err
-		}
-		floor = floor.Merge(used)
-	}
-	return floor, nil
-}
 
 // readEntries omits the keys that belong to one run of a backup or a restore.
 func readEntries(execute Executor) ([]store.Entry, error) {
@@ -71,26 +42,20 @@ func Save(execute Executor, output io.Writer) (keyCount int, err error) {
 	for _, entry := range entries {
 		saved.Values[entry.Key] = entry.Value
 	}
+	saved.Checksum = saved.computeChecksum()
 	return len(entries), json.NewEncoder(output).Encode(saved)
 }
 
 // Restore writes the keys of a backup and returns their number. The store must be
 // empty, or hold only what an interrupted Restore of the same backup has written.
 func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
-	var saved archive
-	if err := json.NewDecoder(input).Decode(&saved); err != nil {
-		return 0, fmt.Errorf("the file is not a complete backup: %w", err)
-	}
-	if saved.Format != formatVersion {
-		return 0, fmt.Errorf("the backup has format %d, expected %d", saved.Format, formatVersion)
+	saved, floor, err := readArchive(input)
+	if err != nil {
+		return 0, err
 	}
 	entries, err := readEntries(execute)
 	if err != nil {
 		return 0, err
-	}
-	floor, err := saved.getFloor()
-	if err != nil {
-		return 0, fmt.Errorf("the backup cannot be read: %w", err)
 	}
 	keyCount = len(saved.Values)
 	for _, entry := range entries {

@@ -22,7 +22,7 @@ const (
 )
 
 // ErrUnconfirmed means that the store may lack rooms which the nodes hold.
-var ErrUnconfirmed = errors.New("no gateway has confirmed that the store is complete: it may have lost data that the nodes have not written back")
+var ErrUnconfirmed = errors.New("no gateway has confirmed that the store holds every room of the running nodes")
 
 // SaveConfirmed is Save, once a gateway has confirmed that the store has lost nothing which is still to be written back.
 func SaveConfirmed(execute Executor, output io.Writer) (keyCount int, err error) {
@@ -35,7 +35,7 @@ func SaveConfirmed(execute Executor, output io.Writer) (keyCount int, err error)
 	}
 	key := schema.BackupRequestPrefix + rand.Text()
 	if _, err := execute(store.Transaction{Then: []store.Operation{schema.NewPut(key, false)}}); err != nil {
-		return 0, fmt.Errorf("write to the store: %w", err)
+		return 0, fmt.Errorf("%w, because the request was not written: %w", ErrUnconfirmed, err)
 	}
 	// A key that stays behind is harmless.
 	defer func() { _, _ = execute(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: key}}}) }()

@@ -1,0 +1,11 @@
+# A room that no node held kept its members
+
+**Found by** independent testers (models), after a rollback of the store, and after a claim that timed out and then committed.
+
+**Cause.** The scan skipped a header whose owner was registered, without asking whether that process held the room.
+
+**Fix.** The scan asks the owner, and adopts the room only on a denial. The ordinary lookup was rejected for this: it takes a failed connection for a denial, so one cut-off node would move healthy rooms.
+
+**Cost.** One query a minute for each room whose header is over a minute old.
+
+**Tests.** `TestRoomThatItsOwnerHasForgottenIsAdopted` and `TestScanLeavesRoomOfUnreachableOwner`.
