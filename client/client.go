@@ -65,7 +65,7 @@ func Connect(ctx context.Context, options Options) (*Room, error) {
 	case <-room.done:
 		return nil, fmt.Errorf("join the room: %w", room.GetError())
 	case <-ctx.Done():
-		room.Close()
+		room.abandon()
 		if room.retryCause != nil {
 			return nil, fmt.Errorf("join the room: %w; last attempt: %w", ctx.Err(), room.retryCause)
 		}
@@ -95,12 +95,12 @@ func startRoom(options Options) (*Room, error) {
 	socket, listenErr := runner.Listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize},
 		func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) })
 	random := csprng.New()
-	dialer := &wsdialer.Dialer{
+	room.dialer = &wsdialer.Dialer{
 		URLs: urls, FirstIndex: random.IntN(len(urls)), Post: runner.Post, HTTPClient: options.HTTPClient,
 		HandleError: func(err error) { room.retryCause = err },
 	}
 	room.core = sdk.New(sdk.Environment{
-		Loop: runner.Loop, Random: random, Dialer: dialer, Socket: datagramSocket{socket}, Crypto: dtls.NewSuite(certificate, runner.Post),
+		Loop: runner.Loop, Random: random, Dialer: room.dialer, Socket: datagramSocket{socket}, Crypto: dtls.NewSuite(certificate, runner.Post),
 	}, room.buildConfig(options))
 	go func() {
 		runner.Run(ctx)

@@ -1,14 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 	"github.com/curvato/steadycall/internal/transport/udp"
 	"github.com/curvato/steadycall/protocol"
 )
+
+// leaveWriteTimeout bounds the delay after a context's end. The write takes microseconds unless the socket is blocked.
+const leaveWriteTimeout = 100 * time.Millisecond
 
 // ErrDataUnconfirmed is part of the error of a Leave that has ended before every data message was acknowledged.
 var ErrDataUnconfirmed = errors.New("data messages are unacknowledged")
@@ -17,6 +23,7 @@ var ErrDataUnconfirmed = errors.New("data messages are unacknowledged")
 type Room struct {
 	runner   *udp.Runner
 	core     *sdk.Client
+	dialer   *wsdialer.Dialer
 	delivery *delivery
 	joined   chan struct{}
 	// done is closed when the loop has ended; core and err are read-only from then on.
@@ -27,12 +34,16 @@ type Room struct {
 	retryCause error
 	// dataErr is set if the Room has ended with unacknowledged data messages.
 	dataErr error
+	// hasLeft means that the server has acknowledged the leave.
+	hasLeft bool
 }
 
 func (r *Room) handleEvent(event sdk.Event) {
 	switch event := event.(type) {
 	case sdk.Joined:
 		close(r.joined)
+	case sdk.Acknowledged:
+		r.hasLeft = r.hasLeft || event.Ack.HasLeft
 	case sdk.Refused:
 		r.retryCause = &event.Error
 	case sdk.DataUnconfirmed:
@@ -93,7 +104,7 @@ func (r *Room) SendData(topic, text string, recipients ...protocol.MemberID) err
 func (r *Room) HandleNetworkChange() { r.runner.Post(r.core.HandleNetworkChange) }
 
 // Leave waits until the data messages are acknowledged, removes the member, and returns when that is committed.
-// If ctx ends first it closes the Room.
+// If ctx ends first it sends the leave at once and closes the Room. After any other end of the Room it returns an error.
 func (r *Room) Leave(ctx context.Context) (err error) {
 	defer func() {
 		if r.dataErr != nil {
@@ -103,11 +114,22 @@ func (r *Room) Leave(ctx context.Context) (err error) {
 	r.runner.Post(r.core.Leave)
 	select {
 	case <-r.done:
-		return r.err
+		err = cmp.Or(r.err, ErrClosed)
 	case <-ctx.Done():
-		r.Close()
-		return fmt.Errorf("leave the room: %w", ctx.Err())
+		r.abandon()
+		err = fmt.Errorf("leave the room: %w", ctx.Err())
 	}
+	if r.hasLeft {
+		return nil
+	}
+	return err
+}
+
+// abandon ends the Room after a leave whose answer it does not await.
+func (r *Room) abandon() {
+	r.runner.Post(r.core.Abandon)
+	<-r.done
+	r.dialer.WaitForLeave(leaveWriteTimeout)
 }
 
 // Close ends the Room without telling the server, which removes the member after a timeout.

@@ -66,6 +66,14 @@ func (c *Client) Leave() {
 	}
 }
 
+// Abandon is Close, after a Leave whose answer it does not await. That also cancels a join in flight.
+func (c *Client) Abandon() {
+	if connection := c.signalling.connection; connection != nil {
+		connection.Send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
+	}
+	c.Close()
+}
+
 // Close stops the client without telling the server, which removes the member after a timeout.
 func (c *Client) Close() { c.closeWithError(nil) }
 

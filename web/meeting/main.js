@@ -36,7 +36,10 @@ async function runMeeting() {
   if (link.canPublish) void devices.restoreChoices();
 
   const name = await runPrejoin(room, link);
-  room.on('disconnected', (reason) => showEnd(END_MESSAGES[reason] ?? `You were disconnected (${reason})`, '', true));
+  // A removal also revokes this page's token.
+  room.on('disconnected', (reason) =>
+    showEnd(END_MESSAGES[reason] ?? `You were disconnected (${reason})`, '', reason !== 'removed'),
+  );
   await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec });
   getElement('#call-devices', HTMLElement).append(devices.element);
   showCall(room);

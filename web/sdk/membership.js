@@ -58,6 +58,7 @@ export class Membership {
         if (this.#resumeToken) return this.#createResume(attempt);
         return { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } };
       },
+      isLeaving: () => this.#isLeaving,
       handleMessage: (message) => this.#handleMessage(message),
       handleInterruption: (cause) => {
         if (cause.code === 'no-capacity' && !this.memberId) this.mayHaveJoined = false;
@@ -90,18 +91,20 @@ export class Membership {
    */
   requestLeave() {
     this.#isLeaving = true;
+    if (this.#isUnloading) this.signalling.cancelJoin();
     if (this.data.pendingCount === 0 || this.#isUnloading) this.send({ leave: {} });
   }
 
   /** @param {boolean} isUnloading Whether the client is about to stop, so that a leave cannot wait for echoes. */
   setUnloading(isUnloading) {
     this.#isUnloading = isUnloading;
-    if (this.#isLeaving && this.data.pendingCount > 0) this.requestLeave();
+    if (this.#isLeaving && (this.data.pendingCount > 0 || !this.memberId)) this.requestLeave();
   }
 
   close() {
     clearTimeout(this.#resendTimer);
     this.#announcer.close();
+    this.signalling.cancelJoin();
     this.signalling.close();
     this.data.rejectPending(
       new SteadycallError('disconnected', 'the room disconnected before the message was acknowledged'),

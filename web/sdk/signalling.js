@@ -25,6 +25,7 @@ const MESSAGE_ERROR_CODES = new Set(['bad-request', 'too-large']);
 /**
  * @typedef {object} SignallingHandler
  * @property {(attempt: number) => ClientMessage} createFirstMessage Returns the Join or Resume of a new connection.
+ * @property {() => boolean} isLeaving
  * @property {(message: ServerMessage) => void} handleMessage
  * @property {(cause: SteadycallError) => void} handleInterruption The connection is lost and will be retried.
  * @property {(error: ServerError) => void} handleRefusal The server has refused this client permanently.
@@ -87,6 +88,7 @@ export class Signalling {
     this.#openTime = performance.now();
     socket.onopen = () => {
       socket.send(JSON.stringify(this.#handler.createFirstMessage(this.#attempt)));
+      if (this.#handler.isLeaving()) this.cancelJoin();
       this.#pingTimer = setInterval(() => socket.send(JSON.stringify({ ping: {} })), PING_INTERVAL_MS);
     };
     socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
@@ -100,6 +102,12 @@ export class Signalling {
    */
   send(message) {
     if (this.#isJoined) this.#socket?.send(JSON.stringify(message));
+  }
+
+  /** Sends a Leave behind a Join that is unanswered, so that it leaves no member behind. */
+  cancelJoin() {
+    if (!this.#isMember && this.#socket?.readyState === WebSocket.OPEN)
+      this.#socket.send(JSON.stringify({ leave: {} }));
   }
 
   /** Moves to the next gateway unless this one is heard soon. It may have failed together with the room's nodes. */

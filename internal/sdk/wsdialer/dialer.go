@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -23,6 +25,8 @@ const (
 	maxBacklog = 64
 	// minCompressedBytes selects answers, which would take half a second on a weak link.
 	minCompressedBytes = 4 << 10
+	// leaveTimeout is how long a closed connection stays open for the gateway to read its leave. A reset could overtake that.
+	leaveTimeout = 3 * time.Second
 )
 
 // Dialer implements sdk.Dialer.
@@ -36,6 +40,8 @@ type Dialer struct {
 	HTTPClient *http.Client
 	// HandleError, if set, is called on the event loop with the cause of each HandleClose.
 	HandleError func(err error)
+
+	latest *connection
 }
 
 // ParseURLs converts the base URLs of gateways to the URLs of their signalling endpoints.
@@ -63,12 +69,13 @@ func isSupportedScheme(scheme string) bool {
 // Dial implements sdk.Dialer.
 func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &connection{cancel: cancel}
+	c := &connection{cancel: cancel, leaveWritten: make(chan struct{})}
+	c.closeLeaveWritten, d.latest = sync.OnceFunc(func() { close(c.leaveWritten) }), c
 	endpoint := d.URLs[(d.FirstIndex+int(attempt)-1)%len(d.URLs)]
 	go func() {
 		defer cancel()
 		err := c.receiveMessages(ctx, d, endpoint, handler)
-		if ctx.Err() != nil {
+		if c.isClosed.Load() {
 			return
 		}
 		d.Post(func() {
@@ -81,22 +88,50 @@ func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connect
 	return c
 }
 
-// connection has one reading goroutine, and a writing one only while its queue is not empty.
-type connection struct {
-	cancel context.CancelFunc
-
-	mutex     sync.Mutex
-	socket    *websocket.Conn
-	queue     []*protocol.ClientMessage
-	isWriting bool
+// WaitForLeave returns once the latest connection has written its leave, so that the process may
+// exit, or after timeout. Call it after the event loop has ended.
+func (d *Dialer) WaitForLeave(timeout time.Duration) {
+	if c := d.latest; c != nil && c.isLeaving() {
+		select {
+		case <-c.leaveWritten:
+		case <-time.After(timeout):
+		}
+	}
 }
 
-func (c *connection) Close() { c.cancel() }
+// connection has one reading goroutine, and a writing one only while its queue is not empty.
+type connection struct {
+	cancel            context.CancelFunc
+	isClosed          atomic.Bool
+	leaveWritten      chan struct{}
+	closeLeaveWritten func()
+
+	mutex               sync.Mutex
+	socket              *websocket.Conn
+	queue               []*protocol.ClientMessage
+	isWriting, hasLeave bool
+}
+
+func (c *connection) Close() {
+	c.isClosed.Store(true)
+	if c.isLeaving() {
+		time.AfterFunc(leaveTimeout, c.cancel)
+	} else {
+		c.cancel()
+	}
+}
+
+// isLeaving reports whether a leave has been queued on an open socket.
+func (c *connection) isLeaving() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hasLeave
+}
 
 func (c *connection) Send(message *protocol.ClientMessage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queue = append(c.queue, message)
+	c.queue, c.hasLeave = append(c.queue, message), c.hasLeave || message.Leave != nil && c.socket != nil
 	c.startWriter()
 }
 
@@ -121,6 +156,9 @@ func (c *connection) writeQueue() {
 	for queue := c.takeQueue(); len(queue) > 0; queue = c.takeQueue() {
 		for _, message := range queue {
 			_ = c.socket.Write(context.Background(), websocket.MessageText, message.Encode())
+			if message.Leave != nil {
+				c.closeLeaveWritten()
+			}
 		}
 	}
 }
@@ -145,6 +183,9 @@ func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, endpoi
 		_, encoded, err := socket.Read(context.Background())
 		if err != nil {
 			return fmt.Errorf("read from %s: %w", endpoint, err)
+		}
+		if c.isClosed.Load() {
+			continue
 		}
 		message, err := protocol.DecodeServerMessage(encoded)
 		if err != nil {

@@ -1,0 +1,87 @@
+/** @import { TestContext } from 'node:test' */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { Membership } from '../../web/sdk/membership.js';
+
+/** A WebSocket that records the names of the messages sent on it. */
+class RecordingSocket {
+  static OPEN = 1;
+  /** @type {RecordingSocket[]} */
+  static instances = [];
+  readyState = 0;
+  /** @type {string[]} */
+  messageNames = [];
+  onopen = () => {};
+  onclose = () => {};
+  constructor() {
+    RecordingSocket.instances.push(this);
+  }
+  /** @param {string} text */
+  send(text) {
+    assert.equal(this.readyState, RecordingSocket.OPEN);
+    this.messageNames.push(...Object.keys(JSON.parse(text)));
+  }
+  finishHandshake() {
+    this.readyState = RecordingSocket.OPEN;
+    this.onopen();
+  }
+  close() {
+    this.readyState = 3;
+  }
+}
+
+/** @param {TestContext} context */
+function startJoin(context) {
+  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  RecordingSocket.instances = [];
+  Reflect.set(globalThis, 'WebSocket', RecordingSocket);
+  const ignore = () => {};
+  const membership = new Membership(
+    ['http://127.0.0.1'],
+    { token: 'token' },
+    {
+      getPublishing: () => ({ microphone: false, camera: false, screen: false }),
+      getSessionState: () => ({ sessionId: 0, mediaSilent: false }),
+      handleJoined: ignore,
+      handleRosterChange: ignore,
+      handleEnd: ignore,
+      handleServerUpdate: ignore,
+      handleData: ignore,
+      handleMessage: ignore,
+      handleInterruption: ignore,
+    },
+  );
+  membership.signalling.open();
+  return { membership, sockets: RecordingSocket.instances };
+}
+
+test('a join that times out is followed by a leave', (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].finishHandshake();
+  membership.close();
+  assert.deepEqual(sockets[0].messageNames, ['join', 'leave']);
+});
+
+test('a join that was never sent needs no leave', (context) => {
+  const { membership, sockets } = startJoin(context);
+  membership.close();
+  assert.deepEqual(sockets[0].messageNames, []);
+});
+
+test('a page that unloads cancels its join at once', (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].finishHandshake();
+  membership.requestLeave();
+  membership.setUnloading(true);
+  assert.deepEqual(sockets[0].messageNames, ['join', 'leave']);
+});
+
+test('a join that is repeated in order to leave is cancelled at once', (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].finishHandshake();
+  membership.requestLeave();
+  sockets[0].onclose();
+  context.mock.timers.tick(100);
+  sockets[1].finishHandshake();
+  assert.deepEqual(sockets[1].messageNames, ['join', 'leave']);
+});
