@@ -17,8 +17,8 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-// requestTimeout bounds Execute. A write that was forwarded to a dead leader gets no
-// answer, so a shorter one recovers sooner, and fails more requests on a slow disk.
+// requestTimeout bounds Execute on a local network. A write that was forwarded to a dead leader
+// gets no answer, so a shorter one recovers sooner, and fails more requests on a slow disk.
 const requestTimeout = 500 * time.Millisecond
 
 // Config configures a Client.
@@ -40,6 +40,7 @@ type Client struct {
 	running  sync.WaitGroup
 	// Reads have their own batches, which need no entry in the log.
 	reads, writes *batcher
+	failures      failureRecorder
 }
 
 // Open returns a Client, which connects in the background.
@@ -51,7 +52,11 @@ func Open(config Config) (*Client, error) {
 	client := &Client{config: config, selector: selector}
 	client.ctx, client.cancel = context.WithCancel(requireLeader(context.Background()))
 	send := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
-		return client.sendRequest(request, requestTimeout)
+		response, err := client.sendRequest(request, selector.getRequestTimeout())
+		if err != nil && client.ctx.Err() == nil && !isReadOnly(request) {
+			client.failures.recordFailure(config.Logger, err)
+		}
+		return response, err
 	}
 	client.reads = &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
 	client.writes = &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}

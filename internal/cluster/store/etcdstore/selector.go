@@ -13,11 +13,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/latency"
 )
 
 // FlowControlBytes is the HTTP/2 window at both ends. It is fixed, because gRPC sizes
@@ -27,7 +30,10 @@ const FlowControlBytes = 4 << 20
 const (
 	// healthCheckInterval is how soon an idle client leaves a silent member, at one read for each interval.
 	healthCheckInterval = 2 * time.Second
-	probeTimeout        = time.Second
+	// A probe's timeout exceeds that of a request by probeTimeoutMargin. During a search, each probe
+	// that times out adds the margin again, up to maxProbeTimeoutMargin, until one measures the latency.
+	probeTimeoutMargin    = 500 * time.Millisecond
+	maxProbeTimeoutMargin = 2 * time.Second
 	// probeRetryInterval is the delay that probing adds to the end of an election.
 	probeRetryInterval = 40 * time.Millisecond
 	// otherMemberProbeDelay delays the probes of the other members, so that a
@@ -57,6 +63,8 @@ type selection struct {
 type selector struct {
 	endpoints []*endpoint
 	logger    *slog.Logger
+	// readLatency is measured by the probes.
+	readLatency latency.RecentMinimum
 
 	mutex sync.Mutex
 	// current is nil during a search, and found is closed when that ends.
@@ -117,6 +125,12 @@ func (s *selector) setSelection(current *selection) {
 	}
 }
 
+// getRequestTimeout allows for a request that waits behind another. A probe and a write both cross
+// three round trips: to the member, from it to the leader, and from the leader to a majority.
+func (s *selector) getRequestTimeout() time.Duration {
+	return requestTimeout + 2*s.readLatency.GetMinimum()
+}
+
 func (s *selector) isConnected() bool {
 	current, _ := s.getSelection()
 	return current != nil
@@ -152,7 +166,7 @@ func (s *selector) useMember(ctx context.Context, member *endpoint) *endpoint {
 		healthy, reportFailure := context.WithCancel(ctx)
 		s.setSelection(&selection{member, lifetime, reportFailure})
 		for sleepUnlessCancelled(healthy, healthCheckInterval) {
-			if s.probeMember(healthy, member) != nil {
+			if s.probeMember(healthy, member, probeTimeoutMargin) != nil {
 				break
 			}
 		}
@@ -171,15 +185,18 @@ func (s *selector) findMember(ctx context.Context, previous *endpoint) *endpoint
 	answered := make(chan *endpoint, len(s.endpoints))
 	for _, member := range s.endpoints {
 		go func() {
-			delay := otherMemberProbeDelay
+			delay, margin := otherMemberProbeDelay, probeTimeoutMargin
 			if member == previous {
 				delay = 0
 			}
 			for warningTime := time.Now().Add(outageWarningInterval); sleepUnlessCancelled(ctx, delay); delay = probeRetryInterval {
-				err := s.probeMember(ctx, member)
+				err := s.probeMember(ctx, member, margin)
 				if err == nil {
 					answered <- member
 					return
+				}
+				if status.Code(err) == codes.DeadlineExceeded {
+					margin = min(margin+probeTimeoutMargin, maxProbeTimeoutMargin)
 				}
 				if ctx.Err() == nil && time.Now().After(warningTime) {
 					s.logger.Warn("store is unavailable", "endpoint", member.address, "error", err)
@@ -196,10 +213,14 @@ func (s *selector) findMember(ctx context.Context, previous *endpoint) *endpoint
 	}
 }
 
-func (s *selector) probeMember(ctx context.Context, member *endpoint) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func (s *selector) probeMember(ctx context.Context, member *endpoint, margin time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, s.getRequestTimeout()+margin)
 	defer cancel()
+	startTime := time.Now()
 	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
+	if err == nil {
+		s.readLatency.AddSample(time.Since(startTime))
+	}
 	return err
 }
 
