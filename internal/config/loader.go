@@ -25,21 +25,42 @@ type Loader struct {
 func NewLoader() *Loader {
 	loader := &Loader{settings: pflag.NewFlagSet("settings", pflag.ContinueOnError)}
 	loader.settings.SortFlags = false
-	loader.settings.SetNormalizeFunc(func(_ *pflag.FlagSet, key string) pflag.NormalizedName {
-		return pflag.NormalizedName(strings.ReplaceAll(strings.ToLower(key), "_", "-"))
-	})
+	loader.settings.SetNormalizeFunc(normalizeKey)
 	loader.config.defineSettings(loader.settings)
 	return loader
+}
+
+func normalizeKey(_ *pflag.FlagSet, key string) pflag.NormalizedName {
+	return pflag.NormalizedName(strings.ReplaceAll(strings.ToLower(key), "_", "-"))
+}
+
+// flagValue reads the text of a flag as the other sources are read.
+type flagValue struct {
+	pflag.Value
+	setting *pflag.Flag
+}
+
+func (v flagValue) Set(text string) error {
+	values := splitValues(v.setting, text)
+	if list, isList := v.Value.(pflag.SliceValue); isList && v.setting.Changed {
+		values = append(list.GetSlice(), values...)
+	}
+	v.setting.Changed = true
+	return setValues(v.setting, values)
 }
 
 // AddFlags adds a flag for each key to flags. Help lists only the keys that
 // start with one of visiblePrefixes.
 func (l *Loader) AddFlags(flags *pflag.FlagSet, visiblePrefixes ...string) {
+	flags.SetNormalizeFunc(normalizeKey)
 	l.settings.VisitAll(func(setting *pflag.Flag) {
-		setting.Hidden = !slices.ContainsFunc(visiblePrefixes, func(prefix string) bool {
+		flag := *setting
+		flag.Value = flagValue{setting.Value, setting}
+		flag.DefValue = strings.TrimSuffix(flag.DefValue, "[]") // Help recognizes an empty list only by its type.
+		flag.Hidden = !slices.ContainsFunc(visiblePrefixes, func(prefix string) bool {
 			return strings.HasPrefix(getKey(setting), prefix)
 		})
-		flags.AddFlag(setting)
+		flags.AddFlag(&flag)
 	})
 }
 
@@ -120,6 +141,10 @@ func applyValues(setting *pflag.Flag, values []string) error {
 	if setting.Changed {
 		return nil
 	}
+	return setValues(setting, values)
+}
+
+func setValues(setting *pflag.Flag, values []string) error {
 	for index, value := range values {
 		values[index] = strings.TrimSpace(value)
 	}

@@ -33,5 +33,8 @@ func (s *Secrets) LoadKeyring() (*protocol.Keyring, error) {
 // ReadSecret returns the text of the file at path, without a byte order mark or surrounding white space.
 func ReadSecret(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
+	if bytes.HasPrefix(content, []byte("\xff\xfe")) || bytes.HasPrefix(content, []byte("\xfe\xff")) {
+		return nil, fmt.Errorf("%s is UTF-16 text, expected UTF-8", path)
+	}
 	return bytes.Trim(content, "\ufeff \t\r\n"), err
 }

@@ -309,6 +309,8 @@ func (c *Connection) runTick() {
 		c.refuse(newUnavailable(fmt.Sprintf("the room's owner could not commit for %s; the store is unreachable or overloaded", commitTimeout)))
 	case c.gateway.loop.Now().Sub(c.heartbeatTime) >= clientHeartbeatInterval:
 		c.sendHeartbeat()
+	default:
+		c.timer.SetAt(c.heartbeatTime.Add(clientHeartbeatInterval))
 	}
 }
 

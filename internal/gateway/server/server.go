@@ -9,7 +9,6 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/monitoring"
-	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/protocol"
 	"github.com/curvato/steadycall/web"
@@ -21,10 +20,6 @@ const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; 
 // Run runs the gateway role until ctx ends. Its clients then resume at another gateway.
 func Run(ctx context.Context, process *role.Process) error {
 	settings := &process.Config.Gateway
-	tlsConfig, err := pki.LoadPublicTLSConfig(settings.TLSCertFile, settings.TLSKeyFile)
-	if err != nil {
-		return err
-	}
 	maxConnections, err := getConnectionLimit(settings.MaxConnections, process.Logger)
 	if err != nil {
 		return err
@@ -61,7 +56,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		},
 	})
 	monitoring.AddProbes(routes, getStatus)
-	public, err := process.ServeHTTP("gateway.listen", settings.Listen, tlsConfig, routes)
+	public, err := process.ServeHTTP("gateway.listen", settings.Listen, process.PublicTLS, routes)
 	if err != nil {
 		return err
 	}
@@ -71,7 +66,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		return err
 	}
 	defer monitor.Close()
-	process.Logger.Info("gateway started", "listen", settings.Listen, "tls", tlsConfig != nil, "address", settings.ClusterAdvertise)
+	process.Logger.Info("gateway started", "listen", settings.Listen, "tls", process.PublicTLS != nil, "address", settings.ClusterAdvertise)
 	<-ctx.Done()
 	return nil
 }

@@ -40,17 +40,31 @@ func (h *shard) SetRoute(endpoint ice.Endpoint, route worker.Route) {
 	table := &h.server.routes
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	previous, isKnown := table.entries[endpoint]
+	hasMoved := isKnown && previous.shardIndex != h.index && route != worker.RouteNone
+	if hasMoved {
+		h.server.shards[previous.shardIndex].releaseEndpoint(endpoint)
+	}
 	if route != worker.RouteNone {
 		table.entries[endpoint] = routeEntry{h.index, route}
-	} else if table.entries[endpoint].shardIndex == h.index {
+	} else if previous.shardIndex == h.index {
 		delete(table.entries, endpoint)
 	}
-	if route == worker.RouteMedia {
+	if route == worker.RouteMedia || hasMoved {
 		select {
 		case table.changed <- struct{}{}:
 		default:
 		}
 	}
+}
+
+// releaseEndpoint makes the worker pass on the packets of an endpoint that another worker's client has reused.
+func (h *shard) releaseEndpoint(endpoint ice.Endpoint) {
+	h.runner.Post(func() {
+		if shardIndex, isKnown := h.server.routes.findShard(endpoint); !isKnown || shardIndex != h.index {
+			h.worker.ReleaseEndpoint(endpoint)
+		}
+	})
 }
 
 // SetUsername implements worker.Router.

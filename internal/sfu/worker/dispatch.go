@@ -70,6 +70,9 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 	return false
 }
 
+// ReleaseEndpoint detaches endpoint from its session, until that session's next authentic check from it.
+func (w *Worker) ReleaseEndpoint(endpoint ice.Endpoint) { w.endpoints.setSession(endpoint, nil) }
+
 func (w *Worker) countUnlessRedirected(isRedirected bool) bool {
 	if !isRedirected {
 		w.totals.Dropped.UnknownAddress++

@@ -15,6 +15,8 @@ const clientLatency = 10 * time.Millisecond
 type Socket struct {
 	// Received holds the messages other than heartbeats, unless a Client handles them.
 	Received []protocol.ServerMessage
+	// HeartbeatCount counts the heartbeats, unless a Client handles them.
+	HeartbeatCount int
 	// IsClosed means that either end has closed the connection.
 	IsClosed bool
 	// BytesPerSecond, if it is positive, is the rate at which the client receives.
@@ -34,6 +36,8 @@ func (c *Cluster) Dial(target *Process) *Socket {
 	s.handle = func(message *protocol.ServerMessage) {
 		if message.Heartbeat == nil {
 			s.Received = append(s.Received, *message)
+		} else {
+			s.HeartbeatCount++
 		}
 	}
 	s.runOnGateway(func() { s.connection = target.Gateway.Accept(gatewaySocket{s}) })
