@@ -24,3 +24,4 @@ under the same member IDs. A merge would have to give one side new IDs in mid-ca
 
 **Tests.** `TestRoomWaitsForItsUnreachableNodes`, `TestNewcomerWaitsForRoomWhoseMembersDoNotResume`, `TestMembersLearnThatNoCopyIsLeft`, `TestWaitForSilentNodesEnds` and `TestResumeDoesNotCreateDeletedRoom`.
 `TestRosterSurvivesNewcomerWhenNoReachableProcessKnowsOfTheRoom` is expected to fail.
+`TestRoomThatWasCreatedTwiceEndsWithOneRoster` shows that the cluster then converges. It first found a node that opened one epoch in both rooms, so a node now declines the epochs that it has seen in the earlier one.

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
 )
 
 const (
@@ -37,6 +38,8 @@ type ArchivedCopy struct {
 	Holders []roster.Grant
 	// usageTime is when the node last owned the room or stood by for it.
 	usageTime eventloop.Time
+	// retiredEpoch is the highest of the earlier rooms of this name.
+	retiredEpoch profile.Epoch
 }
 
 // NewArchive returns an empty Archive that writes to target.
@@ -50,6 +53,20 @@ func (a *Archive) GetCopy(room string) *roster.Copy {
 		return archived.Copy
 	}
 	return nil
+}
+
+// GetRetiredEpoch returns the highest epoch that the node has seen in other rooms with the name of header.
+// It exceeds the room's own only if the room was created while nobody knew of a loss of the store.
+func (a *Archive) GetRetiredEpoch(header roster.Header) profile.Epoch {
+	archived := a.copies[header.Room]
+	switch {
+	case archived == nil:
+		return 0
+	case archived.Header.IsOtherRoom(header):
+		return max(archived.retiredEpoch, archived.Header.LastEpoch)
+	default:
+		return archived.retiredEpoch
+	}
 }
 
 // PutCopy takes an owner's state, unless the Archive has a later one.
@@ -75,7 +92,7 @@ func (a *Archive) ApplyDelta(delta *roster.Delta, holders []roster.Grant) {
 }
 
 func (a *Archive) replaceCopy(copied *roster.Copy) {
-	archived := &ArchivedCopy{copied, copied.Header.ListHolders(), a.loop.Now()}
+	archived := &ArchivedCopy{Copy: copied, Holders: copied.Header.ListHolders(), usageTime: a.loop.Now(), retiredEpoch: a.GetRetiredEpoch(copied.Header)}
 	if previous := a.copies[copied.Header.Room]; previous != nil && len(archived.Holders) == 0 {
 		// The header of a released room names nobody.
 		archived.Holders = previous.Holders

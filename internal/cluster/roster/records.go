@@ -71,14 +71,17 @@ type Header struct {
 // IsStored reports whether the header was read from the store or written to it.
 func (h Header) IsStored() bool { return h.Encoded != "" }
 
+// IsOtherRoom reports whether h and other are of two rooms with one name. That is unknown, and so false, if an older program wrote either.
+func (h Header) IsOtherRoom(other Header) bool {
+	return h.CreationTime != other.CreationTime && h.CreationTime != 0 && other.CreationTime != 0
+}
+
 // Precedes reports whether h is an earlier state of the room than other, or an incomplete one.
 func (h Header) Precedes(other Header) bool {
 	if h.IsIncomplete {
 		return true
 	}
-	// A room that an older program has written is ordered by epoch alone.
-	isRecreated := h.CreationTime != other.CreationTime && h.CreationTime != 0 && other.CreationTime != 0
-	if isRecreated {
+	if h.IsOtherRoom(other) {
 		return h.CreationTime < other.CreationTime
 	}
 	return cmp.Or(cmp.Compare(h.Owner.Epoch, other.Owner.Epoch), cmp.Compare(h.WriteTime, other.WriteTime)) < 0

@@ -156,9 +156,16 @@ func TestRestorationWaitIgnoresOtherClocks(t *testing.T) {
 	for _, skew := range []time.Duration{-15 * time.Minute, 15 * time.Minute} {
 		t.Run(skew.String(), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
-			c.Gateways[0].StepClock(skew)
-			c.Gateways[0].Restart()
+			for _, node := range c.Nodes {
+				node.StepClock(skew)
+				node.Restart()
+			}
 			c.Loop.RunFor(time.Minute)
+			// The gateways hear of the loss from a node.
+			for _, gateway := range c.Gateways {
+				gateway.IsStoreBlocked = true
+				c.Loop.RunAfter(3*time.Second, func() { gateway.IsStoreBlocked = false })
+			}
 			c.Nodes[0].SetPaused(true)
 			loseStore(c, memstore.New())
 			c.Loop.RunFor(time.Second)
@@ -202,9 +209,8 @@ func TestNewcomerWaitsForRoomWhoseMembersDoNotResume(t *testing.T) {
 	}
 }
 
-func TestRosterSurvivesNewcomerWhenNoReachableProcessKnowsOfTheRoom(t *testing.T) {
-	expectedfailure.Mark(t, "the newcomer's room is acknowledged under the same member IDs and versions, and prevails")
-	h := startHeldRoom(t)
+// createRoomTwice has a newcomer join while no reachable process knows of the room, and then heals the network.
+func (h *heldRoom) createRoomTwice(outage time.Duration) (newcomer *client) {
 	h.setHoldersReachable(false, false)
 	for _, member := range h.clients {
 		member.IsOffline = true
@@ -216,14 +222,42 @@ func TestRosterSurvivesNewcomerWhenNoReachableProcessKnowsOfTheRoom(t *testing.T
 	for _, other := range h.others {
 		other.Restart()
 	}
-	h.NewClient(room).Start()
-	h.Loop.RunFor(5 * time.Second)
+	newcomer = h.NewClient(room).Start()
+	h.Loop.RunFor(outage)
 	h.setHoldersReachable(true, false)
 	for _, member := range h.clients {
 		member.IsOffline = false
 	}
-	h.Loop.RunFor(10 * time.Second)
+	h.Loop.RunFor(35 * time.Second)
+	return newcomer
+}
+
+func TestRosterSurvivesNewcomerWhenNoReachableProcessKnowsOfTheRoom(t *testing.T) {
+	expectedfailure.Mark(t, "the newcomer's room is acknowledged under the same member IDs and versions, and prevails")
+	h := startHeldRoom(t)
+	h.createRoomTwice(5 * time.Second)
 	if members := h.ReadRoster(room).Members; len(members) != 4 {
 		t.Fatalf("members are %+v, expected the three of the call and the newcomer", members)
+	}
+}
+
+func TestRoomThatWasCreatedTwiceEndsWithOneRoster(t *testing.T) {
+	for index := range 12 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
+			h := startHeldRoom(t)
+			// Each takeover raises the first room's epochs.
+			for range index % 3 {
+				owner, _ := h.GetRoles(room)
+				owner.Restart()
+				h.Loop.RunFor(3 * time.Second)
+			}
+			newcomer := h.createRoomTwice(2*time.Second + time.Duration(index)*370*time.Millisecond)
+			for _, member := range h.clients {
+				checkLeaveReason(t, member, protocol.LeaveRosterLost)
+			}
+			h.WaitUntilProtected(5*time.Second, room, 1)
+			checkRoomWorks(t, h.cluster, []*client{newcomer})
+		})
 	}
 }

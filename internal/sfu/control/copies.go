@@ -15,6 +15,34 @@ const (
 	unwrittenCopyInterval = 5 * time.Second
 )
 
+// resolveRecreation handles a Replication of a room that was created twice, around a loss of the store that no reachable process knew of.
+// Epochs do not order the two, so the earlier one gives way. It reports whether message is of that one.
+func (n *Node) resolveRecreation(message *wire.Replication) (isSuperseded bool) {
+	if message.Roster == nil {
+		return false
+	}
+	var known roster.Header
+	r, standby := n.rooms.Get(message.Room), n.standbyRooms.Get(message.Room)
+	if r != nil && r.writer != nil {
+		known = r.writer.GetHeader()
+	} else if copied := n.archive.GetCopy(message.Room); copied != nil && (r != nil || standby != nil) {
+		known = copied.Header
+	}
+	if !known.IsOtherRoom(message.Roster.Header) {
+		return false
+	}
+	if !known.Precedes(message.Roster.Header) {
+		return true
+	}
+	if r != nil {
+		r.yieldOwnership(roster.Grant{})
+	}
+	if standby != nil {
+		standby.close()
+	}
+	return false
+}
+
 // archiveDelta keeps an owner's committed state, whether or not this node is still its standby.
 func (n *Node) archiveDelta(message *wire.Replication) {
 	delta := message.Roster

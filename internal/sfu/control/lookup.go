@@ -176,7 +176,7 @@ func (l *lookup) claimRoom() {
 	n.reservedCount += expectedCount
 	l.header.SkipUsedNumbers(l.request.Evidence, n.loop.GetWallTime().ToStandard())
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
-	grant := n.newGrant(l.header.LastEpoch + 1)
+	grant := n.newGrant(max(l.header.LastEpoch, n.archive.GetRetiredEpoch(l.header)) + 1)
 	l.header.DefersMembers = l.header.DefersMembers || l.isReadEverywhere(schema.DeferredMembersFormat)
 	l.grant = grant
 	roster.Claim(n.loop, n.store, l.header, grant, func(writer *roster.Writer, err error) {

@@ -76,7 +76,10 @@ func (n *Node) listKnownNodes() (addresses []string) {
 
 func (n *Node) restoreRooms() {
 	for _, r := range n.rooms.ListValues() {
-		r.archiveRoster()
+		if r.archiveRoster(); r.writer != nil {
+			// The write fails if the store has a later state of the room, or a later room of its name.
+			r.writer.StageHeader()
+		}
 	}
 	n.archive.RestoreAll()
 }

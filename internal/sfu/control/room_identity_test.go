@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/backup"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -70,12 +71,15 @@ func TestOwnerOfDeletedRoomDisturbsNoLaterCall(t *testing.T) {
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)
 	frozen.RefusedPeers = nil
+	// A node that has lost its gateways tells them of its rooms.
 	for _, gateway := range c.Gateways {
-		frozen.ResetConnection(gateway)
+		frozen.Run(func() { frozen.Node.HandleEnvelope(gateway.Address, &wire.Envelope{IsDirectoryRequest: true}) })
 	}
 	frozen.IsStoreBlocked = true
 	frozen.SetPaused(false)
-	c.Loop.RunFor(2 * time.Second)
+	c.Loop.RunFor(100 * time.Millisecond)
+	newcomer := c.NewClient(room).Start()
+	c.WaitUntil(time.Second, "a newcomer has joined", func() bool { return newcomer.MemberID != 0 })
 	frozen.IsStoreBlocked = false
 	c.Loop.RunFor(10 * time.Second)
 	checkSessionCount(t, clients, 1)

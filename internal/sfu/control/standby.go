@@ -40,6 +40,9 @@ type standbyRoom struct {
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {
+	if n.resolveRecreation(message) {
+		return
+	}
 	n.archiveDelta(message)
 	key := mediaplane.RoomKey{Name: message.Room, Epoch: message.Standby.Epoch}
 	switch s := n.getStandbyRoom(key); {
@@ -58,7 +61,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		return
 	}
 	// Only a grant's first message opens it, so a grant that has been closed is never used again.
-	if message.Sequence == 1 && message.Standby == n.newGrant(key.Epoch) {
+	if message.Sequence == 1 && message.Standby == n.newGrant(key.Epoch) && key.Epoch > n.archive.GetRetiredEpoch(roster.Header{Room: key.Name}) {
 		n.openStandbyRoom(key, message.Owner)
 	}
 	s := n.getStandbyRoom(key)
