@@ -11,6 +11,6 @@ A page that unloads cannot wait, so there the leave is sent at once. The page li
 
 A sequence number in `leave`, for the owner to wait for, was rejected: an earlier server would ignore it, and a lost acknowledgement would leave the outcome unknown.
 
-**Cost.** A leave after a message takes one more round trip. A Go `Leave` whose context ends during that wait leaves the member to time out.
+**Cost.** A leave after a message takes one more round trip.
 
 **Test.** `TestLeaveFollowsTheEchoFromANewOwner` in `internal/sdk`; `TestLeaveFailsIfADataMessageWasNotAcknowledged` in `client`; `test/web/data.test.js`; `test/browser/chat.test.js`.
