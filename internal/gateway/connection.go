@@ -146,12 +146,14 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 	g := c.gateway
 	switch join, resume := message.Join, message.Resume; {
 	case join != nil:
+		c.data.acceptsFragments = join.AcceptsFragments
 		return c.handleJoin(join)
 	case resume != nil:
 		claims, err := g.config.Keyring.VerifyResumeToken(resume.ResumeToken)
 		if err != nil {
 			return err
 		}
+		c.data.acceptsFragments = resume.AcceptsFragments
 		c.isMediaSilent, c.ownerHash = resume.IsMediaSilent, claims.OwnerHash
 		c.state = wire.Attach{
 			Room: claims.Room, Attempt: resume.Attempt, SessionID: resume.SessionID,
@@ -249,7 +251,7 @@ func (c *Connection) handleDelivery(delivery *wire.Delivery) {
 	if delivery.Cursor.DataIndex != 0 {
 		// The index falls only with a DataGap, for a client that is ahead of its room.
 		cursor.DataIndex = delivery.Cursor.DataIndex
-		c.queueData(delivery.Payload)
+		c.queueData(delivery)
 		return
 	}
 	// A member's messages precede its leave, unless that would delay the roster.

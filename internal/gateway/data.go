@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
 )
 
 const (
@@ -22,7 +23,9 @@ const (
 
 // dataQueue holds the data messages that wait for one client's socket. Other messages overtake them.
 type dataQueue struct {
-	payloads    [][]byte
+	acceptsFragments bool
+	parts            []dataPart
+	// queuedBytes is the sum of the payloadBytes of parts.
 	queuedBytes int
 	// batchBytes have been passed to the socket since it last drained, and unreportedBytes since the latest receipt.
 	batchBytes, unreportedBytes int
@@ -30,8 +33,35 @@ type dataQueue struct {
 	drainTime eventloop.Time
 }
 
-func (c *Connection) queueData(payload []byte) {
-	c.data.payloads = append(c.data.payloads, payload)
+// dataPart is one WebSocket message: the whole payload of a delivery, or a fragment that holds payloadBytes of it.
+type dataPart struct {
+	text         []byte
+	payloadBytes int
+}
+
+// fragmentCache holds the fragments of the latest delivery, which its recipients share.
+type fragmentCache struct {
+	delivery *wire.Delivery
+	parts    []dataPart
+}
+
+func (f *fragmentCache) getParts(delivery *wire.Delivery) []dataPart {
+	if f.delivery != delivery {
+		f.delivery, f.parts = delivery, nil
+		for _, fragment := range protocol.SplitMessage(delivery.Payload) {
+			f.parts = append(f.parts, dataPart{protocol.ServerMessage{Fragment: &fragment}.Encode(), len(fragment.Text)})
+		}
+	}
+	return f.parts
+}
+
+func (c *Connection) queueData(delivery *wire.Delivery) {
+	payload := delivery.Payload
+	if c.data.acceptsFragments && len(payload) > protocol.FragmentBytes {
+		c.data.parts = append(c.data.parts, c.gateway.fragments.getParts(delivery)...)
+	} else {
+		c.data.parts = append(c.data.parts, dataPart{payload, len(payload)})
+	}
 	if c.data.queuedBytes += len(payload); c.data.queuedBytes > maxQueuedDataBytes {
 		c.closeSocket()
 		return
@@ -41,13 +71,13 @@ func (c *Connection) queueData(payload []byte) {
 
 func (c *Connection) writeData() {
 	queue := &c.data
-	for len(queue.payloads) > 0 && queue.drainTime == 0 {
-		payload := queue.payloads[0]
-		queue.payloads[0], queue.payloads = nil, queue.payloads[1:]
-		c.socket.Send(payload)
-		queue.queuedBytes -= len(payload)
-		queue.unreportedBytes += len(payload)
-		if queue.batchBytes += len(payload); queue.batchBytes >= dataBatchBytes {
+	for len(queue.parts) > 0 && queue.drainTime == 0 {
+		part := queue.parts[0]
+		queue.parts[0], queue.parts = dataPart{}, queue.parts[1:]
+		c.socket.Send(part.text)
+		queue.queuedBytes -= part.payloadBytes
+		queue.unreportedBytes += part.payloadBytes
+		if queue.batchBytes += len(part.text); queue.batchBytes >= dataBatchBytes {
 			queue.drainTime = c.gateway.monitor.GetRunningTime()
 			c.socket.RunWhenDrained(c.handleDrain)
 		}
@@ -69,11 +99,11 @@ func (c *Connection) handleDrain() {
 
 // flushData passes the whole queue to the socket, although it has not drained.
 func (c *Connection) flushData() {
-	for _, payload := range c.data.payloads {
-		c.socket.Send(payload)
+	for _, part := range c.data.parts {
+		c.socket.Send(part.text)
 	}
 	c.data.unreportedBytes += c.data.queuedBytes
-	c.data.payloads, c.data.queuedBytes = nil, 0
+	c.data.parts, c.data.queuedBytes = nil, 0
 }
 
 func (c *Connection) hasStoppedReading() bool {

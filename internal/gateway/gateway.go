@@ -45,6 +45,7 @@ type Gateway struct {
 	routes      map[string]*route
 	attachments map[uint64]*Connection
 	adminCalls  map[uint64]*adminCall
+	fragments   fragmentCache
 	// storeFormat is the latest that every process is known to read.
 	storeFormat int
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.

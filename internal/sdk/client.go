@@ -139,6 +139,8 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.handleAck(*message.Ack)
 	case message.Data != nil:
 		c.handleData(*message.Data)
+	case message.Fragment != nil:
+		c.signalling.handleFragment(message.Fragment)
 	case message.DataGap != nil:
 		c.handleDataGap(*message.DataGap)
 	case message.Slots != nil:
@@ -224,7 +226,9 @@ func isRetryable(refusal *protocol.Error, isMember bool) bool {
 
 func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
 	if c.memberID != 0 {
-		resume := &protocol.Resume{ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version, DataIndex: c.requests.lastDataIndex}
+		resume := &protocol.Resume{
+			ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version, DataIndex: c.requests.lastDataIndex, AcceptsFragments: true,
+		}
 		if c.session != nil {
 			resume.SessionID, resume.IsMediaSilent = c.session.id, c.watchdog.state != rejoinNone
 		}
@@ -236,6 +240,6 @@ func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
 	}
 	return &protocol.ClientMessage{Join: &protocol.Join{
 		Token: c.config.Token, RequestID: c.requests.joinID, Attempt: attempt, Name: c.config.Name,
-		Publishing: c.config.Publishing, VideoSlots: c.config.VideoSlots, IsSignallingOnly: c.config.IsSignallingOnly,
+		Publishing: c.config.Publishing, VideoSlots: c.config.VideoSlots, IsSignallingOnly: c.config.IsSignallingOnly, AcceptsFragments: true,
 	}}
 }

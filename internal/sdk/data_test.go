@@ -97,3 +97,18 @@ func TestDataIsPacedByItsEncodedSize(t *testing.T) {
 		t.Errorf("sent %d rate units in 2 s, expected 150 to 300", unitCount)
 	}
 }
+
+func TestFragmentsFormOneMessageWithinAConnection(t *testing.T) {
+	f := newJoinedFixture(t)
+	expected := strings.Repeat("語", 5000)
+	fragments := protocol.SplitMessage(protocol.ServerMessage{Data: &protocol.Data{From: 1, Sequence: 1, Text: expected}}.Encode())
+	f.receive(protocol.ServerMessage{Fragment: &fragments[0]})
+	f.reconnect()
+	f.acknowledgeJoin()
+	for _, fragment := range fragments {
+		f.loop.RunFor(signallingTimeout - checkInterval)
+		f.receive(protocol.ServerMessage{Fragment: &fragment})
+	}
+	expectEqual(t, "connection count", 2, len(f.connections))
+	expectEqual(t, "text", expected, getEvents[DataReceived](f)[0].Data.Text)
+}

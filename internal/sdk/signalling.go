@@ -44,6 +44,8 @@ type signalling struct {
 	// expectationTime is that of the latest expectMessage.
 	expectationTime  eventloop.Time
 	expectationTimer *eventloop.Timer
+	// partialMessage holds the fragments that connection has received of one message.
+	partialMessage []byte
 }
 
 // connectionHandler discards the input of connections that were replaced.
@@ -100,6 +102,18 @@ func (s *signalling) send(message *protocol.ClientMessage) {
 	if s.isAttached {
 		s.connection.Send(message)
 	}
+}
+
+func (s *signalling) handleFragment(fragment *protocol.Fragment) {
+	if s.partialMessage = append(s.partialMessage, fragment.Text...); !fragment.IsLast {
+		return
+	}
+	message, err := protocol.DecodeServerMessage(s.partialMessage)
+	if s.partialMessage = nil; err != nil {
+		s.reconnect(s.drawBackoff())
+		return
+	}
+	s.client.handleMessage(message)
 }
 
 var pingMessage = &protocol.ClientMessage{Ping: &protocol.Ping{}}
@@ -172,7 +186,7 @@ func (s *signalling) stop() {
 	if s.connection != nil {
 		s.connection.Close()
 	}
-	s.connection, s.isAttached = nil, false
+	s.connection, s.isAttached, s.partialMessage = nil, false, nil
 	s.dialTimer.Stop()
 	s.checkTimer.Stop()
 	s.expectationTimer.Stop()

@@ -130,3 +130,15 @@ test('a message names a sender who has left, and a gap is reported in its positi
   browser.socket.onopen();
   assert.equal(browser.sent.at(-1)?.resume.dataIndex, 95);
 });
+
+test('fragments form one message, and keep a slow connection alive', (context) => {
+  const { browser, room } = joinRoom(context);
+  const events = /** @type {string[]} */ ([]);
+  room.on('dataReceived', ({ text }) => events.push(text)).on('reconnecting', (reason) => events.push(reason));
+  const message = JSON.stringify({ data: { from: OTHER_ID, sequence: 1, text: 'complete' } });
+  for (let start = 0; start < message.length; start += 16) {
+    context.mock.timers.tick(2000);
+    browser.receive({ fragment: { text: message.slice(start, start + 16), last: start + 16 >= message.length } });
+  }
+  assert.deepEqual(events, ['complete']);
+});

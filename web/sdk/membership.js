@@ -56,7 +56,9 @@ export class Membership {
       createFirstMessage: (attempt) => {
         this.mayHaveJoined = true;
         if (this.#resumeToken) return this.#createResume(attempt);
-        return { join: { ...request, requestId, attempt, publishing: handler.getPublishing() } };
+        return {
+          join: { ...request, requestId, attempt, publishing: handler.getPublishing(), acceptsFragments: true },
+        };
       },
       isLeaving: () => this.#isLeaving,
       handleMessage: (message) => this.#handleMessage(message),
@@ -120,6 +122,7 @@ export class Membership {
         rosterVersion: this.#roster.version,
         ...this.#handler.getSessionState(),
         dataIndex: this.#dataIndex,
+        acceptsFragments: true,
       },
     };
   }

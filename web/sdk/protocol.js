@@ -83,6 +83,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {Encodings} [encodings]
  * @property {Data} [data]
  * @property {{index: number}} [dataGap]
+ * @property {{text: string, last?: boolean}} [fragment]
  * @property {{rosterVersion: number} & OwnerReport} [heartbeat]
  * @property {ServerError} [error]
  */
@@ -90,8 +91,9 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /**
  * @typedef {object} ClientMessage
  * @property {{token: string, requestId: string, attempt: number, name?: string, publishing: Publishing,
- *   videoSlots?: number}} [join]
- * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number, dataIndex: number}} [resume]
+ *   videoSlots?: number, acceptsFragments: boolean}} [join]
+ * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number, dataIndex: number,
+ *   acceptsFragments: boolean}} [resume]
  * @property {Answer} [answer]
  * @property {Rejoin} [rejoin]
  * @property {{sequence: number, publishing: Publishing, requestVersions: Partial<Record<Source, number>>}} [update]

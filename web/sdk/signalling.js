@@ -91,7 +91,16 @@ export class Signalling {
       if (this.#handler.isLeaving()) this.cancelJoin();
       this.#pingTimer = setInterval(() => socket.send(JSON.stringify({ ping: {} })), PING_INTERVAL_MS);
     };
-    socket.onmessage = (event) => this.#handleMessage(JSON.parse(event.data));
+    let partialMessage = '';
+    socket.onmessage = (event) => {
+      /** @type {ServerMessage} */
+      const message = JSON.parse(event.data);
+      partialMessage += message.fragment?.text ?? '';
+      if (!message.fragment?.last) return this.#handleMessage(message);
+      const text = partialMessage;
+      partialMessage = '';
+      this.#handleMessage(JSON.parse(text));
+    };
     socket.onclose = () => this.#scheduleRetry(new SteadycallError('unreachable', `the connection to ${url} closed`));
     this.#restartSilenceTimer();
   }
