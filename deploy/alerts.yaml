@@ -17,6 +17,9 @@ groups:
           < floor((max(steadycall_store_voters) or max(last_over_time(steadycall_store_voters[1h]))) / 2) + 2
         for: 2m
         labels: {severity: critical}
+      - alert: SteadycallStoreFull
+        expr: sum(increase(steadycall_store_failed_writes_total{cause="no_space"}[5m])) > 0
+        labels: {severity: critical}
       - alert: SteadycallStoreDiskSlow
         expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket[5m])) > 0.05
         for: 5m

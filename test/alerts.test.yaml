@@ -17,6 +17,8 @@ tests:
       - {series: 'steadycall_healthy{instance="a"}', values: 1x20}
       - {series: 'steadycall_ready{instance="a"}', values: 1x20}
       - {series: 'steadycall_store_reachable{instance="a"}', values: 1x20}
+      - {series: 'steadycall_store_failed_writes_total{instance="a",cause="no_space"}', values: 4x20}
+      - {series: 'steadycall_store_failed_writes_total{instance="a",cause="other"}', values: 0+1x20}
       - {series: 'steadycall_sfu_participants{instance="a"}', values: 6x20}
       - {series: 'steadycall_sfu_media_participants{instance="a"}', values: 5x20}
       - {series: 'steadycall_sfu_protected_participants{instance="a"}', values: 5x20}
@@ -208,6 +210,14 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallWebhooksDropped"}', value: 1}]
+  - name: store over its quota
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_store_failed_writes_total{instance="a",cause="no_space"}', values: 0x17 4x2}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallStoreFull"}', value: 1}]
   - name: cluster certificate
     interval: 1m
     input_series:

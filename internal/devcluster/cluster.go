@@ -53,6 +53,8 @@ type Options struct {
 	Settings map[string]string
 	// IsPartitionable passes all traffic between processes through relays, which Process.SetIsolation needs.
 	IsPartitionable bool
+	// ZoneRoundTrip delays the traffic between processes of different zones. It needs IsPartitionable.
+	ZoneRoundTrip time.Duration
 	// LogDirectory receives NAME.log of each process; empty means Cluster.Directory.
 	LogDirectory string
 	// Log, if set, receives a copy of every log. It must be safe for concurrent use.
@@ -91,7 +93,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Directory: directory, options: options}
+	cluster := &Cluster{Directory: directory, options: options, partition: partition{zoneRoundTrip: options.ZoneRoundTrip}}
 	if err := cluster.start(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}

@@ -46,3 +46,13 @@ func (p *Process) RestoreDisk(image DiskImage) error {
 	}
 	return os.CopyFS(p.DataDirectory, os.DirFS(image.directory))
 }
+
+// SetDiskFull makes the later runs of a store member fail to extend any file beyond 1 MiB, or ends that.
+func (p *Process) SetDiskFull(isFull bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.launcher = nil
+	if isFull {
+		p.launcher = []string{"sh", "-c", `ulimit -f 2048 && exec "$0" "$@"`}
+	}
+}

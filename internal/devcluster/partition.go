@@ -1,14 +1,23 @@
 package devcluster
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/member"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/pki"
+)
+
+const (
+	relayBufferBytes = 16 << 10
+	// maxDelayedChunkCount is the number of reads that a connection between zones has in flight.
+	maxDelayedChunkCount = 1024
 )
 
 // Isolation says in which directions a process is cut off from the other
@@ -32,7 +41,8 @@ func (p *Process) SetIsolation(isolation Isolation) error {
 
 // partition holds the endpoint of each process, by name.
 type partition struct {
-	endpoints sync.Map
+	endpoints     sync.Map
+	zoneRoundTrip time.Duration
 	// mutex guards changed and every endpoint's isolation.
 	mutex sync.Mutex
 	// changed is closed and replaced at each change, if a relay waits for one.
@@ -41,12 +51,13 @@ type partition struct {
 
 // endpoint is what the relays know about one process.
 type endpoint struct {
+	zone      string
 	tlsConfig *tls.Config
 	isolation Isolation
 }
 
-func (p *partition) addEndpoint(name string, tlsConfig *tls.Config) *endpoint {
-	added := &endpoint{tlsConfig: tlsConfig}
+func (p *partition) addEndpoint(name, zone string, tlsConfig *tls.Config) *endpoint {
+	added := &endpoint{zone: zone, tlsConfig: tlsConfig}
 	p.endpoints.Store(name, added)
 	return added
 }
@@ -92,7 +103,7 @@ func (c *Cluster) startRelays(process *Process, ports *portBlock) error {
 	if err != nil {
 		return err
 	}
-	destination := c.partition.addEndpoint(process.Name, identity.NewTLSConfig())
+	destination := c.partition.addEndpoint(process.Name, process.Zone, identity.NewTLSConfig())
 	portCount := uint16(1)
 	if process.Role == config.RoleStore {
 		portCount = member.PortCount
@@ -131,6 +142,8 @@ func (p *partition) relayConnection(connection net.Conn, destination *endpoint, 
 	// A TCP handshake needs both directions.
 	p.waitUntilReachable(source, destination)
 	p.waitUntilReachable(destination, source)
+	// The TCP and TLS handshakes take one round trip each.
+	time.Sleep(2 * p.getRoundTrip(source, destination))
 	tlsConfig := source.tlsConfig
 	if state.NegotiatedProtocol != "" {
 		tlsConfig = cloneWithProtocols(tlsConfig, state.NegotiatedProtocol)
@@ -149,15 +162,55 @@ func cloneWithProtocols(tlsConfig *tls.Config, protocols ...string) *tls.Config 
 	return tlsConfig
 }
 
+func (p *partition) getRoundTrip(source, destination *endpoint) time.Duration {
+	if source.zone == destination.zone {
+		return 0
+	}
+	return p.zoneRoundTrip
+}
+
 // copyStream copies input to output while destination is reachable from source, and then closes output.
 func (p *partition) copyStream(input, output net.Conn, source, destination *endpoint) {
 	defer output.Close()
-	buffer := make([]byte, 16<<10)
+	var reader io.Reader = input
+	if roundTrip := p.getRoundTrip(source, destination); roundTrip > 0 {
+		delayed := newDelayedReader(input, roundTrip/2)
+		defer delayed.Close()
+		reader = delayed
+	}
+	buffer := make([]byte, relayBufferBytes)
 	for {
-		byteCount, readErr := input.Read(buffer)
+		byteCount, readErr := reader.Read(buffer)
 		p.waitUntilReachable(source, destination)
 		if _, err := output.Write(buffer[:byteCount]); err != nil || readErr != nil {
 			return
 		}
 	}
+}
+
+// newDelayedReader returns the bytes of input, and its end, each delay after their arrival.
+func newDelayedReader(input io.Reader, delay time.Duration) io.ReadCloser {
+	type chunk struct {
+		content     []byte
+		releaseTime time.Time
+	}
+	chunks := make(chan chunk, maxDelayedChunkCount)
+	go func() {
+		defer close(chunks)
+		buffer := make([]byte, relayBufferBytes)
+		for err := error(nil); err == nil; {
+			var byteCount int
+			byteCount, err = input.Read(buffer)
+			chunks <- chunk{bytes.Clone(buffer[:byteCount]), time.Now().Add(delay)}
+		}
+	}()
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		for next := range chunks {
+			time.Sleep(time.Until(next.releaseTime))
+			_, _ = writer.Write(next.content) // It fails at once after Close, which lets the input drain.
+		}
+	}()
+	return reader
 }

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +49,8 @@ type Process struct {
 	mutex    sync.Mutex
 	settings map[string]string
 	child    *child
+	// executable replaces Options.Executable, unless it is empty.
+	executable string
 	// endedCPUTime is the CPU time of the children that have ended.
 	endedCPUTime time.Duration
 }
@@ -103,6 +106,13 @@ func (p *Process) Configure(key, value string) {
 	p.settings[key] = value
 }
 
+// SetExecutable sets the steadycall binary for the later runs of the process; empty means Options.Executable.
+func (p *Process) SetExecutable(path string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.executable = path
+}
+
 // Restart kills the process if it runs, and starts it. It does not wait until the process is ready.
 func (p *Process) Restart() error {
 	p.Kill()
@@ -132,7 +142,7 @@ func (p *Process) newCommand(log io.Writer) *exec.Cmd {
 	for _, key := range slices.Sorted(maps.Keys(p.settings)) {
 		arguments = append(arguments, "--"+strings.ReplaceAll(key, "_", "-")+"="+p.settings[key])
 	}
-	arguments = slices.Concat(p.launcher, []string{p.cluster.options.Executable}, arguments)
+	arguments = slices.Concat(p.launcher, []string{cmp.Or(p.executable, p.cluster.options.Executable)}, arguments)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	// The settings of another cluster in the user's environment must not reach this one.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, config.EnvironmentPrefix) })

@@ -64,6 +64,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	writer.writeNode(status.SFU)
+	writer.writeCounters("store_failed_writes_total", "Requests with writes that have failed at the store, by cause.", "cause", status.StoreWriteFailures)
 	writer.writeCounters("webhook_events_total", "Webhook events, by outcome.", "outcome", status.Webhooks)
 }
 

@@ -4,6 +4,7 @@ package monitoring
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/store/member"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/gateway"
@@ -19,6 +20,8 @@ type Status struct {
 	IsReady bool
 	// IsStoreReachable means that a gateway or forwarding node has a store member with a quorum.
 	IsStoreReachable bool
+	// StoreWriteFailures are a forwarding node's.
+	StoreWriteFailures etcdstore.WriteFailures `json:",omitzero"`
 	// CertificateExpiry is the earliest of the cluster certificate, its authority and the certificate for an external etcd.
 	CertificateExpiry time.Time
 	// PublicCertificateExpiry is that of the certificate that clients see, if the process has one.

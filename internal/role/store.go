@@ -2,6 +2,7 @@ package role
 
 import (
 	"context"
+	"os"
 
 	"github.com/curvato/steadycall/internal/cluster/store/member"
 	"github.com/curvato/steadycall/internal/monitoring"
@@ -9,6 +10,10 @@ import (
 
 // RunStore runs the store role until ctx ends.
 func RunStore(ctx context.Context, process *Process) error {
+	// etcd's Raft transport takes a proxy from the environment, and has no option against it.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return err
+	}
 	settings := &process.Config.Store
 	storeMember := member.New(member.Config{
 		Endpoints:     settings.Endpoints,
@@ -20,7 +25,7 @@ func RunStore(ctx context.Context, process *Process) error {
 	})
 	monitor, err := process.ServeMonitoring(settings.MonitoringListen, func(context.Context) (monitoring.Status, error) {
 		status := storeMember.GetStatus()
-		return monitoring.Status{Address: settings.Advertise, IsReady: status.IsReady, Store: &status}, nil
+		return monitoring.Status{Address: settings.Advertise, IsReady: status.IsReady, Store: &status}, storeMember.CheckHealth()
 	})
 	if err != nil {
 		return err

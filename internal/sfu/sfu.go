@@ -125,7 +125,7 @@ func (s *server) getStatus(ctx context.Context) (monitoring.Status, error) {
 	nodeStatus, err := role.CallLoop(ctx, s.peer.Runner, func(done func(control.Status)) { done(s.node.GetStatus()) })
 	status := monitoring.Status{
 		Address: s.process.Config.SFU.ClusterAdvertise, IsReady: nodeStatus.IsReady, IsStoreReachable: s.peer.Store.IsConnected(), SFU: &nodeStatus,
-		Webhooks: nodeStatus.EventCounters,
+		Webhooks: nodeStatus.EventCounters, StoreWriteFailures: s.peer.Store.GetWriteFailures(),
 	}
 	return status, err
 }

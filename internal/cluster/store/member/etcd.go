@@ -1,18 +1,24 @@
 package member
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
+	"github.com/curvato/steadycall/internal/cluster/store/recovery"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
@@ -20,16 +26,25 @@ import (
 const (
 	// A dead leader stops writes for one to two election timeouts. A shorter
 	// one deposes a leader whose disk or network stalls briefly.
-	heartbeatMillis       = 50
-	electionTimeoutMillis = 500
+	heartbeatMillis = 50
+	electionTimeout = 500 * time.Millisecond
+	// An election takes two round trips, and candidates that start within one of each other split the vote.
+	electionRoundTripCount = 3
+	// readRoundTripCount is twice what a follower's linearizable read takes.
+	readRoundTripCount = 4
 	// historyRetention is how long overwritten values are kept, and so bounds the database
 	// at the live keys plus two such periods of writes. No reader needs the history.
-	historyRetention   = 30 * time.Second
-	databaseQuotaBytes = 8 << 30
+	historyRetention = 30 * time.Second
 	// maxRequestBytes leaves room for store.MaxOperations large records.
 	maxRequestBytes = 8 << 20
 	// streamWorkerCount goroutines keep their grown stacks between requests. Further requests, and watches beyond it, get new ones.
 	streamWorkerCount = 256
+)
+
+var (
+	errListenAddress = errors.New("store.listen")
+	// errEtcdJoin is a failure of etcd's own way to join, which depends on the other members.
+	errEtcdJoin = errors.New("join the other members")
 )
 
 func getRaftURL(address string) url.URL {
@@ -40,12 +55,12 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 	// etcd binds only to IP addresses.
 	listenAddress, err := net.ResolveTCPAddr("tcp", m.config.ListenAddress)
 	if err != nil {
-		return nil, fmt.Errorf("store.listen: %w", err)
+		return nil, fmt.Errorf("%w: %w", errListenAddress, err)
 	}
 	if listenAddress.IP == nil {
 		listenAddress.IP = net.IPv4zero // A wildcard listener of Go accepts IPv6 too.
 	}
-	files, hostname := m.config.Identity.Files, pki.GetRoleHostname(config.RoleStore)
+	files, hostname := m.tlsFiles, pki.GetRoleHostname(config.RoleStore)
 	etcdConfig := embed.NewConfig()
 	etcdConfig.Name = m.config.Address
 	etcdConfig.Dir = directory
@@ -60,51 +75,64 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: hostname, AllowedHostnames: []string{hostname},
 	}
 	etcdConfig.TlsMinVersion = "TLS1.3"
-	etcdConfig.TickMs, etcdConfig.ElectionMs = heartbeatMillis, electionTimeoutMillis
+	etcdConfig.TickMs, etcdConfig.ElectionMs = heartbeatMillis, uint(m.addRoundTrips(electionTimeout, electionRoundTripCount).Milliseconds())
 	// The strict check refuses every change for 5 s after a member has connected. The leader removes only stopped identities.
 	etcdConfig.StrictReconfigCheck = false
 	etcdConfig.MaxLearners = len(m.config.Endpoints)
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
-	etcdConfig.QuotaBackendBytes = databaseQuotaBytes
+	etcdConfig.QuotaBackendBytes = m.config.QuotaBytes
 	etcdConfig.MaxRequestBytes, etcdConfig.MaxTxnOps = maxRequestBytes, etcdstore.MemberMaxOperations
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger))
 	return etcdConfig, nil
 }
 
-// startAlone starts a cluster of one from log, or an empty one if log is the zero raftLog.
-func (m *Member) startAlone(log raftLog) (*instance, error) {
-	if log.directory == "" {
-		return m.startInstance("", func(*embed.Config) {})
+// startAlone starts a cluster of one from merged content.
+func (m *Member) startAlone(content recovery.Content, clocks recovery.Clocks) (*instance, error) {
+	content.ClusterID = cmp.Or(content.ClusterID, rand.Uint64())
+	self := membership.NewMember(m.config.Address, []url.URL{getRaftURL(m.config.Address)}, "", nil)
+	self.ID = types.ID(rand.Uint64())
+	origin := recovery.Origin{Clocks: clocks, NeedsSecondVoter: len(m.config.Endpoints) > 1}
+	directory, err := m.disk.createGeneration(origin, func(directory string) error { return recovery.WriteContent(directory, self, content) })
+	if err != nil {
+		return nil, err
 	}
-	if err := log.commitAllEntries(); err != nil {
-		return nil, fmt.Errorf("commit the log in %s: %w", log.directory, err)
-	}
-	return m.startInstance(log.directory, func(etcdConfig *embed.Config) { etcdConfig.ForceNewCluster = true })
+	return m.startInstance(directory, "")
 }
 
-func (m *Member) startLearner(initialCluster string) (*instance, error) {
-	return m.startInstance("", func(etcdConfig *embed.Config) {
-		etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, initialCluster
-	})
-}
-
-// startInstance starts etcd in directory, or in a new generation if directory is empty.
-func (m *Member) startInstance(directory string, configure func(*embed.Config)) (_ *instance, err error) {
-	if directory == "" {
-		if directory, err = m.disk.createGeneration(); err != nil {
-			return nil, err
+// startLearner gives etcd its identity on disk. Left to itself, etcd takes it from the first member
+// that answers, whose view may be stale, and then waits for each other member in turn.
+func (m *Member) startLearner(admitted admission, clocks recovery.Clocks) (*instance, error) {
+	directory, err := m.disk.createGeneration(recovery.Origin{Clocks: clocks}, func(directory string) error {
+		if admitted.MemberID == 0 {
+			return nil
 		}
+		return recovery.WriteLearner(directory, admitted.MemberID, admitted.ClusterID)
+	})
+	if err != nil {
+		return nil, err
 	}
+	running, err := m.startInstance(directory, admitted.InitialCluster)
+	if err != nil && admitted.MemberID == 0 {
+		return nil, fmt.Errorf("%w: %w", errEtcdJoin, err)
+	}
+	return running, err
+}
+
+// startInstance starts etcd in directory, as a learner unless initialCluster is empty.
+func (m *Member) startInstance(directory, initialCluster string) (*instance, error) {
 	etcdConfig, err := m.newEtcdConfig(directory)
 	if err != nil {
 		return nil, err
 	}
-	configure(etcdConfig)
+	isJoining := initialCluster != ""
+	if isJoining {
+		etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, initialCluster
+	}
 	etcd, err := embed.StartEtcd(etcdConfig)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	return &instance{member: m, etcd: etcd, server: etcd.Server, directory: directory, isJoining: !etcdConfig.IsNewCluster()}, nil
+	return &instance{member: m, etcd: etcd, server: etcd.Server, directory: directory, isJoining: isJoining, backoffs: map[string]admissionBackoff{}}, nil
 }
 
 func (i *instance) serveClients() error {

@@ -2,23 +2,24 @@ package member
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"google.golang.org/grpc"
+
+	"github.com/curvato/steadycall/internal/cluster/store/recovery"
 )
 
 const (
-	// joinAbortTimeout is how long a learner outlasts the absence of a leader. It spans a few elections.
-	joinAbortTimeout = 3 * time.Second
+	// joinAbortElectionCount is for how many election timeouts a learner outlasts the absence of a leader that lists it.
+	joinAbortElectionCount = 6
 	// handoverTimeout bounds the stop of a leader whose successor is stopping too.
 	handoverTimeout = time.Second
-	// A follower defragments once defragmentBytes, and half its database, are
-	// unused. It does not serve meanwhile, so a lower threshold stalls it more often.
-	defragmentBytes = 256 << 20
 )
 
 // instance is one run of etcd, under one Raft identity.
@@ -27,6 +28,8 @@ type instance struct {
 	etcd      *embed.Etcd
 	server    *etcdserver.EtcdServer
 	directory string
+	// earlierLogs describe the other generations.
+	earlierLogs []recovery.Log
 	// isCaughtUp means that the member has applied every entry that was committed
 	// at its start. Before that, its view of the membership is out of date.
 	isCaughtUp bool
@@ -38,6 +41,13 @@ type instance struct {
 	polledLeader  peerState
 	admission     admission
 	admissionTime time.Time
+	// backoffs are by address.
+	backoffs map[string]admissionBackoff
+	// checkpoint is the latest checksum of the key space, if there is one.
+	checkpoint          atomic.Pointer[recovery.Checkpoint]
+	defragmenterAddress string
+	// The times are those before which each action is not repeated.
+	defragmentTime, quotaLogTime time.Time
 }
 
 func (i *instance) close() {
@@ -46,7 +56,7 @@ func (i *instance) close() {
 	go i.server.Stop()
 	select {
 	case <-i.server.StopNotify():
-	case <-time.After(handoverTimeout):
+	case <-time.After(i.member.addRoundTrips(handoverTimeout, electionRoundTripCount)):
 		i.server.HardStop()
 	}
 	if i.clientServer != nil {
@@ -58,11 +68,7 @@ func (i *instance) close() {
 // checkCaughtUp sets isCaughtUp once a linearizable read succeeds. etcd's own readiness signal
 // is 6 s late whenever the entry that it waits for arrives inside a snapshot.
 func (i *instance) checkCaughtUp(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	if !i.isCaughtUp && i.server.Leader() != 0 {
-		i.isCaughtUp = i.server.LinearizableReadNotify(ctx) == nil
-	}
+	i.isCaughtUp = i.isCaughtUp || i.tryLinearizableRead(ctx, pollTimeout)
 }
 
 func (i *instance) isLeader() bool { return i.server.Leader() == i.server.MemberID() }
@@ -70,7 +76,7 @@ func (i *instance) isLeader() bool { return i.server.Leader() == i.server.Member
 // supervise returns when ctx ends or the member has to wait for a new identity.
 func (i *instance) supervise(ctx context.Context) error {
 	logger := i.member.config.Logger
-	leaderSeenTime := time.Now()
+	leaderSeenTime, logTime := time.Now(), time.Now().Add(waitLogInterval)
 	for ticks := time.Tick(pollInterval); ctx.Err() == nil; <-ticks {
 		select {
 		case <-i.server.StoppingNotify():
@@ -89,16 +95,27 @@ func (i *instance) supervise(ctx context.Context) error {
 		}
 		i.publishState(len(voters))
 		states, pollErr := i.member.pollStates(ctx)
+		if !i.isCaughtUp && time.Now().After(logTime) {
+			logger.Warn("store member has not caught up with the leader", "raft_address", offsetPort(i.member.config.Address, raftPortOffset), "error", pollErr)
+			logTime = time.Now().Add(waitLogInterval)
+		}
 		i.campaignIfLeaderEnded(ctx, states, pollErr)
+		leaderIndex := slices.IndexFunc(states, i.isOwnLeader)
 		switch {
 		case i.isCaughtUp && i.isLeader():
-			i.manageMembers(ctx, members, states)
+			if err := i.manageMembers(ctx, members, states); errors.Is(err, errDamagedDatabase) {
+				logger.Error("stopping, to replace the database with the other members'", "error", err)
+				return nil
+			}
+			i.clearSpaceAlarms(ctx, states)
+			i.defragmenterAddress = selectDefragmenter(i.defragmenterAddress, states)
 			i.publishState(len(voters))
+			i.defragmentIfSelected(i.member.getState())
 			leaderSeenTime = time.Now()
-		case slices.ContainsFunc(states, func(state peerState) bool { return state.IsLeader }):
-			i.defragmentIfSparse()
+		case leaderIndex >= 0:
+			i.defragmentIfSelected(states[leaderIndex])
 			leaderSeenTime = time.Now()
-		case i.isCaughtUp && hasLostQuorum(voters, states), i.isJoining && time.Since(leaderSeenTime) > joinAbortTimeout:
+		case i.isCaughtUp && hasLostQuorum(voters, states), i.isJoining && time.Since(leaderSeenTime) > joinAbortElectionCount*i.server.Cfg.ElectionTimeout():
 			logger.Warn("the running members cannot elect a leader; stopping to recover with the others")
 			return nil
 		}
@@ -106,7 +123,12 @@ func (i *instance) supervise(ctx context.Context) error {
 	return nil
 }
 
-// advanceRole discards the older generations and opens the client port, each once it is safe.
+// isOwnLeader reports whether state is that of a leader which still lists this identity. A second leader may have replaced its admission.
+func (i *instance) isOwnLeader(state peerState) bool {
+	return state.IsLeader && (state.isEarlierRelease() || slices.Contains(state.MemberIDs, uint64(i.server.MemberID())))
+}
+
+// advanceRole retires the older generations and opens the client port, each once it is safe.
 func (i *instance) advanceRole(voters []*membership.Member) error {
 	isVoter := slices.ContainsFunc(voters, func(voter *membership.Member) bool { return voter.ID == i.server.MemberID() })
 	i.isJoining = !isVoter
@@ -117,13 +139,30 @@ func (i *instance) advanceRole(voters []*membership.Member) error {
 	if err := i.serveClients(); err != nil {
 		return err
 	}
+	i.server.GoAttach(i.recordChecksums)
+	i.server.GoAttach(i.probeQuorum)
 	i.member.config.Logger.Info("store member votes and serves clients", "id", i.server.MemberID().String(), "voters", len(voters))
-	return i.member.disk.removeGenerationsExcept(i.directory)
+	identities, err := recovery.ReadIdentities(i.server.Backend())
+	if err == nil {
+		err = i.member.disk.retireGenerations(i.directory, identities, i.earlierLogs)
+	}
+	if err != nil {
+		i.member.config.Logger.Error("cannot remove the older generations from store.data_directory", "error", err)
+	}
+	return nil
 }
 
 func (i *instance) publishState(voterCount int) {
+	var memberIDs []uint64
+	for _, listed := range i.server.Cluster().Members() {
+		memberIDs = append(memberIDs, uint64(listed.ID))
+	}
 	i.member.publishState(
-		peerState{MemberID: uint64(i.server.MemberID()), IsCaughtUp: i.isCaughtUp, IsLeader: i.isLeader(), Admission: i.admission},
+		peerState{
+			MemberID: uint64(i.server.MemberID()), IsCaughtUp: i.isCaughtUp, IsLeader: i.isLeader(),
+			DatabaseBytes: i.server.Backend().Size(), NeedsDefragmentation: i.needsDefragmentation(),
+			Admission: i.admission, MemberIDs: memberIDs, DefragmenterAddress: i.defragmenterAddress,
+		},
 		Status{
 			IsReady:       i.clientServer != nil && i.server.Leader() != 0,
 			IsLeader:      i.isLeader(),
@@ -143,14 +182,4 @@ func hasLostQuorum(voters []*membership.Member, states []peerState) bool {
 		}
 	}
 	return remainingCount <= len(voters)/2
-}
-
-func (i *instance) defragmentIfSparse() {
-	backend := i.server.Backend()
-	if unusedBytes := backend.Size() - backend.SizeInUse(); unusedBytes > max(defragmentBytes, backend.Size()/2) {
-		i.member.config.Logger.Info("defragmenting the database", "unused_bytes", unusedBytes)
-		if err := i.server.Defragment(); err != nil {
-			i.member.config.Logger.Error("cannot defragment the database", "error", err)
-		}
-	}
 }

@@ -16,11 +16,23 @@ import (
 const (
 	// reconfigurationTimeout bounds the membership changes of one poll, which hang if the quorum is
 	// lost, or if Raft drops them because the leader is new. It must exceed the time of two commits.
-	reconfigurationTimeout = time.Second
-	// admissionTimeout is how long an admitted member that has not started delays the
-	// next admission. A starting etcd waits for each listed member that is starting too.
-	admissionTimeout = 3 * time.Second
+	reconfigurationTimeout        = time.Second
+	reconfigurationRoundTripCount = 4
+	// admissionTimeout is how long an admitted member that has not started delays the next
+	// admission, which replaces its own. A poll and the start of an earlier release take several round trips.
+	admissionTimeout        = 3 * time.Second
+	admissionRoundTripCount = 20
+	// The admissions of a member that never comes to vote are spaced by a delay that doubles between these bounds.
+	// Each one adds metric series and a removed ID that etcd never frees. A longer delay slows a repaired member's return.
+	minAdmissionDelay = 250 * time.Millisecond
+	maxAdmissionDelay = 16 * time.Second
 )
+
+// admissionBackoff is the time of a member's latest admission, and the delay before its next.
+type admissionBackoff struct {
+	admissionTime time.Time
+	delay         time.Duration
+}
 
 func findByAddress(members []*membership.Member, address string) *membership.Member {
 	raftURL := getRaftURL(address)
@@ -32,45 +44,77 @@ func findByAddress(members []*membership.Member, address string) *membership.Mem
 }
 
 // manageMembers makes at most one membership change, since each invalidates members.
-func (i *instance) manageMembers(ctx context.Context, members []*membership.Member, states []peerState) {
-	ctx, cancel := context.WithTimeout(ctx, reconfigurationTimeout)
-	defer cancel()
-	if err := i.changeMembership(ctx, members, states); err != nil && !errors.Is(err, etcderrors.ErrLearnerNotReady) {
+func (i *instance) manageMembers(ctx context.Context, members []*membership.Member, states []peerState) error {
+	err := i.changeMembership(ctx, members, states)
+	if err != nil {
 		i.member.config.Logger.Warn("cannot change the store's membership", "error", err)
 	}
+	return err
+}
+
+func (i *instance) newReconfigurationContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, i.member.addRoundTrips(reconfigurationTimeout, reconfigurationRoundTripCount))
+}
+
+func (i *instance) promoteLearner(ctx context.Context, learner peerState) error {
+	ctx, cancel := i.newReconfigurationContext(ctx)
+	defer cancel()
+	_, err := i.server.PromoteMember(ctx, learner.MemberID)
+	if err == nil {
+		delete(i.backoffs, learner.Address)
+	}
+	return err
 }
 
 func (i *instance) changeMembership(ctx context.Context, members []*membership.Member, states []peerState) error {
-	if findByAddress(members, i.member.config.Address) == nil {
-		// The data directory has moved to a new address.
-		self, raftURL := i.server.Cluster().Member(i.server.MemberID()), getRaftURL(i.member.config.Address)
-		self.PeerURLs = []string{raftURL.String()}
-		_, err := i.server.UpdateMember(ctx, *self)
-		return err
-	}
 	isAnyStarting := false
 	for _, state := range states {
 		existing := findByAddress(members, state.Address)
 		if existing != nil && existing.IsLearner && uint64(existing.ID) == state.MemberID && state.IsCaughtUp {
-			_, err := i.server.PromoteMember(ctx, state.MemberID)
-			return err
+			if err := i.promoteLearner(ctx, state); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
+				return err
+			}
 		}
 		isAnyStarting = isAnyStarting || state.MemberID == 0 && (state.WaitID == "" || state.WaitID == i.admission.WaitID)
 	}
-	if isAnyStarting && time.Since(i.admissionTime) < admissionTimeout {
+	if isAnyStarting && time.Since(i.admissionTime) < i.member.addRoundTrips(admissionTimeout, admissionRoundTripCount) {
 		return nil
 	}
-	for _, state := range states {
-		if state.WaitID != "" && state.WaitID != i.admission.WaitID {
-			return i.admitLearner(ctx, findByAddress(members, state.Address), state)
-		}
+	waiting, isFound := selectWaitingMember(states, i.admission.WaitID, i.backoffs, time.Now())
+	if !isFound {
+		return nil
 	}
-	return nil
+	// The learner copies this database, and then deletes its own.
+	if err := i.verifyDatabase(); err != nil {
+		return err
+	}
+	return i.admitLearner(ctx, findByAddress(members, waiting.Address), waiting)
+}
+
+// selectWaitingMember returns the member that can be admitted at now and whose latest admission is the oldest.
+func selectWaitingMember(states []peerState, admittedWaitID string, backoffs map[string]admissionBackoff, now time.Time) (_ peerState, isFound bool) {
+	candidates := slices.DeleteFunc(slices.Clone(states), func(state peerState) bool {
+		backoff := backoffs[state.Address]
+		return state.WaitID == "" || state.WaitID == admittedWaitID || state.IsUnwritable || now.Before(backoff.admissionTime.Add(backoff.delay))
+	})
+	if len(candidates) == 0 {
+		return peerState{}, false
+	}
+	return slices.MinFunc(candidates, func(left, right peerState) int {
+		return backoffs[left.Address].admissionTime.Compare(backoffs[right.Address].admissionTime)
+	}), true
+}
+
+// addAdmission returns the backoff after an admission at now.
+func (b admissionBackoff) addAdmission(now time.Time) admissionBackoff {
+	return admissionBackoff{now, min(max(2*b.delay, minAdmissionDelay), maxAdmissionDelay)}
 }
 
 // admitLearner replaces the old identity of a waiting member, if it has one. The removal
 // commits without that member, so afterwards no write depends on its disk.
 func (i *instance) admitLearner(ctx context.Context, oldIdentity *membership.Member, waiting peerState) error {
+	ctx, cancel := i.newReconfigurationContext(ctx)
+	defer cancel()
 	if oldIdentity != nil {
 		if _, err := i.server.RemoveMember(ctx, uint64(oldIdentity.ID)); err != nil {
 			return fmt.Errorf("remove the old identity of %s: %w", waiting.Address, err)
@@ -89,7 +133,8 @@ func (i *instance) admitLearner(ctx context.Context, oldIdentity *membership.Mem
 		}
 		initialCluster = append(initialCluster, name+"="+listed.PeerURLs[0])
 	}
-	i.admission, i.admissionTime = admission{waiting.WaitID, strings.Join(initialCluster, ",")}, time.Now()
+	i.admission = admission{waiting.WaitID, uint64(learner.ID), uint64(i.server.Cluster().ID()), strings.Join(initialCluster, ",")}
+	i.admissionTime, i.backoffs[waiting.Address] = time.Now(), i.backoffs[waiting.Address].addAdmission(time.Now())
 	i.member.config.Logger.Info("admitted a store member as a learner", "address", waiting.Address, "id", learner.ID.String())
 	return nil
 }

@@ -2,30 +2,27 @@
 //
 // A process cannot tell whether its disk is stale, and a member that votes with
 // a stale log can lose acknowledged writes. So a starting member never resumes
-// its Raft identity. It waits, and publishes the position of its log:
+// its Raft identity. It waits, and publishes what its disk holds:
 //
 //   - If the others have a leader, the leader removes the old identity and admits
 //     a learner with a new one, which starts empty and votes once it has caught up.
-//   - If every member is waiting, the one with the most advanced log restarts as a
-//     cluster of one and admits the others. A new cluster starts in the same way.
+//   - If every member is waiting, one merges their data as package recovery plans it, starts
+//     as a cluster of one and admits the others. A new cluster starts in the same way.
 //   - A running member whose quorum is among the waiting stops and waits too.
 //
 // Clients are served only once a majority of the configured members vote.
 package member
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/curvato/steadycall/internal/pki"
@@ -39,12 +36,8 @@ const (
 	PortCount = 3
 )
 
-const (
-	// pollInterval is the period at which members read each other's state. A rejoin takes about four.
-	pollInterval = 100 * time.Millisecond
-	// waitLogInterval spaces the log lines that say which members are awaited.
-	waitLogInterval = 5 * time.Second
-)
+// pollInterval is the period at which members read each other's state. A rejoin takes about four.
+const pollInterval = 100 * time.Millisecond
 
 // Config configures a Member. Addresses are host:port of the client port.
 type Config struct {
@@ -55,17 +48,21 @@ type Config struct {
 	DataDirectory string
 	Identity      *pki.Identity
 	Logger        *slog.Logger
+	// QuotaBytes is the size of the database beyond which writes are refused; 0 means 8 GiB.
+	QuotaBytes int64
 }
 
 // Status is a snapshot of a Member.
 type Status struct {
-	// IsReady means that the member votes, knows a leader and serves clients.
+	// IsReady means that the member votes and serves clients, and that its disk and its quorum answer.
 	IsReady  bool
 	IsLeader bool
 	// VoterCount is the number of voting members, as this member knows it.
 	VoterCount    int
 	AppliedIndex  uint64
 	DatabaseBytes int64
+	// WaitReason says why the member does not run etcd, if it is waiting.
+	WaitReason string `json:",omitempty"`
 }
 
 // Member is one store process.
@@ -73,6 +70,11 @@ type Member struct {
 	config Config
 	disk   *disk
 	client *http.Client
+	// peers has the other members, by address.
+	peers  map[string]*peer
+	health health
+	// tlsFiles are for etcd, which reads them in every handshake.
+	tlsFiles pki.Files
 
 	mutex  sync.Mutex
 	state  peerState
@@ -82,14 +84,23 @@ type Member struct {
 // New returns a Member that is not yet running.
 func New(config Config) *Member {
 	config.Endpoints = slices.Sorted(slices.Values(config.Endpoints))
-	return &Member{config: config, client: newStateClient(config.Identity)}
+	config.QuotaBytes = cmp.Or(config.QuotaBytes, defaultQuotaBytes)
+	peers := map[string]*peer{}
+	for _, address := range config.Endpoints {
+		peers[address] = &peer{}
+	}
+	delete(peers, config.Address)
+	return &Member{config: config, disk: &disk{directory: config.DataDirectory, logger: config.Logger}, client: newStateClient(config.Identity), peers: peers}
 }
 
 // GetStatus returns a snapshot. It is safe for concurrent use.
 func (m *Member) GetStatus() Status {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.status
+	status := m.status
+	status.IsLeader = status.IsLeader && m.isDiskResponsive()
+	status.IsReady = status.IsReady && m.isDiskResponsive() && m.hasRecentRead()
+	return status
 }
 
 func (m *Member) publishState(state peerState, status Status) {
@@ -100,11 +111,24 @@ func (m *Member) publishState(state peerState, status Status) {
 }
 
 // Run runs the member until ctx ends.
-func (m *Member) Run(ctx context.Context) (err error) {
-	if m.disk, err = openDisk(m.config.DataDirectory, m.config.Logger); err != nil {
+func (m *Member) Run(ctx context.Context) error {
+	// The others may need this member's data, so it answers them even if it cannot write.
+	if err := m.disk.acquireLock(); err != nil && !isDiskUnwritable(err) {
 		return err
 	}
 	defer m.disk.close()
+	m.tlsFiles = m.config.Identity.Files
+	for _, path := range []*string{&m.tlsFiles.CA, &m.tlsFiles.Certificate, &m.tlsFiles.Key} {
+		snapshot, err := openFileSnapshot(*path)
+		if err != nil {
+			return fmt.Errorf("secrets.tls_directory: %w", err)
+		}
+		defer snapshot.Close()
+		*path = snapshot.Name()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go m.probeDisk(ctx)
 	m.publishState(peerState{}, Status{})
 	stopServing, err := m.serveState()
 	if err != nil {
@@ -121,64 +145,13 @@ func (m *Member) Run(ctx context.Context) (err error) {
 
 // runIdentity waits for a safe way to start etcd, and runs it until it has to stop.
 func (m *Member) runIdentity(ctx context.Context) error {
-	best, hasUnreadableLog := m.disk.findBestLog()
-	waiting := peerState{WaitID: rand.Text(), Position: best.position, HasUnreadableLog: hasUnreadableLog}
-	m.publishState(waiting, Status{})
-	initialCluster, err := m.waitForTurn(ctx, waiting.WaitID)
-	if err != nil || ctx.Err() != nil {
+	waiting := &waiter{member: m, disk: m.disk.readLogs(m.config.Address)}
+	running, err := waiting.waitUntilStarted(ctx)
+	if running == nil {
 		return err
-	}
-	m.publishState(peerState{}, Status{})
-	var running *instance
-	if initialCluster == "" {
-		m.config.Logger.Info("every member is waiting; continuing from this member's log", "term", best.position.Term, "index", best.position.Index)
-		running, err = m.startAlone(best)
-	} else {
-		m.config.Logger.Info("joining the store as a learner")
-		if err := m.disk.removeGenerationsExcept(best.directory); err != nil {
-			return err
-		}
-		running, err = m.startLearner(initialCluster)
-		if err != nil && !errors.Is(err, syscall.EADDRINUSE) {
-			m.config.Logger.Warn("cannot join the store; waiting for a new admission", "error", err)
-			return nil
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("start etcd: %w", err)
 	}
 	defer running.close()
 	return running.supervise(ctx)
-}
-
-// waitForTurn returns the initial cluster of an admission, or "" if this member has to start alone or ctx has ended.
-func (m *Member) waitForTurn(ctx context.Context, waitID string) (initialCluster string, err error) {
-	var previousWaitIDs map[string]string
-	logTime := time.Now().Add(waitLogInterval)
-	for ticks := time.Tick(pollInterval); ctx.Err() == nil; <-ticks {
-		states, pollErr := m.pollStates(ctx)
-		waitIDs := map[string]string{}
-		for _, state := range states {
-			if state.Admission.WaitID == waitID {
-				return state.Admission.InitialCluster, nil
-			}
-			if state.WaitID != "" {
-				waitIDs[state.Address] = state.WaitID
-			}
-		}
-		// A poll is not atomic, but two equal ones prove an instant at which no member ran.
-		if len(waitIDs) == len(m.config.Endpoints) && maps.Equal(waitIDs, previousWaitIDs) {
-			if address, err := selectMostAdvanced(states); err != nil || address == m.config.Address {
-				return "", err
-			}
-		}
-		previousWaitIDs = waitIDs
-		if time.Now().After(logTime) {
-			m.config.Logger.Warn("waiting for a leader, or for every member of store.endpoints", "answering", len(states), "error", pollErr)
-			logTime = time.Now().Add(waitLogInterval)
-		}
-	}
-	return "", nil
 }
 
 // offsetPort returns the validated host:port address with offset added to its port.

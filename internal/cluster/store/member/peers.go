@@ -1,71 +1,110 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store/recovery"
+	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/pki"
 )
 
-// pollTimeout is how long a silent member delays one poll.
-const pollTimeout = 500 * time.Millisecond
+const (
+	// pollTimeout, and two round trips, is how long a silent member delays one poll.
+	pollTimeout = 500 * time.Millisecond
+	// stateRequestTimeout is longer, so that a request that is too late for its poll
+	// still completes the connection and measures the round trip for the next.
+	stateRequestTimeout = 3 * time.Second
+)
 
 // peerState is what a member tells the others. A member with neither WaitID nor MemberID is starting etcd.
 type peerState struct {
 	Address   string
 	Endpoints []string
+	Clock     recovery.HostClock
 
-	// WaitID is set while etcd is stopped, and differs for each such period.
-	WaitID           string
-	Position         logPosition
+	// WaitID is set while etcd is stopped. It differs for each such period, and changes with IsUnwritable.
+	WaitID       string
+	IsUnwritable bool
+	// RecoveryError is why this member's attempt to recover the store has failed.
+	RecoveryError string
+	// Position and HasUnreadableLog are all that release 7f5a4ee compares.
+	Position         recovery.Position
 	HasUnreadableLog bool
+	// disk can be large, and is served at diskPath.
+	disk *recovery.Disk
 
 	// MemberID is set while etcd runs.
-	MemberID   uint64
-	IsCaughtUp bool
-	IsLeader   bool
-	Admission  admission
+	MemberID             uint64
+	IsCaughtUp           bool
+	IsLeader             bool
+	DatabaseBytes        int64
+	NeedsDefragmentation bool
+	// The rest is a leader's.
+	Admission           admission
+	MemberIDs           []uint64
+	DefragmenterAddress string
+}
+
+// isEarlierRelease reports whether the member runs 7f5a4ee or an earlier release.
+func (s peerState) isEarlierRelease() bool { return s.Clock.WallTime.IsZero() }
+
+// findState returns the zero peerState if the member at address has not answered.
+func findState(states []peerState, address string) peerState {
+	if index := slices.IndexFunc(states, func(state peerState) bool { return state.Address == address }); index >= 0 {
+		return states[index]
+	}
+	return peerState{}
 }
 
 // admission tells the member that waits under WaitID to start as a learner.
 type admission struct {
-	WaitID         string
+	WaitID              string
+	MemberID, ClusterID uint64
+	// InitialCluster is all that release 7f5a4ee sends and reads.
 	InitialCluster string
 }
 
-// selectMostAdvanced returns the address of the member from whose log the cluster continues.
-func selectMostAdvanced(states []peerState) (string, error) {
-	best := slices.MaxFunc(states, func(left, right peerState) int {
-		return cmp.Or(left.Position.compare(right.Position), cmp.Compare(right.Address, left.Address))
-	})
-	for _, state := range states {
-		if state.HasUnreadableLog && best.Position == (logPosition{}) {
-			return "", fmt.Errorf("the only log of the store, on member %s, is unreadable; repair it, or empty its store.data_directory to start with no data", state.Address)
-		}
+// peer is the path to another member.
+type peer struct {
+	hasPendingRequest atomic.Bool
+	roundTrip         latency.RecentMinimum
+}
+
+// addRoundTrips returns timeout plus count round trips to the farthest member.
+func (m *Member) addRoundTrips(timeout time.Duration, count int) time.Duration {
+	var roundTrip time.Duration
+	for _, other := range m.peers {
+		roundTrip = max(roundTrip, other.roundTrip.GetMinimum())
 	}
-	return best.Address, nil
+	return timeout + time.Duration(count)*roundTrip
 }
 
 func newStateClient(identity *pki.Identity) *http.Client {
-	transport := &http.Transport{TLSClientConfig: identity.NewStoreTLSConfig(), TLSHandshakeTimeout: 4 * pollTimeout, MaxConnsPerHost: 2}
-	transport.DialContext = (&net.Dialer{Timeout: 4 * pollTimeout}).DialContext
-	return &http.Client{Transport: transport, Timeout: pollTimeout}
+	return &http.Client{Transport: &http.Transport{
+		DialContext:     (&net.Dialer{Timeout: stateRequestTimeout}).DialContext,
+		TLSClientConfig: identity.NewStoreTLSConfig(), TLSHandshakeTimeout: stateRequestTimeout,
+	}}
 }
 
 func (m *Member) getState() peerState {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.state
+	state := m.state
+	m.mutex.Unlock()
+	state.Clock, state.IsLeader = recovery.ReadHostClock(), state.IsLeader && m.isDiskResponsive()
+	return state
 }
 
 func (m *Member) serveState() (stop func(), err error) {
@@ -73,9 +112,13 @@ func (m *Member) serveState() (stop func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("store.listen: %w", err)
 	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(m.getState()) })
+	routes.HandleFunc("GET /{waitID}"+diskPath, m.serveDisk)
+	routes.HandleFunc("GET /{waitID}"+contentPath+"{name}", m.serveContent)
 	server := &http.Server{
-		Handler:           http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(m.getState()) }),
-		ReadHeaderTimeout: 4 * pollTimeout,
+		Handler:           routes,
+		ReadHeaderTimeout: stateRequestTimeout,
 		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),
 	}
 	go func() { _ = server.Serve(listener) }()
@@ -83,37 +126,73 @@ func (m *Member) serveState() (stop func(), err error) {
 }
 
 // pollStates returns the state of this member and of each other one that answers, and why the rest did not.
+// Each state was read after the call began.
 func (m *Member) pollStates(ctx context.Context) ([]peerState, error) {
 	states := make([]peerState, len(m.config.Endpoints))
 	problems := make([]error, len(states))
 	var group sync.WaitGroup
 	for index, address := range m.config.Endpoints {
-		group.Go(func() { states[index], problems[index] = m.fetchState(ctx, address) })
+		group.Go(func() { states[index], problems[index] = m.pollState(ctx, address) })
 	}
 	group.Wait()
 	return slices.DeleteFunc(states, func(state peerState) bool { return state.Address == "" }), errors.Join(problems...)
 }
 
-func (m *Member) fetchState(ctx context.Context, address string) (peerState, error) {
+func (m *Member) pollState(ctx context.Context, address string) (peerState, error) {
 	if address == m.config.Address {
 		return m.getState(), nil
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+offsetPort(address, statePortOffset), nil)
+	if wasPending := m.peers[address].hasPendingRequest.Swap(true); !wasPending {
+		var state peerState
+		result := make(chan error, 1)
+		go func() {
+			err := m.fetchState(ctx, address, &state)
+			m.peers[address].hasPendingRequest.Store(false)
+			result <- err
+		}()
+		select {
+		case err := <-result:
+			if err != nil {
+				return peerState{}, err
+			}
+			return state, nil
+		case <-time.After(m.addRoundTrips(pollTimeout, 2)):
+		}
+	}
+	return peerState{}, fmt.Errorf("member %s does not answer: %w", address, context.DeadlineExceeded)
+}
+
+func (m *Member) fetchState(ctx context.Context, address string, state *peerState) error {
+	ctx, cancel := context.WithTimeout(ctx, stateRequestTimeout)
+	defer cancel()
+	var sendTime time.Time
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sendTime = time.Now() }}
+	if err := m.fetchPath(httptrace.WithClientTrace(ctx, trace), address, "/", func(body io.Reader) error { return json.NewDecoder(body).Decode(state) }); err != nil {
+		return err
+	}
+	m.peers[address].roundTrip.AddSample(time.Since(sendTime))
+	if state.Address != address || !slices.Equal(state.Endpoints, m.config.Endpoints) {
+		return fmt.Errorf("member %s has store.advertise %q and store.endpoints %q, expected store.endpoints %q",
+			address, state.Address, state.Endpoints, m.config.Endpoints)
+	}
+	return nil
+}
+
+// fetchPath sends a request to the state port of the member at address.
+func (m *Member) fetchPath(ctx context.Context, address, path string, decode func(body io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+offsetPort(address, statePortOffset)+path, nil)
 	if err != nil {
-		return peerState{}, err
+		return err
 	}
 	response, err := m.client.Do(request)
 	if err != nil {
-		return peerState{}, err
+		return err
 	}
 	defer response.Body.Close()
-	var state peerState
-	if err := json.NewDecoder(response.Body).Decode(&state); err != nil {
-		return peerState{}, fmt.Errorf("member %s: %w", address, err)
+	if err := decode(response.Body); err != nil {
+		return fmt.Errorf("member %s answered %s with status %s: %w", address, path, response.Status, err)
 	}
-	if state.Address != address || !slices.Equal(state.Endpoints, m.config.Endpoints) {
-		return peerState{}, fmt.Errorf("member %s has store.advertise %q and store.endpoints %q, expected store.endpoints %q",
-			address, state.Address, state.Endpoints, m.config.Endpoints)
-	}
-	return state, nil
+	// The connection is reused only if the body has been read to its end.
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
 }

@@ -1,0 +1,99 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/curvato/steadycall/internal/cluster/store/recovery"
+)
+
+const (
+	// checksumInterval is half of etcd's interval between commits of its database.
+	checksumInterval = 50 * time.Millisecond
+	// checksumPageSize bounds the memory of a scan, in keys.
+	checksumPageSize = 10_000
+)
+
+var errDamagedDatabase = errors.New("the database is damaged")
+
+// recordChecksums saves checksums of the key space until etcd stops. They reveal records that the disk has altered.
+func (i *instance) recordChecksums() {
+	writer := &recovery.CheckpointWriter{Directory: i.directory}
+	for err := i.followChanges(writer); err != nil; err = i.followChanges(writer) {
+		i.checkpoint.Store(nil)
+		i.member.config.Logger.Warn("restarting the checksums of the database", "error", err)
+		select {
+		case <-i.server.StoppingNotify():
+			return
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+// followChanges returns nil when etcd stops.
+func (i *instance) followChanges(writer *recovery.CheckpointWriter) error {
+	stream := i.server.KV().NewWatchStream()
+	defer stream.Close()
+	revision, savedRevision := stream.Rev(), int64(0)
+	checksum, err := i.computeChecksum(revision)
+	if err == nil {
+		// An empty end that is not nil selects every key from the first on.
+		_, err = stream.Watch(context.Background(), 0, []byte{0}, []byte{}, revision+1)
+	}
+	for ticks := time.Tick(checksumInterval); err == nil; {
+		select {
+		case <-i.server.StoppingNotify():
+			return nil
+		case response := <-stream.Chan():
+			if response.CompactRevision != 0 {
+				return mvcc.ErrCompacted
+			}
+			// A response holds whole revisions.
+			for _, event := range response.Events {
+				checksum.ApplyRecord(event.Kv)
+				revision = event.Kv.ModRevision
+			}
+		case <-ticks:
+			if revision > savedRevision {
+				checkpoint := recovery.Checkpoint{Revision: revision, MaxIndex: i.server.CommittedIndex(), Sum: checksum.Sum}
+				i.checkpoint.Store(&checkpoint)
+				savedRevision, err = revision, writer.WriteCheckpoint(checkpoint)
+			}
+		}
+	}
+	return err
+}
+
+func (i *instance) computeChecksum(revision int64) (*recovery.Checksum, error) {
+	checksum, options := recovery.NewChecksum(), mvcc.RangeOptions{Rev: revision, Limit: checksumPageSize}
+	for firstKey := "\x00"; ; {
+		page, err := i.server.KV().Range(context.Background(), []byte(firstKey), []byte{}, options)
+		if err != nil || len(page.KVs) == 0 {
+			return checksum, err
+		}
+		for _, record := range page.KVs {
+			if string(record.Key) < firstKey {
+				return nil, fmt.Errorf("%w: key %q is out of order", errDamagedDatabase, record.Key)
+			}
+			checksum.ApplyRecord(record)
+			firstKey = string(record.Key) + "\x00"
+		}
+	}
+}
+
+// verifyDatabase reads every key, and compares the result with the checksum of the writes.
+func (i *instance) verifyDatabase() error {
+	expected := i.checkpoint.Load()
+	if expected == nil {
+		return nil
+	}
+	actual, err := i.computeChecksum(expected.Revision)
+	if err == nil && actual.Sum != expected.Sum {
+		return fmt.Errorf("%w: the checksum at revision %d is %#x, expected %#x", errDamagedDatabase, expected.Revision, actual.Sum, expected.Sum)
+	}
+	return err
+}

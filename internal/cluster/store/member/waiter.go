@@ -1,0 +1,216 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store/recovery"
+)
+
+const (
+	// waitLogInterval spaces the log lines that say why the member waits.
+	waitLogInterval = 5 * time.Second
+	// diskCheckInterval is how soon a member notices that its disk has become full, or writable again.
+	diskCheckInterval = time.Second
+	// retryInterval follows a start that failed on a disk. It is long enough for another member to recover the store instead.
+	retryInterval = 5 * time.Second
+)
+
+// waiter is one period in which the member does not run etcd.
+type waiter struct {
+	member *Member
+	disk   recovery.Disk
+	// waitID is empty while the member starts etcd.
+	waitID string
+	// The times are those at which each action is next due.
+	diskCheckTime, recoveryTime time.Time
+	// recoveryErr is why the recovery before recoveryTime failed.
+	recoveryErr error
+	// disks are those of the members when they had diskStates.
+	disks      []recovery.Disk
+	diskStates []peerState
+	reason     string
+}
+
+// waitUntilStarted returns a running instance. It returns none if ctx ends, or with an error in store.listen.
+func (w *waiter) waitUntilStarted(ctx context.Context) (*instance, error) {
+	logTime := time.Now().Add(waitLogInterval)
+	for ticks := time.Tick(pollInterval); ctx.Err() == nil; <-ticks {
+		if time.Now().After(w.diskCheckTime) {
+			w.setWriteError(w.member.disk.checkWritable(), diskCheckInterval)
+		}
+		w.publishState()
+		running, err := w.tryStart(ctx)
+		if err == nil || isListenError(err) {
+			return running, err
+		}
+		w.reason = err.Error()
+		if time.Now().After(logTime) {
+			w.member.config.Logger.Warn("store member is waiting", "reason", w.reason)
+			logTime = time.Now().Add(waitLogInterval)
+		}
+	}
+	return nil, nil
+}
+
+func isListenError(err error) bool {
+	networkErr, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && networkErr.Op == "listen" || errors.Is(err, errListenAddress)
+}
+
+// setWriteError ends the WaitID if the disk's condition changes, since the others' plans depend on it.
+func (w *waiter) setWriteError(err error, checkDelay time.Duration) {
+	if (err != nil) != (w.disk.WriteError != "") {
+		w.waitID = ""
+	}
+	w.disk.WriteError, w.diskCheckTime = "", time.Now().Add(checkDelay)
+	if err != nil {
+		w.disk.WriteError = err.Error()
+	}
+}
+
+func (w *waiter) publishState() {
+	if w.waitID == "" {
+		w.waitID = rand.Text()
+	}
+	state := peerState{WaitID: w.waitID, IsUnwritable: w.disk.WriteError != "", HasUnreadableLog: w.disk.ReadError != "", disk: new(w.disk)}
+	if logs := w.getOwnPlan().Sources; len(logs) > 0 {
+		state.Position = logs[0].Position
+	}
+	if w.recoveryErr != nil {
+		state.RecoveryError = w.recoveryErr.Error()
+	}
+	w.member.publishState(state, Status{WaitReason: w.reason})
+}
+
+// stopWaiting tells the others that this member is starting etcd.
+func (w *waiter) stopWaiting() {
+	w.waitID = ""
+	w.member.publishState(peerState{}, Status{WaitReason: w.reason})
+}
+
+// tryStart starts etcd if that is safe. Otherwise its error says why not.
+func (w *waiter) tryStart(ctx context.Context) (*instance, error) {
+	if w.disk.WriteError != "" {
+		return nil, fmt.Errorf("cannot write to store.data_directory: %s", w.disk.WriteError)
+	}
+	states, pollErr := w.member.pollStates(ctx)
+	for _, state := range states {
+		if state.Admission.WaitID == w.waitID {
+			w.stopWaiting()
+			w.member.config.Logger.Info("joining the store as a learner")
+			return w.finishStart(w.member.startLearner(state.Admission, collectClocks(states)))
+		}
+	}
+	if pollErr != nil || slices.ContainsFunc(states, func(state peerState) bool { return state.WaitID == "" }) {
+		w.recoveryErr = nil
+		return nil, errors.Join(errors.New("waiting for a leader, or for every member of store.endpoints"), pollErr)
+	}
+	plan, err := w.planRecovery(ctx, states)
+	switch {
+	case err != nil:
+		return nil, err
+	case plan.LeaderAddress != w.disk.Address:
+		return nil, fmt.Errorf("member %s has to recover the store: %s", plan.LeaderAddress, findState(states, plan.LeaderAddress).RecoveryError)
+	case w.recoveryErr != nil && time.Now().Before(w.recoveryTime):
+		return nil, w.recoveryErr
+	}
+	return w.recoverStore(ctx, plan, states)
+}
+
+// haveSameWaitIDs ignores the member at ignoredAddress.
+func haveSameWaitIDs(left, right []peerState, ignoredAddress string) bool {
+	return slices.EqualFunc(left, right, func(before, after peerState) bool {
+		return before.WaitID == after.WaitID || before.Address == ignoredAddress
+	})
+}
+
+func (w *waiter) planRecovery(ctx context.Context, states []peerState) (recovery.Plan, error) {
+	if slices.ContainsFunc(states, peerState.isEarlierRelease) {
+		return w.planAsEarlierRelease(states)
+	}
+	if !haveSameWaitIDs(states, w.diskStates, "") {
+		disks, err := w.member.fetchDisks(ctx, states)
+		if err != nil {
+			return recovery.Plan{}, err
+		}
+		w.disks, w.diskStates = disks, states
+	}
+	return recovery.NewPlan(w.disks)
+}
+
+// planAsEarlierRelease is for an outage during an upgrade, when all members
+// must still choose the same leader: the first one with the highest position.
+func (w *waiter) planAsEarlierRelease(states []peerState) (recovery.Plan, error) {
+	leader := slices.MaxFunc(states, func(left, right peerState) int { return left.Position.Compare(right.Position) })
+	if leader.Position == (recovery.Position{}) && slices.ContainsFunc(states, func(state peerState) bool { return state.HasUnreadableLog }) {
+		return recovery.Plan{}, recovery.ErrUnreadable
+	}
+	plan := w.getOwnPlan()
+	plan.LeaderAddress = leader.Address
+	return plan, nil
+}
+
+// getOwnPlan returns a plan that uses only the member's most advanced log.
+func (w *waiter) getOwnPlan() recovery.Plan {
+	plan := recovery.Plan{IsComplete: true}
+	if len(w.disk.Logs) > 0 {
+		plan.Sources = []recovery.Log{slices.MaxFunc(w.disk.Logs, func(left, right recovery.Log) int { return left.Position.Compare(right.Position) })}
+	}
+	return plan
+}
+
+// recoverStore carries out plan, which was made from states.
+func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []peerState) (*instance, error) {
+	// A poll is not atomic, but two equal ones prove an instant at which no member ran.
+	// Two members cannot both pass this check, because each stops waiting before it polls.
+	w.stopWaiting()
+	if laterStates, _ := w.member.pollStates(ctx); !haveSameWaitIDs(states, laterStates, w.disk.Address) {
+		return nil, errors.New("another member has stopped waiting")
+	}
+	content, err := w.member.mergeSources(ctx, plan, states)
+	if errors.Is(err, recovery.ErrUnreadable) {
+		w.recoveryErr, w.recoveryTime = err, time.Now().Add(retryInterval)
+	}
+	if err != nil {
+		return nil, err
+	}
+	logger, last := w.member.config.Logger, content.Entries[len(content.Entries)-1]
+	logger.Info("every member is waiting; continuing from their merged data", "term", last.Term, "index", last.Index)
+	if !plan.IsComplete {
+		logger.Error("too few disks have the latest data to prove it complete; writes that only absent disks hold are lost unless a node restores them")
+	}
+	for _, log := range plan.Superseded {
+		logger.Warn("a member's disk holds an earlier history, which is not used", "address", log.Address)
+	}
+	return w.finishStart(w.member.startAlone(content, collectClocks(states)))
+}
+
+// finishStart takes the result of a start of etcd.
+func (w *waiter) finishStart(running *instance, err error) (*instance, error) {
+	if err == nil {
+		running.earlierLogs = w.disk.Logs
+		return running, nil
+	}
+	w.member.config.Logger.Warn("cannot start the store member", "error", err)
+	w.disk = w.member.disk.readLogs(w.disk.Address)
+	if !errors.Is(err, errEtcdJoin) {
+		w.setWriteError(err, retryInterval)
+	}
+	return nil, err
+}
+
+func collectClocks(states []peerState) recovery.Clocks {
+	clocks := recovery.Clocks{}
+	for _, state := range states {
+		if !state.isEarlierRelease() {
+			clocks[state.Address] = state.Clock
+		}
+	}
+	return clocks
+}
