@@ -76,9 +76,7 @@ export class Subscriber {
    * @param {RemoteVideoTrack} track
    */
   observe(element, track) {
-    const previous = this.#elements.get(element)?.track;
-    if (previous === track) return;
-    previous?.detach(element);
+    if (this.#elements.get(element)?.track === track) return;
     this.#watchElement(element, track);
     this.#documentTimer ??= setInterval(() => this.#followMovedElements(), DOCUMENT_POLL_INTERVAL_MS);
   }

@@ -1,5 +1,11 @@
 /** @import { PauseReason, Source, VideoSource } from './protocol.js' */
 
+/**
+ * The track that each element was last attached to.
+ * @type {WeakMap<HTMLVideoElement, Track>}
+ */
+const tracksByElement = new WeakMap();
+
 /** Media that can be shown in `<video>` elements. */
 export class Track {
   /** @type {Set<HTMLVideoElement>} */
@@ -13,9 +19,13 @@ export class Track {
 
   /**
    * Plays the track in an element, or in a new one, and returns the element. It is muted: the room plays the audio.
+   * The element's previous track is detached from it.
    * @param {HTMLVideoElement} [element]
    */
   attach(element = document.createElement('video')) {
+    const previous = tracksByElement.get(element);
+    if (previous !== this) previous?.detach(element);
+    tracksByElement.set(element, this);
     element.autoplay = element.playsInline = element.muted = true;
     element.srcObject = this.#stream;
     this.attachedElements.add(element);
