@@ -16,4 +16,4 @@ Each room writes its header once after a standby's silence. Senders are disconne
 
 A firewall that resets the owner's connection to one standby looks like that standby's exit. If that standby then takes over, members get a `dataGap` as soon as one of them shows an index that it lacks.
 
-**Test.** `TestOwnerEchoesNothingThatAStandbyCouldLose`, `TestOwnerWithoutStandbyEchoesOnlyAfterTheStoreConfirmsIt` and `TestRandomFaultsLeaveEveryMemberWithTheSameMessages` in `internal/sfu/control`.
+**Test.** `TestOwnerEchoesNothingThatAStandbyCouldLose`, `TestOwnerWithoutStandbyEchoesOnlyAfterTheStoreConfirmsIt` and `TestOverlappingFaultsLoseNoMessageSilently` in `internal/sfu/control`.

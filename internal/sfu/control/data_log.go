@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -91,8 +92,8 @@ func (l *dataLog) appendMessage(now eventloop.Time, message protocol.Data) {
 
 // mergeMessages stores the messages that follow previousIndex in the owner's log.
 // An entry that the owner does not have is removed, with all the entries after it.
-func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messages []protocol.Data) {
-	for _, message := range messages {
+func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messages []protocol.Data, ages []time.Duration) {
+	for number, message := range messages {
 		later := l.listAfter(previousIndex)
 		previousIndex = message.Index
 		if message.Index <= l.baseIndex || len(later) > 0 && later[0].message.Index == message.Index {
@@ -102,7 +103,11 @@ func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messag
 			l.countBytes(&later[position].message, -1)
 		}
 		l.entries = l.entries[:len(l.entries)-len(later)]
-		l.appendMessage(now, message)
+		acceptanceTime := now
+		if number < len(ages) {
+			acceptanceTime = now.Add(-ages[number])
+		}
+		l.appendMessage(acceptanceTime, message)
 	}
 }
 

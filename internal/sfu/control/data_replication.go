@@ -120,6 +120,7 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 				break
 			}
 			message.Data, l.data.sentIndex = append(message.Data, entry.message), entry.message.Index
+			message.DataAges = append(message.DataAges, l.room.node.loop.Now().Sub(entry.time))
 			byteCount += getDataSize(&entry.message)
 			l.markSender(&entry.message)
 		}
@@ -246,7 +247,7 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 	if message.IsSnapshot {
 		s.data.removeThrough(previousIndex, s.members.ListValues())
 	}
-	s.data.mergeMessages(now, previousIndex, message.Data)
+	s.data.mergeMessages(now, previousIndex, message.Data, message.DataAges)
 	if deliveredIndex == 0 {
 		deliveredIndex = s.data.getLastIndex()
 	}

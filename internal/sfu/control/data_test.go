@@ -20,6 +20,10 @@ func listDataTexts(member *client) (texts []string) {
 	return texts
 }
 
+func listDataAndGaps(socket *controltest.Socket) []protocol.ServerMessage {
+	return slices.DeleteFunc(socket.Received, func(message protocol.ServerMessage) bool { return message.Data == nil && message.DataGap == nil })
+}
+
 func checkDataTexts(t *testing.T, expected []string, clients ...*client) {
 	t.Helper()
 	for _, member := range clients {
@@ -231,6 +235,24 @@ func TestOnlyMemberThatMissedExpiredMessagesIsTold(t *testing.T) {
 	}
 }
 
+func TestHistoryExpiresOnTimeWhileItsRoomMoves(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	clients[0].SendData("text")
+	for range 4 {
+		c.Loop.RunFor(15 * time.Second)
+		owner, _ := c.GetRoles(room)
+		owner.Restart()
+	}
+	c.Loop.RunFor(3 * time.Second)
+	socket := c.Dial(c.Gateways[0])
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: clients[1].ResumeToken, Attempt: 99}})
+	c.Loop.RunFor(100 * time.Millisecond)
+	if actual := listDataAndGaps(socket); len(actual) != 1 || actual[0].DataGap == nil {
+		t.Errorf("a resume from the start received %+v after 63 s, expected only a gap", actual)
+	}
+}
+
 func TestLossOfEveryHolderIsReportedOnceToEarlierMembers(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 6})
 	clients := c.StartRoom(room, 2)
@@ -258,7 +280,7 @@ func TestClientAheadOfItsRoomIsToldAndReceivesLaterMessages(t *testing.T) {
 	c.Loop.RunFor(200 * time.Millisecond)
 	killRoomOwner(c)
 	sendNumberedData(c, clients[0], "", 1, 2*time.Second)
-	actual := slices.DeleteFunc(socket.Received, func(message protocol.ServerMessage) bool { return message.Data == nil && message.DataGap == nil })
+	actual := listDataAndGaps(socket)
 	if len(actual) != 2 || actual[0].DataGap == nil || actual[1].Data == nil {
 		t.Errorf("received %+v, expected a gap and then one message", actual)
 	}

@@ -76,3 +76,58 @@ func TestRandomFaultsLeaveEveryMemberWithTheSameMessages(t *testing.T) {
 		})
 	}
 }
+
+// listFirstDeliveries returns the sequences that receiver has from sender, without the repeats that an SDK drops.
+func listFirstDeliveries(receiver, sender *client) (sequences []uint32) {
+	for _, data := range receiver.Data {
+		if data.From == sender.MemberID && (len(sequences) == 0 || data.Sequence > sequences[len(sequences)-1]) {
+			sequences = append(sequences, data.Sequence)
+		}
+	}
+	return sequences
+}
+
+// Faults overlap, so the history may be lost. Every message must still be echoed, and no member may miss one without a notice.
+func TestOverlappingFaultsLoseNoMessageSilently(t *testing.T) {
+	for seed := range *scheduleCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 8))
+			c := controltest.New(t, controltest.Options{NodeCount: 2 + random.IntN(4), ZoneCount: 1 + random.IntN(3), Seed: seed})
+			clients, sentCounts := c.StartRoom(room, 4), map[*client]int{}
+			for index, member := range clients {
+				member.SendsFirstPending, member.UplinkDelay = index%2 == 0, time.Duration(random.IntN(300))*time.Millisecond
+			}
+			timer := c.Loop.RunEvery(40*time.Millisecond, func() {
+				sender := clients[random.IntN(len(clients))]
+				sentCounts[sender]++
+				sender.SendData("text")
+			})
+			for range 3 {
+				absent := clients[random.IntN(len(clients))]
+				absent.IsOffline = random.IntN(2) == 0
+				undoFunctions := []func(){func() { absent.IsOffline = false }}
+				for range 2 + random.IntN(4) {
+					undoFunctions = append(undoFunctions, applyRandomFault(c, random))
+					c.Loop.RunFor(time.Duration(random.IntN(1<<random.IntN(12))) * time.Millisecond)
+				}
+				c.Loop.RunFor(time.Duration(random.IntN(4000)) * time.Millisecond)
+				for _, undo := range undoFunctions {
+					undo()
+				}
+				c.Loop.RunFor(time.Duration(1000+random.IntN(2000)) * time.Millisecond)
+			}
+			timer.Stop()
+			c.WaitUntil(30*time.Second, "every message is echoed", func() bool {
+				return !slices.ContainsFunc(clients, func(member *client) bool { return member.GetPendingCount() > 0 })
+			})
+			c.Loop.RunFor(5 * time.Second)
+			for _, receiver := range clients {
+				for _, sender := range clients {
+					if actual := listFirstDeliveries(receiver, sender); receiver != sender && len(actual) != sentCounts[sender] && len(receiver.DataGaps) == 0 {
+						t.Fatalf("%s has %d of the %d messages of %s, and no notice", receiver.Claims.Identity, len(actual), sentCounts[sender], sender.Claims.Identity)
+					}
+				}
+			}
+		})
+	}
+}
