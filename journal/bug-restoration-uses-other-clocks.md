@@ -1,6 +1,6 @@
 # A restoration compared two hosts' clocks
 
-**Found by** an independent tester (a model), from the code. A skew of 30 s ended the wait for silent nodes at once, or prolonged it.
+**Found by** an independent tester (a model), from the code, and then on real processes: a clock 60 s ahead made joins wait 59 s, and one behind ends the wait for silent nodes at once.
 
 **Cause.** A gateway subtracted the time at which another process had noticed the loss. The age of a half-restored header and of a copy were computed likewise.
 

@@ -1,5 +1,4 @@
-> Commit a0b6490 has the code of the passages that it added to this entry ("Five more races in a restoration").
-> That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/store-recovery.md` shows the passages.
+> The figures under "Five more races in a restoration" are from commit a0b6490. Its fixes are in the product.
 
 # A store member never resumes its Raft identity
 

@@ -10,9 +10,11 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
@@ -39,8 +41,11 @@ type Client struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	// Reads have their own batches, which need no entry in the log.
-	reads, writes *batcher
-	failures      failureRecorder
+	reads  *batcher
+	writes atomic.Pointer[batcher]
+	// maxConnectionNumber is that of the latest connection that writes may use, or 0 before the first interruption.
+	maxConnectionNumber atomic.Uint64
+	failures            failureRecorder
 }
 
 // Open returns a Client, which connects in the background.
@@ -51,17 +56,21 @@ func Open(config Config) (*Client, error) {
 	}
 	client := &Client{config: config, selector: selector}
 	client.ctx, client.cancel = context.WithCancel(requireLeader(context.Background()))
+	client.reads = client.newBatcher(anyConnection)
+	client.writes.Store(client.newBatcher(anyConnection))
+	client.running.Go(func() { selector.run(client.ctx) })
+	return client, nil
+}
+
+func (c *Client) newBatcher(maxConnectionNumber uint64) *batcher {
 	send := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
-		response, err := client.sendRequest(request, selector.getRequestTimeout())
-		if err != nil && client.ctx.Err() == nil && !isReadOnly(request) {
-			client.failures.recordFailure(config.Logger, err)
+		response, err := c.sendRequest(request, c.selector.getRequestTimeout(), maxConnectionNumber)
+		if err != nil && c.ctx.Err() == nil && !isReadOnly(request) {
+			c.failures.recordFailure(c.config.Logger, err)
 		}
 		return response, err
 	}
-	client.reads = &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
-	client.writes = &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
-	client.running.Go(func() { selector.run(client.ctx) })
-	return client, nil
+	return &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
 }
 
 // Close ends all requests and watches.
@@ -76,7 +85,7 @@ func (c *Client) IsConnected() bool { return c.selector.isConnected() }
 
 // Execute implements store.Store.
 func (c *Client) Execute(transaction store.Transaction, done func(store.Result, error)) {
-	request, queue := encodeTransaction(transaction), c.writes
+	request, queue := encodeTransaction(transaction), c.writes.Load()
 	if isReadOnly(request) {
 		queue = c.reads
 	}
@@ -85,27 +94,32 @@ func (c *Client) Execute(transaction store.Transaction, done func(store.Result, 
 		if err == nil {
 			result = decodeResult(response)
 		}
-		c.config.Post(func() { done(result, err) })
+		c.config.Post(func() {
+			if err != nil {
+				c.allowOpenConnections()
+			}
+			done(result, err)
+		})
 	})
 }
 
 // Run is a blocking Execute, for callers without an event loop. It is safe for concurrent use.
 func (c *Client) Run(transaction store.Transaction, timeout time.Duration) (store.Result, error) {
-	response, err := c.sendRequest(encodeTransaction(transaction), timeout)
+	response, err := c.sendRequest(encodeTransaction(transaction), timeout, anyConnection)
 	if err != nil {
 		return store.Result{}, err
 	}
 	return decodeResult(response), nil
 }
 
-func (c *Client) sendRequest(request *pb.TxnRequest, timeout time.Duration) (*pb.TxnResponse, error) {
+func (c *Client) sendRequest(request *pb.TxnRequest, timeout time.Duration, maxConnectionNumber uint64) (*pb.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	selected, err := c.selector.waitForSelection(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", store.ErrUnknownOutcome, err)
 	}
-	response, err := selected.endpoint.kv.Txn(ctx, request)
+	response, err := selected.endpoint.kv.Txn(ctx, request, grpc.PerRPCCredentials(connectionCheck{selected.endpoint, maxConnectionNumber}))
 	if err != nil {
 		selected.reportFailure()
 		return nil, fmt.Errorf("%w: member %s: %w", store.ErrUnknownOutcome, selected.endpoint.address, err)

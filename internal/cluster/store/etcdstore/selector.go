@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -48,6 +50,8 @@ type endpoint struct {
 	address    string
 	connection *grpc.ClientConn
 	kv         pb.KVClient
+	// connectionNumber is that of its latest TCP connection.
+	connectionNumber atomic.Uint64
 }
 
 // selection is the member that receives requests until one of them fails.
@@ -64,7 +68,8 @@ type selector struct {
 	endpoints []*endpoint
 	logger    *slog.Logger
 	// readLatency is measured by the probes.
-	readLatency latency.RecentMinimum
+	readLatency     latency.RecentMinimum
+	connectionCount atomic.Uint64
 
 	mutex sync.Mutex
 	// current is nil during a search, and found is closed when that ends.
@@ -80,9 +85,10 @@ func requireLeader(ctx context.Context) context.Context {
 func newSelector(config Config) (*selector, error) {
 	created := &selector{logger: config.Logger, found: make(chan struct{})}
 	for _, address := range config.Endpoints {
+		member := &endpoint{address: address}
 		connection, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(credentials.NewTLS(config.TLS)),
-			grpc.WithNoProxy(),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return created.dialMember(ctx, member) }),
 			grpc.WithStaticStreamWindowSize(FlowControlBytes),
 			grpc.WithStaticConnWindowSize(FlowControlBytes),
 			grpc.WithIdleTimeout(0),
@@ -96,7 +102,8 @@ func newSelector(config Config) (*selector, error) {
 			return nil, errors.Join(fmt.Errorf("store endpoint %q: %w", address, err), created.close())
 		}
 		connection.Connect()
-		created.endpoints = append(created.endpoints, &endpoint{address, connection, pb.NewKVClient(connection)})
+		member.connection, member.kv = connection, pb.NewKVClient(connection)
+		created.endpoints = append(created.endpoints, member)
 	}
 	return created, nil
 }

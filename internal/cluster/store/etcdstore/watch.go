@@ -27,9 +27,13 @@ func (c *Client) Watch(prefix string, handle func(store.WatchEvent)) (cancel fun
 	ctx, cancel := context.WithCancel(c.ctx)
 	report := func(event store.WatchEvent) {
 		c.config.Post(func() {
-			if ctx.Err() == nil {
-				handle(event)
+			if ctx.Err() != nil {
+				return
 			}
+			if event.IsSnapshot {
+				c.allowOpenConnections()
+			}
+			handle(event)
 		})
 	}
 	go func() {
