@@ -7,6 +7,8 @@
  * The worker is text, so that it also loads from a bundle and from another origin. Frames arrive in the order in
  * which they complete, so a retransmission can put a keyframe behind a later one. That keyframe is dropped if it
  * belongs to a previous member. "Behind" means by under 10 s, or 900,000 ticks, on the same SSRC.
+ * The gate queues the frames of a blocked slot itself. Chromium drops those beyond 60 unread ones,
+ * and a node can start a member with more.
  */
 const WORKER_SOURCE = `
 onrtctransform = ({ transformer: { readable, writable, options: { port } } }) => {
@@ -27,7 +29,7 @@ onrtctransform = ({ transformer: { readable, writable, options: { port } } }) =>
       if (isMemberChange) await new Promise((resolve) => (port.onmessage = resolve));
       output.enqueue(frame);
     },
-  });
+  }, { highWaterMark: 3000 });
   readable.pipeThrough(gate).pipeTo(writable).catch(() => {});
 };
 postMessage('started');`;
