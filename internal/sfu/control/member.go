@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -23,10 +24,10 @@ type member struct {
 	attachment    *attachment
 	session       *session
 	lastSessionID uint64
-	// supersededSessionID is that of the session that the worker keeps until the client answers the
-	// offer of the next one, or 0. The offer may be delayed for seconds if the client's gateway fails.
-	supersededSessionID uint64
-	sender              senderState
+	// supersededSession is the one that the worker keeps until the client answers the offer of
+	// the next one, or nil. The offer may be delayed for seconds if the client's gateway fails.
+	supersededSession *mediaplane.PutSession
+	sender            senderState
 	// pacedUpdate stages the update that waits in the room's pacedMembers, or is nil.
 	pacedUpdate func()
 	// presenceTime is when the member last had signalling or media, or when this node

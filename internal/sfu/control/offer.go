@@ -38,7 +38,7 @@ func (s *session) startGeneration(standbys []*standbyLink, isNominationHeld bool
 	}
 	state.GenerationJump, s.restartTime = 0, r.node.loop.Now()
 	s.holdTimer.Stop()
-	if s.member.supersededSessionID == 0 {
+	if s.member.supersededSession == nil {
 		s.sendToWorker()
 	}
 }

@@ -59,7 +59,8 @@ func (m *member) startSession() {
 		defer r.awaitNewSession(m.state.Record.ID)
 	}
 	if m.state.Session.Replica != nil {
-		m.supersededSessionID = m.state.Session.ID
+		superseded := newPutSession(r.key, &m.state)
+		m.supersededSession = &superseded
 	}
 	m.stopSession()
 	r.node.recordSessionStart()
@@ -85,10 +86,12 @@ func (m *member) replaceSession(reason string) {
 func (m *member) endSession() {
 	if m.session != nil {
 		key := newSessionKey(m.room.key, &m.state)
-		key.SessionID = cmp.Or(m.supersededSessionID, key.SessionID)
+		if m.supersededSession != nil {
+			key = m.supersededSession.Key
+		}
 		m.room.sendCommand(mediaplane.RemoveSession{Key: key})
 		m.stopSession()
-		m.state.Session, m.supersededSessionID = wire.SessionState{}, 0
+		m.state.Session, m.supersededSession = wire.SessionState{}, nil
 		m.markChanged(true)
 	}
 }
@@ -165,6 +168,7 @@ func (s *session) handleAnswer(answer *protocol.Answer) {
 	if state.RemoteFingerprint == "" {
 		state.RemoteFingerprint, state.Capabilities = parsed.Fingerprint, parsed.Capabilities
 	}
+	s.member.supersededSession = nil
 	s.sendToWorker()
 	if state.Replica != nil {
 		s.member.markChanged(true)
@@ -231,9 +235,16 @@ func (s *session) handleSlots(slots protocol.Slots) {
 	s.member.send(protocol.ServerMessage{Slots: s.slots})
 }
 
+// sendToWorker updates the session that the worker holds. A superseded one follows mutes,
+// and keeps its subscription, because its changes of slots no longer reach the client.
 func (s *session) sendToWorker() {
-	s.member.supersededSessionID = 0
-	s.member.room.sendCommand(newPutSession(s.member.room.key, &s.member.state))
+	m := s.member
+	command := newPutSession(m.room.key, &m.state)
+	if superseded := m.supersededSession; superseded != nil {
+		superseded.Rights, superseded.Publishing = command.Rights, command.Publishing
+		command = *superseded
+	}
+	m.room.sendCommand(command)
 }
 
 func newSessionKey(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.SessionKey {
