@@ -40,9 +40,7 @@ type nodeTraffic struct {
 	streams []*tappedStream
 
 	hasSequence, hasInvalidEstimate bool
-	// isFirst marks the node that began the session. Only its first transport-wide sequence number is known.
-	isFirst      bool
-	nextSequence uint16
+	nextSequence                    uint16
 	// gapCount counts the gaps in the transport-wide sequence, where packets were lost before the link.
 	gapCount int
 }
@@ -51,12 +49,15 @@ func (n *nodeTraffic) addPacket(packet *linkPacket, header *rtp.Header) {
 	recorder := n.window.recorder
 	if extension := header.GetExtension(profile.ExtensionTransportSequence); len(extension) >= 2 {
 		sequence := binary.BigEndian.Uint16(extension)
+		if !n.hasSequence {
+			n.nextSequence = sequence - (sequence-1)%profile.TransportSequenceAlignment
+		}
 		missingCount := int16(sequence - n.nextSequence)
-		if (n.hasSequence || n.isFirst) && missingCount > 0 {
+		if missingCount > 0 {
 			n.gapCount++
 			recorder.record.UnobservedPackets += int(missingCount)
 		}
-		if !n.hasSequence || missingCount >= 0 {
+		if missingCount >= 0 {
 			n.hasSequence, n.nextSequence = true, sequence+1
 		}
 	}

@@ -89,7 +89,7 @@ func newHandshakingNode(t testing.TB, srtpProfile uint16) *testNode {
 	materialSize := map[uint16]int{secure.ProfileAESGCM: 56, secure.ProfileAESCM: 60}[srtpProfile]
 	node := &testNode{
 		t: t, loop: loop, keys: secure.Keys{Profile: srtpProfile, Material: make([]byte, materialSize)},
-		address: ownerAddress, estimateKbps: 5000, transportSequence: 65530, sequences: map[uint32]uint16{},
+		address: ownerAddress, estimateKbps: 5000, transportSequence: 1<<16 - profile.TransportSequenceAlignment + 1, sequences: map[uint32]uint16{},
 		recorder: NewRecorder(RecorderConfig{Loop: loop, Plan: plan, Member: plan.Participants[0], Crypto: srtpSuite{}}),
 	}
 	node.resetCipher()

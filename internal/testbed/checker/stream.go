@@ -115,6 +115,8 @@ func (s *videoStream) checkSequence(sequence uint16, node *nodeTraffic) (isInOrd
 	}
 	switch {
 	case s.hasPacket && missingCount == 0:
+	case !s.hasPacket && sequence == 1:
+		// A slot's numbering starts at 1, so any loss was of other streams.
 	case wasLossReported:
 		s.isResynchronizing, s.frame.isOpen = true, false
 	case s.hasPacket:

@@ -21,7 +21,7 @@ type testSlot struct {
 	timestamp     uint32
 	usesRED       bool
 	// The following apply to the next frame only.
-	flipsSyncBit, omitsLastPacket, omitsLastByte, isLostBeforeLink, isBlocked bool
+	flipsSyncBit, omitsLastPacket, omitsLastByte, isLostBeforeLink, isFirstPacketLost bool
 }
 
 func newTestSlot(t testing.TB) *testSlot {
@@ -72,8 +72,14 @@ func (s *testSlot) forward(numbers ...uint32) {
 				s.sendPayload(profile.PayloadTypeVP8, append(descriptor, data...), index == 2)
 			}
 		}
-		s.flipsSyncBit, s.omitsLastPacket, s.omitsLastByte, s.isLostBeforeLink, s.isBlocked = false, false, false, false, false
+		s.flipsSyncBit, s.omitsLastPacket, s.omitsLastByte, s.isLostBeforeLink = false, false, false, false
 	}
+}
+
+// startAsNewOwner numbers the packets as a node does after a takeover.
+func (s *testSlot) startAsNewOwner() {
+	s.recorder.tap.nodes = []*nodeTraffic{{}}
+	s.transportSequence, s.sequences[testEpoch.GetVideoSSRC(0)] = 9*profile.TransportSequenceAlignment+1, 1
 }
 
 func (s *testSlot) sendPayload(payloadType uint8, payload []byte, hasMarker bool) {
@@ -81,11 +87,10 @@ func (s *testSlot) sendPayload(payloadType uint8, payload []byte, hasMarker bool
 		payloadType, payload = profile.PayloadTypeVideoRED, append([]byte{payloadType}, payload...)
 	}
 	packet := s.encryptRTP(rtp.Header{SSRC: testEpoch.GetVideoSSRC(0), PayloadType: payloadType, Timestamp: s.timestamp, Marker: hasMarker}, payload)
-	if s.isBlocked {
-		s.recorder.HandleBlockedDatagram(packet)
-	} else if !s.isLostBeforeLink {
+	if !s.isLostBeforeLink && !s.isFirstPacketLost {
 		s.send(packet)
 	}
+	s.isFirstPacketLost = false
 }
 
 // forwardVP9 sends one spatial layer of the current picture, whose true reference is offset frames back.
@@ -143,10 +148,29 @@ func TestDecodability(t *testing.T) {
 			s.forward(1)
 		}, "keyframe"},
 		"a fault drops a new owner's first keyframe": {func(s *testSlot) {
-			s.recorder.tap.nodes = []*nodeTraffic{{}}
-			s.isBlocked = true
+			s.startAsNewOwner()
+			s.isLostBeforeLink = true
 			s.forward(0, 1, 2, 3, 4, 5)
 		}, ""},
+		"the network loses a new owner's first packet": {func(s *testSlot) {
+			s.startAsNewOwner()
+			s.isFirstPacketLost = true
+			s.forward(0, 1, 2, 3, 4, 5)
+		}, ""},
+		"a new owner's first frame is not a keyframe": {func(s *testSlot) {
+			s.startAsNewOwner()
+			s.forward(4)
+		}, "without a keyframe"},
+		"a new owner starts above sequence 1 with no loss": {func(s *testSlot) {
+			s.startAsNewOwner()
+			s.sequences[testEpoch.GetVideoSSRC(0)] = 4
+			s.forward(4)
+		}, "without a keyframe"},
+		"the loss of another stream excuses no first frame": {func(s *testSlot) {
+			s.startAsNewOwner()
+			s.transportSequence++
+			s.forward(4)
+		}, "without a keyframe"},
 		"loss before the link": {func(s *testSlot) {
 			s.forward(0, 1, 2, 3)
 			s.isLostBeforeLink = true

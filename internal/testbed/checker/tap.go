@@ -30,8 +30,6 @@ type downlinkTap struct {
 	hasSession, hasPath bool
 	nodes               []*nodeTraffic
 	transits            transitTable
-	// blockedSSRCs are those of which a fault has dropped an RTP packet in this session.
-	blockedSSRCs []uint32
 
 	packet  rtp.Packet
 	scratch []byte
@@ -56,16 +54,6 @@ func (r *Recorder) HandleLinkEntry(source netip.AddrPort, payload []byte, ipSize
 	r.tap.handlePacket(linkPacket{r.getElapsed(), source, payload, ipSize})
 }
 
-// HandleBlockedDatagram takes each datagram that a fault drops between its node and the link.
-func (r *Recorder) HandleBlockedDatagram(payload []byte) {
-	if secure.ClassifyPacket(payload) != secure.PacketRTP {
-		return
-	}
-	if ssrc := binary.BigEndian.Uint32(payload[8:]); !slices.Contains(r.tap.blockedSSRCs, ssrc) {
-		r.tap.blockedSSRCs = append(r.tap.blockedSSRCs, ssrc)
-	}
-}
-
 // HandleLinkExit takes each datagram that the downlink delivers.
 func (r *Recorder) HandleLinkExit(payload []byte) {
 	if enteredAt, isFound := r.tap.transits.find(payload); isFound {
@@ -77,7 +65,7 @@ func (r *Recorder) HandleLinkExit(payload []byte) {
 func (t *downlinkTap) startSession() {
 	t.closeSession()
 	t.cipher, t.earlyPackets, t.hasSession, t.hasPath = nil, nil, true, false
-	t.sessionStartAt, t.blockedSSRCs = t.recorder.getElapsed(), nil
+	t.sessionStartAt = t.recorder.getElapsed()
 }
 
 func (t *downlinkTap) closeSession() {
@@ -182,10 +170,6 @@ func (t *downlinkTap) handleRTP(packet *linkPacket) TrafficKind {
 		t.handleAudio(packet.at)
 		return TrafficAudio
 	case kind == profile.StreamVideo && !isRepeat:
-		if !stream.video.hasPacket {
-			// A new owner's first transport-wide sequence number is unknown, so no gap shows this loss.
-			stream.video.isResynchronizing = slices.Contains(t.blockedSSRCs, ssrc)
-		}
 		return stream.video.handlePacket(&t.packet, videoContext{t.recorder, node, slot, packet.at})
 	case len(t.packet.Payload) == 0:
 		return TrafficPadding
@@ -246,7 +230,7 @@ func (t *downlinkTap) getNode(packet *linkPacket, ssrc uint32) *nodeTraffic {
 			return node
 		}
 	}
-	node := &nodeTraffic{epoch: epoch, address: packet.source, isFirst: len(t.nodes) == 0, nextSequence: 1}
+	node := &nodeTraffic{epoch: epoch, address: packet.source}
 	node.window = bitrateWindow{recorder: t.recorder, node: node}
 	if !t.hasPath || epoch > record.Paths[len(record.Paths)-1].Epoch {
 		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt, t.sessionStartAt}), true

@@ -102,9 +102,6 @@ func (p *Participant) HandleEgressDatagram(source netip.AddrPort, payload []byte
 	}
 }
 
-// HandleBlockedDatagram tells the recorder of a datagram that a fault of its node has dropped.
-func (p *Participant) HandleBlockedDatagram(payload []byte) { p.client.HandleBlockedDatagram(payload) }
-
 // Finish closes the client and its links and returns its record. Read the
 // room's final roster first, while its members are connected.
 func (p *Participant) Finish() *checker.Record {

@@ -49,7 +49,7 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 	case node == nil:
 		h.participant.HandleDatagram(source, payload)
 	case node.outbound.isBlocked.Load():
-		h.participant.HandleBlockedDatagram(payload)
+		// The fault drops the datagram.
 	default:
 		delay, isDropped := node.egress.admitPacket(now, netem.GetIPPacketSize(source, len(payload)))
 		h.participant.HandleEgressDatagram(source, payload, delay, isDropped)

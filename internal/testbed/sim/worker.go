@@ -96,8 +96,6 @@ func (w *mediaWorker) sendDatagram(destination ice.Endpoint, packet []byte) {
 			data: w.partition.pool.ClonePacket(packet), egress: process.egress,
 		})
 		client.scheduleRun(w.loop.Now())
-	} else {
-		client.participant.HandleBlockedDatagram(packet)
 	}
 }
 
