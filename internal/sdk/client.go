@@ -98,6 +98,9 @@ func (c *Client) HandleDatagram(source netip.AddrPort, payload []byte) {
 func (c *Client) HandleNetworkChange() {
 	if c.session != nil {
 		c.session.agent.checkAllPairs()
+		if c.session.isConnected() {
+			c.session.media.keepalive.networkChangeTime = c.loop.Now()
+		}
 	}
 	if c.signalling.connection != nil {
 		c.signalling.reconnect(0)

@@ -56,7 +56,8 @@ func newFixture(t *testing.T) *fixture {
 
 func newJoinedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.acknowledgeJoin(protocol.Member{ID: 1, Identity: "ada"}, protocol.Member{ID: ownID, Identity: "bob", Publishing: f.client.config.Publishing})
+	other := protocol.Member{ID: 1, Identity: "ada", Publishing: protocol.Publishing{Camera: true}}
+	f.acknowledgeJoin(other, protocol.Member{ID: ownID, Identity: "bob", Publishing: f.client.config.Publishing})
 	return f
 }
 

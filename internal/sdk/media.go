@@ -29,6 +29,8 @@ type media struct {
 	cipher   secure.Cipher
 	sender   *uplink.Sender
 	receiver *downlink.Receiver
+	// keepalive reports the client's presence while the application sends no audio.
+	keepalive keepalive
 	// A received packet can cause a send, so each direction has its own buffer.
 	sendBuffer, receiveBuffer [maxDatagramSize]byte
 }
@@ -58,12 +60,14 @@ func newMedia(session *session, keys secure.Keys) (*media, error) {
 	downlinkConfig.VideoSlots = client.config.VideoSlots
 	m.receiver = downlink.New(client.loop, client.environment.Random, downlinkConfig, m.sender, m)
 	m.receiver.SetEpoch(session.epoch)
+	m.keepalive.start(m)
 	return m, nil
 }
 
 func (m *media) close() {
 	m.sender.Close()
 	m.receiver.Close()
+	m.keepalive.timer.Stop()
 }
 
 // SendRTP implements uplink.Output.
@@ -141,6 +145,7 @@ func (c *Client) SendVideo(frame *uplink.VideoFrame) {
 func (c *Client) SendAudio(frame *uplink.AudioFrame) {
 	if sender := c.getSender(); sender != nil && c.publishing.Microphone {
 		sender.SendAudio(frame)
+		c.session.media.keepalive.audioTime = c.loop.Now()
 		if frame.Level <= profile.SpeechLevel {
 			c.watchdog.recovery.handleOwnSpeech()
 		}

@@ -118,8 +118,12 @@ func (r *recovery) expectAudio(mediaTime, trustTime eventloop.Time) eventloop.Ti
 	return failureTime
 }
 
+// handleSilence expects audio unless the owner has reported the end of the last speech. It sends
+// that report only once, and at a mute the report precedes the detection of the silence.
 func (r *recovery) handleSilence(mediaTime eventloop.Time) {
-	if r.speech.otherSpeakerTime != 0 || r.hasHeardSpeech(mediaTime) {
+	speechTime := r.client.session.media.receiver.GetSpeechTime()
+	isEndReported := r.speech.incompleteTime == 0 && speechTime.Sub(r.speech.reportTime) < speechTimeout
+	if r.speech.otherSpeakerTime != 0 || r.hasHeardSpeech(mediaTime) && !isEndReported {
 		r.expectAudio(mediaTime, mediaTime.Add(staleReportPeriod))
 	}
 }

@@ -83,7 +83,7 @@ func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
 			continue
 		}
 		index := slices.IndexFunc(r.previousTiles, func(previous protocol.TileState) bool { return previous.Track == tile.Track })
-		if index < 0 {
+		if index < 0 || tile.Paused == protocol.PauseSender && r.isSourceOff(tile.Track) {
 			continue
 		}
 		previous := &r.previousTiles[index]
@@ -100,4 +100,17 @@ func (r *recovery) checkVideo() (isMissing, isCausedBySenders bool) {
 	r.lacksOnlySnapshots = isMissing && isNodeOverloaded
 	carriedCount := max(1, int(r.downlinkBitrate/tileBitrate)-1)
 	return isMissing || hasWithheldTile && pictureCount < carriedCount, isMissing && areSendersUnreachable
+}
+
+// isSourceOff reports whether the roster shows that the track's member has turned it off.
+func (r *recovery) isSourceOff(track protocol.Track) bool {
+	members := r.client.roster.members
+	index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.ID == track.MemberID })
+	if index < 0 {
+		return false
+	}
+	if track.Source == protocol.SourceScreen {
+		return !members[index].Publishing.Screen
+	}
+	return !members[index].Publishing.Camera
 }

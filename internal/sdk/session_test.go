@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
@@ -37,6 +38,7 @@ type call struct {
 	generations    []mediaplane.ICEGeneration
 	clientAddress  netip.AddrPort
 	audioLevel     uint8
+	audioTimer     *eventloop.Timer
 	random         *rand.Rand
 }
 
@@ -51,7 +53,7 @@ func newCall(t *testing.T) *call {
 			}
 		}
 	}
-	c.loop.RunEvery(20*time.Millisecond, func() {
+	c.audioTimer = c.loop.RunEvery(20*time.Millisecond, func() {
 		c.client.SendAudio(&uplink.AudioFrame{CaptureTime: c.loop.Now(), Level: c.audioLevel, Data: []byte{1, 2, 3}})
 	})
 	c.sendOffer(c.owner)

@@ -24,8 +24,7 @@ const (
 	staleReportTimeout = 900 * time.Millisecond
 	// heartbeatTimeout is when the gateway has missed a heartbeat, and may be unable to report a failure.
 	heartbeatTimeout = 1300 * time.Millisecond
-	// ownerChangePeriod covers the time after a takeover in which a gateway
-	// reports no owner as alive. A session that has had no media since is then merely idle.
+	// ownerChangePeriod covers the time after a change of owner in which a gateway reports it as neither alive nor down.
 	ownerChangePeriod = 3 * time.Second
 	// standbyOfferPeriod is how long a standby's offer may take. A cluster of one node sends none.
 	standbyOfferPeriod = 5 * time.Second
@@ -181,6 +180,11 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		w.recovery.cancelUnconfirmedVideoWait()
 		// The client's address may have changed with its connection, and a rejoin would then help.
 		if w.mediaTime > w.joinedTime {
+			w.recovery.handleOwnerAlive()
+		}
+	case !heartbeat.IsOwnerDown && heartbeat.Epoch == uint32(session.owner.epoch) && w.getOwnerAge() <= ownerChangePeriod:
+		// The client is on the new owner, and that answers the gateway. Its packets show that the path works.
+		if !heartbeat.IsOwnerUnstable && w.mediaTime > max(w.joinedTime, w.takeoverTime) && now.Sub(w.packetTime) < probeInterval {
 			w.recovery.handleOwnerAlive()
 		}
 	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod ||
