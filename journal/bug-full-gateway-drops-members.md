@@ -14,3 +14,5 @@ A gateway with a low open file limit admits fewer joins than before.
 
 **Tests.** `TestMembersGetInBeforeNewcomersAtEveryLimit` and `TestSilentConnectionsDisplaceNoMember` in `internal/gateway`, which replace the driver's test of HTTP 503, and
 `TestConnectionLimitLeavesOpenFilesForTheMembersOfAFailedGateway`.
+
+Another tester (a model) found that these refusals raised no alert. The gateway counts them, and also the refusals for capacity that it relays from an owner.

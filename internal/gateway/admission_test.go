@@ -38,6 +38,13 @@ func TestMembersGetInBeforeNewcomersAtEveryLimit(t *testing.T) {
 					return err.Code == protocol.ErrorNoCapacity && strings.Contains(err.Message, resource)
 				})
 			})
+			var refusalCount uint64
+			for _, gateway := range c.Gateways {
+				refusalCount += gateway.Gateway.GetStatus().ErrorCounts[protocol.ErrorNoCapacity]
+			}
+			if refusalCount == 0 {
+				t.Error("the gateways counted no refusal")
+			}
 
 			// The newcomers take every free connection before the members return.
 			for _, member := range members {

@@ -211,6 +211,7 @@ func (c *Connection) attach() {
 	c.state.AttachmentID, c.state.LinkID, c.state.Epoch = c.gateway.allocateID(), c.route.link.peer.LinkID, c.route.owner.Epoch
 	c.gateway.attachments[c.state.AttachmentID] = c
 	attach := c.state
+	attach.IsMediaSilent = c.isMediaSilent
 	attach.SendsDataReceipts = true
 	c.route.link.send(&wire.Envelope{Attach: &attach})
 	c.sendCancellation()

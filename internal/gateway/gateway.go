@@ -99,6 +99,9 @@ func New(config Config) *Gateway {
 func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 	switch {
 	case envelope.Delivery != nil:
+		if envelope.Delivery.IsCapacityRefusal {
+			g.errorCounts[protocol.ErrorNoCapacity]++
+		}
 		if link := g.links.Get(address); link != nil && envelope.Delivery.Cursor.DataIndex != 0 {
 			link.countDelivery(envelope.Delivery)
 		}
@@ -159,7 +162,7 @@ type Status struct {
 	// NodeCount counts the forwarding nodes that answer and are not draining.
 	NodeCount       int
 	ConnectionCount int
-	// ErrorCounts counts the errors that the gateway itself has sent to clients.
+	// ErrorCounts counts the errors that the gateway itself has sent to clients, and the owners' refusals for capacity.
 	ErrorCounts map[protocol.ErrorCode]uint64
 }
 

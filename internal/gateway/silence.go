@@ -11,7 +11,11 @@ const silenceReportDelay = 20 * time.Millisecond
 
 // hasLostMedia reports whether at least half of the routes' clients have.
 func hasLostMedia(routes ...*route) bool {
-	silentCount, userCount := 0, 0
+	silentCount, userCount := countSilentUsers(routes)
+	return silentCount > 0 && 2*silentCount >= userCount
+}
+
+func countSilentUsers(routes []*route) (silentCount, userCount int) {
 	for _, r := range routes {
 		for _, user := range r.users.ListValues() {
 			if userCount++; user.hasLostMedia() {
@@ -19,7 +23,7 @@ func hasLostMedia(routes ...*route) bool {
 			}
 		}
 	}
-	return silentCount > 0 && 2*silentCount >= userCount
+	return silentCount, userCount
 }
 
 // reportIfSilent schedules reportSilentRooms if the owner does not answer, and the room's clients have lost their media.
@@ -43,6 +47,7 @@ func (g *Gateway) reportSilentRooms() {
 		}
 	}
 	if hasLostMedia(routes...) {
-		g.sendToLiveNodes(&wire.Envelope{SilentRooms: names})
+		silentCount, _ := countSilentUsers(routes)
+		g.sendToLiveNodes(&wire.Envelope{SilentRooms: names, SilentClientCount: silentCount})
 	}
 }

@@ -44,8 +44,11 @@ func (v *View) NewPutTransaction(node Node) store.Transaction {
 // NewDeleteTransaction returns the transaction that removes node unless it has registered again.
 func NewDeleteTransaction(node *Node) store.Transaction {
 	return store.Transaction{
-		If:   []store.Condition{node.version},
-		Then: []store.Operation{{Kind: store.Delete, Key: schema.GetNodeKey(node.Address)}, {Kind: store.Delete, Key: schema.GetRingKey(node.Address)}},
+		If: []store.Condition{node.version},
+		Then: []store.Operation{
+			{Kind: store.Delete, Key: schema.GetNodeKey(node.Address)}, {Kind: store.Delete, Key: schema.GetRingKey(node.Address)},
+			{Kind: store.Delete, Key: schema.GetRenewalKey(node.Address)},
+		},
 	}
 }
 

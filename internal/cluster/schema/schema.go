@@ -58,6 +58,9 @@ const BucketCount = 1 << 12
 // GetNodeKey returns the key of the node with the given cluster address.
 func GetNodeKey(address string) string { return NodePrefix + url.PathEscape(address) }
 
+// GetRenewalKey returns the key that a node keeps rewriting while a partition may hide it from other nodes.
+func GetRenewalKey(address string) string { return "/steadycall/renewals/" + url.PathEscape(address) }
+
 // MaxCellDepth is the number of bits of a node's ring position that its ring key spells out.
 const MaxCellDepth = 16
 

@@ -93,6 +93,8 @@ type Attach struct {
 	SessionID uint64
 	// IsSessionLost means that the client has moved that session to a later owner.
 	IsSessionLost bool
+	// IsMediaSilent means that the client has reported that its session receives nothing.
+	IsMediaSilent bool
 	// AnswersReplacement means that the gateway answers a Replacement. An older program does not.
 	AnswersReplacement bool
 	// SendsDataReceipts is false from a gateway that predates DataReceipt.
@@ -145,6 +147,8 @@ type Delivery struct {
 	Cursor Cursor
 	// IsFinal closes the connections after Payload.
 	IsFinal bool
+	// IsCapacityRefusal means that Payload is an error with the code no-capacity.
+	IsCapacityRefusal bool
 }
 
 // Detach reports that a client's connection has closed.

@@ -79,7 +79,8 @@ func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connect
 			return
 		}
 		d.Post(func() {
-			if d.HandleError != nil {
+			// A connection that the client has closed after a refusal must not replace that cause.
+			if d.HandleError != nil && !c.isClosed.Load() {
 				d.HandleError(err)
 			}
 			handler.HandleClose()

@@ -33,6 +33,8 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	confirm := func() { reply(wire.AdminReply{}) }
 	staged, m := r.writer.Staged.GetMember(request.MemberID), r.members.Get(request.MemberID)
 	switch {
+	case r.proof.hasLostClients:
+		reply(wire.AdminReply{Error: newCutOffError()})
 	case request.Action == wire.AdminFindJoin:
 		r.findJoin(request, reply)
 	case request.Action == wire.AdminEndRoom:
@@ -81,7 +83,7 @@ func (r *room) runAfterRemoval(callback func()) {
 		}
 		loop.RunAfter(delay, func() {
 			// A new owner gets the request again from the gateway.
-			if !r.isClosed || r.isEmpty() {
+			if (!r.isClosed || r.isEmpty()) && !r.proof.hasLostClients {
 				callback()
 			}
 		})

@@ -22,7 +22,7 @@ func (r *room) handleAttach(a *attachment) {
 	if a.isClosed || a.isCancelled || a.member != nil {
 		return
 	}
-	if r.proof.isOverdue {
+	if r.isCutOff(a.request) {
 		a.refuse(newCutOffError())
 		return
 	}

@@ -46,9 +46,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.IsDirectoryRequest:
 		n.sendDirectory(address)
 	case envelope.SilentRooms != nil:
-		n.handleSilentRooms(envelope.SilentRooms)
+		n.handleSilentRooms(address, envelope.SilentRooms, envelope.SilentClientCount)
 	case envelope.Holding != nil:
 		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
+			lookup.hasOwnerAnswered = lookup.hasOwnerAnswered || address == lookup.header.Owner.Address
 			lookup.handleHolding(address, envelope.Holding.Owner)
 		} else {
 			n.handleOwnerHolding(address, envelope.Holding)

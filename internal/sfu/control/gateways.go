@@ -45,6 +45,9 @@ type gatewayLink struct {
 	data             gatewayData
 	// The times are on the monitor's running clock.
 	receiveTime, announcementTime eventloop.Time
+	// silentClientCount is from the latest of the reports of silent rooms that arrived from firstReportTime to reportTime.
+	silentClientCount           int
+	firstReportTime, reportTime eventloop.Time
 }
 
 // attachment is one client connection. Its member is nil until the Attach is accepted.
@@ -115,8 +118,8 @@ func (n *Node) getSlotDelay(address string) time.Duration {
 func (n *Node) checkGateways() {
 	for _, link := range n.gateways.ListValues() {
 		switch silence := n.monitor.GetRunningTime().Sub(link.receiveTime); {
-		// Without the store, a silent gateway is the sign of a partition.
-		case silence > gatewayMemory && !n.store.hasRecentlyFailed():
+		// A silent gateway is part of the sign of a partition.
+		case silence > gatewayMemory && !n.store.hasRecentlyFailed() && n.renewal.suspicionTime == 0:
 			n.gateways.Delete(link.address)
 		case silence > gatewayTimeout:
 			link.breakLink()
@@ -206,7 +209,8 @@ func (a *attachment) send(message protocol.ServerMessage, cursor wire.Cursor) {
 
 // sendFinal closes the client's connection after message.
 func (a *attachment) sendFinal(message protocol.ServerMessage) {
-	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), IsFinal: true})
+	isCapacityRefusal := message.Error != nil && message.Error.Code == protocol.ErrorNoCapacity
+	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), IsFinal: true, IsCapacityRefusal: isCapacityRefusal})
 	a.close()
 }
 

@@ -28,7 +28,9 @@ type lookup struct {
 	header   roster.Header
 	// queried are the addresses whose Holding is outstanding.
 	queried []string
-	timer   *eventloop.Timer
+	// hasOwnerAnswered means that the header's owner has sent its Holding.
+	hasOwnerAnswered bool
+	timer            *eventloop.Timer
 	// grant is that of the claim in progress, which takes a while if the room's log is long.
 	grant roster.Grant
 }
@@ -90,7 +92,7 @@ func (l *lookup) queryHolders() {
 		if l.request.MayBePartitioned || !l.request.HasLostMedia && l.node.store.wasRecentlyLate() {
 			l.finish(wire.Location{Owner: l.header.Owner})
 		} else {
-			l.claimRoom()
+			l.claimUnlessRenewed()
 		}
 	})
 }
@@ -119,7 +121,7 @@ func (l *lookup) handleHolding(address string, owner roster.Grant) {
 		l.finish(wire.Location{Owner: owner})
 	case len(l.queried) == 0:
 		l.timer.Stop()
-		l.claimRoom()
+		l.claimUnlessRenewed()
 	}
 }
 

@@ -96,6 +96,7 @@ type Node struct {
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
 	gatewayLossTime, servedTime eventloop.Time
+	renewal                     renewal
 	// requiredFormat is the latest of the headers that this node has owned. A standby must read it.
 	requiredFormat int
 	isRegistering  bool
@@ -142,6 +143,7 @@ func (n *Node) runMaintenance() {
 	n.checkGateways()
 	n.storePath.checkIsolation()
 	n.moveUnservedRooms()
+	n.renewIfPartitioned()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.deliverReplicatedData()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -21,6 +23,12 @@ const (
 	proofLifetime = 2 * time.Second
 	// proofTimeout is how long it waits for the first commit before it sends its clients away.
 	proofTimeout = time.Second
+	// claimCheckInterval spaces the writes by which any owner learns of a claim from beyond a partition. It is well under memberTimeout.
+	claimCheckInterval = 10 * time.Second
+	// claimTimeout is how long after a takeover a resume waits for the committed roster. A longer one delays a rejoin while the store is down.
+	claimTimeout = 200 * time.Millisecond
+	// departureWindow is how long after a standby's last reply a client's silence can be due to its takeover.
+	departureWindow = grantLifetime + 1500*time.Millisecond
 )
 
 // ownershipProof is a room's evidence that no other node has taken it. The times are on the monitor's running clock.
@@ -33,6 +41,10 @@ type ownershipProof struct {
 	isWriting, isOverdue bool
 	// takeoverTime is 0 for a room that was claimed in the store.
 	takeoverTime eventloop.Time
+	// standbyLossTime, on the loop's clock, is when the latest standby to fail last answered.
+	standbyLossTime eventloop.Time
+	// hasLostClients means that it seems to have taken the clients without the store, so that a write proves nothing.
+	hasLostClients bool
 }
 
 // isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime.
@@ -40,7 +52,7 @@ func (r *room) isOwnershipProven(requestTime eventloop.Time) bool {
 	isStandbyLate := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
 		return link.isLive() && requestTime.Sub(link.peer.AnsweredTime) > maxStandbyReplyAge
 	})
-	return !isStandbyLate && (r.hasRecentProof() || !r.mayBeSuperseded())
+	return !isStandbyLate && !r.proof.hasLostClients && (r.hasRecentProof() || !r.mayBeSuperseded())
 }
 
 func (r *room) hasRecentProof() bool {
@@ -72,22 +84,19 @@ func (r *room) mayBeSuperseded() bool {
 		return sendingCount == 0 && departedCount > 1
 	}
 	// A takeover during the partition has needed a proof of its own.
-	return departedCount > sendingCount || !isStandbyIdle && r.proof.takeoverTime < silenceTime && !n.reachesMajority()
+	return departedCount > sendingCount || !isStandbyIdle && r.proof.takeoverTime < silenceTime && !n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsUp(standbyTimeout) })
 }
 
 // checkOwnership seeks the store's proof if it is needed, and without it sends the clients to another gateway.
 func (r *room) checkOwnership() {
 	proof, now := &r.proof, r.node.monitor.GetRunningTime()
-	switch {
-	case !r.mayBeSuperseded():
-		proof.doubtTime = 0
-	case proof.doubtTime == 0:
-		proof.doubtTime = now
-	}
-	if proof.doubtTime != 0 && now.Sub(proof.writeTime) >= proofInterval {
+	r.updateDoubt()
+	// A claim may have preceded this node's first renewal, or have followed a client's report of silence.
+	suspicionTime := r.node.renewal.suspicionTime
+	isClaimPossible := suspicionTime != 0 && now.Sub(max(proof.writeTime, suspicionTime)) >= claimCheckInterval
+	if isClaimPossible || proof.doubtTime != 0 && now.Sub(proof.writeTime) >= proofInterval {
 		r.writeProof()
 	}
-	proof.isOverdue = proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
 	unproven := r.unprovenAttachments
 	r.unprovenAttachments = nil
 	for _, a := range unproven {
@@ -96,6 +105,60 @@ func (r *room) checkOwnership() {
 	if proof.isOverdue {
 		r.redirectMembers()
 	}
+}
+
+func (r *room) updateDoubt() {
+	proof, now := &r.proof, r.node.monitor.GetRunningTime()
+	switch {
+	case !r.mayBeSuperseded():
+		proof.doubtTime = 0
+	case proof.doubtTime == 0:
+		proof.doubtTime = now
+	}
+	proof.hasLostClients = r.checkDepartures()
+	proof.isOverdue = proof.hasLostClients || proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
+}
+
+// checkDepartures reports whether most clients have moved to a lost standby. Such a client still answers this node's ICE checks, and sends it no media.
+func (r *room) checkDepartures() bool {
+	if r.proof.standbyLossTime == 0 {
+		return false
+	}
+	departedCount, remainingCount := 0, 0
+	for _, m := range r.members.ListValues() {
+		s := m.session
+		if s == nil || !s.isPathAlive {
+			continue
+		}
+		if delay := s.unreachableTime.Sub(r.proof.standbyLossTime); delay > 0 && delay < departureWindow {
+			s.departureTime = s.unreachableTime
+		}
+		if s.unreachableTime != 0 && s.unreachableTime == s.departureTime && s.unreachableTime != s.strandedTime {
+			departedCount++
+		} else {
+			remainingCount++
+		}
+	}
+	if departedCount == 0 || departedCount < remainingCount {
+		return false
+	}
+	silenceTime, hasExitedGateway := r.node.findSilentGateways()
+	return silenceTime != 0 || hasExitedGateway
+}
+
+// isCutOff reports whether request must be refused. A resume may first show that no other node serves its client, or any client.
+func (r *room) isCutOff(request *wire.Attach) bool {
+	if !r.proof.isOverdue {
+		return false
+	}
+	for _, m := range r.members.ListValues() {
+		isSender := m.state.Record.ID == request.Member.ID && m.state.Record.RequestID == request.Member.RequestID
+		if m.session != nil && (request.IsSessionLost || isSender && (request.IsMediaSilent || request.SessionID == 0)) {
+			m.session.strandedTime = m.session.unreachableTime
+		}
+	}
+	r.updateDoubt()
+	return r.proof.isOverdue
 }
 
 func (r *room) writeProof() {
@@ -111,11 +174,16 @@ func (r *room) writeProof() {
 // bindIfProven binds a to the member at once, or when the store or the standbys have answered.
 func (m *member) bindIfProven(a *attachment) {
 	r := m.room
-	if r.isOwnershipProven(a.arrivalTime) {
+	// The replica may lack the previous owner's last commits. A connection that was attached to that owner would have been told of its member's leave.
+	isClaimAwaited := r.writer == nil && a.request.Attempt != m.state.Attempt && r.node.loop.Now().Sub(r.takeoverTime) < claimTimeout && !r.node.store.hasRecentlyFailed()
+	if !isClaimAwaited && r.isOwnershipProven(a.arrivalTime) {
 		m.bindAttachment(a)
 		return
 	}
 	r.unprovenAttachments = append(r.unprovenAttachments, a)
+	if isClaimAwaited {
+		r.deferred = append(r.deferred, func() { r.handleAttach(a) })
+	}
 	if r.writer != nil && !r.proof.isWriting && !a.hasRequestedProof {
 		a.hasRequestedProof = true
 		r.writer.StageHeader()
@@ -161,13 +229,12 @@ func (n *Node) findSilentGateways() (silenceTime eventloop.Time, hasExited bool)
 	return silenceTime, hasExited
 }
 
-// reachesMajority reports whether this node and the peers that answer it cover more than half of the zones, or of the nodes if there is one zone.
-func (n *Node) reachesMajority() bool {
+// reachesMajority reports whether this node and those of peers that it reaches cover more than half of the zones, or of the nodes if there is one zone.
+func (n *Node) reachesMajority(peers []*liveness.Peer, isReached func(*liveness.Peer) bool) bool {
 	isZoneReached, reachedCount := map[string]bool{n.self.Zone: true}, 1
-	peers := n.monitor.ListPeers()
 	for _, peer := range peers {
-		zone, isReached := n.getZone(peer.Address), peer.IsUp(standbyTimeout)
-		if isZoneReached[zone] = isZoneReached[zone] || isReached; isReached {
+		zone := n.getZone(peer.Address)
+		if isZoneReached[zone] = isZoneReached[zone] || isReached(peer); isReached(peer) {
 			reachedCount++
 		}
 	}

@@ -142,3 +142,22 @@ func TestMembersResumeWithoutStoreWhileOneZoneHangs(t *testing.T) {
 		})
 	}
 }
+
+func TestNewOwnerConfirmsNoResumeOfMemberThatItsReplicaStillLists(t *testing.T) {
+	for seed := range uint64(5) {
+		c := controltest.New(t, controltest.Options{Seed: seed})
+		leaving := c.StartRoom(room, 3)[0]
+		owner, _ := c.GetRoles(room)
+		standbys := c.ListStandbys(room)
+		owner.SetBlockedPeers(standbys...)
+		leaving.Leave()
+		c.WaitUntil(time.Second, "the leave is acknowledged", func() bool { return leaving.HasLeft })
+		for _, standby := range standbys {
+			owner.ResetConnection(standby)
+		}
+		owner.SetBlockedPeers()
+		c.StoreReplyJitter = 70 * time.Millisecond
+		owner.Kill()
+		checkResumeIsRefused(t, c, leaving.GetGateway(), leaving)
+	}
+}

@@ -17,7 +17,7 @@ func (m *member) checkPresence() {
 	r := m.room
 	now := r.node.monitor.GetRunningTime()
 	m.hasSentMedia = m.hasSentMedia || m.isSendingMedia()
-	if m.attachment != nil || m.session != nil && m.session.isPathAlive {
+	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive {
 		m.presenceTime = now
 	}
 	// A client may be unable to resume while the store is down or no gateway reaches this node, so that time is not held against it.

@@ -194,6 +194,7 @@ func (c *Client) connect() {
 	}
 	c.socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{
 		ResumeToken: c.ResumeToken, Attempt: c.Join.Attempt, RosterVersion: c.RosterVersion, SessionID: c.offer.SessionID, DataIndex: c.dataIndex,
+		IsMediaSilent: c.SilenceTimeout > 0 && c.epoch != 0 && c.cluster.Loop.Now().Sub(c.mediaTime) > c.SilenceTimeout,
 	}})
 }
 
