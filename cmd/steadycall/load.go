@@ -1,12 +1,11 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/load"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -82,15 +81,11 @@ func (o *loadOptions) runRemote(command *cobra.Command, plan *scenario.Plan) (re
 	if len(plan.Faults) > 0 {
 		command.PrintErrln("warning: the scenario's server faults are not injected into an existing cluster; inject them yourself and pass --fault-at")
 	}
-	if o.recordsPath == "" {
-		return load.RunRemote(command.Context(), plan, o.remote)
-	}
-	records, err := os.Create(o.recordsPath)
-	if err != nil {
+	if err := harness.CheckWritable(o.recordsPath); err != nil {
 		return nil, err
 	}
-	if result, err = load.RunRemote(command.Context(), plan, o.remote); err == nil {
-		err = result.Encode(records)
+	if result, err = load.RunRemote(command.Context(), plan, o.remote); err != nil {
+		return nil, err
 	}
-	return result, errors.Join(err, records.Close())
+	return result, harness.WriteFile(o.recordsPath, result.Encode)
 }

@@ -37,8 +37,11 @@ func (o *reportOptions) loadPlan(path string) (*scenario.Plan, error) {
 }
 
 func (o *reportOptions) writeReport(command *cobra.Command, plan *scenario.Plan, result *load.Result) error {
-	for _, index := range result.AddExternalFaults(o.faults) {
+	unmatchedIndexes := result.AddExternalFaults(o.faults)
+	figures := result.BuildReport(plan)
+	for _, index := range unmatchedIndexes {
 		command.PrintErrf("warning: no node stopped sending media near --fault-at %s\n", o.faultTimes[index])
+		figures.SkippedFaults = append(figures.SkippedFaults, fmt.Sprintf("--fault-at %s: no node stopped sending media", o.faultTimes[index]))
 	}
-	return o.WriteReport(command.OutOrStdout(), result.BuildReport(plan))
+	return o.WriteReport(command.OutOrStdout(), figures)
 }

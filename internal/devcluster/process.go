@@ -59,7 +59,9 @@ type Process struct {
 type child struct {
 	process        *os.Process
 	isExitExpected atomic.Bool
-	exited         chan struct{}
+	// isTerminating makes an exit expected if it is with status 0 or by SIGTERM itself.
+	isTerminating atomic.Bool
+	exited        chan struct{}
 	// exitError is valid once exited is closed.
 	exitError error
 }
@@ -162,7 +164,9 @@ func (p *Process) waitForExit(child *child, command *exec.Cmd, logFile io.Closer
 	p.endedCPUTime += command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	p.mutex.Unlock()
 	close(child.exited)
-	if handleExit := p.cluster.options.HandleExit; handleExit != nil && !child.isExitExpected.Load() {
+	status := command.ProcessState.Sys().(syscall.WaitStatus)
+	hasTerminated := child.isTerminating.Load() && (status.ExitStatus() == 0 || status.Signal() == syscall.SIGTERM)
+	if handleExit := p.cluster.options.HandleExit; handleExit != nil && !child.isExitExpected.Load() && !hasTerminated {
 		handleExit(p, child.exitError)
 	}
 }
@@ -170,8 +174,11 @@ func (p *Process) waitForExit(child *child, command *exec.Cmd, logFile io.Closer
 // sendSignal signals the process, unless it has ended.
 func (p *Process) sendSignal(signal syscall.Signal) {
 	if child := p.getChild(); child != nil {
-		if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
+		if signal == syscall.SIGKILL {
 			child.isExitExpected.Store(true)
+		}
+		if signal == syscall.SIGTERM {
+			child.isTerminating.Store(true)
 		}
 		_ = child.process.Signal(signal) // It fails only if the child has ended.
 	}

@@ -52,6 +52,7 @@ func (o *Options) LoadPlan(path string) (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	fileDuration := loaded.Duration
 	if o.flags.Changed("seed") {
 		loaded.Seed = o.seed
 	}
@@ -79,15 +80,21 @@ func (o *Options) LoadPlan(path string) (*scenario.Plan, error) {
 	if o.noFaults {
 		loaded.Faults = nil
 	}
+	// A fault that --duration cuts off is listed in the report instead.
+	for index, fault := range loaded.Faults {
+		if duration := max(fileDuration, loaded.Duration); fault.At >= duration {
+			return nil, fmt.Errorf("%s: faults[%d].at is %s, expected less than the duration of %s", path, index, fault.At, duration)
+		}
+	}
 	plan, err := loaded.BuildPlan()
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return plan, errors.Join(checkWritable(o.reportPath), checkWritable(o.htmlPath))
+	return plan, errors.Join(CheckWritable(o.reportPath), CheckWritable(o.htmlPath))
 }
 
-// checkWritable refuses an output path before the run, and keeps an existing file's content.
-func checkWritable(path string) error {
+// CheckWritable refuses an output path before the run, and keeps an existing file's content.
+func CheckWritable(path string) error {
 	if path == "" {
 		return nil
 	}
@@ -106,10 +113,11 @@ func (o *Options) WriteReport(summary io.Writer, result *report.Report) error {
 		errs = append(errs, result.WriteTimeline(summary, selector))
 	}
 	return errors.Join(append(errs,
-		result.WriteSummary(summary), writeFile(o.reportPath, result.WriteJSON), writeFile(o.htmlPath, result.WriteHTML), result.GetError())...)
+		result.WriteSummary(summary), WriteFile(o.reportPath, result.WriteJSON), WriteFile(o.htmlPath, result.WriteHTML), result.GetError())...)
 }
 
-func writeFile(path string, write func(io.Writer) error) error {
+// WriteFile replaces the file at path with the output of write. It does nothing if path is empty.
+func WriteFile(path string, write func(io.Writer) error) error {
 	if path == "" {
 		return nil
 	}

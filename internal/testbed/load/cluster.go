@@ -13,6 +13,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -29,11 +30,13 @@ type localCluster struct {
 	*devcluster.Cluster
 	network   serverNetwork
 	processes map[string]*localProcess
+	// faultLoop runs the faults.
+	faultLoop *eventloop.Loop
 	// mayLoseData means that the plan wipes or rolls back disks.
 	mayLoseData bool
 
 	mutex sync.Mutex
-	// exitError holds the exits that no fault caused.
+	// exitError holds the exits that no fault caused, and the failed restarts after a drain.
 	exitError error
 }
 
@@ -86,9 +89,13 @@ func isIsolation(fault scenario.Fault) bool {
 }
 
 func (c *localCluster) handleExit(process *devcluster.Process, cause error) {
+	c.addExitError(fmt.Errorf("%s ended without a fault: %w\n%s", process.Name, cause, process.ReadLogTail()))
+}
+
+func (c *localCluster) addExitError(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.exitError = errors.Join(c.exitError, fmt.Errorf("%s ended without a fault: %w\n%s", process.Name, cause, process.ReadLogTail()))
+	c.exitError = errors.Join(c.exitError, err)
 }
 
 func (c *localCluster) getExitError() error {

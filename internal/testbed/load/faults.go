@@ -14,9 +14,13 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
+// exitPollInterval is how often a restart checks whether the draining process has exited.
+const exitPollInterval = 100 * time.Millisecond
+
 // injectFaults applies the plan's faults until ctx ends, and returns those that happened.
 func (c *localCluster) injectFaults(ctx context.Context, plan *scenario.Plan, start eventloop.Time) ([]checker.Fault, error) {
 	runner := eventloop.NewRunner()
+	c.faultLoop = runner.Loop
 	var diskError error
 	for _, fault := range plan.Faults {
 		if fault.Action == scenario.ActionRollback {
@@ -90,6 +94,9 @@ func (c *localCluster) UndoFault(name string, action scenario.Action) error {
 	case scenario.ActionPause:
 		c.setPaused(process, false)
 		return nil
+	case scenario.ActionDrain:
+		c.restartAfterExit(process, process.GetPID())
+		return nil
 	case scenario.ActionWipe, scenario.ActionRollback:
 		if err := process.RestoreDisk(process.restoredImage); err != nil {
 			return err
@@ -99,6 +106,16 @@ func (c *localCluster) UndoFault(name string, action scenario.Action) error {
 	process.Kill()
 	c.setPaused(process, false)
 	return process.Restart()
+}
+
+// restartAfterExit starts process once its run with drainingPID has exited and it has no other fault.
+func (c *localCluster) restartAfterExit(process *localProcess, drainingPID int) {
+	switch pid := process.GetPID(); {
+	case pid == 0 && !process.hasFault.Load():
+		c.addExitError(process.Restart())
+	case pid == 0 || pid == drainingPID:
+		c.faultLoop.RunAfter(exitPollInterval, func() { c.restartAfterExit(process, drainingPID) })
+	}
 }
 
 func (c *localCluster) setPaused(process *localProcess, isPaused bool) {

@@ -27,9 +27,9 @@ type Result struct {
 	Lag          Lag
 	// Cost is nil for an existing cluster.
 	Cost *report.Cost
-	// PlanDigest and Parts are set for an existing cluster.
-	PlanDigest uint64
-	Parts      []Part
+	// The digests and Parts are set for an existing cluster. ParameterDigest is 0 in the records of commit 7f5a4ee.
+	PlanDigest, ParameterDigest uint64
+	Parts                       []Part
 }
 
 // BuildReport checks the promises and computes the figures.
@@ -39,7 +39,7 @@ func (r *Result) BuildReport(plan *scenario.Plan) *report.Report {
 		run.Faults = slices.Concat(r.Faults, findDrains(plan, r.Records))
 		slices.SortStableFunc(run.Faults, func(a, b checker.Fault) int { return cmp.Compare(a.At, b.At) })
 	}
-	return report.Build(run, report.Driver{Name: "load", Cost: r.Cost, Generator: r.Lag.summarize()})
+	return report.Build(run, report.Driver{Name: "load", HasExistingCluster: len(r.Parts) > 0, Cost: r.Cost, Generator: r.Lag.summarize()})
 }
 
 // LocalOptions configure RunLocal.

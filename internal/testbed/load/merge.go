@@ -3,6 +3,7 @@ package load
 import (
 	"compress/gzip"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -33,6 +34,16 @@ func computePlanDigest(plan *scenario.Plan) uint64 {
 	return digest.Sum64()
 }
 
+// computeParameterDigest covers every parameter of the rooms, their links and the client faults. It hashes
+// the scenario's values, since those drawn from them may differ in their last bits between architectures.
+func computeParameterDigest(plan *scenario.Plan) uint64 {
+	digest := fnv.New64a()
+	for _, parameters := range []any{plan.Scenario.Rooms, plan.ClientFaults} {
+		_ = json.NewEncoder(digest).Encode(parameters) // It fails only for NaN and infinity, which a scenario cannot hold.
+	}
+	return digest.Sum64()
+}
+
 // Encode writes the result in the format that MergeFiles reads.
 func (r *Result) Encode(file io.Writer) error {
 	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // It fails only for an invalid level.
@@ -58,7 +69,7 @@ func readResult(path string) (*Result, error) {
 
 // MergeFiles joins the results of all shards of one run of plan.
 func MergeFiles(plan *scenario.Plan, paths []string) (*Result, error) {
-	merged := &Result{PlanDigest: computePlanDigest(plan)}
+	merged := &Result{PlanDigest: computePlanDigest(plan), ParameterDigest: computeParameterDigest(plan)}
 	pathsByShard := map[int]string{}
 	for _, path := range paths {
 		result, err := readResult(path)
@@ -66,8 +77,8 @@ func MergeFiles(plan *scenario.Plan, paths []string) (*Result, error) {
 			return nil, err
 		}
 		switch shard := result.Parts[0].Shard; {
-		case result.PlanDigest != merged.PlanDigest:
-			return nil, fmt.Errorf("%s comes from another plan: pass the scenario, --seed, --scale and --duration of its run", path)
+		case result.PlanDigest != merged.PlanDigest, result.ParameterDigest != 0 && result.ParameterDigest != merged.ParameterDigest:
+			return nil, fmt.Errorf("%s comes from another plan: pass the scenario, --seed, --scale, --duration, --no-video and --no-faults of its run", path)
 		case max(1, shard.Count) != len(paths):
 			return nil, fmt.Errorf("%s holds shard %s, but %d files were given", path, &shard, len(paths))
 		case pathsByShard[shard.Index] != "":

@@ -114,6 +114,6 @@ func RunRemote(ctx context.Context, plan *scenario.Plan, options RemoteOptions) 
 	for _, room := range generator.config.rooms {
 		part.RoomIndexes = append(part.RoomIndexes, room.Index)
 	}
-	result.PlanDigest, result.Parts = planDigest, []Part{part}
+	result.PlanDigest, result.ParameterDigest, result.Parts = planDigest, computeParameterDigest(plan), []Part{part}
 	return result, nil
 }

@@ -30,7 +30,7 @@ type CauseTable struct {
 	Worst1Percent CauseShares `json:"worst_1_percent"`
 	// ByLinks is keyed "SENDER>RECEIVER" by profile. The entries of one receiver profile add up to its mean.
 	ByLinks map[string]CauseShares `json:"by_links"`
-	// Worst lists the worst participants among those present for 30 s or more.
+	// Worst lists the worst participants, however briefly they were present.
 	Worst []ParticipantOutcome `json:"worst_participants"`
 }
 
@@ -97,7 +97,7 @@ func (r *Report) tabulateCauses(selectFigure figureSelector) CauseTable {
 			table.ByLinks[key][entry.cause] += entry.seconds / figure.whole / receiverCounts[m.Profile]
 		}
 	}
-	for _, m := range longPresent[:min(len(longPresent), listedWorstCount)] {
+	for _, m := range all[:min(len(all), listedWorstCount)] {
 		if figure, _ := selectFigure(m); figure.part > 0 {
 			table.Worst = append(table.Worst, ParticipantOutcome{
 				Index: m.Index, Identity: m.Identity, Profile: m.Profile, RoomSize: m.Room.Size, Share: *figure.getValue(),
@@ -146,7 +146,7 @@ func (t *CauseTable) describe(text *textBuilder, name string, participantCount i
 	keys = keys[:min(len(keys), maxLinkColumns)]
 	slices.Sort(keys)
 	header, columns := []string{name + " by cause, %", "worst 1%", "mean"}, []CauseShares{t.Worst1Percent, t.Mean}
-	if len(t.Worst) == 0 {
+	if len(t.Worst1Percent) == 0 {
 		header, columns = slices.Delete(header, 1, 2), columns[1:]
 	}
 	for _, key := range keys {

@@ -56,6 +56,9 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 	summary := Failover{Gaps: summarizeGaps(failures, run.Faults), Faults: []FaultOutcome{}}
 	for _, entries := range groupFaults(run.Faults) {
 		fault := entries[0]
+		if len(fault.Nodes) == 0 {
+			continue
+		}
 		affected := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return !slices.Contains(entries, failover.Fault) })
 		summary.Faults = append(summary.Faults, FaultOutcome{
 			AtSeconds: fault.At.Seconds(), Action: fault.Action, Target: fault.Target, Nodes: fault.Nodes,

@@ -30,6 +30,8 @@ const (
 	plottedWorstCount = 3
 )
 
+const slowLinkTitle = "missing while a link was under 300 kbps"
+
 type htmlPage struct {
 	Title, Summary       string
 	TimeTicks, RateTicks []chartMark
@@ -79,10 +81,12 @@ func (r *Report) WriteHTML(writer io.Writer) error {
 		page.RateTicks = append(page.RateTicks, chartMark{mapRate(rate), fmt.Sprintf("%g Mbps", float64(rate)/float64(bwe.Mbps))})
 	}
 	for _, fault := range r.run.Faults {
-		page.Faults = append(page.Faults, chartMark{r.mapTime(fault.At), fmt.Sprintf("%s %v", fault.Action, fault.Nodes)})
+		if len(fault.Nodes) > 0 {
+			page.Faults = append(page.Faults, chartMark{r.mapTime(fault.At), fmt.Sprintf("%s %v", fault.Action, fault.Nodes)})
+		}
 	}
 
-	ranked := r.rankForDisplay(selectStall)
+	ranked := r.rankMeasurements(selectStall, 0)
 	byProfile := map[string][]*measurement{}
 	for rank, m := range ranked {
 		byProfile[m.Profile] = append(byProfile[m.Profile], m)
@@ -125,8 +129,8 @@ func (r *Report) buildChart(title string, m *measurement) chart {
 	}
 	result := chart{
 		Title: title + ": " + describeLink(m.Subject), TrueRate: trueRate.String(), Estimate: estimate.String(), Sent: sent.String(),
-		Figures: fmt.Sprintf("Video stall %s, audio loss %s, quality %s, room of %d.",
-			formatPercent(m.video.stall.getValue()), formatPercent(m.audioLoss.getValue()), formatPercent(m.quality.getValue()), m.Room.Size),
+		Figures: fmt.Sprintf("Video stall %s, audio loss %s, quality %s, room of %d, present for %.0f s.",
+			formatPercent(m.video.stall.getValue()), formatPercent(m.audioLoss.getValue()), formatPercent(m.quality.getValue()), m.Room.Size, m.getPresence().Seconds()),
 		AxisY: plotHeight + tileRowHeight/2,
 	}
 	addRow := func(label string, blocks []chartBlock) {
@@ -137,6 +141,9 @@ func (r *Report) buildChart(title string, m *measurement) chart {
 		addRow(fmt.Sprintf("%s %d (%s)", tile.Source, tile.Sender.Index, tile.Sender.Profile), r.buildTileBlocks(m, tile))
 	}
 	var lostAudio []chartBlock
+	for _, span := range m.slowLostAudio {
+		lostAudio = append(lostAudio, r.buildBlock(span, "slow", slowLinkTitle))
+	}
 	for _, entry := range m.lossCauses {
 		lostAudio = append(lostAudio, r.buildBlock(entry.Span, "stall", string(entry.cause)))
 	}
@@ -144,7 +151,7 @@ func (r *Report) buildChart(title string, m *measurement) chart {
 	return result
 }
 
-// buildTileBlocks draws the layers, then the pauses over them, then the stalls.
+// buildTileBlocks draws the layers where they played, then the gaps on slow links, the pauses and the stalls.
 func (r *Report) buildTileBlocks(m *measurement, tile *checker.TileView) (blocks []chartBlock) {
 	shown := tile.Subscribed.Clip(m.window.Intersect(tile.Sender.Sending))
 	addBlocks := func(span checker.Span, class, title string) {
@@ -152,12 +159,19 @@ func (r *Report) buildTileBlocks(m *measurement, tile *checker.TileView) (blocks
 			blocks = append(blocks, r.buildBlock(part, class, title))
 		}
 	}
+	gaps := findGaps(m.Subject, tile, tile.Playing.Shift(getPlayoutOffset(tile)))
 	for index, step := range tile.Layers {
 		span := checker.Span{Start: step.At, End: m.window.End}
 		if index+1 < len(tile.Layers) {
 			span.End = tile.Layers[index+1].At
 		}
-		addBlocks(span, fmt.Sprintf("layer%d", step.Value), fmt.Sprintf("layer %d", step.Value))
+		for _, part := range (checker.Spans{span}).Subtract(gaps) {
+			addBlocks(part, fmt.Sprintf("layer%d", step.Value), fmt.Sprintf("layer %d", step.Value))
+		}
+	}
+	_, slow := m.getPairTime(tile.Sender)
+	for _, gap := range gaps.Intersect(slow) {
+		addBlocks(gap, "slow", slowLinkTitle)
 	}
 	for _, pause := range tile.Pauses {
 		addBlocks(pause.Span, "paused", "paused: "+string(pause.Reason))

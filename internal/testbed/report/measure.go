@@ -24,6 +24,8 @@ type measurement struct {
 	audioLoss, slowAudioLoss ratio
 	// lostAudio holds the capture times behind audioLoss, for each roommate.
 	lostAudio []checker.Spans
+	// slowLostAudio holds the capture times behind slowAudioLoss.
+	slowLostAudio checker.Spans
 	// quality is on-time payload over usable capacity, in bits.
 	quality ratio
 	// demand is the layout's demand in bits per second.
@@ -86,6 +88,7 @@ func (m *measurement) measureAudio() (speech []checker.Spans) {
 		m.lostAudio[position] = normal.Subtract(onTime)
 		m.audioLoss.add(ratio{getSeconds(m.lostAudio[position]), getSeconds(normal)})
 		m.slowAudioLoss.add(ratio{getSeconds(slow.Subtract(onTime)), getSeconds(slow)})
+		m.slowLostAudio = m.slowLostAudio.Unite(slow.Subtract(onTime))
 		speech = append(speech, normal)
 	}
 	return speech

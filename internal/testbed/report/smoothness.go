@@ -13,6 +13,8 @@ const minPresence = 30 * time.Second
 type Impairment struct {
 	Mean          *float64 `json:"mean"`
 	Worst1Percent *float64 `json:"worst_1_percent"`
+	// ShortStayCount is the number of participants who count in Mean, but stayed too briefly for Worst1Percent.
+	ShortStayCount int `json:"short_stay_count"`
 	// OnSlowLinks is the pooled share in the time that is reported apart, when
 	// the receiver's downlink or the sender's uplink was under 300 kbps.
 	OnSlowLinks     *float64 `json:"on_slow_links"`
@@ -102,7 +104,10 @@ func summarizeImpairment(measurements []*measurement, selectRatios func(*measure
 		}
 		slowTotal.add(slow)
 	}
-	return Impairment{Mean: all.getMean(), Worst1Percent: longPresent.getWorstMean(), OnSlowLinks: slowTotal.getValue(), SlowLinkSeconds: slowTotal.whole}
+	return Impairment{
+		Mean: all.getMean(), Worst1Percent: longPresent.getWorstMean(), ShortStayCount: len(all) - len(longPresent),
+		OnSlowLinks: slowTotal.getValue(), SlowLinkSeconds: slowTotal.whole,
+	}
 }
 
 func summarizeLink(measurements []*measurement) *Link {

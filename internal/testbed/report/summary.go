@@ -53,6 +53,9 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 func (r *Report) describeSmoothness(text *textBuilder) {
 	describeImpairment := func(name string, impairment Impairment) {
 		line := fmt.Sprintf("%s\tworst 1%% %s, mean %s", name, formatPercent(impairment.Worst1Percent), formatPercent(impairment.Mean))
+		if impairment.ShortStayCount > 0 {
+			line += fmt.Sprintf("; the worst 1%% omits %d who stayed under %s", impairment.ShortStayCount, minPresence)
+		}
 		if impairment.OnSlowLinks != nil {
 			line += fmt.Sprintf("; apart, %s of %.0f s on links under 300 kbps", formatPercent(impairment.OnSlowLinks), impairment.SlowLinkSeconds)
 		}
@@ -140,9 +143,19 @@ func (r *Report) describeVerdict(text *textBuilder) {
 	for _, message := range messages {
 		text.addLine("  %s", message)
 	}
+	for _, fault := range r.SkippedFaults {
+		text.addLine("Not run\t%s", fault)
+	}
 	if err := r.GetError(); err != nil {
 		text.addLine("FAIL: %v", err)
-	} else {
-		text.addLine("PASS: every promise held")
+		return
 	}
+	verdict := "PASS: every promise held"
+	if len(r.SkippedFaults) > 0 {
+		verdict += fmt.Sprintf("; faults not run: %d", len(r.SkippedFaults))
+	}
+	if r.Joins.NeverAdmitted > 0 {
+		verdict += fmt.Sprintf("; participants never admitted: %d of %d", r.Joins.NeverAdmitted, r.Participants)
+	}
+	text.addLine("%s", verdict)
 }

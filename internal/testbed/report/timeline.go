@@ -89,7 +89,7 @@ func (r *Report) findMeasurement(selector string) *measurement {
 		}
 		return nil
 	}
-	ranked := r.rankForDisplay(selectFigure)
+	ranked := r.rankMeasurements(selectFigure, 0)
 	if len(ranked) == 0 {
 		return nil
 	}
@@ -97,14 +97,6 @@ func (r *Report) findMeasurement(selector string) *measurement {
 		return ranked[len(ranked)/2]
 	}
 	return ranked[0]
-}
-
-// rankForDisplay ranks the participants behind the worst 1%, or all if the run is too short to have any.
-func (r *Report) rankForDisplay(selectFigure figureSelector) []*measurement {
-	if ranked := r.rankMeasurements(selectFigure, minPresence); len(ranked) > 0 {
-		return ranked
-	}
-	return r.rankMeasurements(selectFigure, 0)
 }
 
 // rankSenders returns the senders of the most stalled tiles.
@@ -149,7 +141,7 @@ func (m *measurement) getTileState(tile *checker.TileView, span checker.Span) by
 
 func (r *Report) listEvents(m *measurement, span checker.Span) (events []string) {
 	for _, fault := range r.run.Faults {
-		if span.Contains(fault.At) {
+		if span.Contains(fault.At) && len(fault.Nodes) > 0 {
 			events = append(events, fmt.Sprintf("%s %v", fault.Action, fault.Nodes))
 		}
 	}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -58,16 +59,12 @@ func readFile(path string) ([]byte, error) {
 // Parse reads a scenario whose trace paths are relative to directory. An error
 // names the line and the key.
 func Parse(data []byte, directory string) (*Scenario, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
+	root, err := decodeDocument(data)
+	if err != nil {
 		return nil, err
 	}
-	if len(document.Content) == 0 {
-		return nil, errors.New("the scenario is empty")
-	}
-	var err error
 	scenario := &Scenario{Cluster: Cluster{SFUNodes: 3, Gateways: defaultGatewayCount, Zones: 1}}
-	present := value{node: document.Content[0], firstError: &err}.readFields(fields{
+	present := value{node: root, firstError: &err}.readFields(fields{
 		"name":     assign(&scenario.Name, readText),
 		"seed":     assign(&scenario.Seed, readSeed),
 		"duration": assign(&scenario.Duration, newDurationReader(time.Second)),
@@ -92,6 +89,26 @@ func Parse(data []byte, directory string) (*Scenario, error) {
 		return nil, err
 	}
 	return scenario, nil
+}
+
+// decodeDocument returns the root of the one YAML document of data that is not empty.
+func decodeDocument(data []byte) (root *yaml.Node, err error) {
+	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && root == nil:
+			return nil, errors.New("the scenario is empty")
+		case errors.Is(err, io.EOF):
+			return root, nil
+		case err != nil:
+			return nil, err
+		case len(document.Content) == 0 || document.Content[0].ShortTag() == "!!null":
+		case root != nil:
+			return nil, fmt.Errorf("line %d: a second YAML document starts here, expected one; remove the separator ---", document.Line)
+		default:
+			root = document.Content[0]
+		}
+	}
 }
 
 func (c *Cluster) read(v value) {

@@ -12,7 +12,12 @@ type Plan struct {
 	// Faults lists each occurrence of a server fault, in time order. Client
 	// faults are part of each Participant's links and AddressChanges.
 	Faults []Fault
+	// ClientFaults lists each occurrence of a client fault. Its Count is the number of clients that it hits.
+	ClientFaults []Fault
 }
+
+// GetName returns the fault's action and target, as a report prints them.
+func (f *Fault) GetName() string { return string(f.Action) + " " + string(f.Target) }
 
 // Room is one call.
 type Room struct {

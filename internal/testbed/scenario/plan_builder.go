@@ -143,7 +143,9 @@ func (b *planBuilder) applyClientFault(fault Fault, random *rand.Rand) {
 	if fault.RecoverAfter > 0 {
 		outage.End = fault.At + fault.RecoverAfter
 	}
-	for _, member := range present[:min(fault.Count, len(present))] {
+	fault.Count = min(fault.Count, len(present))
+	b.plan.ClientFaults = append(b.plan.ClientFaults, fault)
+	for _, member := range present[:fault.Count] {
 		if fault.Action == ActionRebind {
 			member.AddressChanges = append(member.AddressChanges, fault.At)
 			continue
