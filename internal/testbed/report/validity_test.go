@@ -74,7 +74,7 @@ func TestVerdictCoversMissingParticipantsAndFaults(t *testing.T) {
 		run.Plan.Scenario.Cluster = scenario.Cluster{SFUNodes: 3, Gateways: 2}
 		test.changeRun(run)
 		if summary, _ := formatReport(t, Build(run, Driver{})); !strings.Contains(summary, test.expected) {
-			t.Errorf("%s: expected %q, actual %s", name, test.expected, summary[strings.Index(summary, "Violations"):])
+			t.Errorf("%s: expected %q, actual %s", name, test.expected, summary)
 		}
 	}
 }
