@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { configureSenders } from '../../web/sdk/senders.js';
 
-test("each new microphone track restarts the encoding, so that its RTP timestamps skip the capture's gap", async () => {
+test("a mute keeps the stopped track, and a new one restarts the encoding, so that RTP timestamps advance", async () => {
   /** @type {unknown[]} */
   const startedTracks = [];
   const microphone = {
@@ -19,6 +19,7 @@ test("each new microphone track restarts the encoding, so that its RTP timestamp
   for (const track of /** @type {any[]} */ (['first', 'first', null, 'unmuted', 'other device'])) {
     const getLocalTrack = (/** @type {string} */ source) => (source === 'microphone' ? track : null);
     await configureSenders(connection, getLocalTrack, { camera: [], screen: [] }, 'vp8');
+    assert.ok(microphone.track && microphone.active, `the sender has stopped after track ${track}`);
   }
   assert.deepEqual(startedTracks, ['first', 'unmuted', 'other device']);
 });

@@ -29,8 +29,9 @@ export async function configureSenders(connection, getLocalTrack, steering, came
 }
 
 /**
- * Replaces the track while the encoding is inactive. Chromium advances its RTP timestamp over a gap in the capture
- * only when the encoding restarts. Receivers would otherwise measure the gap as jitter, and delay the audio by it.
+ * Keeps the RTP timestamps advancing over a gap in the capture. Receivers would otherwise measure the gap as jitter,
+ * and delay the audio by it. Firefox advances them only while it sends, so a stopped track stays and yields silence.
+ * Chromium sends nothing then, and skips the gap when the encoding restarts.
  * @param {RTCRtpSender} sender
  * @param {MediaStreamTrack | null} track
  */
@@ -40,9 +41,10 @@ async function replaceAudio(sender, track) {
     parameters.encodings[0].active = active;
     return sender.setParameters(parameters);
   };
+  if (!track) return;
   await setActive(false);
   await sender.replaceTrack(track);
-  if (track) await setActive(true);
+  await setActive(true);
 }
 
 /**
