@@ -8,7 +8,7 @@ import { waitUntil } from './harness/process.js';
 
 const ROOM = 'standup';
 const IDENTITIES = ['sender-0', 'sender-1'];
-const CHANGE_COUNT = Number(process.env.SLOT_CHANGE_COUNT ?? 3);
+const CHANGE_COUNT = 3;
 
 /**
  * Runs in the page: joins with one video slot, shows every camera, and samples whose picture each element holds.
@@ -77,6 +77,12 @@ async function joinViewer(token, greyStep) {
   return viewer;
 }
 
+/** Runs in the page. */
+function forbidWorkers() {
+  const policy = document.head.appendChild(document.createElement('meta'));
+  Object.assign(policy, { content: "worker-src 'none'", httpEquiv: 'Content-Security-Policy' });
+}
+
 test('two tiles that share one slot', async (context) => {
   const cluster = await Cluster.start(context);
   const [chromium, firefox] = [await launchChromium(context), await launchFirefox(context)];
@@ -84,40 +90,49 @@ test('two tiles that share one slot', async (context) => {
   const senders = await Client.open(chromium, 'senders', cluster.gatewayUrls[0]);
   await senders.page.evaluateHandle(joinGreySenders, tokens, GREY_STEP);
 
-  for (const [browserName, browser] of Object.entries({ Chromium: chromium, Firefox: firefox })) {
-    await context.test(`never show each other's member in ${browserName}, however late the Slots message`, async () => {
-      const { page, pageErrors } = await Client.open(browser, browserName, cluster.gatewayUrls[0]);
-      const viewer = await page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, browserName), GREY_STEP);
-      for (let index = 0; index <= CHANGE_COUNT; index++) {
-        const identity = IDENTITIES[index % 2];
-        await viewer.evaluate(
-          (state, name, isLate) => {
-            state.withheldMessages = isLate ? [] : undefined;
-            state.enlargeTile(name);
-          },
-          identity,
-          index % 2 === 1,
-        );
-        await waitUntil(`the server forwards ${identity}`, () =>
-          viewer.evaluate((state, name) => state.forwardedIdentity === name, identity),
-        );
-        const frameCount = await viewer.evaluate((state) => state.countDecodedFrames());
-        await waitUntil(
-          'the slot has decoded 5 more frames',
-          async () => (await viewer.evaluate((state) => state.countDecodedFrames())) >= frameCount + 5,
-        );
-        await viewer.evaluate((state) => {
-          for (const video of state.videos.values()) video.play().catch(() => {});
-          state.withheldMessages?.forEach((deliverMessage) => deliverMessage());
-          state.withheldMessages = undefined;
-        });
-        await waitUntil(`the tile of ${identity} shows its member`, () =>
-          viewer.evaluate((state, name) => state.readPicture(name) === name, identity),
-        );
-      }
-      assert.deepEqual([...(await viewer.evaluate((state) => [...state.wrongPictures])), ...pageErrors], []);
-      await page.close();
-    });
+  for (const { viewerName, browser, todo } of [
+    { viewerName: 'Chromium', browser: chromium },
+    { viewerName: 'Firefox', browser: firefox },
+    { viewerName: 'a page that forbids workers', browser: chromium, todo: 'without the gate, the SDK polls the CSRC' },
+  ]) {
+    await context.test(
+      `never show each other's member in ${viewerName}, however late the Slots message`,
+      { todo },
+      async (subtest) => {
+        const { page, pageErrors } = await Client.open(browser, viewerName, cluster.gatewayUrls[0]);
+        subtest.after(() => page.close());
+        if (todo) await page.evaluate(forbidWorkers);
+        const viewer = await page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, viewerName), GREY_STEP);
+        for (let index = 0; index <= CHANGE_COUNT; index++) {
+          const identity = IDENTITIES[index % 2];
+          await viewer.evaluate(
+            (state, name, isLate) => {
+              state.withheldMessages = isLate ? [] : undefined;
+              state.enlargeTile(name);
+            },
+            identity,
+            index % 2 === 1,
+          );
+          await waitUntil(`the server forwards ${identity}`, () =>
+            viewer.evaluate((state, name) => state.forwardedIdentity === name, identity),
+          );
+          const frameCount = await viewer.evaluate((state) => state.countDecodedFrames());
+          await waitUntil(
+            'the slot has decoded 5 more frames',
+            async () => (await viewer.evaluate((state) => state.countDecodedFrames())) >= frameCount + 5,
+          );
+          await viewer.evaluate((state) => {
+            for (const video of state.videos.values()) video.play().catch(() => {});
+            state.withheldMessages?.forEach((deliverMessage) => deliverMessage());
+            state.withheldMessages = undefined;
+          });
+          await waitUntil(`the tile of ${identity} shows its member`, () =>
+            viewer.evaluate((state, name) => state.readPicture(name) === name, identity),
+          );
+        }
+        assert.deepEqual([...(await viewer.evaluate((state) => [...state.wrongPictures])), ...pageErrors], []);
+      },
+    );
   }
 
   await context.test('play in a second window while the first is hidden', async () => {
