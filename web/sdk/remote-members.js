@@ -13,6 +13,11 @@ export class RemoteMembers {
   slotRouter = new SlotRouter();
   subscriber;
   #events;
+  /**
+   * The latest Slots message. The server does not repeat it for a track that is published again.
+   * @type {TileState[]}
+   */
+  #tiles = [];
 
   /**
    * @param {SendMessage} send
@@ -72,6 +77,7 @@ export class RemoteMembers {
 
   /** @param {TileState[]} tiles */
   handleSlots(tiles) {
+    this.#tiles = tiles;
     /** @type {Map<RemoteVideoTrack, number>} */
     const slotIndexes = new Map();
     for (const { memberId, source, slot, paused } of tiles) {
@@ -89,6 +95,7 @@ export class RemoteMembers {
   close() {
     for (const participant of this.participants.values()) participant.videoTracks.forEach((track) => track.detach());
     this.participants.clear();
+    this.#tiles = [];
     this.subscriber.close();
     this.slotRouter.close();
   }
@@ -101,6 +108,7 @@ export class RemoteMembers {
         const published = new RemoteVideoTrack(participant.id, source, this.subscriber);
         participant.videoTracks.set(source, published);
         this.#events.emit('trackPublished', published, participant);
+        this.handleSlots(this.#tiles);
       } else if (!participant.publishing[source] && track) {
         participant.videoTracks.delete(source);
         this.#events.emit('trackUnpublished', track, participant);

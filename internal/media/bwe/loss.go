@@ -19,6 +19,8 @@ const (
 	// minOutage without a delivery is an outage, which says nothing about loss or rate.
 	minOutage       = 200 * time.Millisecond
 	maxExcessWindow = time.Second
+	// A window's longest run of losses is a shorter outage if it has minOutagePackets. A policer causes many runs.
+	minOutagePackets = 8
 )
 
 // lossModel separates a link's random loss from the loss that overload causes
@@ -39,6 +41,8 @@ type lossModel struct {
 	packetCount    int
 	lostCount      int
 	deliveredBytes int
+	// runLength counts the latest consecutive losses.
+	runLength, longestRunLength int
 }
 
 // addPacket records the outcome of a packet that met no long queue.
@@ -54,8 +58,13 @@ func (l *lossModel) addPacket(result *PacketResult) {
 	l.packetCount++
 	if result.IsReceived {
 		l.deliveredBytes += result.Size
-		l.deliveryTime = result.SendTime
-	} else if l.lostCount++; result.SendTime.Sub(l.deliveryTime) > minOutage {
+		l.deliveryTime, l.runLength = result.SendTime, 0
+		return
+	}
+	l.lostCount++
+	l.runLength++
+	l.longestRunLength = max(l.longestRunLength, l.runLength)
+	if result.SendTime.Sub(l.deliveryTime) > minOutage {
 		l.discardWindow()
 	}
 }
@@ -67,9 +76,17 @@ func (l *lossModel) pollExcess(now eventloop.Time) (delivered Bitrate, isExcessi
 	if l.packetCount == 0 || span < maxExcessWindow/4 {
 		return 0, false
 	}
+	packetCount, lostCount := l.packetCount, l.lostCount
+	if l.longestRunLength >= minOutagePackets {
+		packetCount, lostCount = max(packetCount-l.longestRunLength, 1), lostCount-l.longestRunLength
+	}
 	// Bursts make the variance of the count about three times its mean.
-	expected := max(l.background, 0.02, 0.1*(1-float64(l.sampleCount)/lossMemory)) * float64(l.packetCount)
-	isExcessive = float64(l.lostCount) > expected+5*math.Sqrt(3*expected)+8
+	expected := max(l.background, 0.02, 0.1*(1-float64(l.sampleCount)/lossMemory)) * float64(packetCount)
+	isExcessive = float64(lostCount) > expected+5*math.Sqrt(3*expected)+8
+	// Unless the link has just shown a policer, its background loss may have risen to the maximum.
+	if expected = maxBackgroundLoss * float64(packetCount); now.Sub(l.policedUntil) > maxPolicedTime {
+		isExcessive = isExcessive && float64(lostCount) > expected+3*math.Sqrt(3*expected)
+	}
 	if !isExcessive && span < maxExcessWindow {
 		return 0, false
 	}
@@ -80,8 +97,8 @@ func (l *lossModel) pollExcess(now eventloop.Time) (delivered Bitrate, isExcessi
 		}
 		l.excessTime, l.policedUntil = now, now.Add(l.policedTime)
 	} else {
-		l.sampleCount = min(l.sampleCount+l.packetCount, max(lossMemory, l.packetCount))
-		l.background += (float64(l.lostCount) - l.background*float64(l.packetCount)) / float64(l.sampleCount)
+		l.sampleCount = min(l.sampleCount+packetCount, max(lossMemory, packetCount))
+		l.background += (float64(lostCount) - l.background*float64(packetCount)) / float64(l.sampleCount)
 		l.background = min(l.background, maxBackgroundLoss)
 	}
 	delivered = ComputeBitrate(l.deliveredBytes, span).Scale(1 / (1 - l.background))
@@ -91,4 +108,5 @@ func (l *lossModel) pollExcess(now eventloop.Time) (delivered Bitrate, isExcessi
 
 func (l *lossModel) discardWindow() {
 	l.span, l.packetCount, l.lostCount, l.deliveredBytes = 0, 0, 0, 0
+	l.runLength, l.longestRunLength = 0, 0
 }

@@ -7,10 +7,11 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// maxPendingBytes and maxPendingFrames bound what one layer holds while it waits for repairs.
+// These bound what one layer holds while it waits for repairs.
 const (
-	maxPendingBytes  = 2 * maxFrameSize
-	maxPendingFrames = 64
+	maxPendingBytes   = 2 * maxFrameSize
+	maxPendingFrames  = 64
+	maxEmptySequences = 256
 )
 
 // assembler collects the packets of one layer into frames, in sequence order.
@@ -51,11 +52,13 @@ func (a *assembler) addPacket(now eventloop.Time, sequence, timestamp int64, inf
 	target := a.findAssembly(sequence, timestamp)
 	f := target.frame
 	isDuplicate := sequence <= target.highest && slices.ContainsFunc(target.parts, func(p part) bool { return p.sequence == sequence })
-	if isDuplicate || target.completionTime != 0 || len(f.data)+len(data) > maxFrameSize {
+	if isDuplicate || target.completionTime != 0 && sequence > target.lowest || len(f.data)+len(data) > maxFrameSize {
 		return false
 	}
+	// An H.264 PPS may precede the packet that starts a frame.
+	target.hasFirst = target.hasFirst || info.isFirst
 	if sequence <= target.lowest {
-		target.lowest, target.hasFirst, f.frameInfo = sequence, info.isFirst, info.frameInfo
+		target.lowest, target.completionTime, f.frameInfo = sequence, 0, info.frameInfo
 		f.dependencyDescriptor = append(f.dependencyDescriptor[:0], info.dependencyDescriptor...)
 	}
 	if sequence >= target.highest {
@@ -69,23 +72,47 @@ func (a *assembler) addPacket(now eventloop.Time, sequence, timestamp int64, inf
 	f.data = append(a.pool.growBuffer(f.data, min(size, maxFrameSize)), data...)
 	target.parts = append(target.parts, part{sequence, int32(start), int32(len(f.data))})
 	a.pendingBytes += len(data)
-	isComplete := target.hasFirst && target.hasLast && int64(len(target.parts)) == target.highest-target.lowest+1
-	if isComplete {
-		target.completionTime = now
-		a.orderParts(target)
-	}
+	isComplete := a.completeFrame(now, target)
 	for len(a.pending) > maxPendingFrames || a.pendingBytes > maxPendingBytes {
 		a.discardFrames(1)
 	}
 	return isComplete
 }
 
-// addEmptyPacket records a sequence number that belongs to no frame.
-func (a *assembler) addEmptyPacket(sequence int64) {
+// completeFrame reports whether no packet of target is missing, and if so orders its data.
+func (a *assembler) completeFrame(now eventloop.Time, target *assembly) bool {
+	if !target.hasFirst || !target.hasLast || int64(len(target.parts))+a.countEmpty(target.lowest, target.highest) != target.highest-target.lowest+1 {
+		return false
+	}
+	target.completionTime = now
+	a.orderParts(target)
+	return true
+}
+
+// countEmpty returns the number of empty packets between two sequence numbers, exclusively.
+func (a *assembler) countEmpty(after, before int64) (count int64) {
+	for _, sequence := range a.emptySequences {
+		if sequence > after && sequence < before {
+			count++
+		}
+	}
+	return count
+}
+
+// addEmptyPacket records a sequence number that carries no data of the layer. It may lie inside a frame.
+func (a *assembler) addEmptyPacket(now eventloop.Time, sequence int64) {
 	if sequence == a.committedSequence+1 {
 		a.committedSequence = sequence
-	} else if sequence > a.committedSequence && len(a.emptySequences) < 256 && !slices.Contains(a.emptySequences, sequence) {
+	} else if sequence > a.committedSequence && !slices.Contains(a.emptySequences, sequence) {
+		if len(a.emptySequences) == maxEmptySequences {
+			a.emptySequences = slices.Delete(a.emptySequences, 0, 1)
+		}
 		a.emptySequences = append(a.emptySequences, sequence)
+	}
+	for _, target := range a.pending {
+		if target.completionTime == 0 && sequence > target.lowest && sequence < target.highest {
+			a.completeFrame(now, target)
+		}
 	}
 }
 
@@ -118,8 +145,10 @@ func (a *assembler) orderParts(target *assembly) {
 	if !slices.IsSortedFunc(target.parts, compareParts) {
 		slices.SortFunc(target.parts, compareParts)
 		ordered := a.pool.growBuffer(nil, len(f.data))
-		for _, part := range target.parts {
+		for index, part := range target.parts {
+			target.parts[index].start = int32(len(ordered))
 			ordered = append(ordered, f.data[part.start:part.end]...)
+			target.parts[index].end = int32(len(ordered))
 		}
 		a.pool.putBuffer(f.data)
 		f.data = ordered
@@ -128,13 +157,7 @@ func (a *assembler) orderParts(target *assembly) {
 
 // isContiguous reports whether no packet is missing between the committed frames and target.
 func (a *assembler) isContiguous(target *assembly) bool {
-	missingCount := target.lowest - a.committedSequence - 1
-	for _, sequence := range a.emptySequences {
-		if sequence > a.committedSequence && sequence < target.lowest {
-			missingCount--
-		}
-	}
-	return missingCount == 0
+	return a.countEmpty(a.committedSequence, target.lowest) == target.lowest-a.committedSequence-1
 }
 
 // takeFrame commits the pending frame at index, skipping all earlier ones, and gives it to the caller.

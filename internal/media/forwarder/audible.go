@@ -23,9 +23,9 @@ func (s *audibleSet) admitSource(now eventloop.Time, source *microphone) bool {
 	}
 	if len(s.sources) == maxAudibleCount {
 		quietest := slices.MinFunc(s.sources, func(first, second *microphone) int {
-			return cmp.Or(cmp.Compare(first.getLoudness(now), second.getLoudness(now)), cmp.Compare(first.audibleTime, second.audibleTime))
+			return cmp.Or(cmp.Compare(first.getPriority(now), second.getPriority(now)), cmp.Compare(first.audibleTime, second.audibleTime))
 		})
-		if source.getLoudness(now) <= quietest.getLoudness(now)+loudnessMargin {
+		if source.getPriority(now) <= quietest.getPriority(now)+loudnessMargin {
 			return false
 		}
 		s.removeSource(quietest)

@@ -30,7 +30,7 @@ func TestFramesAreHeldOnlyWithCapacityToSpare(t *testing.T) {
 	if added := batched - unbatched; added < 15*time.Millisecond || added > 30*time.Millisecond {
 		t.Errorf("delay %v on the clean link and %v on the lossy one, expected 15 to 30 ms more", batched, unbatched)
 	}
-	call.loop.RunEvery(100*time.Millisecond, func() { call.engine.SetEgressLimit(call.engine.GetEgressDemand().Scale(1.2)) })
+	call.loop.RunEvery(100*time.Millisecond, func() { call.setEgressLimit(call.sumEgressDemands().Scale(1.2)) })
 	if actual := measureMedianDelay(clean); actual > batched-15*time.Millisecond {
 		t.Errorf("delay %v near the egress limit, expected less than the batched %v", actual, batched)
 	}

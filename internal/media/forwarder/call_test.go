@@ -49,6 +49,17 @@ func newTestCall(t testing.TB) *testCall {
 	}
 }
 
+func (c *testCall) setEgressLimit(limit bwe.Bitrate) {
+	c.engine.SetEgressShare(forwarder.ComputeEgressShare(limit, c.engine.ListEgressDemands()))
+}
+
+func (c *testCall) sumEgressDemands() (total bwe.Bitrate) {
+	for _, demand := range c.engine.ListEgressDemands() {
+		total += demand
+	}
+	return total
+}
+
 func newLink(rate bwe.Bitrate, loss float64) scenario.Link {
 	return scenario.Link{
 		Rate: scenario.RateSchedule{{Rate: rate}}, Delay: 30 * time.Millisecond, Queue: 300 * time.Millisecond, Loss: loss, BurstLength: 1,

@@ -58,7 +58,7 @@ func TestEgressLimitIsSharedFairly(t *testing.T) {
 		call.addReceiver(sender.testClient, 720, goodLink, allCapabilities),
 	}
 	limit := 2400 * bwe.Kbps
-	call.loop.RunEvery(50*time.Millisecond, func() { call.engine.SetEgressLimit(limit) })
+	call.loop.RunEvery(50*time.Millisecond, func() { call.setEgressLimit(limit) })
 	call.loop.RunFor(5 * time.Second)
 	small.expectLayer(time.Second, 0, 28)
 	for _, receiver := range large {

@@ -7,12 +7,21 @@ import (
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
+const (
+	// minClockStep is the least disagreement of a sender's two clocks that counts as a step of its wall clock.
+	minClockStep = 100 * time.Millisecond
+	// After maxUnwrapGap without a timestamp, the next is unwrapped by the elapsed time. Video timestamps become ambiguous after 6.6 h.
+	maxUnwrapGap = time.Hour
+)
+
 // senderClock relates a sender's wall clock to the node's. All of the sender's
 // streams share it, which is what preserves lip sync.
 type senderClock struct {
 	// offset is the node's time less the sender's.
 	offset   time.Duration
 	isOffset bool
+	// correction undoes the steps of the sender's wall clock.
+	correction time.Duration
 }
 
 // handleReport keeps the offset of the fastest report. It creeps upwards, by
@@ -31,15 +40,25 @@ type streamClock struct {
 	sender     *senderClock
 	rate       int64
 	timestamps rtppacket.Unwrapper
+	// timestampTime is when the latest timestamp was sent.
+	timestampTime eventloop.Time
 	// anchorTime is on the sender's clock if hasReport, and otherwise on the node's.
 	anchorTime      eventloop.Time
 	anchorTimestamp int64
 	hasReport       bool
 }
 
+func (c *streamClock) unwrapTimestamp(sendTime eventloop.Time, timestamp uint32) int64 {
+	if gap := sendTime.Sub(c.timestampTime); c.timestampTime != 0 && gap > maxUnwrapGap {
+		c.timestamps.Advance(rtppacket.ConvertToTicks(gap-maxUnwrapGap, c.rate))
+	}
+	c.timestampTime = sendTime
+	return c.timestamps.UnwrapTimestamp(timestamp)
+}
+
 // handlePacket unwraps the timestamp of a packet that was sent no later than sendTime.
 func (c *streamClock) handlePacket(sendTime eventloop.Time, timestamp uint32) int64 {
-	unwrapped := c.timestamps.UnwrapTimestamp(timestamp)
+	unwrapped := c.unwrapTimestamp(sendTime, timestamp)
 	if !c.hasReport && (c.anchorTime == 0 || sendTime < c.getCaptureTime(unwrapped)) {
 		c.anchorTime, c.anchorTimestamp = sendTime, unwrapped
 	}
@@ -47,7 +66,15 @@ func (c *streamClock) handlePacket(sendTime eventloop.Time, timestamp uint32) in
 }
 
 func (c *streamClock) handleReport(sendTime eventloop.Time, info rtppacket.SenderInfo) {
-	c.anchorTime, c.anchorTimestamp, c.hasReport = info.NTPTime.ToTime(), c.timestamps.UnwrapTimestamp(info.Timestamp), true
+	reportTime, timestamp := info.NTPTime.ToTime().Add(c.sender.correction), c.unwrapTimestamp(sendTime, info.Timestamp)
+	if c.hasReport {
+		// The report's arrival shows which of the two clocks has stepped.
+		step := c.getCaptureTime(timestamp).Sub(reportTime.Add(c.sender.offset))
+		if delay := sendTime.Sub(reportTime.Add(c.sender.offset)); step.Abs() > minClockStep && (delay-step).Abs() < delay.Abs() {
+			c.sender.correction, reportTime = c.sender.correction+step, reportTime.Add(step)
+		}
+	}
+	c.anchorTime, c.anchorTimestamp, c.hasReport = reportTime, timestamp, true
 	c.sender.handleReport(sendTime, c.anchorTime)
 }
 

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -23,7 +24,6 @@ type Engine struct {
 	receiverLimit bwe.Bitrate
 	// hasSpareEgress permits padding.
 	hasSpareEgress bool
-	lastDemand     bwe.Bitrate
 	load           loadController
 	// openedCount is the number of rooms so far.
 	openedCount int
@@ -37,7 +37,6 @@ type Engine struct {
 	paddedPayload []byte
 	sequences     []uint16
 	redBlocks     []red.Block
-	demands       []bwe.Bitrate
 }
 
 // NewEngine returns an Engine that sets its timers on loop.
@@ -47,49 +46,53 @@ func NewEngine(loop *eventloop.Loop) *Engine {
 	return e
 }
 
-// SetEgressLimit divides limit among the receivers, max-min fairly, by their
-// present demands; 0 means no limit. Call it several times a second.
-func (e *Engine) SetEgressLimit(limit bwe.Bitrate) {
-	fairShare := bwe.MaxEstimate
-	e.hasSpareEgress = limit == 0 || limit >= e.lastDemand.Scale(batchHeadroom)
-	if limit > 0 {
-		// limit follows the demand of the last call. After a takeover or a first join it
-		// is far too low, and the gradual rise would prolong that for seconds.
-		previousDemand := e.lastDemand
-		if e.lastDemand = e.GetEgressDemand(); e.lastDemand > previousDemand.Scale(1.25) {
-			return
-		}
-		demands := e.collectDemands()
-		slices.Sort(demands)
-		for index, demand := range demands {
-			if share := limit / bwe.Bitrate(len(demands)-index); demand > share {
-				fairShare = max(share, bwe.MinEstimate)
-				break
-			}
-			limit -= demand
-		}
-	}
-	// The share falls at once and rises gradually, so that receivers do not all upgrade together.
-	e.receiverLimit = min(fairShare, e.receiverLimit.Scale(1.02)) / bwe.Kbps * bwe.Kbps
+// EgressShare is what a node's egress limit leaves to each receiver. The zero value means that there is no limit.
+type EgressShare struct {
+	ReceiverLimit bwe.Bitrate
+	// IsTight means that the limit leaves no room for padding.
+	IsTight bool
 }
 
-// GetEgressDemand returns what the receivers would take with no egress limit.
-func (e *Engine) GetEgressDemand() bwe.Bitrate {
+// ComputeEgressShare divides limit among the demands of all receivers of a node, max-min fairly. It may reorder demands.
+func ComputeEgressShare(limit bwe.Bitrate, demands []bwe.Bitrate) EgressShare {
+	if limit == 0 {
+		return EgressShare{}
+	}
 	var total bwe.Bitrate
-	for _, demand := range e.collectDemands() {
+	for _, demand := range demands {
 		total += demand
 	}
-	return total
+	share := EgressShare{ReceiverLimit: bwe.MaxEstimate, IsTight: limit < total.Scale(batchHeadroom)}
+	if total <= limit {
+		return share
+	}
+	slices.Sort(demands)
+	for index, demand := range demands {
+		if equalShare := limit / bwe.Bitrate(len(demands)-index); demand > equalShare {
+			share.ReceiverLimit = max(equalShare, bwe.MinEstimate)
+			break
+		}
+		limit -= demand
+	}
+	return share
 }
 
-func (e *Engine) collectDemands() []bwe.Bitrate {
-	e.demands = e.demands[:0]
+// SetEgressShare limits every receiver. Call it several times a second.
+func (e *Engine) SetEgressShare(share EgressShare) {
+	e.hasSpareEgress = !share.IsTight
+	// The limit falls at once and rises gradually, so that receivers do not all upgrade together.
+	e.receiverLimit = min(cmp.Or(share.ReceiverLimit, bwe.MaxEstimate), e.receiverLimit.Scale(1.02)) / bwe.Kbps * bwe.Kbps
+}
+
+// ListEgressDemands returns what each receiver would take with no egress limit.
+func (e *Engine) ListEgressDemands() []bwe.Bitrate {
+	demands := make([]bwe.Bitrate, 0, e.load.sessionCount)
 	for _, room := range e.rooms {
 		for _, participant := range room.participants {
-			e.demands = append(e.demands, min(participant.downlink.demand, participant.downlink.estimator.GetEstimate()))
+			demands = append(demands, min(participant.downlink.demand, participant.downlink.estimator.GetEstimate()))
 		}
 	}
-	return e.demands
+	return demands
 }
 
 func removeElement[T comparable](elements []T, element T) []T {

@@ -17,6 +17,8 @@ const (
 	// Audio levels are in -dBov. Anything up to audibleLevel is forwarded.
 	audibleLevel = 70
 	silentLevel  = 127
+	// voicePriority exceeds every loudness.
+	voicePriority = silentLevel + 1
 	// hangoverTime keeps a source forwarded through the pauses within speech.
 	hangoverTime      = 500 * time.Millisecond
 	maxAudioFrameSize = red.MaxBlockSize
@@ -36,6 +38,7 @@ type microphone struct {
 	// speechStart and speechTime bound the current or latest spell of speech.
 	speechStart eventloop.Time
 	speechTime  eventloop.Time
+	levels      levelRange
 	isListed    bool
 }
 
@@ -133,6 +136,7 @@ func (m *microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 	if !packet.HasExtension(profile.ExtensionAudioLevel) {
 		level = profile.SpeechLevel
 	}
+	m.levels.addSample(now, level)
 	if !m.isPublished || level > audibleLevel {
 		return
 	}
@@ -148,6 +152,18 @@ func (m *microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 }
 
 func (m *microphone) isAudible(now eventloop.Time) bool { return now.Sub(m.audibleTime) < hangoverTime }
+
+func (m *microphone) isActive(now eventloop.Time) bool {
+	return now.Sub(m.audibleTime) < 200*time.Millisecond
+}
+
+// getPriority ranks a voice above steady noise, and otherwise goes by loudness.
+func (m *microphone) getPriority(now eventloop.Time) float64 {
+	if now.Sub(m.speechTime) <= hangoverTime && !m.levels.isSteady() {
+		return voicePriority + m.getLoudness(now)
+	}
+	return m.getLoudness(now)
+}
 
 // getLoudness fades by 1 dB for each 5 ms that the source is silent beyond a few lost packets.
 func (m *microphone) getLoudness(now eventloop.Time) float64 {

@@ -92,6 +92,8 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 	if t.packetIndex == 0 {
 		if f.isKey && t.nextSlot != nil {
 			t.view.completeMove(t)
+		} else if f.isKey && t.view.swap.speaker == t {
+			t.view.completeSwap(now)
 		}
 		t.slot.beginFrame(now, f)
 		if f.isKey {

@@ -25,7 +25,9 @@ type speakerSet struct {
 	timer    *eventloop.Timer
 	sources  []*microphone
 	dominant protocol.MemberID
-	reported protocol.Speakers
+	// isDominantVoice means that the dominant speaker's level varied when it last spoke. Steady noise cannot succeed it.
+	isDominantVoice bool
+	reported        protocol.Speakers
 }
 
 func (s *speakerSet) addSource(source *microphone) {
@@ -48,6 +50,7 @@ func (s *speakerSet) updateSpeakers() {
 		return !source.isListed
 	})
 	s.updateDominant(now)
+	s.promoteListed(now)
 	var storage [profile.AudioSlotCount]protocol.MemberID
 	active := storage[:0]
 	for _, source := range s.sources[:min(len(s.sources), len(storage))] {
@@ -62,16 +65,37 @@ func (s *speakerSet) updateSpeakers() {
 	}
 }
 
-func (s *speakerSet) updateDominant(now eventloop.Time) {
-	requiredTime, bestLoudness := promotionTime, 0.0
-	for _, source := range s.sources {
-		if source.participant.config.MemberID == s.dominant {
-			requiredTime, bestLoudness = interruptionTime, source.loudness+loudnessMargin
+// promoteListed moves the sources of highest priority to the start of sources, which is the reported part.
+func (s *speakerSet) promoteListed(now eventloop.Time) {
+	for index := profile.AudioSlotCount; index < len(s.sources); index++ {
+		lowestIndex := 0
+		for other := 1; other < profile.AudioSlotCount; other++ {
+			if s.sources[other].getPriority(now) < s.sources[lowestIndex].getPriority(now) {
+				lowestIndex = other
+			}
+		}
+		if s.sources[index].getPriority(now) > s.sources[lowestIndex].getPriority(now)+loudnessMargin {
+			s.sources[index], s.sources[lowestIndex] = s.sources[lowestIndex], s.sources[index]
 		}
 	}
+}
+
+func (s *speakerSet) updateDominant(now eventloop.Time) {
+	requiredTime, bestPriority := promotionTime, 0.0
 	for _, source := range s.sources {
-		if loudness := source.getLoudness(now); source.speechTime.Sub(source.speechStart) >= requiredTime && loudness > bestLoudness {
-			s.dominant, bestLoudness = source.participant.config.MemberID, loudness
+		if source.participant.config.MemberID != s.dominant {
+			continue
+		}
+		if now.Sub(source.speechTime) < speakerInterval/2 {
+			s.isDominantVoice = !source.levels.isSteady()
+		}
+		requiredTime, bestPriority = interruptionTime, source.getPriority(now)-source.getLoudness(now)+source.loudness+loudnessMargin
+	}
+	for _, source := range s.sources {
+		priority, speechDuration, isVoice := source.getPriority(now), source.speechTime.Sub(source.speechStart), !source.levels.isSteady()
+		if priority > bestPriority && (isVoice || !s.isDominantVoice) &&
+			(speechDuration >= requiredTime || isVoice && !s.isDominantVoice && speechDuration >= promotionTime) {
+			s.dominant, s.isDominantVoice, bestPriority = source.participant.config.MemberID, isVoice, priority
 		}
 	}
 }

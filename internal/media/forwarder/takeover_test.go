@@ -145,7 +145,7 @@ func TestTileThatTheEgressLimitPausesGetsSnapshots(t *testing.T) {
 		{Track: protocol.Track{MemberID: first.id, Source: protocol.SourceCamera}, Height: 180},
 		{Track: protocol.Track{MemberID: second.id, Source: protocol.SourceCamera}, Height: 180},
 	}})
-	call.loop.RunEvery(100*time.Millisecond, func() { call.engine.SetEgressLimit(480 * bwe.Kbps) })
+	call.loop.RunEvery(100*time.Millisecond, func() { call.setEgressLimit(480 * bwe.Kbps) })
 	call.loop.RunFor(5 * time.Second)
 	pictures := receiver.collectPictures(6 * time.Second)
 	index := slices.IndexFunc(receiver.slots.Tiles, func(state protocol.TileState) bool { return state.Paused == protocol.PauseOverload })

@@ -133,4 +133,9 @@ type Capabilities struct {
 	HasH264         bool
 	// IsDTLSPassive means that the client is the DTLS server.
 	IsDTLSPassive bool
+	// DeclaredSSRCs are from the a=ssrc lines of the camera and of the screen. They are 0 for simulcast, whose packets name their layer.
+	DeclaredSSRCs [2]SSRCPair
 }
+
+// SSRCPair is the SSRC of a video stream and that of its retransmissions. Either may be 0.
+type SSRCPair struct{ Media, RTX uint32 }

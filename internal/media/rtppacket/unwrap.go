@@ -31,5 +31,8 @@ func (u *Unwrapper) Unwrap(value uint32, bitCount int) int64 {
 	return unwrapped
 }
 
+// Advance moves the highest result forward by count, which the counter has covered without being seen.
+func (u *Unwrapper) Advance(count int64) { u.highest += count }
+
 // GetHighest returns the highest result so far, or 0 before the first.
 func (u *Unwrapper) GetHighest() int64 { return u.highest }

@@ -46,17 +46,20 @@ func (b *packetBuffer) insertPacket(sequence int64, header *payloadHeader, data 
 		b.packets = make([]bufferedPacket, minPacketCapacity)
 	}
 	entry := b.getEntry(sequence)
-	if entry.sequence >= sequence {
+	if entry.sequence == sequence || entry.sequence > sequence && sequence <= b.obsoleteBelow {
 		return false, false
 	}
-	for entry.sequence > b.obsoleteBelow && !entry.isAssembled && !entry.isEmpty {
-		if len(b.packets) == maxPacketCapacity {
-			b.obsoleteBelow, hasOverflowed = sequence, true
-			clear(b.packets)
-		} else {
-			b.grow()
-		}
+	// The other packet may be the newer one, if this is a late retransmission.
+	for entry.sequence >= max(b.obsoleteBelow, 1) && len(b.packets) < maxPacketCapacity {
+		b.grow()
 		entry = b.getEntry(sequence)
+	}
+	if entry.sequence > sequence {
+		return false, false
+	}
+	if entry.sequence > b.obsoleteBelow && !entry.isAssembled && !entry.isEmpty {
+		b.obsoleteBelow, hasOverflowed = sequence, true
+		clear(b.packets)
 	}
 	size := len(data)
 	if maxFrameBytes != 0 {

@@ -164,15 +164,16 @@ func TestAdmissionFollowsMeasuredLoad(t *testing.T) {
 	}
 }
 
-func TestEgressLimitFollowsWorkerDemand(t *testing.T) {
-	c := controltest.New(t, controltest.Options{WorkerCount: 4, EgressLimit: 100 * bwe.Mbps})
+func TestEgressLimitIsSharedAmongReceiversOfAllWorkers(t *testing.T) {
+	c := controltest.New(t, controltest.Options{WorkerCount: 4, EgressLimit: 30 * bwe.Mbps})
 	c.StartRoom(room, 3)
 	owner, _ := c.GetRoles(room)
-	owner.Workers.EgressPerSession = bwe.Mbps
-	c.Loop.RunFor(time.Second)
-	limits := slices.Sorted(slices.Values(owner.Workers.EgressLimits))
-	if limits[0] == 0 || limits[3] < 95*bwe.Mbps || limits[0]+limits[1]+limits[2]+limits[3] > 100*bwe.Mbps {
-		t.Fatalf("worker limits are %v, expected the busy worker to get most of 100 Mbps", limits)
+	for _, step := range []struct{ demand, expected bwe.Bitrate }{{9 * bwe.Mbps, bwe.MaxEstimate}, {20 * bwe.Mbps, 10 * bwe.Mbps}} {
+		owner.Workers.EgressPerSession = step.demand
+		c.Loop.RunFor(time.Second)
+		if limits := owner.Workers.EgressLimits; slices.Min(limits) != step.expected || slices.Max(limits) != step.expected {
+			t.Fatalf("demand %d: expected receiver limit %d on every worker, actual %v", step.demand, step.expected, limits)
+		}
 	}
 }
 

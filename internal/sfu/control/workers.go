@@ -18,8 +18,6 @@ const (
 	// loadSmoothing is the weight of each new measurement: a time constant of two
 	// seconds, so that a burst of handshakes or keyframes refuses nobody.
 	loadSmoothing = 0.1
-	// idleEgressShare is the part of the egress limit that is split evenly, so that a new room can start.
-	idleEgressShare = 0.02
 	// utilizationPerSheddingStep is about what one step saves. Without it, a worker that sheds would seem to have capacity.
 	utilizationPerSheddingStep = 0.15
 	statsTimeout               = time.Second
@@ -36,6 +34,9 @@ type workerPool struct {
 	outstandingCount            int
 	// heldReplies holds, by sender, the latest heartbeat that waits for an overdue probe.
 	heldReplies sorted.Map[string, func()]
+
+	// egressDemands is scratch space for sendProbes.
+	egressDemands []bwe.Bitrate
 
 	// rooms lists two terms of a room while they overlap.
 	rooms map[string][]*assignedRoom
@@ -79,20 +80,17 @@ func (p *workerPool) isHung() bool {
 	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= suspicionTimeout
 }
 
-// sendProbes also divides the node's egress limit among the workers, by their demand.
+// sendProbes also divides the node's egress limit among the receivers of all workers.
 func (p *workerPool) sendProbes() {
 	p.probeSequence++
 	p.probeTime, p.probeRunningTime, p.outstandingCount = p.node.loop.Now(), p.node.monitor.GetRunningTime(), len(p.replies)
-	var totalDemand bwe.Bitrate
+	p.egressDemands = p.egressDemands[:0]
 	for _, reply := range p.replies {
-		totalDemand += reply.EgressDemand
+		p.egressDemands = append(p.egressDemands, reply.EgressDemands...)
 	}
-	for index, reply := range p.replies {
-		share := 1 / float64(len(p.replies))
-		if totalDemand > 0 {
-			share = idleEgressShare*share + (1-idleEgressShare)*float64(reply.EgressDemand)/float64(totalDemand)
-		}
-		p.node.config.Workers.Send(index, mediaplane.Probe{Sequence: p.probeSequence, EgressLimit: p.node.config.EgressLimit.Scale(share)})
+	probe := mediaplane.Probe{Sequence: p.probeSequence, EgressShare: forwarder.ComputeEgressShare(p.node.config.EgressLimit, p.egressDemands)}
+	for index := range p.replies {
+		p.node.config.Workers.Send(index, probe)
 	}
 }
 

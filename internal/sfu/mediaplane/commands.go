@@ -1,7 +1,6 @@
 package mediaplane
 
 import (
-	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
@@ -64,8 +63,8 @@ type CheckClients struct{ Room RoomKey }
 // Probe yields ProbeReply, which proves that the worker's loop runs.
 type Probe struct {
 	Sequence uint64
-	// EgressLimit is this worker's share of the node's egress; 0 means no limit.
-	EgressLimit bwe.Bitrate
+	// EgressShare is the same for every worker of the node.
+	EgressShare forwarder.EgressShare
 }
 
 // QueryStats yields SessionStats.

@@ -82,8 +82,8 @@ type ProbeReply struct {
 	CheckResponses uint64
 	Dropped        DropCounters
 	Forwarding     forwarder.Counters
-	// EgressDemand is what the worker's receivers would take with no EgressLimit.
-	EgressDemand bwe.Bitrate
+	// EgressDemands is what each receiver would take with no egress limit. It is nil if the node has none.
+	EgressDemands []bwe.Bitrate
 	// SheddingLevel is 0 unless the worker lowers video quality for lack of CPU. At 8 it forwards only audio.
 	SheddingLevel float64
 }

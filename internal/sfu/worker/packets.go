@@ -10,15 +10,24 @@ import (
 // getHeaderSize returns the bytes that the network adds to a datagram for destination.
 func getHeaderSize(destination ice.Endpoint) int {
 	// streamSize is TCP with timestamps and the RFC 4571 prefix.
-	const ipv4Size, ipv6Size, udpSize, streamSize = 20, 40, 8, 34
-	ipSize := ipv4Size
-	if destination.Address.Addr().Is6() {
-		ipSize = ipv6Size
-	}
-	if destination.ConnectionID != 0 {
+	const udpSize, streamSize = 8, 34
+	switch ipSize := ice.GetIPHeaderSize(destination.Address.Addr()); {
+	case destination.TunnelHeaderSize != 0:
+		return int(destination.TunnelHeaderSize)
+	case destination.ConnectionID != 0:
 		return ipSize + streamSize
+	default:
+		return ipSize + udpSize
 	}
-	return ipSize + udpSize
+}
+
+// getPacketOverhead returns the bytes that SRTP and the present path add to an RTP packet.
+func (s *session) getPacketOverhead() int {
+	destination := s.path.Selected
+	if !s.path.HasSelected {
+		destination, _ = s.agent.GetNominee()
+	}
+	return getHeaderSize(destination) + s.keys.GetRTPOverhead()
 }
 
 func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet []byte) {
@@ -52,7 +61,7 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 	case kind == secure.PacketRTP:
 		s.participant.HandleRTP(plaintext)
 		if s.isInherited && !s.hasFailed && s.participant.HasUnidentifiedMedia() {
-			s.fail(errors.New("the previous owner did not replicate an uplink SSRC"))
+			s.fail(errors.New("a video SSRC has no MID extension, and the previous owner replicated no binding for it"))
 		}
 	default:
 		s.participant.HandleRTCP(plaintext)

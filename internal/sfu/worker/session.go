@@ -114,7 +114,7 @@ func (s *session) startMedia(keys secure.Keys, indexes []secure.StreamIndex, rep
 		Rights:         description.Rights,
 		VideoSlots:     description.VideoSlots,
 		Capabilities:   description.Capabilities,
-		PacketOverhead: getHeaderSize(s.path.Selected) + keys.GetRTPOverhead(),
+		PacketOverhead: s.getPacketOverhead(),
 		Replica:        replica,
 	}, s)
 	s.participant.SetPublishing(description.Publishing)
@@ -152,6 +152,9 @@ func (s *session) HandlePathChange(path ice.Path) {
 	if path.Selected != previous.Selected {
 		s.reportRoute(previous.Selected)
 		s.reportRoute(path.Selected)
+		if s.participant != nil {
+			s.participant.SetPacketOverhead(s.getPacketOverhead())
+		}
 	}
 	if !s.hasFailed && (path.State != previous.State || path.Generation != previous.Generation) {
 		s.worker.config.Emit(mediaplane.PathChanged{Key: s.description.Key, Generation: path.Generation, State: pathStates[path.State]})

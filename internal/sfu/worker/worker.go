@@ -129,10 +129,13 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 			w.config.Emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: s.getStats()})
 		}
 	case mediaplane.Probe:
-		w.engine.SetEgressLimit(command.EgressLimit)
+		w.engine.SetEgressShare(command.EgressShare)
 		reply := w.totals
 		reply.WorkerIndex, reply.Sequence = w.config.Index, command.Sequence
-		reply.Forwarding, reply.EgressDemand = w.engine.Counters, w.engine.GetEgressDemand()
+		reply.Forwarding = w.engine.Counters
+		if command.EgressShare.ReceiverLimit > 0 {
+			reply.EgressDemands = w.engine.ListEgressDemands()
+		}
 		reply.BusyTime, reply.SheddingLevel = w.config.ReadBusyTime(), w.engine.UpdateShedding()
 		w.config.Emit(reply)
 	}

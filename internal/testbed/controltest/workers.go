@@ -29,7 +29,7 @@ type Workers struct {
 	// CPUPerSession and EgressPerSession are the load of each owned session.
 	CPUPerSession    float64
 	EgressPerSession bwe.Bitrate
-	// EgressLimits holds each worker's latest share of the node's egress.
+	// EgressLimits holds each worker's latest limit for one receiver.
 	EgressLimits []bwe.Bitrate
 
 	instance *instance
@@ -148,7 +148,7 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 		w.emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: forwarder.ParticipantStats{RTTMillis: mediaRoundTrip.Milliseconds()}})
 	case mediaplane.Probe:
 		reply := w.totals[workerIndex]
-		reply.WorkerIndex, reply.Sequence, w.EgressLimits[workerIndex] = workerIndex, command.Sequence, command.EgressLimit
+		reply.WorkerIndex, reply.Sequence, w.EgressLimits[workerIndex] = workerIndex, command.Sequence, command.EgressShare.ReceiverLimit
 		w.emit(reply)
 	}
 }
@@ -171,7 +171,7 @@ func (w *Workers) runChecks() {
 		return
 	}
 	for index := range w.totals {
-		w.totals[index].EgressDemand = 0
+		w.totals[index].EgressDemands = nil
 	}
 	w.ownedCount = 0
 	for _, room := range w.rooms {
@@ -181,7 +181,7 @@ func (w *Workers) runChecks() {
 				w.ownedCount++
 				totals.BusyTime += time.Duration(w.CPUPerSession * float64(mediaRoundTrip))
 				totals.BytesOut += uint64(w.EgressPerSession.GetBytes(mediaRoundTrip))
-				totals.EgressDemand += w.EgressPerSession
+				totals.EgressDemands = append(totals.EgressDemands, w.EgressPerSession)
 			}
 		}
 	}

@@ -33,6 +33,17 @@ type Endpoint struct {
 	Address netip.AddrPort
 	// ConnectionID identifies a TCP or TLS connection; it is 0 for UDP.
 	ConnectionID uint32
+	// TunnelHeaderSize is the most bytes that a TLS connection adds to a datagram, from IP to TURN. It is 0 for UDP and TCP.
+	TunnelHeaderSize uint8
+}
+
+// GetIPHeaderSize returns the size of the IP header of a packet to address.
+func GetIPHeaderSize(address netip.Addr) int {
+	const ipv4Size, ipv6Size = 20, 40
+	if address.Unmap().Is6() {
+		return ipv6Size
+	}
+	return ipv4Size
 }
 
 // MaxCandidates is the most candidates that one node may advertise.

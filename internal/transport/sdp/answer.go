@@ -32,12 +32,15 @@ func BuildAnswer(answer Answer, videoSlots int) string {
 func ParseAnswer(text string) (Answer, error) {
 	var audio, video acceptedFormats
 	var isPassive bool
+	var uplinks [2]declaredStream
 	transport, sectionCount, err := scanDescription(text, func(sectionIndex int, name, value string) error {
 		switch {
 		case name == "setup":
 			if isPassive = strings.EqualFold(value, "passive"); !isPassive && !strings.EqualFold(value, "active") {
 				return errors.New("the client must take the active or the passive DTLS role")
 			}
+		case sectionIndex == profile.CameraIndex || sectionIndex == profile.ScreenIndex:
+			uplinks[sectionIndex-profile.CameraIndex].addAttribute(name, value)
 		case sectionIndex == profile.FirstAudioSlotIndex:
 			audio.addAttribute(name, value)
 		case sectionIndex == profile.FirstVideoSlotIndex:
@@ -64,7 +67,26 @@ func ParseAnswer(text string) (Answer, error) {
 		HasVP9:          video.hasCodec[profile.PayloadTypeVP9],
 		HasH264:         video.hasCodec[profile.PayloadTypeH264],
 		IsDTLSPassive:   isPassive,
+		DeclaredSSRCs:   [...]profile.SSRCPair{uplinks[0].ssrcs, uplinks[1].ssrcs},
 	}}, nil
+}
+
+// declaredStream records the SSRCs that a video uplink without simulcast lists.
+type declaredStream struct {
+	ssrcs       profile.SSRCPair
+	isSimulcast bool
+}
+
+func (s *declaredStream) addAttribute(name, value string) {
+	// A malformed line declares nothing more, and the packets' MID still applies.
+	switch {
+	case name == "simulcast" || s.isSimulcast:
+		*s = declaredStream{isSimulcast: true}
+	case name == "ssrc-group":
+		_, _ = fmt.Sscanf(value, "FID %d %d", &s.ssrcs.Media, &s.ssrcs.RTX)
+	case name == "ssrc" && s.ssrcs.Media == 0:
+		_, _ = fmt.Sscanf(value, "%d", &s.ssrcs.Media)
+	}
 }
 
 // acceptedFormats records what one m-line lists, by payload type or extension ID.

@@ -31,7 +31,7 @@ func (s *Server) ServeTURN(ctx context.Context, listener net.Listener, peer neti
 	s.serve(ctx, listener, func(c *connection) {
 		// The relayed address is never bound. It is peer, because it must differ between nodes
 		// that share an IP address: Firefox closes an allocation whose address it already has.
-		source := ice.Endpoint{Address: peer, ConnectionID: c.id}
+		source := ice.Endpoint{Address: peer, ConnectionID: c.id, TunnelHeaderSize: getTunnelHeaderSize(parseAddress(c.RemoteAddr()), peer)}
 		control := &controlConn{turn.NewSTUNConn(c), make(chan struct{})}
 		_, err := turn.NewServer(turn.ServerConfig{
 			PacketConnConfigs: []turn.PacketConnConfig{{
@@ -46,6 +46,12 @@ func (s *Server) ServeTURN(ctx context.Context, listener net.Listener, peer neti
 			<-control.done
 		}
 	})
+}
+
+// getTunnelHeaderSize assumes the larger forms: a TLS 1.2 record, and a padded Data indication instead of a channel.
+func getTunnelHeaderSize(client, peer netip.AddrPort) uint8 {
+	const tcpSize, recordSize, indicationSize = 32, 29, 35
+	return uint8(ice.GetIPHeaderSize(client.Addr()) + tcpSize + recordSize + indicationSize + peer.Addr().BitLen()/8)
 }
 
 // controlConn signals the read error at which pion stops serving a connection.
