@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 	"time"
 
@@ -68,6 +69,15 @@ func (o *tokenOptions) mintToken(keyring *protocol.Keyring) (string, error) {
 	}
 	if o.claims.Room == "" || o.claims.Identity == "" {
 		return "", errors.New("--room and --identity are required, unless --admin is set")
+	}
+	for index, text := range o.gatewayURLs {
+		o.gatewayURLs[index] = strings.TrimSpace(text)
+		parsed, err := url.Parse(o.gatewayURLs[index])
+		// The first URL serves the page. The others are only dialled for signalling.
+		if err != nil || parsed.Host == "" || strings.ContainsAny(text, "?#") ||
+			parsed.Scheme != "http" && parsed.Scheme != "https" && (index == 0 || parsed.Scheme != "ws" && parsed.Scheme != "wss") {
+			return "", fmt.Errorf("--url has %q, expected an http or https URL with a host and no query, such as https://meet.example.com", text)
+		}
 	}
 	rights := &o.claims.Rights
 	for _, name := range o.rights {

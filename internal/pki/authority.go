@@ -14,6 +14,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -70,12 +71,22 @@ func (a *Authority) IssueCertificate(directory string, role config.Role, commonN
 
 // GenerateClusterSecrets writes the certificates of every role and a token key to
 // directory. The authority's key is not saved, so no further certificate can be issued.
+// It writes nothing if one of the files exists.
 func GenerateClusterSecrets(directory string) (config.Secrets, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return config.Secrets{}, err
 	}
 	secrets := config.Secrets{TLSDirectory: directory, TokenKeyFiles: []string{filepath.Join(directory, "token-1.key")}}
+	paths := []string{getCertificatePath(directory, authorityName), secrets.TokenKeyFiles[0]}
+	for _, role := range config.Roles {
+		paths = append(paths, getCertificatePath(directory, string(role)), getKeyPath(directory, string(role)))
+	}
+	for _, path := range paths {
+		if _, err := os.Lstat(path); err == nil {
+			return secrets, fmt.Errorf("%s: %w; nothing was written", path, os.ErrExist)
+		}
+	}
 	authority, err := NewAuthority()
 	if err != nil {
 		return secrets, err

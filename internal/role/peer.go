@@ -38,6 +38,11 @@ func OpenStore(settings *config.Config, role config.Role, post func(callback fun
 
 // OpenPeer returns a Peer whose loop is not yet running.
 func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, error) {
+	// Peers trust the address that a process claims, so a second process with it would displace the first.
+	if mesh.IsAddressServed(advertisedAddress, p.Identity.NewTLSConfig()) {
+		return nil, fmt.Errorf("%[1]s.cluster_advertise: another process of this cluster answers at %[2]s; give each its own node.ip, %[1]s.cluster_listen or %[1]s.cluster_advertise",
+			p.Role, advertisedAddress)
+	}
 	runner := eventloop.NewRunner()
 	network, err := mesh.Listen(mesh.Config{
 		Runner: runner, ListenAddress: listenAddress, Address: advertisedAddress, TLS: p.Identity.NewTLSConfig(), Logger: p.Logger,

@@ -38,6 +38,7 @@ func CheckSettings(process *role.Process) error {
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {
 	hugepage.ReserveHeap(min(heapBytesPerCore*uint64(runtime.GOMAXPROCS(0)), hugepage.MaxServerBytes))
+	applyContainerLimits(process)
 	settings := &process.Config.SFU
 	candidates, err := listCandidates(settings)
 	if err != nil {

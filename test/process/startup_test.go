@@ -1,0 +1,95 @@
+package process
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/devcluster"
+)
+
+func TestProcessRefusesTheAddressOfARunningOne(t *testing.T) {
+	cluster := startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 1, SFUCount: 1})
+	for role, listenFlag := range map[config.Role]string{config.RoleSFU: "--sfu.media-listen", config.RoleGateway: "--gateway.listen"} {
+		running := cluster.GetProcesses(role)[0]
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		output, err := exec.CommandContext(ctx, executable, string(role), "--store.endpoints", cluster.StoreEndpoints[0], "--node.ip", "127.0.0.1",
+			"--secrets.tls-directory", running.TLSDirectory, "--secrets.token-key-files", cluster.TokenKeyFile, listenFlag, "127.0.0.2:"+strings.Split(running.Address, ":")[1],
+			fmt.Sprintf("--%s.cluster-listen", role), "127.0.0.3:"+strings.Split(running.Address, ":")[1], fmt.Sprintf("--%s.cluster-advertise", role), running.Address).CombinedOutput()
+		cancel()
+		if expected := "another process of this cluster answers at " + running.Address; err == nil || !strings.Contains(string(output), expected) {
+			t.Errorf("%s: expected a failure with %q, actual %v: %s", role, expected, err, output)
+		}
+	}
+}
+
+func TestKeygenWritesNothingBesideAnExistingFile(t *testing.T) {
+	for _, name := range []string{"token-1.key", "sfu.key"} {
+		directory := t.TempDir()
+		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte("earlier"), 0o600))
+		expectCommandFailure(t, name, "keygen", directory)
+		if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 {
+			t.Errorf("files beside %s: expected none, actual %v, %v", name, entries, err)
+		}
+	}
+}
+
+func TestTokenRefusesURLThatNoBrowserOpens(t *testing.T) {
+	keyPath := filepath.Join(t.TempDir(), "token.key")
+	_, err := runCommand("keygen", "--secret", keyPath)
+	requireNoError(t, err)
+	arguments := []string{"token", "--secrets.token-key-files", keyPath, "--room", "r", "--identity", "i", "--url"}
+	for _, urls := range []string{"meet.example.com", "localhost:7880", "wss://meet.example.com", "https://a.example.com,b.example.com", "https://meet.example.com/#x"} {
+		expectCommandFailure(t, "expected an http or https URL", append(arguments, urls)...)
+	}
+	if link, err := runCommand(append(arguments, "https://a.example.com, wss://b.example.com")...); err != nil || !strings.HasSuffix(link, "=https://a.example.com,wss://b.example.com") {
+		t.Errorf("expected a link to both gateways, actual %q, %v", link, err)
+	}
+}
+
+// containerScript runs its arguments with a cgroup of 1 CPU and 1,000,000,000 bytes, which it imitates in a private mount namespace.
+const containerScript = `set -e
+mount -t tmpfs none /sys/fs/cgroup
+cd /sys/fs/cgroup
+echo '100000 100000' >cpu.max
+echo 1000000000 >memory.max
+echo '0::/' >membership
+echo '1 1 0:1 / /sys/fs/cgroup rw - cgroup2 cgroup2 rw' >mounts
+mount --bind membership /proc/$$/cgroup
+mount --bind mounts /proc/$$/mountinfo
+exec "$@"`
+
+func TestNodeFitsTheLimitsOfItsContainer(t *testing.T) {
+	launcher := []string{"--user", "--map-root-user", "--mount", "sh", "-c", containerScript, "sh"}
+	if output, err := exec.Command("unshare", append(launcher, "true")...).CombinedOutput(); err != nil {
+		t.Skipf("needs a mount namespace: %v: %s", err, output)
+	}
+	cluster := startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 1, SFUCount: 1})
+	replaced := cluster.GetProcesses(config.RoleSFU)[0]
+	replaced.Kill()
+	node := exec.CommandContext(t.Context(), "unshare", append(launcher, executable, "sfu", "--store.endpoints", cluster.StoreEndpoints[0], "--node.ip", "127.0.0.1",
+		"--secrets.tls-directory", replaced.TLSDirectory, "--secrets.token-key-files", cluster.TokenKeyFile, "--sfu.cluster-listen", replaced.Address,
+		"--sfu.media-listen", replaced.MediaAddress.String(), "--sfu.monitoring-listen", strings.TrimPrefix(replaced.MonitoringURL, "http://"))...)
+	node.Env = append(os.Environ(), "GOMEMLIMIT=")
+	node.Env = slices.DeleteFunc(node.Env, func(variable string) bool { return strings.HasPrefix(variable, "GOMAXPROCS=") })
+	log, err := node.StderrPipe()
+	requireNoError(t, err)
+	requireNoError(t, node.Start())
+	t.Cleanup(func() { _ = node.Wait() }) // The error is the signal.
+	lines := bufio.NewScanner(log)
+	for lines.Scan() && !strings.Contains(lines.Text(), "forwarding node started") {
+		t.Log(lines.Text())
+	}
+	if !strings.Contains(lines.Text(), "workers=1 ") {
+		t.Fatalf("expected a start with workers=1, actual %q", lines.Text())
+	}
+	expectMetrics(t, replaced, "go_gc_gomemlimit_bytes 9e+08")
+}
