@@ -29,7 +29,7 @@ type Roster struct {
 type Takeover struct {
 	Time time.Time `json:"time"`
 	Room string    `json:"room"`
-	// From and To are node names, or the cluster address of a node that is no longer registered.
+	// From and To are node names, or the cluster address of a node that the gateway does not list.
 	From      string `json:"from"`
 	To        string `json:"to"`
 	IsPlanned bool   `json:"planned"`
@@ -82,14 +82,15 @@ var operations = map[string]operation{
 
 // listNodes sorts by name, and leaves out the last load of a node that is down, whose rooms have moved.
 func listNodes(core *gateway.Gateway, _ []string, done reply) {
-	nodes := core.ListNodes()
-	for index := range nodes {
-		if !nodes[index].IsUp {
-			nodes[index].Load = wire.Load{}
+	core.QueryNodes(func(nodes []gateway.NodeSummary, err *protocol.Error) {
+		for index, node := range nodes {
+			if !node.IsUp {
+				nodes[index].Load = wire.Load{IsDraining: node.Load.IsDraining}
+			}
 		}
-	}
-	slices.SortStableFunc(nodes, func(left, right gateway.NodeSummary) int { return strings.Compare(left.Name, right.Name) })
-	done(nodes, nil)
+		slices.SortStableFunc(nodes, func(left, right gateway.NodeSummary) int { return strings.Compare(left.Name, right.Name) })
+		done(nodes, err)
+	})
 }
 
 func muteMember(core *gateway.Gateway, values []string, done reply) {
@@ -107,7 +108,7 @@ func muteMember(core *gateway.Gateway, values []string, done reply) {
 
 // listTakeovers merges the takeovers of the nodes that answer, newest first.
 func listTakeovers(core *gateway.Gateway, _ []string, done reply) {
-	nodes, names, merged := core.ListNodes(), map[string]string{}, []Takeover{}
+	nodes, names, merged := core.ListAllNodes(), map[string]string{}, []Takeover{}
 	pendingCount := 1
 	finishOne := func() {
 		if pendingCount--; pendingCount == 0 {

@@ -15,6 +15,8 @@ import (
 const (
 	noticeableLossRate  = 0.02
 	noticeableRTTMillis = 250
+	// An uplink under noticeableUplinkBitrate cannot carry a camera's top layer beside the lower ones.
+	noticeableUplinkBitrate = 1800 * bwe.Kbps
 )
 
 // Quality is the reply to GET quality.
@@ -78,6 +80,8 @@ func describeQuality(stats wire.MemberStats) Quality {
 	addFinding(media.IsShedding, "The node is short of CPU, and lowers the frame rate or the size of the tiles.")
 	addFinding(reducedCount > 0 && !media.IsShedding, "%d of %d tiles play below the requested size: the downlink carries about %d kbps, or the senders offer no larger layer.",
 		reducedCount, len(media.Tiles), media.DownlinkEstimate/bwe.Kbps)
+	addFinding(stats.IsMediaConnected && media.UplinkBitrate > 0 && media.UplinkBitrate < noticeableUplinkBitrate,
+		"The uplink carries about %d kbps, which limits the video that the member can send.", media.UplinkBitrate/bwe.Kbps)
 	addFinding(media.DownlinkLossRate >= noticeableLossRate, "The downlink loses %.0f%% of packets, and their repair takes bitrate.", 100*media.DownlinkLossRate)
 	addFinding(media.UplinkLossRate >= noticeableLossRate, "The uplink loses %.0f%% of packets, which degrades what the others get.", 100*media.UplinkLossRate)
 	addFinding(media.RTTMillis >= noticeableRTTMillis, "The round trip takes %d ms.", media.RTTMillis)

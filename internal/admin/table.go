@@ -32,15 +32,22 @@ func writeTable[Item any](output io.Writer, headings string, items []Item, listC
 // WriteNodes writes the reply to GET nodes as text.
 func WriteNodes(output io.Writer, nodes []gateway.NodeSummary) error {
 	return writeTable(output, "NODE ADDRESS ZONE UP DRAINING MEMBERS STANDBY_RESERVE CAPACITY", nodes, func(node gateway.NodeSummary) []any {
+		if !node.IsUp {
+			return []any{node.Name, node.Address, node.Zone, false, node.Load.IsDraining, "", "", ""}
+		}
 		return []any{node.Name, node.Address, node.Zone, node.IsUp, node.Load.IsDraining, node.Load.ParticipantCount, node.Load.InheritedCount, node.Load.Capacity}
 	})
 }
 
 // WriteTakeovers writes the reply to GET takeovers as text.
 func WriteTakeovers(output io.Writer, takeovers []Takeover) error {
-	return writeTable(output, "TIME ROOM FROM TO PLANNED", takeovers, func(takeover Takeover) []any {
+	err := writeTable(output, "TIME ROOM FROM TO PLANNED", takeovers, func(takeover Takeover) []any {
 		return []any{takeover.Time.Format(time.RFC3339), takeover.Room, takeover.From, takeover.To, takeover.IsPlanned}
 	})
+	if err == nil && len(takeovers) == maxListedTakeovers {
+		_, err = fmt.Fprintf(output, "Only the newest %d are listed.\n", maxListedTakeovers)
+	}
+	return err
 }
 
 // WriteRooms writes the reply to GET rooms as text.
@@ -59,7 +66,11 @@ func WriteRoster(output io.Writer, roster Roster) error {
 
 // WriteQuality writes the reply to GET quality as text.
 func WriteQuality(output io.Writer, quality Quality) error {
-	fmt.Fprintf(output, "%s\n\nDownlink: %d kbps estimated, %.1f%% loss\nUplink: %d kbps, %.1f%% loss\nRound trip: %d ms\n\n", strings.Join(quality.Findings, "\n"),
+	if !quality.IsMediaConnected {
+		_, err := fmt.Fprintln(output, strings.Join(quality.Findings, "\n"))
+		return err
+	}
+	fmt.Fprintf(output, "%s\n\nDownlink: %d kbps estimated, %.1f%% loss\nUplink: %d kbps estimated, %.1f%% loss\nRound trip: %d ms\n\n", strings.Join(quality.Findings, "\n"),
 		quality.DownlinkEstimate/bwe.Kbps, 100*quality.DownlinkLossRate, quality.UplinkBitrate/bwe.Kbps, 100*quality.UplinkLossRate, quality.RTTMillis)
 	return writeTable(output, "SENDER SOURCE REQUESTED FORWARDED PAUSED", quality.Tiles, func(tile Tile) []any {
 		return []any{tile.MemberID, tile.Source, tile.RequestedHeight, tile.ForwardedHeight, tile.Paused}

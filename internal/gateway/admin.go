@@ -29,26 +29,6 @@ type RoomSummary struct {
 	StandbyAddress string `json:"standbyAddress"`
 }
 
-// NodeSummary describes a registered forwarding node.
-type NodeSummary struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
-	Zone    string `json:"zone"`
-	// IsUp means that the node answers this gateway. Load is from its latest answer.
-	IsUp bool      `json:"up"`
-	Load wire.Load `json:"load"`
-}
-
-// ListNodes returns the registered nodes.
-func (g *Gateway) ListNodes() []NodeSummary {
-	summaries := []NodeSummary{}
-	for _, node := range g.registry.ListNodes() {
-		peer := g.openLink(node.Address).peer
-		summaries = append(summaries, NodeSummary{node.Name, node.Address, node.Zone, peer.IsUp(nodeTimeout), peer.Load})
-	}
-	return summaries
-}
-
 // ListRooms reads the rooms that have members, in name order. Like every method
 // below it calls done exactly once, with ErrorNotFound or ErrorUnavailable on failure.
 func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
@@ -169,12 +149,7 @@ func (g *Gateway) callOwner(request wire.AdminRequest, done func(wire.AdminReply
 }
 
 func (g *Gateway) callNode(name string, action wire.AdminAction, done func(wire.AdminReply)) {
-	var addresses []string
-	for _, node := range g.registry.ListNodes() {
-		if node.Name == name || node.Address == name {
-			addresses = append(addresses, node.Address)
-		}
-	}
+	addresses := g.findNodeAddresses(name)
 	switch len(addresses) {
 	case 0:
 		done(wire.AdminReply{Error: newNotFound("no registered node has the name or address %q", name)})

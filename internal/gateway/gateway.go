@@ -40,6 +40,9 @@ type Gateway struct {
 	store    *restoration.Guard
 	registry *registry.View
 	links    sorted.Map[string, *nodeLink]
+	// knownNodes holds, by address, the nodes that are or recently were registered.
+	knownNodes      sorted.Map[string, *knownNode]
+	hasReadRegistry bool
 	// linkList caches links.ListValues for placement.
 	linkList    []*nodeLink
 	routes      map[string]*route

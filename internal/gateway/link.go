@@ -75,6 +75,7 @@ func (g *Gateway) openLink(address string) *nodeLink {
 }
 
 func (g *Gateway) handleRegistryChange(updated []*registry.Node) {
+	g.rememberNodes(updated)
 	for _, node := range updated {
 		if link := g.links.Get(node.Address); link == nil {
 			g.unlinked = append(g.unlinked, node.Address)
@@ -184,6 +185,7 @@ func (l *nodeLink) removeIfDead() {
 	switch {
 	case node == nil && l.routes.GetCount() == 0:
 		l.forgetRooms()
+		l.recordDeparture()
 		g.monitor.Unwatch(l.peer.Address)
 		g.links.Delete(l.peer.Address)
 		g.linkList = g.links.ListValues()

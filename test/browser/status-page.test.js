@@ -19,7 +19,7 @@ test('the status page needs a token, and shows a call, its quality and its takeo
   await page.goto(`${call.cluster.gatewayUrls[0]}/admin/`);
   await page.locator('#token').fill('wrong');
   await page.keyboard.press('Enter');
-  await waitForText('body', 'token is malformed');
+  await waitForText('body', 'not a valid admin token');
   await page.locator('#token').fill(call.cluster.adminToken);
   await page.keyboard.press('Enter');
 

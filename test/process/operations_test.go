@@ -97,7 +97,11 @@ func TestDrainMovesTheRoomAndShowsInMetrics(t *testing.T) {
 		takeovers := queryAdmin[[]admin.Takeover](fixture, "takeovers")
 		return len(takeovers) == 1 && takeovers[0].IsPlanned && takeovers[0].Room == "standup"
 	})
-	waitUntil(t, "the node to unregister", func() bool { return len(queryAdmin[[]gateway.NodeSummary](fixture, "nodes")) == 2 })
+	waitUntil(t, "the node to unregister", func() bool {
+		nodes := queryAdmin[[]gateway.NodeSummary](fixture, "nodes")
+		unregistered := slices.DeleteFunc(slices.Clone(nodes), func(node gateway.NodeSummary) bool { return node.IsRegistered })
+		return len(nodes) == 3 && len(unregistered) == 1 && unregistered[0].Name == owner.Name && unregistered[0].Load.IsDraining
+	})
 	expectMetrics(t, owner, "steadycall_sfu_participants 0", "steadycall_ready 0", "steadycall_healthy 1")
 	expectMetrics(t, fixture.Processes[0], "steadycall_store_leader 1", "etcd_server_has_leader 1")
 	expectMetrics(t, fixture.Processes[1], "steadycall_ready 1", "steadycall_store_reachable 1")

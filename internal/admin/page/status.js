@@ -2,24 +2,39 @@
 
 /** Each refresh reads every room's header from the store. */
 const REFRESH_INTERVAL_MS = 5000;
+/** A figure becomes unknown if its request takes STALE_TIMEOUT_MS. The request goes on, since the gateway names the cause of a failure later. */
+const STALE_TIMEOUT_MS = 3000;
+const REQUEST_TIMEOUT_MS = 15_000;
 const MAX_LISTED_ROOMS = 50;
+/** The limit of GET takeovers. */
+const MAX_LISTED_TAKEOVERS = 200;
+const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster. Check that you pasted all of it.';
 
 /**
  * @typedef {string | number | Node} Content
- * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean}} Load
- * @typedef {{name: string, address: string, zone: string, up: boolean, load: Load}} ForwardingNode
+ * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, storeUnreachable: boolean}} Load
+ * @typedef {{mediaCount: number, protectedCount: number}} Coverage
+ * @typedef {{name: string, address: string, zone: string, up: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
  * @typedef {{name: string, memberCount: number, ownerAddress: string, standbyAddress: string}} Room
  * @typedef {{id: number, identity: string, name?: string, publishing: Record<string, boolean>}} Member
  * @typedef {{time: string, room: string, from: string, to: string, planned: boolean}} Takeover
  * @typedef {{memberId: number, source: string, paused?: string, requestedHeight: number, forwardedHeight: number}} Tile
  */
 
-const state = {
-  /** @type {ForwardingNode[]} */ nodes: [],
-  /** @type {Room[]} */ rooms: [],
-  selectedRoom: '',
-  selectedIdentity: '',
+/**
+ * The outcome of an operation's latest request. `value` is undefined while unknown, and null if the room or member does not exist.
+ * @template Value
+ * @typedef {{value?: Value | null, error?: string, request?: AbortController}} Reply
+ */
+
+const replies = {
+  /** @type {Reply<ForwardingNode[]>} */ nodes: {},
+  /** @type {Reply<Room[]>} */ rooms: {},
+  /** @type {Reply<Takeover[]>} */ takeovers: {},
+  /** @type {Reply<{members: Member[]}>} */ members: {},
+  /** @type {Reply<any>} */ quality: {},
 };
+const state = { selectedRoom: '', selectedIdentity: '', tokenError: '' };
 
 /** @param {string} selector */
 const findElement = (selector) => /** @type {HTMLInputElement} */ (document.querySelector(selector));
@@ -34,24 +49,32 @@ function createElement(tag, ...children) {
 /** @param {string} text */
 const createWarning = (text) => createElement('strong', text);
 
-/** @param {string} label @param {() => void} select */
-function createSelector(label, select) {
+const createUnknown = () => createWarning('unknown');
+
+/** @param {string} label @param {string} room @param {string} identity Empty to select only the room. */
+function createSelector(label, room, identity) {
   const button = createElement('button', label);
-  button.addEventListener('click', () => {
-    select();
-    void showErrors(refreshSelection);
+  // An unchanged button is kept across renders, so the selection must be part of its markup.
+  button.dataset.room = room;
+  button.addEventListener('click', async () => {
+    if (room !== state.selectedRoom) clearReply(replies.members);
+    clearReply(replies.quality);
+    Object.assign(state, { selectedRoom: room, selectedIdentity: identity });
+    renderPage();
+    await refreshSelection();
+    findElement(identity ? '#quality-section' : '#members-section').scrollIntoView({ block: 'start' });
   });
   return button;
 }
 
 /** Leaves an unchanged table alone, so that it keeps the keyboard focus.
- * @param {string} selector @param {string[]} headings @param {Content[][]} rows */
+ * @param {string} selector @param {string[]} headings @param {Content[][] | undefined} rows Undefined if unknown. */
 function renderTable(selector, headings, rows) {
   const table = findElement(selector);
   const updated = /** @type {HTMLElement} */ (table.cloneNode());
-  if (rows.length === 0) updated.append(createElement('tr', createElement('td', 'None')));
+  if (!rows?.length) updated.append(createElement('tr', createElement('td', rows ? 'None' : createUnknown())));
   else updated.append(createElement('tr', ...headings.map((heading) => createElement('th', heading))));
-  updated.append(...rows.map((row) => createElement('tr', ...row.map((cell) => createElement('td', cell)))));
+  updated.append(...(rows ?? []).map((row) => createElement('tr', ...row.map((cell) => createElement('td', cell)))));
   if (!table.isEqualNode(updated)) table.replaceWith(updated);
 }
 
@@ -62,126 +85,191 @@ function renderFigures(selector, figures) {
   );
 }
 
-/** Returns the reply, or null if the room or member does not exist.
- * @param {string} operation @param {Record<string, string>} [parameters] @returns {Promise<any>} */
-async function callApi(operation, parameters) {
-  const response = await fetch(`../v1/admin/${operation}?${new URLSearchParams(parameters)}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` },
-  });
-  if (response.status === 401) setToken('');
-  if (response.status === 404) return null;
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
+/** Discards a reply and cancels its pending request.
+ * @param {Reply<unknown>} reply */
+function clearReply(reply) {
+  reply.request?.abort();
+  Object.assign(reply, { value: undefined, error: undefined, request: undefined });
+}
+
+/** Replaces the operation's reply, unless a request for it is pending.
+ * @param {keyof typeof replies} operation @param {Record<string, string>} [parameters] */
+async function refreshReply(operation, parameters) {
+  const reply = replies[operation];
+  if (reply.request) return;
+  const request = (reply.request = new AbortController());
+  /** @param {unknown} value @param {string} [error] */
+  const setOutcome = (value, error) => {
+    if (request.signal.aborted) return;
+    Object.assign(reply, { value, error });
+    renderPage();
+  };
+  const silenceMessage = 'the gateway has not answered';
+  const staleTimer = setTimeout(() => setOutcome(undefined, reply.error ?? silenceMessage), STALE_TIMEOUT_MS);
+  try {
+    const response = await fetch(`../v1/admin/${operation}?${new URLSearchParams(parameters)}`, {
+      headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` },
+      signal: AbortSignal.any([request.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+      // A browser makes a cacheable request wait for a pending one with the same URL.
+      cache: 'no-store',
+    });
+    const body = await response.json().catch(() => undefined);
+    if (request.signal.aborted) return;
+    if (response.status === 401) setToken('', body?.code === 'token-expired' ? 'This admin token has expired. Mint a new one.' : INVALID_TOKEN_MESSAGE);
+    else if (response.ok && body) setOutcome(body);
+    else if (body?.code === 'not-found') setOutcome(null);
+    else setOutcome(undefined, body?.message ?? `the reply has status ${response.status} and no readable body`);
+  } catch {
+    setOutcome(undefined, silenceMessage);
+  } finally {
+    clearTimeout(staleTimer);
+    if (reply.request === request) reply.request = undefined;
+  }
 }
 
 /** @param {string} address */
 function describeNode(address) {
-  const node = state.nodes.find((candidate) => candidate.address === address);
-  if (node?.up) return node.name;
-  return createWarning(address ? `${node?.name ?? address} (down)` : 'none');
+  if (!address) return createWarning('none');
+  if (!replies.nodes.value) return address;
+  const node = replies.nodes.value.find((candidate) => candidate.address === address);
+  return node?.up ? node.name : createWarning(`${node?.name ?? address} (down)`);
+}
+
+/** @param {ForwardingNode} node */
+function describeState({ up, registered, load }) {
+  const problems = up
+    ? [load.draining && (registered ? 'draining' : 'drained'), load.stalling && 'stalling', load.mediaSilent && 'no media from clients', load.storeUnreachable && 'cannot reach the store']
+    : [load.draining ? 'down after a drain' : 'down'];
+  const text = problems.filter(Boolean).join(', ');
+  return text ? createWarning(text) : 'up';
+}
+
+/** Only a room's owner knows whether a standby reaches each member, so the share needs the answer of every owner.
+ * @returns {Content} */
+function describeCoverage() {
+  const nodes = replies.nodes.value;
+  if (!nodes) return createUnknown();
+  const ownerAddresses = replies.rooms.value?.map((room) => room.ownerAddress) ?? nodes.filter((node) => node.registered).map((node) => node.address);
+  const reportedAddresses = new Set(nodes.filter((node) => node.coverage).map((node) => node.address));
+  if (!ownerAddresses.every((address) => reportedAddresses.has(address))) return createUnknown();
+  /** @param {keyof Coverage} key */
+  const sumCounts = (key) => nodes.reduce((total, node) => total + (node.coverage?.[key] ?? 0), 0);
+  const [mediaCount, protectedCount] = [sumCounts('mediaCount'), sumCounts('protectedCount')];
+  if (mediaCount === 0) return '–';
+  const text = `${Math.floor((100 * protectedCount) / mediaCount)}% (${protectedCount.toLocaleString()} of ${mediaCount.toLocaleString()})`;
+  return protectedCount < mediaCount ? createWarning(text) : text;
 }
 
 function renderNodes() {
-  const upAddresses = new Set(state.nodes.filter((node) => node.up).map((node) => node.address));
-  /** @param {Room[]} rooms */
-  const countMembers = (rooms) => rooms.reduce((total, room) => total + room.memberCount, 0);
-  const memberCount = countMembers(state.rooms);
-  const coveredCount = countMembers(state.rooms.filter((room) => upAddresses.has(room.standbyAddress)));
+  const [nodes, rooms] = [replies.nodes.value, replies.rooms.value];
+  const drainedCount = nodes?.filter((node) => node.up && node.load.draining).length;
   renderFigures('#summary', {
-    'Nodes up': `${upAddresses.size} of ${state.nodes.length}`,
-    Rooms: state.rooms.length,
-    Members: memberCount,
-    'Members with a standby': memberCount === 0 ? '–' : `${Math.floor((100 * coveredCount) / memberCount)}%`,
+    'Nodes up': nodes ? `${nodes.filter((node) => node.up).length} of ${nodes.length}${drainedCount ? `, ${drainedCount} out of service` : ''}` : createUnknown(),
+    Rooms: rooms?.length ?? createUnknown(),
+    Members: rooms?.reduce((total, room) => total + room.memberCount, 0) ?? createUnknown(),
+    'Protected members': describeCoverage(),
   });
-  const ownedRooms = Map.groupBy(state.rooms, (room) => room.ownerAddress);
-  const standbyRooms = Map.groupBy(state.rooms, (room) => room.standbyAddress);
-  renderTable('#nodes', ['Node', 'Zone', 'State', 'Members', 'Standby reserve', 'Capacity', 'Owned rooms', 'Standby rooms'],
-    state.nodes.map(({ name, address, zone, up, load }) => {
-      const problem = (!up && 'down') || (load.draining && 'draining') || (load.stalling && 'stalling');
-      return [name, zone, problem ? createWarning(problem) : 'up', load.participantCount, load.inheritedCount, load.capacity,
-        ownedRooms.get(address)?.length ?? 0, standbyRooms.get(address)?.length ?? 0];
-    }));
+  const roomsByRole = [Map.groupBy(rooms ?? [], (room) => room.ownerAddress), Map.groupBy(rooms ?? [], (room) => room.standbyAddress)];
+  renderTable('#nodes', ['Node', 'Zone', 'State', 'Members', 'Standby reserve', 'Capacity', 'Owned rooms', 'Rooms as first standby'],
+    nodes?.map((node) => [
+      node.name, node.zone, describeState(node),
+      ...[node.load.participantCount, node.load.inheritedCount, node.load.capacity].map((count) => (node.up ? count : createUnknown())),
+      ...roomsByRole.map((roomsByAddress) => (rooms ? (roomsByAddress.get(node.address)?.length ?? 0) : createUnknown())),
+    ]));
 }
 
 function renderRooms() {
   const filter = findElement('#filter').value.toLowerCase();
-  const rooms = state.rooms.filter((room) => room.name.toLowerCase().includes(filter)).sort((a, b) => b.memberCount - a.memberCount);
-  findElement('#room-count').textContent = rooms.length > MAX_LISTED_ROOMS ? `The largest ${MAX_LISTED_ROOMS} of ${rooms.length}` : '';
-  renderTable('#rooms', ['Room', 'Members', 'Owner', 'Standby'], rooms.slice(0, MAX_LISTED_ROOMS).map((room) => [
-    createSelector(room.name, () => Object.assign(state, { selectedRoom: room.name, selectedIdentity: '' })),
-    room.memberCount, describeNode(room.ownerAddress), describeNode(room.standbyAddress),
+  const rooms = replies.rooms.value?.filter((room) => room.name.toLowerCase().includes(filter)).sort((a, b) => b.memberCount - a.memberCount);
+  findElement('#room-count').textContent =
+    rooms && rooms.length > MAX_LISTED_ROOMS ? `The largest ${MAX_LISTED_ROOMS} of ${rooms.length} are listed. The filter searches all.` : '';
+  renderTable('#rooms', ['Room', 'Members', 'Owner', 'First standby'], rooms?.slice(0, MAX_LISTED_ROOMS).map((room) => [
+    createSelector(room.name, room.name, ''), room.memberCount, describeNode(room.ownerAddress), describeNode(room.standbyAddress),
   ]));
 }
 
-async function refreshSelection() {
+function renderSelection() {
   const { selectedRoom: room, selectedIdentity: identity } = state;
-  /** @type {Member[]} */
-  const members = (room && (await callApi('members', { room }))?.members) || [];
-  const quality = identity && (await callApi('quality', { room, identity }));
-  if (room !== state.selectedRoom || identity !== state.selectedIdentity) return;
+  const members = replies.members.value === null ? [] : replies.members.value?.members;
+  const quality = replies.quality.value;
   findElement('#members-section').hidden = !room;
   findElement('#members-title').textContent = `Members of ${room}`;
-  renderTable('#members', ['Identity', 'Name', 'Publishing'], members.map((member) => [
-    createSelector(member.identity, () => (state.selectedIdentity = member.identity)),
+  renderTable('#members', ['Identity', 'Name', 'Publishing'], members?.map((member) => [
+    createSelector(member.identity, room, member.identity),
     member.name ?? '', Object.keys(member.publishing).filter((source) => member.publishing[source]).join(', '),
   ]));
-  findElement('#quality-section').hidden = !quality;
-  if (!quality) return;
+  findElement('#quality-section').hidden = !identity;
   findElement('#quality-title').textContent = `Quality of ${identity}`;
-  findElement('#findings').replaceChildren(...quality.findings.map((/** @type {string} */ finding) => createElement('li', finding)));
-  renderFigures('#figures', {
+  /** @type {Content[]} */
+  const findings = quality?.findings ?? [quality === null ? 'The member has left.' : createUnknown()];
+  findElement('#findings').replaceChildren(...findings.map((finding) => createElement('li', finding)));
+  renderFigures('#figures', quality?.mediaConnected ? {
     'Downlink estimate': `${Math.round(quality.downlinkEstimate / 1000)} kbps`,
     'Downlink loss': `${(100 * quality.downlinkLossRate).toFixed(1)}%`,
-    Uplink: `${Math.round(quality.uplinkBitrate / 1000)} kbps`,
+    'Uplink estimate': `${Math.round(quality.uplinkBitrate / 1000)} kbps`,
     'Uplink loss': `${(100 * quality.uplinkLossRate).toFixed(1)}%`,
     'Round trip': `${quality.rttMs} ms`,
-  });
-  renderTable('#tiles', ['Sender', 'Source', 'Requested', 'Forwarded'], quality.tiles.map((/** @type {Tile} */ tile) => [
-    members.find((member) => member.id === tile.memberId)?.identity ?? tile.memberId, tile.source, `${tile.requestedHeight}p`,
+  } : {});
+  findElement('#tiles').hidden = !quality?.mediaConnected;
+  renderTable('#tiles', ['Sender', 'Source', 'Requested', 'Forwarded'], quality?.tiles.map((/** @type {Tile} */ tile) => [
+    members?.find((member) => member.id === tile.memberId)?.identity ?? tile.memberId, tile.source, `${tile.requestedHeight}p`,
     tile.paused ? createWarning(`paused (${tile.paused})`) : `${tile.forwardedHeight}p`,
   ]));
 }
 
-async function refreshTakeovers() {
-  renderTable('#takeovers', ['Time', 'Room', 'From', 'To', 'Cause'], (await callApi('takeovers')).map((/** @type {Takeover} */ takeover) => [
+function renderTakeovers() {
+  const takeovers = replies.takeovers.value;
+  findElement('#takeover-count').textContent =
+    `${takeovers?.length === MAX_LISTED_TAKEOVERS ? `The newest ${MAX_LISTED_TAKEOVERS}` : 'Those'} that the nodes which are up remember.`;
+  renderTable('#takeovers', ['Time', 'Room', 'From', 'To', 'Cause'], takeovers?.map((takeover) => [
     new Date(takeover.time).toLocaleString(), takeover.room, takeover.from, takeover.to, takeover.planned ? 'planned move' : 'failure',
   ]));
 }
 
-/** The nodes are shown first, because they need no store. */
-async function refreshCluster() {
-  state.nodes = await callApi('nodes');
-  try {
-    state.rooms = await callApi('rooms');
-  } finally {
-    renderNodes();
-    renderRooms();
-  }
+function renderPage() {
+  const failures = Map.groupBy(Object.entries(replies).filter(([, reply]) => reply.error), ([, reply]) => reply.error);
+  const message = state.tokenError ||
+    [...failures].map(([error, entries]) => `Cannot read the ${entries.map(([operation]) => operation).join(', ')}: ${error}`).join('\n');
+  // A screen reader announces each change of an alert.
+  if (findElement('#error').textContent !== message) Object.assign(findElement('#error'), { textContent: message, hidden: !message });
+  renderNodes();
+  renderRooms();
+  renderSelection();
+  renderTakeovers();
 }
 
-/** @param {() => Promise<unknown>} action */
-async function showErrors(action) {
-  const message = await action().then(() => '', (error) => error.message);
-  Object.assign(findElement('#error'), { textContent: message, hidden: !message });
+function refreshSelection() {
+  const { selectedRoom: room, selectedIdentity: identity } = state;
+  return Promise.all([room && refreshReply('members', { room }), identity && refreshReply('quality', { room, identity })]);
 }
 
+/** A hidden page makes no requests, and so keeps no figures. */
 function refreshPage() {
-  if (document.hidden || !sessionStorage.getItem('token')) return;
-  void showErrors(() => Promise.all([refreshCluster(), refreshTakeovers(), refreshSelection()]));
+  if (document.hidden || !sessionStorage.getItem('token')) {
+    Object.values(replies).forEach(clearReply);
+    renderPage();
+    return;
+  }
+  void Promise.all([refreshReply('nodes'), refreshReply('rooms'), refreshReply('takeovers'), refreshSelection()]);
 }
 
-/** @param {string} token Empty to sign out. */
-function setToken(token) {
+/** @param {string} text A token, with any quotes around it, or empty to sign out. @param {string} [error] The reason for signing out. */
+function setToken(text, error = '') {
+  const token = text.replace(/^[\s\p{Quotation_Mark}]+|[\s\p{Quotation_Mark}]+$/gu, '');
+  // fetch refuses other characters in a header, which would read as an outage.
+  if (text && !/^[\w.-]+$/.test(token)) return setToken('', INVALID_TOKEN_MESSAGE);
+  state.tokenError = error;
   sessionStorage.setItem('token', token);
   findElement('#sign-in').hidden = token !== '';
   findElement('main').hidden = token === '';
+  Object.values(replies).forEach(clearReply);
+  renderPage();
   refreshPage();
 }
 
 findElement('#sign-in').addEventListener('submit', (event) => {
   event.preventDefault();
-  setToken(findElement('#token').value.trim());
+  setToken(findElement('#token').value);
 });
 findElement('#filter').addEventListener('input', renderRooms);
 document.addEventListener('visibilitychange', refreshPage);

@@ -35,6 +35,9 @@ type AdminRequest struct {
 	Identity, RequestID string
 	// WallTime is when the gateway received the request, so that a repeated AdminRemove revokes no later token.
 	WallTime eventloop.Time
+	// NeedsCoverage asks AdminListTakeovers for the Coverage instead. An older program
+	// then answers at once without it, whereas it would not answer a new action.
+	NeedsCoverage bool
 }
 
 // AdminReply answers the AdminRequest with the same ID.
@@ -43,6 +46,13 @@ type AdminReply struct {
 	Error     *protocol.Error
 	Stats     MemberStats
 	Takeovers []Takeover
+	Coverage  *Coverage
+}
+
+// Coverage counts the members of a node's rooms that have media, and those of them to whom a standby has a checked path.
+type Coverage struct {
+	MediaCount     int `json:"mediaCount"`
+	ProtectedCount int `json:"protectedCount"`
 }
 
 // MemberStats explains one member's connection.

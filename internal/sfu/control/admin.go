@@ -20,6 +20,8 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	case request.Action == wire.AdminDrain:
 		n.startDrain()
 		reply(wire.AdminReply{})
+	case request.NeedsCoverage:
+		reply(wire.AdminReply{Coverage: n.measureCoverage()})
 	case request.Action == wire.AdminListTakeovers:
 		reply(wire.AdminReply{Takeovers: slices.Clone(n.takeovers.recent)})
 	case r == nil:

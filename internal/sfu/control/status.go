@@ -72,6 +72,15 @@ func (l *takeoverLog) addTakeover(takeover Takeover) {
 	l.recent = l.recent[max(0, len(l.recent)-maxRecentTakeovers):]
 }
 
+func (n *Node) measureCoverage() *wire.Coverage {
+	coverage := &wire.Coverage{}
+	for _, room := range n.GetStatus().OwnedRooms {
+		coverage.MediaCount += room.MediaCount
+		coverage.ProtectedCount += room.ProtectedCount
+	}
+	return coverage
+}
+
 // GetStatus returns a snapshot.
 func (n *Node) GetStatus() Status {
 	status := Status{

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// departedNodeRetention is how long a node that has exited and left the registry stays listed.
+	departedNodeRetention = 24 * time.Hour
+	// coverageTimeout bounds how long one silent node delays the list.
+	coverageTimeout = time.Second
+)
+
+// NodeSummary describes a forwarding node.
+type NodeSummary struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Zone    string `json:"zone"`
+	// IsUp means that the node answers this gateway. Load is from its latest answer.
+	IsUp bool      `json:"up"`
+	Load wire.Load `json:"load"`
+	// IsRegistered is false once the node has finished a drain, or has been down for unregisterDelay.
+	IsRegistered bool `json:"registered"`
+	// Coverage is nil unless the node has reported it for this request.
+	Coverage *wire.Coverage `json:"coverage"`
+}
+
+// knownNode is the latest record that the gateway has seen at one address.
+type knownNode struct {
+	record *registry.Node
+	// startTime is when the gateway first saw this incarnation.
+	startTime eventloop.Time
+	// answeredTime and wasDraining are copied from the node's link when that closes, at closeTime.
+	answeredTime, closeTime eventloop.Time
+	wasDraining             bool
+}
+
+// rememberNodes adds the updated records to knownNodes.
+func (g *Gateway) rememberNodes(updated []*registry.Node) {
+	g.hasReadRegistry = true
+	for _, node := range updated {
+		if known := g.knownNodes.Get(node.Address); known != nil && known.record.Incarnation == node.Incarnation {
+			known.closeTime = 0
+		} else {
+			g.knownNodes.Put(node.Address, &knownNode{record: node, startTime: g.loop.Now()})
+		}
+	}
+}
+
+// recordDeparture keeps the last state of an unregistered node whose link closes, until departedNodeRetention has passed.
+func (l *nodeLink) recordDeparture() {
+	g, address := l.gateway, l.peer.Address
+	known := g.knownNodes.Get(address)
+	if known == nil || known.closeTime != 0 {
+		return
+	}
+	known.answeredTime, known.closeTime, known.wasDraining = l.peer.AnsweredTime, g.loop.Now(), l.peer.Load.IsDraining
+	g.loop.RunAfter(departedNodeRetention, func() {
+		if g.knownNodes.Get(address) == known && known.closeTime != 0 {
+			g.knownNodes.Delete(address)
+		}
+	})
+}
+
+// ListNodes returns the registered nodes.
+func (g *Gateway) ListNodes() []NodeSummary {
+	summaries := []NodeSummary{}
+	for _, node := range g.registry.ListNodes() {
+		peer := g.openLink(node.Address).peer
+		summaries = append(summaries, NodeSummary{Name: node.Name, Address: node.Address, Zone: node.Zone, IsUp: peer.IsUp(nodeTimeout), Load: peer.Load, IsRegistered: true})
+	}
+	return summaries
+}
+
+// ListAllNodes returns the registered nodes, and those that have left the registry while this gateway
+// ran. It omits one that is down if a node with its name has started since at another address.
+func (g *Gateway) ListAllNodes() []NodeSummary {
+	summaries, knownNodes := g.ListNodes(), g.knownNodes.ListValues()
+	startTimes := map[string]eventloop.Time{}
+	for _, known := range knownNodes {
+		startTimes[known.record.Name] = max(startTimes[known.record.Name], known.startTime)
+	}
+	for _, known := range knownNodes {
+		node, answeredTime := known.record, known.answeredTime
+		summary := NodeSummary{Name: node.Name, Address: node.Address, Zone: node.Zone, Load: wire.Load{IsDraining: known.wasDraining}}
+		if link := g.links.Get(node.Address); link != nil && known.closeTime == 0 {
+			summary.IsUp, summary.Load, answeredTime = link.peer.IsUp(nodeTimeout), link.peer.Load, link.peer.AnsweredTime
+		}
+		isReplaced := !summary.IsUp && startTimes[node.Name] > max(answeredTime, known.startTime)
+		if g.registry.GetNode(node.Address) == nil && !isReplaced {
+			summaries = append(summaries, summary)
+		}
+	}
+	return summaries
+}
+
+// QueryNodes is ListAllNodes with the Coverage of each node that reports it in time.
+func (g *Gateway) QueryNodes(done func([]NodeSummary, *protocol.Error)) {
+	if !g.hasReadRegistry {
+		done(nil, newUnavailable("this gateway has not read the list of nodes from the store yet"))
+		return
+	}
+	summaries, pendingCount := g.ListAllNodes(), 1
+	finishQuery := func() {
+		if pendingCount--; pendingCount == 0 {
+			done(summaries, nil)
+		}
+	}
+	for index, node := range summaries {
+		if node.IsUp {
+			pendingCount++
+			call := g.startCall(wire.AdminRequest{Action: wire.AdminListTakeovers, NeedsCoverage: true}, func(reply wire.AdminReply) {
+				summaries[index].Coverage = reply.Coverage
+				finishQuery()
+			})
+			call.timer.SetAfter(coverageTimeout)
+			g.config.Network.Send(node.Address, &wire.Envelope{AdminRequest: new(call.request)})
+		}
+	}
+	finishQuery()
+}
+
+// findNodeAddresses returns the registered nodes with the given name or address, or else the unregistered ones that still run.
+func (g *Gateway) findNodeAddresses(name string) (addresses []string) {
+	isMatch := func(node *registry.Node) bool { return node.Name == name || node.Address == name }
+	for _, node := range g.registry.ListNodes() {
+		if isMatch(node) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	if len(addresses) > 0 {
+		return addresses
+	}
+	for _, known := range g.knownNodes.ListValues() {
+		if link := g.links.Get(known.record.Address); isMatch(known.record) && link != nil && link.peer.IsUp(nodeTimeout) {
+			addresses = append(addresses, known.record.Address)
+		}
+	}
+	return addresses
+}
