@@ -1,0 +1,26 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/curvato/steadycall/internal/testbed/report"
+)
+
+func TestTakeoverLosesTheDocumentedRoundTripsOfAudio(t *testing.T) {
+	t.Parallel()
+	const roundTripMillis = 40
+	run := runScenario(t, `
+seed: 1
+duration: 26s
+links: {good: {rtt: 40ms, down: {rate: 20Mbps}, up: {rate: 8Mbps}}}
+rooms: [{count: 6, size: 3, links: good, max_tile_height: 180, join: {over: 1s}}]
+faults: [{at: 8s, action: drain, target: "sfu:busiest", recover_after: 5s}, {at: 20s, action: kill, target: "sfu:busiest"}]
+`, Options{})
+	faults := report.Build(run, report.Driver{Name: "sim"}).Failover.Faults
+	for index, maxRoundTripCount := range []float64{1, 1.5} {
+		fault := faults[index]
+		if actual, isMeasured := fault.LongestAudioGapMillis["good"]; !isMeasured || actual > maxRoundTripCount*roundTripMillis {
+			t.Errorf("%s: expected at most %g round trips of lost audio, actual %v", fault.Action, maxRoundTripCount, fault.LongestAudioGapMillis)
+		}
+	}
+}
