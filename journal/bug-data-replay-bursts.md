@@ -10,9 +10,12 @@
 It has 512 KiB outstanding to a standby, where rooms take turns of 64 KiB. A snapshot has no messages: the standby answers with the end of its log, and the copy continues from there, so a takeover copies almost nothing.
 A member's replicated sequence never passes the messages that this standby was sent. A move waits for the copy, and so does the release of a standby that drains.
 
+The paced replay then saturated the gateway with compression: on two shared cores, 4 of the 300 members could not resume within their timeout in one of four runs.
+The gateway therefore compresses on all processors but one. All 300 then resume within 3 s, and the replay takes 20 to 28 s in place of 14 s. A limit of one goroutine for each processor still delayed resumes by over 4 s.
+
 Rejected: a fixed rate, which is too high for some links and too low for others. Copying the history backwards beside the live messages would not delay echoes, but a standby of the earlier release could not store it.
 
 **Cost.** A room's new messages wait while its history is copied to a new standby: a few milliseconds for chat, and seconds where hundreds of logs are full. One link carries 512 KiB for each round trip.
 Deliveries to a gateway of the earlier release are not paced. The messages between processes have new fields, which that release ignores.
 
-**Test.** `TestReplayToManyMembersIsPaced` and `TestHistoriesAreCopiedInTurnsAndSurviveSuccessiveDrains` in `internal/sfu/control`.
+**Test.** `TestReplayToManyMembersIsPaced` and `TestHistoriesAreCopiedInTurnsAndSurviveSuccessiveDrains` in `internal/sfu/control`; `internal/gateway/server/writers_test.go`.

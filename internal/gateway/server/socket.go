@@ -171,14 +171,15 @@ func (s *socket) startWriter() {
 	case s.isWriting:
 	case s.queuedBytes >= minCompressedBytes:
 		// Compression would delay the pool's other sockets.
-		go s.writeQueue()
+		go s.writeQueue(false)
 	default:
 		s.writers.addSocket(s)
 	}
 	s.isWriting = true
 }
 
-func (s *socket) writeQueue() {
+// writeQueue leaves the rest of the queue to a new goroutine if isPooled and a message needs compression.
+func (s *socket) writeQueue(isPooled bool) {
 	for {
 		next, hasMessage, isClosing := s.dequeue()
 		if !hasMessage {
@@ -188,13 +189,33 @@ func (s *socket) writeQueue() {
 			}
 			return
 		}
-		if next.handleDrain != nil {
+		switch {
+		case next.handleDrain != nil:
 			s.conn.RunWhenDrained(func() { s.post(next.handleDrain) })
-		} else if s.webSocket.Write(context.Background(), websocket.MessageText, next.message) != nil {
-			s.abort()
+		case isPooled && len(next.message) >= minCompressedBytes:
+			go func() {
+				if s.writeMessage(next.message) {
+					s.writeQueue(false)
+				}
+			}()
+			return
+		case !s.writeMessage(next.message):
 			return
 		}
 	}
+}
+
+// writeMessage aborts the connection if it fails.
+func (s *socket) writeMessage(message []byte) (isWritten bool) {
+	if len(message) >= minCompressedBytes {
+		compressionSlots <- struct{}{}
+		defer func() { <-compressionSlots }()
+	}
+	err := s.webSocket.Write(context.Background(), websocket.MessageText, message)
+	if err != nil {
+		s.abort()
+	}
+	return err == nil
 }
 
 // dequeue returns the oldest message. If there is none, it ends the writer's turn.

@@ -9,6 +9,10 @@ import (
 // a thread for it more. A lower value shortens a broadcast, and spends more CPU on it.
 const socketsPerWriter = 32
 
+// compressionSlots keeps one processor free of compression. With every one busy for seconds, as
+// in a replay to a large room, the Go scheduler starves the goroutines of new connections.
+var compressionSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+
 // writerPool writes the queues of sockets, whose writes never block, on as few goroutines as keep up.
 type writerPool struct {
 	mutex       sync.Mutex
@@ -24,7 +28,7 @@ func (p *writerPool) addSocket(added *socket) {
 		p.writerCount++
 		go func() {
 			for next := p.takeSocket(); next != nil; next = p.takeSocket() {
-				next.writeQueue()
+				next.writeQueue(true)
 			}
 		}()
 	}

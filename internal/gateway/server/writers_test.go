@@ -1,0 +1,35 @@
+package server
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/coder/websocket"
+)
+
+func TestLargeMessageWaitsForACompressionSlotAndDelaysNoOtherSocket(t *testing.T) {
+	server := startTestServer(t, 2)
+	waiting, other := server.connect(), server.connect()
+	for range cap(compressionSlots) {
+		compressionSlots <- struct{}{}
+	}
+	large := bytes.Repeat([]byte("x"), minCompressedBytes)
+	server.requireNoError(waiting.Write(server.ctx, websocket.MessageText, large))
+	replies := make(chan []byte, 1)
+	go func() {
+		_, reply, _ := waiting.Read(server.ctx)
+		replies <- reply
+	}()
+	for range 20 {
+		server.exchangeMessage(other, []byte("hello"), []byte("hello"))
+	}
+	if len(replies) > 0 {
+		t.Errorf("a message of %d bytes was written while every compression slot was taken", len(large))
+	}
+	for range cap(compressionSlots) {
+		<-compressionSlots
+	}
+	if reply := <-replies; !bytes.Equal(reply, large) {
+		t.Errorf("reply has %d bytes, expected %d", len(reply), len(large))
+	}
+}
