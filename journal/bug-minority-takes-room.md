@@ -18,7 +18,7 @@ A resume that reports silence takes its client out of that count, so the clients
 A first version counted the suspected owner among the nodes of the majority. The existing test of two failures in a row among four nodes, without store or gateways, then got no second takeover.
 
 **Cost.** When a zone is killed together with the store's leader or majority and no other zone answers, the takeover waits for the clients' report, about 350 ms, as it already did after a hang.
-With only one client at a surviving gateway it waits until a second resumes there, at most 1.5 s more. After a false takeover nobody can join that room until the partition ends.
+With only one client at a surviving gateway it waits until a second resumes there, at most 1.5 s more. After a false takeover nobody can join that room until the partition ends. `TestMinorityTakesNoRoomWhenSeveralClientsHaveOutages` shows one, and is expected to fail.
 
 **Still open.** A room without media can be taken by a standby beyond a partition that resets connections, and its old owner cannot notice that. Waiting for a proof
 would end such a room's failover while the store is down. `TestMinorityTakesNoRoomWithoutMediaAfterResets` shows it, and is expected to fail.

@@ -111,6 +111,7 @@ test('a member', async (context) => {
   await context.test('is told that it was removed, and releases its devices', async () => {
     await call.cluster.postOperation('remove', { room: call.room, identity: 'ada' });
     await ada.page.waitForSelector('#ended-title::-p-text(You were removed)');
+    await ada.page.waitForSelector('#rejoin-button', { hidden: true });
     assert.equal(await ada.page.evaluate(() => probe.room.localParticipant.tracks.size), 0);
   });
 });
