@@ -4,7 +4,7 @@
 
 **Cause.** Only gateways and nodes know that the store has lost data, and `backup` asked neither.
 
-**Fix.** `backup` writes a request key, and reads the store on the condition that a gateway has confirmed it. A store without upgraded nodes needs no confirmation, unless it is empty.
+**Fix.** `backup` writes a request key, and reads the store on the condition that a gateway has confirmed it. A store without upgraded nodes needs no confirmation, unless it is empty, and neither does one in which no node has registered since a `restore`.
 
 | Option | Verdict |
 |---|---|

@@ -15,8 +15,8 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
-// readBackupVersion takes a backup while c runs, and returns the roster version of room in it.
-func readBackupVersion(t *testing.T, c *controltest.Cluster, room string) (uint64, error) {
+// readBackupVersion takes a backup while c runs, and returns the roster version of the room "call" in it.
+func readBackupVersion(t *testing.T, c *controltest.Cluster) (uint64, error) {
 	t.Helper()
 	var file bytes.Buffer
 	previousTime := time.Now()
@@ -32,7 +32,7 @@ func readBackupVersion(t *testing.T, c *controltest.Cluster, room string) (uint6
 	if _, err := backup.Restore(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file); err != nil {
 		t.Fatal(err)
 	}
-	committed, err := roster.ParseCommitted(restored.Apply(roster.NewReadTransaction(room)))
+	committed, err := roster.ParseCommitted(restored.Apply(roster.NewReadTransaction("call")))
 	return committed.Version, err
 }
 
@@ -54,7 +54,7 @@ func TestBackupIsCompleteOrFails(t *testing.T) {
 						c.Loop.RunAfter(outage, func() { node.IsStoreBlocked = false })
 					}
 					c.Database.Restore(image)
-					if version, err := readBackupVersion(t, c, "call"); !errors.Is(err, expectedErr) || err == nil && version != 2 {
+					if version, err := readBackupVersion(t, c); !errors.Is(err, expectedErr) || err == nil && version != 2 {
 						t.Fatalf("backup has version %d and error %v, expected version 2 and error %v", version, err, expectedErr)
 					}
 				})
@@ -74,8 +74,29 @@ func TestBackupOfDrainedClusterNeedsNoConfirmation(t *testing.T) {
 			node.Run(func() { node.Node.Drain(node.Kill) })
 		}
 		c.Loop.RunFor(25 * time.Second)
-		if version, err := readBackupVersion(t, c, "call"); err != nil || version != 1 {
+		if version, err := readBackupVersion(t, c); err != nil || version != 1 {
 			t.Fatalf("backup has version %d and error %v, expected version 1", version, err)
+		}
+	})
+}
+
+func TestBackupOfRestoredStoreNeedsNoConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := controltest.New(t, controltest.Options{})
+		c.StartRoom("call", 1)
+		for _, process := range append(c.Gateways, c.Nodes...) {
+			process.Kill()
+		}
+		if _, err := readBackupVersion(t, c); !errors.Is(err, backup.ErrUnconfirmed) {
+			t.Fatalf("the backup of a killed cluster has error %v, expected %v", err, backup.ErrUnconfirmed)
+		}
+		var file bytes.Buffer
+		execute := func(transaction store.Transaction) (store.Result, error) { return c.Database.Apply(transaction), nil }
+		_, saveErr := backup.Save(execute, &file)
+		c.Database.Restore(memstore.New())
+		_, restoreErr := backup.Restore(execute, &file)
+		if version, err := readBackupVersion(t, c); errors.Join(saveErr, restoreErr, err) != nil || version != 1 {
+			t.Fatalf("backup has version %d and error %v, expected version 1", version, errors.Join(saveErr, restoreErr, err))
 		}
 	})
 }

@@ -64,15 +64,19 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 		}
 		delete(saved.Values, entry.Key)
 	}
-	// Versions, member IDs and epochs may have been issued since the backup.
-	writes := []store.Operation{schema.NewPut(schema.BackupFloorKey, floor.AddLossMargin(time.Now()))}
+	var writes []store.Operation
 	for key, value := range saved.Values {
 		writes = append(writes, store.Operation{Kind: store.Put, Key: key, Value: value})
 	}
-	for batch := range slices.Chunk(writes, store.MaxOperations) {
-		if _, err := execute(store.Transaction{Then: batch}); err != nil {
+	// Versions, member IDs and epochs may have been issued since the backup. Each batch
+	// writes the floor, so that its revision tells the restored keys from later ones.
+	floorPut := schema.NewPut(schema.BackupFloorKey, floor.AddLossMargin(time.Now()))
+	for isFirst := true; isFirst || len(writes) > 0; isFirst = false {
+		count := min(len(writes), store.MaxOperations-1)
+		if _, err := execute(store.Transaction{Then: append(writes[:count:count], floorPut)}); err != nil {
 			return 0, fmt.Errorf("the restore is incomplete, run it again: %w", err)
 		}
+		writes = writes[count:]
 	}
 	return keyCount, nil
 }

@@ -50,7 +50,8 @@ func SaveConfirmed(execute Executor, output io.Writer) (keyCount int, err error)
 	}, output)
 }
 
-// requiresConfirmation is false for the store of a cluster that cannot confirm: one that has been drained, or runs an older program.
+// requiresConfirmation is false for the store of a cluster that cannot confirm: one that
+// has been drained, has not started since a restore, or runs an older program.
 func requiresConfirmation(execute Executor) (bool, error) {
 	readPrefix := func(prefix string) ([]store.Entry, error) {
 		result, err := execute(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, prefix)}})
@@ -67,6 +68,13 @@ func requiresConfirmation(execute Executor) (bool, error) {
 	entries, err := readPrefix(schema.NodePrefix)
 	if err != nil {
 		return false, err
+	}
+	floors, err := readPrefix(schema.BackupFloorKey)
+	if err != nil {
+		return false, err
+	}
+	if len(floors) > 0 && !slices.ContainsFunc(entries, func(node store.Entry) bool { return node.Revision > floors[0].Revision }) {
+		return false, nil
 	}
 	if len(entries) == 0 {
 		headers, err := readPrefix(schema.HeaderPrefix)
