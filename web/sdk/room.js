@@ -24,7 +24,7 @@ const LEAVE_TIMEOUT_MS = 3000;
 /**
  * @typedef {object} ConnectOptions
  * @property {string} [name] The display name, unless the token has one.
- * @property {VideoCodec} [videoCodec] The camera's codec, VP8 by default. VP8 substitutes if any member lacks it.
+ * @property {VideoCodec} [videoCodec] The camera's codec, VP8 by default. VP8 substitutes if this browser or a subscriber lacks it.
  * @property {number} [videoSlots] How many videos can play at once: 18 by default, 32 at most.
  * @property {number} [timeoutMs] How long to retry while the cluster is unreachable or full: 30,000 by default.
  */
