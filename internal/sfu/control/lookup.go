@@ -176,6 +176,9 @@ func (l *lookup) claimRoom() {
 		}
 	}
 	n.reservedCount += expectedCount
+	if l.request.HasNoJoin && l.request.Evidence.MemberID == 0 {
+		l.header.SkipLostNumbers()
+	}
 	l.header.SkipUsedNumbers(l.request.Evidence, n.loop.GetWallTime().ToStandard())
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
 	grant := n.newGrant(max(l.header.LastEpoch, n.archive.GetRetiredEpoch(l.header)) + 1)

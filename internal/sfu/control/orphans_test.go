@@ -19,6 +19,9 @@ func TestRoomThatItsOwnerHasForgottenIsAdopted(t *testing.T) {
 	c.Loop.RunFor(roster.Retention)
 	loseStore(c, image)
 	c.WaitUntil(2*time.Minute, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+	if version := c.ReadRoster(room).Version; version <= member.RosterVersion {
+		t.Fatalf("the timeout has version %d, expected more than the %d of the lost leave", version, member.RosterVersion)
+	}
 }
 
 func TestScanLeavesRoomOfUnreachableOwner(t *testing.T) {
