@@ -1,12 +1,13 @@
+import { startWorker } from './worker.js';
+
 /**
  * A keyframe that has entered a slot's transform. The slot is blocked at one that changes its member.
  * @typedef {{memberId: number, ssrc: number, rtpTimestamp: number, isMemberChange: boolean}} SlotKeyframe
  */
 
 /**
- * The worker is text, so that it also loads from a bundle and from another origin. Frames arrive in the order in
- * which they complete, so a retransmission can put a keyframe behind a later one. That keyframe is dropped if it
- * belongs to a previous member. "Behind" means by under 10 s, or 900,000 ticks, on the same SSRC.
+ * Frames arrive in the order in which they complete, so a retransmission can put a keyframe behind a later one. That
+ * keyframe is dropped if it belongs to a previous member. "Behind" means by under 10 s, or 900,000 ticks, on one SSRC.
  * The gate queues the frames of a blocked slot itself. Chromium drops those beyond 60 unread ones,
  * and a node can start a member with more.
  */
@@ -42,12 +43,9 @@ export class KeyframeGate {
   #worker;
 
   constructor() {
-    const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: 'text/javascript' }));
-    this.started = new Promise((resolve, reject) => {
-      this.#worker = Object.assign(new Worker(url), { onmessage: resolve, onerror: reject });
-    })
-      .catch(() => this.close())
-      .then(() => URL.revokeObjectURL(url));
+    this.started = startWorker(WORKER_SOURCE).then((worker) => {
+      this.#worker = worker;
+    });
   }
 
   /**
@@ -67,7 +65,9 @@ export class KeyframeGate {
   }
 
   close() {
-    this.#worker?.terminate();
-    this.#worker = undefined;
+    void this.started.then(() => {
+      this.#worker?.terminate();
+      this.#worker = undefined;
+    });
   }
 }

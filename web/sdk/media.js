@@ -18,7 +18,7 @@ const STANDBY_OFFER_MS = 5000;
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(connection: RTCPeerConnection) => Promise<void>} prepareConnection
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
- * @property {(epoch: number) => void} handleTakeover
+ * @property {(epoch: number) => void} handleTakeover The server has named a new owner of the session.
  * @property {(sample: PathSample) => void} handleSample Packets are arriving.
  * @property {(reason: string) => void} handleInterruption Media has stopped, until the next handleSample.
  * @property {(error: unknown) => void} handleError
@@ -38,6 +38,8 @@ export class MediaSupervisor {
   /** Why the current session is abandoned, or the empty string. */
   #rejoinReason = '';
   #lastRejoinTime = -Infinity;
+  /** The highest epoch that the server has named as the session's owner. */
+  #confirmedEpoch = 0;
 
   /** @param {MediaHandler} handler */
   constructor(handler) {
@@ -67,6 +69,7 @@ export class MediaSupervisor {
       this.#noteTakeover(takeover.epoch);
       this.#watchdog?.handleFailureAge(performance.now(), takeover.failureAgeMs ?? 0);
       this.#session?.handleTakeover(takeover.epoch);
+      this.#confirmOwner(takeover.epoch);
     }
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
     if (encodings) this.#session?.handleEncodings(encodings);
@@ -101,10 +104,25 @@ export class MediaSupervisor {
     this.#handler.expectMessage();
   }
 
+  /**
+   * The browser's selection of a standby proves no takeover: it also follows an outage of the client's link.
+   * @param {number} epoch
+   */
+  #confirmOwner(epoch) {
+    if (!this.#session || epoch <= this.#confirmedEpoch) return;
+    this.#confirmedEpoch = epoch;
+    this.#handler.handleTakeover(epoch);
+  }
+
   /** @param {Offer} offer */
   #handleOffer(offer) {
-    if (!this.#session || offer.sessionId > this.#session.id) this.#startSession(offer.sessionId);
-    if (offer.sessionId === this.#session?.id) this.#session.handleOffer(offer);
+    if (!this.#session || offer.sessionId > this.#session.id) {
+      this.#confirmedEpoch = offer.epoch;
+      this.#startSession(offer.sessionId);
+    }
+    if (offer.sessionId !== this.#session?.id) return;
+    this.#session.handleOffer(offer);
+    this.#confirmOwner(offer.epoch);
   }
 
   /** @param {number} sessionId */
@@ -115,10 +133,7 @@ export class MediaSupervisor {
       getLocalTrack: this.#handler.getLocalTrack,
       prepareConnection: this.#handler.prepareConnection,
       handleReceivers: this.#handler.handleReceivers,
-      handleTakeover: (epoch) => {
-        this.#noteTakeover(epoch);
-        this.#handler.handleTakeover(epoch);
-      },
+      handleTakeover: (epoch) => this.#noteTakeover(epoch),
       handleOwnerEpoch: (epoch) => this.#watchdog?.limitTakeoverEpoch(epoch),
       handleAnswer: (answer) => {
         this.#watchdog?.handleAnswer(performance.now());
@@ -145,7 +160,7 @@ export class MediaSupervisor {
    */
   #handleSample(session, sample) {
     const now = performance.now();
-    if (sample.remote) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
+    if (sample.remote?.address) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
     const verdict = this.#watchdog?.checkSample(sample);
     if (verdict && !verdict.isDeferred) this.#abandonSession(verdict.reason);
     if (!this.#rejoinReason) {

@@ -1,5 +1,6 @@
 import { FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
 import { readStats } from './stats.js';
+import { WorkerTimer } from './worker-timer.js';
 
 /** Adds half its value to Firefox's takeover gap. Each poll costs a getStats call. */
 const POLL_INTERVAL_MS = 100;
@@ -16,7 +17,7 @@ const MIN_SPEECH_PACKETS = 2;
  * @property {boolean} hasReceivedSpeech The same for continuous audio.
  * @property {boolean} hasSentSpeech
  * @property {{slot: number, ssrc: number, frameCount: number}[]} pictures The video streams that have decoded a frame.
- * @property {{address: string, port: number}} [remote] The remote end of the selected candidate pair.
+ * @property {{address?: string, port: number}} [remote] The selected pair's remote end. WebKit may omit the address.
  * @property {number} roundTripMs
  */
 
@@ -26,6 +27,16 @@ const MIN_SPEECH_PACKETS = 2;
  * @param {(sample: PathSample) => boolean} handleSample Returns whether a deadline is near.
  */
 export async function monitorPath(connection, handleSample) {
+  const timer = new WorkerTimer();
+  await samplePath(connection, handleSample, timer).finally(() => timer.close());
+}
+
+/**
+ * @param {RTCPeerConnection} connection
+ * @param {(sample: PathSample) => boolean} handleSample
+ * @param {WorkerTimer} timer
+ */
+async function samplePath(connection, handleSample, timer) {
   const isOpen = () => connection.signalingState !== 'closed';
   let previousBytes = 0;
   /** @type {Map<string, number>} */
@@ -68,7 +79,7 @@ export async function monitorPath(connection, handleSample) {
     });
     previousBytes = bytesReceived;
     previousCounts = counts;
-    await new Promise((resolve) => setTimeout(resolve, isUrgent ? POLL_INTERVAL_MS / 2 : POLL_INTERVAL_MS));
+    await timer.waitFor(isUrgent ? POLL_INTERVAL_MS / 2 : POLL_INTERVAL_MS);
   }
 }
 

@@ -66,6 +66,8 @@ export class Recovery {
   #reportTime = -Infinity;
   /** Since when the present owner may lack a sender. */
   #incompleteTime = Infinity;
+  /** The latest list had `senderMissing`. */
+  #isListIncomplete = false;
   #areSendersOffline = false;
   #canSubscribe = true;
   #roundTripMs = 0;
@@ -145,6 +147,7 @@ export class Recovery {
       this.#startAudioWait(Math.max(this.#audioFailureTime, now - RESUME_REPORT_DELAY_MS), false);
     }
     this.#reportTime = now;
+    this.#isListIncomplete = senderMissing;
     this.#areSendersOffline = sendersOffline;
     // A member who is listed now may have spoken for as long as the list was incomplete.
     const onsetTime = Math.min(this.#incompleteTime, now);
@@ -173,11 +176,14 @@ export class Recovery {
   }
 
   /**
+   * Expects audio unless the owner has reported the end of the last speech. It sends that
+   * report only once, and at a mute the report precedes the detection of the silence.
    * @param {number} now
    * @param {number} mediaTime When media last arrived.
    */
   handleSilence(now, mediaTime) {
-    if (this.#otherSpeakerTime < Infinity || this.#hasHeardSpeech(mediaTime)) {
+    const isEndReported = this.#incompleteTime === Infinity && this.#speechTime - this.#reportTime < SPEECH_TIMEOUT_MS;
+    if (this.#otherSpeakerTime < Infinity || (this.#hasHeardSpeech(mediaTime) && !isEndReported)) {
       this.expectAudio(now, mediaTime, mediaTime + STALE_REPORT_MS);
     }
   }
@@ -189,6 +195,13 @@ export class Recovery {
   handleTakeover(now, mediaTime) {
     this.#video.handleTakeover(now, this.expectAudio(now, mediaTime, Infinity));
     this.#alertTime = this.#incompleteTime = now;
+  }
+
+  /** Follows a selection of a standby that was no takeover. The owner's SSRCs and its latest list still apply. */
+  handleReturnFromStandby() {
+    if (!this.#isListIncomplete) this.#incompleteTime = Infinity;
+    this.#trustTime = Math.min(this.#trustTime, this.#suspicionTime);
+    this.#video.handleReturnFromStandby();
   }
 
   /**

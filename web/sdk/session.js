@@ -236,8 +236,17 @@ export class MediaSession {
     });
     for (const transceiver of connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX))
       transceiver.direction = 'sendonly';
-    const answerSdp = acceptAudioNack((await connection.createAnswer()).sdp ?? '');
-    await connection.setLocalDescription({ type: 'answer', sdp: answerSdp });
-    return answerSdp;
+    const answerSdp = (await connection.createAnswer()).sdp ?? '';
+    // A browser may forbid the edit. The call then has no audio retransmission.
+    return this.#applyAnswer(acceptAudioNack(answerSdp)).catch((error) => {
+      if (error.name !== 'InvalidModificationError') throw error;
+      return this.#applyAnswer(answerSdp);
+    });
+  }
+
+  /** @param {string} sdp */
+  async #applyAnswer(sdp) {
+    await this.connection.setLocalDescription({ type: 'answer', sdp });
+    return sdp;
   }
 }

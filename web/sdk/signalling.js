@@ -36,7 +36,7 @@ const MESSAGE_ERROR_CODES = new Set(['bad-request', 'too-large']);
  * @param {string} gatewayUrl
  */
 export function getSignallingUrl(gatewayUrl) {
-  const url = URL.parse(gatewayUrl);
+  const url = URL.canParse(gatewayUrl) && new URL(gatewayUrl);
   if (!url || !/^(http|ws)s?:$/.test(url.protocol)) {
     throw new SteadycallError('bad-request', `gateway URL "${gatewayUrl}" is not an http, https, ws or wss URL`);
   }

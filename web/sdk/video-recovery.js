@@ -55,6 +55,11 @@ export class VideoRecovery {
     this.#previousSsrcs = new Set(this.#pictures.map(({ ssrc }) => ssrc));
   }
 
+  handleReturnFromStandby() {
+    this.#previousSsrcs.clear();
+    this.#areSnapshotsExpected = false;
+  }
+
   /** @param {number} latestTime */
   limitFailureTime(latestTime) {
     if (this.#failureTime < Infinity) this.#failureTime = Math.min(this.#failureTime, latestTime);

@@ -20,7 +20,7 @@ const TAKEOVER_GRACE_MS = 400;
 const TAKEOVER_DELAY_MS = 500;
 /** The gateway has then missed a heartbeat, and may be unable to report a failure. */
 const HEARTBEAT_TIMEOUT_MS = 1300;
-/** After a takeover, a gateway reports no owner as alive for a while. */
+/** After a change of owner, a gateway reports it as neither alive nor down for a while. */
 const OWNER_CHANGE_MS = 3000;
 /** Covers ICE and DTLS with several retransmissions. */
 const CONNECT_TIMEOUT_MS = 8000;
@@ -53,6 +53,8 @@ export class Watchdog {
   #lastProbeTime = -Infinity;
   #takeoverTime = -Infinity;
   #takeoverEpoch = 0;
+  /** The epoch that the session follows, also without a takeover. */
+  #ownerEpoch = 0;
   #answerTime = -Infinity;
   /** The first gateway message that came well into the current silence. */
   #firstReplyTime = Infinity;
@@ -97,12 +99,16 @@ export class Watchdog {
     const isOwnerAlive = heartbeat?.ownerAlive && !isCutOff && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     this.#lastReplyTime = now;
     this.#hasStandby = hasStandby;
-    if (isOwnerAlive && !heartbeat?.ownerUnstable && this.#hasMediaSinceJoined) this.#recovery.handleOwnerAlive(now);
+    const isOwnerNew = heartbeat !== undefined && this.#isReportOfNewOwner(now, heartbeat);
+    const hasMoved = this.#lastMediaTime > this.#takeoverTime && now - this.#lastPacketTime < PROBE_INTERVAL_MS;
+    if ((isOwnerAlive || (isOwnerNew && hasMoved)) && !heartbeat?.ownerUnstable && this.#hasMediaSinceJoined) {
+      this.#recovery.handleOwnerAlive(now);
+    }
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
     if (heartbeat) {
       const isConfirmed = heartbeat.ownerDown && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
       this.#isOwnerReportedDown = Boolean(isConfirmed);
-      const isOwnerDown = isConfirmed || (!isOwnerAlive && now - this.#takeoverTime > OWNER_CHANGE_MS);
+      const isOwnerDown = isConfirmed || (!isOwnerAlive && !isOwnerNew && now - this.#takeoverTime > OWNER_CHANGE_MS);
       this.#ownerDownTime = isOwnerDown ? Math.min(this.#ownerDownTime, now) : Infinity;
       const isDegraded = isConfirmed || (isOwnerDown && this.getOwnerAge(now) > OWNER_CHANGE_MS);
       const isUnstable = heartbeat.ownerUnstable && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
@@ -113,6 +119,15 @@ export class Watchdog {
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
     if (heartbeat) this.#ownerAliveTime = isOwnerAlive ? now : -Infinity;
+  }
+
+  /**
+   * Whether the session's owner answers the gateway, and is too new to be reported as alive.
+   * @param {number} now
+   * @param {OwnerReport} heartbeat
+   */
+  #isReportOfNewOwner(now, { ownerAlive, ownerDown, epoch }) {
+    return !ownerAlive && !ownerDown && epoch === this.#ownerEpoch && this.getOwnerAge(now) <= OWNER_CHANGE_MS;
   }
 
   /**
@@ -151,7 +166,7 @@ export class Watchdog {
    */
   handleTakeover(now, epoch) {
     if (epoch <= this.#takeoverEpoch) return false;
-    this.#takeoverEpoch = epoch;
+    this.#takeoverEpoch = this.#ownerEpoch = epoch;
     this.#takeoverTime = now;
     if (this.#hasConnected) this.#recovery.handleTakeover(now, this.#lastMediaTime);
     this.#ownerDownTime = Infinity;
@@ -167,11 +182,13 @@ export class Watchdog {
   }
 
   /**
-   * Makes the reports about an owner count again, after the browser has returned to it from a standby.
+   * Makes an owner's reports and pictures count again, after the browser has returned to it from a standby.
    * @param {number} epoch That owner's.
    */
   limitTakeoverEpoch(epoch) {
+    if (epoch < this.#takeoverEpoch) this.#recovery.handleReturnFromStandby();
     this.#takeoverEpoch = Math.min(this.#takeoverEpoch, epoch);
+    this.#ownerEpoch = epoch;
   }
 
   /**
