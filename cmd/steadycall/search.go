@@ -19,10 +19,13 @@ func newSearchCommand() *cobra.Command {
 	firstSeed := command.Flags().Uint64("first-seed", 1, "Seed of the first schedule.")
 	count := command.Flags().Uint64("count", 200, "Number of schedules.")
 	outputDirectory := command.Flags().String("output-directory", "findings", "Output `directory` for the failing scenarios.")
+	var options search.Options
+	command.Flags().BoolVar(&options.IsExtended, "extended", false, "Draw every fault action, larger rooms, screen shares and varying links.")
+	command.Flags().BoolVar(&options.IsStrict, "strict", false, "Count a rejoin only from its request, and no picture of a paused tile.")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		failureCount := 0
-		err := search.Run(command.Context(), *firstSeed, *count, func(finding *search.Finding) error {
+		err := options.Run(command.Context(), *firstSeed, *count, func(finding *search.Finding) error {
 			failureCount++
 			path := filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d.yaml", finding.Schedule.Seed))
 			_, _ = fmt.Fprintf(command.OutOrStdout(), "%s: %s: %s\n", path, finding.Failure.Kind, finding.Failure.GetSummary())

@@ -104,6 +104,13 @@ func (r *Recorder) HandleEvent(event sdk.Event) {
 	}
 }
 
+// HandleRejoinRequest notes that the client has acted on the rejoin that it reported last.
+func (r *Recorder) HandleRejoinRequest() {
+	if last := &r.record.Rejoins[len(r.record.Rejoins)-1]; last.RequestAt == 0 {
+		last.RequestAt = r.getElapsed()
+	}
+}
+
 func (r *Recorder) handleRosterEvent(event sdk.Event) {
 	now, history := r.getElapsed(), &r.record.History
 	switch event := event.(type) {

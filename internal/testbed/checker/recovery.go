@@ -59,6 +59,9 @@ func findVideoRecovery(subject *Subject, faultAt time.Duration, excuse senderExc
 	edges := []Spans{subject.excused}
 	for _, tile := range subject.Tiles {
 		resumeAt := tile.Arrivals.FindFirstAfter(faultAt).At
+		if pause, isPaused := tile.Paused.Find(resumeAt); isPaused && subject.ignoresPausedPictures {
+			resumeAt = pause.End
+		}
 		if isOld := tile.IsShown(faultAt) && tile.Sender.connected.Contains(faultAt); isOld || resumeAt != scenario.Forever {
 			tiles = append(tiles, recoveringTile{tile, resumeAt, excuse(tile.Sender), isOld})
 			edges = append(edges, excuse(tile.Sender), Spans{{faultAt, resumeAt}})

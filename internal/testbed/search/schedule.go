@@ -20,8 +20,10 @@ const (
 
 // Schedule is a small scenario, kept as the YAML of its parts so that a finding is a file that "steadycall sim" replays.
 type Schedule struct {
-	Seed          uint64
-	Cluster       string
+	Seed    uint64
+	Cluster string
+	// ExtraLinks holds link profiles beside linkProfiles.
+	ExtraLinks    string
 	Rooms, Faults []string
 }
 
@@ -31,10 +33,13 @@ const linkProfiles = `links:
   lossy: {rtt: [60ms, 160ms], jitter: 10ms, loss: [2%, 5%], burst_length: 2, down: {rate: 700kbps}, up: {rate: 500kbps}}
 `
 
+const varyingLinkProfile = `  varying: {rtt: [60ms, 160ms], loss: [0%, 2%], down: {swing: {min: 300kbps, max: 1500kbps, every: [2s, 6s]}}, up: {swing: {min: 300kbps, max: 1Mbps, every: [2s, 6s]}}}
+`
+
 // FormatYAML returns the schedule as a scenario file.
 func (s Schedule) FormatYAML() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "seed: %d\nduration: %s\ncluster: %s\n%s", s.Seed, activeTime+maxFaultLength+settleTime, s.Cluster, linkProfiles)
+	fmt.Fprintf(&text, "seed: %d\nduration: %s\ncluster: %s\n%s", s.Seed, activeTime+maxFaultLength+settleTime, s.Cluster, linkProfiles+s.ExtraLinks)
 	for index, items := range [][]string{s.Rooms, s.Faults} {
 		text.WriteString([]string{"rooms:\n", "faults:\n"}[index])
 		for _, item := range items {
@@ -51,21 +56,29 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 }
 
 // DrawSchedule returns the schedule of a seed.
-func DrawSchedule(seed uint64) Schedule {
+func (o Options) DrawSchedule(seed uint64) Schedule {
 	random := (&scenario.Scenario{Seed: seed}).NewRandom(scenario.StreamSearch, 0)
 	schedule := Schedule{
 		Seed: seed,
 		Cluster: fmt.Sprintf("{sfu_nodes: %d, zones: %d, node_max_participants: %d}",
 			drawOne(random, 2, 3, 3, 4, 5), drawOne(random, 1, 2, 3), drawOne(random, 0, 0, 0, 5)),
 	}
+	if o.IsExtended {
+		schedule.ExtraLinks = varyingLinkProfile
+	}
 	drawRoom := func(name, timing string) string {
+		if o.IsExtended {
+			size := drawOne(random, 2, 3, 4, 6)
+			return fmt.Sprintf("{name: %s, size: %d, cameras: %d, screen_shares: %d, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, %s}",
+				name, size, min(size, drawOne(random, 0, 1, 3)), drawOne(random, 0, 0, 0, 1), timing)
+		}
 		return fmt.Sprintf("{name: %s, size: %d, cameras: %d, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1}, %s}",
 			name, drawOne(random, 2, 3, 4), drawOne(random, 0, 1, 1), timing)
 	}
 	schedule.Rooms = []string{drawRoom("early", "join: {over: 1s}")}
 	at := drawDuration(random, activeTime/2)
 	for index := range 1 + random.IntN(maxFaultCount) {
-		schedule.Faults = append(schedule.Faults, drawFault(random, at))
+		schedule.Faults = append(schedule.Faults, o.drawFault(random, at))
 		if index < 2 {
 			// These members join, or leave, while the fault strikes.
 			start, stay := max(0, at-drawDuration(random, time.Second)), "0s"
@@ -80,13 +93,21 @@ func DrawSchedule(seed uint64) Schedule {
 	return schedule
 }
 
-func drawFault(random *rand.Rand, at time.Duration) string {
+func (o Options) drawFault(random *rand.Rand, at time.Duration) string {
 	action := drawOne(random, scenario.ActionKill, scenario.ActionCrash, scenario.ActionPause, scenario.ActionIsolate,
 		scenario.ActionIsolateInbound, scenario.ActionIsolatePeers, scenario.ActionThrottle, scenario.ActionDrain)
 	target := drawOne(random, scenario.TargetBusiestSFU, scenario.TargetBusiestSFU, scenario.TargetBusiestSFU, scenario.TargetBusiestSFU,
 		scenario.TargetRandomSFU, scenario.TargetStandbyOfBusiest, scenario.TargetStandbyOfBusiest, scenario.TargetBusiestGateway,
 		scenario.TargetRandomGateway, scenario.TargetStoreLeader, scenario.TargetRandomStore, scenario.TargetAllStores,
 		scenario.TargetRandomZone, scenario.TargetRandomClient, scenario.TargetRandomClient)
+	if o.IsExtended && random.IntN(3) == 0 {
+		action = drawOne(random, scenario.ActionWipe, scenario.ActionRollback, scenario.ActionPartition,
+			scenario.ActionIsolateClients, scenario.ActionIsolateClientsOutbound)
+	}
+	// Only store members have disks. A zone may hold every disk and every node, whose joint loss no promise covers.
+	if action == scenario.ActionWipe || action == scenario.ActionRollback {
+		target = drawOne(random, scenario.TargetStoreLeader, scenario.TargetRandomStore, scenario.TargetAllStores)
+	}
 	if target == scenario.TargetRandomClient {
 		action = drawOne(random, scenario.ActionIsolate, scenario.ActionRebind)
 	}

@@ -20,7 +20,7 @@ import (
 
 // Failure is a broken promise, a cluster that did not converge, or a panic.
 type Failure struct {
-	// Kind is the promise's name, "convergence" or "panic".
+	// Kind is the promise's name, "strict-failover", "convergence" or "panic".
 	Kind   string
 	Detail string
 }
@@ -31,10 +31,19 @@ func (f Failure) GetSummary() string {
 	return summary
 }
 
+// Options choose the schedules and the checks. The zero value is the default search.
+type Options struct {
+	// IsExtended draws every fault action, larger rooms, more cameras, screen shares and links whose rate changes.
+	IsExtended bool
+	// IsStrict adds checker.Run.CheckStrictFailover.
+	IsStrict bool
+}
+
 // Finding is a schedule that fails, with no room or fault that the failure does not need.
 type Finding struct {
 	Schedule Schedule
 	Failure  Failure
+	options  Options
 }
 
 // FormatYAML returns the finding as a scenario file that starts with a comment on the failure.
@@ -42,8 +51,13 @@ func (f *Finding) FormatYAML() string {
 	return fmt.Sprintf("# %s: %s\n%s", f.Failure.Kind, strings.ReplaceAll(f.Failure.Detail, "\n", "\n# "), f.Schedule.FormatYAML())
 }
 
+// CheckScenario applies the default checks.
+func CheckScenario(ctx context.Context, text string) (*Failure, error) {
+	return Options{}.CheckScenario(ctx, text)
+}
+
 // CheckScenario simulates a scenario that ends quietly, and returns its first failure or nil.
-func CheckScenario(ctx context.Context, text string) (failure *Failure, err error) {
+func (o Options) CheckScenario(ctx context.Context, text string) (failure *Failure, err error) {
 	parsed, err := scenario.Parse([]byte(text), "")
 	if err != nil {
 		return nil, err
@@ -71,22 +85,32 @@ func CheckScenario(ctx context.Context, text string) (failure *Failure, err erro
 	if divergence != nil {
 		return &Failure{"convergence", divergence.Error()}, nil
 	}
+	if o.IsStrict {
+		if violations := run.CheckStrictFailover(verdict).Listed[checker.PromiseFailover]; len(violations) > 0 {
+			return &Failure{"strict-failover", strings.TrimPrefix(violations[0].String(), checker.PromiseFailover.String()+": ")}, nil
+		}
+	}
 	return nil, nil
 }
 
-// Run checks the schedules of count seeds on every core. It calls handleFinding for one finding at a time.
+// Run is the default search.
 func Run(ctx context.Context, firstSeed, count uint64, handleFinding func(*Finding) error) error {
+	return Options{}.Run(ctx, firstSeed, count, handleFinding)
+}
+
+// Run checks the schedules of count seeds on every core. It calls handleFinding for one finding at a time.
+func (o Options) Run(ctx context.Context, firstSeed, count uint64, handleFinding func(*Finding) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mutex sync.Mutex
 	for offset := uint64(0); offset < count && groupContext.Err() == nil; offset++ {
 		group.Go(func() error {
-			schedule := DrawSchedule(firstSeed + offset)
-			failure, err := CheckScenario(groupContext, schedule.FormatYAML())
+			schedule := o.DrawSchedule(firstSeed + offset)
+			failure, err := o.CheckScenario(groupContext, schedule.FormatYAML())
 			if failure == nil {
 				return err
 			}
-			finding := &Finding{schedule, *failure}
+			finding := &Finding{schedule, *failure, o}
 			err = errors.Join(finding.removeItems(groupContext, &finding.Schedule.Faults, 0), finding.removeItems(groupContext, &finding.Schedule.Rooms, 1))
 			if err != nil {
 				return err
@@ -107,7 +131,7 @@ func (f *Finding) removeItems(ctx context.Context, items *[]string, minCount int
 	for index := len(*items) - 1; index >= 0 && len(*items) > minCount; index-- {
 		original := *items
 		*items = slices.Delete(slices.Clone(original), index, index+1)
-		failure, err := CheckScenario(ctx, f.Schedule.FormatYAML())
+		failure, err := f.options.CheckScenario(ctx, f.Schedule.FormatYAML())
 		if err != nil {
 			return err
 		}
