@@ -284,6 +284,7 @@ func (c *Connection) sendHeartbeat() {
 		RosterVersion: c.state.Cursor.RosterVersion, IsOwnerAlive: c.isAttached && c.route.isOwnerAlive(),
 		IsOwnerDown: c.servedEpoch != 0 && !c.route.isOwnerAnswering(), Epoch: uint32(c.servedEpoch),
 	}
+	heartbeat.IsOwnerNew = !heartbeat.IsOwnerAlive && c.isAttached && c.route.isOwnerRunning()
 	heartbeat.IsSilenceReply = c.silenceTime == c.heartbeatTime
 	heartbeat.IsOwnerCutOff = heartbeat.IsOwnerAlive && c.route.link.peer.Load.IsMediaSilent
 	heartbeat.IsOwnerUnstable = c.isAttached && c.route.isOwnerAnswering() && c.route.link.isUnstable()

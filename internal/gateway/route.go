@@ -107,14 +107,18 @@ func (r *route) isOwnerAnswering() bool {
 	return r.isUsable() && !r.link.peer.IsClosed && r.gateway.loop.Now().Sub(r.link.peer.GetSilenceStart()) < nodeTimeout/2
 }
 
-func (r *route) isOwnerAlive() bool {
+func (r *route) isOwnerRunning() bool {
 	if !r.isOwnerAnswering() {
 		return false
 	}
 	g, peer := r.gateway, r.link.peer
 	// A gateway that has just woken has sent no heartbeat that could be late.
 	isOutdated := g.monitor.IsStalling() && g.loop.Now().Sub(peer.AnsweredTime) > nodeTimeout
-	return !isOutdated && g.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
+	return !isOutdated
+}
+
+func (r *route) isOwnerAlive() bool {
+	return r.isOwnerRunning() && r.gateway.loop.Now().Sub(r.ownerChangeTime) > ownerChangePeriod
 }
 
 // attachOrLocate attaches the users if the owner is reachable, and otherwise looks for another.

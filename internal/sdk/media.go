@@ -104,7 +104,7 @@ func (m *media) handleRTCP(packet []byte) {
 	m.sender.HandleRTCP(plaintext)
 	if epoch, _, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[rtcpSSRCOffset:])); epoch == m.session.epoch {
 		m.receiver.HandleRTCP(plaintext)
-		m.session.client.watchdog.handlePacket(hasTransportFeedback(plaintext))
+		m.session.client.watchdog.handleData(hasTransportFeedback(plaintext))
 	}
 }
 

@@ -35,8 +35,9 @@ func newListenerCall(t *testing.T) *listenerCall {
 			return
 		}
 		pingCount, heartbeatTime = len(pings), c.loop.Now()
+		isOwnerNew := time.Duration(c.loop.Now())-c.ownerChangeTime <= 2*time.Second
 		c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{
-			IsOwnerAlive:   time.Duration(c.loop.Now())-c.ownerChangeTime > 2*time.Second,
+			IsOwnerAlive: !isOwnerNew, IsOwnerNew: isOwnerNew,
 			IsSilenceReply: isReply && pings[pingCount-1].IsMediaSilent, Epoch: uint32(c.epoch),
 		}})
 	})
@@ -88,6 +89,25 @@ func TestPauseInSpeechAfterTakeoverCausesNoRejoin(t *testing.T) {
 				expectEqual(t, "rejoin notices", 0, len(getEvents[Rejoining](c.fixture)))
 			})
 		}
+	}
+}
+
+func TestTakeoverInSilentRoomCausesNoRejoin(t *testing.T) {
+	// The list is incomplete until each silent microphone has sent its next comfort noise.
+	for listDelay, expectedNoticeCount := range map[time.Duration]int{450 * time.Millisecond: 0, time.Second: 1} {
+		c := newListenerCall(t)
+		c.receiveSpeakers()
+		c.loop.RunFor(3 * time.Second)
+		c.promoteStandby()
+		c.acknowledgeJoin()
+		c.client.rights.CanSubscribe = true
+		c.receive(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: 2, FailureAgeMillis: 100}})
+		c.receive(protocol.ServerMessage{Speakers: &protocol.Speakers{IsIncomplete: true}})
+		c.loop.RunFor(listDelay)
+		c.receiveSpeakers()
+		c.loop.RunFor(8 * time.Second)
+		expectEqual(t, "rejoin notices", expectedNoticeCount, len(getEvents[Rejoining](c.fixture)))
+		expectEqual(t, "rejoin requests", 0, c.getRejoinRequestCount())
 	}
 }
 

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -94,7 +95,12 @@ func (r *recovery) canTrustOwner() bool {
 	return r.trustTime != eventloop.Never && r.videoFailureTime == 0 && !r.isSenderMissing(r.audioFailureTime)
 }
 
-func (r *recovery) handleTakeover(mediaTime eventloop.Time) {
+// handleTakeover dates the failure from the last media, or from the last SRTCP packet if no media was due.
+func (r *recovery) handleTakeover(mediaTime, dataTime eventloop.Time) {
+	hasPlayingTile := slices.ContainsFunc(r.tiles, func(tile protocol.TileState) bool { return tile.Paused == "" })
+	if r.speech.otherSpeakerTime == 0 && r.speech.incompleteTime == 0 && !hasPlayingTile {
+		mediaTime = dataTime
+	}
 	r.expectVideo(r.expectAudio(mediaTime, eventloop.Never))
 	r.alertTime, r.speech.incompleteTime, r.areSnapshotsExpected = r.suspicionTime, r.suspicionTime, true
 }

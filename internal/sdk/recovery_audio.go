@@ -41,7 +41,7 @@ type speechState struct {
 
 func (r *recovery) handleSpeakers(speakers *protocol.Speakers) {
 	now, speech := r.client.loop.Now(), &r.speech
-	if r.pollAudio(); speakers.IsIncomplete && r.audioFailureTime != 0 && r.getAudioDeadline() == eventloop.Never {
+	if r.pollAudio(); speakers.IsIncomplete && r.audioFailureTime != 0 && r.getAudioDeadline() == eventloop.Never && !r.isConfirmationRecent() {
 		r.startAudioWait(max(r.audioFailureTime, now.Add(-resumeReportDelay)), false)
 	}
 	speech.areSendersOffline = speakers.AreSendersOffline

@@ -66,6 +66,8 @@ type watchdog struct {
 	mediaTime                eventloop.Time
 	takeoverTime, joinedTime eventloop.Time
 	answerTime, rtpTime      eventloop.Time
+	// dataTime counts SRTP and SRTCP, which show a working path also in a silent room.
+	dataTime eventloop.Time
 	// pollTime is when the timer is due, and silenceTime when it last found the start of a silence.
 	pollTime, silenceTime eventloop.Time
 
@@ -119,8 +121,14 @@ func (w *watchdog) handlePacket(isMedia bool) {
 	}
 }
 
+// handleData records an SRTP or SRTCP packet of that node.
+func (w *watchdog) handleData(isMedia bool) {
+	w.handlePacket(isMedia)
+	w.dataTime = w.packetTime
+}
+
 func (w *watchdog) handleRTP(isMedia bool) {
-	if w.handlePacket(isMedia); isMedia {
+	if w.handleData(isMedia); isMedia {
 		w.rtpTime = w.mediaTime
 	}
 }
@@ -144,7 +152,7 @@ func (w *watchdog) handleTakeover() {
 		w.requestTime = w.takeoverTime.Add(takeoverDelay)
 	}
 	if w.client.session.isConnected() {
-		w.recovery.handleTakeover(w.mediaTime)
+		w.recovery.handleTakeover(w.mediaTime, w.dataTime)
 		w.client.signalling.expectMessage()
 		w.schedulePoll(w.takeoverTime)
 	}
@@ -179,12 +187,12 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 		}
 		w.recovery.cancelUnconfirmedVideoWait()
 		// The client's address may have changed with its connection, and a rejoin would then help.
-		if w.mediaTime > w.joinedTime {
+		if w.dataTime > w.joinedTime {
 			w.recovery.handleOwnerAlive()
 		}
-	case !heartbeat.IsOwnerDown && heartbeat.Epoch == uint32(session.owner.epoch) && w.getOwnerAge() <= ownerChangePeriod:
-		// The client is on the new owner, and that answers the gateway. Its packets show that the path works.
-		if !heartbeat.IsOwnerUnstable && w.mediaTime > max(w.joinedTime, w.takeoverTime) && now.Sub(w.packetTime) < probeInterval {
+	case heartbeat.IsOwnerNew && heartbeat.Epoch == uint32(session.owner.epoch):
+		// Only the new owner's packets show that the client has moved.
+		if !heartbeat.IsOwnerUnstable && w.dataTime > max(w.joinedTime, w.takeoverTime) && now.Sub(w.dataTime) < probeInterval {
 			w.recovery.handleOwnerAlive()
 		}
 	case w.mediaTime > w.takeoverTime || now.Sub(w.takeoverTime) > ownerChangePeriod ||
@@ -203,7 +211,7 @@ func (w *watchdog) handleSignalling(message *protocol.ServerMessage) {
 
 func (w *watchdog) handleConnected() {
 	w.recovery.handleConnected()
-	w.handlePacket(true)
+	w.handleData(true)
 	w.client.signalling.expectMessage()
 }
 
@@ -348,7 +356,7 @@ func (w *watchdog) probeGateway(now eventloop.Time) {
 // advanceRejoin emits its event last, since the handler may end the session.
 func (w *watchdog) advanceRejoin(now eventloop.Time, isOverdue bool, cause RejoinCause) {
 	canRequest := now.Sub(w.replyTime) <= replyTimeout && now >= w.requestTime
-	isOwnerTrusted := w.recovery.canTrustOwner() && w.mediaTime > w.joinedTime && w.ownerAliveTime != 0
+	isOwnerTrusted := w.recovery.canTrustOwner() && w.dataTime > w.joinedTime && w.ownerAliveTime != 0
 	isPostponed := now.Sub(w.packetTime) < probeInterval && w.recovery.shouldPostponeRequest()
 	if cause == RejoinRecoveryTimeout && (isOwnerTrusted || isPostponed || w.recovery.isOnlyVideoUnconfirmed()) {
 		canRequest = false
@@ -382,6 +390,9 @@ func (w *watchdog) requestRejoin(cause RejoinCause, reason string) {
 	}
 	if previous == rejoinNone {
 		w.client.emit(Rejoining{SessionID: w.client.session.id, Cause: cause, Reason: reason})
+	}
+	if handleRequest := w.client.config.HandleRejoinRequest; handleRequest != nil && !w.client.isClosed {
+		handleRequest()
 	}
 }
 

@@ -24,6 +24,7 @@ class Listener {
   ownerChangeTime = -Infinity;
   /** @type {number | undefined} */
   firstVerdictTime;
+  hasRequestedRejoin = false;
   recovery = new Recovery();
   #isPingPending = false;
   watchdog = new Watchdog(0, () => (this.#isPingPending = true), this.recovery);
@@ -41,11 +42,17 @@ class Listener {
       this.now += SAMPLE_INTERVAL_MS;
       if (this.#isPingPending || this.now % 1000 === 0) {
         const ownerAlive = this.now - this.ownerChangeTime > 2000;
-        this.watchdog.handleSignalling(this.now, { ownerAlive, silenceReply: true, epoch: this.epoch });
+        this.watchdog.handleSignalling(this.now, {
+          ownerAlive,
+          ownerNew: !ownerAlive,
+          silenceReply: true,
+          epoch: this.epoch,
+        });
       }
       this.#isPingPending = false;
       const verdict = this.watchdog.checkSample({ ...REPORTS_ONLY, time: this.now, ...getSample(this.now) });
       if (verdict) this.firstVerdictTime ??= this.now;
+      if (verdict && !verdict.isDeferred) this.hasRequestedRejoin = true;
     }
   }
 
@@ -78,6 +85,26 @@ for (const reportDelayMs of [0, 100, 500, undefined]) {
       assert.equal(listener.firstVerdictTime, undefined);
     });
   }
+}
+
+// The list is incomplete until each silent microphone has sent its next comfort noise.
+for (const [listDelayMs, expectedNoticeTime] of /** @type {const} */ ([
+  [450, undefined],
+  [1000, 5700],
+])) {
+  test(`a takeover in a silent room, whose list is complete after ${listDelayMs} ms, causes no rejoin`, () => {
+    const listener = new Listener();
+    listener.runFor(5000);
+    listener.watchdog.handleJoined();
+    listener.followTakeover();
+    listener.watchdog.handleFailureAge(listener.now, 100);
+    listener.recovery.handleSpeakers(listener.now, { dominant: 2, active: [], senderMissing: true }, SELF);
+    listener.runFor(listDelayMs);
+    listener.receiveSpeakers([]);
+    listener.runFor(8000);
+    assert.equal(listener.firstVerdictTime, expectedNoticeTime);
+    assert.equal(listener.hasRequestedRejoin, false);
+  });
 }
 
 test('a new session in a silent room is kept while its owner is new', () => {

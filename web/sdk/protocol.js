@@ -28,7 +28,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {Record<VideoSource, Encoding[] | null> & {needsVp8?: boolean}} Encodings */
 /**
  * @typedef {{ownerAlive?: boolean, ownerDown?: boolean, ownerCutOff?: boolean, ownerUnstable?: boolean,
- *   silenceReply?: boolean, epoch?: number}} OwnerReport
+ *   ownerNew?: boolean, silenceReply?: boolean, epoch?: number}} OwnerReport
  */
 /** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */
 /** @typedef {{epoch: number, ssrcOffset: number, addresses: string[]}} SecondStandby */

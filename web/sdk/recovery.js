@@ -143,7 +143,8 @@ export class Recovery {
    * @param {{id: number, canSubscribe: boolean}} self
    */
   handleSpeakers(now, { active, senderMissing = false, sendersOffline = false }, self) {
-    if (senderMissing && this.#audioFailureTime < Infinity && this.#getAudioDeadline() === Infinity) {
+    const isSilenceConfirmed = this.#audioFailureTime < Infinity && this.#getAudioDeadline() === Infinity;
+    if (senderMissing && isSilenceConfirmed && !this.#isConfirmationRecent(now)) {
       this.#startAudioWait(Math.max(this.#audioFailureTime, now - RESUME_REPORT_DELAY_MS), false);
     }
     this.#reportTime = now;
@@ -189,11 +190,14 @@ export class Recovery {
   }
 
   /**
+   * Dates the failure from the last media, or from the last packet if no media was due.
    * @param {number} now
-   * @param {number} mediaTime When media last arrived.
+   * @param {number} mediaTime
+   * @param {number} [packetTime]
    */
-  handleTakeover(now, mediaTime) {
-    this.#video.handleTakeover(now, this.expectAudio(now, mediaTime, Infinity));
+  handleTakeover(now, mediaTime, packetTime = mediaTime) {
+    const isMediaDue = Math.min(this.#otherSpeakerTime, this.#incompleteTime) < Infinity || this.#video.hasPlayingTile;
+    this.#video.handleTakeover(now, this.expectAudio(now, isMediaDue ? mediaTime : packetTime, Infinity));
     this.#alertTime = this.#incompleteTime = now;
   }
 

@@ -17,6 +17,9 @@ const STALLED_DIAL_MS = 700;
 /** The back-off doubles from the minimum, on which a rejoin may wait. A higher maximum delays the return after an outage. */
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
+/** Firefox's own delay is under 2 s until this retry, and at most the time that the maximum interval takes. */
+const FIRST_ENCODED_RETRY = 5;
+const MAX_PLAIN_RETRY_INTERVAL = 32;
 /** The errors after which a new connection can succeed. */
 const RETRYABLE_CODES = new Set(['no-capacity', 'unavailable', 'rate-limited', 'stale-attempt']);
 /** These refuse a join, but one bad message must not end a member's call. */
@@ -43,6 +46,23 @@ export function getSignallingUrl(gatewayUrl) {
   const basePath = url.pathname.replace(/\/$/, '');
   const path = basePath.endsWith(SIGNALLING_PATH) ? basePath : basePath + SIGNALLING_PATH;
   return `${url.protocol.replace('http', 'ws')}//${url.host}${path}`;
+}
+
+/**
+ * Returns the URL for a retry in Firefox, which delays a connection by up to a minute after repeated failures of the same
+ * host, port and path. Percent-encoded letters make an equivalent path that has not failed (RFC 3986, 2.3).
+ * @param {string} url
+ * @param {number} retryCount That URL's failures since the last Joined. Its bits select the letters.
+ */
+function getFirefoxRetryUrl(url, retryCount) {
+  // A proxy may accept only the plain path. Its attempts are spaced more widely than Firefox's delay, which grows by half.
+  const isPlainRetry = Number.isInteger(Math.log2(retryCount)) || retryCount % MAX_PLAIN_RETRY_INTERVAL === 0;
+  if (retryCount < FIRST_ENCODED_RETRY || isPlainRetry) return url;
+  let bitIndex = 0;
+  const path = SIGNALLING_PATH.replace(/\w/g, (letter) =>
+    (retryCount >> bitIndex++) & 1 ? `%${letter.charCodeAt(0).toString(16).toUpperCase()}` : letter,
+  );
+  return url.slice(0, -SIGNALLING_PATH.length) + path;
 }
 
 /** Keeps one WebSocket open to any of the gateways, and reconnects with back-off. */
@@ -83,7 +103,9 @@ export class Signalling {
   /** Opens a connection to the next gateway. */
   open() {
     const url = this.#urls[this.#attempt++ % this.#urls.length];
-    const socket = new WebSocket(url);
+    const isFirefox = globalThis.navigator?.userAgent?.includes('Firefox/');
+    const retryCount = Math.floor(this.#failureCount / this.#urls.length);
+    const socket = new WebSocket(isFirefox ? getFirefoxRetryUrl(url, retryCount) : url);
     this.#socket = socket;
     this.#openTime = performance.now();
     socket.onopen = () => {

@@ -40,6 +40,10 @@ export class VideoRecovery {
     return this.#failureTime + VIDEO_TIMEOUT_MS;
   }
 
+  get hasPlayingTile() {
+    return this.#tiles.some(({ paused }) => !paused);
+  }
+
   handleSessionStart() {
     this.#failureTime = Infinity;
     this.#tiles = [];

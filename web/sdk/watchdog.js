@@ -46,7 +46,7 @@ export class Watchdog {
   #lastReplyTime = -Infinity;
   #hasConnected = false;
   /** The client's address may have changed with its signalling connection, and a rejoin would then help. */
-  #hasMediaSinceJoined = true;
+  #hasPacketSinceJoined = true;
   #lastPacketTime;
   /** Counts RTP only: an owner that receives nothing forwards nothing, but still sends RTCP. */
   #lastMediaTime;
@@ -99,9 +99,9 @@ export class Watchdog {
     const isOwnerAlive = heartbeat?.ownerAlive && !isCutOff && (heartbeat.epoch ?? 0) >= this.#takeoverEpoch;
     this.#lastReplyTime = now;
     this.#hasStandby = hasStandby;
-    const isOwnerNew = heartbeat !== undefined && this.#isReportOfNewOwner(now, heartbeat);
-    const hasMoved = this.#lastMediaTime > this.#takeoverTime && now - this.#lastPacketTime < PROBE_INTERVAL_MS;
-    if ((isOwnerAlive || (isOwnerNew && hasMoved)) && !heartbeat?.ownerUnstable && this.#hasMediaSinceJoined) {
+    const isOwnerNew = heartbeat?.ownerNew && heartbeat.epoch === this.#ownerEpoch;
+    const hasMoved = this.#lastPacketTime > this.#takeoverTime && now - this.#lastPacketTime < PROBE_INTERVAL_MS;
+    if ((isOwnerAlive || (isOwnerNew && hasMoved)) && !heartbeat?.ownerUnstable && this.#hasPacketSinceJoined) {
       this.#recovery.handleOwnerAlive(now);
     }
     if (heartbeat) this.#isOwnerReportedAlive = Boolean(isOwnerAlive);
@@ -119,15 +119,6 @@ export class Watchdog {
     if (now - this.#lastPacketTime < PROBE_INTERVAL_MS) return;
     this.#firstReplyTime = Math.min(this.#firstReplyTime, now);
     if (heartbeat) this.#ownerAliveTime = isOwnerAlive ? now : -Infinity;
-  }
-
-  /**
-   * Whether the session's owner answers the gateway, and is too new to be reported as alive.
-   * @param {number} now
-   * @param {OwnerReport} heartbeat
-   */
-  #isReportOfNewOwner(now, { ownerAlive, ownerDown, epoch }) {
-    return !ownerAlive && !ownerDown && epoch === this.#ownerEpoch && this.getOwnerAge(now) <= OWNER_CHANGE_MS;
   }
 
   /**
@@ -156,7 +147,7 @@ export class Watchdog {
   }
 
   handleJoined() {
-    this.#hasMediaSinceJoined = this.#isSignallingLost = false;
+    this.#hasPacketSinceJoined = this.#isSignallingLost = false;
   }
 
   /**
@@ -168,7 +159,7 @@ export class Watchdog {
     if (epoch <= this.#takeoverEpoch) return false;
     this.#takeoverEpoch = this.#ownerEpoch = epoch;
     this.#takeoverTime = now;
-    if (this.#hasConnected) this.#recovery.handleTakeover(now, this.#lastMediaTime);
+    if (this.#hasConnected) this.#recovery.handleTakeover(now, this.#lastMediaTime, this.#lastPacketTime);
     this.#ownerDownTime = Infinity;
     return true;
   }
@@ -212,7 +203,6 @@ export class Watchdog {
     this.#lastSampleTime = now;
     if (hasReceivedMedia || (isConnected && !this.#hasConnected)) {
       this.#lastMediaTime = now;
-      this.#hasMediaSinceJoined = true;
       this.#ownerDownTime = Infinity;
     }
     if (isConnected && (hasReceived || !this.#hasConnected)) {
@@ -221,7 +211,7 @@ export class Watchdog {
         this.#recovery.startAlertPeriod(now);
       }
       if (!this.#hasConnected) this.#recovery.handleConnected(now);
-      this.#hasConnected = true;
+      this.#hasConnected = this.#hasPacketSinceJoined = true;
       this.#lastPacketTime = now;
       this.#ownerAliveTime = -Infinity;
       this.#firstReplyTime = Infinity;
@@ -282,7 +272,7 @@ export class Watchdog {
       now - this.#lastReplyTime > REPLY_TIMEOUT_MS ||
       sinceTakeoverMs < TAKEOVER_DELAY_MS ||
       this.#recovery.isOnlyVideoUnconfirmed ||
-      (this.#isOwnerReportedAlive && this.#recovery.canTrustOwner && this.#hasMediaSinceJoined) ||
+      (this.#isOwnerReportedAlive && this.#recovery.canTrustOwner && this.#hasPacketSinceJoined) ||
       (now - this.#lastPacketTime < PROBE_INTERVAL_MS && this.#recovery.shouldPostponeRequest(now));
     return { reason: 'recovery-timeout', isDeferred };
   }

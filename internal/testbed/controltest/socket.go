@@ -17,6 +17,8 @@ type Socket struct {
 	Received []protocol.ServerMessage
 	// HeartbeatCount counts the heartbeats, unless a Client handles them.
 	HeartbeatCount int
+	// LatestHeartbeat is the last of those.
+	LatestHeartbeat protocol.Heartbeat
 	// IsClosed means that either end has closed the connection.
 	IsClosed bool
 	// BytesPerSecond, if it is positive, is the rate at which the client receives.
@@ -38,6 +40,7 @@ func (c *Cluster) Dial(target *Process) *Socket {
 			s.Received = append(s.Received, *message)
 		} else {
 			s.HeartbeatCount++
+			s.LatestHeartbeat = *message.Heartbeat
 		}
 	}
 	s.runOnGateway(func() { s.connection = target.Gateway.Accept(gatewaySocket{s}) })
