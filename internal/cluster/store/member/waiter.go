@@ -174,10 +174,8 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 		return nil, errors.New("another member has stopped waiting")
 	}
 	content, err := w.member.mergeSources(ctx, plan, states)
-	if errors.Is(err, recovery.ErrUnreadable) {
-		w.recoveryErr, w.recoveryTime = err, time.Now().Add(retryInterval)
-	}
 	if err != nil {
+		w.recoveryErr, w.recoveryTime = err, time.Now().Add(retryInterval)
 		return nil, err
 	}
 	logger, last := w.member.config.Logger, content.Entries[len(content.Entries)-1]

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 var scheduleCount = flag.Uint64("schedules", 2000, "number of seeds of TestPlansUnderRandomDisksAndClocks")
@@ -183,11 +185,32 @@ func TestSearchFailsUnsafePlanners(t *testing.T) {
 }
 
 func TestUnreadableLogIsNotReplacedWithoutProof(t *testing.T) {
-	intact := []Log{{Address: "a", Position: Position{2, 9}, VoterIDs: []uint64{1, 2, 3}, Identities: Identities{1: {}, 2: {}, 3: {}}}}
-	for _, logs := range [][]Log{nil, intact} {
-		_, err := NewPlan([]Disk{{Address: "a", Logs: logs}, {Address: "b", ReadError: "damaged"}, {Address: "c"}})
+	for _, logCount := range []int{0, 1} {
+		disks := newDisksWithTwoReplacedMembers()
+		disks[0].Logs, disks[1].ReadError = disks[0].Logs[:logCount], "damaged"
+		_, err := NewPlan(disks)
 		if !errors.Is(err, ErrUnreadable) {
-			t.Errorf("with %d readable logs: expected %v, actual %v", len(logs), ErrUnreadable, err)
+			t.Errorf("with %d readable logs: expected %v, actual %v", logCount, ErrUnreadable, err)
 		}
 	}
+}
+
+// The other two voters may have acknowledged writes after the end of the one remaining log.
+func TestOneDiskOfThreeIsNotTakenForComplete(t *testing.T) {
+	plan, err := NewPlan(newDisksWithTwoReplacedMembers())
+	if err == nil && plan.IsComplete {
+		t.Error("the plan is complete, expected it to be incomplete")
+	}
+}
+
+func TestStoreDoesNotContinueWithoutAReplacedMembersWrites(t *testing.T) {
+	expectedfailure.Mark(t, "an empty member that replaces an absent one cannot be told from a wiped one, with which the store must continue")
+	if _, err := NewPlan(newDisksWithTwoReplacedMembers()); err == nil {
+		t.Error("the store continues from one disk of three, expected it to wait")
+	}
+}
+
+func newDisksWithTwoReplacedMembers() []Disk {
+	log := Log{Address: "a", Position: Position{2, 9}, VoterIDs: []uint64{1, 2, 3}, Identities: Identities{1: {}, 2: {}, 3: {}}}
+	return []Disk{{Address: "a", Logs: []Log{log}}, {Address: "b"}, {Address: "c"}}
 }
