@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"io"
@@ -20,8 +21,11 @@ const (
 	contentPath = "/generations/"
 )
 
-// transferTimeout allows for a database of several gigabytes from a distant zone.
-const transferTimeout = 5 * time.Minute
+const (
+	// transferTimeout allows for a database of several gigabytes from a distant zone.
+	transferTimeout = 5 * time.Minute
+	recordsPerChunk = 1000
+)
 
 // findPublishedDisk returns nil, and answers the request, unless the member waits under the request's WaitID.
 func (m *Member) findPublishedDisk(writer http.ResponseWriter, request *http.Request) *recovery.Disk {
@@ -42,7 +46,33 @@ func (m *Member) serveDisk(writer http.ResponseWriter, request *http.Request) {
 func (m *Member) serveContent(writer http.ResponseWriter, request *http.Request) {
 	published, name := m.findPublishedDisk(writer, request), request.PathValue("name")
 	if published != nil && slices.ContainsFunc(published.Logs, func(log recovery.Log) bool { return log.Name == name }) {
-		_ = gob.NewEncoder(writer).Encode(m.readContent(name))
+		_ = encodeContent(gob.NewEncoder(writer), m.readContent(name))
+	}
+}
+
+// encodeContent sends the records apart, in chunks up to an empty one, because gob holds a whole message in memory at both ends.
+func encodeContent(encoder *gob.Encoder, content recovery.Content) error {
+	var records []recovery.Record
+	if content.Database != nil {
+		records, content.Database.Records = content.Database.Records, nil
+	}
+	err := encoder.Encode(content)
+	for chunk := range slices.Chunk(records, recordsPerChunk) {
+		err = cmp.Or(err, encoder.Encode(chunk))
+	}
+	return cmp.Or(err, encoder.Encode([]recovery.Record{}))
+}
+
+func decodeContent(decoder *gob.Decoder, content *recovery.Content) error {
+	if err := decoder.Decode(content); err != nil {
+		return err
+	}
+	for {
+		var chunk []recovery.Record
+		if err := decoder.Decode(&chunk); err != nil || len(chunk) == 0 {
+			return err
+		}
+		content.Database.Records = append(content.Database.Records, chunk...)
 	}
 }
 
@@ -55,8 +85,8 @@ func (m *Member) readContent(name string) recovery.Content {
 }
 
 // fetchValue decodes what the waiting member with state serves at path.
-func (m *Member) fetchValue(ctx context.Context, state peerState, path string, value any) error {
-	return m.fetchPath(ctx, state.Address, "/"+state.WaitID+path, func(body io.Reader) error { return gob.NewDecoder(body).Decode(value) })
+func (m *Member) fetchValue(ctx context.Context, state peerState, path string, decode func(*gob.Decoder) error) error {
+	return m.fetchPath(ctx, state.Address, "/"+state.WaitID+path, func(body io.Reader) error { return decode(gob.NewDecoder(body)) })
 }
 
 // fetchDisks returns the disk of each of states.
@@ -69,7 +99,9 @@ func (m *Member) fetchDisks(ctx context.Context, states []peerState) ([]recovery
 		if state.disk != nil {
 			disks[index] = *state.disk
 		} else {
-			group.Go(func() error { return m.fetchValue(ctx, state, diskPath, &disks[index]) })
+			group.Go(func() error {
+				return m.fetchValue(ctx, state, diskPath, func(decoder *gob.Decoder) error { return decoder.Decode(&disks[index]) })
+			})
 		}
 	}
 	return disks, group.Wait()
@@ -87,7 +119,9 @@ func (m *Member) mergeSources(ctx context.Context, plan recovery.Plan, states []
 				contents[index] = m.readContent(log.Name)
 				return nil
 			}
-			return m.fetchValue(ctx, findState(states, log.Address), contentPath+log.Name, &contents[index])
+			return m.fetchValue(ctx, findState(states, log.Address), contentPath+log.Name, func(decoder *gob.Decoder) error {
+				return decodeContent(decoder, &contents[index])
+			})
 		})
 	}
 	if err := group.Wait(); err != nil {
