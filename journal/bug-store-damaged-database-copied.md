@@ -29,11 +29,18 @@ A search that flips single bits in the disks of a power loss under writes found 
 
     go test ./test/process -run FlippedBit -bit-flip-seed 10 -bit-flips 1000
 
+After the fixes, 12 runs of 12,000 flips each pass, half of the flips on disks without checksums.
 
 **Limits.** If one disk alone is left, nothing verifies its records of the last 50 ms, its Raft index, or a database that 7f5a4ee wrote after its first snapshot.
 A running member with a damaged database answers reads from it until it restarts or, as the leader, admits a member.
 
 **Cost.** A watch and a map of all keys on each member, and one scan of the keys at each admission. The recovering member holds all three databases in memory.
-With this design, a0b6490 measured 16.9 s against 8.3 s for a power loss with a database of 465 MB. A generation has one more file, `checksums`.
+A generation has one more file, `checksums`. One run each, with 720,000 keys in 316 MB, which is ten times the peak, and three members on four cores:
+
+| | 7f5a4ee | Fixed |
+|---|---|---|
+| One member rejoins | 4.1 s | 6.5 s |
+| Writes after a power loss | 8.2 s | 17.1 s |
+| Peak memory | 0.7 GB | 2.6 GB on the recovering member, 1.3 GB on the others |
 
 **Tests.** `TestNoFlippedBitChangesTheRecoveredData`, `TestAlteredKeysAreNeverServed` and `TestStoreRecoverySearch`.

@@ -39,6 +39,7 @@ Waiting was rejected: an empty disk is also what a wipe leaves, and the document
 What can be done is done. The store logs an error when its disks do not intersect every majority. It records the position at which it ended each
 voter, as the value of etcd's key for a removed member, which etcd never reads. A disk that returns with later entries is kept and reported.
 Its writes are not merged; the nodes restore those that they hold. An external etcd with a stale disk stays outside our control.
+`TestStoreDoesNotContinueWithoutAReplacedMembersWrites` marks this as open.
 
 **Cost.** Histories that cannot be ordered need an operator. A kept directory takes space until it is deleted. While any member
 runs 7f5a4ee, all must choose by its rule. A generation has one more file, `origin.json`, which earlier releases ignore.
@@ -49,3 +50,7 @@ The last runs three real processes, whose disks it empties, replaces, damages in
 
     go test ./test/process -run RecoverySearch -recovery-seeds 24 -recovery-rounds 10 -parallel 6 -timeout 1h
 
+| Binary | Seeds of 10 rounds | Result |
+|---|---|---|
+| 7f5a4ee | 1 to 8 | All fail: one serves the wrong keys, six never start, and in one a member crashes. |
+| Fixed | 1 to 24 | All pass. Of 274 starts, 240 served, 16 waited as unreadable, 14 as unwritable and 4 as diverged. |
