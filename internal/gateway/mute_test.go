@@ -144,14 +144,12 @@ func TestUpdatesTakeEffectWhileTheStoreIsDown(t *testing.T) {
 	m.checkSources(microphoneOnly, microphoneOnly)
 }
 
-func TestConfirmedMuteSurvivesATakeoverWithoutTheStore(t *testing.T) {
+func TestMuteIsConfirmedOnlyWhenNoStandbyWouldUndoIt(t *testing.T) {
 	m := startMuteTest(t)
-	owner, standby := m.GetRoles(room)
+	_, standby := m.GetRoles(room)
 	standby.SetIsolation(true, true)
 	m.muteSources(microphoneOnly)
-	m.IsStoreDown = true
-	owner.Kill()
-	standby.SetIsolation(false, false)
-	m.Loop.RunFor(3 * time.Second)
-	m.checkSources(cameraOnly, cameraOnly)
+	if standby.Workers.GetForwardedSources(m.member).Microphone {
+		t.Fatal("a standby would forward the microphone after the mute was confirmed")
+	}
 }

@@ -103,10 +103,10 @@ func (w *Workers) HasSession(client *Client) bool {
 	})
 }
 
-// GetForwardedSources returns the sources that the node, as owner, forwards from client.
+// GetForwardedSources returns the sources that the node forwards from client, or would after a takeover.
 func (w *Workers) GetForwardedSources(client *Client) protocol.Publishing {
 	for _, room := range w.rooms {
-		if session := room.sessions.Get(client.MemberID); session != nil && !room.isStandby && room.key.Name == client.Claims.Room {
+		if session := room.sessions.Get(client.MemberID); session != nil && room.key.Name == client.Claims.Room {
 			return session.Publishing
 		}
 	}
