@@ -12,7 +12,7 @@ func TestHeartbeatReportsAnOwnerAsNewBeforeAlive(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	socket := dialMember(t, c)
 	c.Loop.RunFor(3 * time.Second)
-	owner, _ := c.GetRoles(socket.Received[0].Joined.Room)
+	owner, _ := c.GetRoles(room)
 	owner.Kill()
 	for _, isOwnerNew := range []bool{true, false} {
 		c.Loop.RunFor(1500 * time.Millisecond)
