@@ -13,6 +13,9 @@ A member's replicated sequence never passes the messages that this standby was s
 The paced replay then saturated the gateway with compression: on two shared cores, 4 of the 300 members could not resume within their timeout in one of four runs.
 The gateway therefore compresses on all processors but one. All 300 then resume within 3 s, and the replay takes 20 to 28 s in place of 14 s. A limit of one goroutine for each processor still delayed resumes by over 4 s.
 
+With 3,000 members on four cores, shared with the clients, the replay of 9.4 GB moved no room, but outlasted the history's 60 s. Messages that a connected client has yet to read therefore expire only by size.
+With 1,200 full histories, a restart caused no takeover and closed no connection.
+
 Rejected: a fixed rate, which is too high for some links and too low for others. Copying the history backwards beside the live messages would not delay echoes, but a standby of the earlier release could not store it.
 
 **Cost.** A room's new messages wait while its history is copied to a new standby: a few milliseconds for chat, and seconds where hundreds of logs are full. One link carries 512 KiB for each round trip.

@@ -155,9 +155,19 @@ func (r *room) deliverData(index uint64) {
 	r.removeExpiredData()
 }
 
-// removeExpiredData keeps the entries that are still being copied to a standby.
+// removeExpiredData keeps the entries that are still being copied to a standby. Those that a connected client has yet to read expire only by size.
 func (r *room) removeExpiredData() {
-	index := r.data.findExpiredIndex(r.node.loop.Now())
+	if len(r.data.entries) == 0 {
+		return
+	}
+	readIndex := r.data.deliveredIndex
+	// The order of this iteration has no effect on the minimum.
+	for a := range r.attachments {
+		if a.member != nil {
+			readIndex = min(readIndex, a.data.sentIndex)
+		}
+	}
+	index := r.data.findExpiredIndex(r.node.loop.Now(), readIndex)
 	for _, link := range r.standbys {
 		if !link.hasFailed() {
 			index = min(index, link.data.sentIndex)

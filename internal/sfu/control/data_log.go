@@ -123,11 +123,12 @@ func (l *dataLog) markDelivered(index uint64) {
 	l.deliveredIndex = max(l.deliveredIndex, index)
 }
 
-// findExpiredIndex returns the index up to which the delivered entries exceed the limits on age and size.
-func (l *dataLog) findExpiredIndex(now eventloop.Time) uint64 {
+// findExpiredIndex returns the index up to which the delivered entries exceed the limit on size, or, up to readIndex, that on age.
+func (l *dataLog) findExpiredIndex(now eventloop.Time, readIndex uint64) uint64 {
 	index, byteCount := l.baseIndex, l.deliveredBytes
 	for _, entry := range l.entries {
-		if entry.message.Index > l.deliveredIndex || byteCount <= maxDataLogBytes && now.Sub(entry.time) <= dataRetention {
+		isOutdated := entry.message.Index <= readIndex && now.Sub(entry.time) > dataRetention
+		if entry.message.Index > l.deliveredIndex || byteCount <= maxDataLogBytes && !isOutdated {
 			break
 		}
 		index, byteCount = entry.message.Index, byteCount-getDataSize(&entry.message)

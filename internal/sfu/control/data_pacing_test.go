@@ -148,6 +148,14 @@ func TestRosterOvertakesTheDataBacklogOfASlowReader(t *testing.T) {
 	}
 }
 
+func TestMessagesDoNotExpireByAgeWhileAClientReadsThem(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := startSlowReader(c, 25_000, 4)
+	sendLargeData(c, clients[1:], 20)
+	waitForDataCount(c, 2*time.Minute, 80, clients[0])
+	checkDataGapCount(t, 0, clients...)
+}
+
 func TestSlowReaderIsToldOfExpiredMessagesAndGetsItsEchoes(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := startSlowReader(c, 25_000, 4)

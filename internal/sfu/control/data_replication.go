@@ -252,7 +252,7 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 		deliveredIndex = s.data.getLastIndex()
 	}
 	s.data.markDelivered(deliveredIndex)
-	if index := s.data.findExpiredIndex(now); index > s.data.baseIndex {
+	if index := s.data.findExpiredIndex(now, deliveredIndex); index > s.data.baseIndex {
 		s.data.removeThrough(index, s.members.ListValues())
 	}
 }
