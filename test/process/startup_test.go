@@ -17,7 +17,8 @@ import (
 )
 
 func TestProcessRefusesTheAddressOfARunningOne(t *testing.T) {
-	cluster := startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 1, SFUCount: 1})
+	// The relays complete a handshake at each advertised address before its process has started.
+	cluster := startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 1, SFUCount: 1, IsPartitionable: true})
 	for role, listenFlag := range map[config.Role]string{config.RoleSFU: "--sfu.media-listen", config.RoleGateway: "--gateway.listen"} {
 		running := cluster.GetProcesses(role)[0]
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)

@@ -36,6 +36,8 @@ type frame struct {
 	Envelope *wire.Envelope
 	// Compressed, if set, replaces the envelope's Delivery.Payload or Answer.SDP.
 	Compressed []byte
+	// IsProbe marks the only frame in each direction of IsAddressServed's connection.
+	IsProbe bool
 }
 
 // connection is one TLS connection and its send queue, which accepts envelopes before the dial completes.
@@ -96,6 +98,9 @@ func (c *connection) accept(socket net.Conn) (string, error) {
 	timeout := time.AfterFunc(idleTimeout, func() { c.cancel(errIdle) })
 	defer timeout.Stop()
 	first, err := c.readFrame()
+	if err == nil && first.IsProbe {
+		err = c.answerProbe()
+	}
 	if err == nil && first.Address == "" {
 		err = errors.New("first frame has no address")
 	}
