@@ -27,6 +27,8 @@ const (
 	claimCheckInterval = 10 * time.Second
 	// claimTimeout is how long after a takeover a resume waits for the committed roster. A longer one delays a rejoin while the store is down.
 	claimTimeout = 200 * time.Millisecond
+	// departureDelay is how long a media worker takes to report that a client has stopped sending, with a margin.
+	departureDelay = time.Second
 	// departureWindow is how long after a standby's last reply a client's silence can be due to its takeover.
 	departureWindow = grantLifetime + 1500*time.Millisecond
 )
@@ -52,7 +54,16 @@ func (r *room) isOwnershipProven(requestTime eventloop.Time) bool {
 	isStandbyLate := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
 		return link.isLive() && requestTime.Sub(link.peer.AnsweredTime) > maxStandbyReplyAge
 	})
-	return !isStandbyLate && !r.proof.hasLostClients && (r.hasRecentProof() || !r.mayBeSuperseded())
+	return !isStandbyLate && !r.proof.hasLostClients && (r.hasRecentProof() || !r.mayBeSuperseded() && !r.mayHaveUnnoticedTakeover(requestTime))
+}
+
+// mayHaveUnnoticedTakeover reports whether a standby may have taken the room before requestTime, too recently for mayBeSuperseded to see its signs.
+func (r *room) mayHaveUnnoticedTakeover(requestTime eventloop.Time) bool {
+	n := r.node
+	return n.loop.Now().Sub(requestTime) < max(departureDelay, n.getMaxGatewaySilence()) && slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
+		return link.ackedSequence > 0 && link.hasFailed() && requestTime.Sub(link.peer.AnsweredTime) < departureWindow && n.hasLostGateway(link.peer) &&
+			!n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.AnsweredTime > link.peer.GetSilenceStart() })
+	})
 }
 
 func (r *room) hasRecentProof() bool {
@@ -216,9 +227,13 @@ func (n *Node) hasSilentPeer() bool {
 	return false
 }
 
+func (n *Node) getMaxGatewaySilence() time.Duration {
+	return min(time.Duration(max(n.gateways.GetCount(), maxUnscheduledGateways))*slotInterval, maxSlotPeriod) + gatewayDelay
+}
+
 // findSilentGateways returns when the latest gateway to fall silent was last heard, or 0, and whether one has exited.
 func (n *Node) findSilentGateways() (silenceTime eventloop.Time, hasExited bool) {
-	maxSilence := min(time.Duration(max(n.gateways.GetCount(), maxUnscheduledGateways))*slotInterval, maxSlotPeriod) + gatewayDelay
+	maxSilence := n.getMaxGatewaySilence()
 	for _, link := range n.gateways.ListValues() {
 		if link.hasExited {
 			hasExited = true

@@ -161,3 +161,21 @@ func TestNewOwnerConfirmsNoResumeOfMemberThatItsReplicaStillLists(t *testing.T) 
 		checkResumeIsRefused(t, c, leaving.GetGateway(), leaving)
 	}
 }
+
+// The old owner notices only after 700 ms that its clients have stopped sending.
+func TestSupersededOwnerConfirmsNoResumeAtStartOfPartition(t *testing.T) {
+	for _, gatewayCount := range []int{3, 12} {
+		for delay := 400 * time.Millisecond; delay < 2500*time.Millisecond; delay += 150 * time.Millisecond {
+			t.Run(fmt.Sprintf("%d gateways, after %s", gatewayCount, delay), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: gatewayCount})
+				superseded := startMixedRoom(c, 2)[0]
+				owner, _ := c.GetRoles(room)
+				owner.IsStoreBlocked = true
+				cutOff(c, []*process{owner, c.Gateways[0]}, false)
+				c.Loop.RunFor(delay)
+				checkTakeoverCount(t, c, 1)
+				checkResumeIsRefused(t, c, c.Gateways[0], superseded)
+			})
+		}
+	}
+}
