@@ -14,6 +14,7 @@ The paced replay then saturated the gateway with compression: on two shared core
 The gateway therefore compresses on all processors but one. All 300 then resume within 3 s, and the replay takes 20 to 28 s in place of 14 s. A limit of one goroutine for each processor still delayed resumes by over 4 s.
 
 With 3,000 members on four cores, shared with the clients, the replay of 9.4 GB moved no room, but outlasted the history's 60 s. Messages that a connected client has yet to read therefore expire only by size.
+In the next run 96% of the deliveries arrived, with 3 notices of a gap. 125 members did not resume in the 10 s that the outage had left them. The cores were saturated, and the clients' share of that was not separated.
 With 1,200 full histories, a restart caused no takeover and closed no connection.
 
 Rejected: a fixed rate, which is too high for some links and too low for others. Copying the history backwards beside the live messages would not delay echoes, but a standby of the earlier release could not store it.
