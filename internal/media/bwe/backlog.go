@@ -204,6 +204,12 @@ func (e *BacklogEstimator) updateRTT(sample time.Duration) {
 	e.minRTT = min(e.minRTT+100*time.Microsecond, sample)
 }
 
+// RaiseEstimate assumes that the link carries estimate, until a measurement says otherwise.
+func (e *BacklogEstimator) RaiseEstimate(estimate Bitrate) {
+	e.setCapacity(max(e.capacity, estimate.Scale(1/usableShare)))
+	e.weight = 0
+}
+
 // RaiseProbeRate makes probes more frequent until deadline.
 func (e *BacklogEstimator) RaiseProbeRate(deadline eventloop.Time) { e.prober.urgentUntil = deadline }
 

@@ -89,6 +89,11 @@ func (a *assembler) completeFrame(now eventloop.Time, target *assembly) bool {
 	return true
 }
 
+// isGrowingOldest reports whether sequence is the newest packet of the only pending frame, whose start has arrived.
+func (a *assembler) isGrowingOldest(sequence int64) bool {
+	return len(a.pending) == 1 && a.pending[0].highest == sequence && a.pending[0].hasFirst
+}
+
 // countEmpty returns the number of empty packets between two sequence numbers, exclusively.
 func (a *assembler) countEmpty(after, before int64) (count int64) {
 	for _, sequence := range a.emptySequences {

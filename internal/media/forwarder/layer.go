@@ -35,6 +35,8 @@ type layer struct {
 	// costs includes packet headers and excludes keyframes.
 	costs       [allocator.TemporalCount]bwe.Bitrate
 	isAvailable bool
+	// keyframeSize is that of the latest keyframe, in bytes.
+	keyframeSize int
 
 	// packetTime is the arrival of the latest packet that was still needed.
 	packetTime eventloop.Time
@@ -42,6 +44,11 @@ type layer struct {
 	blockedTime eventloop.Time
 	// isBroken means that only a keyframe can continue the layer.
 	isBroken bool
+	// For a screen, overtakenTime is the first packet of another layer since this one's latest, or 0.
+	// Until skipEndTime the encoder may skip frames, to pay for a large one.
+	overtakenTime, skipEndTime eventloop.Time
+	// overtakenCount is the other layers' frames since overtakenTime.
+	overtakenCount int
 
 	captureTime   eventloop.Time
 	frameInterval time.Duration
@@ -62,6 +69,9 @@ func newLayer(defaults layerDefaults) layer {
 func (l *layer) measureFrame(f *frame, maxGap time.Duration) {
 	if f.height > 0 {
 		l.height = f.height
+	}
+	if f.isKey {
+		l.keyframeSize = len(f.data)
 	}
 	interval := f.captureTime.Sub(l.captureTime)
 	l.captureTime = f.captureTime

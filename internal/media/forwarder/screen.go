@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -20,6 +21,45 @@ const (
 	// screenLimitHoldTime delays a higher limit, which also covers the keyframes of a layer that restarts.
 	screenLimitHoldTime = time.Second
 )
+
+// A screen's layer counts as turned off once another has overtaken it by screenStopTime and screenStopFrames.
+// Its encoder first skips frames until the latest one is paid for, for up to maxFrameSkipTime.
+const (
+	screenStopTime   = 1200 * time.Millisecond
+	screenStopFrames = 3
+	maxFrameSkipTime = 3 * time.Second
+)
+
+// handleScreenPacket follows handlePacket for a screen. A frame of dense text takes over a second
+// to arrive on a clean link, so its layer is blocked only once that frame stops growing.
+func (t *track) handleScreenPacket(now eventloop.Time, info *packetInfo, isGrowing bool) {
+	t.unansweredCount = 0
+	for index := range t.layers {
+		other := &t.layers[index]
+		if other.overtakenTime = cmp.Or(other.overtakenTime, now); info.isFirst {
+			other.overtakenCount++
+		}
+	}
+	layer := &t.layers[info.layer]
+	if layer.overtakenTime, layer.overtakenCount = 0, 0; isGrowing {
+		layer.blockedTime = now
+	}
+}
+
+// isScreenLayerRunning reports whether a screen's layer is being encoded. An idle screen keeps its layers.
+func (l *layer) isScreenLayerRunning(now eventloop.Time) bool {
+	return l.stream != nil && (l.overtakenCount < screenStopFrames || now.Sub(max(l.overtakenTime, l.skipEndTime)) < screenStopTime)
+}
+
+// getIdleRequestTime returns the earliest next keyframe request to a screen that may never answer one while it is idle.
+// After maxPromptRequests without a packet, the interval doubles with each.
+func (t *track) getIdleRequestTime() eventloop.Time {
+	const maxPromptRequests, maxDoublings = 4, 16
+	if !t.isScreen() || t.unansweredCount < maxPromptRequests {
+		return 0
+	}
+	return t.requestTime.Add(2 * time.Second << min(t.unansweredCount-maxPromptRequests, maxDoublings))
+}
 
 // roundScreenLimit returns bitrate as a limit of the lowest layer, or 0 if it limits nothing.
 func roundScreenLimit(bitrate bwe.Bitrate) bwe.Bitrate {
@@ -60,5 +100,42 @@ func (c *encodingControl) updateScreenLimit(now eventloop.Time, limit bwe.Bitrat
 	}
 	if mergeLimits(limit, c.screenLimit) == limit || now.Sub(c.screenLimitTime) > screenLimitHoldTime {
 		c.screenLimit, c.screenLimitTime = limit, now
+	}
+}
+
+// A still screen sends too little to measure a faster uplink, and has no large packets to repeat as a probe.
+// So its upper layer is tried after minScreenTrialDelay without a queue. Each trial multiplies that delay
+// by screenTrialFactor, until the layer has run for screenTrialResetTime. A slow uplink, which a trial disturbs most, starts one step later.
+const (
+	minScreenTrialDelay  = 10 * time.Second
+	screenTrialFactor    = 4
+	screenTrialResetTime = time.Minute
+)
+
+// screenTrial times the trials of a screen's upper layer.
+type screenTrial struct {
+	delay time.Duration
+	// heldTime is when the uplink last kept the layer off, and freeTime when it last did not.
+	heldTime, freeTime eventloop.Time
+}
+
+// pollScreenTrial returns the estimate of a presenter without a camera to its initial value, when a trial is due.
+func (c *encodingControl) pollScreenTrial(now eventloop.Time) {
+	u, trial := c.uplink, &c.screenTrial
+	isNeeded := now.Sub(c.neededTimes[1][1]) < u.participant.getLayerIdleTime()
+	if !u.tracks[1].isPublished || u.tracks[0].isPublished || !isNeeded || c.encodings.Screen[1].IsActive {
+		if trial.freeTime = now; now.Sub(trial.heldTime) > screenTrialResetTime {
+			trial.delay = 0
+		}
+		return
+	}
+	trial.heldTime, trial.delay = now, max(trial.delay, minScreenTrialDelay)
+	delay := trial.delay
+	if u.steering.estimator.GetEstimate() < slowUplinkEstimate {
+		delay *= screenTrialFactor
+	}
+	if now.Sub(max(trial.freeTime, u.steering.congestionTime)) > delay {
+		u.steering.estimator.RaiseEstimate(initialUplinkEstimate)
+		trial.freeTime, trial.delay = now, screenTrialFactor*trial.delay
 	}
 }

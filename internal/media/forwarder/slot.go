@@ -118,7 +118,7 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 		payload = d.padToSegment(now, header, payload)
 	}
 	d.sendRTP(now, header, payload, &record)
-	if t.advancePacket(f); t.packetIndex == 0 {
+	if t.advancePacket(now, f); t.packetIndex == 0 {
 		d.sendProtection(now, slot)
 	}
 }

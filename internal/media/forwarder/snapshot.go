@@ -47,15 +47,16 @@ func (v *view) sendSnapshots(now eventloop.Time) {
 			continue
 		}
 		chain := t.track.cache.chain
+		hasKeyframe := len(chain) > 0 && !t.wouldRewind(now, chain[0])
 		switch {
 		case elapsed < snapshotTime && !t.hasDeliveredKeyframe && (spareCount > 0 || t.isSnapshotUrgent(now)):
-			if spareCount--; len(chain) == 0 {
+			if spareCount--; !hasKeyframe {
 				t.requestSnapshot(now, keyframe.Recovery)
 				continue
 			}
 		case !isCapped || isUrgent || v.participant.getShedding().pausedShare > 0:
 			continue
-		case len(chain) == 0 || chain[0].captureTime < max(t.slot.keyframeTime, now.Add(-snapshotInterval)):
+		case !hasKeyframe || chain[0].captureTime < max(t.slot.keyframeTime, now.Add(-snapshotInterval)):
 			t.requestSnapshot(now, keyframe.Upgrade)
 			continue
 		}

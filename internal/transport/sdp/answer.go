@@ -80,7 +80,7 @@ type declaredStream struct {
 func (s *declaredStream) addAttribute(name, value string) {
 	// A malformed line declares nothing more, and the packets' MID still applies.
 	switch {
-	case name == "simulcast" || s.isSimulcast:
+	case name == "simulcast" && strings.Contains(value, "send") || s.isSimulcast:
 		*s = declaredStream{isSimulcast: true}
 	case name == "ssrc-group":
 		_, _ = fmt.Sscanf(value, "FID %d %d", &s.ssrcs.Media, &s.ssrcs.RTX)

@@ -16,6 +16,7 @@ func TestParseAnswerReadsDeclaredSSRCsWithoutSimulcast(t *testing.T) {
 	}{
 		{single, "a=ssrc:7 cname:x\r\n", profile.SSRCPair{Media: 7}},
 		{single, "a=ssrc:8 cname:x\r\na=ssrc:7 cname:x\r\na=ssrc-group:FID 7 8\r\n", profile.SSRCPair{Media: 7, RTX: 8}},
+		{single, "a=simulcast:recv 0;1;2\r\na=ssrc:7 cname:x\r\n", profile.SSRCPair{Media: 7}},
 		{single, "a=ssrc:seven\r\n", profile.SSRCPair{}},
 		{answer, "a=ssrc:7 cname:x\r\n", profile.SSRCPair{}},
 	} {

@@ -1,0 +1,102 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// A tile never goes back in capture time. Three things could make it: the replay of a cached chain, a snapshot,
+// and the keyframe of another layer, which may complete after later frames of the present one.
+const (
+	// captureTolerance is the error of two layers' capture times for one picture, and
+	// unreportedTolerance that error until both layers have a sender report.
+	captureTolerance    = 12 * time.Millisecond
+	unreportedTolerance = 100 * time.Millisecond
+	// maxScreenKeyframeWait bounds how long a screen's frames wait for the keyframe of their next layer.
+	maxScreenKeyframeWait = 3 * time.Second
+	// An arriving keyframe that seems older than maxKeyframeAge has a wrong clock, which must not block the tile for good.
+	maxKeyframeAge = 5 * time.Second
+)
+
+// picturePosition identifies a picture after its frame has expired. The zero value precedes every picture.
+type picturePosition struct {
+	stream      *videoStream
+	layer       int
+	timestamp   int64
+	captureTime eventloop.Time
+}
+
+func (f *frame) getPosition() picturePosition {
+	return picturePosition{f.stream, f.layer, f.timestamp, f.captureTime}
+}
+
+// getCaptureTime follows the sender's clock offset, which falls as faster packets arrive.
+func (p picturePosition) getCaptureTime() eventloop.Time {
+	if p.stream == nil {
+		return 0
+	}
+	return min(p.captureTime, p.stream.clock.getCaptureTime(p.timestamp))
+}
+
+// isAfterCached reports whether the position is later than the cached frame f.
+func (p picturePosition) isAfterCached(f *frame) bool {
+	return p.getCaptureTime().Sub(f.getPosition().getCaptureTime()) > captureTolerance
+}
+
+// isAfterLive reports whether the position is later than a keyframe that is arriving on a layer of stream.
+func (p picturePosition) isAfterLive(stream *videoStream, layer int, captureTime eventloop.Time) bool {
+	if p.stream == nil || p.stream == stream && p.layer == layer {
+		return false
+	}
+	tolerance := captureTolerance
+	if p.stream != stream && (!p.stream.clock.hasReport || !stream.clock.hasReport) {
+		tolerance = unreportedTolerance
+	}
+	return p.getCaptureTime().Sub(captureTime) > tolerance
+}
+
+// wouldRewind reports whether the cached keyframe f is older than what the receiver has been sent of the track.
+// A new tile of an idle screen has no picture, and may get no other keyframe, so it ignores the receiver's earlier tile.
+func (t *tile) wouldRewind(now eventloop.Time, f *frame) bool {
+	if t.sent.stream != nil || t.track.isScreen() && now.Sub(max(t.track.frameTime, t.pauseTime)) > resumeWait {
+		return t.sent.isAfterCached(f)
+	}
+	return t.track.detachedPositions[t.receiver.config.MemberID].isAfterCached(f)
+}
+
+// awaitsKeyframe reports whether f, the first queued frame, would overtake an arriving keyframe of the target layer.
+func (t *tile) awaitsKeyframe(now eventloop.Time, f *frame) bool {
+	if t.target.Layer < 0 || t.target.Layer == t.layer || t.packetIndex > 0 {
+		return false
+	}
+	next, waitTime := &t.track.layers[t.target.Layer], now.Sub(t.queue[0].queueTime)
+	isArriving := t.track.isScreen() && waitTime < maxScreenKeyframeWait && now.Sub(next.packetTime) < layerBlockTime
+	if next.stream == nil || waitTime >= layerBlockTime && !isArriving {
+		return false
+	}
+	for index := range next.stream.assemblers {
+		for _, pending := range next.stream.assemblers[index].pending {
+			if key := pending.frame; key.isKey && key.layer == t.target.Layer {
+				captureTime := next.stream.clock.getCaptureTime(key.timestamp)
+				if f.captureTime.Sub(captureTime) > captureTolerance && !t.sent.isAfterLive(next.stream, key.layer, captureTime) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// dropFramesAfter removes the queued frames of other layers that were captured after the keyframe f.
+func (t *tile) dropFramesAfter(f *frame) {
+	captureTime := f.getPosition().getCaptureTime()
+	index := slices.IndexFunc(t.queue, func(queued queuedFrame) bool {
+		other := queued.getFrame()
+		return other != nil && other.layer != f.layer && other.getPosition().getCaptureTime().Sub(captureTime) > captureTolerance
+	})
+	if index >= 0 {
+		t.dropFrameRange(index, len(t.queue))
+	}
+}

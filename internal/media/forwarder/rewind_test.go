@@ -1,0 +1,80 @@
+package forwarder_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// expectNoRewind allows a frame of an upper temporal layer to arrive out of order, since a receiver does not show it.
+func expectNoRewind(t *testing.T, pictures []receivedPicture) {
+	t.Helper()
+	latest := pictures[0].CaptureTime
+	for _, picture := range pictures {
+		if picture.IsKeyframe && picture.CaptureTime < latest {
+			t.Fatalf("at %v: a keyframe of layer %d rewinds by %v", picture.receiveTime.Sub(testStartTime), picture.Layer, latest.Sub(picture.CaptureTime))
+		}
+		latest = max(latest, picture.CaptureTime)
+	}
+}
+
+func TestTileOfASenderWithASwingingUplinkNeverRewinds(t *testing.T) {
+	up := newLink(0, 0.04)
+	for index := range 20 {
+		rate := [...]bwe.Bitrate{3 * bwe.Mbps, 300 * bwe.Kbps}[index%2]
+		up.Rate = append(up.Rate, scenario.RateStep{At: time.Duration(index) * 5 * time.Second, Rate: rate})
+	}
+	_, receiver := startSteeredCall(t, up, 360)
+	expectNoRewind(t, receiver.collectPictures(100*time.Second))
+}
+
+func TestSmallerOrRenewedTileDoesNotRewind(t *testing.T) {
+	for _, isRenewed := range []bool{false, true} {
+		sender, receiver := startSteeredCall(t, goodLink, 360)
+		receiver.call.loop.RunFor(4 * time.Second)
+		if isRenewed {
+			receiver.participant.SetSubscription(protocol.Subscription{})
+		}
+		receiver.subscribe(sender.testClient, 180)
+		receiver.call.loop.RunFor(500 * time.Millisecond)
+		receiver.expectLayer(time.Second, 0, frameRate-1)
+		expectNoRewind(t, receiver.pictures)
+	}
+}
+
+func TestUpgradeWhoseKeyframeCompletesLateDoesNotRewind(t *testing.T) {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 500 * time.Millisecond} {
+		call := newTestCall(t)
+		sender := call.addSender(uplink.Config{}, goodLink)
+		receiver := call.addReceiver(sender.testClient, 180, goodLink, allCapabilities)
+		call.addReceiver(sender.testClient, 360, goodLink, allCapabilities)
+		call.loop.RunFor(6 * time.Second)
+		// The first keyframe of layer 1 lacks its last packet, and any retransmission, for delay.
+		keyPictureCount, markerCount, isDelaying := sender.keyPictureCount, 0, false
+		sender.interceptRTP = func(data []byte) []byte {
+			var packet rtppacket.Packet
+			if packet.Parse(data) != nil || isDelaying && packet.PayloadType == profile.PayloadTypeVP8RTX {
+				return nil
+			}
+			if sender.keyPictureCount > keyPictureCount && packet.Marker && packet.PayloadType == profile.PayloadTypeVP8 && len(packet.Payload) > 1000 {
+				if markerCount++; markerCount == 1 {
+					late := append([]byte(nil), data...)
+					isDelaying = true
+					call.loop.RunAfter(delay, func() { isDelaying = false; sender.sendPacket(sender.up, late) })
+					return nil
+				}
+			}
+			return data
+		}
+		receiver.subscribe(sender.testClient, 360)
+		call.loop.RunFor(4 * time.Second)
+		receiver.expectLayer(time.Second, 1, frameRate-1)
+		expectNoRewind(t, receiver.pictures)
+	}
+}

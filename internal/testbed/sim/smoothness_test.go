@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/report"
+)
+
+const swingingRate = `{swing: {min: 300kbps, max: 5Mbps, every: [2s, 8s]}}`
+
+// measureLink runs a room of four on link for 40 s, with further keys of the room.
+func measureLink(t *testing.T, link, roomKeys string) *report.Link {
+	t.Helper()
+	_, result := runHealthyScenario(t, fmt.Sprintf(`{duration: 40s, links: {tested: %s}, rooms: [{size: 4, links: tested, join: {over: 1s}, %s}]}`, link, roomKeys))
+	return result.Links["tested"]
+}
+
+func TestWeakLinksLowerQualityInsteadOfStalling(t *testing.T) {
+	const maxStall = 0.005
+	for name, test := range map[string]struct{ link, roomKeys string }{
+		"swinging rate":     {link: `{rtt: 100ms, jitter: 10ms, loss: 4%, down: ` + swingingRate + `, up: {rate: 8Mbps}}`},
+		"policer":           {link: `{rtt: 100ms, down: {rate: 1Mbps, policer: 100ms}, up: {rate: 8Mbps}}`},
+		"competing flow":    {link: `{rtt: 100ms, down: {rate: 3Mbps, tcp_flow: {start: 10s, stop: 40s}}, up: {rate: 8Mbps}}`},
+		"distant and lossy": {link: `{rtt: 250ms, loss: 6%, down: {rate: 3Mbps}, up: {rate: 3Mbps}}`},
+		"screen share":      {link: `{rtt: 100ms, down: {rate: 600kbps}, up: {rate: 8Mbps}}`, roomKeys: "screen_shares: 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectedfailure.Mark(t, "video stalls while the estimate or a repair lags behind the link")
+			if actual := *measureLink(t, test.link, test.roomKeys).VideoStallMean; actual > maxStall {
+				t.Errorf("expected a stall of at most %.3f, actual %.3f", maxStall, actual)
+			}
+		})
+	}
+}
+
+func TestJitterDoesNotLowerQualityOnAFastLink(t *testing.T) {
+	expectedfailure.Mark(t, "the estimator takes heavy jitter for a queue")
+	if actual := *measureLink(t, `{rtt: 100ms, jitter: 80ms, down: {rate: 20Mbps}, up: {rate: 8Mbps}}`, "").QualityMean; actual < 0.9 {
+		t.Errorf("expected a quality of at least 0.9, actual %.2f", actual)
+	}
+}
+
+func TestLimitedLinkIsSentAtLeastNineTenthsOfItsEstimate(t *testing.T) {
+	expectedfailure.Mark(t, "layers are coarse, and video waits while a queue drains")
+	if actual := *measureLink(t, `{rtt: 100ms, loss: 4%, down: `+swingingRate+`, up: {rate: 8Mbps}}`, "").UnderrunShare; actual > 0 {
+		t.Errorf("expected no window under 90%% of the estimate, actual share %.3f", actual)
+	}
+}
