@@ -178,3 +178,18 @@ func TestUpperTemporalFrameWithoutItsReferenceDoesNotBlockAnIdleScreen(t *testin
 		t.Errorf("expected no request and no pause, actual %d requests and %+v", requestCount, viewer.slots.Tiles[0])
 	}
 }
+
+func TestLastPictureOfAnIdleScreenArrivesAfterItsSlotIsKnown(t *testing.T) {
+	for _, activeTime := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
+		screen := newTestCall(t).addStillScreen(goodLink, [2]uint32{1000, 2000})
+		screen.call.loop.RunFor(activeTime)
+		screen.isIdle = true
+		screen.call.loop.RunFor(5 * time.Second)
+		viewer := screen.addViewer(goodLink)
+		screen.call.loop.RunFor(500 * time.Millisecond)
+		if pictures := viewer.collectPictures(time.Second); len(pictures) != 1 || pictures[0].Number != screen.numbers[0] {
+			t.Errorf("activeTime %v: expected picture %d after 500 ms, actual %+v", activeTime, screen.numbers[0], pictures)
+		}
+		expectNoRewind(t, viewer.pictures)
+	}
+}
