@@ -5,9 +5,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
+	"syscall"
 
 	"github.com/curvato/steadycall/internal/csprng"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -90,10 +92,9 @@ func startRoom(options Options) (*Room, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	room := &Room{runner: runner, joined: make(chan struct{}), done: make(chan struct{}), stop: stop}
+	room := &Room{runner: runner, joined: make(chan struct{}), done: make(chan struct{}), stop: stop, declaredSources: options.Publishing}
 	room.delivery = startDelivery(room, options)
-	socket, listenErr := runner.Listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize},
-		func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) })
+	socket, listenErr := openMediaSocket(runner.Listen, func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) })
 	random := csprng.New()
 	room.dialer = &wsdialer.Dialer{
 		URLs: urls, FirstIndex: random.IntN(len(urls)), Post: runner.Post, HTTPClient: options.HTTPClient,
@@ -114,6 +115,15 @@ func startRoom(options Options) (*Room, error) {
 	}
 	runner.Post(room.core.Join)
 	return room, nil
+}
+
+// openMediaSocket opens a dual-stack socket, or an IPv4 socket on a kernel without IPv6.
+func openMediaSocket(listen func(udp.Config, udp.Handler) (*udp.Socket, error), handler udp.Handler) (*udp.Socket, error) {
+	socket, err := listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize}, handler)
+	if errors.Is(err, syscall.EAFNOSUPPORT) {
+		return listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), BufferSize: socketBufferSize}, handler)
+	}
+	return socket, err
 }
 
 type datagramSocket struct{ *udp.Socket }

@@ -13,45 +13,86 @@ import (
 // Event is one of the event types below. Ignore any other type.
 type Event = sdk.Event
 
-// The events of a Room. docs/go-sdk.md lists their fields.
+// The events of a Room. Each comment lists the fields, which go doc does not show for an alias.
 type (
 	// Joined carries the roster at the join. It precedes every other event of the call.
+	// Fields: Room string, MemberID protocol.MemberID, Rights protocol.Rights, Members []protocol.Member, RosterVersion uint64.
 	Joined = sdk.Joined
 	// RosterChanged carries one join, update or leave. Every member sees the same order.
+	// Fields: Change protocol.RosterChange.
 	RosterChanged = sdk.RosterChanged
 	// RosterReplaced carries a new roster, after an absence too long to replay or a loss of the room's changes.
+	// Fields: Members []protocol.Member, RosterVersion uint64.
 	RosterReplaced = sdk.RosterReplaced
 	// Acknowledged reports that a SetPublishing or Leave is committed.
+	// Fields: Ack protocol.Ack.
 	Acknowledged = sdk.Acknowledged
 	// DataReceived carries a data message of another member.
+	// Fields: Data protocol.Data.
 	DataReceived = sdk.DataReceived
 	// DataLost reports that data messages may be missing, and cannot be replayed.
 	DataLost = sdk.DataLost
 	// DataUnconfirmed carries the Room's own data messages that were unacknowledged when it ended.
+	// Fields: Messages []protocol.Data.
 	DataUnconfirmed = sdk.DataUnconfirmed
 	// SlotsChanged says which tiles play, and why others are paused.
+	// Fields: Slots protocol.Slots.
 	SlotsChanged = sdk.SlotsChanged
 	// SpeakersChanged says who is speaking.
+	// Fields: Speakers protocol.Speakers.
 	SpeakersChanged = sdk.SpeakersChanged
 	// Refused carries an error message of the server.
+	// Fields: Error protocol.Error, WillRetry bool.
 	Refused = sdk.Refused
 	// SignallingChanged reports the loss and resumption of the connection to a gateway.
+	// Fields: IsConnected bool.
 	SignallingChanged = sdk.SignallingChanged
 	// SessionConnected reports that media can flow, at the start and after each rejoin.
+	// Fields: SessionID uint64, SRTPProfile uint16, KeyingMaterial []byte (always nil).
 	SessionConnected = sdk.SessionConnected
 	// ProtectionChanged says whether a standby is ready to continue the media session.
+	// Fields: IsProtected bool, StandbyAddress netip.AddrPort.
 	ProtectionChanged = sdk.ProtectionChanged
 	// TakenOver reports that the media session has moved to another node.
+	// Fields: Epoch, an integer.
 	TakenOver = sdk.TakenOver
 	// NodeDrained reports that such a move was planned by an operator.
+	// Fields: Epoch, an integer.
 	NodeDrained = sdk.NodeDrained
 	// Rejoining reports that the media session is being replaced, and why.
+	// Fields: SessionID uint64, Cause (a string type), Reason string.
 	Rejoining = sdk.Rejoining
 	// RejoinCancelled reports that media resumed without a new session.
 	RejoinCancelled = sdk.RejoinCancelled
 	// Closed is the last event.
+	// Fields: Error *protocol.Error, which is nil after Leave or Close.
 	Closed = sdk.Closed
 )
+
+// copyEvent returns an event that shares no memory with the state of the Room, so that a handler may modify it.
+func copyEvent(event Event) Event {
+	switch event := event.(type) {
+	case Joined:
+		event.Members = slices.Clone(event.Members)
+		return event
+	case RosterReplaced:
+		event.Members = slices.Clone(event.Members)
+		return event
+	case SlotsChanged:
+		event.Slots.Tiles = slices.Clone(event.Slots.Tiles)
+		return event
+	case SessionConnected:
+		event.KeyingMaterial = nil // The keys stay inside the SDK.
+		return event
+	case Closed:
+		if event.Error != nil {
+			event.Error = new(*event.Error)
+		}
+		return event
+	default:
+		return event
+	}
+}
 
 // maxPendingFrames bounds the memory that a slow frame handler can hold.
 const maxPendingFrames = 1024

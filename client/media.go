@@ -1,7 +1,7 @@
 package client
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,33 +9,49 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// maxAudioFrameSize keeps an Opus frame within one packet.
-const maxAudioFrameSize = 1100
+const (
+	// maxAudioFrameSize is the largest Opus frame that a node forwards.
+	maxAudioFrameSize = red.MaxBlockSize
+	// maxAudioLevel is silence, and the most that the 7 bits of the RTP header extension hold.
+	maxAudioLevel = 127
+)
 
-// The media types. The application encodes and decodes; docs/go-sdk.md lists the fields.
+// The media types. The application encodes and decodes. Each comment lists the fields, which go doc does not show for an alias.
 type (
 	// Bitrate is in bits per second.
 	Bitrate = bwe.Bitrate
 	// Time is an instant in nanoseconds since the Unix epoch, on a clock that never decreases.
 	Time = eventloop.Time
 	// VideoConfig has the VP8 simulcast layers of a source, lowest first.
+	// Fields: Layers []Layer, Codec (leave it 0, for VP8).
 	VideoConfig = uplink.VideoConfig
 	// Layer is the size and the highest bitrate of one layer.
+	// Fields: Width int, Height int, MaxBitrate Bitrate.
 	Layer = uplink.Layer
 	// EncoderTarget says whether to drop a picture, whether it must be a keyframe, and each layer's bitrate.
+	// Fields: IsDropped bool, IsKeyframe bool, Bitrates [3]Bitrate (0 for a layer to skip), Codec (always 0, for VP8).
 	EncoderTarget = uplink.EncoderTarget
 	// AudioFrame is one 20 ms Opus frame to send, with its level.
+	// Fields: Data []byte, Level uint8 (0 is loudest, 127 is silence), IsVoice bool, CaptureTime Time (optional).
 	AudioFrame = uplink.AudioFrame
 	// VideoFrame is one layer of one encoded picture to send.
+	// Fields: Source protocol.Source, Layer int, IsKeyframe bool, Data []byte, CaptureTime Time;
+	// with temporal layers also TemporalLayer int, IsLayerSync bool, IsNonReference bool.
+	// Leave ReferenceOffsets and SharedData empty.
 	VideoFrame = uplink.VideoFrame
 	// ReceivedAudio is one Opus frame of another member. A repaired frame arrives out of order.
+	// Fields: Slot int, MemberID protocol.MemberID, Timestamp uint32 (RTP), CaptureTime Time (0 while unknown), Data []byte.
 	ReceivedAudio = downlink.AudioFrame
 	// ReceivedVideo is one complete frame whose references have all been delivered.
+	// Fields: Slot int, MemberID protocol.MemberID, IsKeyframe bool, Data []byte, Size int, Timestamp uint32 (RTP),
+	// CaptureTime Time (0 while unknown), ID int64, References []int64 (IDs), TemporalLayer int,
+	// SpatialLayer int, IsPictureEnd bool, Codec (0 is VP8).
 	ReceivedVideo = downlink.VideoFrame
 )
 
@@ -61,6 +77,7 @@ func validateVideo(camera, screen VideoConfig) error {
 // SetPublishing declares which sources are on. The roster shows it once it is committed.
 func (r *Room) SetPublishing(publishing protocol.Publishing) error {
 	return r.runOnLoop(func() error {
+		r.declaredSources = r.declaredSources.Union(publishing)
 		r.core.SetPublishing(publishing)
 		return nil
 	})
@@ -107,18 +124,43 @@ func (r *Room) SendVideo(frame VideoFrame) error {
 		return fmt.Errorf("frame has Layer %d and CaptureTime %d, expected a layer below %d and a time from ReadClock", frame.Layer, frame.CaptureTime, layerCount)
 	}
 	return r.runOnLoop(func() error {
+		isDeclared := frame.Source == protocol.SourceCamera && r.declaredSources.Camera ||
+			frame.Source == protocol.SourceScreen && r.declaredSources.Screen
+		if err := r.validateSource(frame.Source, isDeclared); err != nil {
+			return err
+		}
 		r.core.SendVideo(&frame)
 		return nil
 	})
 }
 
-// SendAudio sends one Opus frame. A CaptureTime of 0 means now.
+// validateSource refuses a frame that would be dropped for a reason other than a mute or an outage.
+func (r *Room) validateSource(source protocol.Source, isDeclared bool) error {
+	switch {
+	case r.delivery.options.IsSignallingOnly:
+		return errors.New("a Room with Options.IsSignallingOnly sends no media")
+	case !r.canPublish:
+		return errors.New("the token lacks the right to publish")
+	case !isDeclared:
+		return fmt.Errorf("source %q was never turned on; list it in Options.Publishing or SetPublishing", source)
+	default:
+		return nil
+	}
+}
+
+// SendAudio sends one 20 ms Opus frame. With a CaptureTime of 0 it continues the previous frame, or starts now after a pause.
 func (r *Room) SendAudio(frame AudioFrame) error {
 	if len(frame.Data) == 0 || len(frame.Data) > maxAudioFrameSize {
 		return fmt.Errorf("audio frame has %d bytes, expected 1 to %d", len(frame.Data), maxAudioFrameSize)
 	}
-	frame.CaptureTime = cmp.Or(frame.CaptureTime, ReadClock())
+	if frame.Level > maxAudioLevel {
+		return fmt.Errorf("audio frame has Level %d, expected 0 to %d", frame.Level, maxAudioLevel)
+	}
 	return r.runOnLoop(func() error {
+		if err := r.validateSource("microphone", r.declaredSources.Microphone); err != nil {
+			return err
+		}
+		frame.CaptureTime = r.audioClock.assignCaptureTime(frame.CaptureTime, ReadClock())
 		r.core.SendAudio(&frame)
 		return nil
 	})

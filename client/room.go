@@ -36,11 +36,18 @@ type Room struct {
 	dataErr error
 	// hasLeft means that the server has acknowledged the leave.
 	hasLeft bool
+	// speakers is the server's latest list.
+	speakers   protocol.Speakers
+	audioClock audioClock
+	canPublish bool
+	// declaredSources are those that Options.Publishing or any SetPublishing has listed.
+	declaredSources protocol.Publishing
 }
 
 func (r *Room) handleEvent(event sdk.Event) {
 	switch event := event.(type) {
 	case sdk.Joined:
+		r.canPublish = event.Rights.CanPublish
 		close(r.joined)
 	case sdk.Acknowledged:
 		r.hasLeft = r.hasLeft || event.Ack.HasLeft
@@ -53,12 +60,15 @@ func (r *Room) handleEvent(event sdk.Event) {
 			r.err = event.Error
 		}
 		r.stop()
-	case sdk.SessionConnected:
-		event.KeyingMaterial = nil // The keys stay inside the SDK.
-		r.delivery.queueEvent(event)
+	case sdk.SpeakersChanged:
+		r.speakers = event.Speakers
+		r.reportSpeakers()
 		return
 	}
-	r.delivery.queueEvent(event)
+	r.delivery.queueEvent(copyEvent(event))
+	if r.affectsSpeakers(event) {
+		r.reportSpeakers()
+	}
 }
 
 // runOnLoop calls action on the Room's loop and waits for it. It returns ErrClosed if the loop has ended.

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/transport/udp"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func TestAudioCaptureTimesAreContinuous(t *testing.T) {
+	const startTime = Time(time.Hour)
+	for name, test := range map[string]struct {
+		callMillis, expectedMillis []time.Duration
+		hasCaptureTime             bool
+	}{
+		"jitter":           {callMillis: []time.Duration{0, 23, 38, 61}, expectedMillis: []time.Duration{0, 20, 40, 60}},
+		"batches":          {callMillis: []time.Duration{0, 0, 0, 61, 61}, expectedMillis: []time.Duration{0, 20, 40, 60, 80}},
+		"stall":            {callMillis: []time.Duration{0, 100, 100}, expectedMillis: []time.Duration{0, 20, 40}},
+		"pause":            {callMillis: []time.Duration{0, 400, 421}, expectedMillis: []time.Duration{0, 400, 420}},
+		"requested jitter": {callMillis: []time.Duration{0, 23, 38}, expectedMillis: []time.Duration{0, 20, 40}, hasCaptureTime: true},
+		"requested gap":    {callMillis: []time.Duration{0, 40, 60}, expectedMillis: []time.Duration{0, 40, 60}, hasCaptureTime: true},
+	} {
+		var clock audioClock
+		for index, callMillis := range test.callMillis {
+			now, requestedTime := startTime.Add(callMillis*time.Millisecond), Time(0)
+			if test.hasCaptureTime {
+				requestedTime = now
+			}
+			actual := clock.assignCaptureTime(requestedTime, now).Sub(startTime)
+			if expected := test.expectedMillis[index] * time.Millisecond; actual != expected {
+				t.Errorf("%s: frame %d: expected %v, actual %v", name, index, expected, actual)
+			}
+		}
+	}
+}
+
+func TestFramesThatCannotArriveAreRefused(t *testing.T) {
+	connectWithRight := func(canPublish bool) *Room {
+		options, _ := startGateway(t, func() *protocol.Joined {
+			return &protocol.Joined{MemberID: 1, RosterVersion: 1, Rights: protocol.Rights{CanPublish: canPublish}}
+		}, nil)
+		options.IsSignallingOnly, options.Camera.Layers = false, []Layer{{Width: 320, Height: 180, MaxBitrate: 100_000}}
+		room := connectRoom(t, options)
+		t.Cleanup(room.Close)
+		return room
+	}
+	expectError := func(err error, expected string) {
+		t.Helper()
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("expected an error with %q, actual %v", expected, err)
+		}
+	}
+	audio, video := AudioFrame{Data: make([]byte, 1023)}, VideoFrame{Source: protocol.SourceCamera, CaptureTime: ReadClock()}
+	expectError(connectWithRight(false).SendAudio(audio), "right to publish")
+
+	room := connectWithRight(true)
+	expectError(room.SendAudio(audio), `"microphone" was never turned on`)
+	for _, publishing := range []protocol.Publishing{{Microphone: true}, {}} {
+		if err := room.SetPublishing(publishing); err != nil {
+			t.Fatal(err)
+		}
+		if err := room.SendAudio(audio); err != nil {
+			t.Errorf("SendAudio with %+v: %v", publishing, err)
+		}
+	}
+	expectError(room.SendVideo(video), `"camera" was never turned on`)
+	expectError(room.SendAudio(AudioFrame{Data: make([]byte, 1024)}), "1024 bytes")
+	expectError(room.SendAudio(AudioFrame{Data: audio.Data, Level: 128}), "Level 128")
+}
+
+func TestMediaSocketUsesIPv4OnKernelWithoutIPv6(t *testing.T) {
+	expected := &udp.Socket{}
+	actual, err := openMediaSocket(func(config udp.Config, _ udp.Handler) (*udp.Socket, error) {
+		if config.Address.Addr().Is6() {
+			return nil, fmt.Errorf("listen: %w", syscall.EAFNOSUPPORT)
+		}
+		return expected, nil
+	}, nil)
+	if actual != expected || err != nil {
+		t.Errorf("expected the IPv4 socket, actual error %v", err)
+	}
+}
