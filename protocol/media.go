@@ -122,11 +122,14 @@ type TileState struct {
 	IsSenderUnreachable bool `json:"senderUnreachable,omitempty"`
 }
 
-// Slots is the complete state of the client's subscription, sent on each change.
+// Slots is the complete state of the client's subscription, sent on each change,
+// and when an estimate that limits the tiles crosses 300 or 700 kbps, or starts or stops limiting them under 700.
 type Slots struct {
 	Tiles []TileState `json:"tiles"`
 	// DownlinkBitrate is the estimate of the client's downlink in bits per second.
 	DownlinkBitrate int64 `json:"downlinkBitrate"`
+	// IsDemandMet means that the estimate limits no tile. The link may then be much faster than DownlinkBitrate.
+	IsDemandMet bool `json:"demandMet,omitempty"`
 }
 
 // Speakers lists who is speaking, sent on each change.

@@ -26,13 +26,14 @@ export function showCallError(message, topic = '') {
 /**
  * Shows the call screen of a connected room.
  * @param {Room} room
+ * @param {() => void} leaveCall
  */
-export function showCall(room) {
+export function showCall(room, leaveCall) {
   showScreen('call');
   setText('#room-name', room.name);
   new Stage(room);
   new PeopleList(room);
-  const chat = new Chat(room, showCallError);
+  const chat = new Chat(room, (message) => showCallError(message, 'chat'));
   bindPanels((panelId) => panelId === 'chat-panel' && chat.markRead());
   bindShortcuts();
 
@@ -46,11 +47,12 @@ export function showCall(room) {
     .on('connectionStateChanged', renderStatus)
     .on('connectionQualityChanged', renderStatus)
     .on('audioPlaybackChanged', renderStatus)
-    .on('error', ({ message }) => showCallError(message));
+    .on('reconnected', () => showCallError('', 'room'))
+    .on('error', ({ message }) => showCallError(message, 'room'));
   renderStatus();
 
   getElement('#start-audio', HTMLButtonElement).onclick = () => room.startAudio();
-  getElement('#leave-button', HTMLButtonElement).onclick = () => room.disconnect();
+  getElement('#leave-button', HTMLButtonElement).onclick = leaveCall;
   // On a device's button, the key that has submitted the join form could repeat and turn the device on.
   Object.assign(getElement('#room-name', HTMLElement), { tabIndex: -1 }).focus();
 }

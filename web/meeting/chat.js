@@ -27,7 +27,7 @@ export class Chat {
 
   /**
    * @param {Room} room
-   * @param {(message: string) => void} showError
+   * @param {(message: string) => void} showError The empty string removes the chat's previous error.
    */
   constructor(room, showError) {
     this.#room = room;
@@ -76,6 +76,7 @@ export class Chat {
   /** @param {string} text */
   async #sendMessage(text) {
     this.#input.value = '';
+    this.#showError('');
     const message = createMessage(OWN_LABEL, text);
     message.classList.add('own', 'pending');
     this.#log.append(message);

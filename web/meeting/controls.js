@@ -38,7 +38,8 @@ export function bindShortcuts() {
   const buttonsByKey = new Map();
   for (const button of getElement('#controls', HTMLElement).querySelectorAll('button')) {
     const key = button.ariaKeyShortcuts;
-    button.title = key ? `${button.ariaLabel} (${key})` : `${button.ariaLabel}`;
+    // A disabled button's tooltip has the reason.
+    button.title ||= key ? `${button.ariaLabel} (${key})` : `${button.ariaLabel}`;
     if (!key) continue;
     buttonsByKey.set(key, button);
     getElement('#shortcuts', HTMLElement).append(

@@ -1,6 +1,6 @@
 /** @import { Room, Source } from '../sdk/index.js' */
 import { cloneTemplate, getElement, setText } from './dom.js';
-import { describeCaptureError } from './messages.js';
+import { NO_PUBLISH_MESSAGE, describeCaptureError } from './messages.js';
 
 /** @type {Partial<Record<string, Source>>} */
 const SOURCES_BY_KIND = { audioinput: 'microphone', videoinput: 'camera' };
@@ -160,14 +160,16 @@ export class Devices {
 
   async #render() {
     const { rights, tracks } = this.#room.localParticipant;
-    setText('#preview-placeholder', this.#isRequested('camera') ? 'Camera is starting…' : 'Camera is off');
+    const cameraState = this.#isRequested('camera') ? 'Camera is starting…' : 'Camera is off';
+    setText('#preview-placeholder', rights.publish ? cameraState : NO_PUBLISH_MESSAGE);
     for (const button of this.#buttons) {
       const source = /** @type {Source} */ (button.dataset.source);
       const icon = this.#isRequested(source) || source === 'screen' ? source : `${source}-off`;
-      getElement('use', SVGUseElement, button).setAttribute('href', `meeting/icons.svg#${icon}`);
+      getElement('use', SVGUseElement, button).setAttribute('href', `#icon-${icon}`);
       button.ariaPressed = String(this.#isRequested(source));
       button.ariaBusy = String(this.#startingRequests.has(source));
       button.disabled = !rights.publish;
+      if (button.disabled) button.title = NO_PUBLISH_MESSAGE;
       button.hidden = source === 'screen' && !navigator.mediaDevices?.getDisplayMedia; // Phones lack it.
     }
     for (const menu of this.element.querySelectorAll('select')) {

@@ -1,5 +1,7 @@
 /** @import { Participant } from '../sdk/index.js' */
 
+const graphemeSegmenter = new Intl.Segmenter();
+
 /**
  * Returns the first element that matches a selector, and throws if it is missing or of another type.
  * @template {Element} T
@@ -58,7 +60,7 @@ export function renderAvatar(root, { id, name }) {
   const initials = name
     .trim()
     .split(/\s+/, 2)
-    .map(([firstCharacter]) => firstCharacter);
+    .map((word) => graphemeSegmenter.segment(word).containing(0)?.segment);
   setText('.avatar', initials.join('').toUpperCase(), root);
   getElement('.avatar', HTMLElement, root).style.setProperty('--hue', String((id * 137) % 360));
 }

@@ -1,5 +1,9 @@
 /** @import { VideoCodec } from '../sdk/encodings.js' */
 
+import { getSignallingUrl } from '../sdk/signalling.js';
+
+const PROBE_TIMEOUT_MS = 3000;
+
 /**
  * @typedef {object} MeetingLink
  * @property {string} token
@@ -29,6 +33,48 @@ export function parseMeetingLink(href) {
     name: String(claims.name ?? ''),
     canPublish: claims.rights?.publish === true,
   };
+}
+
+/**
+ * Returns whether the token has expired. The gateway's clock must confirm this device's, which may be wrong.
+ * @param {MeetingLink} link
+ */
+export async function checkExpiry({ token }) {
+  const expiryMs = 1000 * decodeClaims(token).exp;
+  if (!(expiryMs < Date.now())) return false;
+  return expiryMs < Date.parse((await fetchPageHeaders())?.get('date') ?? '');
+}
+
+/** Returns the response headers of this page, or undefined if its gateway does not serve it. */
+async function fetchPageHeaders() {
+  const options = { method: 'HEAD', signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) };
+  const response = await fetch(location.href, options).catch(() => undefined);
+  return response?.ok ? response.headers : undefined;
+}
+
+/** Returns the meeting's address at this page's gateway, or else at another that answers, or undefined. */
+export async function findReachableAddress() {
+  if (await fetchPageHeaders()) return location.href;
+  const { gatewayUrls } = parseMeetingLink(location.href);
+  const gatewayUrl = await Promise.any(gatewayUrls.slice(1).map(probeGateway)).catch(() => undefined);
+  if (!gatewayUrl) return undefined;
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  parameters.set('gateways', gatewayUrls.join(','));
+  return `${new URL('..', getSignallingUrl(gatewayUrl).replace('ws', 'http'))}#${parameters}`;
+}
+
+/**
+ * Resolves to gatewayUrl if it accepts a WebSocket. The Content Security Policy allows no other request to another origin.
+ * @param {string} gatewayUrl
+ * @returns {Promise<string>}
+ */
+async function probeGateway(gatewayUrl) {
+  const socket = new WebSocket(getSignallingUrl(gatewayUrl));
+  return new Promise((resolve, reject) => {
+    socket.onopen = () => resolve(gatewayUrl);
+    socket.onclose = reject;
+    setTimeout(reject, PROBE_TIMEOUT_MS);
+  }).finally(() => socket.close());
 }
 
 /** @param {string} token */

@@ -4,8 +4,8 @@ import { Room, SteadycallError } from '../sdk/index.js';
 import { showCall, showCallError } from './call.js';
 import { Devices } from './devices.js';
 import { getElement, setText, setVisible, showScreen } from './dom.js';
-import { parseMeetingLink } from './link.js';
-import { END_MESSAGES } from './messages.js';
+import { checkExpiry, findReachableAddress, parseMeetingLink } from './link.js';
+import { END_MESSAGES, TOKEN_ADVICE } from './messages.js';
 import { runPrejoin } from './prejoin.js';
 
 /** The page's room. `(await import('/meeting/main.js')).room` reaches it from the console. */
@@ -33,7 +33,10 @@ async function runMeeting() {
     else showCallError(message, 'devices');
   });
   getElement('#prejoin-devices', HTMLElement).append(devices.element);
-  if (link.canPublish) void devices.restoreChoices();
+  void checkExpiry(link).then((hasExpired) => {
+    if (hasExpired) setText('#prejoin-error', `${END_MESSAGES['token-expired']}. ${TOKEN_ADVICE['token-expired']}`);
+    else if (link.canPublish) void devices.restoreChoices();
+  });
 
   const name = await runPrejoin(room, link);
   // A removal also revokes this page's token.
@@ -42,15 +45,32 @@ async function runMeeting() {
   );
   await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec });
   getElement('#call-devices', HTMLElement).append(devices.element);
-  showCall(room);
+  showCall(room, () => {
+    showEnd('Leaving the meeting…', '', false);
+    void room.disconnect();
+  });
 }
 
-getElement('#rejoin-button', HTMLButtonElement).onclick = () => location.reload();
+/** Loads the page again, from another gateway if its own is down. */
+async function rejoinMeeting() {
+  setText('#ended-detail', 'Connecting…');
+  const address = await findReachableAddress();
+  if (address === location.href) location.reload();
+  else if (address) location.replace(address);
+  else setText('#ended-detail', `${END_MESSAGES.unreachable}. Try again in a moment.`);
+}
+
+getElement('#rejoin-button', HTMLButtonElement).onclick = rejoinMeeting;
 addEventListener('hashchange', () => location.reload());
 addEventListener('pagehide', () => room.disconnect());
 runMeeting().catch((error) => {
   void room.disconnect(); // Releases the preview's devices.
   const code = error instanceof SteadycallError ? error.code : undefined;
-  const canRejoin = code !== undefined && code !== 'invalid-token' && code !== 'token-expired';
-  showEnd(END_MESSAGES[code ?? ''] ?? 'You cannot join this meeting', error.message, canRejoin);
+  const advice = TOKEN_ADVICE[code ?? ''];
+  if (advice) console.error(error.message);
+  showEnd(
+    END_MESSAGES[code ?? ''] ?? 'You cannot join this meeting',
+    advice ?? error.message,
+    code !== undefined && !advice,
+  );
 });

@@ -13,6 +13,17 @@ export const PAUSE_MESSAGES = {
 
 export const QUALITY_MESSAGES = { good: 'Good connection', fair: 'Fair connection', poor: 'Poor connection' };
 
+export const NO_PUBLISH_MESSAGE = 'Your link does not allow a microphone, camera or screen share';
+
+/**
+ * These replace the server's text, which is written for programmers.
+ * @type {Record<string, string | undefined>}
+ */
+export const TOKEN_ADVICE = {
+  'invalid-token': 'Check that the whole link was copied, or ask for a new one.',
+  'token-expired': 'Ask for a new link.',
+};
+
 /** @type {Record<string, string | undefined>} */
 export const END_MESSAGES = {
   requested: 'You left the meeting',

@@ -50,7 +50,8 @@ export class PeopleList {
     row.hidden = !participant.name.toLowerCase().includes(this.#filterInput.value.trim().toLowerCase());
     row.classList.toggle('speaking', participant.isSpeaking);
     renderAvatar(row, participant);
-    setText('bdi', participant.name + (participant === this.#room.localParticipant ? ' (you)' : ''), row);
+    setText('bdi', participant.name, row);
+    setText('.suffix', participant === this.#room.localParticipant ? ' (you)' : '', row);
     setVisible('.sharing', participant.isScreenShareEnabled, row);
     setVisible('.camera', participant.isCameraEnabled, row);
     setVisible('.muted', !participant.isMicrophoneEnabled, row);

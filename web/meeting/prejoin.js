@@ -2,6 +2,10 @@
 /** @import { MeetingLink } from './link.js' */
 import { getElement, setText, setVisible, showScreen } from './dom.js';
 
+/** A join takes well under this long while the cluster is healthy. */
+const SLOW_JOIN_MS = 3000;
+const SLOW_JOIN_MESSAGE = 'The server has not confirmed your join yet. It may be busy or recovering. Still trying…';
+
 /**
  * Shows the pre-join screen, and resolves to the display name when the user joins.
  * @param {Room} room
@@ -34,8 +38,10 @@ export async function runPrejoin(room, link) {
   if (!link.name) localStorage.setItem('name', nameInput.value);
   joinButton.disabled = true;
   joinButton.textContent = 'Joining…';
+  const slowJoinTimer = setTimeout(() => setText('#join-status', SLOW_JOIN_MESSAGE), SLOW_JOIN_MS);
   room.on('connectionStateChanged', (state) => {
     if (state === 'connecting') return;
+    clearTimeout(slowJoinTimer);
     room.off('localTrackChanged', renderPreview);
     tracks.get('camera')?.detach(video);
     stopMeter();

@@ -43,14 +43,15 @@ export class Tile {
           : undefined,
     );
 
-    const label = participant.name + (source === 'screen' ? ' (screen)' : isLocal ? ' (you)' : '');
-    setText('bdi', label, this.element);
+    const suffix = source === 'screen' ? ' (screen)' : isLocal ? ' (you)' : '';
+    setText('bdi', participant.name, this.element);
+    setText('.suffix', suffix, this.element);
     setVisible('.muted', source === 'camera' && !participant.isMicrophoneEnabled, this.element);
     renderAvatar(this.element, participant);
     this.element.classList.toggle('featured', isFeatured);
     this.element.classList.toggle('mirrored', isLocal && source === 'camera');
     this.element.classList.toggle('speaking', participant.isSpeaking && source === 'camera');
-    this.#pinButton.ariaLabel = `Pin ${label}`;
+    this.#pinButton.ariaLabel = `Pin ${participant.name}${suffix}`;
     this.#pinButton.ariaPressed = String(isPinned);
     this.#renderPlaybackState();
   }

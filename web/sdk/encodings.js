@@ -25,7 +25,7 @@ const MIN_LAYER_FILL = 0.75;
  * Returns the encoding parameters of each simulcast layer. A small camera fills only the
  * lower layers. If the server activates only layers that it lacks, its top layer substitutes.
  * @param {VideoSource} source
- * @param {number} captureHeight The shorter side of the captured frame, in pixels.
+ * @param {number} captureHeight The height of a 16:9 picture with as many pixels as the captured frame.
  * @param {Encoding[]} steering The server's Encodings for this source; empty activates every layer.
  */
 export function computeEncodings(source, captureHeight, steering) {

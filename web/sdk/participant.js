@@ -35,7 +35,7 @@ export class Participant {
   setMember({ id, identity, name }) {
     this.id = id;
     this.identity = identity;
-    this.name = name || identity;
+    this.name = name?.trim() ? name : identity;
   }
 }
 

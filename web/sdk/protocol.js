@@ -78,7 +78,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {{epoch: number, failureAgeMs?: number}} [takeover]
  * @property {{epoch: number}} [revoke]
  * @property {Rejoin} [rejoin]
- * @property {{tiles: TileState[] | null, downlinkBitrate: number}} [slots]
+ * @property {{tiles: TileState[] | null, downlinkBitrate: number, demandMet?: boolean}} [slots]
  * @property {Speakers} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]

@@ -10,7 +10,8 @@ const POOR_BITRATE = 300_000;
 /**
  * @typedef {object} LinkState
  * @property {number} roundTripMs
- * @property {number} downlinkBitrate The server's estimate in bits per second; 0 if unknown.
+ * @property {number} downlinkBitrate The server's estimate in bits per second; 0 if it is unknown or limits no tile.
+ * @property {boolean} isSilent No packet has arrived recently.
  * @property {boolean} hasPausedVideo The server has paused a tile because of the downlink.
  */
 
@@ -18,8 +19,8 @@ const POOR_BITRATE = 300_000;
  * @param {LinkState} link
  * @returns {ConnectionQuality}
  */
-export function rateConnection({ roundTripMs, downlinkBitrate, hasPausedVideo }) {
+export function rateConnection({ roundTripMs, downlinkBitrate, hasPausedVideo, isSilent }) {
   const bitrate = downlinkBitrate || Infinity;
-  if (hasPausedVideo || roundTripMs > POOR_ROUND_TRIP_MS || bitrate < POOR_BITRATE) return 'poor';
+  if (isSilent || hasPausedVideo || roundTripMs > POOR_ROUND_TRIP_MS || bitrate < POOR_BITRATE) return 'poor';
   return roundTripMs > FAIR_ROUND_TRIP_MS || bitrate < FAIR_BITRATE ? 'fair' : 'good';
 }

@@ -57,8 +57,7 @@ export class RemoteMembers {
   removeMember(memberId, reason) {
     const participant = this.participants.get(memberId);
     if (!participant) return;
-    participant.publishing = { microphone: false, camera: false, screen: false };
-    this.#updateTracks(participant);
+    this.#unpublishTracks(participant);
     this.participants.delete(memberId);
     this.#events.emit('participantDisconnected', participant, reason);
   }
@@ -93,11 +92,17 @@ export class RemoteMembers {
   }
 
   close() {
-    for (const participant of this.participants.values()) participant.videoTracks.forEach((track) => track.detach());
+    for (const participant of this.participants.values()) this.#unpublishTracks(participant);
     this.participants.clear();
     this.#tiles = [];
     this.subscriber.close();
     this.slotRouter.close();
+  }
+
+  /** @param {RemoteParticipant} participant */
+  #unpublishTracks(participant) {
+    participant.publishing = { microphone: false, camera: false, screen: false };
+    this.#updateTracks(participant);
   }
 
   /** @param {RemoteParticipant} participant */

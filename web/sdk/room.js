@@ -13,6 +13,7 @@ import { Membership } from './membership.js';
 import { SOURCES } from './protocol.js';
 import { rateConnection } from './quality.js';
 import { RemoteMembers } from './remote-members.js';
+import { getCaptureHeight } from './senders.js';
 import { readStats } from './stats.js';
 
 const VIDEO_CODECS = ['vp8', 'vp9', 'h264'];
@@ -20,13 +21,18 @@ const PAGE_EVENT_TYPES = ['pagehide', 'pageshow'];
 const DEFAULT_CONNECT_TIMEOUT_MS = 30_000;
 /** How long disconnect() waits for the next acknowledgement. After it, the server's timeout removes the member. */
 const LEAVE_TIMEOUT_MS = 3000;
+/** setTimeout fires at once for a longer delay. */
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+/** How long the media path may be silent before its quality is poor: in a call, and while the first session connects. */
+const SILENCE_TIMEOUT_MS = 2000;
+const FIRST_PACKET_TIMEOUT_MS = 5000;
 
 /**
  * @typedef {object} ConnectOptions
  * @property {string} [name] The display name, unless the token has one.
  * @property {VideoCodec} [videoCodec] The camera's codec, VP8 by default. VP8 substitutes if this browser or a subscriber lacks it.
  * @property {number} [videoSlots] How many videos can play at once: 18 by default, 32 at most.
- * @property {number} [timeoutMs] How long to retry while the cluster is unreachable or full: 30,000 by default.
+ * @property {number} [timeoutMs] How long to retry while the cluster is unreachable or full: 30,000 by default, or Infinity.
  */
 
 /**
@@ -47,7 +53,7 @@ export class Room extends Emitter {
   /** @type {Participant[]} */
   activeSpeakers = [];
   /**
-   * The latest member to speak for a sustained time.
+   * The latest member to speak for a sustained time, until that member leaves.
    * @type {Participant | undefined}
    */
   dominantSpeaker;
@@ -77,7 +83,12 @@ export class Room extends Emitter {
     handleError: (error) => this.emit('error', new SteadycallError('negotiation-failed', String(error))),
   });
   #isMediaInterrupted = false;
-  #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false };
+  #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false, isSilent: false };
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #silenceTimer;
+  /** The server's latest list, which is not ordered with the roster. */
+  #speakers = { activeIds: /** @type {number[]} */ ([]), dominantId: 0 };
+  #cameraHeight = Infinity;
   /** @type {PromiseWithResolvers<void>} */
   #joined = Promise.withResolvers();
   /** @type {PromiseWithResolvers<void>} */
@@ -110,6 +121,8 @@ export class Room extends Emitter {
       throw new SteadycallError('bad-request', 'a Room connects only once; create a new Room');
     if (!VIDEO_CODECS.includes(videoCodec))
       throw new SteadycallError('bad-request', `videoCodec "${videoCodec}" is not one of ${VIDEO_CODECS.join(', ')}`);
+    if (!(timeoutMs >= 0))
+      throw new SteadycallError('bad-request', `timeoutMs is ${timeoutMs}, expected 0 to Infinity milliseconds`);
     this.#media.cameraCodec = videoCodec;
     let lastCause = new SteadycallError(
       'unreachable',
@@ -132,6 +145,8 @@ export class Room extends Emitter {
         handleInterruption: (cause) => {
           lastCause = cause;
           this.#media.handleSignallingLoss();
+          this.#speakers.activeIds = []; // The server repeats the list after the resume.
+          this.#updateSpeakers();
           this.#startReconnecting('signalling-lost');
         },
         handleEnd: (reason, error) => this.#end(reason, error),
@@ -141,7 +156,8 @@ export class Room extends Emitter {
     this.#membership.signalling.open();
     this.#members.slotRouter.startGate();
     this.#setState('connecting');
-    const timer = setTimeout(() => this.#end('timeout', lastCause), timeoutMs);
+    const timer =
+      timeoutMs > MAX_TIMER_DELAY_MS ? undefined : setTimeout(() => this.#end('timeout', lastCause), timeoutMs);
     await this.#joined.promise.finally(() => clearTimeout(timer));
   }
 
@@ -213,7 +229,9 @@ export class Room extends Emitter {
     if (ownMember) local.setMember(ownMember);
     if (members) this.#members.replaceMembers(members.filter((member) => member !== ownMember));
     this.#members.subscriber.sendSubscription();
+    this.#updateSpeakers();
     if (this.state === 'connecting') {
+      this.#expectPacket(FIRST_PACKET_TIMEOUT_MS);
       this.#setState('connected');
       this.#joined.resolve();
     }
@@ -225,6 +243,7 @@ export class Room extends Emitter {
     if (this.#hasEnded) return;
     if (kind === 'leave') this.#members.removeMember(member.id, reason ?? 'requested');
     else this.#members.putMember(member);
+    this.#updateSpeakers();
   }
 
   /** @param {Source[]} mutedSources */
@@ -239,27 +258,35 @@ export class Room extends Emitter {
     this.#media.handleMessage(message);
     if (slots) {
       const tiles = slots.tiles ?? [];
-      this.#link.downlinkBitrate = slots.downlinkBitrate;
+      this.#link.downlinkBitrate = slots.demandMet ? 0 : slots.downlinkBitrate;
       this.#link.hasPausedVideo = tiles.some(({ paused }) => paused === 'downlink');
       this.#members.handleSlots(tiles);
     }
-    if (speakers) this.#handleSpeakers(speakers.active ?? [], speakers.dominant);
+    if (speakers) {
+      this.#speakers = { activeIds: speakers.active ?? [], dominantId: speakers.dominant };
+      this.#updateSpeakers();
+    }
     if (dataGap) this.emit('dataLost');
     if (error) this.emit('error', new SteadycallError(error.code, error.message));
   }
 
-  /**
-   * @param {number[]} activeIds
-   * @param {number} dominantId
-   */
-  #handleSpeakers(activeIds, dominantId) {
+  /** Reports the listed speakers who are in the roster. Nobody is speaking while no media arrives. */
+  #updateSpeakers() {
     /** @param {number} id */
     const findParticipant = (id) =>
       id === this.localParticipant.id ? this.localParticipant : this.remoteParticipants.get(id);
+    const { activeIds, dominantId } = this.#speakers;
+    const active = this.#link.isSilent ? [] : activeIds.flatMap((id) => findParticipant(id) ?? []);
+    const dominant = dominantId ? findParticipant(dominantId) : undefined;
+    const isUnchanged =
+      dominant === this.dominantSpeaker &&
+      active.length === this.activeSpeakers.length &&
+      active.every((speaker, index) => speaker === this.activeSpeakers[index]);
+    if (isUnchanged) return;
     for (const speaker of this.activeSpeakers) speaker.isSpeaking = false;
-    this.activeSpeakers = activeIds.flatMap((id) => findParticipant(id) ?? []);
+    this.activeSpeakers = active;
     for (const speaker of this.activeSpeakers) speaker.isSpeaking = true;
-    this.dominantSpeaker = findParticipant(dominantId);
+    this.dominantSpeaker = dominant;
     this.emit('activeSpeakersChanged', this.activeSpeakers, this.dominantSpeaker);
   }
 
@@ -276,6 +303,24 @@ export class Room extends Emitter {
     this.#isMediaInterrupted = false;
     this.#finishReconnecting();
     this.#link.roundTripMs = roundTripMs;
+    this.#expectPacket(SILENCE_TIMEOUT_MS);
+    this.#updateLinkState(false);
+    // No event reports a change of the capture's size, which the layers must follow.
+    const cameraHeight = getCaptureHeight(this.localParticipant.tracks.get('camera')?.mediaStreamTrack);
+    if (cameraHeight !== this.#cameraHeight) this.#media.updateSenders();
+    this.#cameraHeight = cameraHeight;
+  }
+
+  /** @param {number} timeoutMs */
+  #expectPacket(timeoutMs) {
+    clearTimeout(this.#silenceTimer);
+    if (!this.#hasEnded) this.#silenceTimer = setTimeout(() => this.#updateLinkState(true), timeoutMs);
+  }
+
+  /** @param {boolean} isSilent */
+  #updateLinkState(isSilent) {
+    this.#link.isSilent = isSilent;
+    this.#updateSpeakers();
     const quality = rateConnection(this.#link);
     if (quality === this.connectionQuality) return;
     this.connectionQuality = quality;
@@ -305,6 +350,9 @@ export class Room extends Emitter {
     const previousState = this.state;
     for (const part of [this.#membership, this.#media, this.#members, this.#audio]) part?.close();
     this.localParticipant.close();
+    clearTimeout(this.#silenceTimer);
+    this.#speakers = { activeIds: [], dominantId: 0 };
+    this.#updateSpeakers();
     for (const type of PAGE_EVENT_TYPES) globalThis.removeEventListener?.(type, this.#handlePageTransition);
     this.#ended.resolve();
     if (previousState === 'disconnected') return;

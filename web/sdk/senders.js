@@ -29,6 +29,15 @@ export async function configureSenders(connection, getLocalTrack, steering, came
 }
 
 /**
+ * Returns the height of a 16:9 picture with as many pixels as the track's. Chromium drops the top layers by pixel count.
+ * @param {MediaStreamTrack | null | undefined} track
+ */
+export function getCaptureHeight(track) {
+  const { width, height } = track?.getSettings() ?? {};
+  return width && height ? Math.sqrt((width * height * 9) / 16) : Infinity;
+}
+
+/**
  * Keeps the RTP timestamps advancing over a gap in the capture. Receivers would otherwise measure the gap as jitter,
  * and delay the audio by it. Firefox advances them only while it sends, so a stopped track stays and yields silence.
  * Chromium sends nothing then, and skips the gap when the encoding restarts.
@@ -55,13 +64,12 @@ async function replaceAudio(sender, track) {
  * @param {VideoCodec} preferredCodec VP8 substitutes if the browser lacks it.
  */
 async function configureLayers(sender, source, track, steering, preferredCodec) {
-  const { width = Infinity, height = Infinity } = track.getSettings();
   const parameters = sender.getParameters();
   const findCodec = (/** @type {VideoCodec} */ name) =>
     parameters.codecs.find(({ mimeType }) => mimeType.toLowerCase() === `video/${name}`);
   const codec = findCodec(preferredCodec) ?? findCodec('vp8');
   const isScalable = codec === findCodec('vp9') && (await supportsSpatialLayers());
-  const simulcast = computeEncodings(source, Math.min(width, height), steering[source] ?? []);
+  const simulcast = computeEncodings(source, getCaptureHeight(track), steering[source] ?? []);
   const layers = isScalable ? mergeSpatialLayers(simulcast) : simulcast;
   parameters.encodings.forEach((encoding, index) => Object.assign(encoding, layers[index], { codec }));
   await sender.setParameters(parameters);

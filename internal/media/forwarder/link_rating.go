@@ -1,0 +1,51 @@
+package forwarder
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/bwe"
+)
+
+const (
+	// These are the thresholds of connectionQuality in web/sdk/quality.js.
+	fairEstimate = 700 * bwe.Kbps
+	poorEstimate = 300 * bwe.Kbps
+	// ratingDelay is how long a new linkRating must last to be reported. A lower value costs more Slots messages near a threshold.
+	ratingDelay = 2 * time.Second
+)
+
+// linkRating is what a client derives from the DownlinkBitrate and IsDemandMet of protocol.Slots.
+type linkRating int
+
+const (
+	ratingGood linkRating = iota
+	ratingFair
+	ratingPoor
+)
+
+// getRating takes a low estimate as evidence only if it limits the tiles, because probing stops near the demand.
+func (d *downlink) getRating() linkRating {
+	switch {
+	case !d.isLimited() || d.estimate >= fairEstimate:
+		return ratingGood
+	case d.estimate >= poorEstimate:
+		return ratingFair
+	default:
+		return ratingPoor
+	}
+}
+
+// reportedRating is the linkRating that the client was last told, and when that was last true.
+type reportedRating struct {
+	rating    linkRating
+	matchTime eventloop.Time
+}
+
+// pollStale reports whether the current rating has differed from the reported one for ratingDelay.
+func (r *reportedRating) pollStale(now eventloop.Time, current linkRating) bool {
+	if current == r.rating {
+		r.matchTime = now
+	}
+	return now.Sub(r.matchTime) >= ratingDelay
+}
