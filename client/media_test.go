@@ -14,24 +14,24 @@ import (
 func TestAudioCaptureTimesAreContinuous(t *testing.T) {
 	const startTime = Time(time.Hour)
 	for name, test := range map[string]struct {
-		callMillis, expectedMillis []time.Duration
+		callMillis, expectedMillis []int
 		hasCaptureTime             bool
 	}{
-		"jitter":           {callMillis: []time.Duration{0, 23, 38, 61}, expectedMillis: []time.Duration{0, 20, 40, 60}},
-		"batches":          {callMillis: []time.Duration{0, 0, 0, 61, 61}, expectedMillis: []time.Duration{0, 20, 40, 60, 80}},
-		"stall":            {callMillis: []time.Duration{0, 100, 100}, expectedMillis: []time.Duration{0, 20, 40}},
-		"pause":            {callMillis: []time.Duration{0, 400, 421}, expectedMillis: []time.Duration{0, 400, 420}},
-		"requested jitter": {callMillis: []time.Duration{0, 23, 38}, expectedMillis: []time.Duration{0, 20, 40}, hasCaptureTime: true},
-		"requested gap":    {callMillis: []time.Duration{0, 40, 60}, expectedMillis: []time.Duration{0, 40, 60}, hasCaptureTime: true},
+		"jitter":           {callMillis: []int{0, 23, 38, 61}, expectedMillis: []int{0, 20, 40, 60}},
+		"batches":          {callMillis: []int{0, 0, 0, 61, 61}, expectedMillis: []int{0, 20, 40, 60, 80}},
+		"stall":            {callMillis: []int{0, 100, 100}, expectedMillis: []int{0, 20, 40}},
+		"pause":            {callMillis: []int{0, 400, 421}, expectedMillis: []int{0, 400, 420}},
+		"requested jitter": {callMillis: []int{0, 23, 38}, expectedMillis: []int{0, 20, 40}, hasCaptureTime: true},
+		"requested gap":    {callMillis: []int{0, 40, 60}, expectedMillis: []int{0, 40, 60}, hasCaptureTime: true},
 	} {
 		var clock audioClock
 		for index, callMillis := range test.callMillis {
-			now, requestedTime := startTime.Add(callMillis*time.Millisecond), Time(0)
+			now, requestedTime := startTime.Add(time.Duration(callMillis)*time.Millisecond), Time(0)
 			if test.hasCaptureTime {
 				requestedTime = now
 			}
 			actual := clock.assignCaptureTime(requestedTime, now).Sub(startTime)
-			if expected := test.expectedMillis[index] * time.Millisecond; actual != expected {
+			if expected := time.Duration(test.expectedMillis[index]) * time.Millisecond; actual != expected {
 				t.Errorf("%s: frame %d: expected %v, actual %v", name, index, expected, actual)
 			}
 		}
