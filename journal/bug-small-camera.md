@@ -8,4 +8,4 @@
 
 **Cost.** One `getSettings` call in 100 ms.
 
-**Test.** The camera cases of test/web/room-reports.test.js. The change in mid-call was checked in Chromium only, and has no test of the project's.
+**Test.** The camera cases of test/web/room-reports.test.js. test/browser/camera-size.test.js covers the change in mid-call.
