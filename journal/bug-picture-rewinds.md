@@ -6,8 +6,10 @@
 
 **Cause.** The cached chain was replayed at a switch down, after a pause and for a renewed tile, whatever the receiver had seen. A snapshot did the same. And the keyframe of the next layer could complete after later frames of the present one.
 
-**Fix.** A tile remembers the last picture that it sent, and a track remembers it for ended tiles. No cached keyframe older than that is sent. Frames wait for an arriving keyframe of the next layer, for up to 350 ms or 3 s for a screen; a later one is refused. The same run then showed no rewind. Clearing the `show_frame` bit of replayed VP8 frames was rejected untried: it changes the payload, and covers one codec. Forbidding every replay of what precedes a tile was rejected, since each join would cost each sender a keyframe.
+**Fix.** A tile remembers the last picture that it sent, and a track remembers it for ended tiles. No cached keyframe older than that is sent. Frames wait for an arriving keyframe of the next layer, for up to 350 ms or 3 s for a screen; a later one is refused. The same run then showed no rewind. Before their first sender reports, two layers have no common clock. A tolerance of 100 ms for that left rewinds of one to three frames at joins; taking their simultaneous keyframes for one picture removed those. Clearing the `show_frame` bit of replayed VP8 frames was rejected untried: it changes the payload, and covers one codec. Forbidding every replay of what precedes a tile was rejected, since each join would cost each sender a keyframe.
 
-**Cost.** In that run, with the other fixes of its commit, stall rose from 0.24 to 0.63% on good links and from 3.5 to 3.7% on weak ones. Nearly all of it is the wait for the keyframe of a weak sender, which the replay had covered with old pictures. Keyframes rose from 14.0 to 14.4 a sender minute. A new owner does not know the last picture of the previous one, nor does another worker of a large room after a rejoin.
+**Cost.** In that run, with the other fixes of its commit, stall rose from 0.24 to 0.63% on good links and from 3.5 to 3.7% on weak ones. Nearly all of it is the wait for the keyframe of a weak sender, which the replay had covered with old pictures. Keyframes rose from 14.0 to 14.4 a sender minute. In `all-hands.yaml --scale 0.3 --duration 60s`, stall rose from 3.2 to 3.8%.
+
+**Still open.** A new owner does not know the last picture of the previous one, nor does another worker of a large room after a rejoin. One of 900 extended fault schedules had a rewind, of 299 ms. `TestKeyframeThatWaitsAtTheSenderThroughATakeoverDoesNotRewind` is expected to fail.
 
 **Tests.** `TestTileOfASenderWithASwingingUplinkNeverRewinds`, `TestSmallerOrRenewedTileDoesNotRewind`, `TestUpgradeWhoseKeyframeCompletesLateDoesNotRewind`.

@@ -35,8 +35,9 @@ type layer struct {
 	// costs includes packet headers and excludes keyframes.
 	costs       [allocator.TemporalCount]bwe.Bitrate
 	isAvailable bool
-	// keyframeSize is that of the latest keyframe, in bytes.
-	keyframeSize int
+	// keyframeSize, in bytes, and keyframePosition are those of the latest keyframe.
+	keyframeSize     int
+	keyframePosition picturePosition
 
 	// packetTime is the arrival of the latest packet that was still needed.
 	packetTime eventloop.Time
@@ -71,7 +72,7 @@ func (l *layer) measureFrame(f *frame, maxGap time.Duration) {
 		l.height = f.height
 	}
 	if f.isKey {
-		l.keyframeSize = len(f.data)
+		l.keyframeSize, l.keyframePosition = len(f.data), f.getPosition()
 	}
 	interval := f.captureTime.Sub(l.captureTime)
 	l.captureTime = f.captureTime

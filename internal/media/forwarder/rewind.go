@@ -10,10 +10,10 @@ import (
 // A tile never goes back in capture time. Three things could make it: the replay of a cached chain, a snapshot,
 // and the keyframe of another layer, which may complete after later frames of the present one.
 const (
-	// captureTolerance is the error of two layers' capture times for one picture, and
-	// unreportedTolerance that error until both layers have a sender report.
-	captureTolerance    = 12 * time.Millisecond
-	unreportedTolerance = 100 * time.Millisecond
+	// captureTolerance is the error of two layers' capture times for one picture, once both have a sender report.
+	// Until then, keyframes within sharedKeyframeSpan of each other are taken for one picture.
+	captureTolerance   = 12 * time.Millisecond
+	sharedKeyframeSpan = 200 * time.Millisecond
 	// maxScreenKeyframeWait bounds how long a screen's frames wait for the keyframe of their next layer.
 	maxScreenKeyframeWait = 3 * time.Second
 	// An arriving keyframe that seems older than maxKeyframeAge has a wrong clock, which must not block the tile for good.
@@ -45,16 +45,17 @@ func (p picturePosition) isAfterCached(f *frame) bool {
 	return p.getCaptureTime().Sub(f.getPosition().getCaptureTime()) > captureTolerance
 }
 
-// isAfterLive reports whether the position is later than a keyframe that is arriving on a layer of stream.
-func (p picturePosition) isAfterLive(stream *videoStream, layer int, captureTime eventloop.Time) bool {
-	if p.stream == nil || p.stream == stream && p.layer == layer {
+// isKeyframeBefore reports whether the keyframe with timestamp, which is arriving on a layer of stream, precedes position.
+func (t *tile) isKeyframeBefore(now eventloop.Time, stream *videoStream, layer int, timestamp int64, position picturePosition) bool {
+	if position.stream == nil || position.stream == stream && position.layer == layer {
 		return false
 	}
-	tolerance := captureTolerance
-	if p.stream != stream && (!p.stream.clock.hasReport || !stream.clock.hasReport) {
-		tolerance = unreportedTolerance
+	captureTime := stream.clock.getCaptureTime(timestamp)
+	if other := t.track.layers[position.layer].keyframePosition; other.stream == position.stream && other.stream != stream &&
+		(!other.stream.clock.hasReport || !stream.clock.hasReport) && captureTime.Sub(other.getCaptureTime()).Abs() < sharedKeyframeSpan {
+		captureTime = other.getCaptureTime()
 	}
-	return p.getCaptureTime().Sub(captureTime) > tolerance
+	return position.getCaptureTime().Sub(max(captureTime, now.Add(-maxKeyframeAge))) > captureTolerance
 }
 
 // wouldRewind reports whether the cached keyframe f is older than what the receiver has been sent of the track.
@@ -78,11 +79,9 @@ func (t *tile) awaitsKeyframe(now eventloop.Time, f *frame) bool {
 	}
 	for index := range next.stream.assemblers {
 		for _, pending := range next.stream.assemblers[index].pending {
-			if key := pending.frame; key.isKey && key.layer == t.target.Layer {
-				captureTime := next.stream.clock.getCaptureTime(key.timestamp)
-				if f.captureTime.Sub(captureTime) > captureTolerance && !t.sent.isAfterLive(next.stream, key.layer, captureTime) {
-					return true
-				}
+			if key := pending.frame; key.isKey && key.layer == t.target.Layer &&
+				t.isKeyframeBefore(now, next.stream, key.layer, key.timestamp, f.getPosition()) && !t.isKeyframeBefore(now, next.stream, key.layer, key.timestamp, t.sent) {
+				return true
 			}
 		}
 	}
@@ -90,11 +89,10 @@ func (t *tile) awaitsKeyframe(now eventloop.Time, f *frame) bool {
 }
 
 // dropFramesAfter removes the queued frames of other layers that were captured after the keyframe f.
-func (t *tile) dropFramesAfter(f *frame) {
-	captureTime := f.getPosition().getCaptureTime()
+func (t *tile) dropFramesAfter(now eventloop.Time, f *frame) {
 	index := slices.IndexFunc(t.queue, func(queued queuedFrame) bool {
 		other := queued.getFrame()
-		return other != nil && other.layer != f.layer && other.getPosition().getCaptureTime().Sub(captureTime) > captureTolerance
+		return other != nil && t.isKeyframeBefore(now, f.stream, f.layer, f.timestamp, other.getPosition())
 	})
 	if index >= 0 {
 		t.dropFrameRange(index, len(t.queue))

@@ -1,13 +1,17 @@
 package forwarder_test
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -49,9 +53,13 @@ func TestSmallerOrRenewedTileDoesNotRewind(t *testing.T) {
 }
 
 func TestUpgradeWhoseKeyframeCompletesLateDoesNotRewind(t *testing.T) {
-	for _, delay := range []time.Duration{150 * time.Millisecond, 500 * time.Millisecond} {
-		call := newTestCall(t)
+	for _, test := range []struct {
+		delay      time.Duration
+		hasReports bool
+	}{{150 * time.Millisecond, true}, {500 * time.Millisecond, true}, {80 * time.Millisecond, false}} {
+		call, delay := newTestCall(t), test.delay
 		sender := call.addSender(uplink.Config{}, goodLink)
+		sender.dropsRTCP = !test.hasReports
 		receiver := call.addReceiver(sender.testClient, 180, goodLink, allCapabilities)
 		call.addReceiver(sender.testClient, 360, goodLink, allCapabilities)
 		call.loop.RunFor(6 * time.Second)
@@ -77,4 +85,31 @@ func TestUpgradeWhoseKeyframeCompletesLateDoesNotRewind(t *testing.T) {
 		receiver.expectLayer(time.Second, 1, frameRate-1)
 		expectNoRewind(t, receiver.pictures)
 	}
+}
+
+func TestKeyframeThatWaitsAtTheSenderThroughATakeoverDoesNotRewind(t *testing.T) {
+	expectedfailure.Mark(t, "a new owner does not know the last picture that the previous one sent")
+	sender, previous := startSteeredCall(t, goodLink, 360)
+	call := sender.call
+	call.loop.RunFor(6 * time.Second)
+	streams := sender.participant.GetReplica().Uplinks
+	lowest := streams[slices.IndexFunc(streams, func(s forwarder.UplinkStream) bool {
+		return s.MediaIndex == profile.CameraIndex && s.Layer == 0 && !s.IsRTX
+	})]
+	sender.interceptRTP = func(data []byte) []byte {
+		if binary.BigEndian.Uint32(data[8:]) != lowest.SSRC {
+			return data
+		}
+		late := slices.Clone(data)
+		call.loop.RunAfter(300*time.Millisecond, func() { sender.sendPacket(sender.up, late) })
+		return nil
+	}
+	sender.sender.HandleRTCP(rtppacket.AppendPLI(nil, 1, lowest.SSRC))
+	call.loop.RunFor(250 * time.Millisecond)
+	replica, shown := previous.participant.GetReplica(), slices.Clone(previous.pictures)
+	sender.continueFromReplica(protocol.Publishing{Microphone: true, Camera: true})
+	sender.participant.SetConnected(true)
+	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
+	receiver.subscribe(sender.testClient, 180)
+	expectNoRewind(t, append(shown, receiver.collectPictures(time.Second)...))
 }
