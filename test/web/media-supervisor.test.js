@@ -9,7 +9,7 @@ const OFFER = {
   sessionId: 1,
   generation: 1,
   epoch: 1,
-  sdp: 'owner',
+  sdp: 'a=candidate:17 1 udp 17 127.0.0.1 1 typ host\r\na=candidate:9 1 tcp 9 127.0.0.1 1 typ host\r\na=candidate:33 1 udp 33 127.0.0.1 2 typ host\r\n',
   standby: { epoch: 2, sdp: 'standby', addresses: ['127.0.0.1:2'] },
 };
 
@@ -24,7 +24,12 @@ class FakeConnection {
   connectionState = 'connected';
   addEventListener() {}
   getSenders = () => Array(3).fill({ track: null });
-  getReceivers = () => [{}];
+  local = { port: 5000 };
+  iceTransport = Object.assign(new EventTarget(), { getSelectedCandidatePair: () => this });
+  /** @type {string[]} */
+  addedCandidates = [];
+  addIceCandidate = async (/** @type {{candidate: string}} */ { candidate }) => this.addedCandidates.push(candidate);
+  getReceivers = () => [{ transport: this }];
   getTransceivers = () => [];
   createAnswer = async () => ({ sdp: ANSWER_SDP });
   setRemoteDescription = async (/** @type {{sdp: string}} */ { sdp }) => void (this.remoteSdp = sdp);
@@ -82,6 +87,26 @@ test('only the server confirms a takeover, once for each epoch', async (context)
   await runSample();
   assert.deepEqual(calls.takeoverEpochs, [2, 3]);
 });
+
+for (const [name, localPort, isAnnounced, expected] of /** @type {const} */ ([
+  ['on another network gives the owner a new pair', 5001, false, ['candidate:17r1 1 udp 34 127.0.0.1 1 typ host']],
+  ['on the same network adds no candidate', 5000, false, []],
+  ['that has taken over adds no candidate', 5001, true, []],
+])) {
+  test(`the selection of a standby ${name}`, async (context) => {
+    const { supervisor, connection, runSample } = await startSupervisor(context);
+    for (const ports of [
+      [5000, 1],
+      [localPort, 2],
+    ]) {
+      [connection.local.port, connection.remote.port] = ports;
+      connection.iceTransport.dispatchEvent(new Event('selectedcandidatepairchange'));
+      if (isAnnounced && connection.remote.port === 2) supervisor.handleMessage({ takeover: { epoch: 2 } });
+      for (let index = 0; index < 6; index++) await runSample();
+    }
+    assert.deepEqual(connection.addedCandidates, expected);
+  });
+}
 
 test('sampling continues if the remote candidate has no address', async (context) => {
   const { connection, runSample } = await startSupervisor(context);

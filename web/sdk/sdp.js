@@ -84,3 +84,31 @@ export function listStandbyOffers({ epoch, sdp, standby, secondStandby }) {
 export function requestPassiveRole(offerSdp) {
   return offerSdp.replaceAll('a=setup:actpass', 'a=setup:active');
 }
+
+/**
+ * Returns the owner's UDP candidates above every priority of the offer. At its own priority a standby's pair would prune them.
+ * @param {Offer} offer
+ * @param {number} serial Makes the foundations new, since a browser ignores a candidate that it already has.
+ */
+export function listPreferredOwnerCandidates(offer, serial) {
+  const standbyAddresses = listStandbyOffers(offer).flatMap(({ addresses }) => addresses);
+  const candidates = extractCandidates(offer.sdp).candidates.map((candidate) => candidate.split(' '));
+  const priority = Math.max(...candidates.map((fields) => Number(fields[3]))) + 1;
+  return candidates
+    .filter(
+      ([, , protocol, , address, port]) =>
+        protocol === 'udp' && !standbyAddresses.includes(formatAddress(address, port)),
+    )
+    .map(([foundation, component, protocol, , ...rest]) =>
+      [`${foundation}r${serial}`, component, protocol, priority, ...rest].join(' '),
+    );
+}
+
+/**
+ * Returns an address as an offer lists those of a standby.
+ * @param {string} address
+ * @param {number | string} port
+ */
+export function formatAddress(address, port) {
+  return address.includes(':') ? `[${address}]:${port}` : `${address}:${port}`;
+}

@@ -4,7 +4,9 @@ import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX } from
 import {
   acceptAudioNack,
   extractCandidates,
+  formatAddress,
   getRelayServers,
+  listPreferredOwnerCandidates,
   listStandbyOffers,
   markPausedLayers,
   removeDependencyDescriptor,
@@ -19,6 +21,8 @@ const GATHERING_TIMEOUT_MS = 1500;
  * A longer wait avoids applying that offer in vain more often, and delays a move that no gateway announces.
  */
 const SECOND_STANDBY_DELAY_MS = 150;
+/** How long a Takeover may trail the selection of its standby. */
+const ANNOUNCEMENT_TIMEOUT_MS = 500;
 
 /**
  * @typedef {object} SessionHandler
@@ -55,6 +59,9 @@ export class MediaSession {
   /** The highest epoch that a Takeover has named. */
   #announcedEpoch = 0;
   #selectedAddress = '';
+  /** @type {number | null | undefined} */
+  #selectedLocalPort;
+  #restorationCount = 0;
   /** The selected address that the session acts on. */
   #followedAddress = '';
   /** @type {Encodings} */
@@ -107,7 +114,7 @@ export class MediaSession {
    * @param {number} port
    */
   handleSelectedAddress(address, port) {
-    const selectedAddress = address.includes(':') ? `[${address}]:${port}` : `${address}:${port}`;
+    const selectedAddress = formatAddress(address, port);
     if (selectedAddress === this.#selectedAddress) return;
     this.#selectedAddress = selectedAddress;
     const followAddress = () => {
@@ -168,10 +175,30 @@ export class MediaSession {
     );
     // Firefox lacks this event; there the path monitor reports the address from getStats.
     receivers[0].transport?.iceTransport?.addEventListener('selectedcandidatepairchange', () => {
-      const remote = this.#getSelectedPair()?.remote;
+      const { local, remote } = this.#getSelectedPair() ?? {};
       if (remote?.address && remote.port) this.handleSelectedAddress(remote.address, remote.port);
+      if (local?.port !== this.#selectedLocalPort) {
+        setTimeout(() => this.#enqueue(() => this.#restoreOwnerPairs()), ANNOUNCEMENT_TIMEOUT_MS);
+      }
+      this.#selectedLocalPort = local?.port;
     });
     this.updateSenders();
+  }
+
+  /**
+   * Follows a change of the local port, and so perhaps of the network. On a network that it does not use, Chromium keeps only the
+   * pair with the highest priority, which leads to a standby. Unless that has taken over, the owner needs a new pair there.
+   */
+  async #restoreOwnerPairs() {
+    const offer = this.#offer;
+    const isOnStandby = this.#standbys.some(({ addresses }) => addresses.includes(this.#selectedAddress));
+    if (!offer || !isOnStandby || this.#announcedEpoch > offer.epoch) return;
+    await this.#addCandidates(listPreferredOwnerCandidates(offer, ++this.#restorationCount));
+  }
+
+  /** @param {string[]} candidates */
+  #addCandidates(candidates) {
+    return Promise.all(candidates.map((candidate) => this.connection.addIceCandidate({ candidate, sdpMLineIndex: 0 })));
   }
 
   /** Firefox does not report it. */
@@ -192,7 +219,7 @@ export class MediaSession {
       connection.removeEventListener('icegatheringstatechange', handleStateChange);
       this.#enqueue(async () => {
         if (this.#offer !== offer) return;
-        await Promise.all(candidates.map((candidate) => connection.addIceCandidate({ candidate, sdpMLineIndex: 0 })));
+        await this.#addCandidates(candidates);
       });
     };
     const handleStateChange = () => connection.iceGatheringState === 'complete' && addCandidates();
