@@ -16,6 +16,9 @@ and derives the same `Webhook-Id`. An ended room keeps its owner and standbys un
 | Kill, or drain | Under 250 ms |
 | Hang, a crash of every node, or a drain of the only node | Up to 75 s, for the scan of the rooms |
 
+**A regression, found by an independent tester (a model).** A drain to a node of 7f5a4ee lost 9 of 12 events at a slow receiver, since that node reads no cursor.
+A drain now keeps a room for up to 5 s while its receiver is accepting events, which is as long as 7f5a4ee flushed. Test: `TestDrainDeliversToSlowReceiverBeforeItMovesTheRoom`.
+
 **Cost.** One more header write when a room has been quiet for 5 s after an event. After a crash, the events of up to 5 s, or of one write, are repeated.
 The header has a new optional field, which 7f5a4ee ignores.
 

@@ -15,7 +15,7 @@ const (
 	protectionTimeout = 3 * time.Second
 	// abortTimeout ends a move that has not completed, and lets its waiting joins proceed.
 	abortTimeout = protectionTimeout + time.Second
-	// eventFlushTimeout is how long a node that cannot move its rooms delivers their events. The next owner delivers the rest.
+	// eventFlushTimeout is how long a drain waits for the rooms' webhook events. The next owner delivers the rest, unless it has no webhooks or no outbox.
 	eventFlushTimeout = 5 * time.Second
 	// minFreeShare is the part of its capacity that a node must have free to receive a refused room. It exceeds
 	// the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
@@ -148,19 +148,20 @@ func (n *Node) startDrain() {
 func (d *drain) moveRooms() {
 	n, now := d.node, d.node.loop.Now()
 	hasTarget, hasUndeliveredEvents := n.peers.hasPossibleTarget(), false
+	isFlushing := now.Sub(d.startTime) < eventFlushTimeout
 	for _, r := range n.rooms.ListValues() {
 		r.outbox.writeProgress()
 		hasUndeliveredEvents = hasUndeliveredEvents || !r.outbox.isEmpty()
 		if r.isEmpty() && r.outbox.isEmpty() {
 			r.release()
-		} else if r.move == nil && r.getMoveTarget() != nil {
+		} else if r.move == nil && r.getMoveTarget() != nil && (!isFlushing || !r.outbox.isAdvancing()) {
 			r.move = &move{startTime: now}
 			r.advanceMove()
 		}
 	}
 	// Owners replace a draining standby at their next heartbeat, if they have another peer.
 	isStandbyNeeded := n.standbyRooms.GetCount() > 0 && now.Sub(d.startTime) < protectionTimeout
-	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) || hasUndeliveredEvents && now.Sub(d.startTime) < eventFlushTimeout {
+	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) || hasUndeliveredEvents && isFlushing {
 		d.busyTime = now
 	}
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval

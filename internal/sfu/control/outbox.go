@@ -101,6 +101,9 @@ func (r *room) openOutbox() {
 
 func (o *outbox) isEmpty() bool { return len(o.queue) == 0 }
 
+// isAdvancing reports whether events wait, and the receiver has not failed since it last accepted one.
+func (o *outbox) isAdvancing() bool { return !o.isEmpty() && o.retryDelay == firstRetryDelay }
+
 func (o *outbox) addChanges(changes []roster.Change) {
 	if o.room == nil {
 		return

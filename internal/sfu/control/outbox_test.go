@@ -140,6 +140,17 @@ func TestDrainRepeatsNoDeliveredEvent(t *testing.T) {
 	}
 }
 
+func TestDrainDeliversToSlowReceiverBeforeItMovesTheRoom(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	c.WebhookDelay = 300 * time.Millisecond
+	c.StartRoom(room, 11)
+	owner, _ := c.GetRoles(room)
+	drainAndKill(c, owner)
+	if expected, actual := uint64(len(listExpectedEvents(c))), owner.Node.GetStatus().EventCounters.Delivered; actual != expected {
+		t.Errorf("the drained node delivered %d events, expected %d", actual, expected)
+	}
+}
+
 func TestEventsArriveAfterLongStoreOutage(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]

@@ -54,6 +54,8 @@ type Cluster struct {
 	WriteCount int
 	// Events holds the webhook events that the receiver has accepted, repetitions included.
 	Events []control.RoomEvent
+	// WebhookDelay is how long the webhook receiver takes to answer.
+	WebhookDelay time.Duration
 	// GetWebhookFailure, if it is set, returns the receiver's answer to event. A nil err accepts it.
 	GetWebhookFailure func(event control.RoomEvent) (isRetryable bool, err error)
 	// ObserveEnvelope, if it is set, sees each envelope when it is sent.

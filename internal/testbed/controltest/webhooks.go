@@ -13,5 +13,5 @@ func (i *instance) postRoomEvent(event control.RoomEvent, done func(isRetryable 
 	if err == nil {
 		c.Events = append(c.Events, event)
 	}
-	i.loop.RunAfter(2*networkLatency, func() { done(isRetryable, err) })
+	i.loop.RunAfter(2*networkLatency+c.WebhookDelay, func() { done(isRetryable, err) })
 }
