@@ -12,6 +12,12 @@ async function publishCanvas() {
   return canvas;
 }
 
+/** Discards the server's further steering, which also makes the SDK read the capture's size. Runs in the page. */
+function discardEncodings() {
+  const { parse } = JSON;
+  JSON.parse = (text) => parse(text, (key, value) => (key === 'encodings' ? undefined : value));
+}
+
 test('a camera that shrinks in mid-call arrives at its full size', async (context) => {
   const [cluster, chromium] = await Promise.all([Cluster.start(context), launchChromium(context)]);
   const call = new Call(cluster);
@@ -19,6 +25,7 @@ test('a camera that shrinks in mid-call arrives at its full size', async (contex
   const receiver = await call.addClient(chromium, 'receiver', { sources: [] });
   const canvas = await sender.page.evaluateHandle(publishCanvas);
   await receiver.waitForVideo('sender/camera');
+  await sender.page.evaluate(discardEncodings);
   await canvas.evaluate((element) => Object.assign(element, { width: 280, height: 210 }));
   await receiver.waitForVideo('sender/camera', (height) => height === 210);
 });
