@@ -11,11 +11,7 @@ const silenceReportDelay = 20 * time.Millisecond
 
 // hasLostMedia reports whether at least half of the routes' clients have.
 func hasLostMedia(routes ...*route) bool {
-	silentCount, userCount := countSilentUsers(routes)
-	return silentCount > 0 && 2*silentCount >= userCount
-}
-
-func countSilentUsers(routes []*route) (silentCount, userCount int) {
+	silentCount, userCount := 0, 0
 	for _, r := range routes {
 		for _, user := range r.users.ListValues() {
 			if userCount++; user.hasLostMedia() {
@@ -23,7 +19,7 @@ func countSilentUsers(routes []*route) (silentCount, userCount int) {
 			}
 		}
 	}
-	return silentCount, userCount
+	return silentCount > 0 && 2*silentCount >= userCount
 }
 
 // reportIfSilent schedules reportSilentRooms if the owner does not answer, and the room's clients have lost their media.
@@ -47,7 +43,6 @@ func (g *Gateway) reportSilentRooms() {
 		}
 	}
 	if hasLostMedia(routes...) {
-		silentCount, _ := countSilentUsers(routes)
-		g.sendToLiveNodes(&wire.Envelope{SilentRooms: names, SilentClientCount: silentCount})
+		g.sendToLiveNodes(&wire.Envelope{SilentRooms: names})
 	}
 }

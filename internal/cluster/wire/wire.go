@@ -23,8 +23,6 @@ type Envelope struct {
 	Directory          *Directory
 	// SilentRooms names rooms whose owner a gateway cannot reach, and whose clients there have lost their media.
 	SilentRooms []string
-	// SilentClientCount is the number of those clients, or 0 from an older program.
-	SilentClientCount int
 
 	Attach   *Attach
 	Attached *Attached

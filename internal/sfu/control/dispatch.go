@@ -46,7 +46,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.IsDirectoryRequest:
 		n.sendDirectory(address)
 	case envelope.SilentRooms != nil:
-		n.handleSilentRooms(address, envelope.SilentRooms, envelope.SilentClientCount)
+		n.handleSilentRooms(envelope.SilentRooms)
 	case envelope.Holding != nil:
 		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
 			lookup.hasOwnerAnswered = lookup.hasOwnerAnswered || address == lookup.header.Owner.Address

@@ -45,9 +45,6 @@ type gatewayLink struct {
 	data             gatewayData
 	// The times are on the monitor's running clock.
 	receiveTime, announcementTime eventloop.Time
-	// silentClientCount is from the latest of the reports of silent rooms that arrived from firstReportTime to reportTime.
-	silentClientCount           int
-	firstReportTime, reportTime eventloop.Time
 }
 
 // attachment is one client connection. Its member is nil until the Attach is accepted.

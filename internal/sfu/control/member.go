@@ -37,8 +37,8 @@ type member struct {
 	recordSendTime eventloop.Time
 	// joinTime is when this node learned of the member from the store, or 0 after a takeover.
 	joinTime eventloop.Time
-	// hasSentMedia means that its media has ever reached this owner.
-	hasSentMedia bool
+	// hasDeparted means that its media has stopped when a node beyond a partition could have taken the room.
+	hasDeparted bool
 }
 
 // putMember adds a committed member, or applies its new record.

@@ -17,9 +17,6 @@ const (
 	// redirectionPeriod is how long after one client's departure the others are sent
 	// away. It covers several gateways, and bounds their lack of signalling if the suspicion is wrong.
 	redirectionPeriod = 10 * time.Second
-	// loneReportDelay is how long the silence of a single client must be reported before it counts, since it may
-	// be that client's own outage. By then the clients of a failed gateway have resumed, and a grant has not expired.
-	loneReportDelay = 1500 * time.Millisecond
 )
 
 // isConnectedToCluster reports whether the owner's silence cannot be due to a partition around this node.
@@ -40,23 +37,11 @@ func (w *ownerWatch) isConnectedToCluster() bool {
 // too, while its clients have not, and a takeover would split the room.
 func (w *ownerWatch) isInMajority() bool {
 	n := w.node
-	hasOneZone := n.countZones() == 1
-	if w.isRecent(w.majorityTime) || !hasOneZone && n.getZone(w.peer.Address) == n.self.Zone || !w.mayBeCutOff() {
-		return true
-	}
-	otherPeers := slices.DeleteFunc(slices.Clone(n.monitor.ListPeers()), func(peer *liveness.Peer) bool { return peer == w.peer })
-	if hasOneZone && n.reachesMajority(otherPeers, func(peer *liveness.Peer) bool {
-		return peer.AnsweredTime >= w.peer.GetSilenceStart() && w.isRecent(peer.AnsweredTime)
-	}) {
+	if w.isRecent(w.majorityTime) || n.getZone(w.peer.Address) == n.self.Zone || !w.mayBeCutOff() {
 		return true
 	}
 	if !w.isReadingStore {
 		w.isReadingStore = true
-		for _, peer := range otherPeers {
-			if hasOneZone && peer.GetDelay() == 0 {
-				peer.SendHeartbeat()
-			}
-		}
 		requestTime := n.loop.Now()
 		roster.ReadHeader(n.store.GetUnguarded(), w.rooms.ListValues()[0].key.Name, func(_ roster.Header, err error) {
 			if w.isReadingStore = false; err == nil {
@@ -71,15 +56,7 @@ func (w *ownerWatch) isInMajority() bool {
 // mayBeCutOff reports whether a partition could explain the owner's silence, and split its rooms. Of two zones,
 // the owner may be the only node of its own, so only a gateway that fell silent with it suggests more than its failure.
 func (w *ownerWatch) mayBeCutOff() bool {
-	return w.node.countZones() > 2 || w.node.hasLostGateway(w.peer) || w.mayBeReset()
-}
-
-// mayBeReset reports whether a firewall that resets connections could explain the owner's closed one: a gateway has not been heard since.
-func (w *ownerWatch) mayBeReset() bool {
-	return w.peer.IsClosed && slices.ContainsFunc(w.node.gateways.ListValues(), func(link *gatewayLink) bool {
-		lead := w.node.monitor.GetRunningTime().Sub(link.receiveTime) - w.peer.GetDelay()
-		return lead > 0 && lead <= maxSlotPeriod
-	})
+	return w.node.countZones() > 2 || w.node.hasLostGateway(w.peer)
 }
 
 // hasLostGateway reports whether some gateway has not been heard since peer fell silent, give or take a tick, and was until shortly before.
@@ -113,37 +90,11 @@ func (r *room) hasLostClientTo(peer *liveness.Peer) bool {
 
 // handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
 // That shows a failure and not a partition, also of the owners that have no client at that gateway.
-func (n *Node) handleSilentRooms(address string, names []string, clientCount int) {
-	if !slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
-		return
-	}
-	if link := n.gateways.Get(address); link == nil || clientCount == 0 || link.addSilenceReport(clientCount) {
+func (n *Node) handleSilentRooms(names []string) {
+	if slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
 		n.clientSilenceTime = n.loop.Now()
 		n.checkOwners()
 	}
-}
-
-// addSilenceReport reports whether the gateways' recent reports are more than one client's own outage can explain.
-func (l *gatewayLink) addSilenceReport(clientCount int) (isConclusive bool) {
-	n, now := l.node, l.node.monitor.GetRunningTime()
-	if now.Sub(l.reportTime) >= evidenceLifetime {
-		l.firstReportTime = now
-	}
-	l.reportTime, l.silentClientCount = now, clientCount
-	silentCount, mediaCount := 0, 0
-	for _, link := range n.gateways.ListValues() {
-		if now.Sub(link.reportTime) < evidenceLifetime {
-			silentCount += link.silentClientCount
-		}
-	}
-	for _, s := range n.standbyRooms.ListValues() {
-		for _, state := range s.members.ListValues() {
-			if s.watch.peer.IsDown(inquiryDelay) && s.isCheckable(state) {
-				mediaCount++
-			}
-		}
-	}
-	return silentCount >= min(2, mediaCount) || now.Sub(l.firstReportTime) >= loneReportDelay
 }
 
 // getZone returns the zone of the node at address. For a gateway or an unknown node it returns this node's own.

@@ -86,7 +86,7 @@ func (r *room) mayBeSuperseded() bool {
 			sendingCount++
 			// That standby would have nominated this client.
 			isStandbyIdle = isStandbyIdle || slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.hasFailed() && link.canReach(m) })
-		} else if m.hasSentMedia && !m.state.IsLeaving {
+		} else if m.hasDeparted && !m.state.IsLeaving {
 			departedCount++
 		}
 	}
@@ -130,6 +130,24 @@ func (r *room) updateDoubt() {
 	proof.isOverdue = proof.hasLostClients || proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
 }
 
+// updateDeparture sets hasDeparted when the member's media stops or starts. A client that exits has closed its connection
+// by the time that its silence is reported. One that follows a standby waits longer than that before it leaves its gateway.
+func (m *member) updateDeparture(wasSending bool) {
+	switch {
+	case m.isSendingMedia():
+		m.hasDeparted = false
+	case wasSending:
+		m.hasDeparted = !m.state.HasClosedConnection && m.room.hasRecentPeerLoss()
+	}
+}
+
+// hasRecentPeerLoss reports whether a standby or another peer has stopped answering within departureWindow.
+func (r *room) hasRecentPeerLoss() bool {
+	return r.node.loop.Now().Sub(r.proof.standbyLossTime) < departureWindow || slices.ContainsFunc(r.node.monitor.ListPeers(), func(peer *liveness.Peer) bool {
+		return peer.IsDown(inquiryDelay) && peer.GetDelay() < departureWindow
+	})
+}
+
 // checkDepartures reports whether most clients have moved to a lost standby. Such a client still answers this node's ICE checks, and sends it no media.
 func (r *room) checkDepartures() bool {
 	if r.proof.standbyLossTime == 0 {
@@ -138,7 +156,7 @@ func (r *room) checkDepartures() bool {
 	departedCount, remainingCount := 0, 0
 	for _, m := range r.members.ListValues() {
 		s := m.session
-		if s == nil || !s.isPathAlive {
+		if s == nil || !s.isPathAlive || s.unreachableTime != 0 && m.state.HasClosedConnection && !m.hasDeparted {
 			continue
 		}
 		if delay := s.unreachableTime.Sub(r.proof.standbyLossTime); delay > 0 && delay < departureWindow {

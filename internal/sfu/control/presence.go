@@ -16,7 +16,6 @@ const unservedTimeout = 3 * time.Second
 func (m *member) checkPresence() {
 	r := m.room
 	now := r.node.monitor.GetRunningTime()
-	m.hasSentMedia = m.hasSentMedia || m.isSendingMedia()
 	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive {
 		m.presenceTime = now
 	}

@@ -202,11 +202,12 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 }
 
 func (s *session) handleReplica(replica *mediaplane.Replica) {
-	previous := s.state.Replica
+	previous, wasSending := s.state.Replica, s.member.isSendingMedia()
 	s.hasInput = replica.Media.HasInput
 	if s.unreachableTime = cmp.Or(s.unreachableTime, s.member.room.node.loop.Now()); !replica.Media.IsUnreachable {
 		s.unreachableTime = 0
 	}
+	s.member.updateDeparture(wasSending)
 	// The next owner would not wait for a client that only this node has lost.
 	if previous != nil && replica.Media.IsUnreachable && s.member.room.node.mayHaveLostClients() {
 		return

@@ -124,7 +124,6 @@ func (w *ownerWatch) checkOwner() {
 	}
 	// Two closed connections mean that no process is left to take the rooms from.
 	isDead := peer.IsClosed && w.hasVerdict(wire.VerdictClosed)
-	mayBeAlive := isDead && w.mayBeReset() && !w.isRecent(w.node.clientSilenceTime) && !w.isInMajority()
 	hasLostClients := w.hasLostClients()
 	silence := w.getWitnessedSilence()
 	for _, s := range w.rooms.ListValues() {
@@ -134,9 +133,7 @@ func (w *ownerWatch) checkOwner() {
 			continue
 		}
 		hasRestarted := peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation
-		// No client without media could report a failure.
-		hasExited := isDead && (!mayBeAlive || !slices.ContainsFunc(s.members.ListValues(), s.isCheckable))
-		isCertain, isSilent := hasExited || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
+		isCertain, isSilent := isDead || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
 		isDue := s.isTurnDue(isCertain || isSilent && (w.isRecent(w.node.clientSilenceTime) || w.isConnectedToCluster()))
 		switch {
 		case isDue && (isCertain || s.canReachClients() || s.isHistoryAtRisk(silence)):

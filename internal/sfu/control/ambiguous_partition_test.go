@@ -1,0 +1,189 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// ambiguousPartition is one that the standby beyond it cannot distinguish from a failure of the owner, a gateway and the store.
+type ambiguousPartition struct {
+	zoneCount                int
+	isReset, hasClientOutage bool
+}
+
+var ambiguousPartitions = []ambiguousPartition{{1, false, false}, {1, true, false}, {2, true, false}, {3, true, false}, {2, false, true}, {3, false, true}}
+
+// startPartition returns once the standby has the evidence for a takeover on its way.
+func (p ambiguousPartition) startPartition(t *testing.T) (c *cluster, clients []*client, standby *process) {
+	c = controltest.New(t, controltest.Options{NodeCount: max(2, p.zoneCount), ZoneCount: p.zoneCount, GatewayCount: 3})
+	clients = c.StartRoom(room, 3)
+	_, standby = cutOffStandby(c, p.isReset)
+	if p.hasClientOutage {
+		c.Loop.RunFor(time.Second)
+		reportSilence(c, c.Gateways[0], clients, 200*time.Millisecond)
+	}
+	return c, clients, standby
+}
+
+func TestMinorityTakesNoRoomInAmbiguousPartition(t *testing.T) {
+	expectedfailure.Mark(t, "without the store, a standby takes over after resets, in one zone, or on one client's silence, since the owner may be dead")
+	for _, partition := range ambiguousPartitions {
+		c, _, _ := partition.startPartition(t)
+		c.Loop.RunFor(10 * time.Second)
+		checkTakeoverCount(t, c, 0)
+	}
+}
+
+func TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval(t *testing.T) {
+	for _, partition := range ambiguousPartitions {
+		for _, delay := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second, 12 * time.Second} {
+			t.Run(fmt.Sprintf("%+v, after %s", partition, delay), func(t *testing.T) {
+				c, clients, standby := partition.startPartition(t)
+				c.Loop.RunFor(delay)
+				removed := clients[0]
+				c.Gateways[1].Run(func() {
+					c.Gateways[1].Gateway.RemoveMember(room, removed.Claims.Identity, func(err *protocol.Error) {
+						if err == nil && standby.Workers.HasSession(removed) {
+							t.Error("the removal is confirmed while the standby has the member's session")
+						}
+					})
+				})
+				c.Loop.RunFor(2 * time.Second)
+				newcomer := c.NewClient(room).Start()
+				c.Loop.RunFor(40 * time.Second)
+				if clients = clients[1:]; newcomer.MemberID != 0 {
+					clients = append(clients, newcomer)
+				}
+				for _, member := range clients {
+					if member.HasLeft || member.GetMediaNode() == nil || member.GetMediaNode() != clients[0].GetMediaNode() {
+						t.Fatalf("%s has no media from the node that %s uses: errors %v", member.Claims.Identity, clients[0].Claims.Identity, member.Errors)
+					}
+				}
+			})
+		}
+	}
+}
+
+// Each host has a node, a gateway and a store member, so the second failure ends the store's quorum.
+func TestRoomSurvivesTwoHostFailuresWithoutStore(t *testing.T) {
+	for _, test := range []struct {
+		zoneCount, observerCount       int
+		isHang, hasClientAtLastGateway bool
+	}{{3, 0, false, false}, {3, 7, false, true}, {3, 0, false, true}, {1, 0, false, true}, {1, 0, true, true}, {1, 0, true, false}, {3, 0, true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{ZoneCount: test.zoneCount, GatewayCount: 3})
+			var speakers []*client
+			for index := range 2 + test.observerCount {
+				member := c.NewClient(room)
+				member.OnlyGateway, member.Join.IsSignallingOnly = c.Gateways[1], index >= 2
+				if index != 1 && test.hasClientAtLastGateway {
+					member.OnlyGateway = c.Gateways[2]
+				}
+				if member.Start().OnlyGateway = nil; index < 2 {
+					speakers = append(speakers, member)
+				}
+			}
+			c.Loop.RunFor(3 * time.Second)
+			for index := range 2 {
+				owner, _ := c.GetRoles(room)
+				c.IsStoreDown = index == 1
+				for _, p := range []*process{owner, c.Gateways[index]} {
+					if test.isHang {
+						p.SetPaused(true)
+					} else {
+						p.Kill()
+					}
+				}
+				if test.isHang && test.zoneCount > 1 {
+					// The SDKs report a silence after 300 ms.
+					c.Loop.RunFor(300 * time.Millisecond)
+					speakers[0].Send(protocol.ClientMessage{Ping: &protocol.Ping{IsMediaSilent: true}})
+				}
+				waitForMedia(t, c, getTakeoverTimeout(test.isHang), speakers, owner)
+				c.Loop.RunFor(8 * time.Second)
+				owner.Kill()
+			}
+			checkSessionCount(t, speakers, 1)
+		})
+	}
+}
+
+func getTakeoverTimeout(isHang bool) time.Duration {
+	if isHang {
+		return 400 * time.Millisecond
+	}
+	return 150 * time.Millisecond
+}
+
+func TestRoomSurvivesExitOfOneOfTwoZonesWithoutStore(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 2})
+	clients := c.StartRoom(room, 2)
+	owner, _ := c.GetRoles(room)
+	c.IsStoreDown = true
+	for _, p := range append(listZone(c, owner.Zone), c.Gateways[0]) {
+		p.Kill()
+	}
+	waitForMedia(t, c, getTakeoverTimeout(false), clients, owner)
+	checkSessionCount(t, clients, 1)
+}
+
+func TestClientsThatStopAfterZoneFailureCauseNoLastingRefusal(t *testing.T) {
+	for _, test := range []struct {
+		stopCount                int
+		delay                    time.Duration
+		isHang, closesSignalling bool
+	}{{3, 8 * time.Second, true, false}, {3, 8 * time.Second, true, true}, {3, time.Second, true, true}, {5, 8 * time.Second, false, false}, {5, time.Second, false, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{ZoneCount: 3})
+			clients := startMixedRoom(c, 5)
+			moveToGateway(c, clients, c.Gateways[1])
+			_, standby := c.GetRoles(room)
+			c.IsStoreDown = true
+			for _, p := range []*process{standby, c.Gateways[0]} {
+				if test.isHang {
+					p.SetPaused(true)
+				} else {
+					p.Kill()
+				}
+			}
+			c.Loop.RunFor(test.delay)
+			for _, member := range clients[:test.stopCount] {
+				if member.IsOffline = true; test.closesSignalling {
+					member.Disconnect()
+				}
+			}
+			c.Loop.RunFor(15 * time.Second)
+			checkAllAttached(t, c, time.Second, clients[test.stopCount:])
+		})
+	}
+}
+
+func TestClientThatExitsAfterZoneFailureCausesNoRefusal(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3})
+	clients := startMixedRoom(c, 2)
+	moveToGateway(c, clients, c.Gateways[1])
+	_, standby := c.GetRoles(room)
+	standby.Kill()
+	c.Gateways[0].Kill()
+	c.Loop.RunFor(time.Second)
+	clients[0].IsOffline = true
+	clients[0].Disconnect()
+	c.Loop.RunFor(10 * time.Second)
+	if index := slices.IndexFunc(clients, func(member *client) bool { return len(member.Errors) > 0 }); index >= 0 {
+		t.Fatalf("client %d received %v, expected no error", index, clients[index].Errors)
+	}
+}
+
+func moveToGateway(c *cluster, clients []*client, gateway *process) {
+	for _, member := range clients {
+		member.OnlyGateway = gateway
+		member.Disconnect()
+	}
+	c.Loop.RunFor(time.Second)
+}
