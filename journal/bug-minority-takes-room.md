@@ -5,7 +5,7 @@
 **Symptom.** A cut-off standby took the room, and all clients followed it. It could not write the header, so the old owner went on admitting: a newcomer heard nobody for the rest of the partition,
 and a removal was confirmed while the removed member was still heard.
 
-| Cause | Fix |
+| Cause | First fix, since undone |
 |---|---|
 | With resets, two closed connections counted as the owner's exit | If a gateway has not been heard since, a room with media needs the usual proof of majority |
 | In a cluster of one zone, no proof was asked for | If a gateway fell silent too, most of the owner's peers or the store must answer |
@@ -17,10 +17,11 @@ A resume that reports silence takes its client out of that count, so the clients
 
 A first version counted the suspected owner among the nodes of the majority. The existing test of two failures in a row among four nodes, without store or gateways, then got no second takeover.
 
-**Cost.** When a zone is killed together with the store's leader or majority and no other zone answers, the takeover waits for the clients' report, about 350 ms, as it already did after a hang.
-With only one client at a surviving gateway it waits until a second resumes there, at most 1.5 s more. After a false takeover nobody can join that room until the partition ends. `TestMinorityTakesNoRoomWhenSeveralClientsHaveOutages` shows one, and is expected to fail.
+The three rules in the table delayed or prevented takeovers after real failures, and were undone: see [that entry](bug-no-takeover-without-store.md). The old owner's part remains.
 
-**Still open.** A room without media can be taken by a standby beyond a partition that resets connections, and its old owner cannot notice that. Waiting for a proof
-would end such a room's failover while the store is down. `TestMinorityTakesNoRoomWithoutMediaAfterResets` shows it, and is expected to fail.
+**Cost.** After a false takeover nobody can join that room until the partition ends, and the server API answers `unavailable` for it.
 
-**Tests.** `TestMinorityTakesNoRoomFromLiveOwner` and `TestOwnerConfirmsNothingAfterMinorityHasTakenItsClients` in `internal/sfu/control`.
+**Still open.** The false takeover itself: `TestMinorityTakesNoRoomInAmbiguousPartition` and `TestMinorityTakesNoRoomWhenSeveralClientsHaveOutages`. In a room without media the old owner cannot notice it,
+and both sides serve: `TestMinorityTakesNoRoomWithoutMediaAfterResets`. All three are expected to fail. A newcomer who joins in the second before the old owner notices is admitted there, and hears nobody.
+
+**Tests.** `TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval` and `TestOwnerConfirmsNothingAfterMinorityHasTakenItsClients` in `internal/sfu/control`.
