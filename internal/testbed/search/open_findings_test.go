@@ -9,9 +9,17 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
-// Each file's first line says how it misses promise 3.
 func TestOpenFindingsKeepTheFailoverDeadline(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/open/*.yaml")
+	checkOpenFindings(t, "testdata/open", Options{IsStrict: true})
+}
+
+func TestOpenFindingsKeepTheRoster(t *testing.T) {
+	checkOpenFindings(t, "testdata/open-roster", Options{})
+}
+
+// checkOpenFindings runs each scenario of directory, whose first line says how it breaks a promise.
+func checkOpenFindings(t *testing.T, directory string, options Options) {
+	paths, _ := filepath.Glob(directory + "/*.yaml")
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		if err != nil {
@@ -20,7 +28,7 @@ func TestOpenFindingsKeepTheFailoverDeadline(t *testing.T) {
 		reason, _, _ := strings.Cut(strings.TrimPrefix(string(text), "# "), "\n")
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			expectedfailure.Mark(t, reason)
-			if failure, err := (Options{IsStrict: true}).CheckScenario(t.Context(), string(text)); err != nil || failure != nil {
+			if failure, err := options.CheckScenario(t.Context(), string(text)); err != nil || failure != nil {
 				t.Errorf("failure %+v, error %v", failure, err)
 			}
 		})
