@@ -15,6 +15,8 @@
 | Backoff from 30 s | 3.3 | 0.79% |
 | Within a minute, and the higher estimate must last 1 s | 2.6 | 0.66% |
 
-**Cost.** At such a rate the tile spends more time on the lower layer. The goal of 0.5% stall is missed at 1,400 kbps, where over half of the stall is the repair of loss on the uplink.
+**Cost.** At such a rate the tile spends more time on the lower layer.
+
+**Still open.** After the other forwarder fixes, 1,400 and 1,500 kbps gave 2.8 and 3.1 switches a minute and 0.7% stall, against goals of 3 and 0.5%. In one run over half of that stall was the repair of loss on the uplink. `TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls` is expected to fail.
 
 **Tests.** `TestLayerDoesNotOscillateOnASteadyLinkAndFollowsItsRise`.

@@ -48,3 +48,14 @@ func TestLimitedLinkIsSentAtLeastNineTenthsOfItsEstimate(t *testing.T) {
 		t.Errorf("expected no window under 90%% of the estimate, actual share %.3f", actual)
 	}
 }
+
+func TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls(t *testing.T) {
+	expectedfailure.Mark(t, "the first attempts at a marginal layer, and repairs on the uplink, still stall the tile")
+	for _, rate := range []string{"1400kbps", "1500kbps"} {
+		_, result := runHealthyScenario(t, `{seed: 22, duration: 125s, cluster: {sfu_nodes: 2}, rooms: [{count: 4, size: 2, links: poor, join: {over: 1s}}],
+links: {poor: {rtt: 80ms, jitter: 10ms, loss: 2%, down: {rate: `+rate+`}, up: {rate: 10Mbps}}}}`)
+		if switchRate, stall := *result.LayerSwitchesPerTileMinute, *result.VideoStall.Mean; switchRate > 3 || stall > 0.005 {
+			t.Errorf("%s: expected at most 3 switches a minute and a stall of 0.005, actual %.1f and %.4f", rate, switchRate, stall)
+		}
+	}
+}
