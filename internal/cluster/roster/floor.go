@@ -43,6 +43,17 @@ func (f Floor) AddLossMargin(wallTime time.Time) Floor {
 	return Floor{max(f.Version+lostVersionMargin, uint64(clockVersion)), f.Epoch + lostEpochMargin, f.CreationTime}
 }
 
+// AddRestoreMargin is AddLossMargin for the Floor of a backup. Its version rises with wallTime even
+// if f is ahead of the clock, so that it also bounds what followed an earlier restore of that backup.
+func (f Floor) AddRestoreMargin(wallTime time.Time) Floor {
+	floor := f.AddLossMargin(wallTime)
+	if f.CreationTime != 0 {
+		elapsedVersions := uint64(max(wallTime.Sub(f.CreationTime.ToStandard())/versionInterval, 0))
+		floor.Version = max(floor.Version, min(f.Version+lostVersionMargin+elapsedVersions, maxClockVersion))
+	}
+	return floor
+}
+
 // Floors are the stored floors that apply to one room.
 type Floors struct {
 	// Deleted bounds the deleted rooms of the room's bucket, Lost the rooms from before the
@@ -50,6 +61,8 @@ type Floors struct {
 	Deleted, Lost, Backup Floor
 	// DeletedRevision is that of the key of Deleted, or 0 if it is absent.
 	DeletedRevision int64
+	// losses is stored with Deleted.
+	losses []bucketLoss
 }
 
 // VersionRange is the versions after After, up to and including Until.
@@ -60,6 +73,11 @@ type VersionRange struct {
 
 // Contains reports whether version is in r.
 func (r VersionRange) Contains(version uint64) bool { return version > r.After && version <= r.Until }
+
+// ContainsExclusive is Contains without Until. A floor exceeds every lost version, so only the history that skipped r has had that one.
+func (r VersionRange) ContainsExclusive(version uint64) bool {
+	return version > r.After && version < r.Until
+}
 
 // Evidence is what resuming members show of a room's history.
 type Evidence struct {
@@ -87,7 +105,11 @@ func (h Header) getKnownFloor() Floor {
 
 // IsBehind reports whether the store lacks changes that evidence shows, other than by a restore of a backup. h is from ReadHeader.
 func (h Header) IsBehind(evidence Evidence) bool {
-	knownVersion := max(h.getKnownFloor().Version, h.Floors.Backup.Version)
+	knownVersion := h.Version
+	if !h.IsStored() {
+		knownVersion = h.GetDeletedVersion(uint64(evidence.MemberID))
+	}
+	knownVersion = max(knownVersion, h.Floors.Backup.Version)
 	// An unsigned version counts only in an occupied room, so that a former member cannot block an ended one.
 	return uint64(evidence.MemberID) > knownVersion || h.MemberCount > 0 && evidence.RosterVersion > knownVersion
 }
@@ -130,7 +152,7 @@ func RaiseLossFloor(target store.Store, floor Floor, done func(error)) {
 		var stored Floor
 		var revision int64
 		if err == nil {
-			stored, revision, err = parseFloor(result.Entries[0])
+			stored, revision, err = parseFloor[Floor](result.Entries[0])
 		}
 		if err != nil {
 			done(err)
@@ -156,10 +178,8 @@ func DeleteRoom(target store.Store, header Header, done func(error)) {
 			done(err)
 			return
 		}
-		floor := stored.Floors.Deleted.Merge(stored.GetFloor())
-		if floor.Epoch >= maxFloorEpoch {
-			floor.Epoch = 0
-		}
+		floor := bucketFloor{stored.Floors.Deleted, stored.Floors.losses}
+		floor.addDeletion(stored)
 		target.Execute(store.Transaction{If: append(newHeaderCondition(stored), stored.newFloorCondition()), Then: []store.Operation{
 			{Kind: store.Delete, Key: schema.GetHeaderKey(header.Room)},
 			schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(header.Room)),
@@ -180,16 +200,16 @@ func newFloorGets(room string) []store.Operation {
 
 // parseFloors decodes the result of newFloorGets.
 func parseFloors(entries [][]store.Entry) (Floors, error) {
-	deleted, revision, deletedErr := parseFloor(entries[0])
-	lost, _, lostErr := parseFloor(entries[1])
-	backup, _, backupErr := parseFloor(entries[2])
-	return Floors{deleted, lost, backup, revision}, errors.Join(deletedErr, lostErr, backupErr)
+	deleted, revision, deletedErr := parseFloor[bucketFloor](entries[0])
+	lost, _, lostErr := parseFloor[Floor](entries[1])
+	backup, _, backupErr := parseFloor[Floor](entries[2])
+	return Floors{deleted.Floor, lost, backup, revision, deleted.Losses}, errors.Join(deletedErr, lostErr, backupErr)
 }
 
-func parseFloor(entries []store.Entry) (floor Floor, revision int64, err error) {
+func parseFloor[T Floor | bucketFloor](entries []store.Entry) (floor T, revision int64, err error) {
 	if len(entries) == 0 {
-		return Floor{}, 0, nil
+		return floor, 0, nil
 	}
-	floor, err = schema.Decode[Floor](entries[0])
+	floor, err = schema.Decode[T](entries[0])
 	return floor, entries[0].Revision, err
 }

@@ -46,7 +46,7 @@ func runUnlessBeingRestored(loop *eventloop.Loop, source store.Store, stored Hea
 func (h Header) IsLostFrom(stored Header) bool {
 	if !stored.IsStored() {
 		// A deletion in the ordinary way raises the floor.
-		return stored.Floors.Deleted.Version < h.Version
+		return stored.GetDeletedVersion(h.Version) < h.Version
 	}
 	return stored.Precedes(h)
 }

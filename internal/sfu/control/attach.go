@@ -204,7 +204,7 @@ func (m *member) clearMaxRosterVersion() {
 // hasOtherHistory reports whether a client at rosterVersion has seen changes that the loaded roster lacks.
 func (m *member) hasOtherHistory(rosterVersion uint64) bool {
 	r := m.room
-	return r.writer != nil && (rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) || r.writer.GetHeader().LostVersions.Contains(rosterVersion))
+	return r.writer != nil && (rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) || r.writer.GetHeader().LostVersions.ContainsExclusive(rosterVersion))
 }
 
 // sendMissingChanges sends the committed changes after the attachment's version.

@@ -136,8 +136,8 @@ func (l *lookup) isCopyAwaited() bool {
 
 // reportAbsence answers members whose room is gone. If that reveals a loss, the floor records it first.
 func (l *lookup) reportAbsence() {
-	absence := &wire.Absence{LocateID: l.request.ID, DeletedVersion: l.header.Floors.Deleted.Version}
 	evidence := l.request.Evidence
+	absence := &wire.Absence{LocateID: l.request.ID, DeletedVersion: l.header.GetDeletedVersion(uint64(evidence.MemberID))}
 	if !l.header.IsBehind(evidence) || uint64(evidence.MemberID) <= l.header.Floors.Lost.Version {
 		l.finish(wire.Location{Absence: absence})
 		return

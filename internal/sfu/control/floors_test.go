@@ -1,0 +1,72 @@
+package control_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store/backup"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// findBucketNeighbor returns the name of another room in the bucket of room.
+func findBucketNeighbor() string {
+	for index := 0; ; index++ {
+		if name := fmt.Sprint("neighbor-", index); schema.GetFloorKey(name) == schema.GetFloorKey(room) {
+			return name
+		}
+	}
+}
+
+func TestAwaitedRoomOutlastsDeletionInItsBucket(t *testing.T) {
+	t.Parallel()
+	h, neighbor := startHeldRoom(t), findBucketNeighbor()
+	h.setHoldersReachable(false, false)
+	loseStore(h.cluster, memstore.New())
+	visitor := h.NewClient(neighbor).Start()
+	h.WaitUntil(35*time.Second, "the other room opens", func() bool { return visitor.MemberID != 0 })
+	visitor.Leave()
+	h.WaitUntil(roster.Retention+3*time.Minute, "the other room is deleted", func() bool { return h.ReadRoster(neighbor).Version == 0 })
+	h.Loop.RunFor(40 * time.Second)
+	h.setHoldersReachable(true, false)
+	h.Loop.RunFor(10 * time.Second)
+	checkSessionCount(t, h.clients, 1)
+	checkRoomWorks(t, h.cluster, h.clients)
+}
+
+func TestRoomDeletedAfterRestorationCountsAsDeleted(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	former := c.StartRoom(room, 1)[0]
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(3 * time.Second)
+	former.IsOffline = true
+	waitForDeletion(c)
+	former.IsOffline = false
+	c.Loop.RunFor(time.Second)
+	checkLeaveReason(t, former, protocol.LeaveTimeout)
+}
+
+func TestResumeInRestoredRoomNeedsNoStore(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	member := c.StartRoom(room, 1)[0]
+	var file bytes.Buffer
+	if _, err := backup.Save(newExecutor(c.Database), &file); err != nil {
+		t.Fatal(err)
+	}
+	image := memstore.New()
+	if _, err := backup.Restore(newExecutor(image), &file); err != nil {
+		t.Fatal(err)
+	}
+	restartWithStore(c, image)
+	c.Loop.RunFor(5 * time.Second)
+	c.CheckRosters(member)
+	c.IsStoreDown = true
+	member.Disconnect()
+	c.WaitUntil(2*time.Second, "the member has resumed", member.IsAttached)
+}
