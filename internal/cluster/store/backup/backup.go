@@ -57,6 +57,8 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	// An older program saves this key too. floor includes it.
+	delete(saved.Values, schema.BackupFloorKey)
 	keyCount = len(saved.Values)
 	for _, entry := range entries {
 		if value, isSaved := saved.Values[entry.Key]; !isSaved || !bytes.Equal(value, entry.Value) {
@@ -70,7 +72,7 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 	}
 	// Versions, member IDs and epochs may have been issued since the backup. Each batch
 	// writes the floor, so that its revision tells the restored keys from later ones.
-	floorPut := schema.NewPut(schema.BackupFloorKey, floor.AddLossMargin(time.Now()))
+	floorPut := schema.NewPut(schema.BackupFloorKey, floor.AddRestoreMargin(time.Now()))
 	for isFirst := true; isFirst || len(writes) > 0; isFirst = false {
 		count := min(len(writes), store.MaxOperations-1)
 		if _, err := execute(store.Transaction{Then: append(writes[:count:count], floorPut)}); err != nil {
