@@ -55,8 +55,11 @@ func (v *View) ListNodes() []*Node { return v.nodes.ListValues() }
 
 // GetRingShare returns the first and last position of the node's part of the ring. Two neighbors
 // divide it at the first bit in which their positions differ, so the parts cover it whatever their depths.
-func (v *View) GetRingShare() (first, last uint64) {
-	position := schema.HashAddress(v.address)
+func (v *View) GetRingShare() (first, last uint64) { return v.GetPeerRingShare(v.address) }
+
+// GetPeerRingShare is GetRingShare for the node of this cell with the given cluster address.
+func (v *View) GetPeerRingShare(address string) (first, last uint64) {
+	position := schema.HashAddress(address)
 	getSuffixMask := func(depth int) uint64 { return math.MaxUint64 >> depth }
 	first, last = position&^getSuffixMask(v.depth), position|getSuffixMask(v.depth)
 	for _, node := range v.ListNodes() {

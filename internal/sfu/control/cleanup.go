@@ -28,22 +28,30 @@ func (n *Node) startCleanup() {
 	n.loop.RunEvery(roster.Retention, releases.removeStaleObservations)
 	n.loop.RunEvery(cleanupInterval, func() {
 		step = (step + 1) % cleanupStepCount
-		first, last := n.registry.GetRingShare()
-		getBucket := func(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
-		bucketCount := getBucket(last) + 1 - getBucket(first)
-		start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
-		// In a large cluster the range of most steps is empty, and the read only samples the store's health.
-		roster.ListHeaders(n.store, start, end, func(headers []roster.Header, err error) {
-			if err != nil {
-				n.logger.Warn("room scan failed", "error", err)
+		n.queriedOwners = map[string]roster.Grant{}
+		scanShare := func(first, last uint64) {
+			getBucket := func(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
+			bucketCount := getBucket(last) + 1 - getBucket(first)
+			start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
+			// In a large cluster the range of most steps is empty, and the read only samples the store's health.
+			roster.ListHeaders(n.store, start, end, func(headers []roster.Header, err error) {
+				if err != nil {
+					n.logger.Warn("room scan failed", "error", err)
+				}
+				n.cleanRooms(headers, releases)
+			})
+		}
+		scanShare(n.registry.GetRingShare())
+		// A peer that cannot reach the store stays registered, and so keeps its share.
+		for _, peer := range n.monitor.ListPeers() {
+			if peer.Load.IsStoreIsolated && n.registry.GetNode(peer.Address) != nil {
+				scanShare(n.registry.GetPeerRingShare(peer.Address))
 			}
-			n.cleanRooms(headers, releases)
-		})
+		}
 	})
 }
 
 func (n *Node) cleanRooms(headers []roster.Header, releases *releaseTracker) {
-	n.queriedOwners = map[string]roster.Grant{}
 	var expired []roster.Header
 	for _, header := range headers {
 		switch age := n.loop.Now().Sub(header.WriteTime); {
