@@ -13,11 +13,11 @@ const maxBucketLosses = 8
 type bucketFloor struct {
 	Floor
 	// Losses is oldest first.
-	Losses []bucketLoss `json:"losses,omitempty"`
+	Losses []BucketLoss `json:"losses,omitempty"`
 }
 
-// bucketLoss marks the versions in which an absent room may have been lost with the store, although later deletions have raised the floor above them.
-type bucketLoss struct {
+// BucketLoss marks the versions in which an absent room may have been lost with the store, although later deletions have raised the floor above them.
+type BucketLoss struct {
 	// Versions is from the bucket's floor before the loss to the loss floor. CreationTime is that of the loss floor.
 	Versions     VersionRange   `json:"versions"`
 	CreationTime eventloop.Time `json:"creationTime"`
@@ -28,7 +28,7 @@ type bucketLoss struct {
 // addDeletion records the deletion of header, which is from ReadHeader.
 func (b *bucketFloor) addDeletion(header Header) {
 	if lost := header.Floors.Lost; lost.Version > b.Version && (len(b.Losses) == 0 || b.Losses[len(b.Losses)-1].Versions.Until != lost.Version) {
-		b.Losses = append(b.Losses, bucketLoss{Versions: VersionRange{b.Version, lost.Version}, CreationTime: lost.CreationTime})
+		b.Losses = append(b.Losses, BucketLoss{Versions: VersionRange{b.Version, lost.Version}, CreationTime: lost.CreationTime})
 		b.Losses = b.Losses[max(len(b.Losses)-maxBucketLosses, 0):]
 	}
 	for index := range b.Losses {
@@ -46,7 +46,7 @@ func (b *bucketFloor) addDeletion(header Header) {
 // GetDeletedVersion returns a bound that is at least version if an ordinary deletion
 // explains the absence of a room that had reached version, and lower otherwise. h is from ReadHeader.
 func (h Header) GetDeletedVersion(version uint64) uint64 {
-	for _, loss := range h.Floors.losses {
+	for _, loss := range h.Floors.Losses {
 		if loss.Versions.ContainsExclusive(version) && !slices.Contains(loss.DeletedRooms, h.Room) {
 			return loss.Versions.After
 		}

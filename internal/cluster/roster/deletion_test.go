@@ -26,7 +26,7 @@ func TestDeletionProvesNothingOfAnotherRoomFromBeforeALoss(t *testing.T) {
 		{"earlier", 5, false}, {"restored", 50, false}, {"skipped", 7, false}, {"later", 1002, false}, {"latest", 2002, false},
 		{"awaited", 6, true}, {"awaited", 1003, true}, {"awaited", 2003, true},
 	} {
-		absent := Header{Room: test.room, Floors: Floors{Deleted: bucket.Floor, Lost: secondLoss, losses: bucket.Losses}}
+		absent := Header{Room: test.room, Floors: Floors{Deleted: bucket.Floor, Lost: secondLoss, Losses: bucket.Losses}}
 		evidence := Evidence{MemberID: protocol.MemberID(test.version)}
 		if isLost, isBehind := (Header{Version: test.version}).IsLostFrom(absent), absent.IsBehind(evidence); isLost != test.isLost || isBehind != test.isLost {
 			t.Errorf("room %q at version %d: IsLostFrom is %t and IsBehind %t, expected %t", test.room, test.version, isLost, isBehind, test.isLost)

@@ -61,8 +61,8 @@ type Floors struct {
 	Deleted, Lost, Backup Floor
 	// DeletedRevision is that of the key of Deleted, or 0 if it is absent.
 	DeletedRevision int64
-	// losses is stored with Deleted.
-	losses []bucketLoss
+	// Losses is stored with Deleted.
+	Losses []BucketLoss
 }
 
 // VersionRange is the versions after After, up to and including Until.
@@ -178,7 +178,7 @@ func DeleteRoom(target store.Store, header Header, done func(error)) {
 			done(err)
 			return
 		}
-		floor := bucketFloor{stored.Floors.Deleted, stored.Floors.losses}
+		floor := bucketFloor{stored.Floors.Deleted, stored.Floors.Losses}
 		floor.addDeletion(stored)
 		target.Execute(store.Transaction{If: append(newHeaderCondition(stored), stored.newFloorCondition()), Then: []store.Operation{
 			{Kind: store.Delete, Key: schema.GetHeaderKey(header.Room)},
