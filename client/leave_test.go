@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,4 +95,38 @@ func TestRepeatedLeaveReportsTheCommit(t *testing.T) {
 	if err := errors.Join(room.Leave(t.Context()), room.Leave(t.Context())); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestConnectThatEndsBetweenAttemptsSendsLeave(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	leaves := make(chan struct{}, 1)
+	var attemptCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		socket, err := websocket.Accept(writer, request, nil)
+		if err != nil {
+			return
+		}
+		defer socket.CloseNow()
+		// The client closes the first connection when its retry delay begins.
+		defer cancel()
+		if attemptCount.Add(1) == 1 {
+			refusal := protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorUnavailable, IsFatal: true, RetryAfterMillis: 60_000}}
+			_ = socket.Write(t.Context(), websocket.MessageText, refusal.Encode()) // The next read observes a failure.
+		}
+		for {
+			_, text, err := socket.Read(t.Context())
+			var message protocol.ClientMessage
+			if err != nil || json.Unmarshal(text, &message) != nil {
+				return
+			}
+			if message.Leave != nil {
+				leaves <- struct{}{}
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	if _, err := Connect(ctx, Options{URLs: []string{server.URL}, IsSignallingOnly: true}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("Connect returned %v, expected the context's error", err)
+	}
+	waitForLeave(t, leaves)
 }

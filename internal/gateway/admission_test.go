@@ -81,3 +81,23 @@ func TestSilentConnectionsDisplaceNoMember(t *testing.T) {
 		t.Fatalf("the gateway has %d connections, expected at most 1024 silent ones and 2 members", count)
 	}
 }
+
+func TestJoinBeyondTheConnectionLimitIsRefused(t *testing.T) {
+	const maxConnections = 3
+	c := controltest.New(t, controltest.Options{GatewayCount: 1, MaxConnections: maxConnections})
+	members := c.StartRoom(room, maxConnections)
+	for _, member := range members {
+		if len(member.Errors) > 0 {
+			t.Fatalf("%s received %v within the limit, expected no error", member.Claims.Identity, member.Errors)
+		}
+	}
+	newcomer := c.NewClient(room).Start()
+	c.Loop.RunFor(5 * time.Second)
+	if newcomer.MemberID != 0 || len(newcomer.Errors) == 0 || newcomer.Errors[0].Code != protocol.ErrorNoCapacity || newcomer.Errors[0].RetryAfterMillis == 0 {
+		t.Fatalf("the newcomer is member %d with errors %v, expected no-capacity with retryAfterMs", newcomer.MemberID, newcomer.Errors)
+	}
+	members[0].SendData("text")
+	c.WaitUntil(time.Second, "the members still exchange messages", func() bool { return len(members[1].Data) == 1 })
+	members[0].Leave()
+	c.WaitUntil(5*time.Second, "the newcomer takes the free connection", newcomer.IsAttached)
+}

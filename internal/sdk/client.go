@@ -68,6 +68,10 @@ func (c *Client) Leave() {
 
 // Abandon is Close, after a Leave whose answer it does not await. That also cancels a join in flight.
 func (c *Client) Abandon() {
+	// Between two attempts, only a further one can cancel the join that an earlier one has staged.
+	if c.signalling.connection == nil && c.memberID == 0 && c.signalling.mayHaveJoined {
+		c.signalling.dial()
+	}
 	if connection := c.signalling.connection; connection != nil {
 		connection.Send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
 	}

@@ -85,3 +85,16 @@ test('a join that is repeated in order to leave is cancelled at once', (context)
   sockets[1].finishHandshake();
   assert.deepEqual(sockets[1].messageNames, ['join', 'leave']);
 });
+
+test('a join that times out between two attempts is cancelled on one more connection', (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].finishHandshake();
+  sockets[0].onclose();
+  membership.close();
+  membership.close();
+  sockets[1].finishHandshake();
+  context.mock.timers.tick(60_000);
+  assert.deepEqual(sockets[1].messageNames, ['join', 'leave']);
+  assert.equal(sockets.length, 2);
+  assert.notEqual(sockets[1].readyState, RecordingSocket.OPEN);
+});

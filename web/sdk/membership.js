@@ -66,7 +66,10 @@ export class Membership {
         if (cause.code === 'no-capacity' && !this.memberId) this.mayHaveJoined = false;
         handler.handleInterruption(cause);
       },
-      handleRefusal: (error) => this.#handleRefusal(error),
+      handleRefusal: (error) => {
+        this.mayHaveJoined = false;
+        this.#handleRefusal(error);
+      },
     });
   }
 
@@ -107,6 +110,8 @@ export class Membership {
     clearTimeout(this.#resendTimer);
     this.#announcer.close();
     this.signalling.cancelJoin();
+    if (this.mayHaveJoined) this.signalling.cancelEarlierJoin();
+    this.mayHaveJoined = false;
     this.signalling.close();
     this.data.rejectPending(
       new SteadycallError('disconnected', 'the room disconnected before the message was acknowledged'),

@@ -4,6 +4,8 @@ import { SIGNALLING_PATH } from './protocol.js';
 
 /** A third of the silence after which a gateway closes the connection. Pings are most of an idle member's cost to it. */
 const PING_INTERVAL_MS = 5000;
+// How long a connection that cancels a join stays open, for the gateway to reach the room's owner.
+const CANCELLATION_TIMEOUT_MS = 3000;
 /** Three missed heartbeats. A lower value abandons connections that are only retransmitting. */
 const SILENCE_TIMEOUT_MS = 3000;
 /** Applies while media is interrupted too. It must cover a round trip. */
@@ -139,6 +141,19 @@ export class Signalling {
   cancelJoin() {
     if (!this.#isMember && this.#socket?.readyState === WebSocket.OPEN)
       this.#socket.send(JSON.stringify({ leave: {} }));
+  }
+
+  /** Between two attempts, opens one more connection to cancel the Join of an earlier one. It outlives `close`. */
+  cancelEarlierJoin() {
+    if (this.#isMember || this.#socket?.readyState === WebSocket.OPEN) return;
+    const socket = new WebSocket(this.#urls[this.#attempt++ % this.#urls.length]);
+    const join = JSON.stringify(this.#handler.createFirstMessage(this.#attempt));
+    const timer = setTimeout(() => socket.close(), CANCELLATION_TIMEOUT_MS);
+    socket.onclose = () => clearTimeout(timer);
+    socket.onopen = () => {
+      socket.send(join);
+      socket.send(JSON.stringify({ leave: {} }));
+    };
   }
 
   /** Moves to the next gateway unless this one is heard soon. It may have failed together with the room's nodes. */

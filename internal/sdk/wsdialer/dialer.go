@@ -69,11 +69,12 @@ func isSupportedScheme(scheme string) bool {
 // Dial implements sdk.Dialer.
 func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &connection{cancel: cancel, leaveWritten: make(chan struct{})}
+	c := &connection{cancel: cancel, leaveWritten: make(chan struct{}), isRetry: attempt > 1}
 	c.closeLeaveWritten, d.latest = sync.OnceFunc(func() { close(c.leaveWritten) }), c
 	endpoint := d.URLs[(d.FirstIndex+int(attempt)-1)%len(d.URLs)]
 	go func() {
 		defer cancel()
+		defer c.closeLeaveWritten()
 		err := c.receiveMessages(ctx, d, endpoint, handler)
 		if c.isClosed.Load() {
 			return
@@ -106,6 +107,7 @@ type connection struct {
 	isClosed          atomic.Bool
 	leaveWritten      chan struct{}
 	closeLeaveWritten func()
+	isRetry           bool
 
 	mutex               sync.Mutex
 	socket              *websocket.Conn
@@ -122,7 +124,7 @@ func (c *connection) Close() {
 	}
 }
 
-// isLeaving reports whether a leave has been queued on an open socket.
+// isLeaving reports whether a leave has been queued on an open socket, or after an earlier attempt that may have joined.
 func (c *connection) isLeaving() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -132,7 +134,7 @@ func (c *connection) isLeaving() bool {
 func (c *connection) Send(message *protocol.ClientMessage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queue, c.hasLeave = append(c.queue, message), c.hasLeave || message.Leave != nil && c.socket != nil
+	c.queue, c.hasLeave = append(c.queue, message), c.hasLeave || message.Leave != nil && (c.socket != nil || c.isRetry)
 	c.startWriter()
 }
 

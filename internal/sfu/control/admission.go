@@ -46,6 +46,11 @@ func (a *attachment) cancelJoin() {
 func (r *room) admitJoin(a *attachment) bool {
 	request := &a.request.Member
 	if r.writer.IsTokenRevoked(request) {
+		// Every token expires, so the gateway has not passed on its times, and the token may be a later one.
+		if request.Token.ExpiryMillis == 0 {
+			a.refuse(protocol.NewUnavailableError("the identity was removed from the room, and only an upgraded gateway can check whether its token is later than that"))
+			return false
+		}
 		message := "the identity was removed from the room, and needs a token whose \"iat\" claim is later than that"
 		r.writer.RunAfterCommit(func() { a.refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
 		return false
