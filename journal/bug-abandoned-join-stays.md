@@ -12,6 +12,6 @@
 Passing the expired join to the owner with a flag was rejected: an owner of the previous release would ignore the flag, and admit it. Repeating the join in the background until it can leave
 was rejected too, since that would replace the member of a later `Connect`.
 
-**Cost.** Go's `Connect` and `Leave` can return up to 100 ms after their context ends. A client that has no connection when it gives up still cannot tell the server, and its member times out.
+**Cost.** Go's `Connect` and `Leave` can return up to 100 ms after their context ends. A client that reaches no gateway when it gives up still cannot tell the server, and its member times out.
 
 **Tests.** `TestLeaveBeforeJoinedLeavesNoMember` and `TestRepeatedJoinOutlivesItsToken` in `internal/gateway`, `client/leave_test.go` and `test/web/abandoned-join.test.js`.

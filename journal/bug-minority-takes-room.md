@@ -22,6 +22,6 @@ The three rules in the table delayed or prevented takeovers after real failures,
 **Cost.** After a false takeover nobody can join that room until the partition ends, and the server API answers `unavailable` for it.
 
 **Still open.** The false takeover itself: `TestMinorityTakesNoRoomInAmbiguousPartition` and `TestMinorityTakesNoRoomWhenSeveralClientsHaveOutages`. In a room without media the old owner cannot notice it,
-and both sides serve: `TestMinorityTakesNoRoomWithoutMediaAfterResets`. All three are expected to fail. A newcomer who joins in the second before the old owner notices is admitted there, and hears nobody.
+and both sides serve: `TestMinorityTakesNoRoomWithoutMediaAfterResets`. All three are expected to fail. A newcomer who joins in the second before the old owner notices is admitted there, and hears nobody: `TestNewcomerAtStartOfAmbiguousPartitionJoinsTheCall`, also expected to fail.
 
 **Tests.** `TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval` and `TestOwnerConfirmsNothingAfterMinorityHasTakenItsClients` in `internal/sfu/control`.

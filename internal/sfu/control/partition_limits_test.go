@@ -28,3 +28,31 @@ func TestMemberWhoReachesOnlyIsolatedGatewayIsKept(t *testing.T) {
 	c.Loop.RunFor(time.Minute)
 	checkMemberCount(t, c, 2)
 }
+
+func TestNewcomerAtStartOfAmbiguousPartitionJoinsTheCall(t *testing.T) {
+	expectedfailure.Mark(t, "the old owner admits newcomers until it notices that its clients have followed the standby")
+	c, clients, _ := ambiguousPartition{zoneCount: 3, isReset: true}.startPartition(t)
+	newcomer := c.NewClient(room)
+	newcomer.OnlyGateway = c.Gateways[1]
+	newcomer.Start()
+	c.Loop.RunFor(10 * time.Second)
+	if newcomer.MemberID != 0 && newcomer.GetMediaNode() != clients[0].GetMediaNode() {
+		t.Fatal("the newcomer is admitted, and has no media from the node that the others use")
+	}
+}
+
+func TestClientsThatVanishWithHungZoneCauseNoLastingRefusal(t *testing.T) {
+	expectedfailure.Mark(t, "without the store, the owner takes clients that vanish together with a standby for clients that have followed it")
+	c := controltest.New(t, controltest.Options{ZoneCount: 3})
+	clients := c.StartRoom(room, 5)
+	moveToGateway(c, clients, c.Gateways[1])
+	_, standby := c.GetRoles(room)
+	c.IsStoreDown = true
+	standby.SetPaused(true)
+	c.Gateways[0].SetPaused(true)
+	for _, member := range clients[:3] {
+		member.IsOffline = true
+	}
+	c.Loop.RunFor(15 * time.Second)
+	checkAllAttached(t, c, time.Second, clients[3:])
+}
