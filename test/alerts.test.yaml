@@ -92,6 +92,39 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallStoreWithoutRedundancy"}', value: 1}]
+  - name: 3 voters of 5 store members, the others down
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_ready{instance="0"}', values: 1x20}
+      - {series: 'steadycall_store_voters{instance="0"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="0"}', values: 5x20}
+      - {series: 'steadycall_ready{instance="1"}', values: 1x20}
+      - {series: 'steadycall_store_voters{instance="1"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="1"}', values: 5x20}
+      - {series: 'steadycall_ready{instance="2"}', values: 1x20}
+      - {series: 'steadycall_store_voters{instance="2"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="2"}', values: 5x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallStoreWithoutRedundancy"}', value: 1}]
+  - name: 3 voters of 5 store members of 7f5a4ee, the others waiting
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_ready{instance="0"}', values: 1x20}
+      - {series: 'steadycall_store_voters{instance="0"}', values: 3x20}
+      - {series: 'steadycall_ready{instance="1"}', values: 1x20}
+      - {series: 'steadycall_store_voters{instance="1"}', values: 3x20}
+      - {series: 'steadycall_ready{instance="2"}', values: 1x20}
+      - {series: 'steadycall_store_voters{instance="2"}', values: 3x20}
+      - {series: 'steadycall_ready{instance="3"}', values: 0x20}
+      - {series: 'steadycall_store_voters{instance="3"}', values: 0x20}
+      - {series: 'steadycall_ready{instance="4"}', values: 0x20}
+      - {series: 'steadycall_store_voters{instance="4"}', values: 0x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallStoreWithoutRedundancy"}', value: 1}]
   - name: 0 of 3 store members, the others not ready
     interval: 1m
     input_series:

@@ -120,6 +120,7 @@ func (w metricWriter) writeCounters(name, help, label string, counters any) {
 
 func (w metricWriter) writeStore(status *member.Status) {
 	w.writeFlag("store_leader", "Whether this member leads.", status.IsLeader)
+	w.writeMetric("store_members", "Members in store.endpoints.", float64(status.MemberCount))
 	w.writeMetric("store_voters", "Voting members, as this member knows them.", float64(status.VoterCount))
 	w.writeMetric("store_database_bytes", "Size of the database file.", float64(status.DatabaseBytes))
 }

@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -24,37 +26,89 @@ const (
 	supersededPrefix = "superseded-"
 	// temporaryName is that of a generation that is being created or deleted, or of the file that tests for free space.
 	temporaryName = "temporary"
+	// recoveryCountName is a file whose size is recovery.Disk.FailedRecoveryCount. A size changes atomically, and needs no free block.
+	recoveryCountName = "recoveries"
+)
+
+var (
+	errDiskWrite = errors.New("cannot write to store.data_directory")
+	errDiskHung  = fmt.Errorf("%w: a write hangs", errDiskWrite)
 )
 
 // disk is the data directory. It holds one etcd directory, a generation, for each Raft
 // identity. An older generation is kept until the newer one has caught up and votes.
 type disk struct {
 	directory string
-	lock      *fileutil.LockedFile
+	lock      atomic.Pointer[fileutil.LockedFile]
 	logger    *slog.Logger
+	health    *health
+	// hasPendingWrite is set while the function of a runWrite runs.
+	hasPendingWrite atomic.Bool
+}
+
+// runWrite returns the result of write, or errDiskHung once the disk's probe has hung for timeout,
+// so that the member can still tell the others. No other write starts until an abandoned one has returned.
+func (d *disk) runWrite(timeout time.Duration, write func() error) error {
+	if d.hasPendingWrite.Swap(true) {
+		return errDiskHung
+	}
+	result := make(chan error, 1)
+	go func() {
+		err := write()
+		d.hasPendingWrite.Store(false)
+		result <- err
+	}()
+	for ticks := time.Tick(pollInterval); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-ticks:
+			if d.health.getSyncDuration() > timeout {
+				return errDiskHung
+			}
+		}
+	}
+}
+
+func wrapWriteError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errDiskWrite, err)
+}
+
+// writeRecoveryCount does not sync, since the count only has to outlast the process.
+func (d *disk) writeRecoveryCount(count int64) error {
+	file, err := os.OpenFile(filepath.Join(d.directory, recoveryCountName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		err = errors.Join(file.Truncate(count), file.Close())
+	}
+	return wrapWriteError(err)
 }
 
 func isDiskUnwritable(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
+	return errors.Is(err, errDiskWrite) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
 }
 
 // acquireLock does nothing if the lock is held.
-func (d *disk) acquireLock() (err error) {
-	if d.lock != nil {
+func (d *disk) acquireLock() error {
+	if d.lock.Load() != nil {
 		return nil
 	}
 	if err := os.MkdirAll(d.directory, 0o700); err != nil {
 		return fmt.Errorf("store.data_directory: %w", err)
 	}
-	if d.lock, err = fileutil.TryLockFile(filepath.Join(d.directory, "lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+	lock, err := fileutil.TryLockFile(filepath.Join(d.directory, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
 		return fmt.Errorf("lock store.data_directory %s: %w", d.directory, err)
 	}
+	d.lock.Store(lock)
 	return nil
 }
 
 func (d *disk) close() {
-	if d.lock != nil {
-		_ = d.lock.Close()
+	if lock := d.lock.Load(); lock != nil {
+		_ = lock.Close()
 	}
 }
 
@@ -75,6 +129,9 @@ func (d *disk) listGenerations() (names []string, err error) {
 // those on which no acknowledgement depends, and what etcd has preallocated in the others.
 func (d *disk) readLogs(address string) recovery.Disk {
 	report := recovery.Disk{Address: address}
+	if info, err := os.Stat(filepath.Join(d.directory, recoveryCountName)); err == nil {
+		report.FailedRecoveryCount = info.Size()
+	}
 	names, problem := d.listGenerations()
 	for _, name := range names {
 		directory := filepath.Join(d.directory, name)
@@ -87,11 +144,13 @@ func (d *disk) readLogs(address string) recovery.Disk {
 		}
 		// checkWritable reports a disk on which a removal fails.
 		switch {
-		case d.lock == nil:
+		case d.lock.Load() == nil:
 		case isEmpty && err == nil:
-			_ = d.removeGeneration(name)
+			_ = d.runWrite(readinessTimeout, func() error { return d.removeGeneration(name) })
 		default:
-			_ = fileutil.RemoveMatchFile(nil, datadir.ToWALDir(directory), func(name string) bool { return filepath.Ext(name) == ".tmp" })
+			_ = d.runWrite(readinessTimeout, func() error {
+				return fileutil.RemoveMatchFile(nil, datadir.ToWALDir(directory), func(name string) bool { return filepath.Ext(name) == ".tmp" })
+			})
 		}
 	}
 	if problem != nil {
@@ -101,35 +160,48 @@ func (d *disk) readLogs(address string) recovery.Disk {
 	return report
 }
 
-// checkWritable tests for the space that etcd allocates at its start, without which it would end the process.
-func (d *disk) checkWritable() error {
+// checkWritable tests for the space that etcd allocates at its start, without which it would end the
+// process, and for databaseBytes more. It blocks on a hung disk.
+func (d *disk) checkWritable(databaseBytes int64) error {
 	if err := d.acquireLock(); err != nil {
-		return err
+		return wrapWriteError(err)
 	}
+	if err := writeProbeFile(filepath.Join(d.directory, probeFileName)); err != nil {
+		return wrapWriteError(err)
+	}
+	requiredBytes := 2*wal.SegmentSizeBytes + databaseBytes
 	path := filepath.Join(d.directory, temporaryName)
 	removalErr := os.RemoveAll(path)
 	file, err := os.Create(path)
 	if err == nil {
-		err = errors.Join(fileutil.Preallocate(file, 2*wal.SegmentSizeBytes, true), file.Close(), os.Remove(path))
+		err = errors.Join(fileutil.Preallocate(file, requiredBytes, true), file.Close(), os.Remove(path))
 	}
 	if err != nil {
-		return fmt.Errorf("allocate %d bytes in %s: %w", 2*wal.SegmentSizeBytes, d.directory, errors.Join(removalErr, err))
+		return fmt.Errorf("%w: allocate %d bytes in %s: %w", errDiskWrite, requiredBytes, d.directory, errors.Join(removalErr, err))
 	}
 	return nil
 }
 
-// createGeneration returns the path of a durable generation that writeFiles has filled. A crash leaves no partial one.
+// createGeneration returns the path of a durable generation that writeFiles has filled. A crash
+// leaves no partial one. It fails unless the space that etcd allocates at its start is still free.
 func (d *disk) createGeneration(origin recovery.Origin, writeFiles func(directory string) error) (string, error) {
 	temporary := filepath.Join(d.directory, temporaryName)
 	defer os.RemoveAll(temporary)
 	if err := recovery.WriteOrigin(temporary, origin); err != nil {
-		return "", err
+		return "", wrapWriteError(err)
 	}
 	if err := errors.Join(writeFiles(temporary), syncDirectories(datadir.ToSnapDir(temporary), datadir.ToMemberDir(temporary), temporary)); err != nil {
-		return "", err
+		return "", wrapWriteError(err)
 	}
-	generation := filepath.Join(d.directory, generationPrefix+rand.Text())
-	return generation, errors.Join(os.Rename(temporary, generation), syncDirectories(d.directory, filepath.Dir(d.directory)))
+	name := generationPrefix + rand.Text()
+	generation := filepath.Join(d.directory, name)
+	if err := errors.Join(os.Rename(temporary, generation), syncDirectories(d.directory, filepath.Dir(d.directory))); err != nil {
+		return "", wrapWriteError(err)
+	}
+	if err := d.checkWritable(0); err != nil {
+		return "", errors.Join(err, d.removeGeneration(name))
+	}
+	return generation, nil
 }
 
 func syncDirectories(paths ...string) error {
@@ -168,6 +240,7 @@ func (d *disk) retireGenerations(runningPath string, identities recovery.Identit
 		d.logger.Error("this disk has writes that the running store lacks; they are kept until you delete the directory", "directory", path)
 	}
 	names, err := d.listGenerations()
+	err = errors.Join(err, os.RemoveAll(filepath.Join(d.directory, recoveryCountName)))
 	for _, name := range names {
 		if name != filepath.Base(runningPath) {
 			err = errors.Join(err, d.removeGeneration(name))

@@ -41,11 +41,7 @@ const (
 	streamWorkerCount = 256
 )
 
-var (
-	errListenAddress = errors.New("store.listen")
-	// errEtcdJoin is a failure of etcd's own way to join, which depends on the other members.
-	errEtcdJoin = errors.New("join the other members")
-)
+var errListenAddress = errors.New("store.listen")
 
 func getRaftURL(address string) url.URL {
 	return url.URL{Scheme: "https", Host: offsetPort(address, raftPortOffset)}
@@ -73,6 +69,10 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 	etcdConfig.PeerTLSInfo = transport.TLSInfo{
 		CertFile: files.Certificate, KeyFile: files.Key, TrustedCAFile: files.CA,
 		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: hostname, AllowedHostnames: []string{hostname},
+	}
+	// etcd loads the files after it has opened the Raft listener, and leaks that on an error.
+	if _, err := etcdConfig.PeerTLSInfo.ServerConfig(); err != nil {
+		return nil, fmt.Errorf("secrets.tls_directory: %w", err)
 	}
 	etcdConfig.TlsMinVersion = "TLS1.3"
 	etcdConfig.TickMs, etcdConfig.ElectionMs = heartbeatMillis, uint(m.addRoundTrips(electionTimeout, electionRoundTripCount).Milliseconds())
@@ -111,11 +111,7 @@ func (m *Member) startLearner(admitted admission, clocks recovery.Clocks) (*inst
 	if err != nil {
 		return nil, err
 	}
-	running, err := m.startInstance(directory, admitted.InitialCluster)
-	if err != nil && admitted.MemberID == 0 {
-		return nil, fmt.Errorf("%w: %w", errEtcdJoin, err)
-	}
-	return running, err
+	return m.startInstance(directory, admitted.InitialCluster)
 }
 
 // startInstance starts etcd in directory, as a learner unless initialCluster is empty.

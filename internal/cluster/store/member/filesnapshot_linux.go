@@ -6,12 +6,14 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/curvato/steadycall/internal/config"
 )
 
 // openFileSnapshot returns a file whose Name keeps the present content of path until it is closed.
 // The copy is in memory, so that a private key reaches no other disk.
 func openFileSnapshot(path string) (*os.File, error) {
-	content, err := os.ReadFile(path)
+	content, err := config.ReadSecret(path)
 	if err != nil {
 		return nil, err
 	}

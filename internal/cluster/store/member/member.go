@@ -57,6 +57,8 @@ type Status struct {
 	// IsReady means that the member votes and serves clients, and that its disk and its quorum answer.
 	IsReady  bool
 	IsLeader bool
+	// MemberCount is the number of store.endpoints.
+	MemberCount int
 	// VoterCount is the number of voting members, as this member knows it.
 	VoterCount    int
 	AppliedIndex  uint64
@@ -90,7 +92,9 @@ func New(config Config) *Member {
 		peers[address] = &peer{}
 	}
 	delete(peers, config.Address)
-	return &Member{config: config, disk: &disk{directory: config.DataDirectory, logger: config.Logger}, client: newStateClient(config.Identity), peers: peers}
+	member := &Member{config: config, client: newStateClient(config.Identity), peers: peers}
+	member.disk = &disk{directory: config.DataDirectory, logger: config.Logger, health: &member.health}
+	return member
 }
 
 // GetStatus returns a snapshot. It is safe for concurrent use.
@@ -98,6 +102,7 @@ func (m *Member) GetStatus() Status {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	status := m.status
+	status.MemberCount = len(m.config.Endpoints)
 	status.IsLeader = status.IsLeader && m.isDiskResponsive()
 	status.IsReady = status.IsReady && m.isDiskResponsive() && m.hasRecentRead()
 	return status
@@ -112,8 +117,11 @@ func (m *Member) publishState(state peerState, status Status) {
 
 // Run runs the member until ctx ends.
 func (m *Member) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go m.probeDisk(ctx)
 	// The others may need this member's data, so it answers them even if it cannot write.
-	if err := m.disk.acquireLock(); err != nil && !isDiskUnwritable(err) {
+	if err := m.disk.runWrite(readinessTimeout, m.disk.acquireLock); err != nil && !isDiskUnwritable(err) {
 		return err
 	}
 	defer m.disk.close()
@@ -126,9 +134,6 @@ func (m *Member) Run(ctx context.Context) error {
 		defer snapshot.Close()
 		*path = snapshot.Name()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go m.probeDisk(ctx)
 	m.publishState(peerState{}, Status{})
 	stopServing, err := m.serveState()
 	if err != nil {

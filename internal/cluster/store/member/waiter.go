@@ -1,12 +1,15 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/recovery"
@@ -17,7 +20,7 @@ const (
 	waitLogInterval = 5 * time.Second
 	// diskCheckInterval is how soon a member notices that its disk has become full, or writable again.
 	diskCheckInterval = time.Second
-	// retryInterval follows a start that failed on a disk. It is long enough for another member to recover the store instead.
+	// retryInterval follows a failed start. It is long enough for another member to recover the store instead.
 	retryInterval = 5 * time.Second
 )
 
@@ -28,9 +31,13 @@ type waiter struct {
 	// waitID is empty while the member starts etcd.
 	waitID string
 	// The times are those at which each action is next due.
-	diskCheckTime, recoveryTime time.Time
+	diskCheckTime, recoveryTime, startTime time.Time
 	// recoveryErr is why the recovery before recoveryTime failed.
 	recoveryErr error
+	// startErr is why the start of etcd before startTime failed. Unlike recoveryErr, it does not depend on the others' disks.
+	startErr error
+	// databaseBytes is the size of the leader's database, which a learner copies.
+	databaseBytes int64
 	// disks are those of the members when they had diskStates.
 	disks      []recovery.Disk
 	diskStates []peerState
@@ -42,7 +49,8 @@ func (w *waiter) waitUntilStarted(ctx context.Context) (*instance, error) {
 	logTime := time.Now().Add(waitLogInterval)
 	for ticks := time.Tick(pollInterval); ctx.Err() == nil; <-ticks {
 		if time.Now().After(w.diskCheckTime) {
-			w.setWriteError(w.member.disk.checkWritable(), diskCheckInterval)
+			databaseBytes := w.databaseBytes
+			w.setWriteError(w.member.disk.runWrite(readinessTimeout, func() error { return w.member.disk.checkWritable(databaseBytes) }), diskCheckInterval)
 		}
 		w.publishState()
 		running, err := w.tryStart(ctx)
@@ -82,8 +90,8 @@ func (w *waiter) publishState() {
 	if logs := w.getOwnPlan().Sources; len(logs) > 0 {
 		state.Position = logs[0].Position
 	}
-	if w.recoveryErr != nil {
-		state.RecoveryError = w.recoveryErr.Error()
+	if err := cmp.Or(w.recoveryErr, w.startErr); err != nil {
+		state.RecoveryError = err.Error()
 	}
 	w.member.publishState(state, Status{WaitReason: w.reason})
 }
@@ -96,15 +104,24 @@ func (w *waiter) stopWaiting() {
 
 // tryStart starts etcd if that is safe. Otherwise its error says why not.
 func (w *waiter) tryStart(ctx context.Context) (*instance, error) {
-	if w.disk.WriteError != "" {
-		return nil, fmt.Errorf("cannot write to store.data_directory: %s", w.disk.WriteError)
-	}
 	states, pollErr := w.member.pollStates(ctx)
+	w.databaseBytes = 0
+	if index := slices.IndexFunc(states, func(state peerState) bool { return state.IsLeader }); index >= 0 {
+		w.databaseBytes = states[index].DatabaseBytes
+	}
+	if w.disk.WriteError != "" {
+		return nil, errors.New(w.disk.WriteError)
+	}
 	for _, state := range states {
 		if state.Admission.WaitID == w.waitID {
 			w.stopWaiting()
 			w.member.config.Logger.Info("joining the store as a learner")
-			return w.finishStart(w.member.startLearner(state.Admission, collectClocks(states)))
+			return w.runStart(func() (*instance, error) {
+				if err := w.member.disk.checkWritable(state.DatabaseBytes); err != nil {
+					return nil, err
+				}
+				return w.member.startLearner(state.Admission, collectClocks(states))
+			})
 		}
 	}
 	if pollErr != nil || slices.ContainsFunc(states, func(state peerState) bool { return state.WaitID == "" }) {
@@ -119,6 +136,8 @@ func (w *waiter) tryStart(ctx context.Context) (*instance, error) {
 		return nil, fmt.Errorf("member %s has to recover the store: %s", plan.LeaderAddress, findState(states, plan.LeaderAddress).RecoveryError)
 	case w.recoveryErr != nil && time.Now().Before(w.recoveryTime):
 		return nil, w.recoveryErr
+	case time.Now().Before(w.startTime):
+		return nil, w.startErr
 	}
 	return w.recoverStore(ctx, plan, states)
 }
@@ -173,8 +192,14 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 	if laterStates, _ := w.member.pollStates(ctx); !haveSameWaitIDs(states, laterStates, w.disk.Address) {
 		return nil, errors.New("another member has stopped waiting")
 	}
+	// The attempt counts as failed from its beginning, since it may end the process.
+	if err := w.addFailedRecoveries(1); err != nil {
+		return w.finishStart(nil, err)
+	}
 	content, err := w.member.mergeSources(ctx, plan, states)
 	if err != nil {
+		// Another member would read the same sources. checkWritable reports a disk on which this fails.
+		_ = w.addFailedRecoveries(-1)
 		w.recoveryErr, w.recoveryTime = err, time.Now().Add(retryInterval)
 		return nil, err
 	}
@@ -186,7 +211,32 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 	for _, log := range plan.Superseded {
 		logger.Warn("a member's disk holds an earlier history, which is not used", "address", log.Address)
 	}
-	return w.finishStart(w.member.startAlone(content, collectClocks(states)))
+	return w.runStart(func() (*instance, error) { return w.member.startAlone(content, collectClocks(states)) })
+}
+
+func (w *waiter) addFailedRecoveries(delta int64) error {
+	w.disk.FailedRecoveryCount += delta
+	count := w.disk.FailedRecoveryCount
+	return w.member.disk.runWrite(readinessTimeout, func() error { return w.member.disk.writeRecoveryCount(count) })
+}
+
+// runStart abandons start if the disk hangs for diskHangTimeout; writing a large database can delay the probe beyond readinessTimeout.
+// An abandoned instance is never supervised, so it serves no client, admits no member and is not promoted.
+func (w *waiter) runStart(start func() (*instance, error)) (*instance, error) {
+	var running *instance
+	// isSettled is set by the first of two events: start returns, or it is abandoned.
+	var isSettled atomic.Bool
+	err := w.member.disk.runWrite(diskHangTimeout, func() (err error) {
+		if running, err = start(); err == nil && isSettled.Swap(true) {
+			running.etcd.Close()
+			return w.member.disk.removeGeneration(filepath.Base(running.directory))
+		}
+		return err
+	})
+	if !isSettled.Swap(true) {
+		return w.finishStart(nil, err)
+	}
+	return w.finishStart(running, nil)
 }
 
 // finishStart takes the result of a start of etcd.
@@ -197,7 +247,8 @@ func (w *waiter) finishStart(running *instance, err error) (*instance, error) {
 	}
 	w.member.config.Logger.Warn("cannot start the store member", "error", err)
 	w.disk = w.member.disk.readLogs(w.disk.Address)
-	if !errors.Is(err, errEtcdJoin) {
+	w.startErr, w.startTime = err, time.Now().Add(retryInterval)
+	if isDiskUnwritable(err) {
 		w.setWriteError(err, retryInterval)
 	}
 	return nil, err

@@ -22,6 +22,8 @@ type Disk struct {
 	Logs []Log
 	// ReadError describes damage that hides how far a log reaches, and WriteError why the member cannot run etcd.
 	ReadError, WriteError string
+	// FailedRecoveryCount is the number of recoveries that the member has begun since it last served clients.
+	FailedRecoveryCount int64
 }
 
 // Plan says how a store continues.
@@ -39,7 +41,8 @@ type Plan struct {
 // NewPlan returns the Plan for the disks of all members, which every member must pass in the same order.
 func NewPlan(disks []Disk) (Plan, error) {
 	var logs []Log
-	var writableAddresses, readErrors, writeErrors []string
+	var writableDisks []Disk
+	var readErrors, writeErrors []string
 	readableCount := 0
 	for _, disk := range disks {
 		logs = append(logs, disk.Logs...)
@@ -49,7 +52,7 @@ func NewPlan(disks []Disk) (Plan, error) {
 			readableCount++
 		}
 		if disk.WriteError == "" {
-			writableAddresses = append(writableAddresses, disk.Address)
+			writableDisks = append(writableDisks, disk)
 		} else {
 			writeErrors = append(writeErrors, fmt.Sprintf("member %s: %s", disk.Address, disk.WriteError))
 		}
@@ -58,17 +61,17 @@ func NewPlan(disks []Disk) (Plan, error) {
 		return Plan{}, fmt.Errorf("%w: %s; repair it, or delete that directory and restart the member to continue without it",
 			ErrUnreadable, strings.Join(readErrors, "; "))
 	}
-	if len(writableAddresses) <= len(disks)/2 {
+	if len(writableDisks) <= len(disks)/2 {
 		return Plan{}, fmt.Errorf("%w: %s", ErrUnwritable, strings.Join(writeErrors, "; "))
 	}
 	if len(logs) == 0 {
-		return Plan{LeaderAddress: writableAddresses[0], IsComplete: true}, nil
+		return Plan{LeaderAddress: selectLeader(writableDisks, ""), IsComplete: true}, nil
 	}
 	latest, err := selectLatest(logs, len(disks))
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{LeaderAddress: writableAddresses[max(0, slices.Index(writableAddresses, latest.Address))]}
+	plan := Plan{LeaderAddress: selectLeader(writableDisks, latest.Address)}
 	contained := listContained(logs, latest)
 	for _, log := range logs {
 		switch {
@@ -81,6 +84,17 @@ func NewPlan(disks []Disk) (Plan, error) {
 	slices.SortStableFunc(plan.Sources, func(left, right Log) int { return right.Position.Compare(left.Position) })
 	plan.IsComplete = intersectsEveryMajority(len(listAddresses(plan.Sources)), len(latest.VoterIDs))
 	return plan, nil
+}
+
+// selectLeader returns the address of a member with the least FailedRecoveryCount: preferredAddress, or else the first.
+func selectLeader(disks []Disk, preferredAddress string) string {
+	selected := disks[0]
+	for _, disk := range disks {
+		if disk.FailedRecoveryCount < selected.FailedRecoveryCount || disk.FailedRecoveryCount == selected.FailedRecoveryCount && disk.Address == preferredAddress {
+			selected = disk
+		}
+	}
+	return selected.Address
 }
 
 func intersectsEveryMajority(count, memberCount int) bool { return count+memberCount/2 >= memberCount }
