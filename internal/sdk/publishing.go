@@ -56,24 +56,27 @@ func (c *Client) applyPublishing(publishing protocol.Publishing) {
 }
 
 // applyMutes turns off each source that the roster shows as off although it includes the
-// request that turned the source on. The server can turn none on.
+// request that turned the source on. The server can turn none on, so a roster that shows one as on is corrected.
 func (c *Client) applyMutes() {
 	requests := &c.requests
 	committed, isListed := c.getCommittedPublishing()
 	if !isListed {
 		return
 	}
-	if requests.pendingUpdate == nil && c.roster.version >= requests.acknowledgedVersion {
+	hasEveryUpdate := requests.pendingUpdate == nil && c.roster.version >= requests.acknowledgedVersion
+	if hasEveryUpdate {
 		requests.uncommittedSources = protocol.Publishing{}
 	}
-	muted := c.publishing.Subtract(committed).Subtract(requests.uncommittedSources)
-	if muted == (protocol.Publishing{}) {
-		return
+	if muted := c.publishing.Subtract(committed).Subtract(requests.uncommittedSources); muted != (protocol.Publishing{}) {
+		c.applyPublishing(c.publishing.Subtract(muted))
+		if requests.pendingUpdate != nil {
+			// A sent message is immutable.
+			requests.pendingUpdate = new(*requests.pendingUpdate)
+			requests.pendingUpdate.Publishing = c.publishing
+		}
 	}
-	c.applyPublishing(c.publishing.Subtract(muted))
-	if requests.pendingUpdate != nil {
-		// A sent message is immutable.
-		requests.pendingUpdate = new(*requests.pendingUpdate)
-		requests.pendingUpdate.Publishing = c.publishing
+	// A node that ignores RequestVersions commits an update that has crossed a mute as it was sent.
+	if hasEveryUpdate && committed != c.publishing && !requests.isLeaving {
+		c.requestUpdate()
 	}
 }

@@ -76,3 +76,15 @@ func TestMicrophoneThatIsOffSendsNothingBeforeTheCommit(t *testing.T) {
 	expectEqual(t, "audio packets in 1 s after the unmute", 50, audioPacketCount)
 	expectEqual(t, "rejoin requests", 0, c.getRejoinRequestCount())
 }
+
+func TestMutedSourceThatANodeCommitsAsOnIsAnnouncedAsOff(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.client.SetPublishing(microphoneAndCamera)
+	f.receiveOwnUpdate(3, protocol.Publishing{})
+	f.receiveOwnUpdate(4, microphoneAndCamera)
+	f.receive(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: 1, RosterVersion: 4}})
+	expectEqual(t, "publishing of the last update", cameraOnly, f.getLastUpdate().Publishing)
+	f.receive(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: 2, RosterVersion: 5}})
+	f.receiveOwnUpdate(5, cameraOnly)
+	expectEqual(t, "sequence of the last update", 2, f.getLastUpdate().Sequence)
+}

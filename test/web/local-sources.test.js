@@ -111,3 +111,24 @@ test("20 toggles a second stay within the gateway's rate limit, and the last sta
   assert.ok(updates.length <= 10, `${updates.length} updates cost more than the 100 units that data messages leave`);
   assert.deepEqual(updates.at(-1).publishing, { ...ALL_OFF, microphone: true });
 });
+
+for (const isAckFirst of [false, true]) {
+  test(`a muted source that a node commits as on ${isAckFirst ? 'after' : 'before'} the ack is announced as off`, async (context) => {
+    const { browser, local } = await joinRoom(context, 'microphone', 'camera');
+    await local.setCameraEnabled(false);
+    const ack = { updateSequence: 1, rosterVersion: 3 };
+    if (isAckFirst) browser.receive({ ack });
+    browser.receiveOwnUpdate(2, { camera: true });
+    browser.receiveOwnUpdate(3, { microphone: true });
+    if (!isAckFirst) browser.receive({ ack });
+    browser.receive({ ack: { updateSequence: 2, rosterVersion: 4 } });
+    browser.receiveOwnUpdate(4, {});
+    assert.deepEqual(
+      browser.listUpdates().map(({ sequence, publishing }) => ({ sequence, publishing })),
+      [
+        { sequence: 1, publishing: { ...ALL_OFF, microphone: true } },
+        { sequence: 2, publishing: ALL_OFF },
+      ],
+    );
+  });
+}

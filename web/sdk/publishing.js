@@ -98,16 +98,22 @@ export class PublishingAnnouncer {
 
   /**
    * Removes and returns each source that the roster shows as off although it includes the request that turned it on.
+   * Announces the state again if the roster includes every Update, and shows a source as on that is off.
    * @param {Publishing} committed This member's roster entry.
    * @param {number} rosterVersion
    */
   takeMutedSources(committed, rosterVersion) {
-    if (this.#acknowledgedSequence >= this.#sequence && rosterVersion >= this.#acknowledgedVersion)
-      this.#uncommittedSources.clear();
+    const hasEveryUpdate = this.#acknowledgedSequence >= this.#sequence && rosterVersion >= this.#acknowledgedVersion;
+    if (hasEveryUpdate) this.#uncommittedSources.clear();
     const mutedSources = SOURCES.filter(
       (source) => this.#publishing[source] && !committed[source] && !this.#uncommittedSources.has(source),
     );
     for (const source of mutedSources) this.#publishing = { ...this.#publishing, [source]: false };
+    // A node that ignores `requestVersions` commits an Update that has crossed a mute as it was sent.
+    if (hasEveryUpdate && SOURCES.some((source) => committed[source] && !this.#publishing[source])) {
+      this.#sequence++;
+      this.sendPending();
+    }
     return mutedSources;
   }
 
