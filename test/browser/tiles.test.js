@@ -83,6 +83,65 @@ function forbidWorkers() {
   Object.assign(policy, { content: "worker-src 'none'", httpEquiv: 'Content-Security-Policy' });
 }
 
+/**
+ * Gives the slot to a member's tile, and waits until the tile has presented 3 frames of it.
+ * @param {import('puppeteer-core').JSHandle<Awaited<ReturnType<typeof joinViewer>>>} viewer
+ * @param {string} identity
+ */
+async function playTile(viewer, identity) {
+  await viewer.evaluate((state, name) => state.enlargeTile(name), identity);
+  await waitUntil(`the tile of ${identity} has the slot`, () =>
+    viewer.evaluate((state, name) => {
+      const participant = [...state.room.remoteParticipants.values()].find((member) => member.identity === name);
+      return Boolean(participant?.videoTracks.get('camera')?.mediaStreamTrack);
+    }, identity),
+  );
+  await viewer.evaluate(async (state, name) => {
+    for (let index = 0; index < 3; index++)
+      await new Promise((resolve) => state.videos.get(name)?.requestVideoFrameCallback(resolve));
+  }, identity);
+}
+
+/** Runs in the page: measures elements with various style rules while their track plays, is empty and plays again. */
+async function measureElementSizes() {
+  const { Track } = await import(String('/sdk/track.js'));
+  const rules = [
+    '',
+    'width: 200px',
+    'height: 50px',
+    'max-width: 100px',
+    'width: 80px; height: 60px',
+    'aspect-ratio: 1',
+  ];
+  const styleSheet = new CSSStyleSheet();
+  styleSheet.replaceSync(rules.map((rule, index) => `video:nth-child(${index + 1}) { ${rule} }`).join(''));
+  document.adoptedStyleSheets = [styleSheet];
+  const track = new Track();
+  const videos = rules.map(() => /** @type {HTMLVideoElement} */ (track.attach()));
+  const container = document.createElement('div');
+  container.append(...videos);
+  document.body.replaceChildren(container);
+  const listSizes = () => videos.map(({ clientWidth, clientHeight }) => `${clientWidth}x${clientHeight}`);
+  /** @param {{width: number, height: number}} size */
+  const playCanvas = async (size) => {
+    const canvas = Object.assign(document.createElement('canvas'), size);
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
+    setInterval(() => context.fillRect(0, 0, 1, 1), 50);
+    track.setMediaStreamTrack(canvas.captureStream().getTracks()[0]);
+    await Promise.all(videos.map((video) => new Promise((resolve) => (video.onloadeddata = resolve))));
+    await Promise.all(videos.map((video) => new Promise((resolve) => video.requestVideoFrameCallback(resolve))));
+    return listSizes();
+  };
+  const playing = await playCanvas({ width: 400, height: 100 });
+  track.setMediaStreamTrack(null);
+  await Promise.all(videos.map((video) => new Promise((resolve) => (video.onemptied = resolve))));
+  const empty = listSizes();
+  const nextPicture = await playCanvas({ width: 200, height: 200 });
+  track.setMediaStreamTrack(null);
+  track.detach();
+  return { playing, empty, nextPicture, detachedStyles: videos.map(({ style }) => style.cssText) };
+}
+
 test('two tiles that share one slot', async (context) => {
   const cluster = await Cluster.start(context);
   const [chromium, firefox] = [await launchChromium(context), await launchFirefox(context)];
@@ -133,6 +192,30 @@ test('two tiles that share one slot', async (context) => {
         assert.deepEqual([...(await viewer.evaluate((state) => [...state.wrongPictures])), ...pageErrors], []);
       },
     );
+  }
+
+  for (const [viewerName, browser] of Object.entries({ Chromium: chromium, Firefox: firefox })) {
+    await context.test(`keep their picture without a slot in ${viewerName}, and then play again`, async (subtest) => {
+      const { page, pageErrors } = await Client.open(browser, viewerName, cluster.gatewayUrls[0]);
+      subtest.after(() => page.close());
+      const viewer = await page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, 'keeper'), GREY_STEP);
+      for (const identity of [...IDENTITIES, IDENTITIES[0]]) await playTile(viewer, identity);
+      await waitUntil(`the tile of ${IDENTITIES[1]} shows its member without a slot`, () =>
+        viewer.evaluate((state, name) => state.readPicture(name) === name, IDENTITIES[1]),
+      );
+      assert.deepEqual([...(await viewer.evaluate((state) => [...state.wrongPictures])), ...pageErrors], []);
+    });
+
+    await context.test(`keep their size in ${viewerName} while they are empty`, async (subtest) => {
+      const { page } = await Client.open(browser, viewerName, cluster.gatewayUrls[0]);
+      subtest.after(() => page.close());
+      await page.bringToFront();
+      const { playing, empty, nextPicture, detachedStyles } = await page.evaluate(measureElementSizes);
+      assert.deepEqual(playing, ['400x100', '200x50', '200x50', '100x25', '80x60', '400x400']);
+      assert.deepEqual(empty, playing);
+      assert.deepEqual(nextPicture, ['200x200', '200x200', '50x50', '100x100', '80x60', '200x200']);
+      assert.deepEqual(new Set(detachedStyles), new Set(['']));
+    });
   }
 
   await context.test('play in a second window while the first is hidden', async () => {

@@ -48,14 +48,19 @@ export class KeyframeGate {
     });
   }
 
+  /** Whether the worker runs and the browser has encoded transforms. */
+  get isAvailable() {
+    return Boolean(this.#worker && globalThis.RTCRtpScriptTransform);
+  }
+
   /**
-   * Passes a receiver's frames through the gate, if the worker runs and the browser has encoded transforms.
+   * Passes a receiver's frames through the gate, if it is available.
    * Call it after `started`, and from the receiver's `track` event: Chromium ignores a later transform.
    * @param {RTCRtpReceiver} receiver
    * @param {(keyframe: SlotKeyframe) => Promise<void>} handleKeyframe A change of member waits for its result.
    */
   addReceiver(receiver, handleKeyframe) {
-    if (!this.#worker || !globalThis.RTCRtpScriptTransform) return;
+    if (!this.#worker || !this.isAvailable) return;
     const { port1: pagePort, port2: port } = new MessageChannel();
     pagePort.onmessage = async (/** @type {MessageEvent<SlotKeyframe>} */ { data: keyframe }) => {
       await handleKeyframe(keyframe);

@@ -51,7 +51,7 @@ export class SlotRouter {
   /** @param {Map<RemoteVideoTrack, number>} slotIndexes Every subscribed track, with -1 for no slot. */
   setAssignments(slotIndexes) {
     for (const track of this.#slotIndexes.keys()) {
-      if (!slotIndexes.has(track)) track.setMediaStreamTrack(null);
+      if (!slotIndexes.has(track)) this.#setSlotTrack(track, null);
     }
     this.#slotIndexes = slotIndexes;
     this.#routeTracks();
@@ -63,13 +63,22 @@ export class SlotRouter {
     this.setAssignments(new Map());
   }
 
+  /**
+   * @param {RemoteVideoTrack} track
+   * @param {MediaStreamTrack | null} slotTrack
+   */
+  #setSlotTrack(track, slotTrack) {
+    // Without the gate, the last picture may be that of the slot's next member.
+    track.setMediaStreamTrack(slotTrack, this.#gate?.isAvailable);
+  }
+
   #routeTracks() {
     let isPending = false;
     for (const [track, slotIndex] of this.#slotIndexes) {
       const slot = this.#slots[slotIndex];
       slot?.pollDecoder();
       const isConfirmed = slot?.memberId === track.memberId;
-      track.setMediaStreamTrack(isConfirmed ? slot.track : null);
+      this.#setSlotTrack(track, isConfirmed ? slot.track : null);
       isPending ||= Boolean(slot) && !isConfirmed && !track.pauseReason;
     }
     clearTimeout(this.#pollTimer);

@@ -1,4 +1,5 @@
 /** @import { PauseReason, Source, VideoSource } from './protocol.js' */
+import { releaseNaturalSize, retainNaturalSize } from './natural-size.js';
 
 /**
  * The track that each element was last attached to.
@@ -6,15 +7,35 @@
  */
 const tracksByElement = new WeakMap();
 
+/**
+ * Returns a track whose only frame is the present picture of `video`.
+ * @param {HTMLVideoElement} video
+ */
+function captureSnapshot(video) {
+  const { videoWidth: width, videoHeight: height } = video;
+  const canvas = Object.assign(video.ownerDocument.createElement('canvas'), { width, height });
+  const context = canvas.getContext('2d', { alpha: false });
+  const [track] = canvas.captureStream().getTracks();
+  context?.drawImage(video, 0, 0);
+  return track;
+}
+
 /** Media that can be shown in `<video>` elements. */
 export class Track {
   /** @type {Set<HTMLVideoElement>} */
   attachedElements = new Set();
   #stream = new MediaStream();
+  /** @type {MediaStreamTrack | null} */
+  #track = null;
+  /**
+   * What `#stream` holds while `#track` is null.
+   * @type {MediaStreamTrack | null}
+   */
+  #snapshot = null;
 
   /** The browser's track, or null while there is none. It changes when the device or the receive slot does. */
   get mediaStreamTrack() {
-    return this.#stream.getTracks().at(0) ?? null;
+    return this.#track;
   }
 
   /**
@@ -38,24 +59,43 @@ export class Track {
    */
   detach(element) {
     for (const detached of element ? [element] : [...this.attachedElements]) {
-      if (this.attachedElements.delete(detached) && detached.srcObject === this.#stream) detached.srcObject = null;
+      if (!this.attachedElements.delete(detached)) continue;
+      releaseNaturalSize(detached);
+      if (detached.srcObject === this.#stream) detached.srcObject = null;
     }
   }
 
   /**
-   * Plays another browser track, or nothing. A new stream makes each element discard its picture at once,
-   * and the previous track cannot reach it again.
+   * Plays another browser track, or nothing. The previous track is always left through a new stream, which makes
+   * each element discard its picture at once, and which that track cannot reach.
    * @internal
    * @param {MediaStreamTrack | null} track
+   * @param {boolean} keepsPicture Whether, with null, the elements show a copy of their picture until the next frame.
    */
-  setMediaStreamTrack(track) {
-    if (track === this.mediaStreamTrack) return;
-    this.#stream = new MediaStream(track ? [track] : []);
-    for (const element of this.attachedElements) {
-      element.srcObject = this.#stream;
-      // The promise is rejected only if a later change or detach() interrupts it.
-      if (track) element.play().catch(() => {});
+  setMediaStreamTrack(track, keepsPicture = false) {
+    if (track === this.#track) return;
+    this.#track = track;
+    const snapshot = this.#snapshot;
+    const loadedElements = [...this.attachedElements].filter(
+      (element) => element.srcObject === this.#stream && element.readyState >= element.HAVE_CURRENT_DATA,
+    );
+    this.#snapshot = !track && keepsPicture && loadedElements[0] ? captureSnapshot(loadedElements[0]) : null;
+    if (track && snapshot && loadedElements.length === this.attachedElements.size) {
+      // Firefox renders an added track only if the stream has no other, and the element has loaded a frame.
+      this.#stream.removeTrack(snapshot);
+      this.#stream.addTrack(track);
+    } else {
+      const nextTrack = track ?? this.#snapshot;
+      this.#stream = new MediaStream(nextTrack ? [nextTrack] : []);
+      for (const element of this.attachedElements) {
+        retainNaturalSize(element);
+        element.srcObject = this.#stream;
+      }
     }
+    snapshot?.stop();
+    if (!track && !this.#snapshot) return;
+    // The promise is rejected only if a later change or detach() interrupts it.
+    for (const element of this.attachedElements) element.play().catch(() => {});
   }
 }
 
