@@ -24,7 +24,7 @@ Firefox connects elements on the thread of its media graph, so there each step a
 
 The chosen design showed no wrong picture in over 2,000 changes in Chromium and Firefox, each with its cluster on one core, some with 6% loss and takeovers.
 
-**Cost.** A tile is empty while it changes its slot or session. Video frames pass through one worker, for which a page's Content Security Policy needs `worker-src blob:`.
+**Cost.** A tile was empty while it changed its slot or session, which [a later fix](bug-tile-without-slot-is-empty.md) ended. Video frames pass through one worker, for which a page's Content Security Policy needs `worker-src blob:`.
 
 **Open.** Without that worker the SDK polls. A tile can then show another member for up to 100 ms, or stay empty until the next keyframe.
 

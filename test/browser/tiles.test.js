@@ -147,7 +147,7 @@ test('two tiles that share one slot', async (context) => {
   const [chromium, firefox] = [await launchChromium(context), await launchFirefox(context)];
   const tokens = await Promise.all(IDENTITIES.map((identity) => cluster.fetchToken(ROOM, identity)));
   const senders = await Client.open(chromium, 'senders', cluster.gatewayUrls[0]);
-  await senders.page.evaluateHandle(joinGreySenders, tokens, GREY_STEP);
+  const senderRooms = await senders.page.evaluateHandle(joinGreySenders, tokens, GREY_STEP);
 
   for (const { viewerName, browser, todo } of [
     { viewerName: 'Chromium', browser: chromium },
@@ -233,5 +233,36 @@ test('two tiles that share one slot', async (context) => {
         viewer.evaluate((state, name) => state.readPicture(name) === name, identity),
       );
     }
+  });
+
+  const todo = 'a keyframe names its member, but not its source';
+  await context.test("never show their member's other source", { todo }, async () => {
+    const { page } = await Client.open(chromium, 'attendee', cluster.gatewayUrls[0]);
+    const viewer = await page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, 'attendee'), GREY_STEP);
+    await playTile(viewer, IDENTITIES[0]);
+    const camera = await viewer.evaluateHandle((state, name) => {
+      state.withheldMessages = [];
+      return /** @type {HTMLVideoElement} */ (state.videos.get(name));
+    }, IDENTITIES[0]);
+    await senderRooms.evaluate(async ([room]) => {
+      const canvas = Object.assign(document.createElement('canvas'), { width: 360, height: 360 });
+      const drawing = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
+      setInterval(() => drawing.fillRect(0, 0, 1, 1), 66);
+      navigator.mediaDevices.getDisplayMedia = async () => canvas.captureStream();
+      await room.localParticipant.setScreenShareEnabled(true);
+    });
+    await waitUntil('the slot decodes the square screen', () =>
+      viewer.evaluate(async (state) =>
+        [...(await state.room.getStats()).values()].some(
+          ({ frameWidth, frameHeight }) => frameWidth > 0 && frameWidth === frameHeight,
+        ),
+      ),
+    );
+    const frameCount = await viewer.evaluate((state) => state.countDecodedFrames());
+    await waitUntil(
+      'the slot has decoded 5 more frames',
+      async () => (await viewer.evaluate((state) => state.countDecodedFrames())) >= frameCount + 5,
+    );
+    assert.equal(await camera.evaluate((video) => video.videoWidth / video.videoHeight), 16 / 9);
   });
 });
