@@ -5,7 +5,7 @@
 | Symptom | Cause | After the fix |
 |---|---|---|
 | A still screen that was hidden and shown again stayed empty for 4 s or for ever | The element connects after the slot's first frames, and the screen sends no other. The node's delayed last frame had cut that to 2 s. | A picture within 30 ms |
-| Each move between slots blanked a camera for 110 to 150 ms | The same wait, for one frame | 2 to 14 ms in 17 of 18 moves in Chromium, and 107 ms in one |
+| Each move between slots blanked a camera for 110 to 150 ms | The same wait, for one frame | 2 to 14 ms in 17 of 18 moves in Chromium, and 107 ms in one. Up to 31 ms in Firefox. |
 | The documented example sent 152 subscriptions in 20 s | An empty element without a CSS size is 300x150, and fitted into the viewport. With a picture it wrapped out of it. | None |
 
 **Fix.** An element that leaves a slot gets a new stream, as before, so the slot cannot reach it again. That stream holds a canvas copy of the element's own last picture.
