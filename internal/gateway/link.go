@@ -113,11 +113,11 @@ func (g *Gateway) checkLinks() {
 	}
 }
 
-// chooseNode returns the node that should locate or own a room, or nil.
-func (g *Gateway) chooseNode(excluded []*nodeLink) *nodeLink {
+// chooseNode returns the node that should locate or own a room with sizeHint, or nil.
+func (g *Gateway) chooseNode(excluded []*nodeLink, sizeHint int) *nodeLink {
 	index := placement.ChooseOwner(g.config.Random, len(g.linkList), func(index int) (placement.Candidate, bool) {
 		link := g.linkList[index]
-		candidate := placement.Candidate{Load: link.peer.Load, IsStale: g.loop.Now().Sub(link.peer.AnsweredTime) > maxLoadAge}
+		candidate := placement.Candidate{Load: link.peer.Load, IsStale: g.loop.Now().Sub(link.peer.AnsweredTime) > maxLoadAge, SizeHint: sizeHint}
 		candidate.Load.ReservedCount += link.pendingCount
 		candidate.Load.GrowthCount += link.pendingCount
 		return candidate, link.acceptsRooms() && !slices.Contains(excluded, link)

@@ -256,7 +256,7 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 
 func (r *route) handleRefusal(refusal *protocol.Error) {
 	r.refusingLinks = append(r.refusingLinks, r.askedLink)
-	if len(r.refusingLinks) >= maxRefusalCount || r.gateway.chooseNode(r.refusingLinks) == nil {
+	if len(r.refusingLinks) >= maxRefusalCount || r.gateway.chooseNode(r.refusingLinks, 0) == nil {
 		r.refusingLinks = nil
 		for _, user := range r.users.ListValues() {
 			if !user.isAdmitted() {

@@ -71,9 +71,12 @@ func (r Resources) projectCapacity(capacity Capacity, utilization float64, resou
 	return capacity
 }
 
-// GetExpectedSize returns the participants that a new room reserves. The cap
-// keeps an exaggerated sizeHint from being refused by every node.
+// GetExpectedSize returns the participants that a new room reserves. A sizeHint
+// above capacity reserves half of it, so that an exaggerated one is not refused by every node.
 func GetExpectedSize(sizeHint, capacity int) int {
+	if sizeHint > 0 && sizeHint <= capacity {
+		return sizeHint
+	}
 	if sizeHint == 0 {
 		sizeHint = defaultRoomSize
 	}

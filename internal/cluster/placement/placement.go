@@ -22,6 +22,8 @@ type Candidate struct {
 	Load wire.Load
 	// IsStale means that Load is too old to compare with that of other nodes.
 	IsStale bool
+	// SizeHint is that of the room to place, or 0.
+	SizeHint int
 }
 
 // ChooseOwner returns the index of the best of a few random nodes among count,
@@ -66,11 +68,14 @@ func scoreOwner(candidate Candidate) float64 {
 	if load.IsDegraded() {
 		score += 2 * penalty
 	}
-	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
+	if candidate.SizeHint > 0 && load.GetFreeCount() < candidate.SizeHint {
 		score += 4 * penalty
 	}
-	if load.IsStoreUnreachable {
+	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
 		score += 8 * penalty
+	}
+	if load.IsStoreUnreachable {
+		score += 16 * penalty
 	}
 	return score
 }

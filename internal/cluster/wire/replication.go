@@ -51,6 +51,8 @@ type Replication struct {
 	IsUnwritten bool
 	// ReservedCount is the capacity that the standby keeps for the room.
 	ReservedCount int
+	// HintLifetime is the time for which a size hint still keeps ReservedCount. It is 0 without one, and from an owner that predates it.
+	HintLifetime time.Duration
 	// IsDamped asks for a longer suspicion timeout, because the room has just moved needlessly.
 	IsDamped bool
 	// IsHandover makes the standby take the room over now.

@@ -127,6 +127,7 @@ func (r *room) installStandbys() {
 	if r.move != nil && !slices.Contains(r.standbys, r.move.target) {
 		r.move.target = nil
 	}
+	r.updateCounts()
 	r.sendReplication()
 }
 

@@ -82,9 +82,9 @@ type Node struct {
 	queriedOwners map[string]roster.Grant
 	// replicationWindows is keyed by the standby's address.
 	replicationWindows map[string]*replicationWindow
-	// participantCount, reservedCount and hintedCount are the sums over rooms.
-	participantCount, reservedCount, hintedCount int
-	growth                                       placement.GrowthForecast
+	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
+	participantCount, reservedCount, hintedCount, replicatedCount int
+	growth                                                        placement.GrowthForecast
 
 	maintenanceTimer *eventloop.Timer
 	// receiveTime is that of the latest message from any process, on the monitor's running clock.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -138,6 +139,30 @@ func (s *peerSet) rebalance() {
 		}
 		return
 	}
+}
+
+// estimateUnreplicatedShare returns what this node would inherit from one peer's rooms that have no standby yet.
+// No message reports those. But gateways spread new rooms evenly, so a peer has about as many as this node,
+// and divides them among as many first standbys.
+func (s *peerSet) estimateUnreplicatedShare() int {
+	n := s.node
+	unreplicatedCount := n.reservedCount - n.replicatedCount
+	if unreplicatedCount == 0 {
+		return 0
+	}
+	peerCount, otherZoneCount := 0, 0
+	for _, candidate := range s.candidates {
+		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(standbyTimeout) && !peer.Load.IsDraining {
+			peerCount++
+			if candidate.Zone != n.self.Zone {
+				otherZoneCount++
+			}
+		}
+	}
+	if peerCount == 0 {
+		return 0
+	}
+	return unreplicatedCount / cmp.Or(otherZoneCount, peerCount)
 }
 
 // hasPossibleTarget reports whether some peer could take a room, now or after a silence.

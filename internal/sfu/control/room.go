@@ -19,6 +19,9 @@ const (
 	// hintedGrowthPeriod if that size is from a token and so is more than a guess.
 	growthPeriod       = 30 * time.Second
 	hintedGrowthPeriod = 2 * time.Minute
+	// maxReplicationLag is how much later than a new room those that peers admitted with it may reach their standbys.
+	// The room counts as unreplicated for that long. A longer time refuses more of a surge that would have fitted.
+	maxReplicationLag = 500 * time.Millisecond
 	// emptyTimeout is how long an empty room keeps its owner, for a member who reloads the page.
 	emptyTimeout = 5 * time.Second
 	// verifyInterval spaces the writes by which an owner without clients learns
@@ -70,11 +73,13 @@ type room struct {
 	isFromDrain bool
 	dampedUntil eventloop.Time
 
-	// participantCount, reservedCount and hintedCount are the room's part of the node's sums.
-	participantCount, reservedCount, hintedCount int
-	isHinted                                     bool
-	expectedCount                                int
-	growthEndTime, occupiedTime                  eventloop.Time
+	// participantCount, reservedCount, hintedCount and replicatedCount are the room's part of the node's sums.
+	participantCount, reservedCount, hintedCount, replicatedCount int
+	isHinted                                                      bool
+	expectedCount                                                 int
+	growthEndTime, occupiedTime                                   eventloop.Time
+	// replicationLagEndTime is maxReplicationLag after the claim of a new room.
+	replicationLagEndTime eventloop.Time
 	// attachedTime is when the room last had a client, or verified its ownership for lack of one.
 	attachedTime eventloop.Time
 	timer        *eventloop.Timer
@@ -113,12 +118,21 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 // reserveGrowth keeps capacity for a new room to reach expectedCount.
 func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
 	r.expectedCount, r.isHinted = expectedCount, isHinted
+	r.replicationLagEndTime = r.node.loop.Now().Add(maxReplicationLag)
 	if isHinted {
 		r.growthEndTime = r.node.loop.Now().Add(hintedGrowthPeriod)
 	} else {
 		r.node.growth.AddRoom(r.node.loop.Now())
 	}
 	r.updateCounts()
+}
+
+// getHintLifetime returns the time until the reservation of the room's size hint ends, or 0 if it has none.
+func (r *room) getHintLifetime() time.Duration {
+	if !r.isHinted || r.expectedCount == 0 {
+		return 0
+	}
+	return max(1, r.growthEndTime.Sub(r.node.loop.Now()))
 }
 
 // updateCounts refreshes the room's part of the node's load. Joins in flight count.
@@ -137,6 +151,12 @@ func (r *room) updateCounts() {
 	n.participantCount += participantCount - r.participantCount
 	n.reservedCount += reservedCount - r.reservedCount
 	r.participantCount, r.reservedCount = participantCount, reservedCount
+	replicatedCount := 0
+	if len(r.standbys) > 0 && n.loop.Now() >= r.replicationLagEndTime {
+		replicatedCount = reservedCount
+	}
+	n.replicatedCount += replicatedCount - r.replicatedCount
+	r.replicatedCount = replicatedCount
 	n.workers.setExpectedCount(r.key, r.expectedCount)
 	if r.isHinted {
 		n.hintedCount += reservedCount - participantCount - r.hintedCount

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -29,6 +31,8 @@ type standbyRoom struct {
 	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
 	reservedCount, inheritedCount int
 	isDamped, isOwnerDraining     bool
+	// hintLifetime counts from replicationTime.
+	hintLifetime time.Duration
 	// checkedPaths holds the clients that this node can reach.
 	checkedPaths sorted.Map[protocol.MemberID, *wire.StandbyPath]
 
@@ -113,7 +117,7 @@ func (s *standbyRoom) setInheritedCount(count int) {
 func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
-	s.isOwnerDraining = message.IsDraining
+	s.isOwnerDraining, s.hintLifetime = message.IsDraining, message.HintLifetime
 	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
 	if s.isSecond {
 		s.setInheritedCount(0)

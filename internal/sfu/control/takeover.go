@@ -59,6 +59,9 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	s.unregister()
 	r := n.addRoom(s.key)
 	r.rosterVersion, r.expectedCount = s.rosterVersion, s.reservedCount
+	if s.hintLifetime > 0 {
+		r.isHinted, r.growthEndTime = true, s.replicationTime.Add(s.hintLifetime)
+	}
 	r.lastSerial = max(r.lastSerial, s.lastSerial+serialJump)
 	if s.otherStandby != nil && !s.isSecond {
 		r.adoptStandby(*s.otherStandby)

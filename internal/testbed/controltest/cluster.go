@@ -58,6 +58,8 @@ type Cluster struct {
 	WebhookDelay time.Duration
 	// GetWebhookFailure, if it is set, returns the receiver's answer to event. A nil err accepts it.
 	GetWebhookFailure func(event control.RoomEvent) (isRetryable bool, err error)
+	// GetExtraDelay, if it is set, returns the constant delay that is added to the path from source to target.
+	GetExtraDelay func(source, target *Process) time.Duration
 	// ObserveEnvelope, if it is set, sees each envelope when it is sent.
 	ObserveEnvelope func(source, target *Process, envelope *wire.Envelope)
 

@@ -39,8 +39,15 @@ func (c *Cluster) getPath(source, target *Process) *path {
 
 func (c *Cluster) enqueue(source, target *Process, deliver func()) {
 	p := c.getPath(source, target)
-	p.queue = append(p.queue, deliver)
-	p.timer.SetNoLaterThan(c.Loop.Now().Add(networkLatency))
+	push := func() {
+		p.queue = append(p.queue, deliver)
+		p.timer.SetNoLaterThan(c.Loop.Now().Add(networkLatency))
+	}
+	if c.GetExtraDelay == nil {
+		push()
+		return
+	}
+	c.Loop.RunAfter(c.GetExtraDelay(source, target), push)
 }
 
 func (c *Cluster) sendDisconnect(source, target *Process) {

@@ -1,0 +1,20 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+)
+
+func TestRoomLeavesNodeWhoseMediaPortIsFirewalled(t *testing.T) {
+	expectedfailure.Mark(t, "clients that never reach the owner are offered no standby, so none takes the room over")
+	c := controltest.New(t, controltest.Options{})
+	startMember(c, room, 0)
+	c.Loop.RunFor(time.Second)
+	owner, _ := c.GetRoles(room)
+	owner.IsMediaBlocked = true
+	clients := []*client{c.NewClient(room).Start(), c.NewClient(room).Start(), c.NewClient(room).Start()}
+	waitForMedia(t, c, time.Minute, clients, owner)
+}
