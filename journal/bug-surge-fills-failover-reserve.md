@@ -18,6 +18,7 @@
 
 1. Gateways spread new rooms evenly, so a node takes its own unreplicated rooms, divided by the number of possible first standbys, as an estimate of what each peer is about to assign to it.
    A room counts as unreplicated until the first update 500 ms after its claim. Ending that at the standby's appointment left 102 on a node of 90 when store replies were up to 200 ms late.
+   A room's own size is left out when it admits a member: with it, a lone new room stopped at 300 on a node of 450, which `TestSlowClientsDelayNobodyElse` showed.
    Checking each reserved member against the reserve was rejected, because it refuses members whose reservation is promised. Asking the standby before each claim would be exact, but adds a round trip to every new room.
 2. A hint that fits a node's capacity is reserved whole, and gateways prefer a node that has it free. A larger hint still reserves half, or no node would take the room.
 3. `Replication.HintLifetime` carries the remaining time. Earlier versions ignore the field, and a takeover from or by one keeps 30 s.

@@ -88,7 +88,10 @@ func (r *room) admitMember(identity string) *protocol.Error {
 	if isReserved || r.writer.Staged.FindIdentity(identity) != 0 {
 		return nil
 	}
-	refusal := resources.GetMemberCapacity().Admit(n.getLoad(), 1)
+	// The growth of this room alone does not indicate a surge at the peers.
+	load := n.getLoad()
+	load.InheritedCount -= n.peers.estimateUnreplicatedShare(0) - n.peers.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
+	refusal := resources.GetMemberCapacity().Admit(load, 1)
 	if refusal != nil {
 		n.refusalCount++
 		r.moveIfOutgrown()

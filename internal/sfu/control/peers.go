@@ -143,10 +143,10 @@ func (s *peerSet) rebalance() {
 
 // estimateUnreplicatedShare returns what this node would inherit from one peer's rooms that have no standby yet.
 // No message reports those. But gateways spread new rooms evenly, so a peer has about as many as this node,
-// and divides them among as many first standbys.
-func (s *peerSet) estimateUnreplicatedShare() int {
+// and divides them among as many first standbys. excludedCount of this node's unreplicated participants are left out.
+func (s *peerSet) estimateUnreplicatedShare(excludedCount int) int {
 	n := s.node
-	unreplicatedCount := n.reservedCount - n.replicatedCount
+	unreplicatedCount := n.reservedCount - n.replicatedCount - excludedCount
 	if unreplicatedCount == 0 {
 		return 0
 	}
