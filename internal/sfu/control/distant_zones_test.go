@@ -12,10 +12,10 @@ import (
 func TestDistantZonesCauseNoNeedlessTakeover(t *testing.T) {
 	expectedfailure.Mark(t, "the timeouts of standbys and witnesses are shorter than a round trip of 220 ms between zones")
 	c := controltest.New(t, controltest.Options{NodeCount: 9, GatewayCount: 3, ZoneCount: 3})
-	roundTripMillis := [3][3]time.Duration{{0, 80, 220}, {80, 0, 150}, {220, 150, 0}}
+	roundTripMillis := [3][3]int{{0, 80, 220}, {80, 0, 150}, {220, 150, 0}}
 	processes := slices.Concat(c.Nodes, c.Gateways)
 	c.GetExtraDelay = func(source, target *process) time.Duration {
-		return roundTripMillis[slices.Index(processes, source)%3][slices.Index(processes, target)%3] * time.Millisecond / 2
+		return time.Duration(roundTripMillis[slices.Index(processes, source)%3][slices.Index(processes, target)%3]) * time.Millisecond / 2
 	}
 	// The idle processes have time to notice the delay.
 	c.Loop.RunFor(5 * time.Second)
