@@ -14,6 +14,6 @@ Accepting the other standby's acknowledgement in place of the store write was re
 **Cost.** In virtual time, a message waits about 3.2 s after a standby hangs. It waits for the store if that is down too, or if the store is down and no standby is left.
 Each room writes its header once after a standby's silence. Senders are disconnected, and resume, while 2 MiB wait.
 
-A firewall that resets the owner's connection to one standby looks like that standby's exit. If that standby then takes over, members get a `dataGap` as soon as one of them shows an index that it lacks.
+Two holes remained: [a reset](bug-data-reset-taken-for-exit.md) and [a takeover without the store](bug-data-unclaimed-takeover.md).
 
 **Test.** `TestOwnerEchoesNothingThatAStandbyCouldLose`, `TestOwnerWithoutStandbyEchoesOnlyAfterTheStoreConfirmsIt` and `TestOverlappingFaultsLoseNoMessageSilently` in `internal/sfu/control`.

@@ -60,6 +60,9 @@ type Header struct {
 	UnreportedVersion uint64 `json:"unreportedVersion,omitzero"`
 	// LostVersions is the latest range that the room has skipped, because a history that the store lacks may have used it.
 	LostVersions VersionRange `json:"lostVersions,omitzero"`
+	// FencedSerial is the owner's serial at its latest write that let it deliver data messages without a standby.
+	// A standby that has not received this serial may lack messages that were echoed.
+	FencedSerial uint64 `json:"fencedSerial,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.

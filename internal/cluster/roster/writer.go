@@ -110,6 +110,12 @@ func (w *Writer) StageHeader() {
 	w.scheduleBatch()
 }
 
+// StageFencedSerial stages a write that sets Header.FencedSerial to serial.
+func (w *Writer) StageFencedSerial(serial uint64) {
+	w.stagedHeader.FencedSerial = serial
+	w.StageHeader()
+}
+
 // RunAfterCommit calls callback once everything staged so far is committed; at once if it is.
 func (w *Writer) RunAfterCommit(callback func()) {
 	next := waiter{w.Staged.version, w.batchCount, w.removalCount + len(w.stagedRemovals), callback}

@@ -25,10 +25,10 @@ const (
 // roomData is the owner's state for data messages. It orders a message, replicates it and then delivers it.
 type roomData struct {
 	dataLog
-	// inheritedIndex separates the entries of earlier owners from this node's own.
-	inheritedIndex uint64
-	// gapIndex is that of the gap entry that this node has added, or 0.
+	// gapIndex is that of the latest gap entry that this node has added, or 0.
 	gapIndex uint64
+	// unknownIndex is the highest index that a client has shown and the log has never had.
+	unknownIndex uint64
 	// verifiedIndex is the last index that was accepted before the store confirmed this node's ownership.
 	verifiedIndex uint64
 	isVerifying   bool
@@ -125,12 +125,19 @@ func (r *room) appendData(message protocol.Data) {
 	r.deliverReplicatedData()
 }
 
-// reportDataLoss tells every member, once in this node's term, that messages of an earlier owner may be missing.
+// reportDataLoss tells every member that messages of an earlier owner may be missing, unless such a notice is pending.
 func (r *room) reportDataLoss() {
-	if r.data.gapIndex == 0 {
+	if r.data.gapIndex <= r.data.deliveredIndex {
 		r.data.gapIndex = r.allocateSerial()
 		r.appendData(newGapEntry(r.data.gapIndex))
 	}
+}
+
+// markHistoryLost starts the log of a room that was claimed without one. Each member that is
+// loaded afterwards precedes baseIndex, so its state records the loss, and every snapshot carries that.
+func (r *room) markHistoryLost() {
+	r.data.baseIndex = r.allocateSerial()
+	r.data.deliveredIndex, r.data.gapIndex = r.data.baseIndex, r.data.baseIndex
 }
 
 // runAfterOwnData calls callback once the member's accepted messages are delivered.

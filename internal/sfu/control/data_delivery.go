@@ -15,9 +15,9 @@ type attachmentData struct {
 	startIndex, sentIndex uint64
 	// unconfirmedBytes have been sent to the gateway, which has not reported them as written to the client.
 	unconfirmedBytes int
-	// hasUnknownIndex means that the client attached with an index that the log has never had.
-	hasUnknownIndex bool
-	isWaiting       bool
+	// unknownIndex is the index with which the client attached if the log has never had it, and otherwise 0.
+	unknownIndex uint64
+	isWaiting    bool
 }
 
 // gatewayData paces the data messages to one gateway, over all rooms.
@@ -27,6 +27,8 @@ type gatewayData struct {
 	unconfirmedCost int
 	// waiting holds the attachments that may have a message to receive, in the order of their turns.
 	waiting []*attachment
+	// exitChecks holds, by the address of a standby, this gateway's evidence of its exit.
+	exitChecks map[string]exitCheck
 }
 
 // startData sets the positions from which the member's new attachment sends and receives.
@@ -36,13 +38,12 @@ func (m *member) startData() {
 	a.link.data.sendsReceipts = a.request.SendsDataReceipts
 	index := a.request.Cursor.DataIndex
 	// An unknown index shows that another owner has delivered a message that this node never received.
-	isUnknown := index > r.data.baseIndex && !r.data.hasEntry(index)
-	if isUnknown {
+	if index > r.data.baseIndex && !r.data.hasEntry(index) {
+		a.data.unknownIndex = index
 		index = min(index, cmp.Or(r.data.gapIndex, r.lastSerial+1)-1)
 	}
 	index = max(index, m.state.DataIndex)
 	a.data.startIndex, a.data.sentIndex = index, index
-	a.data.hasUnknownIndex = isUnknown
 }
 
 func (l *gatewayLink) isDataWindowOpen() bool {
@@ -78,7 +79,9 @@ func (a *attachment) queueForData() {
 
 // replayData sends the delivered messages that the client has missed, as the windows allow.
 func (m *member) replayData() {
-	if m.attachment.data.hasUnknownIndex {
+	// A superseded owner may have continued to deliver after an earlier notice.
+	if index := m.attachment.data.unknownIndex; index > m.room.data.unknownIndex {
+		m.room.data.unknownIndex = index
 		m.room.reportDataLoss()
 	}
 	m.attachment.queueForData()

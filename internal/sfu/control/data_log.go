@@ -28,6 +28,8 @@ type dataLog struct {
 	// deliveredIndex is the highest index that clients may see. Later entries are pending.
 	deliveredIndex               uint64
 	deliveredBytes, pendingBytes int
+	// ownerSerial is the last replicated serial of the latest earlier owner that had loaded the roster.
+	ownerSerial uint64
 }
 
 type dataEntry struct {
@@ -36,7 +38,7 @@ type dataEntry struct {
 }
 
 func newDataLog(baseIndex uint64) dataLog {
-	return dataLog{baseIndex: baseIndex, deliveredIndex: baseIndex}
+	return dataLog{baseIndex: baseIndex, deliveredIndex: baseIndex, ownerSerial: baseIndex}
 }
 
 // newGapEntry returns an entry that clients receive as a DataGap. It is

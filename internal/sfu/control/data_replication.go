@@ -1,9 +1,11 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -60,6 +62,8 @@ type standbyData struct {
 	expiryTime eventloop.Time
 	// isFenced means that the store has confirmed this node's ownership after expiryTime.
 	isFencing, isFenced bool
+	// hasExited means that the gateways have confirmed the standby's exit.
+	hasExited bool
 }
 
 type dataChunk struct {
@@ -110,6 +114,9 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 		l.data.sentIndex, l.data.ackedIndex = log.baseIndex, 0
 	}
 	message.PreviousDataIndex, message.DeliveredDataIndex = l.data.sentIndex, log.deliveredIndex
+	if l.room.writer == nil {
+		message.InheritedSerial = log.ownerSerial
+	}
 	if !l.hasUnsentData() {
 		return
 	}
@@ -175,7 +182,10 @@ func (l *standbyLink) handleDataAck(ack *wire.ReplicationAck) {
 // grant has expired, and a store write after that has shown that it did not claim the room in time.
 func (l *standbyLink) mayTakeOver() bool {
 	r, data := l.room, &l.data
-	if data.isFenced || l.isDeclined || l.peer.HasExited() || l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation {
+	if data.isFenced || l.isDeclined || l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation {
+		return false
+	}
+	if data.hasExited = data.hasExited || r.node.verifyExit(l.peer); data.hasExited {
 		return false
 	}
 	now := r.node.monitor.GetRunningTime()
@@ -190,14 +200,28 @@ func (l *standbyLink) mayTakeOver() bool {
 }
 
 // runAfterOwnershipCheck calls callback once a new store write has succeeded, and then delivers what that allows.
+// A standby may have taken over without the store, and its later claim wins. The write therefore records a serial for checkFencedSerial.
 func (r *room) runAfterOwnershipCheck(callback func()) {
 	r.runAfterLoad(func() {
-		r.writer.StageHeader()
+		r.writer.StageFencedSerial(r.allocateSerial())
+		for _, link := range r.standbys {
+			if !link.hasFailed() {
+				link.timer.SetNoLaterThan(r.node.loop.Now())
+			}
+		}
 		r.writer.RunAfterCommit(func() {
 			callback()
 			r.deliverReplicatedData()
 		})
 	})
+}
+
+// checkFencedSerial reports a loss if an earlier owner has delivered without this node, whose claim has replaced previous.
+func (r *room) checkFencedSerial(previous roster.Header) {
+	if previous.FencedSerial > r.data.ownerSerial {
+		r.lastSerial = max(r.lastSerial, previous.FencedSerial+serialJump)
+		r.reportDataLoss()
+	}
 }
 
 // deliverReplicatedData delivers the entries that every node with the right to take the room over holds.
@@ -208,7 +232,7 @@ func (r *room) deliverReplicatedData() {
 	data, index, hasStandby := &r.data, r.data.getLastIndex(), false
 	for _, link := range r.standbys {
 		if !link.hasFailed() {
-			link.data.expiryTime, link.data.isFenced, hasStandby = 0, false, true
+			link.data.expiryTime, link.data.isFenced, link.data.hasExited, hasStandby = 0, false, false, true
 			link.scheduleData()
 		} else if !link.mayTakeOver() {
 			continue
@@ -252,6 +276,7 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 		deliveredIndex = s.data.getLastIndex()
 	}
 	s.data.markDelivered(deliveredIndex)
+	s.data.ownerSerial = cmp.Or(message.InheritedSerial, message.LastSerial)
 	if index := s.data.findExpiredIndex(now, deliveredIndex); index > s.data.baseIndex {
 		s.data.removeThrough(index, s.members.ListValues())
 	}
@@ -269,7 +294,7 @@ func (s *standbyRoom) isHistoryAtRisk(silence time.Duration) bool {
 func (r *room) inheritData(log dataLog) {
 	if log.getLastIndex() < log.deliveredIndex {
 		// The owner has failed while it copied its history to this node.
-		log = newDataLog(log.deliveredIndex)
+		log = dataLog{baseIndex: log.deliveredIndex, deliveredIndex: log.deliveredIndex, ownerSerial: log.ownerSerial}
 		for _, m := range r.members.ListValues() {
 			m.state.LostDataIndex = log.baseIndex
 		}
@@ -279,5 +304,5 @@ func (r *room) inheritData(log dataLog) {
 			sender.state.DataSequence = max(sender.state.DataSequence, entry.message.Sequence)
 		}
 	}
-	r.data = roomData{dataLog: log, inheritedIndex: r.lastSerial}
+	r.data = roomData{dataLog: log}
 }

@@ -27,6 +27,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.WitnessRequest != nil:
 		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
 	case envelope.WitnessReply != nil:
+		n.recordExitVerdict(address, envelope.WitnessReply)
 		if watch := n.ownerWatches.Get(envelope.WitnessReply.Request.Address); watch != nil {
 			watch.handleVerdict(address, envelope.WitnessReply)
 		}

@@ -47,12 +47,16 @@ func (r *room) putMember(record *roster.Record) {
 	if m == nil {
 		m = &member{room: r, presenceTime: r.node.monitor.GetRunningTime(), joinTime: r.node.loop.Now()}
 		// A member that joined under an earlier owner may have sent data that this one never saw.
-		// Its join follows every inherited message, or it would have been replicated with that message.
-		m.state.DataIndex = r.data.inheritedIndex
+		// Its join follows every replicated message of that owner, or it would have been replicated with that message.
+		// It precedes the messages of later owners that never loaded the roster.
+		m.state.DataIndex = r.data.ownerSerial
 		if uint64(record.ID) > r.loadedVersion {
 			m.state.IsDataSequenceKnown, m.state.DataIndex = true, r.lastSerial
 		} else {
 			m.state.MaxRosterVersion = r.loadedVersion
+			if r.data.baseIndex > m.state.DataIndex {
+				m.state.LostDataIndex = r.data.baseIndex
+			}
 		}
 		r.members.Put(record.ID, m)
 	} else if m.state.Record == *record {

@@ -105,12 +105,12 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 	if previous.MemberCount > 0 {
 		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
+		r.markHistoryLost()
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
 	if previous.MemberCount > 0 {
 		r.awaitSenders()
-		r.reportDataLoss()
 	}
 	return r
 }

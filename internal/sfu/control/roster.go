@@ -36,6 +36,7 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 		}
 	}
 	r.updateCounts()
+	r.checkFencedSerial(previous)
 	r.runDeferred()
 	r.checkStandbys()
 }

@@ -1,0 +1,156 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// startDataClient joins a member without media whose only gateway is gateway.
+func startDataClient(c *cluster, gateway *process) *client {
+	member := c.NewClient(room)
+	member.Join.IsSignallingOnly, member.OnlyGateway = true, gateway
+	member.Start()
+	c.WaitUntil(3*time.Second, "the member has joined", func() bool { return member.MemberID != 0 })
+	return member
+}
+
+// echoAfterUnclaimedTakeover lets the owner echo a message after its standbys have taken over without the
+// store. The sender leaves before the partition ends. It returns a member on the standbys' side.
+func echoAfterUnclaimedTakeover(t *testing.T) *client {
+	c := controltest.New(t, controltest.Options{NodeCount: 3, ZoneCount: 1})
+	sender, receiver := startDataClient(c, c.Gateways[0]), startDataClient(c, c.Gateways[1])
+	c.Loop.RunFor(2 * time.Second)
+	owner, _ := c.GetRoles(room)
+	farSide := append(c.ListStandbys(room), c.Gateways[1:]...)
+	setPartition := func(blocked ...*process) {
+		owner.SetBlockedPeers(blocked...)
+		c.Gateways[0].SetBlockedPeers(blocked...)
+		for _, farProcess := range farSide {
+			farProcess.IsStoreBlocked = len(blocked) > 0
+		}
+	}
+	setPartition(farSide...)
+	sender.SendData("text")
+	sender.Leave()
+	c.WaitUntil(6*time.Second, "the sender has left, and a standby has taken over", func() bool { return sender.HasLeft && len(c.ListOwners(room)) == 2 })
+	setPartition()
+	c.Loop.RunFor(10 * time.Second)
+	return receiver
+}
+
+func TestClaimAfterTheOwnerHasEchoedAloneReportsTheGap(t *testing.T) {
+	checkDataGapCount(t, 1, echoAfterUnclaimedTakeover(t))
+}
+
+func TestClaimAfterTheOwnerHasEchoedAloneKeepsTheMessage(t *testing.T) {
+	expectedfailure.Mark(t, "the new owner reports a gap, and does not fetch the superseded owner's log")
+	checkDataTexts(t, []string{"text"}, echoAfterUnclaimedTakeover(t))
+}
+
+func TestStandbyWithTheHistoryReportsNoGapAfterTheOtherWasFenced(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	c.ListStandbys(room)[1].SetPaused(true)
+	expected := sendNumberedData(c, clients[0], "", 1, 4*time.Second)
+	killRoomOwner(c)
+	c.Loop.RunFor(3 * time.Second)
+	checkDataTexts(t, expected, clients...)
+	checkDataGapCount(t, 0, clients...)
+}
+
+func TestResetConnectionDoesNotCountAsTheExitOfAStandby(t *testing.T) {
+	for _, isGatewayCutOff := range []bool{false, true} {
+		t.Run(fmt.Sprint("gateway cut off ", isGatewayCutOff), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			sender, receiver := startDataClient(c, c.Gateways[0]), startDataClient(c, c.Gateways[1])
+			c.Loop.RunFor(2 * time.Second)
+			owner, first := c.GetRoles(room)
+			nearSide, farSide := []*process{owner}, []*process{first}
+			if isGatewayCutOff {
+				nearSide, farSide = append(nearSide, c.ListStandbys(room)[1], c.Gateways[0]), append(farSide, c.Gateways[1])
+			}
+			for _, nearProcess := range nearSide {
+				nearProcess.RefusedPeers, nearProcess.IsStoreBlocked = farSide, true
+			}
+			c.Loop.RunFor(300 * time.Millisecond)
+			expected := sendNumberedData(c, sender, "", 1, time.Second)
+			checkDataTexts(t, nil, sender)
+			owner.Kill()
+			for _, nearProcess := range nearSide {
+				nearProcess.RefusedPeers, nearProcess.IsStoreBlocked = nil, false
+			}
+			c.Loop.RunFor(8 * time.Second)
+			checkDataTexts(t, expected, sender, receiver)
+		})
+	}
+}
+
+func TestMemberWhoseJoinWasNotReplicatedMissesNoLaterMessageSilently(t *testing.T) {
+	for _, hasSecondTakeover := range []bool{false, true} {
+		t.Run(fmt.Sprint("second takeover ", hasSecondTakeover), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			host := c.StartRoom(room, 1)[0]
+			sendNumberedData(c, host, "before ", 1, 100*time.Millisecond)
+			owner, first := c.GetRoles(room)
+			c.AreStoreRepliesLost = true
+			guest := c.NewClient(room).Start()
+			c.WaitUntil(time.Second, "the join commits", func() bool { return len(c.ReadRoster(room).Members) == 2 })
+			owner.Kill()
+			c.IsStoreDown, c.AreStoreRepliesLost = true, false
+			expected, gapCount := sendNumberedData(c, host, "after ", 1, 2*time.Second), 0
+			if hasSecondTakeover {
+				first.Kill()
+				c.Loop.RunFor(2 * time.Second)
+			} else {
+				expected, gapCount = nil, 1
+				c.Loop.RunFor(65 * time.Second)
+			}
+			c.IsStoreDown = false
+			c.Loop.RunFor(10 * time.Second)
+			checkDataTexts(t, expected, guest)
+			checkDataGapCount(t, gapCount, guest)
+		})
+	}
+}
+
+func TestFirstSnapshotOfARecoveredRoomCarriesTheLoss(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 6})
+	clients := c.StartRoom(room, 2)
+	clients[1].IsOffline = true
+	sendNumberedData(c, clients[0], "lost ", 1, 100*time.Millisecond)
+	killRoomHolders(c)
+	var claimer *process
+	c.ObserveEnvelope = func(source, _ *process, envelope *wire.Envelope) {
+		if claimer == nil && envelope.Replication != nil && envelope.Replication.IsSnapshot {
+			claimer = source
+		}
+		if envelope.ReplicationAck != nil && claimer != nil {
+			c.ObserveEnvelope = nil
+			c.Loop.RunAfter(0, claimer.Kill)
+		}
+	}
+	c.WaitUntil(5*time.Second, "a standby has acknowledged the snapshot", func() bool { return c.ObserveEnvelope == nil })
+	clients[1].IsOffline = false
+	c.Loop.RunFor(5 * time.Second)
+	checkDataGapCount(t, 1, clients...)
+}
+
+func TestEachHigherUnknownIndexIsReported(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	clients[1].IsOffline = true
+	for attempt, index := range slices.Repeat([]uint64{1 << 50, 1<<50 + 1}, 2) {
+		c.Dial(c.Gateways[0]).Send(protocol.ClientMessage{Resume: &protocol.Resume{
+			ResumeToken: clients[1].ResumeToken, Attempt: uint32(9 + attempt), RosterVersion: clients[1].RosterVersion, DataIndex: index,
+		}})
+		c.Loop.RunFor(200 * time.Millisecond)
+	}
+	checkDataGapCount(t, 2, clients[0])
+}
