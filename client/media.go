@@ -160,7 +160,11 @@ func (r *Room) SendAudio(frame AudioFrame) error {
 		if err := r.validateSource("microphone", r.declaredSources.Microphone); err != nil {
 			return err
 		}
-		frame.CaptureTime = r.audioClock.assignCaptureTime(frame.CaptureTime, ReadClock())
+		now := ReadClock()
+		if lead := r.audioClock.removeLead(frame.CaptureTime, now); lead > 0 {
+			r.core.AdvanceAudioClock(lead)
+		}
+		frame.CaptureTime = r.audioClock.assignCaptureTime(frame.CaptureTime, now)
 		r.core.SendAudio(&frame)
 		return nil
 	})

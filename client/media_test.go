@@ -84,3 +84,39 @@ func TestMediaSocketUsesIPv4OnKernelWithoutIPv6(t *testing.T) {
 		t.Errorf("expected the IPv4 socket, actual error %v", err)
 	}
 }
+
+func TestAudioLeadIsRemovedOnlyAfterABacklog(t *testing.T) {
+	const startTime = Time(time.Hour)
+	for name, test := range map[string]struct {
+		batchInterval, stallDuration time.Duration
+		expectedStepCount            int
+	}{
+		"short stall":  {audioFrameDuration, 200 * time.Millisecond, 1},
+		"long stall":   {audioFrameDuration, 2 * time.Second, 1},
+		"long batches": {2 * time.Second, 0, 0},
+	} {
+		var clock audioClock
+		var totalStep, skew time.Duration
+		var previousRTPTime Time
+		stepCount := 0
+		for index := range 500 {
+			elapsed := time.Duration(index) * audioFrameDuration
+			now := startTime.Add(elapsed.Truncate(test.batchInterval))
+			if index >= 50 && test.stallDuration > 0 {
+				now = max(now, startTime.Add(50*audioFrameDuration+test.stallDuration))
+			}
+			if step := clock.removeLead(0, now); step != 0 {
+				totalStep, stepCount = totalStep+step, stepCount+1
+			}
+			captureTime := clock.assignCaptureTime(0, now)
+			rtpTime := captureTime.Add(totalStep)
+			if interval := rtpTime.Sub(previousRTPTime); index != 0 && index != 50 && interval != audioFrameDuration {
+				t.Errorf("%s: frame %d: expected an RTP interval of %v, actual %v", name, index, audioFrameDuration, interval)
+			}
+			previousRTPTime, skew = rtpTime, captureTime.Sub(startTime)-elapsed
+		}
+		if skew != 0 || stepCount != test.expectedStepCount {
+			t.Errorf("%s: expected no skew and %d steps, actual %v and %d", name, test.expectedStepCount, skew, stepCount)
+		}
+	}
+}

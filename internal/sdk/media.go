@@ -3,6 +3,7 @@ package sdk
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -149,6 +150,13 @@ func (c *Client) SendAudio(frame *uplink.AudioFrame) {
 		if frame.Level <= profile.SpeechLevel {
 			c.watchdog.recovery.handleOwnSpeech()
 		}
+	}
+}
+
+// AdvanceAudioClock calls uplink.Sender.AdvanceAudioClock, if a session is connected.
+func (c *Client) AdvanceAudioClock(step time.Duration) {
+	if sender := c.getSender(); sender != nil {
+		sender.AdvanceAudioClock(step)
 	}
 }
 

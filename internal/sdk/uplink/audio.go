@@ -1,8 +1,11 @@
 package uplink
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/red"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
 type audioSource struct {
@@ -43,6 +46,13 @@ func (s *Sender) SendAudio(frame *AudioFrame) {
 	} else {
 		s.sendPacket(packet.head)
 	}
+}
+
+// AdvanceAudioClock adds step to the RTP timestamp of every capture time, and makes a sender report due.
+func (s *Sender) AdvanceAudioClock(step time.Duration) {
+	stream := s.audio.stream
+	stream.timestampOffset += uint32(rtppacket.ConvertToTicks(step, stream.clockRate))
+	stream.nextReportTime = s.loop.Now()
 }
 
 // appendRedundancy appends the RED prefix for frame, with one copy of the previous frame if it fits.
