@@ -6,6 +6,6 @@
 
 **Fix.** The sprite is inline. The button reloads only if the page's gateway answers, otherwise loads the page from another gateway of the link, and otherwise says that none answers. Other gateways are probed by WebSocket, the only request to another origin that the Content Security Policy allows. A rejoin without a reload was rejected: every part of the page is bound to one Room.
 
-**Cost.** At another origin the saved name and device choices are that origin's, so the pre-join screen may start with the devices on.
+**Cost.** At another origin the saved name and device choices are that origin's, except that [a source that is off stays off](bug-page-opens-disabled-devices.md).
 
 **Test.** The last case of test/browser/meeting-messages.test.js.

@@ -1,5 +1,6 @@
 /** @import { Room, Source } from '../sdk/index.js' */
 import { cloneTemplate, getElement, setText } from './dom.js';
+import { listEnabledSources } from './link.js';
 import { NO_PUBLISH_MESSAGE, describeCaptureError } from './messages.js';
 
 /** @type {Partial<Record<string, Source>>} */
@@ -13,6 +14,7 @@ export class Devices {
   element = cloneTemplate('#devices-template');
   #room;
   #showNotice;
+  #hasStartedJoin = false;
   /**
    * The latest request for each source whose device has not opened yet. The source counts as on.
    * @type {Map<Source, symbol>}
@@ -48,16 +50,17 @@ export class Devices {
     room
       .on('localTrackChanged', (source, track) => this.#handleTrackChange(source, track?.mediaStreamTrack))
       .on('mutedByServer', (source) => this.#handleMute(source))
-      .on('connectionStateChanged', () => this.#render());
+      .on('connectionStateChanged', () => {
+        this.#hasStartedJoin = true;
+        void this.#render();
+      });
     navigator.mediaDevices?.addEventListener('devicechange', () => this.#render());
     void this.#render();
   }
 
-  /** Opens the devices that were on when this browser last used the page. */
+  /** Opens the devices that were on when this browser last used the page, unless the user has already joined with them off. */
   async restoreChoices() {
-    const sources = /** @type {const} */ (['microphone', 'camera']).filter(
-      (source) => localStorage.getItem(source) !== 'off',
-    );
+    const sources = this.#hasStartedJoin ? [] : listEnabledSources();
     await Promise.all(sources.map((source) => this.#setEnabled(source, true)));
     const outputId = localStorage.getItem('audiooutput');
     if (outputId && (await listDevices('audiooutput')).some(({ deviceId }) => deviceId === outputId)) {

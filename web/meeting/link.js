@@ -3,6 +3,7 @@
 import { getSignallingUrl } from '../sdk/signalling.js';
 
 const PROBE_TIMEOUT_MS = 3000;
+const DEVICE_SOURCES = /** @type {const} */ (['microphone', 'camera']);
 
 /**
  * @typedef {object} MeetingLink
@@ -60,7 +61,24 @@ export async function findReachableAddress() {
   if (!gatewayUrl) return undefined;
   const parameters = new URLSearchParams(location.hash.slice(1));
   parameters.set('gateways', gatewayUrls.join(','));
+  // Another origin has its own localStorage.
+  for (const source of DEVICE_SOURCES) if (!listEnabledSources().includes(source)) parameters.set(source, 'off');
   return `${new URL('..', getSignallingUrl(gatewayUrl).replace('ws', 'http'))}#${parameters}`;
+}
+
+/** Returns the sources that the user has not turned off at this origin. */
+export function listEnabledSources() {
+  return DEVICE_SOURCES.filter((source) => localStorage.getItem(source) !== 'off');
+}
+
+/** Moves `microphone=off` and `camera=off` from the address to localStorage, so that a reload keeps later choices. */
+export function importDisabledSources() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  for (const source of DEVICE_SOURCES.filter((source) => parameters.get(source) === 'off')) {
+    localStorage.setItem(source, 'off');
+    parameters.delete(source);
+    history.replaceState(null, '', `#${parameters}`);
+  }
 }
 
 /**

@@ -4,7 +4,7 @@ import { Room, SteadycallError } from '../sdk/index.js';
 import { showCall, showCallError } from './call.js';
 import { Devices } from './devices.js';
 import { getElement, setText, setVisible, showScreen } from './dom.js';
-import { checkExpiry, findReachableAddress, parseMeetingLink } from './link.js';
+import { checkExpiry, findReachableAddress, importDisabledSources, parseMeetingLink } from './link.js';
 import { END_MESSAGES, TOKEN_ADVICE } from './messages.js';
 import { runPrejoin } from './prejoin.js';
 
@@ -26,6 +26,7 @@ function showEnd(title, detail, canRejoin) {
 
 async function runMeeting() {
   const link = parseMeetingLink(location.href);
+  importDisabledSources();
   document.title = `${link.room} · Steadycall`;
   room.localParticipant.rights.publish = link.canPublish;
   const devices = new Devices(room, (message) => {
