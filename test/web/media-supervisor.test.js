@@ -105,6 +105,12 @@ for (const [name, localPort, isAnnounced, expected] of /** @type {const} */ ([
       for (let index = 0; index < 6; index++) await runSample();
     }
     assert.deepEqual(connection.addedCandidates, expected);
+
+    // The pairs of a later ICE restart must not rank below the restored pair, which would prune them.
+    supervisor.handleMessage({ offer: { ...OFFER, generation: 2 } });
+    await runSample();
+    const priorities = connection.remoteSdp.match(/(?<=(udp|tcp) )\d+/g)?.map(Number);
+    if (!isAnnounced) assert.deepEqual(priorities, expected.length > 0 ? [42, 34, 58] : [17, 9, 33]);
   });
 }
 

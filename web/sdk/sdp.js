@@ -1,6 +1,8 @@
 // What the SDK reads from and edits in the session descriptions.
 /** @import { Offer, StandbyOffer } from './protocol.js' */
 
+const CANDIDATE_PRIORITY_PATTERN = /(?<=^(?:a=)?candidate:\S+ \d+ \S+ )\d+/gm;
+
 /**
  * Marks the inactive simulcast layers as paused in an offer. Chromium resets each encoding's
  * `active` from the descriptions, so an unmarked layer would restart, with a keyframe, at each offer.
@@ -102,6 +104,24 @@ export function listPreferredOwnerCandidates(offer, serial) {
     .map(([foundation, component, protocol, , ...rest]) =>
       [`${foundation}r${serial}`, component, protocol, priority, ...rest].join(' '),
     );
+}
+
+/**
+ * Returns the offset that raises an offer's lowest candidate priority above its highest.
+ * @param {string} offerSdp
+ */
+export function getPrioritySpan(offerSdp) {
+  const priorities = (offerSdp.match(CANDIDATE_PRIORITY_PATTERN) ?? ['0']).map(Number);
+  return Math.max(...priorities) - Math.min(...priorities) + 1;
+}
+
+/**
+ * Adds offset to the priority of each candidate.
+ * @param {string} text An SDP or one candidate.
+ * @param {number} offset
+ */
+export function raisePriorities(text, offset) {
+  return text.replace(CANDIDATE_PRIORITY_PATTERN, (priority) => String(Number(priority) + offset));
 }
 
 /**

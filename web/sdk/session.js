@@ -5,10 +5,12 @@ import {
   acceptAudioNack,
   extractCandidates,
   formatAddress,
+  getPrioritySpan,
   getRelayServers,
   listPreferredOwnerCandidates,
   listStandbyOffers,
   markPausedLayers,
+  raisePriorities,
   removeDependencyDescriptor,
   requestPassiveRole,
 } from './sdp.js';
@@ -62,6 +64,8 @@ export class MediaSession {
   /** @type {number | null | undefined} */
   #selectedLocalPort;
   #restorationCount = 0;
+  /** Added to every remote candidate's priority. A restored pair would otherwise prune the pairs of each later ICE restart. */
+  #priorityOffset = 0;
   /** The selected address that the session acts on. */
   #followedAddress = '';
   /** @type {Encodings} */
@@ -194,11 +198,13 @@ export class MediaSession {
     const isOnStandby = this.#standbys.some(({ addresses }) => addresses.includes(this.#selectedAddress));
     if (!offer || !isOnStandby || this.#announcedEpoch > offer.epoch) return;
     await this.#addCandidates(listPreferredOwnerCandidates(offer, ++this.#restorationCount));
+    this.#priorityOffset += getPrioritySpan(offer.sdp);
   }
 
   /** @param {string[]} candidates */
   #addCandidates(candidates) {
-    return Promise.all(candidates.map((candidate) => this.connection.addIceCandidate({ candidate, sdpMLineIndex: 0 })));
+    const raised = candidates.map((candidate) => raisePriorities(candidate, this.#priorityOffset));
+    return Promise.all(raised.map((candidate) => this.connection.addIceCandidate({ candidate, sdpMLineIndex: 0 })));
   }
 
   /** Firefox does not report it. */
@@ -254,7 +260,7 @@ export class MediaSession {
     const { connection } = this;
     const senders = connection.getSenders();
     const sdp = markPausedLayers(
-      this.#isPassive ? requestPassiveRole(offerSdp) : offerSdp,
+      raisePriorities(this.#isPassive ? requestPassiveRole(offerSdp) : offerSdp, this.#priorityOffset),
       (mediaIndex, rid) => senders[mediaIndex]?.getParameters().encodings[Number(rid)]?.active ?? true,
     );
     await connection.setRemoteDescription({
