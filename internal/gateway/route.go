@@ -113,7 +113,7 @@ func (r *route) isOwnerRunning() bool {
 	}
 	g, peer := r.gateway, r.link.peer
 	// A gateway that has just woken has sent no heartbeat that could be late.
-	isOutdated := g.monitor.IsStalling() && g.loop.Now().Sub(peer.AnsweredTime) > nodeTimeout
+	isOutdated := g.monitor.IsStalling() && g.loop.Now().Sub(peer.GetContactTime()) > nodeTimeout
 	return !isOutdated
 }
 
@@ -183,7 +183,7 @@ func (r *route) sendLocate() {
 	locate.ID, locate.IsAdmitted, locate.HasNoJoin = r.locateID, len(r.askedUsers) > 0, len(r.askedUsers) == r.users.GetCount()
 	r.askedLink.pendingCount += placement.GetExpectedSize(r.sizeHint, r.askedLink.peer.Load.Capacity)
 	r.askedLink.send(&wire.Envelope{Locate: locate})
-	r.locateTimer.SetAfter(locateTimeout)
+	r.locateTimer.SetAfter(locateTimeout + 2*r.gateway.monitor.GetMaxRoundTrip())
 }
 
 func (g *Gateway) handleLocation(address string, location *wire.Location) {

@@ -35,7 +35,8 @@ type Monitor struct {
 	timer      *eventloop.Timer
 	nextTick   eventloop.Time
 	// stalledTime is the total lateness of ticks.
-	stalledTime time.Duration
+	stalledTime  time.Duration
+	maxRoundTrip time.Duration
 	stallHistory
 	// outdatedProcesses is by address.
 	outdatedProcesses map[string]outdatedProcess
@@ -53,12 +54,15 @@ type Peer struct {
 	Incarnation  uint64
 	Load         wire.Load
 	AnsweredTime eventloop.Time
+	// RoundTrip is the time that a reply takes when nothing delays it. Before the first reply it is an estimate that includes a new connection.
+	RoundTrip time.Duration
 	// IsClosed means that the connection has failed since the latest reply.
 	IsClosed bool
 
 	monitor             *Monitor
 	sendTime, closeTime eventloop.Time
 	slowUntil           eventloop.Time
+	roundTrips          roundTripFilter
 	// unanswered holds the outstanding heartbeats, oldest first.
 	unanswered []heartbeat
 }
@@ -77,7 +81,7 @@ func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor
 func (m *Monitor) Watch(address string, interval time.Duration, linkID uint64) *Peer {
 	peer := m.peers.Get(address)
 	if peer == nil {
-		peer = &Peer{Address: address, Interval: interval, LinkID: linkID, monitor: m}
+		peer = &Peer{Address: address, Interval: interval, LinkID: linkID, RoundTrip: m.GetRoundTrip(address), monitor: m}
 		m.peers.Put(address, peer)
 		peer.SendHeartbeat()
 	}
@@ -113,6 +117,7 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	if delay := peer.GetDelay(); delay >= slowDelay && delay < backoffDelay && !peer.IsClosed {
 		peer.slowUntil = m.loop.Now().Add(slowMemory)
 	}
+	peer.measureRoundTrip(reply)
 	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
 	for len(peer.unanswered) > 0 && peer.unanswered[0].sendTime <= reply.SendTime {
 		peer.unanswered = peer.unanswered[1:]
@@ -145,6 +150,7 @@ func (m *Monitor) runTick() {
 			peer.SendHeartbeat()
 		}
 	}
+	m.updateMaxRoundTrip()
 	m.handleTick()
 }
 
@@ -160,20 +166,20 @@ func (p *Peer) SendHeartbeat() {
 	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat}})
 }
 
-// GetDelay returns the running time since the oldest unanswered heartbeat, or 0.
+// GetDelay returns the running time for which the reply to the oldest unanswered heartbeat has been overdue, or 0.
 func (p *Peer) GetDelay() time.Duration {
 	if len(p.unanswered) == 0 {
 		return 0
 	}
-	return p.monitor.GetRunningTime().Sub(p.unanswered[0].runningTime)
+	return max(0, p.monitor.GetRunningTime().Sub(p.unanswered[0].runningTime)-p.RoundTrip)
 }
 
-// GetSilenceStart returns when the oldest unanswered heartbeat was sent, or eventloop.Never.
+// GetSilenceStart returns when the reply to the oldest unanswered heartbeat is due, or eventloop.Never.
 func (p *Peer) GetSilenceStart() eventloop.Time {
 	if len(p.unanswered) == 0 {
 		return eventloop.Never
 	}
-	return p.unanswered[0].sendTime
+	return p.unanswered[0].sendTime.Add(p.RoundTrip)
 }
 
 // IsSlow reports whether a recent reply was late, as those of a loaded node are.
@@ -183,7 +189,9 @@ func (p *Peer) IsSlow() bool { return p.monitor.loop.Now() < p.slowUntil }
 func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDelay() >= timeout }
 
 // HasExited reports whether the connection has closed sooner than a silence would have closed it.
-func (p *Peer) HasExited() bool { return p.IsClosed && p.closeTime.Sub(p.AnsweredTime) < maxExitDelay }
+func (p *Peer) HasExited() bool {
+	return p.IsClosed && p.closeTime.Sub(p.GetContactTime()) < maxExitDelay
+}
 
 // IsUp reports whether the peer has ever replied and is not down.
 func (p *Peer) IsUp(timeout time.Duration) bool { return p.Incarnation != 0 && !p.IsDown(timeout) }

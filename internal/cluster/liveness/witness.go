@@ -8,7 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// WitnessTimeout is how long a witness waits for a reply. It runs inside the
+// WitnessTimeout is how long a witness waits for an overdue reply. It runs inside the
 // requester's own timeout, so up to that length it adds nothing to a gap.
 const WitnessTimeout = 140 * time.Millisecond
 
@@ -18,22 +18,41 @@ type witnessProbe struct {
 	requester string
 	request   wire.WitnessRequest
 	sendTime  eventloop.Time
-	timer     *eventloop.Timer
+	// deadline is on the monitor's running clock.
+	deadline eventloop.Time
+	timer    *eventloop.Timer
 }
 
 // HandleWitnessRequest probes the node that request names, and replies to requester.
 func (m *Monitor) HandleWitnessRequest(requester string, request *wire.WitnessRequest) {
+	peer, requesterRoundTrip := m.peers.Get(request.Address), time.Duration(0)
+	if source := m.peers.Get(requester); source != nil && source.AnsweredTime != 0 {
+		requesterRoundTrip = source.RoundTrip
+	}
 	// Both ends have just lost their connection. A new dial would only be refused, one redial interval later.
-	if peer := m.peers.Get(request.Address); peer != nil && peer.IsClosed && m.loop.Now().Sub(peer.closeTime) < TickInterval {
+	if peer != nil && peer.IsClosed && m.loop.Now().Sub(peer.closeTime) < TickInterval+requesterRoundTrip {
 		m.network.Send(requester, &wire.Envelope{WitnessReply: &wire.WitnessReply{Request: *request, Verdict: wire.VerdictClosed}})
 		return
 	}
 	probe := &witnessProbe{requester: requester, request: *request, sendTime: m.loop.Now()}
-	probe.timer = m.RunAfter(WitnessTimeout, func() {
-		m.finishProbes(func(other *witnessProbe) bool { return other == probe }, wire.VerdictSilent)
-	})
+	probe.deadline = m.GetRunningTime().Add(WitnessTimeout + m.GetRoundTrip(request.Address))
+	// The requester relies on WitnessTimeout passing between its request and VerdictSilent.
+	probe.timer = m.RunAfter(max(0, WitnessTimeout-requesterRoundTrip), func() { m.checkProbe(probe) })
 	m.probes = append(m.probes, probe)
 	m.network.Send(request.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: probe.sendTime}})
+}
+
+// checkProbe gives VerdictSilent once the probe, or an earlier heartbeat, is WitnessTimeout overdue.
+func (m *Monitor) checkProbe(probe *witnessProbe) {
+	remaining := probe.deadline.Sub(m.GetRunningTime())
+	if peer := m.peers.Get(probe.request.Address); peer != nil {
+		remaining = min(remaining, WitnessTimeout-peer.GetDelay())
+	}
+	if remaining > 0 {
+		probe.timer = m.RunAfter(remaining, func() { m.checkProbe(probe) })
+		return
+	}
+	m.finishProbes(func(other *witnessProbe) bool { return other == probe }, wire.VerdictSilent)
 }
 
 // RunAfter calls callback once delay has passed on the clock of GetRunningTime.

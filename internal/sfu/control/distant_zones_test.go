@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestDistantZonesCauseNoNeedlessTakeover(t *testing.T) {
-	expectedfailure.Mark(t, "the timeouts of standbys and witnesses are shorter than a round trip of 220 ms between zones")
 	c := controltest.New(t, controltest.Options{NodeCount: 9, GatewayCount: 3, ZoneCount: 3})
 	roundTripMillis := [3][3]int{{0, 80, 220}, {80, 0, 150}, {220, 150, 0}}
 	processes := slices.Concat(c.Nodes, c.Gateways)

@@ -29,7 +29,7 @@ func (w *ownerWatch) isConnectedToCluster() bool {
 		return false
 	}
 	w.proofTime = cmp.Or(w.proofTime, now)
-	return w.proofTime.Sub(w.doubtTime) <= maxProofDelay || now.Sub(w.proofTime) >= min(w.proofTime.Sub(w.peer.AnsweredTime), maxBackoffPeriod)
+	return w.proofTime.Sub(w.doubtTime) <= maxProofDelay+w.node.monitor.GetMaxRoundTrip() || now.Sub(w.proofTime) >= min(w.proofTime.Sub(w.peer.AnsweredTime), maxBackoffPeriod)
 }
 
 // isInMajority reports whether this node's zone is known not to be cut off from the
@@ -37,6 +37,11 @@ func (w *ownerWatch) isConnectedToCluster() bool {
 // too, while its clients have not, and a takeover would split the room.
 func (w *ownerWatch) isInMajority() bool {
 	n := w.node
+	for _, peer := range n.monitor.ListPeers() {
+		if peer.RoundTrip > 0 && n.getZone(peer.Address) != n.self.Zone && peer.AnsweredTime > w.peer.GetSilenceStart() {
+			w.majorityTime = max(w.majorityTime, peer.AnsweredTime)
+		}
+	}
 	if w.isRecent(w.majorityTime) || n.getZone(w.peer.Address) == n.self.Zone || !w.mayBeCutOff() {
 		return true
 	}

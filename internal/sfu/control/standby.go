@@ -79,7 +79,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		s.applyReplication(message)
 		ack.DataIndex = s.data.getLastIndex()
 		// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
-		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.AnsweredTime) < suspicionTimeout {
+		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.GetContactTime()) < suspicionTimeout {
 			s.promote(true)
 			return
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
-// The delays are measured from the first unanswered heartbeat, which follows a
-// fault by up to liveness.TickInterval.
+// The delays are measured from when the first unanswered heartbeat's reply is due. That
+// follows a fault by half a round trip, and up to liveness.TickInterval more.
 const (
 	// inquiryDelay starts the witnesses and the client checks, so that their
 	// round trips are over when suspicionTimeout expires.
@@ -27,6 +27,8 @@ const (
 	dampedTimeout = 450 * time.Millisecond
 	// Between the two, the timeout is stallFactor times the owner's longest recent stall.
 	stallFactor = 3
+	// It also exceeds the round trip by retransmissionMargin, because a lost segment or a full congestion window delays a reply by one round trip.
+	retransmissionMargin = 80 * time.Millisecond
 	// successionDelay is how long the second standby waits for the first to take over. It adds to the gap
 	// when both the owner and the first have failed. With a shorter one, a busy first standby would cause two moves.
 	successionDelay = 150 * time.Millisecond
@@ -94,12 +96,17 @@ func (w *ownerWatch) handleVerdict(witness string, reply *wire.WitnessReply) {
 // hasVerdict reports whether a witness has recently given verdict, and nobody has heard the owner since it was asked.
 func (w *ownerWatch) hasVerdict(verdict wire.Verdict) bool {
 	requestTime := w.verdictTimes[verdict]
-	return requestTime > w.verdictTimes[wire.VerdictAlive] && w.isRecent(requestTime)
+	aliveTime := w.verdictTimes[wire.VerdictAlive]
+	// A distant witness that reaches the owner answers each request later than a near one that does not.
+	if w.isRecent(aliveTime) && !w.peer.IsClosed {
+		aliveTime = aliveTime.Add(2 * w.node.monitor.GetMaxRoundTrip())
+	}
+	return requestTime > aliveTime && w.isRecent(requestTime)
 }
 
 // isRecent reports whether evidence from the given time concerns the owner's present silence.
 func (w *ownerWatch) isRecent(evidenceTime eventloop.Time) bool {
-	return evidenceTime > w.peer.AnsweredTime && w.node.loop.Now().Sub(evidenceTime) < evidenceLifetime
+	return evidenceTime > w.peer.GetContactTime() && w.node.loop.Now().Sub(evidenceTime) < evidenceLifetime
 }
 
 // getWitnessedSilence returns how long the owner has been silent, or 0 if no witness confirms it.
@@ -154,7 +161,16 @@ func (s *standbyRoom) isTurnDue(hasOwnerFailed bool) bool {
 	case s.failureTime == 0:
 		s.failureTime = now
 	}
-	return hasOwnerFailed && (!s.isSecond || now.Sub(s.failureTime) >= successionDelay-tickTolerance)
+	return hasOwnerFailed && (!s.isSecond || now.Sub(s.failureTime) >= s.getSuccessionDelay()-tickTolerance)
+}
+
+// getSuccessionDelay allows a first standby that may be alive its later verdicts, and the path of its announcement.
+func (s *standbyRoom) getSuccessionDelay() time.Duration {
+	monitor := s.node.monitor
+	if first := monitor.GetPeer(s.otherStandby.Address); first != nil && first.IsDown(liveness.WitnessTimeout) {
+		return successionDelay
+	}
+	return successionDelay + 2*monitor.GetMaxRoundTrip()
 }
 
 func (s *standbyRoom) checkClients() {
@@ -171,7 +187,7 @@ func (w *ownerWatch) hasLostClients() bool {
 	case !peer.Load.IsMediaSilent || peer.AnsweredTime < w.startTime:
 		w.silenceCheckTime, w.silenceResponseTime, w.responseCount = 0, 0, 0
 	case w.silenceResponseTime != 0:
-		return peer.AnsweredTime.Sub(w.silenceResponseTime) >= silenceMargin
+		return peer.AnsweredTime.Add(peer.RoundTrip/2).Sub(w.silenceResponseTime) >= silenceMargin
 	case now.Sub(w.silenceCheckTime) >= evidenceLifetime/2:
 		w.silenceCheckTime = now
 		for _, s := range w.rooms.ListValues() {
@@ -198,7 +214,8 @@ func (s *standbyRoom) getSuspicionTimeout() time.Duration {
 	if s.isDamped || owner.Load.IsRecovering || owner.IsSlow() {
 		return dampedTimeout
 	}
-	return min(max(stallFactor*time.Duration(owner.Load.LongestStallMillis)*time.Millisecond, suspicionTimeout), dampedTimeout)
+	longestStall := time.Duration(owner.Load.LongestStallMillis) * time.Millisecond
+	return min(max(stallFactor*longestStall, owner.RoundTrip+retransmissionMargin, suspicionTimeout), dampedTimeout)
 }
 
 // canReachClients reports whether a client has just answered this node, or none is expected to.

@@ -42,11 +42,29 @@ func (w *ownerWatch) askWitnesses() {
 	askRandom := func(addresses []string, count int) {
 		for _, index := range n.config.Random.Perm(len(addresses))[:min(len(addresses), count)] {
 			n.send(addresses[index], envelope)
+			// A distant witness shows that its zone is reachable a round trip before its verdict.
+			if peer := n.monitor.GetPeer(addresses[index]); peer != nil && peer.RoundTrip > 0 {
+				peer.SendHeartbeat()
+			}
 		}
 	}
 	askRandom(gateways, gatewayCount)
 	askRandom(nearPeers, witnessCount)
 	askRandom(thirdZonePeers, witnessCount)
+	w.probeFirstStandbys()
+}
+
+// probeFirstStandbys measures whether the distant standbys that rank before this node have failed with the owner.
+func (w *ownerWatch) probeFirstStandbys() {
+	monitor, isProbed := w.node.monitor, map[string]bool{}
+	for _, s := range w.rooms.ListValues() {
+		if s.isSecond && monitor.GetMaxRoundTrip() > 0 && !isProbed[s.otherStandby.Address] {
+			isProbed[s.otherStandby.Address] = true
+			if peer := monitor.GetPeer(s.otherStandby.Address); peer != nil {
+				peer.SendHeartbeat()
+			}
+		}
+	}
 }
 
 // selectStandbys returns those of addresses that share a room of the owner with this node.
