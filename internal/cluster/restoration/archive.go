@@ -55,6 +55,9 @@ func (a *Archive) GetCopy(room string) *roster.Copy {
 	return nil
 }
 
+// IsEmpty reports whether the Archive has no copy.
+func (a *Archive) IsEmpty() bool { return len(a.copies) == 0 }
+
 // GetRetiredEpoch returns the highest epoch that the node has seen in other rooms with the name of header.
 // It exceeds the room's own only if the room was created while nobody knew of a loss of the store.
 func (a *Archive) GetRetiredEpoch(header roster.Header) profile.Epoch {

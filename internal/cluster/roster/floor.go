@@ -140,7 +140,7 @@ func (h *Header) SkipUsedNumbers(evidence Evidence, wallTime time.Time) {
 // SkipLostNumbers precedes SkipUsedNumbers for a room that no member has resumed. If its header
 // is from before a loss of the store, nobody can tell whether it has lost later changes.
 func (h *Header) SkipLostNumbers() {
-	if lost := h.Floors.Lost; h.MemberCount > 0 && h.Version < lost.Version && h.Floors.Backup.Version < lost.Version {
+	if lost := h.Floors.Lost; h.IsStored() && h.Version < lost.Version && h.Floors.Backup.Version < lost.Version {
 		h.LostVersions = VersionRange{h.Version, lost.Version}
 		h.Version, h.LastEpoch = lost.Version, max(h.LastEpoch, lost.Epoch)
 	}

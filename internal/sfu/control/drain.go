@@ -121,6 +121,7 @@ type drain struct {
 	// busyTime is when the node last had a room and somewhere to move it, or events to flush.
 	busyTime                             eventloop.Time
 	isEnding, isDrained, isUnregistering bool
+	isReading, hasReadStore              bool
 	callbacks                            []func()
 }
 
@@ -165,7 +166,7 @@ func (d *drain) moveRooms() {
 		d.busyTime = now
 	}
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval
-	if !d.isEnding && (isIdle || now.Sub(d.startTime) >= drainTimeout-time.Second) {
+	if !d.isEnding && (isIdle && d.checkCopiesStored() || now.Sub(d.startTime) >= drainTimeout-time.Second) {
 		d.isEnding = true
 		n.passOnEndedRooms()
 	}
@@ -174,6 +175,24 @@ func (d *drain) moveRooms() {
 		d.isUnregistering = true
 		d.unregisterNode()
 	}
+}
+
+// checkCopiesStored reports whether the node may exit with its copies of rooms, and reads the store until it may.
+// Only a reply shows whether the store has lost them. The peers of an isolated node would have reported a loss.
+func (d *drain) checkCopiesStored() bool {
+	n := d.node
+	if n.archive.HasUnwrittenCopies() {
+		d.hasReadStore = false
+		return false
+	}
+	if d.hasReadStore || n.storePath.isIsolated || n.archive.IsEmpty() && n.rooms.GetCount() == 0 {
+		return true
+	}
+	if !d.isReading {
+		d.isReading = true
+		n.storePath.readProbeKey(func(err error) { d.isReading, d.hasReadStore = false, err == nil })
+	}
+	return false
 }
 
 // unregisterNode tries once; gateways remove the record of a node that stays dead.

@@ -70,3 +70,34 @@ func TestResumeInRestoredRoomNeedsNoStore(t *testing.T) {
 	member.Disconnect()
 	c.WaitUntil(2*time.Second, "the member has resumed", member.IsAttached)
 }
+
+func TestNewcomerToRolledBackRoomRepeatsNoMemberID(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		t.Run(fmt.Sprintf("empty %t", isEmpty), func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			first := c.StartRoom(room, 1)[0]
+			if isEmpty {
+				first.Leave()
+				c.WaitUntil(time.Second, "the member has left", func() bool { return first.HasLeft })
+			}
+			image := c.Database.Clone()
+			lost := c.NewClient(room).Start()
+			c.WaitUntil(time.Second, "the second member has joined", lost.IsAttached)
+			first.IsOffline, lost.IsOffline = true, true
+			c.Loop.RunFor(time.Second)
+			for _, node := range c.Nodes {
+				node.Kill()
+			}
+			loseStore(c, image)
+			for _, node := range c.Nodes {
+				node.Restart()
+			}
+			newcomer := c.NewClient(room).Start()
+			c.WaitUntil(time.Minute, "the newcomer has joined", newcomer.IsAttached)
+			if newcomer.MemberID <= lost.MemberID {
+				t.Fatalf("the newcomer is member %d, expected an ID above %d", newcomer.MemberID, lost.MemberID)
+			}
+		})
+	}
+}

@@ -176,7 +176,7 @@ func (l *lookup) claimRoom() {
 		}
 	}
 	n.reservedCount += expectedCount
-	if l.request.HasNoJoin && l.request.Evidence.MemberID == 0 {
+	if l.request.Evidence.MemberID == 0 {
 		l.header.SkipLostNumbers()
 	}
 	l.header.SkipUsedNumbers(l.request.Evidence, n.loop.GetWallTime().ToStandard())

@@ -63,7 +63,7 @@ func (p *storePath) checkIsolation() {
 	isIdle := n.store.IsRestoring() && n.loop.Now().Sub(p.replyTime) > storeIsolationTimeout
 	if !p.isProbing && (p.failureStartTime != 0 || isIdle) {
 		p.isProbing = true
-		n.store.GetUnguarded().Execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}, func(store.Result, error) { p.isProbing = false })
+		p.readProbeKey(func(error) { p.isProbing = false })
 	}
 	switch {
 	case p.failureStartTime == 0 || !slices.ContainsFunc(n.monitor.ListPeers(), p.hasReachedStore):
@@ -74,6 +74,12 @@ func (p *storePath) checkIsolation() {
 		p.isIsolated = true
 		n.logger.Error("this node cannot reach the store, although other nodes can; it gives up its rooms")
 	}
+}
+
+// readProbeKey samples the store, during a restoration too. The reply reveals a loss before done is called.
+func (p *storePath) readProbeKey(done func(error)) {
+	read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}
+	p.node.store.GetUnguarded().Execute(read, func(_ store.Result, err error) { done(err) })
 }
 
 // hasReachedStore reports whether peer could own a room, and has had a reply from the store since this node's failures began.

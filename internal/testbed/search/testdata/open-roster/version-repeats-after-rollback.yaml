@@ -1,4 +1,4 @@
-# After a rollback with no copy left, a newcomer's join repeats a lost version.
+# After a rollback, an owner that was cut off before the lost changes repeats their versions.
 seed: 71004518
 duration: 33s
 cluster: {sfu_nodes: 2, zones: 2, node_max_participants: 5}

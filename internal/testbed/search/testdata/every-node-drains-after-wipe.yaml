@@ -1,4 +1,4 @@
-# Every node is drained just after every store disk is wiped, and exits before it has written its rooms back.
+# Every node is drained just after every store disk is wiped. Each must write its rooms back before it exits.
 seed: 71005543
 duration: 33s
 cluster: {sfu_nodes: 2, zones: 2, node_max_participants: 0}
