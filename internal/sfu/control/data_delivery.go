@@ -25,6 +25,8 @@ type gatewayData struct {
 	// sendsReceipts is false for a gateway that predates DataReceipt. No window applies to it.
 	sendsReceipts   bool
 	unconfirmedCost int
+	ramp            dataRamp
+	isRampAwaited   bool
 	// waiting holds the attachments that may have a message to receive, in the order of their turns.
 	waiting []*attachment
 	// exitChecks holds, by the address of a standby, this gateway's evidence of its exit.
@@ -48,6 +50,11 @@ func (m *member) startData() {
 
 func (l *gatewayLink) isDataWindowOpen() bool {
 	return !l.data.sendsReceipts || l.data.unconfirmedCost < wire.LinkDataWindow
+}
+
+// isRampOpen assumes that the gateway is as distant as the most distant peer.
+func (l *gatewayLink) isRampOpen() bool {
+	return l.data.ramp.isOpen(l.node.loop.Now(), l.node.monitor.GetMaxRoundTrip())
 }
 
 func (a *attachment) isDataWindowOpen() bool {
@@ -113,7 +120,7 @@ func (l *gatewayLink) sendWaitingData() {
 		message    *protocol.Data
 		recipients []*attachment
 	}
-	for len(l.data.waiting) > 0 && l.isDataWindowOpen() {
+	for len(l.data.waiting) > 0 && l.isDataWindowOpen() && l.isRampOpen() {
 		var groups []group
 		positions := map[groupKey]int{}
 		for _, a := range l.data.waiting {
@@ -130,7 +137,7 @@ func (l *gatewayLink) sendWaitingData() {
 		}
 		l.data.waiting = nil
 		sentCount := 0
-		for ; sentCount < len(groups) && l.isDataWindowOpen(); sentCount++ {
+		for ; sentCount < len(groups) && l.isDataWindowOpen() && l.isRampOpen(); sentCount++ {
 			l.sendData(groups[sentCount].message, groups[sentCount].recipients...)
 		}
 		for _, next := range slices.Concat(groups[sentCount:], groups[:sentCount]) {
@@ -138,6 +145,13 @@ func (l *gatewayLink) sendWaitingData() {
 				a.queueForData()
 			}
 		}
+	}
+	if len(l.data.waiting) > 0 && !l.isRampOpen() && !l.data.isRampAwaited {
+		l.data.isRampAwaited = true
+		l.node.loop.RunAfter(l.data.ramp.periodEndTime.Sub(l.node.loop.Now()), func() {
+			l.data.isRampAwaited = false
+			l.sendWaitingData()
+		})
 	}
 }
 
@@ -153,6 +167,7 @@ func (l *gatewayLink) sendData(data *protocol.Data, recipients ...*attachment) {
 		a.data.unconfirmedBytes += len(delivery.Payload)
 	}
 	l.data.unconfirmedCost += delivery.GetCost()
+	l.data.ramp.sentBytes += len(delivery.Payload)
 	l.node.send(l.address, &wire.Envelope{Delivery: delivery})
 }
 

@@ -24,7 +24,10 @@ const (
 
 // replicationWindow paces the data messages to one peer. Its rooms take turns.
 type replicationWindow struct {
+	node         *Node
+	address      string
 	unackedBytes int
+	ramp         dataRamp
 	waiting      []*standbyLink
 	timer        *eventloop.Timer
 }
@@ -32,14 +35,20 @@ type replicationWindow struct {
 func (n *Node) getReplicationWindow(address string) *replicationWindow {
 	w := n.replicationWindows[address]
 	if w == nil {
-		w = &replicationWindow{}
+		w = &replicationWindow{node: n, address: address}
 		w.timer = n.loop.NewTimer(w.serveWaiting)
 		n.replicationWindows[address] = w
 	}
 	return w
 }
 
-func (w *replicationWindow) isOpen() bool { return w.unackedBytes < replicationWindowBytes }
+func (w *replicationWindow) isOpen() bool {
+	return w.unackedBytes < replicationWindowBytes && w.isRampOpen()
+}
+
+func (w *replicationWindow) isRampOpen() bool {
+	return w.ramp.isOpen(w.node.loop.Now(), w.node.monitor.GetRoundTrip(w.address))
+}
 
 func (w *replicationWindow) serveWaiting() {
 	for w.isOpen() && len(w.waiting) > 0 {
@@ -48,6 +57,9 @@ func (w *replicationWindow) serveWaiting() {
 		if link.hasUnsentData() {
 			link.sendChanges()
 		}
+	}
+	if len(w.waiting) > 0 && !w.isRampOpen() {
+		w.timer.SetAt(w.ramp.periodEndTime)
 	}
 }
 
@@ -123,12 +135,13 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 	if window := l.room.node.getReplicationWindow(l.Address); window.isOpen() {
 		byteCount := 0
 		for _, entry := range log.listAfter(l.data.sentIndex) {
-			if byteCount >= replicationChunkBytes {
+			if byteCount >= replicationChunkBytes || !window.isRampOpen() {
 				break
 			}
 			message.Data, l.data.sentIndex = append(message.Data, entry.message), entry.message.Index
 			message.DataAges = append(message.DataAges, l.room.node.loop.Now().Sub(entry.time))
 			byteCount += getDataSize(&entry.message)
+			window.ramp.sentBytes += getDataSize(&entry.message)
 			l.markSender(&entry.message)
 		}
 		l.data.unacked = append(l.data.unacked, dataChunk{message.Sequence, l.data.sentIndex, byteCount})

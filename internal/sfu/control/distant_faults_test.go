@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
@@ -96,4 +97,27 @@ func TestDistantZoneThatIsCutOffTakesNoRoom(t *testing.T) {
 			t.Fatalf("%s took %d rooms from beyond the partition, expected 0", node.Address, count)
 		}
 	})
+}
+
+func TestLookupAwaitsDistantHoldersOfARoom(t *testing.T) {
+	c, clients := startDistantCluster(t, 6, [3]int{250, 250, 250})
+	name := clients[0].Claims.Room
+	owner, _ := c.GetRoles(name)
+	holders := append(c.ListStandbys(name), owner)
+	resolver := c.Nodes[slices.IndexFunc(c.Nodes, func(node *process) bool { return !slices.Contains(holders, node) })]
+	status, _ := owner.FindRoom(name)
+	// The holders answer 450 ms after the query, which is 200 ms late for those in other zones.
+	for _, holder := range holders {
+		holder.SetBlockedPeers(resolver)
+	}
+	resolver.Run(func() {
+		resolver.Node.HandleEnvelope(c.Gateways[0].Address, &wire.Envelope{Locate: &wire.Locate{Room: name, LostEpoch: status.Epoch, IsAdmitted: true}})
+	})
+	c.Loop.RunFor(450 * time.Millisecond)
+	for _, holder := range holders {
+		holder.SetBlockedPeers()
+	}
+	c.Loop.RunFor(2 * time.Second)
+	checkTakeoverCount(t, c, 0)
+	checkSessionCount(t, clients, 1)
 }

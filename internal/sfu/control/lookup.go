@@ -13,7 +13,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// queryTimeout is how long an owner and its standbys may take to answer before
+// queryTimeout is how long an owner and its standbys may take to answer, beyond a round trip, before
 // their room is claimed, which makes every client rejoin. It outlasts the pauses
 // of a throttled node, and still lets the rejoin be announced within a second.
 const queryTimeout = 350 * time.Millisecond
@@ -78,9 +78,10 @@ func (l *lookup) readHeader() {
 
 // queryHolders checks the gateway's suspicion, so that one cut-off gateway cannot move a room.
 func (l *lookup) queryHolders() {
+	var roundTrip time.Duration
 	for _, holder := range l.header.ListHolders() {
 		if address := holder.Address; address != l.node.self.Address {
-			l.queried = append(l.queried, address)
+			l.queried, roundTrip = append(l.queried, address), max(roundTrip, l.node.monitor.GetRoundTrip(address))
 			l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
 		}
 	}
@@ -88,7 +89,7 @@ func (l *lookup) queryHolders() {
 		l.claimRoom()
 		return
 	}
-	l.timer = l.node.monitor.RunAfter(queryTimeout, func() {
+	l.timer = l.node.monitor.RunAfter(queryTimeout+roundTrip, func() {
 		if l.request.MayBePartitioned || !l.request.HasLostMedia && l.node.store.wasRecentlyLate() {
 			l.finish(wire.Location{Owner: l.header.Owner})
 		} else {
