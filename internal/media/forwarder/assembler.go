@@ -34,8 +34,8 @@ type assembly struct {
 	parts             []part
 	lowest, highest   int64
 	hasFirst, hasLast bool
-	// completionTime is 0 while packets are missing.
-	completionTime eventloop.Time
+	// startTime is the arrival of the earliest packet, and completionTime is 0 while packets are missing.
+	startTime, completionTime eventloop.Time
 }
 
 type part struct {
@@ -50,6 +50,7 @@ func (a *assembler) addPacket(now eventloop.Time, sequence, timestamp int64, inf
 	}
 	a.packetTime = now
 	target := a.findAssembly(sequence, timestamp)
+	target.startTime = cmp.Or(target.startTime, now)
 	f := target.frame
 	isDuplicate := sequence <= target.highest && slices.ContainsFunc(target.parts, func(p part) bool { return p.sequence == sequence })
 	if isDuplicate || target.completionTime != 0 && sequence > target.lowest || len(f.data)+len(data) > maxFrameSize {
@@ -92,6 +93,15 @@ func (a *assembler) completeFrame(now eventloop.Time, target *assembly) bool {
 // isGrowingOldest reports whether sequence is the newest packet of the only pending frame, whose start has arrived.
 func (a *assembler) isGrowingOldest(sequence int64) bool {
 	return len(a.pending) == 1 && a.pending[0].highest == sequence && a.pending[0].hasFirst
+}
+
+// isGrowingKeyframe reports whether sequence is the newest packet of a keyframe that has been arriving for under maxKeyframeTransferTime.
+func (a *assembler) isGrowingKeyframe(now eventloop.Time, sequence int64) bool {
+	if len(a.pending) == 0 {
+		return false
+	}
+	newest := a.pending[len(a.pending)-1]
+	return newest.frame.isKey && newest.highest == sequence && now.Sub(newest.startTime) < maxKeyframeTransferTime
 }
 
 // countEmpty returns the number of empty packets between two sequence numbers, exclusively.

@@ -2,6 +2,7 @@ package forwarder_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -121,6 +122,8 @@ type testEncoder struct {
 	isSingleTemporalLayer bool
 	// isFullSVC makes every VP9 frame reference the layer below, not only in key pictures.
 	isFullSVC bool
+	// keyframeDuration, if set, is the size of a keyframe as a duration of its layer's bitrate.
+	keyframeDuration time.Duration
 	// getVideoDelay, if set, delays each picture between capture and sending.
 	getVideoDelay func() time.Duration
 
@@ -179,7 +182,7 @@ func (e *testEncoder) encodePicture(captureTime eventloop.Time) {
 			IsKeyframe: target.IsKeyframe, CaptureTime: captureTime, FillerSize: uint32(max(bitrate.GetBytes(time.Second/frameRate)-64, 0)),
 		}
 		if target.IsKeyframe {
-			tag.ReferenceOffset, tag.FillerSize = 0, 4*tag.FillerSize
+			tag.ReferenceOffset, tag.FillerSize = 0, cmp.Or(uint32(bitrate.GetBytes(e.keyframeDuration)), 4*tag.FillerSize)
 		}
 		if target.Codec == codec.VP9 && layer > 0 && (target.IsKeyframe || e.isFullSVC) {
 			tag.LowerNumber = e.numbers[layer-1]

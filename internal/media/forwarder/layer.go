@@ -43,6 +43,8 @@ type layer struct {
 	packetTime eventloop.Time
 	// blockedTime is the first packet since the latest decodable frame, or 0.
 	blockedTime eventloop.Time
+	// keyframeGrowthTime is when an arriving keyframe of a camera's upper layer last grew.
+	keyframeGrowthTime eventloop.Time
 	// isBroken means that only a keyframe can continue the layer.
 	isBroken bool
 	// For a screen, overtakenTime is the first packet of another layer since this one's latest, or 0.
@@ -96,6 +98,11 @@ func (l *layer) measureFrame(f *frame, maxGap time.Duration) {
 	}
 	// A change of scene costs as much as a keyframe, and says as little about the frames that follow.
 	l.windowBytes[f.temporal] += min(len(f.data)+packetHeaderSize*len(f.packetEnds), l.costs[allocator.TemporalCount-1].GetBytes(maxFrameCost))
+}
+
+// handleKeyframeGrowth notes a new packet of an arriving keyframe. A layer is blocked only once that keyframe stops growing.
+func (l *layer) handleKeyframeGrowth(now eventloop.Time) {
+	l.keyframeGrowthTime, l.blockedTime = now, now
 }
 
 // getBlockedDuration returns how long packets have arrived without yielding a decodable frame.

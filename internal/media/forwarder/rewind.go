@@ -14,7 +14,9 @@ const (
 	// Until then, keyframes within sharedKeyframeSpan of each other are taken for one picture.
 	captureTolerance   = 12 * time.Millisecond
 	sharedKeyframeSpan = 200 * time.Millisecond
-	// maxScreenKeyframeWait bounds how long a screen's frames wait for the keyframe of their next layer.
+	// These bound how long a tile's frames wait for the keyframe of their next layer, while its packets keep arriving.
+	// A camera's frames must outlive the wait, so it is shorter than frameLifetime.
+	maxCameraKeyframeWait = 1200 * time.Millisecond
 	maxScreenKeyframeWait = 3 * time.Second
 	// An arriving keyframe that seems older than maxKeyframeAge has a wrong clock, which must not block the tile for good.
 	maxKeyframeAge = 5 * time.Second
@@ -73,7 +75,10 @@ func (t *tile) awaitsKeyframe(now eventloop.Time, f *frame) bool {
 		return false
 	}
 	next, waitTime := &t.track.layers[t.target.Layer], now.Sub(t.queue[0].queueTime)
-	isArriving := t.track.isScreen() && waitTime < maxScreenKeyframeWait && now.Sub(next.packetTime) < layerBlockTime
+	isArriving := waitTime < maxCameraKeyframeWait && now.Sub(next.keyframeGrowthTime) < layerBlockTime
+	if t.track.isScreen() {
+		isArriving = waitTime < maxScreenKeyframeWait && now.Sub(next.packetTime) < layerBlockTime
+	}
 	if next.stream == nil || waitTime >= layerBlockTime && !isArriving {
 		return false
 	}
