@@ -4,26 +4,55 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/allocator"
 )
 
-// maxChainBytes bounds the cached chain. A longer one would take longer to
-// send and decode than a new keyframe takes to arrive.
-const maxChainBytes = 96 << 10
+const (
+	// maxChainBytes bounds a camera's cached chain. A longer one would take longer to
+	// send and decode than a new keyframe takes to arrive.
+	maxChainBytes = 96 << 10
+	// An idle screen may answer no keyframe request, so its chain is kept up to these limits, and renewed at half of either.
+	// Lower limits cost more keyframes. Higher ones cost memory, and a longer replay.
+	maxScreenChainBytes  = 4 << 20
+	maxScreenChainLength = 4096
+	// maxTailLength covers the references of an upper temporal layer's frame, back to a frame that depends on base frames only.
+	maxTailLength = 12
+)
 
 // frameCache owns the decodable frames of one track.
 type frameCache struct {
-	pool *framePool
+	pool     *framePool
+	isScreen bool
 	// recent frames are kept for queues and retransmission, in order of expiry.
 	recent []*frame
 	// chain is the lowest layer's latest keyframe and every base temporal layer
 	// frame since. Replaying it starts a picture without asking the sender.
 	chain      []*frame
 	chainBytes int
+	// tails holds, for each layer of a screen, the latest frames of upper temporal layers since its keyframe.
+	tails [allocator.LayerCount][]*frame
+}
+
+// exceedsChainLimit reports whether the chain is beyond share of its limits.
+func (c *frameCache) exceedsChainLimit(share float64) bool {
+	if c.isScreen {
+		return float64(c.chainBytes) > share*maxScreenChainBytes || float64(len(c.chain)) > share*maxScreenChainLength
+	}
+	return float64(c.chainBytes) > share*maxChainBytes
 }
 
 func (c *frameCache) addFrame(now eventloop.Time, f *frame) {
+	if tail := &c.tails[f.layer]; c.isScreen {
+		if f.isKey {
+			c.releaseFrames(now, tail, len(*tail))
+		} else if f.temporal > 0 {
+			*tail = append(*tail, f)
+			c.releaseFrames(now, tail, max(len(*tail)-maxTailLength, 0))
+			return
+		}
+	}
 	isChained := f.layer == 0 && f.temporal == 0
-	if isChained && (f.isKey || c.chainBytes > maxChainBytes) {
+	if isChained && (f.isKey || c.exceedsChainLimit(1)) {
 		c.dropChain(now)
 	}
 	if isChained && (f.isKey || len(c.chain) > 0) {
@@ -44,13 +73,27 @@ func (c *frameCache) discardIfUnused(f *frame) {
 	}
 }
 
-// dropChain lets the chain expire; a replay may still be in a queue.
 func (c *frameCache) dropChain(now eventloop.Time) {
-	for _, f := range c.chain {
+	c.releaseFrames(now, &c.chain, len(c.chain))
+	c.chainBytes = 0
+}
+
+// releaseFrames removes the first count of frames and lets them expire; a replay may still be in a queue.
+func (c *frameCache) releaseFrames(now eventloop.Time, frames *[]*frame, count int) {
+	for _, f := range (*frames)[:count] {
 		f.expiryTime = now.Add(frameLifetime)
 	}
-	c.recent = append(c.recent, c.chain...)
-	c.chain, c.chainBytes = c.chain[:0], 0
+	c.recent = append(c.recent, (*frames)[:count]...)
+	*frames = slices.Delete(*frames, 0, count)
+}
+
+// recycleFrames returns every frame to the pool.
+func (c *frameCache) recycleFrames(now eventloop.Time) {
+	c.dropChain(now)
+	for index := range c.tails {
+		c.releaseFrames(now, &c.tails[index], len(c.tails[index]))
+	}
+	c.expireFrames(eventloop.Never)
 }
 
 func (c *frameCache) expireFrames(now eventloop.Time) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -38,11 +38,96 @@ func TestIdleScreenShowsItsLastPictureAfterAnOutage(t *testing.T) {
 }
 
 func TestFirstViewerOfScreenThatWasLongActiveGetsAPicture(t *testing.T) {
-	expectedfailure.Mark(t, "the cache drops a long chain, and an idle source may answer no keyframe request")
 	call := newTestCall(t)
 	screen := startScreenUntil(call, 25*time.Second)
 	call.loop.RunFor(27 * time.Second)
 	if pictures := call.addScreenReceiver(screen, goodLink).collectPictures(10 * time.Second); len(pictures) == 0 {
 		t.Error("no picture within 10s")
+	}
+}
+
+// expectLastPicture requires that the receiver's last picture is the last one that screen encoded.
+func expectLastPicture(t *testing.T, receiver *testClient, screen *testEncoder) {
+	t.Helper()
+	if len(receiver.pictures) == 0 {
+		t.Fatalf("expected picture %d, actual none, in state %+v", screen.numbers[0], receiver.slots.Tiles[0])
+	}
+	if actual, state := receiver.pictures[len(receiver.pictures)-1].Number, receiver.slots.Tiles[0]; actual != screen.numbers[0] || state.Paused != "" {
+		t.Fatalf("expected picture %d and no pause, actual %d in state %+v", screen.numbers[0], actual, state)
+	}
+}
+
+func TestScreenThatBecomesIdleDuringCongestionResumes(t *testing.T) {
+	call, down := newTestCall(t), newLink(0, 0)
+	down.Rate = scenario.RateSchedule{{Rate: 20 * bwe.Mbps}, {At: 12 * time.Second, Rate: 120 * bwe.Kbps}, {At: 18 * time.Second, Rate: 20 * bwe.Mbps}}
+	screen := startScreenUntil(call, 16*time.Second)
+	receiver := call.addScreenReceiver(screen, down)
+	call.loop.RunFor(35 * time.Second)
+	expectLastPicture(t, receiver, screen)
+}
+
+func TestChainOfIdleScreenIsSentOnceOverASlowLink(t *testing.T) {
+	for _, activeDuration := range []time.Duration{5 * time.Second, 25 * time.Second} {
+		call := newTestCall(t)
+		screen := startScreenUntil(call, activeDuration)
+		call.loop.RunFor(activeDuration + 2*time.Second)
+		receiver := call.addScreenReceiver(screen, newLink(300*bwe.Kbps, 0))
+		call.loop.RunFor(40 * time.Second)
+		expectLastPicture(t, receiver, screen)
+		expectNoRewind(t, receiver.pictures)
+	}
+}
+
+func TestChainOfActiveScreenIsRenewedBeforeItsLimit(t *testing.T) {
+	const activeDuration, maxKeyframeCount = 6 * time.Minute, 8
+	call := newTestCall(t)
+	screen := startScreenUntil(call, activeDuration)
+	call.loop.RunFor(activeDuration + 2*time.Second)
+	receiver := call.addScreenReceiver(screen, goodLink)
+	call.loop.RunFor(15 * time.Second)
+	expectLastPicture(t, receiver, screen)
+	if screen.keyPictureCount > maxKeyframeCount {
+		t.Errorf("expected at most %d keyframes in %v, actual %d", maxKeyframeCount, activeDuration, screen.keyPictureCount)
+	}
+}
+
+func TestLateViewerGetsLastPictureOfAnUpperTemporalLayer(t *testing.T) {
+	for extraFrameCount := range time.Duration(len(temporalPattern)) {
+		call := newTestCall(t)
+		screen := startScreenUntil(call, 3*time.Second+extraFrameCount*time.Second/frameRate)
+		screen.isSingleTemporalLayer = false
+		call.loop.RunFor(8 * time.Second)
+		receiver := call.addScreenReceiver(screen, goodLink)
+		call.loop.RunFor(3 * time.Second)
+		expectLastPicture(t, receiver, screen)
+	}
+}
+
+func TestViewerAtReducedFrameRateGetsLastPictureOfIdleScreen(t *testing.T) {
+	for extraFrameCount := range time.Duration(len(temporalPattern)) {
+		call := newTestCall(t)
+		screen := startScreenUntil(call, 8*time.Second+extraFrameCount*time.Second/frameRate)
+		screen.isSingleTemporalLayer = false
+		receiver := call.addScreenReceiver(screen, newLink(190*bwe.Kbps, 0))
+		call.loop.RunFor(22 * time.Second)
+		expectLastPicture(t, receiver, screen)
+	}
+}
+
+func TestTileOfIdleScreenWithoutAChainIsPausedForItsSender(t *testing.T) {
+	call := newTestCall(t)
+	screen := startScreenUntil(call, 3*time.Second)
+	call.loop.RunFor(5 * time.Second)
+	screen.continueFromReplica(allSources)
+	screen.participant.SetConnected(true)
+	receiver := call.addScreenReceiver(screen, goodLink)
+	call.loop.RunFor(5 * time.Second)
+	if actual := receiver.slots.Tiles[0].Paused; actual != protocol.PauseSender {
+		t.Fatalf("expected the pause reason %q, actual %q", protocol.PauseSender, actual)
+	}
+	call.loop.RunEvery(time.Second/frameRate, func() { screen.encodePicture(call.loop.Now()) })
+	call.loop.RunFor(2 * time.Second)
+	if receiver.expectLayer(time.Second, 0, frameRate-1); receiver.slots.Tiles[0].Paused != "" {
+		t.Errorf("expected no pause, actual %+v", receiver.slots.Tiles[0])
 	}
 }

@@ -1,0 +1,65 @@
+package forwarder
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// An idle screen sends no frame, and may answer no keyframe request. So its tiles reach the present picture from the cache.
+
+// unansweredScreenWait exceeds the time for which a screen's encoder skips frames. A source that answers requests has done so by then.
+const unansweredScreenWait = maxFrameSkipTime + 500*time.Millisecond
+
+func (t *track) isIdleScreen(now eventloop.Time) bool {
+	return t.isScreen() && now.Sub(t.frameTime) > resumeWait
+}
+
+// needsNewChain reports whether a screen should send a keyframe while it is active, before the cache must drop its chain.
+func (t *track) needsNewChain(now eventloop.Time) bool {
+	return t.isScreen() && !t.isIdleScreen(now) && t.cache.exceedsChainLimit(0.5)
+}
+
+// getIdleWait returns how long the tile has been stopped, and not paused, without a frame from its screen.
+func (t *tile) getIdleWait(now eventloop.Time) time.Duration {
+	if t.layer >= 0 || t.target.Layer < 0 || !t.track.isScreen() {
+		return 0
+	}
+	return now.Sub(max(t.stopTime, t.pauseTime, t.track.frameTime))
+}
+
+// isStoppedOnIdleScreen reports whether the tile should stop waiting for a keyframe, and take the chain. A long chain is the last resort.
+func (t *tile) isStoppedOnIdleScreen(now eventloop.Time) bool {
+	if t.track.cache.chainBytes > maxChainBytes {
+		return t.getIdleWait(now) > unansweredScreenWait
+	}
+	return t.getIdleWait(now) > resumeWait
+}
+
+// awaitsIdleSender reports whether only the sender can give the tile a picture. One that the previous owner sent is still valid.
+func (t *tile) awaitsIdleSender(now eventloop.Time) bool {
+	return t.getIdleWait(now) > unansweredScreenWait && now.Sub(t.track.packetTime) > resumeWait && (!t.hasInheritedPicture || t.paused != "")
+}
+
+// pollMissedPicture leads a tile at a reduced frame rate to the last picture of an idle screen.
+// If that depends on a frame that the tile has passed, the tile restarts once, provided that the chain is quick to send.
+func (t *tile) pollMissedPicture(now eventloop.Time) {
+	if t.layer < 0 || t.target.Layer < 0 || len(t.queue) > 0 || !t.track.isIdleScreen(now) {
+		return
+	}
+	cache, link, hasMissedFrame := &t.track.cache, &t.receiver.downlink, false
+	for _, f := range cache.tails[t.layer] {
+		if f.stream != t.sent.stream || f.timestamp <= t.sent.timestamp {
+			continue
+		}
+		if hasMissedFrame = true; t.hasSentReferences(f) {
+			t.enqueueFrame(now, f)
+			link.timer.SetNoLaterThan(now)
+			return
+		}
+	}
+	if hasMissedFrame && t.idleReplayID != t.track.lastFrameID && now.Sub(t.track.packetTime) > unansweredScreenWait &&
+		len(cache.chain) > 0 && link.estimate.GetDuration(cache.chainBytes) < unansweredScreenWait {
+		t.stopForwarding()
+	}
+}
