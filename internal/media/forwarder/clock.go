@@ -86,6 +86,11 @@ func (c *streamClock) getCaptureTime(timestamp int64) eventloop.Time {
 	return captureTime
 }
 
+// getTimestamp is the inverse of getCaptureTime.
+func (c *streamClock) getTimestamp(captureTime eventloop.Time) int64 {
+	return c.anchorTimestamp + rtppacket.ConvertToTicks(captureTime.Sub(c.getCaptureTime(c.anchorTimestamp)), c.rate)
+}
+
 // slotTimeline numbers one outgoing stream's timestamps. They are linear in
 // capture time across sources, so that a receiver's clock fit survives a switch.
 type slotTimeline struct {
@@ -118,8 +123,7 @@ func (t *slotTimeline) bindSource(source *streamClock, timestamp int64, origin, 
 
 // getTimestamp returns the timestamp of media that the source captures at now.
 func (t *slotTimeline) getTimestamp(now eventloop.Time) int64 {
-	source := t.source
-	return source.anchorTimestamp + rtppacket.ConvertToTicks(now.Sub(source.getCaptureTime(source.anchorTimestamp)), source.rate) + t.offset
+	return t.source.getTimestamp(now) + t.offset
 }
 
 func (t *slotTimeline) countPacket(now eventloop.Time, payloadSize int) {

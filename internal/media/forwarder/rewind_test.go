@@ -11,7 +11,6 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -88,7 +87,6 @@ func TestUpgradeWhoseKeyframeCompletesLateDoesNotRewind(t *testing.T) {
 }
 
 func TestKeyframeThatWaitsAtTheSenderThroughATakeoverDoesNotRewind(t *testing.T) {
-	expectedfailure.Mark(t, "a new owner does not know the last picture that the previous one sent")
 	sender, previous := startSteeredCall(t, goodLink, 360)
 	call := sender.call
 	call.loop.RunFor(6 * time.Second)
@@ -112,4 +110,5 @@ func TestKeyframeThatWaitsAtTheSenderThroughATakeoverDoesNotRewind(t *testing.T)
 	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
 	receiver.subscribe(sender.testClient, 180)
 	expectNoRewind(t, append(shown, receiver.collectPictures(time.Second)...))
+	receiver.expectLayer(time.Second, 0, frameRate-1)
 }
