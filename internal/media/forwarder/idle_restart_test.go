@@ -92,9 +92,9 @@ func TestChainOfActiveScreenIsRenewedBeforeItsLimit(t *testing.T) {
 }
 
 func TestLateViewerGetsLastPictureOfAnUpperTemporalLayer(t *testing.T) {
-	for extraFrameCount := range time.Duration(len(temporalPattern)) {
+	for extraFrameCount := range temporalPattern {
 		call := newTestCall(t)
-		screen := startScreenUntil(call, 3*time.Second+extraFrameCount*time.Second/frameRate)
+		screen := startScreenUntil(call, 3*time.Second+time.Duration(extraFrameCount)*time.Second/frameRate)
 		screen.isSingleTemporalLayer = false
 		call.loop.RunFor(8 * time.Second)
 		receiver := call.addScreenReceiver(screen, goodLink)
@@ -104,9 +104,9 @@ func TestLateViewerGetsLastPictureOfAnUpperTemporalLayer(t *testing.T) {
 }
 
 func TestViewerAtReducedFrameRateGetsLastPictureOfIdleScreen(t *testing.T) {
-	for extraFrameCount := range time.Duration(len(temporalPattern)) {
+	for extraFrameCount := range temporalPattern {
 		call := newTestCall(t)
-		screen := startScreenUntil(call, 8*time.Second+extraFrameCount*time.Second/frameRate)
+		screen := startScreenUntil(call, 8*time.Second+time.Duration(extraFrameCount)*time.Second/frameRate)
 		screen.isSingleTemporalLayer = false
 		receiver := call.addScreenReceiver(screen, newLink(190*bwe.Kbps, 0))
 		call.loop.RunFor(22 * time.Second)
