@@ -12,6 +12,8 @@ type Offer struct {
 	// Epoch is the ownership epoch whose SSRCs SDP lists.
 	Epoch uint32 `json:"epoch"`
 	SDP   string `json:"sdp"`
+	// IsFragment means that SDP, and that of the Answer, hold only ICE credentials and candidates. Standby then has no SDP.
+	IsFragment bool `json:"fragment,omitempty"`
 	// AllowsPassive lets a client that supports AES-GCM answer a session's first Offer with
 	// a=setup:passive. The node then starts DTLS, and the client can send one round trip sooner.
 	AllowsPassive bool          `json:"allowsPassive,omitempty"`
@@ -25,7 +27,7 @@ type Offer struct {
 // names Epoch. It differs from the Offer that carries it only in its SSRCs.
 type StandbyOffer struct {
 	Epoch uint32 `json:"epoch"`
-	SDP   string `json:"sdp"`
+	SDP   string `json:"sdp,omitempty"`
 	// Addresses are the standby's candidates, as "ip:port".
 	Addresses []string `json:"addresses"`
 }
@@ -64,6 +66,8 @@ type Revoke struct {
 type Rejoin struct {
 	SessionID uint64 `json:"sessionId"`
 	Reason    string `json:"reason"`
+	// KeepsSession asks for an ICE restart of a session that has a beacon.
+	KeepsSession bool `json:"keepSession,omitempty"`
 }
 
 // Source is a kind of video that a member publishes.

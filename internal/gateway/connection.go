@@ -24,6 +24,9 @@ const (
 	isolationTimeout = time.Second
 	// silenceLifetime exceeds the interval at which a client without media repeats its Ping.
 	silenceLifetime = 500 * time.Millisecond
+	// After stalledRejoinTimeout of an owner's silence, a client that still waits for a rejoin counts as having no media.
+	// With less, clients would still be leaving a gateway beyond a partition. With more, the standbys' grants expire.
+	stalledRejoinTimeout = 2400 * time.Millisecond
 	// answerRetention outlasts a takeover. An answer is about 30 KB.
 	answerRetention = time.Second
 )
@@ -57,7 +60,10 @@ type Connection struct {
 	isAttached bool
 	// isJoinCancelled means that the client has sent Leave before its first Joined.
 	isJoinCancelled bool
-	// isMediaSilent is from Resume or Rejoin. A new owner is not told: it may continue the session, and else the client asks again.
+	acceptsBeacon   bool
+	// isRejoining lasts from a Rejoin until the next Answer. Media may still flow meanwhile.
+	isRejoining bool
+	// isMediaSilent is from Resume, or from a request for a new session. A new owner is not told: it may continue the session, and else the client asks again.
 	isMediaSilent bool
 	// silenceTime is that of the latest Ping that reported silence.
 	silenceTime eventloop.Time
@@ -106,8 +112,10 @@ func (c *Connection) HandleMessage(text []byte) {
 	case err != nil:
 		err.IsFatal = err.IsFatal || c.route == nil
 	case message.Ping != nil:
-		if message.Ping.IsMediaSilent && c.route != nil {
+		if message.Ping.IsMediaSilent {
 			c.silenceTime = c.gateway.loop.Now()
+		}
+		if c.route != nil && (message.Ping.IsMediaSilent || c.isRejoining) {
 			c.route.reportIfSilent()
 		}
 		c.sendHeartbeat()
@@ -146,14 +154,14 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 	g := c.gateway
 	switch join, resume := message.Join, message.Resume; {
 	case join != nil:
-		c.data.acceptsFragments = join.AcceptsFragments
+		c.data.acceptsFragments, c.acceptsBeacon = join.AcceptsFragments, join.AcceptsBeacon
 		return c.handleJoin(join)
 	case resume != nil:
 		claims, err := g.config.Keyring.VerifyResumeToken(resume.ResumeToken)
 		if err != nil {
 			return err
 		}
-		c.data.acceptsFragments = resume.AcceptsFragments
+		c.data.acceptsFragments, c.acceptsBeacon = resume.AcceptsFragments, resume.AcceptsBeacon
 		c.isMediaSilent, c.ownerHash = resume.IsMediaSilent, claims.OwnerHash
 		c.state = wire.Attach{
 			Room: claims.Room, Attempt: resume.Attempt, SessionID: resume.SessionID,
@@ -182,13 +190,13 @@ func (c *Connection) enterRoute(sizeHint int) {
 // relayMessage drops a message while no owner is attached; the client repeats it after Joined.
 func (c *Connection) relayMessage(message protocol.ClientMessage, units int) {
 	if message.Answer != nil {
-		c.lastAnswer, c.answerTime = message.Answer, c.gateway.loop.Now()
+		c.lastAnswer, c.answerTime, c.isRejoining = message.Answer, c.gateway.loop.Now(), false
 	}
 	if message.Answer != nil && message.Answer.SessionID > c.state.SessionID {
 		c.state.SessionID, c.state.IsSessionLost, c.isMediaSilent = message.Answer.SessionID, false, false
 	}
 	if message.Rejoin != nil && message.Rejoin.SessionID >= c.state.SessionID {
-		c.state.SessionID, c.isMediaSilent = message.Rejoin.SessionID, true
+		c.state.SessionID, c.isRejoining, c.isMediaSilent = message.Rejoin.SessionID, true, c.isMediaSilent || !message.Rejoin.KeepsSession
 	}
 	if c.isAttached {
 		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message, Units: units}})
@@ -198,7 +206,8 @@ func (c *Connection) relayMessage(message protocol.ClientMessage, units int) {
 func (c *Connection) reportOwnerLoss() { c.sendHeartbeat() }
 
 func (c *Connection) hasLostMedia() bool {
-	return c.isMediaSilent || c.gateway.loop.Now().Sub(c.silenceTime) < silenceLifetime
+	isRejoinStalled := c.isRejoining && c.route.link != nil && c.route.link.peer.GetDelay() >= stalledRejoinTimeout
+	return c.isMediaSilent || isRejoinStalled || c.gateway.loop.Now().Sub(c.silenceTime) < silenceLifetime
 }
 
 func (c *Connection) isAdmitted() bool { return c.state.Member.ID != 0 }
@@ -211,7 +220,7 @@ func (c *Connection) attach() {
 	c.state.AttachmentID, c.state.LinkID, c.state.Epoch = c.gateway.allocateID(), c.route.link.peer.LinkID, c.route.owner.Epoch
 	c.gateway.attachments[c.state.AttachmentID] = c
 	attach := c.state
-	attach.IsMediaSilent = c.isMediaSilent
+	attach.IsMediaSilent, attach.AcceptsBeacon = c.isMediaSilent, c.acceptsBeacon
 	attach.SendsDataReceipts = true
 	c.route.link.send(&wire.Envelope{Attach: &attach})
 	c.sendCancellation()

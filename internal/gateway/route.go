@@ -24,6 +24,8 @@ const (
 	directoryInterval = time.Second
 	// reconnectionPeriod is how long after a partition connections between nodes may still be in TCP backoff.
 	reconnectionPeriod = 5 * time.Second
+	// abandonTimeout is the silence of an owner after which rejoining clients may return to one of a lower epoch.
+	abandonTimeout = 2 * time.Second
 	// maxRefusalCount is the number of nodes that must refuse a room before its joins are refused.
 	maxRefusalCount = 4
 	// ownerChangePeriod is how long after a change of owner the clients' media
@@ -41,7 +43,7 @@ type routeUser interface {
 	reportOwnerLoss()
 	// isAdmitted is false for a join.
 	isAdmitted() bool
-	// hasLostMedia reports whether the user is a client that has asked to rejoin, or has reported silence.
+	// hasLostMedia reports whether the user is a client that has asked for a new session, or has reported silence.
 	hasLostMedia() bool
 	refuse(err *protocol.Error)
 }
@@ -175,7 +177,8 @@ func (r *route) sendLocate() {
 		return
 	}
 	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
-	locate.HasLostMedia, locate.AreAllNodesDraining = hasLostMedia(r), areAllNodesDraining
+	// A claim needs the store, so a minority cannot take a room on the weaker evidence of a rejoin.
+	locate.HasLostMedia, locate.AreAllNodesDraining = hasLostMedia(r) || r.isRejoining(), areAllNodesDraining
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
 	r.addEvidence(locate)
 	r.locateID = r.gateway.allocateID()
@@ -215,7 +218,7 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 	r.isCopyAwaited = location.IsCopyAwaited
 	// The epoch can fall once its holder is gone: it may have died before its
 	// claim committed, or the room may have been deleted and created again.
-	isOwnerGone := r.link == nil || isAsked && r.link.peer.IsClosed
+	isOwnerGone := r.link == nil || isAsked && (r.link.peer.IsClosed || r.link.peer.GetDelay() >= abandonTimeout && r.isRejoining())
 	switch {
 	case owner.Address != "" && (owner.Epoch > r.owner.Epoch || isOwnerGone && owner != r.owner):
 		if r.owner.Epoch != 0 {

@@ -10,16 +10,26 @@ import (
 const silenceReportDelay = 20 * time.Millisecond
 
 // hasLostMedia reports whether at least half of the routes' clients have.
-func hasLostMedia(routes ...*route) bool {
-	silentCount, userCount := 0, 0
+func hasLostMedia(routes ...*route) bool { return holdsForHalf(routeUser.hasLostMedia, routes...) }
+
+// isRejoining reports whether at least half of the route's clients wait for the offer of a rejoin.
+func (r *route) isRejoining() bool {
+	return holdsForHalf(func(user routeUser) bool {
+		connection, isClient := user.(*Connection)
+		return isClient && connection.isRejoining
+	}, r)
+}
+
+func holdsForHalf(condition func(routeUser) bool, routes ...*route) bool {
+	matchCount, userCount := 0, 0
 	for _, r := range routes {
 		for _, user := range r.users.ListValues() {
-			if userCount++; user.hasLostMedia() {
-				silentCount++
+			if userCount++; condition(user) {
+				matchCount++
 			}
 		}
 	}
-	return silentCount > 0 && 2*silentCount >= userCount
+	return matchCount > 0 && 2*matchCount >= userCount
 }
 
 // reportIfSilent schedules reportSilentRooms if the owner does not answer, and the room's clients have lost their media.

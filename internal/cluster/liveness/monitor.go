@@ -56,6 +56,8 @@ type Peer struct {
 	AnsweredTime eventloop.Time
 	// RoundTrip is the time that a reply takes when nothing delays it. Before the first reply it is an estimate that includes a new connection.
 	RoundTrip time.Duration
+	// InputTime is when any message last arrived from the peer. The caller sets it.
+	InputTime eventloop.Time
 	// IsClosed means that the connection has failed since the latest reply.
 	IsClosed bool
 

@@ -106,6 +106,8 @@ type SessionState struct {
 	LocalFingerprint  string
 	RemoteFingerprint string
 	Capabilities      profile.Capabilities
+	// HasBeacon means that the offers have the beacon's m-line, and that an ICE restart is a fragment.
+	HasBeacon bool
 	// ICE is the newest generation, whose offer lists the standbys of StandbyEpochs.
 	ICE           mediaplane.ICEGeneration
 	StandbyEpochs []profile.Epoch

@@ -95,6 +95,8 @@ type Attach struct {
 	IsSessionLost bool
 	// IsMediaSilent means that the client has reported that its session receives nothing.
 	IsMediaSilent bool
+	// AcceptsBeacon is from the client's first message.
+	AcceptsBeacon bool
 	// AnswersReplacement means that the gateway answers a Replacement. An older program does not.
 	AnswersReplacement bool
 	// SendsDataReceipts is false from a gateway that predates DataReceipt.

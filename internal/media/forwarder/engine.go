@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
@@ -25,6 +26,7 @@ type Engine struct {
 	// hasSpareEgress permits padding.
 	hasSpareEgress bool
 	load           loadController
+	delivery       deliveryMonitor
 	// openedCount is the number of rooms so far.
 	openedCount int
 
@@ -37,6 +39,7 @@ type Engine struct {
 	paddedPayload []byte
 	sequences     []uint16
 	redBlocks     []red.Block
+	beacon        beacon.Beacon
 }
 
 // NewEngine returns an Engine that sets its timers on loop.

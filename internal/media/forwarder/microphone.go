@@ -1,10 +1,12 @@
 package forwarder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/nack"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/red"
@@ -22,6 +24,8 @@ const (
 	// hangoverTime keeps a source forwarded through the pauses within speech.
 	hangoverTime      = 500 * time.Millisecond
 	maxAudioFrameSize = red.MaxBlockSize
+	// For initialQueuePeriod every frame may have waited in a queue that is older than the first, which no estimate shows.
+	initialQueuePeriod = time.Second
 )
 
 // microphone is one member's audio source.
@@ -40,6 +44,11 @@ type microphone struct {
 	speechTime  eventloop.Time
 	levels      levelRange
 	isListed    bool
+	// isSilent means that the latest packet had no speech. It is false before the first packet.
+	isSilent bool
+	// delay is the time from the capture of the latest frame until it was handled, and speechDelay that of the latest speech.
+	delay, speechDelay time.Duration
+	firstFrameTime     eventloop.Time
 }
 
 type audioFrame struct {
@@ -108,6 +117,7 @@ func (m *microphone) handleFrame(now eventloop.Time, sequence, timestamp int64, 
 		return
 	}
 	*stored = audioFrame{sequence, timestamp, m.clock.getCaptureTime(timestamp), hasMarker, append(stored.data[:0], data...)}
+	m.measureDelay(now, stored)
 	if !m.isAudible(now) || !m.participant.room.audible.admitSource(now, m) {
 		return
 	}
@@ -121,6 +131,32 @@ func (m *microphone) handleFrame(now eventloop.Time, sequence, timestamp int64, 
 			}
 		}
 	}
+}
+
+func (m *microphone) measureDelay(now eventloop.Time, f *audioFrame) {
+	m.delay = max(now.Sub(f.captureTime), now.Sub(m.participant.engine.loop.GetArrivalTime()))
+	if !m.clock.hasReport {
+		// The capture time rests on the microphone's own packets, all of which may have queued behind the first video.
+		m.delay = m.getPresentDelay()
+	}
+	m.firstFrameTime = cmp.Or(m.firstFrameTime, now)
+	if !m.isSilent {
+		m.speechDelay = m.delay + m.getSpeechMargin()
+	}
+}
+
+// getSpeechMargin returns the part of speechDelay that is not measured.
+func (m *microphone) getSpeechMargin() time.Duration {
+	if m.speechTime.Sub(m.firstFrameTime) < initialQueuePeriod {
+		return beacon.MaxSpeechError
+	}
+	return 0
+}
+
+// getPresentDelay returns how old a frame would be that arrived now. The latest one of a silence may be 400 ms old.
+func (m *microphone) getPresentDelay() time.Duration {
+	p := m.participant
+	return max(m.delay, p.downlink.estimator.GetMinRTT()/2+p.uplink.steering.estimator.GetQueueDelay())
 }
 
 // getFrame returns nil for a frame that is missing or too old.
@@ -137,6 +173,7 @@ func (m *microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 		level = profile.SpeechLevel
 	}
 	m.levels.addSample(now, level)
+	m.isSilent = level > profile.SpeechLevel
 	if !m.isPublished || level > audibleLevel {
 		return
 	}

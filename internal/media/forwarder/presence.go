@@ -29,6 +29,7 @@ type presence struct {
 // recordInput records a packet from the client.
 func (p *Participant) recordInput() {
 	p.presence.silentTicks, p.engine.inputTime = 0, p.engine.loop.Now()
+	p.beacon.recordInput(p.engine.loop.GetArrivalTime())
 	// A mirror has no output.
 	if !p.presence.hasInput && p.output != nil {
 		p.presence.hasInput = true

@@ -21,6 +21,9 @@ type RelayBatch struct {
 	demands []trackDemand
 	// dominant is 0 unless the dominant speaker has changed.
 	dominant protocol.MemberID
+	// isTick marks the batch that each partition sends every tickInterval, with the inputs of its senders.
+	isTick bool
+	inputs []memberInput
 }
 
 // relayEntry holds the state of a sender, one of its decrypted RTP packets, or neither if its relaying has ended.
@@ -55,9 +58,9 @@ type relay struct {
 	entries []relayEntry
 	chunk   []byte
 	// sentDemands and sharedDominant are what the other partitions know.
-	sentDemands, demands []trackDemand
-	hasNewDemands        bool
-	sharedDominant       protocol.MemberID
+	sentDemands, demands     []trackDemand
+	hasNewDemands, isTickDue bool
+	sharedDominant           protocol.MemberID
 
 	// peerDemands has the latest list of each other partition, and remoteDemands their sum for each track.
 	peerDemands   map[int][]trackDemand
@@ -99,6 +102,9 @@ func (r *Room) HandleRelay(partitionIndex int, batch *RelayBatch) {
 	}
 	for index := range batch.entries {
 		relay.handleEntry(partitionIndex, &batch.entries[index])
+	}
+	if batch.isTick {
+		r.evidence.handlePartitionReport(partitionIndex, batch.inputs)
 	}
 	if batch.demands != nil {
 		relay.handleDemands(partitionIndex, batch.demands)
@@ -150,7 +156,7 @@ func (r *relay) handleTick() {
 	slices.SortFunc(r.demands, func(first, second trackDemand) int {
 		return cmp.Or(cmp.Compare(first.id.MemberID, second.id.MemberID), cmp.Compare(first.id.Source, second.id.Source))
 	})
-	r.hasNewDemands = r.hasNewDemands || !slices.Equal(r.demands, r.sentDemands)
+	r.hasNewDemands, r.isTickDue = r.hasNewDemands || !slices.Equal(r.demands, r.sentDemands), r.room.evidence.proof.Ownership != nil
 	r.flushBatch()
 }
 
@@ -187,12 +193,15 @@ func (r *relay) addEntry(entry relayEntry) {
 
 func (r *relay) flushBatch() {
 	dominant := r.room.speakers.dominant
-	if len(r.entries) == 0 && !r.hasNewDemands && dominant == r.sharedDominant {
+	if len(r.entries) == 0 && !r.hasNewDemands && !r.isTickDue && dominant == r.sharedDominant {
 		return
 	}
 	batch := &RelayBatch{entries: slices.Clone(r.entries)}
 	clear(r.entries)
 	r.entries = r.entries[:0]
+	if r.isTickDue {
+		batch.isTick, batch.inputs, r.isTickDue = true, r.room.evidence.listInputs(), false
+	}
 	if r.hasNewDemands {
 		r.sentDemands, r.hasNewDemands = append([]trackDemand{}, r.demands...), false
 		batch.demands = r.sentDemands

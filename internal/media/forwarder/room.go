@@ -8,11 +8,13 @@ import (
 // Room forwards media between its participants. Only an owner has one. A large
 // room has one on each of several event loops; see Spread.
 type Room struct {
-	engine       *Engine
-	config       RoomConfig
-	serial       int
-	openTime     eventloop.Time
-	participants []*Participant
+	engine               *Engine
+	config               RoomConfig
+	serial               int
+	openTime             eventloop.Time
+	participants         []*Participant
+	participantsByMember map[protocol.MemberID]*Participant
+	evidence             roomEvidence
 	// tracks outlive their sender's session while anyone subscribes, so a sender's rejoin keeps every tile.
 	tracks   map[protocol.Track]*track
 	speakers speakerSet
@@ -26,6 +28,7 @@ type Room struct {
 func (e *Engine) NewRoom(config RoomConfig) *Room {
 	e.openedCount++
 	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.loop.Now(), tracks: map[protocol.Track]*track{}}
+	room.participantsByMember, room.evidence.room = map[protocol.MemberID]*Participant{}, room
 	room.speakers = speakerSet{room: room, timer: e.loop.NewTimer(room.speakers.updateSpeakers)}
 	room.batchTimer = *e.loop.NewTimer(room.flushBatches)
 	e.rooms = append(e.rooms, room)

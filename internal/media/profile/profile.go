@@ -83,13 +83,19 @@ func FormatMID(index int) string { return strconv.Itoa(index) }
 // It is also the value of the ICE NOMINATION attribute.
 type Epoch uint32
 
-const ssrcsPerEpoch = 128
+const (
+	ssrcsPerEpoch    = 128
+	beaconSSRCOffset = 15
+)
 
 // GetRTCPSSRC returns the sender SSRC of the epoch's feedback packets.
 func (e Epoch) GetRTCPSSRC() uint32 { return 1<<28 + uint32(e)*ssrcsPerEpoch }
 
 // GetAudioSSRC returns the SSRC of an audio slot.
 func (e Epoch) GetAudioSSRC(slot int) uint32 { return e.GetRTCPSSRC() + 1 + uint32(slot) }
+
+// GetBeaconSSRC returns the SSRC of the beacon.
+func (e Epoch) GetBeaconSSRC() uint32 { return e.GetRTCPSSRC() + beaconSSRCOffset }
 
 // GetVideoSSRC returns the SSRC of a video slot.
 func (e Epoch) GetVideoSSRC(slot int) uint32 { return e.GetRTCPSSRC() + 16 + 2*uint32(slot) }
@@ -106,6 +112,7 @@ const (
 	StreamAudio
 	StreamVideo
 	StreamRTX
+	StreamBeacon
 )
 
 // ParseSSRC inverts the Epoch's SSRC functions. The caller checks epoch and slot.
@@ -114,6 +121,8 @@ func ParseSSRC(ssrc uint32) (epoch Epoch, kind StreamKind, slot int) {
 	switch offset := int(ssrc % ssrcsPerEpoch); {
 	case offset == 0:
 		return epoch, StreamRTCP, 0
+	case offset == beaconSSRCOffset:
+		return epoch, StreamBeacon, 0
 	case offset < 16:
 		return epoch, StreamAudio, offset - 1
 	default:
@@ -131,6 +140,8 @@ type Capabilities struct {
 	HasEstimate     bool
 	HasVP9          bool
 	HasH264         bool
+	// HasBeacon means that an audio m-line for the beacon follows the video slots.
+	HasBeacon bool
 	// IsDTLSPassive means that the client is the DTLS server.
 	IsDTLSPassive bool
 	// DeclaredSSRCs are from the a=ssrc lines of the camera and of the screen. They are 0 for simulcast, whose packets name their layer.

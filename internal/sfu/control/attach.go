@@ -40,6 +40,7 @@ func (r *room) handleAttach(a *attachment) {
 	if r.writer == nil && request.ID != 0 {
 		// The member joined after the last replication that reached this node.
 		r.awaitNewSession(request.ID)
+		r.handleUnreplicatedMember(request.ID)
 	}
 	// A join that waits out a move lands on the new owner, instead of rejoining there.
 	if r.writer == nil || r.move != nil && request.ID == 0 {

@@ -17,6 +17,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.backoffEndTime = now.Add(min(now.Sub(n.receiveTime), maxBackoffPeriod))
 	}
 	n.receiveTime = now
+	n.recordInput(address)
 	switch {
 	case envelope.Heartbeat != nil:
 		n.handleHeartbeat(address, envelope.Heartbeat)

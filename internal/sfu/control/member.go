@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -39,6 +38,8 @@ type member struct {
 	joinTime eventloop.Time
 	// hasDeparted means that its media has stopped when a node beyond a partition could have taken the room.
 	hasDeparted bool
+	// hasConnected means that some session of the member has had its keys on this node.
+	hasConnected, wasConnectingAtTakeover bool
 }
 
 // putMember adds a committed member, or applies its new record.
@@ -54,6 +55,7 @@ func (r *room) putMember(record *roster.Record) {
 			m.state.IsDataSequenceKnown, m.state.DataIndex = true, r.lastSerial
 		} else {
 			m.state.MaxRosterVersion = r.loadedVersion
+			r.handleUnreplicatedMember(record.ID)
 			if r.data.baseIndex > m.state.DataIndex {
 				m.state.LostDataIndex = r.data.baseIndex
 			}
@@ -116,11 +118,7 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 	case message.Answer != nil && m.session != nil:
 		m.session.handleAnswer(message.Answer)
 	case message.Rejoin != nil:
-		if m.session != nil && message.Rejoin.SessionID >= m.state.Session.ID {
-			r.logger.Info("client asked to rejoin", "member", m.state.Record.ID, "reason", fmt.Sprintf("%.64s", message.Rejoin.Reason))
-			m.recordClientSession(message.Rejoin.SessionID)
-			m.startSession()
-		}
+		m.handleRejoin(message.Rejoin)
 	case message.Subscribe != nil:
 		m.handleSubscription(*message.Subscribe)
 	case message.Update != nil:

@@ -89,6 +89,8 @@ type Node struct {
 	maintenanceTimer *eventloop.Timer
 	// receiveTime is that of the latest message from any process, on the monitor's running clock.
 	receiveTime eventloop.Time
+	// inputTime is the same on the loop's clock, and gatewayInputTime that of the latest message from a gateway.
+	inputTime, gatewayInputTime eventloop.Time
 	// backoffEndTime is until when, on that clock, a peer may seem silent because this node was cut off.
 	backoffEndTime eventloop.Time
 	// clientSilenceTime is when a gateway last reported that the clients of an owner for which this node stands by have no media.
@@ -123,7 +125,7 @@ func New(config Config) *Node {
 			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,
 		},
 	}
-	n.monitor = liveness.New(n.loop, config.Network, n.checkOwners)
+	n.monitor = liveness.New(n.loop, config.Network, n.handleTick)
 	n.openStore()
 	n.inboundSilence = silenceDetector{node: n}
 	n.outboundSilence = silenceDetector{node: n}

@@ -57,7 +57,7 @@ func (s *session) addStandbys() {
 func (s *session) needsRestart() bool {
 	m, r := s.member, s.member.room
 	now := r.node.loop.Now()
-	if !s.isPathAlive || !s.isNominated || s.state.Replica == nil || s.pendingOffer != nil || m.attachment == nil ||
+	if !s.isPathAlive || !s.isNominated || s.state.Replica == nil || s.state.ICE.RemoteUsername == "" || m.attachment == nil ||
 		now.Sub(r.takeoverTime) < settleDelay && m.isProtected() {
 		return false
 	}
@@ -66,8 +66,9 @@ func (s *session) needsRestart() bool {
 	})
 }
 
-func (s *session) restartICE() {
+func (s *session) restartICE(holdTimeout time.Duration) {
 	r := s.member.room
+	s.holdTimeout, s.pendingOffer = holdTimeout, nil
 	s.startGeneration(r.standbys, true)
 	s.member.markChanged(true)
 	generation, isSent := s.state.ICE.Generation, false
@@ -87,7 +88,8 @@ func (s *session) sendOffer() {
 	r, state := s.member.room, s.state
 	config := sdp.OfferConfig{
 		Transport: sdp.Transport{Username: state.ICE.LocalUsername, Password: state.ICE.LocalPassword, Fingerprint: state.LocalFingerprint},
-		SessionID: state.ID, Generation: state.ICE.Generation, Epoch: r.key.Epoch, VideoSlots: s.member.state.Record.VideoSlots,
+		SessionID: state.ID, Generation: state.ICE.Generation, Epoch: r.key.Epoch,
+		VideoSlots: s.member.state.Record.VideoSlots, HasBeacon: state.HasBeacon,
 		Nodes: []sdp.Node{{Epoch: r.key.Epoch, Candidates: r.node.self.Candidates}},
 	}
 	for _, link := range r.standbys {
@@ -95,14 +97,22 @@ func (s *session) sendOffer() {
 			config.Nodes = append(config.Nodes, sdp.Node{Epoch: link.Epoch, Candidates: link.Candidates})
 		}
 	}
-	offer := &protocol.Offer{SessionID: state.ID, Generation: state.ICE.Generation, Epoch: uint32(r.key.Epoch), SDP: sdp.BuildOffer(config)}
+	offer := &protocol.Offer{SessionID: state.ID, Generation: state.ICE.Generation, Epoch: uint32(r.key.Epoch)}
+	if offer.IsFragment = state.HasBeacon && state.RemoteFingerprint != ""; offer.IsFragment {
+		offer.SDP = sdp.BuildFragment(config.Transport, config.Nodes)
+	} else {
+		offer.SDP = sdp.BuildOffer(config)
+	}
 	for rank, node := range config.Nodes[1:] {
 		var addresses []string
 		for _, candidate := range node.Candidates {
 			addresses = append(addresses, candidate.Address.String())
 		}
 		if config.Epoch = node.Epoch; rank == 0 {
-			offer.Standby = &protocol.StandbyOffer{Epoch: uint32(node.Epoch), SDP: sdp.BuildOffer(config), Addresses: addresses}
+			offer.Standby = &protocol.StandbyOffer{Epoch: uint32(node.Epoch), Addresses: addresses}
+			if !offer.IsFragment {
+				offer.Standby.SDP = sdp.BuildOffer(config)
+			}
 		} else {
 			offset := node.Epoch.GetRTCPSSRC() - r.key.Epoch.GetRTCPSSRC()
 			offer.SecondStandby = &protocol.SecondStandby{Epoch: uint32(node.Epoch), SSRCOffset: offset, Addresses: addresses}

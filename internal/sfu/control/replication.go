@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -25,6 +26,8 @@ type standbyLink struct {
 	rank, assignedCount int
 	// retirementTime is when its replacement was first requested, or 0.
 	retirementTime eventloop.Time
+	// inputTerm is the period in which the standby's messages have arrived.
+	inputTerm beacon.Term
 	// paths holds the standby's latest report on each client.
 	paths map[protocol.MemberID]*wire.StandbyPath
 

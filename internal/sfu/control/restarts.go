@@ -41,7 +41,7 @@ func (q *restartQueue) startNext() {
 		s := q.sessions[0]
 		s.isQueued, q.sessions[0] = false, nil
 		if hasStarted = s.member.session == s && s.needsRestart(); hasStarted {
-			s.restartICE()
+			s.restartICE(holdTimeout)
 			spacing := max(minRestartSpacing, restartSpacing/time.Duration(q.node.config.Workers.GetCount()))
 			q.nextTime = q.node.loop.Now().Add(spacing)
 		}

@@ -51,7 +51,8 @@ type room struct {
 	lastSerial    uint64
 	outbox        outbox
 
-	proof ownershipProof
+	proof       ownershipProof
+	beaconProof beaconProof
 	// unprovenAttachments wait for a proof of ownership.
 	unprovenAttachments []*attachment
 	// rateLimiters holds, by identity, the buckets that are not full.

@@ -38,7 +38,14 @@ type session struct {
 	// hasInput means that its media has reached this node, which may be well after that.
 	hasInput bool
 	// isInherited means that the session was taken over and has not had an ICE restart since.
-	isInherited          bool
+	isInherited bool
+	// wasOfflineAtTakeover means that the previous owner had reported the client as offline.
+	wasOfflineAtTakeover bool
+	// holdTimeout bounds the wait for the standbys' checks before the newest ICE generation is nominated.
+	holdTimeout time.Duration
+	rejoinCount int
+	// repeatEndTime is repeatPeriod after the latest rejoin request on the present signalling connection.
+	repeatEndTime        eventloop.Time
 	holdTimer, moveTimer *eventloop.Timer
 	// slots and encodings are repeated to a client that attaches again.
 	slots     *protocol.Slots
@@ -67,7 +74,7 @@ func (m *member) startSession() {
 	m.stopSession()
 	r.node.recordSessionStart()
 	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)
-	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint}
+	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint, HasBeacon: m.attachment != nil && m.attachment.request.AcceptsBeacon}
 	s := m.newSession()
 	s.startGeneration(nil, false)
 	s.sendOffer()
@@ -116,9 +123,11 @@ func (m *member) recordClientSession(id uint64) {
 func (m *member) resumeSession(request *wire.Attach) {
 	s, clientSessionID := m.session, request.SessionID
 	m.recordClientSession(clientSessionID)
+	// A client that dials several gateways may have answered this session's offer since it sent its Resume.
+	hasAnsweredSince := s != nil && s.state.HasBeacon && clientSessionID != 0 && clientSessionID < s.state.ID && s.state.RemoteFingerprint != ""
 	switch {
 	case m.state.Record.IsSignallingOnly:
-	case s != nil && clientSessionID == s.state.ID && !request.IsSessionLost:
+	case s != nil && (clientSessionID == s.state.ID || hasAnsweredSince) && !request.IsSessionLost:
 		s.repeatState()
 	case s == nil && clientSessionID == 0:
 		m.room.node.starts.enqueue(m)
@@ -136,6 +145,11 @@ func (m *member) resumeSession(request *wire.Attach) {
 
 func (s *session) repeatState() {
 	m := s.member
+	s.repeatEndTime = 0
+	// A client that attaches this late and has not moved is out of reach of the nomination.
+	if s.isInherited && !s.isNominated && s.state.HasBeacon && s.state.GenerationJump > 0 && m.room.node.loop.Now().Sub(m.room.takeoverTime) >= settleDelay {
+		s.restartICE(0)
+	}
 	if s.isInherited {
 		takeover := &protocol.Takeover{Epoch: uint32(m.room.key.Epoch), IsDrain: m.room.isFromDrain}
 		if m.room.failureTime != 0 {
@@ -160,7 +174,13 @@ func (s *session) handleAnswer(answer *protocol.Answer) {
 	if s.pendingOffer == nil || answer.SessionID != state.ID || answer.Generation != state.ICE.Generation {
 		return
 	}
-	parsed, err := sdp.ParseAnswer(answer.SDP)
+	var parsed sdp.Answer
+	var err error
+	if s.pendingOffer.IsFragment {
+		parsed.Transport, err = sdp.ParseCredentials(answer.SDP)
+	} else {
+		parsed, err = sdp.ParseAnswer(answer.SDP)
+	}
 	if err != nil {
 		s.member.sendError(protocol.ErrorBadRequest, "answer.sdp is invalid: "+err.Error())
 		return
@@ -176,7 +196,10 @@ func (s *session) handleAnswer(answer *protocol.Answer) {
 		s.member.markChanged(true)
 	}
 	if state.ICE.IsNominationHeld {
-		s.holdTimer.SetAfter(holdTimeout)
+		if !s.isNominated {
+			s.holdTimeout = 0 // No earlier generation carries media.
+		}
+		s.holdTimer.SetAfter(s.holdTimeout)
 		s.releaseNominationIfChecked()
 		s.addStandbys()
 	}
@@ -203,7 +226,7 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 
 func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous, wasSending := s.state.Replica, s.member.isSendingMedia()
-	s.hasInput = replica.Media.HasInput
+	s.hasInput, s.member.hasConnected = replica.Media.HasInput, true
 	if s.unreachableTime = cmp.Or(s.unreachableTime, s.member.room.node.loop.Now()); !replica.Media.IsUnreachable {
 		s.unreachableTime = 0
 	}
@@ -243,6 +266,7 @@ func (s *session) handleSlots(slots protocol.Slots) {
 func (s *session) sendToWorker() {
 	m := s.member
 	command := newPutSession(m.room.key, &m.state)
+	command.RejoinCount = s.rejoinCount
 	if superseded := m.supersededSession; superseded != nil {
 		superseded.Rights, superseded.Publishing = command.Rights, command.Publishing
 		command = *superseded
@@ -255,10 +279,12 @@ func newSessionKey(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.
 }
 
 func newPutSession(room mediaplane.RoomKey, state *wire.MemberState) mediaplane.PutSession {
+	capabilities := state.Session.Capabilities
+	capabilities.HasBeacon = state.Session.HasBeacon
 	return mediaplane.PutSession{
 		Key: newSessionKey(room, state), Rights: state.Record.Rights, VideoSlots: state.Record.VideoSlots,
 		ICE: append(slices.Clip(state.Session.PreviousICE), state.Session.ICE), RemoteFingerprint: state.Session.RemoteFingerprint,
-		Capabilities: state.Session.Capabilities, Publishing: getEffectiveRecord(state).Publishing, Subscription: state.Subscription,
+		Capabilities: capabilities, Publishing: getEffectiveRecord(state).Publishing, Subscription: state.Subscription,
 		Replica: state.Session.Replica,
 	}
 }

@@ -35,11 +35,11 @@ func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
 func (m *member) inheritSession(previousEpoch profile.Epoch) {
 	state, epoch := &m.state.Session, m.room.key.Epoch
 	if state.Replica == nil || len(state.StandbyEpochs) == 0 && len(state.Replica.Media.Uplinks) == 0 {
-		*state = wire.SessionState{}
+		m.wasConnectingAtTakeover, *state = state.ID != 0 && state.Replica == nil, wire.SessionState{}
 		return
 	}
 	s := m.newSession()
-	s.isInherited = true
+	s.isInherited, s.wasOfflineAtTakeover = true, state.Replica.Media.IsOffline
 	state.GenerationJump += generationsPerEpoch * uint32(epoch-previousEpoch)
 	s.moveTimer.SetAfter(moveTimeout)
 	if !slices.Contains(state.StandbyEpochs, epoch) {
@@ -86,6 +86,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	}
 	r.inheritData(s.data)
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
+	r.updateBeaconProof()
 	r.awaitSenders()
 	r.updateCounts()
 	r.sendReplication()

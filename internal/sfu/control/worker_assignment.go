@@ -67,6 +67,8 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 		p.node.handleSurge()
 		p.updateRoom(command.Room, func(t *assignedRoom) { t.isStandby = false })
 		p.sendToPartitions(command.Room, command)
+	case mediaplane.SetProof:
+		p.sendToPartitions(command.Room, command)
 	case mediaplane.CheckClients:
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.CloseRoom:

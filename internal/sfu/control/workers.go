@@ -90,6 +90,9 @@ func (p *workerPool) sendProbes() {
 	}
 	probe := mediaplane.Probe{Sequence: p.probeSequence, EgressShare: forwarder.ComputeEgressShare(p.node.config.EgressLimit, p.egressDemands)}
 	for index := range p.replies {
+		probe.LosslessTime = max(probe.LosslessTime, p.replies[index].LosslessTime)
+	}
+	for index := range p.replies {
 		p.node.config.Workers.Send(index, probe)
 	}
 }
@@ -164,7 +167,7 @@ func (n *Node) getLoad() wire.Load {
 	load := wire.Load{
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
-		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.inboundSilence.isSilent() || n.outboundSilence.isSilent(),
+		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.isMediaSilent(),
 		IsUnreliable: n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
 		IsRecovering: n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
 	}

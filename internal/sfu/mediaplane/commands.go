@@ -1,6 +1,8 @@
 package mediaplane
 
 import (
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
@@ -33,6 +35,12 @@ type Relay struct {
 // Replica, until acknowledged, and forwards media.
 type PromoteRoom struct{ Room RoomKey }
 
+// SetProof lets an owner's workers raise the watermarks of the room's clients.
+type SetProof struct {
+	Room  RoomKey
+	Proof beacon.Proof
+}
+
 // CloseRoom ends a term and its sessions.
 type CloseRoom struct{ Room RoomKey }
 
@@ -49,6 +57,8 @@ type PutSession struct {
 	Capabilities      profile.Capabilities
 	Publishing        protocol.Publishing
 	Subscription      protocol.Subscription
+	// RejoinCount rises with each rejoin that keeps the session.
+	RejoinCount int
 	// Replica is the owner's latest state. Only a standby reads it.
 	Replica *Replica
 }
@@ -65,6 +75,8 @@ type Probe struct {
 	Sequence uint64
 	// EgressShare is the same for every worker of the node.
 	EgressShare forwarder.EgressShare
+	// LosslessTime is the latest of every worker's ProbeReply.LosslessTime.
+	LosslessTime eventloop.Time
 }
 
 // QueryStats yields SessionStats.
@@ -77,6 +89,7 @@ func (OpenRoom) isCommand()      {}
 func (SpreadRoom) isCommand()    {}
 func (Relay) isCommand()         {}
 func (PromoteRoom) isCommand()   {}
+func (SetProof) isCommand()      {}
 func (CloseRoom) isCommand()     {}
 func (PutSession) isCommand()    {}
 func (RemoveSession) isCommand() {}

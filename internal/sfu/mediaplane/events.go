@@ -3,6 +3,7 @@ package mediaplane
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
@@ -86,6 +87,8 @@ type ProbeReply struct {
 	EgressDemands []bwe.Bitrate
 	// SheddingLevel is 0 unless the worker lowers video quality for lack of CPU. At 8 it forwards only audio.
 	SheddingLevel float64
+	// LosslessTime is until when some client has received a long run of packets without loss or queue.
+	LosslessTime eventloop.Time
 }
 
 // SessionStats answers QueryStats.

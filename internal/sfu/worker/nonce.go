@@ -20,6 +20,7 @@ type nonceGuard struct {
 	audioSlot  int
 	audio      [profile.AudioSlotCount]sequenceTracker
 	video, rtx [protocol.MaxVideoSlots]sequenceTracker
+	beacon     sequenceTracker
 	sentAudio  [profile.AudioSlotCount][audioHistorySize]sentAudio
 }
 
@@ -72,6 +73,8 @@ func (g *nonceGuard) admitRTP(packet []byte) bool {
 		return g.rtx[slot].acceptSequence(sequence)
 	case kind == profile.StreamAudio && slot < len(g.audio):
 		return g.admitAudio(slot, sentAudio{true, sequence, binary.BigEndian.Uint32(packet[len(packet)-4:])})
+	case kind == profile.StreamBeacon:
+		return g.beacon.acceptSequence(sequence)
 	default:
 		return false
 	}

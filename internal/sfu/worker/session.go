@@ -70,6 +70,9 @@ func (s *session) setDescription(next mediaplane.PutSession) {
 	previous := s.description
 	s.description = next
 	if s.participant != nil {
+		if next.RejoinCount != previous.RejoinCount {
+			s.participant.HandleRejoin()
+		}
 		if next.Publishing != previous.Publishing {
 			s.participant.SetPublishing(next.Publishing)
 		}

@@ -113,6 +113,10 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		}
 	case mediaplane.PromoteRoom:
 		w.runOnRoom(command.Room, (*room).promote)
+	case mediaplane.SetProof:
+		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
+			r.media.SetProof(command.Proof)
+		}
 	case mediaplane.CloseRoom:
 		w.runOnRoom(command.Room, (*room).close)
 		delete(w.rooms, command.Room)
@@ -132,7 +136,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		w.engine.SetEgressShare(command.EgressShare)
 		reply := w.totals
 		reply.WorkerIndex, reply.Sequence = w.config.Index, command.Sequence
-		reply.Forwarding = w.engine.Counters
+		reply.Forwarding, reply.LosslessTime = w.engine.Counters, w.engine.ExchangeLosslessTime(command.LosslessTime)
 		if command.EgressShare.ReceiverLimit > 0 {
 			reply.EgressDemands = w.engine.ListEgressDemands()
 		}

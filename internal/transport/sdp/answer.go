@@ -18,11 +18,11 @@ type Answer struct {
 // BuildAnswer returns a client's answer to an offer with videoSlots video slots.
 func BuildAnswer(answer Answer, videoSlots int) string {
 	var output strings.Builder
-	sectionCount := profile.FirstVideoSlotIndex + videoSlots
+	sectionCount := countSections(videoSlots, answer.Capabilities.HasBeacon)
 	writeSession(&output, 1, 1, answer.Transport, sectionCount)
 	answerTemplate := newTemplate(false, answer.Capabilities)
 	for index := range sectionCount {
-		answerTemplate.writeSection(&output, index)
+		answerTemplate.writeSection(&output, videoSlots, index)
 	}
 	return output.String()
 }

@@ -131,8 +131,8 @@ func formatSimulcast(layerCount int, direction string) string {
 
 // template holds one side's m-lines without their MIDs, candidates and SSRCs.
 type template struct {
-	uplinks              [profile.FirstAudioSlotIndex]string
-	audioSlot, videoSlot string
+	uplinks                      [profile.FirstAudioSlotIndex]string
+	audioSlot, videoSlot, beacon string
 }
 
 func newTemplate(isOffer bool, capabilities profile.Capabilities) template {
@@ -154,18 +154,21 @@ func newTemplate(isOffer bool, capabilities profile.Capabilities) template {
 		},
 		audioSlot: formatAudio(false, capabilities) + formatRoles(downlink),
 		videoSlot: formatVideo(false, capabilities) + formatRoles(downlink),
+		beacon:    formatAudio(false, profile.Capabilities{HasEstimate: capabilities.HasEstimate}) + formatRoles(downlink),
 	}
 }
 
 // writeSection writes the m-line with the given index.
-func (t *template) writeSection(output *strings.Builder, index int) {
+func (t *template) writeSection(output *strings.Builder, videoSlots, index int) {
 	switch {
 	case index < profile.FirstAudioSlotIndex:
 		output.WriteString(t.uplinks[index])
 	case index < profile.FirstVideoSlotIndex:
 		output.WriteString(t.audioSlot)
-	default:
+	case index < profile.FirstVideoSlotIndex+videoSlots:
 		output.WriteString(t.videoSlot)
+	default:
+		output.WriteString(t.beacon)
 	}
 	output.WriteString("a=mid:" + profile.FormatMID(index) + "\r\n")
 }

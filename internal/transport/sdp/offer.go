@@ -34,25 +34,38 @@ type OfferConfig struct {
 	// Epoch selects the downlink SSRCs.
 	Epoch      profile.Epoch
 	VideoSlots int
+	HasBeacon  bool
 	// Nodes are the owner and, if there is one, the standby.
 	Nodes []Node
 }
+
+// beaconStreamID is the msid that identifies the beacon's m-line.
+const beaconStreamID = "beacon beacon"
 
 var offerTemplate = newTemplate(true, profile.Capabilities{
 	HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasPlayoutDelay: true, HasEstimate: true, HasVP9: true, HasH264: true,
 })
 
+func countSections(videoSlots int, hasBeacon bool) int {
+	if hasBeacon {
+		return profile.FirstVideoSlotIndex + videoSlots + 1
+	}
+	return profile.FirstVideoSlotIndex + videoSlots
+}
+
 // BuildOffer returns a node's offer.
 func BuildOffer(config OfferConfig) string {
 	var output strings.Builder
-	sectionCount := profile.FirstVideoSlotIndex + config.VideoSlots
+	sectionCount := countSections(config.VideoSlots, config.HasBeacon)
 	// Each offer that a client applies raises Generation or Epoch, so their sum is a valid version.
 	writeSession(&output, config.SessionID, uint64(config.Generation)+uint64(config.Epoch), config.Transport, sectionCount)
 	for index := range sectionCount {
-		offerTemplate.writeSection(&output, index)
+		offerTemplate.writeSection(&output, config.VideoSlots, index)
 		switch {
 		case index == 0:
 			writeCandidates(&output, config.Nodes)
+		case index == profile.FirstVideoSlotIndex+config.VideoSlots:
+			fmt.Fprintf(&output, "a=msid:%s\r\na=ssrc:%d cname:steadycall\r\n", beaconStreamID, config.Epoch.GetBeaconSSRC())
 		case index >= profile.FirstVideoSlotIndex:
 			slot := index - profile.FirstVideoSlotIndex
 			media, rtx := config.Epoch.GetVideoSSRC(slot), config.Epoch.GetRTXSSRC(slot)
@@ -93,6 +106,7 @@ type Offer struct {
 	// Epoch is the epoch of the downlink SSRCs.
 	Epoch      profile.Epoch
 	VideoSlots int
+	HasBeacon  bool
 	Candidates []OfferedCandidate
 }
 
@@ -111,6 +125,8 @@ func ParseOffer(text string) (Offer, error) {
 			candidate, err := parseCandidate(value)
 			offer.Candidates = append(offer.Candidates, candidate)
 			return err
+		case name == "msid" && value == beaconStreamID:
+			offer.HasBeacon = true
 		case name == "ssrc" && sectionIndex == profile.FirstAudioSlotIndex:
 			digits, _, _ := strings.Cut(value, " ")
 			ssrc, err := strconv.ParseUint(digits, 10, 32)
@@ -122,7 +138,7 @@ func ParseOffer(text string) (Offer, error) {
 	if err != nil {
 		return Offer{}, fmt.Errorf("invalid SDP offer: %w", err)
 	}
-	offer.Transport, offer.VideoSlots = transport, sectionCount-profile.FirstVideoSlotIndex
+	offer.Transport, offer.VideoSlots = transport, sectionCount-countSections(0, offer.HasBeacon)
 	return offer, nil
 }
 

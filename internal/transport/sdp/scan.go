@@ -19,10 +19,25 @@ const (
 	maxCredentialLength = 256
 )
 
-// scanDescription returns the transport parameters and the m-line count, and
+// scanDescription is scanLines for a whole description, whose m-line count and fingerprint it checks.
+func scanDescription(text string, visit func(sectionIndex int, name, value string) error) (Transport, int, error) {
+	// The last m-line is that of the beacon.
+	const maxSectionCount = profile.FirstVideoSlotIndex + protocol.MaxVideoSlots + 1
+	transport, sectionCount, err := scanLines(text, visit)
+	if err != nil {
+		return Transport{}, 0, err
+	}
+	if sectionCount < profile.FirstVideoSlotIndex || sectionCount > maxSectionCount {
+		return Transport{}, 0, fmt.Errorf("m-line count %d is outside %d to %d", sectionCount, profile.FirstVideoSlotIndex, maxSectionCount)
+	}
+	transport.Fingerprint, err = normalizeFingerprint(transport.Fingerprint)
+	return transport, sectionCount, cmp.Or(checkCredentials(transport), err)
+}
+
+// scanLines returns the transport parameters and the m-line count, and
 // passes every other attribute to visit, with its name in lower case. The
 // session level has sectionIndex -1.
-func scanDescription(text string, visit func(sectionIndex int, name, value string) error) (Transport, int, error) {
+func scanLines(text string, visit func(sectionIndex int, name, value string) error) (Transport, int, error) {
 	var transport Transport
 	sectionIndex := -1
 	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
@@ -49,17 +64,12 @@ func scanDescription(text string, visit func(sectionIndex int, name, value strin
 			}
 		}
 	}
-	const maxSectionCount = profile.FirstVideoSlotIndex + protocol.MaxVideoSlots
-	sectionCount := sectionIndex + 1
-	if sectionCount < profile.FirstVideoSlotIndex || sectionCount > maxSectionCount {
-		return Transport{}, 0, fmt.Errorf("m-line count %d is outside %d to %d", sectionCount, profile.FirstVideoSlotIndex, maxSectionCount)
-	}
-	fingerprint, fingerprintErr := normalizeFingerprint(transport.Fingerprint)
 	// The copies keep a session from retaining the whole description.
-	return Transport{strings.Clone(transport.Username), strings.Clone(transport.Password), fingerprint}, sectionCount, cmp.Or(
-		checkCredential("ice-ufrag", transport.Username, minUsernameLength),
-		checkCredential("ice-pwd", transport.Password, minPasswordLength),
-		fingerprintErr)
+	return Transport{strings.Clone(transport.Username), strings.Clone(transport.Password), transport.Fingerprint}, sectionIndex + 1, nil
+}
+
+func checkCredentials(transport Transport) error {
+	return cmp.Or(checkCredential("ice-ufrag", transport.Username, minUsernameLength), checkCredential("ice-pwd", transport.Password, minPasswordLength))
 }
 
 func checkCredential(name, value string, minLength int) error {

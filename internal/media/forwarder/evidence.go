@@ -1,0 +1,150 @@
+package forwarder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// maxInputGap without a packet from any client ends a term. One client's feedback comes at least every 250 ms.
+	maxInputGap = 400 * time.Millisecond
+	// A member counts as heard once its packets span minInputPeriod. Until then its speech may just have been lost.
+	minInputPeriod = 80 * time.Millisecond
+	// A microphone counts as speaking for speechHoldTime after its latest speech.
+	speechHoldTime = 100 * time.Millisecond
+)
+
+// memberInput says until when a member has been heard.
+type memberInput struct {
+	memberID protocol.MemberID
+	// time is the capture time of audio that was sent with the member's latest packet, or 0.
+	time eventloop.Time
+	// wasSpeaking means that the member was speaking then. Speech that has ended with a worker's input is no silence.
+	wasSpeaking bool
+}
+
+// roomEvidence collects what a Room's beacons have in common.
+type roomEvidence struct {
+	room  *Room
+	proof beacon.Proof
+	// runningTerm is the period in which the room's ticks were on time, and inputTerm that in which packets arrived.
+	runningTerm, inputTerm beacon.Term
+	// partitionTerms and remoteInputs come from the reports of the room's other partitions.
+	partitionTerms map[int]beacon.Term
+	remoteInputs   map[protocol.MemberID]memberInput
+
+	// The other fields are a cache, as of updateTime.
+	updateTime eventloop.Time
+	term       beacon.Term
+	// oldestSilences holds the two microphones that have been silent until the earliest times. The second is for the member of the first.
+	oldestSilences [2]memberInput
+	// microphonesTime is that of beacon.Evidence.
+	microphonesTime eventloop.Time
+}
+
+// SetProof takes the control loop's latest proof. Without one that rises, the clients of a silent room rejoin.
+func (r *Room) SetProof(proof beacon.Proof) { r.evidence.proof, r.evidence.updateTime = proof, 0 }
+
+func (e *roomEvidence) isPublished(track protocol.Track) bool {
+	compareID := func(sender beacon.Sender, id protocol.MemberID) int { return cmp.Compare(sender.MemberID, id) }
+	index, isFound := slices.BinarySearchFunc(e.proof.Senders, track.MemberID, compareID)
+	if track.Source == protocol.SourceScreen {
+		return isFound && e.proof.Senders[index].Publishing.Screen
+	}
+	return isFound && e.proof.Senders[index].Publishing.Camera
+}
+
+// getInput also covers the members of other partitions.
+func (e *roomEvidence) getInput(memberID protocol.MemberID) memberInput {
+	p := e.room.participantsByMember[memberID]
+	if p == nil {
+		return e.remoteInputs[memberID]
+	}
+	state, source := &p.beacon, &p.uplink.microphone
+	input := memberInput{memberID: memberID, wasSpeaking: state.arrivalTime.Sub(source.speechTime) < speechHoldTime}
+	if state.arrivalTime.Sub(state.firstArrivalTime) >= minInputPeriod {
+		input.time = state.arrivalTime.Add(-source.getPresentDelay())
+	}
+	return input
+}
+
+// listInputs returns this partition's report to the others.
+func (e *roomEvidence) listInputs() (inputs []memberInput) {
+	for _, sender := range e.proof.Senders {
+		if e.room.participantsByMember[sender.MemberID] != nil {
+			inputs = append(inputs, e.getInput(sender.MemberID))
+		}
+	}
+	return inputs
+}
+
+func (e *roomEvidence) handlePartitionReport(partitionIndex int, inputs []memberInput) {
+	if e.partitionTerms == nil {
+		e.partitionTerms, e.remoteInputs = map[int]beacon.Term{}, map[protocol.MemberID]memberInput{}
+	}
+	now, term := e.room.engine.loop.Now(), e.partitionTerms[partitionIndex]
+	// The opening of a partition is no failure.
+	term.End = cmp.Or(term.End, now)
+	term.Extend(now, stallThreshold)
+	e.partitionTerms[partitionIndex] = term
+	for _, input := range inputs {
+		if input.time >= e.remoteInputs[input.memberID].time {
+			e.remoteInputs[input.memberID] = input
+		}
+	}
+}
+
+// refreshCache runs at the ticks of all the room's participants, and does its work at most twice in each interval.
+func (e *roomEvidence) refreshCache(now eventloop.Time) {
+	if now.Sub(e.updateTime) < tickInterval/2 {
+		return
+	}
+	engine := e.room.engine
+	e.runningTerm.Extend(now, stallThreshold)
+	e.inputTerm.Extend(engine.inputTime, maxInputGap)
+	e.updateTime, e.term = now, e.runningTerm.Intersect(e.inputTerm)
+	for _, term := range e.partitionTerms {
+		e.term = e.term.Intersect(term)
+	}
+	// The entries of members that have left stop rising.
+	maps.DeleteFunc(e.remoteInputs, func(_ protocol.MemberID, input memberInput) bool { return now.Sub(input.time) > relayIdleTime })
+	first, second := memberInput{time: now}, memberInput{time: now}
+	e.microphonesTime = now
+	for _, sender := range e.proof.Senders {
+		if !sender.Publishing.Microphone {
+			continue
+		}
+		input := e.getInput(sender.MemberID)
+		input.memberID = sender.MemberID
+		if !sender.HasOwnOutage {
+			e.microphonesTime = min(e.microphonesTime, input.time)
+		}
+		switch p := e.room.participantsByMember[sender.MemberID]; {
+		case p == nil && input.wasSpeaking:
+			input.time = 0
+		case p != nil && !p.uplink.microphone.isSilent:
+			// A failing network may pass the sender's other packets and drop its speech.
+			input.time = min(input.time, engine.delivery.getTerm(now).End)
+		}
+		if input.time < first.time {
+			first, second = input, first
+		} else if input.time < second.time {
+			second = input
+		}
+	}
+	e.oldestSilences = [...]memberInput{first, second}
+}
+
+// getSilenceTime returns until when every open microphone but the receiver's own has been heard.
+func (e *roomEvidence) getSilenceTime(receiverID protocol.MemberID) eventloop.Time {
+	if e.oldestSilences[0].memberID == receiverID {
+		return e.oldestSilences[1].time
+	}
+	return e.oldestSilences[0].time
+}

@@ -1,0 +1,197 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// rosterReadInterval is how old the proof of a roster may grow before the owner asks the store.
+	rosterReadInterval = 225 * time.Millisecond
+	// claimDelay is less than the time from a gateway's last heartbeat until it can have another node claim the room.
+	claimDelay = 400 * time.Millisecond
+	// A client that follows a standby beyond a partition becomes unreachable within these limits after the standby's last
+	// message. Wider ones include more outages of a sender's own link, during which its listeners rejoin.
+	minDepartureDelay, maxDepartureDelay = 400 * time.Millisecond, 1500 * time.Millisecond
+	// drainExcusePeriod covers the video deadline after a drain.
+	drainExcusePeriod = 3 * time.Second
+)
+
+// beaconProof is the source of a room's beacon.Proof, without which the workers cannot vouch for a silence.
+type beaconProof struct {
+	// clusterTerm is the period in which messages arrived from any process.
+	clusterTerm, rosterTerm beacon.Term
+	isReadingStore          bool
+	// standbySilenceTime is the last message of the standby that fell silent last, also if it has been replaced since.
+	// departureTime is when a member that may have followed it last became unreachable, which starts a term.
+	standbySilenceTime, departureTime eventloop.Time
+	// unknownSender is a member that has resumed and that the replica lacks, or 0.
+	unknownSender protocol.MemberID
+}
+
+// handleTick runs every liveness.TickInterval.
+func (n *Node) handleTick() {
+	n.checkOwners()
+	for _, r := range n.rooms.ListValues() {
+		r.updateBeaconProof()
+	}
+}
+
+// recordInput notes a message from the process at address.
+func (n *Node) recordInput(address string) {
+	n.inputTime = n.loop.Now()
+	if peer := n.monitor.GetPeer(address); peer != nil {
+		peer.InputTime = n.inputTime
+	} else if n.gateways.Get(address) != nil {
+		n.gatewayInputTime = n.inputTime
+	}
+}
+
+// updateBeaconProof rests on two facts. A standby that has taken the room says so before its
+// next message, and any other node claims a room only from an owner that is cut off from the gateways.
+func (r *room) updateBeaconProof() {
+	n, state, now := r.node, &r.beaconProof, r.node.loop.Now()
+	state.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
+	if n.drain != nil {
+		state.clusterTerm.Start = max(state.clusterTerm.Start, n.drain.startTime)
+	}
+	proofTime := min(state.clusterTerm.End, n.gatewayInputTime.Add(claimDelay))
+	for _, link := range r.standbys {
+		// A standby cannot have taken the room before it was appointed.
+		link.inputTerm.End = cmp.Or(link.inputTerm.End, now)
+		link.inputTerm.Extend(link.peer.InputTime, beacon.MaxProofGap)
+		if !link.peer.IsClosed {
+			proofTime = min(proofTime, link.inputTerm.End)
+			if now.Sub(link.inputTerm.End) > beacon.MaxProofGap {
+				state.standbySilenceTime = max(state.standbySilenceTime, link.inputTerm.End)
+			}
+		}
+	}
+	if now.Sub(state.standbySilenceTime) < maxDepartureDelay {
+		for _, m := range r.members.ListValues() {
+			if m.session != nil && m.session.unreachableTime.Sub(state.standbySilenceTime) > minDepartureDelay {
+				state.departureTime = max(state.departureTime, m.session.unreachableTime)
+			}
+		}
+		state.clusterTerm.Start = max(state.clusterTerm.Start, state.departureTime)
+	}
+	if !r.mayBeClaimedElsewhere() {
+		state.rosterTerm.Extend(proofTime, beacon.MaxProofGap)
+	}
+	if !slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.HasBeacon }) {
+		return
+	}
+	r.sendBeaconProof()
+	if now.Sub(state.rosterTerm.End) >= rosterReadInterval && !state.isReadingStore {
+		r.proveRosterByStore()
+	}
+}
+
+// mayBeClaimedElsewhere reports whether a gateway is out of reach, and no standby's silence would reveal a partition.
+func (r *room) mayBeClaimedElsewhere() bool {
+	if slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return !link.peer.IsClosed }) {
+		return false
+	}
+	silenceTime, _ := r.node.findSilentGateways()
+	return silenceTime != 0
+}
+
+// proveRosterByStore reads the header, which another owner must rewrite before it can admit a member.
+func (r *room) proveRosterByStore() {
+	state, requestTime := &r.beaconProof, r.node.loop.Now()
+	state.isReadingStore = true
+	roster.ReadHeader(r.node.store.GetUnguarded(), r.key.Name, func(header roster.Header, err error) {
+		state.isReadingStore = false
+		switch {
+		case err != nil || r.isClosed:
+		case header.Owner.Epoch <= r.key.Epoch:
+			state.rosterTerm.Extend(requestTime, beacon.MaxProofGap)
+			r.sendBeaconProof()
+		case r.writer != nil:
+			// Unlike this read, a write detects a store that has lost data. Otherwise it is fenced, and the room yields.
+			r.writer.StageHeader()
+		}
+	})
+}
+
+func (r *room) sendBeaconProof() {
+	state := &r.beaconProof
+	proof := beacon.Proof{Ownership: []beacon.Term{state.clusterTerm}, Roster: state.rosterTerm}
+	for _, link := range r.standbys {
+		if !link.peer.IsClosed {
+			proof.Ownership = append(proof.Ownership, link.inputTerm)
+		}
+	}
+	for _, m := range r.members.ListValues() {
+		if publishing := getEffectiveRecord(&m.state).Publishing; publishing != (protocol.Publishing{}) && m.isMediaExpected() && !m.wasOfflineBeforeDrain() {
+			proof.Senders = append(proof.Senders, beacon.Sender{
+				MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.hasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage(),
+			})
+		}
+	}
+	if state.unknownSender != 0 && r.writer == nil {
+		proof.Senders = append(proof.Senders, beacon.Sender{MemberID: state.unknownSender, Publishing: protocol.Publishing{Microphone: true}})
+	}
+	r.sendCommand(mediaplane.SetProof{Room: r.key, Proof: proof})
+}
+
+// handleUnreplicatedMember starts a term for a member that an earlier owner has admitted without this node's knowledge.
+func (r *room) handleUnreplicatedMember(id protocol.MemberID) {
+	r.beaconProof.unknownSender, r.beaconProof.rosterTerm.Start = id, r.node.loop.Now()
+}
+
+func (m *member) hasJoinedThisOwner() bool {
+	return m.joinTime != 0 && uint64(m.state.Record.ID) > m.room.loadedVersion
+}
+
+// hasOwnOutage reports whether the event that started the term cannot explain an absence of the member.
+func (m *member) hasOwnOutage() bool {
+	s, state, drain := m.session, &m.room.beaconProof, m.room.node.drain
+	switch termStart := state.clusterTerm.Start; {
+	case s == nil || s.state.Replica == nil:
+		return false
+	case !s.hasInput:
+		return s.wasOfflineAtTakeover || s.isInherited && m.room.isFromDrain
+	case termStart == state.departureTime:
+		return s.unreachableTime != 0 && s.unreachableTime.Sub(state.standbySilenceTime) <= minDepartureDelay
+	default:
+		return drain != nil && termStart == drain.startTime
+	}
+}
+
+// isMediaExpected reports whether a failure could be what keeps the member's media from the others. That is
+// not so for a member that joined this node and has yet to connect, or for one whose browser was closed.
+func (m *member) isMediaExpected() bool {
+	state, replica := &m.state, m.state.Session.Replica
+	isOffline := replica != nil && replica.Media.IsOffline && !m.room.node.isMediaSilent()
+	isClosed := state.HasClosedConnection && (m.session == nil || isOffline) && (m.hasConnected || !m.wasConnectingAtTakeover)
+	isNew := m.hasJoinedThisOwner() && !m.hasConnected
+	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly && state.Record.Rights.CanPublish
+}
+
+// wasOfflineBeforeDrain reports whether the member's outage began before a term that a drain has just started, on the
+// draining node or the new owner. The others' watermarks reach that term without the member's media. After
+// drainExcusePeriod the member is expected again, since a later failure could hide its return.
+func (m *member) wasOfflineBeforeDrain() bool {
+	r, s, now := m.room, m.session, m.room.node.loop.Now()
+	// A member that has yet to answer an offer may need seconds to return.
+	if s == nil || s.state.Replica == nil || !s.state.Replica.Media.IsOffline || s.state.ICE.RemoteUsername == "" || r.node.isMediaSilent() {
+		return false
+	}
+	if drain := r.node.drain; drain != nil {
+		return s.unreachableTime < drain.startTime && now.Sub(drain.startTime) < drainExcusePeriod
+	}
+	return r.isFromDrain && s.wasOfflineAtTakeover && !s.isNominated && now.Sub(r.takeoverTime) < drainExcusePeriod
+}
+
+// isMediaSilent reports whether this node hears none of its clients, or none hears it.
+func (n *Node) isMediaSilent() bool {
+	return n.inboundSilence.isSilent() || n.outboundSilence.isSilent()
+}
