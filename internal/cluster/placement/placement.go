@@ -74,7 +74,7 @@ func scoreOwner(candidate Candidate) float64 {
 	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
 		score += 8 * penalty
 	}
-	if load.IsStoreUnreachable {
+	if load.IsStoreUnreachable || load.HasMediaFault {
 		score += 16 * penalty
 	}
 	return score
@@ -122,6 +122,9 @@ func ScoreStandby(load wire.Load, assignedCount int, isSameZone bool) float64 {
 	}
 	if isSameZone {
 		score += 4 * penalty
+	}
+	if load.HasMediaFault {
+		score += 8 * penalty
 	}
 	return score
 }

@@ -63,6 +63,8 @@ type Load struct {
 	IsRecovering bool `json:"recovering"`
 	// IsMediaSilent means that no datagram, or no acknowledgement, arrives from any client.
 	IsMediaSilent bool `json:"mediaSilent"`
+	// HasMediaFault means that clients reach other nodes better than this one. It implies IsUnreliable, which older programs read.
+	HasMediaFault bool `json:"mediaFault"`
 	// IsUnreliable means that a room was recently taken from this process as if it had failed, or that it stalls chronically.
 	IsUnreliable bool `json:"unreliable"`
 	// IsStoreUnreachable means that the node's transactions keep failing, and IsStoreIsolated that its peers' succeed meanwhile.

@@ -1,6 +1,8 @@
 // Package wire defines the messages between gateways and forwarding nodes.
 package wire
 
+import "github.com/curvato/steadycall/internal/sfu/mediaplane"
+
 // Envelope holds one message. It is gob-encoded between processes and passed by
 // pointer in the simulator, so it is immutable once sent.
 type Envelope struct {
@@ -37,6 +39,9 @@ type Envelope struct {
 	Replication    *Replication
 	ReplicationAck *ReplicationAck
 	StandbyPath    *StandbyPath
+	// PathRequest asks a standby for a PathReport on its loss to one client.
+	PathRequest *mediaplane.MeasurePath
+	PathReport  *mediaplane.PathMeasured
 
 	AdminRequest *AdminRequest
 	AdminReply   *AdminReply

@@ -90,6 +90,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		if standby := n.getStandbyLink(envelope.StandbyPath.Key.Room.Name, envelope.StandbyPath.Key.Room.Epoch); standby != nil {
 			standby.handlePath(envelope.StandbyPath)
 		}
+	case envelope.PathRequest != nil:
+		n.handlePathRequest(*envelope.PathRequest)
+	case envelope.PathReport != nil:
+		n.pathComparison.handleResult(*envelope.PathReport)
 	case envelope.AdminRequest != nil:
 		n.handleAdminRequest(address, envelope.AdminRequest)
 	}
@@ -139,6 +143,8 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
 			room.handleSpeakers(event.Speakers)
 		}
+	case mediaplane.PathMeasured:
+		n.handlePathMeasured(event)
 	case mediaplane.ClientsResponded:
 		if standby := n.getStandbyRoom(event.Room); standby != nil {
 			standby.handleClientResponse()

@@ -37,7 +37,7 @@ func (r *room) getMoveTarget() (fallback *standbyLink) {
 		switch {
 		case !link.isLive() || link.peer.Load.IsDraining || link.peer.IsDown(suspicionTimeout):
 		case r.node.isUnserved() && (!link.peer.Load.HasGateway || link.peer.Load.IsStoreIsolated):
-		case !link.peer.Load.IsStoreIsolated:
+		case !link.peer.Load.IsStoreIsolated && !link.peer.Load.HasMediaFault:
 			return link
 		case fallback == nil:
 			fallback = link

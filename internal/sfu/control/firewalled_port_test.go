@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestRoomLeavesNodeWhoseMediaPortIsFirewalled(t *testing.T) {
-	expectedfailure.Mark(t, "clients that never reach the owner are offered no standby, so none takes the room over")
 	c := controltest.New(t, controltest.Options{})
 	startMember(c, room, 0)
 	c.Loop.RunFor(time.Second)

@@ -170,6 +170,9 @@ func (l *lookup) claimRoom() {
 	if l.header.MemberCount == 0 && !l.request.IsAdmitted {
 		capacity := n.workers.getResources().GetRoomCapacity()
 		expectedCount = placement.GetExpectedSize(l.request.SizeHint, capacity.Count)
+		if n.mediaFault.isOutOfService {
+			capacity = placement.Capacity{Resource: "faulty media path"}
+		}
 		if refusal := capacity.Admit(n.getLoad(), expectedCount); refusal != nil {
 			n.refusalCount++
 			l.finish(wire.Location{Refusal: refusal})

@@ -71,6 +71,8 @@ type Node struct {
 	startMeter startMeter
 	// inboundSilence watches all datagrams, and outboundSilence only those that acknowledge the node's own.
 	inboundSilence, outboundSilence silenceDetector
+	mediaFault                      mediaFault
+	pathComparison                  pathComparison
 
 	rooms        sorted.Map[string, *room]
 	standbyRooms sorted.Map[string, *standbyRoom]
@@ -129,6 +131,7 @@ func New(config Config) *Node {
 	n.openStore()
 	n.inboundSilence = silenceDetector{node: n}
 	n.outboundSilence = silenceDetector{node: n}
+	n.pathComparison = pathComparison{node: n}
 	n.restarts, n.starts = newRestartQueue(n), newStartQueue(n)
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}}
@@ -145,6 +148,7 @@ func (n *Node) runMaintenance() {
 	n.checkGateways()
 	n.storePath.checkIsolation()
 	n.moveUnservedRooms()
+	n.checkMediaPath()
 	n.renewIfPartitioned()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()

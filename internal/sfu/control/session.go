@@ -46,6 +46,7 @@ type session struct {
 	rejoinCount int
 	// repeatEndTime is repeatPeriod after the latest rejoin request on the present signalling connection.
 	repeatEndTime        eventloop.Time
+	attempt              connectionAttempt
 	holdTimer, moveTimer *eventloop.Timer
 	// slots and encodings are repeated to a client that attaches again.
 	slots     *protocol.Slots
@@ -71,12 +72,13 @@ func (m *member) startSession() {
 		superseded := newPutSession(r.key, &m.state)
 		m.supersededSession = &superseded
 	}
+	standbys := m.listInitialStandbys()
 	m.stopSession()
 	r.node.recordSessionStart()
 	m.lastSessionID = max(r.allocateSerial(), m.lastSessionID+1, m.state.Session.ID+1)
 	m.state.Session = wire.SessionState{ID: m.lastSessionID, LocalFingerprint: r.node.config.Fingerprint, HasBeacon: m.attachment != nil && m.attachment.request.AcceptsBeacon}
 	s := m.newSession()
-	s.startGeneration(nil, false)
+	s.startGeneration(standbys, false)
 	s.sendOffer()
 }
 
@@ -192,7 +194,7 @@ func (s *session) handleAnswer(answer *protocol.Answer) {
 	}
 	s.member.supersededSession = nil
 	s.sendToWorker()
-	if state.Replica != nil {
+	if state.Replica != nil || len(state.StandbyEpochs) > 0 {
 		s.member.markChanged(true)
 	}
 	if state.ICE.IsNominationHeld {
@@ -237,6 +239,7 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 	}
 	s.state.Replica = replica
 	if previous == nil {
+		s.member.room.node.recordNewConnection()
 		s.member.markChanged(true)
 		s.addStandbys()
 		return

@@ -96,6 +96,9 @@ func (n *Node) mayHaveLostClients() bool {
 	return n.inboundSilence.hasSilentSessions || n.hasNoClusterInput()
 }
 
-func (d *silenceDetector) isSilent() bool {
-	return d.hasSilentSessions || d.node.monitor.GetRunningTime() < d.memoryEndTime
+func (d *silenceDetector) isSilent() bool { return d.hasSilentSessions || d.hasLostRooms() }
+
+// hasLostRooms reports whether the node has recently lost a room in a silence that has not ended.
+func (d *silenceDetector) hasLostRooms() bool {
+	return d.node.monitor.GetRunningTime() < d.memoryEndTime
 }

@@ -80,6 +80,8 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 	case mediaplane.RemoveSession:
 		p.sendToMember(command.Key, command)
 		p.updateRoom(command.Key.Room, func(t *assignedRoom) { t.removeMember(command.Key.MemberID) })
+	case mediaplane.MeasurePath:
+		p.sendToMember(command.Key, command)
 	case mediaplane.QueryStats:
 		p.sendToMember(command.Key, command)
 	}

@@ -72,6 +72,7 @@ type Worker struct {
 	rooms  map[mediaplane.RoomKey]*room
 	// sessionsByUsername lists several sessions while two terms of a room overlap.
 	sessionsByUsername map[string][]*session
+	isMeasured         map[*session]bool
 	endpoints          endpointTable
 	totals             mediaplane.ProbeReply
 	codec              ice.Codec
@@ -92,6 +93,7 @@ func New(config Config) *Worker {
 		engine:             engine,
 		rooms:              map[mediaplane.RoomKey]*room{},
 		sessionsByUsername: map[string][]*session{},
+		isMeasured:         map[*session]bool{},
 		endpoints:          endpointTable{sessions: map[ice.Endpoint]*session{}},
 		receiveBuffer:      make([]byte, 0, MaxPacketSize),
 		sendBuffer:         make([]byte, 0, 2*MaxPacketSize),
@@ -128,6 +130,8 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		if s := w.findSession(command.Key); s != nil {
 			s.room.removeSession(s)
 		}
+	case mediaplane.MeasurePath:
+		w.measurePath(command.Key)
 	case mediaplane.QueryStats:
 		if s := w.findSession(command.Key); s != nil {
 			w.config.Emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: s.getStats()})

@@ -32,6 +32,8 @@ type Client struct {
 	SilenceTimeout time.Duration
 	// IsOffline drops the client's signalling and media.
 	IsOffline bool
+	// MediaLoss is the share of packets that are lost between the client and each node.
+	MediaLoss float64
 	// OnlyGateway, if it is set, takes every further connection of the client.
 	OnlyGateway *Process
 	// BytesPerSecond is that of the client's later connections.
@@ -156,6 +158,11 @@ func (c *Client) PublishWithVersions(publishing protocol.Publishing, versions *p
 func (c *Client) SendData(text string, to ...protocol.MemberID) {
 	c.dataSequence++
 	c.sendRequest(protocol.ClientMessage{Data: &protocol.Data{Sequence: c.dataSequence, Text: text, To: to}})
+}
+
+// RequestRejoin asks for a new session, as an SDK does when its session fails to connect.
+func (c *Client) RequestRejoin() {
+	c.Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: c.offer.SessionID}})
 }
 
 // Leave requests a leave.

@@ -31,6 +31,10 @@ type Process struct {
 	CoreCount float64
 	// IsMediaBlocked cuts a node off from its clients, and IsEgressBlocked only what it sends them.
 	IsMediaBlocked, IsEgressBlocked bool
+	// MediaLoss is the share of packets that are lost between a node and each client.
+	MediaLoss float64
+	// BlockedClients do not reach the node.
+	BlockedClients []*Client
 	// IsStoreBlocked makes the process's transactions time out without effect.
 	IsStoreBlocked bool
 	// RefusedPeers are the processes whose connections to and from this one fail at once, as through a firewall that rejects them.

@@ -59,6 +59,7 @@ type workerSession struct {
 	// mediaTime is when the client last sent media to this node.
 	mediaTime     eventloop.Time
 	isUnreachable bool
+	lossRate      float64
 	// client is the one that knows the ICE username clientUsername. It saves a lookup for each check.
 	client         *Client
 	clientUsername string
@@ -144,6 +145,10 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 		}
 	case mediaplane.RemoveSession:
 		w.getRoom(workerIndex, command.Key.Room).sessions.Delete(command.Key.MemberID)
+	case mediaplane.MeasurePath:
+		if session := w.getRoom(workerIndex, command.Key.Room).sessions.Get(command.Key.MemberID); session != nil {
+			w.instance.loop.RunAfter(mediaplane.PathMeasurementDuration, func() { w.reportProbes(session) })
+		}
 	case mediaplane.QueryStats:
 		w.emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: forwarder.ParticipantStats{RTTMillis: mediaRoundTrip.Milliseconds()}})
 	case mediaplane.Probe:
@@ -194,7 +199,7 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 			session.client, session.clientUsername = process.cluster.clientsByUsername[generation.LocalUsername], generation.LocalUsername
 		}
 		client := session.client
-		if generation.RemoteUsername == "" || client == nil || process.IsMediaBlocked || !client.canReach(session.Key) {
+		if generation.RemoteUsername == "" || client == nil || process.IsMediaBlocked || slices.Contains(process.BlockedClients, client) || !client.canReach(session.Key) {
 			continue
 		}
 		w.totals[room.workerIndex].PacketsIn++
@@ -240,12 +245,29 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 }
 
 func (w *Workers) reportPresence(session *workerSession, isUnreachable bool) {
-	if session.hasKeys && session.isUnreachable != isUnreachable {
-		session.isUnreachable = isUnreachable
+	if session.hasKeys && (session.isUnreachable != isUnreachable || session.lossRate != w.getLossRate(session)) {
+		session.isUnreachable, session.lossRate = isUnreachable, w.getLossRate(session)
 		replica := &mediaplane.Replica{KeyingMaterial: []byte{1}}
-		replica.Media.HasInput, replica.Media.IsUnreachable = true, isUnreachable
+		replica.Media.HasInput, replica.Media.IsUnreachable, replica.Media.LossRate = true, isUnreachable, session.lossRate
 		w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: replica})
 	}
+}
+
+func (w *Workers) getLossRate(session *workerSession) float64 {
+	if session.client == nil {
+		return 0
+	}
+	return min(1, w.instance.process.MediaLoss+session.client.MediaLoss)
+}
+
+func (w *Workers) reportProbes(session *workerSession) {
+	result := mediaplane.PathMeasured{Key: session.Key}
+	for range mediaplane.PathProbeCount {
+		if w.instance.loop.Now().Sub(session.responseTime) > mediaRoundTrip || w.instance.process.cluster.random.Float64() < w.getLossRate(session) {
+			result.LostCount++
+		}
+	}
+	w.emit(result)
 }
 
 func (w *Workers) reportPath(session *workerSession, generation uint32, state mediaplane.PathState) {

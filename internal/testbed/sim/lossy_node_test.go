@@ -3,12 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestRoomLeavesNodeThatLosesAQuarterOfItsMedia(t *testing.T) {
-	expectedfailure.Mark(t, "only total silence moves a room, and nothing compares loss across a node's clients")
 	s, err := newSimulation(buildPlan(t, `{duration: 35s, cluster: {sfu_nodes: 3}, links: {good: `+goodLink+`},
 rooms: [{size: 6, cameras: 1, links: good, join: {over: 1s}}]}`), Options{})
 	if err != nil {

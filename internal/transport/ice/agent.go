@@ -71,6 +71,9 @@ type Agent struct {
 	preferred, selected *pair
 	lastReceiveTime     eventloop.Time
 	path                Path
+	// probeID is the transaction of every probe of one measurement.
+	probeID            TransactionID
+	probeResponseCount int
 }
 
 // NewAgent returns an Agent with no credentials.
@@ -168,6 +171,9 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 // HandleResponse takes the response that the Codec has just decoded, and
 // reports whether it was an authentic answer to a check or to one of its retransmissions.
 func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
+	if response.TransactionID == a.probeID {
+		return a.handleProbeResponse(source)
+	}
 	index := slices.IndexFunc(a.pairs, func(p *pair) bool {
 		return p.endpoint == source && (p.check.isPending && p.check.id == response.TransactionID || p.isValid && p.answeredID == response.TransactionID)
 	})
