@@ -22,6 +22,9 @@ const (
 	// minEgressShare is the egress for each participant down to which an existing
 	// room may grow. It trades everyone's quality against refusing a room's late members.
 	minEgressShare = 500 * bwe.Kbps
+	// expectedEgress is assumed for a participant whose egress has not been measured yet: that of a meeting with cameras.
+	// A higher value refuses more of a surge of audio calls, and a lower one admits too much of a surge of video calls.
+	expectedEgress = 2 * bwe.Mbps
 	// retryAfterMillis spaces the retries of a refused join.
 	retryAfterMillis = 3000
 )
@@ -31,6 +34,8 @@ type Resources struct {
 	MaxParticipants int
 	// ActiveCount is the number of participants that caused the measured use.
 	ActiveCount int
+	// UnmeasuredCount is the number of participants that were admitted or reserved too recently for Egress to show them.
+	UnmeasuredCount int
 	// CPUUtilization is the workers' mean busy share, plus what their shedding saves.
 	CPUUtilization float64
 	// EgressLimit is 0 if there is none.
@@ -47,7 +52,9 @@ type Capacity struct {
 func (r Resources) GetRoomCapacity() Capacity {
 	capacity := r.GetMemberCapacity()
 	if r.EgressLimit > 0 {
-		capacity = r.projectCapacity(capacity, float64(r.Egress)/float64(r.EgressLimit), "egress")
+		capacity = capacity.limitByUtilization(r.ActiveCount, float64(r.Egress)/float64(r.EgressLimit), "egress")
+		forecast := r.Egress + bwe.Bitrate(r.UnmeasuredCount)*expectedEgress
+		capacity = capacity.limitByUtilization(r.ActiveCount+r.UnmeasuredCount, float64(forecast)/float64(r.EgressLimit), "egress")
 	}
 	return capacity
 }
@@ -58,17 +65,18 @@ func (r Resources) GetMemberCapacity() Capacity {
 	if count := int(r.EgressLimit / minEgressShare); r.EgressLimit > 0 && count < capacity.Count {
 		capacity = Capacity{count, "egress"}
 	}
-	return r.projectCapacity(capacity, r.CPUUtilization, "CPU")
+	return capacity.limitByUtilization(r.ActiveCount, r.CPUUtilization, "CPU")
 }
 
-func (r Resources) projectCapacity(capacity Capacity, utilization float64, resource string) Capacity {
-	if utilization < minMeasuredUtilization || r.ActiveCount == 0 {
-		return capacity
+// limitByUtilization lowers c to the count at which resource reaches maxUtilization, if participantCount participants cause utilization.
+func (c Capacity) limitByUtilization(participantCount int, utilization float64, resource string) Capacity {
+	if utilization < minMeasuredUtilization || participantCount == 0 {
+		return c
 	}
-	if count := int(float64(r.ActiveCount) * maxUtilization / utilization); count < capacity.Count {
+	if count := int(float64(participantCount) * maxUtilization / utilization); count < c.Count {
 		return Capacity{count, resource}
 	}
-	return capacity
+	return c
 }
 
 // GetExpectedSize returns the participants that a new room reserves. A sizeHint

@@ -7,12 +7,10 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // TestAdmissionFollowsMeasuredLoad makes the same joins over 25 s.
 func TestSurgeIsAdmittedWithinEgressCapacity(t *testing.T) {
-	expectedfailure.Mark(t, "members are admitted before their egress has been measured")
 	c := controltest.New(t, controltest.Options{EgressLimit: 200 * bwe.Mbps})
 	for _, node := range c.Nodes {
 		node.Workers.EgressPerSession = 2 * bwe.Mbps
@@ -21,5 +19,22 @@ func TestSurgeIsAdmittedWithinEgressCapacity(t *testing.T) {
 	c.Loop.RunFor(3 * time.Second)
 	if count := len(listAdmitted(clients)); count > 200 {
 		t.Fatalf("%d joins were admitted, expected at most the 200 that two nodes carry", count)
+	}
+}
+
+func TestRetriesOfASurgeFollowItsMeasuredEgress(t *testing.T) {
+	for _, test := range []struct {
+		egress             bwe.Bitrate
+		minCount, maxCount int
+	}{{2 * bwe.Mbps, 140, 200}, {100 * bwe.Kbps, 300, 300}} {
+		c := controltest.New(t, controltest.Options{EgressLimit: 200 * bwe.Mbps})
+		for _, node := range c.Nodes {
+			node.Workers.EgressPerSession = test.egress
+		}
+		clients := startSurge(c, "", slices.Repeat([]int{6}, 50), time.Second, false)
+		c.Loop.RunFor(8 * time.Second)
+		if count := len(listAdmitted(clients)); count < test.minCount || count > test.maxCount {
+			t.Errorf("%d joins of %d bit/s each were admitted in 8 s, expected %d to %d", count, test.egress, test.minCount, test.maxCount)
+		}
 	}
 }

@@ -35,6 +35,9 @@ func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
 func (m *member) inheritSession(previousEpoch profile.Epoch) {
 	state, epoch := &m.state.Session, m.room.key.Epoch
 	if state.Replica == nil || len(state.StandbyEpochs) == 0 && len(state.Replica.Media.Uplinks) == 0 {
+		if slices.Contains(state.StandbyEpochs, epoch) {
+			m.room.sendCommand(mediaplane.RemoveSession{Key: newSessionKey(m.room.key, &m.state)})
+		}
 		m.wasConnectingAtTakeover, *state = state.ID != 0 && state.Replica == nil, wire.SessionState{}
 		return
 	}

@@ -18,6 +18,8 @@ const (
 	// loadSmoothing is the weight of each new measurement: a time constant of two
 	// seconds, so that a burst of handshakes or keyframes refuses nobody.
 	loadSmoothing = 0.1
+	// arrivalSmoothing is a time constant of four seconds, in which a newcomer connects and its estimate rises.
+	arrivalSmoothing = 0.05
 	// utilizationPerSheddingStep is about what one step saves. Without it, a worker that sheds would seem to have capacity.
 	utilizationPerSheddingStep = 0.15
 	statsTimeout               = time.Second
@@ -43,6 +45,8 @@ type workerPool struct {
 	loads []workerLoad
 
 	utilization, cpuDemand, egress, activeCount float64
+	// settledCount follows the node's reservedCount, with the delay after which egress shows a newcomer.
+	settledCount float64
 
 	statsCallbacks map[uint64]func(forwarder.ParticipantStats)
 	lastStatsID    uint64
@@ -131,6 +135,7 @@ func (p *workerPool) measureLoad() {
 		}
 		p.egress += loadSmoothing * (float64(byteCount)*8/elapsed - p.egress)
 		p.activeCount += loadSmoothing * (float64(p.node.participantCount) - p.activeCount)
+		p.settledCount = min(p.settledCount+arrivalSmoothing*(float64(p.node.reservedCount)-p.settledCount), float64(p.node.reservedCount))
 		copy(p.measured, p.replies)
 		p.measureTime = p.probeTime
 	}
@@ -143,7 +148,8 @@ func (p *workerPool) getResources() placement.Resources {
 	return placement.Resources{
 		MaxParticipants: cmp.Or(p.node.config.MaxParticipants, placement.DefaultParticipantsPerWorker*len(p.replies)),
 		ActiveCount:     int(p.activeCount), CPUUtilization: p.cpuDemand,
-		Egress: bwe.Bitrate(p.egress), EgressLimit: p.node.config.EgressLimit,
+		UnmeasuredCount: max(0, p.node.reservedCount-int(p.settledCount)),
+		Egress:          bwe.Bitrate(p.egress), EgressLimit: p.node.config.EgressLimit,
 	}
 }
 
