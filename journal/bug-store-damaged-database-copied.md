@@ -32,7 +32,7 @@ A search that flips single bits in the disks of a power loss under writes found 
 After the fixes, 12 runs of 12,000 flips each pass, half of the flips on disks without checksums.
 
 **Limits.** If one disk alone is left, nothing verifies its records of the last 50 ms, its Raft index, or a database that 7f5a4ee wrote after its first snapshot.
-A running member with a damaged database answers reads from it until it restarts or, as the leader, admits a member.
+A running member [verifies what it serves](bug-store-serves-altered-record.md).
 
 **Cost.** A watch and a map of all keys on each member, and one scan of the keys at each admission. The recovering member holds all three databases in memory.
 A generation has one more file, `checksums`. One run each, with 720,000 keys in 316 MB, which is ten times the peak, and three members on four cores:

@@ -162,7 +162,11 @@ func (c *Cluster) GetProcesses(role config.Role) []*Process {
 // OpenStore returns a client of the store for blocking calls (Run). The caller closes it.
 // It connects past the relays, so it may use an isolated member that still has a quorum.
 func (c *Cluster) OpenStore() (*etcdstore.Client, error) {
-	stores := c.GetProcesses(config.RoleStore)
+	return OpenStoreMembers(c.GetProcesses(config.RoleStore)...)
+}
+
+// OpenStoreMembers is OpenStore for a client that uses no other member than stores.
+func OpenStoreMembers(stores ...*Process) (*etcdstore.Client, error) {
 	identity, err := pki.LoadRoleIdentity(stores[0].TLSDirectory, config.RoleStore)
 	if err != nil {
 		return nil, err

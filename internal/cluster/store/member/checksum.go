@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/curvato/steadycall/internal/cluster/store/recovery"
@@ -16,9 +18,28 @@ const (
 	checksumInterval = 50 * time.Millisecond
 	// checksumPageSize bounds the memory of a scan, in keys.
 	checksumPageSize = 10_000
+	// scrubInterval spaces the scans for damaged records that no client reads. Each takes about a second for 720,000 keys.
+	scrubInterval = 30 * time.Second
 )
 
 var errDamagedDatabase = errors.New("the database is damaged")
+
+// liveChecksum is the Checksum of the key space at revision.
+type liveChecksum struct {
+	mutex sync.RWMutex
+	*recovery.Checksum
+	revision int64
+}
+
+// applyEvents takes whole revisions.
+func (c *liveChecksum) applyEvents(events []*mvccpb.Event) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, event := range events {
+		c.ApplyRecord(event.Kv)
+		c.revision = event.Kv.ModRevision
+	}
+}
 
 // recordChecksums saves checksums of the key space until etcd stops. They reveal records that the disk has altered.
 func (i *instance) recordChecksums() {
@@ -38,11 +59,12 @@ func (i *instance) recordChecksums() {
 func (i *instance) followChanges(writer *recovery.CheckpointWriter) error {
 	stream := i.server.KV().NewWatchStream()
 	defer stream.Close()
-	revision, savedRevision := stream.Rev(), int64(0)
-	checksum, err := i.computeChecksum(revision)
-	if err == nil {
+	checksum, savedRevision := &liveChecksum{revision: stream.Rev()}, int64(0)
+	var err error
+	if checksum.Checksum, err = i.computeChecksum(checksum.revision); err == nil {
+		i.checksum.Store(checksum)
 		// An empty end that is not nil selects every key from the first on.
-		_, err = stream.Watch(context.Background(), 0, []byte{0}, []byte{}, revision+1)
+		_, err = stream.Watch(context.Background(), 0, []byte{0}, []byte{}, checksum.revision+1)
 	}
 	for ticks := time.Tick(checksumInterval); err == nil; {
 		select {
@@ -52,13 +74,9 @@ func (i *instance) followChanges(writer *recovery.CheckpointWriter) error {
 			if response.CompactRevision != 0 {
 				return mvcc.ErrCompacted
 			}
-			// A response holds whole revisions.
-			for _, event := range response.Events {
-				checksum.ApplyRecord(event.Kv)
-				revision = event.Kv.ModRevision
-			}
+			checksum.applyEvents(response.Events)
 		case <-ticks:
-			if revision > savedRevision {
+			if revision := checksum.revision; revision > savedRevision {
 				checkpoint := recovery.Checkpoint{Revision: revision, MaxIndex: i.server.CommittedIndex(), Sum: checksum.Sum}
 				i.checkpoint.Store(&checkpoint)
 				savedRevision, err = revision, writer.WriteCheckpoint(checkpoint)
@@ -96,4 +114,18 @@ func (i *instance) verifyDatabase() error {
 		return fmt.Errorf("%w: the checksum at revision %d is %#x, expected %#x", errDamagedDatabase, expected.Revision, actual.Sum, expected.Sum)
 	}
 	return err
+}
+
+// scrubDatabase verifies the database until etcd stops. A damaged record makes this member alone fail the writes that compare it.
+func (i *instance) scrubDatabase() {
+	for {
+		select {
+		case <-i.server.StoppingNotify():
+			return
+		case <-time.After(scrubInterval):
+			if err := i.verifyDatabase(); errors.Is(err, errDamagedDatabase) {
+				i.damage.Store(&err)
+			}
+		}
+	}
 }

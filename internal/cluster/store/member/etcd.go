@@ -138,7 +138,7 @@ func (i *instance) serveClients() error {
 	}
 	tlsConfig := i.member.config.Identity.NewTLSConfig()
 	tlsConfig.NextProtos = []string{"h2"}
-	server := v3rpc.Server(i.server, tlsConfig, etcdstore.NewBatchInterceptor(v3rpc.NewQuotaKVServer(i.server)),
+	server := v3rpc.Server(i.server, tlsConfig, i.verifyReplies(etcdstore.NewBatchInterceptor(v3rpc.NewQuotaKVServer(i.server))),
 		grpc.StaticStreamWindowSize(etcdstore.FlowControlBytes), grpc.StaticConnWindowSize(etcdstore.FlowControlBytes),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),

@@ -44,7 +44,10 @@ type instance struct {
 	// backoffs are by address.
 	backoffs map[string]admissionBackoff
 	// checkpoint is the latest checksum of the key space, if there is one.
-	checkpoint          atomic.Pointer[recovery.Checkpoint]
+	checkpoint atomic.Pointer[recovery.Checkpoint]
+	checksum   atomic.Pointer[liveChecksum]
+	// damage is set once the database is known to be damaged.
+	damage              atomic.Pointer[error]
 	defragmenterAddress string
 	// The times are those before which each action is not repeated.
 	defragmentTime, quotaLogTime time.Time
@@ -85,6 +88,10 @@ func (i *instance) supervise(ctx context.Context) error {
 		default:
 			i.checkCaughtUp(ctx)
 		}
+		if damage := i.damage.Load(); damage != nil {
+			logger.Error("stopping, to replace the database with the other members'", "error", *damage)
+			return nil
+		}
 		// Read before the poll, so that no identity in it is newer than the polled states.
 		members := i.server.Cluster().Members()
 		voters := slices.DeleteFunc(slices.Clone(members), func(other *membership.Member) bool { return other.IsLearner })
@@ -104,8 +111,8 @@ func (i *instance) supervise(ctx context.Context) error {
 		switch {
 		case i.isCaughtUp && i.isLeader():
 			if err := i.manageMembers(ctx, members, states); errors.Is(err, errDamagedDatabase) {
-				logger.Error("stopping, to replace the database with the other members'", "error", err)
-				return nil
+				i.damage.Store(&err)
+				continue
 			}
 			i.clearSpaceAlarms(ctx, states)
 			i.defragmenterAddress = selectDefragmenter(i.defragmenterAddress, states)
@@ -140,6 +147,7 @@ func (i *instance) advanceRole(voters []*membership.Member) error {
 		return err
 	}
 	i.server.GoAttach(i.recordChecksums)
+	i.server.GoAttach(i.scrubDatabase)
 	i.server.GoAttach(i.probeQuorum)
 	i.member.config.Logger.Info("store member votes and serves clients", "id", i.server.MemberID().String(), "voters", len(voters))
 	identities, err := recovery.ReadIdentities(i.server.Backend())

@@ -24,22 +24,36 @@ const (
 // Checksum is that of a key space, and is updated one record at a time. etcd's database has none of its own.
 type Checksum struct {
 	Sum          uint32
-	keyChecksums map[string]uint32
+	keyChecksums map[string]KeyChecksum
+}
+
+// KeyChecksum identifies the latest write of one key.
+type KeyChecksum struct {
+	ModRevision int64
+	Sum         uint32
+}
+
+// NewKeyChecksum returns the KeyChecksum of record.
+func NewKeyChecksum(record *mvccpb.KeyValue) KeyChecksum {
+	return KeyChecksum{record.ModRevision, crc32.Update(crc32.ChecksumIEEE(record.Key), crc32.IEEETable, record.Value)}
 }
 
 // NewChecksum returns the Checksum of an empty key space.
-func NewChecksum() *Checksum { return &Checksum{keyChecksums: map[string]uint32{}} }
+func NewChecksum() *Checksum { return &Checksum{keyChecksums: map[string]KeyChecksum{}} }
+
+// GetKeyChecksum returns the zero KeyChecksum if key is absent.
+func (c *Checksum) GetKeyChecksum(key []byte) KeyChecksum { return c.keyChecksums[string(key)] }
 
 // ApplyRecord adds a write, or a deletion if record.Version is 0.
 func (c *Checksum) ApplyRecord(record *mvccpb.KeyValue) {
-	c.Sum -= c.keyChecksums[string(record.Key)]
+	c.Sum -= c.GetKeyChecksum(record.Key).Sum
 	if record.Version == 0 {
 		delete(c.keyChecksums, string(record.Key))
 		return
 	}
-	keyChecksum := crc32.Update(crc32.ChecksumIEEE(record.Key), crc32.IEEETable, record.Value)
+	keyChecksum := NewKeyChecksum(record)
 	c.keyChecksums[string(record.Key)] = keyChecksum
-	c.Sum += keyChecksum
+	c.Sum += keyChecksum.Sum
 }
 
 // Checkpoint is the Sum of a Checksum at Revision, which the database reaches no later than at the Raft index MaxIndex.
