@@ -109,7 +109,8 @@ func TestConnectThatEndsBetweenAttemptsSendsLeave(t *testing.T) {
 		defer socket.CloseNow()
 		// The client closes the first connection when its retry delay begins.
 		defer cancel()
-		if attemptCount.Add(1) == 1 {
+		isFirstAttempt := attemptCount.Add(1) == 1
+		if isFirstAttempt {
 			refusal := protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorUnavailable, IsFatal: true, RetryAfterMillis: 60_000}}
 			_ = socket.Write(t.Context(), websocket.MessageText, refusal.Encode()) // The next read observes a failure.
 		}
@@ -119,13 +120,16 @@ func TestConnectThatEndsBetweenAttemptsSendsLeave(t *testing.T) {
 			if err != nil || json.Unmarshal(text, &message) != nil {
 				return
 			}
-			if message.Leave != nil {
+			if message.Join != nil && !isFirstAttempt {
+				t.Error("the join was repeated after Connect had ended, expected only a leave")
+			}
+			if message.Leave != nil && message.Leave.Token == "token" && message.Leave.RequestID != "" {
 				leaves <- struct{}{}
 			}
 		}
 	}))
 	t.Cleanup(server.Close)
-	if _, err := Connect(ctx, Options{URLs: []string{server.URL}, IsSignallingOnly: true}); !errors.Is(err, context.Canceled) {
+	if _, err := Connect(ctx, Options{URLs: []string{server.URL}, Token: "token", IsSignallingOnly: true}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("Connect returned %v, expected the context's error", err)
 	}
 	waitForLeave(t, leaves)

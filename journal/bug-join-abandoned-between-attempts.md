@@ -4,9 +4,9 @@
 
 **Cause.** [The cancellation](bug-abandoned-join-stays.md) needed an open connection, and the owner kept the join that the refused attempt had staged.
 
-**Fix.** Both SDKs open one more connection, send the join with a `leave` behind it, and close it within 3 s. They never repeat that, so it cannot trail a later connect for long.
+**Fix.** Both SDKs open one more connection, send [a cancellation](bug-cancellation-replaces-member.md), and close it within 3 s.
 A short timeout at the owner for unacknowledged members was rejected: a slow retry would then get a fatal `left`.
 
-**Cost.** If no earlier attempt had been staged, the others can see a join and a leave.
+**Cost.** One more connection.
 
 **Tests.** `TestConnectThatEndsBetweenAttemptsSendsLeave` in `client`, and `test/web/abandoned-join.test.js`.

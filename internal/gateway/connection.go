@@ -168,8 +168,10 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 			Member: roster.Record{Member: protocol.Member{ID: claims.MemberID}, RequestID: claims.RequestID},
 			Cursor: wire.Cursor{RosterVersion: resume.RosterVersion, DataIndex: resume.DataIndex},
 		}
+	case message.Leave != nil && message.Leave.Token != "":
+		return c.handleCancellation(message.Leave)
 	default:
-		err := newBadRequest("the first message must be join or resume")
+		err := newBadRequest("the first message must be join or resume, or a leave with a token")
 		err.IsFatal = true
 		return err
 	}

@@ -68,12 +68,15 @@ func (c *Client) Leave() {
 
 // Abandon is Close, after a Leave whose answer it does not await. That also cancels a join in flight.
 func (c *Client) Abandon() {
-	// Between two attempts, only a further one can cancel the join that an earlier one has staged.
-	if c.signalling.connection == nil && c.memberID == 0 && c.signalling.mayHaveJoined {
-		c.signalling.dial()
+	s := &c.signalling
+	if s.connection != nil {
+		s.connection.Send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
 	}
-	if connection := c.signalling.connection; connection != nil {
-		connection.Send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
+	// An earlier attempt may have been staged, and the latest may never reach a gateway.
+	if !c.isClosed && c.memberID == 0 && s.mayHaveJoined && (s.connection == nil || s.attempt > 1) {
+		connection := c.environment.Dialer.Dial(s.attempt+1, connectionHandler{s, s.attempt + 1})
+		connection.Send(&protocol.ClientMessage{Leave: &protocol.Leave{Token: c.config.Token, RequestID: c.requests.joinID}})
+		connection.Close()
 	}
 	c.Close()
 }

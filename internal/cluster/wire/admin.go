@@ -20,6 +20,8 @@ const (
 	AdminListTakeovers
 	// AdminFindJoin fails with ErrorNotFound unless the room has accepted the join with Identity and RequestID.
 	AdminFindJoin
+	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one.
+	AdminCancelJoin
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.

@@ -69,7 +69,7 @@ func isSupportedScheme(scheme string) bool {
 // Dial implements sdk.Dialer.
 func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &connection{cancel: cancel, leaveWritten: make(chan struct{}), isRetry: attempt > 1}
+	c := &connection{cancel: cancel, leaveWritten: make(chan struct{})}
 	c.closeLeaveWritten, d.latest = sync.OnceFunc(func() { close(c.leaveWritten) }), c
 	endpoint := d.URLs[(d.FirstIndex+int(attempt)-1)%len(d.URLs)]
 	go func() {
@@ -107,7 +107,6 @@ type connection struct {
 	isClosed          atomic.Bool
 	leaveWritten      chan struct{}
 	closeLeaveWritten func()
-	isRetry           bool
 
 	mutex               sync.Mutex
 	socket              *websocket.Conn
@@ -124,7 +123,7 @@ func (c *connection) Close() {
 	}
 }
 
-// isLeaving reports whether a leave has been queued on an open socket, or after an earlier attempt that may have joined.
+// isLeaving reports whether a leave has been queued on an open socket, or behind no join. A join that came late could replace a later member.
 func (c *connection) isLeaving() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -134,7 +133,8 @@ func (c *connection) isLeaving() bool {
 func (c *connection) Send(message *protocol.ClientMessage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queue, c.hasLeave = append(c.queue, message), c.hasLeave || message.Leave != nil && (c.socket != nil || c.isRetry)
+	c.queue = append(c.queue, message)
+	c.hasLeave = c.hasLeave || message.Leave != nil && (c.socket != nil || c.queue[0].Join == nil)
 	c.startWriter()
 }
 

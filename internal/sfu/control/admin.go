@@ -39,6 +39,10 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		reply(wire.AdminReply{Error: newCutOffError()})
 	case request.Action == wire.AdminFindJoin:
 		r.findJoin(request, reply)
+	case request.Action == wire.AdminCancelJoin:
+		r.writer.StageLeave(r.writer.Staged.FindRequest(request.Identity, request.RequestID), protocol.LeaveRequested)
+		r.writer.StageHeader()
+		r.writer.RunAfterCommit(confirm)
 	case request.Action == wire.AdminEndRoom:
 		for _, record := range r.writer.Staged.ListRecords() {
 			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
