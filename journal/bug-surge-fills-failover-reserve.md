@@ -28,5 +28,8 @@ The estimate is not a bound: it is too low if a surge reaches the nodes unevenly
 
 **Tests.** `internal/sfu/control/reservation_test.go`.
 
+A later tester (a model) showed that the estimate is 0 for a node's first room: three rooms with a hint of 300, started together on three nodes of 450, are all admitted. Counting the room itself would refuse a lone hint over two thirds of a node,
+and would still admit those three. `TestSimultaneousHintedRoomsLeaveTheFailoverReserve` is marked as expected to fail.
+
 **Open.** A surge still outruns admission by egress: 300 joins in 1 s are admitted where two surviving nodes carry 200, because nothing predicts a member's egress before it is measured.
 `TestSurgeIsAdmittedWithinEgressCapacity` is marked as expected to fail.

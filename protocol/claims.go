@@ -21,6 +21,8 @@ type TokenPeriod struct {
 	// IssueMillis is from "iat", or else from "nbf". It is 0 if the token has neither, or if that time is in the future.
 	IssueMillis  int64 `json:"issue,omitzero"`
 	ExpiryMillis int64 `json:"expiry,omitzero"`
+	// FutureIssueMillis is an "iat" in the future that becomes the token's IssueMillis before the token expires.
+	FutureIssueMillis int64 `json:"futureIssue,omitzero"`
 }
 
 // CheckExpiry returns an Error with the code ErrorTokenExpired if the period has ended at now.
@@ -68,6 +70,7 @@ func (c claimSet) decodePeriod(now time.Time) (TokenPeriod, error) {
 	notBeforeMillis, notBeforeErr := c.decodeMillis("nbf")
 	issueMillis, issueErr := c.decodeMillis("iat")
 	latestMillis := now.Add(notBeforeLeeway).UnixMilli()
+	var futureIssueMillis int64
 	switch err := cmp.Or(expiryErr, notBeforeErr, issueErr); {
 	case err != nil:
 		return TokenPeriod{}, err
@@ -77,9 +80,12 @@ func (c claimSet) decodePeriod(now time.Time) (TokenPeriod, error) {
 		return TokenPeriod{}, fmt.Errorf("token is not valid before %s", formatMillis(notBeforeMillis))
 	case issueMillis > latestMillis:
 		// Such a claim, as one in milliseconds, would place the token after every removal.
+		if issueMillis <= expiryMillis+notBeforeLeeway.Milliseconds() {
+			futureIssueMillis = issueMillis
+		}
 		issueMillis = 0
 	}
-	return TokenPeriod{IssueMillis: cmp.Or(issueMillis, notBeforeMillis), ExpiryMillis: expiryMillis}, nil
+	return TokenPeriod{IssueMillis: cmp.Or(issueMillis, notBeforeMillis), ExpiryMillis: expiryMillis, FutureIssueMillis: futureIssueMillis}, nil
 }
 
 func convertJSON(value, target any) error {

@@ -95,3 +95,15 @@ func TestJoinDuringRemovalDoesNotEscapeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalHoldsAgainstTokenOfFastIssuer(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	const skew = 10 * time.Minute
+	join := newLongJoin(t, c, "used", c.Loop.Now().ToStandard().Add(skew))
+	checkJoined(t, sendFirstMessage(c, join))
+	removeIdentity(t, c, "ada")
+	c.Loop.RunFor(skew + time.Second)
+	join.Join.RequestID = "again"
+	checkJoinIsRevoked(t, c, join)
+	checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "invited")))
+}

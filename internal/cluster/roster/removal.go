@@ -31,7 +31,7 @@ func NewRemoval(identity string, token protocol.TokenPeriod, nowMillis int64) Re
 		expiryMillis = max(expiryMillis, nowMillis+token.ExpiryMillis-token.IssueMillis)
 	}
 	// The issuer's clock may be ahead.
-	return Removal{Identity: identity, LastIssueMillis: max(nowMillis, token.IssueMillis), ExpiryMillis: expiryMillis}
+	return Removal{Identity: identity, LastIssueMillis: max(nowMillis, token.IssueMillis, token.FutureIssueMillis), ExpiryMillis: expiryMillis}
 }
 
 // StageRemoval adds removal to any earlier one of its identity. It removes no member.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // startMember starts a client without media whose token has sizeHint.
@@ -111,5 +112,28 @@ func TestSimultaneousRoomsLeaveTheFailoverReserve(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestEndedRoomKeepsNoReservationWhileItsWebhooksWait(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 90})
+	c.GetWebhookFailure = failEveryWebhook
+	host := startMember(c, room, 60)
+	c.WaitUntil(time.Second, "the host has joined", host.IsAttached)
+	host.Leave()
+	c.Loop.RunFor(10 * time.Second)
+	c.WaitUntil(time.Second, "the next room's host has joined", startMember(c, "next", 60).IsAttached)
+}
+
+func TestSimultaneousHintedRoomsLeaveTheFailoverReserve(t *testing.T) {
+	expectedfailure.Mark(t, "a node admits its first large room before it learns of its peers' rooms")
+	c := controltest.New(t, controltest.Options{MaxParticipants: 90})
+	var hosts []*client
+	for index := range 12 {
+		hosts = append(hosts, startMember(c, fmt.Sprint("room-", index), 60))
+	}
+	c.Loop.RunFor(2 * time.Second)
+	if count := len(listAdmitted(hosts)); count > 2 {
+		t.Errorf("%d rooms of 60 were admitted, expected at most the 2 that two nodes of 90 can hold", count)
 	}
 }

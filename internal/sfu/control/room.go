@@ -191,8 +191,11 @@ func (r *room) runTick() {
 	}
 	if !r.isEmpty() {
 		r.occupiedTime = now
-	} else if now.Sub(r.occupiedTime) >= emptyTimeout && r.outbox.isEmpty() {
-		r.release()
+	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
+		r.expectedCount = 0
+		if r.outbox.isEmpty() {
+			r.release()
+		}
 	}
 }
 
