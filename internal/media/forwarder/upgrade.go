@@ -21,6 +21,9 @@ const (
 	marginalHoldTime     = time.Second
 	minMarginalBackoff   = 30 * time.Second
 	maxMarginalBackoff   = 4 * time.Minute
+	// The estimate varies on a steady link, so one of its peaks would repeat the failure after each backoff. Until maxMarginalBackoff,
+	// a retry also needs a ratio of estimate to demand of retryEstimateGain times that at the failure, for marginalHoldTime.
+	retryEstimateGain = 1.15
 	// The keyframe of an upper layer must cross the link before it expires, and before the frames behind it are overdue.
 	maxCameraKeyframeTime = 600 * time.Millisecond
 	maxScreenKeyframeTime = 1200 * time.Millisecond
@@ -38,7 +41,9 @@ type upgradeBackoff struct {
 	marginalEstimate bwe.Bitrate
 	marginalEndTime  eventloop.Time
 	marginalDelay    time.Duration
-	// markTime is when the layer was found marginal, and belowTime when the estimate was last under marginalEstimate.
+	// retryShare of the link's demand replaces marginalEstimate after marginalEndTime.
+	retryShare float64
+	// markTime is when the layer was found marginal, and belowTime when the estimate was last under the required one.
 	markTime, belowTime eventloop.Time
 }
 
@@ -60,6 +65,7 @@ func (t *tile) handleLowerTarget(now eventloop.Time) {
 	case t.layer > t.getMaxLayer() || !t.track.layers[t.layer].isAvailable || link.isCapped() || b.markTime > t.switchTime:
 	case now.Sub(t.switchTime) < marginalUpgradeTime && link.estimate > b.startEstimate.Scale(steadyEstimateShare):
 		t.markMarginal(now, t.layer, b.startEstimate)
+		b.retryShare = min(retryEstimateGain*float64(link.estimate)/float64(link.demand), 1)
 	default:
 		b.marginalDelay /= 2
 	}
@@ -80,6 +86,19 @@ func (t *tile) markMarginal(now eventloop.Time, layer int, estimate bwe.Bitrate)
 	b.markTime, b.belowTime = now, now
 	b.marginalDelay = min(max(2*b.marginalDelay, minMarginalBackoff), maxMarginalBackoff)
 	b.marginalLayer, b.marginalEstimate, b.marginalEndTime = layer, estimate.Scale(marginalEstimateGain), now.Add(b.marginalDelay)
+	b.retryShare = 0
+}
+
+// getMarginalEstimate returns the estimate that marginalLayer and those above it need, or 0.
+func (b *upgradeBackoff) getMarginalEstimate(now eventloop.Time, demand bwe.Bitrate) bwe.Bitrate {
+	switch {
+	case b.marginalEndTime == 0 || now.Sub(b.markTime) >= maxMarginalBackoff:
+		return 0
+	case now < b.marginalEndTime:
+		return b.marginalEstimate
+	default:
+		return demand.Scale(b.retryShare)
+	}
 }
 
 // getKeyframeBitrate returns the estimate that the latest keyframe of an upper layer needs.
@@ -96,18 +115,19 @@ func (t *tile) getKeyframeBitrate(layer int) bwe.Bitrate {
 // limitUpgrade lowers request.MaxLayer past the layers that the tile cannot start. It returns the estimate that they need.
 func (t *tile) limitUpgrade(now eventloop.Time, request *allocator.Tile) (demand bwe.Bitrate) {
 	b, estimate := &t.backoff, t.receiver.downlink.estimate
-	if estimate < b.marginalEstimate {
+	marginalEstimate := b.getMarginalEstimate(now, t.receiver.downlink.demand)
+	if estimate < marginalEstimate {
 		b.belowTime = now
 	}
 	for ; request.MaxLayer > max(t.layer, 0); request.MaxLayer-- {
 		// A layer that has sent no keyframe needs as much as the one below.
 		required := max(t.getKeyframeBitrate(request.MaxLayer), t.getKeyframeBitrate(request.MaxLayer-1))
-		isMarginal := now < b.marginalEndTime && request.MaxLayer >= b.marginalLayer && now.Sub(b.belowTime) < marginalHoldTime
+		isMarginal := marginalEstimate > 0 && request.MaxLayer >= b.marginalLayer && now.Sub(b.belowTime) < marginalHoldTime
 		if required <= estimate && !isMarginal {
 			break
 		}
-		if demand = max(demand, required); isMarginal && b.marginalEstimate <= bwe.MaxEstimate {
-			demand = max(demand, b.marginalEstimate)
+		if demand = max(demand, required); isMarginal && marginalEstimate <= bwe.MaxEstimate {
+			demand = max(demand, marginalEstimate)
 		}
 	}
 	return demand

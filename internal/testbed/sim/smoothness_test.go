@@ -50,7 +50,6 @@ func TestLimitedLinkIsSentAtLeastNineTenthsOfItsEstimate(t *testing.T) {
 }
 
 func TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls(t *testing.T) {
-	expectedfailure.Mark(t, "the first attempts at a marginal layer, and repairs on the uplink, still stall the tile")
 	for _, rate := range []string{"1400kbps", "1500kbps"} {
 		_, result := runHealthyScenario(t, `{seed: 22, duration: 125s, cluster: {sfu_nodes: 2}, rooms: [{count: 4, size: 2, links: poor, join: {over: 1s}}],
 links: {poor: {rtt: 80ms, jitter: 10ms, loss: 2%, down: {rate: `+rate+`}, up: {rate: 10Mbps}}}}`)
