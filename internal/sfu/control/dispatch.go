@@ -147,7 +147,7 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		n.handlePathMeasured(event)
 	case mediaplane.ClientsResponded:
 		if standby := n.getStandbyRoom(event.Room); standby != nil {
-			standby.handleClientResponse()
+			standby.handleClientResponse(event.MemberID)
 		}
 	}
 }

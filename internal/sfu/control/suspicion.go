@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // The delays are measured from when the first unanswered heartbeat's reply is due. That
@@ -55,9 +56,9 @@ type ownerWatch struct {
 	startTime     eventloop.Time
 
 	inquiryTime eventloop.Time
-	// These are the latest client check during the owner's media silence, and when the responses sufficed, or 0.
-	silenceCheckTime, silenceResponseTime eventloop.Time
-	responseCount                         int
+	// These are the first and the latest client check during the owner's media silence, and when the responses sufficed, or 0.
+	silenceCheckStartTime, silenceCheckTime, silenceResponseTime eventloop.Time
+	responseCount                                                int
 	// verdictTimes holds, by verdict, the request time of the latest one.
 	verdictTimes [wire.VerdictClosed + 1]eventloop.Time
 	// majorityTime is that of the latest request that another zone or the store has answered.
@@ -189,6 +190,9 @@ func (w *ownerWatch) hasLostClients() bool {
 	case w.silenceResponseTime != 0:
 		return peer.AnsweredTime.Add(peer.RoundTrip/2).Sub(w.silenceResponseTime) >= silenceMargin
 	case now.Sub(w.silenceCheckTime) >= evidenceLifetime/2:
+		if w.silenceCheckTime == 0 {
+			w.silenceCheckStartTime = now
+		}
 		w.silenceCheckTime = now
 		for _, s := range w.rooms.ListValues() {
 			s.sendCommand(mediaplane.CheckClients{Room: s.key})
@@ -197,16 +201,28 @@ func (w *ownerWatch) hasLostClients() bool {
 	return false
 }
 
-func (s *standbyRoom) handleClientResponse() {
+func (s *standbyRoom) handleClientResponse(id protocol.MemberID) {
 	s.responseTime = s.node.loop.Now()
 	if w := s.watch; w.silenceCheckTime != 0 && w.silenceResponseTime == 0 {
-		if w.responseCount++; w.responseCount >= minResponseCount {
+		// An earlier response answers a check from before this silence, which the owner's checks cannot have overtaken.
+		if s.responseTime.Sub(w.silenceCheckStartTime) >= s.getClientRoundTrip(id) {
+			w.responseCount++
+		}
+		if w.responseCount >= minResponseCount {
 			w.silenceResponseTime = s.responseTime
 		} else {
 			s.sendCommand(mediaplane.CheckClients{Room: s.key})
 		}
 	}
 	s.watch.checkOwner()
+}
+
+// getClientRoundTrip returns the owner's round trip to a member with empty queues, or 0 if it is unknown.
+func (s *standbyRoom) getClientRoundTrip(id protocol.MemberID) time.Duration {
+	if state := s.members.Get(id); state != nil && state.Session.Replica != nil {
+		return state.Session.Replica.Media.RTT
+	}
+	return 0
 }
 
 func (s *standbyRoom) getSuspicionTimeout() time.Duration {

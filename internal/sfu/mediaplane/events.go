@@ -63,7 +63,11 @@ type SpeakersChanged struct {
 }
 
 // ClientsResponded answers CheckClients.
-type ClientsResponded struct{ Room RoomKey }
+type ClientsResponded struct {
+	Room RoomKey
+	// MemberID is that of the first client to respond.
+	MemberID protocol.MemberID
+}
 
 // ProbeReply answers Probe. Its totals are cumulative.
 type ProbeReply struct {

@@ -39,7 +39,7 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 	case kind != secure.PacketSTUN:
 		s.handleSRTP(source, kind, packet)
 	case message.Kind == ice.MessageResponse && s.agent.HandleResponse(source, message):
-		s.room.handleClientResponse()
+		s.room.handleClientResponse(s.description.Key.MemberID)
 	default:
 		w.totals.Dropped.Authentication++
 	}

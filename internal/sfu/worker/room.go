@@ -102,10 +102,10 @@ func (r *room) checkClients() {
 	}
 }
 
-func (r *room) handleClientResponse() {
+func (r *room) handleClientResponse(id protocol.MemberID) {
 	r.worker.totals.CheckResponses++
 	if r.isCheckingClients {
 		r.isCheckingClients = false
-		r.worker.config.Emit(mediaplane.ClientsResponded{Room: r.key})
+		r.worker.config.Emit(mediaplane.ClientsResponded{Room: r.key, MemberID: id})
 	}
 }

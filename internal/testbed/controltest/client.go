@@ -34,6 +34,8 @@ type Client struct {
 	IsOffline bool
 	// MediaLoss is the share of packets that are lost between the client and each node.
 	MediaLoss float64
+	// ReportedRoundTrip is the round trip in the replica of the client's session. It delays nothing.
+	ReportedRoundTrip time.Duration
 	// OnlyGateway, if it is set, takes every further connection of the client.
 	OnlyGateway *Process
 	// BytesPerSecond is that of the client's later connections.

@@ -213,7 +213,7 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 		w.totals[room.workerIndex].CheckResponses++
 		if room.isChecking {
 			room.isChecking = false
-			w.emit(mediaplane.ClientsResponded{Room: room.key})
+			w.emit(mediaplane.ClientsResponded{Room: room.key, MemberID: session.Key.MemberID})
 		}
 		state := mediaplane.PathChecked
 		if !room.isStandby && !generation.IsNominationHeld {
@@ -231,7 +231,7 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 				w.instance.chargeCPUTime(mediaHandshakeCost)
 			}
 			replica := &mediaplane.Replica{KeyingMaterial: []byte{1}}
-			replica.Media.HasInput = true
+			replica.Media.HasInput, replica.Media.RTT = true, client.ReportedRoundTrip
 			w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: replica})
 		}
 		return
