@@ -31,7 +31,7 @@ type Replication struct {
 	Sequence     uint64
 	// LastSerial is the owner's latest session ID or data index.
 	LastSerial uint64
-	// InheritedSerial, until the owner has loaded the roster, is the LastSerial of the latest owner that had. It is otherwise 0.
+	// InheritedSerial, until the owner has loaded the roster and the earlier owners' messages, is the LastSerial of the latest owner that had. It is otherwise 0.
 	InheritedSerial uint64
 	// IsSnapshot means that Members replaces the standby's members, and that PreviousDataIndex precedes the owner's log.
 	IsSnapshot    bool

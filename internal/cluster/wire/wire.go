@@ -43,6 +43,9 @@ type Envelope struct {
 	PathRequest *mediaplane.MeasurePath
 	PathReport  *mediaplane.PathMeasured
 
+	HistoryRequest *HistoryRequest
+	HistoryReply   *HistoryReply
+
 	AdminRequest *AdminRequest
 	AdminReply   *AdminReply
 }

@@ -121,6 +121,9 @@ func (r *room) installStandbys() {
 		r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))
 		if link.hasFailed() {
 			r.data.replacedStandbys = append(r.data.replacedStandbys, link)
+		} else {
+			// It may have taken over before it hears of its release.
+			r.data.isFenceDue = true
 		}
 		link.release()
 	}
@@ -129,6 +132,7 @@ func (r *room) installStandbys() {
 	}
 	r.updateCounts()
 	r.sendReplication()
+	r.deliverReplicatedData()
 }
 
 // adoptStandby continues the grant of the standby that ranked after this node.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -27,8 +28,14 @@ type roomData struct {
 	dataLog
 	// gapIndex is that of the latest gap entry that this node has added, or 0.
 	gapIndex uint64
-	// unknownIndex is the highest index that a client has shown and the log has never had.
-	unknownIndex uint64
+	// inheritance is nil once the log continues that of every earlier owner.
+	inheritance *inheritance
+	// hasUnknownIndexes means that an attachment waits for the inheritance, because its index is not in the log.
+	hasUnknownIndexes bool
+	// maxRivalIndex bounds the indexes that another owner can have delivered unnoticed. It is 0 if there was none since the last notice.
+	maxRivalIndex uint64
+	// isFenceDue means that a node outside the replication may take over, so that the next delivery needs a store write.
+	isFenceDue bool
 	// verifiedIndex is the last index that was accepted before the store confirmed this node's ownership.
 	verifiedIndex uint64
 	isVerifying   bool
@@ -67,7 +74,7 @@ func (m *member) handleData(message protocol.Data) {
 	case !state.IsDataSequenceKnown:
 		m.restartSender()
 	case message.Sequence <= state.DataSequence:
-		m.acknowledgeRepeat(&message)
+		m.acknowledgeRepeat(message)
 	case message.Sequence != state.DataSequence+1:
 		// A message after a gap is repeated, in order, after Joined.
 		if m.sender.gapTime == 0 && !hasFirstPending {
@@ -112,11 +119,13 @@ func (m *member) checkDataGap() {
 }
 
 // acknowledgeRepeat echoes an accepted message, unless the attachment receives it from the log.
-func (m *member) acknowledgeRepeat(message *protocol.Data) {
-	if !slices.ContainsFunc(m.room.data.listAfter(m.attachment.data.startIndex), func(entry dataEntry) bool {
+func (m *member) acknowledgeRepeat(message protocol.Data) {
+	log := &m.room.data
+	if !slices.ContainsFunc(log.listAfter(m.attachment.data.startIndex), func(entry dataEntry) bool {
 		return entry.message.From == message.From && entry.message.Sequence == message.Sequence
 	}) {
-		m.send(protocol.ServerMessage{Data: message})
+		message.Index = 0
+		m.send(protocol.ServerMessage{Data: &message})
 	}
 }
 
@@ -125,19 +134,31 @@ func (r *room) appendData(message protocol.Data) {
 	r.deliverReplicatedData()
 }
 
-// reportDataLoss tells every member that messages of an earlier owner may be missing, unless such a notice is pending.
-func (r *room) reportDataLoss() {
+// appendGapEntry tells every member that messages of another owner may be missing, unless such a notice is pending.
+func (r *room) appendGapEntry() {
 	if r.data.gapIndex <= r.data.deliveredIndex {
 		r.data.gapIndex = r.allocateSerial()
-		r.appendData(newGapEntry(r.data.gapIndex))
+		r.data.appendMessage(r.node.loop.Now(), newGapEntry(r.data.gapIndex))
 	}
 }
 
-// markHistoryLost starts the log of a room that was claimed without one. Each member that is
-// loaded afterwards precedes baseIndex, so its state records the loss, and every snapshot carries that.
+// recordRival notes that the holder of epoch may own the room, or have owned it, without this node's knowledge.
+func (r *room) recordRival(epoch profile.Epoch) {
+	r.data.maxRivalIndex = max(r.data.maxRivalIndex, uint64(epoch+1)<<serialBits+serialJump)
+}
+
+// markHistoryLost starts the log of a room that was claimed without one, before this node's own entries.
+// The state of each earlier member records the loss, and every snapshot carries that.
 func (r *room) markHistoryLost() {
-	r.data.baseIndex = r.allocateSerial()
-	r.data.deliveredIndex, r.data.gapIndex = r.data.baseIndex, r.data.baseIndex
+	index := uint64(r.key.Epoch) << serialBits
+	r.data.baseIndex, r.data.deliveredIndex = index, index
+	for _, m := range r.members.ListValues() {
+		if m.state.DataIndex < index {
+			m.state.LostDataIndex = index
+		}
+	}
+	r.restartDataCopies()
+	r.sendDeliveredData()
 }
 
 // runAfterOwnData calls callback once the member's accepted messages are delivered.
@@ -193,9 +214,12 @@ func (r *room) removeExpiredData() {
 			sender.send(protocol.ServerMessage{Data: &entry.message})
 		}
 	}
-	var states []*wire.MemberState
+	r.data.removeThrough(index, r.listMemberStates())
+}
+
+func (r *room) listMemberStates() (states []*wire.MemberState) {
 	for _, m := range r.members.ListValues() {
 		states = append(states, &m.state)
 	}
-	r.data.removeThrough(index, states)
+	return states
 }

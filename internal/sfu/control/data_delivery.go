@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -15,7 +14,7 @@ type attachmentData struct {
 	startIndex, sentIndex uint64
 	// unconfirmedBytes have been sent to the gateway, which has not reported them as written to the client.
 	unconfirmedBytes int
-	// unknownIndex is the index with which the client attached if the log has never had it, and otherwise 0.
+	// unknownIndex is the index with which the client attached if the log lacks it, until resolveUnknownIndex, and otherwise 0.
 	unknownIndex uint64
 	isWaiting    bool
 }
@@ -29,7 +28,7 @@ type gatewayData struct {
 	isRampAwaited   bool
 	// waiting holds the attachments that may have a message to receive, in the order of their turns.
 	waiting []*attachment
-	// exitChecks holds, by the address of a standby, this gateway's evidence of its exit.
+	// exitChecks holds, by the address of a node, this gateway's verdicts on it.
 	exitChecks map[string]exitCheck
 }
 
@@ -39,13 +38,52 @@ func (m *member) startData() {
 	m.sender = senderState{isRestarted: m.sender.minAttempt != 0 && a.request.Attempt >= m.sender.minAttempt}
 	a.link.data.sendsReceipts = a.request.SendsDataReceipts
 	index := a.request.Cursor.DataIndex
-	// An unknown index shows that another owner has delivered a message that this node never received.
-	if index > r.data.baseIndex && !r.data.hasEntry(index) {
-		a.data.unknownIndex = index
-		index = min(index, cmp.Or(r.data.gapIndex, r.lastSerial+1)-1)
+	if index > m.state.DataIndex && !r.data.isKnownIndex(index) {
+		a.data.unknownIndex, r.data.hasUnknownIndexes = index, true
+		index = r.data.deliveredIndex
 	}
-	index = max(index, m.state.DataIndex)
+	a.setDataPosition(index)
+}
+
+func (a *attachment) setDataPosition(index uint64) {
+	index = max(index, a.member.state.DataIndex)
 	a.data.startIndex, a.data.sentIndex = index, index
+}
+
+// resolveUnknownIndexes continues the attachments whose index was not in the log, once no earlier owner's messages are awaited.
+func (r *room) resolveUnknownIndexes() {
+	if !r.data.hasUnknownIndexes {
+		return
+	}
+	r.data.hasUnknownIndexes = false
+	for _, m := range r.members.ListValues() {
+		if a := m.attachment; a != nil && a.data.unknownIndex != 0 {
+			a.resolveUnknownIndex()
+		}
+	}
+	r.sendDeliveredData()
+}
+
+// resolveUnknownIndex reports a loss if the log still lacks the client's index. The index is the client's own claim,
+// so the other members are told only if another owner can have issued it, and only once for each such owner.
+func (a *attachment) resolveUnknownIndex() {
+	data, index := &a.room.data, a.data.unknownIndex
+	a.data.unknownIndex = 0
+	if index <= a.member.state.DataIndex || data.isKnownIndex(index) {
+		a.setDataPosition(index)
+		return
+	}
+	a.room.logger.Info("a client has a data index that the room lacks", "member", a.member.state.Record.ID, "index", index)
+	if index <= data.maxRivalIndex {
+		data.maxRivalIndex = 0
+		a.room.appendGapEntry()
+	}
+	if data.gapIndex > data.deliveredIndex {
+		a.setDataPosition(min(index, data.gapIndex-1))
+		return
+	}
+	a.setDataPosition(min(index, data.deliveredIndex))
+	a.link.sendData(new(newGapEntry(a.data.sentIndex)), a)
 }
 
 func (l *gatewayLink) isDataWindowOpen() bool {
@@ -64,6 +102,9 @@ func (a *attachment) isDataWindowOpen() bool {
 // findNextData returns the next delivered entry for the client, a gap entry in place of those that have expired, or nil.
 func (a *attachment) findNextData() *protocol.Data {
 	state, log := &a.member.state, &a.room.data
+	if a.data.unknownIndex != 0 {
+		return nil
+	}
 	if a.data.sentIndex < state.LostDataIndex {
 		return new(newGapEntry(state.LostDataIndex))
 	}
@@ -86,10 +127,8 @@ func (a *attachment) queueForData() {
 
 // replayData sends the delivered messages that the client has missed, as the windows allow.
 func (m *member) replayData() {
-	// A superseded owner may have continued to deliver after an earlier notice.
-	if index := m.attachment.data.unknownIndex; index > m.room.data.unknownIndex {
-		m.room.data.unknownIndex = index
-		m.room.reportDataLoss()
+	if m.attachment.data.unknownIndex != 0 {
+		m.room.deliverReplicatedData()
 	}
 	m.attachment.queueForData()
 	m.attachment.link.sendWaitingData()

@@ -71,6 +71,9 @@ func (l *dataLog) hasEntry(index uint64) bool {
 	return len(entries) > 0 && entries[0].message.Index == index
 }
 
+// isKnownIndex reports whether a client that has received index can continue in this log.
+func (l *dataLog) isKnownIndex(index uint64) bool { return index <= l.baseIndex || l.hasEntry(index) }
+
 func (l *dataLog) getLastIndex() uint64 {
 	if len(l.entries) == 0 {
 		return l.baseIndex
@@ -96,7 +99,7 @@ func (l *dataLog) appendMessage(now eventloop.Time, message protocol.Data) {
 // An entry that the owner does not have is removed, with all the entries after it.
 func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messages []protocol.Data, ages []time.Duration) {
 	for number, message := range messages {
-		later := l.listAfter(previousIndex)
+		later, commonIndex := l.listAfter(previousIndex), previousIndex
 		previousIndex = message.Index
 		if message.Index <= l.baseIndex || len(later) > 0 && later[0].message.Index == message.Index {
 			continue
@@ -104,13 +107,23 @@ func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messag
 		for position := range later {
 			l.countBytes(&later[position].message, -1)
 		}
-		l.entries = l.entries[:len(l.entries)-len(later)]
+		if len(later) > 0 {
+			// An earlier owner may have delivered the removed entries. The present one has yet to fetch them.
+			l.entries, l.deliveredIndex = l.entries[:len(l.entries)-len(later)], min(l.deliveredIndex, max(commonIndex, l.baseIndex))
+		}
 		acceptanceTime := now
 		if number < len(ages) {
 			acceptanceTime = now.Add(-ages[number])
 		}
 		l.appendMessage(acceptanceTime, message)
 	}
+}
+
+// takePending removes and returns the pending entries.
+func (l *dataLog) takePending() []dataEntry {
+	pending := slices.Clone(l.listPending())
+	l.entries, l.pendingBytes = l.entries[:len(l.entries)-len(pending)], 0
+	return pending
 }
 
 // markDelivered raises deliveredIndex to index.

@@ -2,13 +2,11 @@ package control_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -45,13 +43,10 @@ func echoAfterUnclaimedTakeover(t *testing.T) *client {
 	return receiver
 }
 
-func TestClaimAfterTheOwnerHasEchoedAloneReportsTheGap(t *testing.T) {
-	checkDataGapCount(t, 1, echoAfterUnclaimedTakeover(t))
-}
-
 func TestClaimAfterTheOwnerHasEchoedAloneKeepsTheMessage(t *testing.T) {
-	expectedfailure.Mark(t, "the new owner reports a gap, and does not fetch the superseded owner's log")
-	checkDataTexts(t, []string{"text"}, echoAfterUnclaimedTakeover(t))
+	receiver := echoAfterUnclaimedTakeover(t)
+	checkDataTexts(t, []string{"text"}, receiver)
+	checkDataGapCount(t, 0, receiver)
 }
 
 func TestStandbyWithTheHistoryReportsNoGapAfterTheOtherWasFenced(t *testing.T) {
@@ -142,15 +137,29 @@ func TestFirstSnapshotOfARecoveredRoomCarriesTheLoss(t *testing.T) {
 	checkDataGapCount(t, 1, clients...)
 }
 
-func TestEachHigherUnknownIndexIsReported(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	clients := c.StartRoom(room, 2)
-	clients[1].IsOffline = true
-	for attempt, index := range slices.Repeat([]uint64{1 << 50, 1<<50 + 1}, 2) {
-		c.Dial(c.Gateways[0]).Send(protocol.ClientMessage{Resume: &protocol.Resume{
-			ResumeToken: clients[1].ResumeToken, Attempt: uint32(9 + attempt), RosterVersion: clients[1].RosterVersion, DataIndex: index,
-		}})
-		c.Loop.RunFor(200 * time.Millisecond)
+func TestInventedIndexIsReportedOnlyToItsMember(t *testing.T) {
+	for _, hasTakeover := range []bool{false, true} {
+		c := controltest.New(t, controltest.Options{})
+		clients := c.StartRoom(room, 2)
+		sendNumberedData(c, clients[0], "", 1, 100*time.Millisecond)
+		// Only after a fault can another owner have issued an index, and one notice covers that owner.
+		expectedCount := 0
+		if clients[1].IsOffline = true; hasTakeover {
+			killRoomOwner(c)
+			c.Loop.RunFor(5 * time.Second)
+			expectedCount = 1
+		}
+		lastIndex := clients[0].Data[0].Index
+		for attempt, index := range []uint64{1 << 50, 1<<50 + 1, lastIndex + 1, lastIndex + 1000, lastIndex + 1<<30, lastIndex + 1<<31} {
+			socket := c.Dial(c.Gateways[0])
+			socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{
+				ResumeToken: clients[1].ResumeToken, Attempt: uint32(9 + attempt), RosterVersion: clients[1].RosterVersion, DataIndex: index,
+			}})
+			c.Loop.RunFor(time.Second)
+			if actual := listDataAndGaps(socket); len(actual) == 0 || actual[0].DataGap == nil {
+				t.Fatalf("a resume with dataIndex %d received %+v, expected a gap first", index, actual)
+			}
+		}
+		checkDataGapCount(t, expectedCount, clients[0])
 	}
-	checkDataGapCount(t, 2, clients[0])
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -74,8 +73,8 @@ type standbyData struct {
 	expiryTime eventloop.Time
 	// isFenced means that the store has confirmed this node's ownership after expiryTime.
 	isFencing, isFenced bool
-	// hasExited means that the gateways have confirmed the standby's exit.
-	hasExited bool
+	// hasExited means that the gateways that this node hears have confirmed the standby's exit, and isExitCertain that it has lost no other.
+	hasExited, isExitCertain bool
 }
 
 type dataChunk struct {
@@ -126,7 +125,7 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 		l.data.sentIndex, l.data.ackedIndex = log.baseIndex, 0
 	}
 	message.PreviousDataIndex, message.DeliveredDataIndex = l.data.sentIndex, log.deliveredIndex
-	if l.room.writer == nil {
+	if !l.room.hasEarlierHistory() {
 		message.InheritedSerial = log.ownerSerial
 	}
 	if !l.hasUnsentData() {
@@ -198,24 +197,26 @@ func (l *standbyLink) mayTakeOver() bool {
 	if data.isFenced || l.isDeclined || l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation {
 		return false
 	}
-	if data.hasExited = data.hasExited || r.node.verifyExit(l.peer); data.hasExited {
-		return false
-	}
 	now := r.node.monitor.GetRunningTime()
 	if data.expiryTime == 0 {
 		data.expiryTime = now.Add(grantLifetime - l.peer.GetDelay())
+		r.recordRival(l.Epoch)
 	}
-	if expiryTime := data.expiryTime; now >= expiryTime && !data.isFencing {
+	if !data.hasExited {
+		data.hasExited, data.isExitCertain = r.node.verifyExit(l.peer)
+	}
+	// Resets can look like an exit, so that case is recorded in the store too.
+	if expiryTime := data.expiryTime; (data.hasExited || now >= expiryTime) && !data.isFencing {
 		data.isFencing = true
 		r.runAfterOwnershipCheck(func() { data.isFencing, data.isFenced = false, data.expiryTime == expiryTime })
 	}
-	return true
+	return !data.isExitCertain
 }
 
 // runAfterOwnershipCheck calls callback once a new store write has succeeded, and then delivers what that allows.
 // A standby may have taken over without the store, and its later claim wins. The write therefore records a serial for checkFencedSerial.
 func (r *room) runAfterOwnershipCheck(callback func()) {
-	r.runAfterLoad(func() {
+	r.runAfterInheritance(func() {
 		r.writer.StageFencedSerial(r.allocateSerial())
 		for _, link := range r.standbys {
 			if !link.hasFailed() {
@@ -229,23 +230,19 @@ func (r *room) runAfterOwnershipCheck(callback func()) {
 	})
 }
 
-// checkFencedSerial reports a loss if an earlier owner has delivered without this node, whose claim has replaced previous.
-func (r *room) checkFencedSerial(previous roster.Header) {
-	if previous.FencedSerial > r.data.ownerSerial {
-		r.lastSerial = max(r.lastSerial, previous.FencedSerial+serialJump)
-		r.reportDataLoss()
-	}
-}
-
 // deliverReplicatedData delivers the entries that every node with the right to take the room over holds.
 func (r *room) deliverReplicatedData() {
 	if r.isClosed {
 		return
 	}
+	mayDeliver := r.advanceInheritance()
+	if r.hasEarlierHistory() {
+		r.resolveUnknownIndexes()
+	}
 	data, index, hasStandby := &r.data, r.data.getLastIndex(), false
 	for _, link := range r.standbys {
 		if !link.hasFailed() {
-			link.data.expiryTime, link.data.isFenced, link.data.hasExited, hasStandby = 0, false, false, true
+			link.data.expiryTime, link.data.isFenced, link.data.hasExited, link.data.isExitCertain, hasStandby = 0, false, false, false, true
 			link.scheduleData()
 		} else if !link.mayTakeOver() {
 			continue
@@ -256,16 +253,24 @@ func (r *room) deliverReplicatedData() {
 	for _, link := range data.replacedStandbys {
 		index = min(index, link.data.ackedIndex)
 	}
+	if !mayDeliver {
+		index = data.deliveredIndex
+	}
 	// Without a standby's answer, only the store can show that no other node has claimed the room.
-	if !hasStandby && index > max(data.deliveredIndex, data.verifiedIndex) && len(r.node.registry.ListNodes()) > 1 {
-		if acceptedIndex := index; !data.isVerifying {
-			data.isVerifying = true
-			r.runAfterOwnershipCheck(func() { data.isVerifying, data.verifiedIndex = false, acceptedIndex })
-		}
-		index = data.verifiedIndex
+	if data.isFenceDue || !hasStandby && index > max(data.deliveredIndex, data.verifiedIndex) && len(r.node.registry.ListNodes()) > 1 {
+		r.verifyDelivery(index)
+		index = min(index, data.verifiedIndex)
 	}
 	if index > data.deliveredIndex {
 		r.deliverData(index)
+	}
+}
+
+// verifyDelivery starts the store write that lets the entries up to index be delivered, unless one is in progress.
+func (r *room) verifyDelivery(index uint64) {
+	if data := &r.data; !data.isVerifying {
+		data.isVerifying = true
+		r.runAfterOwnershipCheck(func() { data.isVerifying, data.isFenceDue, data.verifiedIndex = false, false, index })
 	}
 }
 

@@ -52,6 +52,9 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Holding != nil:
 		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
 			lookup.hasOwnerAnswered = lookup.hasOwnerAnswered || address == lookup.header.Owner.Address
+			if slices.Contains(lookup.queried, address) {
+				lookup.querySuccessor(envelope.Holding.Successor)
+			}
 			lookup.handleHolding(address, envelope.Holding.Owner)
 		} else {
 			n.handleOwnerHolding(address, envelope.Holding)
@@ -94,6 +97,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handlePathRequest(*envelope.PathRequest)
 	case envelope.PathReport != nil:
 		n.pathComparison.handleResult(*envelope.PathReport)
+	case envelope.HistoryRequest != nil:
+		n.handleHistoryRequest(address, envelope.HistoryRequest)
+	case envelope.HistoryReply != nil:
+		n.handleHistoryReply(envelope.HistoryReply)
 	case envelope.AdminRequest != nil:
 		n.handleAdminRequest(address, envelope.AdminRequest)
 	}

@@ -85,6 +85,7 @@ func (l *lookup) queryHolders() {
 			l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
 		}
 	}
+	l.querySuccessor(l.node.getSuccessor(l.request.Room))
 	if len(l.queried) == 0 {
 		l.claimRoom()
 		return
@@ -98,6 +99,15 @@ func (l *lookup) queryHolders() {
 	})
 }
 
+// querySuccessor also asks a standby that has taken over with a revoked grant, which the header does not list.
+func (l *lookup) querySuccessor(successor roster.Grant) {
+	isUnlisted := successor.Epoch > l.header.Owner.Epoch && !slices.Contains(l.header.ListHolders(), successor)
+	if address := successor.Address; isUnlisted && address != "" && address != l.node.self.Address && !slices.Contains(l.queried, address) {
+		l.queried = append(l.queried, address)
+		l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
+	}
+}
+
 // handleQuery stays silent while a worker hangs, as heartbeats do.
 func (n *Node) handleQuery(address, name string) {
 	owner := n.getKnownOwner(name)
@@ -105,7 +115,7 @@ func (n *Node) handleQuery(address, name string) {
 		owner = l.grant
 	}
 	if !n.workers.isHung() {
-		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner}})
+		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner, Successor: n.getSuccessor(name)}})
 	}
 }
 
@@ -187,6 +197,9 @@ func (l *lookup) claimRoom() {
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
 	grant := n.newGrant(max(l.header.LastEpoch, n.archive.GetRetiredEpoch(l.header)) + 1)
 	l.header.DefersMembers = l.header.DefersMembers || l.isReadEverywhere(schema.DeferredMembersFormat)
+	if l.header.MemberCount > 0 {
+		l.header.FencedSerial = max(l.header.FencedSerial, recoveredSerial)
+	}
 	l.grant = grant
 	roster.Claim(n.loop, n.store, l.header, grant, func(writer *roster.Writer, err error) {
 		l.grant = roster.Grant{}

@@ -82,6 +82,8 @@ type Node struct {
 	archive      *restoration.Archive
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
+	// archivedLogs is keyed by room.
+	archivedLogs map[string]*archivedLog
 	// replicationWindows is keyed by the standby's address.
 	replicationWindows map[string]*replicationWindow
 	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
@@ -121,7 +123,7 @@ type Node struct {
 func New(config Config) *Node {
 	n := &Node{
 		config: config, loop: config.Loop, logger: config.Logger, lookups: map[string]*lookup{},
-		replicationWindows: map[string]*replicationWindow{},
+		replicationWindows: map[string]*replicationWindow{}, archivedLogs: map[string]*archivedLog{},
 		self: registry.Node{
 			Name: config.Name, Address: config.Address, Zone: config.Zone,
 			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,

@@ -87,6 +87,17 @@ func listFirstDeliveries(receiver, sender *client) (sequences []uint32) {
 	return sequences
 }
 
+func checkLossesAreReported(t *testing.T, clients []*client, sentCounts map[*client]int) {
+	t.Helper()
+	for _, receiver := range clients {
+		for _, sender := range clients {
+			if actual := listFirstDeliveries(receiver, sender); receiver != sender && len(actual) != sentCounts[sender] && len(receiver.DataGaps) == 0 {
+				t.Fatalf("%s has %d of the %d messages of %s, and no notice", receiver.Claims.Identity, len(actual), sentCounts[sender], sender.Claims.Identity)
+			}
+		}
+	}
+}
+
 // Faults overlap, so the history may be lost. Every message must still be echoed, and no member may miss one without a notice.
 func TestOverlappingFaultsLoseNoMessageSilently(t *testing.T) {
 	for seed := range *scheduleCount {
@@ -121,13 +132,7 @@ func TestOverlappingFaultsLoseNoMessageSilently(t *testing.T) {
 				return !slices.ContainsFunc(clients, func(member *client) bool { return member.GetPendingCount() > 0 })
 			})
 			c.Loop.RunFor(5 * time.Second)
-			for _, receiver := range clients {
-				for _, sender := range clients {
-					if actual := listFirstDeliveries(receiver, sender); receiver != sender && len(actual) != sentCounts[sender] && len(receiver.DataGaps) == 0 {
-						t.Fatalf("%s has %d of the %d messages of %s, and no notice", receiver.Claims.Identity, len(actual), sentCounts[sender], sender.Claims.Identity)
-					}
-				}
-			}
+			checkLossesAreReported(t, clients, sentCounts)
 		})
 	}
 }

@@ -106,7 +106,7 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 	if previous.MemberCount > 0 {
 		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
-		r.markHistoryLost()
+		r.startRecovery(previous.Owner)
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
@@ -225,6 +225,7 @@ func (r *room) yieldOwnership(owner roster.Grant) {
 	} else {
 		r.node.unreliableUntil = r.node.loop.Now().Add(unreliablePeriod)
 	}
+	r.archiveData(owner)
 	r.close(owner, closeDelay)
 }
 

@@ -6,43 +6,54 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// exitCheck holds the times of the latest witness request to one gateway about one peer, and of the latest that it answered with VerdictClosed.
+// exitCheck holds the time of the latest witness request to one gateway about one node, and the latest answer with the time of its request.
 type exitCheck struct {
-	requestTime, closedTime eventloop.Time
+	requestTime, verdictTime eventloop.Time
+	verdict                  wire.Verdict
 }
 
-// verifyExit reports whether every gateway has found peer's connection closed, and asks those that have not.
+// verifyExit reports whether every gateway that this node hears has found peer's connection closed, and whether it has lost no other.
 // A firewall's reset closes a connection as an exit does. The peer then answers a gateway, or a gateway is cut off with it.
-func (n *Node) verifyExit(peer *liveness.Peer) bool {
+func (n *Node) verifyExit(peer *liveness.Peer) (isConfirmed, isCertain bool) {
 	if !peer.HasExited() {
-		return false
+		return false, false
 	}
-	now, isConfirmed := n.loop.Now(), true
+	isConfirmed, isCertain = true, true
 	for _, link := range n.gateways.ListValues() {
-		check := link.data.exitChecks[peer.Address]
-		wasLostEarlier := n.monitor.GetRunningTime().Sub(link.receiveTime)-peer.GetDelay() > n.getMaxGatewaySilence()
-		if wasLostEarlier || check.closedTime > peer.AnsweredTime {
-			continue
-		}
-		isConfirmed = false
-		if check.requestTime <= peer.AnsweredTime || now.Sub(check.requestTime) >= inquiryInterval {
-			if link.data.exitChecks == nil {
-				link.data.exitChecks = map[string]exitCheck{}
-			}
-			link.data.exitChecks[peer.Address] = exitCheck{requestTime: now}
-			n.send(link.address, &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: peer.Address, RequestTime: now}})
+		if n.monitor.GetRunningTime().Sub(link.receiveTime)-peer.GetDelay() > n.getMaxGatewaySilence() {
+			isCertain = false
+		} else if link.getVerdict(peer.Address, peer.AnsweredTime) != wire.VerdictClosed {
+			isConfirmed = false
 		}
 	}
-	return isConfirmed
+	return isConfirmed, isConfirmed && isCertain
+}
+
+// getVerdict returns the gateway's recent verdict on the node at address from after startTime, or 0, and asks for the next one.
+func (l *gatewayLink) getVerdict(address string, startTime eventloop.Time) wire.Verdict {
+	n, check := l.node, l.data.exitChecks[address]
+	now := n.loop.Now()
+	if check.requestTime < startTime || now.Sub(check.requestTime) >= inquiryInterval {
+		if l.data.exitChecks == nil {
+			l.data.exitChecks = map[string]exitCheck{}
+		}
+		check.requestTime = now
+		l.data.exitChecks[address] = check
+		n.send(l.address, &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: address, RequestTime: now}})
+	}
+	if check.verdictTime < startTime || now.Sub(check.verdictTime) >= evidenceLifetime {
+		return 0
+	}
+	return check.verdict
 }
 
 func (n *Node) recordExitVerdict(witness string, reply *wire.WitnessReply) {
 	link := n.gateways.Get(witness)
-	if link == nil || reply.Verdict != wire.VerdictClosed {
+	if link == nil {
 		return
 	}
-	if check, isRequested := link.data.exitChecks[reply.Request.Address]; isRequested {
-		check.closedTime = max(check.closedTime, reply.Request.RequestTime)
+	if check, isRequested := link.data.exitChecks[reply.Request.Address]; isRequested && reply.Request.RequestTime >= check.verdictTime {
+		check.verdict, check.verdictTime = reply.Verdict, reply.Request.RequestTime
 		link.data.exitChecks[reply.Request.Address] = check
 	}
 }

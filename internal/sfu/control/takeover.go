@@ -88,6 +88,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		m.inheritSession(s.owner.Epoch)
 	}
 	r.inheritData(s.data)
+	r.startInheritance(s.owner)
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.updateBeaconProof()
 	r.awaitSenders()

@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// HistoryRequest ends the term of a room's previous owner, and asks it for the next page of its data log. An older program does not answer.
+type HistoryRequest struct {
+	Room                 string
+	Owner, PreviousOwner roster.Grant
+	// AfterIndex precedes the page.
+	AfterIndex uint64
+}
+
+// HistoryReply answers Request.
+type HistoryReply struct {
+	Request HistoryRequest
+	// IsMissing means that the sender does not serve the room under Request.PreviousOwner, and has no log of that term.
+	IsMissing bool
+	// Data is the page, and DataAges holds the time since the acceptance of each entry.
+	Data     []protocol.Data
+	DataAges []time.Duration
+	// Summary is set in the last page.
+	Summary *HistorySummary
+}
+
+// HistorySummary is the state of a room's data messages at the end of an owner's term.
+type HistorySummary struct {
+	// Successor is the grant to which the owner yielded, or zero.
+	Successor roster.Grant
+	// IsSuccessorListed means that the room's header names Successor, so that no other node claims the room while it answers.
+	IsSuccessorListed bool
+	RosterVersion     uint64
+	// BaseIndex precedes the log, and clients may have seen it up to DeliveredIndex.
+	BaseIndex, DeliveredIndex uint64
+	// LastSerial is the serial up to which the log has every echoed message that has not expired.
+	LastSerial uint64
+	Members    []HistoryMember
+}
+
+// HistoryMember holds the fields of a MemberState that concern data messages.
+type HistoryMember struct {
+	ID                       protocol.MemberID
+	DataSequence             uint32
+	IsDataSequenceKnown      bool
+	DataIndex, LostDataIndex uint64
+}

@@ -1,0 +1,295 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// A standby takes over without the store, so the previous owner may go on echoing beyond a partition. Two
+// histories cannot be merged into one order. The new owner therefore delivers nothing until it has that owner's.
+const (
+	// historyTimeout is how long after its claim a node waits for a previous owner that has
+	// echoed without it. A longer one outlasts more partitions, and stops the room's messages for longer if that owner has hung.
+	historyTimeout = memberTimeout
+	// historyRequestInterval spaces the repetitions of a request for one page.
+	historyRequestInterval = time.Second
+	// recoveredSerial is the least FencedSerial of a room that was claimed without a replica. Its log
+	// begins just below it, so that it and its standbys lack the history until they have an earlier owner's.
+	recoveredSerial = 2
+)
+
+// inheritance is the state of a room whose previous owner may have echoed messages that this node lacks.
+type inheritance struct {
+	source roster.Grant
+	// startIndex is the room's deliveredIndex at the takeover.
+	startIndex uint64
+	// fencedSerial is from the header that the claim has replaced.
+	fencedSerial uint64
+	// gatewayReceiveTimes holds the receiveTime of each gateway link at the takeover.
+	gatewayReceiveTimes map[*gatewayLink]eventloop.Time
+	// hasNoReplica means that the room was claimed without a log.
+	hasNoReplica bool
+	// hasEnded means that the source has answered that it no longer serves the room.
+	hasEnded bool
+	// entries and summary are the pages received so far.
+	entries []dataEntry
+	summary *wire.HistorySummary
+	// callbacks run at the end.
+	callbacks []func()
+	// takeoverTime is on the loop's clock; claimTime and requestTime are on the monitor's running clock, or 0.
+	takeoverTime, claimTime, requestTime eventloop.Time
+}
+
+// startInheritance follows inheritData at a takeover from source.
+func (r *room) startInheritance(source roster.Grant) {
+	state := &inheritance{source: source, startIndex: r.data.deliveredIndex, takeoverTime: r.node.loop.Now(), gatewayReceiveTimes: map[*gatewayLink]eventloop.Time{}}
+	for _, link := range r.node.gateways.ListValues() {
+		state.gatewayReceiveTimes[link] = link.receiveTime
+	}
+	r.data.inheritance = state
+	r.recordRival(r.key.Epoch + wire.MaxStandbys)
+}
+
+// startRecovery begins the inheritance of a room that was claimed from source without a replica.
+func (r *room) startRecovery(source roster.Grant) {
+	r.data.dataLog = newDataLog(recoveredSerial - 1)
+	r.data.inheritance = &inheritance{source: source, startIndex: r.data.baseIndex, takeoverTime: r.node.loop.Now(), hasNoReplica: true, hasEnded: source.Address == ""}
+}
+
+// hasEarlierHistory reports whether the log is known to hold what every earlier owner has echoed, or a notice of its loss.
+func (r *room) hasEarlierHistory() bool { return r.data.inheritance == nil }
+
+// runAfterInheritance calls callback once the room is claimed, and hasEarlierHistory.
+func (r *room) runAfterInheritance(callback func()) {
+	if state := r.data.inheritance; state != nil {
+		state.callbacks = append(state.callbacks, callback)
+		return
+	}
+	callback()
+}
+
+// checkFencedSerial takes the header that this node's claim has replaced.
+func (r *room) checkFencedSerial(previous roster.Header) {
+	state := r.data.inheritance
+	if state == nil {
+		return
+	}
+	// A standby that this node does not continue may take over too, and must learn that it lacks messages.
+	r.data.isFenceDue = int(previous.LastEpoch)-int(r.key.Epoch) > len(r.standbys)
+	state.claimTime, state.requestTime, state.fencedSerial = r.node.monitor.GetRunningTime(), 0, previous.FencedSerial
+	if previous.FencedSerial > r.data.ownerSerial && !state.hasNoReplica {
+		// The source's serials may have passed those of a standby that it replaced.
+		r.lastSerial = max(r.lastSerial, previous.FencedSerial+serialJump, uint64(previous.LastEpoch)<<serialBits|3<<(serialBits-2))
+		if previous.Owner != state.source && previous.Owner.Epoch < r.key.Epoch {
+			state.source, state.entries, state.summary, state.hasEnded = previous.Owner, nil, nil, false
+		}
+	}
+	r.deliverReplicatedData()
+}
+
+// advanceInheritance reports whether the room may deliver messages, and otherwise seeks the evidence for that.
+func (r *room) advanceInheritance() bool {
+	n, state := r.node, r.data.inheritance
+	if state == nil {
+		return true
+	}
+	now, isClaimed := n.monitor.GetRunningTime(), state.claimTime != 0
+	isNeeded := r.isLackingHistory() || r.data.pendingBytes > 0 || r.data.hasUnknownIndexes
+	switch {
+	case state.summary != nil && (isClaimed || r.isDirectSuccessor(state.summary)):
+		r.mergeHistory()
+		return r.advanceInheritance()
+	case !isClaimed:
+		// An owner that no gateway reaches has no sender.
+		if state.hasEnded || isNeeded && state.summary == nil && r.isSourceUnreachable(n.gateways.ListValues(), wire.VerdictSilent) {
+			return true
+		}
+	case state.hasEnded, now.Sub(state.claimTime) >= historyTimeout, r.hasSourceFailed():
+		r.endInheritance()
+		return true
+	}
+	// An ordinary claim commits before the first request is due.
+	isDue := isNeeded || n.loop.Now().Sub(state.takeoverTime) >= historyRequestInterval
+	if isDue && state.summary == nil && (state.requestTime == 0 || now.Sub(state.requestTime) >= historyRequestInterval) {
+		r.requestHistory()
+	}
+	return false
+}
+
+// isDirectSuccessor reports whether summary lets this node continue before its claim. It would not know the members of a later roster.
+func (r *room) isDirectSuccessor(summary *wire.HistorySummary) bool {
+	return summary.Successor == r.node.newGrant(r.key.Epoch) && summary.IsSuccessorListed && summary.RosterVersion == r.rosterVersion
+}
+
+// isLackingHistory reports whether the claim has shown that an earlier owner may have delivered without this node.
+func (r *room) isLackingHistory() bool { return r.data.inheritance.fencedSerial > r.data.ownerSerial }
+
+// hasSourceFailed reports, after the claim, whether the source's log is not worth waiting for.
+func (r *room) hasSourceFailed() bool {
+	n, state := r.node, r.data.inheritance
+	gateways := n.gateways.ListValues()
+	switch {
+	case state.hasNoReplica:
+		// The source and its standbys are all silent. Only if a gateway fell silent with them can they be serving.
+		return r.isSourceUnreachable(slices.DeleteFunc(gateways, func(link *gatewayLink) bool {
+			return state.claimTime.Sub(link.receiveTime) > gatewayTimeout
+		}), wire.VerdictSilent)
+	case r.isLackingHistory():
+		// The claim may have ended a partition, whose other connections take longer to recover.
+		return r.isSourceUnreachable(gateways, wire.VerdictClosed) && n.monitor.GetRunningTime().Sub(state.claimTime) >= maxBackoffPeriod+historyRequestInterval
+	default:
+		// If every gateway's connection to this node was reset, the source may have taken it for exited, and echo without a store write.
+		gateways = slices.DeleteFunc(gateways, func(link *gatewayLink) bool { return link.isBroken })
+		return slices.ContainsFunc(gateways, func(link *gatewayLink) bool {
+			return state.gatewayReceiveTimes[link] != 0 && link.receiveTime > state.gatewayReceiveTimes[link]
+		}) || r.isSourceUnreachable(gateways, wire.VerdictSilent)
+	}
+}
+
+func (r *room) endInheritance() {
+	state, isLacking := r.data.inheritance, r.isLackingHistory()
+	r.data.inheritance = nil
+	if isLacking {
+		r.logger.Warn("data messages of the previous owner may be lost", "previousOwner", state.source.Address)
+		if state.hasNoReplica {
+			r.markHistoryLost()
+		} else {
+			r.appendGapEntry()
+		}
+	}
+	for _, callback := range state.callbacks {
+		callback()
+	}
+}
+
+// isSourceUnreachable reports whether there are gateways, and each has given minVerdict or VerdictClosed on the source since the takeover.
+func (r *room) isSourceUnreachable(gateways []*gatewayLink, minVerdict wire.Verdict) bool {
+	state, isUnreachable := r.data.inheritance, len(gateways) > 0
+	for _, link := range gateways {
+		if link.getVerdict(state.source.Address, state.takeoverTime) < minVerdict {
+			isUnreachable = false
+		}
+	}
+	return isUnreachable
+}
+
+func (s *inheritance) getReceivedIndex() uint64 {
+	if len(s.entries) == 0 {
+		return s.startIndex
+	}
+	return s.entries[len(s.entries)-1].message.Index
+}
+
+func (r *room) requestHistory() {
+	n, state := r.node, r.data.inheritance
+	state.requestTime = n.monitor.GetRunningTime()
+	request := &wire.HistoryRequest{Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), PreviousOwner: state.source, AfterIndex: state.getReceivedIndex()}
+	if state.source.Address == n.self.Address {
+		n.loop.RunAfter(0, func() { n.handleHistoryReply(n.readArchivedLog(request)) })
+		return
+	}
+	n.send(state.source.Address, &wire.Envelope{HistoryRequest: request})
+}
+
+func (n *Node) handleHistoryReply(reply *wire.HistoryReply) {
+	r := n.getRoom(reply.Request.Room, reply.Request.Owner.Epoch)
+	if r == nil || r.hasEarlierHistory() {
+		return
+	}
+	state := r.data.inheritance
+	if state.summary != nil || state.hasEnded || reply.Request.PreviousOwner != state.source || reply.Request.AfterIndex != state.getReceivedIndex() {
+		return
+	}
+	for position, message := range reply.Data {
+		state.entries = append(state.entries, dataEntry{message, n.loop.Now().Add(-reply.DataAges[position])})
+	}
+	if state.summary, state.hasEnded = reply.Summary, reply.IsMissing; state.summary == nil && !state.hasEnded {
+		r.requestHistory()
+	}
+	r.deliverReplicatedData()
+}
+
+// mergeHistory continues the source's log with this node's pending messages. If both have delivered messages of their own, it reports a loss instead.
+func (r *room) mergeHistory() {
+	data, state := &r.data, r.data.inheritance
+	source, summary := dataLog{entries: state.entries}, state.summary
+	state.entries, state.summary, state.hasEnded = nil, nil, true
+	deliveredIndex := data.deliveredIndex
+	hasDiverged := deliveredIndex > state.startIndex && !source.hasEntry(deliveredIndex)
+	isAhead := summary.DeliveredIndex > state.startIndex && !data.hasEntry(summary.DeliveredIndex)
+	state.hasNoReplica = false
+	data.ownerSerial, r.lastSerial = max(data.ownerSerial, summary.LastSerial), max(r.lastSerial, summary.LastSerial+serialJump)
+	switch {
+	case !isAhead:
+		// The senders repeat what the source has accepted and not echoed.
+		r.adoptMemberIndexes(summary)
+	case hasDiverged:
+		r.logger.Warn("data messages of the previous owner are lost, because both nodes have delivered", "previousOwner", state.source.Address)
+		r.appendGapEntry()
+	default:
+		r.adoptMemberIndexes(summary)
+		r.replacePendingData(source.listAfter(deliveredIndex), summary)
+	}
+}
+
+// adoptMemberIndexes applies the source's knowledge of which messages are for each member.
+func (r *room) adoptMemberIndexes(summary *wire.HistorySummary) {
+	for _, inherited := range summary.Members {
+		if m := r.members.Get(inherited.ID); m != nil {
+			m.state.DataIndex, m.state.LostDataIndex = max(m.state.DataIndex, inherited.DataIndex), max(m.state.LostDataIndex, inherited.LostDataIndex)
+			m.markChanged(true)
+		}
+	}
+}
+
+// replacePendingData makes entries follow the delivered messages, and accepts again the pending messages that the source has not accepted.
+func (r *room) replacePendingData(entries []dataEntry, summary *wire.HistorySummary) {
+	data, sequences := &r.data, map[protocol.MemberID]uint32{}
+	pending, hasExpired := data.takePending(), summary.BaseIndex > data.deliveredIndex
+	if hasExpired {
+		data.removeThrough(summary.BaseIndex, r.listMemberStates())
+		data.markDelivered(summary.BaseIndex)
+	}
+	for _, entry := range entries {
+		data.appendMessage(entry.time, entry.message)
+		sequences[entry.message.From] = entry.message.Sequence
+	}
+	for _, inherited := range summary.Members {
+		sequences[inherited.ID] = max(sequences[inherited.ID], inherited.DataSequence)
+		if m := r.members.Get(inherited.ID); m != nil {
+			m.state.DataSequence, m.state.IsDataSequenceKnown = max(m.state.DataSequence, inherited.DataSequence), m.state.IsDataSequenceKnown || inherited.IsDataSequenceKnown
+		}
+	}
+	for _, entry := range pending {
+		switch message := entry.message; {
+		case isGapEntry(&message):
+			data.gapIndex = 0
+			r.appendGapEntry()
+		case message.Sequence > sequences[message.From]:
+			message.Index = r.allocateSerial()
+			data.appendMessage(entry.time, message)
+		case hasExpired:
+			if sender := r.members.Get(message.From); sender != nil && sender.attachment != nil {
+				sender.acknowledgeRepeat(message)
+			}
+		}
+	}
+	for position := range data.waiters {
+		data.waiters[position].index = data.getLastIndex()
+	}
+	r.restartDataCopies()
+}
+
+// restartDataCopies sends each standby a snapshot, after a change to the log other than an append.
+func (r *room) restartDataCopies() {
+	for _, link := range r.standbys {
+		link.stopData()
+		link.data.ackedIndex, link.needsSnapshot = min(link.data.ackedIndex, r.data.deliveredIndex), true
+		link.sendChanges()
+	}
+}

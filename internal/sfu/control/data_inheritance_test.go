@@ -1,0 +1,103 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+)
+
+func healPartition(c *cluster) {
+	for _, p := range slices.Concat(c.Nodes, c.Gateways) {
+		p.RefusedPeers, p.IsStoreBlocked = nil, false
+		p.SetBlockedPeers()
+	}
+}
+
+// The owner takes its standby for exited, and cannot record that in the store. The standby claims the room, with another node as its witness.
+func TestResetsThatLookLikeTheExitOfAStandbyLoseNoMessage(t *testing.T) {
+	for _, isOwnerStoreBlocked := range []bool{false, true} {
+		t.Run(fmt.Sprint("owner without store ", isOwnerStoreBlocked), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: 4})
+			clients := startMixedRoom(c, 1)
+			sender, absent := clients[1], clients[2]
+			owner, first := c.GetRoles(room)
+			second := c.ListStandbys(room)[1]
+			farSide := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == owner || node == second })
+			owner.IsStoreBlocked, first.IsStoreBlocked, absent.IsOffline = isOwnerStoreBlocked, !isOwnerStoreBlocked, true
+			cutOff(c, farSide, true)
+			c.Loop.RunFor(400 * time.Millisecond)
+			expected := sendNumberedData(c, sender, "", 2, 150*time.Millisecond)
+			checkDataTexts(t, expected, sender)
+			checkTakeoverCount(t, c, 1)
+			// The only other member that has seen the messages does not show their index to the next owner.
+			sender.IsOffline, clients[0].IsOffline = true, true
+			c.Loop.RunFor(6 * time.Second)
+			healPartition(c)
+			c.Loop.RunFor(2 * time.Second)
+			absent.IsOffline = false
+			c.Loop.RunFor(3 * time.Second)
+			checkDataTexts(t, expected, absent)
+			checkDataGapCount(t, 0, absent)
+		})
+	}
+}
+
+func TestMessagesContinueAfterATakeoverWhileTheStoreIsDown(t *testing.T) {
+	faults := map[string]func(c *cluster, owner *process){
+		"drain": func(_ *cluster, owner *process) { owner.Run(func() { owner.Node.Drain(func() {}) }) },
+		"short pause": func(c *cluster, owner *process) {
+			owner.SetPaused(true)
+			c.Loop.RunFor(time.Second)
+			owner.SetPaused(false)
+		},
+	}
+	for _, fault := range ownerFaults {
+		faults[fault.name] = func(_ *cluster, owner *process) { fault.apply(owner) }
+	}
+	for name, applyFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			clients := c.StartRoom(room, 2)
+			owner, _ := c.GetRoles(room)
+			c.IsStoreDown = true
+			applyFault(c, owner)
+			waitForMedia(t, c, time.Second, clients, owner)
+			checkDataTexts(t, sendNumberedData(c, clients[0], "", 20, 500*time.Millisecond), clients...)
+			checkDataGapCount(t, 0, clients...)
+		})
+	}
+}
+
+func TestInheritedHistorySpansPagesAndSkipsLaterMembers(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
+	sender, receiver := startDataClient(c, c.Gateways[1]), startDataClient(c, c.Gateways[0])
+	c.Loop.RunFor(2 * time.Second)
+	owner, first := c.GetRoles(room)
+	// The owner's side is the minority, and has the store.
+	cutOff(c, []*process{owner, c.Gateways[1]}, false)
+	for _, p := range append(slices.Clone(c.Nodes), c.Gateways[0]) {
+		p.IsStoreBlocked = p != owner
+	}
+	c.Loop.RunFor(4 * time.Second)
+	receiver.SendData("waiting")
+	expected := sendNumberedData(c, sender, largestText[:30_000], 12, 500*time.Millisecond)
+	newcomer := startDataClient(c, c.Gateways[1])
+	expected = append(expected, sendNumberedData(c, sender, "later ", 1, time.Second)...)
+	checkDataTexts(t, expected, sender)
+	checkDataTexts(t, nil, receiver)
+	newcomer.IsOffline = true
+	healPartition(c)
+	c.Loop.RunFor(3 * time.Second)
+	if actual, _ := c.GetRoles(room); actual != first {
+		t.Fatalf("the owner is %s, expected %s", actual.Address, first.Address)
+	}
+	first.Kill()
+	newcomer.IsOffline = false
+	c.Loop.RunFor(3 * time.Second)
+	checkDataTexts(t, append(expected, "waiting"), sender, receiver)
+	checkDataTexts(t, []string{"later 0", "waiting"}, newcomer)
+	checkDataGapCount(t, 0, sender, receiver, newcomer)
+}
