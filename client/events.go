@@ -59,10 +59,12 @@ type (
 	// NodeDrained reports that such a move was planned by an operator.
 	// Fields: Epoch, an integer.
 	NodeDrained = sdk.NodeDrained
-	// Rejoining reports that the media session is being replaced, and why.
+	// Rejoining reports that the media session is being restarted or replaced, and why. SessionConnected follows.
 	// Fields: SessionID uint64, Cause (a string type), Reason string.
 	Rejoining = sdk.Rejoining
-	// RejoinCancelled reports that media resumed without a new session.
+	// RejoinCancelled never occurs.
+	//
+	// Deprecated: every rejoin ends with SessionConnected.
 	RejoinCancelled = sdk.RejoinCancelled
 	// Closed is the last event.
 	// Fields: Error *protocol.Error, which is nil after Leave or Close.

@@ -36,6 +36,8 @@ type Room struct {
 	dataErr error
 	// hasLeft means that the server has acknowledged the leave.
 	hasLeft bool
+	// connection is the latest SessionConnected.
+	connection Event
 	// speakers is the server's latest list.
 	speakers   protocol.Speakers
 	audioClock audioClock
@@ -60,6 +62,14 @@ func (r *Room) handleEvent(event sdk.Event) {
 			r.err = event.Error
 		}
 		r.stop()
+	case sdk.Rejoined:
+		// A new session has reported its own handshake.
+		if event.HasKeptSession {
+			r.delivery.queueEvent(r.connection)
+		}
+		return
+	case sdk.SessionConnected:
+		r.connection = copyEvent(event)
 	case sdk.SpeakersChanged:
 		r.speakers = event.Speakers
 		r.reportSpeakers()

@@ -21,7 +21,6 @@ func newSearchCommand() *cobra.Command {
 	outputDirectory := command.Flags().String("output-directory", "findings", "Output `directory` for the failing scenarios.")
 	var options search.Options
 	command.Flags().BoolVar(&options.IsExtended, "extended", false, "Draw every fault action, larger rooms, screen shares and varying links.")
-	command.Flags().BoolVar(&options.IsStrict, "strict", false, "Count a rejoin only from its request, and no picture of a paused tile.")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		failureCount := 0

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -24,9 +25,9 @@ const (
 	isolationTimeout = time.Second
 	// silenceLifetime exceeds the interval at which a client without media repeats its Ping.
 	silenceLifetime = 500 * time.Millisecond
-	// After stalledRejoinTimeout of an owner's silence, a client that still waits for a rejoin counts as having no media.
+	// A client that has waited stalledRejoinTimeout for the offer of a rejoin counts as having no media.
 	// With less, clients would still be leaving a gateway beyond a partition. With more, the standbys' grants expire.
-	stalledRejoinTimeout = 2400 * time.Millisecond
+	stalledRejoinTimeout = 1600 * time.Millisecond
 	// answerRetention outlasts a takeover. An answer is about 30 KB.
 	answerRetention = time.Second
 )
@@ -61,8 +62,8 @@ type Connection struct {
 	// isJoinCancelled means that the client has sent Leave before its first Joined.
 	isJoinCancelled bool
 	acceptsBeacon   bool
-	// isRejoining lasts from a Rejoin until the next Answer. Media may still flow meanwhile.
-	isRejoining bool
+	// rejoinTime is that of the first Rejoin since the latest Answer, or 0. Media may still flow meanwhile.
+	rejoinTime eventloop.Time
 	// isMediaSilent is from Resume, or from a request for a new session. A new owner is not told: it may continue the session, and else the client asks again.
 	isMediaSilent bool
 	// silenceTime is that of the latest Ping that reported silence.
@@ -115,7 +116,7 @@ func (c *Connection) HandleMessage(text []byte) {
 		if message.Ping.IsMediaSilent {
 			c.silenceTime = c.gateway.loop.Now()
 		}
-		if c.route != nil && (message.Ping.IsMediaSilent || c.isRejoining) {
+		if c.route != nil && (message.Ping.IsMediaSilent || c.rejoinTime != 0) {
 			c.route.reportIfSilent()
 		}
 		c.sendHeartbeat()
@@ -192,13 +193,14 @@ func (c *Connection) enterRoute(sizeHint int) {
 // relayMessage drops a message while no owner is attached; the client repeats it after Joined.
 func (c *Connection) relayMessage(message protocol.ClientMessage, units int) {
 	if message.Answer != nil {
-		c.lastAnswer, c.answerTime, c.isRejoining = message.Answer, c.gateway.loop.Now(), false
+		c.lastAnswer, c.answerTime, c.rejoinTime = message.Answer, c.gateway.loop.Now(), 0
 	}
 	if message.Answer != nil && message.Answer.SessionID > c.state.SessionID {
 		c.state.SessionID, c.state.IsSessionLost, c.isMediaSilent = message.Answer.SessionID, false, false
 	}
 	if message.Rejoin != nil && message.Rejoin.SessionID >= c.state.SessionID {
-		c.state.SessionID, c.isRejoining, c.isMediaSilent = message.Rejoin.SessionID, true, c.isMediaSilent || !message.Rejoin.KeepsSession
+		c.state.SessionID, c.isMediaSilent = message.Rejoin.SessionID, c.isMediaSilent || !message.Rejoin.KeepsSession
+		c.rejoinTime = cmp.Or(c.rejoinTime, c.gateway.loop.Now())
 	}
 	if c.isAttached {
 		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message, Units: units}})
@@ -208,7 +210,7 @@ func (c *Connection) relayMessage(message protocol.ClientMessage, units int) {
 func (c *Connection) reportOwnerLoss() { c.sendHeartbeat() }
 
 func (c *Connection) hasLostMedia() bool {
-	isRejoinStalled := c.isRejoining && c.route.link != nil && c.route.link.peer.GetDelay() >= stalledRejoinTimeout
+	isRejoinStalled := c.rejoinTime != 0 && c.gateway.loop.Now().Sub(c.rejoinTime) >= stalledRejoinTimeout
 	return c.isMediaSilent || isRejoinStalled || c.gateway.loop.Now().Sub(c.silenceTime) < silenceLifetime
 }
 

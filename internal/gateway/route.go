@@ -177,8 +177,7 @@ func (r *route) sendLocate() {
 		return
 	}
 	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
-	// A claim needs the store, so a minority cannot take a room on the weaker evidence of a rejoin.
-	locate.HasLostMedia, locate.AreAllNodesDraining = hasLostMedia(r) || r.isRejoining(), areAllNodesDraining
+	locate.HasLostMedia, locate.AreAllNodesDraining = hasLostMedia(r), areAllNodesDraining
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
 	r.addEvidence(locate)
 	r.locateID = r.gateway.allocateID()

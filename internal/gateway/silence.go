@@ -16,7 +16,7 @@ func hasLostMedia(routes ...*route) bool { return holdsForHalf(routeUser.hasLost
 func (r *route) isRejoining() bool {
 	return holdsForHalf(func(user routeUser) bool {
 		connection, isClient := user.(*Connection)
-		return isClient && connection.isRejoining
+		return isClient && connection.rejoinTime != 0
 	}, r)
 }
 

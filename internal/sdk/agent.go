@@ -111,8 +111,7 @@ func (a *agent) sendCheck(p *pair) {
 	}))
 }
 
-// handleSTUN returns the pair on which an authentic message arrived, or nil.
-func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) *pair {
+func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) {
 	message, err := a.codec.Decode(packet)
 	var p *pair
 	switch {
@@ -126,7 +125,6 @@ func (a *agent) handleSTUN(source netip.AddrPort, packet []byte) *pair {
 		p.markReceived(a.environment.Loop.Now())
 		a.selectPair()
 	}
-	return p
 }
 
 func (a *agent) handleRequest(source netip.AddrPort, request *ice.Message) *pair {

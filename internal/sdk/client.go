@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -25,7 +26,7 @@ type Client struct {
 	signalling signalling
 	roster     roster
 	requests   requests
-	watchdog   watchdog
+	supervisor supervisor
 
 	memberID    protocol.MemberID
 	rights      protocol.Rights
@@ -42,13 +43,13 @@ func New(environment Environment, config Config) *Client {
 	}
 	client := &Client{environment: environment, config: config, loop: environment.Loop, publishing: config.Publishing}
 	client.signalling.initialize(client)
-	client.watchdog.initialize(client)
+	client.supervisor.initialize(client)
 	client.requests.flushTimer = client.loop.NewTimer(client.flushRequests)
 	return client
 }
 
 // Join starts to join the room and retries until Joined or Closed. Call it once.
-func (c *Client) Join() { c.signalling.dial() }
+func (c *Client) Join() { c.signalling.dialGateway() }
 
 // Leave ends the media session, waits for the echoes of the data messages, and removes the member from the roster. Closed
 // follows when the leave is committed. A join in flight is completed first, so
@@ -69,12 +70,12 @@ func (c *Client) Leave() {
 // Abandon is Close, after a Leave whose answer it does not await. That also cancels a join in flight.
 func (c *Client) Abandon() {
 	s := &c.signalling
-	if s.connection != nil {
-		s.connection.Send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
+	for _, connection := range s.connections {
+		connection.Send(&protocol.ClientMessage{Leave: &protocol.Leave{}})
 	}
 	// An earlier attempt may have been staged, and the latest may never reach a gateway.
-	if !c.isClosed && c.memberID == 0 && s.mayHaveJoined && (s.connection == nil || s.attempt > 1) {
-		connection := c.environment.Dialer.Dial(s.attempt+1, connectionHandler{s, s.attempt + 1})
+	if !c.isClosed && c.memberID == 0 && s.mayHaveJoined && (len(s.connections) == 0 || s.attempt > 1) {
+		connection := c.environment.Dialer.Dial(s.attempt+1, &gatewayConnection{signalling: s})
 		connection.Send(&protocol.ClientMessage{Leave: &protocol.Leave{Token: c.config.Token, RequestID: c.requests.joinID}})
 		connection.Close()
 	}
@@ -109,9 +110,7 @@ func (c *Client) HandleNetworkChange() {
 			c.session.media.keepalive.networkChangeTime = c.loop.Now()
 		}
 	}
-	if c.signalling.connection != nil {
-		c.signalling.reconnect(0)
-	}
+	c.signalling.replaceConnections()
 }
 
 func (c *Client) emit(event Event) {
@@ -133,14 +132,12 @@ func (c *Client) closeWithError(cause *protocol.Error) {
 }
 
 func (c *Client) handleMessage(message *protocol.ServerMessage) {
-	c.watchdog.handleSignalling(message)
+	if showsLiveOwner(message) {
+		c.supervisor.watchdog.HandleGatewayMessage(c.loop.Now())
+	}
 	switch {
 	case message.Joined != nil:
 		c.handleJoined(message.Joined)
-	case message.Error != nil:
-		c.handleError(message.Error)
-	case c.memberID == 0:
-		// Before Joined, only heartbeats arrive.
 	case message.Roster != nil:
 		c.handleRosterChanges(message.Roster.Changes)
 	case message.Heartbeat != nil:
@@ -149,20 +146,15 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.handleAck(*message.Ack)
 	case message.Data != nil:
 		c.handleData(*message.Data)
-	case message.Fragment != nil:
-		c.signalling.handleFragment(message.Fragment)
 	case message.DataGap != nil:
 		c.handleDataGap(*message.DataGap)
 	case message.Slots != nil:
-		c.watchdog.recovery.tiles, c.watchdog.recovery.downlinkBitrate = message.Slots.Tiles, message.Slots.DownlinkBitrate
 		c.emit(SlotsChanged{Slots: *message.Slots})
 	case message.Speakers != nil:
-		c.watchdog.handleSpeakers(message.Speakers)
 		c.emit(SpeakersChanged{Speakers: *message.Speakers})
 	default:
 		c.handleMediaMessage(message)
 	}
-	c.watchdog.expectStandbyOffer()
 }
 
 func (c *Client) handleJoined(joined *protocol.Joined) {
@@ -174,11 +166,14 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 		c.requests.lastDataSequences = nil
 		c.restorePublishing()
 	}
-	c.signalling.markAttached()
+	c.signalling.isAttached = true
 	c.repeatRequests()
-	c.watchdog.handleJoined()
 	if c.session != nil {
+		c.supervisor.watchdog.HandleJoined(c.loop.Now())
 		c.session.hasJoinedSinceTakeover = true
+		if !c.session.isConnected() {
+			c.signalling.send(&protocol.ClientMessage{Answer: c.session.answer})
+		}
 	}
 	if isFirst {
 		c.roster.reset(joined.Members, joined.RosterVersion)
@@ -199,12 +194,12 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	}
 }
 
-func (c *Client) handleError(refusal *protocol.Error) {
+func (c *Client) handleError(connection *gatewayConnection, refusal *protocol.Error) {
 	if refusal.Code == protocol.ErrorLeft && c.requests.isLeaving {
 		c.handleAck(protocol.Ack{HasLeft: true, RosterVersion: refusal.RosterVersion})
 		return
 	}
-	endsConnection := refusal.IsFatal || !c.signalling.isAttached
+	endsConnection := refusal.IsFatal || !connection.isAttached()
 	willRetry := endsConnection && isRetryable(refusal, c.memberID != 0)
 	if refusal.Code == protocol.ErrorNoCapacity {
 		c.signalling.mayHaveJoined = false
@@ -215,7 +210,7 @@ func (c *Client) handleError(refusal *protocol.Error) {
 	case c.requests.isLeaving && c.memberID == 0 && !c.signalling.mayHaveJoined:
 		c.Close()
 	case willRetry:
-		c.signalling.reconnectAfterRefusal(refusal)
+		connection.replaceAfterBackoff(time.Duration(refusal.RetryAfterMillis) * time.Millisecond)
 	case endsConnection || refusal.Code == protocol.ErrorLeft:
 		c.closeWithError(refusal)
 	}
@@ -237,10 +232,11 @@ func isRetryable(refusal *protocol.Error, isMember bool) bool {
 func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
 	if c.memberID != 0 {
 		resume := &protocol.Resume{
-			ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version, DataIndex: c.requests.lastDataIndex, AcceptsFragments: true,
+			ResumeToken: c.resumeToken, Attempt: attempt, RosterVersion: c.roster.version, DataIndex: c.requests.lastDataIndex,
+			AcceptsBeacon: true, AcceptsFragments: true,
 		}
 		if c.session != nil {
-			resume.SessionID, resume.IsMediaSilent = c.session.id, c.watchdog.state != rejoinNone
+			resume.SessionID, resume.IsMediaSilent = c.session.id, c.supervisor.isSilent()
 		}
 		return &protocol.ClientMessage{Resume: resume}
 	}
@@ -250,6 +246,7 @@ func (c *Client) buildFirstMessage(attempt uint32) *protocol.ClientMessage {
 	}
 	return &protocol.ClientMessage{Join: &protocol.Join{
 		Token: c.config.Token, RequestID: c.requests.joinID, Attempt: attempt, Name: c.config.Name,
-		Publishing: c.config.Publishing, VideoSlots: c.config.VideoSlots, IsSignallingOnly: c.config.IsSignallingOnly, AcceptsFragments: true,
+		Publishing: c.config.Publishing, VideoSlots: c.config.VideoSlots, IsSignallingOnly: c.config.IsSignallingOnly,
+		AcceptsBeacon: true, AcceptsFragments: true,
 	}}
 }

@@ -65,6 +65,4 @@ type Config struct {
 	Downlink downlink.Config
 	// HandleEvent may call any method of the Client.
 	HandleEvent func(event Event)
-	// HandleRejoinRequest, if set, follows a Rejoining event when the client acts on it. It must not call the Client.
-	HandleRejoinRequest func()
 }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/sdk/watchdog"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -104,25 +105,24 @@ type ProtectionChanged struct {
 	StandbyAddress netip.AddrPort
 }
 
-// RejoinCause says what decided to replace a media session.
-type RejoinCause string
+// RejoinCause says what started a rejoin.
+type RejoinCause = watchdog.Cause
 
 // The causes of Rejoining.
 const (
 	// RejoinServer is a Rejoin message, or an offer of a new session.
 	RejoinServer RejoinCause = "server"
-	// RejoinSilence is the watchdog: nothing arrives on the selected pair.
-	RejoinSilence RejoinCause = "media-silence"
-	// RejoinRecoveryTimeout is a takeover that has not restored audio within 1 s or video within 3 s.
-	RejoinRecoveryTimeout RejoinCause = "recovery-timeout"
-	// RejoinOwnerLost is an offer from an owner that preceded the session's.
+	// RejoinSilence means that a failure may have cost nearly 1 s of audio.
+	RejoinSilence = watchdog.CauseAudio
+	// RejoinRecoveryTimeout means that a failure may have cost nearly 3 s of video.
+	RejoinRecoveryTimeout = watchdog.CauseVideo
+	// RejoinOwnerLost is an offer from an owner that cannot continue the session.
 	RejoinOwnerLost RejoinCause = "owner-lost"
 	// RejoinConnectFailure is a failed or timed out ICE or DTLS handshake.
-	RejoinConnectFailure RejoinCause = "connect-failure"
+	RejoinConnectFailure = watchdog.CauseConnect
 )
 
-// Rejoining reports the decision to replace session SessionID. SessionStarted
-// or RejoinCancelled follows.
+// Rejoining reports that the client has asked for an ICE restart or a replacement of session SessionID, or has been told of one. Rejoined follows.
 type Rejoining struct {
 	SessionID uint64
 	Cause     RejoinCause
@@ -130,8 +130,14 @@ type Rejoining struct {
 	Reason string
 }
 
-// RejoinCancelled reports that media resumed before the rejoin request could be
-// sent, as it does after an outage of the client's own link.
+// Rejoined reports that the owner has answered a rejoin, and that its media arrives.
+type Rejoined struct {
+	SessionID uint64
+	// HasKeptSession means that an ICE restart sufficed.
+	HasKeptSession bool
+}
+
+// RejoinCancelled never occurs. The public API names it.
 type RejoinCancelled struct{}
 
 // Closed is the last event. Error is nil after Leave or Close. Otherwise it is
@@ -159,5 +165,6 @@ func (NodeDrained) isEvent()       {}
 func (TakenOver) isEvent()         {}
 func (ProtectionChanged) isEvent() {}
 func (Rejoining) isEvent()         {}
+func (Rejoined) isEvent()          {}
 func (RejoinCancelled) isEvent()   {}
 func (Closed) isEvent()            {}

@@ -44,8 +44,11 @@ func (f *fixture) SendDatagram(destination netip.AddrPort, payload []byte) {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, loop: eventloop.New(eventloop.Time(time.Hour))}
-	random := rand.New(rand.NewPCG(1, 2))
+	return newFixtureOnLoop(t, eventloop.New(eventloop.Time(time.Hour)), rand.New(rand.NewPCG(1, 2)))
+}
+
+func newFixtureOnLoop(t *testing.T, loop *eventloop.Loop, random *rand.Rand) *fixture {
+	f := &fixture{t: t, loop: loop}
 	f.client = New(
 		Environment{Loop: f.loop, Random: random, Dialer: f, Socket: f, Crypto: simcrypto.NewSuite(f.loop, random)},
 		Config{Token: "token", Publishing: protocol.Publishing{Microphone: true}, HandleEvent: func(event Event) { f.events = append(f.events, event) }},

@@ -7,7 +7,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -92,7 +91,10 @@ func (m *media) handleRTP(packet []byte) {
 	}
 	if plaintext, err := m.cipher.DecryptRTP(m.receiveBuffer[:0], packet); err == nil {
 		m.receiver.HandleRTP(plaintext)
-		m.session.client.watchdog.handleRTP(kind != profile.StreamRTX)
+		m.session.client.supervisor.handlePacket()
+		if kind == profile.StreamBeacon {
+			m.session.client.supervisor.handleBeacon(plaintext)
+		}
 	}
 }
 
@@ -105,17 +107,7 @@ func (m *media) handleRTCP(packet []byte) {
 	m.sender.HandleRTCP(plaintext)
 	if epoch, _, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[rtcpSSRCOffset:])); epoch == m.session.epoch {
 		m.receiver.HandleRTCP(plaintext)
-		m.session.client.watchdog.handleData(hasTransportFeedback(plaintext))
-	}
-}
-
-func hasTransportFeedback(compound []byte) bool {
-	for {
-		packet, rest, err := rtppacket.ParseRTCP(compound)
-		if err != nil || packet.Kind == rtppacket.KindTransportFeedback {
-			return err == nil
-		}
-		compound = rest
+		m.session.client.supervisor.handlePacket()
 	}
 }
 
@@ -147,9 +139,6 @@ func (c *Client) SendAudio(frame *uplink.AudioFrame) {
 	if sender := c.getSender(); sender != nil && c.publishing.Microphone {
 		sender.SendAudio(frame)
 		c.session.media.keepalive.audioTime = c.loop.Now()
-		if frame.Level <= profile.SpeechLevel {
-			c.watchdog.recovery.handleOwnSpeech()
-		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -8,85 +9,85 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+const (
+	senderID    protocol.MemberID = ownID + 1
+	silentLevel                   = 127
+)
+
+// addSender connects another member to the call's nodes, and subscribes the call to its video. It sends audio and no video frames.
+func (c *call) addSender(publishing protocol.Publishing) *call {
+	sender := &call{
+		fixture: newFixtureOnLoop(c.t, c.loop, c.random), memberID: senderID, owner: c.owner, standby: c.standby, hasBeacon: true,
+		clientAddress: netip.MustParseAddrPort("192.0.2.10:10"), random: c.random,
+	}
+	sender.acknowledgeJoin()
+	sender.client.publishing = publishing
+	c.loop.RunEvery(time.Second, func() {
+		for _, member := range c.owner.calls {
+			member.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: true}})
+		}
+	})
+	sender.connectClient()
+	for _, source := range []protocol.Source{protocol.SourceCamera, protocol.SourceScreen} {
+		c.subscription.Tiles = append(c.subscription.Tiles, protocol.Tile{Track: protocol.Track{MemberID: senderID, Source: source}, Height: 180})
+	}
+	c.putSession(c.owner)
+	c.loop.RunFor(5 * time.Second)
+	expectEqual(c.t, "rejoins before the fault", 0, len(getEvents[Rejoining](c.fixture)))
+	return sender
+}
+
+// promoteStandby stops the owner, and has the standby continue from its latest replicas.
+func (c *call) promoteStandby() {
+	c.owner.isStopped = true
+	for _, member := range c.owner.calls {
+		member.putSession(c.standby)
+	}
+	c.standby.HandleCommand(mediaplane.PromoteRoom{Room: c.standby.room})
+}
+
 func TestRecoveryDeadlines(t *testing.T) {
 	const never = 8 * time.Second
-	otherCamera := protocol.Track{MemberID: 1, Source: protocol.SourceCamera}
-	newSlots := func(reason protocol.PauseReason) *protocol.Slots {
-		return &protocol.Slots{Tiles: []protocol.TileState{{Track: otherCamera, Paused: reason}}, DownlinkBitrate: 1e6}
-	}
-	unreachableSender := newSlots(protocol.PauseSender)
-	unreachableSender.Tiles[0].IsSenderUnreachable = true
-	silence := &protocol.Speakers{}
-	// The client's own session moves at once, but it has no other member to hear or see.
+	microphone, camera, screen := protocol.Publishing{Microphone: true}, protocol.Publishing{Camera: true}, protocol.Publishing{Screen: true}
+	// The client's own session moves at once. The sender's does not if isMissing.
 	for name, test := range map[string]struct {
-		slotsBefore, slotsAfter *protocol.Slots
-		speakers                *protocol.Speakers
-		isSpeaking              bool
-		minDelay, maxDelay      time.Duration
+		publishing                                    protocol.Publishing
+		isMissing, isSenderSilent, isListenerSpeaking bool
+		minDelay, maxDelay                            time.Duration
 	}{
-		"confirmed silence":                    {speakers: silence, minDelay: never, maxDelay: never},
-		"unconfirmed silence":                  {minDelay: 750 * time.Millisecond, maxDelay: time.Second},
-		"inaudible speaker":                    {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}}, isSpeaking: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
-		"missing sender":                       {speakers: &protocol.Speakers{IsIncomplete: true}, minDelay: 2 * time.Second, maxDelay: 2100 * time.Millisecond},
-		"offline sender":                       {speakers: &protocol.Speakers{IsIncomplete: true, AreSendersOffline: true}, minDelay: 5750 * time.Millisecond, maxDelay: 6 * time.Second},
-		"missing sender and inaudible speaker": {speakers: &protocol.Speakers{Active: []protocol.MemberID{1}, IsIncomplete: true}, minDelay: 2 * time.Second, maxDelay: 2100 * time.Millisecond},
-		"own speech":                           {speakers: &protocol.Speakers{IsIncomplete: true}, isSpeaking: true, minDelay: 5750 * time.Millisecond, maxDelay: 6 * time.Second},
-		"tile without a picture":               {speakers: silence, slotsBefore: newSlots(""), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
-		"tile that lost a sender":              {speakers: silence, slotsBefore: newSlots(""), slotsAfter: newSlots(protocol.PauseSender), minDelay: 2550 * time.Millisecond, maxDelay: 3 * time.Second},
-		"tile of an unreachable sender":        {speakers: silence, slotsBefore: newSlots(""), slotsAfter: unreachableSender, minDelay: never, maxDelay: never},
-		"tile that the node withholds":         {speakers: silence, slotsBefore: newSlots(protocol.PauseOverload), minDelay: 7500 * time.Millisecond, maxDelay: 7900 * time.Millisecond},
-		"tile that was paused":                 {speakers: silence, slotsBefore: newSlots(protocol.PauseSender), minDelay: never, maxDelay: never},
+		"speaker":                      {publishing: microphone, minDelay: never, maxDelay: never},
+		"silent microphone":            {publishing: microphone, isSenderSilent: true, minDelay: never, maxDelay: never},
+		"camera that sends nothing":    {publishing: camera, minDelay: never, maxDelay: never},
+		"idle screen":                  {publishing: screen, minDelay: never, maxDelay: never},
+		"missing member that is muted": {isMissing: true, minDelay: never, maxDelay: never},
+		"missing speaker":              {publishing: microphone, isMissing: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
+		"missing silent microphone":    {publishing: microphone, isMissing: true, isSenderSilent: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
+		"missing speaker, own speech":  {publishing: microphone, isMissing: true, isListenerSpeaking: true, minDelay: 750 * time.Millisecond, maxDelay: time.Second},
+		"missing camera":               {publishing: camera, isMissing: true, minDelay: 1800 * time.Millisecond, maxDelay: 3 * time.Second},
+		"missing screen":               {publishing: screen, isMissing: true, minDelay: 1800 * time.Millisecond, maxDelay: 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCall(t)
-			c.client.rights.CanSubscribe = true
-			if !test.isSpeaking {
-				c.audioLevel = 127
+			sender := c.addSender(test.publishing)
+			if !test.isListenerSpeaking {
+				c.audioLevel = silentLevel
 			}
-			c.receive(protocol.ServerMessage{Slots: test.slotsBefore})
-			c.runWithHeartbeats(time.Second, true)
+			if test.isSenderSilent {
+				sender.audioLevel = silentLevel
+			}
+			c.loop.RunFor(time.Second)
+			if test.isMissing {
+				sender.handleDatagram = func(netip.AddrPort, []byte) {}
+			}
 			failureTime := c.loop.Now()
-			c.owner.isStopped = true
-			c.standby.HandleCommand(mediaplane.PromoteRoom{Room: c.standby.room})
-			c.loop.RunFor(2 * oneWayDelay)
-			c.receive(protocol.ServerMessage{Speakers: test.speakers})
-			c.receive(protocol.ServerMessage{Slots: test.slotsAfter})
+			c.promoteStandby()
 			for c.getRejoinRequestCount() == 0 && c.loop.Now().Sub(failureTime) < never {
-				c.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
 				c.loop.RunFor(10 * time.Millisecond)
-				if test.minDelay < never && test.slotsBefore == nil && c.loop.Now().Sub(failureTime) >= time.Second && len(getEvents[Rejoining](c.fixture)) == 0 {
-					t.Fatal("the application was not told of the rejoin within 1 s")
-				}
-				if test.minDelay < never && c.loop.Now().Sub(failureTime) >= 3*time.Second && len(getEvents[Rejoining](c.fixture)) == 0 {
-					t.Fatal("the application was not told of the rejoin within 3 s")
-				}
 			}
 			if delay := c.loop.Now().Sub(failureTime); delay < test.minDelay || delay > test.maxDelay {
 				t.Fatalf("rejoin request: expected after %v to %v, actual after %v", test.minDelay, test.maxDelay, delay)
 			}
+			expectEqual(t, "rejoin notices", c.getRejoinRequestCount(), len(getEvents[Rejoining](c.fixture)))
 		})
-	}
-}
-
-func TestStallOfOverloadedOwnerCausesNoRejoin(t *testing.T) {
-	c := newCall(t)
-	tile := protocol.TileState{Track: protocol.Track{MemberID: 1, Source: protocol.SourceCamera}, Paused: protocol.PauseOverload}
-	c.receive(protocol.ServerMessage{Slots: &protocol.Slots{Tiles: []protocol.TileState{tile}}})
-	c.runWithHeartbeats(time.Second, true)
-	c.runWithHeartbeats(2*videoRecoveryTimeout, false)
-	if count := c.getRejoinRequestCount(); count != 0 {
-		t.Errorf("expected no rejoin request, actual %d", count)
-	}
-}
-
-func TestTileIsExpectedFromDegradedOwner(t *testing.T) {
-	for _, isOwnerAlive := range []bool{true, false} {
-		c := newCall(t)
-		c.receive(protocol.ServerMessage{Slots: &protocol.Slots{Tiles: []protocol.TileState{{Track: protocol.Track{MemberID: 1, Source: protocol.SourceCamera}}}}})
-		c.runWithHeartbeats(time.Second, true)
-		c.runWithHeartbeats(videoRecoveryTimeout, isOwnerAlive)
-		if count := c.getRejoinRequestCount(); (count == 0) != isOwnerAlive {
-			t.Errorf("isOwnerAlive %t: actual rejoin request count %d", isOwnerAlive, count)
-		}
 	}
 }

@@ -55,6 +55,7 @@ type requests struct {
 // SetSubscription replaces the tiles that the client shows. It keeps subscription.Tiles.
 func (c *Client) SetSubscription(subscription protocol.Subscription) {
 	c.requests.subscription, c.requests.isSubscriptionSent = &subscription, false
+	c.supervisor.watchdog.HandleSubscription(c.loop.Now())
 	c.flushRequests()
 }
 

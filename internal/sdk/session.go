@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -15,13 +14,14 @@ import (
 
 // session is one peer connection. It lasts through takeovers and ICE restarts.
 type session struct {
-	client            *Client
-	id                uint64
-	answer            *protocol.Answer
-	remoteFingerprint string
-	agent             *agent
-	selectedAddress   netip.AddrPort
-	handshake         secure.Handshake
+	client *Client
+	id     uint64
+	answer *protocol.Answer
+	// description is that of the first offer.
+	description     sdp.Offer
+	agent           *agent
+	selectedAddress netip.AddrPort
+	handshake       secure.Handshake
 	// isPassive means that the client is the DTLS server.
 	isPassive bool
 	encodings *protocol.Encodings
@@ -53,14 +53,13 @@ func (c *Client) handleMediaMessage(message *protocol.ServerMessage) {
 	case session == nil:
 	case message.Takeover != nil:
 		session.promoteStandby(profile.Epoch(message.Takeover.Epoch))
-		c.watchdog.recovery.handleFailureAge(c.watchdog.takeoverTime, time.Duration(message.Takeover.FailureAgeMillis)*time.Millisecond)
 		if message.Takeover.IsDrain && !c.isClosed {
 			c.emit(NodeDrained{Epoch: profile.Epoch(message.Takeover.Epoch)})
 		}
 	case message.Revoke != nil:
 		session.revokeStandby(profile.Epoch(message.Revoke.Epoch))
 	case message.Rejoin != nil && (message.Rejoin.SessionID == 0 || message.Rejoin.SessionID >= session.id):
-		c.watchdog.requestRejoin(RejoinServer, message.Rejoin.Reason)
+		c.supervisor.handleFailure(RejoinServer, message.Rejoin.Reason)
 	case message.Encodings != nil:
 		session.encodings = message.Encodings
 		if session.isConnected() {
@@ -72,8 +71,11 @@ func (c *Client) handleMediaMessage(message *protocol.ServerMessage) {
 func (c *Client) handleOffer(offer *protocol.Offer) {
 	current := c.session
 	if current != nil && current.isOwnerReplaced(offer) {
-		c.watchdog.requestRejoin(RejoinOwnerLost, "")
+		c.supervisor.handleFailure(RejoinOwnerLost, "")
 		return
+	}
+	if current != nil && offer.SessionID == current.id {
+		c.supervisor.watchdog.HandleRestart(c.loop.Now())
 	}
 	if c.config.IsSignallingOnly || c.requests.isLeaving || current != nil && current.isStale(offer) {
 		return
@@ -82,9 +84,13 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 		c.signalling.send(&protocol.ClientMessage{Answer: current.answer})
 		return
 	}
-	description, owner, standbys, err := parseOffer(offer)
+	description, owner, standbys, err := c.parseOffer(offer)
 	if err != nil {
 		c.closeWithError(&protocol.Error{Code: protocol.ErrorBadRequest, Message: "invalid offer: " + err.Error(), IsFatal: true})
+		return
+	}
+	if current != nil && offer.SessionID == current.id && description.HasBeacon != current.description.HasBeacon {
+		c.supervisor.handleFailure(RejoinOwnerLost, "the room's owner sends no beacon")
 		return
 	}
 	if current != nil && offer.SessionID == current.id {
@@ -92,19 +98,17 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 		return
 	}
 	if current != nil {
-		if c.watchdog.state != rejoinRequested {
-			c.watchdog.requestRejoin(RejoinServer, "offer of a new session")
-		}
+		c.supervisor.handleFailure(RejoinServer, "offer of a new session")
 		if c.session != current {
 			return // The event handler left the room.
 		}
 		c.closeSession()
 	}
-	next := &session{client: c, id: offer.SessionID, remoteFingerprint: description.Fingerprint, owner: owner, isPassive: offer.AllowsPassive}
+	next := &session{client: c, id: offer.SessionID, description: description, owner: owner, isPassive: offer.AllowsPassive}
 	next.agent = newAgent(&c.environment, next.handleAgentChange)
 	next.applyTimer = c.loop.NewTimer(next.applySelectedOffer)
 	c.session = next
-	c.watchdog.handleSessionStart()
+	c.supervisor.handleSessionStart()
 	if current != nil && current.protection.IsProtected {
 		c.emit(ProtectionChanged{})
 	}
@@ -115,9 +119,12 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 }
 
 // isOwnerReplaced reports whether the room has returned to an earlier owner,
-// because the node that took over died before its claim was committed.
+// because the node that took over died before its claim was committed. While that node sends media,
+// the offer is from a replaced owner, which a gateway behind the same partition still follows.
 func (s *session) isOwnerReplaced(offer *protocol.Offer) bool {
-	return s.hasJoinedSinceTakeover && offer.SessionID == s.id && profile.Epoch(offer.Epoch) < s.owner.epoch
+	supervisor := &s.client.supervisor
+	lacksMedia := supervisor.isSilent() || s.client.loop.Now() >= supervisor.watchdog.GetDeadline()
+	return s.hasJoinedSinceTakeover && lacksMedia && offer.SessionID == s.id && profile.Epoch(offer.Epoch) < s.owner.epoch
 }
 
 func (s *session) isStale(offer *protocol.Offer) bool {
@@ -125,9 +132,14 @@ func (s *session) isStale(offer *protocol.Offer) bool {
 		offer.SessionID == s.id && (offer.Generation < s.answer.Generation || profile.Epoch(offer.Epoch) < s.owner.epoch)
 }
 
-// parseOffer takes each epoch from the SSRCs in the SDP, as a browser does.
-func parseOffer(offer *protocol.Offer) (description sdp.Offer, owner node, standbys []node, err error) {
-	description, err = sdp.ParseOffer(offer.SDP)
+// parseOffer takes each epoch from the SSRCs in a whole SDP, as a browser does.
+func (c *Client) parseOffer(offer *protocol.Offer) (description sdp.Offer, owner node, standbys []node, err error) {
+	if offer.IsFragment && c.session != nil && c.session.id == offer.SessionID {
+		description = c.session.description
+		description.Epoch, err = profile.Epoch(offer.Epoch), description.ApplyFragment(offer.SDP)
+	} else {
+		description, err = sdp.ParseOffer(offer.SDP)
+	}
 	owner.epoch = description.Epoch
 	for _, candidate := range description.Candidates {
 		owner.addresses = append(owner.addresses, candidate.Address)
@@ -141,7 +153,9 @@ func parseOffer(offer *protocol.Offer) (description sdp.Offer, owner node, stand
 		owner.addresses = slices.DeleteFunc(owner.addresses, func(address netip.AddrPort) bool { return slices.Contains(standby.addresses, address) })
 		standbys = append(standbys, standby)
 	}
-	if offer.Standby != nil {
+	if offer.Standby != nil && offer.IsFragment {
+		addStandby(profile.Epoch(offer.Standby.Epoch), offer.Standby.Addresses)
+	} else if offer.Standby != nil {
 		held, heldErr := sdp.ParseOffer(offer.Standby.SDP)
 		err = cmp.Or(err, heldErr)
 		addStandby(held.Epoch, offer.Standby.Addresses)
@@ -157,13 +171,13 @@ func (s *session) applyOffer(offer *protocol.Offer, description *sdp.Offer, owne
 	client := s.client
 	username, password := s.agent.restart(description)
 	capabilities := client.config.Downlink.Capabilities
-	capabilities.IsDTLSPassive = s.isPassive
-	s.answer = &protocol.Answer{SessionID: s.id, Generation: offer.Generation, SDP: sdp.BuildAnswer(sdp.Answer{
-		Transport:    sdp.Transport{Username: username, Password: password, Fingerprint: client.environment.Crypto.GetFingerprint()},
-		Capabilities: capabilities,
-	}, description.VideoSlots)}
+	capabilities.IsDTLSPassive, capabilities.HasBeacon = s.isPassive, description.HasBeacon
+	transport := sdp.Transport{Username: username, Password: password, Fingerprint: client.environment.Crypto.GetFingerprint()}
+	s.answer = &protocol.Answer{SessionID: s.id, Generation: offer.Generation, SDP: sdp.BuildFragment(transport, nil)}
+	if !offer.IsFragment {
+		s.answer.SDP = sdp.BuildAnswer(sdp.Answer{Transport: transport, Capabilities: capabilities}, description.VideoSlots)
+	}
 	client.signalling.send(&protocol.ClientMessage{Answer: s.answer})
-	client.watchdog.answerTime = client.loop.Now()
 	isTakeover := owner.epoch > s.owner.epoch
 	s.owner, s.standbys = owner, standbys
 	s.setEpoch(owner.epoch)
@@ -178,9 +192,7 @@ func (s *session) isConnected() bool { return s.media != nil }
 func (s *session) handleDatagram(source netip.AddrPort, payload []byte) {
 	switch kind := secure.ClassifyPacket(payload); {
 	case kind == secure.PacketSTUN:
-		if p := s.agent.handleSTUN(source, payload); p != nil && slices.Contains(s.owner.addresses, source) {
-			s.client.watchdog.handlePacket(!s.isConnected())
-		}
+		s.agent.handleSTUN(source, payload)
 	case kind == secure.PacketUnknown || !s.agent.acceptData(source):
 	case kind == secure.PacketDTLS:
 		if s.handshake != nil {
@@ -202,7 +214,7 @@ func (s *session) startHandshake() {
 		role = secure.RoleServer
 	}
 	s.handshake = s.client.environment.Crypto.StartHandshake(secure.HandshakeConfig{
-		Role: role, RemoteFingerprint: s.remoteFingerprint, Send: s.agent.send, HandleResult: s.handleHandshakeResult,
+		Role: role, RemoteFingerprint: s.description.Fingerprint, Send: s.agent.send, HandleResult: s.handleHandshakeResult,
 	})
 }
 
@@ -216,10 +228,10 @@ func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
 		s.media, err = newMedia(s, keys)
 	}
 	if err != nil {
-		s.client.watchdog.requestRejoin(RejoinConnectFailure, err.Error())
+		s.client.supervisor.handleFailure(RejoinConnectFailure, err.Error())
 		return
 	}
-	s.client.watchdog.handleConnected()
+	s.client.supervisor.watchdog.HandleConnectivity(s.client.loop.Now())
 	s.client.emit(SessionConnected{SessionID: s.id, SRTPProfile: keys.Profile, KeyingMaterial: keys.Material})
 	s.updateProtection()
 }
@@ -230,7 +242,7 @@ func (c *Client) closeSession() {
 		return
 	}
 	c.session = nil
-	c.watchdog.handleSessionEnd()
+	c.supervisor.timer.Stop()
 	session.agent.checkTimer.Stop()
 	session.applyTimer.Stop()
 	if session.handshake != nil {

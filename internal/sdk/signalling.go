@@ -1,6 +1,8 @@
 package sdk
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -15,9 +17,13 @@ const (
 	// signallingTimeout spans three heartbeats. Lower values replace healthy
 	// connections on lossy links; higher ones delay roster events after a gateway hangs.
 	signallingTimeout = 3 * time.Second
-	// After an event that the server follows with a message, the client pings when none has
-	// come for suspicionDelay, and leaves the gateway when none comes for silenceTimeout more.
-	suspicionDelay = 300 * time.Millisecond
+	// A client whose media is missing pings every probeInterval. During a rejoin or a handshake it doubts a
+	// gateway that has not reported a live owner for replyTimeout.
+	probeInterval = 300 * time.Millisecond
+	replyTimeout  = 700 * time.Millisecond
+	// It then dials a further gateway every dialInterval. The earlier connections stay open, so
+	// a slow link or a slow lookup loses no progress. A shorter interval adds load during an outage.
+	dialInterval = time.Second
 	// attachTimeout bounds the wait for Joined on a connection that still has heartbeats.
 	attachTimeout = 10 * time.Second
 	// The first redial is nearly immediate, because a rejoin may depend on it.
@@ -26,168 +32,232 @@ const (
 	maxBackoff = 2 * time.Second
 )
 
-// signalling keeps one connection to a gateway open and attached to the member.
+// signalling keeps the member attached through some gateway.
 type signalling struct {
-	client     *Client
-	connection Connection
-	attempt    uint32
-	// isAttached means that Joined has arrived on connection.
+	client *Client
+	// connections is in the order of the attempts. The owner prefers the latest attempt that reaches it.
+	connections []*gatewayConnection
+	attempt     uint32
+	// isAttached means that Joined has arrived on connections[0].
 	isAttached bool
 	// mayHaveJoined means that a Join was sent whose outcome is unknown.
-	mayHaveJoined   bool
-	backoff         time.Duration
-	dialTime        eventloop.Time
-	pingTime        eventloop.Time
-	lastMessageTime eventloop.Time
-	dialTimer       *eventloop.Timer
-	checkTimer      *eventloop.Timer
-	// expectationTime is that of the latest expectMessage.
-	expectationTime  eventloop.Time
-	expectationTimer *eventloop.Timer
-	// partialMessage holds the fragments that connection has received of one message.
+	mayHaveJoined bool
+	backoff       time.Duration
+	dialTime      eventloop.Time
+	dialTimer     *eventloop.Timer
+	// redialTime is the end of the back-off if the latest attempt failed before any message, and otherwise Never.
+	// A standby may need this client's report of silence before its grant expires.
+	redialTime eventloop.Time
+	// unansweredTime is that of the first probe since the owner was last reported alive, or 0.
+	unansweredTime eventloop.Time
+	// rejoinRequest has had no offer yet. It follows each Resume, since a gateway needs it to have a room claimed.
+	rejoinRequest *protocol.ClientMessage
+}
+
+// gatewayConnection is one attempt. It implements ConnectionHandler.
+type gatewayConnection struct {
+	Connection
+	signalling                      *signalling
+	dialTime, pingTime, messageTime eventloop.Time
+	checkTimer                      *eventloop.Timer
+	// partialMessage holds the fragments so far of one message.
 	partialMessage []byte
 }
 
-// connectionHandler discards the input of connections that were replaced.
-type connectionHandler struct {
-	signalling *signalling
-	attempt    uint32
+func (c *gatewayConnection) isAttached() bool {
+	return c.signalling.isAttached && c.signalling.connections[0] == c
 }
 
-func (h connectionHandler) isCurrent() bool {
-	return h.signalling.connection != nil && h.signalling.attempt == h.attempt
-}
-
-func (h connectionHandler) HandleMessage(message *protocol.ServerMessage) {
-	if h.isCurrent() {
-		h.signalling.lastMessageTime = h.signalling.client.loop.Now()
-		h.signalling.client.handleMessage(message)
+func (c *gatewayConnection) HandleMessage(message *protocol.ServerMessage) {
+	s := c.signalling
+	index := slices.Index(s.connections, c)
+	if index < 0 {
+		return
+	}
+	c.messageTime = s.client.loop.Now()
+	switch {
+	case message.Error != nil:
+		s.client.handleError(c, message.Error)
+	case message.Joined != nil:
+		s.closeConnections(0, index)
+		s.backoff, s.unansweredTime = minBackoff, 0
+		s.client.handleMessage(message)
+	case message.Fragment != nil:
+		c.handleFragment(message.Fragment)
+	case c.isAttached():
+		if message.Offer != nil {
+			s.rejoinRequest = nil
+		}
+		if showsLiveOwner(message) {
+			s.unansweredTime = 0
+		}
+		s.client.handleMessage(message)
 	}
 }
 
-func (h connectionHandler) HandleClose() {
-	if h.isCurrent() {
-		h.signalling.reconnect(h.signalling.drawBackoff())
+// showsLiveOwner reports whether message is from the room's owner, or says that it answers.
+func showsLiveOwner(message *protocol.ServerMessage) bool {
+	return message.Heartbeat == nil || message.Heartbeat.IsOwnerAlive || message.Heartbeat.IsOwnerNew
+}
+
+func (c *gatewayConnection) handleFragment(fragment *protocol.Fragment) {
+	if c.partialMessage = append(c.partialMessage, fragment.Text...); !fragment.IsLast {
+		return
+	}
+	message, err := protocol.DecodeServerMessage(c.partialMessage)
+	if c.partialMessage = nil; err != nil {
+		c.replaceAfterBackoff(0)
+		return
+	}
+	c.HandleMessage(message)
+}
+
+func (c *gatewayConnection) HandleClose() { c.replaceAfterBackoff(0) }
+
+var pingMessage = &protocol.ClientMessage{Ping: &protocol.Ping{}}
+
+func (c *gatewayConnection) checkTimeouts() {
+	now := c.signalling.client.loop.Now()
+	if now.Sub(c.messageTime) >= signallingTimeout || !c.isAttached() && now.Sub(c.dialTime) >= attachTimeout {
+		c.replaceAfter(0)
+		return
+	}
+	if now.Sub(c.pingTime) >= pingInterval {
+		c.pingTime = now
+		c.Send(pingMessage)
+	}
+	c.checkTimer.SetAfter(checkInterval)
+}
+
+// replaceAfterBackoff adds a random delay to minDelay, so that the clients of a dead gateway do not return together.
+func (c *gatewayConnection) replaceAfterBackoff(minDelay time.Duration) {
+	s := c.signalling
+	if slices.Contains(s.connections, c) {
+		delay := s.backoff/2 + time.Duration(s.client.environment.Random.Int64N(int64(s.backoff/2)))
+		s.backoff = min(2*s.backoff, maxBackoff)
+		c.replaceAfter(minDelay + delay)
+	}
+}
+
+// replaceAfter closes the connection, and dials after delay if no other is open.
+func (c *gatewayConnection) replaceAfter(delay time.Duration) {
+	s, wasAttached := c.signalling, c.isAttached()
+	index := slices.Index(s.connections, c)
+	s.closeConnections(index, index+1)
+	if len(s.connections) == 0 {
+		s.dialTimer.SetAfter(delay)
+	} else if index == len(s.connections) && c.messageTime == c.dialTime {
+		s.redialTime = s.client.loop.Now().Add(delay)
+	}
+	if wasAttached {
+		s.isAttached = false
+		s.client.emit(SignallingChanged{IsConnected: false})
 	}
 }
 
 func (s *signalling) initialize(client *Client) {
-	s.client = client
-	s.backoff = minBackoff
-	s.dialTimer = client.loop.NewTimer(s.dial)
-	s.checkTimer = client.loop.NewTimer(s.handleCheckTimer)
-	s.expectationTimer = client.loop.NewTimer(s.checkExpectation)
+	*s = signalling{client: client, backoff: minBackoff, dialTimer: client.loop.NewTimer(s.dialGateway)}
 }
 
-func (s *signalling) dial() {
-	client := s.client
+func (s *signalling) dialGateway() {
+	client, now := s.client, s.client.loop.Now()
 	if client.isClosed {
 		return
 	}
 	s.attempt++
-	now := client.loop.Now()
-	s.dialTime, s.pingTime, s.lastMessageTime = now, now, now
-	s.connection = client.environment.Dialer.Dial(s.attempt, connectionHandler{s, s.attempt})
-	s.checkTimer.SetAfter(checkInterval)
+	s.dialTime, s.redialTime = now, eventloop.Never
+	s.dialTimer.Stop()
+	c := &gatewayConnection{signalling: s, dialTime: now, pingTime: now, messageTime: now}
+	c.checkTimer = client.loop.RunAfter(checkInterval, c.checkTimeouts)
+	s.connections = append(s.connections, c)
 	message := client.buildFirstMessage(s.attempt)
-	s.connection.Send(message)
+	c.Connection = client.environment.Dialer.Dial(s.attempt, c)
+	c.Send(message)
+	if s.rejoinRequest != nil {
+		c.Send(s.rejoinRequest)
+	}
 	if message.Join != nil {
 		s.mayHaveJoined = true
 		client.emit(JoinRequested{RequestID: message.Join.RequestID, Attempt: s.attempt})
 	}
 }
 
-// send drops message unless the connection is attached. Every request is repeated after Joined.
+// send drops message unless a connection is attached. Every request is repeated after Joined.
 func (s *signalling) send(message *protocol.ClientMessage) {
 	if s.isAttached {
-		s.connection.Send(message)
+		s.connections[0].Send(message)
 	}
 }
 
-func (s *signalling) handleFragment(fragment *protocol.Fragment) {
-	if s.partialMessage = append(s.partialMessage, fragment.Text...); !fragment.IsLast {
-		return
+// sendRejoin sends request at once, if necessary behind the first message of a new connection.
+func (s *signalling) sendRejoin(request *protocol.Rejoin) {
+	s.rejoinRequest = &protocol.ClientMessage{Rejoin: request}
+	for _, c := range s.connections {
+		c.Send(s.rejoinRequest)
 	}
-	message, err := protocol.DecodeServerMessage(s.partialMessage)
-	if s.partialMessage = nil; err != nil {
-		s.reconnect(s.drawBackoff())
-		return
+	if len(s.connections) == 0 {
+		s.dialGateway()
 	}
-	s.client.handleMessage(message)
 }
 
-var pingMessage = &protocol.ClientMessage{Ping: &protocol.Ping{}}
+// reachesOwner reports whether a connection is attached, and no probe of it is overdue.
+func (s *signalling) reachesOwner() bool {
+	return s.isAttached && (s.unansweredTime == 0 || s.client.loop.Now().Sub(s.unansweredTime) < replyTimeout)
+}
 
-func (s *signalling) handleCheckTimer() {
+// getDialInterval adds a dialInterval for each gateway that answers, and is still looking for the owner.
+func (s *signalling) getDialInterval() time.Duration {
+	interval := dialInterval
+	for _, c := range s.connections {
+		if !c.isAttached() && c.messageTime > c.dialTime {
+			interval += dialInterval
+		}
+	}
+	return interval
+}
+
+// probeGateway is called while media is missing, since the gateway may have failed together with the owner.
+func (s *signalling) probeGateway(isMediaSilent, needsOwner bool) {
 	now := s.client.loop.Now()
-	if now.Sub(s.lastMessageTime) >= signallingTimeout || !s.isAttached && now.Sub(s.dialTime) >= attachTimeout {
-		s.reconnect(0)
-		return
+	if needsOwner && !s.reachesOwner() && now >= min(s.dialTime.Add(s.getDialInterval()), s.redialTime) {
+		s.dialGateway()
 	}
-	if now.Sub(s.pingTime) >= pingInterval {
-		s.pingTime = now
-		s.connection.Send(pingMessage)
+	for _, c := range s.connections {
+		if now.Sub(c.pingTime) >= probeInterval {
+			c.pingTime = now
+			if c.isAttached() {
+				s.unansweredTime = cmp.Or(s.unansweredTime, now)
+			}
+			c.Send(&protocol.ClientMessage{Ping: &protocol.Ping{IsMediaSilent: isMediaSilent}})
+		}
 	}
-	s.checkTimer.SetAfter(checkInterval)
 }
 
 // redialIfStalled follows the end of an outage. A dial that began during it would wait for TCP's next retransmission.
 func (s *signalling) redialIfStalled() {
-	if !s.isAttached && s.connection != nil && s.client.loop.Now().Sub(s.lastMessageTime) >= silenceTimeout {
-		s.reconnect(0)
+	if !s.isAttached && s.client.loop.Now().Sub(s.dialTime) >= probeInterval {
+		s.dialGateway()
 	}
 }
 
-// expectMessage checks the gateway after a handshake or a takeover. Until the next offer arrives, the session may have no standby.
-func (s *signalling) expectMessage() {
-	s.expectationTime = s.client.loop.Now()
-	s.expectationTimer.SetAfter(suspicionDelay)
-}
-
-func (s *signalling) checkExpectation() {
-	switch now := s.client.loop.Now(); {
-	case !s.isAttached || s.lastMessageTime > s.expectationTime:
-	case s.pingTime <= s.expectationTime || now.Sub(s.pingTime) < silenceTimeout:
-		s.pingTime = now
-		s.connection.Send(pingMessage)
-		s.expectationTimer.SetAfter(silenceTimeout)
-	default:
-		s.reconnect(0)
+// replaceConnections closes every connection, and dials at once if there was any.
+func (s *signalling) replaceConnections() {
+	for len(s.connections) > 0 {
+		s.connections[0].replaceAfter(0)
 	}
 }
 
-func (s *signalling) markAttached() {
-	s.isAttached = true
-	s.backoff = minBackoff
-}
-
-// drawBackoff returns a jittered delay, so that the clients of a dead gateway do not return together.
-func (s *signalling) drawBackoff() time.Duration {
-	delay := s.backoff/2 + time.Duration(s.client.environment.Random.Int64N(int64(s.backoff/2)))
-	s.backoff = min(2*s.backoff, maxBackoff)
-	return delay
-}
-
-func (s *signalling) reconnectAfterRefusal(refusal *protocol.Error) {
-	s.reconnect(time.Duration(refusal.RetryAfterMillis)*time.Millisecond + s.drawBackoff())
-}
-
-func (s *signalling) reconnect(delay time.Duration) {
-	wasAttached := s.isAttached
-	s.stop()
-	s.dialTimer.SetAfter(delay)
-	if wasAttached {
-		s.client.watchdog.handleSignallingLoss()
-		s.client.emit(SignallingChanged{IsConnected: false})
+// closeConnections closes and removes connections[start:end].
+func (s *signalling) closeConnections(start, end int) {
+	for _, c := range s.connections[start:end] {
+		c.checkTimer.Stop()
+		c.Close()
 	}
+	s.connections = slices.Delete(s.connections, start, end)
 }
 
 func (s *signalling) stop() {
-	if s.connection != nil {
-		s.connection.Close()
-	}
-	s.connection, s.isAttached, s.partialMessage = nil, false, nil
+	s.closeConnections(0, len(s.connections))
+	s.isAttached = false
 	s.dialTimer.Stop()
-	s.checkTimer.Stop()
-	s.expectationTimer.Stop()
 }

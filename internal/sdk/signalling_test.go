@@ -49,7 +49,7 @@ func TestSilentGatewayIsReplacedAndIgnored(t *testing.T) {
 	f.receive(newChanges(3))
 	f.loop.RunFor(signallingTimeout + time.Millisecond)
 	expectEqual(t, "old connection is closed", true, f.connections[0].isClosed)
-	expectEqual(t, "resume", protocol.Resume{ResumeToken: "resume", Attempt: 2, RosterVersion: 3, AcceptsFragments: true}, *f.getConnection().sent[0].Resume)
+	expectEqual(t, "resume", protocol.Resume{ResumeToken: "resume", Attempt: 2, RosterVersion: 3, AcceptsBeacon: true, AcceptsFragments: true}, *f.getConnection().sent[0].Resume)
 	f.connections[0].handler.HandleMessage(&protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true}})
 	expectEqual(t, "Closed events", 0, len(getEvents[Closed](f)))
 }

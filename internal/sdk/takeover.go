@@ -21,7 +21,11 @@ func (s *session) handleAgentChange() {
 	if s.handshake == nil {
 		s.startHandshake()
 	}
-	s.promoteStandby(profile.Epoch(selected.nomination))
+	if epoch := profile.Epoch(selected.nomination); s.findStandby(epoch) >= 0 {
+		// The new owner is not silent, although its other packets count only once its offer is applied.
+		s.client.supervisor.handlePacket()
+		s.promoteStandby(epoch)
+	}
 	if selected.address != s.selectedAddress && s.client.session == s {
 		s.selectedAddress = selected.address
 		s.scheduleApply()
@@ -47,7 +51,6 @@ func (s *session) promoteStandby(epoch profile.Epoch) {
 
 func (s *session) reportTakeover() {
 	s.hasJoinedSinceTakeover = false
-	s.client.watchdog.handleTakeover()
 	s.client.emit(TakenOver{Epoch: s.owner.epoch})
 }
 

@@ -54,6 +54,10 @@ type Proof struct {
 	Ownership []Term
 	// Roster is the period in which no other node can have admitted or unmuted a member.
 	Roster Term
+	// While a standby is silent, Members lists everyone whom its takeover would move. For as long as they are all
+	// heard, it has not taken the room, and the roster is proven until UnmovedRosterTime. Otherwise that time is 0.
+	Members           []protocol.MemberID
+	UnmovedRosterTime eventloop.Time
 	// Senders are the members whose media is expected, in ascending order of MemberID.
 	Senders []Sender
 }
@@ -86,6 +90,8 @@ type Evidence struct {
 	SpeechTime eventloop.Time
 	// SilenceTime is until when every other open microphone has been heard, or 0 while one of them speaks.
 	SilenceTime eventloop.Time
+	// RosterTime is Proof.UnmovedRosterTime, or until when all of Proof.Members have been heard if that is earlier.
+	RosterTime eventloop.Time
 	// PictureTime is the oldest of the expected tiles' latest frames sent to the receiver.
 	PictureTime eventloop.Time
 	// ListedTime is the same for the tiles that the beacon lists. The video watermark does not pass it.
@@ -116,7 +122,7 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 	}
 	roster := waiveIfRejoined(proof.Roster)
 	term := evidence.Term.Intersect(roster)
-	silenceTime := min(evidence.SilenceTime, roster.End)
+	silenceTime := min(evidence.SilenceTime, max(roster.End, evidence.RosterTime))
 	for _, ownership := range proof.Ownership {
 		ownership = waiveIfRejoined(ownership)
 		term = term.Intersect(ownership)

@@ -97,7 +97,7 @@ func (p *Participant) buildBeacon(now eventloop.Time) *beacon.Beacon {
 	speechTime, speechMargin := p.audio.getSpeechTime()
 	evidence := beacon.Evidence{
 		Term: shared.term, DeliveryTerm: delivery, RejoinTime: state.rejoinTime, WasSenderMissing: state.wasSenderMissing,
-		SpeechTime: min(speechTime, max(delivery.End, p.downlink.delivery.speechTime)), MicrophonesTime: shared.microphonesTime,
+		SpeechTime: min(speechTime, max(delivery.End, p.downlink.delivery.speechTime)), MicrophonesTime: shared.microphonesTime, RosterTime: shared.rosterTime,
 	}
 	message.Tiles = p.view.collectTiles(now, &evidence, message.Tiles[:0])
 	message.HasSpeech = p.config.Rights.CanSubscribe && slices.ContainsFunc(p.room.audible.sources, func(source *microphone) bool {
@@ -108,6 +108,10 @@ func (p *Participant) buildBeacon(now eventloop.Time) *beacon.Beacon {
 		evidence.SilenceTime = now
 	case !message.HasSpeech:
 		evidence.SilenceTime = shared.getSilenceTime(p.config.MemberID)
+	}
+	if source := &p.uplink.microphone; source.isPublished && source.isAudible(state.arrivalTime) {
+		// A lone speaker misses no audio, and yet must leave a worker that receives nothing.
+		evidence.SilenceTime = min(evidence.SilenceTime, shared.inputTerm.End)
 	}
 	state.termStart = state.watermarks.Raise(&evidence, &shared.proof).Start
 	// The speech may have ended with the node's input. The client must still confirm a watermark that rests on it.

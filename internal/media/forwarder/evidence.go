@@ -44,8 +44,8 @@ type roomEvidence struct {
 	term       beacon.Term
 	// oldestSilences holds the two microphones that have been silent until the earliest times. The second is for the member of the first.
 	oldestSilences [2]memberInput
-	// microphonesTime is that of beacon.Evidence.
-	microphonesTime eventloop.Time
+	// microphonesTime and rosterTime are those of beacon.Evidence.
+	microphonesTime, rosterTime eventloop.Time
 }
 
 // SetProof takes the control loop's latest proof. Without one that rises, the clients of a silent room rejoin.
@@ -81,6 +81,11 @@ func (e *roomEvidence) listInputs() (inputs []memberInput) {
 			inputs = append(inputs, e.getInput(sender.MemberID))
 		}
 	}
+	for _, id := range e.proof.Members {
+		if e.room.participantsByMember[id] != nil {
+			inputs = append(inputs, e.getInput(id))
+		}
+	}
 	return inputs
 }
 
@@ -114,6 +119,10 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 	}
 	// The entries of members that have left stop rising.
 	maps.DeleteFunc(e.remoteInputs, func(_ protocol.MemberID, input memberInput) bool { return now.Sub(input.time) > relayIdleTime })
+	e.rosterTime = e.proof.UnmovedRosterTime
+	for _, id := range e.proof.Members {
+		e.rosterTime = min(e.rosterTime, e.getInput(id).time)
+	}
 	first, second := memberInput{time: now}, memberInput{time: now}
 	e.microphonesTime = now
 	for _, sender := range e.proof.Senders {

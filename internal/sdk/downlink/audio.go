@@ -18,16 +18,13 @@ const (
 	// Duplicates are detected for audioHistoryLength frames of minAudioFrameTicks (10 ms).
 	audioHistoryLength = 128
 	minAudioFrameTicks = profile.AudioClockRate / 100
-	// maxSpeechFrameGap (100 ms) distinguishes speech from the comfort noise of DTX.
-	maxSpeechFrameGap = 10 * minAudioFrameTicks
 )
 
 type audioSlot struct {
 	stream
-	timestamps    rtppacket.Unwrapper
-	delivered     [audioHistoryLength]int64
-	blocks        []red.Block
-	lastTimestamp int64
+	timestamps rtppacket.Unwrapper
+	delivered  [audioHistoryLength]int64
+	blocks     []red.Block
 }
 
 func newAudioSlot(r *Receiver, index int) *audioSlot {
@@ -73,12 +70,6 @@ func (a *audioSlot) deliverFrame(packet *rtppacket.Packet, timestamp uint32, dat
 		return
 	}
 	*entry = unwrapped
-	if unwrapped > a.lastTimestamp {
-		if unwrapped-a.lastTimestamp <= maxSpeechFrameGap {
-			r.speechTime = r.loop.Now()
-		}
-		a.lastTimestamp = unwrapped
-	}
 	if r.config.HandleAudioFrame == nil {
 		return
 	}

@@ -204,7 +204,10 @@ func (b *frameBuffer) deliverFrame(frame *frame) {
 		slot.packets.obsoleteBelow = frame.lastSequence
 	}
 	if slot.waitStartTime = r.loop.Now(); frame.marker {
-		slot.pictureTime = slot.waitStartTime
+		// A keyframe alone may be a still picture, so it confirms the video only up to the frame before it.
+		if slot.pictureTime, slot.decodeTime = slot.decodeTime, slot.waitStartTime; !frame.isKeyframe {
+			slot.pictureTime = slot.decodeTime
+		}
 	}
 	if r.config.HandleVideoFrame == nil {
 		return

@@ -41,8 +41,8 @@ type videoSlot struct {
 	lastKeyframePacketTime   eventloop.Time
 	keyframeTimestamp        uint32
 	// waitStartTime is when the slot last delivered a frame or timed out.
-	waitStartTime eventloop.Time
-	pictureTime   eventloop.Time
+	waitStartTime           eventloop.Time
+	pictureTime, decodeTime eventloop.Time
 }
 
 func newVideoSlot(r *Receiver, index int) *videoSlot {

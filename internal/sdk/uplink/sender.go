@@ -40,7 +40,7 @@ type Sender struct {
 	estimator    *gcc.Estimator
 	processTimer *eventloop.Timer
 
-	rtt, minRTT time.Duration
+	rtt         time.Duration
 	hasFeedback bool
 	loss        lossFilter
 	// windowRatio is the share of the estimate that the congestion window allows.
@@ -98,9 +98,6 @@ func (s *Sender) GetEstimate() bwe.Bitrate { return s.estimator.GetEstimate() }
 
 // GetRTT returns the round-trip time from receiver reports, or 100 ms before the first.
 func (s *Sender) GetRTT() time.Duration { return s.rtt }
-
-// GetMaxDownlinkDelay returns the node's one-way delay if all the queueing in the round trip is on the downlink.
-func (s *Sender) GetMaxDownlinkDelay() time.Duration { return s.rtt - cmp.Or(s.minRTT, s.rtt)/2 }
 
 func (s *Sender) runPeriodicTasks() {
 	s.updateWindowRatio()

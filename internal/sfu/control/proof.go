@@ -130,10 +130,19 @@ func (r *room) sendBeaconProof() {
 		}
 	}
 	for _, m := range r.members.ListValues() {
-		if publishing := getEffectiveRecord(&m.state).Publishing; publishing != (protocol.Publishing{}) && m.isMediaExpected() && !m.wasOfflineBeforeDrain() {
+		if publishing := getEffectiveRecord(&m.state).Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
+			m.isMediaExpected() && !m.wasOfflineBeforeDrain() {
 			proof.Senders = append(proof.Senders, beacon.Sender{
 				MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.hasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage(),
 			})
+		}
+	}
+	if n := r.node; n.loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !r.proof.isOverdue && !r.mayBeClaimedElsewhere() {
+		proof.UnmovedRosterTime = min(state.clusterTerm.End, n.gatewayInputTime.Add(claimDelay))
+		for _, m := range r.members.ListValues() {
+			if m.state.Session.Replica != nil && m.isMediaExpected() {
+				proof.Members = append(proof.Members, m.state.Record.ID)
+			}
 		}
 	}
 	if state.unknownSender != 0 && r.writer == nil {
@@ -173,7 +182,7 @@ func (m *member) isMediaExpected() bool {
 	isOffline := replica != nil && replica.Media.IsOffline && !m.room.node.isMediaSilent()
 	isClosed := state.HasClosedConnection && (m.session == nil || isOffline) && (m.hasConnected || !m.wasConnectingAtTakeover)
 	isNew := m.hasJoinedThisOwner() && !m.hasConnected
-	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly && state.Record.Rights.CanPublish
+	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
 }
 
 // wasOfflineBeforeDrain reports whether the member's outage began before a term that a drain has just started, on the

@@ -28,7 +28,7 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 		leave := log.leaves[history.MemberID]
 		wasRemoved := leave != nil && leave.seenAt < history.LeaveRequestAt
 		silence := Spans{{max(record.LastPacketAt, history.JoinAckAt), record.EndAt}}.Subtract(slow).GetDuration()
-		rejoinAt := subject.findPendingRejoin()
+		rejoinAt := subject.findRejoinTime(record.EndAt)
 		switch {
 		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout &&
 			slow.Clip(Span{leave.seenAt - outageLookback, leave.seenAt}).GetDuration() >= minOutage:
@@ -41,16 +41,7 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 		case silence > maxFinalSilence && !subject.Room.IsSignallingOnly:
 			verdict.add(PromiseDroppedCalls, name, record.EndAt, "no node sent it SRTP or SRTCP in the last %s of its call", formatTime(silence))
 		case rejoinAt < record.EndAt && Spans{{rejoinAt, record.EndAt}}.Subtract(slow).GetDuration() > maxFinalSilence:
-			verdict.add(PromiseDroppedCalls, name, record.EndAt, "its rejoin at %s never yielded a new session", formatTime(rejoinAt))
+			verdict.add(PromiseDroppedCalls, name, record.EndAt, "its rejoin at %s never ended", formatTime(rejoinAt))
 		}
 	}
-}
-
-// findPendingRejoin returns the time of the first rejoin that the call ended with, or scenario.Forever.
-func (s *Subject) findPendingRejoin() time.Duration {
-	if s.findPathIndex(s.Record.EndAt) < 0 {
-		return scenario.Forever
-	}
-	_, actedAt := s.findRejoins(s.Record.EndAt)
-	return actedAt
 }

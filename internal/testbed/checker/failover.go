@@ -30,7 +30,8 @@ type Failover struct {
 	// AudioGap and VideoGap are raw: no link stops their clock. Media that
 	// never resumes counts until the receiver leaves.
 	AudioGap, VideoGap time.Duration
-	HasRejoined        bool
+	// HasNewSession means that the rejoin replaced the peer connection.
+	HasRejoined, HasNewSession bool
 	// MovedAt is when media first came on a new path because of the fault, or scenario.Forever.
 	MovedAt time.Duration
 }
@@ -45,7 +46,7 @@ func excuseLink(sender *Subject) Spans { return sender.excused }
 func excuseRejoins(sender *Subject) Spans {
 	excused := slices.Clone(sender.excused)
 	for _, rejoin := range sender.Record.Rejoins {
-		if rejoin.IsCancelled {
+		if !rejoin.HasNewSession {
 			continue
 		}
 		span := Span{sender.Record.LastPacketAt, scenario.Forever}
@@ -57,19 +58,19 @@ func excuseRejoins(sender *Subject) Spans {
 	return excused
 }
 
-func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
-	for index := range faults {
-		fault := &faults[index]
+func (r *Run) checkFailovers(subject *Subject, verdict *Verdict) {
+	for index := range r.Faults {
+		fault := &r.Faults[index]
 		path, hasPath := subject.FindPath(fault.At)
 		if !hasPath || !fault.HasHit(subject, path.Address) || fault.At >= subject.Record.EndAt {
 			continue
 		}
-		outcome, err := evaluateFailover(subject, fault, excuseLink)
+		outcome, err := r.evaluateFailover(subject, fault, excuseLink)
 		verdict.Failovers = append(verdict.Failovers, outcome)
 		if err == nil {
 			continue
 		}
-		if _, remaining := evaluateFailover(subject, fault, excuseRejoins); remaining == nil {
+		if _, remaining := r.evaluateFailover(subject, fault, excuseRejoins); remaining == nil {
 			verdict.RejoiningSenderViolations++
 			err = fmt.Errorf("%w; the missing media was that of a sender who was rejoining", err)
 		}
@@ -77,10 +78,10 @@ func checkFailovers(subject *Subject, faults []Fault, verdict *Verdict) {
 	}
 }
 
-func evaluateFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome Failover, err error) {
+func (r *Run) evaluateFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome Failover, err error) {
 	audio, video := findAudioRecovery(subject, fault.At, excuse), findVideoRecovery(subject, fault.At, excuse)
 	outcome = Failover{Subject: subject, Fault: fault, AudioGap: audio.gap, VideoGap: video.gap, MovedAt: scenario.Forever}
-	outcome.HasRejoined, err = checkInterruption(subject, fault.At, audio, video)
+	err = cmp.Or(outcome.checkInterruption(fault.At, audio, video), r.checkRejoinGap(subject, fault, excuse))
 	laterPaths := subject.Record.Paths[subject.findPathIndex(fault.At)+1:]
 	if len(laterPaths) == 0 || laterPaths[0].At >= fault.RecoverAt+Aftermath {
 		return outcome, err
@@ -91,8 +92,7 @@ func evaluateFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outc
 	if err != nil || lastAt <= min(audio.resumeAt, video.resumeAt) {
 		return outcome, err
 	}
-	hasRejoined, err := checkInterruption(subject, lastAt, findAudioRecovery(subject, lastAt, excuse), findVideoRecovery(subject, lastAt, excuse))
-	outcome.HasRejoined = outcome.HasRejoined || hasRejoined
+	err = outcome.checkInterruption(lastAt, findAudioRecovery(subject, lastAt, excuse), findVideoRecovery(subject, lastAt, excuse))
 	if err != nil {
 		return outcome, fmt.Errorf("whose last packet came at %s, %w", formatTime(lastAt), err)
 	}
@@ -111,19 +111,14 @@ func checkRecovery(audio, video recovery, window Span) error {
 	return cmp.Or(checkMedium("audio", audio, maxAudioGap), checkMedium("video", video, maxVideoGap))
 }
 
-// checkInterruption checks the promise from one instant. A cancelled rejoin
-// restarts the clock, and counts as a rejoin if the promise needed it.
-func checkInterruption(subject *Subject, at time.Duration, audio, video recovery) (hasRejoined bool, err error) {
-	cancelled, actedAt := subject.findRejoins(at)
-	hasRejoined = actedAt < at+max(Aftermath, audio.gap, video.gap)
-	if checkRecovery(audio, video, Span{at, actedAt}) == nil {
-		return hasRejoined, nil
+// checkInterruption checks the promise from one instant, and adds the rejoins that followed it to the outcome.
+func (f *Failover) checkInterruption(at time.Duration, audio, video recovery) error {
+	for _, rejoin := range f.Subject.Record.Rejoins {
+		if rejoin.EndAt > at && rejoin.At < at+max(Aftermath, audio.gap, video.gap) {
+			f.HasRejoined, f.HasNewSession = true, f.HasNewSession || rejoin.HasNewSession
+		}
 	}
-	for _, rejoin := range cancelled {
-		err, at = cmp.Or(err, checkRecovery(audio, video, Span{at, rejoin.At})), rejoin.CancelledAt
-	}
-	err = cmp.Or(err, checkRecovery(audio, video, Span{at, actedAt}))
-	return hasRejoined || err == nil, err
+	return checkRecovery(audio, video, Span{at, f.Subject.findRejoinTime(at)})
 }
 
 // FindPath returns the path on which the participant's media arrived at the given time.
@@ -137,20 +132,4 @@ func (s *Subject) FindPath(at time.Duration) (path Path, isFound bool) {
 // findPathIndex returns the index of that path, or -1.
 func (s *Subject) findPathIndex(at time.Duration) int {
 	return sort.Search(len(s.Record.Paths), func(i int) bool { return s.Record.Paths[i].At > at }) - 1
-}
-
-// findRejoins considers the rejoins that had neither yielded a new session nor been cancelled at the given time.
-// It returns when the client first acted on one, or scenario.Forever, and those that it cancelled before.
-func (s *Subject) findRejoins(at time.Duration) (cancelled []Rejoin, actedAt time.Duration) {
-	sessionStartAt := s.Record.Paths[s.findPathIndex(at)].SessionStartAt
-	for _, rejoin := range s.Record.Rejoins {
-		if rejoin.At <= sessionStartAt || rejoin.IsCancelled && rejoin.CancelledAt < at {
-			continue
-		}
-		if !rejoin.IsCancelled {
-			return cancelled, rejoin.At
-		}
-		cancelled = append(cancelled, rejoin)
-	}
-	return cancelled, scenario.Forever
 }

@@ -15,6 +15,7 @@ const faultAt = 20 * second
 // newFailoverRun kills the node of member 0, who hears member 1 and sees members 1 and 2. Media resumes after 500 ms.
 func newFailoverRun() *Run {
 	run := newRosterRun(3)
+	run.Plan.Scenario = &scenario.Scenario{Cluster: scenario.Cluster{SFUNodes: 3, Gateways: 2}}
 	run.Faults = []Fault{{At: faultAt, RecoverAt: scenario.Forever, Action: "kill", MediaAddresses: []netip.AddrPort{ownerAddress}}}
 	receiver := run.Records[0]
 	receiver.Paths = []Path{{At: second, Address: ownerAddress, Epoch: 1}}
@@ -29,11 +30,11 @@ func newFailoverRun() *Run {
 	return run
 }
 
-// addRejoin gives member 0 a rejoin that yields a new session 10 s after the fault.
-func (r *Run) addRejoin(at time.Duration) {
+// addRejoin gives member 0 a rejoin that is answered 10 s after the fault.
+func (r *Run) addRejoin(at time.Duration) *Rejoin {
 	record := r.Records[0]
-	record.Rejoins = append(record.Rejoins, Rejoin{At: at})
-	record.Paths = append(record.Paths, Path{At: faultAt + 10*second, Address: standbyAddress, SessionStartAt: at})
+	record.Rejoins = append(record.Rejoins, Rejoin{At: at, IsImmediate: true, OfferAt: faultAt + 10*second, EndAt: faultAt + 11*second})
+	return &record.Rejoins[len(record.Rejoins)-1]
 }
 
 // buildArrivals returns a flow with a delay of 50 ms that stops at the fault and resumes after gap.
@@ -54,6 +55,9 @@ func TestFailover(t *testing.T) {
 		delayTile(r, time.Hour)
 		r.Records[0].Tiles[1].Pauses = []Pause{{Span{faultAt + second, scenario.Forever}, protocol.PauseDownlink}}
 	}
+	showStillPicture := func(r *Run, pauseDuration time.Duration) {
+		r.Records[0].Tiles[1].Pauses = []Pause{{Span{faultAt, faultAt + pauseDuration}, protocol.PauseOverload}}
+	}
 	halving := scenario.RateSchedule{{Rate: 4 * bwe.Mbps}, {At: faultAt + 500*millisecond, Rate: 2 * bwe.Mbps}}
 	showLaterTile := func(r *Run, delay time.Duration) {
 		pauseTile(r)
@@ -69,7 +73,7 @@ func TestFailover(t *testing.T) {
 		"media fails some time after the fault": {func(r *Run) {
 			delayAudio(r, 1500*millisecond)
 			r.Faults[0].At = faultAt - 4*second
-			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt, 0})
+			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt})
 		}, "whose last packet came at 20.000s, audio resumed at 21.500s"},
 		"another node failed": {func(r *Run) { delayAudio(r, 2*second); r.Faults[0].MediaAddresses[0] = standbyAddress }, ""},
 		"nobody else speaks": {func(r *Run) {
@@ -89,39 +93,40 @@ func TestFailover(t *testing.T) {
 			delayTile(r, 6*second)
 			r.addRejoin(faultAt + 2*second)
 		}, ""},
-		"rejoin cancelled as media resumes": {func(r *Run) {
+		"notice whose request waits": {func(r *Run) {
 			delayAudio(r, 2*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + 2*second}}
-		}, ""},
-		"rejoin cancelled while a tile stays missing": {func(r *Run) {
-			delayTile(r, 6*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + 2*second}}
-		}, "the clock ran for 4.000s"},
-		"second rejoin too long after a cancelled one": {func(r *Run) {
-			delayAudio(r, 4*second)
-			r.Records[0].Rejoins = []Rejoin{
-				{At: faultAt + 800*millisecond, IsCancelled: true, CancelledAt: faultAt + second},
-				{At: faultAt + 2500*millisecond, IsCancelled: true, CancelledAt: faultAt + 4*second},
-			}
-		}, "the clock ran for 1.500s"},
-		"rejoin cancelled before the fault": {func(r *Run) {
-			delayAudio(r, 2*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second, IsCancelled: true, CancelledAt: faultAt - second}}
+			r.addRejoin(faultAt + 800*millisecond).IsImmediate = false
 		}, "a rejoin came at never"},
-		"rejoin pending since before a takeover": {func(r *Run) {
+		"rejoin that ends without an offer": {func(r *Run) {
 			delayAudio(r, 2*second)
-			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress})
+			r.addRejoin(faultAt + 800*millisecond).OfferAt = 0
+		}, "a rejoin came at never"},
+		"rejoin pending since before the fault": {func(r *Run) {
+			delayAudio(r, 2*second)
 			r.addRejoin(faultAt - 8*second)
 		}, ""},
-		"rejoin complete before the fault": {func(r *Run) {
+		"rejoin answered before the fault": {func(r *Run) {
 			delayAudio(r, 2*second)
-			r.Records[0].Rejoins = []Rejoin{{At: faultAt - 2*second}}
-			r.Records[0].Paths = append(r.Records[0].Paths, Path{At: faultAt - second, Address: ownerAddress, SessionStartAt: faultAt - 2*second})
+			r.addRejoin(faultAt - 2*second).OfferAt = faultAt - millisecond
 		}, "a rejoin came at never"},
+		"rejoin at its limit": {func(r *Run) { delayAudio(r, 6*second); r.addRejoin(faultAt + second) }, ""},
+		"slow rejoin":         {func(r *Run) { delayAudio(r, 6010*millisecond); r.addRejoin(faultAt + second) }, "missing for 5.010s"},
+		"slow rejoin while two processes have failed": {func(r *Run) {
+			delayAudio(r, 9*second)
+			r.addRejoin(faultAt + second)
+			r.Faults = append(r.Faults, Fault{At: faultAt, RecoverAt: faultAt + 3*second})
+		}, ""},
+		"slow rejoin after the second process has returned": {func(r *Run) {
+			delayAudio(r, 9010*millisecond)
+			r.addRejoin(faultAt + second)
+			r.Faults = append(r.Faults, Fault{At: faultAt, RecoverAt: faultAt + 3*second})
+		}, "missing for 5.010s"},
+		"picture in a tile that resumes in time": {func(r *Run) { showStillPicture(r, 3*second) }, ""},
+		"picture in a tile that stays paused":    {func(r *Run) { showStillPicture(r, 3010*millisecond) }, "2 of 2 tiles were owed"},
 		"a rejoining speaker is no excuse": {func(r *Run) {
 			delayAudio(r, 2*second)
-			r.Records[1].Rejoins = []Rejoin{{At: faultAt + 800*millisecond}}
-			r.Records[1].Paths = append(r.Records[1].Paths, Path{At: faultAt + 1900*millisecond, PreviousAt: faultAt, SessionStartAt: faultAt + second})
+			r.Records[1].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, HasNewSession: true}}
+			r.Records[1].Paths = append(r.Records[1].Paths, Path{At: faultAt + 1900*millisecond, PreviousAt: faultAt})
 		}, "a sender who was rejoining"},
 		"senders that never connected": {func(r *Run) {
 			delayAudio(r, time.Hour)

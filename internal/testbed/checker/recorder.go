@@ -31,6 +31,8 @@ type Recorder struct {
 	sampleInterval time.Duration
 	// wasRefused means that the next join request starts a new wait for admission.
 	wasRefused bool
+	// rejoinMessageAt is when a message that can start a rejoin was last sent or received.
+	rejoinMessageAt time.Duration
 	// senders maps the roster's members to plan indexes.
 	senders   map[protocol.MemberID]int
 	voices    map[int]*voiceRecorder
@@ -79,6 +81,7 @@ func (r *Recorder) Finish() *Record {
 // HandleEvent records an event of the participant's SDK.
 func (r *Recorder) HandleEvent(event sdk.Event) {
 	now, record := r.getElapsed(), &r.record
+	r.handleRejoinEvent(event)
 	switch event := event.(type) {
 	case sdk.SlotsChanged:
 		r.handleSlots(event.Slots)
@@ -94,20 +97,8 @@ func (r *Recorder) HandleEvent(event sdk.Event) {
 		}
 	case sdk.NodeDrained:
 		record.DrainEpochs = append(record.DrainEpochs, event.Epoch)
-	case sdk.Rejoining:
-		record.Rejoins = append(record.Rejoins, Rejoin{At: now, Cause: string(event.Cause)})
-	case sdk.RejoinCancelled:
-		last := &record.Rejoins[len(record.Rejoins)-1]
-		last.IsCancelled, last.CancelledAt = true, now
 	default:
 		r.handleRosterEvent(event)
-	}
-}
-
-// HandleRejoinRequest notes that the client has acted on the rejoin that it reported last.
-func (r *Recorder) HandleRejoinRequest() {
-	if last := &r.record.Rejoins[len(r.record.Rejoins)-1]; last.RequestAt == 0 {
-		last.RequestAt = r.getElapsed()
 	}
 }
 

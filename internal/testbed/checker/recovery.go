@@ -59,7 +59,7 @@ func findVideoRecovery(subject *Subject, faultAt time.Duration, excuse senderExc
 	edges := []Spans{subject.excused}
 	for _, tile := range subject.Tiles {
 		resumeAt := tile.Arrivals.FindFirstAfter(faultAt).At
-		if pause, isPaused := tile.Paused.Find(resumeAt); isPaused && subject.ignoresPausedPictures {
+		if pause, isPaused := tile.Paused.Find(resumeAt); isPaused {
 			resumeAt = pause.End
 		}
 		if isOld := tile.IsShown(faultAt) && tile.Sender.connected.Contains(faultAt); isOld || resumeAt != scenario.Forever {

@@ -85,7 +85,7 @@ func (r *Run) Check() *Verdict {
 			checkRoom(r, subject.Roommates, finalRosters[subject.Room.Index], verdict)
 		}
 		verdict.merge(&subject.Record.Findings)
-		checkFailovers(subject, r.Faults, verdict)
+		r.checkFailovers(subject, verdict)
 	}
 	return verdict
 }

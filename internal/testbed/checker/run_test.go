@@ -172,12 +172,10 @@ func TestDroppedCalls(t *testing.T) {
 		"fatal error":          {func(r *Run) { r.Records[1].History.CloseError = "no-capacity: full" }, "no-capacity: full"},
 		"media stops for good": {func(r *Run) { r.Records[1].LastPacketAt = 20 * second }, "in the last 40.000s"},
 		"rejoin never completes": {func(r *Run) {
-			r.Records[1].Rejoins = []Rejoin{{At: 20 * second}}
-			r.Records[1].Paths = []Path{{At: 4 * second}, {At: 21 * second}}
-		}, "rejoin at 20.000s never yielded"},
+			r.Records[1].Rejoins = []Rejoin{{At: 20 * second, IsImmediate: true, OfferAt: 21 * second, EndAt: scenario.Forever}}
+		}, "rejoin at 20.000s never ended"},
 		"rejoin completes": {func(r *Run) {
-			r.Records[1].Rejoins = []Rejoin{{At: 20 * second}}
-			r.Records[1].Paths = []Path{{At: 4 * second}, {At: 21 * second, SessionStartAt: 20 * second}}
+			r.Records[1].Rejoins = []Rejoin{{At: 20 * second, IsImmediate: true, OfferAt: 21 * second, EndAt: 22 * second}}
 		}, ""},
 	})
 }

@@ -57,8 +57,6 @@ type Subject struct {
 	connected Span
 	// excused holds the times at which its link stops the clock of promise 3.
 	excused Spans
-	// ignoresPausedPictures means that a tile resumes no sooner than its pause ends.
-	ignoresPausedPictures bool
 }
 
 func newSubject(member *scenario.Participant, record *Record) *Subject {

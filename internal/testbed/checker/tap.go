@@ -21,10 +21,9 @@ const maxEarlyPackets = 1024
 // downlinkTap inspects the packets that enter a participant's downlink. It
 // parses them with pion, so that a defect in the servers' parsers cannot hide itself.
 type downlinkTap struct {
-	sessionStartAt time.Duration
-	recorder       *Recorder
-	cipher         secure.Cipher
-	keys           secure.Keys
+	recorder *Recorder
+	cipher   secure.Cipher
+	keys     secure.Keys
 	// earlyPackets entered the link after the node finished the handshake, and before the client did.
 	earlyPackets        []linkPacket
 	hasSession, hasPath bool
@@ -65,7 +64,6 @@ func (r *Recorder) HandleLinkExit(payload []byte) {
 func (t *downlinkTap) startSession() {
 	t.closeSession()
 	t.cipher, t.earlyPackets, t.hasSession, t.hasPath = nil, nil, true, false
-	t.sessionStartAt = t.recorder.getElapsed()
 }
 
 func (t *downlinkTap) closeSession() {
@@ -169,6 +167,8 @@ func (t *downlinkTap) handleRTP(packet *linkPacket) TrafficKind {
 	case kind == profile.StreamAudio:
 		t.handleAudio(packet.at)
 		return TrafficAudio
+	case kind == profile.StreamBeacon:
+		return TrafficControl
 	case kind == profile.StreamVideo && !isRepeat:
 		return stream.video.handlePacket(&t.packet, videoContext{t.recorder, node, slot, packet.at})
 	case len(t.packet.Payload) == 0:
@@ -233,7 +233,7 @@ func (t *downlinkTap) getNode(packet *linkPacket, ssrc uint32) *nodeTraffic {
 	node := &nodeTraffic{epoch: epoch, address: packet.source}
 	node.window = bitrateWindow{recorder: t.recorder, node: node}
 	if !t.hasPath || epoch > record.Paths[len(record.Paths)-1].Epoch {
-		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt, t.sessionStartAt}), true
+		record.Paths, t.hasPath = append(record.Paths, Path{packet.at, packet.source, epoch, previousAt}), true
 		for _, other := range t.nodes {
 			other.isCurrent = false
 		}

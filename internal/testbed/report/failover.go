@@ -15,6 +15,7 @@ const keyframeRequestWindow = 3 * time.Second
 type Gaps struct {
 	Affected                     int      `json:"affected"`
 	Rejoins                      int      `json:"rejoins"`
+	NewSessions                  int      `json:"new_sessions"`
 	AudioGapP50Millis            *float64 `json:"audio_gap_p50_ms"`
 	AudioGapP99Millis            *float64 `json:"audio_gap_p99_ms"`
 	AudioGapMaxMillis            *float64 `json:"audio_gap_max_ms"`
@@ -78,11 +79,7 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 				spurious[takeover{subject.Room.Index, paths[index].Epoch}] = true
 			}
 		}
-		for _, rejoin := range subject.Record.Rejoins {
-			if !rejoin.IsCancelled {
-				summary.AllRejoins++
-			}
-		}
+		summary.AllRejoins += len(subject.Record.Rejoins)
 		if !subject.Room.IsSignallingOnly {
 			measured := subject.Measured.GetDuration().Seconds()
 			unprotected.add(ratio{measured - getSeconds(findProtection(subject, subject.Record.Standbys, run.Faults).Clip(subject.Measured)), measured})
@@ -138,6 +135,9 @@ func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 		video.addMillis(failover.VideoGap)
 		if failover.HasRejoined {
 			gaps.Rejoins++
+		}
+		if failover.HasNewSession {
+			gaps.NewSessions++
 		}
 		if subject.HasCamera || subject.HasScreen {
 			first, _ := slices.BinarySearch(subject.Record.KeyframeRequests, faultAt)

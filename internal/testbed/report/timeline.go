@@ -152,7 +152,7 @@ func (r *Report) listEvents(m *measurement, span checker.Span) (events []string)
 	}
 	for _, rejoin := range m.Record.Rejoins {
 		if span.Contains(rejoin.At) {
-			events = append(events, fmt.Sprintf("rejoin (%s, cancelled %t)", rejoin.Cause, rejoin.IsCancelled))
+			events = append(events, fmt.Sprintf("rejoin (%s, new session %t)", rejoin.Cause, rejoin.HasNewSession))
 		}
 	}
 	for position, tile := range m.Tiles {

@@ -10,15 +10,15 @@ import (
 )
 
 func TestOpenFindingsKeepTheFailoverDeadline(t *testing.T) {
-	checkOpenFindings(t, "testdata/open", Options{IsStrict: true})
+	checkOpenFindings(t, "testdata/open")
 }
 
 func TestOpenFindingsKeepTheRoster(t *testing.T) {
-	checkOpenFindings(t, "testdata/open-roster", Options{})
+	checkOpenFindings(t, "testdata/open-roster")
 }
 
 // checkOpenFindings runs each scenario of directory, whose first line says how it breaks a promise.
-func checkOpenFindings(t *testing.T, directory string, options Options) {
+func checkOpenFindings(t *testing.T, directory string) {
 	paths, _ := filepath.Glob(directory + "/*.yaml")
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
@@ -28,7 +28,7 @@ func checkOpenFindings(t *testing.T, directory string, options Options) {
 		reason, _, _ := strings.Cut(strings.TrimPrefix(string(text), "# "), "\n")
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			expectedfailure.Mark(t, reason)
-			if failure, err := options.CheckScenario(t.Context(), string(text)); err != nil || failure != nil {
+			if failure, err := CheckScenario(t.Context(), string(text)); err != nil || failure != nil {
 				t.Errorf("failure %+v, error %v", failure, err)
 			}
 		})

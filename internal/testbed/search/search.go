@@ -20,7 +20,7 @@ import (
 
 // Failure is a broken promise, a cluster that did not converge, or a panic.
 type Failure struct {
-	// Kind is the promise's name, "strict-failover", "convergence" or "panic".
+	// Kind is the promise's name, "convergence" or "panic".
 	Kind   string
 	Detail string
 }
@@ -35,8 +35,6 @@ func (f Failure) GetSummary() string {
 type Options struct {
 	// IsExtended draws every fault action, larger rooms, more cameras, screen shares and links whose rate changes.
 	IsExtended bool
-	// IsStrict adds checker.Run.CheckStrictFailover.
-	IsStrict bool
 }
 
 // Finding is a schedule that fails, with no room or fault that the failure does not need.
@@ -84,11 +82,6 @@ func (o Options) CheckScenario(ctx context.Context, text string) (failure *Failu
 	}
 	if divergence != nil {
 		return &Failure{"convergence", divergence.Error()}, nil
-	}
-	if o.IsStrict {
-		if violations := run.CheckStrictFailover(verdict).Listed[checker.PromiseFailover]; len(violations) > 0 {
-			return &Failure{"strict-failover", strings.TrimPrefix(violations[0].String(), checker.PromiseFailover.String()+": ")}, nil
-		}
 	}
 	return nil, nil
 }

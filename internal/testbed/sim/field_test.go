@@ -33,7 +33,7 @@ func runHealthyScenario(t *testing.T, text string) (*checker.Verdict, *report.Re
 func checkNoRejoin(t *testing.T, verdict *checker.Verdict) {
 	t.Helper()
 	for _, subject := range verdict.Subjects {
-		if slices.ContainsFunc(subject.Record.Rejoins, func(rejoin checker.Rejoin) bool { return !rejoin.IsCancelled }) {
+		if len(subject.Record.Rejoins) > 0 {
 			t.Errorf("%s rejoined: %+v", subject.Identity, subject.Record.Rejoins)
 		}
 	}
@@ -56,11 +56,15 @@ faults: [{at: 10s, action: pause, target: "sfu:busiest", recover_after: 20s}]}`)
 	}
 }
 
-func TestTakeoverDuringClientOutageNeedsNoRejoin(t *testing.T) {
+func TestTakeoverDuringClientOutageNeedsNoNewSession(t *testing.T) {
 	t.Parallel()
 	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 1, links: good}],
 faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
-	checkNoRejoin(t, verdict)
+	for _, subject := range verdict.Subjects {
+		if rejoins := subject.Record.Rejoins; len(rejoins) > 1 || len(rejoins) == 1 && rejoins[0].HasNewSession {
+			t.Errorf("%s: expected at most 1 rejoin and no new session, actual %+v", subject.Identity, rejoins)
+		}
+	}
 }
 
 func TestOfflineMemberCostsTheOthersAtMostOneRejoin(t *testing.T) {
@@ -131,8 +135,11 @@ func TestEstimateRecoversAfterVideoPause(t *testing.T) {
 	const recoveryTime, topLayer = 30 * time.Second, 2
 	verdict, _ := runHealthyScenario(t, `{duration: 50s, rooms: [{count: 2, size: 2, links: held, join: {over: 1s}}],
 links: {held: {rtt: 80ms, down: {steps: [[0s, 5Mbps], [10s, 90kbps], [30s, 5Mbps]]}, up: {rate: 8Mbps}}}}`)
-	checkNoRejoin(t, verdict)
 	for _, subject := range verdict.Subjects {
+		// The collapse itself delays audio by over a second.
+		if slices.ContainsFunc(subject.Record.Rejoins, func(rejoin checker.Rejoin) bool { return rejoin.HasNewSession || rejoin.EndAt > 12*time.Second }) {
+			t.Errorf("%s: expected only an ICE restart at the collapse, actual %+v", subject.Identity, subject.Record.Rejoins)
+		}
 		tile := subject.Tiles[0]
 		if !slices.ContainsFunc(tile.Pauses, func(pause checker.Pause) bool { return pause.Reason == protocol.PauseDownlink }) {
 			t.Errorf("%s was not told of a pause: %v", subject.Identity, tile.Pauses)

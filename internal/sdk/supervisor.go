@@ -1,0 +1,106 @@
+package sdk
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/sdk/watchdog"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// pollInterval applies during a silence or a rejoin.
+const pollInterval = 50 * time.Millisecond
+
+// mediaLossTimeout after the watchdog's deadline, the client reports silence although packets arrive, as they do
+// from an owner that receives nothing. It outlasts a change of gateway, so that a partition alone moves no room.
+const mediaLossTimeout = 1800 * time.Millisecond
+
+// supervisor connects the watchdog to the client's session, signalling and events.
+type supervisor struct {
+	client   *Client
+	watchdog *watchdog.Watchdog
+	timer    *eventloop.Timer
+	// packetTime is that of the latest packet from the node whose offer is applied.
+	packetTime eventloop.Time
+	// failureReason is for the next Rejoining event.
+	failureReason string
+	// rejoinedID is the session in which the present rejoin began.
+	rejoinedID uint64
+	beacon     beacon.Beacon
+}
+
+func (s *supervisor) initialize(client *Client) {
+	*s = supervisor{client: client, watchdog: watchdog.New(s), timer: client.loop.NewTimer(s.pollWatchdog)}
+}
+
+func (s *supervisor) handleSessionStart() {
+	s.packetTime = s.client.loop.Now()
+	s.watchdog.HandleSessionStart(s.packetTime, s.client.session.description.HasBeacon)
+	s.timer.SetAfter(pollInterval)
+}
+
+func (s *supervisor) handlePacket() {
+	now := s.client.loop.Now()
+	if now.Sub(s.packetTime) >= replyTimeout {
+		s.client.signalling.redialIfStalled()
+	}
+	s.packetTime = now
+	// A node that predates the beacon shows only that it runs.
+	if !s.client.session.description.HasBeacon {
+		s.watchdog.HandleConnectivity(now)
+	}
+}
+
+func (s *supervisor) handleBeacon(data []byte) {
+	var packet rtppacket.Packet
+	if packet.Parse(data) == nil && s.beacon.Parse(packet.Payload) == nil {
+		s.watchdog.HandleBeacon(s.client.loop.Now(), packet.SSRC, &s.beacon, s.client.session.media.receiver)
+	}
+}
+
+func (s *supervisor) handleFailure(cause RejoinCause, reason string) {
+	s.failureReason = reason
+	s.watchdog.HandleFailure(s.client.loop.Now(), cause)
+	s.failureReason = ""
+}
+
+// isSilent reports whether no packet arrives, or none that has raised the watermarks for a long time.
+func (s *supervisor) isSilent() bool {
+	now := s.client.loop.Now()
+	return now.Sub(s.packetTime) >= probeInterval || now.Add(-mediaLossTimeout) >= s.watchdog.GetDeadline()
+}
+
+func (s *supervisor) pollWatchdog() {
+	client, now := s.client, s.client.loop.Now()
+	s.watchdog.Poll(now, client.signalling.reachesOwner())
+	if client.session == nil {
+		return // An event handler left the room.
+	}
+	probeTime, isRejoining := s.packetTime.Add(probeInterval), s.watchdog.IsRejoining()
+	if isRejoining {
+		s.timer.SetAfter(pollInterval)
+	} else {
+		s.timer.SetAt(min(s.watchdog.GetDeadline(), max(probeTime, now.Add(pollInterval))))
+	}
+	if isSilent := s.isSilent(); isSilent || isRejoining {
+		isConnected := client.session.isConnected()
+		client.signalling.probeGateway(isSilent && isConnected, isRejoining || !isConnected)
+	}
+}
+
+// SendRejoin implements watchdog.Output, as do the methods below.
+func (s *supervisor) SendRejoin(cause RejoinCause, keepsSession bool) {
+	request := &protocol.Rejoin{SessionID: s.client.session.id, Reason: string(cause), KeepsSession: keepsSession}
+	s.client.signalling.sendRejoin(request)
+}
+
+func (s *supervisor) HandleRejoinStart(cause RejoinCause) {
+	s.rejoinedID = s.client.session.id
+	s.client.emit(Rejoining{SessionID: s.client.session.id, Cause: cause, Reason: s.failureReason})
+}
+
+func (s *supervisor) HandleRejoinEnd() {
+	s.client.emit(Rejoined{SessionID: s.client.session.id, HasKeptSession: s.client.session.id == s.rejoinedID})
+}
