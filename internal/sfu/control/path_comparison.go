@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// An owner compares its paths with the standbys' when half of its clients lose minSuspiciousLoss of their media, in either direction.
+	// An owner compares its paths with the standbys' when it loses minSuspiciousLoss of all that it sends, or half of its clients do in either direction.
 	minSuspiciousLoss = 0.09
+	// minLostCount, in one maintenanceInterval, keeps the loss of calls that have ended from counting.
+	minLostCount = 0.5
 	// maxMeasuredCount is the number of clients in one round.
 	maxMeasuredCount = 16
 	// A path is worse than another if it loses minExcessLoss probes more than twice as many. That holds for 96% of paths with 25% loss.
@@ -64,7 +66,7 @@ func (c *pathComparison) advance() {
 	}
 	if c.isSuspected {
 		c.measureStandbyPaths()
-	} else if n.areMostClientsLossy() {
+	} else if n.workers.lostCount > max(minSuspiciousLoss*n.workers.reportedCount, minLostCount) || n.areMostClientsLossy() {
 		c.measureOwnedPaths()
 	}
 	if len(c.samples) > 0 {
@@ -125,7 +127,11 @@ func (c *pathComparison) measureOwnedPaths() {
 		}
 		rooms = append(rooms, candidates)
 	}
-	for _, selected := range selectAcrossRooms(rooms) {
+	selection := selectAcrossRooms(rooms)
+	if len(selection) < minAffectedCount {
+		return
+	}
+	for _, selected := range selection {
 		m := selected.member
 		sample := c.addSample(m.room.key, &m.state)
 		sample.otherKey, sample.otherLostCount = sample.key, -1

@@ -45,6 +45,8 @@ type workerPool struct {
 	loads []workerLoad
 
 	utilization, cpuDemand, egress, activeCount float64
+	// reportedCount is the sent packets that feedback covers in one measurement, and lostCount the lost ones among them.
+	reportedCount, lostCount float64
 	// settledCount follows the node's reservedCount, with the delay after which egress shows a newcomer.
 	settledCount float64
 
@@ -124,7 +126,7 @@ func (p *workerPool) handleProbeReply(reply mediaplane.ProbeReply) {
 func (p *workerPool) measureLoad() {
 	if elapsed := p.probeTime.Sub(p.measureTime).Seconds(); elapsed > 0 && p.outstandingCount == 0 {
 		p.utilization, p.cpuDemand = 0, 0
-		var byteCount uint64
+		var byteCount, reportedCount, lostCount uint64
 		for index, reply := range p.replies {
 			load := &p.loads[index]
 			load.utilization += loadSmoothing * (min(1, (reply.BusyTime-p.measured[index].BusyTime).Seconds()/elapsed) - load.utilization)
@@ -132,7 +134,11 @@ func (p *workerPool) measureLoad() {
 			p.utilization += load.utilization / float64(len(p.loads))
 			p.cpuDemand += load.cpuDemand / float64(len(p.loads))
 			byteCount += reply.BytesOut - p.measured[index].BytesOut
+			reportedCount += reply.Forwarding.ReportedPackets - p.measured[index].Forwarding.ReportedPackets
+			lostCount += reply.Forwarding.LostPackets - p.measured[index].Forwarding.LostPackets
 		}
+		p.reportedCount += loadSmoothing * (float64(reportedCount) - p.reportedCount)
+		p.lostCount += loadSmoothing * (float64(lostCount) - p.lostCount)
 		p.egress += loadSmoothing * (float64(byteCount)*8/elapsed - p.egress)
 		p.activeCount += loadSmoothing * (float64(p.node.participantCount) - p.activeCount)
 		p.settledCount = min(p.settledCount+arrivalSmoothing*(float64(p.node.reservedCount)-p.settledCount), float64(p.node.reservedCount))

@@ -16,7 +16,7 @@ type MeasurePath struct{ Key SessionKey }
 // PathMeasured answers MeasurePath.
 type PathMeasured struct {
 	Key SessionKey
-	// LostCount is the unanswered part of PathProbeCount. It is all of them if the client has not reached this node.
+	// LostCount counts the probes that were sent and not answered. It is PathProbeCount if the client has not reached this node.
 	LostCount int
 }
 

@@ -14,13 +14,19 @@ func (w *Worker) measurePath(key mediaplane.SessionKey) {
 	}
 	w.isMeasured[s] = true
 	s.agent.StartProbing()
+	withheldCount := 0
 	for index := range mediaplane.PathProbeCount {
-		w.config.Loop.RunAfter(time.Duration(index)*mediaplane.PathProbeInterval, s.agent.SendProbe)
+		w.config.Loop.RunAfter(time.Duration(index)*mediaplane.PathProbeInterval, func() {
+			// An owner drops a probe that exceeds the client's bitrate budget, and a standby has no budget.
+			if packetCount := w.totals.PacketsOut; s.agent.SendProbe() && w.totals.PacketsOut == packetCount {
+				withheldCount++
+			}
+		})
 	}
 	w.config.Loop.RunAfter(mediaplane.PathMeasurementDuration, func() {
 		delete(w.isMeasured, s)
 		if w.findSession(key) == s {
-			w.config.Emit(mediaplane.PathMeasured{Key: key, LostCount: max(0, mediaplane.PathProbeCount-s.agent.GetProbeResponseCount())})
+			w.config.Emit(mediaplane.PathMeasured{Key: key, LostCount: max(0, mediaplane.PathProbeCount-withheldCount-s.agent.GetProbeResponseCount())})
 		}
 	})
 }

@@ -11,11 +11,13 @@ func (a *Agent) StartProbing() {
 }
 
 // SendProbe sends one check that measures loss: it is not retransmitted, and its response changes no state.
-// It sends nothing unless the pair in use has answered a check.
-func (a *Agent) SendProbe() {
-	if p := cmp.Or(a.selected, a.preferred); p != nil && p.isValid {
+// It sends nothing, and returns false, unless the pair in use has answered a check.
+func (a *Agent) SendProbe() (hasPath bool) {
+	p := cmp.Or(a.selected, a.preferred)
+	if hasPath = p != nil && p.isValid; hasPath {
 		a.sendCheck(&pair{endpoint: p.endpoint, generation: p.generation, check: check{id: a.probeID}})
 	}
+	return hasPath
 }
 
 // GetProbeResponseCount returns the number of responses since StartProbing.
