@@ -90,6 +90,7 @@ func (r *route) addUser(id uint64, user routeUser) {
 		user.attach()
 	} else {
 		r.attachOrLocate()
+		r.reportIfSilent()
 	}
 }
 
@@ -179,6 +180,7 @@ func (r *route) sendLocate() {
 	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
 	locate.HasLostMedia, locate.AreAllNodesDraining = hasLostMedia(r), areAllNodesDraining
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
+	locate.WasOwnerNeverReached = r.link != nil && r.link.peer.AnsweredTime < r.ownerChangeTime && r.gateway.loop.Now().Sub(r.ownerChangeTime) < ownerChangePeriod
 	r.addEvidence(locate)
 	r.locateID = r.gateway.allocateID()
 	r.askedUsers = slices.DeleteFunc(r.users.ListValues(), func(user routeUser) bool { return !user.isAdmitted() })

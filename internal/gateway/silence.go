@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -50,6 +52,12 @@ func (g *Gateway) reportSilentRooms() {
 		}
 		for _, r := range link.routes.ListValues() {
 			routes, names = append(routes, r), append(names, r.room)
+		}
+	}
+	// A client that has come from a failed gateway has a route without an owner while the store is down.
+	for _, name := range slices.Sorted(maps.Keys(g.routes)) {
+		if r, link := g.routes[name], g.roomOwners[name]; r.owner.Address == "" && link != nil && link.peer.IsDown(nodeTimeout/2) {
+			routes, names = append(routes, r), append(names, name)
 		}
 	}
 	if hasLostMedia(routes...) {

@@ -84,6 +84,8 @@ type MemberState struct {
 	LatestUpdate protocol.Update
 	// AbsenceDuration is the part of the member's timeout that has passed.
 	AbsenceDuration time.Duration
+	// GatewayAddress is that of the member's latest connection, unless a ResumeAttempt has followed it.
+	GatewayAddress string
 	// HasClosedConnection means that a gateway has seen the member's latest connection end.
 	HasClosedConnection bool
 	// IsLeaving means that the member has asked to leave, which may wait for the store.

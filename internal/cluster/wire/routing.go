@@ -25,6 +25,8 @@ type Locate struct {
 	// MayBePartitioned forbids a claim from holders that are merely silent: the store was
 	// unreachable a moment ago, and the clients have not reported a loss of media.
 	MayBePartitioned bool
+	// WasOwnerNeverReached means that the owner under LostEpoch has just succeeded another, and has not answered the gateway since.
+	WasOwnerNeverReached bool
 	// HasLostMedia means that the clients have, which outweighs the node's own signs of a partition.
 	HasLostMedia bool
 	// SizeHint is the expected number of members, or 0.

@@ -47,17 +47,17 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		for _, record := range r.writer.Staged.ListRecords() {
 			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
 		}
-		r.runAfterRemoval(confirm)
+		r.runAfterRemoval(reply)
 	case request.Action == wire.AdminRemove:
 		r.stageRemoval(request)
-		r.runAfterRemoval(confirm)
+		r.runAfterRemoval(reply)
 	case staged == nil || m == nil:
 		message := fmt.Sprintf("member %d has left room %q", request.MemberID, r.key.Name)
 		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: message}})
 	case request.Action == wire.AdminMute:
 		// A source that is off gets a version too, since a request to turn it on may be in flight.
 		r.writer.StageUpdate(staged.ApplyMute(request.Sources, r.writer.Staged.GetVersion()+1))
-		r.runAfterRemoval(confirm)
+		r.runAfterRemoval(reply)
 	case request.Action == wire.AdminGetStats:
 		m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
 	}
@@ -78,9 +78,9 @@ func (r *room) stageRemoval(request *wire.AdminRequest) {
 	r.writer.StageLeave(request.MemberID, protocol.LeaveRemoved)
 }
 
-// runAfterRemoval calls callback once the staged leaves and mutes are committed, and every
+// runAfterRemoval confirms once the staged leaves and mutes are committed, and every
 // standby that could take over has applied them or has lost its grant.
-func (r *room) runAfterRemoval(callback func()) {
+func (r *room) runAfterRemoval(reply func(wire.AdminReply)) {
 	loop := r.node.loop
 	waitForExpiry := func(isAcknowledged bool) {
 		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
@@ -88,9 +88,13 @@ func (r *room) runAfterRemoval(callback func()) {
 			delay = grantLifetime
 		}
 		loop.RunAfter(delay, func() {
+			switch {
 			// A new owner gets the request again from the gateway.
-			if (!r.isClosed || r.isEmpty()) && !r.proof.hasLostClients {
-				callback()
+			case r.isClosed && !r.isEmpty():
+			case r.mayHaveRival():
+				reply(wire.AdminReply{Error: protocol.NewUnavailableError("the change is stored, but a node beyond a partition may still serve the room without it")})
+			default:
+				reply(wire.AdminReply{})
 			}
 		})
 	}

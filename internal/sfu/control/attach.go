@@ -150,8 +150,8 @@ func (m *member) bindAttachment(a *attachment) {
 	}
 	m.recordSendTime = r.node.loop.Now()
 	m.attachment, a.member, a.rosterVersion = a, m, request.Cursor.RosterVersion
-	if m.state.Attempt != request.Attempt {
-		m.state.Attempt = request.Attempt
+	if m.state.Attempt != request.Attempt || m.state.GatewayAddress != a.link.address {
+		m.state.Attempt, m.state.GatewayAddress = request.Attempt, a.link.address
 		m.markChanged(true)
 	}
 	if r.writer != nil && request.SessionID > r.lastSerial {

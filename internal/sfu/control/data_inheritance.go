@@ -86,7 +86,7 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 		// The source's serials may have passed those of a standby that it replaced.
 		r.lastSerial = max(r.lastSerial, previous.FencedSerial+serialJump, uint64(previous.LastEpoch)<<serialBits|3<<(serialBits-2))
 		if previous.Owner != state.source && previous.Owner.Epoch < r.key.Epoch {
-			state.source, state.entries, state.summary, state.hasEnded = previous.Owner, nil, nil, false
+			state.source, state.entries, state.summary, state.hasEnded = previous.Owner, nil, nil, previous.Owner.Address == ""
 		}
 	}
 	r.deliverReplicatedData()
@@ -167,15 +167,8 @@ func (r *room) endInheritance() {
 	}
 }
 
-// isSourceUnreachable reports whether there are gateways, and each has given minVerdict or VerdictClosed on the source since the takeover.
 func (r *room) isSourceUnreachable(gateways []*gatewayLink, minVerdict wire.Verdict) bool {
-	state, isUnreachable := r.data.inheritance, len(gateways) > 0
-	for _, link := range gateways {
-		if link.getVerdict(state.source.Address, state.takeoverTime) < minVerdict {
-			isUnreachable = false
-		}
-	}
-	return isUnreachable
+	return isUnreachableFrom(gateways, r.data.inheritance.source.Address, r.data.inheritance.takeoverTime, minVerdict)
 }
 
 func (s *inheritance) getReceivedIndex() uint64 {

@@ -36,6 +36,8 @@ type member struct {
 	recordSendTime eventloop.Time
 	// joinTime is when this node learned of the member from the store, or 0 after a takeover.
 	joinTime eventloop.Time
+	// refusalTime is when its resume was last refused because another node seemed to serve the room.
+	refusalTime eventloop.Time
 	// hasDeparted means that its media has stopped when a node beyond a partition could have taken the room.
 	hasDeparted bool
 	// hasConnected means that some session of the member has had its keys on this node.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
-	"github.com/curvato/steadycall/internal/cluster/roster"
 )
 
 const (
@@ -45,16 +44,7 @@ func (w *ownerWatch) isInMajority() bool {
 	if w.isRecent(w.majorityTime) || n.getZone(w.peer.Address) == n.self.Zone || !w.mayBeCutOff() {
 		return true
 	}
-	if !w.isReadingStore {
-		w.isReadingStore = true
-		requestTime := n.loop.Now()
-		roster.ReadHeader(n.store.GetUnguarded(), w.rooms.ListValues()[0].key.Name, func(_ roster.Header, err error) {
-			if w.isReadingStore = false; err == nil {
-				w.majorityTime = max(w.majorityTime, requestTime)
-				w.checkOwner()
-			}
-		})
-	}
+	w.readStore()
 	return false
 }
 
@@ -96,6 +86,11 @@ func (r *room) hasLostClientTo(peer *liveness.Peer) bool {
 // handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
 // That shows a failure and not a partition, also of the owners that have no client at that gateway.
 func (n *Node) handleSilentRooms(names []string) {
+	for _, name := range names {
+		if l := n.lookups[name]; l != nil {
+			l.request.HasLostMedia, l.request.MayBePartitioned = true, false
+		}
+	}
 	if slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
 		n.clientSilenceTime = n.loop.Now()
 		n.checkOwners()

@@ -158,6 +158,7 @@ func (n *Node) runMaintenance() {
 		room.advanceMove()
 		room.redirectIfSuperseded()
 		room.checkOwnership()
+		room.reclaimClients()
 	}
 	switch {
 	case n.drain != nil:

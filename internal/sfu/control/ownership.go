@@ -47,6 +47,10 @@ type ownershipProof struct {
 	standbyLossTime eventloop.Time
 	// hasLostClients means that it seems to have taken the clients without the store, so that a write proves nothing.
 	hasLostClients bool
+	// recoveryTime, on the loop's clock, is when the room was claimed without a replica, or 0.
+	recoveryTime eventloop.Time
+	// mayHaveRivalMajority means that a lost holder may serve the room with a majority of the nodes, which no media would reveal.
+	mayHaveRivalMajority bool
 }
 
 // isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime.
@@ -76,11 +80,11 @@ func (r *room) mayBeSuperseded() bool {
 	if !n.hasSilentPeer() {
 		return false
 	}
-	silenceTime, hasExitedGateway := n.findSilentGateways()
-	if silenceTime == 0 && !hasExitedGateway {
+	silenceTime := n.findGatewayLoss()
+	if silenceTime == 0 {
 		return false
 	}
-	sendingCount, departedCount, isStandbyIdle := 0, 0, false
+	sendingCount, departedCount, vanishedCount, isStandbyIdle := 0, 0, 0, false
 	for _, m := range r.members.ListValues() {
 		if m.isSendingMedia() {
 			sendingCount++
@@ -88,14 +92,18 @@ func (r *room) mayBeSuperseded() bool {
 			isStandbyIdle = isStandbyIdle || slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.hasFailed() && link.canReach(m) })
 		} else if m.hasDeparted && !m.state.IsLeaving {
 			departedCount++
+			if m.session == nil || !m.session.isPathAlive {
+				vanishedCount++
+			}
 		}
 	}
-	if silenceTime == 0 {
-		// A firewall that resets connections makes a partition look like the exit of the processes beyond it.
-		return sendingCount == 0 && departedCount > 1
+	isInMajority := n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsUp(standbyTimeout) })
+	if isInMajority && isStandbyIdle {
+		// A client that follows a standby in the minority still answers this node's ICE checks.
+		departedCount -= vanishedCount
 	}
 	// A takeover during the partition has needed a proof of its own.
-	return departedCount > sendingCount || !isStandbyIdle && r.proof.takeoverTime < silenceTime && !n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsUp(standbyTimeout) })
+	return departedCount > sendingCount || !isStandbyIdle && r.proof.takeoverTime < silenceTime && !isInMajority
 }
 
 // checkOwnership seeks the store's proof if it is needed, and without it sends the clients to another gateway.
@@ -127,6 +135,7 @@ func (r *room) updateDoubt() {
 		proof.doubtTime = now
 	}
 	proof.hasLostClients = r.checkDepartures()
+	r.updateRivalMajority()
 	proof.isOverdue = proof.hasLostClients || proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
 }
 
@@ -162,7 +171,7 @@ func (r *room) checkDepartures() bool {
 		if delay := s.unreachableTime.Sub(r.proof.standbyLossTime); delay > 0 && delay < departureWindow {
 			s.departureTime = s.unreachableTime
 		}
-		if s.unreachableTime != 0 && s.unreachableTime == s.departureTime && s.unreachableTime != s.strandedTime {
+		if s.isDeparted() {
 			departedCount++
 		} else {
 			remainingCount++
@@ -171,8 +180,7 @@ func (r *room) checkDepartures() bool {
 	if departedCount == 0 || departedCount < remainingCount {
 		return false
 	}
-	silenceTime, hasExitedGateway := r.node.findSilentGateways()
-	return silenceTime != 0 || hasExitedGateway
+	return r.node.findGatewayLoss() != 0
 }
 
 // isCutOff reports whether request must be refused. A resume may first show that no other node serves its client, or any client.
@@ -182,6 +190,9 @@ func (r *room) isCutOff(request *wire.Attach) bool {
 	}
 	for _, m := range r.members.ListValues() {
 		isSender := m.state.Record.ID == request.Member.ID && m.state.Record.RequestID == request.Member.RequestID
+		if isSender {
+			m.refusalTime = r.node.loop.Now()
+		}
 		if m.session != nil && (request.IsSessionLost || isSender && (request.IsMediaSilent || request.SessionID == 0)) {
 			m.session.strandedTime = m.session.unreachableTime
 		}
@@ -249,22 +260,36 @@ func (n *Node) getMaxGatewaySilence() time.Duration {
 	return min(time.Duration(max(n.gateways.GetCount(), maxUnscheduledGateways))*slotInterval, maxSlotPeriod) + gatewayDelay
 }
 
-// findSilentGateways returns when the latest gateway to fall silent was last heard, or 0, and whether one has exited.
-func (n *Node) findSilentGateways() (silenceTime eventloop.Time, hasExited bool) {
+// findSilentGateways returns when the latest gateway to fall silent was last heard, and when the latest to exit was. Either may be 0.
+func (n *Node) findSilentGateways() (silenceTime, exitTime eventloop.Time) {
 	maxSilence := n.getMaxGatewaySilence()
 	for _, link := range n.gateways.ListValues() {
 		if link.hasExited {
-			hasExited = true
+			exitTime = max(exitTime, link.receiveTime)
 		} else if n.monitor.GetRunningTime().Sub(link.receiveTime) > maxSilence {
 			silenceTime = max(silenceTime, link.receiveTime)
 		}
 	}
-	return silenceTime, hasExited
+	return silenceTime, exitTime
+}
+
+// findGatewayLoss returns the later of the two. A firewall that resets connections makes a partition look like an exit.
+func (n *Node) findGatewayLoss() eventloop.Time {
+	silenceTime, exitTime := n.findSilentGateways()
+	return max(silenceTime, exitTime)
 }
 
 // reachesMajority reports whether this node and those of peers that it reaches cover more than half of the zones, or of the nodes if there is one zone.
 func (n *Node) reachesMajority(peers []*liveness.Peer, isReached func(*liveness.Peer) bool) bool {
-	isZoneReached, reachedCount := map[string]bool{n.self.Zone: true}, 1
+	return n.coversMajority(peers, true, isReached)
+}
+
+// coversMajority is reachesMajority for a set that has this node only if hasSelf.
+func (n *Node) coversMajority(peers []*liveness.Peer, hasSelf bool, isReached func(*liveness.Peer) bool) bool {
+	isZoneReached, reachedCount := map[string]bool{n.self.Zone: hasSelf}, 0
+	if hasSelf {
+		reachedCount++
+	}
 	for _, peer := range peers {
 		zone := n.getZone(peer.Address)
 		if isZoneReached[zone] = isZoneReached[zone] || isReached(peer); isReached(peer) {

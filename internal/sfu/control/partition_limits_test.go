@@ -19,7 +19,6 @@ func TestMinorityTakesNoRoomWhenSeveralClientsHaveOutages(t *testing.T) {
 }
 
 func TestMemberWhoReachesOnlyIsolatedGatewayIsKept(t *testing.T) {
-	expectedfailure.Mark(t, "the owner cannot learn of resumes at a gateway that reaches no node")
 	c := controltest.New(t, controltest.Options{})
 	member := startMixedRoom(c, 0)[0]
 	member.OnlyGateway = c.Gateways[0]
@@ -42,7 +41,6 @@ func TestNewcomerAtStartOfAmbiguousPartitionJoinsTheCall(t *testing.T) {
 }
 
 func TestClientsThatVanishWithHungZoneCauseNoLastingRefusal(t *testing.T) {
-	expectedfailure.Mark(t, "without the store, the owner takes clients that vanish together with a standby for clients that have followed it")
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := c.StartRoom(room, 5)
 	moveToGateway(c, clients, c.Gateways[1])

@@ -16,7 +16,7 @@ const unservedTimeout = 3 * time.Second
 func (m *member) checkPresence() {
 	r := m.room
 	now := r.node.monitor.GetRunningTime()
-	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive {
+	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayBeAtIsolatedGateway() {
 		m.presenceTime = now
 	}
 	// A client may be unable to resume while the store is down or no gateway reaches this node, so that time is not held against it.
@@ -24,6 +24,18 @@ func (m *member) checkPresence() {
 	if r.writer != nil && m.state.AbsenceDuration > memberTimeout {
 		r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
 	}
+}
+
+// mayBeAtIsolatedGateway reports whether the member has no media, and its last gateway has fallen silent while it was connected there.
+// That gateway cannot report its resumes.
+func (m *member) mayBeAtIsolatedGateway() bool {
+	n := m.room.node
+	link := n.gateways.Get(m.state.GatewayAddress)
+	if link == nil || link.hasExited || !m.state.Record.IsSignallingOnly || m.state.HasClosedConnection {
+		return false
+	}
+	silence := n.monitor.GetRunningTime().Sub(link.receiveTime)
+	return silence > n.getMaxGatewaySilence() && silence < gatewayMemory
 }
 
 // setAbsence replicates duration, so that a takeover does not restart the timeout.
@@ -60,6 +72,7 @@ func (n *Node) handleResumeAttempt(envelope *wire.Envelope) {
 		n.send(attempt.OwnerAddress, envelope)
 	} else if r := n.rooms.Get(attempt.Room); r != nil {
 		if m := r.members.Get(attempt.MemberID); m != nil && m.state.Record.RequestID == attempt.RequestID {
+			m.state.GatewayAddress = ""
 			m.recordPresence()
 		}
 	}

@@ -2,8 +2,10 @@ package control
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -15,6 +17,8 @@ const (
 	renewalInterval = 2 * maintenanceInterval
 	// renewalTimeout is how long a lookup waits for the next renewal. It delays the recovery of a room whose nodes fail during a partition.
 	renewalTimeout = 1500 * time.Millisecond
+	// firstRenewalTimeout is how long a lookup waits for the first renewal of an owner that has just claimed. It delays the recovery after that owner's failure.
+	firstRenewalTimeout = 450 * time.Millisecond
 	// suspicionMemory bridges the time for which a silent peer is missing from the registry: a gateway on this side removes it, and it registers again.
 	suspicionMemory = 5 * time.Second
 )
@@ -29,8 +33,8 @@ type renewal struct {
 
 func (n *Node) renewIfPartitioned() {
 	state, now := &n.renewal, n.monitor.GetRunningTime()
-	switch silenceTime, hasExitedGateway := n.findSilentGateways(); {
-	case (silenceTime != 0 || hasExitedGateway) && n.hasSilentPeer():
+	switch {
+	case n.findGatewayLoss() != 0 && slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) }):
 		state.suspicionTime, state.evidenceTime = cmp.Or(state.suspicionTime, now), now
 	case now.Sub(state.evidenceTime) > suspicionMemory:
 		state.suspicionTime = 0
@@ -57,19 +61,21 @@ func (l *lookup) claimUnlessRenewed() {
 		l.claimRoom()
 		return
 	}
-	deadline := n.monitor.GetRunningTime().Add(renewalTimeout)
+	startTime := n.monitor.GetRunningTime()
 	var firstRevision int64
 	var readRenewal func()
 	handleResult := func(result store.Result, err error) {
+		age := n.monitor.GetRunningTime().Sub(startTime)
+		isAbsent := err == nil && (len(result.Entries[0]) == 0 || !isRenewalOf(result.Entries[0][0], owner.Incarnation))
 		switch {
 		case err != nil:
 			l.finish(wire.Location{})
-		case len(result.Entries[0]) == 0 || !isRenewalOf(result.Entries[0][0], owner.Incarnation):
+		case l.request.HasLostMedia, age >= renewalTimeout, isAbsent && (!l.request.WasOwnerNeverReached || age >= firstRenewalTimeout):
 			l.claimRoom()
+		case isAbsent:
+			n.loop.RunAfter(renewalInterval/8, readRenewal)
 		case firstRevision != 0 && result.Entries[0][0].Revision != firstRevision:
 			l.finish(wire.Location{Owner: owner})
-		case n.monitor.GetRunningTime() >= deadline:
-			l.claimRoom()
 		default:
 			firstRevision = result.Entries[0][0].Revision
 			n.loop.RunAfter(renewalInterval/2, readRenewal)

@@ -107,6 +107,7 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
 		r.startRecovery(previous.Owner)
+		r.proof.recoveryTime, r.grantExpiryTime = n.loop.Now(), n.loop.Now().Add(grantLifetime)
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)

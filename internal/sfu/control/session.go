@@ -37,6 +37,8 @@ type session struct {
 	isNominated, isPathAlive bool
 	// hasInput means that its media has reached this node, which may be well after that.
 	hasInput bool
+	// isOffline means that it has stopped sending.
+	isOffline bool
 	// isInherited means that the session was taken over and has not had an ICE restart since.
 	isInherited bool
 	// wasOfflineAtTakeover means that the previous owner had reported the client as offline.
@@ -213,6 +215,11 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 	case mediaplane.PathFailed:
 		s.member.replaceSession("the media transport failed: " + event.Cause)
 		return
+	case mediaplane.PathLost:
+		// The client may have answered a superseded owner's offer, which does not list this node.
+		if s.isInherited && !s.moveTimer.IsSet() {
+			s.moveTimer.SetAfter(moveTimeout)
+		}
 	case mediaplane.PathNominated:
 		s.isNominated = true
 		s.moveTimer.Stop()
@@ -228,7 +235,7 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 
 func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous, wasSending := s.state.Replica, s.member.isSendingMedia()
-	s.hasInput, s.member.hasConnected = replica.Media.HasInput, true
+	s.hasInput, s.isOffline, s.member.hasConnected = replica.Media.HasInput, replica.Media.IsOffline, true
 	if s.unreachableTime = cmp.Or(s.unreachableTime, s.member.room.node.loop.Now()); !replica.Media.IsUnreachable {
 		s.unreachableTime = 0
 	}

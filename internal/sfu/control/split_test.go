@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -130,7 +129,6 @@ func TestOwnerLearnsOfClaimFromBeyondPartition(t *testing.T) {
 }
 
 func TestMinorityTakesNoRoomWithoutMediaAfterResets(t *testing.T) {
-	expectedfailure.Mark(t, "without the store or a client's media, a standby cannot tell reset connections from exited processes")
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	startMixedRoom(c, 0)
 	cutOffStandby(c, true)

@@ -41,6 +41,8 @@ type standbyRoom struct {
 	checkTime, responseTime eventloop.Time
 	// failureTime is when the owner was found to have failed, on the monitor's running clock, or 0.
 	failureTime eventloop.Time
+	// isAwaitingProof means that the room has no media, and its owner seems to have failed.
+	isAwaitingProof, isReadingHeader bool
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {

@@ -29,6 +29,17 @@ func (n *Node) verifyExit(peer *liveness.Peer) (isConfirmed, isCertain bool) {
 	return isConfirmed, isConfirmed && isCertain
 }
 
+// isUnreachableFrom reports whether there are gateways, and each has given minVerdict or VerdictClosed on the node at address since startTime.
+func isUnreachableFrom(gateways []*gatewayLink, address string, startTime eventloop.Time, minVerdict wire.Verdict) bool {
+	isUnreachable := len(gateways) > 0
+	for _, link := range gateways {
+		if link.getVerdict(address, startTime) < minVerdict {
+			isUnreachable = false
+		}
+	}
+	return isUnreachable
+}
+
 // getVerdict returns the gateway's recent verdict on the node at address from after startTime, or 0, and asks for the next one.
 func (l *gatewayLink) getVerdict(address string, startTime eventloop.Time) wire.Verdict {
 	n, check := l.node, l.data.exitChecks[address]

@@ -61,8 +61,8 @@ type ownerWatch struct {
 	responseCount                                                int
 	// verdictTimes holds, by verdict, the request time of the latest one.
 	verdictTimes [wire.VerdictClosed + 1]eventloop.Time
-	// majorityTime is that of the latest request that another zone or the store has answered.
-	majorityTime eventloop.Time
+	// majorityTime is that of the latest request that another zone or the store has answered, and storeTime that of the latest that the store has.
+	majorityTime, storeTime eventloop.Time
 	// doubtTime is when such a proof was first needed in the present silence, and proofTime when it first held, or 0.
 	doubtTime, proofTime eventloop.Time
 	isReadingStore       bool
@@ -132,17 +132,22 @@ func (w *ownerWatch) checkOwner() {
 	}
 	// Two closed connections mean that no process is left to take the rooms from.
 	isDead := peer.IsClosed && w.hasVerdict(wire.VerdictClosed)
-	hasLostClients := w.hasLostClients()
+	hasLostClients := w.hasLostClients() && !w.mayHaveLostClientsToPeer()
 	silence := w.getWitnessedSilence()
 	for _, s := range w.rooms.ListValues() {
 		// These ages include this node's own pauses, during which it may have been replaced.
 		if now.Sub(min(s.replicationTime.Add(roomTickInterval), max(peer.AnsweredTime, w.startTime))) > grantLifetime {
-			s.close()
+			if !s.keepExpiredGrant() {
+				s.close()
+			}
 			continue
 		}
 		hasRestarted := peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation
 		isCertain, isSilent := isDead || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
-		isDue := s.isTurnDue(isCertain || isSilent && (w.isRecent(w.node.clientSilenceTime) || w.isConnectedToCluster()))
+		hasFailed := isCertain || isSilent && (w.isRecent(w.node.clientSilenceTime) || w.isConnectedToCluster())
+		needsProof := (isDead || isSilent) && !hasRestarted && !s.hasMedia()
+		s.isAwaitingProof = needsProof || s.isAwaitingProof && isSuspected
+		isDue := s.isTurnDue(hasFailed && (!needsProof || w.isOwnerExcluded()))
 		switch {
 		case isDue && (isCertain || s.canReachClients() || s.isHistoryAtRisk(silence)):
 			s.promote(false)

@@ -72,10 +72,8 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
 	r.proof.takeoverTime = n.monitor.GetRunningTime()
 	if !isPlanned {
-		if !s.watch.peer.IsClosed {
-			// The previous owner may be beyond a partition, and needs this long to stop serving.
-			r.grantExpiryTime = now.Add(grantLifetime)
-		}
+		// The previous owner may be beyond a partition, and needs this long to stop serving.
+		r.grantExpiryTime = now.Add(grantLifetime)
 		if !n.hasRecentTakeover() {
 			n.inheritedCount = 0
 		}

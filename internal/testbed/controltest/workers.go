@@ -249,6 +249,7 @@ func (w *Workers) reportPresence(session *workerSession, isUnreachable bool) {
 		session.isUnreachable, session.lossRate = isUnreachable, w.getLossRate(session)
 		replica := &mediaplane.Replica{KeyingMaterial: []byte{1}}
 		replica.Media.HasInput, replica.Media.IsUnreachable, replica.Media.LossRate = true, isUnreachable, session.lossRate
+		replica.Media.IsOffline = isUnreachable
 		w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: replica})
 	}
 }

@@ -1,0 +1,86 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+// An owner notices a false takeover only by the departure of its clients' media. A room without media
+// has no deadline either, so its standby waits for a proof that two closed connections do not give.
+
+func (s *standbyRoom) hasMedia() bool {
+	return slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 })
+}
+
+// isOwnerExcluded reports whether the store answers this node, no gateway reaches the owner, or this node is in a majority without it.
+func (w *ownerWatch) isOwnerExcluded() bool {
+	n, contactTime := w.node, w.peer.GetContactTime()
+	return w.reachesStore() || isUnreachableFrom(n.gateways.ListValues(), w.peer.Address, contactTime, wire.VerdictSilent) ||
+		n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool {
+			return peer.AnsweredTime > max(contactTime, w.peer.GetSilenceStart()) && !peer.IsClosed
+		})
+}
+
+// reachesStore reports whether the store has answered during the owner's present silence, and otherwise reads it.
+func (w *ownerWatch) reachesStore() bool {
+	if w.isRecent(w.storeTime) {
+		return true
+	}
+	w.readStore()
+	return false
+}
+
+func (w *ownerWatch) readStore() {
+	if w.isReadingStore {
+		return
+	}
+	w.isReadingStore = true
+	requestTime := w.node.loop.Now()
+	roster.ReadHeader(w.node.store.GetUnguarded(), w.rooms.ListValues()[0].key.Name, func(_ roster.Header, err error) {
+		if w.isReadingStore = false; err == nil {
+			w.storeTime, w.majorityTime = requestTime, max(w.majorityTime, requestTime)
+			w.checkOwner()
+		}
+	})
+}
+
+// mayHaveLostClientsToPeer reports whether the owner's clients may have followed another standby, beyond a partition that
+// has this node on the owner's side. They answer this node too, and would follow it away from the store.
+func (w *ownerWatch) mayHaveLostClientsToPeer() bool {
+	n := w.node
+	hasLostGateway := slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
+		silence := n.monitor.GetRunningTime().Sub(link.receiveTime)
+		return (link.isBroken || silence > n.getMaxGatewaySilence()) && silence < departureWindow
+	})
+	if !hasLostGateway || n.loop.Now().Sub(w.storeTime) < evidenceLifetime {
+		return false
+	}
+	w.readStore()
+	return true
+}
+
+// keepExpiredGrant reports whether the replica of a room that has waited for a proof is still of use: it holds the
+// room's data messages. The node takes over once the store shows that the owner has not revoked the grant.
+func (s *standbyRoom) keepExpiredGrant() bool {
+	n, w := s.node, s.watch
+	if !s.isAwaitingProof || n.storePath.isIsolated || !w.peer.IsDown(inquiryDelay) && w.peer.Incarnation == s.owner.Incarnation {
+		return false
+	}
+	if s.isReadingHeader || !w.reachesStore() || !s.isTurnDue(true) {
+		return true
+	}
+	s.isReadingHeader = true
+	roster.ReadHeader(n.store, s.key.Name, func(header roster.Header, err error) {
+		switch s.isReadingHeader = false; {
+		case err != nil || n.getStandbyRoom(s.key) != s || s.watch != w:
+		case header.Owner == s.owner && slices.Contains(header.ListHolders(), n.newGrant(s.key.Epoch)):
+			s.promote(false)
+		case header.Owner.Epoch <= s.owner.Epoch || !slices.Contains(header.ListHolders(), n.newGrant(s.key.Epoch)):
+			s.close()
+		}
+	})
+	return true
+}
