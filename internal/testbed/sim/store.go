@@ -23,6 +23,8 @@ const (
 	// catchUpTime is how long a restarted member is a learner.
 	catchUpTime    = 2 * time.Second
 	requestTimeout = 500 * time.Millisecond
+	// maxRedialDelay is that of etcdstore, whose watch restarts on the first member that answers.
+	maxRedialDelay = 400 * time.Millisecond
 	// abandonProbability is the chance, in each tick, that a stuck request is
 	// lost for good. Otherwise it may commit long after its caller's timeout.
 	abandonProbability = 0.03
@@ -182,7 +184,7 @@ func (c *storeClient) Execute(transaction store.Transaction, done func(store.Res
 
 func (c *storeClient) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
 	isCancelled := false
-	events := pipe{sim: c.cluster.sim, isPathUp: func() bool {
+	events := pipe{sim: c.cluster.sim, maxTimeout: maxRedialDelay, isPathUp: func() bool {
 		return !c.instance.isAlive() || c.cluster.isAvailable() && canExchange(c.instance.process, c.cluster.leader)
 	}}
 	cancelWatch := c.cluster.database.Watch(prefix, func(event store.WatchEvent) {

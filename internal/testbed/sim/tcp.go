@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type pipe struct {
 	isPathUp       func() bool
 	unacknowledged []func()
 	lastArrival    eventloop.Time
+	// maxTimeout replaces maxRetransmissionTimeout unless it is 0.
+	maxTimeout time.Duration
 }
 
 func (p *pipe) send(deliver func()) {
@@ -34,7 +37,7 @@ func (p *pipe) send(deliver func()) {
 func (p *pipe) transmit(timeout time.Duration) {
 	scheduler := p.sim.scheduler
 	if !p.isPathUp() {
-		scheduler.RunAfter(timeout, func() { p.transmit(min(2*timeout, maxRetransmissionTimeout)) })
+		scheduler.RunAfter(timeout, func() { p.transmit(min(2*timeout, cmp.Or(p.maxTimeout, maxRetransmissionTimeout))) })
 		return
 	}
 	p.lastArrival = max(p.lastArrival, scheduler.Now().Add(p.sim.drawDuration(minLatency, maxLatency)))
