@@ -43,8 +43,8 @@ func (r *Run) getFailedSpan(fault *Fault) Span {
 	return span
 }
 
-// checkRejoinGap applies maxRejoinGap to the time in which at most one process has failed. The
-// records do not show whether a healthy node and gateway are reachable while several have.
+// checkRejoinGap applies maxRejoinGap to the time in which the store has a quorum and at most one process has failed.
+// The records do not show whether a healthy node and gateway are reachable while several have.
 func (r *Run) checkRejoinGap(subject *Subject, fault *Fault, excuse senderExcuse) error {
 	rejoinAt := subject.findRejoinTime(fault.At)
 	if rejoinAt == scenario.Forever {
@@ -66,7 +66,7 @@ func (r *Run) checkRejoinGap(subject *Subject, fault *Fault, excuse senderExcuse
 			missing = missing.Clip(Span{0, other.At})
 		}
 	}
-	if elapsed := missing.Clip(Span{start, scenario.Forever}).Subtract(outages).GetDuration(); elapsed > maxRejoinGap {
+	if elapsed := missing.Clip(Span{start, scenario.Forever}).Subtract(outages.Unite(r.StoreOutages)).GetDuration(); elapsed > maxRejoinGap {
 		return fmt.Errorf("media was missing for %s after the rejoin at %s, over the limit of %s; audio resumed at %s and video at %s; %s",
 			formatTime(elapsed), formatTime(rejoinAt), maxRejoinGap, formatTime(audio.resumeAt), formatTime(video.resumeAt), video.detail)
 	}

@@ -122,7 +122,7 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 
 	s.logTraffic(s.nodes)
 	s.logTraffic(s.gateways)
-	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
+	run := &checker.Run{Plan: s.plan, StoreOutages: s.store.outages, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
 	pool.runTasks(len(s.partitions), func(index int) {
 		for _, client := range s.partitions[index].clients {

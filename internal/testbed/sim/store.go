@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
@@ -43,6 +44,7 @@ type storeCluster struct {
 	// rollbackImage is the database of scenario.RollbackAge before the latest rollback.
 	rollbackImage *memstore.Database
 	hasLostData   bool
+	outages       checker.Spans
 	// electionTime is when the members that miss a leader elect one, or Never.
 	electionTime eventloop.Time
 }
@@ -119,6 +121,9 @@ func (c *storeCluster) updateMembers() {
 		}
 	}
 	now, voters := c.sim.scheduler.Now(), c.listVoters()
+	if len(voters) <= storeMemberCount/2 {
+		c.outages.Add(checker.Span{Start: now.Sub(startTime), End: now.Sub(startTime) + storeTickInterval})
+	}
 	switch {
 	case c.isVoting(c.leader) || len(voters) <= storeMemberCount/2:
 		c.electionTime = eventloop.Never
