@@ -34,6 +34,7 @@ type beaconState struct {
 	requestTime      eventloop.Time
 	wasSenderMissing bool
 	sequence         uint16
+	peak             peakEstimate
 	watermarks       beacon.Watermarks
 }
 
@@ -81,6 +82,7 @@ func (p *Participant) isSenderMissing(now eventloop.Time, isNewSession bool) boo
 func (p *Participant) sendBeaconIfDue(now eventloop.Time) {
 	shared := &p.room.evidence
 	shared.refreshCache(now)
+	p.beacon.peak.addSample(now, p.downlink.estimator.GetEstimate())
 	if !p.config.Capabilities.HasBeacon || !p.isConnected || shared.proof.Ownership == nil {
 		return
 	}

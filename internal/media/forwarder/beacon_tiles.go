@@ -1,6 +1,8 @@
 package forwarder
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -14,76 +16,86 @@ const (
 	sourceIdleTime = 500 * time.Millisecond
 	// collapseTime is how long video may still be sent on a path that has failed. A rejoin in that time has the same cause.
 	collapseTime = 2500 * time.Millisecond
+	// A link may be faster than its estimate by estimateErrorFactor. A higher one makes more receivers on slow links rejoin.
+	estimateErrorFactor = 1.2
+	// peakPeriod covers the video deadline.
+	peakPeriod = 3 * time.Second
 )
 
 // tileProgress is what a tile contributes to the video watermark.
 type tileProgress struct {
 	// sentTime is the capture time of the newest frame sent, and playedTime that of the newest that counts as the tile's picture.
 	sentTime, playedTime eventloop.Time
-	// subscribeTime is when the tile was created.
-	subscribeTime eventloop.Time
-	// awaitedTime is that of the latest beacon at which the tile waited for its sender or for its first frame.
-	awaitedTime eventloop.Time
+}
+
+// peakEstimate is the highest estimate of the last one or two peakPeriods. A fault of the node's network lowers the estimate of a link that is unchanged.
+type peakEstimate struct {
+	current, previous bwe.Bitrate
+	startTime         eventloop.Time
+}
+
+func (p *peakEstimate) addSample(now eventloop.Time, estimate bwe.Bitrate) {
+	if now.Sub(p.startTime) >= peakPeriod {
+		p.previous, p.current, p.startTime = p.current, 0, now
+	}
+	p.current = max(p.current, estimate)
 }
 
 // collectTiles sets the video fields of evidence. It appends to tiles those that the client should be decoding.
+// Video has resumed once every tile has a picture, except that a slow link is owed only some of those that it cannot carry.
 func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles []beacon.Tile) []beacon.Tile {
 	p, shared := v.participant, &v.participant.room.evidence
 	listTime := p.beacon.watermarks.GetListTime(evidence.RejoinTime)
-	oldest, oldestPaused, newest, tileCount, pausedCount := now, now, eventloop.Time(0), 0, 0
-	evidence.ListedTime = eventloop.Never
-	var newestSlots beacon.Tile
+	evidence.PictureTime, evidence.ListedTime = now, eventloop.Never
+	expectedCount, paused := 0, p.engine.pausedTiles[:0]
 	for _, t := range v.tiles {
 		if t.slot == nil || t.paused == protocol.PauseCodec || !shared.isPublished(t.track.id) {
 			continue
 		}
-		progress := &t.progress
 		// A snapshot, or an attempt to resume that is abandoned before the client hears of it, does not end a pause.
 		if t.paused != protocol.PauseDownlink && t.paused != protocol.PauseOverload {
-			progress.playedTime = progress.sentTime
+			t.progress.playedTime = t.progress.sentTime
 		}
-		pictureTime, slots := progress.playedTime, beacon.Tile{uint8(t.slot.index), uint8(t.slot.index)}
-		// A tile keeps its reason for the pause while it waits for a keyframe.
-		isPaused := t.getState().Paused == protocol.PauseDownlink && t.target.Layer < 0
-		if t.target.Layer >= 0 && pictureTime == 0 || t.paused == protocol.PauseSender {
-			progress.awaitedTime = now
+		pictureTime := t.progress.playedTime
+		switch {
+		case t.isSourceIdle(now, listTime):
+			pictureTime = shared.getInput(t.track.id.MemberID).time.Add(-sourceIdleTime)
+		case t.getState().Paused == protocol.PauseDownlink:
+			paused = append(paused, t)
+			continue
+		case pictureTime > listTime:
+			tiles, evidence.ListedTime = append(tiles, t.getBeaconTile()), min(evidence.ListedTime, pictureTime)
 		}
-		if t.isSourceIdle(now, listTime) {
-			pictureTime, isPaused = shared.getInput(t.track.id.MemberID).time.Add(-sourceIdleTime), false
-		} else if pictureTime > listTime || isPaused && progress.awaitedTime > listTime {
-			// That includes a tile that the node has paused before it could send a frame.
-			tiles, evidence.ListedTime = append(tiles, slots), min(evidence.ListedTime, pictureTime)
-		}
-		if isPaused {
-			pausedCount, oldestPaused = pausedCount+1, min(oldestPaused, pictureTime)
-		}
-		// A fault of the node's network lowers the estimate of a link that could carry the tile.
-		if !isPaused || max(pictureTime, progress.subscribeTime, evidence.RejoinTime) < evidence.DeliveryTerm.Start {
-			oldest = min(oldest, pictureTime)
-		}
-		if tileCount++; pictureTime >= newest {
-			newest, newestSlots = pictureTime, slots
-		}
+		expectedCount, evidence.PictureTime = expectedCount+1, min(evidence.PictureTime, pictureTime)
 	}
-	if tileCount-pausedCount < countOwedTiles(p.downlink.estimate) {
-		oldest = min(oldest, oldestPaused)
+	p.engine.pausedTiles = paused
+	defer clear(paused)
+	linkRate := p.downlink.estimator.GetEstimate().Scale(estimateErrorFactor)
+	if now.Sub(evidence.DeliveryTerm.Start) < peakPeriod {
+		linkRate = max(linkRate, p.beacon.peak.current, p.beacon.peak.previous)
 	}
-	evidence.PictureTime = oldest
-	if tileCount == 0 || pausedCount < tileCount {
+	owedCount := min(countOwedTiles(linkRate)-expectedCount, len(paused))
+	if owedCount <= 0 {
 		return tiles
 	}
-	// The slowest link is still owed one tile.
-	evidence.PictureTime, evidence.IsVideoStopped = newest, newest.Sub(evidence.RejoinTime) > collapseTime
-	if evidence.IsVideoStopped {
-		tiles = append(tiles, newestSlots)
+	slices.SortStableFunc(paused, func(first, second *tile) int {
+		return cmp.Compare(second.progress.playedTime, first.progress.playedTime)
+	})
+	evidence.PictureTime = min(evidence.PictureTime, paused[owedCount-1].progress.playedTime)
+	if evidence.IsVideoStopped = expectedCount == 0 && paused[0].progress.playedTime.Sub(evidence.RejoinTime) > collapseTime; evidence.IsVideoStopped {
+		tiles = append(tiles, paused[0].getBeaconTile())
 	}
 	return tiles
+}
+
+func (t *tile) getBeaconTile() beacon.Tile {
+	return beacon.Tile{uint8(t.slot.index), uint8(t.slot.index)}
 }
 
 // countOwedTiles returns how many tiles must resume after a failure on a link of the given rate.
 func countOwedTiles(rate bwe.Bitrate) int {
 	const tileRate, reservedRate = 100 * bwe.Kbps, 100 * bwe.Kbps
-	return int((rate.Scale(0.7) - reservedRate) / tileRate)
+	return max(1, int((rate.Scale(0.7)-reservedRate)/tileRate))
 }
 
 // isSourceIdle reports whether the receiver misses no frame because the source produces none: a screen

@@ -40,6 +40,7 @@ type Engine struct {
 	sequences     []uint16
 	redBlocks     []red.Block
 	beacon        beacon.Beacon
+	pausedTiles   []*tile
 }
 
 // NewEngine returns an Engine that sets its timers on loop.
