@@ -32,4 +32,4 @@ A later tester (a model) showed that the estimate is 0 for a node's first room: 
 and would still admit those three. `TestSimultaneousHintedRoomsLeaveTheFailoverReserve` is marked as expected to fail.
 
 **Open.** A surge still outruns admission by egress: 300 joins in 1 s are admitted where two surviving nodes carry 200, because nothing predicts a member's egress before it is measured.
-`TestSurgeIsAdmittedWithinEgressCapacity` is marked as expected to fail.
+[bug-surge-outruns-egress.md](bug-surge-outruns-egress.md) has its later fix.

@@ -12,7 +12,7 @@ const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster.
 
 /**
  * @typedef {string | number | Node} Content
- * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, storeUnreachable: boolean}} Load
+ * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, mediaFault: boolean, storeUnreachable: boolean}} Load
  * @typedef {{mediaCount: number, protectedCount: number}} Coverage
  * @typedef {{name: string, address: string, zone: string, up: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
  * @typedef {{name: string, memberCount: number, ownerAddress: string, standbyAddress: string}} Room
@@ -81,7 +81,9 @@ function renderTable(selector, headings, rows) {
 /** @param {string} selector @param {Record<string, Content>} figures */
 function renderFigures(selector, figures) {
   findElement(selector).replaceChildren(
-    ...Object.entries(figures).map(([name, value]) => createElement('div', createElement('dt', name), createElement('dd', value))),
+    ...Object.entries(figures).map(([name, value]) =>
+      createElement('div', createElement('dt', name), createElement('dd', value)),
+    ),
   );
 }
 
@@ -115,7 +117,11 @@ async function refreshReply(operation, parameters) {
     });
     const body = await response.json().catch(() => undefined);
     if (request.signal.aborted) return;
-    if (response.status === 401) setToken('', body?.code === 'token-expired' ? 'This admin token has expired. Mint a new one.' : INVALID_TOKEN_MESSAGE);
+    if (response.status === 401)
+      setToken(
+        '',
+        body?.code === 'token-expired' ? 'This admin token has expired. Mint a new one.' : INVALID_TOKEN_MESSAGE,
+      );
     else if (response.ok && body) setOutcome(body);
     else if (body?.code === 'not-found') setOutcome(null);
     else setOutcome(undefined, body?.message ?? `the reply has status ${response.status} and no readable body`);
@@ -138,7 +144,13 @@ function describeNode(address) {
 /** @param {ForwardingNode} node */
 function describeState({ up, registered, load }) {
   const problems = up
-    ? [load.draining && (registered ? 'draining' : 'drained'), load.stalling && 'stalling', load.mediaSilent && 'no media from clients', load.storeUnreachable && 'cannot reach the store']
+    ? [
+        load.draining && (registered ? 'draining' : 'drained'),
+        load.stalling && 'stalling',
+        load.mediaSilent && 'no media from clients',
+        load.mediaFault && 'faulty media path',
+        load.storeUnreachable && 'cannot reach the store',
+      ]
     : [load.draining ? 'down after a drain' : 'down'];
   const text = problems.filter(Boolean).join(', ');
   return text ? createWarning(text) : 'up';
@@ -149,7 +161,9 @@ function describeState({ up, registered, load }) {
 function describeCoverage() {
   const nodes = replies.nodes.value;
   if (!nodes) return createUnknown();
-  const ownerAddresses = replies.rooms.value?.map((room) => room.ownerAddress) ?? nodes.filter((node) => node.registered).map((node) => node.address);
+  const ownerAddresses =
+    replies.rooms.value?.map((room) => room.ownerAddress) ??
+    nodes.filter((node) => node.registered).map((node) => node.address);
   const reportedAddresses = new Set(nodes.filter((node) => node.coverage).map((node) => node.address));
   if (!ownerAddresses.every((address) => reportedAddresses.has(address))) return createUnknown();
   /** @param {keyof Coverage} key */
@@ -164,28 +178,55 @@ function renderNodes() {
   const [nodes, rooms] = [replies.nodes.value, replies.rooms.value];
   const drainedCount = nodes?.filter((node) => node.up && node.load.draining).length;
   renderFigures('#summary', {
-    'Nodes up': nodes ? `${nodes.filter((node) => node.up).length} of ${nodes.length}${drainedCount ? `, ${drainedCount} out of service` : ''}` : createUnknown(),
+    'Nodes up': nodes
+      ? `${nodes.filter((node) => node.up).length} of ${nodes.length}${drainedCount ? `, ${drainedCount} out of service` : ''}`
+      : createUnknown(),
     Rooms: rooms?.length ?? createUnknown(),
     Members: rooms?.reduce((total, room) => total + room.memberCount, 0) ?? createUnknown(),
     'Protected members': describeCoverage(),
   });
-  const roomsByRole = [Map.groupBy(rooms ?? [], (room) => room.ownerAddress), Map.groupBy(rooms ?? [], (room) => room.standbyAddress)];
-  renderTable('#nodes', ['Node', 'Zone', 'State', 'Members', 'Standby reserve', 'Capacity', 'Owned rooms', 'Rooms as first standby'],
+  const roomsByRole = [
+    Map.groupBy(rooms ?? [], (room) => room.ownerAddress),
+    Map.groupBy(rooms ?? [], (room) => room.standbyAddress),
+  ];
+  renderTable(
+    '#nodes',
+    ['Node', 'Zone', 'State', 'Members', 'Standby reserve', 'Capacity', 'Owned rooms', 'Rooms as first standby'],
     nodes?.map((node) => [
-      node.name, node.zone, describeState(node),
-      ...[node.load.participantCount, node.load.inheritedCount, node.load.capacity].map((count) => (node.up ? count : createUnknown())),
-      ...roomsByRole.map((roomsByAddress) => (rooms ? (roomsByAddress.get(node.address)?.length ?? 0) : createUnknown())),
-    ]));
+      node.name,
+      node.zone,
+      describeState(node),
+      ...[node.load.participantCount, node.load.inheritedCount, node.load.capacity].map((count) =>
+        node.up ? count : createUnknown(),
+      ),
+      ...roomsByRole.map((roomsByAddress) =>
+        rooms ? (roomsByAddress.get(node.address)?.length ?? 0) : createUnknown(),
+      ),
+    ]),
+  );
 }
 
 function renderRooms() {
   const filter = findElement('#filter').value.toLowerCase();
-  const rooms = replies.rooms.value?.filter((room) => room.name.toLowerCase().includes(filter)).sort((a, b) => b.memberCount - a.memberCount);
+  const rooms = replies.rooms.value
+    ?.filter((room) => room.name.toLowerCase().includes(filter))
+    .sort((a, b) => b.memberCount - a.memberCount);
   findElement('#room-count').textContent =
-    rooms && rooms.length > MAX_LISTED_ROOMS ? `The largest ${MAX_LISTED_ROOMS} of ${rooms.length} are listed. The filter searches all.` : '';
-  renderTable('#rooms', ['Room', 'Members', 'Owner', 'First standby'], rooms?.slice(0, MAX_LISTED_ROOMS).map((room) => [
-    createSelector(room.name, room.name, ''), room.memberCount, describeNode(room.ownerAddress), describeNode(room.standbyAddress),
-  ]));
+    rooms && rooms.length > MAX_LISTED_ROOMS
+      ? `The largest ${MAX_LISTED_ROOMS} of ${rooms.length} are listed. The filter searches all.`
+      : '';
+  renderTable(
+    '#rooms',
+    ['Room', 'Members', 'Owner', 'First standby'],
+    rooms
+      ?.slice(0, MAX_LISTED_ROOMS)
+      .map((room) => [
+        createSelector(room.name, room.name, ''),
+        room.memberCount,
+        describeNode(room.ownerAddress),
+        describeNode(room.standbyAddress),
+      ]),
+  );
 }
 
 function renderSelection() {
@@ -194,44 +235,77 @@ function renderSelection() {
   const quality = replies.quality.value;
   findElement('#members-section').hidden = !room;
   findElement('#members-title').textContent = `Members of ${room}`;
-  renderTable('#members', ['Identity', 'Name', 'Publishing'], members?.map((member) => [
-    createSelector(member.identity, room, member.identity),
-    member.name ?? '', Object.keys(member.publishing).filter((source) => member.publishing[source]).join(', '),
-  ]));
+  renderTable(
+    '#members',
+    ['Identity', 'Name', 'Publishing'],
+    members?.map((member) => [
+      createSelector(member.identity, room, member.identity),
+      member.name ?? '',
+      Object.keys(member.publishing)
+        .filter((source) => member.publishing[source])
+        .join(', '),
+    ]),
+  );
   findElement('#quality-section').hidden = !identity;
   findElement('#quality-title').textContent = `Quality of ${identity}`;
   /** @type {Content[]} */
   const findings = quality?.findings ?? [quality === null ? 'The member has left.' : createUnknown()];
   findElement('#findings').replaceChildren(...findings.map((finding) => createElement('li', finding)));
-  renderFigures('#figures', quality?.mediaConnected ? {
-    'Downlink estimate': `${Math.round(quality.downlinkEstimate / 1000)} kbps`,
-    'Downlink loss': `${(100 * quality.downlinkLossRate).toFixed(1)}%`,
-    'Uplink estimate': `${Math.round(quality.uplinkBitrate / 1000)} kbps`,
-    'Uplink loss': `${(100 * quality.uplinkLossRate).toFixed(1)}%`,
-    'Round trip': `${quality.rttMs} ms`,
-  } : {});
+  renderFigures(
+    '#figures',
+    quality?.mediaConnected
+      ? {
+          'Downlink estimate': `${Math.round(quality.downlinkEstimate / 1000)} kbps`,
+          'Downlink loss': `${(100 * quality.downlinkLossRate).toFixed(1)}%`,
+          'Uplink estimate': `${Math.round(quality.uplinkBitrate / 1000)} kbps`,
+          'Uplink loss': `${(100 * quality.uplinkLossRate).toFixed(1)}%`,
+          'Round trip': `${quality.rttMs} ms`,
+        }
+      : {},
+  );
   findElement('#tiles').hidden = !quality?.mediaConnected;
-  renderTable('#tiles', ['Sender', 'Source', 'Requested', 'Forwarded'], quality?.tiles.map((/** @type {Tile} */ tile) => [
-    members?.find((member) => member.id === tile.memberId)?.identity ?? tile.memberId, tile.source, `${tile.requestedHeight}p`,
-    tile.paused ? createWarning(`paused (${tile.paused})`) : `${tile.forwardedHeight}p`,
-  ]));
+  renderTable(
+    '#tiles',
+    ['Sender', 'Source', 'Requested', 'Forwarded'],
+    quality?.tiles.map((/** @type {Tile} */ tile) => [
+      members?.find((member) => member.id === tile.memberId)?.identity ?? tile.memberId,
+      tile.source,
+      `${tile.requestedHeight}p`,
+      tile.paused ? createWarning(`paused (${tile.paused})`) : `${tile.forwardedHeight}p`,
+    ]),
+  );
 }
 
 function renderTakeovers() {
   const takeovers = replies.takeovers.value;
   findElement('#takeover-count').textContent =
     `${takeovers?.length === MAX_LISTED_TAKEOVERS ? `The newest ${MAX_LISTED_TAKEOVERS}` : 'Those'} that the nodes which are up remember.`;
-  renderTable('#takeovers', ['Time', 'Room', 'From', 'To', 'Cause'], takeovers?.map((takeover) => [
-    new Date(takeover.time).toLocaleString(), takeover.room, takeover.from, takeover.to, takeover.planned ? 'planned move' : 'failure',
-  ]));
+  renderTable(
+    '#takeovers',
+    ['Time', 'Room', 'From', 'To', 'Cause'],
+    takeovers?.map((takeover) => [
+      new Date(takeover.time).toLocaleString(),
+      takeover.room,
+      takeover.from,
+      takeover.to,
+      takeover.planned ? 'planned move' : 'failure',
+    ]),
+  );
 }
 
 function renderPage() {
-  const failures = Map.groupBy(Object.entries(replies).filter(([, reply]) => reply.error), ([, reply]) => reply.error);
-  const message = state.tokenError ||
-    [...failures].map(([error, entries]) => `Cannot read the ${entries.map(([operation]) => operation).join(', ')}: ${error}`).join('\n');
+  const failures = Map.groupBy(
+    Object.entries(replies).filter(([, reply]) => reply.error),
+    ([, reply]) => reply.error,
+  );
+  const message =
+    state.tokenError ||
+    [...failures]
+      .map(([error, entries]) => `Cannot read the ${entries.map(([operation]) => operation).join(', ')}: ${error}`)
+      .join('\n');
   // A screen reader announces each change of an alert.
-  if (findElement('#error').textContent !== message) Object.assign(findElement('#error'), { textContent: message, hidden: !message });
+  if (findElement('#error').textContent !== message)
+    Object.assign(findElement('#error'), { textContent: message, hidden: !message });
   renderNodes();
   renderRooms();
   renderSelection();
@@ -240,7 +314,10 @@ function renderPage() {
 
 function refreshSelection() {
   const { selectedRoom: room, selectedIdentity: identity } = state;
-  return Promise.all([room && refreshReply('members', { room }), identity && refreshReply('quality', { room, identity })]);
+  return Promise.all([
+    room && refreshReply('members', { room }),
+    identity && refreshReply('quality', { room, identity }),
+  ]);
 }
 
 /** A hidden page makes no requests, and so keeps no figures. */
