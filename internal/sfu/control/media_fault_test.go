@@ -88,17 +88,20 @@ func TestNodeThatOnlyNewClientsCannotReachGivesUpItsRooms(t *testing.T) {
 	c, clients := startThreeZonesWithPairs(t)
 	faulty := c.Nodes[0]
 	var newcomers []*client
-	for _, status := range faulty.Node.GetStatus().OwnedRooms {
-		newcomers = append(newcomers, c.NewClient(status.Name).Start())
+	for index := range 9 {
+		newcomers = append(newcomers, c.NewClient(fmt.Sprint("call-", index)).Start())
 	}
 	faulty.BlockedClients = newcomers
 	c.Loop.RunFor(5 * time.Second)
 	for _, newcomer := range newcomers {
-		newcomer.RequestRejoin()
+		if newcomer.GetMediaNode() == nil {
+			newcomer.RequestRejoin()
+		}
 	}
 	waitForReadiness(c, 3*time.Second, faulty, false)
 	waitForMedia(t, c, 5*time.Second, slices.Concat(clients, newcomers), faulty)
 	checkSessionCount(t, clients, 1)
+	checkReadinessHolds(t, c, 50*time.Second, false, faulty)
 }
 
 func TestOneClientThatAvoidsANodeMovesNothing(t *testing.T) {

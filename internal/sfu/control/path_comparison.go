@@ -149,7 +149,8 @@ func (c *pathComparison) measureStandbyPaths() {
 	var rooms [][]candidate
 	for _, s := range c.node.standbyRooms.ListValues() {
 		var candidates []candidate
-		for _, state := range s.members.ListValues() {
+		// A stateful firewall admits the earlier members.
+		for _, state := range slices.Backward(s.members.ListValues()) {
 			if replica := state.Session.Replica; replica != nil && s.isCheckable(state) && !isLossy(replica) {
 				candidates = append(candidates, candidate{s, state})
 			}
