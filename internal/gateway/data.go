@@ -31,6 +31,9 @@ type dataQueue struct {
 	batchBytes, unreportedBytes int
 	// drainTime is when the socket was asked to drain, on the monitor's running clock, or 0.
 	drainTime eventloop.Time
+	pacer     dataPacer
+	// isPacing means that a timer will write the next part.
+	isPacing bool
 }
 
 // dataPart is one WebSocket message: the whole payload of a delivery, or a fragment that holds payloadBytes of it.
@@ -70,9 +73,14 @@ func (c *Connection) queueData(delivery *wire.Delivery) {
 }
 
 func (c *Connection) writeData() {
-	queue := &c.data
-	for len(queue.parts) > 0 && queue.drainTime == 0 {
+	queue, now := &c.data, c.gateway.loop.Now()
+	for len(queue.parts) > 0 && queue.drainTime == 0 && !queue.isPacing {
+		if queue.isPacing = now < queue.pacer.nextTime; queue.isPacing {
+			c.gateway.loop.RunAfter(queue.pacer.nextTime.Sub(now), c.handlePacerDeadline)
+			break
+		}
 		part := queue.parts[0]
+		queue.pacer.handleSend(now, len(part.text))
 		queue.parts[0], queue.parts = dataPart{}, queue.parts[1:]
 		c.socket.Send(part.text)
 		queue.queuedBytes -= part.payloadBytes
@@ -90,9 +98,20 @@ func (c *Connection) writeData() {
 	}
 }
 
-func (c *Connection) handleDrain() {
+func (c *Connection) handlePacerDeadline() {
 	if !c.isClosed {
-		c.data.drainTime, c.data.batchBytes = 0, 0
+		c.data.isPacing = false
+		c.writeData()
+	}
+}
+
+func (c *Connection) handleDrain() {
+	if queue := &c.data; !c.isClosed {
+		// A client without a media session has the link to itself.
+		if c.state.SessionID != 0 {
+			queue.pacer.handleDrain(c.gateway.loop.Now(), queue.batchBytes, c.gateway.monitor.GetRunningTime().Sub(queue.drainTime), len(queue.parts) > 0)
+		}
+		queue.drainTime, queue.batchBytes = 0, 0
 		c.writeData()
 	}
 }

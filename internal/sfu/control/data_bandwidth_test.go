@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // The harness carries no media packets, so the test measures the bitrate that the data messages leave, and not the loss of audio.
 func TestBulkDataLeavesBitrateForAudio(t *testing.T) {
-	expectedfailure.Mark(t, "a gateway sends data messages as fast as the link takes them, whatever media shares it")
 	const linkBitrate, audioBitrate, messageCount = 300_000, 32_000, 16
 	c := controltest.New(t, controltest.Options{})
 	sender, receiver := c.NewClient(room).Start(), c.NewClient(room)

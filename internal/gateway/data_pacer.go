@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// TCP fills the queue of a slow link, which then drops the audio that shares it. So a backlog
+// of data messages is sent below the rate that such a link has shown. Faster links are not paced.
+const (
+	// A link is slow if a backlog drains at under slowByteRate, in bytes a second, and waits for the socket for over minWaitShare of the time.
+	slowByteRate = 125_000
+	minWaitShare = 0.5
+	// A measurement covers at least measurementTime and minBatchCount. A shorter one would take TCP's slow start on a distant link for a slow link.
+	measurementTime = time.Second
+	minBatchCount   = 3
+	// pacedShare of the measured rate is for data. At 0.7, media at its lowest estimate does not fit beside it in 300 kbps.
+	pacedShare = 0.5
+	// After pacingTime the link is measured again, since it may have recovered. Each measurement fills its queue for about 2 s.
+	pacingTime = 30 * time.Second
+)
+
+// dataPacer limits the rate of one client's data messages.
+type dataPacer struct {
+	// byteRate, in bytes a second, applies until endTime.
+	byteRate float64
+	endTime  eventloop.Time
+	// nextTime is the earliest time of the next part.
+	nextTime    eventloop.Time
+	measurement drainMeasurement
+}
+
+// drainMeasurement sums the batches of a backlog since startTime, which is 0 without a backlog.
+type drainMeasurement struct {
+	startTime             eventloop.Time
+	batchCount, byteCount int
+	// waitTime is the time for which the batches waited for the socket, and longestWait that of one.
+	waitTime, longestWait time.Duration
+}
+
+// handleSend charges a part of byteCount bytes.
+func (p *dataPacer) handleSend(now eventloop.Time, byteCount int) {
+	if now < p.endTime {
+		p.nextTime = now.Add(time.Duration(float64(byteCount) / p.byteRate * float64(time.Second)))
+	}
+}
+
+// handleDrain measures the link by a batch of byteCount bytes that has waited for the socket for waitTime.
+func (p *dataPacer) handleDrain(now eventloop.Time, byteCount int, waitTime time.Duration, hasBacklog bool) {
+	m := &p.measurement
+	if m.startTime != 0 && hasBacklog {
+		m.batchCount, m.byteCount, m.waitTime, m.longestWait = m.batchCount+1, m.byteCount+byteCount, m.waitTime+waitTime, max(m.longestWait, waitTime)
+		elapsed := now.Sub(m.startTime)
+		if elapsed < measurementTime || m.batchCount < minBatchCount {
+			return
+		}
+		// One long wait may be an outage of a fast link.
+		if float64(m.byteCount) < slowByteRate*(m.waitTime-m.longestWait).Seconds() && m.waitTime.Seconds() > minWaitShare*elapsed.Seconds() {
+			p.byteRate, p.endTime = pacedShare*float64(m.byteCount)/elapsed.Seconds(), now.Add(pacingTime)
+		}
+	}
+	// The first batch of a backlog also fills the buffers of the path, so it measures nothing.
+	if *m = (drainMeasurement{}); hasBacklog {
+		m.startTime = now
+	}
+}

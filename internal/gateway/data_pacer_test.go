@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+func TestOnlyALinkThatStaysSlowIsPaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		waitMillis []int
+		isPaced    bool
+	}{
+		"300 kbps":              {[]int{0, 440, 440, 440}, true},
+		"300 kbps, uneven":      {[]int{0, 800, 0, 700}, true},
+		"outage of a fast link": {[]int{5, 5, 3000, 5, 5, 5, 5}, false},
+		"slow start at 300 ms":  {[]int{0, 300, 0, 300, 0, 0, 0, 300, 0, 0, 0, 0, 0, 0, 0, 300, 0}, false},
+		"2 Mbps":                {[]int{65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65}, false},
+	} {
+		var pacer dataPacer
+		now := eventloop.Time(time.Hour)
+		for _, millis := range test.waitMillis {
+			waitTime := time.Duration(millis) * time.Millisecond
+			now = now.Add(waitTime)
+			pacer.handleDrain(now, dataBatchBytes, waitTime, true)
+		}
+		if pacer.handleSend(now, dataBatchBytes); pacer.nextTime > now != test.isPaced {
+			t.Errorf("%s: expected isPaced %t, actual %+v", name, test.isPaced, pacer)
+		}
+		now = now.Add(pacingTime)
+		if pacer.handleSend(now, dataBatchBytes); pacer.nextTime > now {
+			t.Errorf("%s: expected no pacing after %v, actual %+v", name, pacingTime, pacer)
+		}
+	}
+}
