@@ -43,6 +43,11 @@ func (s *speakerSet) removeSource(source *microphone) {
 	s.sources = removeElement(s.sources, source)
 }
 
+// handleDeparture lets a steady source, such as music or one without audio levels, succeed a dominant speaker whose session has ended.
+func (s *speakerSet) handleDeparture(id protocol.MemberID) {
+	s.isDominantVoice = s.isDominantVoice && id != s.dominant
+}
+
 func (s *speakerSet) updateSpeakers() {
 	now := s.room.engine.loop.Now()
 	s.sources = slices.DeleteFunc(s.sources, func(source *microphone) bool {

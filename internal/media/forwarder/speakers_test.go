@@ -76,3 +76,23 @@ func TestSpeakerIsPairedWhenEverySlotIsInUse(t *testing.T) {
 		t.Errorf("expected the speaker in slot 0 and the other in slot 1, actual picture counts %v and %+v", counts, receiver.slots.Tiles)
 	}
 }
+
+func TestSteadySourceBecomesDominantAfterTheVoiceHasLeft(t *testing.T) {
+	call := newTestCall(t)
+	var speakers protocol.Speakers
+	call.room = call.engine.NewRoom(forwarder.RoomConfig{Epoch: testEpoch, HandleSpeakers: func(next protocol.Speakers) { speakers = next }})
+	steadyLevel, voiceLevel := uint8(30), uint8(127)
+	steady, voice := call.addSpeaker(&steadyLevel, goodLink), call.addSpeaker(&voiceLevel, goodLink)
+	call.loop.RunFor(5 * time.Second)
+	for _, voiceLevel = range []uint8{20, 45, 20, 45, 127} {
+		call.loop.RunFor(500 * time.Millisecond)
+	}
+	if speakers.Dominant != voice.id {
+		t.Fatalf("expected the dominant speaker %d, actual %+v", voice.id, speakers)
+	}
+	voice.up.Close()
+	voice.participant.Remove()
+	if call.loop.RunFor(2 * time.Second); speakers.Dominant != steady.id {
+		t.Errorf("expected the dominant speaker %d, actual %+v", steady.id, speakers)
+	}
+}
