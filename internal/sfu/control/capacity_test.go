@@ -165,12 +165,18 @@ func TestAdmissionFollowsMeasuredLoad(t *testing.T) {
 }
 
 func TestEgressLimitIsSharedAmongReceiversOfAllWorkers(t *testing.T) {
-	c := controltest.New(t, controltest.Options{WorkerCount: 4, EgressLimit: 30 * bwe.Mbps})
-	c.StartRoom(room, 3)
-	owner, _ := c.GetRoles(room)
+	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 4, EgressLimit: 36 * bwe.Mbps})
+	for _, name := range slices.Repeat([]string{room, "small"}, 3) {
+		waitForMedia(t, c, 5*time.Second, []*client{c.NewClient(name).Start()})
+	}
+	owner := c.Nodes[0]
+	owner.Workers.EgressByRoom = map[string]bwe.Bitrate{"small": 2 * bwe.Mbps}
 	for _, step := range []struct{ demand, expected bwe.Bitrate }{{9 * bwe.Mbps, bwe.MaxEstimate}, {20 * bwe.Mbps, 10 * bwe.Mbps}} {
 		owner.Workers.EgressPerSession = step.demand
 		c.Loop.RunFor(time.Second)
+		if demands := slices.DeleteFunc(owner.Workers.ListEgressDemands(), func(list []bwe.Bitrate) bool { return len(list) == 0 }); len(demands) != 2 {
+			t.Fatalf("expected receivers on 2 workers, actual demands %v", demands)
+		}
 		if limits := owner.Workers.EgressLimits; slices.Min(limits) != step.expected || slices.Max(limits) != step.expected {
 			t.Fatalf("demand %d: expected receiver limit %d on every worker, actual %v", step.demand, step.expected, limits)
 		}

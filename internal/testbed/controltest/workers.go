@@ -1,6 +1,7 @@
 package controltest
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,8 @@ type Workers struct {
 	// CPUPerSession and EgressPerSession are the load of each owned session.
 	CPUPerSession    float64
 	EgressPerSession bwe.Bitrate
+	// EgressByRoom replaces EgressPerSession for the rooms that it names.
+	EgressByRoom map[string]bwe.Bitrate
 	// EgressLimits holds each worker's latest limit for one receiver.
 	EgressLimits []bwe.Bitrate
 
@@ -185,8 +188,9 @@ func (w *Workers) runChecks() {
 			if totals := &w.totals[room.workerIndex]; !room.isStandby {
 				w.ownedCount++
 				totals.BusyTime += time.Duration(w.CPUPerSession * float64(mediaRoundTrip))
-				totals.BytesOut += uint64(w.EgressPerSession.GetBytes(mediaRoundTrip))
-				totals.EgressDemands = append(totals.EgressDemands, w.EgressPerSession)
+				egress := cmp.Or(w.EgressByRoom[room.key.Name], w.EgressPerSession)
+				totals.BytesOut += uint64(egress.GetBytes(mediaRoundTrip))
+				totals.EgressDemands = append(totals.EgressDemands, egress)
 			}
 		}
 	}
@@ -276,4 +280,12 @@ func (w *Workers) reportPath(session *workerSession, generation uint32, state me
 		session.reported = event
 		w.emit(event)
 	}
+}
+
+// ListEgressDemands returns the demands of the receivers of each worker.
+func (w *Workers) ListEgressDemands() (demands [][]bwe.Bitrate) {
+	for _, totals := range w.totals {
+		demands = append(demands, slices.Clone(totals.EgressDemands))
+	}
+	return demands
 }
