@@ -55,8 +55,11 @@ func (p *dataPacer) handleDrain(now eventloop.Time, byteCount int, waitTime time
 		if elapsed < measurementTime || m.batchCount < minBatchCount {
 			return
 		}
-		// One long wait may be an outage of a fast link.
-		if float64(m.byteCount) < slowByteRate*(m.waitTime-m.longestWait).Seconds() && m.waitTime.Seconds() > minWaitShare*elapsed.Seconds() {
+		if float64(m.byteCount) < slowByteRate*m.waitTime.Seconds() && m.waitTime.Seconds() > minWaitShare*elapsed.Seconds() {
+			// One long wait may be an outage of a fast link, or the kernel may take several batches at once. Later batches decide.
+			if float64(m.byteCount) >= slowByteRate*(m.waitTime-m.longestWait).Seconds() {
+				return
+			}
 			p.byteRate, p.endTime = pacedShare*float64(m.byteCount)/elapsed.Seconds(), now.Add(pacingTime)
 		}
 	}

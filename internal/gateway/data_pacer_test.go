@@ -14,6 +14,7 @@ func TestOnlyALinkThatStaysSlowIsPaced(t *testing.T) {
 	}{
 		"300 kbps":              {[]int{0, 440, 440, 440}, true},
 		"300 kbps, uneven":      {[]int{0, 800, 0, 700}, true},
+		"300 kbps, in 64 KB":    {[]int{0, 0, 0, 1750, 0, 0, 0, 1750}, true},
 		"outage of a fast link": {[]int{5, 5, 3000, 5, 5, 5, 5}, false},
 		"slow start at 300 ms":  {[]int{0, 300, 0, 300, 0, 0, 0, 300, 0, 0, 0, 0, 0, 0, 0, 300, 0}, false},
 		"2 Mbps":                {[]int{65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65, 65}, false},
