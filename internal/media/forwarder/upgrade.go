@@ -22,8 +22,10 @@ const (
 	minMarginalBackoff   = 30 * time.Second
 	maxMarginalBackoff   = 4 * time.Minute
 	// The estimate varies on a steady link, so one of its peaks would repeat the failure after each backoff. Until maxMarginalBackoff,
-	// a retry also needs a ratio of estimate to demand of retryEstimateGain times that at the failure, for marginalHoldTime.
-	retryEstimateGain = 1.15
+	// a retry also needs minRetryGain times the estimate at the attempt's start and end, but at most maxRetryGain times that at its end.
+	// That estimate must last for marginalHoldTime, and it scales with the link's demand.
+	minRetryGain = 1.15
+	maxRetryGain = 1.3
 	// The keyframe of an upper layer must cross the link before it expires, and before the frames behind it are overdue.
 	maxCameraKeyframeTime = 600 * time.Millisecond
 	maxScreenKeyframeTime = 1200 * time.Millisecond
@@ -65,7 +67,8 @@ func (t *tile) handleLowerTarget(now eventloop.Time) {
 	case t.layer > t.getMaxLayer() || !t.track.layers[t.layer].isAvailable || link.isCapped() || b.markTime > t.switchTime:
 	case now.Sub(t.switchTime) < marginalUpgradeTime && link.estimate > b.startEstimate.Scale(steadyEstimateShare):
 		t.markMarginal(now, t.layer, b.startEstimate)
-		b.retryShare = min(retryEstimateGain*float64(link.estimate)/float64(link.demand), 1)
+		retryEstimate := max(link.estimate.Scale(minRetryGain), min(b.startEstimate.Scale(minRetryGain), link.estimate.Scale(maxRetryGain)))
+		b.retryShare = min(float64(retryEstimate)/float64(link.demand), 1)
 	default:
 		b.marginalDelay /= 2
 	}

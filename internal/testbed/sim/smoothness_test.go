@@ -49,9 +49,10 @@ func TestLimitedLinkIsSentAtLeastNineTenthsOfItsEstimate(t *testing.T) {
 	}
 }
 
+// One upgrade can stall a tile for 0.6% of the run, so the mean needs 32 tiles.
 func TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls(t *testing.T) {
 	for _, rate := range []string{"1400kbps", "1500kbps"} {
-		_, result := runHealthyScenario(t, `{seed: 22, duration: 125s, cluster: {sfu_nodes: 2}, rooms: [{count: 4, size: 2, links: poor, join: {over: 1s}}],
+		_, result := runHealthyScenario(t, `{seed: 22, duration: 125s, cluster: {sfu_nodes: 2}, rooms: [{count: 16, size: 2, links: poor, join: {over: 1s}}],
 links: {poor: {rtt: 80ms, jitter: 10ms, loss: 2%, down: {rate: `+rate+`}, up: {rate: 10Mbps}}}}`)
 		if switchRate, stall := *result.LayerSwitchesPerTileMinute, *result.VideoStall.Mean; switchRate > 3 || stall > 0.005 {
 			t.Errorf("%s: expected at most 3 switches a minute and a stall of 0.005, actual %.1f and %.4f", rate, switchRate, stall)
