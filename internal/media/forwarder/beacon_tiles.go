@@ -16,6 +16,8 @@ const (
 	sourceIdleTime = 500 * time.Millisecond
 	// collapseTime is how long video may still be sent on a path that has failed. A rejoin in that time has the same cause.
 	collapseTime = 2500 * time.Millisecond
+	// For collapseMemory after a request, a link on which video comes and goes causes no further rejoin.
+	collapseMemory = 30 * time.Second
 	// A link may be faster than its estimate by estimateErrorFactor. A higher one makes more receivers on slow links rejoin.
 	estimateErrorFactor = 1.2
 	// peakPeriod covers the video deadline.
@@ -82,10 +84,16 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 		return cmp.Compare(second.progress.playedTime, first.progress.playedTime)
 	})
 	evidence.PictureTime = min(evidence.PictureTime, paused[owedCount-1].progress.playedTime)
-	if evidence.IsVideoStopped = expectedCount == 0 && paused[0].progress.playedTime.Sub(evidence.RejoinTime) > collapseTime; evidence.IsVideoStopped {
+	if evidence.IsVideoStopped = expectedCount == 0 && p.mayBlameNode(now, paused[0].progress.playedTime); evidence.IsVideoStopped {
 		tiles = append(tiles, paused[0].getBeaconTile())
 	}
 	return tiles
+}
+
+// mayBlameNode reports whether all video may have stopped at stopTime because the node loses packets, without a rejoin for that since.
+func (p *Participant) mayBlameNode(now, stopTime eventloop.Time) bool {
+	isNodeLossless := now.Sub(p.engine.delivery.nodeLosslessTime) < maxDeliveryGap
+	return !isNodeLossless && stopTime.Sub(p.beacon.rejoinTime) > collapseTime && stopTime.Sub(p.beacon.requestTime) > collapseMemory
 }
 
 func (t *tile) getBeaconTile() beacon.Tile {

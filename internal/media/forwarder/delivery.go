@@ -27,8 +27,8 @@ const (
 // The network works while any one client gets its packets.
 type deliveryMonitor struct {
 	term beacon.Term
-	// losslessTime is the send time of the newest packet that ends a run of minLosslessPackets.
-	losslessTime eventloop.Time
+	// losslessTime is the send time of the newest packet that ends a run of minLosslessPackets, and nodeLosslessTime that of any worker.
+	losslessTime, nodeLosslessTime eventloop.Time
 	// lossTime is when any client last reported a packet that was lost or had queued.
 	lossTime eventloop.Time
 }
@@ -45,6 +45,7 @@ type deliveryRun struct {
 // It returns until when one of this engine's receivers has had no loss.
 func (e *Engine) ExchangeLosslessTime(nodeTime eventloop.Time) eventloop.Time {
 	e.delivery.term.Extend(nodeTime, maxDeliveryGap)
+	e.delivery.nodeLosslessTime = nodeTime
 	return e.delivery.losslessTime
 }
 

@@ -123,6 +123,14 @@ func TestFailover(t *testing.T) {
 		}, "missing for 5.010s"},
 		"picture in a tile that resumes in time": {func(r *Run) { showStillPicture(r, 3*second) }, ""},
 		"picture in a tile that stays paused":    {func(r *Run) { showStillPicture(r, 3010*millisecond) }, "2 of 2 tiles were owed"},
+		"tile that plays while it is listed as paused": {func(r *Run) {
+			showStillPicture(r, 6*second)
+			r.Records[0].Tiles[1].PlayingByArrival = Spans{{faultAt + 2*second, faultAt + 4*second}}
+		}, ""},
+		"brief motion in a paused tile": {func(r *Run) {
+			showStillPicture(r, 6*second)
+			r.Records[0].Tiles[1].PlayingByArrival = Spans{{faultAt + 500*millisecond, faultAt + 1400*millisecond}}
+		}, "2 of 2 tiles were owed"},
 		"a rejoining speaker is no excuse": {func(r *Run) {
 			delayAudio(r, 2*second)
 			r.Records[1].Rejoins = []Rejoin{{At: faultAt + 800*millisecond, HasNewSession: true}}
