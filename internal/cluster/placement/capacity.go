@@ -25,6 +25,8 @@ const (
 	// expectedEgress is assumed for a participant whose egress has not been measured yet: that of a meeting with cameras.
 	// A higher value refuses more of a surge of audio calls, and a lower one admits too much of a surge of video calls.
 	expectedEgress = 2 * bwe.Mbps
+	// minSurgeCount keeps that assumption from refusing a few calls on a node with a low egress limit.
+	minSurgeCount = 32
 	// retryAfterMillis spaces the retries of a refused join.
 	retryAfterMillis = 3000
 )
@@ -53,6 +55,8 @@ func (r Resources) GetRoomCapacity() Capacity {
 	capacity := r.GetMemberCapacity()
 	if r.EgressLimit > 0 {
 		capacity = capacity.limitByUtilization(r.ActiveCount, float64(r.Egress)/float64(r.EgressLimit), "egress")
+	}
+	if r.EgressLimit > 0 && r.UnmeasuredCount > minSurgeCount {
 		forecast := r.Egress + bwe.Bitrate(r.UnmeasuredCount)*expectedEgress
 		capacity = capacity.limitByUtilization(r.ActiveCount+r.UnmeasuredCount, float64(forecast)/float64(r.EgressLimit), "egress")
 	}
