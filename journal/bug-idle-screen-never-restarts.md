@@ -11,5 +11,4 @@ A snapshot is not exempt, because it would leave the old keyframe on the screen.
 
 **Test.** `TestIdleScreenShowsItsLastPictureAfterAnOutage`.
 
-**Open.** The same tester found that a tile stays paused after congestion, that a chain over 96 KB leaves a late viewer nothing, and that a camera's keyframe
-of 130 KB on 3 Mbps misses the wait of 350 ms and blocks every upgrade. The last is a regression too; a longer wait would add stall, and has not been measured.
+**Later fixes.** The same tester found that [a long chain was dropped](bug-idle-screen-loses-its-chain.md), and that [a slow keyframe blocked upgrades](bug-slow-keyframe-blocks-upgrade.md).

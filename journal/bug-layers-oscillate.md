@@ -17,6 +17,16 @@
 
 **Cost.** At such a rate the tile spends more time on the lower layer.
 
-**Still open.** After the other forwarder fixes, 1,400 and 1,500 kbps gave 2.8 and 3.1 switches a minute and 0.7% stall, against goals of 3 and 0.5%. In one run over half of that stall was the repair of loss on the uplink. `TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls` is expected to fail.
+**A second cause.** 1,400 and 1,500 kbps still gave 0.7% stall, against a goal of 0.5%. Timelines showed that each backoff ended in the same failure: a peak of the estimate started the layer, whose keyframe stalled the tile.
+So for 4 minutes a retry also needs 15% more than the estimate at the start and the end of the attempt, and at most 30% more than at its end. That threshold scales with the demand, so that a screen that has stopped scrolling is not held back.
 
-**Tests.** `TestLayerDoesNotOscillateOnASteadyLinkAndFollowsItsRise`.
+| Variant, 32 tiles: switches a minute, stall | 1,400 kbps | 1,500 kbps | 1,600 kbps |
+|---|---|---|---|
+| Before | 2.7, 0.70% | 2.9, 0.67% | 2.2, 0.48% |
+| A retry waits 1 s after any rise of the estimate | 2.5, 0.71% | 2.9, 0.64% | 2.2, 0.41% |
+| 15% more than at the end of the attempt | 1.2, 0.37% | 2.2, 0.43% | 2.2, 0.44% |
+| And than at its start (chosen) | 1.2, 0.27% | 1.7, 0.29% | 1.8, 0.43% |
+
+It costs up to 3.5 points of quality at such rates. One upgrade can stall a tile for 0.6% of a run, so a mean of 8 tiles varies widely: it was 0.60% at 1,500 kbps. The test averages 32.
+
+**Tests.** `TestLayerDoesNotOscillateOnASteadyLinkAndFollowsItsRise`, `TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls`.

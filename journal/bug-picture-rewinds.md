@@ -10,6 +10,6 @@
 
 **Cost.** In that run, with the other fixes of its commit, stall rose from 0.24 to 0.63% on good links and from 3.5 to 3.7% on weak ones. Nearly all of it is the wait for the keyframe of a weak sender, which the replay had covered with old pictures. Keyframes rose from 14.0 to 14.4 a sender minute. In `all-hands.yaml --scale 0.3 --duration 60s`, stall rose from 3.2 to 3.8%.
 
-**Still open.** A new owner does not know the last picture of the previous one, nor does another worker of a large room after a rejoin. One of 900 extended fault schedules had a rewind, of 299 ms. `TestKeyframeThatWaitsAtTheSenderThroughATakeoverDoesNotRewind` is expected to fail.
+**Later fixes.** [A rewind through a takeover](bug-rewind-through-takeover.md), and [a slow keyframe that blocked upgrades](bug-slow-keyframe-blocks-upgrade.md). Another worker of a large room does not know the last picture after a rejoin.
 
 **Tests.** `TestTileOfASenderWithASwingingUplinkNeverRewinds`, `TestSmallerOrRenewedTileDoesNotRewind`, `TestUpgradeWhoseKeyframeCompletesLateDoesNotRewind`.
