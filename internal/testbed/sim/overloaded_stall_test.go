@@ -21,4 +21,10 @@ rooms: [{size: 12, links: good}], faults: [{at: 12s, action: pause, target: "sfu
 	for _, violation := range run.Check().Listed[checker.PromiseFailover] {
 		t.Error(violation)
 	}
+	// More rejoins would deepen the overload.
+	for _, record := range run.Records {
+		if len(record.Rejoins) > 1 || len(record.Rejoins) == 1 && (record.Rejoins[0].HasNewSession || record.Rejoins[0].At < 12*time.Second) {
+			t.Errorf("participant %d: expected at most one ICE restart, after the stall; actual %+v", record.Index, record.Rejoins)
+		}
+	}
 }
