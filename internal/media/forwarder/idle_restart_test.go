@@ -12,7 +12,11 @@ import (
 
 // startScreenUntil starts a presenter whose screen sends no frame after activeDuration, even on request.
 func startScreenUntil(call *testCall, activeDuration time.Duration) *testEncoder {
-	layers := []uplink.Layer{{Width: 960, Height: 540, MaxBitrate: 100 * bwe.Kbps}}
+	return startScreenAt(call, 100*bwe.Kbps, activeDuration)
+}
+
+func startScreenAt(call *testCall, bitrate bwe.Bitrate, activeDuration time.Duration) *testEncoder {
+	layers := []uplink.Layer{{Width: 960, Height: 540, MaxBitrate: bitrate}}
 	camera := call.addSender(uplink.Config{StartBitrate: 5 * bwe.Mbps, Screen: uplink.VideoConfig{Layers: layers}}, goodLink)
 	camera.participant.SetPublishing(allSources)
 	camera.sender.SetPublishing(allSources)

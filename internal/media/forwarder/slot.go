@@ -37,6 +37,8 @@ type videoSlot struct {
 	keyframeTime eventloop.Time
 	// keyframePacketCount is the packets of the latest keyframe that feedback has not acknowledged.
 	keyframePacketCount int
+	// pendingBaseCount is those of base frames, since that keyframe or the start of a replay's window.
+	pendingBaseCount int
 	// playoutDelay is in rtppacket.PlayoutDelayUnit.
 	playoutDelay    uint16
 	hasPlayoutDelay bool
@@ -53,7 +55,7 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frame) {
 			s.timeline.bindSource(&f.stream.clock, f.timestamp, p.room.openTime, now)
 		}
 		s.generation++
-		s.keyframeTime = now
+		s.keyframeTime, s.pendingBaseCount = now, 0
 	}
 	s.timeline.latest = max(f.timestamp+s.timeline.offset, s.timeline.latest+minTimestampStep)
 	f.codec.numberFrame(f, &s.numbering)
@@ -103,6 +105,9 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 	}
 	slot := t.slot
 	slot.sequence++
+	if f.temporal == 0 {
+		slot.pendingBaseCount++
+	}
 	slot.transportSequences[slot.sequence%slotHistorySize] = uint16(d.history.GetNextSequence())
 	record := sentPacket{
 		kind: sentVideo, isKey: f.isKey, temporal: uint8(f.temporal), cut: cut, slot: uint8(slot.index), sequence: slot.sequence, generation: slot.generation,
