@@ -11,6 +11,8 @@ class RecordingSocket {
   readyState = 0;
   /** @type {string[]} */
   messageNames = [];
+  /** @type {Record<string, any>[]} */
+  messages = [];
   onopen = () => {};
   onclose = () => {};
   constructor() {
@@ -19,6 +21,7 @@ class RecordingSocket {
   /** @param {string} text */
   send(text) {
     assert.equal(this.readyState, RecordingSocket.OPEN);
+    this.messages.push(JSON.parse(text));
     this.messageNames.push(...Object.keys(JSON.parse(text)));
   }
   finishHandshake() {
@@ -55,6 +58,11 @@ function startJoin(context) {
   return { membership, sockets: RecordingSocket.instances };
 }
 
+/** @param {RecordingSocket[]} sockets The first has sent a Join. */
+function assertOnlyCancellation([first, second]) {
+  assert.deepEqual(second.messages, [{ leave: { token: 'token', requestId: first.messages[0].join.requestId } }]);
+}
+
 test('a join that times out is followed by a leave', (context) => {
   const { membership, sockets } = startJoin(context);
   sockets[0].finishHandshake();
@@ -76,14 +84,14 @@ test('a page that unloads cancels its join at once', (context) => {
   assert.deepEqual(sockets[0].messageNames, ['join', 'leave']);
 });
 
-test('a join that is repeated in order to leave is cancelled at once', (context) => {
+test('a client that leaves while it joins cancels the join on its next connection', (context) => {
   const { membership, sockets } = startJoin(context);
   sockets[0].finishHandshake();
   membership.requestLeave();
   sockets[0].onclose();
   context.mock.timers.tick(100);
   sockets[1].finishHandshake();
-  assert.deepEqual(sockets[1].messageNames, ['join', 'leave']);
+  assertOnlyCancellation(sockets);
 });
 
 test('a join that times out between two attempts is cancelled on one more connection', (context) => {
@@ -94,7 +102,7 @@ test('a join that times out between two attempts is cancelled on one more connec
   membership.close();
   sockets[1].finishHandshake();
   context.mock.timers.tick(60_000);
-  assert.deepEqual(sockets[1].messageNames, ['join', 'leave']);
+  assertOnlyCancellation(sockets);
   assert.equal(sockets.length, 2);
   assert.notEqual(sockets[1].readyState, RecordingSocket.OPEN);
 });

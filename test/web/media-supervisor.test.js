@@ -3,48 +3,15 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setImmediate as runPendingTasks } from 'node:timers/promises';
 import { MediaSupervisor } from '../../web/sdk/media.js';
+import { ANSWER_SDP, FakeConnection } from './fake-peer-connection.js';
 
-const ANSWER_SDP = 'a=rtpmap:63 red/48000/2\r\na=rtcp-fb:111 transport-cc\r\n';
 const OFFER = {
   sessionId: 1,
   generation: 1,
   epoch: 1,
-  sdp: 'a=candidate:17 1 udp 17 127.0.0.1 1 typ host\r\na=candidate:9 1 tcp 9 127.0.0.1 1 typ host\r\na=candidate:33 1 udp 33 127.0.0.1 2 typ host\r\n',
-  standby: { epoch: 2, sdp: 'standby', addresses: ['127.0.0.1:2'] },
+  sdp: 'o=- 1 2 IN\r\na=candidate:17 1 udp 17 127.0.0.1 1 typ host\r\na=candidate:9 1 tcp 9 127.0.0.1 1 typ host\r\na=candidate:33 1 udp 33 127.0.0.1 2 typ host\r\n',
+  standby: { epoch: 2, addresses: ['127.0.0.1:2'] },
 };
-
-/** A connected peer connection whose statistics and treatment of an edited answer the test chooses. */
-class FakeConnection {
-  static allowsEdits = true;
-  /** @type {{address?: string, port: number}} */
-  remote = { address: '127.0.0.1', port: 1 };
-  remoteSdp = '';
-  statsCount = 0;
-  signalingState = 'stable';
-  connectionState = 'connected';
-  addEventListener() {}
-  getSenders = () => Array(3).fill({ track: null });
-  local = { port: 5000 };
-  iceTransport = Object.assign(new EventTarget(), { getSelectedCandidatePair: () => this });
-  /** @type {string[]} */
-  addedCandidates = [];
-  addIceCandidate = async (/** @type {{candidate: string}} */ { candidate }) => this.addedCandidates.push(candidate);
-  getReceivers = () => [{ transport: this }];
-  getTransceivers = () => [];
-  createAnswer = async () => ({ sdp: ANSWER_SDP });
-  setRemoteDescription = async (/** @type {{sdp: string}} */ { sdp }) => void (this.remoteSdp = sdp);
-  close = () => (this.signalingState = 'closed');
-
-  /** @param {{sdp: string}} description */
-  async setLocalDescription({ sdp }) {
-    if (sdp !== ANSWER_SDP && !FakeConnection.allowsEdits) throw new DOMException('', 'InvalidModificationError');
-  }
-
-  async getStats() {
-    const pair = { type: 'candidate-pair', selected: true, remoteCandidateId: 'remote' };
-    return new Map(Object.entries({ pair: { ...pair, bytesReceived: ++this.statsCount }, remote: this.remote }));
-  }
-}
 
 /** @param {TestContext} context */
 async function startSupervisor(context, allowsEdits = true) {
@@ -59,10 +26,11 @@ async function startSupervisor(context, allowsEdits = true) {
     handleError: (error) => assert.ifError(error),
     getLocalTrack: () => null,
     prepareConnection: async () => {},
-    expectMessage: ignore,
+    getSignalling: () => undefined,
     handleReceivers: ignore,
     handleSample: ignore,
-    handleInterruption: ignore,
+    handleRejoinStart: ignore,
+    handleRejoinEnd: ignore,
   });
   context.after(() => supervisor.close());
   supervisor.handleMessage({ offer: OFFER });
@@ -79,7 +47,7 @@ test('only the server confirms a takeover, once for each epoch', async (context)
   const { supervisor, connection, calls, runSample } = await startSupervisor(context);
   connection.remote.port = 2;
   await runSample();
-  assert.equal(connection.remoteSdp, 'standby');
+  assert.equal(connection.remoteSdps.at(-1), OFFER.sdp.replace('o=- 1 2', 'o=- 1 3'));
   assert.deepEqual(calls.takeoverEpochs, []);
   supervisor.handleMessage({ takeover: { epoch: 2 } });
   supervisor.handleMessage({ offer: { ...OFFER, generation: 2, epoch: 2 } });
@@ -109,7 +77,10 @@ for (const [name, localPort, isAnnounced, expected] of /** @type {const} */ ([
     // The pairs of a later ICE restart must not rank below the restored pair, which would prune them.
     supervisor.handleMessage({ offer: { ...OFFER, generation: 2 } });
     await runSample();
-    const priorities = connection.remoteSdp.match(/(?<=(udp|tcp) )\d+/g)?.map(Number);
+    const priorities = connection.remoteSdps
+      .at(-1)
+      ?.match(/(?<=(udp|tcp) )\d+/g)
+      ?.map(Number);
     if (!isAnnounced) assert.deepEqual(priorities, expected.length > 0 ? [42, 34, 58] : [17, 9, 33]);
   });
 }
@@ -127,32 +98,3 @@ for (const allowsEdits of [true, false]) {
     assert.deepEqual(calls.answers, [allowsEdits ? `${ANSWER_SDP}a=rtcp-fb:111 nack\r\n` : ANSWER_SDP]);
   });
 }
-
-test("sampling follows a worker's timer while the page's timers do not run", async (context) => {
-  /** @type {{isTerminated: boolean, sendReplies: () => void}[]} */
-  const workers = [];
-  class FakeWorker {
-    isTerminated = false;
-    /** @type {unknown[]} */
-    #replies = ['started'];
-    onmessage = (/** @type {{data: unknown}} */ _) => {};
-    constructor() {
-      workers.push(this);
-    }
-    postMessage = (/** @type {{id: number}} */ { id }) => this.#replies.push(id);
-    sendReplies = () => this.#replies.splice(0).forEach((data) => this.onmessage({ data }));
-    terminate = () => (this.isTerminated = true);
-  }
-  Reflect.set(globalThis, 'Worker', FakeWorker);
-  context.after(() => Reflect.deleteProperty(globalThis, 'Worker'));
-  const { supervisor, connection } = await startSupervisor(context);
-  const runWorker = async () => {
-    workers[0].sendReplies();
-    await runPendingTasks();
-  };
-  for (let index = 0; index < 4; index++) await runWorker();
-  assert.equal(connection.statsCount, 4);
-  supervisor.close();
-  await runWorker();
-  assert.ok(workers[0].isTerminated);
-});

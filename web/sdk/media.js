@@ -1,91 +1,115 @@
 /** @import { VideoCodec } from './encodings.js' */
 /** @import { Offer, SendMessage, ServerMessage, Source } from './protocol.js' */
 /** @import { PathSample } from './path-monitor.js' */
-import { monitorPath } from './path-monitor.js';
-import { Recovery } from './recovery.js';
+/** @import { Signalling } from './signalling.js' */
+import { BeaconEstimator } from './beacon.js';
+import { PathMonitor, SAMPLE_INTERVAL_MS } from './path-monitor.js';
+import { FIRST_SSRC, SSRCS_PER_EPOCH } from './protocol.js';
+import { hasBeaconSection } from './sdp.js';
 import { MediaSession } from './session.js';
+import { isFromLiveOwner, PROBE_INTERVAL_MS, REPLY_TIMEOUT_MS } from './signalling.js';
 import { Watchdog } from './watchdog.js';
+import { WatchdogWorker } from './watchdog-worker.js';
 
-/** An unanswered Rejoin is repeated at this interval, which also bounds the rate of failing sessions. */
-const REJOIN_INTERVAL_MS = 1000;
-/** How long a standby's offer may take. A cluster of one node sends none. */
-const STANDBY_OFFER_MS = 5000;
+/** Applies to the watchdog, and to the samples during a silence. */
+const POLL_INTERVAL_MS = 50;
+/** This long after the watchdog's deadline, the client reports silence even if the owner still sends packets. */
+const MEDIA_LOSS_TIMEOUT_MS = 1800;
+/** A timer that is this late follows a stall of the browser, behind which beacons have queued. */
+const STALL_THRESHOLD_MS = 300;
 
 /**
  * @typedef {object} MediaHandler
  * @property {SendMessage} send
- * @property {() => void} expectMessage The server follows this event with a message.
+ * @property {() => Pick<Signalling, 'reachesOwner' | 'sendRejoin' | 'probeGateway' | 'redialIfStalled'> | undefined} getSignalling
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(connection: RTCPeerConnection) => Promise<void>} prepareConnection
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
  * @property {(epoch: number) => void} handleTakeover The server has named a new owner of the session.
  * @property {(sample: PathSample) => void} handleSample Packets are arriving.
- * @property {(reason: string) => void} handleInterruption Media has stopped, until the next handleSample.
+ * @property {(cause: string) => void} handleRejoinStart The request has been issued.
+ * @property {() => void} handleRejoinEnd
  * @property {(error: unknown) => void} handleError
  */
 
-/** Keeps one working media session: it routes the server's media messages, and rejoins when the session dies. */
+/** Keeps one working media session: it routes the server's media messages, and connects the watchdog to them. */
 export class MediaSupervisor {
   /** @type {VideoCodec} */
   cameraCodec = 'vp8';
   #handler;
+  #watchdog;
+  /** @type {WatchdogWorker | undefined} */
+  #worker;
+  #estimator = new BeaconEstimator();
   /** @type {MediaSession | undefined} */
   #session;
-  /** @type {Watchdog | undefined} */
-  #watchdog;
-  #recovery = new Recovery();
-  #self = { id: 0, canSubscribe: true };
-  /** Why the current session is abandoned, or the empty string. */
-  #rejoinReason = '';
-  #lastRejoinTime = -Infinity;
+  /** Whether the session has a beacon, and whether this page can read it. */
+  #hasBeacon = false;
+  #isReadingBeacons = false;
+  #packetTime = 0;
   /** The highest epoch that the server has named as the session's owner. */
   #confirmedEpoch = 0;
+  #isClosed = false;
 
   /** @param {MediaHandler} handler */
   constructor(handler) {
     this.#handler = handler;
+    this.#watchdog = new Watchdog({
+      sendRejoin: (reason, keepSession) =>
+        handler.getSignalling()?.sendRejoin({ sessionId: this.#session?.id ?? 0, reason, keepSession }),
+      handleRejoinStart: handler.handleRejoinStart,
+      handleRejoinEnd: handler.handleRejoinEnd,
+    });
   }
 
-  /** The session to name in a Resume, or 0 to get a new one, and whether media is missing. */
+  get isRejoining() {
+    return this.#watchdog.isRejoining;
+  }
+
+  /** What a Resume says about the session. */
   get sessionState() {
-    const sessionId = this.#session && !this.#rejoinReason ? this.#session.id : 0;
-    return { sessionId, mediaSilent: Boolean(this.#rejoinReason || this.#watchdog?.isDeferred) };
+    return { sessionId: this.#session?.id ?? 0, mediaSilent: this.#session !== undefined && this.#isSilent };
   }
 
   get connection() {
     return this.#session?.connection;
   }
 
+  get #isSilent() {
+    const now = performance.now();
+    return now - this.#packetTime >= PROBE_INTERVAL_MS || now - this.#watchdog.deadline >= MEDIA_LOSS_TIMEOUT_MS;
+  }
+
+  /** Starts the watchdog's worker, for which the first session would otherwise wait. */
+  startWorker() {
+    return (this.#worker ??= new WatchdogWorker());
+  }
+
   /** @param {ServerMessage} message */
-  handleMessage({ offer, takeover, revoke, encodings, rejoin, heartbeat, joined, speakers, slots }) {
-    if (joined) {
-      this.#self = { id: joined.memberId, canSubscribe: joined.rights.subscribe };
-      this.#watchdog?.handleJoined();
-    }
-    this.#watchdog?.handleSignalling(performance.now(), heartbeat, this.#session?.hasStandby);
+  handleMessage(message) {
+    if (this.#isClosed) return;
+    const { offer, takeover, revoke, encodings, rejoin, joined } = message;
+    this.#estimator.handleMessage(message);
+    if (isFromLiveOwner(message)) this.#watchdog.handleGatewayMessage(performance.now());
+    if (joined) this.#watchdog.handleJoined(performance.now());
+    if (joined && !this.#watchdog.isConnected) this.#session?.sendAnswer();
     if (offer) this.#handleOffer(offer);
     if (takeover) {
-      // The session applies it later, possibly after the new owner's list of speakers has arrived.
-      this.#noteTakeover(takeover.epoch);
-      this.#watchdog?.handleFailureAge(performance.now(), takeover.failureAgeMs ?? 0);
       this.#session?.handleTakeover(takeover.epoch);
       this.#confirmOwner(takeover.epoch);
     }
     if (revoke) this.#session?.handleRevoke(revoke.epoch);
     if (encodings) this.#session?.handleEncodings(encodings);
-    if (speakers) this.#recovery.handleSpeakers(performance.now(), speakers, this.#self);
-    if (slots) this.#recovery.handleTiles(slots.tiles ?? [], slots.downlinkBitrate);
-    if (rejoin && rejoin.sessionId === this.#session?.id) {
-      this.#lastRejoinTime = performance.now();
-      this.#abandonSession(rejoin.reason);
-    }
-    const ownerAgeMs = this.#watchdog?.getOwnerAge(performance.now()) ?? Infinity;
-    // Until then no standby could move the session without the gateway.
-    if (!this.#session?.hasStandby && ownerAgeMs < STANDBY_OFFER_MS) this.#handler.expectMessage();
+    if (rejoin && rejoin.sessionId === this.#session?.id)
+      this.#watchdog.handleFailure(performance.now(), rejoin.reason || 'requested');
+  }
+
+  handleSubscription() {
+    this.#watchdog.handleSubscription(performance.now());
   }
 
   handleSignallingLoss() {
-    this.#watchdog?.handleSignallingLoss(performance.now());
+    this.#estimator.handleSignallingLoss();
   }
 
   updateSenders() {
@@ -93,15 +117,9 @@ export class MediaSupervisor {
   }
 
   close() {
+    this.#isClosed = true;
     this.#session?.close();
-  }
-
-  /** @param {number} epoch */
-  #noteTakeover(epoch) {
-    if (!this.#watchdog?.handleTakeover(performance.now(), epoch)) return;
-    // The request went to the previous owner, and the new one continues the session sooner than it could replace it.
-    if (['media-silence', 'recovery-timeout'].includes(this.#rejoinReason)) this.#rejoinReason = '';
-    this.#handler.expectMessage();
+    this.#worker?.close();
   }
 
   /**
@@ -116,70 +134,122 @@ export class MediaSupervisor {
 
   /** @param {Offer} offer */
   #handleOffer(offer) {
-    if (!this.#session || offer.sessionId > this.#session.id) {
-      this.#confirmedEpoch = offer.epoch;
-      this.#startSession(offer.sessionId);
-    }
-    if (offer.sessionId !== this.#session?.id) return;
-    this.#session.handleOffer(offer);
+    const now = performance.now();
+    const isComplete = Boolean(offer.sdp) && !offer.fragment;
+    if (offer.sessionId === this.#session?.id) {
+      // A node without beacons has taken over, and a peer connection cannot lose an m-line.
+      if (isComplete && this.#hasBeacon && !hasBeaconSection(offer.sdp))
+        return this.#watchdog.handleFailure(now, 'session-replaced');
+      this.#watchdog.handleRestart(now);
+    } else if (isComplete && offer.sessionId > (this.#session?.id ?? 0)) {
+      if (this.#session) this.#watchdog.handleFailure(now, 'session-replaced');
+      if (this.#isClosed) return; // An event handler has left the room.
+      this.#startSession(offer);
+    } else return;
+    this.#session?.handleOffer(offer);
     this.#confirmOwner(offer.epoch);
   }
 
-  /** @param {number} sessionId */
-  #startSession(sessionId) {
-    if (this.#session) this.#abandonSession('session-replaced');
+  /** @param {Offer} offer */
+  #startSession({ sessionId, epoch, sdp }) {
+    const watchdog = this.#watchdog;
+    const worker = this.startWorker();
     this.#session?.close();
     const session = new MediaSession(sessionId, this.cameraCodec, {
       getLocalTrack: this.#handler.getLocalTrack,
-      prepareConnection: this.#handler.prepareConnection,
+      prepareConnection: (connection) => Promise.all([this.#handler.prepareConnection(connection), worker.started]),
       handleReceivers: this.#handler.handleReceivers,
-      handleTakeover: (epoch) => this.#noteTakeover(epoch),
-      handleOwnerEpoch: (epoch) => this.#watchdog?.limitTakeoverEpoch(epoch),
-      handleAnswer: (answer) => {
-        this.#watchdog?.handleAnswer(performance.now());
-        this.#handler.send({ answer });
+      handleBeaconReceiver: (receiver) => {
+        this.#isReadingBeacons = worker.readBeacons(receiver, (time, ssrc, beacon) => {
+          if (session.isClosed) return;
+          this.#recordPacket(performance.now());
+          watchdog.handleBeacon(time, ssrc, beacon, monitor.getReception(time, ssrc));
+        });
+        if (this.#isReadingBeacons) void this.#runPollLoop(session, worker);
       },
+      handleAnswer: (answer) => this.#handler.send({ answer }),
       handleFailure: (error) => {
         this.#handler.handleError(error);
-        this.#abandonSession('negotiation-failed');
+        // A first offer that fails waits for the connect timeout, which bounds the rate of failing sessions.
+        if (watchdog.isConnected && !session.isClosed) watchdog.handleFailure(performance.now(), 'negotiation-failed');
       },
     });
-    session.connection.addEventListener('connectionstatechange', () => {
-      if (session.connection.connectionState === 'connected') this.#handler.expectMessage();
+    const { connection } = session;
+    const monitor = new PathMonitor(connection);
+    connection.addEventListener('connectionstatechange', () => {
+      if (connection.connectionState === 'connected' && !watchdog.isConnected)
+        watchdog.handleConnectivity(performance.now());
     });
     this.#session = session;
-    const sendProbe = (/** @type {boolean} */ mediaSilent) => this.#handler.send({ ping: { mediaSilent } });
-    this.#watchdog = new Watchdog(performance.now(), sendProbe, this.#recovery, this.#rejoinReason);
-    this.#rejoinReason = '';
-    void monitorPath(session.connection, (sample) => this.#handleSample(session, sample));
+    this.#confirmedEpoch = epoch;
+    this.#hasBeacon = hasBeaconSection(sdp);
+    this.#isReadingBeacons = false;
+    this.#packetTime = performance.now();
+    watchdog.handleSessionStart(this.#packetTime, this.#hasBeacon);
+    void this.#runSampleLoop(session, monitor, worker);
+  }
+
+  /**
+   * Without beacons the samples are the only evidence, so the watchdog is polled after each, as of its time.
+   * @param {MediaSession} session
+   * @param {PathMonitor} monitor
+   * @param {WatchdogWorker} worker
+   */
+  async #runSampleLoop(session, monitor, worker) {
+    while (!session.isClosed) {
+      const sample = await monitor.readSample();
+      const { time, hasReceived, remote } = sample;
+      if (session.isClosed) return;
+      if (remote?.address) session.handleSelectedAddress(remote.address, remote.port);
+      if (hasReceived && this.#watchdog.isConnected) {
+        this.#recordPacket(performance.now());
+        if (!this.#isReadingBeacons) this.#raiseWatermarks(session, monitor);
+        this.#handler.handleSample(sample);
+      }
+      if (!this.#isReadingBeacons) this.#pollWatchdog(time);
+      await worker.waitFor(hasReceived ? SAMPLE_INTERVAL_MS : POLL_INTERVAL_MS);
+    }
+  }
+
+  /**
+   * Follows a sample with new packets, the last of which may be as old as the sample interval.
+   * @param {MediaSession} session Its beacon is absent or unreadable.
+   * @param {PathMonitor} monitor
+   */
+  #raiseWatermarks(session, monitor) {
+    const now = performance.now();
+    if (!this.#hasBeacon) return this.#watchdog.handleConnectivity(now - SAMPLE_INTERVAL_MS);
+    const ssrc = FIRST_SSRC + session.appliedEpoch * SSRCS_PER_EPOCH;
+    const beacon = this.#estimator.estimateBeacon(now, SAMPLE_INTERVAL_MS);
+    this.#watchdog.handleBeacon(now, ssrc, beacon, monitor.getReception(now, ssrc));
   }
 
   /**
    * @param {MediaSession} session
-   * @param {PathSample} sample
+   * @param {WatchdogWorker} worker
    */
-  #handleSample(session, sample) {
-    const now = performance.now();
-    if (sample.remote?.address) session.handleSelectedAddress(sample.remote.address, sample.remote.port);
-    const verdict = this.#watchdog?.checkSample(sample);
-    if (verdict && !verdict.isDeferred) this.#abandonSession(verdict.reason);
-    if (!this.#rejoinReason) {
-      if (verdict) this.#handler.handleInterruption(verdict.reason);
-      else if (sample.hasReceived) this.#handler.handleSample(sample);
-    } else if (now - this.#lastRejoinTime >= REJOIN_INTERVAL_MS) {
-      this.#lastRejoinTime = now;
-      this.#handler.send({ rejoin: { sessionId: session.id, reason: this.#rejoinReason } });
+  async #runPollLoop(session, worker) {
+    while (!session.isClosed) {
+      const startTime = performance.now();
+      const remainingMs = this.isRejoining ? Infinity : Math.ceil(this.#watchdog.deadline - startTime);
+      let time = await worker.waitFor(Math.min(POLL_INTERVAL_MS, remainingMs));
+      if (time - startTime > STALL_THRESHOLD_MS) time = await worker.waitFor(2 * SAMPLE_INTERVAL_MS);
+      if (!session.isClosed) this.#pollWatchdog(time);
     }
-    return this.#watchdog?.isUrgent ?? false;
   }
 
-  /**
-   * The connection stays open until the next offer, since it may still carry media.
-   * @param {string} reason
-   */
-  #abandonSession(reason) {
-    if (this.#rejoinReason) return;
-    this.#rejoinReason = reason || 'requested';
-    this.#handler.handleInterruption(this.#rejoinReason);
+  /** @param {number} now */
+  #pollWatchdog(now) {
+    const watchdog = this.#watchdog;
+    const signalling = this.#handler.getSignalling();
+    if (!this.#isClosed) watchdog.poll(now, signalling?.reachesOwner ?? false);
+    if (this.#isClosed || !(this.#isSilent || watchdog.isRejoining)) return;
+    signalling?.probeGateway(this.#isSilent && watchdog.isConnected, watchdog.isRejoining || !watchdog.isConnected);
+  }
+
+  /** @param {number} now */
+  #recordPacket(now) {
+    if (now - this.#packetTime >= REPLY_TIMEOUT_MS) this.#handler.getSignalling()?.redialIfStalled();
+    this.#packetTime = now;
   }
 }

@@ -6,6 +6,9 @@ import { PublishingAnnouncer } from './publishing.js';
 import { RosterSequencer } from './roster.js';
 import { Signalling } from './signalling.js';
 
+/** Every Join and Resume declares these. */
+const CAPABILITIES = { acceptsFragments: true, acceptsBeacon: true };
+
 /**
  * @typedef {object} MembershipHandler
  * @property {() => Publishing} getPublishing
@@ -56,11 +59,12 @@ export class Membership {
       createFirstMessage: (attempt) => {
         this.mayHaveJoined = true;
         if (this.#resumeToken) return this.#createResume(attempt);
+        // A further Join could replace the member of a later connect().
+        if (this.#isLeaving) return { leave: { token: request.token, requestId } };
         return {
-          join: { ...request, requestId, attempt, publishing: handler.getPublishing(), acceptsFragments: true },
+          join: { ...request, requestId, attempt, publishing: handler.getPublishing(), ...CAPABILITIES },
         };
       },
-      isLeaving: () => this.#isLeaving,
       handleMessage: (message) => this.#handleMessage(message),
       handleInterruption: (cause) => {
         if (cause.code === 'no-capacity' && !this.memberId) this.mayHaveJoined = false;
@@ -107,6 +111,7 @@ export class Membership {
   }
 
   close() {
+    this.#isLeaving = true;
     clearTimeout(this.#resendTimer);
     this.#announcer.close();
     this.signalling.cancelJoin();
@@ -127,7 +132,7 @@ export class Membership {
         rosterVersion: this.#roster.version,
         ...this.#handler.getSessionState(),
         dataIndex: this.#dataIndex,
-        acceptsFragments: true,
+        ...CAPABILITIES,
       },
     };
   }

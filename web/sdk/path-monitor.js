@@ -1,85 +1,103 @@
-import { FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
+/** @import { Reception } from './watchdog.js' */
+import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX, SSRCS_PER_EPOCH } from './protocol.js';
 import { readStats } from './stats.js';
-import { WorkerTimer } from './worker-timer.js';
 
-/** Adds half its value to Firefox's takeover gap. Each poll costs a getStats call. */
-const POLL_INTERVAL_MS = 100;
-/** Packets of one stream in one sample. The comfort noise of DTX has fewer. */
-const MIN_SPEECH_PACKETS = 2;
+/** Adds half its value to Firefox's takeover gap. Each sample costs a getStats call. */
+export const SAMPLE_INTERVAL_MS = 100;
+/** An older sample means that the statistics are late, as on a busy CPU, and not that a stream has stopped. */
+const MAX_SAMPLE_AGE_MS = 1.5 * SAMPLE_INTERVAL_MS;
+/** The offsets of the first slots among the SSRCs of an epoch. Each video slot has two. */
+const FIRST_AUDIO_SSRC_OFFSET = 1;
+const FIRST_VIDEO_SSRC_OFFSET = 16;
 
 /**
  * @typedef {object} PathSample
  * @property {number} time When the statistics were requested. On a busy CPU they arrive much later.
- * @property {boolean} isConnected ICE and DTLS have completed.
- * @property {boolean} hasFailed
  * @property {boolean} hasReceived A packet other than STUN has arrived since the previous sample.
- * @property {boolean} hasReceivedMedia The same for an RTP packet.
- * @property {boolean} hasReceivedSpeech The same for continuous audio.
- * @property {boolean} hasSentSpeech
- * @property {{slot: number, ssrc: number, frameCount: number}[]} pictures The video streams that have decoded a frame.
  * @property {{address?: string, port: number}} [remote] The selected pair's remote end. WebKit may omit the address.
  * @property {number} roundTripMs
  */
 
-/**
- * Samples the network path of a peer connection until the connection is closed.
- * @param {RTCPeerConnection} connection
- * @param {(sample: PathSample) => boolean} handleSample Returns whether a deadline is near.
- */
-export async function monitorPath(connection, handleSample) {
-  const timer = new WorkerTimer();
-  await samplePath(connection, handleSample, timer).finally(() => timer.close());
-}
+/** Follows what a peer connection receives, by its statistics. */
+export class PathMonitor {
+  #connection;
+  #byteCount = 0;
+  /** When the latest statistics arrived. */
+  #reportTime = -Infinity;
+  /**
+   * The count of each SSRC's audio packets or decoded frames, when it was seen to rise, and the `time` that this confirms.
+   * @type {Map<number, {count: number, deltaCount: number, countTime: number, time: number}>}
+   */
+  #streams = new Map();
 
-/**
- * @param {RTCPeerConnection} connection
- * @param {(sample: PathSample) => boolean} handleSample
- * @param {WorkerTimer} timer
- */
-async function samplePath(connection, handleSample, timer) {
-  const isOpen = () => connection.signalingState !== 'closed';
-  let previousBytes = 0;
-  /** @type {Map<string, number>} */
-  let previousCounts = new Map();
-  while (isOpen()) {
-    const { time, report } = await readStats(connection);
-    if (!isOpen()) return;
+  /** @param {RTCPeerConnection} connection */
+  constructor(connection) {
+    this.#connection = connection;
+  }
+
+  /** @returns {Promise<PathSample>} */
+  async readSample() {
+    const { time, report } = await readStats(this.#connection);
+    this.#reportTime = performance.now();
+    const entries = [...report.values()];
+    const streams = entries.filter(({ type }) => type === 'inbound-rtp');
+    for (const stats of streams) this.#recordStream(stats);
     const pair = findSelectedPair(report);
     // Firefox reports no selected pair during an ICE restart, while packets keep arriving.
-    const pairs = pair ? [pair] : [...report.values()].filter(({ type }) => type === 'candidate-pair');
-    const bytesReceived = pairs.reduce((sum, stats) => sum + (stats.bytesReceived ?? 0), 0);
-    const streams = [...report.values()].filter(({ type }) => type === 'inbound-rtp' || type === 'outbound-rtp');
-    const counts = new Map(streams.map((stats) => [stats.id, stats.packetsReceived ?? stats.packetsSent ?? 0]));
-    /** @type {(type: string, minCount: number, kind?: string) => boolean} */
-    const hasNewPackets = (type, minCount, kind) =>
-      streams.some(
-        (stats) =>
-          stats.type === type &&
-          stats.kind === (kind ?? stats.kind) &&
-          counts.get(stats.id) - (previousCounts.get(stats.id) ?? 0) >= minCount,
-      );
-    const hasReceivedMedia = hasNewPackets('inbound-rtp', 1);
-    const isUrgent = handleSample({
+    const counters = pair ? [pair] : entries.filter(({ type }) => type === 'candidate-pair');
+    const previousByteCount = this.#byteCount;
+    this.#byteCount = [...counters, ...streams].reduce((sum, stats) => sum + (stats.bytesReceived ?? 0), 0);
+    return {
       time,
-      isConnected: connection.connectionState === 'connected',
-      hasFailed: connection.connectionState === 'failed',
-      hasReceived: hasReceivedMedia || (bytesReceived > 0 && bytesReceived !== previousBytes),
-      hasReceivedMedia,
-      hasReceivedSpeech: hasNewPackets('inbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
-      hasSentSpeech: hasNewPackets('outbound-rtp', MIN_SPEECH_PACKETS, 'audio'),
-      pictures: streams
-        .filter(({ framesDecoded }) => framesDecoded > 0)
-        .map(({ mid, ssrc, framesDecoded }) => ({
-          slot: Number(mid) - FIRST_VIDEO_SLOT_INDEX,
-          ssrc,
-          frameCount: framesDecoded,
-        })),
+      hasReceived: this.#byteCount > 0 && this.#byteCount !== previousByteCount,
       remote: pair && report.get(pair.remoteCandidateId),
       roundTripMs: (pair?.currentRoundTripTime ?? 0) * 1000,
-    });
-    previousBytes = bytesReceived;
-    previousCounts = counts;
-    await timer.waitFor(isUrgent ? POLL_INTERVAL_MS / 2 : POLL_INTERVAL_MS);
+    };
+  }
+
+  /**
+   * Returns what has arrived from one owner.
+   * @param {number} now
+   * @param {number} ownerSsrc Any SSRC of that owner's epoch.
+   * @returns {Reception}
+   */
+  getReception(now, ownerSsrc) {
+    const firstSsrc = ownerSsrc - (ownerSsrc % SSRCS_PER_EPOCH);
+    const reportDelayMs = Math.max(0, now - this.#reportTime - MAX_SAMPLE_AGE_MS);
+    const getTime = (/** @type {number} */ offset) => {
+      const stream = this.#streams.get(firstSsrc + offset);
+      return stream ? Math.min(now, stream.time + reportDelayMs) : -Infinity;
+    };
+    const getAudioTime = () =>
+      Math.max(...Array.from({ length: AUDIO_SLOT_COUNT }, (_, slot) => getTime(FIRST_AUDIO_SSRC_OFFSET + slot)));
+    return {
+      getAudioTime: () => {
+        if (getAudioTime() === -Infinity) this.#recordNewAudioStreams(now);
+        return getAudioTime();
+      },
+      getPictureTime: (slot) => getTime(FIRST_VIDEO_SSRC_OFFSET + 2 * slot),
+    };
+  }
+
+  /**
+   * On a busy CPU a new owner's audio plays long before the statistics have its first packet.
+   * @param {number} now
+   */
+  #recordNewAudioStreams(now) {
+    const receivers = this.#connection.getReceivers().slice(FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX);
+    for (const { source } of receivers.flatMap((receiver) => receiver.getSynchronizationSources()))
+      if (!this.#streams.has(source)) this.#streams.set(source, { count: 0, deltaCount: 0, countTime: now, time: now });
+  }
+
+  /** @param {RTCInboundRtpStreamStats} stats */
+  #recordStream({ ssrc, kind, packetsReceived, framesDecoded, keyFramesDecoded = 0 }) {
+    const count = kind === 'audio' ? packetsReceived : framesDecoded;
+    const previous = this.#streams.get(ssrc) ?? { count: 0, deltaCount: 0, countTime: -Infinity };
+    if (!count || count === previous.count) return;
+    // A keyframe alone may be a still picture, so it confirms the video only up to the frame before it.
+    const deltaCount = count - keyFramesDecoded;
+    const time = deltaCount === previous.deltaCount ? previous.countTime : this.#reportTime;
+    this.#streams.set(ssrc, { count, deltaCount, countTime: this.#reportTime, time });
   }
 }
 

@@ -13,6 +13,11 @@ export const SOURCES = /** @type {Source[]} */ (Object.keys(UPLINK_INDEXES));
 export const FIRST_AUDIO_SLOT_INDEX = 3;
 export const AUDIO_SLOT_COUNT = 3;
 export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
+/** Each epoch has its own range of SSRCs. */
+export const FIRST_SSRC = 1 << 28;
+export const SSRCS_PER_EPOCH = 128;
+/** The media stream ID of the beacon's m-line. */
+export const BEACON_STREAM_ID = 'beacon';
 
 /** @typedef {'camera' | 'screen'} VideoSource */
 /** @typedef {'microphone' | VideoSource} Source */
@@ -23,20 +28,17 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
 /** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
-/** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason, senderUnreachable?: boolean}} TileState */
+/** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
 /** @typedef {Record<VideoSource, Encoding[] | null> & {needsVp8?: boolean}} Encodings */
-/**
- * @typedef {{ownerAlive?: boolean, ownerDown?: boolean, ownerCutOff?: boolean, ownerUnstable?: boolean,
- *   ownerNew?: boolean, silenceReply?: boolean, epoch?: number}} OwnerReport
- */
-/** @typedef {{epoch: number, sdp: string, addresses: string[]}} StandbyOffer */
-/** @typedef {{epoch: number, ssrcOffset: number, addresses: string[]}} SecondStandby */
-/** @typedef {{standby?: StandbyOffer, secondStandby?: SecondStandby}} Standbys */
+/** @typedef {{rosterVersion: number, ownerAlive?: boolean, ownerNew?: boolean}} Heartbeat */
+/** @typedef {{epoch: number, addresses: string[]}} Standby */
+/** @typedef {Standby & {sdp: string}} StandbyOffer */
+/** @typedef {{standby?: Standby, secondStandby?: Standby}} Standbys */
 /** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string} & OfferOptions} Offer */
-/** @typedef {Standbys & {allowsPassive?: boolean}} OfferOptions */
+/** @typedef {Standbys & {allowsPassive?: boolean, fragment?: boolean}} OfferOptions */
 /** @typedef {{sessionId: number, generation: number, sdp: string}} Answer */
-/** @typedef {{sessionId: number, reason: string}} Rejoin */
+/** @typedef {{sessionId: number, reason: string, keepSession?: boolean}} Rejoin */
 /**
  * @typedef {{from?: number, fromIdentity?: string, fromName?: string, index?: number, sequence: number,
  *   firstPending?: number, to?: number[], topic?: string, text: string}} Data
@@ -67,7 +69,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {boolean} [reset] The room has lost changes that the client has seen.
  */
 
-/** @typedef {{dominant: number, active: number[] | null, senderMissing?: boolean, sendersOffline?: boolean}} Speakers */
+/** @typedef {{dominant: number, active: number[] | null}} Speakers */
 
 /**
  * @typedef {object} ServerMessage
@@ -75,7 +77,7 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {{changes: RosterChange[] | null}} [roster]
  * @property {{updateSequence?: number, left?: boolean, rosterVersion: number}} [ack]
  * @property {Offer} [offer]
- * @property {{epoch: number, failureAgeMs?: number}} [takeover]
+ * @property {{epoch: number}} [takeover]
  * @property {{epoch: number}} [revoke]
  * @property {Rejoin} [rejoin]
  * @property {{tiles: TileState[] | null, downlinkBitrate: number, demandMet?: boolean}} [slots]
@@ -84,23 +86,23 @@ export const FIRST_VIDEO_SLOT_INDEX = FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT;
  * @property {Data} [data]
  * @property {{index: number}} [dataGap]
  * @property {{text: string, last?: boolean}} [fragment]
- * @property {{rosterVersion: number} & OwnerReport} [heartbeat]
+ * @property {Heartbeat} [heartbeat]
  * @property {ServerError} [error]
  */
 
 /**
  * @typedef {object} ClientMessage
  * @property {{token: string, requestId: string, attempt: number, name?: string, publishing: Publishing,
- *   videoSlots?: number, acceptsFragments: boolean}} [join]
+ *   videoSlots?: number, acceptsFragments: boolean, acceptsBeacon: boolean}} [join]
  * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number, dataIndex: number,
- *   acceptsFragments: boolean}} [resume]
+ *   acceptsFragments: boolean, acceptsBeacon: boolean}} [resume]
  * @property {Answer} [answer]
  * @property {Rejoin} [rejoin]
  * @property {{sequence: number, publishing: Publishing, requestVersions: Partial<Record<Source, number>>}} [update]
  * @property {{tiles: Tile[]}} [subscribe]
  * @property {Data} [data]
  * @property {{rosterVersion: number}} [sync]
- * @property {{}} [leave]
+ * @property {{token?: string, requestId?: string}} [leave]
  * @property {{ mediaSilent?: boolean }} [ping]
  */
 

@@ -2,7 +2,7 @@
 /** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
 /** @import { PathSample } from './path-monitor.js' */
-/** @import { Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
+/** @import { ClientMessage, Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
 import { AudioPlayer } from './audio.js';
 import { getRecipientIds } from './data.js';
 import { Emitter } from './emitter.js';
@@ -62,7 +62,7 @@ export class Room extends Emitter {
   #membership;
   /** @type {SendMessage} */
   #send = (message) => this.#membership?.send(message);
-  #members = new RemoteMembers((message) => this.localParticipant.rights.subscribe && this.#send(message), this);
+  #members = new RemoteMembers((message) => this.#sendSubscription(message), this);
   #audio = new AudioPlayer((canPlay) => this.emit('audioPlaybackChanged', canPlay));
   #media = new MediaSupervisor({
     send: this.#send,
@@ -74,15 +74,11 @@ export class Room extends Emitter {
     },
     handleTakeover: (epoch) => this.emit('nodeChanged', epoch),
     handleSample: (sample) => this.#handlePathSample(sample),
-    expectMessage: () => this.#membership?.signalling.expectMessage(),
-    handleInterruption: (reason) => {
-      if (!this.#isMediaInterrupted) this.#membership?.signalling.suspectGateway();
-      this.#isMediaInterrupted = true;
-      this.#startReconnecting(reason);
-    },
+    getSignalling: () => this.#membership?.signalling,
+    handleRejoinStart: (cause) => this.#startReconnecting(cause),
+    handleRejoinEnd: () => this.#finishReconnecting(),
     handleError: (error) => this.emit('error', new SteadycallError('negotiation-failed', String(error))),
   });
-  #isMediaInterrupted = false;
   #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false, isSilent: false };
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #silenceTimer;
@@ -155,6 +151,7 @@ export class Room extends Emitter {
     for (const type of PAGE_EVENT_TYPES) globalThis.addEventListener?.(type, this.#handlePageTransition);
     this.#membership.signalling.open();
     this.#members.slotRouter.startGate();
+    this.#media.startWorker();
     this.#setState('connecting');
     const timer =
       timeoutMs > MAX_TIMER_DELAY_MS ? undefined : setTimeout(() => this.#end('timeout', lastCause), timeoutMs);
@@ -252,6 +249,13 @@ export class Room extends Emitter {
     for (const source of mutedSources) this.emit('mutedByServer', source);
   }
 
+  /** @param {ClientMessage} message */
+  #sendSubscription(message) {
+    if (!this.localParticipant.rights.subscribe) return;
+    if (message.subscribe?.tiles.length) this.#media.handleSubscription();
+    this.#send(message);
+  }
+
   /** @param {ServerMessage} message */
   #handleMessage(message) {
     const { slots, speakers, dataGap, error } = message;
@@ -299,9 +303,6 @@ export class Room extends Emitter {
 
   /** @param {PathSample} sample */
   #handlePathSample({ roundTripMs }) {
-    if (this.#isMediaInterrupted) this.#membership?.signalling.redialIfStalled();
-    this.#isMediaInterrupted = false;
-    this.#finishReconnecting();
     this.#link.roundTripMs = roundTripMs;
     this.#expectPacket(SILENCE_TIMEOUT_MS);
     this.#updateLinkState(false);
@@ -335,7 +336,7 @@ export class Room extends Emitter {
   }
 
   #finishReconnecting() {
-    if (this.state !== 'reconnecting' || this.#isMediaInterrupted || !this.#membership?.signalling.isJoined) return;
+    if (this.state !== 'reconnecting' || this.#media.isRejoining || !this.#membership?.signalling.isJoined) return;
     this.#setState('connected');
     this.emit('reconnected');
   }

@@ -1,5 +1,6 @@
 // What the SDK reads from and edits in the session descriptions.
 /** @import { Offer, StandbyOffer } from './protocol.js' */
+import { BEACON_STREAM_ID, SSRCS_PER_EPOCH } from './protocol.js';
 
 const CANDIDATE_PRIORITY_PATTERN = /(?<=^(?:a=)?candidate:\S+ \d+ \S+ )\d+/gm;
 
@@ -65,18 +66,53 @@ export function extractCandidates(offerSdp) {
 }
 
 /**
- * Returns the offers to hold, in epoch order. The second standby's SDP follows from the owner's.
+ * Returns the SDP of `offer` as the node of `epoch` would make it in `generation`, with the same transport.
+ * @param {Offer} offer
+ * @param {number} epoch
+ */
+function deriveSdp(offer, epoch, generation = offer.generation) {
+  const moveSsrc = (/** @type {string} */ ssrc) => String(Number(ssrc) + (epoch - offer.epoch) * SSRCS_PER_EPOCH);
+  return offer.sdp
+    .replace(/^(o=\S+ \d+) \d+/m, `$1 ${generation + epoch}`)
+    .replace(/^a=ssrc(:\d+|-group:.*)/gm, (attribute) => attribute.replace(/\d+/g, moveSsrc));
+}
+
+/**
+ * Returns the offers to hold, in epoch order.
  * @param {Offer} offer
  * @returns {StandbyOffer[]}
  */
-export function listStandbyOffers({ epoch, sdp, standby, secondStandby }) {
-  if (!standby) return [];
-  if (!secondStandby) return [standby];
-  const addOffset = (/** @type {string} */ ssrc) => String(Number(ssrc) + secondStandby.ssrcOffset);
-  const secondSdp = sdp
-    .replace(/^(o=\S+ \d+ )(\d+)/m, (_, prefix, version) => prefix + (Number(version) + secondStandby.epoch - epoch))
-    .replace(/^a=ssrc(:\d+|-group:.*)/gm, (attribute) => attribute.replace(/\d+/g, addOffset));
-  return [standby, { epoch: secondStandby.epoch, sdp: secondSdp, addresses: secondStandby.addresses }];
+export function listStandbyOffers(offer) {
+  return [offer.standby ?? [], offer.secondStandby ?? []]
+    .flat()
+    .map(({ epoch, addresses }) => ({ epoch, addresses, sdp: deriveSdp(offer, epoch) }));
+}
+
+/**
+ * Completes an offer that has only ICE credentials and candidates, from an earlier offer of the session.
+ * @param {Offer} offer
+ * @param {Offer} previous
+ * @returns {Offer}
+ */
+export function expandFragment(offer, previous) {
+  const credentials = extractCredentials(offer.sdp);
+  const sdp = deriveSdp(previous, offer.epoch, offer.generation)
+    .replace(extractCredentials(previous.sdp), () => credentials)
+    .replace(/^(a=(candidate:.*|x-relay:.*|end-of-candidates)\r\n)+/m, () => offer.sdp.replace(credentials, ''));
+  return { ...offer, sdp };
+}
+
+/**
+ * Returns the two lines with a description's ICE credentials.
+ * @param {string} sdp
+ */
+export function extractCredentials(sdp) {
+  return `${sdp.match(/^a=ice-ufrag:.*/m)}\r\n${sdp.match(/^a=ice-pwd:.*/m)}\r\n`;
+}
+
+/** @param {string} offerSdp */
+export function hasBeaconSection(offerSdp) {
+  return offerSdp.includes(`a=msid:${BEACON_STREAM_ID} `);
 }
 
 /**

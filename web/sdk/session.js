@@ -1,9 +1,11 @@
 /** @import { VideoCodec } from './encodings.js' */
 /** @import { Answer, Encodings, Offer, Source, StandbyOffer } from './protocol.js' */
-import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
+import { AUDIO_SLOT_COUNT, BEACON_STREAM_ID, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
 import {
   acceptAudioNack,
+  expandFragment,
   extractCandidates,
+  extractCredentials,
   formatAddress,
   getPrioritySpan,
   getRelayServers,
@@ -29,11 +31,10 @@ const ANNOUNCEMENT_TIMEOUT_MS = 500;
 /**
  * @typedef {object} SessionHandler
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
- * @property {(connection: RTCPeerConnection) => Promise<void>} [prepareConnection] The first offer waits for it.
+ * @property {(connection: RTCPeerConnection) => Promise<unknown>} [prepareConnection] The first offer waits for it.
  * @property {(answer: Answer) => void} handleAnswer
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
- * @property {(epoch: number) => void} handleTakeover A new owner's offer is about to be applied.
- * @property {(epoch: number) => void} handleOwnerEpoch Follows each applied offer. It falls after a selection without a takeover.
+ * @property {(receiver: RTCRtpReceiver) => void} handleBeaconReceiver Is called from the receiver's `track` event.
  * @property {(error: unknown) => void} handleFailure The session cannot continue.
  */
 
@@ -45,8 +46,12 @@ export class MediaSession {
   #handler;
   /** Serializes every change to the connection. */
   #operations = Promise.resolve();
-  #lastGeneration = -1;
   /** @type {Offer | undefined} */
+  #latestOffer;
+  /**
+   * The latest offer that has been applied.
+   * @type {Offer | undefined}
+   */
   #offer;
   /**
    * The held offers, in epoch order.
@@ -80,21 +85,41 @@ export class MediaSession {
     this.id = id;
     this.#cameraCodec = cameraCodec;
     this.#handler = handler;
-    this.#enqueue(async () => handler.prepareConnection?.(this.connection));
+    this.connection.addEventListener('track', ({ receiver, streams }) => {
+      if (streams[0]?.id === BEACON_STREAM_ID) handler.handleBeaconReceiver(receiver);
+    });
+    this.#enqueue(async () => void (await handler.prepareConnection?.(this.connection)));
   }
 
-  get hasStandby() {
-    return this.#standbys.length > 0;
+  get isClosed() {
+    return this.connection.signalingState === 'closed';
   }
 
-  /** @param {Offer} offer */
+  get appliedEpoch() {
+    return this.#appliedEpoch;
+  }
+
+  /** @param {Offer} offer Without `sdp`, it only asks for the answer again. */
   handleOffer(offer) {
-    if (offer.generation < this.#lastGeneration) return;
-    const isRepeated = offer.generation === this.#lastGeneration;
-    this.#lastGeneration = offer.generation;
+    const previous = this.#latestOffer;
+    if (previous && offer.generation < previous.generation) return;
+    if (offer.sdp && offer.generation !== previous?.generation) {
+      const completeOffer = offer.fragment && previous ? expandFragment(offer, previous) : offer;
+      this.#latestOffer = completeOffer;
+      // A rejoin repeats its request, so on a busy CPU offers can arrive faster than they are applied.
+      this.#enqueue(async () => {
+        if (!this.#offer || completeOffer === this.#latestOffer) await this.#applyOffer(completeOffer);
+      });
+    }
+    this.sendAnswer();
+  }
+
+  /** Sends the answer to the latest offer, once that is applied. */
+  sendAnswer() {
     this.#enqueue(async () => {
-      if (!isRepeated) await this.#applyOffer(offer);
-      this.#handler.handleAnswer({ sessionId: this.id, generation: offer.generation, sdp: this.#answerSdp });
+      if (!this.#offer) return;
+      const sdp = this.#offer.fragment ? extractCredentials(this.#answerSdp) : this.#answerSdp;
+      this.#handler.handleAnswer({ sessionId: this.id, generation: this.#offer.generation, sdp });
     });
   }
 
@@ -151,16 +176,14 @@ export class MediaSession {
 
   /** @param {() => Promise<void>} operation */
   #enqueue(operation) {
-    const isOpen = () => this.connection.signalingState !== 'closed';
     this.#operations = this.#operations
-      .then(() => (isOpen() ? operation() : undefined))
-      .catch((error) => (isOpen() ? this.#handler.handleFailure(error) : undefined));
+      .then(() => (this.isClosed ? undefined : operation()))
+      .catch((error) => (this.isClosed ? undefined : this.#handler.handleFailure(error)));
   }
 
   /** @param {Offer} offer */
   async #applyOffer(offer) {
     const isFirstOffer = !this.#offer;
-    if (!isFirstOffer && offer.epoch > this.#appliedEpoch) this.#handler.handleTakeover(offer.epoch);
     if (isFirstOffer) this.#isPassive = offer.allowsPassive ?? false;
     const iceServers = getRelayServers(offer.sdp);
     if (iceServers.length > 0) this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
@@ -169,13 +192,13 @@ export class MediaSession {
     this.#answerSdp = await this.#negotiate(isRelayed ? this.#deferCandidates(offer) : offer.sdp);
     this.#offer = offer;
     this.#standbys = listStandbyOffers(offer);
-    this.#setAppliedEpoch(offer.epoch);
+    this.#appliedEpoch = offer.epoch;
     if (!isFirstOffer) return;
 
     const receivers = this.connection.getReceivers();
     this.#handler.handleReceivers(
       receivers.slice(FIRST_AUDIO_SLOT_INDEX, FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT),
-      receivers.slice(FIRST_VIDEO_SLOT_INDEX),
+      receivers.slice(FIRST_VIDEO_SLOT_INDEX).filter(({ track }) => track.kind === 'video'),
     );
     // Firefox lacks this event; there the path monitor reports the address from getStats.
     receivers[0].transport?.iceTransport?.addEventListener('selectedcandidatepairchange', () => {
@@ -241,15 +264,8 @@ export class MediaSession {
     );
     const offer = standby ?? this.#offer;
     if (!offer || offer.epoch === this.#appliedEpoch) return;
-    if (standby) this.#handler.handleTakeover(offer.epoch);
     await this.#negotiate(offer.sdp);
-    this.#setAppliedEpoch(offer.epoch);
-  }
-
-  /** @param {number} epoch */
-  #setAppliedEpoch(epoch) {
-    this.#appliedEpoch = epoch;
-    this.#handler.handleOwnerEpoch(Math.max(epoch, this.#announcedEpoch));
+    this.#appliedEpoch = offer.epoch;
   }
 
   /**

@@ -1,4 +1,4 @@
-/** @import { ClientMessage, ServerError, ServerMessage } from './protocol.js' */
+/** @import { ClientMessage, Rejoin, ServerError, ServerMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
 import { SIGNALLING_PATH } from './protocol.js';
 
@@ -8,10 +8,15 @@ const PING_INTERVAL_MS = 5000;
 const CANCELLATION_TIMEOUT_MS = 3000;
 /** Three missed heartbeats. A lower value abandons connections that are only retransmitting. */
 const SILENCE_TIMEOUT_MS = 3000;
-/** Applies while media is interrupted too. It must cover a round trip. */
-const SUSPECT_TIMEOUT_MS = 500;
-/** How long an expected message may be missing before the gateway is suspected. */
-const SUSPICION_DELAY_MS = 500;
+/** A client whose media is missing pings at this interval. */
+export const PROBE_INTERVAL_MS = 300;
+/** During a rejoin or a handshake it doubts a gateway that has not reported a live owner for this long. */
+export const REPLY_TIMEOUT_MS = 700;
+/**
+ * It then dials a further gateway at this interval, plus one more for each gateway that answers and is still looking
+ * for the owner. The earlier connections stay open, so a slow link or a slow lookup loses no progress.
+ */
+const DIAL_INTERVAL_MS = 1000;
 /** Bounds the wait for Joined on a connection that still has heartbeats. */
 const ATTACH_TIMEOUT_MS = 10_000;
 /** A connection that takes longer to open has probably lost a packet. */
@@ -29,8 +34,7 @@ const MESSAGE_ERROR_CODES = new Set(['bad-request', 'too-large']);
 
 /**
  * @typedef {object} SignallingHandler
- * @property {(attempt: number) => ClientMessage} createFirstMessage Returns the Join or Resume of a new connection.
- * @property {() => boolean} isLeaving
+ * @property {(attempt: number) => ClientMessage} createFirstMessage Returns the Join, Resume or Leave of a new connection.
  * @property {(message: ServerMessage) => void} handleMessage
  * @property {(cause: SteadycallError) => void} handleInterruption The connection is lost and will be retried.
  * @property {(error: ServerError) => void} handleRefusal The server has refused this client permanently.
@@ -54,7 +58,7 @@ export function getSignallingUrl(gatewayUrl) {
  * Returns the URL for a retry in Firefox, which delays a connection by up to a minute after repeated failures of the same
  * host, port and path. Percent-encoded letters make an equivalent path that has not failed (RFC 3986, 2.3).
  * @param {string} url
- * @param {number} retryCount That URL's failures since the last Joined. Its bits select the letters.
+ * @param {number} retryCount That URL's attempts since the last Joined. Its bits select the letters.
  */
 function getFirefoxRetryUrl(url, retryCount) {
   // A proxy may accept only the plain path. Its attempts are spaced more widely than Firefox's delay, which grows by half.
@@ -67,25 +71,54 @@ function getFirefoxRetryUrl(url, retryCount) {
   return url.slice(0, -SIGNALLING_PATH.length) + path;
 }
 
-/** Keeps one WebSocket open to any of the gateways, and reconnects with back-off. */
+/**
+ * Returns whether a message shows that its gateway reaches the room's owner.
+ * @param {ServerMessage} message
+ */
+export function isFromLiveOwner({ error, heartbeat }) {
+  return !error && (!heartbeat || Boolean(heartbeat.ownerAlive || heartbeat.ownerNew));
+}
+
+/**
+ * One attempt.
+ * @typedef {object} GatewayConnection
+ * @property {WebSocket} socket
+ * @property {string} url Its element of the gateway URLs.
+ * @property {number} dialTime
+ * @property {boolean} hasMessage
+ * @property {ReturnType<typeof setTimeout>} [silenceTimer]
+ * @property {ReturnType<typeof setInterval>} [pingTimer]
+ */
+
+/** Keeps the member joined through any of the gateways, and reconnects with back-off. */
 export class Signalling {
   #urls;
   #handler;
-  /** @type {WebSocket | undefined} */
-  #socket;
+  /**
+   * In the order of the attempts. The owner prefers the latest attempt that reaches it.
+   * @type {GatewayConnection[]}
+   */
+  #connections = [];
+  /** @type {GatewayConnection | undefined} */
+  #joinedConnection;
   #attempt = 0;
-  #openTime = 0;
+  #dialTime = 0;
+  /** The end of the back-off, if the latest attempt failed before any message. */
+  #redialTime = Infinity;
+  /** These two count from the last Joined. */
+  #dialCount = 0;
   #failureCount = 0;
-  #isJoined = false;
   #isMember = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #silenceTimer;
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
   #retryTimer;
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #pingTimer;
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #expectationTimer;
+  #probeTime = -Infinity;
+  /** That of the first probe since the owner was last reported alive. */
+  #unansweredTime = Infinity;
+  /**
+   * A request that has had no offer yet. It follows each Resume, since a gateway needs it to have a room claimed.
+   * @type {Rejoin | undefined}
+   */
+  #rejoin;
 
   /**
    * @param {string[]} gatewayUrls Tried in order, cyclically.
@@ -97,36 +130,53 @@ export class Signalling {
     this.#handler = handler;
   }
 
-  /** Whether the server has acknowledged the current connection's Join or Resume. */
+  /** Whether the server has acknowledged the Join or Resume of an open connection. */
   get isJoined() {
-    return this.#isJoined;
+    return this.#joinedConnection !== undefined;
   }
 
-  /** Opens a connection to the next gateway. */
+  /** Whether a connection has joined, and no probe of it is overdue. */
+  get reachesOwner() {
+    return this.isJoined && performance.now() - this.#unansweredTime < REPLY_TIMEOUT_MS;
+  }
+
+  /**
+   * Opens a connection to the next gateway that has no handshake in progress, if there
+   * is one. A browser would queue a second handshake behind the first (RFC 6455, 4.1).
+   */
   open() {
-    const url = this.#urls[this.#attempt++ % this.#urls.length];
+    const pendingUrls = this.#listHandshakes().map(({ url }) => url);
+    if (this.#urls.every((url) => pendingUrls.includes(url))) return;
+    while (pendingUrls.includes(this.#urls[this.#attempt % this.#urls.length])) this.#attempt++;
+    const url = this.#urls[this.#attempt % this.#urls.length];
+    const attempt = ++this.#attempt;
     const isFirefox = globalThis.navigator?.userAgent?.includes('Firefox/');
-    const retryCount = Math.floor(this.#failureCount / this.#urls.length);
+    const retryCount = Math.floor(this.#dialCount++ / this.#urls.length);
     const socket = new WebSocket(isFirefox ? getFirefoxRetryUrl(url, retryCount) : url);
-    this.#socket = socket;
-    this.#openTime = performance.now();
+    clearTimeout(this.#retryTimer);
+    this.#dialTime = performance.now();
+    this.#redialTime = Infinity;
+    /** @type {GatewayConnection} */
+    const connection = { socket, url, dialTime: this.#dialTime, hasMessage: false };
+    this.#connections.push(connection);
     socket.onopen = () => {
-      socket.send(JSON.stringify(this.#handler.createFirstMessage(this.#attempt)));
-      if (this.#handler.isLeaving()) this.cancelJoin();
-      this.#pingTimer = setInterval(() => socket.send(JSON.stringify({ ping: {} })), PING_INTERVAL_MS);
+      socket.send(JSON.stringify(this.#handler.createFirstMessage(attempt)));
+      if (this.#rejoin) socket.send(JSON.stringify({ rejoin: this.#rejoin }));
+      connection.pingTimer = setInterval(() => socket.send(JSON.stringify({ ping: {} })), PING_INTERVAL_MS);
     };
     let partialMessage = '';
     socket.onmessage = (event) => {
       /** @type {ServerMessage} */
       const message = JSON.parse(event.data);
       partialMessage += message.fragment?.text ?? '';
-      if (!message.fragment?.last) return this.#handleMessage(message);
+      if (!message.fragment?.last) return this.#handleMessage(connection, message);
       const text = partialMessage;
       partialMessage = '';
-      this.#handleMessage(JSON.parse(text));
+      this.#handleMessage(connection, JSON.parse(text));
     };
-    socket.onclose = () => this.#scheduleRetry(new SteadycallError('unreachable', `the connection to ${url} closed`));
-    this.#restartSilenceTimer();
+    socket.onclose = () =>
+      this.#replaceConnection(connection, new SteadycallError('unreachable', `the connection to ${url} closed`));
+    this.#restartSilenceTimer(connection);
   }
 
   /**
@@ -134,82 +184,128 @@ export class Signalling {
    * @param {ClientMessage} message
    */
   send(message) {
-    if (this.#isJoined) this.#socket?.send(JSON.stringify(message));
+    this.#joinedConnection?.socket.send(JSON.stringify(message));
+  }
+
+  /**
+   * Sends a request on every connection, as soon as it is open, and ends a back-off.
+   * @param {Rejoin} rejoin
+   */
+  sendRejoin(rejoin) {
+    this.#rejoin = rejoin;
+    if (this.#connections.length === 0) this.open();
+    this.#sendToAll({ rejoin });
   }
 
   /** Sends a Leave behind a Join that is unanswered, so that it leaves no member behind. */
   cancelJoin() {
-    if (!this.#isMember && this.#socket?.readyState === WebSocket.OPEN)
-      this.#socket.send(JSON.stringify({ leave: {} }));
+    if (!this.#isMember) this.#sendToAll({ leave: {} });
   }
 
   /** Between two attempts, opens one more connection to cancel the Join of an earlier one. It outlives `close`. */
   cancelEarlierJoin() {
-    if (this.#isMember || this.#socket?.readyState === WebSocket.OPEN) return;
+    if (this.#isMember || this.#connections.some(({ socket }) => socket.readyState === WebSocket.OPEN)) return;
     const socket = new WebSocket(this.#urls[this.#attempt++ % this.#urls.length]);
-    const join = JSON.stringify(this.#handler.createFirstMessage(this.#attempt));
+    const leave = JSON.stringify(this.#handler.createFirstMessage(this.#attempt));
     const timer = setTimeout(() => socket.close(), CANCELLATION_TIMEOUT_MS);
     socket.onclose = () => clearTimeout(timer);
-    socket.onopen = () => {
-      socket.send(join);
-      socket.send(JSON.stringify({ leave: {} }));
-    };
+    socket.onopen = () => socket.send(leave);
   }
 
-  /** Moves to the next gateway unless this one is heard soon. It may have failed together with the room's nodes. */
-  suspectGateway() {
-    if (!this.#isJoined) return;
-    this.send({ ping: {} });
-    this.#restartSilenceTimer(SUSPECT_TIMEOUT_MS);
+  /**
+   * Call it repeatedly while media is missing, since the gateway may have failed together with the owner.
+   * @param {boolean} mediaSilent
+   * @param {boolean} needsOwner Whether to dial a further gateway if this one does not reach the owner.
+   */
+  probeGateway(mediaSilent, needsOwner) {
+    const now = performance.now();
+    const waitingCount = this.#connections.filter(
+      (other) => other.hasMessage && other !== this.#joinedConnection,
+    ).length;
+    const mayDial = now - this.#dialTime >= DIAL_INTERVAL_MS * (1 + waitingCount) || now >= this.#redialTime;
+    if (needsOwner && !this.reachesOwner && mayDial) this.open();
+    if (now - this.#probeTime < PROBE_INTERVAL_MS) return;
+    this.#probeTime = now;
+    this.#unansweredTime = Math.min(this.#unansweredTime, now);
+    this.#sendToAll({ ping: { mediaSilent } });
   }
 
-  /** Follows the end of an outage. A connection that began to open during it would wait for TCP's next retransmission. */
+  /** Follows the end of an outage. A handshake that began during it would wait for TCP's next retransmission. */
   redialIfStalled() {
-    if (this.#socket?.readyState !== WebSocket.CONNECTING || performance.now() - this.#openTime < STALLED_DIAL_MS)
-      return;
-    this.close();
+    const now = performance.now();
+    if (this.isJoined || now - this.#dialTime < PROBE_INTERVAL_MS) return;
+    this.#closeConnections(this.#listHandshakes().filter(({ dialTime }) => now - dialTime >= STALLED_DIAL_MS));
     this.open();
   }
 
-  /** Checks the gateway after a handshake or a takeover. Until the next offer arrives, the session may have no standby. */
-  expectMessage() {
-    clearTimeout(this.#expectationTimer);
-    this.#expectationTimer = setTimeout(() => this.suspectGateway(), SUSPICION_DELAY_MS);
-  }
-
-  /** Closes the connection and cancels any retry. */
+  /** Closes every connection, and cancels any retry. */
   close() {
-    clearTimeout(this.#silenceTimer);
     clearTimeout(this.#retryTimer);
-    clearTimeout(this.#expectationTimer);
-    clearInterval(this.#pingTimer);
-    this.#isJoined = false;
-    if (!this.#socket) return;
-    this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
-    this.#socket.close();
-    this.#socket = undefined;
+    this.#dialTime = this.#redialTime = Infinity;
+    this.#closeConnections(this.#connections);
   }
 
-  /** @param {ServerMessage} message */
-  #handleMessage(message) {
-    clearTimeout(this.#expectationTimer);
-    this.#restartSilenceTimer();
-    const { error, joined } = message;
-    if (error && (error.fatal || !this.#isJoined)) {
-      if (this.#isRetryable(error)) {
-        this.#scheduleRetry(new SteadycallError(error.code, error.message), error.retryAfterMs);
-      } else {
-        this.close();
-        this.#handler.handleRefusal(error);
-      }
-      return;
+  #listHandshakes() {
+    return this.#connections.filter(({ socket }) => socket.readyState === WebSocket.CONNECTING);
+  }
+
+  /** @param {ClientMessage} message */
+  #sendToAll(message) {
+    for (const { socket } of this.#connections)
+      if (socket.readyState === WebSocket.OPEN) socket.send(JSON.stringify(message));
+  }
+
+  /** @param {GatewayConnection[]} connections */
+  #closeConnections(connections) {
+    this.#connections = this.#connections.filter((connection) => !connections.includes(connection));
+    for (const connection of connections) {
+      const { socket, silenceTimer, pingTimer } = connection;
+      clearTimeout(silenceTimer);
+      clearInterval(pingTimer);
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.close();
+      if (connection === this.#joinedConnection) this.#joinedConnection = undefined;
     }
+  }
+
+  /**
+   * @param {GatewayConnection} connection
+   * @param {ServerMessage} message
+   */
+  #handleMessage(connection, message) {
+    this.#restartSilenceTimer(connection);
+    connection.hasMessage = true;
+    const { error, joined, offer } = message;
     if (joined) {
-      this.#isJoined = this.#isMember = true;
-      this.#failureCount = 0;
+      this.#closeConnections(this.#connections.slice(0, this.#connections.indexOf(connection)));
+      this.#joinedConnection = connection;
+      this.#isMember = true;
+      this.#dialCount = this.#failureCount = 0;
     }
-    if (this.#isJoined || performance.now() - this.#openTime < ATTACH_TIMEOUT_MS) this.#handler.handleMessage(message);
-    else this.#scheduleRetry(new SteadycallError('unreachable', `no reply to the join for ${ATTACH_TIMEOUT_MS} ms`));
+    const isJoined = connection === this.#joinedConnection;
+    if (error && (error.fatal || !isJoined)) {
+      this.#handleRefusal(connection, error);
+    } else if (!isJoined && performance.now() - connection.dialTime >= ATTACH_TIMEOUT_MS) {
+      const cause = new SteadycallError('unreachable', `no reply to the join for ${ATTACH_TIMEOUT_MS} ms`);
+      this.#replaceConnection(connection, cause);
+    } else if (isJoined || !this.isJoined) {
+      if (isFromLiveOwner(message)) this.#unansweredTime = Infinity;
+      this.#handler.handleMessage(message);
+      if (offer) this.#rejoin = undefined;
+    }
+  }
+
+  /**
+   * @param {GatewayConnection} connection
+   * @param {ServerError} error
+   */
+  #handleRefusal(connection, error) {
+    if (this.#isRetryable(error)) {
+      this.#replaceConnection(connection, new SteadycallError(error.code, error.message), error.retryAfterMs);
+    } else {
+      this.close();
+      this.#handler.handleRefusal(error);
+    }
   }
 
   /** @param {ServerError} error */
@@ -217,22 +313,28 @@ export class Signalling {
     return MESSAGE_ERROR_CODES.has(code) ? this.#isMember : RETRYABLE_CODES.has(code) || Boolean(retryAfterMs);
   }
 
-  #restartSilenceTimer(timeoutMs = SILENCE_TIMEOUT_MS) {
-    clearTimeout(this.#silenceTimer);
-    this.#silenceTimer = setTimeout(() => {
-      const message = `no message from ${this.#socket?.url} for ${timeoutMs} ms`;
-      this.#scheduleRetry(new SteadycallError('unreachable', message));
-    }, timeoutMs);
+  /** @param {GatewayConnection} connection */
+  #restartSilenceTimer(connection) {
+    clearTimeout(connection.silenceTimer);
+    connection.silenceTimer = setTimeout(() => {
+      const message = `no message from ${connection.url} for ${SILENCE_TIMEOUT_MS} ms`;
+      this.#replaceConnection(connection, new SteadycallError('unreachable', message));
+    }, SILENCE_TIMEOUT_MS);
   }
 
   /**
-   * The random part of the delay spreads the clients of a failed gateway over time.
+   * Closes `connection`, and schedules another if none is open. The
+   * random part of the delay spreads the clients of a failed gateway over time.
+   * @param {GatewayConnection} connection
    * @param {SteadycallError} cause
    */
-  #scheduleRetry(cause, minDelayMs = 0) {
-    this.close();
+  #replaceConnection(connection, cause, minDelayMs = 0) {
+    const isFailedDial = connection === this.#connections.at(-1) && !connection.hasMessage;
+    this.#closeConnections([connection]);
     const backoffMs = Math.min(MIN_BACKOFF_MS * 2 ** this.#failureCount++, MAX_BACKOFF_MS);
-    this.#retryTimer = setTimeout(() => this.open(), minDelayMs + (backoffMs * (1 + Math.random())) / 2);
-    this.#handler.handleInterruption(cause);
+    const delayMs = minDelayMs + (backoffMs * (1 + Math.random())) / 2;
+    if (this.#connections.length === 0) this.#retryTimer = setTimeout(() => this.open(), delayMs);
+    else if (isFailedDial) this.#redialTime = performance.now() + delayMs;
+    if (!this.isJoined) this.#handler.handleInterruption(cause);
   }
 }

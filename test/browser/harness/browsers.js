@@ -26,8 +26,9 @@ function findExecutable(variable, names) {
  * @param {Scope} scope
  * @param {{height: number, frameRate: number}} camera
  * @param {string[]} extraFlags
+ * @param {{isThrottled?: boolean}} options Puppeteer otherwise keeps the timers of hidden tabs at full speed.
  */
-export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = []) {
+export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = [], { isThrottled = false } = {}) {
   const directory = mkdtempSync(join(tmpdir(), 'steadycall-capture-'));
   scope.after(() => rmSync(directory, { recursive: true }));
   writeSpeechFile(join(directory, 'speech.wav'));
@@ -35,6 +36,11 @@ export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = 
   const browser = await puppeteer.launch({
     acceptInsecureCerts: true,
     executablePath: findExecutable('CHROMIUM_PATH', ['chromium', 'chromium-browser', 'google-chrome']),
+    ignoreDefaultArgs: isThrottled && [
+      '--disable-background-timer-throttling',
+      '--disable-renderer-backgrounding',
+      '--disable-backgrounding-occluded-windows',
+    ],
     args: [
       '--use-fake-ui-for-media-stream',
       '--use-fake-device-for-media-stream',

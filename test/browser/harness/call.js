@@ -4,6 +4,7 @@
 /** @import { Cluster } from './cluster.js' */
 import assert from 'node:assert/strict';
 import { Client } from './client.js';
+import { waitUntil } from './process.js';
 
 /** Promise 3. */
 const MAX_AUDIO_GAP_MS = 1000;
@@ -66,6 +67,7 @@ export class Call {
       this.clients.map(async (client) => ({
         identity: client.identity,
         ...(await client.measureGaps(faultTime, this.getRemoteTiles(client))),
+        requestCount: await client.page.evaluate(() => probe.rejoinTimes.length),
       })),
     );
   }
@@ -76,8 +78,8 @@ export class Call {
    * @param {NodeJS.Signals} signal
    */
   async assertTakeover(context, signal) {
-    for (const { identity, audioMs, videoMs } of await this.failOwner(signal)) {
-      const summary = `${signal}: ${identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms`;
+    for (const { identity, audioMs, videoMs, requestCount } of await this.failOwner(signal)) {
+      const summary = `${signal}: ${identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms, after ${requestCount} rejoin requests`;
       context.diagnostic(summary);
       assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoMs <= MAX_VIDEO_GAP_MS, summary);
     }
@@ -85,9 +87,11 @@ export class Call {
     await this.assertUninterrupted();
   }
 
-  /** Asserts that no client has rejoined or had an error. */
+  /** Asserts that every client is connected, on its first peer connection, and has had no error. */
   async assertUninterrupted() {
     for (const client of this.clients) {
+      const isConnected = () => client.page.evaluate(() => probe.room.state === 'connected');
+      await waitUntil(`${client.identity} is connected`, isConnected);
       assert.deepEqual(
         [...client.pageErrors, ...(await client.getEvents('error'))],
         [],

@@ -11,6 +11,7 @@
  * @typedef {object} Probe
  * @property {RTCPeerConnection[]} connections
  * @property {WebSocket[]} sockets
+ * @property {number[]} rejoinTimes When each rejoin request was sent.
  * @property {any} room The meeting page's Room.
  * @property {{time: number, name: string, detail: string}[]} events The room's events.
  * @property {Record<string, Frame[]>} frames The presented frames of each remote tile, by "identity/source".
@@ -26,7 +27,14 @@
  */
 export function installProbe({ camera, addresses, signallingDelayMs }) {
   window.probe = /** @type {Probe} */ (
-    /** @type {unknown} */ ({ connections: [], sockets: [], events: [], frames: {}, firstAudioTimes: {} })
+    /** @type {unknown} */ ({
+      connections: [],
+      sockets: [],
+      rejoinTimes: [],
+      events: [],
+      frames: {},
+      firstAudioTimes: {},
+    })
   );
   window.RTCPeerConnection = class extends RTCPeerConnection {
     /** @param {RTCConfiguration} [configuration] */
@@ -63,6 +71,7 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
      * @param {string} data
      */
     send(data) {
+      if (data.startsWith('{"rejoin"')) probe.rejoinTimes.push(Date.now());
       runAfterDelay(() => super.send(data));
     }
   };
@@ -101,6 +110,9 @@ export function recordPlayback() {
     probe.connections.flatMap((connection) =>
       connection.signalingState === 'closed' ? [] : connection.getReceivers(),
     );
+  // The last receiver of a connection is the beacon's.
+  /** @type {(receiver: RTCRtpReceiver, index: number, receivers: RTCRtpReceiver[]) => boolean} */
+  const isAudioSlot = ({ track }, index, receivers) => track.kind === 'audio' && index < receivers.length - 1;
   const observedVideos = new WeakSet();
 
   /**
@@ -117,7 +129,7 @@ export function recordPlayback() {
     });
 
   setInterval(() => {
-    for (const receiver of getReceivers().filter(({ track }) => track.kind === 'audio')) {
+    for (const receiver of getReceivers().filter(isAudioSlot)) {
       for (const { source } of receiver.getSynchronizationSources()) probe.firstAudioTimes[source] ??= Date.now();
     }
     for (const video of document.querySelectorAll('video')) {

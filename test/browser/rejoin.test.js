@@ -1,0 +1,105 @@
+/** @import { TestContext } from 'node:test' */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { launchChromium, launchFirefox, SMALL_CAMERA } from './harness/browsers.js';
+import { Call } from './harness/call.js';
+import { Client } from './harness/client.js';
+import { Cluster } from './harness/cluster.js';
+import { Link } from './harness/link.js';
+import { waitUntil } from './harness/process.js';
+
+/** Promise 3. */
+const MAX_REQUEST_DELAY_MS = 1000;
+
+/** Runs in the page. */
+function forbidWorkers() {
+  const policy = { httpEquiv: 'Content-Security-Policy', content: "worker-src 'none'" };
+  document.head.append(Object.assign(document.createElement('meta'), policy));
+}
+
+/** Runs in the page. */
+function removeTransforms() {
+  Reflect.deleteProperty(globalThis, 'RTCRtpScriptTransform');
+}
+
+/** Runs in the page, and returns how long two short timers take. */
+async function measureTimers() {
+  const startTime = performance.now();
+  for (let index = 0; index < 2; index++) await new Promise((resolve) => setTimeout(resolve, 10));
+  return performance.now() - startTime;
+}
+
+/**
+ * Waits for each client's first rejoin request after a fault, and checks when its WebSocket sent it.
+ * @param {TestContext} context
+ * @param {Client[]} clients
+ * @param {number} faultTime
+ */
+async function assertRequestsInTime(context, clients, faultTime) {
+  for (const { identity, page } of clients) {
+    const time = await waitUntil(`${identity} has sent a rejoin request`, () =>
+      page.evaluate((startTime) => probe.rejoinTimes.find((time) => time >= startTime), faultTime),
+    );
+    const summary = `${identity} sent its request after ${time - faultTime} ms`;
+    context.diagnostic(summary);
+    assert.ok(time - faultTime <= MAX_REQUEST_DELAY_MS, summary);
+  }
+}
+
+test('silent tabs ask to rejoin within 1 s of a hang, and keep their peer connections', async (context) => {
+  const firefox = await launchFirefox(context);
+  const chromium = await launchChromium(context, SMALL_CAMERA, [], { isThrottled: true });
+  const cluster = await Cluster.start(context);
+  const call = new Call(cluster);
+  // A hidden tab has no accurate timer without a worker.
+  for (const { identity, browser, preparePage = () => {}, isHidden = true } of [
+    { identity: 'firefox', browser: firefox },
+    { identity: 'chromium', browser: chromium },
+    { identity: 'no-transforms', browser: chromium, preparePage: removeTransforms },
+    { identity: 'no-workers', browser: chromium, preparePage: forbidWorkers, isHidden: false },
+  ]) {
+    const link = await cluster.fetchMeetingLink(call.room, identity);
+    const client = await Client.open(browser, identity, link, { sources: [] });
+    await client.page.evaluate(preparePage);
+    call.clients.push(await client.join());
+    if (!isHidden) continue;
+    await client.page.evaluate(() => void window.open('about:blank'));
+    await waitUntil(`the tab of ${identity} is hidden`, () => client.page.evaluate(() => document.hidden));
+  }
+  await cluster.waitUntilProtected(call.room, call.clients.length);
+  await waitUntil('the timers are throttled', async () => (await call.clients[1].page.evaluate(measureTimers)) > 900);
+  await call.assertUninterrupted();
+
+  const nodes = cluster.processes.filter(({ role }) => role === 'sfu');
+  for (const { pid } of nodes) process.kill(pid, 'SIGSTOP');
+  try {
+    await assertRequestsInTime(context, call.clients, Date.now());
+  } finally {
+    for (const { pid } of nodes) process.kill(pid, 'SIGCONT');
+  }
+  await call.assertUninterrupted();
+});
+
+test('listeners ask to rejoin within 1 s if a takeover does not restore the speaker', async (context) => {
+  const firefox = await launchFirefox(context);
+  const chromium = await launchChromium(context);
+  const cluster = await Cluster.start(context);
+  const call = new Call(cluster);
+  const listeners = [
+    await call.addClient(firefox, 'firefox', { sources: [] }),
+    await call.addClient(chromium, 'chromium', { sources: [] }),
+  ];
+  const link = await Link.start(context, cluster.mediaAddresses, {});
+  const speaker = await call.addClient(chromium, 'speaker', { link, sources: ['microphone'] });
+  for (const listener of listeners) await listener.waitForAudio(1);
+  const owner = await cluster.waitUntilProtected(call.room, call.clients.length);
+  await call.assertUninterrupted();
+
+  await link.setConditions({ loss: 1 });
+  const faultTime = cluster.failProcess(owner, 'SIGKILL');
+  await assertRequestsInTime(context, listeners, faultTime);
+  await link.setConditions({});
+  for (const listener of listeners) await listener.waitForAudio(1);
+  call.clients = call.clients.filter((client) => client !== speaker);
+  await call.assertUninterrupted();
+});

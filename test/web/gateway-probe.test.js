@@ -1,0 +1,104 @@
+/** @import { TestContext } from 'node:test' */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { Signalling } from '../../web/sdk/signalling.js';
+
+const REJOIN = { sessionId: 1, reason: 'media-silence', keepSession: true };
+
+class FakeSocket {
+  static CONNECTING = 0;
+  static OPEN = 1;
+  static CLOSED = 3;
+  /** @type {FakeSocket[]} */
+  static instances = [];
+  readyState = FakeSocket.CONNECTING;
+  /** @type {string[]} */
+  messageNames = [];
+  onopen = () => {};
+  onclose = () => {};
+  onmessage = (/** @type {{data: string}} */ _) => {};
+  constructor() {
+    FakeSocket.instances.push(this);
+  }
+  send = (/** @type {string} */ text) => this.messageNames.push(...Object.keys(JSON.parse(text)));
+  receive = (/** @type {object} */ message) => this.onmessage({ data: JSON.stringify(message) });
+  close = () => (this.readyState = FakeSocket.CLOSED);
+  finishHandshake() {
+    this.readyState = FakeSocket.OPEN;
+    this.onopen();
+  }
+}
+
+/**
+ * Joins through the first of `gatewayCount` gateways. The page's timers never fire, as in a hidden tab.
+ * @param {TestContext} context
+ */
+function joinRoom(context, gatewayCount = 2) {
+  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  let now = 0;
+  context.mock.method(performance, 'now', () => now);
+  const sockets = (FakeSocket.instances = /** @type {FakeSocket[]} */ ([]));
+  Reflect.set(globalThis, 'WebSocket', FakeSocket);
+  const urls = Array.from({ length: gatewayCount }, (_, index) => `http://127.0.0.1:${index + 1}`);
+  const signalling = new Signalling(urls, {
+    createFirstMessage: () => /** @type {any} */ ({ resume: {} }),
+    handleMessage: () => {},
+    handleInterruption: () => {},
+    handleRefusal: () => assert.fail('the client was refused'),
+  });
+  signalling.open();
+  sockets[0].finishHandshake();
+  sockets[0].receive({ joined: {} });
+  now += 10_000;
+  const probeFor = (/** @type {number} */ durationMs) => {
+    for (const endTime = now + durationMs; now < endTime; now += 50) signalling.probeGateway(true, true);
+  };
+  return { signalling, sockets, probeFor };
+}
+
+test('a rejoin request ends the back-off, and follows the resume until an offer arrives', (context) => {
+  const { signalling, sockets } = joinRoom(context);
+  sockets[0].onclose();
+  signalling.sendRejoin(REJOIN);
+  sockets[1].finishHandshake();
+  assert.deepEqual(sockets[1].messageNames, ['resume', 'rejoin']);
+  sockets[1].receive({ joined: {} });
+  sockets[1].receive({ offer: {} });
+  signalling.open();
+  sockets[2].finishHandshake();
+  assert.deepEqual(sockets[2].messageNames, ['resume']);
+});
+
+test('a silent gateway is kept until a further one has joined', (context) => {
+  const { signalling, sockets, probeFor } = joinRoom(context);
+  probeFor(750);
+  sockets[1].finishHandshake();
+  signalling.send({ sync: { rosterVersion: 1 } });
+  assert.equal(sockets[0].messageNames.at(-1), 'sync');
+  sockets[1].receive({ joined: {} });
+  assert.equal(sockets[0].readyState, FakeSocket.CLOSED);
+  assert.ok(signalling.reachesOwner);
+});
+
+for (const flag of ['ownerAlive', 'ownerNew']) {
+  test(`a gateway that reports ${flag} is the only one dialled`, (context) => {
+    const { sockets, probeFor } = joinRoom(context);
+    for (let index = 0; index < 10; index++) {
+      probeFor(500);
+      sockets[0].receive({ heartbeat: { [flag]: true } });
+    }
+    assert.equal(sockets.length, 1);
+  });
+}
+
+test('a gateway has one handshake at a time, which is replaced when packets return', (context) => {
+  const { signalling, sockets, probeFor } = joinRoom(context, 1);
+  sockets[0].onclose();
+  probeFor(2500);
+  assert.equal(sockets.length, 2);
+  signalling.redialIfStalled();
+  assert.deepEqual(
+    sockets.slice(1).map(({ readyState }) => readyState),
+    [FakeSocket.CLOSED, FakeSocket.CONNECTING],
+  );
+});

@@ -1,0 +1,358 @@
+// These tests run the MediaSupervisor in virtual time, with a node that sends speech, one tile and beacons.
+/** @import { TestContext } from 'node:test' */
+/** @import { Answer, Rejoin } from '../../web/sdk/protocol.js' */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setImmediate as runPendingTasks } from 'node:timers/promises';
+import { MediaSupervisor } from '../../web/sdk/media.js';
+import { FakeConnection } from './fake-peer-connection.js';
+
+const TICK_MS = 10;
+/** A worker's clock has its own origin. */
+const WORKER_START_MS = -12_345;
+const RIGHTS = { publish: true, subscribe: true, data: true };
+const TILE = /** @type {const} */ ({ memberId: 2, source: 'camera', slot: 0 });
+const getSsrc = (/** @type {number} */ epoch, /** @type {number} */ offset) => 2 ** 28 + 128 * epoch + offset;
+const formatCredentials = (/** @type {number} */ generation) => `a=ice-ufrag:u${generation}\r\na=ice-pwd:$&\r\n`;
+const formatCandidate = (/** @type {number} */ port) => `a=candidate:1 1 udp 1 127.0.0.1 ${port} typ host\r\n`;
+const formatSdp = (/** @type {number} */ generation, /** @type {number} */ epoch, hasBeacon = true) =>
+  `o=- 1 ${generation + epoch} IN\r\n${formatCredentials(generation)}m=audio\r\n${formatCandidate(epoch)}` +
+  (hasBeacon ? `m=audio\r\na=msid:beacon beacon\r\na=ssrc:${getSsrc(epoch, 15)} cname:beacon\r\n` : '');
+
+/** @typedef {{hasWorker?: boolean, hasTransform?: boolean, hasBeacon?: boolean, isHidden?: boolean}} Environment */
+
+/** @type {Record<string, Environment>} */
+const ENVIRONMENTS = {
+  'with beacons': {},
+  'in a hidden tab': { isHidden: true },
+  'without a worker': { hasWorker: false },
+  'in a hidden tab without transforms': { isHidden: true, hasTransform: false },
+};
+
+class Listener {
+  now = 0;
+  /** What the node sends, and what of it arrives. */
+  node = { epoch: 1, isSpeechSent: true, ageMs: 0 };
+  path = { hasPackets: true, hasAudio: true, hasDeltaFrames: true };
+  reachesOwner = true;
+  /** How long the worker's messages wait for the page. */
+  pageDelayMs = 0;
+  /** @type {(Rejoin & {time: number})[]} */
+  requests = [];
+  /** @type {Answer[]} */
+  answers = [];
+  /** @type {string[]} */
+  events = [];
+  isWorkerTerminated = false;
+  #generation = 1;
+  /** @type {{time: number, run: () => void}[]} */
+  #timers = [];
+  /** @type {((message: object) => void) | undefined} */
+  #postBeacon;
+  supervisor = new MediaSupervisor({
+    send: ({ answer }) => void (answer && this.answers.push(answer)),
+    getSignalling: () => ({
+      reachesOwner: this.reachesOwner,
+      sendRejoin: (rejoin) => void this.requests.push({ ...rejoin, time: this.now }),
+      probeGateway: () => {},
+      redialIfStalled: () => {},
+    }),
+    handleRejoinStart: (cause) => this.events.push(cause),
+    handleRejoinEnd: () => this.events.push('end'),
+    handleError: (error) => assert.ifError(error),
+    getLocalTrack: () => null,
+    prepareConnection: async () => {},
+    handleTakeover: () => {},
+    handleReceivers: () => {},
+    handleSample: () => {},
+  });
+
+  /**
+   * Returns a listener that has played media for 5 s.
+   * @param {TestContext} context
+   * @param {Environment} environment
+   */
+  static async start(context, { hasWorker = true, hasTransform = true, hasBeacon = true, isHidden = false } = {}) {
+    const listener = new Listener();
+    listener.#installGlobals(context, hasWorker, hasTransform, isHidden);
+    const { supervisor } = listener;
+    supervisor.handleMessage({ joined: { room: '', memberId: 1, rights: RIGHTS, resumeToken: '', rosterVersion: 1 } });
+    supervisor.handleMessage({ slots: { tiles: [TILE], downlinkBitrate: 1e6 } });
+    listener.setSpeech(true);
+    const standby = { epoch: 2, addresses: ['127.0.0.1:2'] };
+    supervisor.handleMessage({
+      offer: { sessionId: 1, generation: 1, epoch: 1, sdp: formatSdp(1, 1, hasBeacon), standby },
+    });
+    await listener.runFor(5000);
+    assert.deepEqual(listener.requests, []);
+    return listener;
+  }
+
+  get connection() {
+    return /** @type {FakeConnection} */ (/** @type {unknown} */ (this.supervisor.connection));
+  }
+
+  /** @param {boolean} isSpeechSent */
+  setSpeech(isSpeechSent) {
+    this.node.isSpeechSent = isSpeechSent;
+    this.supervisor.handleMessage({ speakers: { dominant: 2, active: isSpeechSent ? [2] : [] } });
+  }
+
+  followTakeover() {
+    this.connection.remote.port = ++this.node.epoch;
+    this.supervisor.handleMessage({ takeover: { epoch: this.node.epoch } });
+  }
+
+  receiveRestart() {
+    const { epoch } = this.node;
+    const generation = ++this.#generation;
+    const sdp = formatCredentials(generation) + formatCandidate(epoch);
+    this.supervisor.handleMessage({ offer: { sessionId: 1, generation, epoch, sdp, fragment: true } });
+  }
+
+  /**
+   * Checks that the first request and its event came within `maxDelayMs`.
+   * @param {string} expectedReason
+   * @param {number} maxDelayMs
+   */
+  async assertRejoin(expectedReason, maxDelayMs, faultTime = this.now) {
+    await this.runFor(faultTime + maxDelayMs - this.now);
+    const [{ time, ...request } = { time: Infinity }] = this.requests;
+    assert.deepEqual(request, { sessionId: 1, reason: expectedReason, keepSession: true });
+    assert.ok(time - faultTime >= maxDelayMs / 2, `the request came after only ${time - faultTime} ms`);
+    assert.deepEqual(this.events, [expectedReason]);
+  }
+
+  /** @param {number} durationMs */
+  async runFor(durationMs) {
+    for (const endTime = this.now + durationMs; this.now < endTime;) {
+      this.now += TICK_MS;
+      if (this.path.hasPackets) this.#receivePackets();
+      if (this.now % 300 === 0) this.supervisor.handleMessage({ heartbeat: { rosterVersion: 1, ownerAlive: true } });
+      for (const timer of this.#timers.splice(0)) {
+        if (timer.time <= this.now) timer.run();
+        else this.#timers.push(timer);
+      }
+      await runPendingTasks();
+    }
+  }
+
+  #receivePackets() {
+    const { epoch, isSpeechSent, ageMs } = this.node;
+    const { streams } = this.connection;
+    const getStream = (/** @type {number} */ ssrc, /** @type {string} */ kind) =>
+      (streams[ssrc] ??= {
+        type: 'inbound-rtp',
+        ssrc,
+        kind,
+        packetsReceived: 0,
+        framesDecoded: 0,
+        keyFramesDecoded: 0,
+      });
+    if (isSpeechSent && this.path.hasAudio) {
+      getStream(getSsrc(epoch, 1), 'audio').packetsReceived++;
+      this.connection.audioSources = [{ source: getSsrc(epoch, 1) }];
+    }
+    const video = getStream(getSsrc(epoch, 16), 'video');
+    if (this.path.hasDeltaFrames) video.framesDecoded++;
+    this.connection.bytesReceived++;
+    if (this.now % 100 !== 0) return;
+    const payload = Buffer.from(new ArrayBuffer(11));
+    payload.writeUInt32BE(this.now);
+    payload.writeUInt16BE(ageMs, 4);
+    payload.writeUInt8(Number(isSpeechSent), 8);
+    this.#postBeacon?.({ ssrc: getSsrc(epoch, 15), payload: payload.buffer });
+  }
+
+  /** @type {(context: TestContext, hasWorker: boolean, hasTransform: boolean, isHidden: boolean) => void} */
+  #installGlobals = (context, hasWorker, hasTransform, isHidden) => {
+    const listener = this;
+    class FakeWorker {
+      onmessage = (/** @type {{data: unknown}} */ _) => {};
+      constructor() {
+        if (!hasWorker) throw new DOMException('', 'SecurityError');
+        queueMicrotask(() => this.onmessage({ data: 'started' }));
+      }
+      postMessage = (/** @type {{timerId: number, delayMs: number}} */ { timerId, delayMs }) =>
+        listener.#timers.push({ time: listener.now + delayMs, run: () => this.postEvent({ timerId }) });
+      /** @param {object} event */
+      postEvent(event) {
+        const data = { ...event, workerTime: listener.now - WORKER_START_MS };
+        if (!listener.pageDelayMs) return this.onmessage({ data });
+        listener.#timers.push({ time: listener.now + listener.pageDelayMs, run: () => this.onmessage({ data }) });
+      }
+      terminate = () => (listener.isWorkerTerminated = true);
+    }
+    /** @type {(worker: FakeWorker, options: object) => void} */
+    function FakeTransform(worker, options) {
+      listener.#postBeacon = (message) => worker.postEvent({ ...options, ...message });
+    }
+    Object.assign(globalThis, {
+      RTCPeerConnection: FakeConnection,
+      Worker: FakeWorker,
+      RTCRtpScriptTransform: hasTransform ? FakeTransform : undefined,
+    });
+    const timerStepMs = isHidden ? 1000 : 1;
+    /** @type {(callback: Function, delayMs: number, ...values: unknown[]) => object} */
+    const setPageTimer = (callback, delayMs, ...values) => {
+      const time = Math.ceil((this.now + delayMs) / timerStepMs) * timerStepMs;
+      const timer = { time, run: () => callback(...values) };
+      this.#timers.push(timer);
+      return timer;
+    };
+    context.mock.method(globalThis, 'setTimeout', setPageTimer);
+    context.mock.method(globalThis, 'clearTimeout', (timer = {}) => Object.assign(timer, { run: () => {} }));
+    // mock.method would record each of the many calls.
+    performance.now = () => this.now;
+    context.after(() => Reflect.deleteProperty(performance, 'now'));
+  };
+}
+
+for (const [name, environment] of Object.entries({ ...ENVIRONMENTS, 'on an older node': { hasBeacon: false } })) {
+  test(`${name}, a silence is followed by a request within 1 s, although the owner is reported alive`, async (context) => {
+    for (const phaseMs of [0, 30, 60, 90]) {
+      const listener = await Listener.start(context, environment);
+      await listener.runFor(phaseMs);
+      listener.path.hasPackets = false;
+      await listener.assertRejoin('media-silence', 950);
+    }
+  });
+}
+
+for (const [name, environment] of Object.entries(ENVIRONMENTS)) {
+  test(`${name}, speech that a takeover does not restore is followed by a request within 1 s`, async (context) => {
+    const listener = await Listener.start(context, environment);
+    const faultTime = listener.now;
+    listener.path.hasPackets = false;
+    await listener.runFor(500);
+    listener.followTakeover();
+    Object.assign(listener.path, { hasPackets: true, hasAudio: false });
+    await listener.assertRejoin('media-silence', 950, faultTime);
+  });
+
+  test(`${name}, a tile with only a still picture is followed by a request within 3 s`, async (context) => {
+    const listener = await Listener.start(context, environment);
+    const faultTime = listener.now;
+    listener.followTakeover();
+    listener.path.hasDeltaFrames = false;
+    await listener.runFor(1000);
+    Object.assign(listener.connection.streams[getSsrc(2, 16)], { framesDecoded: 1, keyFramesDecoded: 1 });
+    await listener.assertRejoin('recovery-timeout', 2950, faultTime);
+  });
+
+  test(`${name}, a takeover causes no rejoin, whenever the speech ends`, async (context) => {
+    for (const speechEndMs of [-3000, -100, 0, 250, 500, 1200]) {
+      const listener = await Listener.start(context, environment);
+      for (let elapsedMs = -3000; elapsedMs < 5000; elapsedMs += 50) {
+        if (elapsedMs === speechEndMs) listener.setSpeech(false);
+        if (elapsedMs === 400) listener.followTakeover();
+        listener.path.hasPackets = elapsedMs < 0 || elapsedMs >= 400;
+        await listener.runFor(50);
+      }
+      assert.deepEqual(listener.events, [], `the speech ends ${speechEndMs} ms after the failure`);
+    }
+  });
+
+  test(`${name}, an outage of the client's link keeps the session`, async (context) => {
+    const listener = await Listener.start(context, environment);
+    const { connection } = listener;
+    listener.path.hasPackets = listener.reachesOwner = false;
+    await listener.runFor(8000);
+    // The browser selects a standby for a while, and returns to the owner.
+    connection.remote.port = 2;
+    listener.reachesOwner = true;
+    await listener.runFor(300);
+    listener.receiveRestart();
+    connection.remote.port = 1;
+    listener.path.hasPackets = true;
+    await listener.runFor(8000);
+    assert.deepEqual(listener.events, ['media-silence', 'end']);
+    assert.ok(listener.requests.every(({ keepSession }) => keepSession));
+    assert.equal(listener.connection, connection);
+  });
+}
+
+test('media that is older than the failure does not postpone the request', async (context) => {
+  const listener = await Listener.start(context);
+  const faultTime = listener.now;
+  for (let ageMs = 100; ageMs <= 900; ageMs += 100) {
+    listener.node.ageMs = ageMs;
+    await listener.runFor(100);
+  }
+  await listener.assertRejoin('media-silence', 950, faultTime);
+});
+
+test('statistics that take 1.5 s cause no rejoin, and do not delay one', async (context) => {
+  const listener = await Listener.start(context);
+  listener.connection.statsDelayMs = 1500;
+  await listener.runFor(10_000);
+  assert.deepEqual(listener.events, []);
+  listener.path.hasPackets = false;
+  await listener.assertRejoin('media-silence', 950);
+});
+
+test('a takeover causes no rejoin if the statistics lag behind the audio', async (context) => {
+  const listener = await Listener.start(context);
+  listener.path.hasPackets = false;
+  await listener.runFor(400);
+  listener.connection.statsDelayMs = 500;
+  await listener.runFor(100);
+  listener.followTakeover();
+  listener.path.hasPackets = true;
+  await listener.runFor(5000);
+  assert.deepEqual(listener.events, []);
+});
+
+test('a page that handles the beacons 1.5 s late does not rejoin', async (context) => {
+  const listener = await Listener.start(context);
+  listener.pageDelayMs = 1500;
+  await listener.runFor(10_000);
+  assert.deepEqual(listener.events, []);
+});
+
+test('a hidden tab without a worker rejoins only when packets stop', async (context) => {
+  const listener = await Listener.start(context, { isHidden: true, hasWorker: false });
+  listener.path.hasPackets = false;
+  await listener.assertRejoin('media-silence', 2000);
+});
+
+test('an ICE restart is completed from the first offer, and answered with credentials only', async (context) => {
+  const listener = await Listener.start(context);
+  listener.node.epoch = 3;
+  listener.receiveRestart();
+  listener.supervisor.handleMessage({ offer: { sessionId: 1, generation: 2, epoch: 3, sdp: '' } });
+  await listener.runFor(100);
+  assert.deepEqual(listener.connection.remoteSdps, [formatSdp(1, 1), formatSdp(2, 3)]);
+  const expected = { sessionId: 1, generation: 2, sdp: 'a=ice-ufrag:client\r\na=ice-pwd:secret\r\n' };
+  assert.deepEqual(listener.answers.slice(1), [expected, expected]);
+});
+
+test('an ICE restart that restores nothing is followed by a new session', async (context) => {
+  const listener = await Listener.start(context);
+  listener.path.hasPackets = false;
+  await listener.runFor(1000);
+  listener.receiveRestart();
+  await listener.runFor(3100);
+  assert.equal(listener.requests.at(-1)?.keepSession, false);
+  listener.supervisor.handleMessage({ offer: { sessionId: 2, generation: 1, epoch: 1, sdp: formatSdp(1, 1) } });
+  listener.path.hasPackets = true;
+  await listener.runFor(5000);
+  assert.deepEqual(listener.events, ['media-silence', 'end']);
+});
+
+test("an older node's offer for a session with a beacon is refused for a new session", async (context) => {
+  const listener = await Listener.start(context);
+  listener.supervisor.handleMessage({ offer: { sessionId: 1, generation: 2, epoch: 2, sdp: formatSdp(2, 2, false) } });
+  await listener.runFor(100);
+  assert.deepEqual(listener.connection.remoteSdps, [formatSdp(1, 1)]);
+  assert.deepEqual(listener.requests, [{ sessionId: 1, reason: 'session-replaced', keepSession: false, time: 5000 }]);
+});
+
+test('closing stops the worker and every request', async (context) => {
+  const listener = await Listener.start(context);
+  listener.supervisor.close();
+  listener.path.hasPackets = false;
+  await listener.runFor(5000);
+  assert.ok(listener.isWorkerTerminated);
+  assert.deepEqual(listener.requests, []);
+});
