@@ -21,15 +21,31 @@ const keyPrefix = "/steadycall/"
 // Executor runs one transaction and waits for its result.
 type Executor func(store.Transaction) (store.Result, error)
 
-// readEntries omits the keys that belong to one run of a backup or a restore.
-func readEntries(execute Executor) ([]store.Entry, error) {
-	result, err := execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: keyPrefix, End: store.GetPrefixEnd(keyPrefix)}}})
+// snapshot is every key of the store at one revision.
+type snapshot struct {
+	revision int64
+	entries  []store.Entry
+}
+
+// readSnapshot returns a snapshot without entries unless conditions hold.
+func readSnapshot(execute Executor, conditions ...store.Condition) (snapshot, error) {
+	result, err := execute(store.Transaction{If: conditions, Then: []store.Operation{schema.NewPrefixOperation(store.Get, keyPrefix)}})
 	if err != nil {
-		return nil, fmt.Errorf("read the store: %w", err)
+		return snapshot{}, fmt.Errorf("read the store: %w", err)
 	}
-	return slices.DeleteFunc(result.Entries[0], func(entry store.Entry) bool {
+	return snapshot{result.Revision, slices.Concat(result.Entries...)}, nil
+}
+
+// listSavedEntries omits the keys that belong to one run of a backup or a restore.
+func (s snapshot) listSavedEntries() []store.Entry {
+	return slices.DeleteFunc(slices.Clone(s.entries), func(entry store.Entry) bool {
 		return entry.Key == schema.BackupFloorKey || strings.HasPrefix(entry.Key, schema.BackupRequestPrefix)
-	}), nil
+	})
+}
+
+func readEntries(execute Executor) ([]store.Entry, error) {
+	stored, err := readSnapshot(execute)
+	return stored.listSavedEntries(), err
 }
 
 // Save writes every key, as of one instant, and returns their number.
@@ -38,6 +54,10 @@ func Save(execute Executor, output io.Writer) (keyCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	return writeArchive(entries, output)
+}
+
+func writeArchive(entries []store.Entry, output io.Writer) (keyCount int, err error) {
 	saved := archive{Format: formatVersion, Values: map[string][]byte{}}
 	for _, entry := range entries {
 		saved.Values[entry.Key] = entry.Value

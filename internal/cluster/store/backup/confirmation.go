@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
@@ -19,67 +21,85 @@ const (
 	// reconnectionTime is how long running processes take to find a store that has just started, and to check its revision.
 	reconnectionTime = 2 * time.Second
 	pollInterval     = 100 * time.Millisecond
+	// maxSnapshotCount bounds the wait for a cluster without nodes to stop writing.
+	maxSnapshotCount = 3
 )
 
 // ErrUnconfirmed means that the store may lack rooms which the nodes hold.
 var ErrUnconfirmed = errors.New("no gateway has confirmed that the store holds every room of the running nodes")
 
 // SaveConfirmed is Save, once a gateway has confirmed that the store has lost nothing which is still to be written back.
+// It saves the snapshot that it has checked, since the store may be lost between any two transactions.
 func SaveConfirmed(execute Executor, output io.Writer) (keyCount int, err error) {
-	isRequired, err := requiresConfirmation(execute)
+	stored, isComplete, err := readWithoutConfirmation(execute)
+	if err == nil && !isComplete {
+		stored, err = readConfirmed(execute)
+	}
 	if err != nil {
-		return 0, fmt.Errorf("read the store: %w", err)
+		return 0, err
 	}
-	if !isRequired {
-		return Save(execute, output)
-	}
+	return writeArchive(stored.listSavedEntries(), output)
+}
+
+func readConfirmed(execute Executor) (snapshot, error) {
 	key := schema.BackupRequestPrefix + rand.Text()
 	if _, err := execute(store.Transaction{Then: []store.Operation{schema.NewPut(key, false)}}); err != nil {
-		return 0, fmt.Errorf("%w, because the request was not written: %w", ErrUnconfirmed, err)
+		return snapshot{}, fmt.Errorf("%w, because the request was not written: %w", ErrUnconfirmed, err)
 	}
 	// A key that stays behind is harmless.
 	defer func() { _, _ = execute(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: key}}}) }()
-	return Save(func(read store.Transaction) (store.Result, error) {
-		read.If = []store.Condition{{Key: key, Value: string(schema.NewPut(key, true).Value)}}
-		for deadline := time.Now().Add(confirmationTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-			if result, err := execute(read); err != nil || result.HasSucceeded {
-				return result, err
-			}
+	for deadline := time.Now().Add(confirmationTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		stored, err := readSnapshot(execute, store.Condition{Key: key, Value: string(schema.NewPut(key, true).Value)})
+		if err != nil || len(stored.entries) > 0 && !stored.isBeingRestored() {
+			return stored, err
 		}
-		return store.Result{}, ErrUnconfirmed
-	}, output)
+	}
+	return snapshot{}, ErrUnconfirmed
 }
 
-// requiresConfirmation is false for the store of a cluster that cannot confirm: one that
-// has been drained, has not started since a restore, or runs an older program.
-func requiresConfirmation(execute Executor) (bool, error) {
-	readPrefix := func(prefix string) ([]store.Entry, error) {
-		result, err := execute(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, prefix)}})
-		if err != nil {
-			return nil, err
-		}
-		return result.Entries[0], nil
-	}
+// readWithoutConfirmation reports isComplete for the store of a cluster that cannot confirm: one
+// that has been drained, has not started since a restore, or runs an older program.
+func readWithoutConfirmation(execute Executor) (stored snapshot, isComplete bool, err error) {
 	// This read waits for the store. An immediate write could raise a lost revision before any process has seen it.
-	if _, err := readPrefix(schema.NodePrefix); err != nil {
-		return false, err
-	}
-	time.Sleep(reconnectionTime)
-	entries, err := readPrefix(schema.NodePrefix)
+	first, err := execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.RestorationKey}}})
 	if err != nil {
-		return false, err
+		return snapshot{}, false, fmt.Errorf("read the store: %w", err)
 	}
-	floors, err := readPrefix(schema.BackupFloorKey)
-	if err != nil {
-		return false, err
+	stored.revision = first.Revision
+	for range maxSnapshotCount {
+		previousRevision := stored.revision
+		time.Sleep(reconnectionTime)
+		if stored, err = readSnapshot(execute); err != nil || stored.isBeingRestored() {
+			return stored, false, err
+		}
+		nodeEntries, floors := stored.listEntries(schema.NodePrefix), stored.listEntries(schema.BackupFloorKey)
+		isRestored := len(floors) > 0 && !slices.ContainsFunc(nodeEntries, func(node store.Entry) bool { return node.Revision > floors[0].Revision })
+		if isRestored || len(nodeEntries) == 0 && len(stored.listEntries(schema.HeaderPrefix)) > 0 {
+			// A changed revision may be that of another disk, which the running processes have not checked yet.
+			if stored.revision == previousRevision {
+				return stored, true, nil
+			}
+			continue
+		}
+		nodes, err := schema.DecodeAll[registry.Node](nodeEntries)
+		if err != nil || len(nodes) == 0 || slices.ContainsFunc(nodes, func(node registry.Node) bool { return node.StoreFormat != 0 }) {
+			return stored, false, err
+		}
+		if stored.revision >= previousRevision {
+			return stored, true, nil
+		}
 	}
-	if len(floors) > 0 && !slices.ContainsFunc(entries, func(node store.Entry) bool { return node.Revision > floors[0].Revision }) {
-		return false, nil
-	}
-	if len(entries) == 0 {
-		headers, err := readPrefix(schema.HeaderPrefix)
-		return len(headers) == 0, err
-	}
-	nodes, err := schema.DecodeAll[registry.Node](entries)
-	return slices.ContainsFunc(nodes, func(node registry.Node) bool { return node.StoreFormat != 0 }), err
+	return stored, false, nil
+}
+
+func (s snapshot) listEntries(prefix string) []store.Entry {
+	return slices.DeleteFunc(slices.Clone(s.entries), func(entry store.Entry) bool { return !strings.HasPrefix(entry.Key, prefix) })
+}
+
+// isBeingRestored reports whether nodes are writing back the store, or a single room.
+func (s snapshot) isBeingRestored() bool {
+	return len(s.listEntries(schema.RestorationKey)) > 0 || slices.ContainsFunc(s.listEntries(schema.HeaderPrefix), func(entry store.Entry) bool {
+		header, err := schema.Decode[roster.Header](entry)
+		return err == nil && header.IsIncomplete
+	})
 }
