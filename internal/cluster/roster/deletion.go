@@ -1,10 +1,6 @@
 package roster
 
-import (
-	"slices"
-
-	"github.com/curvato/steadycall/internal/eventloop"
-)
+import "github.com/curvato/steadycall/internal/eventloop"
 
 // maxBucketLosses bounds the size of a bucket's floor. A room that is awaited through more losses can count as deleted.
 const maxBucketLosses = 8
@@ -21,8 +17,9 @@ type BucketLoss struct {
 	// Versions is from the bucket's floor before the loss to the loss floor. CreationTime is that of the loss floor.
 	Versions     VersionRange   `json:"versions"`
 	CreationTime eventloop.Time `json:"creationTime"`
-	// DeletedRooms names the rooms from before the loss that were deleted after it.
-	DeletedRooms []string `json:"deletedRooms,omitempty"`
+	// DeletedVersions has, by name, the last version of each room from before the loss that was deleted after it.
+	// After a rollback, a later room of that name may have reached a higher one.
+	DeletedVersions map[string]uint64 `json:"deletedVersions,omitempty"`
 }
 
 // addDeletion records the deletion of header, which is from ReadHeader.
@@ -33,10 +30,13 @@ func (b *bucketFloor) addDeletion(header Header) {
 	}
 	for index := range b.Losses {
 		loss := &b.Losses[index]
-		predatesLoss := header.Version < loss.Versions.Until || header.CreationTime <= loss.CreationTime
-		if predatesLoss && !slices.Contains(loss.DeletedRooms, header.Room) {
-			loss.DeletedRooms = append(loss.DeletedRooms, header.Room)
+		if predatesLoss := header.Version < loss.Versions.Until || header.CreationTime <= loss.CreationTime; !predatesLoss {
+			continue
 		}
+		if loss.DeletedVersions == nil {
+			loss.DeletedVersions = map[string]uint64{}
+		}
+		loss.DeletedVersions[header.Room] = max(loss.DeletedVersions[header.Room], header.Version)
 	}
 	if b.Floor = b.Merge(header.GetFloor()); b.Epoch >= maxFloorEpoch {
 		b.Epoch = 0
@@ -47,8 +47,13 @@ func (b *bucketFloor) addDeletion(header Header) {
 // explains the absence of a room that had reached version, and lower otherwise. h is from ReadHeader.
 func (h Header) GetDeletedVersion(version uint64) uint64 {
 	for _, loss := range h.Floors.Losses {
-		if loss.Versions.ContainsExclusive(version) && !slices.Contains(loss.DeletedRooms, h.Room) {
-			return loss.Versions.After
+		lost := loss.Versions
+		if deletedVersion, isDeleted := loss.DeletedVersions[h.Room]; isDeleted {
+			// The room was stored, so it continued from its own version and not from the bucket's floor.
+			lost.After = deletedVersion
+		}
+		if lost.ContainsExclusive(version) {
+			return lost.After
 		}
 	}
 	return h.Floors.Deleted.Version
