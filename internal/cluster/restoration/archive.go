@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -104,24 +105,30 @@ func (a *Archive) replaceCopy(copied *roster.Copy) {
 }
 
 // RemoveExpired removes the copies of the rooms for which isHeld has been false for copyLifetime.
+// That of an ended room stays until its Removals have expired, as in the store, but without its log.
 func (a *Archive) RemoveExpired(isHeld func(room string) bool) {
 	// The order of this iteration has no effect on any output.
 	for room, archived := range a.copies {
-		if isHeld(room) {
+		switch {
+		case isHeld(room):
 			archived.usageTime = a.loop.Now()
-		} else if a.loop.Now().Sub(archived.usageTime) > copyLifetime {
+		case a.loop.Now().Sub(archived.usageTime) <= copyLifetime:
+		case len(archived.Members) == 0 && archived.Header.HasActiveRemovals(a.loop):
+			archived.Log = nil
+		default:
 			delete(a.copies, room)
 		}
 	}
 }
 
-// ListEndedRooms returns the copies of the rooms that have no member, in name order.
-func (a *Archive) ListEndedRooms() (copies []*ArchivedCopy) {
-	for _, room := range slices.Sorted(maps.Keys(a.copies)) {
-		if archived := a.copies[room]; len(archived.Members) == 0 {
+// ListEndedRooms returns the copies of the rooms that have no member and for which isSelected is true, in name order.
+func (a *Archive) ListEndedRooms(isSelected func(*ArchivedCopy) bool) (copies []*ArchivedCopy) {
+	for _, archived := range a.copies {
+		if len(archived.Members) == 0 && isSelected(archived) {
 			copies = append(copies, archived)
 		}
 	}
+	slices.SortFunc(copies, func(left, right *ArchivedCopy) int { return strings.Compare(left.Header.Room, right.Header.Room) })
 	return copies
 }
 

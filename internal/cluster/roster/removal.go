@@ -8,6 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -46,7 +47,7 @@ func (w *Writer) StageRemoval(removal Removal) {
 // IsTokenRevoked reports whether a staged or committed Removal covers the token of record.
 func (w *Writer) IsTokenRevoked(record *Record) bool {
 	removal := w.getRemoval(record.Identity)
-	return w.getWallMillis() < removal.ExpiryMillis && record.Token.IssueMillis <= removal.LastIssueMillis
+	return getExpiryClockMillis(w.loop) < removal.ExpiryMillis && record.Token.IssueMillis <= removal.LastIssueMillis
 }
 
 // getRemoval returns the latest staged or committed Removal of identity, or the zero value.
@@ -75,7 +76,7 @@ func (w *Writer) listNextRemovals() (removals []Removal) {
 
 func (w *Writer) listExpiredRemovals(maxCount int) (removals []Removal) {
 	for _, removal := range w.removals {
-		if len(removals) < maxCount && removal.ExpiryMillis <= w.getWallMillis() {
+		if len(removals) < maxCount && removal.ExpiryMillis <= getExpiryClockMillis(w.loop) {
 			removals = append(removals, removal)
 		}
 	}
@@ -92,7 +93,16 @@ func (w *Writer) commitRemovals(committed *batch) {
 	w.stagedRemovals, w.removalCount = w.stagedRemovals[len(committed.removals):], w.removalCount+len(committed.removals)
 }
 
-func (w *Writer) getWallMillis() int64 { return w.loop.GetWallTime().ToStandard().UnixMilli() }
+// HasActiveRemovals reports whether one of the room's Removals has not expired.
+func (h Header) HasActiveRemovals(loop *eventloop.Loop) bool {
+	return getExpiryClockMillis(loop) < h.RemovalExpiryMillis
+}
+
+// getExpiryClockMillis returns the wall time without its forward steps since the process
+// started. An expired Removal is deleted, which a correction of the clock could not undo.
+func getExpiryClockMillis(loop *eventloop.Loop) int64 {
+	return min(loop.Now(), loop.GetWallTime()).ToStandard().UnixMilli()
+}
 
 func (r Removal) hasSameIdentity(other Removal) bool { return r.Identity == other.Identity }
 

@@ -56,8 +56,7 @@ func (n *Node) cleanRooms(headers []roster.Header, releases *releaseTracker) {
 	for _, header := range headers {
 		switch age := n.loop.Now().Sub(header.WriteTime); {
 		case header.Owner.Address == "":
-			hasRemovals := n.loop.GetWallTime().ToStandard().UnixMilli() < header.RemovalExpiryMillis
-			if !hasRemovals && releases.observeHeader(header) >= roster.Retention {
+			if !header.HasActiveRemovals(n.loop) && releases.observeHeader(header) >= roster.Retention {
 				expired = append(expired, header)
 			}
 		case age.Abs() > orphanAge:

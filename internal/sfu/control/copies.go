@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
@@ -11,6 +12,8 @@ import (
 const (
 	// copyCheckInterval spaces the checks that each ended room has its copies.
 	copyCheckInterval = 2 * time.Second
+	// maxReplenishedCount bounds the copies that one check sends, since revocations keep ended rooms for weeks. More delay heartbeats.
+	maxReplenishedCount = 1000
 	// unwrittenCopyInterval spaces the attempts to have a peer write this node's copies back.
 	unwrittenCopyInterval = 5 * time.Second
 )
@@ -58,17 +61,22 @@ func (n *Node) archiveDelta(message *wire.Replication) {
 
 // replenishCopies replaces the failed holders of the rooms that no owner replicates any more. The first running holder of each does so.
 func (n *Node) replenishCopies() {
-	for _, ended := range n.archive.ListEndedRooms() {
-		holders := slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool { return !n.isRunning(holder) })
-		if len(holders) > 0 && holders[0].Address == n.self.Address && n.getKnownOwner(ended.Header.Room).Address == "" {
-			n.addCopyHolders(ended.Copy, holders)
+	isStopped, sentCount := func(holder roster.Grant) bool { return !n.isRunning(holder) }, 0
+	for _, ended := range n.archive.ListEndedRooms(func(ended *restoration.ArchivedCopy) bool {
+		index := slices.IndexFunc(ended.Holders, n.isRunning)
+		return index >= 0 && ended.Holders[index].Address == n.self.Address &&
+			(len(ended.Holders) <= wire.MaxStandbys || slices.ContainsFunc(ended.Holders, isStopped))
+	}) {
+		if sentCount < maxReplenishedCount && n.getKnownOwner(ended.Header.Room).Address == "" &&
+			n.addCopyHolders(ended.Copy, slices.DeleteFunc(slices.Clone(ended.Holders), isStopped)) {
+			sentCount++
 		}
 	}
 }
 
 // passOnEndedRooms replaces this node as a holder of ended rooms, before it exits.
 func (n *Node) passOnEndedRooms() {
-	for _, ended := range n.archive.ListEndedRooms() {
+	for _, ended := range n.archive.ListEndedRooms(func(*restoration.ArchivedCopy) bool { return true }) {
 		n.addCopyHolders(ended.Copy, slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
 			return holder.Address == n.self.Address || !n.isRunning(holder)
 		}))
@@ -81,7 +89,7 @@ func (n *Node) isRunning(process roster.Grant) bool {
 }
 
 // addCopyHolders extends holders to as many as a live room has, if there are peers for that, and sends each the copy.
-func (n *Node) addCopyHolders(copied *roster.Copy, holders []roster.Grant) {
+func (n *Node) addCopyHolders(copied *roster.Copy, holders []roster.Grant) (isSent bool) {
 	var taken []wire.Standby
 	for _, holder := range holders {
 		taken = append(taken, wire.Standby{Grant: holder})
@@ -96,7 +104,7 @@ func (n *Node) addCopyHolders(copied *roster.Copy, holders []roster.Grant) {
 		holders, taken = append(holders, added), append(taken, wire.Standby{Grant: added, Zone: peer.Zone})
 	}
 	if len(holders) == previousCount {
-		return
+		return false
 	}
 	message := &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(), CopyHolders: holders, IsReleased: true}
 	n.archive.ApplyDelta(message.Roster, holders)
@@ -105,6 +113,7 @@ func (n *Node) addCopyHolders(copied *roster.Copy, holders []roster.Grant) {
 			n.send(holder.Address, &wire.Envelope{Replication: message})
 		}
 	}
+	return true
 }
 
 // passOnUnwrittenCopies has a peer write back what this node cannot, for lack of a path to the store.

@@ -1,0 +1,79 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// startRemoval removes a member from a room that has another, and returns a new join with the revoked token.
+func startRemoval(t *testing.T, c *controltest.Cluster) (revoked protocol.ClientMessage, other *controltest.Client) {
+	t.Helper()
+	other = c.StartRoom(room, 1)[0]
+	revoked = newLongJoin(t, c, "used", c.Loop.Now().ToStandard())
+	checkJoined(t, sendFirstMessage(c, revoked))
+	removeIdentity(t, c, "ada")
+	revoked.Join.RequestID = "again"
+	return revoked, other
+}
+
+func TestRemovalInLongEndedRoomSurvivesLossOfStore(t *testing.T) {
+	for name, test := range map[string]struct{ isRollback, restartsNodes bool }{
+		"wipe": {}, "rollback": {isRollback: true}, "wipe after a rolling restart": {restartsNodes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, image := controltest.New(t, controltest.Options{}), memstore.New()
+			if test.isRollback {
+				c.StartRoom(room, 1)[0].Leave()
+				image = c.Database.Clone()
+			}
+			revoked, other := startRemoval(t, c)
+			other.Leave()
+			c.Loop.RunFor(roster.Retention + time.Minute)
+			if test.restartsNodes {
+				for _, node := range slices.Clone(c.Nodes) {
+					node.Run(func() { node.Node.Drain(node.Kill) })
+					c.Loop.RunFor(5 * time.Second)
+					node.Restart()
+					c.Loop.RunFor(10 * time.Second)
+				}
+			}
+			c.Database.Restore(image)
+			c.Loop.RunFor(10 * time.Second)
+			checkJoinIsRevoked(t, c, revoked)
+			checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "invited")))
+		})
+	}
+}
+
+func TestRemovalSurvivesForwardStepOfNodeClocks(t *testing.T) {
+	for name, hasEnded := range map[string]bool{"live room": false, "ended room": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const step = 2 * roster.MinRemovalLifetime
+			c := controltest.New(t, controltest.Options{})
+			revoked, other := startRemoval(t, c)
+			for _, node := range c.Nodes {
+				node.StepClock(step)
+			}
+			if hasEnded {
+				other.Leave()
+				c.Loop.RunFor(roster.Retention + 3*time.Minute)
+			} else {
+				other.Publish(protocol.Publishing{Screen: true})
+				c.Loop.RunFor(time.Second)
+				checkJoinIsRevoked(t, c, revoked)
+			}
+			for _, node := range c.Nodes {
+				node.StepClock(-step)
+			}
+			checkJoinIsRevoked(t, c, revoked)
+		})
+	}
+}
