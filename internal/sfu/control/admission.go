@@ -75,6 +75,7 @@ func (r *room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply))
 	switch {
 	case r.writer.Staged.FindRequest(request.Identity, request.RequestID) != 0:
 		reply(wire.AdminReply{})
+	case r.mayHaveBeenTakenInPause():
 	case r.hasRecentProof() || !r.mayBeSuperseded():
 		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"}})
 	}

@@ -58,7 +58,17 @@ func (r *room) isOwnershipProven(requestTime eventloop.Time) bool {
 	isStandbyLate := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
 		return link.isLive() && requestTime.Sub(link.peer.AnsweredTime) > maxStandbyReplyAge
 	})
-	return !isStandbyLate && !r.proof.hasLostClients && (r.hasRecentProof() || !r.mayBeSuperseded() && !r.mayHaveUnnoticedTakeover(requestTime))
+	return !isStandbyLate && !r.proof.hasLostClients && !r.mayHaveBeenTakenInPause() &&
+		(r.hasRecentProof() || !r.mayBeSuperseded() && !r.mayHaveUnnoticedTakeover(requestTime))
+}
+
+// mayHaveBeenTakenInPause reports whether this process has resumed from a pause, and has not written the header since. The signs
+// of a takeover are measured on the running clock, so they appear only later, and an earlier proof still counts as recent.
+func (r *room) mayHaveBeenTakenInPause() bool {
+	n := r.node
+	wakeTime := n.monitor.GetWakeTime()
+	return wakeTime != 0 && max(r.proof.writeTime, r.proof.takeoverTime) <= wakeTime &&
+		n.monitor.GetRunningTime().Sub(wakeTime) < max(proofLifetime, n.getMaxGatewaySilence())
 }
 
 // mayHaveUnnoticedTakeover reports whether a standby may have taken the room before requestTime, too recently for mayBeSuperseded to see its signs.
