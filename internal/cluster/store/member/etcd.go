@@ -128,7 +128,9 @@ func (m *Member) startInstance(directory, initialCluster string) (*instance, err
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	return &instance{member: m, etcd: etcd, server: etcd.Server, directory: directory, isJoining: isJoining, backoffs: map[string]admissionBackoff{}}, nil
+	return &instance{
+		member: m, etcd: etcd, server: etcd.Server, directory: directory, startTime: time.Now(), isJoining: isJoining, backoffs: map[string]admissionBackoff{},
+	}, nil
 }
 
 func (i *instance) serveClients() error {

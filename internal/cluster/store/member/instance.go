@@ -28,6 +28,7 @@ type instance struct {
 	etcd      *embed.Etcd
 	server    *etcdserver.EtcdServer
 	directory string
+	startTime time.Time
 	// earlierLogs describe the other generations.
 	earlierLogs []recovery.Log
 	// isCaughtUp means that the member has applied every entry that was committed
@@ -123,6 +124,7 @@ func (i *instance) supervise(ctx context.Context) error {
 			i.defragmentIfSelected(states[leaderIndex])
 			leaderSeenTime = time.Now()
 		case i.isCaughtUp && hasLostQuorum(voters, states), i.isJoining && time.Since(leaderSeenTime) > joinAbortElectionCount*i.server.Cfg.ElectionTimeout():
+			i.member.exitedAddresses = listExitedVoters(voters, states)
 			logger.Warn("the running members cannot elect a leader; stopping to recover with the others")
 			return nil
 		}
@@ -182,12 +184,16 @@ func (i *instance) publishState(voterCount int) {
 
 // hasLostQuorum reports whether so many voters have given up their identities that no majority can form again.
 func hasLostQuorum(voters []*membership.Member, states []peerState) bool {
-	remainingCount := len(voters)
+	return len(voters)-len(listExitedVoters(voters, states)) <= len(voters)/2
+}
+
+// listExitedVoters returns the addresses of the voters that have given up their identities.
+func listExitedVoters(voters []*membership.Member, states []peerState) (addresses []string) {
 	for _, state := range states {
 		voter := findByAddress(voters, state.Address)
 		if voter != nil && (state.WaitID != "" || state.MemberID != 0 && state.MemberID != uint64(voter.ID)) {
-			remainingCount--
+			addresses = append(addresses, state.Address)
 		}
 	}
-	return remainingCount <= len(voters)/2
+	return addresses
 }

@@ -26,6 +26,9 @@ const (
 	// Each one adds metric series and a removed ID that etcd never frees. A longer delay slows a repaired member's return.
 	minAdmissionDelay = 250 * time.Millisecond
 	maxAdmissionDelay = 16 * time.Second
+	// maxPromotionDelay is how long a member whose exit has ended a quorum waits for the others' promotions.
+	// It must cover their copy of the database. A longer one keeps the store down for longer if they cannot join.
+	maxPromotionDelay = 20 * time.Second
 )
 
 // admissionBackoff is the time of a member's latest admission, and the delay before its next.
@@ -66,11 +69,22 @@ func (i *instance) promoteLearner(ctx context.Context, learner peerState) error 
 	return err
 }
 
+// mustDelayPromotion reports whether the exit of learner has ended the last quorum, and another member
+// is yet to vote. One of two voters is in every quorum, so a repeated exit would repeat the recovery.
+func (i *instance) mustDelayPromotion(learner peerState, members []*membership.Member, states []peerState) bool {
+	exitedAddresses := i.member.exitedAddresses
+	return slices.Contains(exitedAddresses, learner.Address) && time.Since(i.startTime) < maxPromotionDelay &&
+		slices.ContainsFunc(states, func(other peerState) bool {
+			listed := findByAddress(members, other.Address)
+			return (listed == nil || listed.IsLearner) && !other.IsUnwritable && !slices.Contains(exitedAddresses, other.Address)
+		})
+}
+
 func (i *instance) changeMembership(ctx context.Context, members []*membership.Member, states []peerState) error {
 	isAnyStarting := false
 	for _, state := range states {
 		existing := findByAddress(members, state.Address)
-		if existing != nil && existing.IsLearner && uint64(existing.ID) == state.MemberID && state.IsCaughtUp {
+		if existing != nil && existing.IsLearner && uint64(existing.ID) == state.MemberID && state.IsCaughtUp && !i.mustDelayPromotion(state, members, states) {
 			if err := i.promoteLearner(ctx, state); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
 				return err
 			}

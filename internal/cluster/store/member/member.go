@@ -77,6 +77,8 @@ type Member struct {
 	health health
 	// tlsFiles are for etcd, which reads them in every handshake.
 	tlsFiles pki.Files
+	// exitedAddresses are the voters whose exit ended the quorum of the latest instance that lost it.
+	exitedAddresses []string
 
 	mutex  sync.Mutex
 	state  peerState
