@@ -18,39 +18,73 @@ import (
 )
 
 const (
-	// maxRequestCount is the number of requests at once. One that has lasted slowRequestTime
-	// no longer counts, so that the rooms for which the application hangs do not block the others.
+	// maxRequestCount is the number of requests at once, for the slow rooms and again for the
+	// others. One that has lasted slowRequestTime no longer counts, and makes its room slow.
 	maxRequestCount = 8
 	slowRequestTime = 250 * time.Millisecond
-	requestTimeout  = 5 * time.Second
+	// maxQueueTime is how long a room that is not slow waits for the limit, which rooms that are about to become slow may fill.
+	maxQueueTime = time.Second
+	// slowRoomLifetime exceeds the delay between a room's retries.
+	slowRoomLifetime = time.Minute
+	requestTimeout   = 5 * time.Second
 	// maxResponseBytes is how much of a response is read so that its connection can be reused.
 	maxResponseBytes = 64 << 10
 )
 
 // Sender posts events. It is safe for concurrent use.
 type Sender struct {
-	url       string
-	secret    []byte
-	client    *http.Client
-	semaphore chan struct{}
+	url                      string
+	secret                   []byte
+	client                   *http.Client
+	semaphore, slowSemaphore chan struct{}
+	// slowRooms has, by name, the start time of the latest request of each slow room.
+	slowRooms sync.Map
 }
 
 // NewSender returns a Sender that posts to url.
 func NewSender(url string, secret []byte) *Sender {
-	return &Sender{url: url, secret: secret, semaphore: make(chan struct{}, maxRequestCount), client: &http.Client{
+	client := &http.Client{
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: time.Minute},
 		Timeout:   requestTimeout,
 		// Following a redirect would turn the POST into a GET without the event.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	}
+	return &Sender{
+		url: url, secret: secret, client: client,
+		semaphore: make(chan struct{}, maxRequestCount), slowSemaphore: make(chan struct{}, maxRequestCount),
+	}
+}
+
+// acquirePermit blocks until a request of room may start. release may be called repeatedly.
+func (s *Sender) acquirePermit(room string) (release func()) {
+	semaphore, timeout := s.slowSemaphore, (<-chan time.Time)(nil)
+	if _, isSlow := s.slowRooms.Load(room); !isSlow {
+		semaphore, timeout = s.semaphore, time.After(maxQueueTime)
+	}
+	select {
+	case semaphore <- struct{}{}:
+		return sync.OnceFunc(func() { <-semaphore })
+	case <-timeout:
+		return func() {}
+	}
+}
+
+// recordDuration classifies room by its request from startTime, which has just ended.
+func (s *Sender) recordDuration(room string, startTime time.Time) {
+	if time.Since(startTime) < slowRequestTime {
+		s.slowRooms.Delete(room)
+		return
+	}
+	s.slowRooms.Store(room, startTime)
+	time.AfterFunc(slowRoomLifetime, func() { s.slowRooms.CompareAndDelete(room, startTime) })
 }
 
 // PostEvent makes one attempt to deliver event, and blocks until its result.
 func (s *Sender) PostEvent(event control.RoomEvent) (isRetryable bool, err error) {
-	s.semaphore <- struct{}{}
-	releaseSemaphore := sync.OnceFunc(func() { <-s.semaphore })
-	defer releaseSemaphore()
-	defer time.AfterFunc(slowRequestTime, releaseSemaphore).Stop()
+	releasePermit := s.acquirePermit(event.Room)
+	defer releasePermit()
+	defer time.AfterFunc(slowRequestTime, releasePermit).Stop()
+	defer s.recordDuration(event.Room, time.Now())
 
 	body, err := json.Marshal(event)
 	if err != nil {
