@@ -6,6 +6,10 @@ groups:
         expr: up{job="steadycall"} == 0 or steadycall_healthy == 0
         for: 1m
         labels: {severity: warning}
+      - alert: SteadycallNodeNotReady
+        expr: steadycall_ready == 0 and steadycall_sfu_draining == 0
+        for: 2m
+        labels: {severity: warning}
       - alert: SteadycallStoreUnavailable
         expr: max(steadycall_store_reachable) == 0
         for: 30s

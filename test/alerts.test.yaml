@@ -193,6 +193,17 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallJoinsRefused"}', value: 1}]
+  - name: node that is not ready, beside a drained one
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_ready{instance="a"}', values: 0x20}
+      - {series: 'steadycall_sfu_draining{instance="a"}', values: 0x20}
+      - {series: 'steadycall_ready{instance="b"}', values: 0x20}
+      - {series: 'steadycall_sfu_draining{instance="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallNodeNotReady",instance="a"}', value: 1}]
   - name: low capacity
     interval: 1m
     input_series:

@@ -260,7 +260,11 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 
 func (r *route) handleRefusal(refusal *protocol.Error) {
 	r.refusingLinks = append(r.refusingLinks, r.askedLink)
-	if len(r.refusingLinks) >= maxRefusalCount || r.gateway.chooseNode(r.refusingLinks, 0) == nil {
+	// A node that is isolated from the store has free capacity, but can neither claim nor refuse a room.
+	hasCandidate := slices.ContainsFunc(r.gateway.linkList, func(link *nodeLink) bool {
+		return link.acceptsRooms() && !link.peer.Load.IsStoreIsolated && !slices.Contains(r.refusingLinks, link)
+	})
+	if len(r.refusingLinks) >= maxRefusalCount || !hasCandidate {
 		r.refusingLinks = nil
 		for _, user := range r.users.ListValues() {
 			if !user.isAdmitted() {

@@ -143,14 +143,14 @@ func (w metricWriter) writeNode(status *control.Status) {
 		mediaCount += room.MediaCount
 	}
 	capacity, freeCount := status.Load.Capacity, status.Load.GetFreeCount()
-	if status.IsDraining {
+	if !status.IsReady {
 		capacity, freeCount = 0, 0
 	}
 	w.writeFlag("sfu_draining", "Whether the node is moving its calls away.", status.IsDraining)
 	w.writeMetric("sfu_participants", "Members of the rooms that the node owns.", float64(status.ParticipantCount))
 	w.writeMetric("sfu_media_participants", "Participants that have not joined as signalling-only.", float64(mediaCount))
 	w.writeMetric("sfu_protected_participants", "Participants with a checked path to a standby.", float64(protectedCount))
-	w.writeMetric("sfu_capacity_participants", "Participants that the node can carry; 0 once it drains.", float64(capacity))
+	w.writeMetric("sfu_capacity_participants", "Participants that the node can carry; 0 while it is not ready.", float64(capacity))
 	w.writeMetric("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(freeCount))
 	w.writeMetric("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
 	w.writeMetric("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))

@@ -22,9 +22,10 @@ func TestMetricsThatAlertsUse(t *testing.T) {
 		expectedLines []string
 	}{
 		{
-			Status{SFU: &control.Status{Load: load, OwnedRooms: rooms}},
+			Status{SFU: &control.Status{IsReady: true, Load: load, OwnedRooms: rooms}},
 			[]string{"sfu_capacity_participants 24", "sfu_free_participants 20", "sfu_media_participants 3", "sfu_protected_participants 2"},
 		},
+		{Status{SFU: &control.Status{Load: load}}, []string{"sfu_capacity_participants 0", "sfu_free_participants 0"}},
 		{Status{SFU: &control.Status{Load: load, IsDraining: true}}, []string{"sfu_capacity_participants 0", "sfu_free_participants 0"}},
 		{
 			Status{Gateway: &gateway.Status{}, PublicCertificateExpiry: time.Unix(1000, 0)},
