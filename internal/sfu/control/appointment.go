@@ -123,7 +123,7 @@ func (r *room) installStandbys() {
 			r.data.replacedStandbys = append(r.data.replacedStandbys, link)
 		} else {
 			// It may have taken over before it hears of its release.
-			r.data.isFenceDue = true
+			r.fenceOutsiders()
 		}
 		link.release()
 	}
@@ -132,7 +132,6 @@ func (r *room) installStandbys() {
 	}
 	r.updateCounts()
 	r.sendReplication()
-	r.deliverReplicatedData()
 }
 
 // adoptStandby continues the grant of the standby that ranked after this node.

@@ -28,17 +28,19 @@ type roomData struct {
 	dataLog
 	// gapIndex is that of the latest gap entry that this node has added, or 0.
 	gapIndex uint64
+	// inheritedGapIndex is the one that ended the inheritance, or 0. A standby lacks the earlier history until it has that entry.
+	inheritedGapIndex uint64
 	// inheritance is nil once the log continues that of every earlier owner.
 	inheritance *inheritance
 	// hasUnknownIndexes means that an attachment waits for the inheritance, because its index is not in the log.
 	hasUnknownIndexes bool
 	// maxRivalIndex bounds the indexes that another owner can have delivered unnoticed. It is 0 if there was none since the last notice.
 	maxRivalIndex uint64
-	// isFenceDue means that a node outside the replication may take over, so that the next delivery needs a store write.
-	isFenceDue bool
-	// verifiedIndex is the last index that was accepted before the store confirmed this node's ownership.
-	verifiedIndex uint64
-	isVerifying   bool
+	// pendingFenceCount counts the writes of fenceOutsiders that have not committed.
+	pendingFenceCount int
+	// storedIndex is the last index that has been sent to the store, and verifiedIndex the last that it had when it confirmed this node's ownership.
+	storedIndex, verifiedIndex       uint64
+	isVerifying, isDeletionScheduled bool
 	// replacedStandbys may still take the room over. They have no part in its replication.
 	replacedStandbys []*standbyLink
 	waiters          []deliveryWaiter

@@ -35,7 +35,8 @@ type inheritance struct {
 	// hasNoReplica means that the room was claimed without a log.
 	hasNoReplica bool
 	// hasEnded means that the source has answered that it no longer serves the room.
-	hasEnded bool
+	hasEnded                     bool
+	isReadingStore, hasReadStore bool
 	// entries and summary are the pages received so far.
 	entries []dataEntry
 	summary *wire.HistorySummary
@@ -80,7 +81,12 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 		return
 	}
 	// A standby that this node does not continue may take over too, and must learn that it lacks messages.
-	r.data.isFenceDue = int(previous.LastEpoch)-int(r.key.Epoch) > len(r.standbys)
+	if int(previous.LastEpoch)-int(r.key.Epoch) > len(r.standbys) {
+		r.fenceOutsiders()
+	}
+	if previous.FencedSerial != 0 {
+		r.scheduleStoredDataDeletion()
+	}
 	state.claimTime, state.requestTime, state.fencedSerial = r.node.monitor.GetRunningTime(), 0, previous.FencedSerial
 	if previous.FencedSerial > r.data.ownerSerial && !state.hasNoReplica {
 		// The source's serials may have passed those of a standby that it replaced.
@@ -110,6 +116,12 @@ func (r *room) advanceInheritance() bool {
 			return true
 		}
 	case state.hasEnded, now.Sub(state.claimTime) >= historyTimeout, r.hasSourceFailed():
+		if r.isLackingHistory() && !state.hasReadStore {
+			if !state.isReadingStore {
+				r.readStoredHistory()
+			}
+			return false
+		}
 		r.endInheritance()
 		return true
 	}
@@ -160,6 +172,7 @@ func (r *room) endInheritance() {
 			r.markHistoryLost()
 		} else {
 			r.appendGapEntry()
+			r.data.inheritedGapIndex = r.data.gapIndex
 		}
 	}
 	for _, callback := range state.callbacks {
@@ -216,7 +229,7 @@ func (r *room) mergeHistory() {
 	hasDiverged := deliveredIndex > state.startIndex && !source.hasEntry(deliveredIndex)
 	isAhead := summary.DeliveredIndex > state.startIndex && !data.hasEntry(summary.DeliveredIndex)
 	state.hasNoReplica = false
-	data.ownerSerial, r.lastSerial = max(data.ownerSerial, summary.LastSerial), max(r.lastSerial, summary.LastSerial+serialJump)
+	data.ownerSerial, r.lastSerial = max(data.ownerSerial, summary.LastSerial), max(r.lastSerial, max(summary.LastSerial, source.getLastIndex())+serialJump)
 	switch {
 	case !isAhead:
 		// The senders repeat what the source has accepted and not echoed.
@@ -251,6 +264,9 @@ func (r *room) replacePendingData(entries []dataEntry, summary *wire.HistorySumm
 	for _, entry := range entries {
 		data.appendMessage(entry.time, entry.message)
 		sequences[entry.message.From] = entry.message.Sequence
+		if sender := r.members.Get(entry.message.From); sender != nil {
+			sender.state.DataSequence = max(sender.state.DataSequence, entry.message.Sequence)
+		}
 	}
 	for _, inherited := range summary.Members {
 		sequences[inherited.ID] = max(sequences[inherited.ID], inherited.DataSequence)

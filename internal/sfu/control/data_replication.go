@@ -125,7 +125,7 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 		l.data.sentIndex, l.data.ackedIndex = log.baseIndex, 0
 	}
 	message.PreviousDataIndex, message.DeliveredDataIndex = l.data.sentIndex, log.deliveredIndex
-	if !l.room.hasEarlierHistory() {
+	if !l.room.hasEarlierHistory() || log.inheritedGapIndex > log.deliveredIndex {
 		message.InheritedSerial = log.ownerSerial
 	}
 	if !l.hasUnsentData() {
@@ -253,25 +253,25 @@ func (r *room) deliverReplicatedData() {
 	for _, link := range data.replacedStandbys {
 		index = min(index, link.data.ackedIndex)
 	}
-	if !mayDeliver {
-		index = data.deliveredIndex
+	if !mayDeliver || data.pendingFenceCount > 0 {
+		return
 	}
-	// Without a standby's answer, only the store can show that no other node has claimed the room.
-	if data.isFenceDue || !hasStandby && index > max(data.deliveredIndex, data.verifiedIndex) && len(r.node.registry.ListNodes()) > 1 {
-		r.verifyDelivery(index)
-		index = min(index, data.verifiedIndex)
+	// Without a standby's answer, only the store can keep a copy, and show that no other node has claimed the room.
+	if !hasStandby && index > max(data.deliveredIndex, data.verifiedIndex) && len(r.node.registry.ListNodes()) > 1 {
+		if !data.isVerifying && r.hasEarlierHistory() {
+			r.storePendingData()
+		}
+		index = data.verifiedIndex
 	}
 	if index > data.deliveredIndex {
 		r.deliverData(index)
 	}
 }
 
-// verifyDelivery starts the store write that lets the entries up to index be delivered, unless one is in progress.
-func (r *room) verifyDelivery(index uint64) {
-	if data := &r.data; !data.isVerifying {
-		data.isVerifying = true
-		r.runAfterOwnershipCheck(func() { data.isVerifying, data.isFenceDue, data.verifiedIndex = false, false, index })
-	}
+// fenceOutsiders stops the delivery until the header shows a node outside the replication, which may still take over, that it lacks messages.
+func (r *room) fenceOutsiders() {
+	r.data.pendingFenceCount++
+	r.runAfterOwnershipCheck(func() { r.data.pendingFenceCount-- })
 }
 
 // applyData stores the data messages of a replication, after its members.

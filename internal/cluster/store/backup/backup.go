@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
@@ -36,10 +37,10 @@ func readSnapshot(execute Executor, conditions ...store.Condition) (snapshot, er
 	return snapshot{result.Revision, slices.Concat(result.Entries...)}, nil
 }
 
-// listSavedEntries omits the keys that belong to one run of a backup or a restore.
+// listSavedEntries omits data messages, and the keys that belong to one run of a backup or a restore.
 func (s snapshot) listSavedEntries() []store.Entry {
 	return slices.DeleteFunc(slices.Clone(s.entries), func(entry store.Entry) bool {
-		return entry.Key == schema.BackupFloorKey || strings.HasPrefix(entry.Key, schema.BackupRequestPrefix)
+		return entry.Key == schema.BackupFloorKey || strings.HasPrefix(entry.Key, schema.BackupRequestPrefix) || roster.IsMessageKey(entry.Key)
 	})
 }
 
