@@ -80,6 +80,8 @@ type ResumeClaims struct {
 	Rights    Rights `json:"rights"`
 	// OwnerHash identifies the node that served the member. It may hold the roster if the store does not.
 	OwnerHash uint64 `json:"owner,omitempty,string"`
+	// IsRecalled means that this node has sent the member away, because a standby seemed to have taken the room.
+	IsRecalled bool `json:"recalled,omitempty"`
 }
 
 type accessToken struct {

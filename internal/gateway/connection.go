@@ -165,7 +165,7 @@ func (c *Connection) handleFirstMessage(message *protocol.ClientMessage) *protoc
 		c.data.acceptsFragments, c.acceptsBeacon = resume.AcceptsFragments, resume.AcceptsBeacon
 		c.isMediaSilent, c.ownerHash = resume.IsMediaSilent, claims.OwnerHash
 		c.state = wire.Attach{
-			Room: claims.Room, Attempt: resume.Attempt, SessionID: resume.SessionID,
+			Room: claims.Room, IsRecalled: claims.IsRecalled, Attempt: resume.Attempt, SessionID: resume.SessionID,
 			Member: roster.Record{Member: protocol.Member{ID: claims.MemberID}, RequestID: claims.RequestID},
 			Cursor: wire.Cursor{RosterVersion: resume.RosterVersion, DataIndex: resume.DataIndex},
 		}
@@ -242,7 +242,9 @@ func (c *Connection) detach() {
 	c.state.AttachmentID, c.isAttached = 0, false
 }
 
-func (c *Connection) handleAttached(joined protocol.Joined) {
+func (c *Connection) handleAttached(attached *wire.Attached) {
+	joined := attached.Joined
+	c.state.IsRecalled = attached.IsRecalled
 	c.isMediaSilent = false
 	c.isAttached, c.servedEpoch, c.servedTime = true, c.state.Epoch, c.gateway.monitor.GetRunningTime()
 	c.state.Member = roster.Record{Member: protocol.Member{ID: joined.MemberID}, RequestID: c.state.Member.RequestID}
@@ -252,6 +254,7 @@ func (c *Connection) handleAttached(joined protocol.Joined) {
 	c.ownerHash = c.route.link.addressHash
 	joined.ResumeToken = c.gateway.config.Keyring.SignResumeToken(protocol.ResumeClaims{
 		Room: joined.Room, MemberID: joined.MemberID, RequestID: c.state.Member.RequestID, Rights: joined.Rights, OwnerHash: c.ownerHash,
+		IsRecalled: attached.IsRecalled,
 	})
 	c.socket.Send(protocol.ServerMessage{Joined: &joined}.Encode())
 	if c.lastAnswer != nil {

@@ -115,7 +115,7 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.Attached != nil:
 		if connection := g.attachments[envelope.Attached.AttachmentID]; connection != nil {
-			connection.handleAttached(envelope.Attached.Joined)
+			connection.handleAttached(envelope.Attached)
 		}
 	case envelope.Replacement != nil:
 		if connection := g.attachments[envelope.Replacement.AttachmentID]; connection != nil {

@@ -101,6 +101,8 @@ type Attach struct {
 	IsMediaSilent bool
 	// AcceptsBeacon is from the client's first message.
 	AcceptsBeacon bool
+	// IsRecalled is from the resume token.
+	IsRecalled bool
 	// AnswersReplacement means that the gateway answers a Replacement. An older program does not.
 	AnswersReplacement bool
 	// SendsDataReceipts is false from a gateway that predates DataReceipt.
@@ -134,6 +136,8 @@ type Cursor struct {
 type Attached struct {
 	AttachmentID uint64
 	Joined       protocol.Joined
+	// IsRecalled is for the resume token.
+	IsRecalled bool
 }
 
 // Request is a validated message from a client.

@@ -180,7 +180,7 @@ func (m *member) sendJoined(hasSnapshot bool) {
 		joined.IsReset = m.hasOtherHistory(a.rosterVersion)
 		joined.Members, joined.RosterVersion, a.rosterVersion = r.writer.Committed.ListMembers(), r.rosterVersion, r.rosterVersion
 	}
-	r.node.send(a.link.address, &wire.Envelope{Attached: &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined}})
+	r.node.send(a.link.address, &wire.Envelope{Attached: &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined, IsRecalled: a.isRecalled}})
 }
 
 // sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's.

@@ -59,6 +59,8 @@ type attachment struct {
 	arrivalTime   eventloop.Time
 	// replacedID is the member that the gateway has allowed this join to replace.
 	replacedID protocol.MemberID
+	// isRecalled marks the resume token of the next Joined.
+	isRecalled bool
 	// isCancelled means that the client has sent Leave before its join was answered.
 	hasStagedJoin, hasRequestedProof, isCancelled bool
 	data                                          attachmentData

@@ -159,6 +159,7 @@ func (n *Node) runMaintenance() {
 		room.redirectIfSuperseded()
 		room.checkOwnership()
 		room.reclaimClients()
+		room.advanceRecall()
 	}
 	switch {
 	case n.drain != nil:

@@ -195,6 +195,9 @@ func (r *room) checkDepartures() bool {
 
 // isCutOff reports whether request must be refused. A resume may first show that no other node serves its client, or any client.
 func (r *room) isCutOff(request *wire.Attach) bool {
+	if r.recall.isRequested = r.recall.isRequested || request.IsRecalled; r.isRecalling() {
+		return true
+	}
 	if !r.proof.isOverdue {
 		return false
 	}
@@ -243,9 +246,14 @@ func (m *member) bindIfProven(a *attachment) {
 
 func (r *room) redirectMembers() {
 	for _, m := range r.members.ListValues() {
-		if m.attachment != nil {
-			m.attachment.refuse(newCutOffError())
+		if m.attachment == nil {
+			continue
 		}
+		if r.writer != nil {
+			m.attachment.isRecalled = true
+			m.sendJoined(false)
+		}
+		m.attachment.refuse(newCutOffError())
 	}
 }
 

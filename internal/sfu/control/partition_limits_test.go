@@ -29,7 +29,6 @@ func TestMemberWhoReachesOnlyIsolatedGatewayIsKept(t *testing.T) {
 }
 
 func TestNewcomerAtStartOfAmbiguousPartitionJoinsTheCall(t *testing.T) {
-	expectedfailure.Mark(t, "the old owner admits newcomers until it notices that its clients have followed the standby")
 	c, clients, _ := ambiguousPartition{zoneCount: 3, isReset: true}.startPartition(t)
 	newcomer := c.NewClient(room)
 	newcomer.OnlyGateway = c.Gateways[1]

@@ -138,6 +138,29 @@ func TestOwnerWithTheStoreTakesBackClientsThatReachItsGateways(t *testing.T) {
 	}
 }
 
+func TestCallReturnsToTheSideWithTheStoreAfterAFalseTakeover(t *testing.T) {
+	for _, partition := range ambiguousPartitions {
+		t.Run(fmt.Sprintf("%+v", partition), func(t *testing.T) {
+			c, clients, standby := partition.startPartition(t)
+			c.Loop.RunFor(time.Second)
+			checkTakeoverCount(t, c, 1)
+			clients = append(clients, c.NewClient(room).Start())
+			waitForMedia(t, c, 12*time.Second, clients, standby)
+			c.Loop.RunFor(5 * time.Second)
+			for _, member := range clients {
+				member.Disconnect()
+			}
+			c.Loop.RunFor(10 * time.Second)
+			waitForMedia(t, c, 0, clients, standby)
+			checkRoomWorks(t, c, clients)
+			removeMember(t, c, c.Gateways[1], clients[0].Claims.Identity)
+			healPartition(c)
+			c.WaitUntilProtected(5*time.Second, room, 3)
+			checkSessionCount(t, clients[1:3], 2)
+		})
+	}
+}
+
 func TestOutagesOfClientsBesideAStandbysFailureCauseNoRejoin(t *testing.T) {
 	for duration := time.Second; duration < 12*time.Second; duration += time.Second {
 		c := controltest.New(t, controltest.Options{})

@@ -53,6 +53,7 @@ type room struct {
 
 	proof       ownershipProof
 	beaconProof beaconProof
+	recall      recall
 	// unprovenAttachments wait for a proof of ownership.
 	unprovenAttachments []*attachment
 	// rateLimiters holds, by identity, the buckets that are not full.

@@ -60,6 +60,8 @@ func TestMinorityTakesNoRoomFromLiveOwner(t *testing.T) {
 func TestOwnerConfirmsNothingAfterMinorityHasTakenItsClients(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := startMixedRoom(c, 4)
+	// The owner cannot take this client back.
+	moveToGateway(c, clients[1:2], c.Gateways[0])
 	owner, standby := cutOffStandby(c, false)
 	c.Loop.RunFor(500 * time.Millisecond)
 	reportSilence(c, c.Gateways[0], clients[:4], 400*time.Millisecond)
@@ -79,7 +81,7 @@ func TestOwnerConfirmsNothingAfterMinorityHasTakenItsClients(t *testing.T) {
 	// The clients return to the owner if the standby then fails.
 	standby.Kill()
 	for _, member := range clients[:4] {
-		member.SilenceTimeout = 700 * time.Millisecond
+		member.SilenceTimeout, member.OnlyGateway = 700*time.Millisecond, nil
 	}
 	waitForMedia(t, c, 15*time.Second, append(clients[:4:4], newcomer), standby)
 }
