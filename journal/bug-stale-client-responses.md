@@ -16,6 +16,8 @@ Two of those had a lone member, whose round trip is not measured without downlin
 
 **No new standby during `isolate-inbound`** does not occur any more. In eight runs with four and six nodes, the new standbys had checked their clients about 2 s after the fault.
 
+**On real processes,** 18 nodes and the load generator shared three cores, with 264 audio members, 120 of whom joined in 3 s. Two kills and two pauses caused no violation and no needless takeover.
+
 **Cascades under overload remain.** In `BenchmarkCascade` with 1.6 cores, seeds 1, 2 and 4 lose 2, 4 and 14 healthy nodes. Each victim carried 200 to 430 sessions where the mean was 180, and its control loop answered late by the whole timeout, mostly 450 ms.
 The model reports no CPU load, so its admission keeps no reserve, and it gives media priority.
 
