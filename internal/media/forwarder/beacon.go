@@ -19,6 +19,8 @@ const (
 	duplicateRequestTime = 500 * time.Millisecond
 	// A sender counts as missing for at most maxMissingTime after the start of a term. A silent member is removed by then.
 	maxMissingTime = 30 * time.Second
+	// maxBeaconDelay bounds the path delay that counts toward an age. With more, a client would rejoin without end on a working path.
+	maxBeaconDelay = 400 * time.Millisecond
 	// speechConfirmTime is speechHoldTime plus a sender's usual delay.
 	speechConfirmTime = 200 * time.Millisecond
 	// minSpeechPackets is how many a slot must have sent to count. Fewer may all be lost, just before the next failure.
@@ -119,7 +121,7 @@ func (p *Participant) buildBeacon(now eventloop.Time) *beacon.Beacon {
 	// The speech may have ended with the node's input. The client must still confirm a watermark that rests on it.
 	message.HasSpeech = message.HasSpeech || speechTime != 0 && state.watermarks.Audio.Sub(speechTime) < speechConfirmTime+speechMargin
 
-	arrivalTime := now.Add(p.downlink.estimator.GetMinRTT() / 2)
+	arrivalTime := now.Add(min(p.downlink.estimator.GetMinRTT()/2, maxBeaconDelay))
 	message.SendMillis = uint32(now / eventloop.Time(time.Millisecond))
 	message.AudioAge = arrivalTime.Sub(max(state.watermarks.Audio, state.requestTime))
 	message.VideoAge = arrivalTime.Sub(max(state.watermarks.Video, state.requestTime))

@@ -52,3 +52,15 @@ func TestShortPartitionCausesNoRejoinInRoomsThatStay(t *testing.T) {
 		})
 	}
 }
+
+func TestLongRoundTripReplacesNoSession(t *testing.T) {
+	t.Parallel()
+	verdict, _ := runHealthyScenario(t, `{duration: 40s, rooms: [{size: 3, cameras: 0, links: distant, join: {over: 1s}}],
+links: {distant: {rtt: 1400ms, down: {rate: 2Mbps}, up: {rate: 1Mbps}}}}`)
+	for _, subject := range verdict.Subjects {
+		// The first beacon can take a round trip.
+		if rejoins := subject.Record.Rejoins; len(rejoins) > 1 || len(rejoins) == 1 && rejoins[0].HasNewSession {
+			t.Errorf("%s: expected at most one ICE restart, actual %+v", subject.Identity, rejoins)
+		}
+	}
+}
