@@ -10,4 +10,4 @@
 
 **Cost.** Members may get several notices after one partition.
 
-**Test.** In `internal/sfu/control`: `TestFirstSnapshotOfARecoveredRoomCarriesTheLoss` and `TestEachHigherUnknownIndexIsReported`.
+**Test.** In `internal/sfu/control`: `TestFirstSnapshotOfARecoveredRoomCarriesTheLoss`. [A later entry](bug-invented-data-index.md) limits the notices for unknown indexes.

@@ -10,6 +10,7 @@ With a healthy store, one of two speakers who exited just after a zone was kille
 **Fix.** The owner decides when the silence is reported. A member has departed only if a peer was lost in the last 4.5 s, and its connection is not closed.
 An exit closes the connection 700 ms before that report. A client that follows a standby leaves its gateway no sooner than 300 ms after it.
 
-**Limit.** Clients that vanish in those 4.5 s without closing their connection still count, since they look like clients beyond a partition (`TestClientsThatVanishWithHungZoneCauseNoLastingRefusal`, expected to fail). A claim long after the loss is noticed only by the other proofs.
+**Later fix.** Clients that vanished in those 4.5 s without closing their connection still counted for good. They stop counting once their path is lost, 5 s later, if the owner is in the majority and a client
+that the lost standby could reach still sends to it (`TestClientsThatVanishWithHungZoneCauseNoLastingRefusal`).
 
 **Tests.** `TestClientsThatStopAfterZoneFailureCauseNoLastingRefusal` and `TestClientThatExitsAfterZoneFailureCausesNoRefusal` in `internal/sfu/control`.

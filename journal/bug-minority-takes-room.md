@@ -19,9 +19,8 @@ A first version counted the suspected owner among the nodes of the majority. The
 
 The three rules in the table delayed or prevented takeovers after real failures, and were undone: see [that entry](bug-no-takeover-without-store.md). The old owner's part remains.
 
-**Cost.** After a false takeover nobody can join that room until the partition ends, and the server API answers `unavailable` for it.
+**Cost.** After a false takeover nobody can join that room, and the server API answers `unavailable` for it, until [the owner takes it back](bug-false-takeover-lasts.md) or the partition ends.
 
-**Still open.** The false takeover itself: `TestMinorityTakesNoRoomInAmbiguousPartition` and `TestMinorityTakesNoRoomWhenSeveralClientsHaveOutages`. In a room without media the old owner cannot notice it,
-and both sides serve: `TestMinorityTakesNoRoomWithoutMediaAfterResets`. All three are expected to fail. A newcomer who joins in the second before the old owner notices is admitted there, and hears nobody: `TestNewcomerAtStartOfAmbiguousPartitionJoinsTheCall`, also expected to fail.
+**Still open.** The false takeover itself: `TestMinorityTakesNoRoomInAmbiguousPartition` and `TestMinorityTakesNoRoomWhenSeveralClientsHaveOutages`, both expected to fail. Rooms without media have [their own entry](bug-removal-confirmed-beside-rival.md).
 
 **Tests.** `TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval` and `TestOwnerConfirmsNothingAfterMinorityHasTakenItsClients` in `internal/sfu/control`.

@@ -17,6 +17,6 @@
 
 Suspending the timeout while any gateway is silent was rejected: one dead host would keep every vanished member listed for ten minutes.
 
-**Cost.** Members who really left stay listed while all gateways are down. A member who can reach only a gateway beyond a complete partition is still timed out, since the owner cannot learn of it. `TestMemberWhoReachesOnlyIsolatedGatewayIsKept` shows that, and is expected to fail.
+**Cost.** Members who really left stay listed while all gateways are down. A member who can reach only a gateway beyond a complete partition has [its own entry](bug-member-at-isolated-gateway.md).
 
 **Tests.** `internal/sfu/control/presence_test.go`.

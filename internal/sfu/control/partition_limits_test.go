@@ -53,3 +53,13 @@ func TestClientsThatVanishWithHungZoneCauseNoLastingRefusal(t *testing.T) {
 	c.Loop.RunFor(15 * time.Second)
 	checkAllAttached(t, c, time.Second, clients[3:])
 }
+
+func TestRoomLeavesNodeThatOneOfItsClientsCannotReach(t *testing.T) {
+	expectedfailure.Mark(t, "a node has a media fault only if two identities show it, so that one client cannot move a room")
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 4)
+	owner, _ := c.GetRoles(room)
+	owner.BlockedClients, clients[0].SilenceTimeout = clients[:1], 5*time.Second
+	c.Loop.RunFor(time.Second)
+	waitForMedia(t, c, time.Minute, clients)
+}

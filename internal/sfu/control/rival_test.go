@@ -73,7 +73,7 @@ func TestRandomPartitionConfirmsNoFalseRemovalAndHeals(t *testing.T) {
 // The standbys are the majority of the nodes, and the owner has the store.
 func TestOwnerConfirmsNoRemovalWhileAMajorityServesARoomWithoutMedia(t *testing.T) {
 	for _, isReset := range []bool{false, true} {
-		for _, delay := range []time.Duration{0, 2 * time.Minute} {
+		for _, delay := range []time.Duration{0, 2 * time.Minute, 15 * time.Minute} {
 			c := controltest.New(t, controltest.Options{ZoneCount: 3})
 			clients := startMixedRoom(c, 0)
 			farSide := append(c.ListStandbys(room), c.Gateways[0])

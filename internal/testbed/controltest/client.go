@@ -172,6 +172,10 @@ func (c *Client) Leave() { c.sendRequest(protocol.ClientMessage{Leave: &protocol
 
 // Send sends message once, if the client is attached.
 func (c *Client) Send(message protocol.ClientMessage) {
+	if c.isAttached && c.IsOffline {
+		// A connection cannot lose a message and go on, however short the outage is.
+		c.socket.IsClosed = true
+	}
 	if !c.isAttached || c.IsOffline {
 		return
 	}
