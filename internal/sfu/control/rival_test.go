@@ -191,13 +191,20 @@ func TestMemberWhoVanishesBesideASilentGatewayIsRemoved(t *testing.T) {
 
 // Both sides reach the store, and each finds the other's connections closed.
 func TestResetsCauseNoClaimFromAnOwnerThatHasJustTakenOver(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 2})
-	clients := c.StartRoom(room, 4)
-	_, standby := c.GetRoles(room)
-	cutOff(c, []*process{standby, c.Gateways[0]}, true)
-	c.Loop.RunFor(15 * time.Second)
-	checkTakeoverCount(t, c, 1)
-	checkSessionCount(t, clients, 1)
+	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 25 * time.Millisecond {
+		c := controltest.New(t, controltest.Options{NodeCount: 2})
+		clients := c.StartRoom(room, 4)
+		_, standby := c.GetRoles(room)
+		c.Loop.RunFor(delay)
+		cutOff(c, []*process{standby, c.Gateways[0]}, true)
+		// The owner learns of the claim from the store, when it writes this update.
+		for _, member := range clients {
+			member.Publish(protocol.Publishing{Screen: true})
+		}
+		c.Loop.RunFor(15 * time.Second)
+		checkTakeoverCount(t, c, 1)
+		checkSessionCount(t, clients, 1)
+	}
 }
 
 func TestLastZoneTakesOverOnceClientsResumeThere(t *testing.T) {
