@@ -18,6 +18,8 @@ const (
 	restartInterval = 15 * time.Second
 	// settleDelay keeps the ICE restart of a protected client clear of the keyframes after a takeover.
 	settleDelay = 500 * time.Millisecond
+	// inheritedOfferTimeout is how long a new owner awaits the answer to its predecessor's offer. A shorter one replaces more offers of slow clients.
+	inheritedOfferTimeout = 3 * time.Second
 	// credentialTimeout bounds how long a silent standby delays an offer, and so the protection by the other.
 	credentialTimeout = 100 * time.Millisecond
 )
@@ -57,7 +59,9 @@ func (s *session) addStandbys() {
 func (s *session) needsRestart() bool {
 	m, r := s.member, s.member.room
 	now := r.node.loop.Now()
-	if !s.isPathAlive || !s.isNominated || s.state.Replica == nil || s.state.ICE.RemoteUsername == "" || m.attachment == nil ||
+	// A client ignores an inherited offer if it has had a later one from the previous owner.
+	isAnswerAwaited := s.state.ICE.RemoteUsername == "" && (s.state.GenerationJump == 0 || now.Sub(r.takeoverTime) < inheritedOfferTimeout)
+	if !s.isPathAlive || !s.isNominated || s.state.Replica == nil || isAnswerAwaited || m.attachment == nil ||
 		now.Sub(r.takeoverTime) < settleDelay && m.isProtected() {
 		return false
 	}
