@@ -1,0 +1,56 @@
+package member
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+)
+
+// logHook calls itself for each log line.
+type logHook func(line []byte)
+
+func (hook logHook) Write(line []byte) (int, error) {
+	hook(line)
+	return len(line), nil
+}
+
+// The recovering member stops at its first admission, as it would in a commit on a hung disk, and its disk probe blocks on a named pipe.
+func TestDiskThatHangsAfterStartOfRecoveryDoesNotKeepOthersWaiting(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Mark(t, "a member whose etcd runs on a hung disk cannot prove that its log is final, so the others wait for its restart")
+	members := newThreeMembers(t)
+	var hung atomic.Pointer[Member]
+	for _, member := range members {
+		member.config.Logger = slog.New(slog.NewTextHandler(logHook(func(line []byte) {
+			if bytes.Contains(line, []byte("admitted a store member")) && hung.CompareAndSwap(nil, member) {
+				<-t.Context().Done()
+			}
+		}), nil))
+		runWithRestarts(t, member)
+	}
+	waitUntil(t, "a member to start the recovery", func() bool { return hung.Load() != nil })
+	directory := hung.Load().config.DataDirectory
+	pipePath, probePath := filepath.Join(directory, "pipe"), filepath.Join(directory, probeFileName)
+	requireNoError(t, errors.Join(syscall.Mkfifo(pipePath, 0o600), os.Rename(pipePath, probePath)))
+	waitUntil(t, "the probe to hang", func() bool { return !hung.Load().isDiskResponsive() })
+	hung.Load().health.syncStartTime.Store(new(time.Now().Add(-diskHangTimeout)))
+
+	// An ordinary recovery takes about 2 s.
+	const recoveryTimeout = 6 * time.Second
+	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		for _, member := range members {
+			if member.GetStatus().IsReady {
+				return
+			}
+		}
+	}
+	t.Fatalf("no member is ready %s after the disk has hung for %s", recoveryTimeout, diskHangTimeout)
+}
