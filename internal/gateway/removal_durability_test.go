@@ -77,3 +77,29 @@ func TestRemovalSurvivesForwardStepOfNodeClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovalSurvivesNodesThatStartWithClockFarAhead(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	revoked, _ := startRemoval(t, c)
+	for _, step := range []time.Duration{2 * roster.MinRemovalLifetime, -2 * roster.MinRemovalLifetime} {
+		for _, node := range c.Nodes {
+			node.StepClock(step)
+			node.Restart()
+		}
+		c.Loop.RunFor(10 * time.Second)
+	}
+	checkJoinIsRevoked(t, c, revoked)
+}
+
+func TestRemovalExpiresWhenEveryClockHasPassedItsExpiry(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	_, other := startRemoval(t, c)
+	other.Leave()
+	c.Loop.RunFor(10 * time.Second)
+	for _, process := range slices.Concat(c.Nodes, c.Gateways) {
+		process.StepClock(roster.MinRemovalLifetime + time.Hour)
+		process.Restart()
+	}
+	c.WaitUntil(roster.Retention+3*time.Minute, "the room is deleted", func() bool { return c.ReadRoster(room).Version == 0 })
+}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -47,7 +46,7 @@ func (w *Writer) StageRemoval(removal Removal) {
 // IsTokenRevoked reports whether a staged or committed Removal covers the token of record.
 func (w *Writer) IsTokenRevoked(record *Record) bool {
 	removal := w.getRemoval(record.Identity)
-	return getExpiryClockMillis(w.loop) < removal.ExpiryMillis && record.Token.IssueMillis <= removal.LastIssueMillis
+	return w.GetExpiryClock().ToStandard().UnixMilli() < removal.ExpiryMillis && record.Token.IssueMillis <= removal.LastIssueMillis
 }
 
 // getRemoval returns the latest staged or committed Removal of identity, or the zero value.
@@ -76,7 +75,7 @@ func (w *Writer) listNextRemovals() (removals []Removal) {
 
 func (w *Writer) listExpiredRemovals(maxCount int) (removals []Removal) {
 	for _, removal := range w.removals {
-		if len(removals) < maxCount && removal.ExpiryMillis <= getExpiryClockMillis(w.loop) {
+		if len(removals) < maxCount && removal.ExpiryMillis <= w.GetExpiryClock().ToStandard().UnixMilli() {
 			removals = append(removals, removal)
 		}
 	}
@@ -93,15 +92,9 @@ func (w *Writer) commitRemovals(committed *batch) {
 	w.stagedRemovals, w.removalCount = w.stagedRemovals[len(committed.removals):], w.removalCount+len(committed.removals)
 }
 
-// HasActiveRemovals reports whether one of the room's Removals has not expired.
-func (h Header) HasActiveRemovals(loop *eventloop.Loop) bool {
-	return getExpiryClockMillis(loop) < h.RemovalExpiryMillis
-}
-
-// getExpiryClockMillis returns the wall time without its forward steps since the process
-// started. An expired Removal is deleted, which a correction of the clock could not undo.
-func getExpiryClockMillis(loop *eventloop.Loop) int64 {
-	return min(loop.Now(), loop.GetWallTime()).ToStandard().UnixMilli()
+// HasActiveRemovals reports whether one of the room's Removals has not expired at wallTime.
+func (h Header) HasActiveRemovals(wallTime time.Time) bool {
+	return wallTime.UnixMilli() < h.RemovalExpiryMillis
 }
 
 func (r Removal) hasSameIdentity(other Removal) bool { return r.Identity == other.Identity }

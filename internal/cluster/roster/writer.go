@@ -29,6 +29,8 @@ type Writer struct {
 	HandleFenced func(owner Grant)
 	// HandleLoss reports that the store has lost committed changes. The write is repeated until they are restored.
 	HandleLoss func()
+	// GetExpiryClock returns the wall time by which Removals expire. The default is the host's.
+	GetExpiryClock func() eventloop.Time
 
 	loop  *eventloop.Loop
 	store store.Store
@@ -56,7 +58,7 @@ type waiter struct {
 
 func newWriter(loop *eventloop.Loop, target store.Store, stored Copy) *Writer {
 	writer := &Writer{
-		Staged: newState(stored), Committed: newState(stored),
+		Staged: newState(stored), Committed: newState(stored), GetExpiryClock: loop.GetWallTime,
 		loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
 		logClockOffset: stored.Header.LogTime.Sub(loop.Now()), removals: stored.Removals,
 	}

@@ -53,10 +53,11 @@ func (n *Node) startCleanup() {
 
 func (n *Node) cleanRooms(headers []roster.Header, releases *releaseTracker) {
 	var expired []roster.Header
+	expiryClock := n.getExpiryClock().ToStandard()
 	for _, header := range headers {
 		switch age := n.loop.Now().Sub(header.WriteTime); {
 		case header.Owner.Address == "":
-			if !header.HasActiveRemovals(n.loop) && releases.observeHeader(header) >= roster.Retention {
+			if !header.HasActiveRemovals(expiryClock) && releases.observeHeader(header) >= roster.Retention {
 				expired = append(expired, header)
 			}
 		case age.Abs() > orphanAge:

@@ -58,7 +58,7 @@ func (n *Node) openStore() {
 	n.store = &observedStore{Guard: guard, monitor: n.monitor, awaitedLists: map[string]awaitedList{}}
 	n.archive = restoration.NewArchive(n.loop, n.logger, guard.GetUnguarded())
 	n.loop.RunEvery(archiveSweepInterval, func() {
-		n.archive.RemoveExpired(func(name string) bool { return n.getKnownOwner(name).Address != "" })
+		n.archive.RemoveExpired(func(name string) bool { return n.getKnownOwner(name).Address != "" }, n.getExpiryClock().ToStandard())
 	})
 	n.loop.RunEvery(copyCheckInterval, n.replenishCopies)
 	n.loop.RunEvery(unwrittenCopyInterval, n.passOnUnwrittenCopies)
