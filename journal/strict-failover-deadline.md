@@ -2,7 +2,7 @@
 
 ## Problem
 
-The definition says that a rejoin counts only if the SDK acts on it at once. The checker accepted the notice, so the search showed few misses. **The promise is not kept under the definition, and this entry does not fix that.**
+The definition says that a rejoin counts only if the SDK acts on it at once. The checker accepted the notice, so the search showed few misses. **The promise is not kept under the definition, and this entry does not fix that.** [A later one](bug-rejoin-waits.md) does.
 
 ## Review of the checker
 
