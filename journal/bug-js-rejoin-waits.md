@@ -27,6 +27,17 @@ The three-client test had been given a lighter workload after needless rejoins. 
 - A new owner's audio played 380 to 650 ms after the failure, but `getStats` showed it only after 1.2 s, behind the standby's offer. `getSynchronizationSources` now confirms a new stream.
 - The page handled the worker's messages up to 1.6 s late, and took that for a queue in the network. Each beacon and timer now has the worker's time.
 
+## A burst of data messages
+
+[An earlier tester's case](bug-data-slow-reader.md) sends 30 messages of 32 KiB to a receiver on 250 kbps with 5% loss. The previous SDK passed it with no request, and a video gap of 14.6 s.
+With watermarks, the replies to its pings were late behind the messages. In one of two runs it changed gateway four times, and had only 23 messages after 55 s.
+It now dials no further gateway for 3 s after a fragment. Three runs then had every message, no reconnection, no new session, and video gaps of 4.7 to 6.1 s.
+
+**Open.** Those runs still had 2 to 7 requests for an ICE restart. The media really is late or frozen, and the client cannot tell that from a node that loses packets.
+Holding the request during a transfer was rejected, since it would miss the deadline after a failure. `rejoin-deadline.test.js` has an expected failure for this.
+
+## Cost and tests
+
 **Cost.** An outage of the client's link of 0.9 s costs an ICE restart, and on a node of 7f5a4ee a new session. A page that lags sends its request late by that lag.
 A page that cannot read beacons still misses the slow path and the overloaded node, and a hidden one without a worker takes up to 2 s.
 

@@ -50,7 +50,7 @@ test('a call outlives its token', async (context) => {
     await page.close();
   });
 
-  await context.test('heavy loss, a collapsed link and an outage cause no rejoin', async () => {
+  await context.test('heavy loss, a collapsed link and an outage keep the peer connection', async () => {
     await link.setConditions({
       roundTripMs: 60,
       loss: 0.15,

@@ -91,6 +91,15 @@ for (const flag of ['ownerAlive', 'ownerNew']) {
   });
 }
 
+test('a gateway is not doubted until 3 s after a fragment of a large message', (context) => {
+  const { sockets, probeFor } = joinRoom(context);
+  sockets[0].receive({ fragment: { text: '{' } });
+  probeFor(3000);
+  assert.equal(sockets.length, 1);
+  probeFor(50);
+  assert.equal(sockets.length, 2);
+});
+
 test('a gateway has one handshake at a time, which is replaced when packets return', (context) => {
   const { signalling, sockets, probeFor } = joinRoom(context, 1);
   sockets[0].onclose();

@@ -310,6 +310,20 @@ test('a page that handles the beacons 1.5 s late does not rejoin', async (contex
   assert.deepEqual(listener.events, []);
 });
 
+test(
+  'a tile that freezes while data messages congest the downlink causes no rejoin',
+  { todo: 'the client cannot tell that congestion from a node that loses packets' },
+  async (context) => {
+    const listener = await Listener.start(context);
+    listener.path.hasDeltaFrames = false;
+    for (let index = 0; index < 20; index++) {
+      listener.supervisor.handleMessage({ fragment: { text: 'x'.repeat(4096) } });
+      await listener.runFor(200);
+    }
+    assert.deepEqual(listener.events, []);
+  },
+);
+
 test('a hidden tab without a worker rejoins only when packets stop', async (context) => {
   const listener = await Listener.start(context, { isHidden: true, hasWorker: false });
   listener.path.hasPackets = false;

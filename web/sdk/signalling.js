@@ -112,6 +112,8 @@ export class Signalling {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #retryTimer;
   #probeTime = -Infinity;
+  /** When a fragment last arrived on the joined connection. */
+  #fragmentTime = -Infinity;
   /** That of the first probe since the owner was last reported alive. */
   #unansweredTime = Infinity;
   /**
@@ -168,6 +170,7 @@ export class Signalling {
     socket.onmessage = (event) => {
       /** @type {ServerMessage} */
       const message = JSON.parse(event.data);
+      if (message.fragment && connection === this.#joinedConnection) this.#fragmentTime = performance.now();
       partialMessage += message.fragment?.text ?? '';
       if (!message.fragment?.last) return this.#handleMessage(connection, message);
       const text = partialMessage;
@@ -223,7 +226,9 @@ export class Signalling {
       (other) => other.hasMessage && other !== this.#joinedConnection,
     ).length;
     const mayDial = now - this.#dialTime >= DIAL_INTERVAL_MS * (1 + waitingCount) || now >= this.#redialTime;
-    if (needsOwner && !this.reachesOwner && mayDial) this.open();
+    // Replies are late behind a large message on a slow link, and a further connection would restart that message.
+    const isBacklogged = this.isJoined && now - this.#fragmentTime < SILENCE_TIMEOUT_MS;
+    if (needsOwner && !this.reachesOwner && !isBacklogged && mayDial) this.open();
     if (now - this.#probeTime < PROBE_INTERVAL_MS) return;
     this.#probeTime = now;
     this.#unansweredTime = Math.min(this.#unansweredTime, now);
