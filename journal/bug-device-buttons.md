@@ -9,7 +9,7 @@
 | A mute of two sources named one, and notices stayed after they were false | Each message replaced the last | The notice lists every muted or failed source until it is requested again |
 | An unplugged device or a refused screen share showed nothing | No message existed | Both have one |
 
-Shortcuts with Ctrl, as in a0b6490, were rejected: the single letters are documented, and are harmless where no field invites typing.
+Shortcuts with Ctrl, as in a0b6490, were rejected: the single letters are documented, and are harmless where no field invites typing. [That was wrong](bug-typing-turns-on-device.md).
 
 **Cost.** The letter shortcuts do not work while the chat or the list of participants is open. Closing the screen picker shows a notice, because browsers report it like a refusal.
 

@@ -74,6 +74,26 @@ test("the meeting page's device buttons", async (context) => {
     assert.match(await page.$eval('#chat-input', (input) => Reflect.get(input, 'value')), /^give me ?some$/);
   });
 
+  await context.test('stay off when Escape cancels an IME composition in the chat', async () => {
+    const session = await page.createCDPSession();
+    await page.focus('#chat-input');
+    await session.send('Input.imeSetComposition', { text: 'に', selectionStart: 1, selectionEnd: 1 });
+    await page.keyboard.press('Escape');
+    assert.equal(await page.$eval('#chat-panel', (panel) => Reflect.get(panel, 'hidden')), false);
+    await session.send('Input.imeSetComposition', { text: '', selectionStart: 0, selectionEnd: 0 });
+  });
+
+  await context.test('stay off while the user types with every panel closed', async () => {
+    await page.keyboard.press('Escape');
+    await page.waitForSelector('#chat-panel', { hidden: true });
+    await page.focus('#controls [data-source=camera]');
+    for (const key of 'my verse is Mine') {
+      await page.keyboard.type(key);
+      assert.deepEqual(await listPressedSources(), [], `after key "${key}"`);
+    }
+    assert.match(await readNotice(), /Microphone is off. Press Control\+D/);
+  });
+
   await context.test('name every muted source until it is on again', async () => {
     await toggleSource('microphone');
     await toggleSource('camera');

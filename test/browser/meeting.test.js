@@ -6,6 +6,7 @@ import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { pressWithControl } from './harness/keyboard.js';
 import { joinWithoutMedia } from './harness/signalling-member.js';
 import { Link } from './harness/link.js';
 import { waitUntil } from './harness/process.js';
@@ -70,7 +71,8 @@ for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChro
     await context.test('turns the microphone and camera off and on by keyboard', async () => {
       await page.keyboard.type('mv');
       await peer.page.waitForSelector('.tile[data-identity=Ada]:not(.playing) .muted:not([hidden])');
-      await page.keyboard.type('mv');
+      await pressWithControl(page, 'd');
+      await pressWithControl(page, 'e');
       await peer.page.waitForSelector('.tile[data-identity=Ada].playing .muted[hidden]');
       await call.waitForMedia();
     });
@@ -90,7 +92,7 @@ for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChro
     });
 
     await context.test('features a shared screen', async () => {
-      await peer.page.keyboard.press('s');
+      await pressWithControl(peer.page, 's');
       await user.waitForVideo('Bao Tran/screen');
       await page.waitForSelector(`${peerTile}[data-source=screen].featured.playing`);
       await user.waitForVideo('Bao Tran/camera', (height) => height <= 180);

@@ -4,6 +4,7 @@ import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { pressWithControl } from './harness/keyboard.js';
 import { GREY_STEP, joinGreySenders } from './harness/grey-senders.js';
 import { waitUntil } from './harness/process.js';
 
@@ -99,7 +100,7 @@ test('a member', async (context) => {
     await call.cluster.postOperation('mute', { room: call.room, identity: 'ada', sources: 'microphone' });
     await ada.page.waitForSelector('#call [data-source=microphone][aria-pressed=false]');
     assert.deepEqual(await ada.getEvents('mutedByServer'), ['microphone']);
-    await ada.page.keyboard.press('m');
+    await pressWithControl(ada.page, 'd');
     await bao.waitForAudio(1);
   });
 

@@ -35,7 +35,7 @@ export function showCall(room, leaveCall) {
   new PeopleList(room);
   const chat = new Chat(room, (message) => showCallError(message, 'chat'));
   bindPanels((panelId) => panelId === 'chat-panel' && chat.markRead());
-  bindShortcuts();
+  bindShortcuts((message) => showCallError(message, 'shortcuts'));
 
   const renderStatus = () => {
     setVisible('#reconnecting', room.state === 'reconnecting');

@@ -25,38 +25,57 @@ export function bindPanels(handleOpen) {
     button.onclick = () => setOpenPanel(panel.hidden ? panel : undefined);
     getElement('.close', HTMLButtonElement, panel).onclick = () => setOpenPanel();
   }
-  document.addEventListener('keydown', ({ key }) => key === 'Escape' && setOpenPanel());
+  // During an IME composition, Escape cancels the composition.
+  document.addEventListener('keydown', ({ key, isComposing }) => key === 'Escape' && !isComposing && setOpenPanel());
   setOpenPanel();
 }
 
 /**
- * Binds each control's `aria-keyshortcuts` letter, and lists it in the settings panel and the tooltip.
+ * Binds each control's `aria-keyshortcuts`, and lists them in the settings panel and the tooltip.
  * While a panel with a text field is open, characters go to that field wherever the focus is.
+ * A letter cannot be told from typed text, so it only turns a device off. Turning it on needs Control or Meta.
+ * @param {(message: string) => void} showHint The empty string removes the previous hint.
  */
-export function bindShortcuts() {
+export function bindShortcuts(showHint) {
   /** @type {Map<string, HTMLButtonElement>} */
-  const buttonsByKey = new Map();
+  const buttonsByShortcut = new Map();
   for (const button of getElement('#controls', HTMLElement).querySelectorAll('button')) {
-    const key = button.ariaKeyShortcuts;
+    const shortcuts = button.ariaKeyShortcuts?.split(' ') ?? [];
     // A disabled button's tooltip has the reason.
-    button.title ||= key ? `${button.ariaLabel} (${key})` : `${button.ariaLabel}`;
-    if (!key) continue;
-    buttonsByKey.set(key, button);
-    getElement('#shortcuts', HTMLElement).append(
-      Object.assign(document.createElement('dt'), { textContent: key }),
-      Object.assign(document.createElement('dd'), { textContent: button.ariaLabel }),
-    );
+    button.title ||= shortcuts.length > 0 ? `${button.ariaLabel} (${shortcuts[0]})` : `${button.ariaLabel}`;
+    for (const [index, shortcut] of shortcuts.entries()) {
+      buttonsByShortcut.set(shortcut, button);
+      getElement('#shortcuts', HTMLElement).append(
+        Object.assign(document.createElement('dt'), { textContent: shortcut }),
+        Object.assign(document.createElement('dd'), { textContent: `${button.ariaLabel}${index > 0 ? ' off' : ''}` }),
+      );
+    }
   }
   document.addEventListener('keydown', (event) => {
-    if (event.repeat || event.ctrlKey || event.metaKey || event.altKey) return;
+    // Windows reports AltGr, which types characters, as Control and Alt.
+    const hasModifier = event.ctrlKey || event.metaKey;
+    if (event.repeat || event.altKey || (hasModifier && event.shiftKey)) return;
     const textField = document.querySelector('.panel:not([hidden]) :is(input, textarea)');
     if (textField instanceof HTMLElement) {
-      if (/^\S$/u.test(event.key)) textField.focus();
+      if (!hasModifier && isCharacterKey(event)) textField.focus();
       return;
     }
-    const button = buttonsByKey.get(event.key.toUpperCase());
+    const button = buttonsByShortcut.get(`${hasModifier ? 'Control+' : ''}${event.key.toUpperCase()}`);
     if (!button?.checkVisibility() || event.target instanceof HTMLSelectElement) return;
     event.preventDefault();
+    const { source } = button.dataset;
+    if (source && !hasModifier && !button.disabled && button.ariaPressed !== 'true') {
+      return showHint(`${button.ariaLabel} is off. Press ${button.ariaKeyShortcuts?.split(' ')[0]} to turn it on.`);
+    }
+    showHint('');
     button.click();
   });
+}
+
+/**
+ * Reports whether a key types a character other than a space.
+ * @param {KeyboardEvent} event
+ */
+export function isCharacterKey({ key }) {
+  return /^\S$/u.test(key);
 }

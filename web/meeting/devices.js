@@ -1,4 +1,5 @@
 /** @import { Room, Source } from '../sdk/index.js' */
+import { isCharacterKey } from './controls.js';
 import { cloneTemplate, getElement, setText } from './dom.js';
 import { listEnabledSources } from './link.js';
 import { NO_PUBLISH_MESSAGE, describeCaptureError } from './messages.js';
@@ -42,6 +43,10 @@ export class Devices {
         // After a click, a space or Enter that is meant for the chat would press the focused button again.
         if (clickCount > 0) button.blur();
         void this.#toggleSource(source);
+      };
+      // So would the space after a typed word, if Tab has focused the button.
+      button.onkeydown = (event) => {
+        if (isCharacterKey(event) && !event.ctrlKey && !event.metaKey) button.blur();
       };
     }
     for (const menu of this.element.querySelectorAll('select')) {
