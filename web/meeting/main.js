@@ -64,6 +64,8 @@ async function rejoinMeeting() {
 getElement('#rejoin-button', HTMLButtonElement).onclick = rejoinMeeting;
 addEventListener('hashchange', () => location.reload());
 addEventListener('pagehide', () => room.disconnect());
+// The back/forward cache restores the page with a room that `pagehide` has ended.
+addEventListener('pageshow', ({ persisted }) => persisted && rejoinMeeting());
 runMeeting().catch((error) => {
   void room.disconnect(); // Releases the preview's devices.
   const code = error instanceof SteadycallError ? error.code : undefined;
