@@ -24,6 +24,13 @@ for (const { captureHeight, requested, expectedHeights } of [
   });
 }
 
+test('the lowest layer of a screen has the full size if Chromium encodes no other', () => {
+  const listScales = (/** @type {number} */ captureHeight) =>
+    computeEncodings('screen', captureHeight, []).map(({ scaleResolutionDownBy }) => scaleResolutionDownBy);
+  assert.deepEqual(listScales(269), [1, 1]);
+  assert.deepEqual(listScales(270), [2, 1]);
+});
+
 test("a steered bitrate replaces the layer's default", () => {
   const encodings = computeEncodings('screen', 1080, [
     { active: true, maxBitrate: 90_000 },

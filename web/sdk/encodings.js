@@ -20,10 +20,13 @@ const LAYERS = {
 
 /** A camera fills a layer from this share of its height: Chromium encodes three layers from 540p. */
 const MIN_LAYER_FILL = 0.75;
+/** Chromium encodes only the lowest layer of a capture under this height. */
+const MIN_SIMULCAST_HEIGHT = 270;
 
 /**
  * Returns the encoding parameters of each simulcast layer. A small camera fills only the
  * lower layers. If the server activates only layers that it lacks, its top layer substitutes.
+ * Every layer of a small screen has the full size.
  * @param {VideoSource} source
  * @param {number} captureHeight The height of a 16:9 picture with as many pixels as the captured frame.
  * @param {Encoding[]} steering The server's Encodings for this source; empty activates every layer.
@@ -39,7 +42,7 @@ export function computeEncodings(source, captureHeight, steering) {
     active: index === topIndex ? isRequested.includes(true, index) : index < topIndex && isRequested[index],
     maxBitrate: steering[index]?.maxBitrate || layer.maxBitrate,
     maxFramerate: layer.maxFramerate,
-    scaleResolutionDownBy: 2 ** Math.max(0, topIndex - index),
+    scaleResolutionDownBy: captureHeight < MIN_SIMULCAST_HEIGHT ? 1 : 2 ** Math.max(0, topIndex - index),
     scalabilityMode: 'L1T3',
   }));
 }

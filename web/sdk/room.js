@@ -84,7 +84,7 @@ export class Room extends Emitter {
   #silenceTimer;
   /** The server's latest list, which is not ordered with the roster. */
   #speakers = { activeIds: /** @type {number[]} */ ([]), dominantId: 0 };
-  #cameraHeight = Infinity;
+  #captureHeights = { camera: Infinity, screen: Infinity };
   /** @type {PromiseWithResolvers<void>} */
   #joined = Promise.withResolvers();
   /** @type {PromiseWithResolvers<void>} */
@@ -307,9 +307,11 @@ export class Room extends Emitter {
     this.#expectPacket(SILENCE_TIMEOUT_MS);
     this.#updateLinkState(false);
     // No event reports a change of the capture's size, which the layers must follow.
-    const cameraHeight = getCaptureHeight(this.localParticipant.tracks.get('camera')?.mediaStreamTrack);
-    if (cameraHeight !== this.#cameraHeight) this.#media.updateSenders();
-    this.#cameraHeight = cameraHeight;
+    for (const source of /** @type {const} */ (['camera', 'screen'])) {
+      const height = getCaptureHeight(this.localParticipant.tracks.get(source)?.mediaStreamTrack);
+      if (height !== this.#captureHeights[source]) this.#media.updateSenders();
+      this.#captureHeights[source] = height;
+    }
   }
 
   /** @param {number} timeoutMs */

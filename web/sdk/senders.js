@@ -61,21 +61,21 @@ async function replaceAudio(sender, track) {
  * @param {VideoSource} source
  * @param {MediaStreamTrack} track
  * @param {Encodings} steering
- * @param {VideoCodec} preferredCodec VP8 substitutes if the browser lacks it.
+ * @param {VideoCodec} preferredCodec VP8 substitutes if the browser lacks it, or lacks the spatial layers of VP9.
  */
 async function configureLayers(sender, source, track, steering, preferredCodec) {
+  const isSupported = preferredCodec !== 'vp9' || (await supportsSpatialLayers());
   const parameters = sender.getParameters();
   const findCodec = (/** @type {VideoCodec} */ name) =>
     parameters.codecs.find(({ mimeType }) => mimeType.toLowerCase() === `video/${name}`);
-  const codec = findCodec(preferredCodec) ?? findCodec('vp8');
-  const isScalable = codec === findCodec('vp9') && (await supportsSpatialLayers());
+  const codec = (isSupported && findCodec(preferredCodec)) || findCodec('vp8');
   const simulcast = computeEncodings(source, getCaptureHeight(track), steering[source] ?? []);
-  const layers = isScalable ? mergeSpatialLayers(simulcast) : simulcast;
+  const layers = codec === findCodec('vp9') ? mergeSpatialLayers(simulcast) : simulcast;
   parameters.encodings.forEach((encoding, index) => Object.assign(encoding, layers[index], { codec }));
   await sender.setParameters(parameters);
 }
 
-/** A browser without spatial layers sends VP9 as simulcast. */
+/** Firefox has no spatial layers, and encodes every simulcast layer of VP9 at the size of the lowest. */
 async function supportsSpatialLayers() {
   const video = {
     contentType: 'video/VP9',
