@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/allocator"
@@ -29,6 +30,8 @@ type frameCache struct {
 	// frame since. Replaying it starts a picture without asking the sender.
 	chain      []*frame
 	chainBytes int
+	// chainDelay is the time from the capture of the chain's latest frame to its arrival.
+	chainDelay time.Duration
 	// tails holds, for each layer of a screen, the latest frames of upper temporal layers since its keyframe.
 	tails [allocator.LayerCount][]*frame
 }
@@ -58,6 +61,7 @@ func (c *frameCache) addFrame(now eventloop.Time, f *frame) {
 	if isChained && (f.isKey || len(c.chain) > 0) {
 		c.chain = append(c.chain, f)
 		c.chainBytes += len(f.data) + packetHeaderSize*len(f.packetEnds)
+		c.chainDelay = now.Sub(f.captureTime)
 		return
 	}
 	f.expiryTime = now.Add(frameLifetime)

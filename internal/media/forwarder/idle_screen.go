@@ -53,7 +53,7 @@ func (t *tile) pollMissedPicture(now eventloop.Time) {
 			continue
 		}
 		if hasMissedFrame = true; t.hasSentReferences(f) {
-			t.enqueueFrame(now, f)
+			t.enqueueCachedFrame(now, f)
 			link.timer.SetNoLaterThan(now)
 			return
 		}

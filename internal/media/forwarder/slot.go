@@ -15,6 +15,9 @@ const (
 	slotHistorySize = 512
 	// minTimestampStep separates frames that were captured before one already sent.
 	minTimestampStep = 9
+	// maxCachedFrameLag bounds how far the timestamp of a cached frame is behind those of live frames. Chromium takes
+	// a burst of older ones for network delay, and then holds the live frames back by as much.
+	maxCachedFrameLag = 200 * time.Millisecond
 	// playoutMargin covers the detection of a loss. Lip sync delays audio too, so maxPlayoutDelay keeps the call conversational.
 	playoutMargin   = 100 * time.Millisecond
 	maxPlayoutDelay = 350 * time.Millisecond
@@ -57,7 +60,12 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frame) {
 		s.generation++
 		s.keyframeTime, s.pendingBaseCount = now, 0
 	}
-	s.timeline.latest = max(f.timestamp+s.timeline.offset, s.timeline.latest+minTimestampStep)
+	timestamp := f.timestamp + s.timeline.offset
+	if s.tile.queue[0].isCached {
+		lag := now.Sub(f.captureTime) - s.tile.track.cache.chainDelay
+		timestamp += rtppacket.ConvertToTicks(max(lag-maxCachedFrameLag, 0), profile.VideoClockRate)
+	}
+	s.timeline.latest = max(timestamp, s.timeline.latest+minTimestampStep)
 	f.codec.numberFrame(f, &s.numbering)
 	if f.temporal == 0 && p.config.Capabilities.HasPlayoutDelay {
 		s.playoutDelay = uint16(s.tile.getPlayoutDelay() / rtppacket.PlayoutDelayUnit)

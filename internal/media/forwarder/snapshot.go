@@ -61,7 +61,7 @@ func (v *view) sendSnapshots(now eventloop.Time) {
 			continue
 		}
 		if canSend && t.canDecode(chain[0]) && link.estimate.GetDuration(len(chain[0].data)) <= maxSnapshotTransferTime {
-			t.enqueueFrame(now, chain[0])
+			t.enqueueCachedFrame(now, chain[0])
 			canSend = isUrgent && link.getQueueTime(now) < maxAgeCredit
 			link.timer.SetNoLaterThan(now)
 		}
