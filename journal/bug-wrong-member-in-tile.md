@@ -26,6 +26,6 @@ The chosen design showed no wrong picture in over 2,000 changes in Chromium and 
 
 **Cost.** A tile was empty while it changed its slot or session, which [a later fix](bug-tile-without-slot-is-empty.md) ended. Video frames pass through one worker, for which a page's Content Security Policy needs `worker-src blob:`.
 
-**Open.** Without that worker the SDK polls. A tile can then show another member for up to 100 ms, or stay empty until the next keyframe.
+Without that worker the SDK polled, and a tile could show another member for up to 100 ms, until [a later fix](bug-tile-without-blob-worker.md).
 
-**Tests.** `test/browser/tiles.test.js`, which has the open case as an expected failure, `test/web/keyframe-gate.test.js` and `test/web/track.test.js`.
+**Tests.** `test/browser/tiles.test.js`, `test/web/keyframe-gate.test.js` and `test/web/track.test.js`.

@@ -77,10 +77,13 @@ async function joinViewer(token, greyStep) {
   return viewer;
 }
 
-/** Runs in the page. */
-function forbidWorkers() {
+/**
+ * Runs in the page.
+ * @param {string} workerSource
+ */
+function restrictWorkers(workerSource) {
   const policy = document.head.appendChild(document.createElement('meta'));
-  Object.assign(policy, { content: "worker-src 'none'", httpEquiv: 'Content-Security-Policy' });
+  Object.assign(policy, { content: `worker-src ${workerSource}`, httpEquiv: 'Content-Security-Policy' });
 }
 
 /**
@@ -149,18 +152,18 @@ test('two tiles that share one slot', async (context) => {
   const senders = await Client.open(chromium, 'senders', cluster.gatewayUrls[0]);
   const senderRooms = await senders.page.evaluateHandle(joinGreySenders, tokens, GREY_STEP);
 
-  for (const { viewerName, browser, todo } of [
+  for (const { viewerName, browser, workerSource } of [
     { viewerName: 'Chromium', browser: chromium },
     { viewerName: 'Firefox', browser: firefox },
-    { viewerName: 'a page that forbids workers', browser: chromium, todo: 'without the gate, the SDK polls the CSRC' },
+    { viewerName: 'a page that forbids workers', browser: chromium, workerSource: "'none'" },
+    { viewerName: 'Firefox without blob workers', browser: firefox, workerSource: "'self'" },
   ]) {
     await context.test(
       `never show each other's member in ${viewerName}, however late the Slots message`,
-      { todo },
       async (subtest) => {
         const { page, pageErrors } = await Client.open(browser, viewerName, cluster.gatewayUrls[0]);
         subtest.after(() => page.close());
-        if (todo) await page.evaluate(forbidWorkers);
+        if (workerSource) await page.evaluate(restrictWorkers, workerSource);
         const viewer = await page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, viewerName), GREY_STEP);
         for (let index = 0; index <= CHANGE_COUNT; index++) {
           const identity = IDENTITIES[index % 2];

@@ -10,7 +10,7 @@ import { RemoteVideoTrack } from './track.js';
 export class RemoteMembers {
   /** @type {Map<number, RemoteParticipant>} */
   participants = new Map();
-  slotRouter = new SlotRouter();
+  slotRouter = new SlotRouter((error) => this.#events.emit('error', error));
   subscriber;
   #events;
   /**

@@ -1,4 +1,5 @@
 /** @import { RemoteVideoTrack } from './track.js' */
+import { SteadycallError } from './errors.js';
 import { KeyframeGate } from './keyframe-gate.js';
 import { VideoSlot } from './video-slot.js';
 
@@ -23,6 +24,13 @@ export class SlotRouter {
   #gate;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #pollTimer;
+  #reportError;
+  #hasReportedMissingGate = false;
+
+  /** @param {(error: SteadycallError) => void} reportError */
+  constructor(reportError) {
+    this.#reportError = reportError;
+  }
 
   /** Starts the gate's worker, for which the first session would otherwise wait. */
   startGate() {
@@ -51,7 +59,7 @@ export class SlotRouter {
   /** @param {Map<RemoteVideoTrack, number>} slotIndexes Every subscribed track, with -1 for no slot. */
   setAssignments(slotIndexes) {
     for (const track of this.#slotIndexes.keys()) {
-      if (!slotIndexes.has(track)) this.#setSlotTrack(track, null);
+      if (!slotIndexes.has(track)) track.setMediaStreamTrack(null, true);
     }
     this.#slotIndexes = slotIndexes;
     this.#routeTracks();
@@ -63,23 +71,24 @@ export class SlotRouter {
     this.setAssignments(new Map());
   }
 
-  /**
-   * @param {RemoteVideoTrack} track
-   * @param {MediaStreamTrack | null} slotTrack
-   */
-  #setSlotTrack(track, slotTrack) {
-    // Without the gate, the last picture may be that of the slot's next member.
-    track.setMediaStreamTrack(slotTrack, this.#gate?.isAvailable);
+  #reportMissingGate() {
+    if (this.#hasReportedMissingGate) return;
+    this.#hasReportedMissingGate = true;
+    const message =
+      "remote video needs encoded transforms, and in this browser a Content Security Policy with worker-src blob: or 'self'";
+    this.#reportError(new SteadycallError('video-unavailable', message));
   }
 
   #routeTracks() {
+    const tracksBySlotIndex = new Map([...this.#slotIndexes].map(([track, slotIndex]) => [slotIndex, track]));
+    for (const [slotIndex, slot] of this.#slots.entries()) slot?.setTile(tracksBySlotIndex.get(slotIndex));
     let isPending = false;
     for (const [track, slotIndex] of this.#slotIndexes) {
       const slot = this.#slots[slotIndex];
-      slot?.pollDecoder();
-      const isConfirmed = slot?.memberId === track.memberId;
-      this.#setSlotTrack(track, isConfirmed ? slot.track : null);
-      isPending ||= Boolean(slot) && !isConfirmed && !track.pauseReason;
+      const isConfirmed = slot?.pollPlayable();
+      track.setMediaStreamTrack(slot && isConfirmed ? slot.track : null, true);
+      isPending ||= Boolean(slot?.isGated) && !isConfirmed && !track.pauseReason;
+      if (slot && !slot.isGated) this.#reportMissingGate();
     }
     clearTimeout(this.#pollTimer);
     if (this.#slots.length === 0) return;

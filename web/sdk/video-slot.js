@@ -1,4 +1,5 @@
 /** @import { KeyframeGate, SlotKeyframe } from './keyframe-gate.js' */
+/** @import { RemoteVideoTrack } from './track.js' */
 
 /**
  * Firefox connects and disconnects elements on the thread of its media graph, and starts a new element
@@ -7,6 +8,11 @@
 const HAS_MEDIA_GRAPH = 'mozPaintedFrames' in (globalThis.HTMLVideoElement?.prototype ?? {});
 /** Ends the wait for the media graph on a track that has no frame. A shorter one would also end it on a busy machine. */
 const MEDIA_GRAPH_TIMEOUT_MS = 2000;
+/**
+ * Ends a tile's wait for a new frame of its slot, if the server reports no pause. A still screen's only frames can
+ * precede a late Slots message. A shorter wait could end before the keyframe of a tile that has just started.
+ */
+const NEW_FRAME_TIMEOUT_MS = 3000;
 
 /**
  * Resolves after Firefox's media graph has run the earlier operations on `track`, by loading a frame of it.
@@ -22,10 +28,22 @@ async function waitForMediaGraph(track) {
   video.srcObject = null;
 }
 
+/**
+ * Resolves when Firefox would start a new element with the latest frame of `track`. One iteration
+ * of the media graph takes in that frame, and the next has discarded the frames before it.
+ * @param {MediaStreamTrack} track
+ */
+async function waitForLatestFrame(track) {
+  await waitForMediaGraph(track);
+  await waitForMediaGraph(track);
+}
+
 /** One video receiver, which carries different members at different times. */
 export class VideoSlot {
+  /** Without the gate, the SDK learns of a change of member only after the track has output it. Such a slot never plays. */
+  isGated;
   /** The only member whose frames the track can output, or 0 during a change of member. */
-  memberId = 0;
+  #memberId = 0;
   #receiver;
   #handleChange;
   #hasGatedKeyframe = false;
@@ -35,37 +53,67 @@ export class VideoSlot {
    * @type {{memberId: number, startTimestamps: Map<number, number>, isDecoded: boolean} | undefined}
    */
   #change;
+  /**
+   * The track's latest frame when the slot got its present tile, until a later one is output. Firefox would start
+   * the tile with it, and it can be older than the tile's picture, or belong to an ended share.
+   * @type {{rtpTimestamp: number | undefined, deadline: number, isReplaced: boolean} | undefined}
+   */
+  #staleFrame;
+  /** @type {RemoteVideoTrack | undefined} */
+  #tile;
 
   /**
    * @param {RTCRtpReceiver} receiver
    * @param {KeyframeGate} gate
-   * @param {() => void} handleChange Must disconnect the track from each tile that is not of `memberId`.
+   * @param {() => void} handleChange Must disconnect the track from each tile that `pollPlayable` refuses.
    */
   constructor(receiver, gate, handleChange) {
     this.#receiver = receiver;
     this.#handleChange = handleChange;
-    gate.addReceiver(receiver, (keyframe) => this.#handleKeyframe(keyframe));
+    this.isGated = gate.addReceiver(receiver, (keyframe) => this.#handleKeyframe(keyframe));
   }
 
   get track() {
     return this.#receiver.track;
   }
 
-  /**
-   * Updates `memberId` from the latest frame that the track has output, which no event reports.
-   */
-  pollDecoder() {
+  /** @param {RemoteVideoTrack | undefined} tile The tile to which the latest Slots message assigns the slot. */
+  setTile(tile) {
+    if (tile === this.#tile) return;
+    this.#tile = tile;
+    if (!HAS_MEDIA_GRAPH || !this.#hasGatedKeyframe) return;
+    const rtpTimestamp = this.#getLatestFrame()?.rtpTimestamp;
+    this.#staleFrame = { rtpTimestamp, deadline: performance.now() + NEW_FRAME_TIMEOUT_MS, isReplaced: false };
+  }
+
+  /** Reports whether the slot's tile may play the track. It reads the track's latest frame, which no event reports. */
+  pollPlayable() {
     const change = this.#change;
     if (change && !change.isDecoded) {
-      // Only the keyframe has a CSRC, and the browser may decode it without outputting it. The lists are newest first.
-      const [latest] = this.#receiver.getSynchronizationSources();
-      const startTimestamp = change.startTimestamps.get(latest?.source);
-      if (startTimestamp !== undefined && ((latest.rtpTimestamp - startTimestamp) | 0) >= 0)
+      // Only the keyframe has a CSRC, and the browser may decode it without outputting it.
+      const latest = this.#getLatestFrame();
+      const startTimestamp = latest && change.startTimestamps.get(latest.source);
+      if (latest && startTimestamp !== undefined && ((latest.rtpTimestamp - startTimestamp) | 0) >= 0)
         void this.#completeChange(change);
-    } else if (!this.#hasGatedKeyframe) {
-      // Where the gate cannot run, this notices a change of member up to one poll late. A CSRC is listed for 10 s.
-      this.memberId = this.#receiver.getContributingSources()[0]?.source ?? this.memberId;
     }
+    if (this.#staleFrame && !this.#staleFrame.isReplaced) void this.#pollStaleFrame(this.#staleFrame);
+    return !this.#staleFrame && this.#memberId === this.#tile?.memberId;
+  }
+
+  /** The list is newest first, and drops an SSRC after 10 s without a frame. */
+  #getLatestFrame() {
+    return this.#receiver.getSynchronizationSources().at(0);
+  }
+
+  /** @param {{rtpTimestamp: number | undefined, deadline: number, isReplaced: boolean}} staleFrame */
+  async #pollStaleFrame(staleFrame) {
+    if (this.#tile?.pauseReason) staleFrame.deadline = performance.now() + NEW_FRAME_TIMEOUT_MS;
+    const latest = this.#getLatestFrame();
+    const hasNewFrame = latest && latest.rtpTimestamp !== staleFrame.rtpTimestamp;
+    if (!hasNewFrame && performance.now() < staleFrame.deadline) return;
+    staleFrame.isReplaced = true;
+    await waitForLatestFrame(this.track);
+    if (this.#staleFrame === staleFrame) this.#staleFrame = undefined;
   }
 
   /** @param {SlotKeyframe} keyframe */
@@ -73,14 +121,14 @@ export class VideoSlot {
     if (!this.#hasGatedKeyframe) {
       // The track has no earlier frame, so its tile can connect before the decoder outputs this one.
       this.#hasGatedKeyframe = true;
-      this.memberId = memberId;
+      this.#memberId = memberId;
       return this.#handleChange();
     }
     if (isMemberChange) this.#change = { memberId, startTimestamps: new Map(), isDecoded: false };
     if (!this.#change?.startTimestamps.has(ssrc)) this.#change?.startTimestamps.set(ssrc, rtpTimestamp);
     if (!isMemberChange) return;
-    const wasPlayable = this.memberId !== 0;
-    this.memberId = 0;
+    const wasPlayable = this.#memberId !== 0;
+    this.#memberId = 0;
     this.#handleChange();
     if (HAS_MEDIA_GRAPH && wasPlayable) await waitForMediaGraph(this.track);
   }
@@ -88,13 +136,9 @@ export class VideoSlot {
   /** @param {{memberId: number, isDecoded: boolean}} change */
   async #completeChange(change) {
     change.isDecoded = true;
-    if (HAS_MEDIA_GRAPH) {
-      // One iteration of the graph takes in the keyframe, and the next has discarded the frames before it.
-      await waitForMediaGraph(this.track);
-      await waitForMediaGraph(this.track);
-    }
+    if (HAS_MEDIA_GRAPH) await waitForLatestFrame(this.track);
     if (this.#change !== change) return;
     this.#change = undefined;
-    this.memberId = change.memberId;
+    this.#memberId = change.memberId;
   }
 }

@@ -6,9 +6,16 @@
  */
 export function startWorker(source) {
   const url = URL.createObjectURL(new Blob([source], { type: 'text/javascript' }));
+  return waitForWorker(() => new Worker(url)).finally(() => URL.revokeObjectURL(url));
+}
+
+/**
+ * Resolves at the first message of the worker that `createWorker` returns, or with undefined if it cannot load.
+ * @param {() => Worker} createWorker
+ * @returns {Promise<Worker | undefined>}
+ */
+export function waitForWorker(createWorker) {
   return new Promise((resolve, reject) => {
-    const worker = Object.assign(new Worker(url), { onmessage: () => resolve(worker), onerror: reject });
-  })
-    .catch(() => undefined)
-    .finally(() => URL.revokeObjectURL(url));
+    const worker = Object.assign(createWorker(), { onmessage: () => resolve(worker), onerror: reject });
+  }).catch(() => undefined);
 }

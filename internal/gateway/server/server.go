@@ -15,7 +15,7 @@ import (
 )
 
 // contentSecurityPolicy lets a page connect to any gateway, and load nothing from elsewhere.
-const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data: blob:; media-src blob:; worker-src blob:; base-uri 'none'"
+const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data: blob:; media-src blob:; worker-src 'self' blob:; base-uri 'none'"
 
 // Run runs the gateway role until ctx ends. Its clients then resume at another gateway.
 func Run(ctx context.Context, process *role.Process) error {

@@ -1,0 +1,135 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setImmediate as runPendingTasks } from 'node:timers/promises';
+
+const MEMBER_ID = 7;
+const SSRC = 1;
+
+// The SDK detects Firefox when it loads. An element loads its first frame at once.
+Object.assign(globalThis, {
+  HTMLVideoElement: { prototype: { mozPaintedFrames: 0 } },
+  MediaStream: class {},
+  document: {
+    createElement: () => ({
+      set onloadeddata(/** @type {() => void} */ handleLoad) {
+        handleLoad();
+      },
+    }),
+  },
+  Worker: class {
+    onmessage = () => {};
+    constructor() {
+      queueMicrotask(() => this.onmessage());
+    }
+    terminate() {}
+  },
+  MessageChannel: class {
+    port1 = { postMessage: () => {} };
+    port2 = { pagePort: this.port1 };
+  },
+});
+const { SlotRouter } = await import('../../web/sdk/slots.js');
+
+/** Returns a remote track of MEMBER_ID that records the slot's track which it plays. */
+function createTile() {
+  const tile = /** @type {any} */ ({
+    memberId: MEMBER_ID,
+    isPlaying: false,
+    setMediaStreamTrack: (/** @type {unknown} */ track) => (tile.isPlaying = Boolean(track)),
+  });
+  return tile;
+}
+
+/**
+ * Starts a router with one slot in virtual time.
+ * @param {import('node:test').TestContext} context
+ * @param {boolean} hasTransforms
+ */
+async function startRouter(context, hasTransforms) {
+  let now = 0;
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  context.mock.method(performance, 'now', () => now);
+  /** @type {any} */
+  let pagePort;
+  function RTCRtpScriptTransform(/** @type {unknown} */ _, /** @type {any} */ { port }) {
+    pagePort = port.pagePort;
+  }
+  Reflect.set(globalThis, 'RTCRtpScriptTransform', hasTransforms ? RTCRtpScriptTransform : undefined);
+  /** @type {{source: number, rtpTimestamp: number}[]} */
+  const sources = [];
+  const receiver = /** @type {any} */ ({
+    track: { kind: 'video' },
+    getSynchronizationSources: () => sources,
+    getContributingSources: () => [{ source: MEMBER_ID }],
+  });
+  /** @type {string[]} */
+  const errorCodes = [];
+  const router = new SlotRouter(({ code }) => errorCodes.push(code));
+  const connection = new EventTarget();
+  await router.prepareConnection(/** @type {any} */ (connection));
+  connection.dispatchEvent(Object.assign(new Event('track'), { receiver }));
+  router.setReceivers([receiver]);
+  return {
+    errorCodes,
+    sources,
+    /** @param {any} [tile] */
+    assignSlot: (tile) => router.setAssignments(new Map(tile ? [[tile, 0]] : [])),
+    /** @param {number} rtpTimestamp */
+    async outputKeyframe(rtpTimestamp) {
+      const isMemberChange = rtpTimestamp === 0;
+      await pagePort.onmessage({ data: { memberId: MEMBER_ID, ssrc: SSRC, rtpTimestamp, isMemberChange } });
+      sources[0] = { source: SSRC, rtpTimestamp };
+    },
+    /** @param {number} durationMs */
+    async advanceTime(durationMs) {
+      for (const endTime = now + durationMs; now < endTime; await runPendingTasks()) {
+        now += 20;
+        context.mock.timers.tick(20);
+      }
+    },
+  };
+}
+
+for (const { name, isSameTile, isSourceExpired } of [
+  { name: 'a tile that returns to its slot', isSameTile: true },
+  { name: 'a tile that returns to its slot after 10 s', isSameTile: true, isSourceExpired: true },
+  { name: 'a restarted share', isSameTile: false },
+]) {
+  test(`in Firefox, ${name} waits for a new frame`, async (context) => {
+    const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+    const firstTile = createTile();
+    assignSlot(firstTile);
+    await outputKeyframe(0);
+    assert.equal(firstTile.isPlaying, true);
+
+    const nextTile = isSameTile ? firstTile : createTile();
+    if (isSameTile) assignSlot();
+    if (isSourceExpired) sources.length = 0;
+    assignSlot(nextTile);
+    await advanceTime(2000);
+    assert.equal(nextTile.isPlaying, false);
+    await outputKeyframe(90_000);
+    await advanceTime(200);
+    assert.equal(nextTile.isPlaying, true);
+  });
+}
+
+test('in Firefox, a frame that precedes a late Slots message is shown 3 s after the last pause', async (context) => {
+  const { assignSlot, outputKeyframe, advanceTime } = await startRouter(context, true);
+  await outputKeyframe(0);
+  const tile = Object.assign(createTile(), { pauseReason: 'sender' });
+  assignSlot(tile);
+  await advanceTime(5000);
+  assert.equal(tile.isPlaying, false);
+  tile.pauseReason = undefined;
+  await advanceTime(3200);
+  assert.equal(tile.isPlaying, true);
+});
+
+test('a slot without the keyframe gate never plays, and one error is reported', async (context) => {
+  const { assignSlot, advanceTime, errorCodes } = await startRouter(context, false);
+  const tile = createTile();
+  assignSlot(tile);
+  await advanceTime(5000);
+  assert.deepEqual([tile.isPlaying, errorCodes], [false, ['video-unavailable']]);
+});
