@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// connectTimeout bounds a dial with its TLS handshake. A shorter one reconnects
-	// sooner after a partition, and fails more often on an overloaded host.
+	// connectTimeout bounds a TCP handshake. A shorter one reconnects sooner
+	// after a partition, and fails more often on a lossy path.
 	connectTimeout = 2 * time.Second
 	// maxQueuedEnvelopes bounds the memory held during a dial, and maxBacklogBytes that for a peer that does not read.
 	maxQueuedEnvelopes = 1 << 17
@@ -78,6 +78,8 @@ func (c *connection) attach(socket *tcp.Conn, startTLS func(net.Conn, *tls.Confi
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 }
 
+// dial leaves the end of a slow TLS handshake to the peer's idle timer. An earlier timeout would
+// abandon every handshake that waits for its turn at a busy peer, and each redial would wait as long.
 func (c *connection) dial(address string) error {
 	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
 	defer cancel()
@@ -86,7 +88,7 @@ func (c *connection) dial(address string) error {
 		return err
 	}
 	c.attach(socket, tls.Client)
-	if err := c.socket.HandshakeContext(ctx); err != nil {
+	if err := c.socket.HandshakeContext(c.ctx); err != nil {
 		return err
 	}
 	return c.encoder.Encode(frame{Address: c.mesh.config.Address})

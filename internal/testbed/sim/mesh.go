@@ -44,7 +44,7 @@ func (i *instance) dialPeer(address string) {
 	local := &meshConnection{}
 	local.remote = &meshConnection{remote: local}
 	connectTimer := i.loop.RunAfter(meshConnectTimeout, func() {
-		if peer := i.peers[address]; peer != nil && peer.connections[0] == local {
+		if peer := i.peers[address]; peer != nil && peer.connections[0] == local && !local.socket.isEstablished {
 			i.disconnectPeer(address)
 		}
 	})
