@@ -34,13 +34,16 @@ func TestEtcdAgreesWithMemoryStore(t *testing.T) {
 		}
 		return operations
 	}
+	first, err := client.Run(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: "group-0/0"}}}, waitTimeout)
+	requireNoError(t, err)
+	model.ID = first.StoreID
 	for index := range 500 {
 		key := fmt.Sprintf("group-%d/%d", random.IntN(3), random.IntN(2))
 		transaction := store.Transaction{If: []store.Condition{{Key: key, Revision: revisions[key]}}, Then: drawOperations(), Else: drawOperations()}
 		expected := model.Apply(transaction)
 		actual, err := client.Run(transaction, waitTimeout)
 		requireNoError(t, err)
-		if fmt.Sprint(actual) != fmt.Sprint(expected) {
+		if fmt.Sprint(actual) != fmt.Sprint(expected) || actual.StoreID == 0 {
 			t.Fatalf("transaction %d, %+v: memory store %+v, etcd %+v", index, transaction, expected, actual)
 		}
 		for _, entries := range actual.Entries {

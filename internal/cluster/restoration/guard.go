@@ -91,10 +91,11 @@ func (g *Guard) MergeStatus(other wire.StoreStatus) {
 	if other.LossCount < g.status.LossCount {
 		return
 	}
-	if g.isOtherMark(other.MarkRevision) {
+	if g.isOtherStore(other.StoreID) || g.isOtherMark(other.MarkRevision) {
 		g.startRestoration(g.newLossStatus())
 		return
 	}
+	g.status.StoreID = cmp.Or(g.status.StoreID, other.StoreID)
 	g.status.MarkRevision = cmp.Or(g.status.MarkRevision, other.MarkRevision)
 	g.status.Revision = max(g.status.Revision, other.Revision)
 	switch {
@@ -104,6 +105,10 @@ func (g *Guard) MergeStatus(other wire.StoreStatus) {
 	default:
 		g.endRestoration()
 	}
+}
+
+func (g *Guard) isOtherStore(storeID uint64) bool {
+	return storeID != 0 && g.status.StoreID != 0 && storeID != g.status.StoreID
 }
 
 func (g *Guard) isOtherMark(revision int64) bool {
@@ -287,11 +292,11 @@ func (g *Guard) executeChecked(transaction store.Transaction, done func(store.Re
 		case err != nil:
 			g.interruptionCount++
 		case known.LossCount != g.status.LossCount:
-		case result.Revision < minRevision || isOtherHistory:
+		case result.Revision < minRevision || isOtherHistory || g.isOtherStore(result.StoreID):
 			g.startRestoration(g.newLossStatus())
 		default:
 			g.checkedCount = max(g.checkedCount, interruptionCount)
-			g.status.Revision = max(g.status.Revision, result.Revision)
+			g.status.StoreID, g.status.Revision = result.StoreID, max(g.status.Revision, result.Revision)
 		}
 		done(result, err)
 	})

@@ -73,6 +73,8 @@ type Entry struct {
 // Result is the outcome of a Transaction.
 type Result struct {
 	HasSucceeded bool
+	// StoreID differs between stores that started empty at different times, whose revisions cannot be compared.
+	StoreID uint64
 	// Revision is the store's revision after the transaction, and so that of each key it wrote.
 	Revision int64
 	// Entries has one element for each operation of the branch that ran: for a Get, its entries in key order.

@@ -11,6 +11,8 @@ type StoreStatus struct {
 	// LossTime, on the clock of the process that noticed it. Only an older program reads that time.
 	LossCount uint64
 	LossTime  eventloop.Time
+	// StoreID is that of the results since then, or 0 if it is unknown.
+	StoreID uint64
 	// Revision is the highest that any process is known to have seen since then.
 	Revision int64
 	// IsRestoring means that some node may still have rooms to write back.

@@ -137,7 +137,7 @@ func (b *batcher) runBatch(batch []queuedRequest) {
 		var nested *pb.TxnResponse
 		if err == nil {
 			nested = response.Responses[index].GetResponseTxn()
-			nested.Header = &pb.ResponseHeader{Revision: response.Header.Revision}
+			nested.Header = &pb.ResponseHeader{ClusterId: response.Header.ClusterId, Revision: response.Header.Revision}
 		}
 		queued.done(nested, err)
 	}

@@ -39,7 +39,10 @@ func encodeOperations(operations []store.Operation) []*pb.RequestOp {
 }
 
 func decodeResult(response *pb.TxnResponse) store.Result {
-	result := store.Result{HasSucceeded: response.Succeeded, Revision: response.Header.Revision, Entries: make([][]store.Entry, len(response.Responses))}
+	result := store.Result{
+		HasSucceeded: response.Succeeded, StoreID: response.Header.ClusterId, Revision: response.Header.Revision,
+		Entries: make([][]store.Entry, len(response.Responses)),
+	}
 	for index, operation := range response.Responses {
 		result.Entries[index] = decodeEntries(operation.GetResponseRange().GetKvs()...)
 	}

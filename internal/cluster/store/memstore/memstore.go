@@ -17,6 +17,9 @@ const treeDegree = 16
 // Database is one linearizable key space. It is not safe for concurrent use.
 // Values are shared with the caller and must not be modified.
 type Database struct {
+	// ID is the StoreID of every result.
+	ID uint64
+
 	entries  *btree.BTreeG[store.Entry]
 	revision int64
 	watches  []*watch
@@ -39,7 +42,7 @@ func (d *Database) Apply(transaction store.Transaction) store.Result {
 	if err := validateTransaction(transaction); err != nil {
 		panic(err)
 	}
-	result := store.Result{HasSucceeded: true}
+	result := store.Result{HasSucceeded: true, StoreID: d.ID}
 	operations := transaction.Then
 	for _, condition := range transaction.If {
 		if entry, _ := d.entries.Get(store.Entry{Key: condition.Key}); !isSatisfied(condition, entry) {
@@ -90,15 +93,15 @@ func (d *Database) Watch(prefix string, handle func(store.WatchEvent)) (cancel f
 
 // Clone returns a copy of the keys and the revision, without the watches.
 func (d *Database) Clone() *Database {
-	return &Database{entries: d.entries.Clone(), revision: d.revision}
+	return &Database{ID: d.ID, entries: d.entries.Clone(), revision: d.revision}
 }
 
 // GetRevision returns the revision of the latest write.
 func (d *Database) GetRevision() int64 { return d.revision }
 
-// Restore replaces the keys and the revision with those of image, and sends every watch a snapshot.
+// Restore replaces the ID, the keys and the revision with those of image, and sends every watch a snapshot.
 func (d *Database) Restore(image *Database) {
-	d.entries, d.revision = image.entries.Clone(), image.revision
+	d.ID, d.entries, d.revision = image.ID, image.entries.Clone(), image.revision
 	for _, watch := range d.watches {
 		d.sendSnapshot(watch)
 	}
