@@ -48,6 +48,8 @@ type BacklogEstimator struct {
 	cutTime eventloop.Time
 	// peakCapacity is the recent maximum without a competing flow.
 	peakCapacity Bitrate
+	// externalUntil ends the period in which delays count as external.
+	externalUntil eventloop.Time
 
 	rtt          time.Duration
 	minRTT       time.Duration
@@ -132,6 +134,7 @@ func (e *BacklogEstimator) HandleFeedback(now eventloop.Time, results []PacketRe
 	if delivered, isExcessive := e.loss.pollExcess(now); isExcessive {
 		e.setCapacity(min(e.capacity, delivered))
 	}
+	e.handleExternalDelay(now)
 	report.delay, report.jitter, report.pendingTime = e.meter.queueDelay, e.GetJitter(), e.capacity.GetDuration(e.pendingBytes)
 	// On a link that has never been fast, a lasting queue is that of our own audio, and must not cap the recovery.
 	if e.queue.handleReport(now, report); e.queue.isShared(now) && e.peakCapacity > starvedCapacity {

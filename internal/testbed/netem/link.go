@@ -95,7 +95,7 @@ func (l *Link) SendDelayed(address netip.AddrPort, packet []byte, extraDelay tim
 }
 
 func (l *Link) admitPacket(entry time.Duration, address netip.AddrPort, packet []byte, extraDelay time.Duration) {
-	l.lastEntry = max(l.lastEntry, entry)
+	l.lastEntry = max(l.lastEntry, entry+l.config.Link.Spikes.GetDelay(entry))
 	parameters, random := &l.config.Link, l.config.Random
 	departure, isAdmitted := l.bottleneck.admitPacket(l.lastEntry, GetIPPacketSize(address, len(packet)))
 	if !isAdmitted || l.loss.drawLoss(random) {

@@ -79,6 +79,22 @@ type Link struct {
 	// Policer and TCPFlow are as in Direction.
 	Policer time.Duration
 	TCPFlow Interval
+	// Spikes has no key in a scenario file.
+	Spikes DelaySpikes `json:",omitzero"`
+}
+
+// DelaySpikes is a delay ahead of a link's bottleneck that cross traffic causes. At the start of each
+// Period but the first, it rises to Peak within RiseTime, and it has drained after Length. The zero value adds none.
+type DelaySpikes struct{ Period, Length, RiseTime, Peak time.Duration }
+
+// GetDelay returns the delay of a packet that is sent at sendTime.
+func (s *DelaySpikes) GetDelay(sendTime time.Duration) time.Duration {
+	if s.Period == 0 || sendTime < s.Period {
+		return 0
+	}
+	phase := sendTime % s.Period
+	risingDelay := time.Duration(int64(s.Peak) * int64(phase) / int64(s.RiseTime))
+	return max(0, min(risingDelay, s.Peak, s.Length-phase))
 }
 
 // IsPresent reports whether at lies between the planned join and leave.
