@@ -46,6 +46,8 @@ type streamClock struct {
 	anchorTime      eventloop.Time
 	anchorTimestamp int64
 	hasReport       bool
+	// firstReportedTimestamp is the lowest timestamp whose capture time was first computed from a report.
+	firstReportedTimestamp int64
 }
 
 func (c *streamClock) unwrapTimestamp(sendTime eventloop.Time, timestamp uint32) int64 {
@@ -66,6 +68,9 @@ func (c *streamClock) handlePacket(sendTime eventloop.Time, timestamp uint32) in
 }
 
 func (c *streamClock) handleReport(sendTime eventloop.Time, info rtppacket.SenderInfo) {
+	if !c.hasReport {
+		c.firstReportedTimestamp = c.timestamps.GetHighest() + 1
+	}
 	reportTime, timestamp := info.NTPTime.ToTime().Add(c.sender.correction), c.unwrapTimestamp(sendTime, info.Timestamp)
 	if c.hasReport {
 		// The report's arrival shows which of the two clocks has stepped.

@@ -39,7 +39,12 @@ func (p picturePosition) getCaptureTime() eventloop.Time {
 	if p.stream == nil {
 		return 0
 	}
-	return min(p.captureTime, p.stream.clock.getCaptureTime(p.timestamp))
+	clock := &p.stream.clock
+	// A first report that has queued raises the offset of every later picture.
+	if clock.hasReport && p.timestamp < clock.firstReportedTimestamp {
+		return clock.getCaptureTime(p.timestamp)
+	}
+	return min(p.captureTime, clock.getCaptureTime(p.timestamp))
 }
 
 // isAfterCached reports whether the position is later than the cached frame f.
