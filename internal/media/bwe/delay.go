@@ -3,6 +3,8 @@ package bwe
 import (
 	"math"
 	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	// standing queue for the path's own delay.
 	delayBinCount = 20
 	unknownDelay  = time.Duration(math.MaxInt64)
+	// maxBaselineError exceeds the errors of a send time and of the feedback's arrival time on a busy event loop.
+	maxBaselineError = 100 * time.Millisecond
 )
 
 // delayBaseline learns the one-way delay and the jitter of a path with an empty queue.
@@ -68,4 +72,18 @@ func (d *delayBaseline) recomputeBaseline() {
 		}
 	}
 	d.margin = min(2*jitter+5*time.Millisecond, 100*time.Millisecond)
+}
+
+// DiscardInvalidBaseline restarts the measurement if the last of results would have queued for longer than its round
+// trip. A step of the receiver's clock causes that, or a report on a previous owner's packet with the same sequence
+// number. Call it before HandleFeedback, and only if the send times are on the clock of now.
+func (e *BacklogEstimator) DiscardInvalidBaseline(now eventloop.Time, results []PacketResult) {
+	if e.meter.count == 0 || len(results) == 0 {
+		return
+	}
+	last := &results[len(results)-1]
+	queueDelay := last.ArrivalTime - time.Duration(last.SendTime) - e.meter.baseline.minimum
+	if last.IsReceived && queueDelay > now.Sub(last.SendTime)+maxBaselineError {
+		e.meter = meter{}
+	}
 }

@@ -13,6 +13,10 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+// secondStandbySequenceLead puts the second standby's transport sequence numbers after those of the first, which can have
+// a later replica and can have taken over unnoticed. A client reports no packet below a number that it has reported.
+const secondStandbySequenceLead = 6144
+
 // standbyRoom is the replica of a room for which this node holds the standby's grant.
 type standbyRoom struct {
 	node  *Node
@@ -162,6 +166,10 @@ func (s *standbyRoom) isOffered(state *wire.MemberState) bool {
 func (s *standbyRoom) putMember(state wire.MemberState) {
 	id := state.Record.ID
 	state.Session.ICE.IsNominationHeld = false
+	if s.isSecond && state.Session.Replica != nil {
+		state.Session.Replica = new(*state.Session.Replica)
+		state.Session.Replica.Media.TransportSequence += secondStandbySequenceLead
+	}
 	if previous := s.members.Get(id); previous != nil {
 		state.LostDataIndex = max(state.LostDataIndex, previous.LostDataIndex)
 	}

@@ -1,0 +1,13 @@
+package controltest
+
+import "github.com/curvato/steadycall/internal/sfu/mediaplane"
+
+// GetReplica returns the replica from which the node would continue the session of client, or nil.
+func (w *Workers) GetReplica(client *Client) *mediaplane.Replica {
+	for _, room := range w.rooms {
+		if session := room.sessions.Get(client.MemberID); session != nil && room.key.Name == client.Claims.Room {
+			return session.Replica
+		}
+	}
+	return nil
+}
