@@ -35,6 +35,10 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 	case s == nil:
 		return w.countUnlessRedirected(w.config.Router.RedirectBySource(source, packet))
 	case kind == secure.PacketDTLS:
+		if s.handshake != nil {
+			// Until the client has keys, only these packets show that it has moved to another checked pair.
+			s.agent.HandleMedia(source)
+		}
 		s.handleDTLS(packet)
 	case kind != secure.PacketSTUN:
 		s.handleSRTP(source, kind, packet)

@@ -160,9 +160,8 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 	if isReturning {
 		p.check.nextSendTime, p.check.urgentUntil = now, now.Add(urgentPeriod)
 	}
-	if best := a.preferred; best != nil && best.endpoint != source && (best.generation == generation || best.networkID != p.networkID) &&
-		!best.check.isPending && now.Sub(best.lastReceiveTime) >= moveTimeout {
-		a.startCheck(best, false)
+	if best := a.preferred; best != nil && best.endpoint != source && (best.generation == generation || best.networkID != p.networkID) {
+		best.mayHaveMoved = true
 	}
 	a.updatePairs()
 	return true
@@ -193,7 +192,7 @@ func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 	return true
 }
 
-// HandleMedia records an authenticated SRTP or SRTCP packet. Media on a valid
+// HandleMedia records an authenticated SRTP or SRTCP packet, or DTLS during the handshake. Media on a valid
 // pair shows which pair the client uses, even if its acknowledgement was lost.
 func (a *Agent) HandleMedia(source Endpoint) {
 	if a.selected != nil && a.selected.endpoint == source && a.path.State != StateLost {
@@ -223,7 +222,7 @@ func (a *Agent) HandleMedia(source Endpoint) {
 
 func (a *Agent) recordReceipt(p *pair) eventloop.Time {
 	now := a.config.Loop.Now()
-	p.lastReceiveTime, a.lastReceiveTime = now, now
+	p.lastReceiveTime, p.mayHaveMoved, a.lastReceiveTime = now, false, now
 	return now
 }
 

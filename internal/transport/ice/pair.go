@@ -38,6 +38,8 @@ type pair struct {
 	// remoteUsername is from the request, which can precede the answer.
 	remoteUsername string
 	networkID      uint16
+	// mayHaveMoved means that a request has come from another address since the latest packet from this one.
+	mayHaveMoved bool
 	// isValid means that the client has answered a check.
 	isValid bool
 	// isNominated means that the client has answered a check with USE-CANDIDATE.

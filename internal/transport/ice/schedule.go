@@ -109,6 +109,9 @@ func (a *Agent) runCheck(p *pair, now eventloop.Time) eventloop.Time {
 	keepaliveTime := eventloop.Never
 	if isInUse {
 		keepaliveTime = p.lastResponseTime.Add(keepaliveInterval)
+		if p.mayHaveMoved {
+			keepaliveTime = min(keepaliveTime, p.lastReceiveTime.Add(moveTimeout))
+		}
 	}
 	switch {
 	case a.isNominating && p == a.preferred && !p.isNominated && !p.check.isNomination:
