@@ -37,13 +37,24 @@ func (r *room) getMoveTarget() (fallback *standbyLink) {
 		switch {
 		case !link.isLive() || link.peer.Load.IsDraining || link.peer.IsDown(suspicionTimeout):
 		case r.node.isUnserved() && (!link.peer.Load.HasGateway || link.peer.Load.IsStoreIsolated):
-		case !link.peer.Load.IsStoreIsolated && !link.peer.Load.HasMediaFault:
+		case !link.peer.Load.IsStoreIsolated && !link.peer.Load.HasMediaFault && !link.isCutOffFromClients():
 			return link
 		case fallback == nil:
 			fallback = link
 		}
 	}
 	return fallback
+}
+
+// isCutOffFromClients reports whether the standby has had protectionTimeout to check its paths, and
+// reaches no client although the other standby does. A standby that has been told to take over stays the target.
+func (l *standbyLink) isCutOffFromClients() bool {
+	r := l.room
+	if r.move != nil && r.move.target == l || r.node.loop.Now().Sub(l.creationTime) < protectionTimeout {
+		return false
+	}
+	members := r.members.ListValues()
+	return !slices.ContainsFunc(members, l.canReach) && slices.ContainsFunc(members, (*member).isProtected)
 }
 
 // moveIfOutgrown moves a room that was refused a member, if its standby can hold it with space to grow.

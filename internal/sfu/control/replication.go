@@ -24,6 +24,7 @@ type standbyLink struct {
 	isDeclined, needsSnapshot bool
 	// rank and assignedCount are the room's part of the peer's load.
 	rank, assignedCount int
+	creationTime        eventloop.Time
 	// retirementTime is when its replacement was first requested, or 0.
 	retirementTime eventloop.Time
 	// inputTerm is the period in which the standby's messages have arrived.
@@ -47,7 +48,7 @@ type ackWaiter struct {
 }
 
 func (r *room) newStandbyLink(standby wire.Standby) *standbyLink {
-	link := &standbyLink{Standby: standby, room: r, needsSnapshot: true, paths: map[protocol.MemberID]*wire.StandbyPath{}}
+	link := &standbyLink{Standby: standby, room: r, creationTime: r.node.loop.Now(), needsSnapshot: true, paths: map[protocol.MemberID]*wire.StandbyPath{}}
 	link.timer = r.node.loop.NewTimer(link.sendChanges)
 	return link
 }

@@ -172,7 +172,9 @@ func (a *Agent) computePath(now eventloop.Time) Path {
 		path.Selected = a.selected.endpoint
 	}
 	for _, p := range a.pairs {
-		if p.isValid && (path.State == StateNew || p.generation.Generation > path.Generation) {
+		// A standby sends no media, so only a response shows that its packets arrive.
+		isChecked := p.isValid && (a.isNominating || now.Sub(p.lastResponseTime) < silenceTimeout)
+		if isChecked && (path.State == StateNew || p.generation.Generation > path.Generation) {
 			path.State, path.Generation = StateChecked, p.generation.Generation
 		}
 	}
