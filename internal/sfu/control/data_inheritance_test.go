@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func healPartition(c *cluster) {
@@ -100,4 +101,30 @@ func TestInheritedHistorySpansPagesAndSkipsLaterMembers(t *testing.T) {
 	checkDataTexts(t, append(expected, "waiting"), sender, receiver)
 	checkDataTexts(t, []string{"later 0", "waiting"}, newcomer)
 	checkDataGapCount(t, 0, sender, receiver, newcomer)
+}
+
+// The owner and its second standby echo with the store. The store then passes to the first standby's side, and they stay unreachable.
+func TestEchoedMessagesSurviveAPreviousOwnerThatStaysUnreachable(t *testing.T) {
+	expectedfailure.Mark(t, "the new owner waits 30 s for the previous owner's log, and then reports a gap")
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
+	clients := startMixedRoom(c, 1)
+	sender, absent := clients[1], clients[2]
+	owner, first := c.GetRoles(room)
+	second := c.ListStandbys(room)[1]
+	farSide := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == owner || node == second })
+	first.IsStoreBlocked, absent.IsOffline = true, true
+	cutOff(c, farSide, true)
+	c.Loop.RunFor(400 * time.Millisecond)
+	expected := sendNumberedData(c, sender, "", 2, 150*time.Millisecond)
+	checkDataTexts(t, expected, sender)
+	owner.SetPaused(true)
+	second.SetPaused(true)
+	healPartition(c)
+	absent.IsOffline = false
+	c.Loop.RunFor(40 * time.Second)
+	owner.SetPaused(false)
+	second.SetPaused(false)
+	c.Loop.RunFor(5 * time.Second)
+	checkDataTexts(t, expected, absent)
+	checkDataGapCount(t, 0, absent)
 }

@@ -63,3 +63,14 @@ func TestRoomLeavesNodeThatOneOfItsClientsCannotReach(t *testing.T) {
 	c.Loop.RunFor(time.Second)
 	waitForMedia(t, c, time.Minute, clients)
 }
+
+func TestMemberWhoseOnlyGatewayHasExitedIsKept(t *testing.T) {
+	expectedfailure.Mark(t, "no process sees the resumes at a gateway that has exited, so the timeout runs while another gateway works")
+	c := controltest.New(t, controltest.Options{})
+	member := startMixedRoom(c, 0)[0]
+	member.OnlyGateway = c.Gateways[0]
+	moveToGateway(c, []*client{member}, c.Gateways[0])
+	c.Gateways[0].Kill()
+	c.Loop.RunFor(time.Minute)
+	checkMemberCount(t, c, 2)
+}
