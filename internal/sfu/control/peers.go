@@ -169,7 +169,7 @@ func (s *peerSet) estimateUnreplicatedShare(excludedCount int) int {
 func (s *peerSet) hasPossibleTarget() bool {
 	return slices.ContainsFunc(s.candidates, func(candidate *registry.Node) bool {
 		peer := s.node.monitor.GetPeer(candidate.Address)
-		return !peer.Load.IsDraining && (!peer.IsClosed || s.node.store.hasRecentlyFailed())
+		return !peer.Load.IsDraining && (!peer.HasExited() || s.node.store.hasRecentlyFailed())
 	})
 }
 
