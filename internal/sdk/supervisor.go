@@ -24,6 +24,8 @@ type supervisor struct {
 	timer    *eventloop.Timer
 	// packetTime is that of the latest packet from the node whose offer is applied.
 	packetTime eventloop.Time
+	// hasPacket is false while packetTime is that of the session's first offer.
+	hasPacket bool
 	// failureReason is for the next Rejoining event.
 	failureReason string
 	// rejoinedID is the session in which the present rejoin began.
@@ -36,7 +38,7 @@ func (s *supervisor) initialize(client *Client) {
 }
 
 func (s *supervisor) handleSessionStart() {
-	s.packetTime = s.client.loop.Now()
+	s.packetTime, s.hasPacket = s.client.loop.Now(), false
 	s.watchdog.HandleSessionStart(s.packetTime, s.client.session.description.HasBeacon)
 	s.timer.SetAfter(pollInterval)
 }
@@ -46,7 +48,7 @@ func (s *supervisor) handlePacket() {
 	if now.Sub(s.packetTime) >= replyTimeout {
 		s.client.signalling.redialIfStalled()
 	}
-	s.packetTime = now
+	s.packetTime, s.hasPacket = now, true
 	// A node that predates the beacon shows only that it runs.
 	if !s.client.session.description.HasBeacon {
 		s.watchdog.HandleConnectivity(now)
@@ -86,7 +88,8 @@ func (s *supervisor) pollWatchdog() {
 	}
 	if isSilent := s.isSilent(); isSilent || isRejoining {
 		isConnected := client.session.isConnected()
-		client.signalling.probeGateway(isSilent && isConnected, isRejoining || !isConnected)
+		// The first packet can follow the handshake by a round trip. A report before it could justify a false takeover.
+		client.signalling.probeGateway(isSilent && isConnected && (s.hasPacket || isRejoining), isRejoining || !isConnected)
 	}
 }
 
