@@ -1,6 +1,9 @@
 package harness
 
 import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/protocol"
@@ -12,7 +15,10 @@ const handshakeRoundTrips = 2
 // dialer carries a client's signalling connections across its emulated link.
 type dialer struct {
 	raw      sdk.Dialer
+	loop     *eventloop.Loop
 	down, up *netem.Link
+	// uplinkTransit is the part of the uplink's delay that raw adds. The handshakes do not pass through raw.
+	uplinkTransit time.Duration
 	// addressGeneration counts address changes. A connection of an earlier one carries nothing.
 	addressGeneration int
 }
@@ -46,7 +52,8 @@ func (c *connection) sendOn(stream *netem.Stream, deliver func()) {
 
 func (c *connection) runHandshake(roundTrips int) {
 	if roundTrips > 0 {
-		c.sendOn(c.up, func() { c.sendOn(c.down, func() { c.runHandshake(roundTrips - 1) }) })
+		sendReply := func() { c.sendOn(c.down, func() { c.runHandshake(roundTrips - 1) }) }
+		c.sendOn(c.up, func() { c.dialer.loop.RunAfter(c.dialer.uplinkTransit, sendReply) })
 		return
 	}
 	c.isOpen = true

@@ -72,7 +72,9 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	}
 	participant.up = netem.NewLink(link)
 
-	participant.dialer = &dialer{raw: environment.Dialer, down: participant.down, up: participant.up}
+	participant.dialer = &dialer{
+		raw: environment.Dialer, loop: environment.Loop, down: participant.down, up: participant.up, uplinkTransit: config.UplinkTransit,
+	}
 	environment.Dialer, environment.Socket = participant.dialer, uplinkSocket{participant.up}
 	environment.Random = rand.New(rand.NewPCG(member.Seed, 0))
 	participant.client = synthetic.New(synthetic.Config{
