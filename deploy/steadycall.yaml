@@ -9,7 +9,8 @@
 node:
   # The address of this host. With the port of a listen key, it is the default of the matching advertise key.
   # ip: 10.0.0.11
-  # A room's standby is in another zone than its owner whenever one exists.
+  # A room's first standby is in another zone than its owner whenever a node is up there.
+  # Above about 60 nodes, only those of the owner's cell count (docs/placement.md).
   # zone: rack-a
   # The default is the host name.
   # name: media-01
