@@ -354,6 +354,18 @@ test('an ICE restart that restores nothing is followed by a new session', async 
   assert.deepEqual(listener.events, ['media-silence', 'end']);
 });
 
+test('a failed peer connection is replaced at once, without an ICE restart', async (context) => {
+  const listener = await Listener.start(context);
+  listener.connection.connectionState = 'failed';
+  listener.connection.dispatchEvent(new Event('connectionstatechange'));
+  assert.deepEqual(listener.requests, [{ sessionId: 1, reason: 'connect-failure', keepSession: false, time: 5000 }]);
+  // Firefox still receives after a restart, but sends nothing.
+  listener.receiveRestart();
+  await listener.runFor(3000);
+  assert.deepEqual(listener.events, ['connect-failure']);
+  assert.ok(listener.requests.every(({ keepSession }) => !keepSession));
+});
+
 test("an older node's offer for a session with a beacon is refused for a new session", async (context) => {
   const listener = await Listener.start(context);
   listener.supervisor.handleMessage({ offer: { sessionId: 1, generation: 2, epoch: 2, sdp: formatSdp(2, 2, false) } });

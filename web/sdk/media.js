@@ -25,6 +25,7 @@ const STALL_THRESHOLD_MS = 300;
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {(connection: RTCPeerConnection) => Promise<void>} prepareConnection
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
+ * @property {() => void} [handleSessionChange] Precedes the end of the previous session's tracks, which Chromium shows as black.
  * @property {(epoch: number) => void} handleTakeover The server has named a new owner of the session.
  * @property {(sample: PathSample) => void} handleSample Packets are arriving.
  * @property {(cause: string) => void} handleRejoinStart The request has been issued.
@@ -154,6 +155,7 @@ export class MediaSupervisor {
   #startSession({ sessionId, epoch, sdp }) {
     const watchdog = this.#watchdog;
     const worker = this.startWorker();
+    this.#handler.handleSessionChange?.();
     this.#session?.close();
     const session = new MediaSession(sessionId, this.cameraCodec, {
       getLocalTrack: this.#handler.getLocalTrack,
@@ -179,6 +181,9 @@ export class MediaSupervisor {
     connection.addEventListener('connectionstatechange', () => {
       if (connection.connectionState === 'connected' && !watchdog.isConnected)
         watchdog.handleConnectivity(performance.now());
+      // After an ICE restart of a failed connection, Firefox receives and reports `connected`, but sends no SRTP.
+      if (connection.connectionState === 'failed' && watchdog.isConnected)
+        watchdog.handleFailure(performance.now(), 'connect-failure');
     });
     this.#session = session;
     this.#confirmedEpoch = epoch;

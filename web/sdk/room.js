@@ -72,6 +72,7 @@ export class Room extends Emitter {
       this.#audio.setReceivers(audio);
       this.#members.slotRouter.setReceivers(video);
     },
+    handleSessionChange: () => this.#members.slotRouter.setReceivers([]),
     handleTakeover: (epoch) => this.emit('nodeChanged', epoch),
     handleSample: (sample) => this.#handlePathSample(sample),
     getSignalling: () => this.#membership?.signalling,
