@@ -29,6 +29,16 @@ async function measureTimers() {
   return performance.now() - startTime;
 }
 
+/** Runs in the page, and fails the checks of the next ICE restart, as an outage or an occupied TCP port does. */
+function failNextRestart() {
+  const [connection] = probe.connections;
+  const setRemoteDescription = connection.setRemoteDescription.bind(connection);
+  connection.setRemoteDescription = ({ type, sdp = '' }) => {
+    Reflect.deleteProperty(connection, 'setRemoteDescription');
+    return setRemoteDescription({ type, sdp: sdp.replaceAll('a=ice-pwd:', '$&invalid') });
+  };
+}
+
 /**
  * Waits for each client's first rejoin request after a fault, and checks when its WebSocket sent it.
  * @param {TestContext} context
@@ -102,4 +112,20 @@ test('listeners ask to rejoin within 1 s if a takeover does not restore the spea
   for (const listener of listeners) await listener.waitForAudio(1);
   call.clients = call.clients.filter((client) => client !== speaker);
   await call.assertUninterrupted();
+});
+
+test('Firefox is audible again after an ICE restart has failed', async (context) => {
+  const [firefox, chromium] = [await launchFirefox(context), await launchChromium(context)];
+  // The fourth node replaces the killed standby, which takes an ICE restart.
+  const cluster = await Cluster.start(context, '--sfus', '4');
+  const call = new Call(cluster);
+  const listener = await call.addClient(chromium, 'listener', { sources: [] });
+  const speaker = await call.addClient(firefox, 'speaker', { sources: ['microphone'] });
+  await listener.waitForAudio(1);
+  const [, secondStandby] = await cluster.waitForStandbys(call.room, call.clients.length);
+
+  await speaker.page.evaluate(failNextRestart);
+  cluster.failProcess(secondStandby, 'SIGKILL');
+  await waitUntil('the speaker has rejoined', async () => (await speaker.getEvents('reconnected')).length > 0);
+  await listener.waitForAudio(1);
 });

@@ -221,6 +221,25 @@ test('two tiles that share one slot', async (context) => {
     });
   }
 
+  await context.test('keep their picture while the session is replaced', async (subtest) => {
+    const { page } = await Client.open(chromium, 'rejoiner', cluster.gatewayUrls[0]);
+    subtest.after(() => page.close());
+    const viewer = await page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, 'rejoiner'), GREY_STEP);
+    await playTile(viewer, IDENTITIES[0]);
+    await page.evaluate(() => {
+      // The next sessions never apply their offers.
+      RTCPeerConnection.prototype.setRemoteDescription = () => new Promise(() => {});
+      Object.defineProperty(probe.connections[0], 'connectionState', { value: 'failed' });
+      probe.connections[0].dispatchEvent(new Event('connectionstatechange'));
+    });
+    await waitUntil('the new session has repeated its request', () =>
+      page.evaluate(() => probe.connections.length > 1 && probe.rejoinTimes.length > 1),
+    );
+    await waitUntil(`the tile of ${IDENTITIES[0]} shows its member`, () =>
+      viewer.evaluate((state, name) => state.readPicture(name) === name, IDENTITIES[0]),
+    );
+  });
+
   await context.test('play in a second window while the first is hidden', async () => {
     const { page } = await Client.open(chromium, 'viewer', cluster.gatewayUrls[0]);
     const viewer = await page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, 'viewer'), GREY_STEP);
