@@ -11,3 +11,6 @@ in Firefox answers checks, receives packets and reports `connected`, but its med
 **Cost.** Chromium also gets a new session then, as it did in commit 7f5a4ee.
 
 **Tests.** "a failed peer connection is replaced at once" in `test/web/rejoin-deadline.test.js`, and "Firefox is audible again" in `test/browser/rejoin.test.js`.
+
+**The port collision** itself is Firefox's: it hides the port from the page, and reports the failure only after 5 s. A join then takes 5 s longer.
+After a failed restart, media continues on the earlier pair for those 5 s, and a takeover during them worked in 2 of 2 runs.

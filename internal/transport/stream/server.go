@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/transport/v5/packetio"
@@ -36,7 +37,7 @@ const (
 	acceptRetryInterval = 100 * time.Millisecond
 )
 
-// Handler receives one datagram, on the goroutine of its connection, and must not retain it.
+// Handler receives one datagram, and must not retain it. Calls can be concurrent.
 type Handler func(source ice.Endpoint, packet []byte)
 
 // Server holds the connections of all listeners. It is safe for concurrent use.
@@ -54,6 +55,8 @@ type connection struct {
 	outbound *packetio.Buffer
 	// removeUnauthenticated takes the connection out of Server.unauthenticated.
 	removeUnauthenticated func()
+	// isAnswered means that the node has sent a datagram.
+	isAnswered atomic.Bool
 }
 
 // NewServer returns a Server with no listeners.
@@ -133,6 +136,7 @@ func (s *Server) removeConnection(c *connection) {
 // readOutbound waits for the next datagram to send.
 func (c *connection) readOutbound(buffer []byte) (int, error) {
 	size, _, err := c.outbound.Read(buffer, nil)
+	c.isAnswered.Store(true)
 	c.extendDeadline()
 	return size, err
 }

@@ -2,10 +2,15 @@ package stream
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
 	"net"
+	"sync"
+	"time"
+
+	"github.com/pion/stun/v4"
 
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
@@ -15,6 +20,9 @@ const (
 	lengthSize = 2
 	// writeBatchSize lets the packets of a small frame share one system call.
 	writeBatchSize = 8192
+	// The delay before each redelivery of a check doubles between these bounds, which cover a client's connect timeout of 5 s.
+	minRedeliveryDelay = 40 * time.Millisecond
+	maxRedeliveryDelay = 3 * time.Second
 )
 
 // ServeTCP accepts ICE-TCP connections (RFC 6544) until ctx ends, and then closes listener.
@@ -22,8 +30,36 @@ func (s *Server) ServeTCP(ctx context.Context, listener net.Listener) {
 	s.serve(ctx, listener, func(c *connection) {
 		go writeFrames(c)
 		source := ice.Endpoint{Address: parseAddress(c.RemoteAddr()), ConnectionID: c.id}
-		readFrames(c, func(packet []byte) { s.handler(source, packet) })
+		var redelivery sync.WaitGroup
+		defer redelivery.Wait()
+		connectionCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		isFirst := true
+		readFrames(c, func(packet []byte) {
+			if isFirst && stun.IsMessage(packet) {
+				check := bytes.Clone(packet)
+				redelivery.Go(func() { c.redeliverCheck(connectionCtx, func() { s.handler(source, check) }) })
+			}
+			isFirst = false
+			s.handler(source, packet)
+		})
 	})
+}
+
+// redeliverCheck calls deliverCheck with back-off until the node answers. A check can precede its
+// credentials, and a client need not retransmit it over TCP (RFC 8489, 6.2.2). Firefox does not.
+func (c *connection) redeliverCheck(ctx context.Context, deliverCheck func()) {
+	for delay := minRedeliveryDelay; delay <= maxRedeliveryDelay; delay *= 2 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		if c.isAnswered.Load() {
+			return
+		}
+		deliverCheck()
+	}
 }
 
 // readFrames returns at the end of input, or at a frame longer than any valid one.
