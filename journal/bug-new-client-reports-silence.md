@@ -9,4 +9,4 @@ Two such reports just after a partition are a gateway's proof that the silent ow
 
 **Cost.** If the owner fails between a client's handshake and its first packet, that client reports it at its rejoin, and not at once. Earlier SDKs still send the false report.
 
-**Tests.** `TestClientThatHasJustConnectedReportsNoMediaSilence`.
+**Tests.** `TestClientThatHasJustConnectedReportsNoMediaSilence`, and "a session reports silence only after its first packet" in `test/web/media-supervisor.test.js`.

@@ -20,13 +20,20 @@ async function startSupervisor(context, allowsEdits = true) {
   Reflect.set(globalThis, 'RTCPeerConnection', FakeConnection);
   const calls = { takeoverEpochs: /** @type {number[]} */ ([]), answers: /** @type {string[]} */ ([]) };
   const ignore = () => {};
+  /** @type {boolean[]} */
+  const silenceReports = [];
   const supervisor = new MediaSupervisor({
     send: ({ answer }) => void (answer && calls.answers.push(answer.sdp)),
     handleTakeover: (epoch) => calls.takeoverEpochs.push(epoch),
     handleError: (error) => assert.ifError(error),
     getLocalTrack: () => null,
     prepareConnection: async () => {},
-    getSignalling: () => undefined,
+    getSignalling: () => ({
+      reachesOwner: false,
+      probeGateway: (mediaSilent) => void silenceReports.push(mediaSilent),
+      sendRejoin: ignore,
+      redialIfStalled: ignore,
+    }),
     handleReceivers: ignore,
     handleSample: ignore,
     handleRejoinStart: ignore,
@@ -40,7 +47,7 @@ async function startSupervisor(context, allowsEdits = true) {
     await runPendingTasks();
   };
   const connection = /** @type {FakeConnection} */ (/** @type {unknown} */ (supervisor.connection));
-  return { supervisor, connection, calls, runSample };
+  return { supervisor, connection, calls, runSample, silenceReports };
 }
 
 test('only the server confirms a takeover, once for each epoch', async (context) => {
@@ -98,3 +105,20 @@ for (const allowsEdits of [true, false]) {
     assert.deepEqual(calls.answers, [allowsEdits ? `${ANSWER_SDP}a=rtcp-fb:111 nack\r\n` : ANSWER_SDP]);
   });
 }
+
+test('a session reports silence only after its first packet', async (context) => {
+  let now = 0;
+  context.mock.method(performance, 'now', () => now);
+  const { connection, runSample, silenceReports } = await startSupervisor(context);
+  const runSamples = async (/** @type {number} */ count) => {
+    for (let index = 0; index < count; index++) {
+      now += 100;
+      await runSample();
+    }
+  };
+  await runSamples(5);
+  assert.deepEqual(new Set(silenceReports), new Set([false]));
+  connection.bytesReceived += 100;
+  await runSamples(5);
+  assert.equal(silenceReports.at(-1), true);
+});

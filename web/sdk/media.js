@@ -48,6 +48,8 @@ export class MediaSupervisor {
   #hasBeacon = false;
   #isReadingBeacons = false;
   #packetTime = 0;
+  /** False while #packetTime is that of the session's first offer. */
+  #hasPacket = false;
   /** The highest epoch that the server has named as the session's owner. */
   #confirmedEpoch = 0;
   #isClosed = false;
@@ -190,6 +192,7 @@ export class MediaSupervisor {
     this.#hasBeacon = hasBeaconSection(sdp);
     this.#isReadingBeacons = false;
     this.#packetTime = performance.now();
+    this.#hasPacket = false;
     watchdog.handleSessionStart(this.#packetTime, this.#hasBeacon);
     void this.#runSampleLoop(session, monitor, worker);
   }
@@ -249,12 +252,15 @@ export class MediaSupervisor {
     const signalling = this.#handler.getSignalling();
     if (!this.#isClosed) watchdog.poll(now, signalling?.reachesOwner ?? false);
     if (this.#isClosed || !(this.#isSilent || watchdog.isRejoining)) return;
-    signalling?.probeGateway(this.#isSilent && watchdog.isConnected, watchdog.isRejoining || !watchdog.isConnected);
+    // The first packet can follow the handshake by a round trip. A report before it could justify a false takeover.
+    const mediaSilent = this.#isSilent && watchdog.isConnected && (this.#hasPacket || watchdog.isRejoining);
+    signalling?.probeGateway(mediaSilent, watchdog.isRejoining || !watchdog.isConnected);
   }
 
   /** @param {number} now */
   #recordPacket(now) {
     if (now - this.#packetTime >= REPLY_TIMEOUT_MS) this.#handler.getSignalling()?.redialIfStalled();
     this.#packetTime = now;
+    this.#hasPacket = true;
   }
 }
