@@ -177,18 +177,26 @@ func TestCompactionBoundsTheDatabase(t *testing.T) {
 		t.Skip("it takes minutes; set -compaction-duration to 4m or more")
 	}
 	const valueBytes, writeInterval = 100_000, 10 * time.Millisecond
+	// The history spans up to a minute. The write rate varies with the machine's load, so the busiest window sets the limit.
+	const window = 100 * time.Second
 	fixture := startStoreFixture(t, 3)
-	var writtenBytes, peakBytes int64
+	var writtenBytes, peakBytes, busiestWindowBytes int64
+	var windowWriteTimes []time.Time
 	for endTime := time.Now().Add(*compactionDuration); time.Now().Before(endTime); time.Sleep(writeInterval) {
 		write := store.Operation{Kind: store.Put, Key: fmt.Sprint("large/", writtenBytes/valueBytes%10), Value: make([]byte, valueBytes)}
 		if _, err := fixture.client.Run(store.Transaction{Then: []store.Operation{write}}, writeTimeout); err == nil {
 			writtenBytes += valueBytes
+			windowWriteTimes = append(windowWriteTimes, time.Now())
+			for time.Since(windowWriteTimes[0]) > window {
+				windowWriteTimes = windowWriteTimes[1:]
+			}
+			busiestWindowBytes = max(busiestWindowBytes, int64(len(windowWriteTimes))*valueBytes)
 		}
 		peakBytes = max(peakBytes, getMemberStatus(fixture.members[0]).DatabaseBytes)
 	}
-	t.Logf("wrote %d MB; the database peaked at %d MB", writtenBytes/1e6, peakBytes/1e6)
-	if peakBytes > writtenBytes/2 {
-		t.Error("expected the peak to be under half of what was written")
+	t.Logf("wrote %d MB, and at most %d MB in %s; the database peaked at %d MB", writtenBytes/1e6, busiestWindowBytes/1e6, window, peakBytes/1e6)
+	if peakBytes > busiestWindowBytes {
+		t.Errorf("expected the peak to be under what was written in the busiest %s", window)
 	}
 	members, startTime := fixture.waitForAllVoters(), time.Now()
 	restartProcesses(t, members[0])
