@@ -71,8 +71,11 @@ func (c *Connection) handleCancellation(leave *protocol.Leave) *protocol.Error {
 	}
 	c.state.Room = claims.Room
 	g.callOwner(wire.AdminRequest{Action: wire.AdminCancelJoin, Room: claims.Room, Identity: claims.Identity, RequestID: leave.RequestID}, func(reply wire.AdminReply) {
+		if reply.Error == nil || reply.Error.Code == protocol.ErrorNotFound {
+			reply.Error = &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true, LeaveReason: protocol.LeaveRequested, Message: "the join is cancelled"}
+		}
 		if !c.isClosed {
-			c.refuse(cmp.Or(reply.Error, &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true, LeaveReason: protocol.LeaveRequested, Message: "the join is cancelled"}))
+			c.refuse(reply.Error)
 			c.closeSocket()
 		}
 	})

@@ -52,3 +52,11 @@ func TestCancellationNeedsTheJoinsToken(t *testing.T) {
 		t.Errorf("the roster is %v, expected the member", members)
 	}
 }
+
+func TestCancellationInAnAbsentRoomIsAnsweredWithLeft(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	reply := sendFirstMessage(c, newCancellation(newJoin(c, "ada", "cancelled"))).Received[0]
+	if reply.Error == nil || reply.Error.Code != protocol.ErrorLeft {
+		t.Errorf("the reply is %s, expected the error left", reply.Encode())
+	}
+}
