@@ -10,6 +10,10 @@ groups:
         expr: steadycall_ready == 0 and steadycall_sfu_draining == 0
         for: 2m
         labels: {severity: warning}
+      - alert: SteadycallGatewayNotReady
+        expr: steadycall_ready == 0 and steadycall_gateway_nodes
+        for: 2m
+        labels: {severity: warning}
       - alert: SteadycallStoreUnavailable
         expr: max(steadycall_store_reachable) == 0
         for: 30s
@@ -36,7 +40,7 @@ groups:
         expr: sum(increase(steadycall_gateway_errors_total{code="no-capacity"}[5m])) > 0 or sum(increase(steadycall_sfu_refusals_total[5m])) > 10
         labels: {severity: critical}
       - alert: SteadycallCapacityLow
-        expr: sum(steadycall_sfu_free_participants) < 0.2 * sum(steadycall_sfu_capacity_participants)
+        expr: sum(steadycall_sfu_free_participants) < 0.2 * sum(steadycall_sfu_capacity_participants) or sum(steadycall_sfu_capacity_participants) == 0
         for: 10m
         labels: {severity: warning}
       - alert: SteadycallCallsUnprotected

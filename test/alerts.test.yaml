@@ -204,6 +204,27 @@ tests:
       - expr: group by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallNodeNotReady",instance="a"}', value: 1}]
+  - name: gateway that is not ready, beside a ready one
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_ready{instance="a"}', values: 0x20}
+      - {series: 'steadycall_gateway_nodes{instance="a"}', values: 0x20}
+      - {series: 'steadycall_ready{instance="b"}', values: 1x20}
+      - {series: 'steadycall_gateway_nodes{instance="b"}', values: 3x20}
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallGatewayNotReady",instance="a"}', value: 1}]
+  - name: every node is drained
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_sfu_draining{instance="a"}', values: 1x20}
+      - {series: 'steadycall_sfu_capacity_participants{instance="a"}', values: 0x20}
+      - {series: 'steadycall_sfu_free_participants{instance="a"}', values: 0x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallCapacityLow"}', value: 1}]
   - name: low capacity
     interval: 1m
     input_series:
