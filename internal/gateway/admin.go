@@ -100,12 +100,44 @@ func (g *Gateway) GetMemberStats(room, identity string, done func(wire.MemberSta
 
 // EndRoom removes every member of room.
 func (g *Gateway) EndRoom(room string, done func(*protocol.Error)) {
-	g.ListMembers(room, func(_ []protocol.Member, err *protocol.Error) {
-		if err != nil {
+	request := wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}
+	g.ReadRoster(room, func(committed roster.Committed, err *protocol.Error) {
+		switch {
+		case err != nil:
 			done(err)
-			return
+		case len(committed.Members) == 0:
+			g.reportAbsence(request, committed, keepError(done))
+		default:
+			g.callOwner(request, keepError(done))
 		}
-		g.callOwner(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}, keepError(done))
+	})
+}
+
+// reportAbsence answers a request whose target is not in committed. ErrorNotFound tells the
+// caller that an earlier attempt has taken effect, so after a removal the room's owner must confirm that.
+func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Committed, done func(wire.AdminReply)) {
+	notFound := newNotFound("room %q has no members", request.Room)
+	if len(committed.Members) > 0 {
+		notFound = newNotFound("room %q has no member with identity %q", request.Room, request.Identity)
+	}
+	finishRequest := func(err *protocol.Error) { done(wire.AdminReply{Error: cmp.Or(err, notFound)}) }
+	wasRemoved := slices.ContainsFunc(committed.Changes, func(change protocol.RosterChange) bool {
+		return (change.Reason == protocol.LeaveRemoved || change.Reason == protocol.LeaveRoomEnded) &&
+			(request.Action == wire.AdminEndRoom || change.Member.Identity == request.Identity)
+	})
+	if !wasRemoved || request.Action == wire.AdminGetStats {
+		finishRequest(nil)
+		return
+	}
+	roster.ReadHeader(g.store, request.Room, func(header roster.Header, err error) {
+		switch {
+		case err != nil:
+			finishRequest(newUnavailable(fmt.Sprintf("read room %q: %v", request.Room, err)))
+		case header.Owner.Address == "":
+			finishRequest(nil)
+		default:
+			g.callOwner(wire.AdminRequest{Action: wire.AdminGetStats, Room: request.Room, IsAbsenceCheck: true}, keepError(finishRequest))
+		}
 	})
 }
 
@@ -131,14 +163,16 @@ func newNotFound(format string, arguments ...any) *protocol.Error {
 // callForMember resolves identity to an ID first, so that a repeated request cannot hit a later join.
 func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done func(wire.AdminReply)) {
 	request.Identity, request.WallTime = identity, g.loop.GetWallTime()
-	g.ListMembers(request.Room, func(members []protocol.Member, err *protocol.Error) {
-		index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Identity == identity })
-		if index < 0 {
-			done(wire.AdminReply{Error: cmp.Or(err, newNotFound("room %q has no member with identity %q", request.Room, identity))})
-			return
+	g.ReadRoster(request.Room, func(committed roster.Committed, err *protocol.Error) {
+		switch index := slices.IndexFunc(committed.Members, func(member protocol.Member) bool { return member.Identity == identity }); {
+		case err != nil:
+			done(wire.AdminReply{Error: err})
+		case index < 0:
+			g.reportAbsence(request, committed, done)
+		default:
+			request.MemberID = committed.Members[index].ID
+			g.callOwner(request, done)
 		}
-		request.MemberID = members[index].ID
-		g.callOwner(request, done)
 	})
 }
 

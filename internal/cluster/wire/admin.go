@@ -40,6 +40,9 @@ type AdminRequest struct {
 	// NeedsCoverage asks AdminListTakeovers for the Coverage instead. An older program
 	// then answers at once without it, whereas it would not answer a new action.
 	NeedsCoverage bool
+	// IsAbsenceCheck makes AdminGetStats confirm, as AdminRemove does, that no node serves
+	// a member that has left. An older program answers ErrorNotFound, since MemberID is 0.
+	IsAbsenceCheck bool
 }
 
 // AdminReply answers the AdminRequest with the same ID.

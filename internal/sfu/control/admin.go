@@ -37,6 +37,8 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	switch {
 	case r.proof.hasLostClients:
 		reply(wire.AdminReply{Error: newCutOffError()})
+	case request.IsAbsenceCheck:
+		r.runAfterRemoval(reply)
 	case request.Action == wire.AdminFindJoin:
 		r.findJoin(request, reply)
 	case request.Action == wire.AdminCancelJoin:
@@ -82,12 +84,15 @@ func (r *room) stageRemoval(request *wire.AdminRequest) {
 // standby that could take over has applied them or has lost its grant.
 func (r *room) runAfterRemoval(reply func(wire.AdminReply)) {
 	loop := r.node.loop
+	r.proof.removalTime = loop.Now()
 	waitForExpiry := func(isAcknowledged bool) {
 		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
 		if !isAcknowledged {
 			delay = grantLifetime
 		}
 		loop.RunAfter(delay, func() {
+			// A room that has been released meanwhile gets no maintenance.
+			r.updateLostStandbys()
 			switch {
 			// A new owner gets the request again from the gateway.
 			case r.isClosed && !r.isEmpty():

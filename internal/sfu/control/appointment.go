@@ -30,7 +30,7 @@ func (r *room) checkStandbys() {
 	var kept []*standbyLink
 	for index, link := range r.standbys {
 		if link.hasFailed() {
-			r.proof.standbyLossTime = max(r.proof.standbyLossTime, link.peer.AnsweredTime)
+			r.recordStandbyLoss(link)
 			link.releaseWaiters()
 			continue
 		}

@@ -51,6 +51,11 @@ type ownershipProof struct {
 	recoveryTime eventloop.Time
 	// mayHaveRivalMajority means that a lost holder may serve the room with a majority of the nodes, which no media would reveal.
 	mayHaveRivalMajority bool
+	// lostAddresses are those of that majority.
+	lostAddresses []string
+	lostStandbys  []*lostStandby
+	// removalTime, on the loop's clock, is that of the latest request to remove or mute a member or to end the room, or 0.
+	removalTime eventloop.Time
 }
 
 // isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime.
@@ -146,6 +151,7 @@ func (r *room) updateDoubt() {
 	}
 	proof.hasLostClients = r.checkDepartures()
 	r.updateRivalMajority()
+	r.updateLostStandbys()
 	proof.isOverdue = proof.hasLostClients || proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
 }
 

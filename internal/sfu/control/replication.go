@@ -31,6 +31,10 @@ type standbyLink struct {
 	inputTerm beacon.Term
 	// paths holds the standby's latest report on each client.
 	paths map[protocol.MemberID]*wire.StandbyPath
+	// hasReportedPath stays set after the members of paths have left.
+	hasReportedPath bool
+	// recordedLossTime is the lossTime of the standby's latest failure, or 0.
+	recordedLossTime eventloop.Time
 
 	sequence, ackedSequence, snapshotSequence uint64
 	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
@@ -73,7 +77,7 @@ func (l *standbyLink) hasChecked(m *member) bool {
 
 func (l *standbyLink) handlePath(path *wire.StandbyPath) {
 	if s := l.room.getSession(path.Key); s != nil {
-		l.paths[path.Key.MemberID] = path
+		l.paths[path.Key.MemberID], l.hasReportedPath = path, true
 		s.releaseNominationIfChecked()
 	}
 }

@@ -33,13 +33,21 @@ func (r *room) updateRivalMajority() {
 	if n.loop.Now().Sub(lossTime) < departureWindow {
 		proof.mayHaveRivalMajority = (lossTime == proof.recoveryTime || !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia)) &&
 			n.coversMajority(n.monitor.ListPeers(), false, func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) })
+		proof.lostAddresses = nil
+		for _, peer := range n.monitor.ListPeers() {
+			if peer.IsDown(standbyTimeout) {
+				proof.lostAddresses = append(proof.lostAddresses, peer.Address)
+			}
+		}
 	}
-	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority && n.findGatewayLoss() != 0
+	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority && n.findGatewayLoss() != 0 &&
+		slices.ContainsFunc(proof.lostAddresses, func(address string) bool { return !n.isPeerUp(address) })
 }
 
 // mayHaveRival reports whether a removed or muted member could still be served, although the store has the change.
 func (r *room) mayHaveRival() bool {
-	return r.proof.hasLostClients || r.proof.mayHaveRivalMajority || slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival)
+	return r.proof.hasLostClients || r.proof.mayHaveRivalMajority || slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) ||
+		slices.ContainsFunc(r.proof.lostStandbys, (*lostStandby).mayBeRival)
 }
 
 // reclaimClients takes the clients back from a rival, if the store answers and all of them reach this node's gateways. Any

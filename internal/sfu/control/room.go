@@ -195,7 +195,7 @@ func (r *room) runTick() {
 		r.occupiedTime = now
 	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
 		r.expectedCount = 0
-		if r.outbox.isEmpty() {
+		if r.outbox.isEmpty() && !r.hasUnconfirmedRemoval() {
 			r.release()
 		}
 	}

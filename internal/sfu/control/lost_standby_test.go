@@ -1,0 +1,122 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+type adminOperation func(g *gateway.Gateway, identity string, done func(*protocol.Error))
+
+var adminOperations = map[string]adminOperation{
+	"end": func(g *gateway.Gateway, _ string, done func(*protocol.Error)) { g.EndRoom(room, done) },
+	"remove": func(g *gateway.Gateway, identity string, done func(*protocol.Error)) {
+		g.RemoveMember(room, identity, done)
+	},
+	"mute": func(g *gateway.Gateway, identity string, done func(*protocol.Error)) {
+		g.MuteMember(room, identity, protocol.Publishing{Microphone: true}, done)
+	},
+}
+
+// checkOperationCode runs the named operation on member through Gateways[1]. An empty expected code means success.
+func checkOperationCode(t *testing.T, c *cluster, name string, member *client, expected protocol.ErrorCode) {
+	t.Helper()
+	var actual protocol.ErrorCode
+	isDone := false
+	c.Gateways[1].Run(func() {
+		adminOperations[name](c.Gateways[1].Gateway, member.Claims.Identity, func(err *protocol.Error) {
+			if isDone = true; err != nil {
+				actual = err.Code
+			}
+		})
+	})
+	c.WaitUntil(10*time.Second, "the operation is answered", func() bool { return isDone })
+	if actual != expected {
+		t.Fatalf("the code of %s is %q, expected %q", name, actual, expected)
+	}
+}
+
+func TestEndAndItsRepetitionsAreUnavailableWhileALostStandbyMayServeTheRoom(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount int
+		isReset   bool
+		delay     time.Duration
+	}{{3, false, 0}, {3, false, 2 * time.Second}, {6, false, time.Second}, {3, true, 0}, {6, true, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: test.nodeCount, ZoneCount: 3, GatewayCount: 3})
+			clients := c.StartRoom(room, 3)
+			moveToGateway(c, clients, c.Gateways[0])
+			_, standby := cutOffStandby(c, test.isReset)
+			c.Loop.RunFor(test.delay)
+			for _, name := range []string{"end", "end", "remove", "mute"} {
+				checkOperationCode(t, c, name, clients[0], protocol.ErrorUnavailable)
+				c.Loop.RunFor(10 * time.Second)
+			}
+			healPartition(c)
+			c.Loop.RunFor(10 * time.Second)
+			checkOperationCode(t, c, "end", clients[0], protocol.ErrorNotFound)
+			if slices.ContainsFunc(clients, standby.Workers.HasSession) {
+				t.Fatal("the standby has a session after the partition")
+			}
+		})
+	}
+}
+
+func TestRepeatedRemovalIsUnavailableWhileARivalServesTheMember(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 3)
+	moveToGateway(c, clients, c.Gateways[0])
+	cutOffStandby(c, true)
+	for range 2 {
+		checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+		checkMemberCount(t, c, 2)
+	}
+	healPartition(c)
+	c.Loop.RunFor(10 * time.Second)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorNotFound)
+}
+
+func TestEndIsConfirmedIfMediaHasOutlastedALostStandbysGrant(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 3)
+	cutOffStandby(c, false)
+	c.Loop.RunFor(5 * time.Second)
+	checkOperationCode(t, c, "end", clients[0], "")
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorNotFound)
+}
+
+func TestRemovalWithoutMediaIsConfirmedOnceTheLostNodesHaveReturned(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3})
+	clients := startMixedRoom(c, 0)
+	owner, _ := c.GetRoles(room)
+	lostNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node.Zone == owner.Zone })
+	c.Gateways[0].Kill()
+	for _, p := range lostNodes {
+		p.SetPaused(true)
+	}
+	c.Loop.RunFor(6 * time.Second)
+	checkOperationCode(t, c, "mute", clients[0], protocol.ErrorUnavailable)
+	for _, p := range lostNodes {
+		p.SetPaused(false)
+	}
+	c.Loop.RunFor(5 * time.Second)
+	checkOperationCode(t, c, "remove", clients[0], "")
+}
+
+func TestRepeatedEndIsUnavailableAfterTheOwnerHasDrained(t *testing.T) {
+	expectedfailure.Mark(t, "only the owner remembers a lost standby, and a drain releases its empty rooms")
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 3)
+	moveToGateway(c, clients, c.Gateways[0])
+	owner, _ := cutOffStandby(c, true)
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	owner.Run(func() { owner.Node.Drain(func() {}) })
+	c.Loop.RunFor(5 * time.Second)
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+}
