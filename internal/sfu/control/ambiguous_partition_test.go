@@ -32,11 +32,13 @@ func (p ambiguousPartition) startPartition(t *testing.T) (c *cluster, clients []
 }
 
 func TestMinorityTakesNoRoomInAmbiguousPartition(t *testing.T) {
-	expectedfailure.Mark(t, "without the store, a standby takes over after resets, in one zone, or on one client's silence, since the owner may be dead")
 	for _, partition := range ambiguousPartitions {
-		c, _, _ := partition.startPartition(t)
-		c.Loop.RunFor(10 * time.Second)
-		checkTakeoverCount(t, c, 0)
+		t.Run(fmt.Sprintf("%+v", partition), func(t *testing.T) {
+			expectedfailure.Mark(t, "without the store, a standby takes over after resets, in one zone, or on one client's silence, since the owner may be dead")
+			c, _, _ := partition.startPartition(t)
+			c.Loop.RunFor(10 * time.Second)
+			checkTakeoverCount(t, c, 0)
+		})
 	}
 }
 
