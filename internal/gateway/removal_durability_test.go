@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
@@ -102,4 +104,69 @@ func TestRemovalExpiresWhenEveryClockHasPassedItsExpiry(t *testing.T) {
 		process.Restart()
 	}
 	c.WaitUntil(roster.Retention+3*time.Minute, "the room is deleted", func() bool { return c.ReadRoster(room).Version == 0 })
+}
+
+func executeOperations(c *controltest.Cluster, operations ...store.Operation) store.Result {
+	return c.Database.Apply(store.Transaction{Then: operations})
+}
+
+// startRemovalInEndedRoom is startRemoval, and returns after the room's release.
+func startRemovalInEndedRoom(t *testing.T, c *controltest.Cluster) protocol.ClientMessage {
+	t.Helper()
+	revoked, other := startRemoval(t, c)
+	other.Leave()
+	c.Loop.RunFor(10 * time.Second)
+	return revoked
+}
+
+// deleteRoomAsOlderProgram deletes what the scan of commit 7f5a4ee does.
+func deleteRoomAsOlderProgram(c *controltest.Cluster) {
+	executeOperations(c, store.Operation{Kind: store.Delete, Key: schema.GetHeaderKey(room)}, schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(room)))
+}
+
+func TestRemovalSurvivesDeletionOfItsRoomByOlderProgram(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	revoked := startRemovalInEndedRoom(t, c)
+	deleteRoomAsOlderProgram(c)
+	checkJoinIsRevoked(t, c, revoked)
+}
+
+func TestRemovalSurvivesHeaderThatOlderProgramHasWritten(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	revoked := startRemovalInEndedRoom(t, c)
+	key := schema.GetHeaderKey(room)
+	header, err := schema.Decode[roster.Header](executeOperations(c, store.Operation{Kind: store.Get, Key: key}).Entries[0][0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	header.RemovalExpiryMillis, header.WriteTime = 0, c.Loop.Now()
+	executeOperations(c, schema.NewPut(key, header))
+	c.Loop.RunFor(roster.Retention + 3*time.Minute)
+	checkJoinIsRevoked(t, c, revoked)
+}
+
+func TestExpiredRemovalWithoutAHeaderIsDeleted(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	startRemovalInEndedRoom(t, c)
+	deleteRoomAsOlderProgram(c)
+	for _, process := range slices.Concat(c.Nodes, c.Gateways) {
+		process.StepClock(roster.MinRemovalLifetime + time.Hour)
+		process.Restart()
+	}
+	c.WaitUntil(3*time.Minute, "the removal is deleted", func() bool {
+		return len(executeOperations(c, schema.NewPrefixOperation(store.Get, schema.RemovalPrefix)).Entries[0]) == 0
+	})
+}
+
+func TestRemovalSurvivesLossOfStoreAfterAllNodesRestartTogether(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	revoked := startRemovalInEndedRoom(t, c)
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	c.Loop.RunFor(70 * time.Second)
+	c.Database.Restore(memstore.New())
+	c.Loop.RunFor(10 * time.Second)
+	checkJoinIsRevoked(t, c, revoked)
 }

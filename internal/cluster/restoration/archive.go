@@ -37,6 +37,8 @@ type ArchivedCopy struct {
 	*roster.Copy
 	// Holders are the processes that are known to keep a copy.
 	Holders []roster.Grant
+	// IsScanned means that the copy is from this node's scan of the store, and that no other holder counts on it.
+	IsScanned bool
 	// usageTime is when the node last owned the room or stood by for it.
 	usageTime eventloop.Time
 	// retiredEpoch is the highest of the earlier rooms of this name.
@@ -80,6 +82,26 @@ func (a *Archive) PutCopy(copied *roster.Copy) {
 	}
 }
 
+// LacksState reports whether the Archive has no copy of the room of header, or an earlier one.
+func (a *Archive) LacksState(header roster.Header) bool {
+	known := a.GetCopy(header.Room)
+	return known == nil || known.Header.Precedes(header)
+}
+
+// PutScannedCopy takes a released room that was read from the store, unless the Archive has that state.
+func (a *Archive) PutScannedCopy(copied *roster.Copy) {
+	if !a.LacksState(copied.Header) {
+		return
+	}
+	previous := a.copies[copied.Header.Room]
+	a.replaceCopy(copied)
+	// A standby's copy lacks only the release, so the node remains one of its holders.
+	if previous == nil || previous.IsScanned || previous.Header.GetFloor() != copied.Header.GetFloor() {
+		archived := a.copies[copied.Header.Room]
+		archived.Holders, archived.IsScanned = nil, true
+	}
+}
+
 // ApplyDelta takes what an owner has replicated, or what a holder of an ended room has sent to holders.
 func (a *Archive) ApplyDelta(delta *roster.Delta, holders []roster.Grant) {
 	known := a.GetCopy(delta.Header.Room)
@@ -90,8 +112,9 @@ func (a *Archive) ApplyDelta(delta *roster.Delta, holders []roster.Grant) {
 	if len(holders) == 0 && archived != nil && archived.Header.WriteTime == delta.Header.WriteTime {
 		holders = delta.Header.ListHolders()
 	}
-	if len(holders) > 0 && archived != nil {
-		archived.Holders = holders
+	// The holders of an outdated copy do not hold this one. A standby's copy lacks only the release, and has the same Floor.
+	if len(holders) > 0 && archived != nil && (!delta.Header.Precedes(archived.Header) || delta.Header.GetFloor() == archived.Header.GetFloor()) {
+		archived.Holders, archived.IsScanned = holders, false
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/eventloop"
 )
@@ -40,9 +41,10 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	})
 	roomLoader.isExclusive = true
 	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}
-	// A roster is deleted together with its header, so a room without one has nothing to load.
+	// A roster is deleted together with its header, so a room without one has only the Removals that an older program has left.
 	if isNew {
 		transaction.If = append(transaction.If, header.newFloorCondition())
+		transaction.Then = append(transaction.Then, schema.NewPrefixOperation(store.Get, schema.GetRemovalPrefix(header.Room)))
 	} else {
 		transaction.Then = append(transaction.Then, roomLoader.newOperations()...)
 	}
@@ -53,7 +55,8 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 		case !result.HasSucceeded:
 			done(nil, ErrConflict)
 		case isNew:
-			done(newWriter(loop, target, Copy{Header: claimed}), nil)
+			removals, removalsErr := parseRemovals(result.Entries[1])
+			roomLoader.done(Copy{Header: claimed, Removals: removals}, removalsErr)
 		default:
 			roomLoader.handlePage(result.Entries[1:])
 		}

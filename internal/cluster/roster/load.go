@@ -55,7 +55,7 @@ func (l *loader) newOperations() []store.Operation {
 		{Kind: store.Get, Key: getLogKey(room, l.lastVersion+1), End: store.GetPrefixEnd(getLogPrefix(room))},
 	}
 	if start == 0 {
-		operations = append(operations, schema.NewPrefixOperation(store.Get, getMemberPrefix(room)), schema.NewPrefixOperation(store.Get, getRemovalPrefix(room)))
+		operations = append(operations, schema.NewPrefixOperation(store.Get, getMemberPrefix(room)), schema.NewPrefixOperation(store.Get, schema.GetRemovalPrefix(room)))
 	}
 	return operations
 }
@@ -82,9 +82,9 @@ func (l *loader) handlePage(entries [][]store.Entry) {
 		return
 	case start == 0:
 		members, membersErr := schema.DecodeAll[Record](entries[3])
-		removals, removalsErr := schema.DecodeAll[Removal](entries[4])
+		removals, removalsErr := parseRemovals(entries[4])
 		loaded := newCopy(header, members, slices.Concat(l.pages...))
-		loaded.Removals = slices.SortedFunc(slices.Values(removals), compareRemovals)
+		loaded.Removals = removals
 		l.done(loaded, errors.Join(membersErr, removalsErr))
 		return
 	case lost.Contains(start):

@@ -32,8 +32,13 @@ func ReadCommitted(loop *eventloop.Loop, source store.Store, room string, done f
 			done(Committed{}, err)
 			return
 		}
-		newLoader(loop, source, header, func(stored Copy, err error) { done(stored.toCommitted(), err) }).readPage()
+		ReadCopy(loop, source, header, func(stored Copy, err error) { done(stored.toCommitted(), err) })
 	})
+}
+
+// ReadCopy reads the room of a stored header, in that state or a later one.
+func ReadCopy(loop *eventloop.Loop, source store.Store, header Header, done func(Copy, error)) {
+	newLoader(loop, source, header, done).readPage()
 }
 
 // NewReadTransaction returns the transaction whose result ParseCommitted takes. It reads the whole room at once.
@@ -78,22 +83,29 @@ func ReadHeader(source store.Store, room string, done func(Header, error)) {
 
 // ListHeaders reads the headers in the buckets [firstBucket, endBucket). If one is undecodable, done gets the others and an error.
 func ListHeaders(source store.Store, firstBucket, endBucket int, done func([]Header, error)) {
-	get := store.Operation{Kind: store.Get, Key: schema.GetBucketKey(firstBucket), End: schema.GetBucketKey(endBucket)}
-	source.Execute(store.Transaction{Then: []store.Operation{get}}, func(result store.Result, err error) {
+	source.Execute(store.Transaction{Then: []store.Operation{newBucketsGet(firstBucket, endBucket)}}, func(result store.Result, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		headers := make([]Header, 0, len(result.Entries[0]))
-		for index := range result.Entries[0] {
-			if header, decodeErr := parseHeader(result.Entries[0][index:]); decodeErr == nil {
-				headers = append(headers, header)
-			} else {
-				err = decodeErr
-			}
-		}
-		done(headers, err)
+		done(parseHeaders(result.Entries[0]))
 	})
+}
+
+func newBucketsGet(firstBucket, endBucket int) store.Operation {
+	return store.Operation{Kind: store.Get, Key: schema.GetBucketKey(firstBucket), End: schema.GetBucketKey(endBucket)}
+}
+
+func parseHeaders(entries []store.Entry) (headers []Header, err error) {
+	headers = make([]Header, 0, len(entries))
+	for index := range entries {
+		if header, decodeErr := parseHeader(entries[index:]); decodeErr == nil {
+			headers = append(headers, header)
+		} else {
+			err = decodeErr
+		}
+	}
+	return headers, err
 }
 
 // ScanHeaders passes every header to visit, in pages that neither outlast the

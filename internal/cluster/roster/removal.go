@@ -103,10 +103,14 @@ func (r Removal) newPut(room string) store.Operation {
 	return schema.NewPut(getRemovalKey(room, r.Identity), r)
 }
 
+// parseRemovals returns the Removals of entries in identity order.
+func parseRemovals(entries []store.Entry) ([]Removal, error) {
+	removals, err := schema.DecodeAll[Removal](entries)
+	return slices.SortedFunc(slices.Values(removals), compareRemovals), err
+}
+
 func compareRemovals(a, b Removal) int { return strings.Compare(a.Identity, b.Identity) }
 
-func getRemovalPrefix(room string) string { return schema.GetRosterPrefix(room) + "removals/" }
-
 func getRemovalKey(room, identity string) string {
-	return getRemovalPrefix(room) + url.PathEscape(identity)
+	return schema.GetRemovalPrefix(room) + url.PathEscape(identity)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/url"
+	"strings"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
@@ -29,6 +30,8 @@ const (
 	ringPrefix   = "/steadycall/ring/"
 	HeaderPrefix = "/steadycall/rooms/"
 	RosterPrefix = "/steadycall/rosters/"
+	// RemovalPrefix is outside RosterPrefix, which an older program deletes with an ended room.
+	RemovalPrefix = "/steadycall/removals/"
 )
 
 // ProbeKey is never written. It lies among the keys that an external cluster must let its client read.
@@ -95,6 +98,21 @@ func getBucket(room string) int { return int(crc32.ChecksumIEEE([]byte(room)) % 
 
 // GetRosterPrefix returns the prefix of a room's members and change log.
 func GetRosterPrefix(room string) string { return RosterPrefix + url.PathEscape(room) + "/" }
+
+// GetRemovalBucketKey is GetBucketKey for the removals.
+func GetRemovalBucketKey(bucket int) string { return fmt.Sprintf("%s%04x/", RemovalPrefix, bucket) }
+
+// GetRemovalPrefix returns the prefix of a room's removals.
+func GetRemovalPrefix(room string) string {
+	return GetRemovalBucketKey(getBucket(room)) + url.PathEscape(room) + "/"
+}
+
+// ParseRemovalRoom returns the room of a key that is GetRemovalPrefix and one more segment.
+func ParseRemovalRoom(key string) (string, error) {
+	_, afterBucket, _ := strings.Cut(strings.TrimPrefix(key, RemovalPrefix), "/")
+	room, _, _ := strings.Cut(afterBucket, "/")
+	return url.PathUnescape(room)
+}
 
 // NewPrefixOperation returns a Get or Delete of every key under prefix.
 func NewPrefixOperation(kind store.OperationKind, prefix string) store.Operation {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -19,6 +20,8 @@ const (
 	cleanupStepCount = 12
 	// orphanAge is how long a room whose owner is gone waits for its own clients to recover it.
 	orphanAge = time.Minute
+	// maxRepairCount bounds the rooms that one step claims to repair their headers. More load the store after a long upgrade.
+	maxRepairCount = 50
 )
 
 // startCleanup keeps the store bounded. It deletes rooms that have been empty for
@@ -34,11 +37,11 @@ func (n *Node) startCleanup() {
 			bucketCount := getBucket(last) + 1 - getBucket(first)
 			start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
 			// In a large cluster the range of most steps is empty, and the read only samples the store's health.
-			roster.ListHeaders(n.store, start, end, func(headers []roster.Header, err error) {
+			roster.ListRooms(n.store, start, end, func(headers []roster.Header, removalExpiries map[string]int64, err error) {
 				if err != nil {
 					n.logger.Warn("room scan failed", "error", err)
 				}
-				n.cleanRooms(headers, releases)
+				n.cleanRooms(headers, removalExpiries, releases)
 			})
 		}
 		scanShare(n.registry.GetRingShare())
@@ -51,20 +54,36 @@ func (n *Node) startCleanup() {
 	})
 }
 
-func (n *Node) cleanRooms(headers []roster.Header, releases *releaseTracker) {
-	var expired []roster.Header
+func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]int64, releases *releaseTracker) {
+	var expired, unarchived []roster.Header
+	// unrecorded keeps the rooms whose header does not account for their Removals.
+	unrecorded := maps.Clone(removalExpiries)
 	expiryClock := n.getExpiryClock().ToStandard()
 	for _, header := range headers {
-		switch age := n.loop.Now().Sub(header.WriteTime); {
-		case header.Owner.Address == "":
-			if !header.HasActiveRemovals(expiryClock) && releases.observeHeader(header) >= roster.Retention {
-				expired = append(expired, header)
+		isRecorded := removalExpiries[header.Room] <= header.RemovalExpiryMillis
+		if isRecorded || header.Owner.Address != "" {
+			delete(unrecorded, header.Room)
+		}
+		switch {
+		case header.Owner.Address != "":
+			if n.loop.Now().Sub(header.WriteTime).Abs() > orphanAge {
+				n.adoptIfOrphaned(header)
 			}
-		case age.Abs() > orphanAge:
-			n.adoptIfOrphaned(header)
+		case !isRecorded:
+		case header.HasActiveRemovals(expiryClock):
+			if n.archive.LacksState(header) {
+				unarchived = append(unarchived, header)
+			}
+		case releases.observeHeader(header) >= roster.Retention:
+			expired = append(expired, header)
 		}
 	}
 	n.deleteRooms(expired)
+	n.loadEndedRooms(unarchived)
+	// An owner rewrites the header, and deletes the expired Removals.
+	for _, name := range slices.Sorted(maps.Keys(unrecorded))[:min(len(unrecorded), maxRepairCount)] {
+		n.handleLocate("", &wire.Locate{Room: name, IsAdmitted: true})
+	}
 }
 
 // adoptIfOrphaned claims a room whose owner is not registered, or denies holding it. After a failure the next scan repeats it.

@@ -74,9 +74,25 @@ func (n *Node) replenishCopies() {
 	}
 }
 
+// loadEndedRooms archives one room at a time, since all of its holders may have exited together. After a failure the next scan finds the rest.
+func (n *Node) loadEndedRooms(headers []roster.Header) {
+	if len(headers) == 0 {
+		return
+	}
+	roster.ReadCopy(n.loop, n.store, headers[0], func(stored roster.Copy, err error) {
+		if err == nil && stored.Header.Encoded == headers[0].Encoded {
+			n.store.RaiseFloor(stored.Header.GetFloor())
+			n.archive.PutScannedCopy(&stored)
+		}
+		if !n.store.hasRecentlyFailed() {
+			n.loadEndedRooms(headers[1:])
+		}
+	})
+}
+
 // passOnEndedRooms replaces this node as a holder of ended rooms, before it exits.
 func (n *Node) passOnEndedRooms() {
-	for _, ended := range n.archive.ListEndedRooms(func(*restoration.ArchivedCopy) bool { return true }) {
+	for _, ended := range n.archive.ListEndedRooms(func(ended *restoration.ArchivedCopy) bool { return !ended.IsScanned }) {
 		n.addCopyHolders(ended.Copy, slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
 			return holder.Address == n.self.Address || !n.isRunning(holder)
 		}))

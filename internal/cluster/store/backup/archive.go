@@ -74,7 +74,7 @@ func checkEntry(entry store.Entry) (used roster.Floor, err error) {
 			err = fmt.Errorf("key %q has the header of room %q", entry.Key, header.Room)
 		}
 		return header.GetFloor(), err
-	case strings.HasPrefix(entry.Key, schema.RosterPrefix):
+	case strings.HasPrefix(entry.Key, schema.RosterPrefix), strings.HasPrefix(entry.Key, schema.RemovalPrefix):
 		_, err = schema.Decode[json.RawMessage](entry)
 	}
 	return used, err
