@@ -92,7 +92,7 @@ func TestEndIsConfirmedIfMediaHasOutlastedALostStandbysGrant(t *testing.T) {
 }
 
 func TestRemovalWithoutMediaIsConfirmedOnceTheLostNodesHaveReturned(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3})
+	c := controltest.New(t, controltest.Options{NodeCount: 30, ZoneCount: 3})
 	clients := startMixedRoom(c, 0)
 	owner, _ := c.GetRoles(room)
 	lostNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node.Zone == owner.Zone })

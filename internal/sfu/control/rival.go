@@ -41,7 +41,10 @@ func (r *room) updateRivalMajority() {
 		}
 	}
 	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority && n.findGatewayLoss() != 0 &&
-		slices.ContainsFunc(proof.lostAddresses, func(address string) bool { return !n.isPeerUp(address) })
+		slices.ContainsFunc(proof.lostAddresses, func(address string) bool {
+			// A registered node is no longer watched once enough others answer.
+			return !n.isPeerUp(address) && (n.monitor.GetPeer(address) != nil || n.registry.GetNode(address) == nil)
+		})
 }
 
 // mayHaveRival reports whether a removed or muted member could still be served, although the store has the change.
