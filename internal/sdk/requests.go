@@ -129,6 +129,9 @@ func (c *Client) flushRequests() {
 		cost += len(message.Encode()) / bytesPerCost
 		requests.nextSendTime = max(requests.nextSendTime, now.Add(-requestBurst*requestInterval)).Add(time.Duration(cost) * requestInterval)
 		c.signalling.send(message)
+		if message.Update != nil && requests.uncommittedSources != (protocol.Publishing{}) {
+			c.signalling.watchUpdate()
+		}
 	}
 }
 

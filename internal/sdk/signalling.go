@@ -52,6 +52,11 @@ type signalling struct {
 	unansweredTime eventloop.Time
 	// rejoinRequest has had no offer yet. It follows each Resume, since a gateway needs it to have a room claimed.
 	rejoinRequest *protocol.ClientMessage
+	// attachDuration is how long the latest Joined took from its dial.
+	attachDuration time.Duration
+	// updateTime is when an Update that turns a source on was last sent.
+	updateTime  eventloop.Time
+	updateTimer *eventloop.Timer
 }
 
 // gatewayConnection is one attempt. It implements ConnectionHandler.
@@ -80,7 +85,7 @@ func (c *gatewayConnection) HandleMessage(message *protocol.ServerMessage) {
 		s.client.handleError(c, message.Error)
 	case message.Joined != nil:
 		s.closeConnections(0, index)
-		s.backoff, s.unansweredTime = minBackoff, 0
+		s.backoff, s.unansweredTime, s.attachDuration = minBackoff, 0, c.messageTime.Sub(c.dialTime)
 		s.client.handleMessage(message)
 	case message.Fragment != nil:
 		c.handleFragment(message.Fragment)
@@ -156,7 +161,7 @@ func (c *gatewayConnection) replaceAfter(delay time.Duration) {
 }
 
 func (s *signalling) initialize(client *Client) {
-	*s = signalling{client: client, backoff: minBackoff, dialTimer: client.loop.NewTimer(s.dialGateway)}
+	*s = signalling{client: client, backoff: minBackoff, dialTimer: client.loop.NewTimer(s.dialGateway), updateTimer: client.loop.NewTimer(s.pollUpdate)}
 }
 
 func (s *signalling) dialGateway() {
@@ -219,7 +224,7 @@ func (s *signalling) getDialInterval() time.Duration {
 // probeGateway is called while media is missing, since the gateway may have failed together with the owner.
 func (s *signalling) probeGateway(isMediaSilent, needsOwner bool) {
 	now := s.client.loop.Now()
-	if needsOwner && !s.reachesOwner() && now >= min(s.dialTime.Add(s.getDialInterval()), s.redialTime) {
+	if needsOwner && !s.reachesOwner() && s.mayDial() {
 		s.dialGateway()
 	}
 	for _, c := range s.connections {
@@ -231,6 +236,36 @@ func (s *signalling) probeGateway(isMediaSilent, needsOwner bool) {
 			c.Send(&protocol.ClientMessage{Ping: &protocol.Ping{IsMediaSilent: isMediaSilent}})
 		}
 	}
+}
+
+// watchUpdate probes the gateway after an Update that turns a source on, since the node discards that source until it has the Update.
+func (s *signalling) watchUpdate() {
+	s.updateTime = s.client.loop.Now()
+	s.updateTimer.SetAfter(pollInterval)
+}
+
+// pollUpdate waits for a reply for about as long as another connection would take. The Ack itself may wait for the store.
+func (s *signalling) pollUpdate() {
+	now := s.client.loop.Now()
+	if !s.isAttached || s.client.requests.pendingUpdate == nil || now.Sub(s.updateTime) >= signallingTimeout {
+		return
+	}
+	timeout, latest := max(s.attachDuration, probeInterval), s.connections[len(s.connections)-1]
+	isOverdue := s.unansweredTime != 0 && now.Sub(s.unansweredTime) >= min(timeout, replyTimeout)
+	// A load balancer may have chosen the hung gateway again.
+	isDialOverdue := !latest.isAttached() && latest.messageTime == latest.dialTime && now.Sub(s.dialTime) >= timeout
+	if isOverdue && (isDialOverdue || s.mayDial()) {
+		s.dialGateway()
+	}
+	// During a silence the supervisor probes, and a ping from here would displace its report.
+	if s.client.session == nil || !s.client.supervisor.isSilent() {
+		s.probeGateway(false, false)
+	}
+	s.updateTimer.SetAfter(pollInterval)
+}
+
+func (s *signalling) mayDial() bool {
+	return s.client.loop.Now() >= min(s.dialTime.Add(s.getDialInterval()), s.redialTime)
 }
 
 // redialIfStalled follows the end of an outage. A dial that began during it would wait for TCP's next retransmission.

@@ -53,7 +53,10 @@ function joinRoom(context, gatewayCount = 2) {
   const probeFor = (/** @type {number} */ durationMs) => {
     for (const endTime = now + durationMs; now < endTime; now += 50) signalling.probeGateway(true, true);
   };
-  return { signalling, sockets, probeFor };
+  const runTimersFor = (/** @type {number} */ durationMs) => {
+    for (const endTime = now + durationMs; now < endTime; now += 50) context.mock.timers.tick(50);
+  };
+  return { signalling, sockets, probeFor, runTimersFor };
 }
 
 test('a rejoin request ends the back-off, and follows the resume until an offer arrives', (context) => {
@@ -110,4 +113,25 @@ test('a gateway has one handshake at a time, which is replaced when packets retu
     sockets.slice(1).map(({ readyState }) => readyState),
     [FakeSocket.CLOSED, FakeSocket.CONNECTING],
   );
+});
+
+const UNMUTE = {
+  update: { sequence: 1, publishing: { microphone: true, camera: false, screen: false }, requestVersions: {} },
+};
+
+test('a source that is turned on does not wait for a hung gateway', (context) => {
+  const { signalling, sockets, runTimersFor } = joinRoom(context);
+  signalling.send(UNMUTE);
+  runTimersFor(400);
+  assert.equal(sockets.length, 2);
+});
+
+test('an update that waits for the store keeps its gateway', (context) => {
+  const { signalling, sockets, runTimersFor } = joinRoom(context);
+  signalling.send(UNMUTE);
+  for (let index = 0; index < 30; index++) {
+    runTimersFor(200);
+    sockets[0].receive({ heartbeat: { ownerAlive: true } });
+  }
+  assert.equal(sockets.length, 1);
 });

@@ -17,6 +17,8 @@ export const REPLY_TIMEOUT_MS = 700;
  * for the owner. The earlier connections stay open, so a slow link or a slow lookup loses no progress.
  */
 const DIAL_INTERVAL_MS = 1000;
+/** The interval at which the gateway of an unacknowledged Update is checked. */
+const UPDATE_POLL_INTERVAL_MS = 50;
 /** Bounds the wait for Joined on a connection that still has heartbeats. */
 const ATTACH_TIMEOUT_MS = 10_000;
 /** A connection that takes longer to open has probably lost a packet. */
@@ -121,6 +123,13 @@ export class Signalling {
    * @type {Rejoin | undefined}
    */
   #rejoin;
+  /** How long the latest Joined took from its dial. */
+  #attachDurationMs = 0;
+  /** When `probeGateway` was last called for silent media. */
+  #silenceReportTime = -Infinity;
+  #updateSequence = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #updateTimer;
 
   /**
    * @param {string[]} gatewayUrls Tried in order, cyclically.
@@ -188,6 +197,28 @@ export class Signalling {
    */
   send(message) {
     this.#joinedConnection?.socket.send(JSON.stringify(message));
+    if (this.isJoined && message.update && Object.values(message.update.publishing).includes(true)) {
+      this.#updateSequence = message.update.sequence;
+      this.#watchUpdate(performance.now());
+    }
+  }
+
+  /**
+   * Probes the gateway after an Update, since the node discards a source until it knows that it is on. It waits
+   * for a reply for about as long as another connection would take. The Ack itself may wait for the store.
+   * @param {number} sendTime
+   */
+  #watchUpdate(sendTime) {
+    clearTimeout(this.#updateTimer);
+    this.#updateTimer = setTimeout(() => {
+      const now = performance.now();
+      if (!this.isJoined || now - sendTime >= SILENCE_TIMEOUT_MS) return;
+      const timeoutMs = Math.min(Math.max(this.#attachDurationMs, PROBE_INTERVAL_MS), REPLY_TIMEOUT_MS);
+      if (now - this.#unansweredTime >= timeoutMs) this.#dialIfDue();
+      // A ping from here would displace a report of silence.
+      if (now - this.#silenceReportTime >= PROBE_INTERVAL_MS) this.probeGateway(false, false);
+      this.#watchUpdate(sendTime);
+    }, UPDATE_POLL_INTERVAL_MS);
   }
 
   /**
@@ -222,17 +253,23 @@ export class Signalling {
    */
   probeGateway(mediaSilent, needsOwner) {
     const now = performance.now();
+    if (mediaSilent) this.#silenceReportTime = now;
+    if (needsOwner && !this.reachesOwner) this.#dialIfDue();
+    if (now - this.#probeTime < PROBE_INTERVAL_MS) return;
+    this.#probeTime = now;
+    this.#unansweredTime = Math.min(this.#unansweredTime, now);
+    this.#sendToAll({ ping: { mediaSilent } });
+  }
+
+  #dialIfDue() {
+    const now = performance.now();
     const waitingCount = this.#connections.filter(
       (other) => other.hasMessage && other !== this.#joinedConnection,
     ).length;
     const mayDial = now - this.#dialTime >= DIAL_INTERVAL_MS * (1 + waitingCount) || now >= this.#redialTime;
     // Replies are late behind a large message on a slow link, and a further connection would restart that message.
     const isBacklogged = this.isJoined && now - this.#fragmentTime < SILENCE_TIMEOUT_MS;
-    if (needsOwner && !this.reachesOwner && !isBacklogged && mayDial) this.open();
-    if (now - this.#probeTime < PROBE_INTERVAL_MS) return;
-    this.#probeTime = now;
-    this.#unansweredTime = Math.min(this.#unansweredTime, now);
-    this.#sendToAll({ ping: { mediaSilent } });
+    if (!isBacklogged && mayDial) this.open();
   }
 
   /** Follows the end of an outage. A handshake that began during it would wait for TCP's next retransmission. */
@@ -280,8 +317,10 @@ export class Signalling {
   #handleMessage(connection, message) {
     this.#restartSilenceTimer(connection);
     connection.hasMessage = true;
-    const { error, joined, offer } = message;
+    const { ack, error, joined, offer } = message;
+    if (ack?.updateSequence === this.#updateSequence) clearTimeout(this.#updateTimer);
     if (joined) {
+      this.#attachDurationMs = performance.now() - connection.dialTime;
       this.#closeConnections(this.#connections.slice(0, this.#connections.indexOf(connection)));
       this.#joinedConnection = connection;
       this.#isMember = true;
