@@ -28,6 +28,20 @@ const (
 type tileProgress struct {
 	// sentTime is the capture time of the newest frame sent, and playedTime that of the newest that counts as the tile's picture.
 	sentTime, playedTime eventloop.Time
+	// previousTime is that of the frame before sentTime, or 0.
+	previousTime eventloop.Time
+}
+
+func (p *tileProgress) recordFrame(captureTime eventloop.Time) {
+	if captureTime > p.sentTime {
+		p.previousTime, p.sentTime = p.sentTime, captureTime
+	}
+}
+
+// isFrameIsolated reports whether the newest frame is the first or follows a gap, and is the only one since listTime. A client dates
+// a keyframe by the frame before it, so listing such a tile would hold its watermark.
+func (p *tileProgress) isFrameIsolated(listTime eventloop.Time) bool {
+	return p.previousTime <= listTime && p.sentTime.Sub(p.previousTime) > silenceTime
 }
 
 // peakEstimate is the highest estimate of the last one or two peakPeriods. A fault of the node's network lowers the estimate of a link that is unchanged.
@@ -55,7 +69,7 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 			continue
 		}
 		// A snapshot, or an attempt to resume that is abandoned before the client hears of it, does not end a pause.
-		if t.paused != protocol.PauseDownlink && t.paused != protocol.PauseOverload {
+		if t.paused != protocol.PauseDownlink && t.paused != protocol.PauseOverload && (t.track.isScreen() || !t.progress.isFrameIsolated(listTime)) {
 			t.progress.playedTime = t.progress.sentTime
 		}
 		pictureTime := t.progress.playedTime
