@@ -88,6 +88,8 @@ type MemberState struct {
 	GatewayAddress string
 	// HasClosedConnection means that a gateway has seen the member's latest connection end.
 	HasClosedConnection bool
+	// HasOwnOutage means that the member's media stopped while its owner was healthy, and has not returned on any session.
+	HasOwnOutage bool
 	// IsLeaving means that the member has asked to leave, which may wait for the store.
 	IsLeaving bool
 	// DataSequence is that of the member's last accepted Data. It is unknown,

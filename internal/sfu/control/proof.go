@@ -22,6 +22,11 @@ const (
 	minDepartureDelay, maxDepartureDelay = 400 * time.Millisecond, 1500 * time.Millisecond
 	// drainExcusePeriod covers the video deadline after a drain.
 	drainExcusePeriod = 3 * time.Second
+	// An outage is the member's own if one term lasts from ownOutageLead before the worker's report until ownOutageLag after it.
+	// The lead exceeds the 700 ms that the report takes, and the lag the time in which a failure ends the term.
+	ownOutageLead, ownOutageLag = time.Second, 500 * time.Millisecond
+	// So is a handshake that has taken failedHandshakeTime of one term. The client asks for another session after 5 s.
+	failedHandshakeTime = 4 * time.Second
 )
 
 // beaconProof is the source of a room's beacon.Proof, without which the workers cannot vouch for a silence.
@@ -87,6 +92,9 @@ func (r *room) updateBeaconProof() {
 	}
 	if !slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.HasBeacon }) {
 		return
+	}
+	for _, m := range r.members.ListValues() {
+		m.detectOwnOutage()
 	}
 	r.sendBeaconProof()
 	if now.Sub(state.rosterTerm.End) >= rosterReadInterval && !state.isReadingStore {
@@ -160,10 +168,34 @@ func (m *member) hasJoinedThisOwner() bool {
 	return m.joinTime != 0 && uint64(m.state.Record.ID) > m.room.loadedVersion
 }
 
+// detectOwnOutage sets HasOwnOutage, which outlasts the member's session and this owner.
+func (m *member) detectOwnOutage() {
+	s, state := m.session, &m.room.beaconProof
+	if m.state.HasOwnOutage || s == nil || m.room.node.isMediaSilent() {
+		return
+	}
+	var outage beacon.Term
+	switch {
+	case s.state.Replica == nil:
+		outage = beacon.Term{Start: s.startTime, End: s.startTime.Add(failedHandshakeTime)}
+	case s.hasInput && s.isOffline && s.state.Replica.Media.IsOffline:
+		outage = beacon.Term{Start: s.unreachableTime.Add(-ownOutageLead), End: s.unreachableTime.Add(ownOutageLag)}
+	default:
+		return
+	}
+	term := state.clusterTerm.Intersect(state.rosterTerm)
+	if term.Intersect(outage) == outage && outage.Start.Sub(state.standbySilenceTime) > maxDepartureAge {
+		m.state.HasOwnOutage = true
+		m.markChanged(true)
+	}
+}
+
 // hasOwnOutage reports whether the event that started the term cannot explain an absence of the member.
 func (m *member) hasOwnOutage() bool {
 	s, state, drain := m.session, &m.room.beaconProof, m.room.node.drain
 	switch termStart := state.clusterTerm.Start; {
+	case m.state.HasOwnOutage:
+		return true
 	case s == nil || s.state.Replica == nil:
 		return false
 	case !s.hasInput:

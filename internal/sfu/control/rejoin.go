@@ -15,6 +15,8 @@ const (
 	// returnTimeout is how long a client's media may trail its rejoin request after an outage of its own link. A shorter
 	// one replaces such a client's session, and a longer one prolongs the gap of those that have left for a standby.
 	returnTimeout = 600 * time.Millisecond
+	// restartTimeout is how long a client may repeat its request without sending media. It is under the 2.8 s between requests for video.
+	restartTimeout = 2500 * time.Millisecond
 	// maxDepartureAge covers a silent standby's last chance to take over, and the video deadline of its clients.
 	maxDepartureAge = grantLifetime + 4*time.Second
 )
@@ -29,11 +31,17 @@ func (m *member) handleRejoin(request *protocol.Rejoin) {
 	// A session without a replica is in its handshake.
 	isRepeat := keepsSession && (s.state.Replica == nil || now < s.repeatEndTime)
 	if !isRepeat {
+		s.firstRequestTime = now
 		r.logger.Info("client asked to rejoin", "member", m.state.Record.ID, "reason", fmt.Sprintf("%.64s", request.Reason), "keepsSession", keepsSession)
 	}
 	if !keepsSession {
 		m.recordClientSession(request.SessionID)
 		m.startSession()
+		return
+	}
+	// Each request raises the client's watermarks, so a client that receives beacons never asks for a new session.
+	if s.isOffline && s.isPathAlive && now.Sub(max(s.firstRequestTime, s.unreachableTime)) >= restartTimeout {
+		m.replaceSession("the client sends no media after an ICE restart")
 		return
 	}
 	m.checkRejoinCause()

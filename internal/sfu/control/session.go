@@ -25,6 +25,8 @@ const (
 type session struct {
 	member *member
 	state  *wire.SessionState
+	// startTime is when this node started or inherited the session.
+	startTime eventloop.Time
 	// pendingOffer is the offer that has been sent and not answered.
 	pendingOffer *protocol.Offer
 	restartTime  eventloop.Time
@@ -46,6 +48,8 @@ type session struct {
 	// holdTimeout bounds the wait for the standbys' checks before the newest ICE generation is nominated.
 	holdTimeout time.Duration
 	rejoinCount int
+	// firstRequestTime is that of the latest rejoin request that was not a repeat.
+	firstRequestTime eventloop.Time
 	// repeatEndTime is repeatPeriod after the latest rejoin request on the present signalling connection.
 	repeatEndTime        eventloop.Time
 	attempt              connectionAttempt
@@ -56,7 +60,7 @@ type session struct {
 }
 
 func (m *member) newSession() *session {
-	s := &session{member: m, state: &m.state.Session}
+	s := &session{member: m, state: &m.state.Session, startTime: m.room.node.loop.Now()}
 	s.holdTimer = m.room.node.loop.NewTimer(s.releaseNomination)
 	s.moveTimer = m.room.node.loop.NewTimer(func() { m.replaceSession("the client did not move to the new owner") })
 	m.session = s
@@ -238,6 +242,10 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 	s.hasInput, s.isOffline, s.member.hasConnected = replica.Media.HasInput, replica.Media.IsOffline, true
 	if s.unreachableTime = cmp.Or(s.unreachableTime, s.member.room.node.loop.Now()); !replica.Media.IsUnreachable {
 		s.unreachableTime = 0
+	}
+	if s.member.state.HasOwnOutage && s.hasInput && !s.isOffline {
+		s.member.state.HasOwnOutage = false
+		s.member.markChanged(true)
 	}
 	s.member.updateDeparture(wasSending)
 	// The next owner would not wait for a client that only this node has lost.

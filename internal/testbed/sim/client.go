@@ -30,6 +30,8 @@ type client struct {
 	transit time.Duration
 	// generation counts the client's address changes.
 	generation uint16
+	// dropsUplinkDatagram, if a test sets it, reports whether a datagram to a node is lost.
+	dropsUplinkDatagram func(destination netip.AddrPort, payload []byte) bool
 }
 
 func (s *simulation) newClient(member *scenario.Participant, partition *partition) (*client, error) {
@@ -70,6 +72,9 @@ func (c *client) runUntil(end eventloop.Time) {
 
 // SendDatagram implements sdk.Socket.
 func (c *client) SendDatagram(destination netip.AddrPort, payload []byte) {
+	if c.dropsUplinkDatagram != nil && c.dropsUplinkDatagram(destination, payload) {
+		return
+	}
 	worker, arrival := c.partition.workers[decodeIndex(destination)], c.loop.Now().Add(c.transit)
 	worker.inbox = insertDatagram(worker.inbox, datagram{
 		time: arrival, source: int32(c.member.Index), generation: c.generation, data: c.partition.pool.ClonePacket(payload),

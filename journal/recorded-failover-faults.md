@@ -1,0 +1,47 @@
+# Verdicts on the failover faults recorded at 7f5a4ee
+
+A model gave these verdicts. Unless a row says "rerun", its evidence is the linked entry.
+
+| Entry | Verdict | Evidence |
+|---|---|---|
+| H26, four seeds | Pass as scenarios | Rerun. [Only one](bug-rejoin-waits.md#searches) demonstrably passes through the new rules. |
+| H27, overloaded node; H28, slow path | Fixed | Both scripts rerun on real processes |
+| H29, harsh links; H30, throttle; H31, drain and two nodes; H32, lost output; H38, long round trips | Do not occur | [30 to 200 runs each](bug-rejoin-waits.md#older-reports). Relatives of H29 and H32 are open in `TestOpenFindingsKeepTheFailoverDeadline`. |
+| H33, unexplained violations in `load` | **No verdict** | Not rerun here |
+| H34, doubled load; H36, cascades | Open | `TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver`. Nothing has run on separate machines. |
+| H35, egress limit | Open | `TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing` |
+| H37, browsers' video gaps | **No verdict** | Not rerun here |
+| H39, offline member | Open; an ICE restart in place of a new session | [Its entry](bug-offline-member-causes-rejoin-loop.md) |
+| H40, gateway failure | Nearly gone, and documented | [1 rejoin among 580](bug-rejoin-waits.md#older-reports) |
+| H41, fault to some clients | [Fixed](bug-media-fault.md) for two clients, open for one | `TestRoomLeavesNodeThatOneOfItsClientsCannotReach` |
+| H42, few poor clients; H43, healing partition; H44, silent zone | **No verdict** | Not rerun here. H42 and H44 remain in the known limits, and short partitions still caused [9 takeovers in 60 runs](bug-rejoin-waits.md#what-differs-from-a0b6490). |
+| H45, H46 | Speed goals | No work |
+| H47, screen sender's estimate | Not reproduced | [1,148 receivers](media-leads.md) |
+| H48, keyframe requests | Not reproduced, in a sample too small to tell | Rerun with 12 affected clients for each of three faults: one request at most |
+| H49, audio lost in a drain | **No verdict** | Not rerun here |
+| H50, standby during `isolate-inbound` | Not reproduced | One rerun: the log shows the standbys replaced after 0.8 s |
+| H51, SDK of d7828ec | Not tested | Upgrades [from 7f5a4ee](bug-rejoin-waits.md#older-reports) were run |
+| H61, H62, H68, lenient readings | Fixed | [The review](strict-failover-deadline.md). A rejoin's clock still stops while two processes have faults. |
+| H63, H64, H70 | As defined | The same |
+| H65, first keyframe | [Fixed](bug-checker-blames-lost-first-packet.md) | |
+| H66, H67, H69, H71 | Kept | Read only by [the author of the checker's changes](bug-rejoin-waits.md#changes-to-the-checker-and-the-simulator) |
+| H75, eased deadline test | Replaced with the old watchdog | [`TestRecoveryDeadlines`](bug-rejoin-waits.md) |
+| H77, eased scenario | [Restored](strict-failover-deadline.md) | |
+
+The documents' two contradictions are gone: the watermarks' description names its exceptions, and so does that of a gateway's failure.
+
+## An owner that receives only small packets
+
+An independent tester (a model) dropped inbound packets of over 576 bytes at the owner. Every tile froze, with no takeover and no rejoin, as at 7f5a4ee. Any packet extends the input term, so the node attributes the silence of each camera to its sender.
+A rejoin to that node would repair nothing, and moving the room needs a comparison of paths with large packets. **No fix was tried.** `TestOwnerThatReceivesOnlySmallPacketsKeepsTheVideoDeadline` is the expected failure.
+
+## Extended search at 8d612ac
+
+Of 3,000 schedules from seed 92000000, nine broke promise 1 and two promise 3. Neither of those two was traced.
+
+| Seed | Miss |
+|---|---|
+| 92000275 | After four faults, a tile stayed paused for 4.4 s with no rejoin |
+| 92000419 | After three faults, a rejoin restored video in 5.5 s |
+
+Seeds 91005473, 91007180 and 91007958 still missed, by 34 to 266 ms. 31001968 and 81000248 passed.
