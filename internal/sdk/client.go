@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -133,7 +134,7 @@ func (c *Client) closeWithError(cause *protocol.Error) {
 
 func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	if showsLiveOwner(message) {
-		c.supervisor.watchdog.HandleGatewayMessage(c.loop.Now())
+		c.supervisor.handleGatewayMessage()
 	}
 	switch {
 	case message.Joined != nil:
@@ -149,6 +150,7 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	case message.DataGap != nil:
 		c.handleDataGap(*message.DataGap)
 	case message.Slots != nil:
+		c.supervisor.tiles = slices.Clone(message.Slots.Tiles)
 		c.emit(SlotsChanged{Slots: *message.Slots})
 	case message.Speakers != nil:
 		c.emit(SpeakersChanged{Speakers: *message.Speakers})

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -31,6 +32,9 @@ type supervisor struct {
 	// rejoinedID is the session in which the present rejoin began.
 	rejoinedID uint64
 	beacon     beacon.Beacon
+	// tiles are those of the latest Slots message.
+	tiles       []protocol.TileState
+	gatewayTime eventloop.Time
 }
 
 func (s *supervisor) initialize(client *Client) {
@@ -55,11 +59,31 @@ func (s *supervisor) handlePacket() {
 	}
 }
 
+func (s *supervisor) handleGatewayMessage() {
+	s.gatewayTime = s.client.loop.Now()
+	s.watchdog.HandleGatewayMessage(s.gatewayTime)
+}
+
 func (s *supervisor) handleBeacon(data []byte) {
 	var packet rtppacket.Packet
 	if packet.Parse(data) == nil && s.beacon.Parse(packet.Payload) == nil {
-		s.watchdog.HandleBeacon(s.client.loop.Now(), packet.SSRC, &s.beacon, s.client.session.media.receiver)
+		s.watchdog.HandleBeacon(s.client.loop.Now(), packet.SSRC, &s.beacon, s)
 	}
+}
+
+// GetAudioTime implements watchdog.Reception.
+func (s *supervisor) GetAudioTime() eventloop.Time {
+	return s.client.session.media.receiver.GetAudioTime()
+}
+
+// GetPictureTime implements watchdog.Reception. The frames of a tile that is listed as paused count
+// only until the gateway was last heard, since the message that ends the pause may be held up there.
+func (s *supervisor) GetPictureTime(slot int) eventloop.Time {
+	pictureTime := s.client.session.media.receiver.GetPictureTime(slot)
+	if slices.ContainsFunc(s.tiles, func(tile protocol.TileState) bool { return tile.Slot == slot && tile.Paused != "" }) {
+		return min(pictureTime, s.gatewayTime)
+	}
+	return pictureTime
 }
 
 func (s *supervisor) handleFailure(cause RejoinCause, reason string) {

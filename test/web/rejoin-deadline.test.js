@@ -35,6 +35,8 @@ class Listener {
   node = { epoch: 1, isSpeechSent: true, ageMs: 0 };
   path = { hasPackets: true, hasAudio: true, hasDeltaFrames: true };
   reachesOwner = true;
+  /** @type {{ownerAlive?: boolean, ownerDown?: boolean}} */
+  ownerReport = { ownerAlive: true };
   /** How long the worker's messages wait for the page. */
   pageDelayMs = 0;
   /** @type {(Rejoin & {time: number})[]} */
@@ -128,7 +130,7 @@ class Listener {
     for (const endTime = this.now + durationMs; this.now < endTime;) {
       this.now += TICK_MS;
       if (this.path.hasPackets) this.#receivePackets();
-      if (this.now % 300 === 0) this.supervisor.handleMessage({ heartbeat: { rosterVersion: 1, ownerAlive: true } });
+      if (this.now % 300 === 0) this.supervisor.handleMessage({ heartbeat: { rosterVersion: 1, ...this.ownerReport } });
       for (const timer of this.#timers.splice(0)) {
         if (timer.time <= this.now) timer.run();
         else this.#timers.push(timer);
@@ -253,6 +255,60 @@ for (const [name, environment] of Object.entries(ENVIRONMENTS)) {
     }
   });
 
+  test(`${name}, the supervisor samples on after a getStats request that never settles`, async (context) => {
+    const listener = await Listener.start(context, environment);
+    const { connection } = listener;
+    const lostRequest = context.mock.method(connection, 'getStats', () => new Promise(() => {}), { times: 1 });
+    const previousCount = connection.statsCount;
+    await listener.runFor(5000);
+    assert.equal(lostRequest.mock.callCount(), 1);
+    assert.ok(connection.statsCount - previousCount >= 35, `${connection.statsCount - previousCount} samples in 5 s`);
+    assert.deepEqual(listener.events, []);
+  });
+
+  test(`${name}, a takeover that takes 700 ms causes no rejoin`, async (context) => {
+    const listener = await Listener.start(context, environment);
+    listener.path.hasPackets = false;
+    await listener.runFor(700 - TICK_MS);
+    listener.followTakeover();
+    listener.path.hasPackets = true;
+    await listener.runFor(5000);
+    assert.deepEqual(listener.events, []);
+  });
+
+  test(`${name}, a new owner that fails during a pause in speech is reported within 1 s`, async (context) => {
+    const listener = await Listener.start(context, environment);
+    listener.followTakeover();
+    await listener.runFor(200);
+    listener.setSpeech(false);
+    listener.path.hasPackets = false;
+    await listener.assertRejoin('media-silence', 950);
+  });
+
+  for (const isPlaying of [true, false]) {
+    test(`${name}, the owner's tile ${isPlaying ? 'counts' : 'is expected'} after a return from a standby`, async (context) => {
+      const listener = await Listener.start(context, environment);
+      const faultTime = listener.now;
+      listener.path.hasDeltaFrames = isPlaying;
+      listener.connection.remote.port = 2;
+      await listener.runFor(300);
+      listener.connection.remote.port = 1;
+      listener.receiveRestart();
+      if (!isPlaying) return listener.assertRejoin('recovery-timeout', 2950, faultTime);
+      await listener.runFor(8000);
+      assert.deepEqual(listener.events, []);
+    });
+  }
+
+  test(`${name}, a frozen tile of a degraded owner is followed by a request within 3 s`, async (context) => {
+    const listener = await Listener.start(context, environment);
+    const faultTime = listener.now;
+    listener.path.hasDeltaFrames = false;
+    await listener.runFor(600);
+    listener.ownerReport = { ownerDown: true };
+    await listener.assertRejoin('recovery-timeout', 2950, faultTime);
+  });
+
   test(`${name}, an outage of the client's link keeps the session`, async (context) => {
     const listener = await Listener.start(context, environment);
     const { connection } = listener;
@@ -271,6 +327,15 @@ for (const [name, environment] of Object.entries(ENVIRONMENTS)) {
     assert.equal(listener.connection, connection);
   });
 }
+
+test('a tile that plays while it is listed as paused counts only while the gateway is heard', async (context) => {
+  const listener = await Listener.start(context);
+  listener.supervisor.handleMessage({ slots: { tiles: [{ ...TILE, paused: 'sender' }], downlinkBitrate: 1e6 } });
+  await listener.runFor(5000);
+  assert.deepEqual(listener.events, []);
+  context.mock.method(listener.supervisor, 'handleMessage', () => {});
+  await listener.assertRejoin('recovery-timeout', 2950);
+});
 
 test('media that is older than the failure does not postpone the request', async (context) => {
   const listener = await Listener.start(context);

@@ -2,6 +2,7 @@
 /** @import { Offer, SendMessage, ServerMessage, Source } from './protocol.js' */
 /** @import { PathSample } from './path-monitor.js' */
 /** @import { Signalling } from './signalling.js' */
+/** @import { Reception } from './watchdog.js' */
 import { BeaconEstimator } from './beacon.js';
 import { PathMonitor, SAMPLE_INTERVAL_MS } from './path-monitor.js';
 import { FIRST_SSRC, SSRCS_PER_EPOCH } from './protocol.js';
@@ -42,6 +43,9 @@ export class MediaSupervisor {
   /** @type {WatchdogWorker | undefined} */
   #worker;
   #estimator = new BeaconEstimator();
+  /** @type {number[]} The video slots that the latest `slots` message lists as paused. */
+  #pausedSlots = [];
+  #gatewayTime = 0;
   /** @type {MediaSession | undefined} */
   #session;
   /** Whether the session has a beacon, and whether this page can read it. */
@@ -91,9 +95,13 @@ export class MediaSupervisor {
   /** @param {ServerMessage} message */
   handleMessage(message) {
     if (this.#isClosed) return;
-    const { offer, takeover, revoke, encodings, rejoin, joined } = message;
+    const { offer, takeover, revoke, encodings, rejoin, joined, slots } = message;
     this.#estimator.handleMessage(message);
-    if (isFromLiveOwner(message)) this.#watchdog.handleGatewayMessage(performance.now());
+    if (isFromLiveOwner(message)) {
+      this.#gatewayTime = performance.now();
+      this.#watchdog.handleGatewayMessage(this.#gatewayTime);
+    }
+    if (slots) this.#pausedSlots = (slots.tiles ?? []).filter(({ paused }) => paused).map(({ slot }) => slot);
     if (joined) this.#watchdog.handleJoined(performance.now());
     if (joined && !this.#watchdog.isConnected) this.#session?.sendAnswer();
     if (offer) this.#handleOffer(offer);
@@ -167,7 +175,7 @@ export class MediaSupervisor {
         this.#isReadingBeacons = worker.readBeacons(receiver, (time, ssrc, beacon) => {
           if (session.isClosed) return;
           this.#recordPacket(performance.now());
-          watchdog.handleBeacon(time, ssrc, beacon, monitor.getReception(time, ssrc));
+          watchdog.handleBeacon(time, ssrc, beacon, this.#limitPausedTiles(monitor.getReception(time, ssrc)));
         });
         if (this.#isReadingBeacons) void this.#runPollLoop(session, worker);
       },
@@ -195,6 +203,20 @@ export class MediaSupervisor {
     this.#hasPacket = false;
     watchdog.handleSessionStart(this.#packetTime, this.#hasBeacon);
     void this.#runSampleLoop(session, monitor, worker);
+  }
+
+  /**
+   * The frames of a tile that is listed as paused count only until the gateway was last heard,
+   * since the message that ends the pause may be held up there.
+   * @param {Reception} reception
+   * @returns {Reception}
+   */
+  #limitPausedTiles(reception) {
+    return {
+      ...reception,
+      getPictureTime: (slot) =>
+        Math.min(reception.getPictureTime(slot), this.#pausedSlots.includes(slot) ? this.#gatewayTime : Infinity),
+    };
   }
 
   /**
