@@ -9,6 +9,24 @@ import { waitUntil } from './process.js';
 /** Promise 3. */
 const MAX_AUDIO_GAP_MS = 1000;
 const MAX_VIDEO_GAP_MS = 3000;
+/**
+ * A rejoin is needless unless a gap has reached this share of its limit. The SDK's margin, the intervals of the
+ * beacons and the statistics, and the node's allowance for capture times take up to 730 ms of the audio limit.
+ */
+const MIN_GAP_SHARE = 0.25;
+/** How late a busy page may send a request after the gap that caused it. */
+const PAGE_DELAY_MS = 1000;
+
+/**
+ * Returns the longest interval between `startTime` and `endTime` that contains none of `times`.
+ * @param {number[]} times In ascending order.
+ * @param {number} startTime
+ * @param {number} endTime
+ */
+function findLongestGap(times, startTime, endTime) {
+  const edges = [startTime, ...times.filter((time) => time > startTime && time < endTime), endTime];
+  return Math.max(...edges.slice(1).map((time, index) => time - edges[index]));
+}
 
 /** The clients of one room. */
 export class Call {
@@ -87,7 +105,38 @@ export class Call {
     await this.assertUninterrupted();
   }
 
-  /** Asserts that every client is connected, on its first peer connection, and has had no error. */
+  /**
+   * Asserts that each rejoin of `client`, even an ICE restart, followed a gap in what the page played.
+   * @param {Client} client
+   */
+  async assertNoNeedlessRejoin(client) {
+    const { rejoinTimes, events, audioTimes, frames } = await client.page.evaluate(() => {
+      const { rejoinTimes, events, audioTimes, frames } = probe;
+      return { rejoinTimes, events, audioTimes, frames };
+    });
+    const tileTimes = this.getRemoteTiles(client)
+      .filter((tile) => frames[tile])
+      .map((tile) => frames[tile].map(({ time }) => time));
+    // A request is repeated until its rejoin ends.
+    const firstRequestTimes = rejoinTimes.filter(
+      (requestTime, index) =>
+        index === 0 ||
+        events.some(({ name, time }) => name === 'reconnected' && time > rejoinTimes[index - 1] && time < requestTime),
+    );
+    for (const requestTime of firstRequestTimes) {
+      const audioMs = findLongestGap(audioTimes, requestTime - MAX_AUDIO_GAP_MS - PAGE_DELAY_MS, requestTime);
+      const videoMs = Math.max(
+        0,
+        ...tileTimes.map((times) => findLongestGap(times, requestTime - MAX_VIDEO_GAP_MS - PAGE_DELAY_MS, requestTime)),
+      );
+      assert.ok(
+        audioMs >= MIN_GAP_SHARE * MAX_AUDIO_GAP_MS || videoMs >= MIN_GAP_SHARE * MAX_VIDEO_GAP_MS,
+        `${client.identity} rejoined after an audio gap of only ${audioMs} ms and a video gap of only ${videoMs} ms`,
+      );
+    }
+  }
+
+  /** Asserts that every client is connected, on its first peer connection, and has had no error or needless rejoin. */
   async assertUninterrupted() {
     for (const client of this.clients) {
       const isConnected = () => client.page.evaluate(() => probe.room.state === 'connected');
@@ -99,6 +148,7 @@ export class Call {
       );
       const connectionCount = await client.page.evaluate(() => probe.connections.length);
       assert.equal(connectionCount, 1, `${client.identity} rejoined: ${await client.getEvents('reconnecting')}`);
+      await this.assertNoNeedlessRejoin(client);
     }
   }
 }

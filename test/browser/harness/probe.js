@@ -12,6 +12,7 @@
  * @property {RTCPeerConnection[]} connections
  * @property {WebSocket[]} sockets
  * @property {number[]} rejoinTimes When each rejoin request was sent.
+ * @property {number[]} audioTimes When the playout of any audio slot was seen to advance.
  * @property {any} room The meeting page's Room.
  * @property {{time: number, name: string, detail: string}[]} events The room's events.
  * @property {Record<string, Frame[]>} frames The presented frames of each remote tile, by "identity/source".
@@ -31,6 +32,7 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
       connections: [],
       sockets: [],
       rejoinTimes: [],
+      audioTimes: [],
       events: [],
       frames: {},
       firstAudioTimes: {},
@@ -114,6 +116,7 @@ export function recordPlayback() {
   /** @type {(receiver: RTCRtpReceiver, index: number, receivers: RTCRtpReceiver[]) => boolean} */
   const isAudioSlot = ({ track }, index, receivers) => track.kind === 'audio' && index < receivers.length - 1;
   const observedVideos = new WeakSet();
+  let previousTimestamps = '';
 
   /**
    * @param {HTMLVideoElement} video
@@ -129,9 +132,13 @@ export function recordPlayback() {
     });
 
   setInterval(() => {
-    for (const receiver of getReceivers().filter(isAudioSlot)) {
-      for (const { source } of receiver.getSynchronizationSources()) probe.firstAudioTimes[source] ??= Date.now();
-    }
+    const audioSources = getReceivers()
+      .filter(isAudioSlot)
+      .flatMap((receiver) => receiver.getSynchronizationSources());
+    for (const { source } of audioSources) probe.firstAudioTimes[source] ??= Date.now();
+    const timestamps = audioSources.map(({ rtpTimestamp }) => rtpTimestamp).join();
+    if (timestamps !== previousTimestamps) probe.audioTimes.push(Date.now());
+    previousTimestamps = timestamps;
     for (const video of document.querySelectorAll('video')) {
       const { identity, source } = video.parentElement?.dataset ?? {};
       if (!identity || observedVideos.has(video)) continue;
