@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -28,7 +29,7 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 		leave := log.leaves[history.MemberID]
 		wasRemoved := leave != nil && leave.seenAt < history.LeaveRequestAt
 		silence := Spans{{max(record.LastPacketAt, history.JoinAckAt), record.EndAt}}.Subtract(slow).GetDuration()
-		rejoinAt := subject.findRejoinTime(record.EndAt)
+		rejoinAt := subject.findPendingRejoin()
 		switch {
 		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout &&
 			slow.Clip(Span{leave.seenAt - outageLookback, leave.seenAt}).GetDuration() >= minOutage:
@@ -44,4 +45,17 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 			verdict.add(PromiseDroppedCalls, name, record.EndAt, "its rejoin at %s never ended", formatTime(rejoinAt))
 		}
 	}
+}
+
+// findPendingRejoin returns the start of the first rejoin after the last complete one, or scenario.Forever.
+// The SDK's report alone completes none: a packet of the client's latest session must follow its start and its last offer.
+func (s *Subject) findPendingRejoin() time.Duration {
+	pendingAt := scenario.Forever
+	for _, rejoin := range slices.Backward(s.Record.Rejoins) {
+		if rejoin.EndAt != scenario.Forever && s.Record.LastPacketAt > max(rejoin.At, rejoin.OfferAt) {
+			break
+		}
+		pendingAt = rejoin.At
+	}
+	return pendingAt
 }

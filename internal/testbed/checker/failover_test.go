@@ -121,12 +121,25 @@ func TestFailover(t *testing.T) {
 			r.addRejoin(faultAt + second)
 			r.Faults = append(r.Faults, Fault{At: faultAt, RecoverAt: faultAt + 3*second})
 		}, "missing for 5.010s"},
+		"slow rejoin after a wipe of the store, with a node that never returns": {func(r *Run) {
+			delayAudio(r, 9010*millisecond)
+			r.addRejoin(faultAt + second)
+			r.Faults = append(r.Faults, Fault{At: faultAt, RecoverAt: faultAt + 3*second, Action: string(scenario.ActionWipe), Nodes: []string{"a", "b", "c"}})
+		}, "missing for 5.010s"},
 		"picture in a tile that resumes in time": {func(r *Run) { showStillPicture(r, 3*second) }, ""},
 		"picture in a tile that stays paused":    {func(r *Run) { showStillPicture(r, 3010*millisecond) }, "2 of 2 tiles were owed"},
 		"tile that plays while it is listed as paused": {func(r *Run) {
 			showStillPicture(r, 6*second)
 			r.Records[0].Tiles[1].PlayingByArrival = Spans{{faultAt + 2*second, faultAt + 4*second}}
-		}, ""},
+		}, "2 of 2 tiles were owed"},
+		"three frames of a paused screen": {func(r *Run) {
+			showStillPicture(r, 6*second)
+			tile := r.Records[0].Tiles[1]
+			tile.Source = protocol.SourceScreen
+			for _, delay := range []time.Duration{500 * millisecond, 1100 * millisecond, 1700 * millisecond} {
+				tile.PlayingByArrival.addFrame(faultAt+delay, GetStallThreshold(tile.Source))
+			}
+		}, "2 of 2 tiles were owed"},
 		"brief motion in a paused tile": {func(r *Run) {
 			showStillPicture(r, 6*second)
 			r.Records[0].Tiles[1].PlayingByArrival = Spans{{faultAt + 500*millisecond, faultAt + 1400*millisecond}}

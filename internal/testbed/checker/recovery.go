@@ -9,10 +9,6 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-// A tile that is listed as paused has resumed once it has played for minMotionDuration, as it does when the message that ends
-// the pause waits for a gateway. That excludes a still picture, and the frames that follow the notice of a pause.
-const minMotionDuration = time.Second
-
 // recovery is how one medium resumed after a fault.
 type recovery struct {
 	// resumeAt is scenario.Forever if it did not.
@@ -64,7 +60,7 @@ func findVideoRecovery(subject *Subject, faultAt time.Duration, excuse senderExc
 	for _, tile := range subject.Tiles {
 		resumeAt := tile.Arrivals.FindFirstAfter(faultAt).At
 		if pause, isPaused := tile.Paused.Find(resumeAt); isPaused {
-			resumeAt = min(pause.End, tile.findMotionTime(resumeAt))
+			resumeAt = pause.End
 		}
 		if isOld := tile.IsShown(faultAt) && tile.Sender.connected.Contains(faultAt); isOld || resumeAt != scenario.Forever {
 			tiles = append(tiles, recoveringTile{tile, resumeAt, excuse(tile.Sender), isOld})
@@ -92,16 +88,6 @@ func findVideoRecovery(subject *Subject, faultAt time.Duration, excuse senderExc
 		result.gap = gap
 	}
 	return result
-}
-
-// findMotionTime returns when the tile has first played for minMotionDuration, counting from at, or scenario.Forever.
-func (t *TileView) findMotionTime(at time.Duration) time.Duration {
-	for _, span := range t.PlayingByArrival.Clip(Span{at, scenario.Forever}) {
-		if span.GetDuration() > minMotionDuration {
-			return span.Start + minMotionDuration
-		}
-	}
-	return scenario.Forever
 }
 
 type recoveringTile struct {

@@ -25,26 +25,8 @@ func (s *Subject) findRejoinTime(at time.Duration) time.Duration {
 	return scenario.Forever
 }
 
-// getFailedSpan returns when the processes of fault count as failed. A store that has lost its disks
-// serves nobody until the nodes that hold its rooms have answered, since promise 1 forbids a guess.
-func (r *Run) getFailedSpan(fault *Fault) Span {
-	getEnd := func(fault *Fault) time.Duration {
-		return min(fault.RecoverAt, scenario.Forever-startupPeriod) + startupPeriod
-	}
-	span := Span{fault.At, getEnd(fault)}
-	if action := scenario.Action(fault.Action); len(fault.Nodes) < 2 || action != scenario.ActionWipe && action != scenario.ActionRollback {
-		return span
-	}
-	for index := range r.Faults {
-		if other := &r.Faults[index]; len(other.MediaAddresses) > 0 && other.At <= getEnd(fault) {
-			span.End = max(span.End, getEnd(other))
-		}
-	}
-	return span
-}
-
-// checkRejoinGap applies maxRejoinGap to the time in which the store has a quorum and at most one process has failed.
-// The records do not show whether a healthy node and gateway are reachable while several have.
+// checkRejoinGap applies maxRejoinGap to the time in which at most one process has failed. The
+// records do not show whether a healthy node and gateway are reachable while several have.
 func (r *Run) checkRejoinGap(subject *Subject, fault *Fault, excuse senderExcuse) error {
 	rejoinAt := subject.findRejoinTime(fault.At)
 	if rejoinAt == scenario.Forever {
@@ -55,7 +37,7 @@ func (r *Run) checkRejoinGap(subject *Subject, fault *Fault, excuse senderExcuse
 	audio, video := findAudioRecovery(subject, fault.At, excuse), findVideoRecovery(subject, fault.At, excuse)
 	missing := audio.clock.Unite(video.clock)
 	for _, other := range r.Faults {
-		span := r.getFailedSpan(&other)
+		span := Span{other.At, min(other.RecoverAt, scenario.Forever-startupPeriod) + startupPeriod}
 		if len(other.Nodes) > 1 || min(r.Plan.Scenario.Cluster.SFUNodes, r.Plan.Scenario.Cluster.Gateways) < 2 {
 			outages.Add(span)
 		}
@@ -66,7 +48,7 @@ func (r *Run) checkRejoinGap(subject *Subject, fault *Fault, excuse senderExcuse
 			missing = missing.Clip(Span{0, other.At})
 		}
 	}
-	if elapsed := missing.Clip(Span{start, scenario.Forever}).Subtract(outages.Unite(r.StoreOutages)).GetDuration(); elapsed > maxRejoinGap {
+	if elapsed := missing.Clip(Span{start, scenario.Forever}).Subtract(outages).GetDuration(); elapsed > maxRejoinGap {
 		return fmt.Errorf("media was missing for %s after the rejoin at %s, over the limit of %s; audio resumed at %s and video at %s; %s",
 			formatTime(elapsed), formatTime(rejoinAt), maxRejoinGap, formatTime(audio.resumeAt), formatTime(video.resumeAt), video.detail)
 	}

@@ -17,8 +17,6 @@ type Run struct {
 	Records      []*Record
 	Faults       []Fault
 	FinalRosters []FinalRoster
-	// StoreOutages holds the times at which the store had no quorum, if the driver knows them.
-	StoreOutages Spans
 }
 
 // Fault is one server fault as it happened.

@@ -174,6 +174,13 @@ func TestDroppedCalls(t *testing.T) {
 		"rejoin never completes": {func(r *Run) {
 			r.Records[1].Rejoins = []Rejoin{{At: 20 * second, IsImmediate: true, OfferAt: 21 * second, EndAt: scenario.Forever}}
 		}, "rejoin at 20.000s never ended"},
+		"rejoin whose request waits for ever": {func(r *Run) {
+			r.Records[1].Rejoins = []Rejoin{{At: 20 * second, EndAt: scenario.Forever}}
+		}, "rejoin at 20.000s never ended"},
+		"SDK reports the end of a rejoin without a packet after the offer": {func(r *Run) {
+			r.Records[1].LastPacketAt = 50 * second
+			r.Records[1].Rejoins = []Rejoin{{At: 20 * second, IsImmediate: true, OfferAt: 51 * second, EndAt: 52 * second, HasNewSession: true}}
+		}, "rejoin at 20.000s never ended"},
 		"rejoin completes": {func(r *Run) {
 			r.Records[1].Rejoins = []Rejoin{{At: 20 * second, IsImmediate: true, OfferAt: 21 * second, EndAt: 22 * second}}
 		}, ""},

@@ -136,9 +136,12 @@ func TestEstimateRecoversAfterVideoPause(t *testing.T) {
 	verdict, _ := runHealthyScenario(t, `{duration: 50s, rooms: [{count: 2, size: 2, links: held, join: {over: 1s}}],
 links: {held: {rtt: 80ms, down: {steps: [[0s, 5Mbps], [10s, 90kbps], [30s, 5Mbps]]}, up: {rate: 8Mbps}}}}`)
 	for _, subject := range verdict.Subjects {
-		// The collapse itself delays audio by over a second.
-		if slices.ContainsFunc(subject.Record.Rejoins, func(rejoin checker.Rejoin) bool { return rejoin.HasNewSession || rejoin.EndAt > 12*time.Second }) {
-			t.Errorf("%s: expected only an ICE restart at the collapse, actual %+v", subject.Identity, subject.Record.Rejoins)
+		// The collapse queues every packet for about 0.9 s, which a client cannot distinguish from a failed node.
+		collapse := checker.Span{Start: 10700 * time.Millisecond, End: 11 * time.Second}
+		if rejoins := subject.Record.Rejoins; len(rejoins) > 1 || slices.ContainsFunc(rejoins, func(rejoin checker.Rejoin) bool {
+			return rejoin.HasNewSession || !collapse.Contains(rejoin.At) || rejoin.EndAt-rejoin.At > time.Second
+		}) {
+			t.Errorf("%s: expected at most one ICE restart, starting in %v and lasting at most 1s; actual %+v", subject.Identity, collapse, rejoins)
 		}
 		tile := subject.Tiles[0]
 		if !slices.ContainsFunc(tile.Pauses, func(pause checker.Pause) bool { return pause.Reason == protocol.PauseDownlink }) {

@@ -18,7 +18,13 @@ rooms: [{size: 12, links: good}], faults: [{at: 12s, action: pause, target: "sfu
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, violation := range run.Check().Listed[checker.PromiseFailover] {
+	verdict := run.Check()
+	for _, failover := range verdict.Failovers {
+		if failover.HasRejoined && failover.AudioGap <= time.Second && failover.VideoGap <= 3*time.Second {
+			t.Errorf("%s rejoined, although audio resumed after %s and video after %s", failover.Subject.Identity, failover.AudioGap, failover.VideoGap)
+		}
+	}
+	for _, violation := range verdict.Listed[checker.PromiseFailover] {
 		t.Error(violation)
 	}
 	// More rejoins would deepen the overload.

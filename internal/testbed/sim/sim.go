@@ -63,6 +63,8 @@ type simulation struct {
 	keyring      *protocol.Keyring
 	window       time.Duration
 	cpuPerPacket time.Duration
+	// dropsDownlinkDatagram, if a test sets it, reports whether a datagram that a node sends at the given time of the run is lost.
+	dropsDownlinkDatagram func(at time.Duration, packet []byte) bool
 	// scheduler orders every event of the control plane.
 	scheduler *eventloop.Loop
 	random    *rand.Rand
@@ -122,7 +124,7 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 
 	s.logTraffic(s.nodes)
 	s.logTraffic(s.gateways)
-	run := &checker.Run{Plan: s.plan, StoreOutages: s.store.outages, Records: make([]*checker.Record, len(s.clients))}
+	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
 	pool.runTasks(len(s.partitions), func(index int) {
 		for _, client := range s.partitions[index].clients {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
@@ -44,7 +44,6 @@ type storeCluster struct {
 	// rollbackImage is the database of scenario.RollbackAge before the latest rollback.
 	rollbackImage *memstore.Database
 	hasLostData   bool
-	outages       checker.Spans
 	// electionTime is when the members that miss a leader elect one, or Never.
 	electionTime eventloop.Time
 }
@@ -121,9 +120,6 @@ func (c *storeCluster) updateMembers() {
 		}
 	}
 	now, voters := c.sim.scheduler.Now(), c.listVoters()
-	if len(voters) <= storeMemberCount/2 {
-		c.outages.Add(checker.Span{Start: now.Sub(startTime), End: now.Sub(startTime) + storeTickInterval})
-	}
 	switch {
 	case c.isVoting(c.leader) || len(voters) <= storeMemberCount/2:
 		c.electionTime = eventloop.Never
@@ -187,14 +183,28 @@ func (c *storeClient) Execute(transaction store.Transaction, done func(store.Res
 	sim.scheduler.RunAfter(sim.drawDuration(minCommitLatency, maxCommitLatency), tryCommit)
 }
 
+// getWatchRetryDelay models a watch of etcdstore whose snapshot had entryCount entries. A process that is cut off waits
+// for TCP's retransmission timeout; any other finds a quorum within maxRedialDelay. The restart then takes a random delay,
+// whose window doubles with each failed snapshot, and not while the watch waits for a quorum. The model assumes one such failure.
+func (c *storeClient) getWatchRetryDelay(timeout time.Duration, entryCount int) time.Duration {
+	if !c.cluster.isAvailable() {
+		timeout = min(timeout, maxRedialDelay)
+	}
+	return timeout + 2*etcdstore.GetWatchRetryWindow(entryCount)
+}
+
 func (c *storeClient) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
-	isCancelled := false
-	events := pipe{sim: c.cluster.sim, maxTimeout: maxRedialDelay, isPathUp: func() bool {
+	isCancelled, entryCount := false, 0
+	getRetryDelay := func(timeout time.Duration) time.Duration { return c.getWatchRetryDelay(timeout, entryCount) }
+	events := pipe{sim: c.cluster.sim, getRetryDelay: getRetryDelay, isPathUp: func() bool {
 		return !c.instance.isAlive() || c.cluster.isAvailable() && canExchange(c.instance.process, c.cluster.leader)
 	}}
 	cancelWatch := c.cluster.database.Watch(prefix, func(event store.WatchEvent) {
 		if !c.instance.isAlive() {
 			return
+		}
+		if event.IsSnapshot {
+			entryCount = len(event.Updated)
 		}
 		c.instance.process.traffic.watchedKeys += len(event.Updated) + len(event.Deleted)
 		events.send(func() {

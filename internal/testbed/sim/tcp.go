@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -23,8 +22,8 @@ type pipe struct {
 	isPathUp       func() bool
 	unacknowledged []func()
 	lastArrival    eventloop.Time
-	// maxTimeout replaces maxRetransmissionTimeout unless it is 0.
-	maxTimeout time.Duration
+	// getRetryDelay, unless it is nil, replaces each retransmission timeout.
+	getRetryDelay func(timeout time.Duration) time.Duration
 }
 
 func (p *pipe) send(deliver func()) {
@@ -37,7 +36,11 @@ func (p *pipe) send(deliver func()) {
 func (p *pipe) transmit(timeout time.Duration) {
 	scheduler := p.sim.scheduler
 	if !p.isPathUp() {
-		scheduler.RunAfter(timeout, func() { p.transmit(min(2*timeout, cmp.Or(p.maxTimeout, maxRetransmissionTimeout))) })
+		delay := timeout
+		if p.getRetryDelay != nil {
+			delay = p.getRetryDelay(timeout)
+		}
+		scheduler.RunAfter(delay, func() { p.transmit(min(2*timeout, maxRetransmissionTimeout)) })
 		return
 	}
 	p.lastArrival = max(p.lastArrival, scheduler.Now().Add(p.sim.drawDuration(minLatency, maxLatency)))

@@ -90,6 +90,9 @@ func (w *mediaWorker) emitEvent(event mediaplane.Event) {
 func (w *mediaWorker) sendDatagram(destination ice.Endpoint, packet []byte) {
 	process, client := w.instance.process, w.instance.sim.clients[decodeIndex(destination.Address)]
 	w.egressBytes += netem.GetIPPacketSize(destination.Address, len(packet))
+	if isDropped := w.instance.sim.dropsDownlinkDatagram; isDropped != nil && isDropped(w.loop.Now().Sub(startTime), packet) {
+		return
+	}
 	if canReach(process, nil) {
 		client.inbox = insertDatagram(client.inbox, datagram{
 			time: w.loop.Now(), source: int32(process.index), generation: destination.Address.Port() - firstPort,

@@ -22,6 +22,11 @@ const (
 	watchRetryWindowPerEntry = 10 * time.Millisecond
 )
 
+// GetWatchRetryWindow returns the longest delay before the first restart of a watch whose snapshot had entryCount entries.
+func GetWatchRetryWindow(entryCount int) time.Duration {
+	return min(max(time.Duration(entryCount)*watchRetryWindowPerEntry, minWatchRetryWindow), maxWatchRetryWindow)
+}
+
 // Watch implements store.Store.
 func (c *Client) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -41,7 +46,7 @@ func (c *Client) Watch(prefix string, handle func(store.WatchEvent)) (cancel fun
 			window *= 2
 			err := c.watchMember(ctx, prefix, func(event store.WatchEvent) {
 				if event.IsSnapshot {
-					window = time.Duration(len(event.Updated)) * watchRetryWindowPerEntry
+					window = GetWatchRetryWindow(len(event.Updated))
 				}
 				report(event)
 			})

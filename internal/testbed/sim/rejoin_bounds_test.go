@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/transport/secure"
+)
+
+// runModifiedScenario applies modify to the simulation before it runs.
+func runModifiedScenario(t *testing.T, text string, modify func(s *simulation)) *checker.Verdict {
+	t.Helper()
+	s, err := newSimulation(buildPlan(t, text), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	modify(s)
+	run, err := s.runPlan(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run.Check()
+}
+
+// Beacons and RTCP still arrive, so only the client's own reception shows that a medium is missing.
+func TestMissingMediumCausesRejoinByItsDeadline(t *testing.T) {
+	const faultTime, takeover = 6 * time.Second, `{at: 6s, action: kill, target: "sfu:busiest"}`
+	audio, video := []profile.StreamKind{profile.StreamAudio}, []profile.StreamKind{profile.StreamVideo, profile.StreamRTX}
+	for name, test := range map[string]struct {
+		fault              string
+		droppedKinds       []profile.StreamKind
+		minDelay, maxDelay time.Duration
+	}{
+		"inaudible speaker after a takeover":      {takeover, audio, 700 * time.Millisecond, time.Second},
+		"tile without a picture after a takeover": {takeover, video, 2 * time.Second, 3 * time.Second},
+		"inaudible speaker of a degraded owner":   {"", audio, 700 * time.Millisecond, time.Second},
+		"tile of a degraded owner":                {"", video, 2 * time.Second, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			verdict := runModifiedScenario(t, `{duration: 10s, links: {good: `+goodLink+`}, faults: [`+test.fault+`],
+rooms: [{size: 3, max_tile_height: 180, speaker_turn: [15s, 20s], links: good, join: {over: 1s}}]}`, func(s *simulation) {
+				s.dropsDownlinkDatagram = func(at time.Duration, packet []byte) bool {
+					if at < faultTime || secure.ClassifyPacket(packet) != secure.PacketRTP {
+						return false
+					}
+					_, kind, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[8:]))
+					return slices.Contains(test.droppedKinds, kind)
+				}
+			})
+			listeners := slices.DeleteFunc(slices.Clone(verdict.Subjects), func(subject *checker.Subject) bool { return subject.Record.Spoken.Contains(faultTime) })
+			if len(listeners) != 2 {
+				t.Fatalf("expected 2 listeners, actual %d", len(listeners))
+			}
+			expected := checker.Span{Start: faultTime + test.minDelay, End: faultTime + test.maxDelay}
+			for _, listener := range listeners {
+				if rejoins := listener.Record.Rejoins; len(rejoins) == 0 || !rejoins[0].IsImmediate || !expected.Contains(rejoins[0].At) {
+					t.Errorf("%s: expected the first rejoin request in %v, actual %+v", listener.Identity, expected, rejoins)
+				}
+			}
+		})
+	}
+}
+
+// checkNoRejoinOnHealthyLinks leaves out the members whose own links fail.
+func checkNoRejoinOnHealthyLinks(t *testing.T, verdict *checker.Verdict) {
+	t.Helper()
+	subjects := slices.DeleteFunc(slices.Clone(verdict.Subjects), func(subject *checker.Subject) bool { return len(subject.SlowDown) > 0 })
+	checkNoRejoin(t, &checker.Verdict{Subjects: subjects})
+}
+
+func TestTakeoverDuringClientOutageCausesNoRejoinOfTheOthers(t *testing.T) {
+	expectedfailure.Mark(t, "a new owner expects the microphone of a member that was already offline")
+	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 1, links: good}],
+faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	checkNoRejoinOnHealthyLinks(t, verdict)
+}
+
+func TestTileOfUnreachableSenderCausesNoRejoin(t *testing.T) {
+	expectedfailure.Mark(t, "a new owner expects the camera of a member that was already offline")
+	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, max_tile_height: 180, speaker_turn: [15s, 20s], links: good, join: {over: 1s}}],
+faults: [{at: 5s, action: isolate, target: "client:random", recover_after: 11s}, {at: 8s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	checkNoRejoinOnHealthyLinks(t, verdict)
+}
+
+func TestInterruptionWithinTheDeadlineCausesNoRejoin(t *testing.T) {
+	for name, fault := range map[string]string{
+		"outage of the client's link": `action: isolate, target: "client:random", recover_after: 600ms`,
+		"stall of the only node":      `action: pause, target: "sfu:busiest", recover_after: 400ms`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			verdict := runScenario(t, fmt.Sprintf(`{duration: 12s, cluster: {sfu_nodes: 1}, links: {good: %s},
+rooms: [{size: 3, max_tile_height: 180, links: good, join: {over: 1s}}], faults: [{at: 6s, %s}]}`, goodLink, fault), Options{}).Check()
+			checkNoRejoin(t, verdict)
+		})
+	}
+}
