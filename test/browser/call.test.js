@@ -1,29 +1,18 @@
-import { availableParallelism } from 'node:os';
 import { test } from 'node:test';
 import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
 import { Link } from './harness/link.js';
 
-/** Three clients saturate 2 cores, so such a machine gets the smallest camera with two layers, and less rendering. */
-const hasFewCores = availableParallelism() < 4;
-const camera = hasFewCores ? { height: 288, frameRate: 10 } : { height: 360, frameRate: 15 };
+const camera = { height: 360, frameRate: 15 };
 
 test('three Chromium participants', async (context) => {
   const call = new Call(await Cluster.start(context, '--sfus', '4'));
-  const chromium = await launchChromium(
-    context,
-    camera,
-    hasFewCores ? ['--fake-vsync-rate=20', '--window-size=320,240'] : [],
-  );
+  const chromium = await launchChromium(context, camera);
   const link = await Link.start(context, call.cluster.mediaAddresses, { roundTripMs: 40 });
   await call.addClient(chromium, 'ada', { camera });
   await call.addClient(chromium, 'bao', { camera });
   const shapedClient = await call.addClient(chromium, 'cyd', { camera, link });
-  // Software compositing would take a quarter of 2 cores. Transparent tiles still decode and present every frame.
-  if (hasFewCores) {
-    for (const { page } of call.clients) await page.evaluate(() => (document.body.style.opacity = '0'));
-  }
 
   await context.test('decode each other', () => call.waitForMedia());
 
