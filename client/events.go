@@ -82,6 +82,7 @@ func copyEvent(event Event) Event {
 		return event
 	case SlotsChanged:
 		event.Slots.Tiles = slices.Clone(event.Slots.Tiles)
+		event.Slots.AudioDelaysMillis = slices.Clone(event.Slots.AudioDelaysMillis)
 		return event
 	case SessionConnected:
 		event.KeyingMaterial = nil // The keys stay inside the SDK.

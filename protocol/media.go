@@ -134,6 +134,8 @@ type Slots struct {
 	DownlinkBitrate int64 `json:"downlinkBitrate"`
 	// IsDemandMet means that the estimate limits no tile. The link may then be much faster than DownlinkBitrate.
 	IsDemandMet bool `json:"demandMet,omitempty"`
+	// AudioDelaysMillis is the jitter buffer delay that keeps each audio slot in sync with the video. Empty means 0 for all.
+	AudioDelaysMillis []int64 `json:"audioDelaysMs,omitempty"`
 }
 
 // Speakers lists who is speaking, sent on each change.

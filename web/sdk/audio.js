@@ -6,6 +6,10 @@ export class AudioPlayer {
   canPlay = true;
   #elements = Array.from({ length: AUDIO_SLOT_COUNT }, () => new Audio());
   #handleChange;
+  /** @type {RTCRtpReceiver[]} */
+  #receivers = [];
+  /** @type {number[]} */
+  #delaysMs = [];
 
   /** @param {(canPlay: boolean) => void} handleChange */
   constructor(handleChange) {
@@ -15,7 +19,15 @@ export class AudioPlayer {
   /** @param {RTCRtpReceiver[]} receivers The audio slots of a new session. */
   setReceivers(receivers) {
     receivers.forEach(({ track }, index) => (this.#elements[index].srcObject = new MediaStream([track])));
+    this.#receivers = receivers;
+    this.setDelays(this.#delaysMs);
     this.startPlayback();
+  }
+
+  /** @param {number[]} delaysMs The least jitter buffer delay of each slot. A missing one is 0. */
+  setDelays(delaysMs) {
+    this.#delaysMs = delaysMs;
+    for (const [index, receiver] of this.#receivers.entries()) receiver.jitterBufferTarget = delaysMs[index] ?? 0;
   }
 
   startPlayback() {

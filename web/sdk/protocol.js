@@ -80,7 +80,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {{epoch: number}} [takeover]
  * @property {{epoch: number}} [revoke]
  * @property {Rejoin} [rejoin]
- * @property {{tiles: TileState[] | null, downlinkBitrate: number, demandMet?: boolean}} [slots]
+ * @property {{tiles: TileState[] | null, downlinkBitrate: number, demandMet?: boolean, audioDelaysMs?: number[]}} [slots]
  * @property {Speakers} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]

@@ -265,6 +265,7 @@ export class Room extends Emitter {
       const tiles = slots.tiles ?? [];
       this.#link.downlinkBitrate = slots.demandMet ? 0 : slots.downlinkBitrate;
       this.#link.hasPausedVideo = tiles.some(({ paused }) => paused === 'downlink');
+      this.#audio.setDelays(slots.audioDelaysMs ?? []);
       this.#members.handleSlots(tiles);
     }
     if (speakers) {
