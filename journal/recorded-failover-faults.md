@@ -45,3 +45,7 @@ Of 3,000 schedules from seed 92000000, nine broke promise 1 and two promise 3. N
 | 92000419 | After three faults, a rejoin restored video in 5.5 s |
 
 Seeds 91005473, 91007180 and 91007958 still missed, by 34 to 266 ms. 31001968 and 81000248 passed.
+
+## Plain search at e843d91
+
+All 20,000 schedules from seed 94000000 passed. The seeds were fixed beforehand.
