@@ -25,6 +25,9 @@ type senderState struct {
 	clock            senderClock
 	streams          []streamState
 	presence         presence
+	// takeoverTime is 0 unless the uplink is inherited.
+	takeoverTime        eventloop.Time
+	inheritedTimestamps []LayerTimestamp
 }
 
 type streamState struct {
@@ -32,6 +35,9 @@ type streamState struct {
 
 	// clock has no sender, which belongs to another thread.
 	clock streamClock
+	// firstTimestamp and firstPacketTime are those of a video stream, whose first packet can precede its relaying.
+	firstTimestamp  uint32
+	firstPacketTime eventloop.Time
 }
 
 // extendRelaying sends the uplink to the other partitions, until relayIdleTime after now.
@@ -86,6 +92,7 @@ func (u *uplink) relayState() {
 		publishing: protocol.Publishing{Microphone: u.microphone.isPublished, Camera: u.tracks[0].isPublished, Screen: u.tracks[1].isPublished},
 		encodings:  u.encodings.encodings, uplink: u.steering.estimator.GetSummary(), downlink: p.downlink.estimator.GetSummary(),
 		clock: u.clock, streams: make([]streamState, len(u.bindings)), presence: p.presence,
+		takeoverTime: p.view.takeoverTime, inheritedTimestamps: u.inheritedTimestamps,
 	}
 	for index := range u.bindings {
 		copied := &state.streams[index]
@@ -93,6 +100,7 @@ func (u *uplink) relayState() {
 		if stream := u.getStream(&u.bindings[index]); stream != nil {
 			copied.clock = stream.clock
 			copied.clock.sender = nil
+			copied.firstTimestamp, copied.firstPacketTime = stream.firstTimestamp, stream.firstPacketTime
 		}
 	}
 	p.room.relay.addEntry(relayEntry{memberID: p.config.MemberID, state: state})
@@ -149,6 +157,7 @@ func (r *relay) removeMirror(memberID protocol.MemberID) {
 func (m *mirror) setState(state *senderState) {
 	u := &m.uplink
 	u.encodings.encodings, u.clock, m.presence = state.encodings, state.clock, state.presence
+	u.isInherited, u.inheritedTimestamps, m.view.takeoverTime = state.takeoverTime != 0, state.inheritedTimestamps, state.takeoverTime
 	u.steering.estimator.SetSummary(state.uplink)
 	m.downlink.estimator.SetSummary(state.downlink)
 	for _, copied := range state.streams {
@@ -158,6 +167,9 @@ func (m *mirror) setState(state *senderState) {
 		if stream := u.getStream(u.findBinding(copied.SSRC)); stream != nil {
 			stream.clock = copied.clock
 			stream.clock.sender = &u.clock
+			if stream.firstPacketTime == 0 {
+				stream.firstTimestamp, stream.firstPacketTime = copied.firstTimestamp, copied.firstPacketTime
+			}
 		}
 	}
 	m.SetPublishing(state.publishing)

@@ -19,8 +19,10 @@ type spreadCall struct {
 	speakers [3]protocol.Speakers
 }
 
-func newSpreadCall(t *testing.T) *spreadCall {
-	call := &spreadCall{testCall: newTestCall(t)}
+func newSpreadCall(t *testing.T) *spreadCall { return newTestCall(t).addPartitions() }
+
+func (c *testCall) addPartitions() *spreadCall {
+	call := &spreadCall{testCall: c}
 	for index := range call.partitions {
 		call.partitions[index] = forwarder.NewEngine(call.loop).NewRoom(forwarder.RoomConfig{
 			Epoch:          testEpoch,

@@ -13,8 +13,13 @@ import (
 )
 
 func TestProbeThatRepeatsOldKeyframeIsIgnoredAfterTakeover(t *testing.T) {
-	const rtxSSRC = 0x7777
 	sender, receiver := startSteeredCall(t, goodLink, 180)
+	checkStaleProbeIsIgnored(t, sender.testClient, receiver)
+}
+
+func checkStaleProbeIsIgnored(t *testing.T, sender, receiver *testClient) {
+	t.Helper()
+	const rtxSSRC = 0x7777
 	call := receiver.call
 	// The packets of the call's first keyframe, wrapped as Firefox does to probe its uplink.
 	var probes [][]byte

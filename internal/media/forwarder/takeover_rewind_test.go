@@ -1,0 +1,74 @@
+package forwarder_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func (c *testClient) getLowestCameraSSRC() uint32 {
+	streams := c.participant.GetReplica().Uplinks
+	return streams[slices.IndexFunc(streams, func(s forwarder.UplinkStream) bool {
+		return s.MediaIndex == profile.CameraIndex && s.Layer == 0 && !s.IsRTX
+	})].SSRC
+}
+
+// checkDelayedKeyframe delays a keyframe of layer 0 at a sender in partition 0 through a takeover, and requires that a tile
+// in partition receiverIndex does not rewind. The other layers' packets are lost for lossDuration after the takeover.
+func checkDelayedKeyframe(t *testing.T, receiverIndex int, lossDuration time.Duration) {
+	t.Helper()
+	call := newSpreadCall(t)
+	sender := call.selectPartition(0).addSender(uplink.Config{}, goodLink)
+	previous := call.selectPartition(receiverIndex).addReceiver(sender.testClient, 360, goodLink, allCapabilities)
+	call.loop.RunFor(6 * time.Second)
+	const takeoverDelay = 250 * time.Millisecond
+	lowestSSRC, takeoverTime := sender.getLowestCameraSSRC(), call.loop.Now().Add(takeoverDelay)
+	sender.interceptRTP = func(data []byte) []byte {
+		if binary.BigEndian.Uint32(data[8:]) == lowestSSRC {
+			delayed := slices.Clone(data)
+			call.loop.RunAfter(300*time.Millisecond, func() { sender.sendPacket(sender.up, delayed) })
+			return nil
+		}
+		if elapsed := call.loop.Now().Add(goodLink.Delay).Sub(takeoverTime); elapsed > -10*time.Millisecond && elapsed < lossDuration && lossDuration > 0 {
+			return nil
+		}
+		return data
+	}
+	sender.sender.HandleRTCP(rtppacket.AppendPLI(nil, 1, lowestSSRC))
+	call.loop.RunFor(takeoverDelay)
+	replica, shown := previous.participant.GetReplica(), slices.Clone(previous.pictures)
+	call = call.addPartitions()
+	call.selectPartition(0)
+	sender.continueFromReplica(protocol.Publishing{Microphone: true, Camera: true})
+	sender.participant.SetConnected(true)
+	receiver := call.selectPartition(receiverIndex).addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
+	receiver.subscribe(sender.testClient, 180)
+	expectNoRewind(t, append(shown, receiver.collectPictures(time.Second)...))
+	receiver.expectLayer(time.Second, 0, frameRate-1)
+}
+
+func TestKeyframeThatWaitsThroughATakeoverRewindsNoTileOfAnotherPartition(t *testing.T) {
+	checkDelayedKeyframe(t, 1, 0)
+}
+
+func TestOvertakenKeyframeThatArrivesFirstAfterATakeoverDoesNotRewind(t *testing.T) {
+	expectedfailure.Mark(t, "a new owner cannot tell a layer that overtook a keyframe from a paused one before that layer's first packet")
+	checkDelayedKeyframe(t, 0, 150*time.Millisecond)
+}
+
+func TestProbeThatRepeatsOldKeyframeIsIgnoredByAnotherPartitionAfterTakeover(t *testing.T) {
+	call := newSpreadCall(t)
+	sender := call.selectPartition(0).addSender(uplink.Config{StartBitrate: profile.UplinkStartKbps * bwe.Kbps, HasULPFEC: true}, goodLink)
+	receiver := call.selectPartition(1).addReceiver(sender.testClient, 180, goodLink, allCapabilities)
+	call.selectPartition(0)
+	checkStaleProbeIsIgnored(t, sender.testClient, receiver)
+}
