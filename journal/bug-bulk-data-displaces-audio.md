@@ -25,6 +25,6 @@ The node's downlink estimate was rejected as the rate: it stays low on a fast li
 
 **Cost.** A backlog takes up to twice as long on such a link, so its reader reaches the 4 MiB of the room's history sooner.
 
-**Limit.** Each measurement still fills the queue for 2 to 4 s. A proxy that buffers the whole backlog hides the link from the gateway. A client's own upload is not paced.
+**Limit.** Each measurement still fills the queue for 2 to 4 s, which `TestBulkDataLeavesBitrateForAudioThroughoutATransfer` shows. [A later fix](bug-pacing-outlasts-slow-link.md) shortened the first periods. A proxy that buffers the whole backlog hides the link from the gateway. A client's own upload is not paced.
 
 **Tests.** `TestBulkDataLeavesBitrateForAudio`, `TestOnlyALinkThatStaysSlowIsPaced`.

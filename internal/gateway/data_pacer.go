@@ -17,8 +17,10 @@ const (
 	minBatchCount   = 3
 	// pacedShare of the measured rate is for data. At 0.7, media at its lowest estimate does not fit beside it in 300 kbps.
 	pacedShare = 0.5
-	// After pacingTime the link is measured again, since it may have recovered. Each measurement fills its queue for about 2 s.
-	pacingTime = 30 * time.Second
+	// After firstPacingTime the link is measured again, since pacing a link that has recovered builds a backlog that the room's log can drop.
+	// Each measurement fills the link's queue for about 2 s, so the period doubles up to pacingTime while the link stays slow.
+	firstPacingTime = 4 * time.Second
+	pacingTime      = 30 * time.Second
 )
 
 // dataPacer limits the rate of one client's data messages.
@@ -26,6 +28,8 @@ type dataPacer struct {
 	// byteRate, in bytes a second, applies until endTime.
 	byteRate float64
 	endTime  eventloop.Time
+	// period is the length of the latest pacing, or 0 if the link has since been fast or without a backlog.
+	period time.Duration
 	// nextTime is the earliest time of the next part.
 	nextTime    eventloop.Time
 	measurement drainMeasurement
@@ -60,8 +64,12 @@ func (p *dataPacer) handleDrain(now eventloop.Time, byteCount int, waitTime time
 			if float64(m.byteCount) >= slowByteRate*(m.waitTime-m.longestWait).Seconds() {
 				return
 			}
-			p.byteRate, p.endTime = pacedShare*float64(m.byteCount)/elapsed.Seconds(), now.Add(pacingTime)
+			p.period = min(max(2*p.period, firstPacingTime), pacingTime)
+			p.byteRate, p.endTime = pacedShare*float64(m.byteCount)/elapsed.Seconds(), now.Add(p.period)
 		}
+	}
+	if m.startTime >= p.endTime || !hasBacklog && now >= p.endTime {
+		p.period = 0
 	}
 	// The first batch of a backlog also fills the buffers of the path, so it measures nothing.
 	if *m = (drainMeasurement{}); hasBacklog {

@@ -35,3 +35,30 @@ func TestOnlyALinkThatStaysSlowIsPaced(t *testing.T) {
 		}
 	}
 }
+
+func TestPacingPeriodGrowsOnlyWhileTheLinkStaysSlow(t *testing.T) {
+	var pacer dataPacer
+	now := eventloop.Time(time.Hour)
+	sendBatch := func(waitTime time.Duration) {
+		now = max(now, pacer.nextTime)
+		pacer.handleSend(now, dataBatchBytes)
+		now = now.Add(waitTime)
+		pacer.handleDrain(now, dataBatchBytes, waitTime, true)
+	}
+	for range 2 {
+		for _, expectedSeconds := range []float64{4, 8, 16, 30, 30} {
+			for now >= pacer.endTime {
+				sendBatch(440 * time.Millisecond)
+			}
+			if actual := pacer.endTime.Sub(now); actual.Seconds() != expectedSeconds {
+				t.Fatalf("expected a pacing period of %v s, actual %v", expectedSeconds, actual)
+			}
+			for now < pacer.endTime {
+				sendBatch(0)
+			}
+		}
+		for range 100 {
+			sendBatch(26 * time.Millisecond)
+		}
+	}
+}
