@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -133,5 +134,23 @@ func TestTileOfIdleScreenWithoutAChainIsPausedForItsSender(t *testing.T) {
 	call.loop.RunFor(2 * time.Second)
 	if receiver.expectLayer(time.Second, 0, frameRate-1); receiver.slots.Tiles[0].Paused != "" {
 		t.Errorf("expected no pause, actual %+v", receiver.slots.Tiles[0])
+	}
+}
+
+// A browser can acknowledge a keyframe and discard it. It reports picture loss at the next frame, which it cannot decode.
+func TestChainOfIdleScreenIsRepeatedAfterPictureLoss(t *testing.T) {
+	call := newTestCall(t)
+	screen := startScreenUntil(call, time.Second)
+	call.loop.RunFor(8 * time.Second)
+	receiver := call.addScreenReceiver(screen, goodLink)
+	call.loop.RunFor(2 * time.Second)
+	expectLastPicture(t, receiver, screen)
+	receiver.participant.HandleRTCP(rtppacket.AppendPLI(nil, 1, testEpoch.GetVideoSSRC(receiver.slots.Tiles[0].Slot)))
+	if pictures := receiver.collectPictures(3 * time.Second); len(pictures) == 0 || !pictures[0].IsKeyframe {
+		t.Fatalf("expected a keyframe within 3 s of the PLI, actual %d pictures", len(pictures))
+	}
+	expectLastPicture(t, receiver, screen)
+	if pictures := receiver.collectPictures(10 * time.Second); len(pictures) != 0 {
+		t.Errorf("expected one replay, actual %d further pictures", len(pictures))
 	}
 }

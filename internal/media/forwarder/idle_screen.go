@@ -43,6 +43,7 @@ func (t *tile) awaitsIdleSender(now eventloop.Time) bool {
 
 // pollMissedPicture leads a tile at a reduced frame rate to the last picture of an idle screen.
 // If that depends on a frame that the tile has passed, the tile restarts once, provided that the chain is quick to send.
+// It also restarts if the receiver reports picture loss after a replay.
 func (t *tile) pollMissedPicture(now eventloop.Time) {
 	if t.layer < 0 || t.target.Layer < 0 || len(t.queue) > 0 || !t.track.isIdleScreen(now) {
 		return
@@ -58,7 +59,11 @@ func (t *tile) pollMissedPicture(now eventloop.Time) {
 			return
 		}
 	}
-	if hasMissedFrame && t.idleReplayID != t.track.lastFrameID && now.Sub(t.track.packetTime) > unansweredScreenWait &&
+	needsRestart := hasMissedFrame
+	if t.idleReplayID == t.track.lastFrameID {
+		needsRestart = t.hasPictureLoss
+	}
+	if needsRestart && now.Sub(t.track.packetTime) > unansweredScreenWait &&
 		len(cache.chain) > 0 && link.estimate.GetDuration(cache.chainBytes) < unansweredScreenWait {
 		t.stopForwarding()
 	}
