@@ -38,6 +38,11 @@ func (e *BacklogEstimator) hasExternalDelay(now eventloop.Time) bool { return no
 // handleExternalDelay bounds the cuts that an external delay causes. While that delay grows, each sample is below
 // the rate that was sent, however low that is. The first cuts stay, since the other traffic may be calls that yield too.
 func (e *BacklogEstimator) handleExternalDelay(now eventloop.Time) {
+	// A policer has no queue whose spacing could refute an external delay, and drops whatever exceeds its rate.
+	if now < e.loss.policedUntil {
+		e.externalUntil = 0
+		return
+	}
 	isBelowMinimum := e.capacity < minSharedCapacity
 	if !isBelowMinimum && (e.queue.startTime == 0 || !e.hasExternalDelay(now)) {
 		return
