@@ -368,6 +368,17 @@ test('a takeover causes no rejoin if the statistics lag behind the audio', async
   assert.deepEqual(listener.events, []);
 });
 
+test('speech that starts while the statistics are 1.5 s late causes no rejoin', async (context) => {
+  const listener = await Listener.start(context);
+  listener.setSpeech(false);
+  await listener.runFor(2000);
+  listener.connection.statsDelayMs = 1500;
+  await listener.runFor(300);
+  listener.setSpeech(true);
+  await listener.runFor(3000);
+  assert.deepEqual(listener.events, []);
+});
+
 test('a page that handles the beacons 1.5 s late does not rejoin', async (context) => {
   const listener = await Listener.start(context);
   listener.pageDelayMs = 1500;

@@ -24,6 +24,10 @@ export class PathMonitor {
   #byteCount = 0;
   /** When the latest statistics arrived. */
   #reportTime = -Infinity;
+  /** When they were requested. */
+  #requestTime = -Infinity;
+  /** When a beacon last reported no speech. */
+  #silenceTime = -Infinity;
   /**
    * The count of each SSRC's audio packets or decoded frames, when it was seen to rise, and the `time` that this confirms.
    * @type {Map<number, {count: number, deltaCount: number, countTime: number, time: number}>}
@@ -39,6 +43,7 @@ export class PathMonitor {
   async readSample() {
     const { time, report } = await readStats(this.#connection);
     this.#reportTime = performance.now();
+    this.#requestTime = time;
     const entries = [...report.values()];
     const streams = entries.filter(({ type }) => type === 'inbound-rtp');
     for (const stats of streams) this.#recordStream(stats);
@@ -59,9 +64,11 @@ export class PathMonitor {
    * Returns what has arrived from one owner.
    * @param {number} now
    * @param {number} ownerSsrc Any SSRC of that owner's epoch.
+   * @param {boolean} hasSpeech That of the owner's beacon.
    * @returns {Reception}
    */
-  getReception(now, ownerSsrc) {
+  getReception(now, ownerSsrc, hasSpeech = true) {
+    if (!hasSpeech) this.#silenceTime = now;
     const firstSsrc = ownerSsrc - (ownerSsrc % SSRCS_PER_EPOCH);
     const reportDelayMs = Math.max(0, now - this.#reportTime - MAX_SAMPLE_AGE_MS);
     const getTime = (/** @type {number} */ offset) => {
@@ -72,6 +79,8 @@ export class PathMonitor {
       Math.max(...Array.from({ length: AUDIO_SLOT_COUNT }, (_, slot) => getTime(FIRST_AUDIO_SSRC_OFFSET + slot)));
     return {
       getAudioTime: () => {
+        // Late statistics that precede the start of the speech are no evidence of its loss.
+        if (reportDelayMs > 0 && this.#requestTime < this.#silenceTime + SAMPLE_INTERVAL_MS) return now;
         if (getAudioTime() === -Infinity) this.#recordNewAudioStreams(now);
         return getAudioTime();
       },
