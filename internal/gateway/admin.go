@@ -230,7 +230,8 @@ func (c *adminCall) reportOwnerLoss() {}
 
 func (c *adminCall) hasLostMedia() bool { return false }
 
-func (c *adminCall) isAdmitted() bool { return true }
+// A cancellation creates an absent room as its join would, since the room must store it.
+func (c *adminCall) isAdmitted() bool { return c.request.Action != wire.AdminCancelJoin }
 
 func (c *adminCall) refuse(err *protocol.Error) { c.finish(wire.AdminReply{Error: err}) }
 

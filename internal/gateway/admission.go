@@ -70,12 +70,14 @@ func (c *Connection) handleCancellation(leave *protocol.Leave) *protocol.Error {
 		return err
 	}
 	c.state.Room = claims.Room
+	route := g.openRoute(claims.Room)
+	route.sizeHint = max(route.sizeHint, claims.SizeHint)
 	g.callOwner(wire.AdminRequest{Action: wire.AdminCancelJoin, Room: claims.Room, Identity: claims.Identity, RequestID: leave.RequestID}, func(reply wire.AdminReply) {
-		if reply.Error == nil || reply.Error.Code == protocol.ErrorNotFound {
-			reply.Error = &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true, LeaveReason: protocol.LeaveRequested, Message: "the join is cancelled"}
+		if reply.Error != nil && reply.Error.Code == protocol.ErrorNotFound {
+			reply.Error = newUnavailable("the room's owner runs an older program, which cannot cancel a join")
 		}
 		if !c.isClosed {
-			c.refuse(reply.Error)
+			c.refuse(cmp.Or(reply.Error, wire.NewCancelledError()))
 			c.closeSocket()
 		}
 	})

@@ -46,7 +46,11 @@ func (r *route) chooseResolver() *nodeLink {
 // chooseDrainingNode returns a node to ask for the owner of a room that has members, although it accepts no new room, or nil.
 func (r *route) chooseDrainingNode() *nodeLink {
 	links := slices.DeleteFunc(slices.Clone(r.gateway.linkList), func(link *nodeLink) bool { return !link.peer.IsUp(nodeTimeout) })
-	if len(links) == 0 || !slices.ContainsFunc(r.users.ListValues(), routeUser.isAdmitted) {
+	mayConcernMember := func(user routeUser) bool {
+		_, isCall := user.(*adminCall)
+		return isCall || user.isAdmitted()
+	}
+	if len(links) == 0 || !slices.ContainsFunc(r.users.ListValues(), mayConcernMember) {
 		return nil
 	}
 	return links[r.gateway.config.Random.IntN(len(links))]

@@ -41,7 +41,7 @@ type routeUser interface {
 	detach()
 	// reportOwnerLoss tells a client, unasked, so that its watchdog works even if its pings are lost.
 	reportOwnerLoss()
-	// isAdmitted is false for a join.
+	// isAdmitted is false for a join, and for its cancellation.
 	isAdmitted() bool
 	// hasLostMedia reports whether the user is a client that has asked for a new session, or has reported silence.
 	hasLostMedia() bool

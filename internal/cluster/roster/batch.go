@@ -46,7 +46,7 @@ func (w *Writer) buildBatch() *batch {
 		built.expiredRemovals = w.listExpiredRemovals(freeCount - len(built.changes))
 	}
 	for _, removal := range built.expiredRemovals {
-		operations = append(operations, store.Operation{Kind: store.Delete, Key: getRemovalKey(room, removal.Identity)})
+		operations = append(operations, store.Operation{Kind: store.Delete, Key: removal.getKey(room)})
 	}
 	var expired []Change
 	if w.header.DefersMembers {

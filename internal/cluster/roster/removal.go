@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strings"
@@ -18,7 +19,9 @@ const MinRemovalLifetime = 30 * 24 * time.Hour
 // Removal refuses the tokens of Identity that were issued up to LastIssueMillis,
 // until ExpiryMillis. Like a token's own times, these are on the wall clock.
 type Removal struct {
-	Identity        string `json:"identity"`
+	Identity string `json:"identity"`
+	// RequestID, if it is set, makes this a cancellation, which refuses only the join with that ID.
+	RequestID       string `json:"requestId,omitempty"`
 	LastIssueMillis int64  `json:"lastIssue"`
 	ExpiryMillis    int64  `json:"expiry"`
 }
@@ -34,9 +37,9 @@ func NewRemoval(identity string, token protocol.TokenPeriod, nowMillis int64) Re
 	return Removal{Identity: identity, LastIssueMillis: max(nowMillis, token.IssueMillis, token.FutureIssueMillis), ExpiryMillis: expiryMillis}
 }
 
-// StageRemoval adds removal to any earlier one of its identity. It removes no member.
+// StageRemoval adds removal to any earlier one with its Identity and RequestID. It removes no member.
 func (w *Writer) StageRemoval(removal Removal) {
-	earlier := w.getRemoval(removal.Identity)
+	earlier := w.getRemoval(removal)
 	removal.LastIssueMillis, removal.ExpiryMillis = max(removal.LastIssueMillis, earlier.LastIssueMillis), max(removal.ExpiryMillis, earlier.ExpiryMillis)
 	w.stagedRemovals = append(w.stagedRemovals, removal)
 	w.stagedHeader.RemovalExpiryMillis = max(w.stagedHeader.RemovalExpiryMillis, removal.ExpiryMillis)
@@ -45,18 +48,20 @@ func (w *Writer) StageRemoval(removal Removal) {
 
 // IsTokenRevoked reports whether a staged or committed Removal covers the token of record.
 func (w *Writer) IsTokenRevoked(record *Record) bool {
-	removal := w.getRemoval(record.Identity)
-	return w.GetExpiryClock().ToStandard().UnixMilli() < removal.ExpiryMillis && record.Token.IssueMillis <= removal.LastIssueMillis
+	removal := w.getRemoval(Removal{Identity: record.Identity})
+	return w.getExpiryClockMillis() < removal.ExpiryMillis && record.Token.IssueMillis <= removal.LastIssueMillis
 }
 
-// getRemoval returns the latest staged or committed Removal of identity, or the zero value.
-func (w *Writer) getRemoval(identity string) Removal {
+func (w *Writer) getExpiryClockMillis() int64 { return w.GetExpiryClock().ToStandard().UnixMilli() }
+
+// getRemoval returns the latest staged or committed Removal with the Identity and RequestID of key, or the zero value.
+func (w *Writer) getRemoval(key Removal) Removal {
 	for _, removal := range slices.Backward(w.stagedRemovals) {
-		if removal.Identity == identity {
+		if removal.hasSameKey(key) {
 			return removal
 		}
 	}
-	if index, isFound := slices.BinarySearchFunc(w.removals, Removal{Identity: identity}, compareRemovals); isFound {
+	if index, isFound := slices.BinarySearchFunc(w.removals, key, compareRemovals); isFound {
 		return w.removals[index]
 	}
 	return Removal{}
@@ -65,7 +70,7 @@ func (w *Writer) getRemoval(identity string) Removal {
 // listNextRemovals returns the staged removals of the next batch, which may write a key only once.
 func (w *Writer) listNextRemovals() (removals []Removal) {
 	for _, removal := range w.stagedRemovals[:min(len(w.stagedRemovals), maxBatchSize)] {
-		if slices.ContainsFunc(removals, removal.hasSameIdentity) {
+		if slices.ContainsFunc(removals, removal.hasSameKey) {
 			break
 		}
 		removals = append(removals, removal)
@@ -74,8 +79,12 @@ func (w *Writer) listNextRemovals() (removals []Removal) {
 }
 
 func (w *Writer) listExpiredRemovals(maxCount int) (removals []Removal) {
+	if len(w.removals) == 0 {
+		return nil
+	}
+	expiryClockMillis := w.getExpiryClockMillis()
 	for _, removal := range w.removals {
-		if len(removals) < maxCount && removal.ExpiryMillis <= w.GetExpiryClock().ToStandard().UnixMilli() {
+		if len(removals) < maxCount && removal.ExpiryMillis <= expiryClockMillis {
 			removals = append(removals, removal)
 		}
 	}
@@ -87,7 +96,7 @@ func (w *Writer) commitRemovals(committed *batch) {
 	if len(replaced) == 0 {
 		return
 	}
-	kept := slices.DeleteFunc(slices.Clone(w.removals), func(removal Removal) bool { return slices.ContainsFunc(replaced, removal.hasSameIdentity) })
+	kept := slices.DeleteFunc(slices.Clone(w.removals), func(removal Removal) bool { return slices.ContainsFunc(replaced, removal.hasSameKey) })
 	w.removals = slices.SortedFunc(slices.Values(append(kept, committed.removals...)), compareRemovals)
 	w.stagedRemovals, w.removalCount = w.stagedRemovals[len(committed.removals):], w.removalCount+len(committed.removals)
 }
@@ -97,10 +106,10 @@ func (h Header) HasActiveRemovals(wallTime time.Time) bool {
 	return wallTime.UnixMilli() < h.RemovalExpiryMillis
 }
 
-func (r Removal) hasSameIdentity(other Removal) bool { return r.Identity == other.Identity }
+func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, other) == 0 }
 
 func (r Removal) newPut(room string) store.Operation {
-	return schema.NewPut(getRemovalKey(room, r.Identity), r)
+	return schema.NewPut(r.getKey(room), r)
 }
 
 // parseRemovals returns the Removals of entries in identity order.
@@ -109,8 +118,14 @@ func parseRemovals(entries []store.Entry) ([]Removal, error) {
 	return slices.SortedFunc(slices.Values(removals), compareRemovals), err
 }
 
-func compareRemovals(a, b Removal) int { return strings.Compare(a.Identity, b.Identity) }
+func compareRemovals(a, b Removal) int {
+	return cmp.Or(strings.Compare(a.Identity, b.Identity), strings.Compare(a.RequestID, b.RequestID))
+}
 
-func getRemovalKey(room, identity string) string {
-	return schema.GetRemovalPrefix(room) + url.PathEscape(identity)
+func (r Removal) getKey(room string) string {
+	key := schema.GetRemovalPrefix(room) + url.PathEscape(r.Identity)
+	if r.RequestID != "" {
+		key += "/" + url.PathEscape(r.RequestID)
+	}
+	return key
 }

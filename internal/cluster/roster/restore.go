@@ -45,8 +45,8 @@ func runUnlessBeingRestored(loop *eventloop.Loop, source store.Store, stored Hea
 // IsLostFrom reports whether stored, which ReadHeader returned after h was committed, proves that the store has lost data.
 func (h Header) IsLostFrom(stored Header) bool {
 	if !stored.IsStored() {
-		// A deletion in the ordinary way raises the floor.
-		return stored.GetDeletedVersion(h.Version) < h.Version
+		// A deletion in the ordinary way raises the floor. A room with only a cancellation has used no version.
+		return stored.GetDeletedVersion(h.Version) < h.Version || h.RemovalExpiryMillis != 0 && stored.Floors.Deleted.CreationTime < h.CreationTime
 	}
 	return stored.Precedes(h)
 }

@@ -20,7 +20,8 @@ const (
 	AdminListTakeovers
 	// AdminFindJoin fails with ErrorNotFound unless the room has accepted the join with Identity and RequestID.
 	AdminFindJoin
-	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one.
+	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
+	// An older program answers ErrorNotFound.
 	AdminCancelJoin
 )
 
@@ -52,6 +53,11 @@ type AdminReply struct {
 	Stats     MemberStats
 	Takeovers []Takeover
 	Coverage  *Coverage
+}
+
+// NewCancelledError returns the reply to a committed cancellation, and to each later attempt of its join.
+func NewCancelledError() *protocol.Error {
+	return &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true, LeaveReason: protocol.LeaveRequested, Message: "the join is cancelled"}
 }
 
 // Coverage counts the members of a node's rooms that have media, and those of them to whom a standby has a checked path.

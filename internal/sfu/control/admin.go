@@ -32,7 +32,6 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 }
 
 func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	confirm := func() { reply(wire.AdminReply{}) }
 	staged, m := r.writer.Staged.GetMember(request.MemberID), r.members.Get(request.MemberID)
 	switch {
 	case r.proof.hasLostClients:
@@ -42,9 +41,7 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	case request.Action == wire.AdminFindJoin:
 		r.findJoin(request, reply)
 	case request.Action == wire.AdminCancelJoin:
-		r.writer.StageLeave(r.writer.Staged.FindRequest(request.Identity, request.RequestID), protocol.LeaveRequested)
-		r.writer.StageHeader()
-		r.writer.RunAfterCommit(confirm)
+		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { reply(wire.AdminReply{Error: err}) })
 	case request.Action == wire.AdminEndRoom:
 		for _, record := range r.writer.Staged.ListRecords() {
 			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)

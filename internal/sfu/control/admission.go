@@ -1,6 +1,10 @@
 package control
 
 import (
+	"cmp"
+	"fmt"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -36,15 +40,30 @@ func (a *attachment) cancelJoin() {
 	r, request := a.room, &a.request.Member
 	a.isCancelled = true
 	r.runAfterLoad(func() {
-		id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
-		r.writer.StageLeave(id, protocol.LeaveRequested)
-		r.writer.RunAfterCommit(func() { a.refuse(protocol.NewLeftError(id, protocol.LeaveRequested)) })
+		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { a.refuse(cmp.Or(err, wire.NewCancelledError())) })
 	})
+}
+
+// commitCancellation calls done with nil once no attempt of the join with identity and requestID has a member, or can add one.
+func (r *room) commitCancellation(identity, requestID string, done func(*protocol.Error)) {
+	if !r.writer.StageCancellation(identity, requestID) {
+		done(&protocol.Error{Code: protocol.ErrorRateLimited, IsFatal: true, RetryAfterMillis: roster.Retention.Milliseconds(), Message: fmt.Sprintf(
+			"the cancellation is not stored: the limit in %s is %d for an identity and %d for a room", roster.Retention, roster.MaxIdentityCancellations, roster.MaxRoomCancellations,
+		)})
+		return
+	}
+	// The write also proves that no later owner has admitted the join.
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(func() { done(nil) })
 }
 
 // admitJoin reports whether a new join may be staged. Otherwise it has refused a, or has asked its gateway.
 func (r *room) admitJoin(a *attachment) bool {
 	request := &a.request.Member
+	if r.writer.IsJoinCancelled(request.Identity, request.RequestID) {
+		r.writer.RunAfterCommit(func() { a.refuse(wire.NewCancelledError()) })
+		return false
+	}
 	if r.writer.IsTokenRevoked(request) {
 		// Every token expires, so the gateway has not passed on its times, and the token may be a later one.
 		if request.Token.ExpiryMillis == 0 {
