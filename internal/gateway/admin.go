@@ -125,7 +125,7 @@ func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Comm
 		return (change.Reason == protocol.LeaveRemoved || change.Reason == protocol.LeaveRoomEnded) &&
 			(request.Action == wire.AdminEndRoom || change.Member.Identity == request.Identity)
 	})
-	if !wasRemoved || request.Action == wire.AdminGetStats {
+	if request.Action == wire.AdminGetStats {
 		finishRequest(nil)
 		return
 	}
@@ -133,7 +133,7 @@ func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Comm
 		switch {
 		case err != nil:
 			finishRequest(newUnavailable(fmt.Sprintf("read room %q: %v", request.Room, err)))
-		case header.Owner.Address == "":
+		case header.Rivals == nil && (!wasRemoved || header.Owner.Address == ""):
 			finishRequest(nil)
 		default:
 			g.callOwner(wire.AdminRequest{Action: wire.AdminGetStats, Room: request.Room, IsAbsenceCheck: true}, keepError(finishRequest))

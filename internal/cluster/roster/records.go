@@ -48,7 +48,7 @@ type Header struct {
 	// LogTime is the room's own clock at this write. Each owner continues it with its monotonic clock, so it
 	// is never ahead of the time that has passed. An older program writes none, and WriteTime stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
-	// RemovalExpiryMillis is the latest ExpiryMillis of the room's Removals. The room is not deleted before it.
+	// RemovalExpiryMillis is the latest ExpiryMillis of the room's Removals and Rivals. The room is not deleted before it.
 	RemovalExpiryMillis int64 `json:"removalExpiry,omitzero"`
 	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
 	CreationTime eventloop.Time `json:"creationTime,omitzero"`
@@ -63,6 +63,10 @@ type Header struct {
 	// FencedSerial is the owner's serial at its latest write that let it deliver data messages without a standby.
 	// A standby that has not received this serial may lack messages that were echoed.
 	FencedSerial uint64 `json:"fencedSerial,omitzero"`
+	// Rivals is nil unless a partition prevents the confirmation of a removal, mute or end. An older program drops it.
+	Rivals *Rivals `json:"rivals,omitempty"`
+	// FailedStandbys is from the latest replacement of one, or nil. The next owner may have to count them as Rivals.
+	FailedStandbys *FailedStandbys `json:"failedStandbys,omitempty"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.

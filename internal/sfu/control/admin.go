@@ -37,7 +37,7 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	case r.proof.hasLostClients:
 		reply(wire.AdminReply{Error: newCutOffError()})
 	case request.IsAbsenceCheck:
-		r.runAfterRemoval(reply)
+		r.runAfterRemoval(request.MemberID, reply)
 	case request.Action == wire.AdminFindJoin:
 		r.findJoin(request, reply)
 	case request.Action == wire.AdminCancelJoin:
@@ -46,17 +46,17 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		for _, record := range r.writer.Staged.ListRecords() {
 			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
 		}
-		r.runAfterRemoval(reply)
+		r.runAfterRemoval(request.MemberID, reply)
 	case request.Action == wire.AdminRemove:
 		r.stageRemoval(request)
-		r.runAfterRemoval(reply)
+		r.runAfterRemoval(request.MemberID, reply)
 	case staged == nil || m == nil:
 		message := fmt.Sprintf("member %d has left room %q", request.MemberID, r.key.Name)
 		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: message}})
 	case request.Action == wire.AdminMute:
 		// A source that is off gets a version too, since a request to turn it on may be in flight.
 		r.writer.StageUpdate(staged.ApplyMute(request.Sources, r.writer.Staged.GetVersion()+1))
-		r.runAfterRemoval(reply)
+		r.runAfterRemoval(request.MemberID, reply)
 	case request.Action == wire.AdminGetStats:
 		m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
 	}
@@ -78,22 +78,25 @@ func (r *room) stageRemoval(request *wire.AdminRequest) {
 }
 
 // runAfterRemoval confirms once the staged leaves and mutes are committed, and every
-// standby that could take over has applied them or has lost its grant.
-func (r *room) runAfterRemoval(reply func(wire.AdminReply)) {
+// standby that could take over has applied them or has lost its grant. id is that of the only member concerned, or 0.
+func (r *room) runAfterRemoval(id protocol.MemberID, reply func(wire.AdminReply)) {
 	loop := r.node.loop
 	r.proof.removalTime = loop.Now()
+	r.updateRivalRecord()
+	r.queryUnobservedRivals()
 	waitForExpiry := func(isAcknowledged bool) {
 		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
-		if !isAcknowledged {
+		if !isAcknowledged || r.proof.rivals.mayServeMember(id) {
 			delay = grantLifetime
 		}
 		loop.RunAfter(delay, func() {
 			// A room that has been released meanwhile gets no maintenance.
 			r.updateLostStandbys()
+			r.updateRivalRecord()
 			switch {
 			// A new owner gets the request again from the gateway.
 			case r.isClosed && !r.isEmpty():
-			case r.mayHaveRival():
+			case r.mayHaveRival() || r.proof.rivals.mayServeMember(id):
 				reply(wire.AdminReply{Error: protocol.NewUnavailableError("the change is stored, but a node beyond a partition may still serve the room without it")})
 			default:
 				reply(wire.AdminReply{})

@@ -95,6 +95,7 @@ func (r *room) appointStandbys(kept []*standbyLink, nodes ...*registry.Node) {
 	for index, link := range r.appointed {
 		grants[index] = link.Grant
 	}
+	r.recordFailedStandbys()
 	r.writer.StageStandbys(grants[0], grants[1])
 	r.updateStandbyLoads()
 	r.writer.RunAfterCommit(func() {

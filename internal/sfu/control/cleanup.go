@@ -109,8 +109,11 @@ func (n *Node) adoptIfOrphaned(header roster.Header) {
 	}
 }
 
-// handleOwnerHolding takes the answer to a Query of the scan. An owner's silence proves nothing.
+// handleOwnerHolding takes the answer to a Query of the scan, or of the room's owner. An owner's silence proves nothing.
 func (n *Node) handleOwnerHolding(address string, holding *wire.Holding) {
+	if r := n.rooms.Get(holding.Room); r != nil {
+		r.handleRivalHolding(address, holding.Owner)
+	}
 	if owner := n.queriedOwners[holding.Room]; owner.Address == address && holding.Owner.Address == "" {
 		delete(n.queriedOwners, holding.Room)
 		n.adoptRoom(holding.Room, owner.Epoch)

@@ -165,7 +165,10 @@ func (d *drain) moveRooms() {
 		r.outbox.writeProgress()
 		hasUndeliveredEvents = hasUndeliveredEvents || !r.outbox.isEmpty()
 		if r.isEmpty() && r.outbox.isEmpty() {
-			r.release()
+			// The owner must first notice a standby that was lost just before the removal.
+			if !r.hasRemovalWithin(grantLifetime) {
+				r.release()
+			}
 		} else if r.move == nil && r.getMoveTarget() != nil && (!isFlushing || !r.outbox.isAdvancing()) {
 			r.move = &move{startTime: now}
 			r.advanceMove()

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -43,11 +44,14 @@ func (s *lostStandby) isIdle() bool {
 
 func (s *lostStandby) mayBeRival() bool { return s.suspicionTime != 0 && !s.isIdle() }
 
-// hasUnconfirmedRemoval reports whether an empty room must keep its owner, which alone can refuse a repeated request.
+// hasUnconfirmedRemoval reports whether an empty room keeps its owner, whose evidence may end the doubt sooner than a later
+// owner's. A release within grantLifetime would also discard a request that waits for the standbys.
 func (r *room) hasUnconfirmedRemoval() bool {
-	age := r.node.loop.Now().Sub(r.proof.removalTime)
-	// A release would also discard a request that waits for the standbys.
-	return r.proof.removalTime != 0 && (age < grantLifetime || age < roster.Retention && r.mayHaveRival())
+	return r.hasRemovalWithin(grantLifetime) || r.hasRemovalWithin(roster.Retention) && r.mayHaveRival()
+}
+
+func (r *room) hasRemovalWithin(period time.Duration) bool {
+	return r.proof.removalTime != 0 && r.node.loop.Now().Sub(r.proof.removalTime) < period
 }
 
 func (n *Node) isPeerUp(address string) bool {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -110,7 +109,6 @@ func TestRemovalWithoutMediaIsConfirmedOnceTheLostNodesHaveReturned(t *testing.T
 }
 
 func TestRepeatedEndIsUnavailableAfterTheOwnerHasDrained(t *testing.T) {
-	expectedfailure.Mark(t, "only the owner remembers a lost standby, and a drain releases its empty rooms")
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])

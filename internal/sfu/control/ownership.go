@@ -56,6 +56,7 @@ type ownershipProof struct {
 	lostStandbys  []*lostStandby
 	// removalTime, on the loop's clock, is that of the latest request to remove or mute a member or to end the room, or 0.
 	removalTime eventloop.Time
+	rivals      rivalRecord
 }
 
 // isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime.
@@ -152,6 +153,7 @@ func (r *room) updateDoubt() {
 	proof.hasLostClients = r.checkDepartures()
 	r.updateRivalMajority()
 	r.updateLostStandbys()
+	r.updateRivalRecord()
 	proof.isOverdue = proof.hasLostClients || proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
 }
 
@@ -286,18 +288,31 @@ func (n *Node) getMaxGatewaySilence() time.Duration {
 
 // findSilentGateways returns when the latest gateway to fall silent was last heard, and when the latest to exit was. Either may be 0.
 func (n *Node) findSilentGateways() (silenceTime, exitTime eventloop.Time) {
-	maxSilence := n.getMaxGatewaySilence()
 	for _, link := range n.gateways.ListValues() {
 		if link.hasExited {
 			exitTime = max(exitTime, link.receiveTime)
-		} else if n.monitor.GetRunningTime().Sub(link.receiveTime) > maxSilence {
+		} else if link.isSilent() {
 			silenceTime = max(silenceTime, link.receiveTime)
 		}
 	}
 	return silenceTime, exitTime
 }
 
-// findGatewayLoss returns the later of the two. A firewall that resets connections makes a partition look like an exit.
+func (l *gatewayLink) isSilent() bool {
+	return l.node.monitor.GetRunningTime().Sub(l.receiveTime) > l.node.getMaxGatewaySilence()
+}
+
+// listLostGateways returns the addresses of the gateways that are silent or have exited.
+func (n *Node) listLostGateways() (addresses []string) {
+	for _, link := range n.gateways.ListValues() {
+		if link.hasExited || link.isSilent() {
+			addresses = append(addresses, link.address)
+		}
+	}
+	return addresses
+}
+
+// findGatewayLoss returns the later result of findSilentGateways. A firewall that resets connections makes a partition look like an exit.
 func (n *Node) findGatewayLoss() eventloop.Time {
 	silenceTime, exitTime := n.findSilentGateways()
 	return max(silenceTime, exitTime)

@@ -13,6 +13,7 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
 	r.openOutbox()
+	r.loadRivalRecord(previous)
 	if writer.GetHeader().DefersMembers {
 		r.node.requiredFormat = schema.DeferredMembersFormat
 	}

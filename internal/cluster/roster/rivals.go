@@ -1,0 +1,35 @@
+package roster
+
+import "github.com/curvato/steadycall/internal/eventloop"
+
+// Rivals names the nodes that may serve a room beyond a partition, and so would lack a removal, mute or end that the store has. It is immutable.
+type Rivals struct {
+	// NodeAddresses are those nodes, and GatewayAddresses the gateways that were lost with them.
+	NodeAddresses    []string `json:"nodes"`
+	GatewayAddresses []string `json:"gateways"`
+	// Version bounds the IDs of the members that they can have, since they cannot write to the store.
+	Version uint64 `json:"version"`
+	// HasRemoval is false while no such change has been requested.
+	HasRemoval bool `json:"hasRemoval,omitzero"`
+	// ExpiryMillis is on the wall clock.
+	ExpiryMillis int64 `json:"expiry"`
+}
+
+// FailedStandbys names the failed standbys that an owner has replaced at WallTime. It is immutable.
+type FailedStandbys struct {
+	Addresses []string       `json:"addresses"`
+	WallTime  eventloop.Time `json:"time"`
+}
+
+// SetFailedStandbys sets Header.FailedStandbys in the next write, which it does not force.
+func (w *Writer) SetFailedStandbys(addresses []string) {
+	w.stagedHeader.FailedStandbys = &FailedStandbys{addresses, w.loop.GetWallTime()}
+}
+
+// StageRivals stages a write that sets Header.Rivals to rivals, which may be nil. The room is not deleted before its ExpiryMillis.
+func (w *Writer) StageRivals(rivals *Rivals) {
+	if w.stagedHeader.Rivals = rivals; rivals != nil {
+		w.stagedHeader.RemovalExpiryMillis = max(w.stagedHeader.RemovalExpiryMillis, rivals.ExpiryMillis)
+	}
+	w.StageHeader()
+}

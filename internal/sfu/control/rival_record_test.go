@@ -1,0 +1,162 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// startCallWithRival returns a call whose first standby is cut off by resets, with the gateway of all its clients.
+func startCallWithRival(t *testing.T, nodeCount int) (c *cluster, clients []*client, owner, rival *process) {
+	c = controltest.New(t, controltest.Options{NodeCount: nodeCount, ZoneCount: 3, GatewayCount: 3})
+	clients = c.StartRoom(room, 3)
+	moveToGateway(c, clients, c.Gateways[0])
+	owner, rival = cutOffStandby(c, true)
+	return c, clients, owner, rival
+}
+
+func checkHasSession(t *testing.T, node *process, member *client, expected bool) {
+	t.Helper()
+	if actual := node.Workers.HasSession(member); actual != expected {
+		t.Fatalf("HasSession of %s is %t, expected %t", node.Address, actual, expected)
+	}
+}
+
+func TestRemovalIsUnavailableAtTheNextOwnerWhileARivalServesTheMember(t *testing.T) {
+	for _, test := range []struct {
+		operation                string
+		nodeCount                int
+		requestDelay, ownerDelay time.Duration
+		isDrain                  bool
+	}{
+		{"end", 3, 0, 7 * time.Second, false},
+		{"remove", 6, 0, 7 * time.Second, true},
+		// The owner refuses the request, and stores no leave.
+		{"end", 3, time.Second, time.Second, false},
+		// The owner leaves before it has noticed the loss, or just after it has replaced the standby.
+		{"remove", 3, 0, 10 * time.Millisecond, false},
+		{"remove", 6, 0, 300 * time.Millisecond, false},
+		{"end", 6, 0, 300 * time.Millisecond, true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c, clients, owner, rival := startCallWithRival(t, test.nodeCount)
+			c.Loop.RunFor(test.requestDelay)
+			c.Loop.RunAfter(test.ownerDelay, func() {
+				if test.isDrain {
+					owner.Run(func() { owner.Node.Drain(owner.Kill) })
+				} else {
+					owner.Kill()
+				}
+			})
+			for range 2 {
+				checkOperationCode(t, c, test.operation, clients[0], protocol.ErrorUnavailable)
+				c.Loop.RunFor(20 * time.Second)
+				checkHasSession(t, rival, clients[0], true)
+			}
+			healPartition(c)
+			c.Loop.RunFor(10 * time.Second)
+			checkHasSession(t, rival, clients[0], false)
+			if slices.ContainsFunc(c.ReadRoster(room).Members, func(member protocol.Member) bool { return member.ID == clients[0].MemberID }) {
+				checkOperationCode(t, c, test.operation, clients[0], "")
+			}
+			checkOperationCode(t, c, test.operation, clients[0], protocol.ErrorNotFound)
+		})
+	}
+}
+
+func TestDrainingOwnerConfirmsNoEndBeforeItNoticesALostStandby(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 3)
+	moveToGateway(c, clients, c.Gateways[0])
+	owner, _ := cutOffStandby(c, false)
+	c.Loop.RunAfter(100*time.Millisecond, func() { owner.Run(func() { owner.Node.Drain(owner.Kill) }) })
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+}
+
+func TestRepeatedEndIsUnavailableThroughALongPartition(t *testing.T) {
+	for _, interval := range []time.Duration{4 * time.Minute, 24 * time.Minute} {
+		t.Run(interval.String(), func(t *testing.T) {
+			c, clients, _, rival := startCallWithRival(t, 6)
+			for elapsed := time.Duration(0); elapsed < 24*time.Minute; elapsed += interval {
+				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+				c.Loop.RunFor(interval)
+			}
+			checkHasSession(t, rival, clients[0], true)
+			checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+		})
+	}
+}
+
+// endCallAndRestartOwner leaves a record of rival in the store, and none in any node's memory.
+func endCallAndRestartOwner(t *testing.T) (c *cluster, member *client, rival *process) {
+	c, clients, owner, rival := startCallWithRival(t, 3)
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	owner.Restart()
+	c.Loop.RunFor(20 * time.Second)
+	return c, clients[0], rival
+}
+
+func advanceWallClocks(c *cluster, step time.Duration) {
+	for _, p := range slices.Concat(c.Nodes, c.Gateways) {
+		p.StepClock(step)
+	}
+}
+
+func TestRepeatedEndIsNotFoundOnceTheRivalOrItsGatewayHasRestarted(t *testing.T) {
+	for _, isGateway := range []bool{false, true} {
+		t.Run(fmt.Sprint("gateway ", isGateway), func(t *testing.T) {
+			c, member, rival := endCallAndRestartOwner(t)
+			rival.Kill()
+			c.Gateways[0].Kill()
+			healPartition(c)
+			checkOperationCode(t, c, "end", member, protocol.ErrorUnavailable)
+			if isGateway {
+				c.Gateways[0].Restart()
+			} else {
+				rival.Restart()
+			}
+			c.Loop.RunFor(10 * time.Second)
+			checkOperationCode(t, c, "end", member, protocol.ErrorNotFound)
+		})
+	}
+}
+
+func TestRemovalOfALaterMemberIsConfirmedDespiteARecordedRival(t *testing.T) {
+	c, _, _ := endCallAndRestartOwner(t)
+	newcomer := c.NewClient(room)
+	newcomer.OnlyGateway = c.Gateways[1]
+	checkAllAttached(t, c, 5*time.Second, []*client{newcomer.Start()})
+	c.Loop.RunFor(10 * time.Second)
+	checkOperationCode(t, c, "remove", newcomer, "")
+}
+
+// skipDay advances the wall clocks by 25 hours. A node's expiry clock is never ahead of its monotonic one, so the processes restart.
+func skipDay(c *cluster, rival *process) {
+	advanceWallClocks(c, 25*time.Hour)
+	for _, p := range slices.Concat(c.Nodes, c.Gateways[1:]) {
+		if p != rival {
+			p.Restart()
+		}
+	}
+	c.Loop.RunFor(10 * time.Second)
+}
+
+func TestRecordOfARivalThatHasExitedExpires(t *testing.T) {
+	c, member, rival := endCallAndRestartOwner(t)
+	rival.Kill()
+	c.Gateways[0].Kill()
+	skipDay(c, rival)
+	checkOperationCode(t, c, "end", member, protocol.ErrorNotFound)
+}
+
+func TestRepeatedEndIsUnavailableAfterADayOfPartition(t *testing.T) {
+	expectedfailure.Mark(t, "nothing distinguishes a rival from a node that has exited, so its record expires after 24 hours")
+	c, member, rival := endCallAndRestartOwner(t)
+	skipDay(c, rival)
+	checkOperationCode(t, c, "end", member, protocol.ErrorUnavailable)
+}
