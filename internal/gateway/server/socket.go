@@ -73,7 +73,12 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 
 	var attached connection
 	h.post(func() { attached = h.accept(client, openTime) })
-	defer h.post(func() { attached.HandleClose() })
+	defer func() {
+		// After a shutdown the owners must not count the clients as having closed their connections.
+		if h.ctx.Err() == nil {
+			h.post(func() { attached.HandleClose() })
+		}
+	}()
 	// One message at a time is on the loop, so a fast sender only fills its own TCP window.
 	unhandled := make(chan struct{}, 1)
 	client.readMessages(func(message []byte) {

@@ -43,6 +43,8 @@ type testServer struct {
 	ctx    context.Context
 	url    string
 	closed chan struct{}
+	// stopHandler cancels the context of the handler, and waits for one connection to end and for what that has posted.
+	stopHandler func()
 }
 
 func startTestServer(t *testing.T, connectionCount int64) *testServer {
@@ -50,11 +52,18 @@ func startTestServer(t *testing.T, connectionCount int64) *testServer {
 	t.Cleanup(cancel)
 	runner, closed := eventloop.NewRunner(), make(chan struct{}, connectionCount)
 	go runner.Run(ctx)
-	server := httptest.NewUnstartedServer(&signallingHandler{
-		ctx:    ctx,
+	handlerCtx, cancelHandler := context.WithCancel(ctx)
+	t.Cleanup(cancelHandler)
+	handler := &signallingHandler{
+		ctx:    handlerCtx,
 		post:   runner.Post,
 		accept: func(socket gateway.Socket, _ eventloop.Time) connection { return &echoConnection{socket, closed} },
-	})
+	}
+	ended := make(chan struct{}, connectionCount)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(writer, request)
+		runner.Post(func() { ended <- struct{}{} })
+	}))
 	listener, err := tcp.Listen("127.0.0.1:0")
 	if err = errors.Join(err, server.Listener.Close()); err != nil {
 		t.Fatal(err)
@@ -62,7 +71,10 @@ func startTestServer(t *testing.T, connectionCount int64) *testServer {
 	server.Listener, server.Config.ConnContext = listener, tcp.AttachConn
 	server.Start()
 	t.Cleanup(server.Close)
-	return &testServer{t: t, ctx: ctx, url: server.URL, closed: closed}
+	return &testServer{t: t, ctx: ctx, url: server.URL, closed: closed, stopHandler: func() {
+		cancelHandler()
+		<-ended
+	}}
 }
 
 func (s *testServer) requireNoError(err error) {
@@ -119,4 +131,13 @@ func TestClientThatDoesNotReadAffectsNoOther(t *testing.T) {
 	server.requireNoError(slow.Write(server.ctx, websocket.MessageText, []byte("flood")))
 	server.waitForClose()
 	server.exchangeMessage(prompt, []byte("hello"), []byte("hello"))
+}
+
+func TestShutdownIsNotReportedAsAClientsClose(t *testing.T) {
+	server := startTestServer(t, 1)
+	server.exchangeMessage(server.connect(), []byte("hello"), []byte("hello"))
+	server.stopHandler()
+	if len(server.closed) != 0 {
+		t.Fatal("HandleClose was called for a connection that the gateway's shutdown has closed")
+	}
 }

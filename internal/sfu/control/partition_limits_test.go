@@ -65,7 +65,6 @@ func TestRoomLeavesNodeThatOneOfItsClientsCannotReach(t *testing.T) {
 }
 
 func TestMemberWhoseOnlyGatewayHasExitedIsKept(t *testing.T) {
-	expectedfailure.Mark(t, "no process sees the resumes at a gateway that has exited, so the timeout runs while another gateway works")
 	c := controltest.New(t, controltest.Options{})
 	member := startMixedRoom(c, 0)[0]
 	member.OnlyGateway = c.Gateways[0]
@@ -73,4 +72,22 @@ func TestMemberWhoseOnlyGatewayHasExitedIsKept(t *testing.T) {
 	c.Gateways[0].Kill()
 	c.Loop.RunFor(time.Minute)
 	checkMemberCount(t, c, 2)
+}
+
+func TestMemberWhoVanishesWithAnExitedGatewayIsRemoved(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		c := controltest.New(t, controltest.Options{})
+		member := startMixedRoom(c, 0)[0]
+		moveToGateway(c, []*client{member}, c.Gateways[0])
+		c.Gateways[0].Kill()
+		member.IsOffline = true
+		c.Loop.RunFor(time.Minute)
+		if isRestarted {
+			c.Gateways[0].Restart()
+		} else {
+			c.Loop.RunFor(9 * time.Minute)
+		}
+		c.Loop.RunFor(35 * time.Second)
+		checkMemberCount(t, c, 1)
+	}
 }

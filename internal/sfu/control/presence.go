@@ -16,7 +16,7 @@ const unservedTimeout = 3 * time.Second
 func (m *member) checkPresence() {
 	r := m.room
 	now := r.node.monitor.GetRunningTime()
-	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayBeAtIsolatedGateway() {
+	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayAwaitLostGateway() {
 		m.presenceTime = now
 	}
 	// A client may be unable to resume while the store is down or no gateway reaches this node, so that time is not held against it.
@@ -26,16 +26,15 @@ func (m *member) checkPresence() {
 	}
 }
 
-// mayBeAtIsolatedGateway reports whether the member has no media, and its last gateway has fallen silent while it was connected there.
-// That gateway cannot report its resumes.
-func (m *member) mayBeAtIsolatedGateway() bool {
+// mayAwaitLostGateway reports whether the member has no media, and its last gateway has fallen silent or exited while it was connected there.
+// The member may reach no other, and that one cannot report its resumes.
+func (m *member) mayAwaitLostGateway() bool {
 	n := m.room.node
 	link := n.gateways.Get(m.state.GatewayAddress)
-	if link == nil || link.hasExited || !m.state.Record.IsSignallingOnly || m.state.HasClosedConnection {
+	if link == nil || !m.state.Record.IsSignallingOnly || m.state.HasClosedConnection {
 		return false
 	}
-	silence := n.monitor.GetRunningTime().Sub(link.receiveTime)
-	return silence > n.getMaxGatewaySilence() && silence < gatewayMemory
+	return link.isSilent() && n.monitor.GetRunningTime().Sub(link.receiveTime) < gatewayMemory
 }
 
 // setAbsence replicates duration, so that a takeover does not restart the timeout.
