@@ -11,7 +11,6 @@ A removal that had answered 503 answered 404 when it was repeated, while the mem
 
 **Cost.** An end within 4.5 s of the failure of a standby and a gateway takes effect, but answers 503 until one of them returns. The 404 of a repeated request costs a store write.
 
-**Still open.** The doubt is in the owner's memory. If that node then drains or fails, or no request comes for 10 minutes, the next one gets 404: `TestRepeatedEndIsUnavailableAfterTheOwnerHasDrained`.
-A record in the header would last, but a node that never knew the lost gateway has nothing that ends it.
+[A later fix](bug-rival-forgotten.md) keeps the doubt in the header, for the next owner.
 
 **Tests.** `lost_standby_test.go` in `internal/sfu/control`.
