@@ -139,7 +139,7 @@ func (p *Participant) prefetchTick() {
 	u.recorder.Prefetch(0)
 	p.downlink.estimator.PrefetchModel(0)
 
-	isAllocating, isReporting := p.tickCount%2 == 1, (p.tickCount+1)%u.getFeedbackTicks(p.engine.loop.Now()) == 0
+	isAllocating, isReporting := p.tickCount%2 == 1, u.isFeedbackDue(p.engine.loop.Now(), p.tickCount+1)
 	if isReporting {
 		u.recorder.Prefetch(1)
 		p.output.Prefetch(0, true)
