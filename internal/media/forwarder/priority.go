@@ -34,7 +34,11 @@ func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frame)
 
 // rankTile returns a value that is lowest for the tile to serve first. head is the first frame in its queue.
 func (d *downlink) rankTile(now eventloop.Time, t *tile, head *frame) eventloop.Time {
+	isIdleReplay := t.queue[0].isCached && t.layer >= 0 && t.track.isIdleScreen(now)
 	switch {
+	case isIdleReplay && !head.isKey:
+		// These frames have no deadline, and can take many seconds of the link. They use the bitrate that the other tiles leave.
+		return eventloop.Never - 1
 	case d.batch.isEnabled && !head.isKey:
 		// Every frame leaves at once, so only the order of packet sizes matters.
 		return eventloop.Time(-len(head.getPayload(t.queue[0].cut, 0)))
@@ -45,7 +49,7 @@ func (d *downlink) rankTile(now eventloop.Time, t *tile, head *frame) eventloop.
 	case head.isKey && head.layer == 0 && t.isRestoring(now):
 		// The tiles that would remain if the inherited estimate is too high enter the link before it overflows.
 		return eventloop.Time(slices.Index(t.view.allocation.order, t))
-	case t.paused != "" && t.pictureTime == 0 && t.target.Layer >= 0:
+	case t.paused != "" && t.pictureTime == 0 && t.target.Layer >= 0 && !isIdleReplay:
 		return t.queue[0].queueTime.Add(resumeBias)
 	case t.track.isScreen():
 		delay := d.estimate.GetDuration(len(head.data)-t.getSentBytes()) + time.Duration(head.temporal)*temporalBias
