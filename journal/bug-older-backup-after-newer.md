@@ -6,6 +6,20 @@
 
 **Cause.** For 4.5 hours after a restore the versions are ahead of the clock. A backup from that time adds a second margin, which A cannot know of.
 
-**Still open.** Neither A nor the empty store records B's floor. A larger margin does not help, since B adds it twice. A backup from a day after the restore is not affected.
+**Fix.** `restore` saves its floor and time in `.steadycall-restore.json`, in the backup's directory. The next restore from there adds the usual margin to that floor too.
+Backups keep their format. If the directory is read-only, `restore` warns and continues, so that the release's procedure keeps working.
 
-**Tests.** `TestOlderBackupContinuesAboveNewerOneFromADayAfterARestore` passes. `TestOlderBackupContinuesAboveNewerOneFromAnHourAfterARestore` is expected to fail.
+**Still open** where that file is absent: another directory or host, a pipe, or a read-only mount. A backup from a day after the restore is not affected.
+
+**Why no formula helps there.** The floor then depends only on the backup and the clock.
+
+1. Any backup may be restored after any other, so every backup's floor now must exceed every backup's floor of one restore ago.
+2. A backup that is taken just after a restore has that floor as its version, and its own floor must be 65,536 higher, for the changes that it lacks.
+3. So all floors must rise by 65,536 versions in the time that a restore takes, whether or not one happens. At 5 minutes, that uses all 32-bit member IDs in 228 days. By the same argument, 256 epochs use the 131,072 in under 2 days.
+
+| Rejected | Why |
+|---|---|
+| No margin for a backup that is behind the clock | One plain restore, soon after another and a surge of joins, would repeat IDs |
+| A margin that grows quickly with the backup's age | A newer backup that is restored after an older one would get the lower floor |
+
+**Tests.** `TestOlderBackupContinuesAboveNewerOneFromADayAfterARestore`, `TestOlderBackupContinuesAboveNewerOneFromAnHourAfterARestore` and `history_test.go`. `TestOlderBackupContinuesAboveNewerOneWithoutHistory` is expected to fail.

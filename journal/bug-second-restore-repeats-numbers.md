@@ -6,8 +6,10 @@
 
 **Fix.** The margin grows by four for each second since the file's latest room was created. A save time in the file was rejected: it changes the format, and older files lack it.
 
-**Still open.** Epochs repeat. ICE priorities bound them, so they cannot follow a clock, and an empty store has no record of the earlier restore. The tester saw no harm to audio or chat.
+Epochs still repeated: ICE priorities bound them, so they cannot follow a clock. `restore` therefore saves its floor beside the backup, and the next restore from that directory continues above it.
 
-**Cost.** A restore skips more versions, up to the existing limit of 2^31.
+**Still open.** Without that file, epochs repeat, and [no formula can prevent that](bug-older-backup-after-newer.md). The tester saw no harm to audio or chat.
 
-**Tests.** `TestSecondRestoreOfOneFileSkipsMoreVersions`. `TestSecondRestoreOfOneFileSkipsMoreEpochs` is expected to fail.
+**Cost.** A restore skips more versions, up to the existing limit of 2^31, and writes a hidden file. After about 500 restores from one directory, the epochs start again from the backup's.
+
+**Tests.** `TestSecondRestoreOfOneFileSkipsMoreVersions`, `TestSecondRestoreOfOneFileSkipsMoreEpochs` and, with real processes, `TestRestoredClusterResumesItsMembers`. `TestSecondRestoreWithoutHistorySkipsMoreEpochs` is expected to fail.

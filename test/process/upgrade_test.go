@@ -14,6 +14,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/pki"
 )
 
@@ -144,13 +145,23 @@ func TestRestoredClusterResumesItsMembers(t *testing.T) {
 	runStoreCommand("backup")
 	expectCommandFailure(t, "file exists", append([]string{"backup"}, storeArguments...)...)
 
-	devcluster.KillAll(fixture.Processes...)
-	requireNoError(t, member.Wipe())
-	restartProcesses(t, member)
-	runStoreCommand("restore")
-	restartProcesses(t, fixture.Processes[1:]...)
+	restoreCluster := func() {
+		devcluster.KillAll(fixture.Processes...)
+		requireNoError(t, member.Wipe())
+		restartProcesses(t, member)
+		runStoreCommand("restore")
+		restartProcesses(t, fixture.Processes[1:]...)
+	}
+	restoreCluster()
 	if members := fixture.joinRoom("standup", "bob").GetMembers(); len(members) != 2 || members[0].ID != ada.GetMemberID() {
 		t.Errorf("expected ada and bob, actual %+v", members)
 	}
 	waitUntil(t, "ada to see bob", func() bool { return len(ada.GetMembers()) == 2 })
+
+	first := queryAdmin[[]gateway.RoomSummary](fixture, "rooms")[0]
+	restoreCluster()
+	fixture.joinRoom("standup", "carol")
+	if second := queryAdmin[[]gateway.RoomSummary](fixture, "rooms")[0]; second.Epoch <= first.Epoch || second.RosterVersion <= first.RosterVersion {
+		t.Errorf("after the second restore the room is %+v, expected an epoch and a version above those of %+v", second, first)
+	}
 }

@@ -54,6 +54,17 @@ func (f Floor) AddRestoreMargin(wallTime time.Time) Floor {
 	return floor
 }
 
+// SkipEarlierRestore returns f, raised above what has followed a restore that wrote earlier at its CreationTime.
+// The epoch of earlier is ignored near maxFloorEpoch, which frequent restores would otherwise pass.
+func (f Floor) SkipEarlierRestore(earlier Floor, wallTime time.Time) Floor {
+	raised := earlier.AddRestoreMargin(wallTime)
+	f.Version = max(f.Version, min(raised.Version, maxClockVersion))
+	if raised.Epoch < maxFloorEpoch {
+		f.Epoch = max(f.Epoch, raised.Epoch)
+	}
+	return f
+}
+
 // Floors are the stored floors that apply to one room.
 type Floors struct {
 	// Deleted bounds the deleted rooms of the room's bucket, Lost the rooms from before the

@@ -68,8 +68,8 @@ func writeArchive(entries []store.Entry, output io.Writer) (keyCount int, err er
 }
 
 // Restore writes the keys of a backup and returns their number. The store must be
-// empty, or hold only what an interrupted Restore of the same backup has written.
-func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
+// empty, or hold only what an interrupted Restore of the same backup has written. history may be nil.
+func Restore(execute Executor, input io.Reader, history *History) (keyCount int, err error) {
 	saved, floor, err := readArchive(input)
 	if err != nil {
 		return 0, err
@@ -93,7 +93,13 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 	}
 	// Versions, member IDs and epochs may have been issued since the backup. Each batch
 	// writes the floor, so that its revision tells the restored keys from later ones.
-	floorPut := schema.NewPut(schema.BackupFloorKey, floor.AddRestoreMargin(time.Now()))
+	floor = floor.AddRestoreMargin(time.Now())
+	if history != nil {
+		if floor, err = history.raiseFloor(floor, time.Now()); err != nil {
+			return 0, err
+		}
+	}
+	floorPut := schema.NewPut(schema.BackupFloorKey, floor)
 	for isFirst := true; isFirst || len(writes) > 0; isFirst = false {
 		count := min(len(writes), store.MaxOperations-1)
 		if _, err := execute(store.Transaction{Then: append(writes[:count:count], floorPut)}); err != nil {

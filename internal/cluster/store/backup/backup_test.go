@@ -31,7 +31,7 @@ func saveToString(t *testing.T, execute Executor) string {
 func TestRestoreCompletesAnInterruptedRestore(t *testing.T) {
 	const keyCount = 3 * store.MaxOperations
 	expected, target := saveToString(t, newExecutor(keyCount, "\x00\xff")), newExecutor(10, "\x00\xff")
-	if count, err := Restore(target, strings.NewReader(expected)); err != nil || count != keyCount {
+	if count, err := Restore(target, strings.NewReader(expected), nil); err != nil || count != keyCount {
 		t.Fatalf("restored %d keys, expected %d; error %v", count, keyCount, err)
 	}
 	if saveToString(t, target) != expected {
@@ -42,7 +42,7 @@ func TestRestoreCompletesAnInterruptedRestore(t *testing.T) {
 func TestRestoreKeepsTheRevisionsOfEqualKeys(t *testing.T) {
 	target := newExecutor(5, "live")
 	expected, _ := readEntries(target)
-	if _, err := Restore(target, strings.NewReader(saveToString(t, target))); err != nil {
+	if _, err := Restore(target, strings.NewReader(saveToString(t, target)), nil); err != nil {
 		t.Fatal(err)
 	}
 	if actual, _ := readEntries(target); !reflect.DeepEqual(actual, expected) {
@@ -55,7 +55,7 @@ func TestRefusedRestoreChangesNothing(t *testing.T) {
 	for expectedText, content := range map[string]string{"not empty": saved, "not a complete backup": saved[:len(saved)/2], "format 2": `{"format":2}`} {
 		target := newExecutor(2, "live")
 		before := saveToString(t, target)
-		if _, err := Restore(target, strings.NewReader(content)); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if _, err := Restore(target, strings.NewReader(content), nil); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("expected an error with %q, actual %v", expectedText, err)
 		}
 		if saveToString(t, target) != before {

@@ -12,7 +12,7 @@ import (
 )
 
 // restoreNewerAndOlder restores an older backup, saves a newer one after backupDelay, and then restores the newer and the older one.
-func restoreNewerAndOlder(t *testing.T, backupDelay time.Duration) {
+func restoreNewerAndOlder(t *testing.T, backupDelay time.Duration, history *History) {
 	t.Helper()
 	newBackup := func(version uint64) map[string][]byte {
 		header := roster.Header{Room: "call", Version: version, CreationTime: eventloop.Time(time.Now().UnixNano())}
@@ -20,20 +20,24 @@ func restoreNewerAndOlder(t *testing.T, backupDelay time.Duration) {
 	}
 	time.Sleep(time.Until(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)))
 	older := newBackup(10)
-	firstFloor := restoreFloor(t, older)
+	firstFloor := restoreFloor(t, older, history)
 	time.Sleep(backupDelay)
-	newerFloor := restoreFloor(t, newBackup(firstFloor.Version+10))
+	newerFloor := restoreFloor(t, newBackup(firstFloor.Version+10), history)
 	time.Sleep(time.Minute)
-	if olderFloor := restoreFloor(t, older); olderFloor.Version <= newerFloor.Version {
+	if olderFloor := restoreFloor(t, older, history); olderFloor.Version <= newerFloor.Version {
 		t.Errorf("the older backup's floor has version %d, expected over %d", olderFloor.Version, newerFloor.Version)
 	}
 }
 
 func TestOlderBackupContinuesAboveNewerOneFromADayAfterARestore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { restoreNewerAndOlder(t, 24*time.Hour) })
+	synctest.Test(t, func(t *testing.T) { restoreNewerAndOlder(t, 24*time.Hour, nil) })
 }
 
 func TestOlderBackupContinuesAboveNewerOneFromAnHourAfterARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { restoreNewerAndOlder(t, time.Hour, newHistory(t)) })
+}
+
+func TestOlderBackupContinuesAboveNewerOneWithoutHistory(t *testing.T) {
 	expectedfailure.Mark(t, "the newer backup's floor is ahead of the clock, and neither the older file nor an empty store records it")
-	synctest.Test(t, func(t *testing.T) { restoreNewerAndOlder(t, time.Hour) })
+	synctest.Test(t, func(t *testing.T) { restoreNewerAndOlder(t, time.Hour, nil) })
 }
