@@ -35,6 +35,7 @@ function createTile() {
   const tile = /** @type {any} */ ({
     memberId: MEMBER_ID,
     isPlaying: false,
+    attachedElements: new Set(),
     setMediaStreamTrack: (/** @type {unknown} */ track) => (tile.isPlaying = Boolean(track)),
   });
   return tile;
@@ -125,6 +126,25 @@ test('in Firefox, a frame that precedes a late Slots message is shown 3 s after 
   await advanceTime(3200);
   assert.equal(tile.isPlaying, true);
 });
+
+for (const { name, trigger } of [
+  { name: 'its element has started to load', trigger: 'loadstart' },
+  { name: 'a timeout, if the load is cancelled', trigger: 'timeout' },
+]) {
+  test(`a slot's first keyframe is released after ${name}`, async (context) => {
+    const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+    const element = Object.assign(new EventTarget(), { networkState: 3, NETWORK_NO_SOURCE: 3 });
+    const tile = createTile();
+    tile.attachedElements.add(element);
+    assignSlot(tile);
+    void outputKeyframe(0);
+    await advanceTime(400);
+    assert.deepEqual([tile.isPlaying, sources.length], [true, 0]);
+    if (trigger === 'loadstart') element.dispatchEvent(new Event('loadstart'));
+    await advanceTime(trigger === 'loadstart' ? 20 : 120);
+    assert.equal(sources.length, 1);
+  });
+}
 
 test('a slot without the keyframe gate never plays, and one error is reported', async (context) => {
   const { assignSlot, advanceTime, errorCodes } = await startRouter(context, false);

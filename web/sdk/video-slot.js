@@ -13,6 +13,20 @@ const MEDIA_GRAPH_TIMEOUT_MS = 2000;
  * precede a late Slots message. A shorter wait could end before the keyframe of a tile that has just started.
  */
 const NEW_FRAME_TIMEOUT_MS = 3000;
+/** Ends the wait for an element whose load has been cancelled, as by `detach`. */
+const LOAD_START_TIMEOUT_MS = 500;
+
+/**
+ * Resolves when `element` receives the frames of its `srcObject`. Setting that property starts the load only in a later task.
+ * @param {HTMLVideoElement} element
+ */
+async function waitForLoadStart(element) {
+  if (element.networkState !== element.NETWORK_NO_SOURCE) return;
+  await new Promise((resolve) => {
+    element.addEventListener('loadstart', resolve, { once: true });
+    setTimeout(resolve, LOAD_START_TIMEOUT_MS);
+  });
+}
 
 /**
  * Resolves after Firefox's media graph has run the earlier operations on `track`, by loading a frame of it.
@@ -122,7 +136,10 @@ export class VideoSlot {
       // The track has no earlier frame, so its tile can connect before the decoder outputs this one.
       this.#hasGatedKeyframe = true;
       this.#memberId = memberId;
-      return this.#handleChange();
+      this.#handleChange();
+      // Chromium gives an element no frame from before its load, and a still screen may send no other for seconds.
+      await Promise.all([...(this.#tile?.attachedElements ?? [])].map(waitForLoadStart));
+      return;
     }
     if (isMemberChange) this.#change = { memberId, startTimestamps: new Map(), isDecoded: false };
     if (!this.#change?.startTimestamps.has(ssrc)) this.#change?.startTimestamps.set(ssrc, rtpTimestamp);
