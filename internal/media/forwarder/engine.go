@@ -24,9 +24,10 @@ type Engine struct {
 	// receiverLimit is each receiver's fair share of the egress limit.
 	receiverLimit bwe.Bitrate
 	// hasSpareEgress permits padding.
-	hasSpareEgress bool
-	load           loadController
-	delivery       deliveryMonitor
+	hasSpareEgress   bool
+	load             loadController
+	delivery         deliveryMonitor
+	largePacketTimes [DirectionCount]eventloop.Time
 	// openedCount is the number of rooms so far.
 	openedCount int
 

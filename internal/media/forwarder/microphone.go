@@ -81,7 +81,11 @@ func (m *microphone) close() {
 func (m *microphone) handlePacket(now eventloop.Time, packet *rtppacket.Packet) error {
 	engine := m.participant.engine
 	m.stats.HandlePacket(now, packet.Sequence, packet.Timestamp, profile.AudioClockRate)
+	highest := m.sequences.GetHighest()
 	sequence := m.sequences.UnwrapSequence(packet.Sequence)
+	if highest != 0 && sequence > highest+1 {
+		m.participant.sizeLimits.uplink.recordRandomLoss(now)
+	}
 	timestamp := m.clock.handlePacket(m.participant.uplink.getSendTime(now), packet.Timestamp)
 	blocks := engine.redBlocks[:0]
 	if packet.PayloadType == profile.PayloadTypeAudioRED && len(packet.Payload) > 0 {

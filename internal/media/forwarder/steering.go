@@ -166,6 +166,7 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 	for lost := max(highest+1, sequence-maxReportedGap); lost < sequence; lost++ {
 		s.results = append(s.results, bwe.PacketResult{Sequence: lost, SendTime: sendTime, Size: size})
 		s.recentLossCount++
+		s.uplink.participant.sizeLimits.uplink.recordLoss(now)
 	}
 	s.results = append(s.results, bwe.PacketResult{Sequence: sequence, SendTime: sendTime, ArrivalTime: time.Duration(arrivalTime), IsReceived: true, Size: size})
 	if s.isUpdateDue(now) {

@@ -87,6 +87,9 @@ func (h *History) releaseBelow(sequence int64) {
 	}
 }
 
+// GetFeedbackCount returns the number of a feedback packet whose body HandleFeedback has accepted.
+func GetFeedbackCount(body []byte) uint8 { return body[7] }
+
 // HandleFeedback takes the Body of a rtppacket.KindTransportFeedback packet and
 // returns its results in sequence order, valid until the next call. It returns
 // each sent packet at most once and ignores unknown numbers. Packets that only

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -34,6 +35,9 @@ type mediaFault struct {
 	// beyond acknowledgementCount then ends the fault.
 	isUnreachable, isSilent bool
 	acknowledgementCount    uint64
+	// hasSizeLimit means that large packets are lost in direction. Checks are small, so only a large packet or expiryTime ends that fault.
+	hasSizeLimit bool
+	direction    forwarder.Direction
 	// isOutOfService means that enough peers have no fault for this node to give up its rooms.
 	isOutOfService bool
 	// failedClient is the latest that has reached only a standby, unless a new session has connected since.
@@ -58,7 +62,7 @@ func (n *Node) reportMediaFault(isUnreachable bool) {
 		fault.startTime, fault.isSilent, fault.acknowledgementCount = now, n.hasLostRoomsInSilence(), n.outboundSilence.packetCount
 		n.logger.Error("clients reach other nodes better than this one; check its firewall, advertised addresses and network", "unreachable", isUnreachable)
 	}
-	fault.expiryTime, fault.isUnreachable = now.Add(faultLifetime), isUnreachable
+	fault.expiryTime, fault.isUnreachable, fault.hasSizeLimit = now.Add(faultLifetime), isUnreachable, false
 }
 
 func (n *Node) endMediaFault() {
@@ -79,7 +83,8 @@ func (n *Node) checkMediaPath() {
 	if fault := &n.mediaFault; n.hasMediaFault() && (n.loop.Now() >= fault.expiryTime || fault.isSilent && n.outboundSilence.packetCount > fault.acknowledgementCount) {
 		n.endMediaFault()
 	}
-	if n.mediaFault.isOutOfService = n.hasMediaFault() && n.areMostPeersHealthy(); !n.mediaFault.isOutOfService {
+	isSettled := !n.mediaFault.hasSizeLimit || n.loop.Now().Sub(n.mediaFault.startTime) >= sizeMoveDelay
+	if n.mediaFault.isOutOfService = n.hasMediaFault() && isSettled && n.areMostPeersHealthy(); !n.mediaFault.isOutOfService {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
@@ -182,4 +187,6 @@ func (n *Node) recordFailedClient(room string, client *protocol.Member) {
 	previous.room, previous.identity, previous.time = room, client.Identity, now
 }
 
-func (n *Node) recordNewConnection() { n.mediaFault.failedClient.time = 0 }
+func (n *Node) recordNewConnection() {
+	n.mediaFault.failedClient.time, n.handshakeTime = 0, n.loop.Now()
+}

@@ -38,6 +38,8 @@ type member struct {
 	joinTime eventloop.Time
 	// refusalTime is when its resume was last refused because another node seemed to serve the room.
 	refusalTime eventloop.Time
+	// stalledSessionTime is the start of its latest session that was replaced in a stalled handshake, or 0.
+	stalledSessionTime eventloop.Time
 	// hasDeparted means that its media has stopped when a node beyond a partition could have taken the room.
 	hasDeparted bool
 	// hasConnected means that some session of the member has had its keys on this node.

@@ -73,6 +73,7 @@ type Node struct {
 	inboundSilence, outboundSilence silenceDetector
 	mediaFault                      mediaFault
 	pathComparison                  pathComparison
+	sizeSuspicion                   sizeSuspicion
 
 	rooms        sorted.Map[string, *room]
 	standbyRooms sorted.Map[string, *standbyRoom]
@@ -112,6 +113,8 @@ type Node struct {
 	takeoverTime eventloop.Time
 	// inheritedCount counts the members of that takeover and of those just before it.
 	inheritedCount int
+	// handshakeTime is when a session last completed its handshake with this node.
+	handshakeTime eventloop.Time
 	// unreliableUntil ends the unreliablePeriod after this node last lost a room unplanned.
 	unreliableUntil eventloop.Time
 	refusalCount    uint64

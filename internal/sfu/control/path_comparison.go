@@ -185,7 +185,7 @@ func (c *pathComparison) finishRound() {
 	c.samples, c.dueTime = nil, now.Add(roundInterval)
 	if len(worseIdentities) < minAffectedCount || 2*worseCount <= len(samples) {
 		c.faultCount, c.clearCount = 0, c.clearCount+1
-		if 2*worseCount < len(samples) && n.hasMediaFault() && now.Sub(n.mediaFault.startTime) >= minFaultDuration {
+		if 2*worseCount < len(samples) && n.hasMediaFault() && !n.mediaFault.hasSizeLimit && now.Sub(n.mediaFault.startTime) >= minFaultDuration {
 			n.endMediaFault()
 		}
 	} else if c.faultCount++; c.faultCount < confirmationCount {

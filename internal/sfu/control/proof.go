@@ -44,6 +44,7 @@ type beaconProof struct {
 // handleTick runs every liveness.TickInterval.
 func (n *Node) handleTick() {
 	n.checkOwners()
+	n.checkSizeLimits()
 	for _, r := range n.rooms.ListValues() {
 		r.updateBeaconProof()
 	}
@@ -64,6 +65,7 @@ func (n *Node) recordInput(address string) {
 func (r *room) updateBeaconProof() {
 	n, state, now := r.node, &r.beaconProof, r.node.loop.Now()
 	state.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
+	state.clusterTerm.Start = max(state.clusterTerm.Start, n.sizeSuspicion.termStart)
 	if n.drain != nil {
 		state.clusterTerm.Start = max(state.clusterTerm.Start, n.drain.startTime)
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type session struct {
 	state  *wire.SessionState
 	// startTime is when this node started or inherited the session.
 	startTime eventloop.Time
+	// clientAddress is that of the latest change of the path's state.
+	clientAddress netip.Addr
 	// pendingOffer is the offer that has been sent and not answered.
 	pendingOffer *protocol.Offer
 	restartTime  eventloop.Time
@@ -72,6 +75,9 @@ func (m *member) startSession() {
 	r := m.room
 	if m.session != nil {
 		r.node.rejoinCount++
+		if m.session.isHandshakeStalled() {
+			m.stalledSessionTime = m.session.startTime
+		}
 		defer r.awaitNewSession(m.state.Record.ID)
 	}
 	if m.state.Session.Replica != nil {
@@ -215,6 +221,7 @@ func (s *session) handleAnswer(answer *protocol.Answer) {
 
 func (s *session) handlePathChange(event mediaplane.PathChanged) {
 	s.isPathAlive = event.State == mediaplane.PathChecked || event.State == mediaplane.PathNominated
+	s.clientAddress = event.ClientAddress
 	switch event.State {
 	case mediaplane.PathFailed:
 		s.member.replaceSession("the media transport failed: " + event.Cause)
@@ -261,6 +268,7 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 	}
 	hasSameSlot := func(a, b protocol.TileState) bool { return a.Track == b.Track && a.Slot == b.Slot }
 	s.member.markChanged(!slices.Equal(previous.Media.Uplinks, replica.Media.Uplinks) || previous.Media.IsUnreachable != replica.Media.IsUnreachable ||
+		previous.Media.SizeLosses != replica.Media.SizeLosses ||
 		!slices.EqualFunc(previous.Media.Tiles, replica.Media.Tiles, hasSameSlot))
 }
 

@@ -1,6 +1,7 @@
 package mediaplane
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -33,6 +34,8 @@ type PathChanged struct {
 	Key        SessionKey
 	Generation uint32
 	State      PathState
+	// ClientAddress is where the session's media goes. It is invalid until a path is selected.
+	ClientAddress netip.Addr
 	// Cause explains PathFailed.
 	Cause string
 }
@@ -93,6 +96,8 @@ type ProbeReply struct {
 	SheddingLevel float64
 	// LosslessTime is until when some client has received a long run of packets without loss or queue.
 	LosslessTime eventloop.Time
+	// LargePacketTimes holds, by direction, when a packet of about full size last crossed any client's path.
+	LargePacketTimes [forwarder.DirectionCount]eventloop.Time
 }
 
 // SessionStats answers QueryStats.

@@ -160,7 +160,9 @@ func (s *session) HandlePathChange(path ice.Path) {
 		}
 	}
 	if !s.hasFailed && (path.State != previous.State || path.Generation != previous.Generation) {
-		s.worker.config.Emit(mediaplane.PathChanged{Key: s.description.Key, Generation: path.Generation, State: pathStates[path.State]})
+		s.worker.config.Emit(mediaplane.PathChanged{
+			Key: s.description.Key, Generation: path.Generation, State: pathStates[path.State], ClientAddress: path.Selected.Address.Addr(),
+		})
 	}
 	s.updateConnection()
 	s.startHandshakeIfReady()

@@ -141,6 +141,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		reply := w.totals
 		reply.WorkerIndex, reply.Sequence = w.config.Index, command.Sequence
 		reply.Forwarding, reply.LosslessTime = w.engine.Counters, w.engine.ExchangeLosslessTime(command.LosslessTime)
+		reply.LargePacketTimes = w.engine.GetLargePacketTimes()
 		if command.EgressShare.ReceiverLimit > 0 {
 			reply.EgressDemands = w.engine.ListEgressDemands()
 		}

@@ -46,7 +46,7 @@ func TestMissingMediumCausesRejoinByItsDeadline(t *testing.T) {
 			t.Parallel()
 			verdict := runModifiedScenario(t, `{duration: 10s, links: {good: `+goodLink+`}, faults: [`+test.fault+`],
 rooms: [{size: 3, max_tile_height: 180, speaker_turn: [15s, 20s], links: good, join: {over: 1s}}]}`, func(s *simulation) {
-				s.dropsDownlinkDatagram = func(at time.Duration, packet []byte) bool {
+				s.dropsDownlinkDatagram = func(at time.Duration, _ *process, _ int, packet []byte) bool {
 					if at < faultTime || secure.ClassifyPacket(packet) != secure.PacketRTP {
 						return false
 					}

@@ -64,7 +64,7 @@ type simulation struct {
 	window       time.Duration
 	cpuPerPacket time.Duration
 	// dropsDownlinkDatagram, if a test sets it, reports whether a datagram that a node sends at the given time of the run is lost.
-	dropsDownlinkDatagram func(at time.Duration, packet []byte) bool
+	dropsDownlinkDatagram func(at time.Duration, source *process, memberIndex int, packet []byte) bool
 	// scheduler orders every event of the control plane.
 	scheduler *eventloop.Loop
 	random    *rand.Rand

@@ -75,7 +75,6 @@ func TestSessionThatSendsOnlyICEChecksIsReplaced(t *testing.T) {
 }
 
 func TestOwnerThatReceivesOnlySmallPacketsKeepsTheVideoDeadline(t *testing.T) {
-	expectedfailure.Mark(t, "any packet extends the owner's input term, so it attributes the missing video to the senders")
 	text := `{duration: 10s, ` + smallCall + `}`
 	ownerPath, _ := runScenario(t, text, Options{}).Check().Subjects[0].FindPath(uplinkFaultTime)
 	subjects := runWithUplinkFault(t, text, uplinkFaultTime, func(_ int, destination netip.AddrPort, payload []byte) bool {

@@ -90,7 +90,7 @@ func (w *mediaWorker) emitEvent(event mediaplane.Event) {
 func (w *mediaWorker) sendDatagram(destination ice.Endpoint, packet []byte) {
 	process, client := w.instance.process, w.instance.sim.clients[decodeIndex(destination.Address)]
 	w.egressBytes += netem.GetIPPacketSize(destination.Address, len(packet))
-	if isDropped := w.instance.sim.dropsDownlinkDatagram; isDropped != nil && isDropped(w.loop.Now().Sub(startTime), packet) {
+	if isDropped := w.instance.sim.dropsDownlinkDatagram; isDropped != nil && isDropped(w.loop.Now().Sub(startTime), process, client.member.Index, packet) {
 		return
 	}
 	if canReach(process, nil) {
