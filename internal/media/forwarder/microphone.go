@@ -138,6 +138,10 @@ func (m *microphone) handleFrame(now eventloop.Time, sequence, timestamp int64, 
 }
 
 func (m *microphone) measureDelay(now eventloop.Time, f *audioFrame) {
+	if m.isSilent && f.sequence < m.sequences.GetHighest() {
+		// A repair in a silence is 400 ms older than the packet that showed its loss, and says nothing about the path.
+		return
+	}
 	m.delay = max(now.Sub(f.captureTime), now.Sub(m.participant.engine.loop.GetArrivalTime()))
 	if !m.clock.hasReport {
 		// The capture time rests on the microphone's own packets, all of which may have queued behind the first video.
