@@ -33,7 +33,7 @@ The documents' two contradictions are gone: the watermarks' description names it
 ## An owner that receives only small packets
 
 An independent tester (a model) dropped inbound packets of over 576 bytes at the owner. Every tile froze, with no takeover and no rejoin, as at 7f5a4ee. Any packet extends the input term, so the node attributes the silence of each camera to its sender.
-A rejoin to that node would repair nothing, and moving the room needs a comparison of paths with large packets. **No fix was tried.** `TestOwnerThatReceivesOnlySmallPacketsKeepsTheVideoDeadline` is the expected failure.
+A rejoin to that node would repair nothing, and moving the room needs a comparison of paths with large packets. [It has since been fixed](bug-wrong-mtu.md) for two senders or more.
 
 ## Extended search at 8d612ac
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // sizeLimit drops the datagrams of over maxSize bytes on some paths, from startTime on.
@@ -88,6 +89,15 @@ func TestRoomLeavesNodeThatLosesLargePackets(t *testing.T) {
 				t.Errorf("%s is ready, expected not ready", result.firstOwner.name)
 			}
 		})
+	}
+}
+
+func TestRoomWithOneCameraLeavesNodeThatReceivesNoLargePackets(t *testing.T) {
+	expectedfailure.Mark(t, "one sender's loss may be that of its own link")
+	result := runWithSizeLimit(t, `{duration: 8s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 1, links: good, join: {over: 1s}}]}`,
+		sizeLimit{maxSize: 548, startTime: 4 * time.Second})
+	if result.moveCount != 1 {
+		t.Errorf("expected 1 move, actual %d", result.moveCount)
 	}
 }
 

@@ -1,0 +1,37 @@
+# A node that lost only large packets froze all video
+
+**Found by** an independent tester (a model), who dropped the owner's inbound packets of over 576 bytes. There was no takeover and no rejoin.
+
+**Cause.** Audio, feedback and ICE checks are small, so every test of the path passed, and the node attributed each camera's silence to its sender.
+With outbound loss the clients rejoined, which repaired nothing. A node that had the limit from its start completed no handshake, and stayed ready.
+
+**Fix.** The forwarder tells a size limit from other loss for each client and direction. A node reports a [media fault](../docs/failover.md#media-faults) when independent clients have one together.
+The suspicion starts a term, so the clients are told in time if the room cannot move.
+
+| Option | Verdict |
+|---|---|
+| Compare with a standby's path | A browser sends a standby only checks and their responses, which are small |
+| Peers send large probes | They miss a limit between the clients and the node's network |
+| Allow one random loss in 15, or one in 10 packets while no frame arrives | Policed uplinks then gave a finding in up to 39 of 60 runs |
+| Count only audio and feedback as random loss | Up to 18 of 60 |
+
+Without a comparison, a limit on the links of all the node's senders looks like the node's own. It costs one planned move and a minute of readiness; a flag in the replica prevents a second.
+
+**Results** in `sim`, five or six seeds for each of three or four rooms.
+
+| Fault | Result |
+|---|---|
+| Inbound over 400 or 548 bytes | Moved after 1.6 to 2.0 s, with video after 1.7 to 2.3 s. With a third of the links lossy it took up to 3.4 s, and the clients rejoined in time. |
+| Inbound over 972 bytes | Moved after 1.6 to 5.4 s. In 3 of 20 runs some tiles resumed up to 0.2 s late without a rejoin. |
+| Outbound | Moved after 1.4 to 2.0 s, or up to 4.2 s over 972 bytes |
+| 548 bytes or fewer from the start | Moved after 11 to 14 s |
+| No limit; every uplink lossy, policed, collapsing or out | No finding in 960 runs of 45 s |
+
+With `load` and an nftables rule on one node's port, the mean stall fell from 20% to 3% in three runs. No browser was run.
+On loopback that needs `ip link set lo gso_max_segs 1`. The rule otherwise sees a client's batch as one packet, and so drops small packets too, which reads as random loss.
+
+**Cost.** `Replica.SizeLosses` is new; an older standby ignores it.
+
+**Still open.** One video client, one site, or only lossy clients give no finding.
+
+**Tests.** `TestOwnerThatReceivesOnlySmallPacketsKeepsTheVideoDeadline` and `size_limit_test.go` in `internal/testbed/sim`. `TestRoomWithOneCameraLeavesNodeThatReceivesNoLargePackets` is the expected failure.
