@@ -121,7 +121,7 @@ func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Comm
 		notFound = newNotFound("room %q has no member with identity %q", request.Room, request.Identity)
 	}
 	finishRequest := func(err *protocol.Error) { done(wire.AdminReply{Error: cmp.Or(err, notFound)}) }
-	wasRemoved := slices.ContainsFunc(committed.Changes, func(change protocol.RosterChange) bool {
+	removalIndex := slices.IndexFunc(committed.Changes, func(change protocol.RosterChange) bool {
 		return (change.Reason == protocol.LeaveRemoved || change.Reason == protocol.LeaveRoomEnded) &&
 			(request.Action == wire.AdminEndRoom || change.Member.Identity == request.Identity)
 	})
@@ -133,10 +133,14 @@ func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Comm
 		switch {
 		case err != nil:
 			finishRequest(newUnavailable(fmt.Sprintf("read room %q: %v", request.Room, err)))
-		case header.Rivals == nil && (!wasRemoved || header.Owner.Address == ""):
+		case header.Rivals == nil && (removalIndex < 0 || header.Owner.Address == ""):
 			finishRequest(nil)
 		default:
-			g.callOwner(wire.AdminRequest{Action: wire.AdminGetStats, Room: request.Room, IsAbsenceCheck: true}, keepError(finishRequest))
+			check := wire.AdminRequest{Action: wire.AdminGetStats, Room: request.Room, IsAbsenceCheck: true}
+			if removalIndex >= 0 && request.Action != wire.AdminEndRoom {
+				check.MemberID = committed.Changes[removalIndex].Member.ID
+			}
+			g.callOwner(check, keepError(finishRequest))
 		}
 	})
 }

@@ -42,7 +42,7 @@ type AdminRequest struct {
 	// then answers at once without it, whereas it would not answer a new action.
 	NeedsCoverage bool
 	// IsAbsenceCheck makes AdminGetStats confirm, as AdminRemove does, that no node serves
-	// a member that has left. An older program answers ErrorNotFound, since MemberID is 0.
+	// the former member with MemberID, or any if that is 0. An older program answers ErrorNotFound.
 	IsAbsenceCheck bool
 }
 

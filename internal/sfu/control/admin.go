@@ -96,7 +96,7 @@ func (r *room) runAfterRemoval(id protocol.MemberID, reply func(wire.AdminReply)
 			switch {
 			// A new owner gets the request again from the gateway.
 			case r.isClosed && !r.isEmpty():
-			case r.mayHaveRival() || r.proof.rivals.mayServeMember(id):
+			case r.mayHaveRival(id) || r.proof.rivals.mayServeMember(id):
 				reply(wire.AdminReply{Error: protocol.NewUnavailableError("the change is stored, but a node beyond a partition may still serve the room without it")})
 			default:
 				reply(wire.AdminReply{})

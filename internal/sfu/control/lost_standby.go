@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // lostStandby is a failed standby that may have taken over. Only the members' sessions would show that, and a removal deletes them.
@@ -13,15 +14,34 @@ type lostStandby struct {
 	link *standbyLink
 	// lossTime is when it last answered, and suspicionTime when both it and a gateway were last unreachable, or 0.
 	lossTime, suspicionTime eventloop.Time
+	// version is the roster version at its loss, which bounds the IDs of the members that it has.
+	version uint64
+	// hasRemovedClient means that one of those with media has left without asking to, and so may still use it.
+	hasRemovedClient bool
 }
 
 func (r *room) recordStandbyLoss(link *standbyLink) {
 	lossTime := link.peer.AnsweredTime
 	r.proof.standbyLossTime = max(r.proof.standbyLossTime, lossTime)
 	if link.recordedLossTime != lossTime && link.hasReportedPath {
-		r.proof.lostStandbys = append(r.proof.lostStandbys, &lostStandby{link: link, lossTime: lossTime})
+		r.proof.lostStandbys = append(r.proof.lostStandbys, &lostStandby{
+			link: link, lossTime: lossTime, version: r.rosterVersion,
+			// The standby may lack a leave from just before its last answer.
+			hasRemovedClient: r.proof.clientRemovalTime != 0 && lossTime.Sub(r.proof.clientRemovalTime) < grantLifetime,
+		})
 	}
 	link.recordedLossTime = lossTime
+}
+
+// recordLeave takes a committed leave.
+func (r *room) recordLeave(leave *roster.Change) {
+	if leave.Reason == protocol.LeaveRequested || leave.Record.IsSignallingOnly {
+		return
+	}
+	r.proof.clientRemovalTime = r.node.loop.Now()
+	for _, lost := range r.proof.lostStandbys {
+		lost.hasRemovedClient = lost.hasRemovedClient || uint64(leave.Record.ID) <= lost.version
+	}
 }
 
 // updateLostStandbys removes those whose grant has expired unused, and those that have had the time to claim the room since a partition ended.
@@ -31,7 +51,7 @@ func (r *room) updateLostStandbys() {
 		if n.findGatewayLoss() != 0 && !n.isPeerUp(lost.link.Address) {
 			lost.suspicionTime = now
 		}
-		return now.Sub(lost.lossTime) > departureWindow && (now.Sub(lost.suspicionTime) > grantLifetime || lost.isIdle())
+		return now.Sub(lost.lossTime) > departureWindow && (now.Sub(lost.suspicionTime) > grantLifetime || lost.isIdle() || !lost.mayHaveClient())
 	})
 }
 
@@ -42,12 +62,20 @@ func (s *lostStandby) isIdle() bool {
 		slices.ContainsFunc(members, func(m *member) bool { return m.isSendingMedia() && s.link.paths[m.state.Record.ID] != nil })
 }
 
-func (s *lostStandby) mayBeRival() bool { return s.suspicionTime != 0 && !s.isIdle() }
+func (s *lostStandby) mayHaveClient() bool {
+	return s.hasRemovedClient || slices.ContainsFunc(s.link.room.members.ListValues(), func(m *member) bool {
+		return uint64(m.state.Record.ID) <= s.version && !m.state.Record.IsSignallingOnly
+	})
+}
+
+func (s *lostStandby) mayBeRival() bool {
+	return s.suspicionTime != 0 && !s.isIdle() && s.mayHaveClient()
+}
 
 // hasUnconfirmedRemoval reports whether an empty room keeps its owner, whose evidence may end the doubt sooner than a later
 // owner's. A release within grantLifetime would also discard a request that waits for the standbys.
 func (r *room) hasUnconfirmedRemoval() bool {
-	return r.hasRemovalWithin(grantLifetime) || r.hasRemovalWithin(roster.Retention) && r.mayHaveRival()
+	return r.hasRemovalWithin(grantLifetime) || r.hasRemovalWithin(roster.Retention) && r.mayHaveRival(0)
 }
 
 func (r *room) hasRemovalWithin(period time.Duration) bool {

@@ -118,3 +118,40 @@ func TestRepeatedEndIsUnavailableAfterTheOwnerHasDrained(t *testing.T) {
 	c.Loop.RunFor(5 * time.Second)
 	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
 }
+
+// killStandbyAndGateway is the crash of a host. It leaves Gateways[1] running.
+func killStandbyAndGateway(c *cluster) {
+	_, standby := c.GetRoles(room)
+	standby.Kill()
+	c.Gateways[0].Kill()
+}
+
+func TestLostStandbyDoesNotPreventTheRemovalOfLaterMembers(t *testing.T) {
+	for _, earlierExit := range []string{"leave before the crash", "leave after the crash", "removal after the crash"} {
+		t.Run(earlierExit, func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+			clients := startMixedRoom(c, 1)
+			moveToGateway(c, clients, c.Gateways[1])
+			if earlierExit == "leave before the crash" {
+				clients[0].Leave()
+				c.Loop.RunFor(2 * time.Second)
+			}
+			killStandbyAndGateway(c)
+			c.Loop.RunFor(time.Second)
+			var expectedEndCode protocol.ErrorCode
+			switch earlierExit {
+			case "leave after the crash":
+				clients[0].Leave()
+			case "removal after the crash":
+				expectedEndCode = protocol.ErrorUnavailable
+				checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+			}
+			newcomer := c.NewClient(room).Start()
+			c.Loop.RunFor(10 * time.Second)
+			checkOperationCode(t, c, "mute", newcomer, "")
+			checkOperationCode(t, c, "remove", newcomer, "")
+			checkOperationCode(t, c, "remove", newcomer, protocol.ErrorNotFound)
+			checkOperationCode(t, c, "end", newcomer, expectedEndCode)
+		})
+	}
+}

@@ -56,7 +56,9 @@ type ownershipProof struct {
 	lostStandbys  []*lostStandby
 	// removalTime, on the loop's clock, is that of the latest request to remove or mute a member or to end the room, or 0.
 	removalTime eventloop.Time
-	rivals      rivalRecord
+	// clientRemovalTime, on the loop's clock, is when a member with media last left without asking to, or 0.
+	clientRemovalTime eventloop.Time
+	rivals            rivalRecord
 }
 
 // isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime.

@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // A rival serves the room beyond a partition, without the store, so this node's writes succeed.
@@ -47,10 +48,10 @@ func (r *room) updateRivalMajority() {
 		})
 }
 
-// mayHaveRival reports whether a removed or muted member could still be served, although the store has the change.
-func (r *room) mayHaveRival() bool {
+// mayHaveRival reports whether the removed or muted member with id, or any member if id is 0, could still be served, although the store has the change.
+func (r *room) mayHaveRival(id protocol.MemberID) bool {
 	return r.proof.hasLostClients || r.proof.mayHaveRivalMajority || slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) ||
-		slices.ContainsFunc(r.proof.lostStandbys, (*lostStandby).mayBeRival)
+		slices.ContainsFunc(r.proof.lostStandbys, func(lost *lostStandby) bool { return uint64(id) <= lost.version && lost.mayBeRival() })
 }
 
 // reclaimClients takes the clients back from a rival, if the store answers and all of them reach this node's gateways. Any

@@ -87,16 +87,17 @@ func (r *room) updateRivalRecord() {
 		state.supersededAddresses = nil
 	}
 	next := previous
-	state.observedAddresses = r.listObservedRivals(hasRemoval)
+	state.observedAddresses, next.Version = r.listObservedRivals(hasRemoval)
 	suspectsSuperseded := len(state.supersededAddresses) > 0 && hasRemoval && n.hasRecentGatewayLoss()
-	if suspectsSuperseded {
+	if next.Version = max(next.Version, previous.Version); suspectsSuperseded {
+		next.Version = max(next.Version, r.loadedVersion)
 		state.unobservedAddresses, state.supersededAddresses = mergeAddresses(state.unobservedAddresses, state.supersededAddresses), nil
 	}
 	next.NodeAddresses = mergeAddresses(state.observedAddresses, state.unobservedAddresses)
 	if len(state.observedAddresses) > 0 || suspectsSuperseded {
 		next.GatewayAddresses = mergeAddresses(next.GatewayAddresses, n.listLostGateways())
 		next.HasRemoval = hasRemoval
-		next.Version, next.ExpiryMillis = r.rosterVersion, n.loop.GetWallTime().Add(rivalLifetime).ToStandard().UnixMilli()
+		next.ExpiryMillis = n.loop.GetWallTime().Add(rivalLifetime).ToStandard().UnixMilli()
 	}
 	if slices.Equal(next.NodeAddresses, previous.NodeAddresses) && slices.Equal(next.GatewayAddresses, previous.GatewayAddresses) && next.HasRemoval == previous.HasRemoval {
 		return
@@ -126,21 +127,21 @@ func (r *room) updateUnobservedRivals() {
 	}
 }
 
-// listObservedRivals returns the nodes because of which this owner cannot confirm a removal. It omits
+// listObservedRivals returns the nodes because of which this owner cannot confirm a removal, and their Rivals.Version. It omits
 // them while no client seems to have left and no removal was requested, as after an ordinary crash.
-func (r *room) listObservedRivals(hasRemoval bool) (addresses []string) {
+func (r *room) listObservedRivals(hasRemoval bool) (addresses []string, version uint64) {
 	if !hasRemoval && !r.proof.hasLostClients && !slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) {
-		return nil
+		return nil, 0
 	}
 	for _, lost := range r.proof.lostStandbys {
 		if lost.mayBeRival() {
-			addresses = append(addresses, lost.link.Address)
+			addresses, version = append(addresses, lost.link.Address), max(version, lost.version)
 		}
 	}
 	if r.proof.mayHaveRivalMajority {
-		addresses = append(addresses, r.proof.lostAddresses...)
+		addresses, version = append(addresses, r.proof.lostAddresses...), r.rosterVersion
 	}
-	return addresses
+	return addresses, version
 }
 
 // hasRecentGatewayLoss reports whether a gateway was lost within departureWindow of a claim that is itself no older than that.

@@ -69,6 +69,7 @@ func (r *room) handleCommit(changes []roster.Change) {
 	r.broadcast(members, message, wire.Cursor{RosterVersion: r.rosterVersion})
 	for index := range changes {
 		if change := &changes[index]; change.Kind == protocol.ChangeLeave {
+			r.recordLeave(change)
 			r.members.Get(change.Record.ID).remove()
 		} else {
 			r.putMember(&change.Record)
