@@ -94,6 +94,22 @@ test("the meeting page's device buttons", async (context) => {
     assert.match(await readNotice(), /Microphone is off. Press Control\+D/);
   });
 
+  await context.test('follow the shortcuts on a non-Latin keyboard layout', async () => {
+    const session = await page.createCDPSession();
+    const CONTROL_MODIFIER = 2;
+    for (const [onKey, offKey] of ['вь', 'δμ', 'גצ', 'ية', 'กท']) {
+      await session.send('Input.dispatchKeyEvent', {
+        type: 'rawKeyDown',
+        key: onKey,
+        code: 'KeyD',
+        modifiers: CONTROL_MODIFIER,
+      });
+      assert.deepEqual(await listPressedSources(), ['Microphone'], `after Control+${onKey}`);
+      await session.send('Input.dispatchKeyEvent', { type: 'rawKeyDown', key: offKey, code: 'KeyM' });
+      assert.deepEqual(await listPressedSources(), [], `after key "${offKey}"`);
+    }
+  });
+
   await context.test('name every muted source until it is on again', async () => {
     await toggleSource('microphone');
     await toggleSource('camera');

@@ -60,7 +60,7 @@ export function bindShortcuts(showHint) {
       if (!hasModifier && isCharacterKey(event)) textField.focus();
       return;
     }
-    const button = buttonsByShortcut.get(`${hasModifier ? 'Control+' : ''}${event.key.toUpperCase()}`);
+    const button = buttonsByShortcut.get(`${hasModifier ? 'Control+' : ''}${getShortcutKey(event)}`);
     if (!button?.checkVisibility() || event.target instanceof HTMLSelectElement) return;
     event.preventDefault();
     const { source } = button.dataset;
@@ -70,6 +70,15 @@ export function bindShortcuts(showHint) {
     showHint('');
     button.click();
   });
+}
+
+/**
+ * Returns the key in upper case. A letter of a non-Latin layout counts as the Latin letter at its position.
+ * @param {KeyboardEvent} event
+ */
+function getShortcutKey({ key, code }) {
+  const isNonLatin = /^[\p{L}\p{M}]+$/u.test(key) && !/\p{Script=Latin}/u.test(key);
+  return isNonLatin ? code.replace(/^Key/, '') : key.toUpperCase();
 }
 
 /**
