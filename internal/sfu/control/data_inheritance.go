@@ -239,6 +239,7 @@ func (r *room) mergeHistory() {
 		r.appendGapEntry()
 	default:
 		r.adoptMemberIndexes(summary)
+		r.skipHistoryForLaterMembers(summary)
 		r.replacePendingData(source.listAfter(deliveredIndex), summary)
 	}
 }
@@ -248,6 +249,17 @@ func (r *room) adoptMemberIndexes(summary *wire.HistorySummary) {
 	for _, inherited := range summary.Members {
 		if m := r.members.Get(inherited.ID); m != nil {
 			m.state.DataIndex, m.state.LostDataIndex = max(m.state.DataIndex, inherited.DataIndex), max(m.state.LostDataIndex, inherited.LostDataIndex)
+			m.markChanged(true)
+		}
+	}
+}
+
+// skipHistoryForLaterMembers covers the members whose join the source never saw commit, and so had not acknowledged when it delivered.
+// A source that had not loaded the roster reports an earlier owner's LastSerial, so its own messages still reach them.
+func (r *room) skipHistoryForLaterMembers(summary *wire.HistorySummary) {
+	for _, m := range r.members.ListValues() {
+		if uint64(m.state.Record.ID) > summary.RosterVersion {
+			m.state.DataIndex = max(m.state.DataIndex, min(summary.LastSerial, summary.DeliveredIndex))
 			m.markChanged(true)
 		}
 	}

@@ -128,3 +128,26 @@ func TestEchoedMessagesSurviveAPreviousOwnerThatStaysUnreachable(t *testing.T) {
 	checkDataTexts(t, expected, absent)
 	checkDataGapCount(t, 0, absent)
 }
+
+// The owner never learns that the join has committed, so its history does not list the newcomer.
+func TestInheritedHistorySkipsMemberThatThePreviousOwnerNeverSaw(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
+	host := c.StartRoom(room, 1)[0]
+	sendNumberedData(c, host, "earlier ", 3, 100*time.Millisecond)
+	owner, _ := c.GetRoles(room)
+	standbys := c.ListStandbys(room)
+	c.AreStoreRepliesLost = true
+	newcomer := c.NewClient(room).Start()
+	c.WaitUntil(time.Second, "the join commits", func() bool { return len(c.ReadRoster(room).Members) == 2 })
+	c.Loop.RunFor(10 * time.Millisecond)
+	c.AreStoreRepliesLost = false
+	owner.SetPaused(true)
+	for _, standby := range standbys {
+		standby.Kill()
+	}
+	c.WaitUntil(5*time.Second, "another node has admitted the newcomer", newcomer.IsAttached)
+	owner.SetPaused(false)
+	c.Loop.RunFor(3 * time.Second)
+	checkDataTexts(t, sendNumberedData(c, host, "later ", 1, time.Second), newcomer)
+	checkDataGapCount(t, 0, host, newcomer)
+}
