@@ -10,6 +10,6 @@ Ending a period when batches drain at once was rejected: paced batches do so on 
 
 **Cost.** A link that stays slow is measured twice more in a transfer's first 40 s, and each measurement disturbs its media.
 
-**Limit.** A link that has been slow for 40 s can still be paced for 30 s after it recovers.
+**Limit.** [A later fix](bug-pacing-keeps-a-backlog.md) shortened the longest period to 8 s.
 
 **Test.** `TestPacingPeriodGrowsOnlyWhileTheLinkStaysSlow`.

@@ -59,6 +59,9 @@ func (f *fragmentCache) getParts(delivery *wire.Delivery) []dataPart {
 }
 
 func (c *Connection) queueData(delivery *wire.Delivery) {
+	if len(c.data.parts) == 0 && c.data.drainTime == 0 {
+		c.data.pacer.handleEmptyQueue(c.gateway.loop.Now())
+	}
 	payload := delivery.Payload
 	if c.data.acceptsFragments && len(payload) > protocol.FragmentBytes {
 		c.data.parts = append(c.data.parts, c.gateway.fragments.getParts(delivery)...)

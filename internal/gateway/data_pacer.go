@@ -20,7 +20,10 @@ const (
 	// After firstPacingTime the link is measured again, since pacing a link that has recovered builds a backlog that the room's log can drop.
 	// Each measurement fills the link's queue for about 2 s, so the period doubles up to pacingTime while the link stays slow.
 	firstPacingTime = 4 * time.Second
-	pacingTime      = 30 * time.Second
+	pacingTime      = 8 * time.Second
+	// maxBacklogPacingTime bounds the sum of one backlog's periods. Messages that keep arriving above the paced rate
+	// would otherwise fall behind until the room's log drops them.
+	maxBacklogPacingTime = 20 * time.Second
 )
 
 // dataPacer limits the rate of one client's data messages.
@@ -30,6 +33,8 @@ type dataPacer struct {
 	endTime  eventloop.Time
 	// period is the length of the latest pacing, or 0 if the link has since been fast or without a backlog.
 	period time.Duration
+	// backlogPacingTime is the sum of the periods since the queue was last empty.
+	backlogPacingTime time.Duration
 	// nextTime is the earliest time of the next part.
 	nextTime    eventloop.Time
 	measurement drainMeasurement
@@ -50,6 +55,13 @@ func (p *dataPacer) handleSend(now eventloop.Time, byteCount int) {
 	}
 }
 
+// handleEmptyQueue ends a backlog, unless its pacing still applies.
+func (p *dataPacer) handleEmptyQueue(now eventloop.Time) {
+	if now >= p.endTime {
+		p.period, p.backlogPacingTime = 0, 0
+	}
+}
+
 // handleDrain measures the link by a batch of byteCount bytes that has waited for the socket for waitTime.
 func (p *dataPacer) handleDrain(now eventloop.Time, byteCount int, waitTime time.Duration, hasBacklog bool) {
 	m := &p.measurement
@@ -59,16 +71,18 @@ func (p *dataPacer) handleDrain(now eventloop.Time, byteCount int, waitTime time
 		if elapsed < measurementTime || m.batchCount < minBatchCount {
 			return
 		}
-		if float64(m.byteCount) < slowByteRate*m.waitTime.Seconds() && m.waitTime.Seconds() > minWaitShare*elapsed.Seconds() {
+		// Paced batches show the pacer's rate and not the link's.
+		if m.startTime >= p.endTime && float64(m.byteCount) < slowByteRate*m.waitTime.Seconds() && m.waitTime.Seconds() > minWaitShare*elapsed.Seconds() {
 			// One long wait may be an outage of a fast link, or the kernel may take several batches at once. Later batches decide.
 			if float64(m.byteCount) >= slowByteRate*(m.waitTime-m.longestWait).Seconds() {
 				return
 			}
-			p.period = min(max(2*p.period, firstPacingTime), pacingTime)
+			p.period = min(max(2*p.period, firstPacingTime), pacingTime, maxBacklogPacingTime-p.backlogPacingTime)
+			p.backlogPacingTime += p.period
 			p.byteRate, p.endTime = pacedShare*float64(m.byteCount)/elapsed.Seconds(), now.Add(p.period)
 		}
 	}
-	if m.startTime >= p.endTime || !hasBacklog && now >= p.endTime {
+	if m.startTime >= p.endTime {
 		p.period = 0
 	}
 	// The first batch of a backlog also fills the buffers of the path, so it measures nothing.

@@ -46,7 +46,7 @@ func TestPacingPeriodGrowsOnlyWhileTheLinkStaysSlow(t *testing.T) {
 		pacer.handleDrain(now, dataBatchBytes, waitTime, true)
 	}
 	for range 2 {
-		for _, expectedSeconds := range []float64{4, 8, 16, 30, 30} {
+		for _, expectedSeconds := range []float64{4, 8, 8} {
 			for now >= pacer.endTime {
 				sendBatch(440 * time.Millisecond)
 			}
@@ -56,6 +56,20 @@ func TestPacingPeriodGrowsOnlyWhileTheLinkStaysSlow(t *testing.T) {
 			for now < pacer.endTime {
 				sendBatch(0)
 			}
+		}
+		for range 100 {
+			if sendBatch(440 * time.Millisecond); now < pacer.endTime {
+				t.Fatalf("expected no pacing after %v of it, actual %+v", maxBacklogPacingTime, pacer)
+			}
+		}
+		pacer.handleEmptyQueue(now)
+	}
+	for range 2 {
+		for now >= pacer.endTime {
+			sendBatch(440 * time.Millisecond)
+		}
+		if actual := pacer.endTime.Sub(now); actual != firstPacingTime {
+			t.Fatalf("expected a pacing period of %v on a link that was fast, actual %v", firstPacingTime, actual)
 		}
 		for range 100 {
 			sendBatch(26 * time.Millisecond)
