@@ -115,6 +115,52 @@ for (const { name, isSameTile, isSourceExpired } of [
   });
 }
 
+for (const { shareDurationMs, isKeyframeListed } of [
+  { shareDurationMs: 5000, isKeyframeListed: true },
+  { shareDurationMs: 200, isKeyframeListed: false },
+]) {
+  test(`in Firefox, the late listing of the last frame of a share of ${shareDurationMs} ms does not start the next`, async (context) => {
+    const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+    assignSlot(createTile());
+    await outputKeyframe(0);
+    await advanceTime(shareDurationMs);
+    assignSlot();
+    const tile = createTile();
+    assignSlot(tile);
+    // The first packet of the keyframe lists the last frame. That entry stays until a packet follows the keyframe.
+    const lastFrame = { source: SSRC, rtpTimestamp: 9000 };
+    sources[0] = lastFrame;
+    await advanceTime(500);
+    assert.equal(tile.isPlaying, false);
+    await outputKeyframe(540_000);
+    sources[0] = lastFrame;
+    await advanceTime(500);
+    assert.equal(tile.isPlaying, false);
+    if (isKeyframeListed) sources[0] = { source: SSRC, rtpTimestamp: 540_000 };
+    await advanceTime(isKeyframeListed ? 200 : 700);
+    assert.equal(tile.isPlaying, true);
+  });
+}
+
+for (const { slotsDelayMs, frameCount } of [
+  { slotsDelayMs: 200, frameCount: 1 },
+  { slotsDelayMs: 2000, frameCount: 2 },
+]) {
+  test(`in Firefox, a tile assigned ${slotsDelayMs} ms after its keyframe plays at listed frame ${frameCount}`, async (context) => {
+    const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+    await outputKeyframe(0);
+    await advanceTime(slotsDelayMs);
+    const tile = createTile();
+    assignSlot(tile);
+    for (let index = 1; index <= frameCount; index++) {
+      assert.equal(tile.isPlaying, false);
+      sources[0] = { source: SSRC, rtpTimestamp: index * 3000 };
+      await advanceTime(200);
+    }
+    assert.equal(tile.isPlaying, true);
+  });
+}
+
 test('in Firefox, a frame that precedes a late Slots message is shown 3 s after the last pause', async (context) => {
   const { assignSlot, outputKeyframe, advanceTime } = await startRouter(context, true);
   await outputKeyframe(0);

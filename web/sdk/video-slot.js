@@ -13,6 +13,10 @@ const MEDIA_GRAPH_TIMEOUT_MS = 2000;
  * precede a late Slots message. A shorter wait could end before the keyframe of a tile that has just started.
  */
 const NEW_FRAME_TIMEOUT_MS = 3000;
+/** Ends that wait after a keyframe that Firefox has not listed. It exceeds the playout delay that a node can set. */
+const KEYFRAME_OUTPUT_TIMEOUT_MS = 1000;
+/** A keyframe that precedes a Slots message by less than this may be the first frame of the tile that it assigns. */
+const MAX_SLOTS_DELAY_MS = 1000;
 /** Ends the wait for an element whose load has been cancelled, as by `detach`. */
 const LOAD_START_TIMEOUT_MS = 500;
 
@@ -52,6 +56,26 @@ async function waitForLatestFrame(track) {
   await waitForMediaGraph(track);
 }
 
+/**
+ * Reports whether a listed frame is at or after `rtpTimestamp`.
+ * @param {RTCRtpSynchronizationSource} frame
+ * @param {number} rtpTimestamp
+ */
+function hasReachedTimestamp(frame, rtpTimestamp) {
+  return ((frame.rtpTimestamp - rtpTimestamp) | 0) >= 0;
+}
+
+/**
+ * A tile's wait for a frame of its own. `keyframe` is the first since the assignment, on the latest SSRC. Without one,
+ * the listed `rtpTimestamp` must change `pendingChangeCount` more times.
+ * @typedef {object} StaleFrame
+ * @property {number | undefined} rtpTimestamp
+ * @property {number} pendingChangeCount
+ * @property {SlotKeyframe} [keyframe]
+ * @property {number} deadline
+ * @property {boolean} isReplaced
+ */
+
 /** One video receiver, which carries different members at different times. */
 export class VideoSlot {
   /** Without the gate, the SDK learns of a change of member only after the track has output it. Such a slot never plays. */
@@ -61,6 +85,8 @@ export class VideoSlot {
   #receiver;
   #handleChange;
   #hasGatedKeyframe = false;
+  /** The time of the latest keyframe since the tile last changed. */
+  #keyframeTime = -Infinity;
   /**
    * The member whose keyframes have passed the gate, until the track has output a frame of that member.
    * `startTimestamps` holds the RTP timestamp of its first keyframe on each SSRC.
@@ -70,7 +96,7 @@ export class VideoSlot {
   /**
    * The track's latest frame when the slot got its present tile, until a later one is output. Firefox would start
    * the tile with it, and it can be older than the tile's picture, or belong to an ended share.
-   * @type {{rtpTimestamp: number | undefined, deadline: number, isReplaced: boolean} | undefined}
+   * @type {StaleFrame | undefined}
    */
   #staleFrame;
   /** @type {RemoteVideoTrack | undefined} */
@@ -96,8 +122,15 @@ export class VideoSlot {
     if (tile === this.#tile) return;
     this.#tile = tile;
     if (!HAS_MEDIA_GRAPH || !this.#hasGatedKeyframe) return;
-    const rtpTimestamp = this.#getLatestFrame()?.rtpTimestamp;
-    this.#staleFrame = { rtpTimestamp, deadline: performance.now() + NEW_FRAME_TIMEOUT_MS, isReplaced: false };
+    const now = performance.now();
+    this.#staleFrame = {
+      rtpTimestamp: this.#getLatestFrame()?.rtpTimestamp,
+      // Firefox lists a frame only when the next packet arrives, so the first change can be the previous tile's last frame.
+      pendingChangeCount: now - this.#keyframeTime < MAX_SLOTS_DELAY_MS ? 1 : 2,
+      deadline: now + NEW_FRAME_TIMEOUT_MS,
+      isReplaced: false,
+    };
+    this.#keyframeTime = -Infinity;
   }
 
   /** Reports whether the slot's tile may play the track. It reads the track's latest frame, which no event reports. */
@@ -107,7 +140,7 @@ export class VideoSlot {
       // Only the keyframe has a CSRC, and the browser may decode it without outputting it.
       const latest = this.#getLatestFrame();
       const startTimestamp = latest && change.startTimestamps.get(latest.source);
-      if (latest && startTimestamp !== undefined && ((latest.rtpTimestamp - startTimestamp) | 0) >= 0)
+      if (latest && startTimestamp !== undefined && hasReachedTimestamp(latest, startTimestamp))
         void this.#completeChange(change);
     }
     if (this.#staleFrame && !this.#staleFrame.isReplaced) void this.#pollStaleFrame(this.#staleFrame);
@@ -119,11 +152,18 @@ export class VideoSlot {
     return this.#receiver.getSynchronizationSources().at(0);
   }
 
-  /** @param {{rtpTimestamp: number | undefined, deadline: number, isReplaced: boolean}} staleFrame */
+  /** @param {StaleFrame} staleFrame */
   async #pollStaleFrame(staleFrame) {
     if (this.#tile?.pauseReason) staleFrame.deadline = performance.now() + NEW_FRAME_TIMEOUT_MS;
     const latest = this.#getLatestFrame();
-    const hasNewFrame = latest && latest.rtpTimestamp !== staleFrame.rtpTimestamp;
+    if (latest && latest.rtpTimestamp !== staleFrame.rtpTimestamp) {
+      staleFrame.rtpTimestamp = latest.rtpTimestamp;
+      staleFrame.pendingChangeCount--;
+    }
+    const { keyframe } = staleFrame;
+    const hasNewFrame = keyframe
+      ? latest?.source === keyframe.ssrc && hasReachedTimestamp(latest, keyframe.rtpTimestamp)
+      : staleFrame.pendingChangeCount <= 0;
     if (!hasNewFrame && performance.now() < staleFrame.deadline) return;
     staleFrame.isReplaced = true;
     await waitForLatestFrame(this.track);
@@ -131,7 +171,13 @@ export class VideoSlot {
   }
 
   /** @param {SlotKeyframe} keyframe */
-  async #handleKeyframe({ memberId, ssrc, rtpTimestamp, isMemberChange }) {
+  async #handleKeyframe(keyframe) {
+    const { memberId, ssrc, rtpTimestamp, isMemberChange } = keyframe;
+    this.#keyframeTime = performance.now();
+    if (this.#staleFrame && this.#staleFrame.keyframe?.ssrc !== ssrc) {
+      this.#staleFrame.keyframe = keyframe;
+      this.#staleFrame.deadline = this.#keyframeTime + KEYFRAME_OUTPUT_TIMEOUT_MS;
+    }
     if (!this.#hasGatedKeyframe) {
       // The track has no earlier frame, so its tile can connect before the decoder outputs this one.
       this.#hasGatedKeyframe = true;
