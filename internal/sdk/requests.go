@@ -130,7 +130,10 @@ func (c *Client) flushRequests() {
 		requests.nextSendTime = max(requests.nextSendTime, now.Add(-requestBurst*requestInterval)).Add(time.Duration(cost) * requestInterval)
 		c.signalling.send(message)
 		if message.Update != nil && requests.uncommittedSources != (protocol.Publishing{}) {
-			c.signalling.watchUpdate()
+			c.signalling.watchUpdate(message.Update.Sequence)
+		}
+		if message.Data != nil && requests.sentDataCount == 1 {
+			c.signalling.transfer.recordProgress(now, len(message.Data.Text))
 		}
 	}
 }
@@ -173,11 +176,13 @@ func (c *Client) handleData(data protocol.Data) {
 	requests.lastDataIndex = cmp.Or(data.Index, requests.lastDataIndex)
 	if data.From == c.memberID {
 		for len(requests.pendingData) > 0 && requests.pendingData[0].Sequence <= data.Sequence {
+			c.signalling.transfer.recordProgress(c.loop.Now(), len(requests.pendingData[0].Text))
 			requests.pendingData, requests.sentDataCount = requests.pendingData[1:], max(0, requests.sentDataCount-1)
 		}
 		c.flushRequests()
 		return
 	}
+	c.signalling.transfer.recordProgress(c.loop.Now(), len(data.Text))
 	if data.Sequence <= requests.lastDataSequences[data.From] {
 		return
 	}

@@ -54,9 +54,11 @@ type signalling struct {
 	rejoinRequest *protocol.ClientMessage
 	// attachDuration is how long the latest Joined took from its dial.
 	attachDuration time.Duration
-	// updateTime is when an Update that turns a source on was last sent.
-	updateTime  eventloop.Time
-	updateTimer *eventloop.Timer
+	// updateTime is when the Update with updateSequence, which turns a source on, was first sent.
+	updateTime     eventloop.Time
+	updateSequence uint32
+	updateTimer    *eventloop.Timer
+	transfer       bulkTransfer
 }
 
 // gatewayConnection is one attempt. It implements ConnectionHandler.
@@ -106,6 +108,10 @@ func showsLiveOwner(message *protocol.ServerMessage) bool {
 }
 
 func (c *gatewayConnection) handleFragment(fragment *protocol.Fragment) {
+	if c.isAttached() {
+		c.signalling.unansweredTime = 0
+		c.signalling.transfer.recordProgress(c.messageTime, len(fragment.Text))
+	}
 	if c.partialMessage = append(c.partialMessage, fragment.Text...); !fragment.IsLast {
 		return
 	}
@@ -210,6 +216,12 @@ func (s *signalling) reachesOwner() bool {
 	return s.isAttached && (s.unansweredTime == 0 || s.client.loop.Now().Sub(s.unansweredTime) < replyTimeout)
 }
 
+// isBacklogged reports whether a bulk transfer, and not a failure, explains a late reply. A further
+// connection would then restart the message in progress, and add a burst to the link's queue.
+func (s *signalling) isBacklogged() bool {
+	return s.isAttached && s.transfer.isActive(s.client.loop.Now()) && !s.client.supervisor.isSilentFor(replyTimeout)
+}
+
 // getDialInterval adds a dialInterval for each gateway that answers, and is still looking for the owner.
 func (s *signalling) getDialInterval() time.Duration {
 	interval := dialInterval
@@ -224,7 +236,7 @@ func (s *signalling) getDialInterval() time.Duration {
 // probeGateway is called while media is missing, since the gateway may have failed together with the owner.
 func (s *signalling) probeGateway(isMediaSilent, needsOwner bool) {
 	now := s.client.loop.Now()
-	if needsOwner && !s.reachesOwner() && s.mayDial() {
+	if needsOwner && !s.reachesOwner() && !s.isBacklogged() && s.mayDial() {
 		s.dialGateway()
 	}
 	for _, c := range s.connections {
@@ -239,8 +251,11 @@ func (s *signalling) probeGateway(isMediaSilent, needsOwner bool) {
 }
 
 // watchUpdate probes the gateway after an Update that turns a source on, since the node discards that source until it has the Update.
-func (s *signalling) watchUpdate() {
-	s.updateTime = s.client.loop.Now()
+// A repetition does not restart the timeout, so that a store outage causes no redial loop.
+func (s *signalling) watchUpdate(sequence uint32) {
+	if sequence != s.updateSequence {
+		s.updateTime, s.updateSequence = s.client.loop.Now(), sequence
+	}
 	s.updateTimer.SetAfter(pollInterval)
 }
 

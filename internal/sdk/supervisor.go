@@ -92,10 +92,12 @@ func (s *supervisor) handleFailure(cause RejoinCause, reason string) {
 	s.failureReason = ""
 }
 
-// isSilent reports whether no packet arrives, or none that has raised the watermarks for a long time.
-func (s *supervisor) isSilent() bool {
+func (s *supervisor) isSilent() bool { return s.isSilentFor(probeInterval) }
+
+// isSilentFor reports whether no packet has arrived for duration, or none that has raised the watermarks for a long time.
+func (s *supervisor) isSilentFor(duration time.Duration) bool {
 	now := s.client.loop.Now()
-	return now.Sub(s.packetTime) >= probeInterval || now.Add(-mediaLossTimeout) >= s.watchdog.GetDeadline()
+	return now.Sub(s.packetTime) >= duration || now.Add(-mediaLossTimeout) >= s.watchdog.GetDeadline()
 }
 
 func (s *supervisor) pollWatchdog() {

@@ -31,3 +31,26 @@ func TestUpdateThatWaitsForTheStoreKeepsItsGateway(t *testing.T) {
 	}
 	expectEqual(t, "connection count", 1, len(f.connections))
 }
+
+func TestRepeatedUpdateDoesNotRestartTheProbes(t *testing.T) {
+	f := newFixtureWithUnacknowledgedUpdate(t)
+	// The store is down, and each reply comes later than replyTimeout.
+	replyFor := func(duration time.Duration) {
+		for range duration / time.Second {
+			connectionCount := len(f.connections)
+			if f.loop.RunFor(time.Second); len(f.connections) > connectionCount {
+				f.acknowledgeJoin()
+			} else {
+				f.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: true}})
+			}
+		}
+	}
+	replyFor(signallingTimeout)
+	connectionCount := len(f.connections)
+	replyFor(10 * time.Second)
+	expectEqual(t, "connection count", connectionCount, len(f.connections))
+
+	f.client.SetPublishing(protocol.Publishing{Microphone: true, Camera: true, Screen: true})
+	f.loop.RunFor(time.Second)
+	expectEqual(t, "a later update causes a dial", true, len(f.connections) > connectionCount)
+}

@@ -50,8 +50,8 @@ function joinRoom(context, gatewayCount = 2) {
   sockets[0].finishHandshake();
   sockets[0].receive({ joined: {} });
   now += 10_000;
-  const probeFor = (/** @type {number} */ durationMs) => {
-    for (const endTime = now + durationMs; now < endTime; now += 50) signalling.probeGateway(true, true);
+  const probeFor = (/** @type {number} */ durationMs, hasMedia = false) => {
+    for (const endTime = now + durationMs; now < endTime; now += 50) signalling.probeGateway(!hasMedia, true, hasMedia);
   };
   const runTimersFor = (/** @type {number} */ durationMs) => {
     for (const endTime = now + durationMs; now < endTime; now += 50) context.mock.timers.tick(50);
@@ -134,4 +134,46 @@ test('an update that waits for the store keeps its gateway', (context) => {
     sockets[0].receive({ heartbeat: { ownerAlive: true } });
   }
   assert.equal(sockets.length, 1);
+});
+
+test('a repeated update does not restart the probes of its gateway', (context) => {
+  const { signalling, sockets, runTimersFor } = joinRoom(context);
+  signalling.send(UNMUTE);
+  for (let index = 0; index < 10; index++) {
+    runTimersFor(1200);
+    const socket = sockets[sockets.length - 1];
+    if (socket.readyState === FakeSocket.CONNECTING) {
+      socket.finishHandshake();
+      socket.receive({ joined: {} });
+      signalling.send(UNMUTE);
+    } else socket.receive({ heartbeat: { ownerAlive: true } });
+  }
+  assert.ok(sockets.length <= 4, `connection count: expected at most 4, actual ${sockets.length}`);
+});
+
+const BULK_DATA = { data: { sequence: 1, firstPending: 1, text: 'x'.repeat(32_000) } };
+
+test('an upload keeps its gateway until 3 s after its latest progress', (context) => {
+  const { signalling, sockets, probeFor } = joinRoom(context);
+  signalling.send(BULK_DATA);
+  probeFor(2000, true);
+  signalling.recordDataProgress(32_000);
+  probeFor(3000, true);
+  assert.equal(sockets.length, 1);
+  probeFor(50, true);
+  assert.equal(sockets.length, 2);
+});
+
+test('an upload does not delay the next dial while no media arrives', (context) => {
+  const { signalling, sockets, probeFor } = joinRoom(context);
+  signalling.send(BULK_DATA);
+  probeFor(750);
+  assert.equal(sockets.length, 2);
+});
+
+test('a short message does not delay the next dial', (context) => {
+  const { signalling, sockets, probeFor } = joinRoom(context);
+  signalling.recordDataProgress(200);
+  probeFor(750, true);
+  assert.equal(sockets.length, 2);
 });

@@ -121,14 +121,20 @@ export class DataExchange {
     }
   }
 
-  /** @param {Data} echo It also acknowledges the messages before it. */
+  /**
+   * Returns the total text length of the acknowledged messages.
+   * @param {Data} echo It also acknowledges the messages before it.
+   */
   handleEcho(echo) {
-    for (const [sequence, { resolve }] of this.#pendingBySequence) {
-      if (sequence > echo.sequence) return;
+    let textLength = 0;
+    for (const [sequence, { data, resolve }] of this.#pendingBySequence) {
+      if (sequence > echo.sequence) break;
+      textLength += data.text.length;
       resolve();
       this.#pendingBySequence.delete(sequence);
       this.handleProgress();
     }
+    return textLength;
   }
 
   /**

@@ -83,8 +83,13 @@ export class MediaSupervisor {
   }
 
   get #isSilent() {
+    return this.#isSilentFor(PROBE_INTERVAL_MS);
+  }
+
+  /** @param {number} durationMs The time without a packet that counts as silence. */
+  #isSilentFor(durationMs) {
     const now = performance.now();
-    return now - this.#packetTime >= PROBE_INTERVAL_MS || now - this.#watchdog.deadline >= MEDIA_LOSS_TIMEOUT_MS;
+    return now - this.#packetTime >= durationMs || now - this.#watchdog.deadline >= MEDIA_LOSS_TIMEOUT_MS;
   }
 
   /** Starts the watchdog's worker, for which the first session would otherwise wait. */
@@ -175,7 +180,12 @@ export class MediaSupervisor {
         this.#isReadingBeacons = worker.readBeacons(receiver, (time, ssrc, beacon) => {
           if (session.isClosed) return;
           this.#recordPacket(performance.now());
-          watchdog.handleBeacon(time, ssrc, beacon, this.#limitPausedTiles(monitor.getReception(time, ssrc, beacon.hasSpeech)));
+          watchdog.handleBeacon(
+            time,
+            ssrc,
+            beacon,
+            this.#limitPausedTiles(monitor.getReception(time, ssrc, beacon.hasSpeech)),
+          );
         });
         if (this.#isReadingBeacons) void this.#runPollLoop(session, worker);
       },
@@ -276,7 +286,8 @@ export class MediaSupervisor {
     if (this.#isClosed || !(this.#isSilent || watchdog.isRejoining)) return;
     // The first packet can follow the handshake by a round trip. A report before it could justify a false takeover.
     const mediaSilent = this.#isSilent && watchdog.isConnected && (this.#hasPacket || watchdog.isRejoining);
-    signalling?.probeGateway(mediaSilent, watchdog.isRejoining || !watchdog.isConnected);
+    const needsOwner = watchdog.isRejoining || !watchdog.isConnected;
+    signalling?.probeGateway(mediaSilent, needsOwner, !this.#isSilentFor(REPLY_TIMEOUT_MS));
   }
 
   /** @param {number} now */

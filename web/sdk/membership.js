@@ -191,13 +191,14 @@ export class Membership {
   /** @param {Data} data */
   #handleData(data) {
     this.#dataIndex = data.index ?? this.#dataIndex;
-    if (data.from === this.memberId) this.#handleEcho(data);
-    else if (this.data.acceptDelivery(data.from ?? 0, data.sequence)) this.#handler.handleData(data);
+    if (data.from === this.memberId) return this.#handleEcho(data);
+    this.signalling.recordDataProgress(data.text?.length ?? 0);
+    if (this.data.acceptDelivery(data.from ?? 0, data.sequence)) this.#handler.handleData(data);
   }
 
   /** @param {Data} echo */
   #handleEcho(echo) {
-    this.data.handleEcho(echo);
+    this.signalling.recordDataProgress(this.data.handleEcho(echo));
     if (this.#isLeaving) this.requestLeave();
   }
 

@@ -19,6 +19,8 @@ export const REPLY_TIMEOUT_MS = 700;
 const DIAL_INTERVAL_MS = 1000;
 /** The interval at which the gateway of an unacknowledged Update is checked. */
 const UPDATE_POLL_INTERVAL_MS = 50;
+/** The data rate, in bytes a second, above which a bulk transfer is in progress. Chat stays below it. */
+const TRANSFER_BYTE_RATE = 2048;
 /** Bounds the wait for Joined on a connection that still has heartbeats. */
 const ATTACH_TIMEOUT_MS = 10_000;
 /** A connection that takes longer to open has probably lost a packet. */
@@ -116,6 +118,8 @@ export class Signalling {
   #probeTime = -Infinity;
   /** When a fragment last arrived on the joined connection. */
   #fragmentTime = -Infinity;
+  /** A bulk transfer counts as in progress until then, which is at most SILENCE_TIMEOUT_MS after its latest progress. */
+  #transferEndTime = -Infinity;
   /** That of the first probe since the owner was last reported alive. */
   #unansweredTime = Infinity;
   /**
@@ -128,6 +132,8 @@ export class Signalling {
   /** When `probeGateway` was last called for silent media. */
   #silenceReportTime = -Infinity;
   #updateSequence = 0;
+  /** When the Update with `#updateSequence` was first sent. */
+  #updateTime = -Infinity;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #updateTimer;
 
@@ -197,27 +203,41 @@ export class Signalling {
    */
   send(message) {
     this.#joinedConnection?.socket.send(JSON.stringify(message));
-    if (this.isJoined && message.update && Object.values(message.update.publishing).includes(true)) {
-      this.#updateSequence = message.update.sequence;
-      this.#watchUpdate(performance.now());
+    if (!this.isJoined) return;
+    const { data, update } = message;
+    if (data && data.sequence === data.firstPending) this.recordDataProgress(data.text.length);
+    if (update && Object.values(update.publishing).includes(true)) {
+      // A repetition does not restart the timeout, so that a store outage causes no redial loop.
+      if (update.sequence !== this.#updateSequence) this.#updateTime = performance.now();
+      this.#updateSequence = update.sequence;
+      this.#watchUpdate();
     }
+  }
+
+  /**
+   * Tracks bulk transfers, which can fill the queue of a slow link and so delay the replies to pings.
+   * @param {number} textLength That of data messages that were received, were acknowledged, or start an upload.
+   */
+  recordDataProgress(textLength) {
+    const now = performance.now();
+    const endTime = Math.max(this.#transferEndTime, now) + (1000 * textLength) / TRANSFER_BYTE_RATE;
+    this.#transferEndTime = Math.min(endTime, now + SILENCE_TIMEOUT_MS);
   }
 
   /**
    * Probes the gateway after an Update, since the node discards a source until it knows that it is on. It waits
    * for a reply for about as long as another connection would take. The Ack itself may wait for the store.
-   * @param {number} sendTime
    */
-  #watchUpdate(sendTime) {
+  #watchUpdate() {
     clearTimeout(this.#updateTimer);
     this.#updateTimer = setTimeout(() => {
       const now = performance.now();
-      if (!this.isJoined || now - sendTime >= SILENCE_TIMEOUT_MS) return;
+      if (!this.isJoined || now - this.#updateTime >= SILENCE_TIMEOUT_MS) return;
       const timeoutMs = Math.min(Math.max(this.#attachDurationMs, PROBE_INTERVAL_MS), REPLY_TIMEOUT_MS);
       if (now - this.#unansweredTime >= timeoutMs) this.#dialIfDue();
       // A ping from here would displace a report of silence.
       if (now - this.#silenceReportTime >= PROBE_INTERVAL_MS) this.probeGateway(false, false);
-      this.#watchUpdate(sendTime);
+      this.#watchUpdate();
     }, UPDATE_POLL_INTERVAL_MS);
   }
 
@@ -250,11 +270,13 @@ export class Signalling {
    * Call it repeatedly while media is missing, since the gateway may have failed together with the owner.
    * @param {boolean} mediaSilent
    * @param {boolean} needsOwner Whether to dial a further gateway if this one does not reach the owner.
+   * @param {boolean} hasMedia Whether media still arrives, so that a bulk transfer explains a late reply.
    */
-  probeGateway(mediaSilent, needsOwner) {
+  probeGateway(mediaSilent, needsOwner, hasMedia = false) {
     const now = performance.now();
     if (mediaSilent) this.#silenceReportTime = now;
-    if (needsOwner && !this.reachesOwner) this.#dialIfDue();
+    const isTransferring = hasMedia && this.isJoined && now < this.#transferEndTime;
+    if (needsOwner && !this.reachesOwner && !isTransferring) this.#dialIfDue();
     if (now - this.#probeTime < PROBE_INTERVAL_MS) return;
     this.#probeTime = now;
     this.#unansweredTime = Math.min(this.#unansweredTime, now);
