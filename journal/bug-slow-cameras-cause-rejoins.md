@@ -6,4 +6,4 @@
 
 **Fix.** A camera's frame that is the first, or follows a silence, counts on the node only with the next one. Exempting the first frame left one rejoin for each viewer.
 
-**Test.** `TestIsolatedFrameDoesNotCountAsAPlayingCamera` covers only the rule. The tester's script covers the effect.
+**Test.** `TestIsolatedFrameDoesNotCountAsAPlayingCamera` covers the rule, and `TestBeaconDoesNotListIsolatedFrames` its effect on the beacon.

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/codec"
+	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -16,24 +19,32 @@ const (
 
 // addSender connects another member to the call's nodes, and subscribes the call to its video. It sends audio and no video frames.
 func (c *call) addSender(publishing protocol.Publishing) *call {
-	sender := &call{
-		fixture: newFixtureOnLoop(c.t, c.loop, c.random), memberID: senderID, owner: c.owner, standby: c.standby, hasBeacon: true,
-		clientAddress: netip.MustParseAddrPort("192.0.2.10:10"), random: c.random,
-	}
-	sender.acknowledgeJoin()
-	sender.client.publishing = publishing
-	c.loop.RunEvery(time.Second, func() {
-		for _, member := range c.owner.calls {
-			member.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: true}})
-		}
-	})
-	sender.connectClient()
+	sender := c.connectSender(publishing)
 	for _, source := range []protocol.Source{protocol.SourceCamera, protocol.SourceScreen} {
 		c.subscription.Tiles = append(c.subscription.Tiles, protocol.Tile{Track: protocol.Track{MemberID: senderID, Source: source}, Height: 180})
 	}
 	c.putSession(c.owner)
 	c.loop.RunFor(5 * time.Second)
 	expectEqual(c.t, "rejoins before the fault", 0, len(getEvents[Rejoining](c.fixture)))
+	return sender
+}
+
+// connectSender connects a member with the next ID from senderID, and a camera of one layer.
+func (c *call) connectSender(publishing protocol.Publishing) *call {
+	index := len(c.owner.calls) - 1
+	sender := &call{
+		fixture: newFixtureOnLoop(c.t, c.loop, c.random), memberID: senderID + protocol.MemberID(index), owner: c.owner, standby: c.standby, hasBeacon: true,
+		clientAddress: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.10"), uint16(10+index)), random: c.random,
+	}
+	sender.acknowledgeJoin()
+	sender.client.publishing = publishing
+	sender.client.config.Uplink.Camera = uplink.VideoConfig{Codec: codec.VP8, Layers: []uplink.Layer{{Width: 320, Height: 180, MaxBitrate: 150 * bwe.Kbps}}}
+	c.loop.RunEvery(time.Second, func() {
+		for _, member := range c.owner.calls {
+			member.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: true}})
+		}
+	})
+	sender.connectClient()
 	return sender
 }
 

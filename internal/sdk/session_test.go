@@ -46,6 +46,8 @@ type call struct {
 	audioLevel     uint8
 	audioTimer     *eventloop.Timer
 	random         *rand.Rand
+	// dropsVideo discards the large datagrams to the client.
+	dropsVideo bool
 }
 
 func newCall(t *testing.T) *call { return startCall(t, true) }
@@ -90,7 +92,7 @@ func (c *call) newNode(epoch profile.Epoch) *testNode {
 		Loop: c.loop, Random: c.random, Suite: node.suite,
 		Send: func(destination ice.Endpoint, payload []byte) {
 			for _, member := range node.calls {
-				if packet := bytes.Clone(payload); !node.isStopped && destination.Address == member.clientAddress {
+				if packet := bytes.Clone(payload); !node.isStopped && destination.Address == member.clientAddress && (!member.dropsVideo || len(packet) < 500) {
 					c.loop.RunAfter(oneWayDelay, func() { member.client.HandleDatagram(node.address, packet) })
 				}
 			}

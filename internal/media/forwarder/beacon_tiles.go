@@ -22,6 +22,9 @@ const (
 	estimateErrorFactor = 1.2
 	// peakPeriod covers the video deadline.
 	peakPeriod = 3 * time.Second
+	// maxKeyframeLag is how far before the list time a client may date a listed keyframe. With the list time's
+	// lag of 1.2 s and the 700 ms that the client subtracts, it leaves 400 ms of the client's 2.8 s for the beacons.
+	maxKeyframeLag = 500 * time.Millisecond
 )
 
 // tileProgress is what a tile contributes to the video watermark.
@@ -30,11 +33,13 @@ type tileProgress struct {
 	sentTime, playedTime eventloop.Time
 	// previousTime is that of the frame before sentTime, or 0.
 	previousTime eventloop.Time
+	// isKeyframe is that of the frame at sentTime.
+	isKeyframe bool
 }
 
-func (p *tileProgress) recordFrame(captureTime eventloop.Time) {
+func (p *tileProgress) recordFrame(captureTime eventloop.Time, isKeyframe bool) {
 	if captureTime > p.sentTime {
-		p.previousTime, p.sentTime = p.sentTime, captureTime
+		p.previousTime, p.sentTime, p.isKeyframe = p.sentTime, captureTime, isKeyframe
 	}
 }
 
@@ -42,6 +47,12 @@ func (p *tileProgress) recordFrame(captureTime eventloop.Time) {
 // a keyframe by the frame before it, so listing such a tile would hold its watermark.
 func (p *tileProgress) isFrameIsolated(listTime eventloop.Time) bool {
 	return p.previousTime <= listTime && p.sentTime.Sub(p.previousTime) > silenceTime
+}
+
+// isKeyframeOutdated reports whether the newest frame is a keyframe that a client dates by so old a frame
+// that listing the tile would make it rejoin, although it has decoded both.
+func (p *tileProgress) isKeyframeOutdated(listTime eventloop.Time) bool {
+	return p.isKeyframe && listTime.Sub(p.previousTime) > maxKeyframeLag
 }
 
 // peakEstimate is the highest estimate of the last one or two peakPeriods. A fault of the node's network lowers the estimate of a link that is unchanged.
@@ -73,6 +84,9 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 			t.progress.playedTime = t.progress.sentTime
 		}
 		pictureTime := t.progress.playedTime
+		if !t.track.isScreen() && t.progress.isKeyframeOutdated(listTime) {
+			pictureTime = min(pictureTime, t.progress.previousTime)
+		}
 		switch {
 		case t.isSourceIdle(now, listTime):
 			pictureTime = shared.getInput(t.track.id.MemberID).time.Add(-sourceIdleTime)
