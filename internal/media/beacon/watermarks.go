@@ -70,6 +70,8 @@ type Sender struct {
 	IsInherited bool
 	// HasOwnOutage means that the member is absent through its own link. That costs the others at most one rejoin.
 	HasOwnOutage bool
+	// ConnectTime is when a member that joined this owner first connected, or 0. No media from before it is expected.
+	ConnectTime eventloop.Time
 }
 
 // Evidence is what the forwarding path knows about one receiver. Its times are capture times on the node's clock.

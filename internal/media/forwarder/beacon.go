@@ -77,7 +77,7 @@ func (p *Participant) isSenderMissing(now eventloop.Time, isNewSession bool) boo
 	return now.Sub(termStart) < maxMissingTime && slices.ContainsFunc(shared.proof.Senders, func(sender beacon.Sender) bool {
 		inputTime := shared.getInput(sender.MemberID).time
 		return sender.MemberID != p.config.MemberID && !sender.HasOwnOutage &&
-			(sender.IsInherited || !isNewSession || inputTime != 0) && inputTime < termStart
+			(sender.IsInherited || !isNewSession || inputTime != 0) && max(inputTime, sender.ConnectTime) < termStart
 	})
 }
 

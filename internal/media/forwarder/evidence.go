@@ -130,13 +130,13 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 			continue
 		}
 		input := e.getInput(sender.MemberID)
-		input.memberID = sender.MemberID
+		input.memberID, input.time = sender.MemberID, max(input.time, sender.ConnectTime)
 		if !sender.HasOwnOutage {
 			e.microphonesTime = min(e.microphonesTime, input.time)
 		}
 		switch p := e.room.participantsByMember[sender.MemberID]; {
 		case p == nil && input.wasSpeaking:
-			input.time = 0
+			input.time = sender.ConnectTime
 		case p != nil && !p.uplink.microphone.isSilent:
 			// A failing network may pass the sender's other packets and drop its speech.
 			input.time = min(input.time, engine.delivery.getTerm(now).End)

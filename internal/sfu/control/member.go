@@ -42,8 +42,10 @@ type member struct {
 	stalledSessionTime eventloop.Time
 	// hasDeparted means that its media has stopped when a node beyond a partition could have taken the room.
 	hasDeparted bool
-	// hasConnected means that some session of the member has had its keys on this node.
-	hasConnected, wasConnectingAtTakeover bool
+	// wasConnectingAtTakeover means that its session had no keys when this node took the room over.
+	wasConnectingAtTakeover bool
+	// connectTime is when some session of the member first had its keys on this node, or 0.
+	connectTime eventloop.Time
 }
 
 // putMember adds a committed member, or applies its new record.

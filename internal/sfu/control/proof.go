@@ -142,9 +142,11 @@ func (r *room) sendBeaconProof() {
 	for _, m := range r.members.ListValues() {
 		if publishing := getEffectiveRecord(&m.state).Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
 			m.isMediaExpected() && !m.wasOfflineBeforeDrain() {
-			proof.Senders = append(proof.Senders, beacon.Sender{
-				MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.hasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage(),
-			})
+			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.hasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
+			if !sender.IsInherited {
+				sender.ConnectTime = m.connectTime
+			}
+			proof.Senders = append(proof.Senders, sender)
 		}
 	}
 	if n := r.node; n.loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !r.proof.isOverdue && !r.mayBeClaimedElsewhere() {
@@ -214,8 +216,8 @@ func (m *member) hasOwnOutage() bool {
 func (m *member) isMediaExpected() bool {
 	state, replica := &m.state, m.state.Session.Replica
 	isOffline := replica != nil && replica.Media.IsOffline && !m.room.node.isMediaSilent()
-	isClosed := state.HasClosedConnection && (m.session == nil || isOffline) && (m.hasConnected || !m.wasConnectingAtTakeover)
-	isNew := m.hasJoinedThisOwner() && !m.hasConnected
+	isClosed := state.HasClosedConnection && (m.session == nil || isOffline) && (m.connectTime != 0 || !m.wasConnectingAtTakeover)
+	isNew := m.hasJoinedThisOwner() && m.connectTime == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
 }
 

@@ -246,7 +246,8 @@ func (s *session) handlePathChange(event mediaplane.PathChanged) {
 
 func (s *session) handleReplica(replica *mediaplane.Replica) {
 	previous, wasSending := s.state.Replica, s.member.isSendingMedia()
-	s.hasInput, s.isOffline, s.member.hasConnected = replica.Media.HasInput, replica.Media.IsOffline, true
+	s.hasInput, s.isOffline = replica.Media.HasInput, replica.Media.IsOffline
+	s.member.connectTime = cmp.Or(s.member.connectTime, s.member.room.node.loop.Now())
 	if s.unreachableTime = cmp.Or(s.unreachableTime, s.member.room.node.loop.Now()); !replica.Media.IsUnreachable {
 		s.unreachableTime = 0
 	}
