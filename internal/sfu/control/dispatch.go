@@ -133,6 +133,10 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		} else if standby := n.getStandbyRoom(event.Key.Room); standby != nil {
 			standby.handlePathChange(event)
 		}
+	case mediaplane.NominationIgnored:
+		if session := n.getSession(event.Key); session != nil {
+			session.member.handleIgnoredNomination()
+		}
 	case mediaplane.ReplicaChanged:
 		if session := n.getSession(event.Key); session != nil {
 			session.handleReplica(event.Replica)

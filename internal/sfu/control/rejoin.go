@@ -62,6 +62,14 @@ func (m *member) handleRejoin(request *protocol.Rejoin) {
 	}
 }
 
+// handleIgnoredNomination replaces the session, since the client still receives beacons and requests no rejoin.
+// A detached client could not get the offer, so it keeps its downlink until it has attached.
+func (m *member) handleIgnoredNomination() {
+	if m.attachment != nil {
+		m.replaceSession("the client sends no media on the nominated path")
+	}
+}
+
 // checkRejoinCause covers a client whose requests arrive while its media does not. It may have followed a standby
 // that is cut off from the cluster. No ICE restart takes it back to a lower epoch, so it needs a new session.
 func (m *member) checkRejoinCause() {

@@ -40,6 +40,10 @@ type PathChanged struct {
 	Cause string
 }
 
+// NominationIgnored reports a client that answers checks on the nominated pair, and sends no media
+// since its previous pair has failed. It is repeated at each response while that lasts.
+type NominationIgnored struct{ Key SessionKey }
+
 // ReplicaChanged carries an owner's session state: when the handshake
 // completes, at once after a change that a standby needs, and otherwise every 1 to 5 s.
 type ReplicaChanged struct {
@@ -123,11 +127,12 @@ type DropCounters struct {
 	UnsafeToSend uint64
 }
 
-func (PathChanged) isEvent()      {}
-func (ReplicaChanged) isEvent()   {}
-func (SlotsChanged) isEvent()     {}
-func (EncodingsChanged) isEvent() {}
-func (SpeakersChanged) isEvent()  {}
-func (ClientsResponded) isEvent() {}
-func (ProbeReply) isEvent()       {}
-func (SessionStats) isEvent()     {}
+func (PathChanged) isEvent()       {}
+func (NominationIgnored) isEvent() {}
+func (ReplicaChanged) isEvent()    {}
+func (SlotsChanged) isEvent()      {}
+func (EncodingsChanged) isEvent()  {}
+func (SpeakersChanged) isEvent()   {}
+func (ClientsResponded) isEvent()  {}
+func (ProbeReply) isEvent()        {}
+func (SessionStats) isEvent()      {}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
@@ -44,6 +45,9 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 		s.handleSRTP(source, kind, packet)
 	case message.Kind == ice.MessageResponse && s.agent.HandleResponse(source, message):
 		s.room.handleClientResponse(s.description.Key.MemberID)
+		if s.agent.IsNominationIgnored() {
+			w.config.Emit(mediaplane.NominationIgnored{Key: s.description.Key})
+		}
 	default:
 		w.totals.Dropped.Authentication++
 	}

@@ -117,6 +117,15 @@ func (w *Workers) GetForwardedSources(client *Client) protocol.Publishing {
 	return protocol.Publishing{}
 }
 
+// ReportIgnoredNomination emits mediaplane.NominationIgnored for the session of client.
+func (w *Workers) ReportIgnoredNomination(client *Client) {
+	for _, room := range w.rooms {
+		if session := room.sessions.Get(client.MemberID); session != nil && room.key.Name == client.Claims.Room {
+			w.emit(mediaplane.NominationIgnored{Key: session.Key})
+		}
+	}
+}
+
 // Send implements mediaplane.Workers.
 func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 	if w.IsHung {

@@ -69,8 +69,10 @@ type Agent struct {
 	pairs        []*pair
 	// preferred is the pair that is kept alive and nominated; selected carries media.
 	preferred, selected *pair
-	lastReceiveTime     eventloop.Time
-	path                Path
+	// mediaPair is the pair of the client's latest media, or nil. It may have been removed.
+	mediaPair       *pair
+	lastReceiveTime eventloop.Time
+	path            Path
 	// probeID is the transaction of every probe of one measurement.
 	probeID            TransactionID
 	probeResponseCount int
@@ -185,7 +187,7 @@ func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 	}
 	p.isValid, p.answeredID, p.lastResponseTime = true, response.TransactionID, a.recordReceipt(p)
 	if p.check.isNomination && p == a.preferred {
-		p.isNominated, a.selected = true, p
+		p.isNominated, p.nominationTime, a.selected = true, p.lastResponseTime, p
 	}
 	p.check = check{}
 	a.updatePairs()
@@ -196,6 +198,7 @@ func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 // pair shows which pair the client uses, even if its acknowledgement was lost.
 func (a *Agent) HandleMedia(source Endpoint) {
 	if a.selected != nil && a.selected.endpoint == source && a.path.State != StateLost {
+		a.mediaPair = a.selected
 		a.recordReceipt(a.selected)
 		return
 	}
@@ -208,6 +211,7 @@ func (a *Agent) HandleMedia(source Endpoint) {
 	if newest == nil {
 		return
 	}
+	a.mediaPair = newest
 	now := a.recordReceipt(newest)
 	hasMoved := a.selected == nil || newest == a.preferred || now.Sub(a.selected.lastReceiveTime) >= moveTimeout &&
 		newest.generation.Generation >= a.selected.generation.Generation
@@ -218,6 +222,18 @@ func (a *Agent) HandleMedia(source Endpoint) {
 	if hasMoved || a.path.State == StateLost {
 		a.updatePairs()
 	}
+}
+
+// IsNominationIgnored reports whether the client still answers on the selected pair keepaliveInterval after it
+// acknowledged the nomination, and has sent nothing since on the pair that carried its media, nor media on any other.
+// Browsers do so when only their outgoing UDP is blocked: they receive over TCP, and keep sending over UDP.
+func (a *Agent) IsNominationIgnored() bool {
+	selected, previous := a.selected, a.mediaPair
+	if selected == nil || previous == nil || !selected.isNominated || selected.generation != previous.generation {
+		return false
+	}
+	return previous.lastReceiveTime < selected.nominationTime && previous.isFailing(a.config.Loop.Now()) &&
+		selected.lastResponseTime.Sub(selected.nominationTime) >= keepaliveInterval
 }
 
 func (a *Agent) recordReceipt(p *pair) eventloop.Time {

@@ -42,8 +42,9 @@ type pair struct {
 	mayHaveMoved bool
 	// isValid means that the client has answered a check.
 	isValid bool
-	// isNominated means that the client has answered a check with USE-CANDIDATE.
+	// isNominated means that the client has answered a check with USE-CANDIDATE, at nominationTime.
 	isNominated      bool
+	nominationTime   eventloop.Time
 	lastReceiveTime  eventloop.Time
 	lastRequestTime  eventloop.Time
 	lastResponseTime eventloop.Time
