@@ -1,16 +1,17 @@
 package roster
 
-import "github.com/curvato/steadycall/internal/eventloop"
+import (
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
 
 // Rivals names the nodes that may serve a room beyond a partition, and so would lack a removal, mute or end that the store has. It is immutable.
 type Rivals struct {
 	// NodeAddresses are those nodes, and GatewayAddresses the gateways that were lost with them.
 	NodeAddresses    []string `json:"nodes"`
 	GatewayAddresses []string `json:"gateways"`
-	// Version bounds the IDs of the members that they can have, since they cannot write to the store.
-	Version uint64 `json:"version"`
-	// HasRemoval is false while no such change has been requested.
-	HasRemoval bool `json:"hasRemoval,omitzero"`
+	// MemberIDs are the present and former members that they may serve.
+	MemberIDs []protocol.MemberID `json:"members"`
 	// ExpiryMillis is on the wall clock.
 	ExpiryMillis int64 `json:"expiry"`
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -88,6 +89,15 @@ func (s *State) GetChanges(version uint64) (changes []Change, isComplete bool) {
 		return nil, false
 	}
 	return s.log[len(s.log)-int(missingCount):], true
+}
+
+// ListChangesSince returns the end of the log whose changes were staged after wallTime.
+func (s *State) ListChangesSince(wallTime eventloop.Time) []Change {
+	index := len(s.log)
+	for index > 0 && s.log[index-1].Time > wallTime {
+		index--
+	}
+	return s.log[index:]
 }
 
 func (s *State) putMember(record Record) {

@@ -42,6 +42,13 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		r.findJoin(request, reply)
 	case request.Action == wire.AdminCancelJoin:
 		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { reply(wire.AdminReply{Error: err}) })
+	case (request.Action == wire.AdminEndRoom || request.Action == wire.AdminRemove) && r.isArrivalAwaited(request.MemberID):
+		r.node.loop.RunAfter(maintenanceInterval, func() {
+			// A new owner gets the request again from the gateway.
+			if !r.isClosed {
+				r.handleAdminRequest(request, reply)
+			}
+		})
 	case request.Action == wire.AdminEndRoom:
 		for _, record := range r.writer.Staged.ListRecords() {
 			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
@@ -82,11 +89,11 @@ func (r *room) stageRemoval(request *wire.AdminRequest) {
 func (r *room) runAfterRemoval(id protocol.MemberID, reply func(wire.AdminReply)) {
 	loop := r.node.loop
 	r.proof.removalTime = loop.Now()
+	r.queryRivals(r.proof.rivals.unobserved)
 	r.updateRivalRecord()
-	r.queryUnobservedRivals()
 	waitForExpiry := func(isAcknowledged bool) {
 		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
-		if !isAcknowledged || r.proof.rivals.mayServeMember(id) {
+		if !isAcknowledged || r.proof.rivals.unobserved.mayServeMember(id) {
 			delay = grantLifetime
 		}
 		loop.RunAfter(delay, func() {
@@ -96,7 +103,7 @@ func (r *room) runAfterRemoval(id protocol.MemberID, reply func(wire.AdminReply)
 			switch {
 			// A new owner gets the request again from the gateway.
 			case r.isClosed && !r.isEmpty():
-			case r.mayHaveRival(id) || r.proof.rivals.mayServeMember(id):
+			case r.mayHaveRival(id) || r.proof.rivals.unobserved.mayServeMember(id):
 				reply(wire.AdminReply{Error: protocol.NewUnavailableError("the change is stored, but a node beyond a partition may still serve the room without it")})
 			default:
 				reply(wire.AdminReply{})

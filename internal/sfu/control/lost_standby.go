@@ -35,6 +35,9 @@ func (r *room) recordStandbyLoss(link *standbyLink) {
 
 // recordLeave takes a committed leave.
 func (r *room) recordLeave(leave *roster.Change) {
+	if leave.Reason == protocol.LeaveRequested {
+		r.proof.rivals.removeMember(leave.Record.ID)
+	}
 	if leave.Reason == protocol.LeaveRequested || leave.Record.IsSignallingOnly {
 		return
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,41 +11,84 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+// A holder of the room that was lost together with a gateway may serve each member that has neither
+// arrived at this owner since, nor asked to leave. The header keeps that for later owners.
+
 // rivalLifetime is how long a rival that never answers counts as possible. Nothing distinguishes it from
 // a node that has exited for good, after which the room's end would never be confirmed without this limit.
 const rivalLifetime = 24 * time.Hour
 
-// rivalRecord keeps the possible rivals of an unconfirmed removal in the room's header, for later owners.
+// arrivalTimeout is how long after a claim a removal waits for its clients' media, which it would stop. Without
+// that media it cannot be confirmed after the crash of a host. A longer one delays the removal of an offline member.
+const arrivalTimeout = 1500 * time.Millisecond
+
+// rivalRecord is the owner's state behind Header.Rivals.
 type rivalRecord struct {
-	// staged is the latest value of Header.Rivals.
+	// staged is the latest value of Header.Rivals, which is the union of observed and unobserved.
 	staged *roster.Rivals
-	// Its nodes are observedAddresses, from listObservedRivals, and unobservedAddresses, about which this owner has no evidence.
-	observedAddresses, unobservedAddresses []string
-	// supersededAddresses are the standbys that were replaced by this owner's claim or just before it, and that have not answered.
-	// The previous owner may have left too soon to notice their loss.
-	supersededAddresses []string
+	// observed are the nodes of mayHaveRival, whose evidence decides about them. unobserved are lost earlier holders.
+	observed, unobserved rivalSet
+	// superseded are the holders that were replaced by this owner's claim or just before it. They
+	// become unobserved if a gateway was lost too, at a removal or after departureWindow.
+	superseded           rivalSet
+	hasSupersededStandby bool
 	// gatewayLossTime is when one of the record's gateways was last unreachable, and at least loadTime.
 	loadTime, gatewayLossTime eventloop.Time
 }
 
 // loadRivalRecord continues the record of an earlier owner. previous is the header before the claim.
 func (r *room) loadRivalRecord(previous roster.Header) {
-	state, now := &r.proof.rivals, r.node.loop.Now()
-	*state = rivalRecord{staged: previous.Rivals, loadTime: now, gatewayLossTime: now}
-	// After reclaimClients, only a member that was removed earlier can remain with the rival.
-	isReclaimed := previous.Owner.Epoch < r.key.Epoch && previous.Owner == r.node.newGrant(previous.Owner.Epoch)
-	if previous.Rivals != nil && (previous.Rivals.HasRemoval || !isReclaimed) {
-		state.unobservedAddresses = slices.Clone(previous.Rivals.NodeAddresses)
+	n, state := r.node, &r.proof.rivals
+	*state = rivalRecord{staged: previous.Rivals, loadTime: n.loop.Now(), gatewayLossTime: n.loop.Now()}
+	if previous.Rivals != nil {
+		state.unobserved = rivalSet{previous.Rivals.NodeAddresses, previous.Rivals.MemberIDs}
 	}
+	var addresses []string
 	for _, holder := range previous.ListHolders() {
-		if holder != previous.Owner && r.node.getStandbyLink(r.key.Name, holder.Epoch) == nil {
-			state.supersededAddresses = append(state.supersededAddresses, holder.Address)
+		if holder != previous.Owner && holder.Address != n.self.Address && n.getStandbyLink(r.key.Name, holder.Epoch) == nil {
+			addresses = append(addresses, holder.Address)
 		}
 	}
-	if failed := previous.FailedStandbys; failed != nil && r.node.loop.GetWallTime().Sub(failed.WallTime).Abs() < departureWindow {
-		state.supersededAddresses = append(state.supersededAddresses, failed.Addresses...)
+	if failed := previous.FailedStandbys; failed != nil && n.loop.GetWallTime().Sub(failed.WallTime).Abs() < departureWindow {
+		addresses = append(addresses, failed.Addresses...)
 	}
-	state.removeAddress(r.node.self.Address)
+	// Only a standby can lack a committed leave.
+	var leavePeriod time.Duration
+	if state.hasSupersededStandby = len(addresses) > 0; state.hasSupersededStandby {
+		leavePeriod = 2 * departureWindow
+	}
+	if isPlanned := r.takeoverTime != 0 && r.previousOwner == ""; !isPlanned && previous.Owner.Address != "" {
+		addresses = append(addresses, previous.Owner.Address)
+	}
+	if len(addresses) > 0 {
+		state.superseded = rivalSet{mergeSorted(addresses), r.listExposedMembers(r.loadedVersion, leavePeriod, false)}
+	}
+	if !state.hasSupersededStandby {
+		// The previous owner is the only suspect, and has itself seen these clients quit.
+		state.superseded.removeMembers(func(id protocol.MemberID) bool {
+			m := r.members.Get(id)
+			return m != nil && m.hasQuit()
+		})
+	}
+	r.handleRivalHolding(n.self.Address, roster.Grant{})
+}
+
+// listExposedMembers returns the members with IDs up to version, and those that were made to leave within leavePeriod.
+func (r *room) listExposedMembers(version uint64, leavePeriod time.Duration, includesSignallingOnly bool) (ids []protocol.MemberID) {
+	addMember := func(record *roster.Record) {
+		if uint64(record.ID) <= version && (includesSignallingOnly || !record.IsSignallingOnly) {
+			ids = append(ids, record.ID)
+		}
+	}
+	for _, record := range r.writer.Committed.ListRecords() {
+		addMember(record)
+	}
+	for _, change := range r.writer.Committed.ListChangesSince(r.node.loop.GetWallTime().Add(-leavePeriod)) {
+		if change.Kind == protocol.ChangeLeave && change.Reason != protocol.LeaveRequested {
+			addMember(&change.Record)
+		}
+	}
+	return mergeSorted(ids)
 }
 
 // recordFailedStandbys precedes the write that replaces them, after which the header would not name them.
@@ -60,50 +104,48 @@ func (r *room) recordFailedStandbys() {
 	}
 }
 
-func (s *rivalRecord) removeAddress(address string) {
-	isEqual := func(other string) bool { return other == address }
-	s.unobservedAddresses, s.supersededAddresses = slices.DeleteFunc(s.unobservedAddresses, isEqual), slices.DeleteFunc(s.supersededAddresses, isEqual)
+// removeMember takes a member that has asked to leave.
+func (s *rivalRecord) removeMember(id protocol.MemberID) {
+	isEqual := func(other protocol.MemberID) bool { return other == id }
+	s.unobserved.removeMembers(isEqual)
+	s.superseded.removeMembers(isEqual)
 }
 
-// mayServeMember reports whether an unobserved rival may have the member with id, or any member if id is 0.
-func (s *rivalRecord) mayServeMember(id protocol.MemberID) bool {
-	return len(s.unobservedAddresses) > 0 && uint64(id) <= s.staged.Version
+// hasArrived reports whether the member with id uses this owner. Unlike a superseded owner, a standby
+// gives a new session to a client that is not told of its removal, so against one needsAttachment is true.
+func (r *room) hasArrived(id protocol.MemberID, needsAttachment bool) bool {
+	m := r.members.Get(id)
+	return m != nil && m.isSendingMedia() && (m.attachment != nil || !needsAttachment)
 }
 
-// updateRivalRecord stages a new record if the possible rivals have changed.
+// updateRivalRecord stages a new record if the possible rivals or their members have changed.
 func (r *room) updateRivalRecord() {
 	n, state := r.node, &r.proof.rivals
-	// An earlier request has been confirmed, or is in the record.
-	hasRemoval := r.hasRemovalWithin(2*grantLifetime) || state.staged != nil && state.staged.HasRemoval
-	if r.writer == nil || r.isClosed || state.staged == nil && !hasRemoval && len(r.proof.lostStandbys) == 0 {
+	// An earlier request has been confirmed, or has caused a record.
+	hasRemoval := r.hasRemovalWithin(2 * grantLifetime)
+	if r.writer == nil || r.isClosed || state.staged == nil && !hasRemoval && len(r.proof.lostStandbys) == 0 && len(state.superseded.addresses) == 0 {
 		return
 	}
+	state.unobserved.removeMembers(func(id protocol.MemberID) bool { return r.hasArrived(id, true) })
+	state.superseded.removeMembers(func(id protocol.MemberID) bool { return r.hasArrived(id, state.hasSupersededStandby) })
 	var previous roster.Rivals
 	if state.staged != nil {
 		previous = *state.staged
 		r.updateUnobservedRivals()
 	}
-	if n.loop.Now().Sub(state.loadTime) > departureWindow {
-		state.supersededAddresses = nil
-	}
-	next := previous
-	state.observedAddresses, next.Version = r.listObservedRivals(hasRemoval)
-	suspectsSuperseded := len(state.supersededAddresses) > 0 && hasRemoval && n.hasRecentGatewayLoss()
-	if next.Version = max(next.Version, previous.Version); suspectsSuperseded {
-		next.Version = max(next.Version, r.loadedVersion)
-		state.unobservedAddresses, state.supersededAddresses = mergeAddresses(state.unobservedAddresses, state.supersededAddresses), nil
-	}
-	next.NodeAddresses = mergeAddresses(state.observedAddresses, state.unobservedAddresses)
-	if len(state.observedAddresses) > 0 || suspectsSuperseded {
-		next.GatewayAddresses = mergeAddresses(next.GatewayAddresses, n.listLostGateways())
-		next.HasRemoval = hasRemoval
-		next.ExpiryMillis = n.loop.GetWallTime().Add(rivalLifetime).ToStandard().UnixMilli()
-	}
-	if slices.Equal(next.NodeAddresses, previous.NodeAddresses) && slices.Equal(next.GatewayAddresses, previous.GatewayAddresses) && next.HasRemoval == previous.HasRemoval {
+	r.updateObservedRivals(hasRemoval)
+	r.updateSupersededRivals(hasRemoval)
+	rivals := state.observed.mergeSet(state.unobserved)
+	if slices.Equal(rivals.addresses, previous.NodeAddresses) && slices.Equal(rivals.memberIDs, previous.MemberIDs) {
 		return
 	}
-	if state.staged = nil; len(next.NodeAddresses) > 0 {
-		state.staged, state.gatewayLossTime = new(next), n.loop.Now()
+	next := roster.Rivals{NodeAddresses: rivals.addresses, MemberIDs: rivals.memberIDs, GatewayAddresses: previous.GatewayAddresses, ExpiryMillis: previous.ExpiryMillis}
+	if hasNewNode := len(mergeSorted(rivals.addresses, previous.NodeAddresses)) > len(previous.NodeAddresses); hasNewNode {
+		next.GatewayAddresses, state.gatewayLossTime = mergeSorted(next.GatewayAddresses, n.listLostGateways()), n.loop.Now()
+		next.ExpiryMillis = n.loop.GetWallTime().Add(rivalLifetime).ToStandard().UnixMilli()
+	}
+	if state.staged = nil; rivals.mayServeMember(0) {
+		state.staged = new(next)
 	}
 	r.writer.StageRivals(state.staged)
 }
@@ -116,53 +158,83 @@ func (r *room) updateUnobservedRivals() {
 		isForgotten := n.gateways.Get(address) == nil
 		if isForgotten && len(lostAddresses) == 0 {
 			// That ends the other evidence, and proves nothing.
-			state.unobservedAddresses = mergeAddresses(state.unobservedAddresses, state.observedAddresses)
+			state.unobserved = state.unobserved.mergeSet(state.observed)
 		}
 		if isForgotten || slices.Contains(lostAddresses, address) {
 			state.gatewayLossTime = n.loop.Now()
 		}
 	}
 	if n.loop.Now().Sub(state.gatewayLossTime) > grantLifetime || n.getExpiryClock().ToStandard().UnixMilli() >= state.staged.ExpiryMillis {
-		state.unobservedAddresses = nil
+		state.unobserved = rivalSet{}
 	}
 }
 
-// listObservedRivals returns the nodes because of which this owner cannot confirm a removal, and their Rivals.Version. It omits
-// them while no client seems to have left and no removal was requested, as after an ordinary crash.
-func (r *room) listObservedRivals(hasRemoval bool) (addresses []string, version uint64) {
-	if !hasRemoval && !r.proof.hasLostClients && !slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) {
-		return nil, 0
+// updateObservedRivals adds none while no client seems to have left and no removal is requested, as after an ordinary crash.
+func (r *room) updateObservedRivals(hasRemoval bool) {
+	proof, observed := &r.proof, &r.proof.rivals.observed
+	if len(observed.addresses) == 0 && !hasRemoval && !proof.hasLostClients && !slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) {
+		return
 	}
-	for _, lost := range r.proof.lostStandbys {
+	var addresses []string
+	var version uint64
+	for _, lost := range proof.lostStandbys {
 		if lost.mayBeRival() {
 			addresses, version = append(addresses, lost.link.Address), max(version, lost.version)
 		}
 	}
-	if r.proof.mayHaveRivalMajority {
-		addresses, version = append(addresses, r.proof.lostAddresses...), r.rosterVersion
+	if proof.mayHaveRivalMajority {
+		addresses, version = append(addresses, proof.lostAddresses...), r.rosterVersion
 	}
-	return addresses, version
+	switch addresses = mergeSorted(addresses); {
+	case len(addresses) == 0:
+		*observed = rivalSet{}
+	case !slices.Equal(addresses, observed.addresses):
+		lossAge := r.node.loop.Now().Sub(max(proof.standbyLossTime, proof.recoveryTime, r.takeoverTime))
+		*observed = rivalSet{addresses, mergeSorted(observed.memberIDs, r.listExposedMembers(version, lossAge+grantLifetime, proof.mayHaveRivalMajority))}
+	}
 }
 
-// hasRecentGatewayLoss reports whether a gateway was lost within departureWindow of a claim that is itself no older than that.
-func (n *Node) hasRecentGatewayLoss() bool {
-	lossTime := n.findGatewayLoss()
-	return lossTime != 0 && n.monitor.GetRunningTime().Sub(lossTime) < 2*departureWindow
+func (r *room) updateSupersededRivals(hasRemoval bool) {
+	n, state := r.node, &r.proof.rivals
+	isOverdue := n.loop.Now().Sub(state.loadTime) > departureWindow
+	if !hasRemoval && !isOverdue {
+		return
+	}
+	// A claim without a replica does not know when the holders were lost, so any lost gateway counts.
+	holderLossAge, gatewayLossTime := n.loop.Now().Sub(cmp.Or(r.failureTime, r.takeoverTime)), n.findGatewayLoss()
+	if gatewayLossTime != 0 && n.monitor.GetRunningTime().Sub(gatewayLossTime) < holderLossAge+departureWindow {
+		r.queryRivals(state.superseded)
+		state.unobserved, state.superseded = state.unobserved.mergeSet(state.superseded), rivalSet{}
+	} else if isOverdue {
+		state.superseded = rivalSet{}
+	}
 }
 
-func (r *room) queryUnobservedRivals() {
-	for _, address := range mergeAddresses(r.proof.rivals.unobservedAddresses, r.proof.rivals.supersededAddresses) {
+// isArrivalAwaited reports whether the removal of the member with id, or of all if id is 0, should wait.
+func (r *room) isArrivalAwaited(id protocol.MemberID) bool {
+	state := &r.proof.rivals
+	if r.node.loop.Now().Sub(state.loadTime) >= arrivalTimeout {
+		return false
+	}
+	r.updateRivalRecord()
+	return slices.ContainsFunc(state.superseded.mergeSet(state.unobserved).memberIDs, func(exposedID protocol.MemberID) bool {
+		return (id == 0 || id == exposedID) && r.members.Get(exposedID) != nil
+	})
+}
+
+func (r *room) queryRivals(rivals rivalSet) {
+	if !rivals.mayServeMember(0) {
+		return
+	}
+	for _, address := range rivals.addresses {
 		r.node.send(address, &wire.Envelope{Query: &wire.Query{Room: r.key.Name}})
 	}
 }
 
-// handleRivalHolding takes the answer of the node at address to queryUnobservedRivals.
+// handleRivalHolding takes the answer of the node at address to queryRivals.
 func (r *room) handleRivalHolding(address string, owner roster.Grant) {
 	if owner.Address == "" || owner == r.node.newGrant(r.key.Epoch) {
-		r.proof.rivals.removeAddress(address)
+		r.proof.rivals.unobserved.removeAddress(address)
+		r.proof.rivals.superseded.removeAddress(address)
 	}
-}
-
-func mergeAddresses(lists ...[]string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }

@@ -45,6 +45,12 @@ func TestRemovalIsUnavailableAtTheNextOwnerWhileARivalServesTheMember(t *testing
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c, clients, owner, rival := startCallWithRival(t, test.nodeCount)
+			// The next owner has a higher epoch, and would otherwise take the clients from the rival.
+			for _, node := range c.Nodes {
+				if node != owner && node != rival {
+					node.BlockedClients = clients
+				}
+			}
 			c.Loop.RunFor(test.requestDelay)
 			c.Loop.RunAfter(test.ownerDelay, func() {
 				if test.isDrain {
@@ -159,4 +165,84 @@ func TestRepeatedEndIsUnavailableAfterADayOfPartition(t *testing.T) {
 	c, member, rival := endCallAndRestartOwner(t)
 	skipDay(c, rival)
 	checkOperationCode(t, c, "end", member, protocol.ErrorUnavailable)
+}
+
+// cutOffOwner separates the owner, Gateways[0] and hiddenClients from the rest, and waits for the takeover.
+func cutOffOwner(c *cluster, hiddenClients []*client, isReset bool) (owner *process) {
+	owner, _ = c.GetRoles(room)
+	moveToGateway(c, hiddenClients, c.Gateways[0])
+	for _, member := range hiddenClients {
+		member.OnlyGateway = c.Gateways[0]
+	}
+	for _, node := range c.Nodes {
+		if node != owner {
+			node.BlockedClients = hiddenClients
+		}
+	}
+	owner.IsStoreBlocked, c.Gateways[0].IsStoreBlocked = true, true
+	cutOff(c, []*process{owner, c.Gateways[0]}, isReset)
+	c.Loop.RunFor(2 * time.Second)
+	return owner
+}
+
+func TestRemovalIsUnavailableWhileThePreviousOwnerServesTheMember(t *testing.T) {
+	for _, isReset := range []bool{false, true} {
+		// After a minute the hidden members have timed out.
+		for _, delay := range []time.Duration{0, 10 * time.Second, time.Minute} {
+			t.Run(fmt.Sprintf("reset %t, delay %s", isReset, delay), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+				clients := c.StartRoom(room, 4)
+				moveToGateway(c, clients[2:], c.Gateways[1])
+				owner := cutOffOwner(c, clients[:2], isReset)
+				c.Loop.RunFor(delay)
+				for _, name := range []string{"mute", "remove", "remove"} {
+					checkOperationCode(t, c, name, clients[0], protocol.ErrorUnavailable)
+				}
+				checkOperationCode(t, c, "remove", clients[2], "")
+				checkOperationCode(t, c, "remove", clients[2], protocol.ErrorNotFound)
+				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+				checkHasSession(t, owner, clients[0], true)
+				healPartition(c)
+				c.Loop.RunFor(10 * time.Second)
+				checkOperationCode(t, c, "end", clients[0], protocol.ErrorNotFound)
+				checkHasSession(t, owner, clients[0], false)
+			})
+		}
+	}
+}
+
+func TestEndIsConfirmedOnceEveryClientHasLeftACrashedHost(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second, 10 * time.Second} {
+		c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+		clients := startMixedRoom(c, 2)
+		killRoomOwner(c)
+		c.Gateways[0].Kill()
+		c.Loop.RunFor(delay)
+		checkOperationCode(t, c, "end", clients[0], "")
+		checkOperationCode(t, c, "end", clients[0], protocol.ErrorNotFound)
+	}
+}
+
+func TestRepeatedRemovalIsUnavailableAfterTheOwnerHasTakenTheOthersBack(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 4)
+	moveToGateway(c, clients[:1], c.Gateways[0])
+	moveToGateway(c, clients[1:], c.Gateways[1])
+	clients[0].OnlyGateway = c.Gateways[0]
+	_, rival := cutOffStandby(c, true)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	waitForMedia(t, c, 12*time.Second, clients[1:], rival)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkHasSession(t, rival, clients[0], true)
+	checkOperationCode(t, c, "remove", clients[1], "")
+}
+
+// The next owner takes the media, and the client's signalling stays with the standby beyond the partition.
+func TestEndIsUnavailableWhileAClientCanReturnToARival(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 3)
+	moveToGateway(c, clients, c.Gateways[0])
+	owner, _ := cutOffStandby(c, false)
+	c.Loop.RunAfter(100*time.Millisecond, func() { owner.Run(func() { owner.Node.Drain(owner.Kill) }) })
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
 }
