@@ -7,7 +7,7 @@ A sweep over the times of partition, request and owner's exit also gave a first 
 |---|---|
 | The doubt was in the owner's memory | The header's `rivals` names the lost nodes and gateways. A later owner answers 503 until those nodes say that they do not hold the room, or those gateways have been back for 3 s. |
 | After 10 minutes the owner released the room or forgot the gateway, and the log lost the leave | The record outlasts all three, and the gateway reads it before each 404 |
-| An owner that had lost its clients refused the request, and the next one accepted it | That state is recorded without a request too. The owner that takes all clients back drops such a record. |
+| An owner that had lost its clients refused the request, and the next one accepted it | That state is recorded without a request too |
 | The owner left within 600 ms of the partition | The next owner asks the standbys that its claim replaces, and those in the header's `failedStandbys`. A draining owner keeps an ended room for 3 s. |
 
 **Cost.** Two header writes for each such room, a header read for each 404, and up to 3 s of a drain. If the lost nodes and gateways never return, an end of that room, and a removal or mute of
