@@ -43,6 +43,13 @@ func (v *view) computeAudioDelays() (delays [profile.AudioSlotCount]time.Duratio
 	return delays
 }
 
+// isFirstDelayReportDue reports whether the participant has sent no Slots message for audioDelayHoldTime since its start.
+// The client may still have the delays of an earlier owner or session.
+func (v *view) isFirstDelayReportDue() bool {
+	p := v.participant
+	return v.states == nil && p.config.Capabilities.HasPlayoutDelay && p.tickCount >= int(audioDelayHoldTime/tickInterval)
+}
+
 // pollChange takes the current delays, and reports whether the client must be told.
 // A rise is told at once, before the browser adds a delay of its own.
 func (d *audioDelays) pollChange(now eventloop.Time, current [profile.AudioSlotCount]time.Duration) bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -29,5 +30,35 @@ func TestAudioDelaysFollowThePlayoutDelayWhileACameraPlays(t *testing.T) {
 	call.loop.RunFor(3 * time.Second)
 	if delays := lossy.slots.AudioDelaysMillis; delays != nil {
 		t.Errorf("a client without video has the audio delays %v, expected none", delays)
+	}
+}
+
+func TestAudioDelaysOfAnEarlierParticipantAreResetWithoutTiles(t *testing.T) {
+	for _, isTakeover := range []bool{true, false} {
+		call := newTestCall(t)
+		sender := call.addSender(uplink.Config{}, goodLink).testClient
+		capabilities := allCapabilities
+		capabilities.HasPlayoutDelay = true
+		receiver := call.addReceiver(sender, 180, newLink(20*bwe.Mbps, 0.05), capabilities)
+		call.loop.RunFor(10 * time.Second)
+		receiver.participant.SetSubscription(protocol.Subscription{})
+		call.loop.RunFor(time.Second)
+		if receiver.slots.AudioDelaysMillis == nil {
+			t.Fatal("expected audio delays 1 s after the video has ended, actual none")
+		}
+
+		config := forwarder.ParticipantConfig{
+			MemberID: receiver.id, Rights: protocol.Rights{CanSubscribe: true}, VideoSlots: 2, Capabilities: capabilities, PacketOverhead: packetOverhead,
+		}
+		if replica := receiver.participant.GetReplica(); isTakeover {
+			config.Replica = &replica
+		}
+		receiver.participant.Remove()
+		receiver.participant = call.room.AddParticipant(config, nodeOutput{receiver})
+		receiver.participant.SetConnected(true)
+		call.loop.RunFor(3 * time.Second)
+		if delays := receiver.slots.AudioDelaysMillis; delays != nil {
+			t.Errorf("isTakeover %v: expected no audio delays after 3 s, actual %v", isTakeover, delays)
+		}
 	}
 }
