@@ -42,10 +42,15 @@ func (c *Client) getCommittedPublishing() (publishing protocol.Publishing, isLis
 func (c *Client) requestUpdate() {
 	requests := &c.requests
 	requests.updateSequence++
-	update := &protocol.Update{Sequence: requests.updateSequence, Publishing: c.publishing, RequestVersions: new(requests.requestVersions)}
+	update := c.buildUpdate()
 	requests.pendingUpdate, requests.isUpdateSent = update, false
 	c.flushRequests()
 	c.emit(UpdateRequested{Update: *update})
+}
+
+// buildUpdate returns the latest sequence with the present state, which omits the sources that an administrator has muted.
+func (c *Client) buildUpdate() *protocol.Update {
+	return &protocol.Update{Sequence: c.requests.updateSequence, Publishing: c.publishing, RequestVersions: new(c.requests.requestVersions)}
 }
 
 func (c *Client) applyPublishing(publishing protocol.Publishing) {

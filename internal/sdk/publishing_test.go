@@ -88,3 +88,28 @@ func TestMutedSourceThatANodeCommitsAsOnIsAnnouncedAsOff(t *testing.T) {
 	f.receiveOwnUpdate(5, cameraOnly)
 	expectEqual(t, "sequence of the last update", 2, f.getLastUpdate().Sequence)
 }
+
+func TestAcknowledgedUpdateIsRepeatedAfterJoinedWithoutItsMutedSources(t *testing.T) {
+	f := newJoinedFixture(t)
+	ack := protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: 1, RosterVersion: 3}}
+	expectRepetition := func(publishing protocol.Publishing) {
+		t.Helper()
+		f.reconnect()
+		f.acknowledgeJoin()
+		updates := getSent(f, func(message *protocol.ClientMessage) *protocol.Update { return message.Update })
+		expectEqual(t, "update count", 1, len(updates))
+		expectEqual(t, "sequence", 1, updates[0].Sequence)
+		expectEqual(t, "publishing", publishing, updates[0].Publishing)
+		expectEqual(t, "request versions", protocol.SourceVersions{Camera: 2}, *updates[0].RequestVersions)
+	}
+	f.client.SetPublishing(microphoneAndCamera)
+	f.receiveOwnUpdate(3, microphoneAndCamera)
+	f.receive(ack)
+	expectRepetition(microphoneAndCamera)
+
+	f.receiveOwnUpdate(4, microphoneOnly)
+	expectEqual(t, "publishing after a mute that precedes the second Ack", microphoneOnly, f.client.publishing)
+	f.receive(ack)
+	expectEqual(t, "Acknowledged events", 1, len(getEvents[Acknowledged](f)))
+	expectRepetition(microphoneOnly)
+}

@@ -33,6 +33,8 @@ type requests struct {
 	subscription   *protocol.Subscription
 	updateSequence uint32
 	pendingUpdate  *protocol.Update
+	// acknowledgedSequence is the highest UpdateSequence of an Ack.
+	acknowledgedSequence uint32
 	// requestVersions holds the roster version at which each source was last turned on.
 	requestVersions protocol.SourceVersions
 	// uncommittedSources were turned on by an update that the client's roster may not include yet.
@@ -105,7 +107,7 @@ func newDataMessage(data protocol.Data, firstPending uint32) *protocol.ClientMes
 	return &protocol.ClientMessage{Data: &data}
 }
 
-// repeatRequests marks every unacknowledged request as unsent.
+// repeatRequests marks the subscription, the latest update and every unacknowledged request as unsent.
 func (c *Client) repeatRequests() {
 	requests := &c.requests
 	requests.isSubscriptionSent, requests.isUpdateSent, requests.isLeaveSent, requests.sentDataCount = false, false, false, 0
@@ -122,7 +124,7 @@ func (c *Client) flushRequests() {
 			requests.flushTimer.SetAt(requests.nextSendTime)
 			return
 		}
-		message, cost := requests.takeUnsent()
+		message, cost := c.takeUnsent()
 		if message == nil {
 			return
 		}
@@ -139,7 +141,8 @@ func (c *Client) flushRequests() {
 }
 
 // takeUnsent returns the next message, and its cost apart from its size.
-func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
+func (c *Client) takeUnsent() (message *protocol.ClientMessage, cost int) {
+	r := &c.requests
 	switch {
 	case r.subscription != nil && !r.isSubscriptionSent:
 		r.isSubscriptionSent = true
@@ -147,6 +150,10 @@ func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
 	case r.pendingUpdate != nil && !r.isUpdateSent:
 		r.isUpdateSent = true
 		return &protocol.ClientMessage{Update: r.pendingUpdate}, updateCost
+	case r.updateSequence != 0 && !r.isUpdateSent && !r.isLeaving:
+		// A new owner's replica may lack an acknowledged update until the store answers. An owner that has it changes nothing.
+		r.isUpdateSent = true
+		return &protocol.ClientMessage{Update: c.buildUpdate()}, updateCost
 	case r.sentDataCount < len(r.pendingData):
 		data := r.pendingData[r.sentDataCount]
 		r.sentDataCount++
@@ -161,6 +168,10 @@ func (r *requests) takeUnsent() (message *protocol.ClientMessage, cost int) {
 }
 
 func (c *Client) handleAck(ack protocol.Ack) {
+	if !ack.HasLeft && ack.UpdateSequence <= c.requests.acknowledgedSequence {
+		return
+	}
+	c.requests.acknowledgedSequence = ack.UpdateSequence
 	if pending := c.requests.pendingUpdate; pending != nil && ack.UpdateSequence >= pending.Sequence {
 		c.requests.pendingUpdate, c.requests.acknowledgedVersion = nil, ack.RosterVersion
 		c.applyMutes()

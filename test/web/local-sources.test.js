@@ -132,3 +132,24 @@ for (const isAckFirst of [false, true]) {
     );
   });
 }
+
+test('an acknowledged update is repeated after each joined, without its muted sources', async (context) => {
+  const { browser, local } = await joinRoom(context, 'microphone');
+  await Promise.all([local.setCameraEnabled(true), browser.finishCaptures()]);
+  browser.receiveOwnUpdate(2, { microphone: true, camera: true });
+  browser.receive({ ack: { updateSequence: 1, rosterVersion: 2 } });
+  browser.receiveSnapshot(2, local.publishing);
+  browser.receiveOwnUpdate(3, { microphone: true });
+  await runPendingTasks();
+  browser.receiveSnapshot(3, local.publishing);
+  assert.deepEqual(
+    browser
+      .listUpdates()
+      .map(({ sequence, publishing, requestVersions }) => [sequence, publishing.camera, requestVersions.camera]),
+    [
+      [1, true, 1],
+      [1, true, 1],
+      [1, false, 1],
+    ],
+  );
+});

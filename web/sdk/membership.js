@@ -171,6 +171,7 @@ export class Membership {
       this.data.forgetSenders();
     }
     this.#applyMutes();
+    if (!this.#isLeaving) this.#announcer.scheduleRepetition();
     this.#resendRequests();
   }
 

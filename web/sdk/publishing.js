@@ -21,6 +21,8 @@ export class PublishingAnnouncer {
   #uncommittedSources = new Set();
   #sequence = 0;
   #acknowledgedSequence = 0;
+  /** Whether the latest Update is to be sent although it is acknowledged. */
+  #isRepetitionDue = false;
   /** The roster version that includes every acknowledged Update. */
   #acknowledgedVersion = 0;
   /** When the rate limit's token bucket will be full again. */
@@ -69,10 +71,18 @@ export class PublishingAnnouncer {
     if (SOURCES.some((source) => !committed[source] !== !this.#publishing[source])) this.#sequence++;
   }
 
+  /**
+   * Makes `sendPending` send the latest sequence with the present state. A new owner's replica may
+   * lack an acknowledged Update until the store answers. An owner that has it changes nothing.
+   */
+  scheduleRepetition() {
+    this.#isRepetitionDue = this.#sequence > 0;
+  }
+
   /** Sends the unacknowledged state when the rate limit allows. An Update that waits is superseded by the next. */
   sendPending() {
     clearTimeout(this.#pacingTimer);
-    if (this.#acknowledgedSequence >= this.#sequence) return;
+    if (this.#acknowledgedSequence >= this.#sequence && !this.#isRepetitionDue) return;
     const now = performance.now();
     const refillTime = Math.max(this.#refillTime, now) + UPDATE_INTERVAL_MS;
     const delayMs = refillTime - now - BURST_UPDATE_COUNT * UPDATE_INTERVAL_MS;
@@ -81,6 +91,7 @@ export class PublishingAnnouncer {
       return;
     }
     this.#refillTime = refillTime;
+    this.#isRepetitionDue = false;
     this.#send({
       update: { sequence: this.#sequence, publishing: this.#publishing, requestVersions: this.#requestVersions },
     });
