@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -134,7 +133,7 @@ func (c *Client) closeWithError(cause *protocol.Error) {
 
 func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	if showsLiveOwner(message) {
-		c.supervisor.handleGatewayMessage()
+		c.supervisor.watchdog.HandleGatewayMessage(c.loop.Now())
 	}
 	switch {
 	case message.Joined != nil:
@@ -150,7 +149,7 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	case message.DataGap != nil:
 		c.handleDataGap(*message.DataGap)
 	case message.Slots != nil:
-		c.supervisor.tiles = slices.Clone(message.Slots.Tiles)
+		c.supervisor.handleSlots(message.Slots)
 		c.emit(SlotsChanged{Slots: *message.Slots})
 	case message.Speakers != nil:
 		c.emit(SpeakersChanged{Speakers: *message.Speakers})

@@ -1,7 +1,7 @@
 package sdk
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -32,9 +32,8 @@ type supervisor struct {
 	// rejoinedID is the session in which the present rejoin began.
 	rejoinedID uint64
 	beacon     beacon.Beacon
-	// tiles are those of the latest Slots message.
-	tiles       []protocol.TileState
-	gatewayTime eventloop.Time
+	// pauseTimes holds, for each slot that the latest Slots message lists as paused, when that pause was first listed.
+	pauseTimes map[int]eventloop.Time
 }
 
 func (s *supervisor) initialize(client *Client) {
@@ -59,11 +58,6 @@ func (s *supervisor) handlePacket() {
 	}
 }
 
-func (s *supervisor) handleGatewayMessage() {
-	s.gatewayTime = s.client.loop.Now()
-	s.watchdog.HandleGatewayMessage(s.gatewayTime)
-}
-
 func (s *supervisor) handleBeacon(data []byte) {
 	var packet rtppacket.Packet
 	if packet.Parse(data) == nil && s.beacon.Parse(packet.Payload) == nil {
@@ -76,14 +70,20 @@ func (s *supervisor) GetAudioTime() eventloop.Time {
 	return s.client.session.media.receiver.GetAudioTime()
 }
 
-// GetPictureTime implements watchdog.Reception. The frames of a tile that is listed as paused count
-// only until the gateway was last heard, since the message that ends the pause may be held up there.
-func (s *supervisor) GetPictureTime(slot int) eventloop.Time {
-	pictureTime := s.client.session.media.receiver.GetPictureTime(slot)
-	if slices.ContainsFunc(s.tiles, func(tile protocol.TileState) bool { return tile.Slot == slot && tile.Paused != "" }) {
-		return min(pictureTime, s.gatewayTime)
+func (s *supervisor) handleSlots(slots *protocol.Slots) {
+	pauseTimes := map[int]eventloop.Time{}
+	for _, tile := range slots.Tiles {
+		if tile.Paused != "" {
+			pauseTimes[tile.Slot] = cmp.Or(s.pauseTimes[tile.Slot], s.client.loop.Now())
+		}
 	}
-	return pictureTime
+	s.pauseTimes = pauseTimes
+}
+
+// GetPictureTime implements watchdog.Reception. The frames of a tile do not count while it is
+// listed as paused, since the message that ends the pause may be held up at a gateway.
+func (s *supervisor) GetPictureTime(slot int) eventloop.Time {
+	return min(s.client.session.media.receiver.GetPictureTime(slot), cmp.Or(s.pauseTimes[slot], eventloop.Never))
 }
 
 func (s *supervisor) handleFailure(cause RejoinCause, reason string) {

@@ -328,12 +328,14 @@ for (const [name, environment] of Object.entries(ENVIRONMENTS)) {
   });
 }
 
-test('a tile that plays while it is listed as paused counts only while the gateway is heard', async (context) => {
+test('a tile that plays while it is listed as paused counts only from the end of the pause', async (context) => {
   const listener = await Listener.start(context);
   listener.supervisor.handleMessage({ slots: { tiles: [{ ...TILE, paused: 'sender' }], downlinkBitrate: 1e6 } });
+  await listener.runFor(1500);
+  listener.supervisor.handleMessage({ slots: { tiles: [TILE], downlinkBitrate: 1e6 } });
   await listener.runFor(5000);
   assert.deepEqual(listener.events, []);
-  context.mock.method(listener.supervisor, 'handleMessage', () => {});
+  listener.supervisor.handleMessage({ slots: { tiles: [{ ...TILE, paused: 'sender' }], downlinkBitrate: 1e6 } });
   await listener.assertRejoin('recovery-timeout', 2950);
 });
 

@@ -43,9 +43,8 @@ export class MediaSupervisor {
   /** @type {WatchdogWorker | undefined} */
   #worker;
   #estimator = new BeaconEstimator();
-  /** @type {number[]} The video slots that the latest `slots` message lists as paused. */
-  #pausedSlots = [];
-  #gatewayTime = 0;
+  /** @type {Map<number, number>} For each video slot that is listed as paused, when that pause was first listed. */
+  #pauseTimes = new Map();
   /** @type {MediaSession | undefined} */
   #session;
   /** Whether the session has a beacon, and whether this page can read it. */
@@ -102,11 +101,11 @@ export class MediaSupervisor {
     if (this.#isClosed) return;
     const { offer, takeover, revoke, encodings, rejoin, joined, slots } = message;
     this.#estimator.handleMessage(message);
-    if (isFromLiveOwner(message)) {
-      this.#gatewayTime = performance.now();
-      this.#watchdog.handleGatewayMessage(this.#gatewayTime);
+    if (isFromLiveOwner(message)) this.#watchdog.handleGatewayMessage(performance.now());
+    if (slots) {
+      const pausedSlots = (slots.tiles ?? []).filter(({ paused }) => paused).map(({ slot }) => slot);
+      this.#pauseTimes = new Map(pausedSlots.map((slot) => [slot, this.#pauseTimes.get(slot) ?? performance.now()]));
     }
-    if (slots) this.#pausedSlots = (slots.tiles ?? []).filter(({ paused }) => paused).map(({ slot }) => slot);
     if (joined) this.#watchdog.handleJoined(performance.now());
     if (joined && !this.#watchdog.isConnected) this.#session?.sendAnswer();
     if (offer) this.#handleOffer(offer);
@@ -216,16 +215,15 @@ export class MediaSupervisor {
   }
 
   /**
-   * The frames of a tile that is listed as paused count only until the gateway was last heard,
-   * since the message that ends the pause may be held up there.
+   * The frames of a tile do not count while it is listed as paused,
+   * since the message that ends the pause may be held up at a gateway.
    * @param {Reception} reception
    * @returns {Reception}
    */
   #limitPausedTiles(reception) {
     return {
       ...reception,
-      getPictureTime: (slot) =>
-        Math.min(reception.getPictureTime(slot), this.#pausedSlots.includes(slot) ? this.#gatewayTime : Infinity),
+      getPictureTime: (slot) => Math.min(reception.getPictureTime(slot), this.#pauseTimes.get(slot) ?? Infinity),
     };
   }
 

@@ -111,7 +111,8 @@ func (p *Participant) buildBeacon(now eventloop.Time) *beacon.Beacon {
 	case !p.config.Rights.CanSubscribe:
 		evidence.SilenceTime = now
 	case !message.HasSpeech:
-		evidence.SilenceTime = shared.getSilenceTime(p.config.MemberID)
+		evidence.SilenceTime = shared.silences.getSilenceTime(p.config.MemberID)
+		evidence.ExcusedSilenceTime = shared.excusedSilences.getSilenceTime(p.config.MemberID)
 	}
 	if source := &p.uplink.microphone; source.isPublished && source.isAudible(state.arrivalTime) {
 		// A lone speaker misses no audio, and yet must leave a worker that receives nothing.

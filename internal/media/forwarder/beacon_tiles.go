@@ -73,14 +73,14 @@ func (p *peakEstimate) addSample(now eventloop.Time, estimate bwe.Bitrate) {
 func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles []beacon.Tile) []beacon.Tile {
 	p, shared := v.participant, &v.participant.room.evidence
 	listTime := p.beacon.watermarks.GetListTime(evidence.RejoinTime)
-	evidence.PictureTime, evidence.ListedTime = now, eventloop.Never
+	evidence.PictureTime, evidence.ExcusedPictureTime, evidence.ListedTime = now, now, eventloop.Never
 	expectedCount, paused := 0, p.engine.pausedTiles[:0]
 	for _, t := range v.tiles {
 		if t.slot == nil || t.paused == protocol.PauseCodec || !shared.isPublished(t.track.id) {
 			continue
 		}
 		// A snapshot, or an attempt to resume that is abandoned before the client hears of it, does not end a pause.
-		if t.paused != protocol.PauseDownlink && t.paused != protocol.PauseOverload && (t.track.isScreen() || !t.progress.isFrameIsolated(listTime)) {
+		if t.paused == "" && (t.track.isScreen() || !t.progress.isFrameIsolated(listTime)) {
 			t.progress.playedTime = t.progress.sentTime
 		}
 		pictureTime := t.progress.playedTime
@@ -97,6 +97,11 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 			tiles, evidence.ListedTime = append(tiles, t.getBeaconTile()), min(evidence.ListedTime, pictureTime)
 		}
 		expectedCount, evidence.PictureTime = expectedCount+1, min(evidence.PictureTime, pictureTime)
+		if absenceTime := shared.getSender(t.track.id.MemberID).AbsenceTime; absenceTime > pictureTime {
+			evidence.AbsenceTime = min(cmp.Or(evidence.AbsenceTime, absenceTime), absenceTime)
+		} else {
+			evidence.ExcusedPictureTime = min(evidence.ExcusedPictureTime, pictureTime)
+		}
 	}
 	p.engine.pausedTiles = paused
 	defer clear(paused)
@@ -112,6 +117,7 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 		return cmp.Compare(second.progress.playedTime, first.progress.playedTime)
 	})
 	evidence.PictureTime = min(evidence.PictureTime, paused[owedCount-1].progress.playedTime)
+	evidence.ExcusedPictureTime = min(evidence.ExcusedPictureTime, paused[owedCount-1].progress.playedTime)
 	if evidence.IsVideoStopped = expectedCount == 0 && p.mayBlameNode(now, paused[0].progress.playedTime); evidence.IsVideoStopped {
 		tiles = append(tiles, paused[0].getBeaconTile())
 	}
@@ -138,6 +144,13 @@ func countOwedTiles(rate bwe.Bitrate) int {
 // that has stopped changing, or a camera that has been silent since before listTime or since the previous owner.
 func (t *tile) isSourceIdle(now, listTime eventloop.Time) bool {
 	source := t.track
+	if source.sender != nil {
+		// The first packets after an outage are no evidence of an idle source. Its video takes longer to return.
+		state := &source.sender.participant.presence
+		if state.isOffline || state.hasJustReturned(now) && source.frameTime < state.returnTime {
+			return false
+		}
+	}
 	if !source.isScreen() {
 		return source.sender != nil && source.isSilent(now) && source.packetTime < max(listTime, 1)
 	}

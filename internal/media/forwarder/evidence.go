@@ -42,8 +42,8 @@ type roomEvidence struct {
 	// The other fields are a cache, as of updateTime.
 	updateTime eventloop.Time
 	term       beacon.Term
-	// oldestSilences holds the two microphones that have been silent until the earliest times. The second is for the member of the first.
-	oldestSilences [2]memberInput
+	// excusedSilences counts each microphone as silent until its Sender.AbsenceTime.
+	silences, excusedSilences oldestSilences
 	// microphonesTime and rosterTime are those of beacon.Evidence.
 	microphonesTime, rosterTime eventloop.Time
 }
@@ -51,13 +51,21 @@ type roomEvidence struct {
 // SetProof takes the control loop's latest proof. Without one that rises, the clients of a silent room rejoin.
 func (r *Room) SetProof(proof beacon.Proof) { r.evidence.proof, r.evidence.updateTime = proof, 0 }
 
-func (e *roomEvidence) isPublished(track protocol.Track) bool {
+// getSender returns the zero value for a member whose media is not expected.
+func (e *roomEvidence) getSender(memberID protocol.MemberID) beacon.Sender {
 	compareID := func(sender beacon.Sender, id protocol.MemberID) int { return cmp.Compare(sender.MemberID, id) }
-	index, isFound := slices.BinarySearchFunc(e.proof.Senders, track.MemberID, compareID)
-	if track.Source == protocol.SourceScreen {
-		return isFound && e.proof.Senders[index].Publishing.Screen
+	if index, isFound := slices.BinarySearchFunc(e.proof.Senders, memberID, compareID); isFound {
+		return e.proof.Senders[index]
 	}
-	return isFound && e.proof.Senders[index].Publishing.Camera
+	return beacon.Sender{}
+}
+
+func (e *roomEvidence) isPublished(track protocol.Track) bool {
+	publishing := e.getSender(track.MemberID).Publishing
+	if track.Source == protocol.SourceScreen {
+		return publishing.Screen
+	}
+	return publishing.Camera
 }
 
 // getInput also covers the members of other partitions.
@@ -123,7 +131,8 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 	for _, id := range e.proof.Members {
 		e.rosterTime = min(e.rosterTime, e.getInput(id).time)
 	}
-	first, second := memberInput{time: now}, memberInput{time: now}
+	e.silences = oldestSilences{{time: now}, {time: now}}
+	e.excusedSilences = e.silences
 	e.microphonesTime = now
 	for _, sender := range e.proof.Senders {
 		if !sender.Publishing.Microphone {
@@ -141,19 +150,27 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 			// A failing network may pass the sender's other packets and drop its speech.
 			input.time = min(input.time, engine.delivery.getTerm(now).End)
 		}
-		if input.time < first.time {
-			first, second = input, first
-		} else if input.time < second.time {
-			second = input
-		}
+		e.silences.addInput(input)
+		input.time = max(input.time, sender.AbsenceTime)
+		e.excusedSilences.addInput(input)
 	}
-	e.oldestSilences = [...]memberInput{first, second}
+}
+
+// oldestSilences holds the two microphones that have been silent until the earliest times. The second is for the member of the first.
+type oldestSilences [2]memberInput
+
+func (s *oldestSilences) addInput(input memberInput) {
+	if input.time < s[0].time {
+		s[0], s[1] = input, s[0]
+	} else if input.time < s[1].time {
+		s[1] = input
+	}
 }
 
 // getSilenceTime returns until when every open microphone but the receiver's own has been heard.
-func (e *roomEvidence) getSilenceTime(receiverID protocol.MemberID) eventloop.Time {
-	if e.oldestSilences[0].memberID == receiverID {
-		return e.oldestSilences[1].time
+func (s *oldestSilences) getSilenceTime(receiverID protocol.MemberID) eventloop.Time {
+	if s[0].memberID == receiverID {
+		return s[1].time
 	}
-	return e.oldestSilences[0].time
+	return s[0].time
 }

@@ -12,6 +12,8 @@ const (
 	// offlineTicks (700 ms) exceeds the 400 ms between packets of a silent microphone.
 	// It also exceeds a takeover, so that an owner that receives nothing is replaced before it reports its clients.
 	offlineTicks = 14
+	// returnPeriod is how long after an outage a client's video may still be missing because of it.
+	returnPeriod = 10 * time.Second
 )
 
 // presence notices that a client's link is out, so that nobody waits for it after a takeover.
@@ -24,6 +26,13 @@ type presence struct {
 	// wasCameraSilent holds the replica's state until the camera is published.
 	wasCameraSilent bool
 	hasInput        bool
+	// returnTime is when the client last stopped being offline, or 0.
+	returnTime eventloop.Time
+}
+
+// hasJustReturned reports whether the client's latest outage has ended within returnPeriod.
+func (p *presence) hasJustReturned(now eventloop.Time) bool {
+	return p.returnTime != 0 && now.Sub(p.returnTime) < returnPeriod
 }
 
 // recordInput records a packet from the client.
@@ -53,6 +62,9 @@ func (p *Participant) updatePresence() {
 	isOffline := state.silentTicks > offlineTicks && (state.isOffline || owesFeedback || p.uplink.microphone.isPublished)
 	isUnreachable := isOffline || state.unacknowledgedTicks > offlineTicks
 	if isOffline != state.isOffline || isUnreachable != state.isUnreachable {
+		if state.isOffline && !isOffline {
+			state.returnTime = p.engine.loop.Now()
+		}
 		state.isOffline, state.isUnreachable = isOffline, isUnreachable
 		p.output.HandleReplicaChange()
 		p.uplink.relayState()

@@ -154,6 +154,10 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
 			room.handleSpeakers(event.Speakers)
 		}
+	case mediaplane.AbsenceProbed:
+		if session := n.getSession(event.Key); session != nil {
+			session.member.handleAbsenceProbe(event)
+		}
 	case mediaplane.PathMeasured:
 		n.handlePathMeasured(event)
 	case mediaplane.ClientsResponded:

@@ -27,6 +27,7 @@ type member struct {
 	// the next one, or nil. The offer may be delayed for seconds if the client's gateway fails.
 	supersededSession *mediaplane.PutSession
 	sender            senderState
+	absence           absenceProof
 	// pacedUpdate stages the update that waits in the room's pacedMembers, or is nil.
 	pacedUpdate func()
 	// presenceTime is when the member last had signalling or media, or when this node

@@ -20,8 +20,6 @@ const (
 	// A client that follows a standby beyond a partition becomes unreachable within these limits after the standby's last
 	// message. Wider ones include more outages of a sender's own link, during which its listeners rejoin.
 	minDepartureDelay, maxDepartureDelay = 400 * time.Millisecond, 1500 * time.Millisecond
-	// drainExcusePeriod covers the video deadline after a drain.
-	drainExcusePeriod = 3 * time.Second
 	// An outage is the member's own if one term lasts from ownOutageLead before the worker's report until ownOutageLag after it.
 	// The lead exceeds the 700 ms that the report takes, and the lag the time in which a failure ends the term.
 	ownOutageLead, ownOutageLag = time.Second, 500 * time.Millisecond
@@ -97,6 +95,7 @@ func (r *room) updateBeaconProof() {
 	}
 	for _, m := range r.members.ListValues() {
 		m.detectOwnOutage()
+		m.probeAbsence()
 	}
 	r.sendBeaconProof()
 	if now.Sub(state.rosterTerm.End) >= rosterReadInterval && !state.isReadingStore {
@@ -141,8 +140,9 @@ func (r *room) sendBeaconProof() {
 	}
 	for _, m := range r.members.ListValues() {
 		if publishing := getEffectiveRecord(&m.state).Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
-			m.isMediaExpected() && !m.wasOfflineBeforeDrain() {
+			(m.isMediaExpected() || m.isReturnAwaited()) {
 			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.hasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
+			sender.AbsenceTime = m.absence.provenTime
 			if !sender.IsInherited {
 				sender.ConnectTime = m.connectTime
 			}
@@ -219,21 +219,6 @@ func (m *member) isMediaExpected() bool {
 	isClosed := state.HasClosedConnection && (m.session == nil || isOffline) && (m.connectTime != 0 || !m.wasConnectingAtTakeover)
 	isNew := m.hasJoinedThisOwner() && m.connectTime == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
-}
-
-// wasOfflineBeforeDrain reports whether the member's outage began before a term that a drain has just started, on the
-// draining node or the new owner. The others' watermarks reach that term without the member's media. After
-// drainExcusePeriod the member is expected again, since a later failure could hide its return.
-func (m *member) wasOfflineBeforeDrain() bool {
-	r, s, now := m.room, m.session, m.room.node.loop.Now()
-	// A member that has yet to answer an offer may need seconds to return.
-	if s == nil || s.state.Replica == nil || !s.state.Replica.Media.IsOffline || s.state.ICE.RemoteUsername == "" || r.node.isMediaSilent() {
-		return false
-	}
-	if drain := r.node.drain; drain != nil {
-		return s.unreachableTime < drain.startTime && now.Sub(drain.startTime) < drainExcusePeriod
-	}
-	return r.isFromDrain && s.wasOfflineAtTakeover && !s.isNominated && now.Sub(r.takeoverTime) < drainExcusePeriod
 }
 
 // isMediaSilent reports whether this node hears none of its clients, or none hears it.

@@ -65,7 +65,7 @@ type session struct {
 func (m *member) newSession() *session {
 	s := &session{member: m, state: &m.state.Session, startTime: m.room.node.loop.Now()}
 	s.holdTimer = m.room.node.loop.NewTimer(s.releaseNomination)
-	s.moveTimer = m.room.node.loop.NewTimer(func() { m.replaceSession("the client did not move to the new owner") })
+	s.moveTimer = m.room.node.loop.NewTimer(s.handleMoveTimeout)
 	m.session = s
 	return s
 }

@@ -82,6 +82,8 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 		p.updateRoom(command.Key.Room, func(t *assignedRoom) { t.removeMember(command.Key.MemberID) })
 	case mediaplane.MeasurePath:
 		p.sendToMember(command.Key, command)
+	case mediaplane.ProbeAbsence:
+		p.sendToMember(command.Key, command)
 	case mediaplane.QueryStats:
 		p.sendToMember(command.Key, command)
 	}

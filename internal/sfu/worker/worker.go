@@ -132,6 +132,8 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		}
 	case mediaplane.MeasurePath:
 		w.measurePath(command.Key)
+	case mediaplane.ProbeAbsence:
+		w.probeAbsence(command)
 	case mediaplane.QueryStats:
 		if s := w.findSession(command.Key); s != nil {
 			w.config.Emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: s.getStats()})

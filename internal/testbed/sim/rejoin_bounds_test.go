@@ -3,13 +3,13 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/testbed/checker"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -76,14 +76,12 @@ func checkNoRejoinOnHealthyLinks(t *testing.T, verdict *checker.Verdict) {
 }
 
 func TestTakeoverDuringClientOutageCausesNoRejoinOfTheOthers(t *testing.T) {
-	expectedfailure.Mark(t, "a new owner expects the microphone of a member that was already offline")
 	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 1, links: good}],
 faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
 	checkNoRejoinOnHealthyLinks(t, verdict)
 }
 
 func TestTileOfUnreachableSenderCausesNoRejoin(t *testing.T) {
-	expectedfailure.Mark(t, "a new owner expects the camera of a member that was already offline")
 	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, max_tile_height: 180, speaker_turn: [15s, 20s], links: good, join: {over: 1s}}],
 faults: [{at: 5s, action: isolate, target: "client:random", recover_after: 11s}, {at: 8s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
 	checkNoRejoinOnHealthyLinks(t, verdict)
@@ -100,5 +98,30 @@ func TestInterruptionWithinTheDeadlineCausesNoRejoin(t *testing.T) {
 rooms: [{size: 3, max_tile_height: 180, links: good, join: {over: 1s}}], faults: [{at: 6s, %s}]}`, goodLink, fault), Options{}).Check()
 			checkNoRejoin(t, verdict)
 		})
+	}
+}
+
+// From returnTime the sender's ICE checks arrive again, and its media does not.
+func TestSenderThatReturnsWithoutMediaAfterATakeoverCausesRejoinByTheDeadline(t *testing.T) {
+	t.Parallel()
+	const returnTime = 10 * time.Second
+	plan := buildPlan(t, `{duration: 12s, links: {good: `+goodLink+`}, rooms: [{size: 2, cameras: 0, links: good, join: {over: 1s}}],
+faults: [{at: 7s, action: kill, target: "sfu:busiest"}]}`)
+	s, err := newSimulation(plan, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	sender := s.clients[0]
+	sender.dropsUplinkDatagram = func(_ netip.AddrPort, payload []byte) bool {
+		at := sender.loop.Now().Sub(startTime)
+		return at >= uplinkFaultTime && (at < returnTime || secure.ClassifyPacket(payload) != secure.PacketSTUN)
+	}
+	run, err := s.runPlan(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := checker.Span{Start: returnTime, End: returnTime + time.Second}
+	if rejoins := run.Check().Subjects[1].Record.Rejoins; len(rejoins) == 0 || !expected.Contains(rejoins[0].At) {
+		t.Errorf("expected the listener's first rejoin in %v, actual %+v", expected, rejoins)
 	}
 }

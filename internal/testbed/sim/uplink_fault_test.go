@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 const uplinkFaultTime = 5 * time.Second
@@ -93,7 +92,6 @@ func TestOwnerThatReceivesOnlySmallPacketsKeepsTheVideoDeadline(t *testing.T) {
 }
 
 func TestMemberWithOnlySignallingCostsTheOthersNoRejoin(t *testing.T) {
-	expectedfailure.Mark(t, "a new term cannot prove that the member's link is still out")
 	subjects := runWithUplinkFault(t, `{duration: 18s, `+smallCall+`, faults: [{at: 12s, action: drain, target: "sfu:busiest"}]}`, uplinkFaultTime,
 		func(memberIndex int, _ netip.AddrPort, _ []byte) bool { return memberIndex == 0 })
 	checkNoRejoin(t, &checker.Verdict{Subjects: subjects[1:]})

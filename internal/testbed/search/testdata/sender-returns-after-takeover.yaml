@@ -1,2 +1,2 @@
-# A sender's link returns after a takeover, and the rejoin for its tile comes 41 ms late.
+# A sender's link returned after a takeover, and the rejoin for its tile came 41 ms late.
 {seed: 120, duration: 16s, cluster: {sfu_nodes: 3, zones: 3}, links: {good: {rtt: [20ms, 160ms], down: {rate: 2Mbps}, up: {rate: 1Mbps}}}, rooms: [{size: 3, max_tile_height: 180, links: good, join: {over: 1s}}], faults: [{at: 6.98s, action: isolate, target: "client:random", recover_after: 1.90s}, {at: 8s, action: isolate-clients, target: "sfu:busiest", recover_after: 5s}, {at: 9.16s, action: pause, target: "gateway:random", recover_after: 4s}]}

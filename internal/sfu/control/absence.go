@@ -1,0 +1,98 @@
+package control
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
+
+// A sender whose own link is out cannot be heard in a new term. The owner proves instead that the link is
+// still out, so that its listeners rejoin only if it returns and its media does not follow in time.
+const (
+	// absenceCheckInterval is every second tick. A link that has returned shows within its round trip plus
+	// absenceMargin, and sooner by the client's own checks. A longer margin leaves a takeover less time before a rejoin.
+	absenceCheckInterval, absenceMargin = 90 * time.Millisecond, 120 * time.Millisecond
+	// connectionMargin replaces both for a client that has not connected, and whose first check follows its answer.
+	connectionMargin = 200 * time.Millisecond
+	// maxCheckGap between two checks, as in a stall of this node, restarts the proof.
+	maxCheckGap = 200 * time.Millisecond
+	// For returnMemory after that, a further outage is not proven, since the listeners' gaps around it would add up.
+	returnMemory = 30 * time.Second
+)
+
+// absenceProof is what the probes of one offline member have shown.
+type absenceProof struct {
+	// provenTime is until when its link is known to have been out, and returnTime when a packet last ended that, or 0.
+	provenTime, returnTime eventloop.Time
+	// The session with sessionID has been checked from startTime, unless that is 0, until checkTime.
+	sessionID            uint64
+	startTime, checkTime eventloop.Time
+}
+
+func (m *member) hasJustReturned() bool {
+	return m.absence.returnTime != 0 && m.room.node.loop.Now().Sub(m.absence.returnTime) < returnMemory
+}
+
+// isReturnAwaited reports whether watermarks may rest on the member's absence. Its media is then
+// expected even if a gateway closes its connection, which would otherwise suggest a closed browser.
+func (m *member) isReturnAwaited() bool {
+	return m.absence.provenTime != 0 && !m.state.IsLeaving && (m.absence.startTime != 0 || m.hasJustReturned())
+}
+
+// isAbsenceProvable reports whether the member is offline through its own link, and would reach this node if that returned.
+func (m *member) isAbsenceProvable() bool {
+	switch s := m.session; {
+	case s == nil || m.hasJustReturned() || !m.hasOwnOutage() || !m.isMediaExpected() && !m.isReturnAwaited():
+		return false
+	case s.state.Replica == nil:
+		// A client that has answered the offer keeps checking this node.
+		return s.state.RemoteFingerprint != "" && m.attachment != nil
+	default:
+		return s.state.Replica.Media.IsOffline
+	}
+}
+
+func (m *member) probeAbsence() {
+	proof, now := &m.absence, m.room.node.loop.Now()
+	if !m.isAbsenceProvable() {
+		proof.startTime = 0
+		return
+	}
+	if proof.sessionID != m.state.Session.ID {
+		proof.sessionID, proof.startTime, proof.checkTime = m.state.Session.ID, 0, 0
+	}
+	m.room.sendCommand(mediaplane.ProbeAbsence{Key: newSessionKey(m.room.key, &m.state), SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
+}
+
+func (m *member) handleAbsenceProbe(result mediaplane.AbsenceProbed) {
+	proof, replica := &m.absence, m.state.Session.Replica
+	delay := connectionMargin
+	if replica != nil {
+		delay = replica.Media.RTT + absenceMargin
+	}
+	if result.Time.Sub(proof.checkTime) > maxCheckGap {
+		proof.startTime = 0
+	}
+	switch {
+	case result.ReceiveTime != 0 && (replica == nil || result.ReceiveTime >= cmp.Or(proof.startTime, result.Time.Add(-delay))):
+		proof.returnTime, proof.startTime = result.Time, 0
+	case !m.isAbsenceProvable():
+		proof.startTime = 0
+	case result.IsChecked || replica == nil:
+		proof.startTime, proof.checkTime = cmp.Or(proof.startTime, result.Time), result.Time
+	}
+	if provenTime := result.Time.Add(-delay); proof.startTime != 0 && provenTime >= proof.startTime {
+		proof.provenTime = provenTime
+	}
+}
+
+// handleMoveTimeout keeps the session of a client that is known to be offline, since only its checks prove that.
+func (s *session) handleMoveTimeout() {
+	if m := s.member; m.absence.startTime != 0 {
+		s.moveTimer.SetAfter(moveTimeout)
+	} else {
+		m.replaceSession("the client did not move to the new owner")
+	}
+}

@@ -1,0 +1,2 @@
+# A gateway closed an offline sender's connection, so its return was not awaited.
+{seed: 579, duration: 28s, cluster: {sfu_nodes: 3, zones: 3}, links: {l: {rtt: [20ms, 160ms], down: {rate: 2Mbps}, up: {rate: 1Mbps}}}, rooms: [{size: 4, cameras: 4, speaker_turn: [2s, 12s], max_tile_height: 180, links: l, join: {over: 1s}}], faults: [{at: 6s, action: isolate, target: "client:random", recover_after: 12.57s}, {at: 12.62s, action: pause, target: "sfu:busiest", recover_after: 0.32s}, {at: 17.97s, action: pause, target: "gateway:random", recover_after: 7.86s}]}

@@ -1,0 +1,2 @@
+# An offline sender's tile returned, and the message that ends its pause waited for a gateway.
+{seed: 91, duration: 24s, cluster: {sfu_nodes: 3, zones: 3}, links: {l: {rtt: [20ms, 160ms], down: {rate: 2Mbps}, up: {rate: 1Mbps}}}, rooms: [{size: 4, cameras: 4, speaker_turn: [2s, 12s], max_tile_height: 180, links: l, join: {over: 1s}}], faults: [{at: 6s, action: isolate, target: "client:random", recover_after: 8.97s}, {at: 12.04s, action: crash, target: "sfu:busiest", recover_after: 3.19s}, {at: 15.50s, action: pause, target: "gateway:random", recover_after: 4.75s}]}

@@ -1,0 +1,23 @@
+package ice
+
+import "github.com/curvato/steadycall/internal/eventloop"
+
+// RepeatCheck sends one check on the best pair, ahead of its schedule. It returns false unless that pair has answered before.
+func (a *Agent) RepeatCheck() (hasPath bool) {
+	p := a.preferred
+	if p == nil || !p.isValid {
+		return false
+	}
+	if !p.check.isPending {
+		a.startCheck(p, false)
+	}
+	p.check.nextSendTime = a.config.Loop.Now()
+	a.updatePairs()
+	return true
+}
+
+// GetReceiveTime returns when the client's latest authentic packet arrived, or 0.
+func (a *Agent) GetReceiveTime() eventloop.Time { return a.lastReceiveTime }
+
+// HasConsentExpired reports whether the client has had a pair, and has been silent until all have expired.
+func (a *Agent) HasConsentExpired() bool { return a.lastReceiveTime != 0 && len(a.pairs) == 0 }
