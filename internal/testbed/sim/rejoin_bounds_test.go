@@ -10,6 +10,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -124,4 +125,11 @@ faults: [{at: 7s, action: kill, target: "sfu:busiest"}]}`)
 	if rejoins := run.Check().Subjects[1].Record.Rejoins; len(rejoins) == 0 || !expected.Contains(rejoins[0].At) {
 		t.Errorf("expected the listener's first rejoin in %v, actual %+v", expected, rejoins)
 	}
+}
+
+func TestOutageThatBeginsJustBeforeATakeoverCausesNoRejoinOfTheOthers(t *testing.T) {
+	expectedfailure.Mark(t, "the failure may be what has cut off a member that was not yet reported as offline")
+	verdict, _ := runHealthyScenario(t, `{duration: 15s, links: {good: `+goodLink+`}, rooms: [{size: 3, max_tile_height: 180, links: good, join: {over: 1s}}],
+faults: [{at: 6s, action: isolate, target: "client:random", recover_after: 5s}, {at: 6200ms, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	checkNoRejoinOnHealthyLinks(t, verdict)
 }
