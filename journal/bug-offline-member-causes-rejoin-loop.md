@@ -6,7 +6,6 @@
 
 **Fix.** The owner sets `MemberState.HasOwnOutage` when a member stops sending, or fails a handshake for 4 s, in the middle of a term. The flag is replicated, and ends when the member's media arrives.
 
-**What remains.** Each new term still costs a listener one ICE restart. A drain that waits 3 s for that member has two terms. Both testers' scripts still report these.
-Ignoring the member altogether would remove them, but nobody would be told if its link returned during a failure that then hid its speech.
+Each new term then still cost a listener one ICE restart, which [a later fix](bug-offline-sender-costs-a-rejoin.md) removed.
 
-**Test.** `TestMemberWithOnlySignallingCostsTheOthersAtMostOneRejoin`. `TestMemberWithOnlySignallingCostsTheOthersNoRejoin` is the expected failure.
+**Test.** `TestMemberWithOnlySignallingCostsTheOthersAtMostOneRejoin`.

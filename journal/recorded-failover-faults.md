@@ -11,7 +11,7 @@ A model gave these verdicts. Unless a row says "rerun", its evidence is the link
 | H34, doubled load; H36, cascades | Open | `TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver`. Nothing has run on separate machines. |
 | H35, egress limit | Open | `TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing` |
 | H37, browsers' video gaps | **No verdict** | Not rerun here |
-| H39, offline member | Open; an ICE restart in place of a new session | [Its entry](bug-offline-member-causes-rejoin-loop.md) |
+| H39, offline member | Mostly fixed | [Its entry](bug-offline-sender-costs-a-rejoin.md) |
 | H40, gateway failure | Nearly gone, and documented | [1 rejoin among 580](bug-rejoin-waits.md#older-reports) |
 | H41, fault to some clients | [Fixed](bug-media-fault.md) for two clients, open for one | `TestRoomLeavesNodeThatOneOfItsClientsCannotReach` |
 | H42, few poor clients; H43, healing partition; H44, silent zone | **No verdict** | Not rerun here. H42 and H44 remain in the known limits, and short partitions still caused [9 takeovers in 60 runs](bug-rejoin-waits.md#what-differs-from-a0b6490). |
