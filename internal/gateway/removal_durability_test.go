@@ -131,6 +131,16 @@ func TestRemovalSurvivesDeletionOfItsRoomByOlderProgram(t *testing.T) {
 	checkJoinIsRevoked(t, c, revoked)
 }
 
+func TestRepairedRemovalSurvivesLossOfStore(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	revoked := startRemovalInEndedRoom(t, c)
+	deleteRoomAsOlderProgram(c)
+	c.Loop.RunFor(130 * time.Second)
+	c.Database.Restore(memstore.New())
+	c.Loop.RunFor(10 * time.Second)
+	checkJoinIsRevoked(t, c, revoked)
+}
+
 func TestRemovalSurvivesHeaderThatOlderProgramHasWritten(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{})

@@ -83,6 +83,8 @@ type Node struct {
 	archive      *restoration.Archive
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
+	// roomsAwaitingReply have attachments that wait for a standby's heartbeat reply.
+	roomsAwaitingReply []*room
 	// archivedLogs is keyed by room.
 	archivedLogs map[string]*archivedLog
 	// replicationWindows is keyed by the standby's address.

@@ -14,8 +14,6 @@ import (
 // An owner that a partition has cut off is not told of a takeover. It must not serve its
 // outdated roster, and yet must serve while the store is merely down for everyone.
 const (
-	// maxStandbyReplyAge is less than a heartbeat interval plus the silence that a takeover needs.
-	maxStandbyReplyAge = standbyHeartbeatInterval + suspicionTimeout*3/4
 	// gatewayDelay is how late for its slot a gateway's heartbeat must be to suggest a partition.
 	gatewayDelay = 300 * time.Millisecond
 	// An owner that may be superseded writes its header each proofInterval, and a commit counts for proofLifetime.
@@ -41,6 +39,8 @@ type ownershipProof struct {
 	writeTime eventloop.Time
 	// isOverdue means that the store has not given it in time, so that the room serves nobody.
 	isWriting, isOverdue bool
+	// isAwaitingReply means that the room is in Node.roomsAwaitingReply.
+	isAwaitingReply bool
 	// takeoverTime is 0 for a room that was claimed in the store.
 	takeoverTime eventloop.Time
 	// standbyLossTime, on the loop's clock, is when the latest standby to fail last answered.
@@ -61,12 +61,47 @@ type ownershipProof struct {
 	rivals            rivalRecord
 }
 
-// isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime.
+// isReplyAwaited reports whether the standby has yet to answer a heartbeat from after requestTime.
+// No earlier reply counts, because a standby whose connection is reset takes over at once.
+func (l *standbyLink) isReplyAwaited(requestTime eventloop.Time) bool {
+	return l.isLive() && l.peer.AnsweredTime < requestTime
+}
+
+func (r *room) isAnyReplyAwaited(requestTime eventloop.Time) bool {
+	return slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.isReplyAwaited(requestTime) })
+}
+
+// requestStandbyReplies sends the heartbeats that isAnyReplyAwaited waits for, one at a time to each standby.
+func (r *room) requestStandbyReplies(requestTime eventloop.Time) {
+	for _, link := range r.standbys {
+		if link.isReplyAwaited(requestTime) && link.peer.GetSilenceStart() == eventloop.Never {
+			link.peer.SendHeartbeat()
+		}
+	}
+	if !r.proof.isAwaitingReply {
+		r.proof.isAwaitingReply, r.node.roomsAwaitingReply = true, append(r.node.roomsAwaitingReply, r)
+	}
+}
+
+// retryAwaitingRooms follows each heartbeat reply.
+func (n *Node) retryAwaitingRooms() {
+	rooms := n.roomsAwaitingReply
+	n.roomsAwaitingReply = nil
+	for _, r := range rooms {
+		if r.proof.isAwaitingReply = false; r.isClosed || len(r.unprovenAttachments) == 0 {
+			continue
+		}
+		if requestTime := r.unprovenAttachments[0].arrivalTime; r.isAnyReplyAwaited(requestTime) {
+			r.requestStandbyReplies(requestTime)
+		} else {
+			r.retryUnprovenAttachments()
+		}
+	}
+}
+
+// isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime, once no reply is awaited.
 func (r *room) isOwnershipProven(requestTime eventloop.Time) bool {
-	isStandbyLate := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
-		return link.isLive() && requestTime.Sub(link.peer.AnsweredTime) > maxStandbyReplyAge
-	})
-	return !isStandbyLate && !r.proof.hasLostClients && !r.mayHaveBeenTakenInPause() &&
+	return !r.proof.hasLostClients && !r.mayHaveBeenTakenInPause() &&
 		(r.hasRecentProof() || !r.mayBeSuperseded() && !r.mayHaveUnnoticedTakeover(requestTime))
 }
 
@@ -82,8 +117,11 @@ func (r *room) mayHaveBeenTakenInPause() bool {
 // mayHaveUnnoticedTakeover reports whether a standby may have taken the room before requestTime, too recently for mayBeSuperseded to see its signs.
 func (r *room) mayHaveUnnoticedTakeover(requestTime eventloop.Time) bool {
 	n := r.node
+	// A partition that resets connections looks like the exit of a gateway.
+	_, exitTime := n.findSilentGateways()
 	return n.loop.Now().Sub(requestTime) < max(departureDelay, n.getMaxGatewaySilence()) && slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
-		return link.ackedSequence > 0 && link.hasFailed() && requestTime.Sub(link.peer.AnsweredTime) < departureWindow && n.hasLostGateway(link.peer) &&
+		return link.ackedSequence > 0 && link.hasFailed() && requestTime.Sub(link.peer.AnsweredTime) < departureWindow &&
+			(n.hasLostGateway(link.peer) || exitTime != 0 && n.monitor.GetRunningTime().Sub(exitTime) < departureWindow) &&
 			!n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.AnsweredTime > link.peer.GetSilenceStart() })
 	})
 }
@@ -134,13 +172,17 @@ func (r *room) checkOwnership() {
 	if isClaimPossible || proof.doubtTime != 0 && now.Sub(proof.writeTime) >= proofInterval {
 		r.writeProof()
 	}
+	r.retryUnprovenAttachments()
+	if proof.isOverdue {
+		r.redirectMembers()
+	}
+}
+
+func (r *room) retryUnprovenAttachments() {
 	unproven := r.unprovenAttachments
 	r.unprovenAttachments = nil
 	for _, a := range unproven {
 		r.handleAttach(a)
-	}
-	if proof.isOverdue {
-		r.redirectMembers()
 	}
 }
 
@@ -239,11 +281,19 @@ func (m *member) bindIfProven(a *attachment) {
 	r := m.room
 	// The replica may lack the previous owner's last commits. A connection that was attached to that owner would have been told of its member's leave.
 	isClaimAwaited := r.writer == nil && a.request.Attempt != m.state.Attempt && r.node.loop.Now().Sub(r.takeoverTime) < claimTimeout && !r.node.store.hasRecentlyFailed()
-	if !isClaimAwaited && r.isOwnershipProven(a.arrivalTime) {
+	isProven, isReplyAwaited := !isClaimAwaited && r.isOwnershipProven(a.arrivalTime), r.isAnyReplyAwaited(a.arrivalTime)
+	if isProven && !isReplyAwaited {
 		m.bindAttachment(a)
 		return
 	}
 	r.unprovenAttachments = append(r.unprovenAttachments, a)
+	if isReplyAwaited {
+		r.requestStandbyReplies(a.arrivalTime)
+	}
+	// The standbys usually answer first, which saves the write.
+	if isProven && !slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.isLive() && link.peer.IsDown(liveness.TickInterval) }) {
+		return
+	}
 	if isClaimAwaited {
 		r.deferred = append(r.deferred, func() { r.handleAttach(a) })
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -178,4 +179,41 @@ func TestSupersededOwnerConfirmsNoResumeAtStartOfPartition(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSupersededOwnerConfirmsNoResumeJustAfterTheTakeover(t *testing.T) {
+	for _, isReset := range []bool{false, true} {
+		for phase := time.Duration(0); phase < 200*time.Millisecond; phase += 25 * time.Millisecond {
+			t.Run(fmt.Sprintf("reset %t, phase %s", isReset, phase), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+				superseded := startMixedRoom(c, 2)[0]
+				c.Loop.RunFor(phase)
+				owner, _ := c.GetRoles(room)
+				owner.IsStoreBlocked = true
+				cutOff(c, []*process{owner, c.Gateways[0]}, isReset)
+				c.WaitUntil(time.Second, "a standby has taken over", func() bool { return c.CountTakeovers() == 1 })
+				checkResumeIsRefused(t, c, c.Gateways[0], superseded)
+			})
+		}
+	}
+}
+
+func TestNewOwnerWithoutStoreConfirmsNoResumeAfterUnreplicatedLeave(t *testing.T) {
+	expectedfailure.Mark(t, "a leave is acknowledged before the standbys have it, and a new owner serves its replica while the store is down")
+	c := controltest.New(t, controltest.Options{})
+	leaving := c.StartRoom(room, 3)[0]
+	owner, _ := c.GetRoles(room)
+	standbys := c.ListStandbys(room)
+	owner.SetBlockedPeers(standbys...)
+	leaving.Leave()
+	c.WaitUntil(time.Second, "the leave is acknowledged", func() bool { return leaving.HasLeft })
+	for _, standby := range standbys {
+		owner.ResetConnection(standby)
+	}
+	owner.SetBlockedPeers()
+	c.IsStoreDown = true
+	owner.Kill()
+	c.Loop.RunFor(2 * time.Second)
+	c.Loop.RunAfter(3*time.Second, func() { c.IsStoreDown = false })
+	checkResumeIsRefused(t, c, leaving.GetGateway(), leaving)
 }
