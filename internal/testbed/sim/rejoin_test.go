@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestOutageOfOwnLinkCostsOneRestartAndNoSession(t *testing.T) {
@@ -24,13 +26,24 @@ faults: [{at: 5s, action: isolate, target: "client:random", recover_after: `+len
 	}
 }
 
+// slowLinkScenario takes a seed and an action.
+const slowLinkScenario = `{seed: %d, duration: 15s, rooms: [{size: 8, max_tile_height: 180, links: slow, join: {over: 1s}}],
+links: {slow: {rtt: [60ms, 160ms], loss: 2%%, down: {rate: [400kbps, 700kbps]}, up: {rate: 2Mbps}}},
+faults: [{at: 9s, action: %s, target: "sfu:busiest", recover_after: 2s}]}`
+
+func TestDrainCausesNoRejoinOnSlowLinks(t *testing.T) {
+	expectedfailure.Mark(t, "both owners send video during the handover, which halves a slow link's estimate")
+	for seed := range 12 {
+		verdict, _ := runHealthyScenario(t, fmt.Sprintf(slowLinkScenario, seed, "drain"))
+		checkNoRejoin(t, verdict)
+	}
+}
+
 func TestTilesThatASlowLinkCannotCarryCauseNoRejoinAfterATakeover(t *testing.T) {
 	for _, action := range []string{"kill", "drain"} {
 		t.Run(action, func(t *testing.T) {
 			t.Parallel()
-			verdict, _ := runHealthyScenario(t, `{duration: 15s, rooms: [{size: 8, max_tile_height: 180, links: slow, join: {over: 1s}}],
-links: {slow: {rtt: [60ms, 160ms], loss: 2%, down: {rate: [400kbps, 700kbps]}, up: {rate: 2Mbps}}},
-faults: [{at: 9s, action: `+action+`, target: "sfu:busiest", recover_after: 2s}]}`)
+			verdict, _ := runHealthyScenario(t, fmt.Sprintf(slowLinkScenario, 0, action))
 			checkNoRejoin(t, verdict)
 		})
 	}
