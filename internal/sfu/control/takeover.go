@@ -148,7 +148,6 @@ func (r *room) claimHeader() {
 // handlePeerReply acts on a reported media silence, and damps the rooms that
 // were just taken from a peer that turns out to be healthy.
 func (n *Node) handlePeerReply(address string, load wire.Load) {
-	n.retryAwaitingRooms()
 	if load.IsMediaSilent {
 		if watch := n.ownerWatches.Get(address); watch != nil {
 			watch.checkOwner()
