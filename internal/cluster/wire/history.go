@@ -13,17 +13,20 @@ type HistoryRequest struct {
 	Owner, PreviousOwner roster.Grant
 	// AfterIndex precedes the page.
 	AfterIndex uint64
+	// TargetIndex, if it is not 0, asks the node at HolderAddress for the entries up to that one, from any log that holds it. PreviousOwner is then zero.
+	TargetIndex   uint64
+	HolderAddress string
 }
 
 // HistoryReply answers Request.
 type HistoryReply struct {
 	Request HistoryRequest
-	// IsMissing means that the sender does not serve the room under Request.PreviousOwner, and has no log of that term.
+	// IsMissing means that the sender does not serve the room under Request.PreviousOwner, and has no log of that term, or none with Request.TargetIndex.
 	IsMissing bool
 	// Data is the page, and DataAges holds the time since the acceptance of each entry.
 	Data     []protocol.Data
 	DataAges []time.Duration
-	// Summary is set in the last page.
+	// Summary is set in the last page. With Request.TargetIndex, it is set if the page follows its BaseIndex instead of Request.AfterIndex.
 	Summary *HistorySummary
 }
 
@@ -31,10 +34,12 @@ type HistoryReply struct {
 type HistorySummary struct {
 	// Successor is the grant to which the owner yielded, or zero.
 	Successor roster.Grant
+	// EarlierOwner is the grant whose log the owner was still waiting for, or zero.
+	EarlierOwner roster.Grant
 	// IsSuccessorListed means that the room's header names Successor, so that no other node claims the room while it answers.
 	IsSuccessorListed bool
 	RosterVersion     uint64
-	// BaseIndex precedes the log, and clients may have seen it up to DeliveredIndex.
+	// BaseIndex precedes the log, and clients may have seen it up to DeliveredIndex. The log lacks that entry if the term ended during a backfill.
 	BaseIndex, DeliveredIndex uint64
 	// LastSerial is the serial up to which the log has every echoed message that has not expired.
 	LastSerial uint64

@@ -45,6 +45,8 @@ type Replication struct {
 	DataAges []time.Duration
 	// DeliveredDataIndex is the last entry that clients may see. It is 0 from an owner that predates it.
 	DeliveredDataIndex uint64
+	// RequiredDataIndex is the last entry that an earlier owner may have echoed without the recipient's acknowledgement, or 0.
+	RequiredDataIndex uint64
 	// Roster is the committed state for the recipient's archive, or nil if it has not changed.
 	Roster *roster.Delta
 	// CopyHolders names the processes that keep Roster, if the room has ended.

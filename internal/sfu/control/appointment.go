@@ -139,7 +139,7 @@ func (r *room) installStandbys() {
 func (r *room) adoptStandby(standby wire.Standby) {
 	link := r.newStandbyLink(standby)
 	// Sequence 1 would open the grant again if it has been closed.
-	link.sequence = 1
+	link.sequence, link.data.isAdopted = 1, true
 	link.peer = r.node.monitor.Watch(link.Address, standbyHeartbeatInterval, 0)
 	r.standbys = append(r.standbys, link)
 }

@@ -32,6 +32,10 @@ type roomData struct {
 	inheritedGapIndex uint64
 	// inheritance is nil once the log continues that of every earlier owner.
 	inheritance *inheritance
+	// inheritedIndex is the last entry from the takeover, or 0. An earlier owner may have echoed it, although it is pending here.
+	inheritedIndex uint64
+	// backfill is nil unless the inheritance waits for entries from other nodes.
+	backfill *backfill
 	// hasUnknownIndexes means that an attachment waits for the inheritance, because its index is not in the log.
 	hasUnknownIndexes bool
 	// maxRivalIndex bounds the indexes that another owner can have delivered unnoticed. It is 0 if there was none since the last notice.
@@ -66,6 +70,10 @@ func (m *member) handleData(message protocol.Data) {
 	r, state := m.room, &m.state
 	if !state.Record.Rights.CanSendData {
 		m.sendError(protocol.ErrorForbidden, "the token does not have the data right")
+		return
+	}
+	if r.data.backfill != nil {
+		r.data.backfill.deferMessage(m, message)
 		return
 	}
 	m.skipEchoedSequences(&message)
@@ -166,7 +174,9 @@ func (r *room) markHistoryLost() {
 // runAfterOwnData calls callback once the member's accepted messages are delivered.
 func (m *member) runAfterOwnData(callback func()) {
 	data := &m.room.data
-	if slices.ContainsFunc(data.listPending(), func(entry dataEntry) bool { return entry.message.From == m.state.Record.ID }) {
+	if b := data.backfill; b != nil && b.deferredSenders[m.state.Record.ID] {
+		b.callbacks = append(b.callbacks, func() { m.runAfterOwnData(callback) })
+	} else if slices.ContainsFunc(data.listPending(), func(entry dataEntry) bool { return entry.message.From == m.state.Record.ID }) {
 		data.waiters = append(data.waiters, deliveryWaiter{data.getLastIndex(), callback})
 	} else {
 		callback()

@@ -1,46 +1,101 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
-// archivedLog is the data log of a term that has ended. The next owner may lack messages that were echoed in it.
+// maxArchivedLogs bounds a node's logs of one room. A larger count outlasts more changes of role, and each log takes up to maxDataLogBytes.
+const maxArchivedLogs = 4
+
+// archivedLog is the data log of a term or a standby's grant that has ended. The next owner may lack messages that were echoed in it.
 type archivedLog struct {
+	// owner is zero for a standby's log.
 	owner   roster.Grant
 	log     dataLog
 	summary wire.HistorySummary
 	timer   *eventloop.Timer
+	// earlier is the node's previous archivedLog of the room, or nil.
+	earlier *archivedLog
 }
 
 // archiveData keeps the room's log for dataRetention.
 func (r *room) archiveData(successor roster.Grant) {
 	n, name := r.node, r.key.Name
 	archived := &archivedLog{owner: n.newGrant(r.key.Epoch), log: r.data.dataLog, summary: wire.HistorySummary{
-		Successor: successor, RosterVersion: r.rosterVersion, BaseIndex: r.data.baseIndex, DeliveredIndex: r.data.deliveredIndex, LastSerial: r.lastSerial,
+		Successor: successor, RosterVersion: r.rosterVersion, BaseIndex: r.data.baseIndex, LastSerial: r.lastSerial,
+		DeliveredIndex: max(r.data.deliveredIndex, r.data.requiredIndex, r.data.inheritedIndex), Members: listHistoryMembers(r.listMemberStates()),
 	}}
 	archived.summary.IsSuccessorListed = n.getStandbyLink(name, successor.Epoch) != nil
 	if !r.hasEarlierHistory() {
 		archived.summary.LastSerial = r.data.ownerSerial
+		// A log with deliveries of this node's own cannot continue the earlier owner's.
+		if state := r.data.inheritance; r.data.deliveredIndex == state.startIndex {
+			archived.summary.EarlierOwner = state.source
+		}
 	}
-	for _, m := range r.members.ListValues() {
-		archived.summary.Members = append(archived.summary.Members, wire.HistoryMember{
-			ID: m.state.Record.ID, DataSequence: m.state.DataSequence, IsDataSequenceKnown: m.state.IsDataSequenceKnown,
-			DataIndex: m.state.DataIndex, LostDataIndex: m.state.LostDataIndex,
+	n.addArchivedLog(name, archived)
+}
+
+// archiveData keeps the replica's log for dataRetention, for a backfill.
+func (s *standbyRoom) archiveData() {
+	if len(s.data.entries) > 0 && s.members.GetCount() > 0 {
+		s.node.addArchivedLog(s.key.Name, s.newArchivedLog())
+	}
+}
+
+func (s *standbyRoom) newArchivedLog() *archivedLog {
+	return &archivedLog{log: s.data, summary: wire.HistorySummary{Members: listHistoryMembers(s.members.ListValues())}}
+}
+
+func (n *Node) addArchivedLog(name string, archived *archivedLog) {
+	archived.timer = n.loop.RunAfter(dataRetention, func() { n.removeArchivedLog(name, archived) })
+	archived.earlier, n.archivedLogs[name] = n.archivedLogs[name], archived
+	if logs := n.listArchivedLogs(name); len(logs) > maxArchivedLogs {
+		n.removeArchivedLog(name, logs[maxArchivedLogs])
+	}
+}
+
+// removeArchivedLog removes archived, and the room's logs before it.
+func (n *Node) removeArchivedLog(name string, archived *archivedLog) {
+	archived.timer.Stop()
+	for _, later := range n.listArchivedLogs(name) {
+		if later.earlier == archived {
+			later.earlier = nil
+		}
+	}
+	if n.archivedLogs[name] == archived {
+		delete(n.archivedLogs, name)
+	}
+}
+
+// listArchivedLogs returns the room's logs, the latest first.
+func (n *Node) listArchivedLogs(name string) (logs []*archivedLog) {
+	for archived := n.archivedLogs[name]; archived != nil; archived = archived.earlier {
+		logs = append(logs, archived)
+	}
+	return logs
+}
+
+func listHistoryMembers(states []*wire.MemberState) (members []wire.HistoryMember) {
+	for _, state := range states {
+		members = append(members, wire.HistoryMember{
+			ID: state.Record.ID, DataSequence: state.DataSequence, IsDataSequenceKnown: state.IsDataSequenceKnown,
+			DataIndex: state.DataIndex, LostDataIndex: state.LostDataIndex,
 		})
 	}
-	if previous := n.archivedLogs[name]; previous != nil {
-		previous.timer.Stop()
-	}
-	archived.timer = n.loop.RunAfter(dataRetention, func() { delete(n.archivedLogs, name) })
-	n.archivedLogs[name] = archived
+	return members
 }
 
 // getSuccessor returns the grant to which this node has recently yielded the room, or zero.
 func (n *Node) getSuccessor(name string) roster.Grant {
-	if archived := n.archivedLogs[name]; archived != nil {
-		return archived.summary.Successor
+	for _, archived := range n.listArchivedLogs(name) {
+		if archived.owner.Address != "" {
+			return archived.summary.Successor
+		}
 	}
 	return roster.Grant{}
 }
@@ -50,26 +105,56 @@ func (n *Node) handleHistoryRequest(address string, request *wire.HistoryRequest
 		r.sendLocation(address)
 		return
 	}
-	if r := n.getRoom(request.Room, request.PreviousOwner.Epoch); r != nil {
+	if r := n.rooms.Get(request.Room); r != nil && (r.key.Epoch == request.PreviousOwner.Epoch || request.TargetIndex != 0) {
 		r.yieldOwnership(request.Owner)
 	}
-	n.send(address, &wire.Envelope{HistoryReply: n.readArchivedLog(request)})
+	n.send(address, &wire.Envelope{HistoryReply: n.readHistory(request)})
 }
 
-func (n *Node) readArchivedLog(request *wire.HistoryRequest) *wire.HistoryReply {
-	reply, archived := &wire.HistoryReply{Request: *request}, n.archivedLogs[request.Room]
-	if archived == nil || archived.owner != request.PreviousOwner {
-		reply.IsMissing = true
+func (n *Node) readHistory(request *wire.HistoryRequest) *wire.HistoryReply {
+	if request.TargetIndex != 0 {
+		return n.readBackfillPage(request)
+	}
+	reply, logs := &wire.HistoryReply{Request: *request}, n.listArchivedLogs(request.Room)
+	position := slices.IndexFunc(logs, func(archived *archivedLog) bool { return archived.owner == request.PreviousOwner })
+	if reply.IsMissing = position < 0; !reply.IsMissing && n.fillPage(reply, logs[position].log.listAfter(request.AfterIndex)) {
+		// The recipient, which may be this node, modifies the summary.
+		reply.Summary = new(logs[position].summary)
+	}
+	return reply
+}
+
+// readBackfillPage answers from the first of this node's logs of the room that holds request.TargetIndex.
+func (n *Node) readBackfillPage(request *wire.HistoryRequest) *wire.HistoryReply {
+	reply, candidates := &wire.HistoryReply{Request: *request}, n.listArchivedLogs(request.Room)
+	if s := n.standbyRooms.Get(request.Room); s != nil {
+		candidates = append(candidates, s.newArchivedLog())
+	}
+	for _, candidate := range candidates {
+		if !candidate.log.hasEntry(request.TargetIndex) {
+			continue
+		}
+		log, afterIndex := &candidate.log, request.AfterIndex
+		if afterIndex != log.baseIndex && !log.hasEntry(afterIndex) {
+			afterIndex, reply.Summary = log.baseIndex, &wire.HistorySummary{BaseIndex: log.baseIndex, Members: candidate.summary.Members}
+		}
+		entries := log.listAfter(afterIndex)
+		n.fillPage(reply, entries[:len(entries)-len(log.listAfter(request.TargetIndex))])
 		return reply
 	}
+	reply.IsMissing = true
+	return reply
+}
+
+// fillPage adds entries to reply up to replicationChunkBytes, and reports whether all of them fit.
+func (n *Node) fillPage(reply *wire.HistoryReply, entries []dataEntry) bool {
 	byteCount := 0
-	for _, entry := range archived.log.listAfter(request.AfterIndex) {
+	for _, entry := range entries {
 		if byteCount >= replicationChunkBytes {
-			return reply
+			return false
 		}
 		reply.Data, reply.DataAges = append(reply.Data, entry.message), append(reply.DataAges, n.loop.Now().Sub(entry.time))
 		byteCount += getDataSize(&entry.message)
 	}
-	reply.Summary = &archived.summary
-	return reply
+	return true
 }

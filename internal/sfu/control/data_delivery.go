@@ -102,7 +102,7 @@ func (a *attachment) isDataWindowOpen() bool {
 // findNextData returns the next delivered entry for the client, a gap entry in place of those that have expired, or nil.
 func (a *attachment) findNextData() *protocol.Data {
 	state, log := &a.member.state, &a.room.data
-	if a.data.unknownIndex != 0 {
+	if a.data.unknownIndex != 0 || log.backfill != nil {
 		return nil
 	}
 	if a.data.sentIndex < state.LostDataIndex {

@@ -16,6 +16,9 @@ const (
 	// historyTimeout is how long after its claim a node waits for a previous owner that has
 	// echoed without it. A longer one outlasts more partitions, and stops the room's messages for longer if that owner has hung.
 	historyTimeout = memberTimeout
+	// recoveryHistoryTimeout replaces it after a claim without a replica, if no gateway reaches the previous owner.
+	// That claim usually follows the loss of hosts, and a longer timeout would only delay their rooms' messages.
+	recoveryHistoryTimeout = 5 * time.Second
 	// historyRequestInterval spaces the repetitions of a request for one page.
 	historyRequestInterval = time.Second
 	// recoveredSerial is the least FencedSerial of a room that was claimed without a replica. Its log
@@ -26,6 +29,8 @@ const (
 // inheritance is the state of a room whose previous owner may have echoed messages that this node lacks.
 type inheritance struct {
 	source roster.Grant
+	// earlierOwner is the next source if the source's term ended during its own inheritance, and otherwise zero.
+	earlierOwner roster.Grant
 	// startIndex is the room's deliveredIndex at the takeover.
 	startIndex uint64
 	// fencedSerial is from the header that the claim has replaced.
@@ -54,6 +59,9 @@ func (r *room) startInheritance(source roster.Grant) {
 	}
 	r.data.inheritance = state
 	r.recordRival(r.key.Epoch + wire.MaxStandbys)
+	if r.data.isIncomplete() {
+		r.startBackfill(&r.data.dataLog, max(r.data.deliveredIndex, r.data.requiredIndex), r.completeOwnLog)
+	}
 }
 
 // startRecovery begins the inheritance of a room that was claimed from source without a replica.
@@ -107,7 +115,12 @@ func (r *room) advanceInheritance() bool {
 	now, isClaimed := n.monitor.GetRunningTime(), state.claimTime != 0
 	isNeeded := r.isLackingHistory() || r.data.pendingBytes > 0 || r.data.hasUnknownIndexes
 	switch {
+	case r.data.backfill != nil:
+		return false
 	case state.summary != nil && (isClaimed || r.isDirectSuccessor(state.summary)):
+		if r.backfillSourceLog() {
+			return false
+		}
 		r.mergeHistory()
 		return r.advanceInheritance()
 	case !isClaimed:
@@ -115,6 +128,8 @@ func (r *room) advanceInheritance() bool {
 		if state.hasEnded || isNeeded && state.summary == nil && r.isSourceUnreachable(n.gateways.ListValues(), wire.VerdictSilent) {
 			return true
 		}
+	case state.hasEnded && r.isLackingHistory() && state.earlierOwner.Address != "" && state.earlierOwner.Epoch < state.source.Epoch:
+		state.source, state.hasEnded, state.hasReadStore, state.requestTime = state.earlierOwner, false, false, 0
 	case state.hasEnded, now.Sub(state.claimTime) >= historyTimeout, r.hasSourceFailed():
 		if r.isLackingHistory() && !state.hasReadStore {
 			if !state.isReadingStore {
@@ -148,9 +163,14 @@ func (r *room) hasSourceFailed() bool {
 	switch {
 	case state.hasNoReplica:
 		// The source and its standbys are all silent. Only if a gateway fell silent with them can they be serving.
+		minVerdict := wire.VerdictSilent
+		if n.monitor.GetRunningTime().Sub(state.claimTime) < recoveryHistoryTimeout {
+			// The source may only have stalled.
+			minVerdict = wire.VerdictClosed
+		}
 		return r.isSourceUnreachable(slices.DeleteFunc(gateways, func(link *gatewayLink) bool {
 			return state.claimTime.Sub(link.receiveTime) > gatewayTimeout
-		}), wire.VerdictSilent)
+		}), minVerdict)
 	case r.isLackingHistory():
 		// The claim may have ended a partition, whose other connections take longer to recover.
 		return r.isSourceUnreachable(gateways, wire.VerdictClosed) && n.monitor.GetRunningTime().Sub(state.claimTime) >= maxBackoffPeriod+historyRequestInterval
@@ -194,12 +214,24 @@ func (s *inheritance) getReceivedIndex() uint64 {
 func (r *room) requestHistory() {
 	n, state := r.node, r.data.inheritance
 	state.requestTime = n.monitor.GetRunningTime()
-	request := &wire.HistoryRequest{Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), PreviousOwner: state.source, AfterIndex: state.getReceivedIndex()}
-	if state.source.Address == n.self.Address {
-		n.loop.RunAfter(0, func() { n.handleHistoryReply(n.readArchivedLog(request)) })
+	n.sendHistoryRequest(state.source.Address, &wire.HistoryRequest{
+		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), PreviousOwner: state.source, AfterIndex: state.getReceivedIndex(),
+	})
+}
+
+func (n *Node) sendHistoryRequest(address string, request *wire.HistoryRequest) {
+	if address == n.self.Address {
+		n.loop.RunAfter(0, func() { n.handleHistoryReply(n.readHistory(request)) })
 		return
 	}
-	n.send(state.source.Address, &wire.Envelope{HistoryRequest: request})
+	n.send(address, &wire.Envelope{HistoryRequest: request})
+}
+
+func (n *Node) listPageEntries(reply *wire.HistoryReply) (entries []dataEntry) {
+	for position, message := range reply.Data {
+		entries = append(entries, dataEntry{message, n.loop.Now().Add(-reply.DataAges[position])})
+	}
+	return entries
 }
 
 func (n *Node) handleHistoryReply(reply *wire.HistoryReply) {
@@ -207,13 +239,17 @@ func (n *Node) handleHistoryReply(reply *wire.HistoryReply) {
 	if r == nil || r.hasEarlierHistory() {
 		return
 	}
+	if reply.Request.TargetIndex != 0 {
+		if r.data.backfill != nil {
+			r.data.backfill.handleReply(reply)
+		}
+		return
+	}
 	state := r.data.inheritance
 	if state.summary != nil || state.hasEnded || reply.Request.PreviousOwner != state.source || reply.Request.AfterIndex != state.getReceivedIndex() {
 		return
 	}
-	for position, message := range reply.Data {
-		state.entries = append(state.entries, dataEntry{message, n.loop.Now().Add(-reply.DataAges[position])})
-	}
+	state.entries = append(state.entries, n.listPageEntries(reply)...)
 	if state.summary, state.hasEnded = reply.Summary, reply.IsMissing; state.summary == nil && !state.hasEnded {
 		r.requestHistory()
 	}
@@ -224,10 +260,11 @@ func (n *Node) handleHistoryReply(reply *wire.HistoryReply) {
 func (r *room) mergeHistory() {
 	data, state := &r.data, r.data.inheritance
 	source, summary := dataLog{entries: state.entries}, state.summary
-	state.entries, state.summary, state.hasEnded = nil, nil, true
+	state.entries, state.summary, state.hasEnded, state.earlierOwner = nil, nil, true, summary.EarlierOwner
 	deliveredIndex := data.deliveredIndex
-	hasDiverged := deliveredIndex > state.startIndex && !source.hasEntry(deliveredIndex)
-	isAhead := summary.DeliveredIndex > state.startIndex && !data.hasEntry(summary.DeliveredIndex)
+	// If startIndex has passed the source's deliveries without them, an owner in between has delivered.
+	hasDiverged := deliveredIndex > state.startIndex && !source.hasEntry(deliveredIndex) || summary.DeliveredIndex < state.startIndex
+	isAhead := !data.isKnownIndex(summary.DeliveredIndex)
 	state.hasNoReplica = false
 	data.ownerSerial, r.lastSerial = max(data.ownerSerial, summary.LastSerial), max(r.lastSerial, max(summary.LastSerial, source.getLastIndex())+serialJump)
 	switch {
@@ -241,6 +278,10 @@ func (r *room) mergeHistory() {
 		r.adoptMemberIndexes(summary)
 		r.skipHistoryForLaterMembers(summary)
 		r.replacePendingData(source.listAfter(deliveredIndex), summary)
+		if deliveredIndex == state.startIndex {
+			// The source's BaseIndex is no delivery of this node's.
+			state.startIndex = data.deliveredIndex
+		}
 	}
 }
 
@@ -276,10 +317,9 @@ func (r *room) replacePendingData(entries []dataEntry, summary *wire.HistorySumm
 	for _, entry := range entries {
 		data.appendMessage(entry.time, entry.message)
 		sequences[entry.message.From] = entry.message.Sequence
-		if sender := r.members.Get(entry.message.From); sender != nil {
-			sender.state.DataSequence = max(sender.state.DataSequence, entry.message.Sequence)
-		}
 	}
+	r.raiseDataSequences(entries)
+	data.requiredIndex, data.inheritedIndex = summary.DeliveredIndex, 0
 	for _, inherited := range summary.Members {
 		sequences[inherited.ID] = max(sequences[inherited.ID], inherited.DataSequence)
 		if m := r.members.Get(inherited.ID); m != nil {

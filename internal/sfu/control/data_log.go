@@ -28,6 +28,8 @@ type dataLog struct {
 	// deliveredIndex is the highest index that clients may see. Later entries are pending.
 	deliveredIndex               uint64
 	deliveredBytes, pendingBytes int
+	// requiredIndex is the last entry that an earlier owner may have echoed without this node's acknowledgement, or 0. It may be pending.
+	requiredIndex uint64
 	// ownerSerial is the last replicated serial of the latest earlier owner that had loaded the roster.
 	ownerSerial uint64
 }
@@ -73,6 +75,11 @@ func (l *dataLog) hasEntry(index uint64) bool {
 
 // isKnownIndex reports whether a client that has received index can continue in this log.
 func (l *dataLog) isKnownIndex(index uint64) bool { return index <= l.baseIndex || l.hasEntry(index) }
+
+// isIncomplete reports whether the log lacks entries that may have been echoed.
+func (l *dataLog) isIncomplete() bool {
+	return l.getLastIndex() < l.deliveredIndex || l.requiredIndex >= l.deliveredIndex && !l.isKnownIndex(l.requiredIndex)
+}
 
 func (l *dataLog) getLastIndex() uint64 {
 	if len(l.entries) == 0 {

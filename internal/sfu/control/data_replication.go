@@ -69,6 +69,8 @@ type standbyData struct {
 	sentIndex, ackedIndex uint64
 	unacked               []dataChunk
 	isWaiting             bool
+	// isAdopted means that the standby's grant is from the previous owner, whose echoes waited for its acknowledgements.
+	isAdopted bool
 	// expiryTime is when the grant of a silent standby expires, on the monitor's running clock, or 0 if it answers.
 	expiryTime eventloop.Time
 	// isFenced means that the store has confirmed this node's ownership after expiryTime.
@@ -125,6 +127,9 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 		l.data.sentIndex, l.data.ackedIndex = log.baseIndex, 0
 	}
 	message.PreviousDataIndex, message.DeliveredDataIndex = l.data.sentIndex, log.deliveredIndex
+	if message.RequiredDataIndex = log.requiredIndex; !l.data.isAdopted {
+		message.RequiredDataIndex = max(log.requiredIndex, log.inheritedIndex)
+	}
 	if !l.room.hasEarlierHistory() || log.inheritedGapIndex > log.deliveredIndex {
 		message.InheritedSerial = log.ownerSerial
 	}
@@ -290,6 +295,11 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 		s.data.removeThrough(previousIndex, s.members.ListValues())
 	}
 	s.data.mergeMessages(now, previousIndex, message.Data, message.DataAges)
+	if len(message.Data) > 0 && message.Data[len(message.Data)-1].Index > s.data.requiredIndex {
+		// The owner's log has passed an earlier owner's requiredIndex, with or without that entry.
+		s.data.requiredIndex = 0
+	}
+	s.data.requiredIndex = max(s.data.requiredIndex, message.RequiredDataIndex)
 	if deliveredIndex == 0 {
 		deliveredIndex = s.data.getLastIndex()
 	}
@@ -310,17 +320,18 @@ func (s *standbyRoom) isHistoryAtRisk(silence time.Duration) bool {
 
 // inheritData continues the log of the previous owner. The room's members and lastSerial are set.
 func (r *room) inheritData(log dataLog) {
-	if log.getLastIndex() < log.deliveredIndex {
-		// The owner has failed while it copied its history to this node.
-		log = dataLog{baseIndex: log.deliveredIndex, deliveredIndex: log.deliveredIndex, ownerSerial: log.ownerSerial}
-		for _, m := range r.members.ListValues() {
-			m.state.LostDataIndex = log.baseIndex
-		}
+	r.data = roomData{dataLog: log}
+	if pending := log.listPending(); len(pending) > 0 {
+		r.raiseDataSequences(pending)
+		r.data.inheritedIndex = log.getLastIndex()
 	}
-	for _, entry := range log.listPending() {
+}
+
+// raiseDataSequences records entries as accepted in the state of their senders.
+func (r *room) raiseDataSequences(entries []dataEntry) {
+	for _, entry := range entries {
 		if sender := r.members.Get(entry.message.From); sender != nil {
 			sender.state.DataSequence = max(sender.state.DataSequence, entry.message.Sequence)
 		}
 	}
-	r.data = roomData{dataLog: log}
 }

@@ -64,7 +64,7 @@ func (r *room) readStoredHistory() {
 	state.isReadingStore = true
 	roster.ReadMessages(n.store, r.key.Name, state.source.Epoch, func(messages []roster.StoredMessage, err error) {
 		state.isReadingStore = false
-		if err != nil && n.monitor.GetRunningTime().Sub(state.claimTime) < dataRetention || r.isClosed {
+		if err != nil && n.monitor.GetRunningTime().Sub(state.claimTime) < dataRetention || r.isClosed || r.hasEarlierHistory() {
 			return
 		}
 		if state.hasReadStore = true; len(messages) > 0 && state.summary == nil {

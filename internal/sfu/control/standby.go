@@ -215,6 +215,7 @@ func (s *standbyRoom) unregister() {
 }
 
 func (s *standbyRoom) close() {
+	s.archiveData()
 	s.unregister()
 	s.sendCommand(mediaplane.CloseRoom{Room: s.key})
 }

@@ -87,6 +87,9 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	}
 	r.inheritData(s.data)
 	r.startInheritance(s.owner)
+	if r.data.backfill != nil && s.otherStandby != nil {
+		r.data.backfill.addCandidate(s.otherStandby.Address)
+	}
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.updateBeaconProof()
 	r.awaitSenders()
