@@ -42,6 +42,8 @@ type Envelope struct {
 	// PathRequest asks a standby for a PathReport on its loss to one client.
 	PathRequest *mediaplane.MeasurePath
 	PathReport  *mediaplane.PathMeasured
+	// StrayAudio goes from a standby to the owner.
+	StrayAudio *mediaplane.StrayAudio
 
 	HistoryRequest *HistoryRequest
 	HistoryReply   *HistoryReply

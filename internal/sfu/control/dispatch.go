@@ -98,6 +98,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handlePathRequest(*envelope.PathRequest)
 	case envelope.PathReport != nil:
 		n.pathComparison.handleResult(*envelope.PathReport)
+	case envelope.StrayAudio != nil:
+		n.handleStrayAudio(*envelope.StrayAudio)
 	case envelope.HistoryRequest != nil:
 		n.handleHistoryRequest(address, envelope.HistoryRequest)
 	case envelope.HistoryReply != nil:
@@ -159,6 +161,8 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		if session := n.getSession(event.Key); session != nil {
 			session.member.handleAbsenceProbe(event)
 		}
+	case mediaplane.StrayAudio:
+		n.relayStrayAudio(event)
 	case mediaplane.PathMeasured:
 		n.handlePathMeasured(event)
 	case mediaplane.ClientsResponded:

@@ -84,6 +84,8 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 		p.sendToMember(command.Key, command)
 	case mediaplane.ProbeAbsence:
 		p.sendToMember(command.Key, command)
+	case mediaplane.StrayAudio:
+		p.sendToMember(command.Key, command)
 	case mediaplane.QueryStats:
 		p.sendToMember(command.Key, command)
 	}

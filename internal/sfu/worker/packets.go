@@ -32,7 +32,7 @@ func (s *session) getPacketOverhead() int {
 
 func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet []byte) {
 	if s.cipher == nil {
-		if !s.holdEarlyMedia(source, kind, packet) {
+		if !s.holdEarlyMedia(source, kind, packet) && !s.relayStrayAudio(kind, packet) {
 			s.worker.totals.Dropped.NotForwarding++
 		}
 		return

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/media/pacer"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -41,6 +42,7 @@ type session struct {
 	checkSource ice.Endpoint
 	flight      flightRepeater
 	replicator  replicator
+	strayPacer  pacer.Pacer
 }
 
 func newSession(r *room, key mediaplane.SessionKey) *session {

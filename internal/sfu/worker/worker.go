@@ -9,6 +9,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/media/pacer"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -79,6 +80,7 @@ type Worker struct {
 	lookahead          lookahead
 	receiveBuffer      []byte
 	sendBuffer         []byte
+	strayPacer         pacer.Pacer
 }
 
 // New returns a Worker with no rooms.
@@ -134,6 +136,8 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		w.measurePath(command.Key)
 	case mediaplane.ProbeAbsence:
 		w.probeAbsence(command)
+	case mediaplane.StrayAudio:
+		w.handleStrayAudio(command)
 	case mediaplane.QueryStats:
 		if s := w.findSession(command.Key); s != nil {
 			w.config.Emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: s.getStats()})

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
 func TestSpeakerIsHeardThroughAnOutageOfOnlyItsDownlink(t *testing.T) {
-	expectedfailure.Mark(t, "after 5 s without a response, the client's ICE agent selects a standby, as libwebrtc does")
 	plan := buildPlan(t, `{duration: 30s, links: {good: `+goodLink+`}, rooms: [{size: 2, cameras: 0, links: good, join: {over: 0s}}]}`)
 	speaker, listener := plan.Participants[0], plan.Participants[1]
 	rate := speaker.Down.Rate[0].Rate

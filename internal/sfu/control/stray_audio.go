@@ -1,0 +1,20 @@
+package control
+
+import (
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
+
+// relayStrayAudio passes a standby's packet to the owner. For a silent one it would only queue.
+func (n *Node) relayStrayAudio(audio mediaplane.StrayAudio) {
+	if s := n.getStandbyRoom(audio.Key.Room); s != nil && !s.watch.peer.IsDown(inquiryDelay) {
+		n.send(s.owner.Address, &wire.Envelope{StrayAudio: &audio})
+	}
+}
+
+func (n *Node) handleStrayAudio(audio mediaplane.StrayAudio) {
+	if link := n.getStandbyLink(audio.Key.Room.Name, audio.Key.Room.Epoch); link != nil {
+		audio.Key.Room = link.room.key
+		link.room.sendCommand(audio)
+	}
+}
