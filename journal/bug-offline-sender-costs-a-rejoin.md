@@ -33,7 +33,8 @@ A first attempt made the node wait for the gateways' heartbeats instead. It miss
 | Two faults | 3,031 | 2,061 | 1,056 |
 | Misses of promise 3 in all runs | | 7 | 0 |
 
-Rejoins for any other cause are included. With half of the links weak and no outage, a kill and a drain caused 20 rejoins in 150 runs, against 15 before. Nothing ran on real processes or in a browser.
+Rejoins for any other cause are included. With half of the links weak and no outage, a kill and a drain caused 20 rejoins in 150 runs, against 15 before.
+On real processes, a Chromium listener rejoined when the owner was killed during its peer's outage, and with the fix did not; one run each.
 
 **Cost.** About 10 kbps to each offline sender until it returns or is removed. A new owner keeps its session for that long, instead of 10 s.
 
