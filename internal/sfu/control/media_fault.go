@@ -133,10 +133,12 @@ func (s *session) isConnecting() bool {
 	return s.state.RemoteFingerprint != "" && s.state.Replica == nil && !s.isPathAlive && !s.isNominated
 }
 
-// listInitialStandbys returns the standbys for the first offer of the member's next session. They
-// are listed only after a failure to connect, to tell a fault of this node from one of the client.
+// listInitialStandbys returns the standbys for the first offer of the member's next session. They are listed only after a failure
+// to connect, or a loss of the path while no client answers this node, to tell a fault of this node from one of the client.
 func (m *member) listInitialStandbys() []*standbyLink {
-	if !m.room.node.hasMediaFault() && (m.session == nil || !m.session.isConnecting()) {
+	n := m.room.node
+	hasPathFailed := m.session != nil && m.session.isConnecting() || m.hasOnlySignalling() && n.outboundSilence.hasSilentSessions
+	if !n.hasMediaFault() && !hasPathFailed {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(m.room.standbys), func(link *standbyLink) bool { return !link.isLive() })
