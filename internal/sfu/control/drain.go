@@ -180,7 +180,7 @@ func (d *drain) moveRooms() {
 		d.busyTime = now
 	}
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval
-	if !d.isEnding && (isIdle && d.checkCopiesStored() || now.Sub(d.startTime) >= drainTimeout-time.Second) {
+	if !d.isEnding && (isIdle && d.checkCopiesStored() || d.isOverdue()) {
 		d.isEnding = true
 		n.passOnEndedRooms()
 	}
@@ -189,6 +189,11 @@ func (d *drain) moveRooms() {
 		d.isUnregistering = true
 		d.unregisterNode()
 	}
+}
+
+// isOverdue reports whether only the time to unregister is left of drainTimeout.
+func (d *drain) isOverdue() bool {
+	return d.node.loop.Now().Sub(d.startTime) >= drainTimeout-time.Second
 }
 
 // checkCopiesStored reports whether the node may exit with its copies of rooms, and reads the store until it may.
@@ -209,10 +214,17 @@ func (d *drain) checkCopiesStored() bool {
 	return false
 }
 
-// unregisterNode tries once; gateways remove the record of a node that stays dead.
+// unregisterNode ends the drain even if it fails, unless the store may need this node's copies. Gateways remove the record of a node that stays dead.
 func (d *drain) unregisterNode() {
 	n := d.node
-	finish := func(store.Result, error) {
+	finish := func(_ store.Result, err error) {
+		if err != nil && !d.isOverdue() {
+			// The store has failed since the last read, which therefore no longer excludes a loss.
+			if d.hasReadStore = false; !d.checkCopiesStored() {
+				d.isEnding, d.isUnregistering = false, false
+				return
+			}
+		}
 		n.logger.Info("drain finished", "remainingRooms", n.rooms.GetCount())
 		d.isDrained = true
 		for _, done := range d.callbacks {

@@ -1,0 +1,9 @@
+# Draining nodes exited with the last copies of a room, although the store had just failed
+
+**Found by** the extended search, seed 592. Both nodes drained, every store disk was wiped 250 ms later, and the roster was lost.
+
+**Cause.** A drain ended after one successful read of the store. The unregistration that followed timed out, and its error was ignored.
+
+**Fix.** After a failed unregistration, a node that holds copies waits for the store again, within the drain's 20 s.
+
+**Test.** `wipe-before-drain-unregisters.yaml` in `TestPastFindingsStayFixed`.
