@@ -17,7 +17,11 @@ func TestOpenFindingsKeepTheRoster(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-roster")
 }
 
-// checkOpenFindings runs each scenario of directory, whose first line says how it breaks a promise.
+func TestOpenFindingsConverge(t *testing.T) {
+	checkOpenFindings(t, "testdata/open-convergence")
+}
+
+// checkOpenFindings runs each scenario of directory, whose first line describes its failure.
 func checkOpenFindings(t *testing.T, directory string) {
 	paths, _ := filepath.Glob(directory + "/*.yaml")
 	for _, path := range paths {

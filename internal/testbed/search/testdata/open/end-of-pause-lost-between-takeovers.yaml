@@ -1,0 +1,14 @@
+# A gateway loses the message that ends a screen's pause between two takeovers, and the rejoin comes 0.4 s late.
+seed: 2768
+duration: 20s
+cluster: {sfu_nodes: 5, zones: 2, node_max_participants: 0}
+links:
+  clean: {rtt: [20ms, 80ms], down: {rate: 700kbps}, up: {rate: 500kbps}}
+  lossy: {rtt: [60ms, 160ms], jitter: 10ms, loss: [2%, 5%], burst_length: 2, down: {rate: 700kbps}, up: {rate: 500kbps}}
+  varying: {rtt: [60ms, 160ms], loss: [0%, 2%], down: {swing: {min: 300kbps, max: 1500kbps, every: [2s, 6s]}}, up: {swing: {min: 300kbps, max: 1Mbps, every: [2s, 6s]}}}
+rooms:
+  - {name: early, size: 6, cameras: 1, screen_shares: 1, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {over: 1s}}
+faults:
+  - {at: 5.257s, action: isolate-clients, target: "sfu:busiest", count: 1, recover_after: 780ms}
+  - {at: 5.817s, action: isolate, target: "gateway:busiest", count: 1, recover_after: 930ms}
+  - {at: 7.087s, action: isolate-clients, target: "sfu:busiest", count: 2, recover_after: 430ms}
