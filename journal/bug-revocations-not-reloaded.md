@@ -6,6 +6,6 @@
 
 **Fix.** The node whose scan covers a released room with active revocations loads it, unless it has that state. It does not pass that copy on: it cannot know whether other holders exist, so each restart would add three.
 
-**Cost and limit.** Up to one more copy of each such room. After a restart of all nodes there is one copy and not three, and none for up to a minute after its node stops.
+**Cost.** Up to one more copy of each such room. [A later fix](bug-scanned-revocations-have-one-copy.md) keeps three.
 
 **Test.** `TestRemovalSurvivesLossOfStoreAfterAllNodesRestartTogether` in `internal/gateway`.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -179,4 +180,31 @@ func TestRemovalSurvivesLossOfStoreAfterAllNodesRestartTogether(t *testing.T) {
 	c.Database.Restore(memstore.New())
 	c.Loop.RunFor(10 * time.Second)
 	checkJoinIsRevoked(t, c, revoked)
+}
+
+func TestRemovalThatWasLoadedFromTheStoreSurvivesLaterRestartsAndLossOfStore(t *testing.T) {
+	for _, isDrain := range []bool{false, true} {
+		for _, nodeCount := range []int{3, 6} {
+			t.Run(fmt.Sprintf("drain %t, %d nodes", isDrain, nodeCount), func(t *testing.T) {
+				t.Parallel()
+				c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
+				revoked := startRemovalInEndedRoom(t, c)
+				for _, node := range c.Nodes {
+					node.Restart()
+				}
+				c.Loop.RunFor(5 * time.Minute)
+				for _, node := range c.Nodes {
+					if isDrain {
+						node.Run(func() { node.Node.Drain(node.Kill) })
+						c.Loop.RunFor(2 * time.Second)
+					}
+					node.Restart()
+					c.Loop.RunFor(4 * time.Second)
+				}
+				c.Database.Restore(memstore.New())
+				c.Loop.RunFor(10 * time.Second)
+				checkJoinIsRevoked(t, c, revoked)
+			})
+		}
+	}
 }

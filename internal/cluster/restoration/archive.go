@@ -17,6 +17,9 @@ const (
 	// copyLifetime is how long a copy outlasts the node's role in its room. It is shorter than
 	// roster.Retention, so that a lost store seldom regains a room that was deleted in the ordinary way.
 	copyLifetime = roster.Retention - time.Minute
+	// scanLifetime is how long after its scanTime the holder of a scanned copy replaces other holders. It spans a few scans. Without
+	// a limit, the holders of every earlier scan would do so too, and each restart of a node would add three.
+	scanLifetime = 3 * time.Minute
 	// maxWriteCount rooms are written at once. More end a restoration sooner, until the store's deadline is exceeded.
 	maxWriteCount = 16
 )
@@ -37,8 +40,9 @@ type ArchivedCopy struct {
 	*roster.Copy
 	// Holders are the processes that are known to keep a copy.
 	Holders []roster.Grant
-	// IsScanned means that the copy is from this node's scan of the store, and that no other holder counts on it.
+	// IsScanned means that the copy is from a node's scan of the store. scanTime is when this node last received it, or had the room in its share.
 	IsScanned bool
+	scanTime  eventloop.Time
 	// usageTime is when the node last owned the room or stood by for it.
 	usageTime eventloop.Time
 	// retiredEpoch is the highest of the earlier rooms of this name.
@@ -88,17 +92,30 @@ func (a *Archive) LacksState(header roster.Header) bool {
 	return known == nil || known.Header.Precedes(header)
 }
 
-// PutScannedCopy takes a released room that was read from the store, unless the Archive has that state.
-func (a *Archive) PutScannedCopy(copied *roster.Copy) {
-	if !a.LacksState(copied.Header) {
-		return
+// PutScannedCopy takes a released room that was read from the store, and that holders keep. The node remains one of the room's own holders if it is.
+func (a *Archive) PutScannedCopy(copied *roster.Copy, holders []roster.Grant) {
+	room := copied.Header.Room
+	if previous := a.copies[room]; a.LacksState(copied.Header) {
+		a.replaceCopy(copied)
+		// A standby's copy lacks only the release.
+		a.copies[room].IsScanned = previous == nil || previous.IsScanned || previous.Header.GetFloor() != copied.Header.GetFloor()
 	}
-	previous := a.copies[copied.Header.Room]
-	a.replaceCopy(copied)
-	// A standby's copy lacks only the release, so the node remains one of its holders.
-	if previous == nil || previous.IsScanned || previous.Header.GetFloor() != copied.Header.GetFloor() {
-		archived := a.copies[copied.Header.Room]
-		archived.Holders, archived.IsScanned = nil, true
+	if archived := a.copies[room]; archived.IsScanned && !copied.Header.Precedes(archived.Header) {
+		archived.Holders, archived.scanTime = holders, a.loop.Now()
+	}
+}
+
+// RenewScannedCopies makes scanner, which is this node, the first holder of the scanned copies of the rooms for which isInShare is true.
+func (a *Archive) RenewScannedCopies(scanner roster.Grant, isInShare func(room string) bool) {
+	// The order of this iteration has no effect on any output.
+	for room, archived := range a.copies {
+		if !archived.IsScanned || !isInShare(room) {
+			continue
+		}
+		if archived.scanTime = a.loop.Now(); slices.Index(archived.Holders, scanner) != 0 {
+			others := slices.DeleteFunc(slices.Clone(archived.Holders), func(holder roster.Grant) bool { return holder.Address == scanner.Address })
+			archived.Holders = slices.Insert(others, 0, scanner)
+		}
 	}
 }
 
@@ -145,9 +162,11 @@ func (a *Archive) RemoveExpired(isHeld func(room string) bool, wallTime time.Tim
 }
 
 // ListEndedRooms returns the copies of the rooms that have no member and for which isSelected is true, in name order.
+// It omits those of a scan that is over scanLifetime old.
 func (a *Archive) ListEndedRooms(isSelected func(*ArchivedCopy) bool) (copies []*ArchivedCopy) {
 	for _, archived := range a.copies {
-		if len(archived.Members) == 0 && isSelected(archived) {
+		isSuperseded := archived.IsScanned && a.loop.Now().Sub(archived.scanTime) > scanLifetime
+		if len(archived.Members) == 0 && !isSuperseded && isSelected(archived) {
 			copies = append(copies, archived)
 		}
 	}

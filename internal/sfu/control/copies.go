@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
@@ -52,15 +53,30 @@ func (n *Node) archiveDelta(message *wire.Replication) {
 	if delta == nil {
 		return
 	}
-	n.archive.ApplyDelta(delta, message.CopyHolders)
+	n.putReplicatedCopy(message)
 	n.store.RaiseFloor(delta.Header.GetFloor())
 	if message.IsUnwritten || n.store.GetStatus().IsRestoring {
 		n.archive.RestoreRoom(delta.Header.Room)
 	}
 }
 
+func (n *Node) putReplicatedCopy(message *wire.Replication) {
+	if message.Roster.IsScanned {
+		n.archive.PutScannedCopy(&message.Roster.NewSnapshot().Copy, message.CopyHolders)
+	} else {
+		n.archive.ApplyDelta(message.Roster, message.CopyHolders)
+	}
+}
+
 // replenishCopies replaces the failed holders of the rooms that no owner replicates any more. The first running holder of each does so.
 func (n *Node) replenishCopies() {
+	first, last := n.registry.GetRingShare()
+	const bucketWidth = 1 << 64 / schema.BucketCount
+	startKey, endKey := schema.GetBucketKey(int(first/bucketWidth)), schema.GetBucketKey(int(last/bucketWidth)+1)
+	n.archive.RenewScannedCopies(n.newGrant(0), func(room string) bool {
+		key := schema.GetHeaderKey(room)
+		return key >= startKey && key < endKey
+	})
 	isStopped, sentCount := func(holder roster.Grant) bool { return !n.isRunning(holder) }, 0
 	for _, ended := range n.archive.ListEndedRooms(func(ended *restoration.ArchivedCopy) bool {
 		index := slices.IndexFunc(ended.Holders, n.isRunning)
@@ -68,7 +84,7 @@ func (n *Node) replenishCopies() {
 			(len(ended.Holders) <= wire.MaxStandbys || slices.ContainsFunc(ended.Holders, isStopped))
 	}) {
 		if sentCount < maxReplenishedCount && n.getKnownOwner(ended.Header.Room).Address == "" &&
-			n.addCopyHolders(ended.Copy, slices.DeleteFunc(slices.Clone(ended.Holders), isStopped)) {
+			n.addCopyHolders(ended, slices.DeleteFunc(slices.Clone(ended.Holders), isStopped)) {
 			sentCount++
 		}
 	}
@@ -82,7 +98,7 @@ func (n *Node) loadEndedRooms(headers []roster.Header) {
 	roster.ReadCopy(n.loop, n.store, headers[0], func(stored roster.Copy, err error) {
 		if err == nil && stored.Header.Encoded == headers[0].Encoded {
 			n.store.RaiseFloor(stored.Header.GetFloor())
-			n.archive.PutScannedCopy(&stored)
+			n.archive.PutScannedCopy(&stored, []roster.Grant{n.newGrant(0)})
 		}
 		if !n.store.hasRecentlyFailed() {
 			n.loadEndedRooms(headers[1:])
@@ -92,8 +108,8 @@ func (n *Node) loadEndedRooms(headers []roster.Header) {
 
 // passOnEndedRooms replaces this node as a holder of ended rooms, before it exits.
 func (n *Node) passOnEndedRooms() {
-	for _, ended := range n.archive.ListEndedRooms(func(ended *restoration.ArchivedCopy) bool { return !ended.IsScanned }) {
-		n.addCopyHolders(ended.Copy, slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
+	for _, ended := range n.archive.ListEndedRooms(func(*restoration.ArchivedCopy) bool { return true }) {
+		n.addCopyHolders(ended, slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
 			return holder.Address == n.self.Address || !n.isRunning(holder)
 		}))
 	}
@@ -105,7 +121,7 @@ func (n *Node) isRunning(process roster.Grant) bool {
 }
 
 // addCopyHolders extends holders to as many as a live room has, if there are peers for that, and sends each the copy.
-func (n *Node) addCopyHolders(copied *roster.Copy, holders []roster.Grant) (isSent bool) {
+func (n *Node) addCopyHolders(copied *restoration.ArchivedCopy, holders []roster.Grant) (isSent bool) {
 	var taken []wire.Standby
 	for _, holder := range holders {
 		taken = append(taken, wire.Standby{Grant: holder})
@@ -123,7 +139,8 @@ func (n *Node) addCopyHolders(copied *roster.Copy, holders []roster.Grant) (isSe
 		return false
 	}
 	message := &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(), CopyHolders: holders, IsReleased: true}
-	n.archive.ApplyDelta(message.Roster, holders)
+	message.Roster.IsScanned = copied.IsScanned
+	n.putReplicatedCopy(message)
 	for _, holder := range holders {
 		if holder.Address != n.self.Address {
 			n.send(holder.Address, &wire.Envelope{Replication: message})
