@@ -7,3 +7,6 @@
 **Fix.** After a failed unregistration, a node that holds copies waits for the store again, within the drain's 20 s.
 
 **Test.** `wipe-before-drain-unregisters.yaml` in `TestPastFindingsStayFixed`.
+
+**Remaining report.** The whole schedule of seed 592 now keeps both rosters, but the search still reports it. A newcomer claims one room first, so its versions skip ahead, and the
+earlier member gets a new roster in `joined`, as the protocol specifies. The checker records only a member's first roster, and reports that skip as a gap.

@@ -1,6 +1,6 @@
-# After an owner's isolation of 5.7 s, the tiles on a varying downlink stay paused for over 5 s.
+# After an owner's isolation of several seconds, the tiles on a varying downlink stay paused for over 5 s.
 seed: 6000230
-duration: 33s
+duration: 24s
 cluster: {sfu_nodes: 3, zones: 2, node_max_participants: 5}
 links:
   clean: {rtt: [20ms, 80ms], down: {rate: 700kbps}, up: {rate: 500kbps}}
@@ -11,7 +11,7 @@ rooms:
   - {name: fault0, size: 3, cameras: 3, screen_shares: 1, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {start: 0s, over: 1s}, stay: [1500ms, 3s]}
   - {name: fault1, size: 2, cameras: 0, screen_shares: 0, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {start: 890ms, over: 1s}, stay: [1500ms, 3s]}
 faults:
-  - {at: 2.727s, action: isolate, target: "client:random", count: 1, recover_after: 1.53s}
-  - {at: 3.719s, action: kill, target: "sfu:standby-of-busiest", count: 1, recover_after: 5.41s}
-  - {at: 6.053s, action: isolate, target: "zone:random", count: 2, recover_after: 5.66s}
-  - {at: 6.427s, action: isolate-clients-outbound, target: "gateway:busiest", count: 1, recover_after: 8.53s}
+  - {at: 2.67s, action: isolate, target: "client:random", count: 1, recover_after: 1.53s}
+  - {at: 3.70s, action: kill, target: "sfu:standby-of-busiest", count: 1, recover_after: 5.41s}
+  - {at: 5.96s, action: isolate, target: "zone:random", count: 2, recover_after: 5.19s}
+  - {at: 6.43s, action: isolate-clients-outbound, target: "gateway:busiest", count: 1, recover_after: 8.53s}
