@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -14,10 +12,12 @@ const maxArchivedLogs = 4
 // archivedLog is the data log of a term or a standby's grant that has ended. The next owner may lack messages that were echoed in it.
 type archivedLog struct {
 	// owner is zero for a standby's log.
-	owner   roster.Grant
-	log     dataLog
-	summary wire.HistorySummary
-	timer   *eventloop.Timer
+	owner roster.Grant
+	// hasServed is false for a standby's log, and for a claim whose outcome is unknown.
+	hasServed bool
+	log       dataLog
+	summary   wire.HistorySummary
+	timer     *eventloop.Timer
 	// earlier is the node's previous archivedLog of the room, or nil.
 	earlier *archivedLog
 }
@@ -25,7 +25,7 @@ type archivedLog struct {
 // archiveData keeps the room's log for dataRetention.
 func (r *room) archiveData(successor roster.Grant) {
 	n, name := r.node, r.key.Name
-	archived := &archivedLog{owner: n.newGrant(r.key.Epoch), log: r.data.dataLog, summary: wire.HistorySummary{
+	archived := &archivedLog{owner: n.newGrant(r.key.Epoch), hasServed: true, log: r.data.dataLog, summary: wire.HistorySummary{
 		Successor: successor, RosterVersion: r.rosterVersion, BaseIndex: r.data.baseIndex, LastSerial: r.lastSerial,
 		DeliveredIndex: max(r.data.deliveredIndex, r.data.requiredIndex, r.data.inheritedIndex), Members: listHistoryMembers(r.listMemberStates()),
 	}}
@@ -51,6 +51,16 @@ func (s *standbyRoom) newArchivedLog() *archivedLog {
 	return &archivedLog{log: s.data, summary: wire.HistorySummary{Members: listHistoryMembers(s.members.ListValues())}}
 }
 
+// archiveUnconfirmedClaim refers the successor of grant, if its claim has committed, to the log of earlierOwner.
+func (n *Node) archiveUnconfirmedClaim(name string, grant, earlierOwner roster.Grant) {
+	// A claim that has not committed is repeated with the same grant.
+	if archived := n.findArchivedLog(name, grant); archived == nil {
+		n.addArchivedLog(name, &archivedLog{owner: grant, summary: wire.HistorySummary{EarlierOwner: earlierOwner}})
+	} else if !archived.hasServed {
+		archived.summary.EarlierOwner = earlierOwner
+	}
+}
+
 func (n *Node) addArchivedLog(name string, archived *archivedLog) {
 	archived.timer = n.loop.RunAfter(dataRetention, func() { n.removeArchivedLog(name, archived) })
 	archived.earlier, n.archivedLogs[name] = n.archivedLogs[name], archived
@@ -70,6 +80,14 @@ func (n *Node) removeArchivedLog(name string, archived *archivedLog) {
 	if n.archivedLogs[name] == archived {
 		delete(n.archivedLogs, name)
 	}
+}
+
+func (n *Node) findArchivedLog(name string, owner roster.Grant) *archivedLog {
+	archived := n.archivedLogs[name]
+	for archived != nil && archived.owner != owner {
+		archived = archived.earlier
+	}
+	return archived
 }
 
 // listArchivedLogs returns the room's logs, the latest first.
@@ -93,7 +111,7 @@ func listHistoryMembers(states []*wire.MemberState) (members []wire.HistoryMembe
 // getSuccessor returns the grant to which this node has recently yielded the room, or zero.
 func (n *Node) getSuccessor(name string) roster.Grant {
 	for _, archived := range n.listArchivedLogs(name) {
-		if archived.owner.Address != "" {
+		if archived.hasServed {
 			return archived.summary.Successor
 		}
 	}
@@ -115,11 +133,10 @@ func (n *Node) readHistory(request *wire.HistoryRequest) *wire.HistoryReply {
 	if request.TargetIndex != 0 {
 		return n.readBackfillPage(request)
 	}
-	reply, logs := &wire.HistoryReply{Request: *request}, n.listArchivedLogs(request.Room)
-	position := slices.IndexFunc(logs, func(archived *archivedLog) bool { return archived.owner == request.PreviousOwner })
-	if reply.IsMissing = position < 0; !reply.IsMissing && n.fillPage(reply, logs[position].log.listAfter(request.AfterIndex)) {
+	reply, archived := &wire.HistoryReply{Request: *request}, n.findArchivedLog(request.Room, request.PreviousOwner)
+	if reply.IsMissing = archived == nil; !reply.IsMissing && n.fillPage(reply, archived.log.listAfter(request.AfterIndex)) {
 		// The recipient, which may be this node, modifies the summary.
-		reply.Summary = new(logs[position].summary)
+		reply.Summary = new(archived.summary)
 	}
 	return reply
 }

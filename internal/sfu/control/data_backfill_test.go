@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
@@ -194,4 +197,64 @@ func TestRandomStallsDuringCopiesLoseNoMessage(t *testing.T) {
 			}
 		})
 	}
+}
+
+// synchronousStore calls done before Execute returns.
+type synchronousStore directStore
+
+func (s synchronousStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	done(s.cluster.Database.Apply(transaction), nil)
+}
+
+// dropReplyOfNextClaim drops the store's reply to the next write that makes another node than owner the room's owner.
+func dropReplyOfNextClaim(c *cluster, owner *process) {
+	hasDropped := false
+	c.Database.Watch(schema.HeaderPrefix, func(store.WatchEvent) {
+		roster.ReadHeader(synchronousStore{cluster: c}, room, func(header roster.Header, _ error) {
+			if !hasDropped && header.Owner.Address != owner.Address {
+				hasDropped, c.AreStoreRepliesLost = true, true
+				c.Loop.RunAfter(0, func() { c.AreStoreRepliesLost = false })
+			}
+		})
+	})
+}
+
+// The header then names a node that has never served the room.
+func TestLostReplyToAClaimWithoutReplicaLosesNoMessage(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients, expected := startRoomWithHistory(c)
+	owner, _ := c.GetRoles(room)
+	for _, standby := range c.ListStandbys(room) {
+		standby.Restart()
+	}
+	dropReplyOfNextClaim(c, owner)
+	pauseNodeFor(c, owner, 4*time.Second)
+	clients[2].IsOffline = false
+	c.Loop.RunFor(12 * time.Second)
+	checkDataCounts(t, len(expected), clients...)
+	checkDataGapCount(t, 0, clients...)
+}
+
+// Both standbys take over, and the first echoes. The second's repeated claim replaces its own header, which does not name the first.
+func TestLostReplyToTheSecondStandbysClaimLosesNoMessage(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 5, ZoneCount: 1})
+	sender, receiver := startDataClient(c, c.Gateways[1]), startDataClient(c, c.Gateways[0])
+	c.Loop.RunFor(2 * time.Second)
+	expected := sendNumberedData(c, sender, "earlier ", 1, 100*time.Millisecond)
+	owner, first := c.GetRoles(room)
+	// The first standby's side is the minority, and has the store.
+	for _, p := range append(slices.Clone(c.Nodes), c.Gateways[0]) {
+		p.IsStoreBlocked = p != first
+	}
+	owner.Kill()
+	cutOff(c, []*process{first, c.Gateways[1]}, false)
+	c.Loop.RunFor(5 * time.Second)
+	expected = append(expected, sendNumberedData(c, sender, "later ", 1, time.Second)...)
+	checkDataTexts(t, expected, sender)
+	checkTakeoverCount(t, c, 2)
+	dropReplyOfNextClaim(c, first)
+	healPartition(c)
+	c.Loop.RunFor(10 * time.Second)
+	checkDataTexts(t, expected, sender, receiver)
+	checkDataGapCount(t, 0, sender, receiver)
 }

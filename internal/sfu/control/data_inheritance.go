@@ -31,6 +31,8 @@ type inheritance struct {
 	source roster.Grant
 	// earlierOwner is the next source if the source's term ended during its own inheritance, and otherwise zero.
 	earlierOwner roster.Grant
+	// replacedOwner is the last other owner that this node has read in the header before its claim.
+	replacedOwner roster.Grant
 	// startIndex is the room's deliveredIndex at the takeover.
 	startIndex uint64
 	// fencedSerial is from the header that the claim has replaced.
@@ -53,7 +55,7 @@ type inheritance struct {
 
 // startInheritance follows inheritData at a takeover from source.
 func (r *room) startInheritance(source roster.Grant) {
-	state := &inheritance{source: source, startIndex: r.data.deliveredIndex, takeoverTime: r.node.loop.Now(), gatewayReceiveTimes: map[*gatewayLink]eventloop.Time{}}
+	state := &inheritance{source: source, replacedOwner: source, startIndex: r.data.deliveredIndex, takeoverTime: r.node.loop.Now(), gatewayReceiveTimes: map[*gatewayLink]eventloop.Time{}}
 	for _, link := range r.node.gateways.ListValues() {
 		state.gatewayReceiveTimes[link] = link.receiveTime
 	}
@@ -82,6 +84,13 @@ func (r *room) runAfterInheritance(callback func()) {
 	callback()
 }
 
+// recordReplacedOwner takes the header's owner before each attempt to claim. It is this node after a claim whose reply was lost.
+func (r *room) recordReplacedOwner(owner roster.Grant) {
+	if owner.Epoch < r.key.Epoch {
+		r.data.inheritance.replacedOwner = owner
+	}
+}
+
 // checkFencedSerial takes the header that this node's claim has replaced.
 func (r *room) checkFencedSerial(previous roster.Header) {
 	state := r.data.inheritance
@@ -99,8 +108,8 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 	if previous.FencedSerial > r.data.ownerSerial && !state.hasNoReplica {
 		// The source's serials may have passed those of a standby that it replaced.
 		r.lastSerial = max(r.lastSerial, previous.FencedSerial+serialJump, uint64(previous.LastEpoch)<<serialBits|3<<(serialBits-2))
-		if previous.Owner != state.source && previous.Owner.Epoch < r.key.Epoch {
-			state.source, state.entries, state.summary, state.hasEnded = previous.Owner, nil, nil, previous.Owner.Address == ""
+		if owner := state.replacedOwner; owner != state.source {
+			state.source, state.entries, state.summary, state.hasEnded = owner, nil, nil, owner.Address == ""
 		}
 	}
 	r.deliverReplicatedData()

@@ -209,6 +209,9 @@ func (l *lookup) claimRoom() {
 			l.readHeader()
 		case err != nil:
 			n.logger.Debug("room claim failed", "room", l.request.Room, "error", err)
+			if l.header.MemberCount > 0 {
+				n.archiveUnconfirmedClaim(l.request.Room, grant, l.header.Owner)
+			}
 			l.finish(wire.Location{})
 		default:
 			n.yieldRoom(l.request.Room, grant)

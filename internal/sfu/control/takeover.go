@@ -137,6 +137,7 @@ func (r *room) claimHeader() {
 		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):
 			r.yieldOwnership(header.Owner)
 		default:
+			r.recordReplacedOwner(header.Owner)
 			roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
 				if err != nil {
 					retry(err)
