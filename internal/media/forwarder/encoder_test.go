@@ -126,6 +126,8 @@ type testEncoder struct {
 	keyframeDuration time.Duration
 	// getVideoDelay, if set, delays each picture between capture and sending.
 	getVideoDelay func() time.Duration
+	// forcedKeyframePosition, if set, makes one unrequested keyframe that many pictures after the latest.
+	forcedKeyframePosition int
 
 	position        int
 	numbers         [uplink.MaxLayerCount]uint32
@@ -163,6 +165,9 @@ func (e *testEncoder) encodePicture(captureTime eventloop.Time) {
 	target := e.sender.PollEncoderTarget(e.source)
 	if target.IsDropped {
 		return
+	}
+	if e.forcedKeyframePosition > 0 && e.position >= e.forcedKeyframePosition {
+		target.IsKeyframe, e.forcedKeyframePosition = true, 0
 	}
 	if target.IsKeyframe {
 		e.position = 0

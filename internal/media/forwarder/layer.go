@@ -35,9 +35,8 @@ type layer struct {
 	// costs includes packet headers and excludes keyframes.
 	costs       [allocator.TemporalCount]bwe.Bitrate
 	isAvailable bool
-	// keyframeSize, in bytes, and keyframePosition are those of the latest keyframe.
-	keyframeSize     int
-	keyframePosition picturePosition
+	// keyframeSize is that of the latest keyframe, in bytes.
+	keyframeSize int
 
 	// packetTime is the arrival of the latest packet that was still needed.
 	packetTime eventloop.Time
@@ -57,6 +56,9 @@ type layer struct {
 	frameInterval time.Duration
 	windowStart   eventloop.Time
 	windowBytes   [allocator.TemporalCount]int
+
+	// keyframePositions holds the latest keyframes, newest first.
+	keyframePositions [keyframeHistoryLength]picturePosition
 }
 
 func newLayer(defaults layerDefaults) layer {
@@ -74,7 +76,8 @@ func (l *layer) measureFrame(f *frame, maxGap time.Duration) {
 		l.height = f.height
 	}
 	if f.isKey {
-		l.keyframeSize, l.keyframePosition = len(f.data), f.getPosition()
+		copy(l.keyframePositions[1:], l.keyframePositions[:])
+		l.keyframeSize, l.keyframePositions[0] = len(f.data), f.getPosition()
 	}
 	interval := f.captureTime.Sub(l.captureTime)
 	l.captureTime = f.captureTime

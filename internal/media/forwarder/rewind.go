@@ -11,9 +11,11 @@ import (
 // and the keyframe of another layer, which may complete after later frames of the present one.
 const (
 	// captureTolerance is the error of two layers' capture times for one picture, once both have a sender report.
-	// Until then, keyframes within sharedKeyframeSpan of each other are taken for one picture.
+	// Until then, keyframes within sharedKeyframeSpan of each other are paired in order, and each pair is taken for one picture.
 	captureTolerance   = 12 * time.Millisecond
 	sharedKeyframeSpan = 200 * time.Millisecond
+	// keyframeHistoryLength is the number of frames in sharedKeyframeSpan at 30 frames a second.
+	keyframeHistoryLength = 6
 	// These bound how long a tile's frames wait for the keyframe of their next layer, while its packets keep arriving.
 	// A camera's frames must outlive the wait, so it is shorter than frameLifetime.
 	maxCameraKeyframeWait = 1200 * time.Millisecond
@@ -58,11 +60,44 @@ func (t *tile) isKeyframeBefore(now eventloop.Time, stream *videoStream, layer i
 		return false
 	}
 	captureTime := stream.clock.getCaptureTime(timestamp)
-	if other := t.track.layers[position.layer].keyframePosition; other.stream == position.stream && other.stream != stream &&
-		(!other.stream.clock.hasReport || !stream.clock.hasReport) && captureTime.Sub(other.getCaptureTime()).Abs() < sharedKeyframeSpan {
-		captureTime = other.getCaptureTime()
+	if position.stream != stream && (!position.stream.clock.hasReport || !stream.clock.hasReport) {
+		captureTime = t.track.alignKeyframeTime(picturePosition{stream, layer, timestamp, captureTime}, position)
 	}
 	return position.getCaptureTime().Sub(max(captureTime, now.Add(-maxKeyframeAge))) > captureTolerance
+}
+
+// alignKeyframeTime returns the capture time of key on the clock of reference's stream, where no sender reports relate the two.
+// It pairs the first keyframes of both layers within sharedKeyframeSpan. The result is never after the latest keyframe in that span.
+func (t *track) alignKeyframeTime(key, reference picturePosition) eventloop.Time {
+	referenceLayer := &t.layers[reference.layer]
+	_, latestTime, isShared := referenceLayer.findKeyframeRange(reference.stream, key.captureTime)
+	if !isShared {
+		return key.captureTime
+	}
+	firstTime := key.captureTime
+	for _, previous := range t.layers[key.layer].keyframePositions {
+		if previous.stream != key.stream {
+			continue
+		}
+		if previousTime := key.stream.clock.getCaptureTime(previous.timestamp); key.captureTime.Sub(previousTime) < sharedKeyframeSpan {
+			firstTime = min(firstTime, previousTime)
+		}
+	}
+	if referenceTime, _, isFound := referenceLayer.findKeyframeRange(reference.stream, firstTime); isFound {
+		return min(latestTime, referenceTime.Add(key.captureTime.Sub(firstTime)))
+	}
+	return latestTime
+}
+
+// findKeyframeRange returns the capture times of the first and last keyframe of stream within sharedKeyframeSpan of captureTime.
+func (l *layer) findKeyframeRange(stream *videoStream, captureTime eventloop.Time) (firstTime, lastTime eventloop.Time, isFound bool) {
+	firstTime = eventloop.Never
+	for _, key := range l.keyframePositions {
+		if keyTime := key.getCaptureTime(); key.stream == stream && captureTime.Sub(keyTime).Abs() < sharedKeyframeSpan {
+			firstTime, lastTime, isFound = min(firstTime, keyTime), max(lastTime, keyTime), true
+		}
+	}
+	return firstTime, lastTime, isFound
 }
 
 // wouldRewind reports whether the cached keyframe f is older than what the receiver has been sent of the track.

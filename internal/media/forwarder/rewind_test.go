@@ -2,6 +2,7 @@ package forwarder_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -111,4 +112,49 @@ func TestKeyframeThatWaitsAtTheSenderThroughATakeoverDoesNotRewind(t *testing.T)
 	receiver.subscribe(sender.testClient, 180)
 	expectNoRewind(t, append(shown, receiver.collectPictures(time.Second)...))
 	receiver.expectLayer(time.Second, 0, frameRate-1)
+}
+
+// The second keyframe of the tile's present layer can overtake the first keyframe of its next layer, or both.
+func TestLayerChangeAtConsecutiveKeyframesDoesNotRewind(t *testing.T) {
+	for _, hasReports := range []bool{false, true} {
+		for _, nextLayer := range []int{0, 1} {
+			for _, frameGap := range []int{1, 2, 4} {
+				for _, delay := range []time.Duration{0, 40 * time.Millisecond, 80 * time.Millisecond, 150 * time.Millisecond} {
+					t.Run(fmt.Sprintf("hasReports=%t,nextLayer=%d,frameGap=%d,delay=%v", hasReports, nextLayer, frameGap, delay), func(t *testing.T) {
+						call := newTestCall(t)
+						sender := call.addSender(uplink.Config{}, goodLink)
+						sender.dropsRTCP = !hasReports
+						receiver := call.addReceiver(sender.testClient, cameraLayers[1-nextLayer].Height, goodLink, allCapabilities)
+						call.addReceiver(sender.testClient, 360, goodLink, allCapabilities)
+						call.loop.RunFor(6 * time.Second)
+						delayCameraLayer(sender, nextLayer, delay)
+						sender.forcedKeyframePosition = sender.position
+						receiver.subscribe(sender.testClient, cameraLayers[nextLayer].Height)
+						call.loop.RunFor(time.Second / frameRate)
+						sender.forcedKeyframePosition = frameGap
+						call.loop.RunFor(300 * time.Millisecond)
+						sender.interceptRTP = nil
+						call.loop.RunFor(4 * time.Second)
+						expectNoRewind(t, receiver.pictures)
+						receiver.expectLayer(time.Second, nextLayer, frameRate-1)
+					})
+				}
+			}
+		}
+	}
+}
+
+// delayCameraLayer delays each packet of the layer, and each retransmission, before the sender's uplink.
+func delayCameraLayer(sender *testEncoder, layer int, delay time.Duration) {
+	streams := sender.participant.GetReplica().Uplinks
+	sender.interceptRTP = func(data []byte) []byte {
+		if !slices.ContainsFunc(streams, func(s forwarder.UplinkStream) bool {
+			return s.SSRC == binary.BigEndian.Uint32(data[8:]) && s.MediaIndex == profile.CameraIndex && s.Layer == layer
+		}) {
+			return data
+		}
+		late := slices.Clone(data)
+		sender.call.loop.RunAfter(delay, func() { sender.sendPacket(sender.up, late) })
+		return nil
+	}
 }
