@@ -199,3 +199,18 @@ test('a slot without the keyframe gate never plays, and one error is reported', 
   await advanceTime(5000);
   assert.deepEqual([tile.isPlaying, errorCodes], [false, ['video-unavailable']]);
 });
+
+const todo = 'Firefox lists a frame only when the next packet arrives';
+test("in Firefox, a share's only keyframe is shown within 1 s of a late Slots message", { todo }, async (context) => {
+  const { assignSlot, outputKeyframe, advanceTime } = await startRouter(context, true);
+  assignSlot(createTile());
+  await outputKeyframe(0);
+  assignSlot();
+  await advanceTime(5000);
+  await outputKeyframe(450_000);
+  await advanceTime(40);
+  const tile = createTile();
+  assignSlot(tile);
+  await advanceTime(1000);
+  assert.equal(tile.isPlaying, true);
+});

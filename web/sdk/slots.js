@@ -85,6 +85,7 @@ export class SlotRouter {
     let isPending = false;
     for (const [track, slotIndex] of this.#slotIndexes) {
       const slot = this.#slots[slotIndex];
+      track.keyframeTime = slot?.getKeyframeTime(track.memberId) ?? -Infinity;
       const isConfirmed = slot?.pollPlayable();
       track.setMediaStreamTrack(slot && isConfirmed ? slot.track : null, true);
       isPending ||= Boolean(slot?.isGated) && !isConfirmed && !track.pauseReason;

@@ -1,5 +1,6 @@
 /** @import { SendMessage, Tile } from './protocol.js' */
 /** @import { RemoteVideoTrack } from './track.js' */
+import { ScreenRecovery } from './screen-recovery.js';
 
 /** Merges the changes of one layout pass or window resize. It delays a new tile's first frame by as much. */
 const UPDATE_DELAY_MS = 30;
@@ -58,6 +59,10 @@ export class Subscriber {
   #updateTimer;
   /** @type {ReturnType<typeof setInterval> | undefined} */
   #documentTimer;
+  #screenRecovery = new ScreenRecovery(
+    () => this.#listWaitingScreens(),
+    () => this.sendSubscription(),
+  );
 
   #scheduleUpdate = () => {
     this.#updateTimer ||= setTimeout(() => {
@@ -95,11 +100,17 @@ export class Subscriber {
   sendSubscription() {
     const tiles = this.#computeTiles();
     this.#lastTilesJson = JSON.stringify(tiles);
-    this.#send({ subscribe: { tiles } });
+    const recovery = this.#screenRecovery;
+    recovery.setScreens(tiles.filter(({ source }) => source === 'screen').map(({ memberId }) => memberId));
+    const requested = tiles.filter(
+      ({ memberId, source }) => source !== 'screen' || !recovery.omittedMemberIds.has(memberId),
+    );
+    this.#send({ subscribe: { tiles: requested } });
   }
 
   close() {
     clearInterval(this.#documentTimer);
+    this.#screenRecovery.close();
     for (const watcher of this.#elements.values()) watcher.close();
   }
 
@@ -116,6 +127,17 @@ export class Subscriber {
     for (const [element, { document, track }] of this.#elements) {
       if (element.ownerDocument !== document) this.#watchElement(element, track);
     }
+  }
+
+  /** Maps each screen with a visible element to whether such an element awaits a frame. */
+  #listWaitingScreens() {
+    /** @type {Map<RemoteVideoTrack, boolean>} */
+    const screens = new Map();
+    for (const [element, { track, isVisible }] of this.#elements) {
+      if (track.source === 'screen' && isVisible)
+        screens.set(track, screens.get(track) || track.isAwaitingFrame(element));
+    }
+    return screens;
   }
 
   /**

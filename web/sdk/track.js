@@ -20,11 +20,26 @@ function captureSnapshot(video) {
   return track;
 }
 
+/** @param {HTMLVideoElement} video */
+function getFrameCount(video) {
+  return video.getVideoPlaybackQuality().totalVideoFrames;
+}
+
 /** Media that can be shown in `<video>` elements. */
 export class Track {
   /** @type {Set<HTMLVideoElement>} */
   attachedElements = new Set();
+  /**
+   * When an element was last connected to the browser's track, by `performance.now()`.
+   * @internal
+   */
+  connectTime = -Infinity;
   #stream = new MediaStream();
+  /**
+   * Each element's frame count when the browser's track replaced the snapshot in `#stream`.
+   * @type {Map<HTMLVideoElement, number>}
+   */
+  #snapshotFrameCounts = new Map();
   /** @type {MediaStreamTrack | null} */
   #track = null;
   /**
@@ -50,6 +65,8 @@ export class Track {
     element.autoplay = element.playsInline = element.muted = true;
     element.srcObject = this.#stream;
     this.attachedElements.add(element);
+    this.#snapshotFrameCounts.delete(element);
+    this.connectTime = performance.now();
     return element;
   }
 
@@ -61,8 +78,22 @@ export class Track {
     for (const detached of element ? [element] : [...this.attachedElements]) {
       if (!this.attachedElements.delete(detached)) continue;
       releaseNaturalSize(detached);
+      this.#snapshotFrameCounts.delete(detached);
       if (detached.srcObject === this.#stream) detached.srcObject = null;
     }
+  }
+
+  /**
+   * Reports whether an attached element has received no frame of the browser's track: it is empty, or shows the snapshot.
+   * A browser that counts no frames of a stream reveals only the first case.
+   * @internal
+   * @param {HTMLVideoElement} element
+   */
+  isAwaitingFrame(element) {
+    if (element.srcObject !== this.#stream) return false;
+    if (element.readyState < element.HAVE_CURRENT_DATA) return true;
+    const frameCount = getFrameCount(element);
+    return frameCount > 0 && frameCount === this.#snapshotFrameCounts.get(element);
   }
 
   /**
@@ -75,6 +106,8 @@ export class Track {
   setMediaStreamTrack(track, keepsPicture = false) {
     if (track === this.#track) return;
     this.#track = track;
+    this.#snapshotFrameCounts.clear();
+    this.connectTime = performance.now();
     const snapshot = this.#snapshot;
     const loadedElements = [...this.attachedElements].filter(
       (element) => element.srcObject === this.#stream && element.readyState >= element.HAVE_CURRENT_DATA,
@@ -84,6 +117,7 @@ export class Track {
       // Firefox renders an added track only if the stream has no other, and the element has loaded a frame.
       this.#stream.removeTrack(snapshot);
       this.#stream.addTrack(track);
+      for (const element of loadedElements) this.#snapshotFrameCounts.set(element, getFrameCount(element));
     } else {
       const nextTrack = track ?? this.#snapshot;
       this.#stream = new MediaStream(nextTrack ? [nextTrack] : []);
@@ -125,6 +159,11 @@ export class RemoteVideoTrack extends Track {
    * @type {PauseReason | undefined}
    */
   pauseReason;
+  /**
+   * When the member's latest keyframe entered the track's slot, by `performance.now()`.
+   * @internal
+   */
+  keyframeTime = -Infinity;
   #observer;
 
   /**

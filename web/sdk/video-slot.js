@@ -87,6 +87,7 @@ export class VideoSlot {
   #hasGatedKeyframe = false;
   /** The time of the latest keyframe since the tile last changed. */
   #keyframeTime = -Infinity;
+  #latestKeyframe = { memberId: 0, time: -Infinity };
   /**
    * The member whose keyframes have passed the gate, until the track has output a frame of that member.
    * `startTimestamps` holds the RTP timestamp of its first keyframe on each SSRC.
@@ -115,6 +116,14 @@ export class VideoSlot {
 
   get track() {
     return this.#receiver.track;
+  }
+
+  /**
+   * Returns the time of the slot's latest keyframe if it is of `memberId`, and otherwise -Infinity.
+   * @param {number} memberId
+   */
+  getKeyframeTime(memberId) {
+    return this.#latestKeyframe.memberId === memberId ? this.#latestKeyframe.time : -Infinity;
   }
 
   /** @param {RemoteVideoTrack | undefined} tile The tile to which the latest Slots message assigns the slot. */
@@ -174,6 +183,7 @@ export class VideoSlot {
   async #handleKeyframe(keyframe) {
     const { memberId, ssrc, rtpTimestamp, isMemberChange } = keyframe;
     this.#keyframeTime = performance.now();
+    this.#latestKeyframe = { memberId, time: this.#keyframeTime };
     if (this.#staleFrame && this.#staleFrame.keyframe?.ssrc !== ssrc) {
       this.#staleFrame.keyframe = keyframe;
       this.#staleFrame.deadline = this.#keyframeTime + KEYFRAME_OUTPUT_TIMEOUT_MS;
