@@ -91,3 +91,28 @@ func TestOneLostFrameOfASlowCameraCausesNoRejoin(t *testing.T) {
 	c.addCameras(1, time.Second, 1000)
 	expectEqual(t, "rejoin notices", 0, c.countRejoinsAfterVideoLoss(1100*time.Millisecond, 6*time.Second))
 }
+
+// checkTakeoverWithCamera promotes the standby at several offsets within the frame interval of one camera.
+func checkTakeoverWithCamera(t *testing.T, frameInterval time.Duration) {
+	const offsetCount = 4
+	for index := range offsetCount {
+		offset := frameInterval * time.Duration(index) / offsetCount
+		t.Run("offset="+offset.String(), func(t *testing.T) {
+			c := newCall(t)
+			c.addCameras(1, frameInterval, 1000)
+			c.loop.RunFor(10*time.Second + offset)
+			expectEqual(t, "rejoin requests before the takeover", 0, c.getRejoinRequestCount())
+			c.promoteStandby()
+			c.expectTakeoverWithoutRejoin()
+		})
+	}
+}
+
+func TestTakeoverWithCameraAtTwoFramesASecondCausesNoRejoin(t *testing.T) {
+	checkTakeoverWithCamera(t, 500*time.Millisecond)
+}
+
+func TestTakeoverWithSlowCameraCausesNoRejoin(t *testing.T) {
+	expectedfailure.Mark(t, "a camera's first frame on the new owner does not raise the video watermark, and its second follows the watchdog's deadline")
+	checkTakeoverWithCamera(t, 1250*time.Millisecond)
+}
