@@ -13,8 +13,9 @@ const (
 	// maxFinalSilence is how long a call may end without any packet from a node, or
 	// with a pending rejoin, before it counts as dropped, although its roster entry remains.
 	maxFinalSilence = 15 * time.Second
-	// A timeout is the member's own if its link was slow for minOutage of the preceding outageLookback.
-	minOutage      = 10 * time.Second
+	// A timeout is excused if the member's link was under minEstimate for minOutage of the preceding outageLookback.
+	// The difference allows for the reconnection, and for the delivery of the roster change.
+	minOutage      = 25 * time.Second
 	outageLookback = 30 * time.Second
 )
 
@@ -31,8 +32,7 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 		silence := Spans{{max(record.LastPacketAt, history.JoinAckAt), record.EndAt}}.Subtract(slow).GetDuration()
 		rejoinAt := subject.findPendingRejoin()
 		switch {
-		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout &&
-			slow.Clip(Span{leave.seenAt - outageLookback, leave.seenAt}).GetDuration() >= minOutage:
+		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout && subject.hasOutageBefore(leave.seenAt):
 			verdict.LostToLink++
 		case wasRemoved:
 			verdict.add(PromiseDroppedCalls, name, leave.seenAt, "roster version %d removed member %d with reason %q, although it had not asked to leave",
@@ -45,6 +45,12 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 			verdict.add(PromiseDroppedCalls, name, record.EndAt, "its rejoin at %s never ended", formatTime(rejoinAt))
 		}
 	}
+}
+
+// hasOutageBefore reports whether the member's link excuses a timeout that was first seen at seenAt.
+func (s *Subject) hasOutageBefore(seenAt time.Duration) bool {
+	outages := findSlowSpans(s.Down.Rate, minEstimate).Unite(findSlowSpans(s.Up.Rate, minEstimate))
+	return outages.Clip(Span{seenAt - outageLookback, seenAt}).GetDuration() >= minOutage
 }
 
 // findPendingRejoin returns the start of the first rejoin after the last complete one, or scenario.Forever.

@@ -3,7 +3,6 @@ package checker
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -63,18 +62,22 @@ func (c *rosterCheck) checkHistories() *rosterLog {
 	return c.log
 }
 
-// isStoreDownAtEnd reports whether faults that were never undone may have cost the store its quorum.
+// isStoreDownAtEnd reports whether two of the three store members have a fault that was never undone.
+// A later fault of a member replaces an earlier one.
 func isStoreDownAtEnd(run *Run) bool {
-	downCount := 0
+	downMembers := map[string]bool{}
 	for _, fault := range run.Faults {
-		if fault.RecoverAt < run.Plan.Duration {
-			continue
-		}
-		if strings.HasPrefix(fault.Target, "store:") || fault.Target == string(scenario.TargetRandomZone) {
-			downCount += len(fault.Nodes)
+		action := scenario.Action(fault.Action)
+		affectsOnlyClients := action == scenario.ActionIsolateClients || action == scenario.ActionIsolateClientsOutbound
+		for _, name := range fault.StoreMembers {
+			if fault.RecoverAt < run.Plan.Duration || affectsOnlyClients {
+				delete(downMembers, name)
+			} else {
+				downMembers[name] = true
+			}
 		}
 	}
-	return downCount > 1
+	return len(downMembers) > 1
 }
 
 func (c *rosterCheck) addViolation(at time.Duration, format string, arguments ...any) {

@@ -29,6 +29,8 @@ type Fault struct {
 	Action, Target string
 	// Nodes names every process that the fault hit.
 	Nodes []string
+	// StoreMembers names the store members among them.
+	StoreMembers []string
 	// MediaAddresses are those of the forwarding nodes among them, as clients see them.
 	MediaAddresses []netip.AddrPort
 	// RoomIndexes, in ascending order, limits the entry to the rooms of the shard

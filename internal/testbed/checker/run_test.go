@@ -73,6 +73,12 @@ func (r *Run) restartRoom(at time.Duration) {
 	r.FinalRosters[0] = FinalRoster{RequestAt: at, ReplyAt: at, Version: 1, Members: history.Snapshot}
 }
 
+// addStoreFault records a fault of the named store members, and makes the final read fail.
+func (r *Run) addStoreFault(action scenario.Action, target scenario.Target, recoverAt time.Duration, names ...string) {
+	r.FinalRosters[0].Error = "deadline exceeded"
+	r.Faults = append(r.Faults, Fault{At: 5 * second, RecoverAt: recoverAt, Action: string(action), Target: string(target), Nodes: names, StoreMembers: names})
+}
+
 type runTest struct {
 	change   func(r *Run)
 	expected string
@@ -140,9 +146,26 @@ func TestRoster(t *testing.T) {
 		"failed final read": {func(r *Run) { r.FinalRosters[0].Error = "deadline exceeded" }, "deadline exceeded"},
 		"no final read":     {func(r *Run) { r.FinalRosters = nil }, "no final read"},
 		"scenario leaves the store down": {func(r *Run) {
-			r.FinalRosters[0].Error = "deadline exceeded"
-			r.Faults = []Fault{{At: 5 * second, RecoverAt: scenario.Forever, Target: "store:all", Nodes: []string{"a", "b", "c"}}}
+			r.addStoreFault(scenario.ActionKill, scenario.TargetAllStores, scenario.Forever, "a", "b", "c")
 		}, ""},
+		"scenario leaves a zone with two store members down": {func(r *Run) {
+			r.addStoreFault(scenario.ActionKill, scenario.TargetRandomZone, scenario.Forever, "a", "b")
+		}, ""},
+		"failed final read with one store member in a failed zone": {func(r *Run) {
+			r.addStoreFault(scenario.ActionKill, scenario.TargetRandomZone, scenario.Forever, "a")
+			r.Faults[0].Nodes = []string{"a", "sfu-0", "gateway-0"}
+		}, "deadline exceeded"},
+		"failed final read with two faults of one store member": {func(r *Run) {
+			r.addStoreFault(scenario.ActionPause, scenario.TargetStoreLeader, scenario.Forever, "a")
+			r.addStoreFault(scenario.ActionKill, scenario.TargetRandomZone, scenario.Forever, "a")
+		}, "deadline exceeded"},
+		"failed final read after a restart of the paused store members": {func(r *Run) {
+			r.addStoreFault(scenario.ActionPause, scenario.TargetRandomStore, scenario.Forever, "a", "b")
+			r.addStoreFault(scenario.ActionKill, scenario.TargetAllStores, 20*second, "a", "b", "c")
+		}, "deadline exceeded"},
+		"failed final read with a fault that affects only clients": {func(r *Run) {
+			r.addStoreFault(scenario.ActionIsolateClients, scenario.TargetAllStores, scenario.Forever, "a", "b", "c")
+		}, "deadline exceeded"},
 	})
 }
 
@@ -166,9 +189,17 @@ func TestDroppedCalls(t *testing.T) {
 		"removal":                  {func(r *Run) { r.removeMember(1, protocol.LeaveRemoved) }, `member 2 with reason "removed"`},
 		"timeout on a usable link": {func(r *Run) { r.removeMember(1, protocol.LeaveTimeout) }, `member 2 with reason "timeout"`},
 		"timeout in an outage of the member's link": {func(r *Run) {
-			r.Plan.Participants[1].Up.Rate = scenario.RateSchedule{{Rate: bwe.Mbps}, {At: 10 * second}}
+			r.Plan.Participants[1].Up.Rate = scenario.RateSchedule{{Rate: bwe.Mbps}, {At: 5 * second}}
 			r.removeMember(1, protocol.LeaveTimeout)
 		}, ""},
+		"timeout 19 s after an outage of 11 s": {func(r *Run) {
+			r.Plan.Participants[1].Up.Rate = scenario.RateSchedule{{Rate: bwe.Mbps}, {At: second}, {At: 12 * second, Rate: bwe.Mbps}}
+			r.removeMember(1, protocol.LeaveTimeout)
+		}, `member 2 with reason "timeout"`},
+		"timeout on a slow link that carries audio": {func(r *Run) {
+			r.Plan.Participants[1].Up.Rate = scenario.RateSchedule{{Rate: 250 * bwe.Kbps}}
+			r.removeMember(1, protocol.LeaveTimeout)
+		}, `member 2 with reason "timeout"`},
 		"fatal error":          {func(r *Run) { r.Records[1].History.CloseError = "no-capacity: full" }, "no-capacity: full"},
 		"media stops for good": {func(r *Run) { r.Records[1].LastPacketAt = 20 * second }, "in the last 40.000s"},
 		"rejoin never completes": {func(r *Run) {

@@ -60,7 +60,10 @@ type Subject struct {
 }
 
 func newSubject(member *scenario.Participant, record *Record) *Subject {
-	subject := &Subject{Participant: member, Record: record, Sending: Span{0, record.EndAt}, SlowDown: findSlowSpans(member.Down.Rate), SlowUp: findSlowSpans(member.Up.Rate)}
+	subject := &Subject{
+		Participant: member, Record: record, Sending: Span{0, record.EndAt},
+		SlowDown: findSlowSpans(member.Down.Rate, MinMeasuredRate), SlowUp: findSlowSpans(member.Up.Rate, MinMeasuredRate),
+	}
 	if subject.IsAdmitted() {
 		subject.Measured = Span{record.History.AdmissionRequestAt + JoinGracePeriod, record.EndAt}
 	}
@@ -167,10 +170,10 @@ func (v *TileView) IsShown(at time.Duration) bool {
 	return v.Sender.Sending.Contains(at) && v.Subscribed.Contains(at)
 }
 
-func findSlowSpans(schedule scenario.RateSchedule) Spans {
+func findSlowSpans(schedule scenario.RateSchedule, minRate bwe.Bitrate) Spans {
 	var spans Spans
 	for index, step := range schedule {
-		if step.Rate < MinMeasuredRate {
+		if step.Rate < minRate {
 			spans.Add(Span{step.At, schedule.GetStepEnd(index)})
 		}
 	}

@@ -81,6 +81,9 @@ func (i *FaultInjector) injectFault(fault scenario.Fault) {
 		i.endFault(process.Name, i.active[process.Name])
 		started = append(started, i.startFault(process.Name, fault.Action))
 		record.Nodes = append(record.Nodes, process.Name)
+		if process.Role == RoleStore {
+			record.StoreMembers = append(record.StoreMembers, process.Name)
+		}
 		record.MediaAddresses = append(record.MediaAddresses, process.MediaAddresses...)
 	}
 	record.At = i.config.ReadClock().Sub(i.config.Start)

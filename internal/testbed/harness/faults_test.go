@@ -42,6 +42,32 @@ func (c *recordingCluster) UndoFault(name string, action scenario.Action) error 
 	return nil
 }
 
+// runFaults applies faults, a list in YAML, to a recordingCluster.
+func runFaults(t *testing.T, faults string) (*recordingCluster, *FaultInjector) {
+	t.Helper()
+	parsed, err := scenario.Parse([]byte(`{duration: 4s, links: {a: {rtt: 0s, down: {rate: 1Mbps}, up: {rate: 1Mbps}}},
+rooms: [{size: 1, links: a}], faults: [`+faults+`]}`), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := parsed.BuildPlan()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := &recordingCluster{loop: eventloop.New(0)}
+	injector := StartFaults(FaultConfig{Loop: cluster.loop, Plan: plan, Cluster: cluster, ReadClock: cluster.loop.Now})
+	cluster.loop.RunFor(plan.Duration)
+	return cluster, injector
+}
+
+func TestFaultRecordsListTheirStoreMembers(t *testing.T) {
+	_, injector := runFaults(t, `{at: 1s, action: kill, target: "zone:random"}, {at: 2s, action: kill, target: "store:leader"}`)
+	faults, err := injector.GetFaults()
+	if err != nil || len(faults) != 2 || len(faults[0].StoreMembers) != 0 || !slices.Equal(faults[1].StoreMembers, []string{"store-1"}) {
+		t.Errorf("expected StoreMembers [] and [store-1], actual faults %+v, error %v", faults, err)
+	}
+}
+
 func TestFaultsHitTheirTargetsOnSchedule(t *testing.T) {
 	for _, test := range []struct{ faults, expected string }{
 		{`{at: 1s, action: kill, target: "sfu:busiest", every: 2s}`, "01000ms +kill sfu-1, 03000ms +kill sfu-0"},
@@ -55,18 +81,7 @@ func TestFaultsHitTheirTargetsOnSchedule(t *testing.T) {
 		{`{at: 1s, action: pause, target: "store:leader", recover_after: 2s}, {at: 2s, action: kill, target: "store:all"}`,
 			"01000ms +pause store-1, 02000ms +kill store-0, 02000ms +kill store-1, 02000ms -pause store-1"},
 	} {
-		parsed, err := scenario.Parse([]byte(`{duration: 4s, links: {a: {rtt: 0s, down: {rate: 1Mbps}, up: {rate: 1Mbps}}},
-rooms: [{size: 1, links: a}], faults: [`+test.faults+`]}`), "")
-		if err != nil {
-			t.Fatal(err)
-		}
-		plan, err := parsed.BuildPlan()
-		if err != nil {
-			t.Fatal(err)
-		}
-		cluster := &recordingCluster{loop: eventloop.New(0)}
-		StartFaults(FaultConfig{Loop: cluster.loop, Plan: plan, Cluster: cluster, ReadClock: cluster.loop.Now})
-		cluster.loop.RunFor(plan.Duration)
+		cluster, _ := runFaults(t, test.faults)
 		slices.Sort(cluster.calls)
 		if actual := strings.Join(cluster.calls, ", "); actual != test.expected {
 			t.Errorf("%s: expected %q, actual %q", test.faults, test.expected, actual)
