@@ -24,9 +24,11 @@ A model gave these verdicts. Unless a row says "rerun", its evidence is the link
 | H61, H62, H68, lenient readings | Fixed | [The review](strict-failover-deadline.md). A rejoin's clock still stops while two processes have faults. |
 | H63, H64, H70 | As defined | The same |
 | H65, first keyframe | [Fixed](bug-checker-blames-lost-first-packet.md) | |
-| H66, H67, H69, H71 | Kept | Read only by [the author of the checker's changes](bug-rejoin-waits.md#changes-to-the-checker-and-the-simulator) |
+| H66, H67, H69 | Kept | [An independent review](#review-of-the-checkers-exemptions) |
+| H71 | Two exemptions narrowed, one kept, and one hides an open bug | The same |
 | H75, eased deadline test | Replaced with the old watchdog | [`TestRecoveryDeadlines`](bug-rejoin-waits.md) |
 | H77, eased scenario | [Restored](strict-failover-deadline.md) | |
+| H81, actions that the search omits | Covered by `search --extended` | It draws all five actions, links whose rate changes, and rooms of six with three cameras and a screen share. The plain search is unchanged. Neither leaves a fault in place for over 9 s. |
 
 The documents' two contradictions are gone: the watermarks' description names its exceptions, and so does that of a gateway's failure.
 
@@ -49,3 +51,25 @@ Seeds 91005473, 91007180 and 91007958 still missed, by 34 to 266 ms. 31001968 an
 ## Plain search at e843d91
 
 All 20,000 schedules from seed 94000000 passed. The seeds were fixed beforehand.
+
+## Review of the checker's exemptions
+
+An independent reviewer (a model) ran 600 plain schedules from seed 95000000, and 1,600 extended ones: 400 from 96000000 and 1,200 from 97000000.
+That build had no excuse for a failed final read, a timeout or a deleted room, and logged how much of each other exemption a schedule used.
+Five schedules failed, each with an empty final roster. The four that were read lose every store disk and end every node, which is the documented loss.
+Nothing here ran on real processes.
+
+| Exemption | Verdict | Evidence |
+|---|---|---|
+| H66, the final read waits 40 s | Kept. It ends when a user could first read the roster, and the content is then checked in full. | 228 schedules lost the store. 224 waited 20 ms at most. The other four waited 4 to 19 s, and still failed. |
+| H66, the read stays with one gateway | Kept. A wrong roster still fails, but only one gateway's answers are checked. | Read only; the search does not use that code. |
+| H67, a room restarts after 10 minutes | Kept. Every member's leave must have been acknowledged. | No schedule is long enough. `TestRoster` fails an earlier deletion, and one with a member. |
+| H67, estimated arrival times | Kept. It can hide a miss of up to 150 ms, in a deadline that does not start at a scheduled fault. | Every schedule was also checked with each frame's exact arrival. No count of violations differed. |
+| H69, keyframe requests | Kept. No promise depends on it, but the limit of three is not always met. | Over three requests reached a sender in 19 schedules, six at most. With a FIR counted once for each source: 45 schedules, eight at most. Overlapping faults add to both. |
+| H69, `new_standby_p99_ms` | Kept. It measures the time until a receiver is protected, not until two standbys exist. | Read only. The search separately requires two standbys at its end. |
+| H71, a failed final read | **Narrowed** to two store members that are down | Any two processes of a zone sufficed, although the store kept its quorum. No schedule needs the excuse. Four new cases of `TestRoster` failed before. |
+| H71, a member ends 15 s behind | Kept. The brief sets no deadline for delivery, and the order is checked regardless. | The longest lag was 1.8 s. |
+| H71, a timeout on a slow link | **Narrowed** from 10 s under 300 kbps to 25 s under 60 kbps | It excused a removal on a steady 250 kbps, or 19 s after a link's return. Both are new cases of `TestDroppedCalls`, and failed before. No schedule needs the excuse. 64 runs with outages of 41 to 70 s have the same verdict under both rules. |
+| H71, bitrate windows for each node | **Hides a broken promise**, which [is open](bug-two-owners-exceed-the-estimate.md) | The sum of all nodes exceeded 110% in 8 extended schedules, and in no plain one. |
+
+Both rules for a timeout can fail wrongly. If a whole room is offline, only the final read sees its removals, and the outage may have ended long before. That happened in 18 of the 64 runs.
