@@ -8,8 +8,7 @@ In a second case an owner took its clients back from a standby, and a repeated r
 **Fix.** One rule, kept in [the header's record](bug-rival-forgotten.md): a holder that was lost with a gateway may serve each member with media that has neither arrived at this owner nor asked to leave.
 The record lists those members. Arriving means sending media here. Against a standby it also needs signalling here: in a sweep, a client that was not told of its removal got a new session from the standby.
 
-**Cost.** For 1.5 s after a claim, a removal or end waits for its clients' media. If a host with an owner and a gateway crashes while a member is offline, and that member never returns,
-its removal and the room's end answer 503 until that node or gateway returns, or for 24 hours. Other members are not affected.
+**Cost.** For 1.5 s after a claim, a removal or end waits for its clients' media. [A later fix](bug-rival-record-too-wide.md) has the cost after the crash of a host.
 
 **Tests.** `TestRemovalIsUnavailableWhileThePreviousOwnerServesTheMember`, `TestRepeatedRemovalIsUnavailableAfterTheOwnerHasTakenTheOthersBack`, `TestEndIsUnavailableWhileAClientCanReturnToARival`
 and `TestEndIsConfirmedOnceEveryClientHasLeftACrashedHost` in `internal/sfu/control`.

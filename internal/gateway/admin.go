@@ -130,16 +130,20 @@ func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Comm
 		return
 	}
 	roster.ReadHeader(g.store, request.Room, func(header roster.Header, err error) {
+		check := wire.AdminRequest{Action: wire.AdminGetStats, Room: request.Room, IsAbsenceCheck: true}
+		mayHaveRival := header.Rivals != nil
+		if request.Action != wire.AdminEndRoom {
+			check.MemberID = header.Rivals.FindIdentity(request.Identity)
+			if mayHaveRival = check.MemberID != 0; !mayHaveRival && removalIndex >= 0 {
+				check.MemberID = committed.Changes[removalIndex].Member.ID
+			}
+		}
 		switch {
 		case err != nil:
 			finishRequest(newUnavailable(fmt.Sprintf("read room %q: %v", request.Room, err)))
-		case header.Rivals == nil && (removalIndex < 0 || header.Owner.Address == ""):
+		case !mayHaveRival && (removalIndex < 0 || header.Owner.Address == ""):
 			finishRequest(nil)
 		default:
-			check := wire.AdminRequest{Action: wire.AdminGetStats, Room: request.Room, IsAbsenceCheck: true}
-			if removalIndex >= 0 && request.Action != wire.AdminEndRoom {
-				check.MemberID = committed.Changes[removalIndex].Member.ID
-			}
 			g.callOwner(check, keepError(finishRequest))
 		}
 	})

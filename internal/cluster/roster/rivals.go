@@ -12,8 +12,22 @@ type Rivals struct {
 	GatewayAddresses []string `json:"gateways"`
 	// MemberIDs are the present and former members that they may serve.
 	MemberIDs []protocol.MemberID `json:"members"`
+	// Identities has the identity of each of MemberIDs, which outlasts its leave in the log.
+	Identities map[protocol.MemberID]string `json:"identities"`
 	// ExpiryMillis is on the wall clock.
 	ExpiryMillis int64 `json:"expiry"`
+}
+
+// FindIdentity returns the first of MemberIDs that has identity, or 0. r may be nil.
+func (r *Rivals) FindIdentity(identity string) protocol.MemberID {
+	if r != nil {
+		for _, id := range r.MemberIDs {
+			if r.Identities[id] == identity {
+				return id
+			}
+		}
+	}
+	return 0
 }
 
 // FailedStandbys names the failed standbys that an owner has replaced at WallTime. It is immutable.

@@ -107,6 +107,9 @@ func (r *room) advanceMove() {
 	if link != r.move.target && !link.hasHistory() && r.canAwaitHistory() {
 		return
 	}
+	if link != r.move.target && age < protectionTimeout && r.hasUnstoredRivals() {
+		return
+	}
 	for _, m := range r.members.ListValues() {
 		if link != r.move.target && age < protectionTimeout && m.session != nil && (!link.hasChecked(m) || len(m.state.Session.PreviousICE) > 0) {
 			return

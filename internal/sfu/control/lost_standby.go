@@ -33,12 +33,17 @@ func (r *room) recordStandbyLoss(link *standbyLink) {
 	link.recordedLossTime = lossTime
 }
 
+// isVoluntary reports whether the member has asked to leave, or its identity has joined again.
+func isVoluntary(leave *roster.Change) bool {
+	return leave.Reason == protocol.LeaveRequested || leave.Reason == protocol.LeaveReplaced
+}
+
 // recordLeave takes a committed leave.
 func (r *room) recordLeave(leave *roster.Change) {
-	if leave.Reason == protocol.LeaveRequested {
+	if isVoluntary(leave) {
 		r.proof.rivals.removeMember(leave.Record.ID)
 	}
-	if leave.Reason == protocol.LeaveRequested || leave.Record.IsSignallingOnly {
+	if isVoluntary(leave) || leave.Record.IsSignallingOnly {
 		return
 	}
 	r.proof.clientRemovalTime = r.node.loop.Now()

@@ -29,7 +29,7 @@ type rivalRecord struct {
 	// observed are the nodes of mayHaveRival, whose evidence decides about them. unobserved are lost earlier holders.
 	observed, unobserved rivalSet
 	// superseded are the holders that were replaced by this owner's claim or just before it. They
-	// become unobserved if a gateway was lost too, at a removal or after departureWindow.
+	// become unobserved if a gateway was lost too, at a removal, before a move or after departureWindow.
 	superseded           rivalSet
 	hasSupersededStandby bool
 	// gatewayLossTime is when one of the record's gateways was last unreachable, and at least loadTime.
@@ -39,7 +39,7 @@ type rivalRecord struct {
 // loadRivalRecord continues the record of an earlier owner. previous is the header before the claim.
 func (r *room) loadRivalRecord(previous roster.Header) {
 	n, state := r.node, &r.proof.rivals
-	*state = rivalRecord{staged: previous.Rivals, loadTime: n.loop.Now(), gatewayLossTime: n.loop.Now()}
+	*state = rivalRecord{staged: r.writer.GetHeader().Rivals, loadTime: n.loop.Now(), gatewayLossTime: n.loop.Now()}
 	if previous.Rivals != nil {
 		state.unobserved = rivalSet{previous.Rivals.NodeAddresses, previous.Rivals.MemberIDs}
 	}
@@ -84,7 +84,7 @@ func (r *room) listExposedMembers(version uint64, leavePeriod time.Duration, inc
 		addMember(record)
 	}
 	for _, change := range r.writer.Committed.ListChangesSince(r.node.loop.GetWallTime().Add(-leavePeriod)) {
-		if change.Kind == protocol.ChangeLeave && change.Reason != protocol.LeaveRequested {
+		if change.Kind == protocol.ChangeLeave && !isVoluntary(&change) {
 			addMember(&change.Record)
 		}
 	}
@@ -104,7 +104,7 @@ func (r *room) recordFailedStandbys() {
 	}
 }
 
-// removeMember takes a member that has asked to leave.
+// removeMember takes a member whose leave isVoluntary.
 func (s *rivalRecord) removeMember(id protocol.MemberID) {
 	isEqual := func(other protocol.MemberID) bool { return other == id }
 	s.unobserved.removeMembers(isEqual)
@@ -140,6 +140,12 @@ func (r *room) updateRivalRecord() {
 		return
 	}
 	next := roster.Rivals{NodeAddresses: rivals.addresses, MemberIDs: rivals.memberIDs, GatewayAddresses: previous.GatewayAddresses, ExpiryMillis: previous.ExpiryMillis}
+	next.Identities = map[protocol.MemberID]string{}
+	for _, id := range next.MemberIDs {
+		if next.Identities[id] = previous.Identities[id]; next.Identities[id] == "" {
+			next.Identities[id] = r.findIdentity(id)
+		}
+	}
 	if hasNewNode := len(mergeSorted(rivals.addresses, previous.NodeAddresses)) > len(previous.NodeAddresses); hasNewNode {
 		next.GatewayAddresses, state.gatewayLossTime = mergeSorted(next.GatewayAddresses, n.listLostGateways()), n.loop.Now()
 		next.ExpiryMillis = n.loop.GetWallTime().Add(rivalLifetime).ToStandard().UnixMilli()
@@ -148,6 +154,22 @@ func (r *room) updateRivalRecord() {
 		state.staged = new(next)
 	}
 	r.writer.StageRivals(state.staged)
+}
+
+// findIdentity returns that of a member, or of a former one whose leave is in the log.
+func (r *room) findIdentity(id protocol.MemberID) string {
+	if record := r.writer.Committed.GetMember(id); record != nil {
+		return record.Identity
+	}
+	if leave := r.writer.Committed.FindLeave(id); leave != nil {
+		return leave.Record.Identity
+	}
+	return ""
+}
+
+// hasUnstoredRivals reports whether a later owner would miss a possible rival.
+func (r *room) hasUnstoredRivals() bool {
+	return r.writer != nil && (r.proof.rivals.superseded.mayServeMember(0) || r.proof.rivals.staged != r.writer.GetHeader().Rivals)
 }
 
 // updateUnobservedRivals requires a staged record. Like a lostStandby, a rival has had the time to yield once the gateways have been back for grantLifetime.
@@ -164,7 +186,12 @@ func (r *room) updateUnobservedRivals() {
 			state.gatewayLossTime = n.loop.Now()
 		}
 	}
-	if n.loop.Now().Sub(state.gatewayLossTime) > grantLifetime || n.getExpiryClock().ToStandard().UnixMilli() >= state.staged.ExpiryMillis {
+	expiryMillis := state.staged.ExpiryMillis
+	if len(state.staged.MemberIDs) == 1 {
+		// A rival has nobody to forward to or from its only member.
+		expiryMillis -= (rivalLifetime - memberTimeout).Milliseconds()
+	}
+	if n.loop.Now().Sub(state.gatewayLossTime) > grantLifetime || n.getExpiryClock().ToStandard().UnixMilli() >= expiryMillis {
 		state.unobserved = rivalSet{}
 	}
 }
@@ -196,7 +223,8 @@ func (r *room) updateObservedRivals(hasRemoval bool) {
 
 func (r *room) updateSupersededRivals(hasRemoval bool) {
 	n, state := r.node, &r.proof.rivals
-	isOverdue := n.loop.Now().Sub(state.loadTime) > departureWindow
+	age := n.loop.Now().Sub(state.loadTime)
+	isOverdue := age > departureWindow || r.move != nil && age > n.getMaxGatewaySilence()
 	if !hasRemoval && !isOverdue {
 		return
 	}

@@ -167,8 +167,8 @@ func TestRepeatedEndIsUnavailableAfterADayOfPartition(t *testing.T) {
 	checkOperationCode(t, c, "end", member, protocol.ErrorUnavailable)
 }
 
-// cutOffOwner separates the owner, Gateways[0] and hiddenClients from the rest, and waits for the takeover.
-func cutOffOwner(c *cluster, hiddenClients []*client, isReset bool) (owner *process) {
+// cutOffOwner separates the owner, Gateways[0] and hiddenClients from the rest, and runs the cluster for delay.
+func cutOffOwner(c *cluster, hiddenClients []*client, isReset bool, delay time.Duration) (owner *process) {
 	owner, _ = c.GetRoles(room)
 	moveToGateway(c, hiddenClients, c.Gateways[0])
 	for _, member := range hiddenClients {
@@ -181,7 +181,7 @@ func cutOffOwner(c *cluster, hiddenClients []*client, isReset bool) (owner *proc
 	}
 	owner.IsStoreBlocked, c.Gateways[0].IsStoreBlocked = true, true
 	cutOff(c, []*process{owner, c.Gateways[0]}, isReset)
-	c.Loop.RunFor(2 * time.Second)
+	c.Loop.RunFor(delay)
 	return owner
 }
 
@@ -193,8 +193,7 @@ func TestRemovalIsUnavailableWhileThePreviousOwnerServesTheMember(t *testing.T) 
 				c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 				clients := c.StartRoom(room, 4)
 				moveToGateway(c, clients[2:], c.Gateways[1])
-				owner := cutOffOwner(c, clients[:2], isReset)
-				c.Loop.RunFor(delay)
+				owner := cutOffOwner(c, clients[:2], isReset, 2*time.Second+delay)
 				for _, name := range []string{"mute", "remove", "remove"} {
 					checkOperationCode(t, c, name, clients[0], protocol.ErrorUnavailable)
 				}
@@ -245,4 +244,80 @@ func TestEndIsUnavailableWhileAClientCanReturnToARival(t *testing.T) {
 	owner, _ := cutOffStandby(c, false)
 	c.Loop.RunAfter(100*time.Millisecond, func() { owner.Run(func() { owner.Node.Drain(owner.Kill) }) })
 	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+}
+
+// crashHostBesideOfflineMembers kills the owner and Gateways[0] while the first offlineCount of four members are offline.
+func crashHostBesideOfflineMembers(t *testing.T, offlineCount int) (c *cluster, clients []*client) {
+	c = controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients = c.StartRoom(room, 4)
+	moveToGateway(c, clients, c.Gateways[0])
+	for _, member := range clients[:offlineCount] {
+		member.IsOffline = true
+	}
+	killRoomOwner(c)
+	c.Gateways[0].Kill()
+	c.Loop.RunFor(6 * time.Second)
+	return c, clients
+}
+
+func TestEndIsConfirmedOnceOfflineMembersHaveJoinedAgain(t *testing.T) {
+	c, clients := crashHostBesideOfflineMembers(t, 2)
+	for _, member := range clients[:2] {
+		reloaded := c.NewClient(room)
+		reloaded.Claims.Identity = member.Claims.Identity
+		reloaded.Join.RequestID = "reloaded"
+		checkAllAttached(t, c, 5*time.Second, []*client{reloaded.Start()})
+	}
+	checkOperationCode(t, c, "end", clients[0], "")
+}
+
+func TestEndIsConfirmedOnceTheOnlyMissingMemberHasTimedOut(t *testing.T) {
+	c, clients := crashHostBesideOfflineMembers(t, 1)
+	c.Loop.RunFor(35 * time.Second)
+	checkOperationCode(t, c, "end", clients[0], "")
+}
+
+func TestRecordedRivalConcernsOnlyItsMembersIdentities(t *testing.T) {
+	c, clients := crashHostBesideOfflineMembers(t, 2)
+	c.Loop.RunFor(11 * time.Minute)
+	// This write removes the leaves of the missing members from the log.
+	checkOperationCode(t, c, "mute", clients[2], "")
+	checkOperationCode(t, c, "remove", c.NewClient(room), protocol.ErrorNotFound)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
+func TestEndIsConfirmedAfterSeveralMembersHaveVanishedWithAHost(t *testing.T) {
+	expectedfailure.Mark(t, "nothing distinguishes that from a call which continues beyond a partition")
+	c, clients := crashHostBesideOfflineMembers(t, 2)
+	c.Loop.RunFor(time.Minute)
+	checkOperationCode(t, c, "end", clients[0], "")
+}
+
+func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 3)
+	moveToGateway(c, clients[2:], c.Gateways[1])
+	_, next := c.GetRoles(room)
+	owner := cutOffOwner(c, clients[:2], false, time.Second)
+	next.Run(func() { next.Node.Drain(next.Kill) })
+	c.Loop.RunFor(10 * time.Second)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkHasSession(t, owner, clients[0], true)
+}
+
+func TestRemovalIsUnavailableWhileAnOwnerWithoutAGatewayServesTheMember(t *testing.T) {
+	expectedfailure.Mark(t, "the loss of a node alone is taken for a crash")
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 3)
+	moveToGateway(c, clients, c.Gateways[1])
+	owner, _ := c.GetRoles(room)
+	for _, node := range c.Nodes {
+		if node != owner {
+			node.BlockedClients = clients[:2]
+		}
+	}
+	owner.SetIsolation(true, true)
+	c.Loop.RunFor(5 * time.Second)
+	checkHasSession(t, owner, clients[0], true)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
 }
