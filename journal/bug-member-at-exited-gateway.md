@@ -7,6 +7,7 @@
 **Fix.** Both count alike. A gateway that shuts down also no longer reports its clients' connections as closed by them, which still cost 1 of those 100 members.
 
 **Cost.** The owner cannot tell such a member from one that has vanished, so that one stays listed until 30 s after the gateway's return, or for 10.5 minutes. Members with media, and those that closed their connection, time out as before.
-The hold does not survive a claim without a replica, or a move to a node that never knew the gateway.
+A node that never knew the gateway holds the timeout for its own first 10 minutes; an independent tester (a model) showed that a rolling restart ended the hold without that.
+The hold does not survive a claim without a replica.
 
-**Tests.** `TestMemberWhoseOnlyGatewayHasExitedIsKept` and `TestMemberWhoVanishesWithAnExitedGatewayIsRemoved` in `internal/sfu/control`, and `TestShutdownIsNotReportedAsAClientsClose` in `internal/gateway/server`.
+**Tests.** `TestMemberWhoseOnlyGatewayHasExitedIsKept`, `TestMemberWhoseOnlyGatewayHasExitedIsKeptThroughARollingRestart` and `TestMemberWhoVanishesWithAnExitedGatewayIsRemoved` in `internal/sfu/control`, and `TestShutdownIsNotReportedAsAClientsClose` in `internal/gateway/server`.

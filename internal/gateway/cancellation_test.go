@@ -150,3 +150,14 @@ func TestCancellationsAreLimitedAndExpire(t *testing.T) {
 		t.Fatalf("the store has %d keys, expected the initial %d and the floor of the deleted room", actual, emptyKeyCount)
 	}
 }
+
+func TestCancellationInAnEmptyRoomSurvivesLossOfItsOwnerAndTheStore(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	join := newJoin(c, "ada", "cancelled")
+	checkFirstErrorCode(t, c, newCancellation(join), protocol.ErrorLeft)
+	c.Loop.RunFor(time.Second)
+	c.ListOwners(room)[0].Kill()
+	c.Database.Restore(memstore.New())
+	c.Loop.RunFor(15 * time.Second)
+	checkFirstErrorCode(t, c, join, protocol.ErrorLeft)
+}

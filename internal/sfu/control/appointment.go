@@ -43,7 +43,7 @@ func (r *room) checkStandbys() {
 	}
 	// A node that hears nobody must not revoke the grant that is about to replace it.
 	hasNoClusterInput := len(r.standbys) > 0 && r.node.hasNoClusterInput()
-	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil || r.participantCount == 0 && r.outbox.isEmpty() {
+	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil || !r.needsStandbys() {
 		return
 	}
 	var taken []wire.Standby
@@ -64,6 +64,11 @@ func (r *room) checkStandbys() {
 	if len(chosen) > 0 || hasReleasable {
 		r.appointStandbys(kept, chosen...)
 	}
+}
+
+// needsStandbys reports whether the room has members, or state that must outlast this node and the store.
+func (r *room) needsStandbys() bool {
+	return r.participantCount > 0 || !r.outbox.isEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.loop.GetWallTime().ToStandard())
 }
 
 // retire asks for the standby's replacement, once the other one protects its clients.

@@ -105,6 +105,7 @@ type Node struct {
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
 	gatewayLossTime, servedTime eventloop.Time
+	startTime                   eventloop.Time
 	renewal                     renewal
 	// requiredFormat is the latest of the headers that this node has owned. A standby must read it.
 	requiredFormat int
@@ -127,7 +128,7 @@ type Node struct {
 // New starts a Node, which registers itself in the store.
 func New(config Config) *Node {
 	n := &Node{
-		config: config, loop: config.Loop, logger: config.Logger, lookups: map[string]*lookup{},
+		config: config, loop: config.Loop, logger: config.Logger, lookups: map[string]*lookup{}, startTime: config.Loop.Now(),
 		replicationWindows: map[string]*replicationWindow{}, archivedLogs: map[string]*archivedLog{},
 		self: registry.Node{
 			Name: config.Name, Address: config.Address, Zone: config.Zone,

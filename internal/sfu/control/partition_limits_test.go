@@ -91,3 +91,21 @@ func TestMemberWhoVanishesWithAnExitedGatewayIsRemoved(t *testing.T) {
 		checkMemberCount(t, c, 1)
 	}
 }
+
+func TestMemberWhoseOnlyGatewayHasExitedIsKeptThroughARollingRestart(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	member := startMixedRoom(c, 0)[0]
+	member.OnlyGateway = c.Gateways[0]
+	moveToGateway(c, []*client{member}, c.Gateways[0])
+	c.Gateways[0].Kill()
+	for _, node := range c.Nodes {
+		node.Run(func() { node.Node.Drain(node.Kill) })
+		c.Loop.RunFor(5 * time.Second)
+		node.Restart()
+		c.Loop.RunFor(5 * time.Second)
+	}
+	c.Loop.RunFor(time.Minute)
+	checkMemberCount(t, c, 2)
+	c.Loop.RunFor(10 * time.Minute)
+	checkMemberCount(t, c, 1)
+}

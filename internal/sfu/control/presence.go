@@ -30,9 +30,13 @@ func (m *member) checkPresence() {
 // The member may reach no other, and that one cannot report its resumes.
 func (m *member) mayAwaitLostGateway() bool {
 	n := m.room.node
-	link := n.gateways.Get(m.state.GatewayAddress)
-	if link == nil || !m.state.Record.IsSignallingOnly || m.state.HasClosedConnection {
+	if m.state.GatewayAddress == "" || !m.state.Record.IsSignallingOnly || m.state.HasClosedConnection {
 		return false
+	}
+	link := n.gateways.Get(m.state.GatewayAddress)
+	if link == nil {
+		// The gateway was lost before this node started, or has been forgotten.
+		return n.loop.Now().Sub(n.startTime) < gatewayMemory
 	}
 	return link.isSilent() && n.monitor.GetRunningTime().Sub(link.receiveTime) < gatewayMemory
 }
