@@ -65,6 +65,8 @@ type Load struct {
 	IsMediaSilent bool `json:"mediaSilent"`
 	// HasMediaFault means that clients reach other nodes better than this one. It implies IsUnreliable, which older programs read.
 	HasMediaFault bool `json:"mediaFault"`
+	// HasSizeSuspicion means that its clients seem to lose their large packets.
+	HasSizeSuspicion bool `json:"-"`
 	// IsUnreliable means that a room was recently taken from this process as if it had failed, or that it stalls chronically.
 	IsUnreliable bool `json:"unreliable"`
 	// IsStoreUnreachable means that the node's transactions keep failing, and IsStoreIsolated that its peers' succeed meanwhile.

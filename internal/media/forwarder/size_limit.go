@@ -22,8 +22,6 @@ const (
 type SizeLoss struct {
 	// IsBlocked means that few of its recent losses were random, and IsSizeLimited that none was.
 	IsBlocked, IsSizeLimited bool
-	// IsInherited means that the client's path to an earlier owner was size-limited too.
-	IsInherited bool
 }
 
 const (
@@ -40,15 +38,13 @@ const (
 	randomLossMemory = 5 * time.Second
 	// maxSmallPacketGap without any packet from the client is an outage. It exceeds the interval of its feedback.
 	maxSmallPacketGap = 300 * time.Millisecond
-	// inheritedLimitMemory is how long after its latest sign a limit counts as inherited.
-	inheritedLimitMemory = time.Minute
 )
 
 // sizeLimitDetector derives the SizeLoss of one direction.
 type sizeLimitDetector struct {
-	state                            SizeLoss
-	losses                           sizeLosses
-	randomLossTime, inheritedEndTime eventloop.Time
+	state          SizeLoss
+	losses         sizeLosses
+	randomLossTime eventloop.Time
 }
 
 // sizeLosses are a path's losses since its latest large packet, outage or queue.
@@ -80,11 +76,8 @@ func (d *sizeLimitDetector) updateState(now, largePacketTime eventloop.Time, has
 		*losses = sizeLosses{}
 	}
 	isBlocked := hasSpan && losses.totalCount >= minSizeLossCount
-	state := SizeLoss{IsBlocked: isBlocked && now.Sub(largePacketTime) >= minSizeLossSpan, IsInherited: now < d.inheritedEndTime}
+	state := SizeLoss{IsBlocked: isBlocked && now.Sub(largePacketTime) >= minSizeLossSpan}
 	state.IsSizeLimited = state.IsBlocked && losses.hasStalled && now.Sub(d.randomLossTime) > randomLossMemory
-	if isBlocked && state.IsInherited {
-		d.inheritedEndTime = now.Add(inheritedLimitMemory)
-	}
 	hasChanged, d.state = state != d.state, state
 	return hasChanged
 }
@@ -104,19 +97,11 @@ func (l *sizeLimits) getDetector(direction Direction) *sizeLimitDetector {
 	return &l.downlink
 }
 
-func (l *sizeLimits) inheritStates(now eventloop.Time, states [DirectionCount]SizeLoss) {
-	for direction := range DirectionCount {
-		if d := l.getDetector(direction); states[direction].IsSizeLimited || states[direction].IsInherited {
-			d.state.IsInherited, d.inheritedEndTime = true, now.Add(inheritedLimitMemory)
-		}
-	}
-}
-
 // recordDeliveredSize takes a packet that has crossed the path.
 func (p *Participant) recordDeliveredSize(now eventloop.Time, direction Direction, size int) {
 	if size >= largePacketSize {
 		d := p.sizeLimits.getDetector(direction)
-		d.losses, d.inheritedEndTime, p.engine.largePacketTimes[direction] = sizeLosses{}, 0, now
+		d.losses, p.engine.largePacketTimes[direction] = sizeLosses{}, now
 	}
 }
 

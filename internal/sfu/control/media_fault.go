@@ -137,7 +137,7 @@ func (s *session) isConnecting() bool {
 // to connect, or a loss of the path while no client answers this node, to tell a fault of this node from one of the client.
 func (m *member) listInitialStandbys() []*standbyLink {
 	n := m.room.node
-	hasPathFailed := m.session != nil && m.session.isConnecting() || m.hasOnlySignalling() && n.outboundSilence.hasSilentSessions
+	hasPathFailed := m.session != nil && (m.session.isConnecting() || m.session.isHandshakeStalled()) || m.hasOnlySignalling() && n.outboundSilence.hasSilentSessions
 	if !n.hasMediaFault() && !hasPathFailed {
 		return nil
 	}

@@ -63,7 +63,7 @@ func (n *Node) recordInput(address string) {
 func (r *room) updateBeaconProof() {
 	n, state, now := r.node, &r.beaconProof, r.node.loop.Now()
 	state.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
-	state.clusterTerm.Start = max(state.clusterTerm.Start, n.sizeSuspicion.termStart)
+	state.clusterTerm.Start = max(state.clusterTerm.Start, r.sizeLimit.termStart)
 	if n.drain != nil {
 		state.clusterTerm.Start = max(state.clusterTerm.Start, n.drain.startTime)
 	}

@@ -53,6 +53,7 @@ type room struct {
 
 	proof       ownershipProof
 	beaconProof beaconProof
+	sizeLimit   roomSizeLimit
 	recall      recall
 	// unprovenAttachments wait for a proof of ownership.
 	unprovenAttachments []*attachment

@@ -24,8 +24,9 @@ type sizeLimit struct {
 type sizeLimitResult struct {
 	subjects []*checker.Subject
 	// firstOwner is the node with the limit, and moveCount the planned and unplanned moves of rooms.
-	firstOwner *process
-	moveCount  int
+	firstOwner        *process
+	moveCount         int
+	wasAnyNodeUnready bool
 }
 
 func runWithSizeLimit(t *testing.T, text string, limit sizeLimit) (result sizeLimitResult) {
@@ -51,6 +52,12 @@ func runWithSizeLimit(t *testing.T, text string, limit sizeLimit) (result sizeLi
 				return isDropped(c.loop.Now().Sub(startTime), destination, c.member.Index, payload)
 			}
 		}
+	}
+	for at := 3 * time.Second; at < s.plan.Scenario.Duration; at += time.Second {
+		s.scheduler.RunAfter(at, func() {
+			isUnready := func(node *process) bool { return !node.instance.node.GetStatus().IsReady }
+			result.wasAnyNodeUnready = result.wasAnyNodeUnready || slices.ContainsFunc(s.nodes, isUnready)
+		})
 	}
 	run, err := s.runPlan(t.Context())
 	if err != nil {
@@ -85,8 +92,29 @@ func TestRoomLeavesNodeThatLosesLargePackets(t *testing.T) {
 					t.Errorf("%s at %s: expected video from another node than %s, actual path %+v", subject.Identity, test.deadline, result.firstOwner.mediaAddress, path)
 				}
 			}
-			if result.firstOwner.instance.node.GetStatus().IsReady {
-				t.Errorf("%s is ready, expected not ready", result.firstOwner.name)
+		})
+	}
+}
+
+func TestNodeThatLosesLargePacketsInSeveralRoomsIsNotReady(t *testing.T) {
+	t.Parallel()
+	result := runWithSizeLimit(t, `{duration: 8s, links: {good: `+goodLink+`}, rooms: [{count: 9, size: 2, max_tile_height: 180, links: good, join: {over: 1s}}]}`,
+		sizeLimit{maxSize: 548, startTime: 4 * time.Second})
+	if status := result.firstOwner.instance.node.GetStatus(); status.IsReady || status.ParticipantCount > 0 {
+		t.Errorf("ready %t with %d participants, expected false and 0", status.IsReady, status.ParticipantCount)
+	}
+}
+
+// The first room's members are replaced every 20 s, as by a reload of the page. The first 10 participants are theirs.
+func TestSizeLimitOfOneRoomsClientsMovesOnlyThatRoomOnce(t *testing.T) {
+	for _, maxSize := range []int{548, 972} {
+		t.Run(fmt.Sprint(maxSize), func(t *testing.T) {
+			t.Parallel()
+			result := runWithSizeLimit(t, `{duration: 95s, links: {good: `+goodLink+`}, rooms: [
+{name: limited, size: 2, links: good, join: {over: 0s}, stay: 20s, replace: true},
+{name: audio, count: 6, size: 2, cameras: 0, links: good, join: {over: 1s}}]}`, sizeLimit{maxSize: maxSize, isOnAllNodes: true, clientCount: 10})
+			if result.moveCount > 1 || result.wasAnyNodeUnready {
+				t.Errorf("%d moves and wasAnyNodeUnready %t, expected at most 1 and false", result.moveCount, result.wasAnyNodeUnready)
 			}
 		})
 	}
