@@ -258,3 +258,27 @@ func TestLostReplyToTheSecondStandbysClaimLosesNoMessage(t *testing.T) {
 	checkDataTexts(t, expected, sender, receiver)
 	checkDataGapCount(t, 0, sender, receiver)
 }
+
+// The owner's serials jump when it replaces the standby that has taken over, so the newcomer's DataIndex exceeds the indexes that the standby issues.
+func TestMemberWhoJoinedAtTheOldOwnerGetsTheSuccessorsWaitingMessages(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 5, ZoneCount: 1})
+	sender := startDataClient(c, c.Gateways[0])
+	c.Loop.RunFor(2 * time.Second)
+	sendNumberedData(c, sender, "earlier ", 1, 100*time.Millisecond)
+	startDataClient(c, c.Gateways[1])
+	owner, _ := c.GetRoles(room)
+	holders := append(c.ListStandbys(room), owner)
+	spare := c.Nodes[slices.IndexFunc(c.Nodes, func(node *process) bool { return !slices.Contains(holders, node) })]
+	cutOff(c, []*process{owner, spare, c.Gateways[1]}, false)
+	for _, p := range append(slices.Clone(c.Nodes), c.Gateways[0]) {
+		p.IsStoreBlocked = p != owner && p != spare
+	}
+	c.Loop.RunFor(5 * time.Second)
+	checkTakeoverCount(t, c, 1)
+	newcomer := startDataClient(c, c.Gateways[1])
+	expected := sendNumberedData(c, sender, "waiting ", 1, time.Second)
+	healPartition(c)
+	c.Loop.RunFor(3 * time.Second)
+	checkDataTexts(t, append(expected, sendNumberedData(c, sender, "later ", 1, time.Second)...), newcomer)
+	checkDataGapCount(t, 0, sender, newcomer)
+}

@@ -278,13 +278,13 @@ func (r *room) mergeHistory() {
 	data.ownerSerial, r.lastSerial = max(data.ownerSerial, summary.LastSerial), max(r.lastSerial, max(summary.LastSerial, source.getLastIndex())+serialJump)
 	switch {
 	case !isAhead:
-		// The senders repeat what the source has accepted and not echoed.
-		r.adoptMemberIndexes(summary)
+		// The senders repeat what the source has accepted and not echoed. Its later serials may have passed the indexes of this node's own entries.
+		r.adoptMemberIndexes(summary, summary.DeliveredIndex)
 	case hasDiverged:
 		r.logger.Warn("data messages of the previous owner are lost, because both nodes have delivered", "previousOwner", state.source.Address)
 		r.appendGapEntry()
 	default:
-		r.adoptMemberIndexes(summary)
+		r.adoptMemberIndexes(summary, r.lastSerial)
 		r.skipHistoryForLaterMembers(summary)
 		r.replacePendingData(source.listAfter(deliveredIndex), summary)
 		if deliveredIndex == state.startIndex {
@@ -294,11 +294,12 @@ func (r *room) mergeHistory() {
 	}
 }
 
-// adoptMemberIndexes applies the source's knowledge of which messages are for each member.
-func (r *room) adoptMemberIndexes(summary *wire.HistorySummary) {
+// adoptMemberIndexes applies the source's knowledge of which messages are for each member. It raises no DataIndex above maxDataIndex.
+func (r *room) adoptMemberIndexes(summary *wire.HistorySummary, maxDataIndex uint64) {
 	for _, inherited := range summary.Members {
 		if m := r.members.Get(inherited.ID); m != nil {
-			m.state.DataIndex, m.state.LostDataIndex = max(m.state.DataIndex, inherited.DataIndex), max(m.state.LostDataIndex, inherited.LostDataIndex)
+			m.state.DataIndex = max(m.state.DataIndex, min(inherited.DataIndex, maxDataIndex))
+			m.state.LostDataIndex = max(m.state.LostDataIndex, inherited.LostDataIndex)
 			m.markChanged(true)
 		}
 	}
