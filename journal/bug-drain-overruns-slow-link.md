@@ -5,6 +5,8 @@
 **Cause.** The old owner forwards for 300 ms after the handover, while the new one sends its keyframes at the same estimate. The queue cuts the estimate from 553 to 229 kbps, and the tiles that the link is owed are not all back within 3 s.
 Without the overlap, none of the 60 seeds rejoined.
 
-**Open.** The overlap is what keeps a drain's audio nearly whole. Stopping only the old owner's video should work, and would lengthen the video gap on every link. It was not tried.
+**Fix.** The old owner stops its video at the handover. The overlap remains for audio, which it keeps nearly whole. None of the 60 seeds rejoins.
 
-**Test.** `TestDrainCausesNoRejoinOnSlowLinks`, an expected failure.
+**Cost.** A client that is slow to follow the new owner gets no video meanwhile. In one `sim` drain of 50 members on good links, the video gap was unchanged, at 111 ms for p99.
+
+**Test.** `TestDrainCausesNoRejoinOnSlowLinks`.

@@ -19,3 +19,6 @@
 **Open.** A new owner whose replica lacks an acknowledged leave confirms that member's resume while the store is down. Neither SDK resumes after a leave.
 Waiting for the store would stop every call that is taken over during a store outage. Holding each leave's acknowledgement for the standbys was not tried.
 `TestNewOwnerWithoutStoreConfirmsNoResumeAfterUnreplicatedLeave` shows it.
+
+A second tester (a model) saw the same answer with the store up, when the nodes lose 10 to 15% of their packets: 18 to 59 times in about 4,000 leaves, within 1.1 s of the acknowledgement. 7f5a4ee had 10.
+Requiring a write while a standby has recently failed left 14, which is within the noise, so it was not kept. The cause was not traced; a new owner whose claim takes over 200 ms is the next suspect.

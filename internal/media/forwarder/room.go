@@ -20,6 +20,8 @@ type Room struct {
 	speakers speakerSet
 	audible  audibleSet
 	relay    relay
+	// isVideoStopped means that a new owner has the room.
+	isVideoStopped bool
 	// batchTimer sends the frames that are held for the participants, unless audio comes first.
 	batchTimer eventloop.Timer
 }
@@ -59,3 +61,6 @@ func (r *Room) releaseTrack(source *track) {
 		delete(r.tracks, source.id)
 	}
 }
+
+// StopVideo withholds all further video, which would overrun the links together with a new owner's.
+func (r *Room) StopVideo() { r.isVideoStopped = true }

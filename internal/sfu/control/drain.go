@@ -20,7 +20,7 @@ const (
 	// minFreeShare is the part of its capacity that a node must have free to receive a refused room. It exceeds
 	// the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
 	minFreeShare = 0.3
-	// handoverOverlap is how long the old owner keeps forwarding for clients that have not moved yet.
+	// handoverOverlap is how long the old owner keeps forwarding audio for clients that have not moved yet.
 	handoverOverlap = 300 * time.Millisecond
 )
 

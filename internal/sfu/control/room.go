@@ -232,7 +232,7 @@ func (r *room) yieldOwnership(owner roster.Grant) {
 	r.close(owner, closeDelay)
 }
 
-// close ends the term, and the forwarding after closeDelay.
+// close ends the term, and the forwarding of audio after closeDelay.
 func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true
@@ -253,6 +253,7 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	if closeDelay == 0 {
 		r.sendCommand(mediaplane.CloseRoom{Room: r.key})
 	} else {
+		r.sendCommand(mediaplane.StopVideo{Room: r.key})
 		n.loop.RunAfter(closeDelay, func() { r.sendCommand(mediaplane.CloseRoom{Room: r.key}) })
 	}
 }

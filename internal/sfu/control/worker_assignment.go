@@ -69,6 +69,8 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.SetProof:
 		p.sendToPartitions(command.Room, command)
+	case mediaplane.StopVideo:
+		p.sendToPartitions(command.Room, command)
 	case mediaplane.CheckClients:
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.CloseRoom:

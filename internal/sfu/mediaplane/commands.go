@@ -41,6 +41,9 @@ type SetProof struct {
 	Proof beacon.Proof
 }
 
+// StopVideo leaves the clients' downlinks to a new owner. Audio continues until CloseRoom.
+type StopVideo struct{ Room RoomKey }
+
 // CloseRoom ends a term and its sessions.
 type CloseRoom struct{ Room RoomKey }
 
@@ -90,6 +93,7 @@ func (SpreadRoom) isCommand()    {}
 func (Relay) isCommand()         {}
 func (PromoteRoom) isCommand()   {}
 func (SetProof) isCommand()      {}
+func (StopVideo) isCommand()     {}
 func (CloseRoom) isCommand()     {}
 func (PutSession) isCommand()    {}
 func (RemoveSession) isCommand() {}

@@ -121,6 +121,10 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
 			r.media.SetProof(command.Proof)
 		}
+	case mediaplane.StopVideo:
+		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
+			r.media.StopVideo()
+		}
 	case mediaplane.CloseRoom:
 		w.runOnRoom(command.Room, (*room).close)
 		delete(w.rooms, command.Room)

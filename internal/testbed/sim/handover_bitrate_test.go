@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,11 +12,24 @@ import (
 // The checker keeps a window for each node. This test adds up the bytes of all nodes, and compares
 // them with the highest estimate that the window's samples hold.
 func TestOldAndNewOwnerTogetherStayWithinTheEstimate(t *testing.T) {
-	expectedfailure.Mark(t, "during a drain, the old and the new owner each send up to the receiver's estimate")
-	run := runScenario(t, `{seed: 1, duration: 16s, cluster: {sfu_nodes: 2},
+	for seed := 1; seed <= 6; seed++ {
+		checkTotalBitrate(t, seed, "drain")
+	}
+}
+
+func TestCutOffOwnerAndItsSuccessorTogetherStayWithinTheEstimate(t *testing.T) {
+	expectedfailure.Mark(t, "an owner that does not learn of the takeover sends until its clients' packets stop")
+	for seed := 1; seed <= 6; seed++ {
+		checkTotalBitrate(t, seed, "isolate-peers")
+	}
+}
+
+func checkTotalBitrate(t *testing.T, seed int, action string) {
+	t.Helper()
+	run := runScenario(t, fmt.Sprintf(`{seed: %d, duration: 16s, cluster: {sfu_nodes: 2},
 links: {slow: {rtt: [60ms, 160ms], down: {rate: 700kbps}, up: {rate: 500kbps}}},
 rooms: [{count: 4, size: 6, cameras: 3, screen_shares: 1, links: slow, join: {over: 1s}}],
-faults: [{at: 12s, action: drain, target: "sfu:busiest"}]}`, Options{})
+faults: [{at: 12s, action: %s, target: "sfu:busiest"}]}`, seed, action), Options{})
 	sampleCount := int(checker.WindowLength / checker.GetSampleInterval(run.Plan))
 	for _, record := range run.Records {
 		for start := 0; start+sampleCount <= len(record.Samples); start++ {

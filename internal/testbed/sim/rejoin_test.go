@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestOutageOfOwnLinkCostsOneRestartAndNoSession(t *testing.T) {
@@ -32,7 +30,6 @@ links: {slow: {rtt: [60ms, 160ms], loss: 2%%, down: {rate: [400kbps, 700kbps]}, 
 faults: [{at: 9s, action: %s, target: "sfu:busiest", recover_after: 2s}]}`
 
 func TestDrainCausesNoRejoinOnSlowLinks(t *testing.T) {
-	expectedfailure.Mark(t, "both owners send video during the handover, which halves a slow link's estimate")
 	for seed := range 12 {
 		verdict, _ := runHealthyScenario(t, fmt.Sprintf(slowLinkScenario, seed, "drain"))
 		checkNoRejoin(t, verdict)
