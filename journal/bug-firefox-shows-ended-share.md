@@ -14,3 +14,5 @@ The old picture then appeared in 0 of 16 restarts on that link, against 8 of 8 b
 **Limit.** A frame of the ended share that is still in flight can appear in the next one, since frames name only their member. Chromium showed that once in 42 restarts, after a stop of 0 ms.
 
 **Tests.** "in Firefox, the late listing of the last frame…" in `test/web/slots.test.js`.
+
+**Also open.** A second tester (a model) saw Firefox show the ended share for 40 to 500 ms in 6 of 11 restarts whose keyframe took over 3 s. The slot releases its stale frame after `NEW_FRAME_TIMEOUT_MS`. No fix was tried, and no test covers this case.

@@ -42,3 +42,6 @@ On real processes, a Chromium listener rejoined when the owner was killed during
 *Read:* a browser whose address changes without a network event answers no check, and is taken for offline until it checks from its new address, about 2.5 s later.
 
 **Tests.** `TestMemberWithOnlySignallingCostsTheOthersNoRejoin`, `rejoin_bounds_test.go`, and `sender-returns-*.yaml` in `TestPastFindingsStayFixed`. `TestOutageThatBeginsJustBeforeATakeoverCausesNoRejoinOfTheOthers` is the expected failure.
+
+An independent tester (a model) measured a cost of the stricter rule for paused tiles. With 900 kbps of data messages on a link that swings between 3 Mbps and 300 kbps, a viewer rejoined 8.9 times in 120 s instead of 4.1, over 7 runs each.
+The message that ends a pause waits behind the data. The rule stays, because the application still sees that tile as paused.
