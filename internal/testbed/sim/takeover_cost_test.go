@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/report"
 )
 
@@ -21,6 +23,19 @@ faults: [{at: 8s, action: drain, target: "sfu:busiest", recover_after: 5s}, {at:
 		fault := faults[index]
 		if actual, isMeasured := fault.LongestAudioGapMillis["good"]; !isMeasured || actual > maxRoundTripCount*roundTripMillis {
 			t.Errorf("%s: expected at most %g round trips of lost audio, actual %v", fault.Action, maxRoundTripCount, fault.LongestAudioGapMillis)
+		}
+	}
+}
+
+func TestDrainDuringJoinsAndLeavesLosesAtMostOneRoundTripOfAudio(t *testing.T) {
+	expectedfailure.Mark(t, "about one such drain in ten loses two round trips of audio")
+	const roundTripMillis = 40
+	for seed := range 30 {
+		run := runScenario(t, fmt.Sprintf(`{seed: %d, duration: 14s, links: {good: {rtt: 40ms, down: {rate: 20Mbps}, up: {rate: 8Mbps}}},
+rooms: [{count: 3, size: 4, links: good, max_tile_height: 180, join: {over: 1s}, stay: [3s, 20s], replace: true}],
+faults: [{at: 9s, action: drain, target: "sfu:busiest"}]}`, seed), Options{})
+		if actual := report.Build(run, report.Driver{Name: "sim"}).Failover.Faults[0].LongestAudioGapMillis["good"]; actual > roundTripMillis {
+			t.Fatalf("seed %d: expected at most %d ms of lost audio, actual %g", seed, roundTripMillis, actual)
 		}
 	}
 }
