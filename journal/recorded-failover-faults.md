@@ -7,20 +7,22 @@ A model gave these verdicts. Unless a row says "rerun", its evidence is the link
 | H26, four seeds | Pass as scenarios | Rerun. [Only one](bug-rejoin-waits.md#searches) demonstrably passes through the new rules. |
 | H27, overloaded node; H28, slow path | Fixed | Both scripts rerun on real processes |
 | H29, harsh links; H30, throttle; H31, drain and two nodes; H32, lost output; H38, long round trips | Do not occur | [30 to 200 runs each](bug-rejoin-waits.md#older-reports). Relatives of H29 and H32 are open in `TestOpenFindingsKeepTheFailoverDeadline`. |
-| H33, unexplained violations in `load` | **No verdict** | Not rerun here |
+| H33, unexplained violations in `load` | Not reproduced, in a small sample | One run of `keyframe-storm.yaml --scale 0.1 --workers 3`: 78 affected, no violation. `faults.yaml` was not rerun. |
 | H34, doubled load; H36, cascades | Open | `TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver`. Nothing has run on separate machines. |
 | H35, egress limit | Open | `TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing` |
-| H37, browsers' video gaps | **No verdict** | Not rerun here |
+| H37, browsers' video gaps | Not reproduced, in a sample too small to tell | Two runs of `transports.test.js`: eight gaps, of 227 ms at most |
 | H39, offline member | Mostly fixed | [Its entry](bug-offline-sender-costs-a-rejoin.md) |
 | H40, gateway failure | Nearly gone, and documented | [1 rejoin among 580](bug-rejoin-waits.md#older-reports) |
 | H41, fault to some clients | [Fixed](bug-media-fault.md) for two clients, open for one | `TestRoomLeavesNodeThatOneOfItsClientsCannotReach` |
-| H42, few poor clients; H43, healing partition; H44, silent zone | **No verdict** | Not rerun here. H42 and H44 remain in the known limits, and short partitions still caused [9 takeovers in 60 runs](bug-rejoin-waits.md#what-differs-from-a0b6490). |
+| H42, few poor clients | Mostly fixed; still a known limit | Rerun: no takeover in 60 runs of 2 minutes, with round trips up to 600 ms, 15% loss and outages |
+| H43, healing partition | Does not occur | Rerun: 96 partitions of 0.3 to 2.5 s had no claim by a lookup, and moved no room twice |
+| H44, silent zone | Occurs as documented, and breaks no promise | Rerun: in 30 crashes of one of two zones, the longest audio gap was 0.4 to 0.75 s. 142 of 408 receivers rejoined. |
 | H45, H46 | Speed goals | No work |
 | H47, screen sender's estimate | Not reproduced | [1,148 receivers](media-leads.md) |
 | H48, keyframe requests | Not reproduced, in a sample too small to tell | Rerun with 12 affected clients for each of three faults: one request at most |
-| H49, audio lost in a drain | **No verdict** | Not rerun here |
+| H49, audio lost in a drain | Open during joins and leaves; not traced | Rerun at a round trip of 40 ms: 12 of 120 such drains lost 60 to 80 ms, and 60 without churn at most 20 ms. `TestDrainDuringJoinsAndLeavesLosesAtMostOneRoundTripOfAudio`. |
 | H50, standby during `isolate-inbound` | Not reproduced | One rerun: the log shows the standbys replaced after 0.8 s |
-| H51, SDK of d7828ec | Not tested | Upgrades [from 7f5a4ee](bug-rejoin-waits.md#older-reports) were run |
+| H51, SDK of d7828ec | Not rerun; it concerns an upgrade from before the release, and the changelog states it | Upgrades [from 7f5a4ee](bug-rejoin-waits.md#older-reports) were run |
 | H61, H62, H68, lenient readings | Fixed | [The review](strict-failover-deadline.md). A rejoin's clock still stops while two processes have faults. |
 | H63, H64, H70 | As defined | The same |
 | H65, first keyframe | [Fixed](bug-checker-blames-lost-first-packet.md) | |
@@ -73,3 +75,15 @@ Nothing here ran on real processes.
 | H71, bitrate windows for each node | **Hides a broken promise**, which [is open](bug-two-owners-exceed-the-estimate.md) | The sum of all nodes exceeded 110% in 8 extended schedules, and in no plain one. |
 
 Both rules for a timeout can fail wrongly. If a whole room is offline, only the final read sees its removals, and the outage may have ended long before. That happened in 18 of the 64 runs.
+
+## Searches at c4d66c8 and 18e1439
+
+The seeds were fixed beforehand. At c4d66c8, 8,000 plain schedules from seed 100000000 had one miss of promise 3: 100007985.
+2,000 extended ones from 101000000 had three (101000428, 101000435, 101000670), eight broken rosters and one node that stayed not ready.
+
+| Search at 18e1439 | Seeds | Failure |
+|---|---|---|
+| 20,000 plain from 110000000 | 110006237, 110006418, 110008291, 110017426 | A rejoin took 5.1 to 7.0 s. In each, a zone's crash ended the room's nodes while a store member was down. Only the third was traced: the store waited for that member. |
+| 3,000 extended from 111000000 | 111001944 | After a fault of 30 ms, a tile stayed paused for 4.9 s with no rejoin |
+| | 111002254 | After three faults, a rejoin restored a paused tile in 5.6 s |
+| | 111000042, 111000108, 111000273, 111000748, 111001340, 111002295, 111002822 | Promise 1, each with a wipe or rollback of every store disk and a failure of nodes; not traced |
