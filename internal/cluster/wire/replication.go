@@ -94,6 +94,8 @@ type MemberState struct {
 	HasOwnOutage bool
 	// IsLeaving means that the member has asked to leave, which may wait for the store.
 	IsLeaving bool
+	// HasLeaveIntent means that the owner may have committed the member's leave, so only the stored roster can confirm a resume.
+	HasLeaveIntent bool
 	// DataSequence is that of the member's last accepted Data. It is unknown,
 	// and IsDataSequenceKnown false, after the loss of both owner and standby.
 	DataSequence        uint32

@@ -74,10 +74,15 @@ func (r *room) admitJoin(a *attachment) bool {
 		r.writer.RunAfterCommit(func() { a.refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
 		return false
 	}
-	if id := r.writer.Staged.FindIdentity(request.Identity); id != 0 && id != a.replacedID && a.request.AnswersReplacement {
+	id := r.writer.Staged.FindIdentity(request.Identity)
+	replaced := r.members.Get(id)
+	if replaced != nil && !replaced.replicateLeaveIntent(func() { r.handleAttach(a) }) {
+		return false
+	}
+	if id != 0 && id != a.replacedID && a.request.AnswersReplacement {
 		replacement := &wire.Replacement{AttachmentID: a.request.AttachmentID, MemberID: id}
-		if m := r.members.Get(id); m != nil {
-			replacement.MemberAge = r.node.loop.Now().Sub(max(m.joinTime, r.takeoverTime))
+		if replaced != nil {
+			replacement.MemberAge = r.node.loop.Now().Sub(max(replaced.joinTime, r.takeoverTime))
 		}
 		r.node.send(a.link.address, &wire.Envelope{Replacement: replacement})
 		return false

@@ -45,6 +45,8 @@ type member struct {
 	hasDeparted bool
 	// wasConnectingAtTakeover means that its session had no keys when this node took the room over.
 	wasConnectingAtTakeover bool
+	// isLeaveIntentReplicated means that each standby that could take over has state.HasLeaveIntent.
+	isLeaveIntentReplicated bool
 	// connectTime is when some session of the member first had its keys on this node, or 0.
 	connectTime eventloop.Time
 }
@@ -134,9 +136,7 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 		m.state.IsLeaving = true
 		m.markChanged(true)
 		m.endSession()
-		m.runAfterOwnData(func() {
-			r.runAfterLoad(func() { r.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested) })
-		})
+		m.runAfterOwnData(func() { r.runAfterLoad(m.stageRequestedLeave) })
 	case message.Sync != nil:
 		m.attachment.rosterVersion = message.Sync.RosterVersion
 		m.sendMissingChanges()

@@ -280,7 +280,8 @@ func (r *room) writeProof() {
 func (m *member) bindIfProven(a *attachment) {
 	r := m.room
 	// The replica may lack the previous owner's last commits. A connection that was attached to that owner would have been told of its member's leave.
-	isClaimAwaited := r.writer == nil && a.request.Attempt != m.state.Attempt && r.node.loop.Now().Sub(r.takeoverTime) < claimTimeout && !r.node.store.hasRecentlyFailed()
+	isClaimAwaited := r.writer == nil && a.request.Attempt != m.state.Attempt &&
+		(m.state.HasLeaveIntent || r.node.loop.Now().Sub(r.takeoverTime) < claimTimeout && !r.node.store.hasRecentlyFailed())
 	isProven, isReplyAwaited := !isClaimAwaited && r.isOwnershipProven(a.arrivalTime), r.isAnyReplyAwaited(a.arrivalTime)
 	if isProven && !isReplyAwaited {
 		m.bindAttachment(a)
@@ -293,9 +294,6 @@ func (m *member) bindIfProven(a *attachment) {
 	// The standbys usually answer first, which saves the write.
 	if isProven && !slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.isLive() && link.peer.IsDown(liveness.TickInterval) }) {
 		return
-	}
-	if isClaimAwaited {
-		r.deferred = append(r.deferred, func() { r.handleAttach(a) })
 	}
 	if r.writer != nil && !r.proof.isWriting && !a.hasRequestedProof {
 		a.hasRequestedProof = true

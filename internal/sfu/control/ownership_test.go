@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -151,14 +150,11 @@ func TestNewOwnerConfirmsNoResumeOfMemberThatItsReplicaStillLists(t *testing.T) 
 		owner, _ := c.GetRoles(room)
 		standbys := c.ListStandbys(room)
 		owner.SetBlockedPeers(standbys...)
-		leaving.Leave()
-		c.WaitUntil(time.Second, "the leave is acknowledged", func() bool { return leaving.HasLeft })
-		for _, standby := range standbys {
-			owner.ResetConnection(standby)
-		}
-		owner.SetBlockedPeers()
+		// Unlike a requested leave, a removal commits before the standbys know of it.
+		c.Gateways[0].Run(func() { c.Gateways[0].Gateway.RemoveMember(room, leaving.Claims.Identity, func(*protocol.Error) {}) })
+		c.WaitUntil(time.Second, "the client is told of its leave", func() bool { return leaving.HasLeft })
 		c.StoreReplyJitter = 70 * time.Millisecond
-		owner.Kill()
+		killWithUnsentReplication(owner, standbys)
 		checkResumeIsRefused(t, c, leaving.GetGateway(), leaving)
 	}
 }
@@ -196,24 +192,4 @@ func TestSupersededOwnerConfirmsNoResumeJustAfterTheTakeover(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestNewOwnerWithoutStoreConfirmsNoResumeAfterUnreplicatedLeave(t *testing.T) {
-	expectedfailure.Mark(t, "a leave is acknowledged before the standbys have it, and a new owner serves its replica while the store is down")
-	c := controltest.New(t, controltest.Options{})
-	leaving := c.StartRoom(room, 3)[0]
-	owner, _ := c.GetRoles(room)
-	standbys := c.ListStandbys(room)
-	owner.SetBlockedPeers(standbys...)
-	leaving.Leave()
-	c.WaitUntil(time.Second, "the leave is acknowledged", func() bool { return leaving.HasLeft })
-	for _, standby := range standbys {
-		owner.ResetConnection(standby)
-	}
-	owner.SetBlockedPeers()
-	c.IsStoreDown = true
-	owner.Kill()
-	c.Loop.RunFor(2 * time.Second)
-	c.Loop.RunAfter(3*time.Second, func() { c.IsStoreDown = false })
-	checkResumeIsRefused(t, c, leaving.GetGateway(), leaving)
 }

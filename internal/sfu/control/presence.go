@@ -21,7 +21,12 @@ func (m *member) checkPresence() {
 	}
 	// A client may be unable to resume while the store is down or no gateway reaches this node, so that time is not held against it.
 	m.setAbsence(now.Sub(max(m.presenceTime, r.node.store.failureTime, r.node.gatewayLossTime)))
-	if r.writer != nil && m.state.AbsenceDuration > memberTimeout {
+	switch {
+	case r.writer == nil:
+	case m.state.IsLeaving && m.attachment == nil:
+		// The request may have reached an earlier owner, and no client is left to repeat it.
+		m.runAfterOwnData(m.stageRequestedLeave)
+	case m.state.AbsenceDuration > memberTimeout && m.replicateLeaveIntent(m.checkPresence):
 		r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
 	}
 }

@@ -36,10 +36,12 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 		if writer.Committed.GetMember(member.state.Record.ID) == nil {
 			member.remove()
 		}
+		member.clearLeaveIntent()
 	}
 	r.updateCounts()
 	r.checkFencedSerial(previous)
 	r.runDeferred()
+	r.retryUnprovenAttachments()
 	r.checkStandbys()
 }
 

@@ -1,0 +1,74 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// A new owner confirms resumes from its replica until its claim commits. So each standby that could
+// take over learns that a member may have left before that leave is staged, and any client can see it.
+
+// replicateLeaveIntent reports whether the member's leave may be staged. Otherwise it calls retry once it may. The roster must be loaded.
+func (m *member) replicateLeaveIntent(retry func()) (isReplicated bool) {
+	if m.isLeaveIntentReplicated {
+		return true
+	}
+	m.state.HasLeaveIntent = true
+	m.markChanged(true)
+	m.room.runAfterStandbysUpdate(func() {
+		m.isLeaveIntentReplicated = true
+		retry()
+	})
+	return false
+}
+
+// clearLeaveIntent drops an earlier owner's intent, once the claim has shown that its leave did not commit.
+func (m *member) clearLeaveIntent() {
+	if m.state.HasLeaveIntent {
+		m.state.HasLeaveIntent = false
+		m.markChanged(true)
+	}
+}
+
+func (m *member) stageRequestedLeave() {
+	if m.replicateLeaveIntent(m.stageRequestedLeave) {
+		m.room.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested)
+	}
+}
+
+// runAfterStandbysUpdate calls callback once each standby has the room's present state, has exited or has lost its grant, unless the room closes first.
+func (r *room) runAfterStandbysUpdate(callback func()) {
+	links, sentSequences := slices.Concat(r.standbys, r.data.replacedStandbys), map[*standbyLink]uint64{}
+	for _, link := range links {
+		sentSequences[link] = link.sequence
+	}
+	isAwaited := func(link *standbyLink) bool {
+		switch {
+		case link.ackedSequence > sentSequences[link]:
+			return false
+		case link.hasFailed() || slices.Contains(r.data.replacedStandbys, link):
+			return link.mayHoldGrant()
+		default:
+			return slices.Contains(r.standbys, link)
+		}
+	}
+	var checkStandbys func()
+	checkStandbys = func() {
+		if r.isClosed {
+			return
+		}
+		r.runAfterReplication(func(bool) {
+			if slices.ContainsFunc(links, isAwaited) {
+				r.node.loop.RunAfter(liveness.TickInterval, checkStandbys)
+			} else {
+				callback()
+			}
+		})
+	}
+	checkStandbys()
+}
+
+// mayHoldGrant is mayTakeOver without the wait for its write, which starts at the standby's exit or the end of its grant.
+func (l *standbyLink) mayHoldGrant() bool { return l.mayTakeOver() && !l.data.isFencing }

@@ -1,0 +1,101 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// killWithUnsentReplication kills owner, and discards what it has sent to the blocked standbys.
+func killWithUnsentReplication(owner *process, standbys []*process) {
+	for _, standby := range standbys {
+		owner.ResetConnection(standby)
+	}
+	owner.SetBlockedPeers()
+	owner.Kill()
+}
+
+func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedLeave(t *testing.T) {
+	for _, reason := range []protocol.LeaveReason{protocol.LeaveRequested, protocol.LeaveReplaced, protocol.LeaveTimeout} {
+		for _, isBlocked := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, standbys blocked %t", reason, isBlocked), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{})
+				clients := startMixedRoom(c, 2)
+				observer, leaving := clients[0], clients[len(clients)-1]
+				owner, _ := c.GetRoles(room)
+				standbys, version := c.ListStandbys(room), observer.RosterVersion
+				switch reason {
+				case protocol.LeaveRequested:
+					leaving.Leave()
+				case protocol.LeaveReplaced:
+					reloaded := c.NewClient(room)
+					reloaded.Claims.Identity, reloaded.Join.RequestID = leaving.Claims.Identity, "reloaded"
+					reloaded.Start()
+				default:
+					leaving.IsOffline = true
+					leaving.Disconnect()
+					c.Loop.RunFor(29900 * time.Millisecond)
+				}
+				if isBlocked {
+					owner.SetBlockedPeers(standbys...)
+				}
+				for endTime := c.Loop.Now().Add(1200 * time.Millisecond); c.Loop.Now() < endTime && observer.RosterVersion == version; {
+					c.Loop.RunFor(time.Millisecond)
+				}
+				c.IsStoreDown = true
+				killWithUnsentReplication(owner, standbys)
+				c.Loop.RunFor(2 * time.Second)
+				checkTakeoverCount(t, c, 1)
+				c.Loop.RunAfter(3*time.Second, func() { c.IsStoreDown = false })
+				if !isBlocked || leaving.HasLeft || observer.RosterVersion > version {
+					checkResumeIsRefused(t, c, observer.GetGateway(), leaving)
+				}
+				c.WaitUntil(40*time.Second, "the leave is announced", func() bool { return observer.RosterVersion > version })
+				checkResumeIsRefused(t, c, observer.GetGateway(), leaving)
+			})
+		}
+	}
+}
+
+func TestLeaveWaitsForAFailedStandbyOnlyWhileItCouldTakeOver(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		applyFault func(*process)
+		timeout    time.Duration
+	}{
+		{"kill", (*process).Kill, 400 * time.Millisecond},
+		{"pause", func(p *process) { p.SetPaused(true) }, 3500 * time.Millisecond},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			for _, nodeCount := range []int{2, 3, 6} {
+				c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
+				clients := c.StartRoom(room, 3)
+				_, standby := c.GetRoles(room)
+				test.applyFault(standby)
+				clients[0].Leave()
+				c.WaitUntil(test.timeout, "the first leave is acknowledged", func() bool { return clients[0].HasLeft })
+				clients[1].Leave()
+				c.WaitUntil(100*time.Millisecond, "the second leave is acknowledged", func() bool { return clients[1].HasLeft })
+			}
+		})
+	}
+}
+
+func TestNewOwnerCompletesTheLeaveOfAClientThatHasExited(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	leaving := c.StartRoom(room, 3)[0]
+	c.ListStandbys(room)[1].SetPaused(true)
+	leaving.Leave()
+	c.Loop.RunFor(100 * time.Millisecond)
+	leaving.IsOffline = true
+	leaving.Disconnect()
+	killRoomOwner(c)
+	c.Loop.RunFor(5 * time.Second)
+	if slices.ContainsFunc(c.ReadRoster(room).Members, func(member protocol.Member) bool { return member.ID == leaving.MemberID }) {
+		t.Fatalf("the roster has member %d, expected its leave", leaving.MemberID)
+	}
+}
