@@ -16,6 +16,9 @@ A takeover can now fall between the request and the commit more often, so an own
 
 **Cost.** A leave, and a join that replaces a member, take one more round trip between nodes. In the 3 s after a standby has fallen silent, they wait for the end of its grant. A node of 7f5a4ee ignores the field.
 
+With real processes and 13% loss at each node, 96 clients in a loop completed 3,050 joins and leaves in 80 s, against 5,231 before.
+That run had over 70 takeovers, but did not reproduce the wrong answer on either version, so the case with the store up has no direct evidence.
+
 **Not covered.** An administrator's removal commits at once; it is its reply that waits for the standbys. The cancellation of a join commits at once too, since its client has had no `joined`.
 A standby that has taken over beyond an [ambiguous partition](../docs/failover.md#partitions) still lacks the leaves that the old owner commits after its grant's 3 s.
 

@@ -11,8 +11,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// A holder of the room that was lost together with a gateway may serve each member that has neither
-// arrived at this owner since, nor asked to leave. The header keeps that for later owners.
+// A holder of the room that was lost together with a gateway, or with more than a minority of the nodes, may serve each
+// member that has neither arrived at this owner since, nor asked to leave. The header keeps that for later owners.
 
 // rivalLifetime is how long a rival that never answers counts as possible. Nothing distinguishes it from
 // a node that has exited for good, after which the room's end would never be confirmed without this limit.
@@ -29,7 +29,7 @@ type rivalRecord struct {
 	// observed are the nodes of mayHaveRival, whose evidence decides about them. unobserved are lost earlier holders.
 	observed, unobserved rivalSet
 	// superseded are the holders that were replaced by this owner's claim or just before it. They
-	// become unobserved if a gateway was lost too, at a removal, before a move or after departureWindow.
+	// become unobserved if a gateway or the majority was lost too, at a removal, before a move or after departureWindow.
 	superseded           rivalSet
 	hasSupersededStandby bool
 	// gatewayLossTime is when one of the record's gateways was last unreachable, and at least loadTime.
@@ -191,7 +191,8 @@ func (r *room) updateUnobservedRivals() {
 		// A rival has nobody to forward to or from its only member.
 		expiryMillis -= (rivalLifetime - memberTimeout).Milliseconds()
 	}
-	if n.loop.Now().Sub(state.gatewayLossTime) > grantLifetime || n.getExpiryClock().ToStandard().UnixMilli() >= expiryMillis {
+	haveGatewaysReturned := len(state.staged.GatewayAddresses) > 0 && n.loop.Now().Sub(state.gatewayLossTime) > grantLifetime
+	if haveGatewaysReturned || n.getExpiryClock().ToStandard().UnixMilli() >= expiryMillis {
 		state.unobserved = rivalSet{}
 	}
 }
@@ -230,7 +231,7 @@ func (r *room) updateSupersededRivals(hasRemoval bool) {
 	}
 	// A claim without a replica does not know when the holders were lost, so any lost gateway counts.
 	holderLossAge, gatewayLossTime := n.loop.Now().Sub(cmp.Or(r.failureTime, r.takeoverTime)), n.findGatewayLoss()
-	if gatewayLossTime != 0 && n.monitor.GetRunningTime().Sub(gatewayLossTime) < holderLossAge+departureWindow {
+	if gatewayLossTime != 0 && n.monitor.GetRunningTime().Sub(gatewayLossTime) < holderLossAge+departureWindow || !n.isSoleMajority(true) {
 		r.queryRivals(state.superseded)
 		state.unobserved, state.superseded = state.unobserved.mergeSet(state.superseded), rivalSet{}
 	} else if isOverdue {

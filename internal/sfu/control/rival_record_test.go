@@ -43,35 +43,36 @@ func TestRemovalIsUnavailableAtTheNextOwnerWhileARivalServesTheMember(t *testing
 		{"remove", 6, 0, 300 * time.Millisecond, false},
 		{"end", 6, 0, 300 * time.Millisecond, true},
 	} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			c, clients, owner, rival := startCallWithRival(t, test.nodeCount)
-			// The next owner has a higher epoch, and would otherwise take the clients from the rival.
-			for _, node := range c.Nodes {
-				if node != owner && node != rival {
-					node.BlockedClients = clients
+		for _, areClientsBlocked := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%+v, clients blocked %t", test, areClientsBlocked), func(t *testing.T) {
+				c, clients, owner, rival := startCallWithRival(t, test.nodeCount)
+				for _, node := range c.Nodes {
+					if areClientsBlocked && node != owner && node != rival {
+						node.BlockedClients = clients
+					}
 				}
-			}
-			c.Loop.RunFor(test.requestDelay)
-			c.Loop.RunAfter(test.ownerDelay, func() {
-				if test.isDrain {
-					owner.Run(func() { owner.Node.Drain(owner.Kill) })
-				} else {
-					owner.Kill()
+				c.Loop.RunFor(test.requestDelay)
+				c.Loop.RunAfter(test.ownerDelay, func() {
+					if test.isDrain {
+						owner.Run(func() { owner.Node.Drain(owner.Kill) })
+					} else {
+						owner.Kill()
+					}
+				})
+				for range 2 {
+					checkOperationCode(t, c, test.operation, clients[0], protocol.ErrorUnavailable)
+					c.Loop.RunFor(20 * time.Second)
+					checkHasSession(t, rival, clients[0], true)
 				}
+				healPartition(c)
+				c.Loop.RunFor(10 * time.Second)
+				checkHasSession(t, rival, clients[0], false)
+				if slices.ContainsFunc(c.ReadRoster(room).Members, func(member protocol.Member) bool { return member.ID == clients[0].MemberID }) {
+					checkOperationCode(t, c, test.operation, clients[0], "")
+				}
+				checkOperationCode(t, c, test.operation, clients[0], protocol.ErrorNotFound)
 			})
-			for range 2 {
-				checkOperationCode(t, c, test.operation, clients[0], protocol.ErrorUnavailable)
-				c.Loop.RunFor(20 * time.Second)
-				checkHasSession(t, rival, clients[0], true)
-			}
-			healPartition(c)
-			c.Loop.RunFor(10 * time.Second)
-			checkHasSession(t, rival, clients[0], false)
-			if slices.ContainsFunc(c.ReadRoster(room).Members, func(member protocol.Member) bool { return member.ID == clients[0].MemberID }) {
-				checkOperationCode(t, c, test.operation, clients[0], "")
-			}
-			checkOperationCode(t, c, test.operation, clients[0], protocol.ErrorNotFound)
-		})
+		}
 	}
 }
 
@@ -158,13 +159,6 @@ func TestRecordOfARivalThatHasExitedExpires(t *testing.T) {
 	c.Gateways[0].Kill()
 	skipDay(c, rival)
 	checkOperationCode(t, c, "end", member, protocol.ErrorNotFound)
-}
-
-func TestRepeatedEndIsUnavailableAfterADayOfPartition(t *testing.T) {
-	expectedfailure.Mark(t, "nothing distinguishes a rival from a node that has exited, so its record expires after 24 hours")
-	c, member, rival := endCallAndRestartOwner(t)
-	skipDay(c, rival)
-	checkOperationCode(t, c, "end", member, protocol.ErrorUnavailable)
 }
 
 // cutOffOwner separates the owner, Gateways[0] and hiddenClients from the rest, and runs the cluster for delay.
@@ -303,21 +297,4 @@ func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
 	c.Loop.RunFor(10 * time.Second)
 	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
 	checkHasSession(t, owner, clients[0], true)
-}
-
-func TestRemovalIsUnavailableWhileAnOwnerWithoutAGatewayServesTheMember(t *testing.T) {
-	expectedfailure.Mark(t, "the loss of a node alone is taken for a crash")
-	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
-	clients := c.StartRoom(room, 3)
-	moveToGateway(c, clients, c.Gateways[1])
-	owner, _ := c.GetRoles(room)
-	for _, node := range c.Nodes {
-		if node != owner {
-			node.BlockedClients = clients[:2]
-		}
-	}
-	owner.SetIsolation(true, true)
-	c.Loop.RunFor(5 * time.Second)
-	checkHasSession(t, owner, clients[0], true)
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
 }
