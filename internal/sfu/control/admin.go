@@ -93,17 +93,17 @@ func (r *room) runAfterRemoval(id protocol.MemberID, reply func(wire.AdminReply)
 	r.updateRivalRecord()
 	waitForExpiry := func(isAcknowledged bool) {
 		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
-		if !isAcknowledged || r.proof.rivals.unobserved.mayServeMember(id) {
+		if !isAcknowledged || slices.ContainsFunc(r.listIdentityIDs(id), r.proof.rivals.unobserved.mayServeMember) {
 			delay = grantLifetime
 		}
 		loop.RunAfter(delay, func() {
 			// A room that has been released meanwhile gets no maintenance.
 			r.updateLostStandbys()
 			r.updateRivalRecord()
-			switch {
+			switch ids := r.listIdentityIDs(id); {
 			// A new owner gets the request again from the gateway.
 			case r.isClosed && !r.isEmpty():
-			case r.mayHaveRival(id) || r.proof.rivals.unobserved.mayServeMember(id):
+			case slices.ContainsFunc(ids, r.mayHaveRival) || slices.ContainsFunc(ids, r.proof.rivals.unobserved.mayServeMember):
 				reply(wire.AdminReply{Error: protocol.NewUnavailableError("the change is stored, but a node beyond a partition may still serve the room without it")})
 			default:
 				reply(wire.AdminReply{})

@@ -33,10 +33,8 @@ func (r *room) recordStandbyLoss(link *standbyLink) {
 	link.recordedLossTime = lossTime
 }
 
-// isVoluntary reports whether the member has asked to leave, or its identity has joined again.
-func isVoluntary(leave *roster.Change) bool {
-	return leave.Reason == protocol.LeaveRequested || leave.Reason == protocol.LeaveReplaced
-}
+// isVoluntary reports whether the member has asked to leave. The client of a replaced one may still run, on another device.
+func isVoluntary(leave *roster.Change) bool { return leave.Reason == protocol.LeaveRequested }
 
 // recordLeave takes a committed leave.
 func (r *room) recordLeave(leave *roster.Change) {

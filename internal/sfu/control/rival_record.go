@@ -167,6 +167,20 @@ func (r *room) findIdentity(id protocol.MemberID) string {
 	return ""
 }
 
+// listIdentityIDs returns id, and the IDs in the record that have its member's identity.
+func (r *room) listIdentityIDs(id protocol.MemberID) []protocol.MemberID {
+	ids := []protocol.MemberID{id}
+	if record := r.proof.rivals.staged; record != nil && id != 0 {
+		identity := cmp.Or(record.Identities[id], r.findIdentity(id))
+		for _, recordedID := range record.MemberIDs {
+			if record.Identities[recordedID] == identity {
+				ids = append(ids, recordedID)
+			}
+		}
+	}
+	return ids
+}
+
 // hasUnstoredRivals reports whether a later owner would miss a possible rival.
 func (r *room) hasUnstoredRivals() bool {
 	return r.writer != nil && (r.proof.rivals.superseded.mayServeMember(0) || r.proof.rivals.staged != r.writer.GetHeader().Rivals)

@@ -254,17 +254,6 @@ func crashHostBesideOfflineMembers(t *testing.T, offlineCount int) (c *cluster, 
 	return c, clients
 }
 
-func TestEndIsConfirmedOnceOfflineMembersHaveJoinedAgain(t *testing.T) {
-	c, clients := crashHostBesideOfflineMembers(t, 2)
-	for _, member := range clients[:2] {
-		reloaded := c.NewClient(room)
-		reloaded.Claims.Identity = member.Claims.Identity
-		reloaded.Join.RequestID = "reloaded"
-		checkAllAttached(t, c, 5*time.Second, []*client{reloaded.Start()})
-	}
-	checkOperationCode(t, c, "end", clients[0], "")
-}
-
 func TestEndIsConfirmedOnceTheOnlyMissingMemberHasTimedOut(t *testing.T) {
 	c, clients := crashHostBesideOfflineMembers(t, 1)
 	c.Loop.RunFor(35 * time.Second)
@@ -297,4 +286,40 @@ func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
 	c.Loop.RunFor(10 * time.Second)
 	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
 	checkHasSession(t, owner, clients[0], true)
+}
+
+// joinAgain replaces member by a new client at Gateways[1].
+func joinAgain(t *testing.T, c *cluster, member *client) {
+	t.Helper()
+	replacement := c.NewClient(room)
+	replacement.Claims.Identity, replacement.Join.RequestID, replacement.OnlyGateway = member.Claims.Identity, "replacement", c.Gateways[1]
+	checkAllAttached(t, c, 5*time.Second, []*client{replacement.Start()})
+}
+
+func TestEndIsConfirmedAfterTheOnlyMissingMemberHasJoinedAgain(t *testing.T) {
+	c, clients := crashHostBesideOfflineMembers(t, 1)
+	joinAgain(t, c, clients[0])
+	c.Loop.RunFor(30 * time.Second)
+	checkOperationCode(t, c, "end", clients[0], "")
+}
+
+func TestRemovalIsUnavailableWhileThePreviousOwnerServesAReplacedMember(t *testing.T) {
+	for _, replacedCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(replacedCount, " replaced"), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+			clients := c.StartRoom(room, 4)
+			moveToGateway(c, clients[2:], c.Gateways[1])
+			owner := cutOffOwner(c, clients[:2], false, 2*time.Second)
+			for _, member := range clients[:replacedCount] {
+				joinAgain(t, c, member)
+			}
+			for _, name := range []string{"mute", "remove", "remove"} {
+				checkOperationCode(t, c, name, clients[0], protocol.ErrorUnavailable)
+			}
+			c.Loop.RunFor(time.Minute)
+			checkOperationCode(t, c, "remove", clients[1], protocol.ErrorUnavailable)
+			checkOperationCode(t, c, "end", clients[1], protocol.ErrorUnavailable)
+			checkHasSession(t, owner, clients[0], true)
+		})
+	}
 }
