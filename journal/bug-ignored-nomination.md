@@ -11,6 +11,6 @@ An outage of the whole link does not meet that condition, and neither does a cli
 **Cost.** An outage of only the outgoing UDP costs Firefox a new session from about 3 s on.
 
 **Not changed.** In the same fault the node does not move Chromium to TCP. Chromium reports `reconnecting` after 5.7 s, the ICE restart restores nothing, and the new session
-follows 3 s later. Its gap is 9.6 s, against 7.7 s in commit 7f5a4ee.
+follows 3 s later. Its gap is 9.6 s, against 7.7 s in commit 7f5a4ee. [A later fix](bug-one-way-outage-silences-member.md) shortened it.
 
 **Tests.** `TestNominationIsIgnoredOnlyWhileNoMediaFollowsIt`, `TestClientThatAnswersOnlyChecksOnItsSecondPairIsReported` and `TestIgnoredNominationReplacesTheSessionOfAnAttachedClient`.

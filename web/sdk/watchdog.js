@@ -45,6 +45,8 @@ export class Watchdog {
   /** Empty unless a rejoin is in progress. */
   #cause = '';
   #needsNewSession = false;
+  /** Only RESTART_TIMEOUT_MS has set #needsNewSession. Media that returns then clears both. */
+  #hasRestartTimedOut = false;
   /**
    * When an offer first followed the latest request.
    * @type {number | undefined}
@@ -84,7 +86,7 @@ export class Watchdog {
    */
   handleSessionStart(now, hasBeacon) {
     this.#hasBeacon = hasBeacon;
-    this.#isConnected = this.#needsNewSession = false;
+    this.#isConnected = this.#needsNewSession = this.#hasRestartTimedOut = false;
     this.#lastBeacon.ssrc = 0;
     this.#connectDeadline = this.#retryTime = now + (CONNECT_TIMEOUT_MS << Math.max(this.#backoffShift - 1, 0));
     this.#offerTime = this.#lastOfferTime = now;
@@ -183,6 +185,7 @@ export class Watchdog {
    * @param {string} cause
    */
   handleFailure(now, cause) {
+    this.#hasRestartTimedOut = false;
     if (this.#needsNewSession) return;
     this.#needsNewSession = true;
     this.#startRejoin(now, cause);
@@ -205,8 +208,13 @@ export class Watchdog {
       this.#cause = '';
       this.#rejoinEndTime = now;
       this.#output.handleRejoinEnd();
+    } else if (this.#hasRestartTimedOut && hasMedia) {
+      // The owner keeps the session of a client whose downlink alone is out.
+      this.#needsNewSession = this.#hasRestartTimedOut = false;
+      this.#sendRequest(now);
     } else if (isAttached && now >= this.#retryTime) {
       if (this.#offerTime !== undefined && !hasMedia) {
+        this.#hasRestartTimedOut = this.#isConnected && this.#hasBeacon;
         this.#needsNewSession = true;
         this.#backoffShift = Math.min(this.#backoffShift + 1, MAX_BACKOFF_SHIFT);
       }

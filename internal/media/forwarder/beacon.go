@@ -32,7 +32,7 @@ type beaconState struct {
 	// The arrival times are those of the client's first and latest packet.
 	firstArrivalTime, arrivalTime eventloop.Time
 	rejoinTime, termStart         eventloop.Time
-	// requestTime is that of the latest rejoin request. The beacon reports no earlier watermark.
+	// requestTime is that of the latest rejoin request. The beacon reports no earlier watermark while the client sends.
 	requestTime      eventloop.Time
 	wasSenderMissing bool
 	sequence         uint16
@@ -124,7 +124,12 @@ func (p *Participant) buildBeacon(now eventloop.Time) *beacon.Beacon {
 
 	arrivalTime := now.Add(min(p.downlink.estimator.GetMinRTT()/2, maxBeaconDelay))
 	message.SendMillis = uint32(now / eventloop.Time(time.Millisecond))
-	message.AudioAge = arrivalTime.Sub(max(state.watermarks.Audio, state.requestTime))
+	audioTime := max(state.watermarks.Audio, state.requestTime)
+	if p.presence.isOffline && p.uplink.microphone.isPublished {
+		// A client whose uplink alone has failed misses no media, but needs a rejoin to find another path.
+		audioTime = min(audioTime, state.arrivalTime)
+	}
+	message.AudioAge = arrivalTime.Sub(audioTime)
 	message.VideoAge = arrivalTime.Sub(max(state.watermarks.Video, state.requestTime))
 	return message
 }

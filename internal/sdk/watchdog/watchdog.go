@@ -77,6 +77,8 @@ type Watchdog struct {
 	// cause is empty unless a rejoin is in progress.
 	cause           Cause
 	needsNewSession bool
+	// hasRestartTimedOut means that only restartTimeout has set needsNewSession. Media that returns then clears both.
+	hasRestartTimedOut bool
 	// offerTime is when an offer first followed the latest request, and lastOfferTime when one last followed
 	// that request or its latest repetition. Each is 0 until then.
 	offerTime, lastOfferTime eventloop.Time
@@ -96,7 +98,7 @@ func (w *Watchdog) IsRejoining() bool { return w.cause != "" }
 // A node that offers no beacon replaces the session at each request.
 func (w *Watchdog) HandleSessionStart(now eventloop.Time, hasBeacon bool) {
 	w.hasBeacon, w.lastOfferTime = hasBeacon, now
-	w.isConnected, w.needsNewSession, w.beaconSSRC = false, false, 0
+	w.isConnected, w.needsNewSession, w.hasRestartTimedOut, w.beaconSSRC = false, false, false, 0
 	w.connectDeadline = now.Add(connectTimeout << max(w.backoffShift-1, 0))
 	w.offerTime, w.retryTime = now, w.connectDeadline
 }
@@ -182,6 +184,7 @@ func (w *Watchdog) HandleJoined(now eventloop.Time) {
 
 // HandleFailure requests a new session in place of one that cannot continue.
 func (w *Watchdog) HandleFailure(now eventloop.Time, cause Cause) {
+	w.hasRestartTimedOut = false
 	if !w.needsNewSession {
 		w.needsNewSession = true
 		w.startRejoin(now, cause)
@@ -202,8 +205,13 @@ func (w *Watchdog) Poll(now eventloop.Time, isAttached bool) {
 	case w.lastOfferTime != 0 && hasMedia:
 		w.cause, w.rejoinEndTime = "", now
 		w.output.HandleRejoinEnd()
+	case w.hasRestartTimedOut && hasMedia:
+		// The owner keeps the session of a client whose downlink alone is out.
+		w.needsNewSession, w.hasRestartTimedOut = false, false
+		w.sendRequest(now)
 	case isAttached && now >= w.retryTime:
 		if w.offerTime != 0 && !hasMedia {
+			w.hasRestartTimedOut = w.isConnected && w.hasBeacon
 			w.needsNewSession, w.backoffShift = true, min(w.backoffShift+1, maxBackoffShift)
 		}
 		w.sendRequest(now)

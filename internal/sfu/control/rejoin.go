@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/protocol"
@@ -27,7 +28,7 @@ func (m *member) handleRejoin(request *protocol.Rejoin) {
 	if s == nil || request.SessionID < s.state.ID {
 		return
 	}
-	keepsSession := request.KeepsSession && request.SessionID == s.state.ID && s.state.HasBeacon
+	keepsSession := (request.KeepsSession || s.hasOnlyUplink()) && request.SessionID == s.state.ID && s.state.HasBeacon
 	// A session without a replica is in its handshake.
 	isRepeat := keepsSession && (s.state.Replica == nil || now < s.repeatEndTime)
 	if !isRepeat {
@@ -40,7 +41,7 @@ func (m *member) handleRejoin(request *protocol.Rejoin) {
 		return
 	}
 	// Each request raises the client's watermarks, so a client that receives beacons never asks for a new session.
-	if s.isOffline && s.isPathAlive && now.Sub(max(s.firstRequestTime, s.unreachableTime)) >= restartTimeout {
+	if s.isOffline && s.isPathAlive && !s.hasOnlyUplink() && now.Sub(max(s.firstRequestTime, s.unreachableTime)) >= restartTimeout {
 		m.replaceSession("the client sends no media after an ICE restart")
 		return
 	}
@@ -60,6 +61,16 @@ func (m *member) handleRejoin(request *protocol.Rejoin) {
 	case s.pendingOffer != nil:
 		m.send(protocol.ServerMessage{Offer: s.pendingOffer})
 	}
+}
+
+// hasOnlyUplink reports whether the client's media arrives, while it acknowledges no packet and has answered no node's check
+// of its ICE restart. A new session could not connect either, and would end that media.
+func (s *session) hasOnlyUplink() bool {
+	r := s.member.room
+	isSending := s.hasInput && !s.isOffline || r.node.loop.Now() < s.strayAudioEndTime
+	isChecked := s.checkedGeneration == s.state.ICE.Generation ||
+		slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.hasChecked(s.member) })
+	return isSending && s.unreachableTime != 0 && s.state.ICE.RemoteUsername != "" && !isChecked
 }
 
 // handleIgnoredNomination replaces the session, since the client still receives beacons and requests no rejoin.

@@ -44,6 +44,10 @@ type session struct {
 	hasInput bool
 	// isOffline means that it has stopped sending.
 	isOffline bool
+	// strayAudioEndTime is strayAudioTimeout after the latest packet that a standby has relayed.
+	strayAudioEndTime eventloop.Time
+	// checkedGeneration is the newest ICE generation in which the client has answered a check of this node.
+	checkedGeneration uint32
 	// isInherited means that the session was taken over and has not had an ICE restart since.
 	isInherited bool
 	// wasOfflineAtTakeover means that the previous owner had reported the client as offline.
@@ -221,7 +225,7 @@ func (s *session) handleAnswer(answer *protocol.Answer) {
 
 func (s *session) handlePathChange(event mediaplane.PathChanged) {
 	s.isPathAlive = event.State == mediaplane.PathChecked || event.State == mediaplane.PathNominated
-	s.clientAddress = event.ClientAddress
+	s.clientAddress, s.checkedGeneration = event.ClientAddress, event.Generation
 	switch event.State {
 	case mediaplane.PathFailed:
 		s.member.replaceSession("the media transport failed: " + event.Cause)
