@@ -66,9 +66,9 @@ func (r *room) checkStandbys() {
 	}
 }
 
-// needsStandbys reports whether the room has members, or state that must outlast this node and the store.
+// needsStandbys reports whether the room has or awaits members, or has state that must outlast this node and the store.
 func (r *room) needsStandbys() bool {
-	return r.participantCount > 0 || !r.outbox.isEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.loop.GetWallTime().ToStandard())
+	return r.participantCount > 0 || r.reservation.isPending || !r.outbox.isEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.loop.GetWallTime().ToStandard())
 }
 
 // retire asks for the standby's replacement, once the other one protects its clients.

@@ -43,7 +43,7 @@ func (r *room) handleAttach(a *attachment) {
 		r.handleUnreplicatedMember(request.ID)
 	}
 	// A join that waits out a move lands on the new owner, instead of rejoining there.
-	if r.writer == nil || r.move != nil && request.ID == 0 {
+	if r.writer == nil || (r.move != nil || r.reservation.isPending) && request.ID == 0 {
 		r.deferred = append(r.deferred, func() { r.handleAttach(a) })
 		return
 	}
@@ -84,6 +84,9 @@ func (r *room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 // admitMember returns nil if the node has capacity for one more member of this room.
 func (r *room) admitMember(identity string) *protocol.Error {
 	n := r.node
+	if r.reservation.refusal != nil {
+		return r.reservation.refusal
+	}
 	resources := n.workers.getResources()
 	isReserved := r.participantCount < r.reservedCount && n.participantCount < resources.MaxParticipants
 	if isReserved || r.writer.Staged.FindIdentity(identity) != 0 {

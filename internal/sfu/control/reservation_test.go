@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // startMember starts a client without media whose token has sizeHint.
@@ -126,7 +125,6 @@ func TestEndedRoomKeepsNoReservationWhileItsWebhooksWait(t *testing.T) {
 }
 
 func TestSimultaneousHintedRoomsLeaveTheFailoverReserve(t *testing.T) {
-	expectedfailure.Mark(t, "a node admits its first large room before it learns of its peers' rooms")
 	c := controltest.New(t, controltest.Options{MaxParticipants: 90})
 	var hosts []*client
 	for index := range 12 {
@@ -135,5 +133,21 @@ func TestSimultaneousHintedRoomsLeaveTheFailoverReserve(t *testing.T) {
 	c.Loop.RunFor(2 * time.Second)
 	if count := len(listAdmitted(hosts)); count > 2 {
 		t.Errorf("%d rooms of 60 were admitted, expected at most the 2 that two nodes of 90 can hold", count)
+	}
+}
+
+func TestSimultaneousHintedRoomsAreNotAllRefused(t *testing.T) {
+	for seed := range uint64(12) {
+		for _, hint := range []int{40, 60, 90} {
+			c := controltest.New(t, controltest.Options{Seed: seed, MaxParticipants: 90})
+			var hosts []*client
+			for index := range 3 + seed {
+				hosts = append(hosts, startMember(c, fmt.Sprint("room-", index), hint))
+			}
+			c.Loop.RunFor(10 * time.Second)
+			if count, maxCount := len(listAdmitted(hosts)), 2*(90/hint); count == 0 || count > maxCount {
+				t.Errorf("seed %d: %d rooms of %d were admitted, expected 1 to %d", seed, count, hint, maxCount)
+			}
+		}
 	}
 }

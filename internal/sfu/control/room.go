@@ -83,6 +83,7 @@ type room struct {
 	growthEndTime, occupiedTime                                   eventloop.Time
 	// replicationLagEndTime is maxReplicationLag after the claim of a new room.
 	replicationLagEndTime eventloop.Time
+	reservation           reservationCheck
 	// attachedTime is when the room last had a client, or verified its ownership for lack of one.
 	attachedTime eventloop.Time
 	timer        *eventloop.Timer
@@ -129,6 +130,9 @@ func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
 		r.node.growth.AddRoom(r.node.loop.Now())
 	}
 	r.updateCounts()
+	if isHinted && expectedCount > 0 {
+		r.startReservationCheck()
+	}
 }
 
 // getHintLifetime returns the time until the reservation of the room's size hint ends, or 0 if it has none.
@@ -196,9 +200,14 @@ func (r *room) runTick() {
 		r.occupiedTime = now
 	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
 		r.expectedCount = 0
-		if r.outbox.isEmpty() && !r.hasUnconfirmedRemoval() {
-			r.release()
-		}
+		r.releaseIfSettled()
+	}
+}
+
+// releaseIfSettled gives up an empty room, unless its webhook events or a removal still need this owner.
+func (r *room) releaseIfSettled() {
+	if r.outbox.isEmpty() && !r.hasUnconfirmedRemoval() {
+		r.release()
 	}
 }
 
