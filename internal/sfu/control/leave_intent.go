@@ -10,16 +10,22 @@ import (
 // A new owner confirms resumes from its replica until its claim commits. So each standby that could
 // take over learns that a member may have left before that leave is staged, and any client can see it.
 
-// replicateLeaveIntent reports whether the member's leave may be staged. Otherwise it calls retry once it may. The roster must be loaded.
+// replicateLeaveIntent reports whether the member's leave may be staged. Otherwise it calls retry once it may, in the order of the calls. The roster must be loaded.
 func (m *member) replicateLeaveIntent(retry func()) (isReplicated bool) {
 	if m.isLeaveIntentReplicated {
 		return true
+	}
+	if m.leaveIntentWaiters = append(m.leaveIntentWaiters, retry); len(m.leaveIntentWaiters) > 1 {
+		return false
 	}
 	m.state.HasLeaveIntent = true
 	m.markChanged(true)
 	m.room.runAfterStandbysUpdate(func() {
 		m.isLeaveIntentReplicated = true
-		retry()
+		for _, waiter := range m.leaveIntentWaiters {
+			waiter()
+		}
+		m.leaveIntentWaiters = nil
 	})
 	return false
 }

@@ -99,3 +99,17 @@ func TestNewOwnerCompletesTheLeaveOfAClientThatHasExited(t *testing.T) {
 		t.Fatalf("the roster has member %d, expected its leave", leaving.MemberID)
 	}
 }
+
+func TestJoinDoesNotOvertakeItsIdentitysLeaveThatWaitsForAStandby(t *testing.T) {
+	for delay := 100 * time.Millisecond; delay < 2*time.Second; delay += 130 * time.Millisecond {
+		c := controltest.New(t, controltest.Options{})
+		leaving := c.StartRoom(room, 3)[0]
+		c.ListStandbys(room)[0].SetPaused(true)
+		leaving.Leave()
+		c.Loop.RunFor(delay)
+		joinAgain(t, c, leaving)
+		if c.Loop.RunFor(time.Second); !leaving.HasLeft || len(leaving.Errors) > 0 {
+			t.Fatalf("delay %s: HasLeft is %t with errors %v, expected an acknowledgement", delay, leaving.HasLeft, leaving.Errors)
+		}
+	}
+}

@@ -47,6 +47,7 @@ type member struct {
 	wasConnectingAtTakeover bool
 	// isLeaveIntentReplicated means that each standby that could take over has state.HasLeaveIntent.
 	isLeaveIntentReplicated bool
+	leaveIntentWaiters      []func()
 	// connectTime is when some session of the member first had its keys on this node, or 0.
 	connectTime eventloop.Time
 }
