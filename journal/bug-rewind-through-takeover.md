@@ -14,7 +14,7 @@
 
 **Cost.** `LayerTimestamps` in the replica, 8 bytes a layer, which the earlier release ignores. A refused keyframe delays the picture until the requested one. None was refused in `faults.yaml`.
 
-**Limit.** The check is missing after a takeover from the earlier release. It also misses a keyframe that arrives ahead of every packet of the layer that overtook it, which `TestOvertakenKeyframeThatArrivesFirstAfterATakeoverDoesNotRewind` shows. Waiting for that layer would delay every takeover at which it is paused.
+**Limit.** The check is missing after a takeover from the earlier release. It also missed [a keyframe that arrives first](bug-first-keyframe-rewinds-after-takeover.md).
 [A later fix](bug-rewind-on-further-workers.md) covers the other workers of a large room.
 
 **Test.** `TestKeyframeThatWaitsAtTheSenderThroughATakeoverDoesNotRewind`.

@@ -26,8 +26,8 @@ type senderState struct {
 	streams          []streamState
 	presence         presence
 	// takeoverTime is 0 unless the uplink is inherited.
-	takeoverTime        eventloop.Time
-	inheritedTimestamps []LayerTimestamp
+	takeoverTime    eventloop.Time
+	inheritedClocks inheritedClocks
 }
 
 type streamState struct {
@@ -92,7 +92,7 @@ func (u *uplink) relayState() {
 		publishing: protocol.Publishing{Microphone: u.microphone.isPublished, Camera: u.tracks[0].isPublished, Screen: u.tracks[1].isPublished},
 		encodings:  u.encodings.encodings, uplink: u.steering.estimator.GetSummary(), downlink: p.downlink.estimator.GetSummary(),
 		clock: u.clock, streams: make([]streamState, len(u.bindings)), presence: p.presence,
-		takeoverTime: p.view.takeoverTime, inheritedTimestamps: u.inheritedTimestamps,
+		takeoverTime: p.view.takeoverTime, inheritedClocks: u.inheritedClocks,
 	}
 	for index := range u.bindings {
 		copied := &state.streams[index]
@@ -157,7 +157,7 @@ func (r *relay) removeMirror(memberID protocol.MemberID) {
 func (m *mirror) setState(state *senderState) {
 	u := &m.uplink
 	u.encodings.encodings, u.clock, m.presence = state.encodings, state.clock, state.presence
-	u.isInherited, u.inheritedTimestamps, m.view.takeoverTime = state.takeoverTime != 0, state.inheritedTimestamps, state.takeoverTime
+	u.isInherited, u.inheritedClocks, m.view.takeoverTime = state.takeoverTime != 0, state.inheritedClocks, state.takeoverTime
 	u.steering.estimator.SetSummary(state.uplink)
 	m.downlink.estimator.SetSummary(state.downlink)
 	for _, copied := range state.streams {

@@ -54,6 +54,8 @@ const (
 	// The absolute send time wraps after sendTimePeriod, so it cannot safely span a silence of maxSendTimeGap.
 	sendTimePeriod = 64 * time.Second
 	maxSendTimeGap = 20 * time.Second
+	// sendTimeRate is the units of the absolute send time in a second.
+	sendTimeRate = 1 << 18
 	// Each new limit is sent limitRepeatCount times, since REMB is not acknowledged.
 	limitRepeatCount = 3
 )
@@ -144,7 +146,7 @@ func (s *steering) handlePacket(now eventloop.Time, header *rtppacket.Header, si
 		recorder.HandlePacket(arrivalTime, header.TransportSequence)
 		return
 	}
-	sendTime := eventloop.Time(rtppacket.ConvertToDuration(s.sendTimes.Unwrap(header.AbsoluteSendTime, 24), 1<<18))
+	sendTime := eventloop.Time(rtppacket.ConvertToDuration(s.sendTimes.Unwrap(header.AbsoluteSendTime, 24), sendTimeRate))
 	if now.Sub(s.updateTime) > maxSendTimeGap {
 		s.clockOffset, highest = now.Sub(sendTime), sequence-1
 		s.feedbackOffset = s.clockOffset.Round(sendTimePeriod) - s.clockOffset

@@ -2,9 +2,11 @@ package forwarder
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
 // A sender's layers can overtake each other in its pacer. A new owner does not know which pictures the previous one
@@ -13,11 +15,65 @@ import (
 // overtakingTolerance, in RTP ticks, is between one and two frames, so that the loss of a layer's first frame refuses no keyframe.
 const overtakingTolerance = profile.VideoClockRate / 20
 
-// listLayerTimestamps returns the RTP timestamp that each video stream gives to a picture captured at now.
+// sendClock relates a sender's absolute send times to the node's clock. It is sampled with each
+// sender report, so that its offset contains the same queue delay as that of the capture times.
+type sendClock struct {
+	senderClock
+
+	// absoluteSendTime and arrivalTime are those of the latest packet.
+	absoluteSendTime uint32
+	arrivalTime      eventloop.Time
+}
+
+func (c *sendClock) getLatestSendTime() time.Duration {
+	return rtppacket.ConvertToDuration(int64(c.absoluteSendTime), sendTimeRate)
+}
+
+// updateOffset takes the send time of the latest packet on the node's clock. A wrap of the extension restarts the offset.
+func (c *sendClock) updateOffset(sendTime eventloop.Time) {
+	if c.arrivalTime != 0 {
+		c.handleReport(sendTime, eventloop.Time(c.getLatestSendTime()))
+	}
+}
+
+// getSendTime returns the absolute send time of a packet that leaves the sender at now, or 0 if unknown.
+func (c *sendClock) getSendTime(now eventloop.Time) time.Duration {
+	if !c.isOffset {
+		return 0
+	}
+	return time.Duration(now.Add(-c.offset))
+}
+
+// inheritedClocks holds the instant of the replica on each clock of a sender.
+type inheritedClocks struct {
+	// timestamps is Replica.LayerTimestamps. sendTime is Replica.SendTime until the first packet, and then 0.
+	timestamps []LayerTimestamp
+	sendTime   time.Duration
+	// switchTicks is the RTP ticks from that instant until the sender switched to this node, or 0 if unknown.
+	switchTicks uint32
+}
+
+// recordSendTime takes the absolute send time of a packet. The first one after a takeover shows the age of the replica.
+func (u *uplink) recordSendTime(now eventloop.Time, absoluteSendTime uint32) {
+	u.sendClock.absoluteSendTime, u.sendClock.arrivalTime = absoluteSendTime, now
+	if inherited, p := &u.inheritedClocks, u.participant; inherited.sendTime != 0 && p.connectionTime != 0 {
+		age := u.sendClock.getLatestSendTime() - now.Sub(p.connectionTime) - inherited.sendTime
+		age = max(age-age.Round(sendTimePeriod), 0)
+		inherited.sendTime, inherited.switchTicks = 0, uint32(rtppacket.ConvertToTicks(age, profile.VideoClockRate))
+		u.relayState()
+	}
+}
+
+// isStopped reports whether the node has turned the stream off, and its last packet is too old to have overtaken a keyframe.
+func (s *videoStream) isStopped(now eventloop.Time) bool {
+	return s.sender.encodings.isLayerStopped(s.track, s.layer) && now.Sub(s.track.layers[s.layer].packetTime) > frameLifetime
+}
+
+// listLayerTimestamps returns the RTP timestamp that each running video stream gives to a picture captured at now.
 func (u *uplink) listLayerTimestamps(now eventloop.Time) (timestamps []LayerTimestamp) {
 	for index := range u.streams {
 		for _, stream := range u.streams[index] {
-			if stream != nil && stream.clock.hasReport {
+			if stream != nil && stream.clock.hasReport && !stream.isStopped(now) {
 				timestamps = append(timestamps, LayerTimestamp{stream.ssrc, uint32(stream.clock.getTimestamp(now))})
 			}
 		}
@@ -27,7 +83,7 @@ func (u *uplink) listLayerTimestamps(now eventloop.Time) (timestamps []LayerTime
 
 // alignTimestamp converts a timestamp of the stream to ticks since the replica, which are comparable between streams.
 func (s *videoStream) alignTimestamp(timestamp uint32) (ticks uint32, isKnown bool) {
-	inherited := s.sender.inheritedTimestamps
+	inherited := s.sender.inheritedClocks.timestamps
 	index := slices.IndexFunc(inherited, func(other LayerTimestamp) bool { return other.SSRC == s.ssrc })
 	if index < 0 {
 		return 0, false
@@ -49,4 +105,38 @@ func (s *videoStream) wasOvertakenBeforeTakeover(keyframe *assembly) bool {
 		firstTicks, isKnown := other.stream.alignTimestamp(other.stream.firstTimestamp)
 		return isKnown && int32(firstTicks-keyframeTicks) > overtakingTolerance
 	})
+}
+
+// getKeyframeHoldDeadline returns until when keyframe waits, or 0. One that was captured before the sender switched to this node waits until
+// the first packet of every other layer shows that it was not overtaken, or a later keyframe replaces it. An idle screen may send neither.
+func (s *videoStream) getKeyframeHoldDeadline(keyframe *assembly) eventloop.Time {
+	keyframeTicks, isKnown := s.alignTimestamp(uint32(keyframe.frame.timestamp))
+	if !isKnown || int32(s.sender.inheritedClocks.switchTicks-keyframeTicks) <= overtakingTolerance {
+		return 0
+	}
+	for _, other := range s.listTrackStreams() {
+		if other == nil || other == s {
+			continue
+		}
+		firstTicks, wasRunning := other.alignTimestamp(other.firstTimestamp)
+		if wasRunning && (other.firstPacketTime == 0 || int32(firstTicks-keyframeTicks) > overtakingTolerance) {
+			return s.sender.participant.view.takeoverTime.Add(restorationTime)
+		}
+	}
+	return 0
+}
+
+// listTrackStreams returns the simulcast streams of the track, with nil for an unbound layer.
+func (s *videoStream) listTrackStreams() []*videoStream {
+	return s.sender.streams[slices.Index(s.sender.tracks[:], s.track)][:]
+}
+
+// recordFirstPacket takes the stream's first original packet, for which another layer's keyframe may be waiting.
+func (s *videoStream) recordFirstPacket(now eventloop.Time, timestamp uint32) {
+	s.firstTimestamp, s.firstPacketTime = timestamp, now
+	for _, other := range s.listTrackStreams() {
+		if other != nil && other != s && s.sender.isInherited {
+			other.holdTimer.SetNoLaterThan(now)
+		}
+	}
 }

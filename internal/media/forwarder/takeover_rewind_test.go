@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -26,16 +26,35 @@ func (c *testClient) getLowestCameraSSRC() uint32 {
 // in partition receiverIndex does not rewind. The other layers' packets are lost for lossDuration after the takeover.
 func checkDelayedKeyframe(t *testing.T, receiverIndex int, lossDuration time.Duration) {
 	t.Helper()
+	checkDelayedKeyframeWithReplica(t, receiverIndex, lossDuration, false)
+}
+
+// stampSendTime returns data with the absolute send time of now, which a sender sets as a packet leaves its pacer.
+func stampSendTime(t *testing.T, data []byte, now eventloop.Time) []byte {
+	t.Helper()
+	var packet rtppacket.Packet
+	if err := packet.Parse(data); err != nil {
+		t.Fatal(err)
+	}
+	packet.AbsoluteSendTime = uint32(rtppacket.ConvertToNTP(now) >> 14)
+	return append(packet.Append(nil), packet.Payload...)
+}
+
+// checkDelayedKeyframeWithReplica is checkDelayedKeyframe. If isReplicaOld, the sender's replica precedes the keyframe by 3 s.
+func checkDelayedKeyframeWithReplica(t *testing.T, receiverIndex int, lossDuration time.Duration, isReplicaOld bool) {
+	t.Helper()
 	call := newSpreadCall(t)
 	sender := call.selectPartition(0).addSender(uplink.Config{}, goodLink)
 	previous := call.selectPartition(receiverIndex).addReceiver(sender.testClient, 360, goodLink, allCapabilities)
-	call.loop.RunFor(6 * time.Second)
+	call.loop.RunFor(3 * time.Second)
+	senderReplica := sender.participant.GetReplica()
+	call.loop.RunFor(3 * time.Second)
 	const takeoverDelay = 250 * time.Millisecond
 	lowestSSRC, takeoverTime := sender.getLowestCameraSSRC(), call.loop.Now().Add(takeoverDelay)
 	sender.interceptRTP = func(data []byte) []byte {
 		if binary.BigEndian.Uint32(data[8:]) == lowestSSRC {
 			delayed := slices.Clone(data)
-			call.loop.RunAfter(300*time.Millisecond, func() { sender.sendPacket(sender.up, delayed) })
+			call.loop.RunAfter(300*time.Millisecond, func() { sender.sendPacket(sender.up, stampSendTime(t, delayed, call.loop.Now())) })
 			return nil
 		}
 		if elapsed := call.loop.Now().Add(goodLink.Delay).Sub(takeoverTime); elapsed > -10*time.Millisecond && elapsed < lossDuration && lossDuration > 0 {
@@ -48,7 +67,10 @@ func checkDelayedKeyframe(t *testing.T, receiverIndex int, lossDuration time.Dur
 	replica, shown := previous.participant.GetReplica(), slices.Clone(previous.pictures)
 	call = call.addPartitions()
 	call.selectPartition(0)
-	sender.continueFromReplica(protocol.Publishing{Microphone: true, Camera: true})
+	if !isReplicaOld {
+		senderReplica = sender.participant.GetReplica()
+	}
+	sender.restoreReplica(senderReplica, protocol.Publishing{Microphone: true, Camera: true})
 	sender.participant.SetConnected(true)
 	receiver := call.selectPartition(receiverIndex).addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
 	receiver.subscribe(sender.testClient, 180)
@@ -61,8 +83,38 @@ func TestKeyframeThatWaitsThroughATakeoverRewindsNoTileOfAnotherPartition(t *tes
 }
 
 func TestOvertakenKeyframeThatArrivesFirstAfterATakeoverDoesNotRewind(t *testing.T) {
-	expectedfailure.Mark(t, "a new owner cannot tell a layer that overtook a keyframe from a paused one before that layer's first packet")
 	checkDelayedKeyframe(t, 0, 150*time.Millisecond)
+}
+
+func TestOvertakenKeyframeThatFollowsTheReplicaDoesNotRewind(t *testing.T) {
+	for receiverIndex := range 2 {
+		checkDelayedKeyframeWithReplica(t, receiverIndex, 150*time.Millisecond, true)
+	}
+}
+
+// The takeovers span a wrap of the absolute send time.
+func TestRequestedKeyframeAfterATakeoverWaitsForNoPausedLayer(t *testing.T) {
+	call := newTestCall(t)
+	sender := call.addSender(uplink.Config{}, goodLink)
+	receiver := call.addReceiver(sender.testClient, 360, goodLink, allCapabilities)
+	for range 14 {
+		sender.interceptRTP = nil
+		call.loop.RunFor(3 * time.Second)
+		replica, lowestSSRC := sender.participant.GetReplica(), sender.getLowestCameraSSRC()
+		call.loop.RunFor(2 * time.Second)
+		sender.interceptRTP = func(data []byte) []byte {
+			if binary.BigEndian.Uint32(data[8:]) != lowestSSRC {
+				return nil
+			}
+			return data
+		}
+		call.loop.RunFor(100 * time.Millisecond)
+		sender.restoreReplica(replica, protocol.Publishing{Microphone: true, Camera: true})
+		sender.participant.SetConnected(true)
+		if pictures := receiver.collectPictures(200 * time.Millisecond); len(pictures) == 0 || len(replica.LayerTimestamps) < 2 {
+			t.Fatalf("%d pictures in 200 ms with %d running layers, expected at least 1 and 2", len(pictures), len(replica.LayerTimestamps))
+		}
+	}
 }
 
 func TestProbeThatRepeatsOldKeyframeIsIgnoredByAnotherPartitionAfterTakeover(t *testing.T) {

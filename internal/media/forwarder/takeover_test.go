@@ -67,7 +67,10 @@ func TestSteeredSenderRestoresItsLowestLayerFirst(t *testing.T) {
 
 // continueFromReplica replaces the client's session as a new owner would, up to the nomination.
 func (c *testClient) continueFromReplica(publishing protocol.Publishing) {
-	replica := c.participant.GetReplica()
+	c.restoreReplica(c.participant.GetReplica(), publishing)
+}
+
+func (c *testClient) restoreReplica(replica forwarder.Replica, publishing protocol.Publishing) {
 	c.participant.Remove()
 	c.participant = c.call.room.AddParticipant(forwarder.ParticipantConfig{
 		MemberID: c.id, Rights: protocol.Rights{CanPublish: true}, PacketOverhead: packetOverhead, Replica: &replica,
