@@ -18,10 +18,14 @@ func TestOldAndNewOwnerTogetherStayWithinTheEstimate(t *testing.T) {
 }
 
 func TestCutOffOwnerAndItsSuccessorTogetherStayWithinTheEstimate(t *testing.T) {
-	expectedfailure.Mark(t, "an owner that does not learn of the takeover sends until its clients' packets stop")
 	for seed := 1; seed <= 6; seed++ {
 		checkTotalBitrate(t, seed, "isolate-peers")
 	}
+}
+
+func TestOwnersStayWithinTheEstimateWhileOneClientFollowsLate(t *testing.T) {
+	expectedfailure.Mark(t, "an owner that still receives from one client takes the silence of the others for lost feedback")
+	checkTotalBitrate(t, 38, "isolate-peers")
 }
 
 func checkTotalBitrate(t *testing.T, seed int, action string) {
