@@ -87,3 +87,13 @@ func TestAllocateFitsBudgetAndSettles(t *testing.T) {
 		}
 	}
 }
+
+func TestScreenWithNearlyEqualCostsLeavesRoomForACamera(t *testing.T) {
+	for _, previous := range []Target{{}, Paused} {
+		tiles := newTiles(0, Target{}, previous)
+		tiles[0].Costs, tiles[0].IsPreferred = &Costs{{221, 222, 223}}, true
+		if Allocate(tiles, Budget{Current: 330, FrameRate: 400, Keep: 210, Resume: 240}); tiles[1].Target == Paused {
+			t.Errorf("previous target %+v: the camera is paused, expected it to play", previous)
+		}
+	}
+}

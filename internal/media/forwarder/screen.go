@@ -81,7 +81,7 @@ func mergeLimits(first, second bwe.Bitrate) bwe.Bitrate {
 func (t *tile) getScreenLimit(now eventloop.Time) bwe.Bitrate {
 	link := &t.receiver.downlink
 	switch {
-	case !t.track.isScreen() || t.paused != "" && t.paused != protocol.PauseDownlink || t.receiver.presence.isUnreachable:
+	case !t.track.isScreen() || t.target.Layer < 0 && t.paused != protocol.PauseDownlink || t.receiver.presence.isUnreachable:
 		return 0
 	case t.target.Layer == 0 && (t.layer != 0 || t.isRestoring(now)):
 		return roundScreenLimit(link.estimate.Scale(screenKeyframeShare))
