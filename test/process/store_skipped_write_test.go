@@ -10,13 +10,13 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
-func TestMemberThatComparedAnAlteredRecordServesNoOldValue(t *testing.T) {
-	t.Parallel()
-	expectedfailure.Mark(t, "each member evaluates a write's condition on its own copy, so the damaged one skips the write")
-	const comparedKey, comparedValue, writtenKey = "compared-key", "compared-value", "written-key"
+const comparedKey, comparedValue, writtenKey = "compared-key", "compared-value", "written-key"
+
+// startStoreWithAlteredRecord flips a bit of comparedValue on one member's disk.
+func startStoreWithAlteredRecord(t *testing.T) (runOnDamaged, runOnIntact func(store.Transaction, time.Duration) (store.Result, error)) {
+	t.Helper()
 	search := startRecoverySearch(t, 1)
 	var revision int64
 	waitUntil(t, "a write to succeed", func() bool {
@@ -32,7 +32,6 @@ func TestMemberThatComparedAnAlteredRecordServesNoOldValue(t *testing.T) {
 		t.Cleanup(func() { requireNoError(t, client.Close()) })
 		clients = append(clients, client.Run)
 	}
-	runOnDamaged, runOnIntact := clients[0], clients[1]
 
 	path := filepath.Join(listGenerations(search.members[0])[0], databaseFiles)
 	var content []byte
@@ -43,6 +42,24 @@ func TestMemberThatComparedAnAlteredRecordServesNoOldValue(t *testing.T) {
 	for _, match := range regexp.MustCompile(comparedValue).FindAllIndex(content, -1) {
 		flipBit(t, path, int64(match[0]+1)*8)
 	}
+	return clients[0], clients[1]
+}
+
+func TestMemberThatComparedAnAlteredRecordFailsNoConditionalRead(t *testing.T) {
+	t.Parallel()
+	runOnDamaged, _ := startStoreWithAlteredRecord(t)
+	result, err := runOnDamaged(store.Transaction{
+		If:   []store.Condition{{Key: comparedKey, Value: comparedValue}},
+		Then: []store.Operation{{Kind: store.Get, Key: writtenKey}},
+	}, 5*time.Second)
+	if err == nil && !result.HasSucceeded {
+		t.Fatalf("the damaged member answers that key %q lacks the value %q", comparedKey, comparedValue)
+	}
+}
+
+func TestMemberThatComparedAnAlteredRecordServesNoOldValue(t *testing.T) {
+	t.Parallel()
+	runOnDamaged, runOnIntact := startStoreWithAlteredRecord(t)
 	result, err := runOnIntact(store.Transaction{
 		If:   []store.Condition{{Key: comparedKey, Value: comparedValue}},
 		Then: []store.Operation{{Kind: store.Put, Key: writtenKey, Value: []byte("value")}},

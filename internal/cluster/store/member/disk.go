@@ -49,6 +49,11 @@ type disk struct {
 // runWrite returns the result of write, or errDiskHung once the disk's probe has hung for timeout,
 // so that the member can still tell the others. No other write starts until an abandoned one has returned.
 func (d *disk) runWrite(timeout time.Duration, write func() error) error {
+	return d.runWriteUntil(func() bool { return d.health.getSyncDuration() > timeout }, write)
+}
+
+// runWriteUntil is runWrite that abandons write once mustAbandon returns true.
+func (d *disk) runWriteUntil(mustAbandon func() bool, write func() error) error {
 	if d.hasPendingWrite.Swap(true) {
 		return errDiskHung
 	}
@@ -63,7 +68,7 @@ func (d *disk) runWrite(timeout time.Duration, write func() error) error {
 		case err := <-result:
 			return err
 		case <-ticks:
-			if d.health.getSyncDuration() > timeout {
+			if mustAbandon() {
 				return errDiskHung
 			}
 		}

@@ -82,7 +82,6 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
 	etcdConfig.QuotaBackendBytes = m.config.QuotaBytes
 	etcdConfig.MaxRequestBytes, etcdConfig.MaxTxnOps = maxRequestBytes, etcdstore.MemberMaxOperations
-	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger))
 	return etcdConfig, nil
 }
 
@@ -124,13 +123,13 @@ func (m *Member) startInstance(directory, initialCluster string) (*instance, err
 	if isJoining {
 		etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, initialCluster
 	}
-	etcd, err := embed.StartEtcd(etcdConfig)
-	if err != nil {
+	running := &instance{member: m, directory: directory, isJoining: isJoining, backoffs: map[string]admissionBackoff{}}
+	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger, running.verifyConditions))
+	if running.etcd, err = embed.StartEtcd(etcdConfig); err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	return &instance{
-		member: m, etcd: etcd, server: etcd.Server, directory: directory, startTime: time.Now(), isJoining: isJoining, backoffs: map[string]admissionBackoff{},
-	}, nil
+	running.server, running.startTime = running.etcd.Server, time.Now()
+	return running, nil
 }
 
 func (i *instance) serveClients() error {

@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // logHook calls itself for each log line.
@@ -25,7 +23,6 @@ func (hook logHook) Write(line []byte) (int, error) {
 // The recovering member stops at its first admission, as it would in a commit on a hung disk, and its disk probe blocks on a named pipe.
 func TestDiskThatHangsAfterStartOfRecoveryDoesNotKeepOthersWaiting(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "a member whose etcd runs on a hung disk cannot prove that its log is final, so the others wait for its restart")
 	members := newThreeMembers(t)
 	var hung atomic.Pointer[Member]
 	for _, member := range members {
@@ -37,6 +34,9 @@ func TestDiskThatHangsAfterStartOfRecoveryDoesNotKeepOthersWaiting(t *testing.T)
 		runWithRestarts(t, member)
 	}
 	waitUntil(t, "a member to start the recovery", func() bool { return hung.Load() != nil })
+	t.Cleanup(func() {
+		waitUntil(t, "the abandoned instance to close", func() bool { return !hung.Load().disk.hasPendingWrite.Load() })
+	})
 	directory := hung.Load().config.DataDirectory
 	pipePath, probePath := filepath.Join(directory, "pipe"), filepath.Join(directory, probeFileName)
 	requireNoError(t, errors.Join(syscall.Mkfifo(pipePath, 0o600), os.Rename(pipePath, probePath)))

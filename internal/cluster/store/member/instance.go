@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,10 +53,13 @@ type instance struct {
 	defragmenterAddress string
 	// The times are those before which each action is not repeated.
 	defragmentTime, quotaLogTime time.Time
+	// isAbandoned means that the member waits for a new identity, although this instance has not closed.
+	isAbandoned      bool
+	abandonmentMutex sync.Mutex
 }
 
 func (i *instance) close() {
-	i.member.publishState(peerState{}, Status{})
+	i.publishUnlessAbandoned(peerState{}, Status{})
 	// A leader hands over first, which lets the requests in flight complete.
 	go i.server.Stop()
 	select {
@@ -167,7 +171,7 @@ func (i *instance) publishState(voterCount int) {
 	for _, listed := range i.server.Cluster().Members() {
 		memberIDs = append(memberIDs, uint64(listed.ID))
 	}
-	i.member.publishState(
+	i.publishUnlessAbandoned(
 		peerState{
 			MemberID: uint64(i.server.MemberID()), IsCaughtUp: i.isCaughtUp, IsLeader: i.isLeader(),
 			DatabaseBytes: i.server.Backend().Size(), NeedsDefragmentation: i.needsDefragmentation(),

@@ -22,9 +22,9 @@ var (
 	expectedErrors = regexp.MustCompile(`failed to update storage version|setting up serving from embedded etcd failed`)
 )
 
-// newEtcdLogger returns a zap logger that writes to logger. Whatever needs no action becomes a debug message.
-func newEtcdLogger(logger *slog.Logger) *zap.Logger {
-	return zap.New(zapcore.NewSamplerWithOptions(slogCore{logger.With("component", "etcd")}, repeatedMessageInterval, 1, 0))
+// newEtcdLogger returns a zap logger that writes to logger, and calls hook. Whatever needs no action becomes a debug message.
+func newEtcdLogger(logger *slog.Logger, hook applyHook) *zap.Logger {
+	return zap.New(zapcore.NewTee(hook, zapcore.NewSamplerWithOptions(slogCore{logger.With("component", "etcd")}, repeatedMessageInterval, 1, 0)))
 }
 
 // slogCore is a zapcore.Core.

@@ -157,8 +157,7 @@ func (m *Member) runIdentity(ctx context.Context) error {
 	if running == nil {
 		return err
 	}
-	defer running.close()
-	return running.supervise(ctx)
+	return running.runUntilStopped(ctx)
 }
 
 // offsetPort returns the validated host:port address with offset added to its port.

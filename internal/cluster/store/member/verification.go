@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -29,6 +30,10 @@ func (i *instance) verifyReplies(intercept grpc.UnaryServerInterceptor) grpc.Una
 		case *pb.TxnRequest:
 			reply := reply.(*pb.TxnResponse)
 			err = i.verifyTransaction(request, reply, reply.Header.Revision)
+			// Any other transaction has passed the applyHook.
+			if txn.IsTxnReadonly(request) {
+				i.verifyConditions(request)
+			}
 		}
 		if err != nil {
 			i.damage.Store(&err)
@@ -62,10 +67,14 @@ func (i *instance) verifyRange(request *pb.RangeRequest, reply *pb.RangeResponse
 	}
 	for _, record := range reply.Kvs {
 		if !i.isIntact(checksum, record, revision) {
-			return fmt.Errorf("%w: the record with key %q and revision %d differs from what was written", errDamagedDatabase, record.Key, record.ModRevision)
+			return newAlteredRecordError(record)
 		}
 	}
 	return nil
+}
+
+func newAlteredRecordError(record *mvccpb.KeyValue) error {
+	return fmt.Errorf("%w: the record with key %q and revision %d differs from what was written", errDamagedDatabase, record.Key, record.ModRevision)
 }
 
 // isIntact judges a record of a reply at revision, which was read before or after the writes of that revision.

@@ -75,6 +75,10 @@ func isListenError(err error) bool {
 func (w *waiter) setWriteError(err error, checkDelay time.Duration) {
 	if (err != nil) != (w.disk.WriteError != "") {
 		w.waitID = ""
+		if err == nil {
+			// An abandoned write may have changed the logs.
+			w.disk = w.member.disk.readLogs(w.disk.Address)
+		}
 	}
 	w.disk.WriteError, w.diskCheckTime = "", time.Now().Add(checkDelay)
 	if err != nil {
