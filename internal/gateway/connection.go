@@ -245,7 +245,7 @@ func (c *Connection) detach() {
 func (c *Connection) handleAttached(attached *wire.Attached) {
 	joined := attached.Joined
 	c.state.IsRecalled = attached.IsRecalled
-	c.isMediaSilent = false
+	c.isMediaSilent, c.data.pacer.roomBytes = false, 0
 	c.isAttached, c.servedEpoch, c.servedTime = true, c.state.Epoch, c.gateway.monitor.GetRunningTime()
 	c.state.Member = roster.Record{Member: protocol.Member{ID: joined.MemberID}, RequestID: c.state.Member.RequestID}
 	if joined.Members != nil {

@@ -63,6 +63,7 @@ func (c *Connection) queueData(delivery *wire.Delivery) {
 		c.data.pacer.handleEmptyQueue(c.gateway.loop.Now())
 	}
 	payload := delivery.Payload
+	c.data.pacer.handleArrival(len(payload), delivery.RoomDataBytes)
 	if c.data.acceptsFragments && len(payload) > protocol.FragmentBytes {
 		c.data.parts = append(c.data.parts, c.gateway.fragments.getParts(delivery)...)
 	} else {
@@ -83,7 +84,7 @@ func (c *Connection) writeData() {
 			break
 		}
 		part := queue.parts[0]
-		queue.pacer.handleSend(now, len(part.text))
+		queue.pacer.handleSend(now, len(part.text)-queue.pacer.takeCredit(part))
 		queue.parts[0], queue.parts = dataPart{}, queue.parts[1:]
 		c.socket.Send(part.text)
 		queue.queuedBytes -= part.payloadBytes

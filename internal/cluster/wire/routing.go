@@ -159,6 +159,9 @@ type Delivery struct {
 	IsFinal bool
 	// IsCapacityRefusal means that Payload is an error with the code no-capacity.
 	IsCapacityRefusal bool
+	// RoomDataBytes accompanies a data message. It is the owner's running total of the room's messages,
+	// including those that follow this one. An owner of release 7f5a4ee, which holds none back, leaves it 0.
+	RoomDataBytes int
 }
 
 // Detach reports that a client's connection has closed.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -44,5 +45,46 @@ func TestPacingDoesNotKeepABacklogOfASteadyStream(t *testing.T) {
 			t.Fatalf("round %d: messages were up to %v late, expected at most 15 s", round, delay)
 		}
 		waitForDataCount(c, time.Second, (round+1)*(burstCount+streamCount), receiver)
+	}
+}
+
+// Each stream takes 87% of the link.
+func TestPacingDoesNotDelayAStreamThatTheLinkCarries(t *testing.T) {
+	const linkByteRate, slowByteRate, interval = 750_000 / 8, 300_000 / 8, 400 * time.Millisecond
+	for name, test := range map[string]struct {
+		burstCount                   int
+		slowStart, slowEnd, maxDelay time.Duration
+	}{
+		"slow for 3 s":           {1, 5 * time.Second, 8 * time.Second, 4 * time.Second},
+		"slow for 8 s":           {1, 5 * time.Second, 13 * time.Second, 7 * time.Second},
+		"slow for the first 3 s": {1, 0, 3 * time.Second, 7 * time.Second},
+		"in bursts":              {7, 0, 0, 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			sender, receiver := c.NewClient(room).Start(), c.NewClient(room)
+			waitForMedia(t, c, 5*time.Second, []*client{sender, receiver.Start()})
+			c.Loop.RunEvery(time.Second, func() { receiver.Send(protocol.ClientMessage{Ping: &protocol.Ping{}}) })
+			receiver.SetByteRate(linkByteRate)
+			c.Loop.RunAfter(test.slowStart, func() { receiver.SetByteRate(slowByteRate) })
+			c.Loop.RunAfter(test.slowEnd, func() { receiver.SetByteRate(linkByteRate) })
+			var sendTimes []eventloop.Time
+			var delay time.Duration
+			c.Loop.RunEvery(100*time.Millisecond, func() {
+				if index := len(receiver.Data); index < len(sendTimes) {
+					delay = max(delay, c.Loop.Now().Sub(sendTimes[index]))
+				}
+			})
+			for len(sendTimes) < 120 {
+				for range test.burstCount {
+					sender.SendData(largestText)
+					sendTimes = append(sendTimes, c.Loop.Now())
+				}
+				c.Loop.RunFor(time.Duration(test.burstCount) * interval)
+			}
+			if delay > test.maxDelay {
+				t.Fatalf("messages were up to %v late, expected at most %v", delay, test.maxDelay)
+			}
+		})
 	}
 }

@@ -199,7 +199,7 @@ func (l *gatewayLink) sendData(data *protocol.Data, recipients ...*attachment) {
 	if isGapEntry(data) {
 		message = protocol.ServerMessage{DataGap: &protocol.DataGap{Index: data.Index}}
 	}
-	delivery := &wire.Delivery{Payload: message.Encode(), Cursor: wire.Cursor{DataIndex: data.Index}}
+	delivery := &wire.Delivery{Payload: message.Encode(), Cursor: wire.Cursor{DataIndex: data.Index}, RoomDataBytes: recipients[0].room.data.totalBytes}
 	for _, a := range recipients {
 		delivery.AttachmentIDs = append(delivery.AttachmentIDs, a.request.AttachmentID)
 		a.data.sentIndex = data.Index

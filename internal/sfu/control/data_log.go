@@ -28,6 +28,8 @@ type dataLog struct {
 	// deliveredIndex is the highest index that clients may see. Later entries are pending.
 	deliveredIndex               uint64
 	deliveredBytes, pendingBytes int
+	// totalBytes is the size of all messages that have been pending and then delivered, including the removed ones.
+	totalBytes int
 	// requiredIndex is the last entry that an earlier owner may have echoed without this node's acknowledgement, or 0. It may be pending.
 	requiredIndex uint64
 	// ownerSerial is the last replicated serial of the latest earlier owner that had loaded the roster.
@@ -141,6 +143,7 @@ func (l *dataLog) markDelivered(index uint64) {
 		}
 		l.pendingBytes -= getDataSize(&entry.message)
 		l.deliveredBytes += getDataSize(&entry.message)
+		l.totalBytes += getDataSize(&entry.message)
 	}
 	l.deliveredIndex = max(l.deliveredIndex, index)
 }

@@ -98,3 +98,8 @@ func (g gatewaySocket) RunWhenDrained(callback func()) {
 func (g gatewaySocket) Close() {
 	g.client.cluster.Loop.RunAfter(g.client.queueBytes(0)+clientLatency, func() { g.client.IsClosed = true })
 }
+
+// SetByteRate changes BytesPerSecond, for the open connection too.
+func (c *Client) SetByteRate(bytesPerSecond int) {
+	c.BytesPerSecond, c.socket.BytesPerSecond = bytesPerSecond, bytesPerSecond
+}
