@@ -113,3 +113,22 @@ func TestJoinDoesNotOvertakeItsIdentitysLeaveThatWaitsForAStandby(t *testing.T) 
 		}
 	}
 }
+
+func TestTimeoutThatFallsIntoAStoreOutageRemovesNoMemberThatResumes(t *testing.T) {
+	for phase := time.Duration(0); phase < 5*time.Second; phase += 700 * time.Millisecond {
+		c := controltest.New(t, controltest.Options{})
+		member := startMixedRoom(c, 0)[0]
+		c.Loop.RunFor(phase)
+		member.IsOffline = true
+		member.Disconnect()
+		c.Loop.RunFor(29500 * time.Millisecond)
+		c.IsStoreDown = true
+		c.Loop.RunFor(4 * time.Second)
+		member.IsOffline = false
+		checkAllAttached(t, c, 5*time.Second, []*client{member})
+		c.IsStoreDown = false
+		if c.Loop.RunFor(3 * time.Second); member.HasLeft {
+			t.Fatalf("phase %s: the member has left with errors %v", phase, member.Errors)
+		}
+	}
+}

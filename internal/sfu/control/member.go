@@ -48,6 +48,8 @@ type member struct {
 	// isLeaveIntentReplicated means that each standby that could take over has state.HasLeaveIntent.
 	isLeaveIntentReplicated bool
 	leaveIntentWaiters      []func()
+	// hasTimedOut means that its leave by timeout is staged.
+	hasTimedOut bool
 	// connectTime is when some session of the member first had its keys on this node, or 0.
 	connectTime eventloop.Time
 }

@@ -43,6 +43,8 @@ type ownershipProof struct {
 	isAwaitingReply bool
 	// takeoverTime is 0 for a room that was claimed in the store.
 	takeoverTime eventloop.Time
+	// isReplicaExpired means that the room was taken over after its grant had expired, so the replica may lack confirmed removals.
+	isReplicaExpired bool
 	// standbyLossTime, on the loop's clock, is when the latest standby to fail last answered.
 	standbyLossTime eventloop.Time
 	// hasLostClients means that it seems to have taken the clients without the store, so that a write proves nothing.
@@ -51,8 +53,9 @@ type ownershipProof struct {
 	recoveryTime eventloop.Time
 	// mayHaveRivalMajority means that a lost holder may serve the room with a majority of the nodes, which no media would reveal.
 	mayHaveRivalMajority bool
-	// lostAddresses are those of that majority.
+	// lostAddresses are those of that majority, and lossVersion bounds the IDs of the members that it has.
 	lostAddresses []string
+	lossVersion   uint64
 	lostStandbys  []*lostStandby
 	// removalTime, on the loop's clock, is that of the latest request to remove or mute a member or to end the room, or 0.
 	removalTime eventloop.Time
@@ -281,9 +284,13 @@ func (r *room) writeProof() {
 // bindIfProven binds a to the member at once, or when the store or the standbys have answered.
 func (m *member) bindIfProven(a *attachment) {
 	r := m.room
+	if m.hasTimedOut {
+		r.bindAfterCommit(a, m.state.Record.ID)
+		return
+	}
 	// The replica may lack the previous owner's last commits. A connection that was attached to that owner would have been told of its member's leave.
-	isClaimAwaited := r.writer == nil && a.request.Attempt != m.state.Attempt &&
-		(m.state.HasLeaveIntent || r.node.loop.Now().Sub(r.takeoverTime) < claimTimeout && !r.node.store.hasRecentlyFailed())
+	isClaimAwaited := r.writer == nil && (r.proof.isReplicaExpired || a.request.Attempt != m.state.Attempt &&
+		(m.state.HasLeaveIntent || r.node.loop.Now().Sub(r.takeoverTime) < claimTimeout && !r.node.store.hasRecentlyFailed()))
 	isProven, isReplyAwaited := !isClaimAwaited && r.isOwnershipProven(a.arrivalTime), r.isAnyReplyAwaited(a.arrivalTime)
 	if isProven && !isReplyAwaited {
 		m.bindAttachment(a)
@@ -368,6 +375,12 @@ func (n *Node) listLostGateways() (addresses []string) {
 func (n *Node) findGatewayLoss() eventloop.Time {
 	silenceTime, exitTime := n.findSilentGateways()
 	return max(silenceTime, exitTime)
+}
+
+// hasLostGatewayWith reports whether a lost gateway may be on the side of a node that was lost at lossTime, on the loop's clock. One that had exited well before is not.
+func (n *Node) hasLostGatewayWith(lossTime eventloop.Time) bool {
+	silenceTime, exitTime := n.findSilentGateways()
+	return silenceTime != 0 || exitTime != 0 && n.monitor.GetRunningTime().Sub(exitTime) < n.loop.Now().Sub(lossTime)+departureWindow
 }
 
 // reachesMajority reports whether this node and those of peers that it reaches cover more than half of the zones, or of the nodes if there is one zone.

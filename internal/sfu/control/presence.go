@@ -15,20 +15,34 @@ const unservedTimeout = 3 * time.Second
 // checkPresence removes a member that has had neither signalling nor media for memberTimeout.
 func (m *member) checkPresence() {
 	r := m.room
+	isOverdue := m.updateAbsence()
+	switch {
+	case r.writer == nil:
+	case m.state.IsLeaving && m.attachment == nil:
+		// The request may have reached an earlier owner, and no client is left to repeat it.
+		m.runAfterOwnData(m.stageRequestedLeave)
+	case isOverdue && m.replicateLeaveIntent(m.checkPresence):
+		// A staged leave cannot be withdrawn, and an idle node may not have noticed that the store is down.
+		r.writer.StageHeader()
+		r.writer.RunAfterCommit(func() {
+			if m.updateAbsence() {
+				m.hasTimedOut = true
+				r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
+			}
+		})
+	}
+}
+
+// updateAbsence reports whether the member's absence exceeds memberTimeout.
+func (m *member) updateAbsence() (isOverdue bool) {
+	r := m.room
 	now := r.node.monitor.GetRunningTime()
 	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayAwaitLostGateway() {
 		m.presenceTime = now
 	}
 	// A client may be unable to resume while the store is down or no gateway reaches this node, so that time is not held against it.
 	m.setAbsence(now.Sub(max(m.presenceTime, r.node.store.failureTime, r.node.gatewayLossTime)))
-	switch {
-	case r.writer == nil:
-	case m.state.IsLeaving && m.attachment == nil:
-		// The request may have reached an earlier owner, and no client is left to repeat it.
-		m.runAfterOwnData(m.stageRequestedLeave)
-	case m.state.AbsenceDuration > memberTimeout && m.replicateLeaveIntent(m.checkPresence):
-		r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
-	}
+	return m.state.AbsenceDuration > memberTimeout
 }
 
 // mayAwaitLostGateway reports whether the member has no media, and its last gateway has fallen silent or exited while it was connected there.

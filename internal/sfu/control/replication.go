@@ -150,6 +150,11 @@ func (l *standbyLink) sendChanges() {
 	if l.isDeclined || l.sequence > 0 && l.peer.IsClosed {
 		return
 	}
+	// Messages are echoed without a fenced standby, so a later serial must not tell it that it has them all.
+	if l.data.isFenced || l.data.isFencing && l.data.expiryTime != 0 {
+		l.timer.SetAfter(maintenanceInterval)
+		return
+	}
 	// The log may have expired past a standby that was silent.
 	l.needsSnapshot = l.needsSnapshot || l.data.sentIndex < r.data.baseIndex
 	l.sequence++

@@ -34,14 +34,14 @@ func (r *room) updateRivalMajority() {
 	if n.loop.Now().Sub(lossTime) < departureWindow {
 		proof.mayHaveRivalMajority = (lossTime == proof.recoveryTime || !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia)) &&
 			n.coversMajority(n.monitor.ListPeers(), false, func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) })
-		proof.lostAddresses = nil
+		proof.lostAddresses, proof.lossVersion = nil, r.rosterVersion
 		for _, peer := range n.monitor.ListPeers() {
 			if peer.IsDown(standbyTimeout) {
 				proof.lostAddresses = append(proof.lostAddresses, peer.Address)
 			}
 		}
 	}
-	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority && n.findGatewayLoss() != 0 &&
+	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority && n.hasLostGatewayWith(lossTime) &&
 		slices.ContainsFunc(proof.lostAddresses, func(address string) bool {
 			// A registered node is no longer watched once enough others answer.
 			return !n.isPeerUp(address) && (n.monitor.GetPeer(address) != nil || n.registry.GetNode(address) == nil)
@@ -50,7 +50,7 @@ func (r *room) updateRivalMajority() {
 
 // mayHaveRival reports whether the removed or muted member with id, or any member if id is 0, could still be served, although the store has the change.
 func (r *room) mayHaveRival(id protocol.MemberID) bool {
-	return r.proof.hasLostClients || r.proof.mayHaveRivalMajority || slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) ||
+	return r.proof.hasLostClients || r.proof.mayHaveRivalMajority && uint64(id) <= r.proof.lossVersion || slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) ||
 		slices.ContainsFunc(r.proof.lostStandbys, func(lost *lostStandby) bool { return uint64(id) <= lost.version && lost.mayBeRival() })
 }
 

@@ -225,7 +225,7 @@ func (r *room) updateObservedRivals(hasRemoval bool) {
 		}
 	}
 	if proof.mayHaveRivalMajority {
-		addresses, version = append(addresses, proof.lostAddresses...), r.rosterVersion
+		addresses, version = append(addresses, proof.lostAddresses...), max(version, proof.lossVersion)
 	}
 	switch addresses = mergeSorted(addresses); {
 	case len(addresses) == 0:
@@ -245,7 +245,7 @@ func (r *room) updateSupersededRivals(hasRemoval bool) {
 	}
 	// A claim without a replica does not know when the holders were lost, so any lost gateway counts.
 	holderLossAge, gatewayLossTime := n.loop.Now().Sub(cmp.Or(r.failureTime, r.takeoverTime)), n.findGatewayLoss()
-	if gatewayLossTime != 0 && n.monitor.GetRunningTime().Sub(gatewayLossTime) < holderLossAge+departureWindow || !n.isSoleMajority(true) {
+	if gatewayLossTime != 0 && n.monitor.GetRunningTime().Sub(gatewayLossTime) < holderLossAge+departureWindow || !n.isSoleMajority(n.monitor.ListPeers(), true) {
 		r.queryRivals(state.superseded)
 		state.unobserved, state.superseded = state.unobserved.mergeSet(state.superseded), rivalSet{}
 	} else if isOverdue {

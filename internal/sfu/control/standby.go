@@ -45,6 +45,8 @@ type standbyRoom struct {
 	checkTime, responseTime eventloop.Time
 	// failureTime is when the owner was found to have failed, on the monitor's running clock, or 0.
 	failureTime eventloop.Time
+	// storeReturnTime is since when the store has answered after the grant expired, on the same clock, or 0.
+	storeReturnTime eventloop.Time
 	// isAwaitingProof means that the room has no media, and its owner seems to have failed.
 	isAwaitingProof, isReadingHeader bool
 }

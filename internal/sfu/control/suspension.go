@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -34,7 +35,7 @@ func (r *room) updateSuspension() {
 		state.rivalTime, state.rivalWallTime = now, n.loop.GetWallTime()
 	}
 	isActive := state.rivalTime != 0 && max(now.Sub(state.rivalTime), n.loop.GetWallTime().Sub(state.rivalWallTime)) >= maxRivalPeriod
-	if silence := now.Sub(n.gatewayInputTime); silence >= maxUnservedPeriod-proofTimeout && n.isSoleMajority(false) {
+	if silence := now.Sub(n.gatewayInputTime); silence >= maxUnservedPeriod-proofTimeout && n.isSoleMajority(n.listRecentPeers(), false) {
 		if n.monitor.GetRunningTime().Sub(r.proof.writeTime) >= proofInterval {
 			r.writeProof()
 		}
@@ -55,11 +56,19 @@ func (r *room) updateSuspension() {
 	}
 }
 
+// listRecentPeers omits the peers that have drained, and those that had exited well before the last gateway was lost.
+// A silent one may be beyond a partition, and counts until a gateway has removed it from the registry.
+func (n *Node) listRecentPeers() []*liveness.Peer {
+	return slices.DeleteFunc(slices.Clone(n.monitor.ListPeers()), func(peer *liveness.Peer) bool {
+		return peer.HasExited() && (peer.Load.IsDraining || n.gatewayInputTime.Sub(peer.GetContactTime()) > departureWindow)
+	})
+}
+
 // isSoleMajority reports whether one side covers a majority and the other does not: this node
 // with the peers that answer if isOwnSide, and otherwise the lost peers. Both can cover most zones.
-func (n *Node) isSoleMajority(isOwnSide bool) bool {
+func (n *Node) isSoleMajority(peers []*liveness.Peer, isOwnSide bool) bool {
 	isMajority := func(hasSelf bool) bool {
-		return n.coversMajority(n.monitor.ListPeers(), hasSelf, func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) != hasSelf })
+		return n.coversMajority(peers, hasSelf, func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) != hasSelf })
 	}
 	return isMajority(isOwnSide) && !isMajority(!isOwnSide)
 }

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -10,6 +12,10 @@ import (
 
 // An owner notices a false takeover only by the departure of its clients' media. A room without media
 // has no deadline either, so its standby waits for a proof that two closed connections do not give.
+
+// reconnectionTimeout is how much later than the store's connection those between nodes may recover from a
+// partition. It delays the takeover of a room without media whose owner has failed during a store outage.
+const reconnectionTimeout = maxBackoffPeriod + time.Second
 
 func (s *standbyRoom) hasMedia() bool {
 	return slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 })
@@ -63,13 +69,22 @@ func (w *ownerWatch) mayHaveLostClientsToPeer() bool {
 }
 
 // keepExpiredGrant reports whether the replica of a room that has waited for a proof is still of use: it holds the
-// room's data messages. The node takes over once the store shows that the owner has not revoked the grant.
+// room's data messages. The node takes over once the store shows that the owner has not revoked the grant,
+// unless the owner answers it or a witness within reconnectionTimeout of the store's return.
 func (s *standbyRoom) keepExpiredGrant() bool {
 	n, w := s.node, s.watch
 	if !s.isAwaitingProof || n.storePath.isIsolated || !w.peer.IsDown(inquiryDelay) && w.peer.Incarnation == s.owner.Incarnation {
 		return false
 	}
-	if s.isReadingHeader || !w.reachesStore() || !s.isTurnDue(true) {
+	if n.storePath.failureStartTime != 0 {
+		s.storeReturnTime = 0
+	}
+	if s.isReadingHeader || !w.reachesStore() {
+		return true
+	}
+	now := n.monitor.GetRunningTime()
+	s.storeReturnTime = cmp.Or(s.storeReturnTime, now)
+	if !s.isTurnDue(now.Sub(s.storeReturnTime) >= reconnectionTimeout && !w.isRecent(w.verdictTimes[wire.VerdictAlive])) {
 		return true
 	}
 	s.isReadingHeader = true
@@ -78,6 +93,7 @@ func (s *standbyRoom) keepExpiredGrant() bool {
 		case err != nil || n.getStandbyRoom(s.key) != s || s.watch != w:
 		case header.Owner == s.owner && slices.Contains(header.ListHolders(), n.newGrant(s.key.Epoch)):
 			s.promote(false)
+			n.rooms.Get(s.key.Name).proof.isReplicaExpired = true
 		case header.Owner.Epoch <= s.owner.Epoch || !slices.Contains(header.ListHolders(), n.newGrant(s.key.Epoch)):
 			s.close()
 		}

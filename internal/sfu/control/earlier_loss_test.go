@@ -1,0 +1,80 @@
+package control_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func TestEndIsConfirmedIfTheOnlyLostGatewayExitedLongBeforeTheStandbys(t *testing.T) {
+	for _, test := range []struct{ mediaCount, killedCount int }{{2, 1}, {0, 2}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+			c.Loop.RunFor(2 * time.Second)
+			c.Gateways[0].Kill()
+			c.Loop.RunFor(30 * time.Second)
+			clients := startMixedRoom(c, test.mediaCount)
+			for _, standby := range c.ListStandbys(room)[:test.killedCount] {
+				standby.Kill()
+			}
+			checkOperationCode(t, c, "end", clients[0], "")
+		})
+	}
+}
+
+func TestRemovalOfALaterMemberIsConfirmedDespiteALostMajority(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+	earlier := startMixedRoom(c, 0)[0]
+	for _, p := range append(c.ListStandbys(room), c.Gateways[0]) {
+		p.Kill()
+	}
+	c.Loop.RunFor(10 * time.Second)
+	checkOperationCode(t, c, "remove", startDataClient(c, c.Gateways[1]), "")
+	checkOperationCode(t, c, "remove", earlier, protocol.ErrorUnavailable)
+}
+
+func TestNodeThatWasLostEarlierDoesNotCauseASuspension(t *testing.T) {
+	for _, isDrain := range []bool{false, true} {
+		c, clients, owner := startAudioCall(t, controltest.Options{})
+		standbys := c.ListStandbys(room)
+		if isDrain {
+			standbys[0].Run(func() { standbys[0].Node.Drain(standbys[0].Kill) })
+		} else {
+			standbys[0].Kill()
+		}
+		c.Loop.RunFor(10 * time.Second)
+		c.IsStoreDown = true
+		for _, p := range append(standbys[1:], c.Gateways...) {
+			p.Kill()
+		}
+		c.Loop.RunFor(time.Minute)
+		checkIsForwarded(t, owner, clients[0], true)
+	}
+}
+
+func TestCallFailsOverWithoutTheStoreAndTheGateways(t *testing.T) {
+	for _, nodeCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			c, clients, owner := startAudioCall(t, controltest.Options{NodeCount: nodeCount})
+			_, standby := c.GetRoles(room)
+			c.IsStoreDown = true
+			if nodeCount == 2 {
+				// Only a gateway can be the witness of this takeover.
+				owner.Kill()
+				c.Loop.RunFor(200 * time.Millisecond)
+			}
+			for _, gateway := range c.Gateways {
+				gateway.Kill()
+			}
+			if nodeCount == 3 {
+				owner.Kill()
+			}
+			c.Loop.RunFor(time.Minute)
+			waitForMedia(t, c, time.Second, clients, owner)
+			checkIsForwarded(t, standby, clients[0], true)
+		})
+	}
+}
