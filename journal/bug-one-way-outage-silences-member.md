@@ -8,7 +8,7 @@ With the uplink out, beacons kept arriving, so the client did nothing until the 
 **Fixes.**
 
 - The owner keeps the session while the client's media arrives, directly or through a standby, and the client acknowledges no packet and has answered no node's check of its ICE restart.
-  A browser's restart already uses new ports. When media returns, both SDKs replace their request by one that keeps the session.
+  A browser's restart already uses new ports. When media returns, both SDKs replace their request by one that keeps the session, and the gateway stops counting the client as without media.
 - The audio watermark does not pass the latest packet of a client that has a microphone and has sent nothing for 700 ms.
 
 **Results.** Real processes and browsers, one run each:

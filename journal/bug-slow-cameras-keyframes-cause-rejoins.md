@@ -12,5 +12,6 @@ The tester's clean cases went from 9 to 15 rejoins to none.
 
 **Open.** At 1 frame a second and 5% loss the viewer still rejoins, 8 to 15 times in 45 s. A trace showed that its picture does stop for 2 to 7 s while the node sends frames.
 The watchdog cannot tell that from a node that loses packets, and a longer timeout would miss the deadline. `TestOneLostFrameOfASlowCameraCausesNoRejoin` shows it.
+[A later fix](bug-slow-camera-rejoins-at-takeover.md) made that test pass, and replaced the rule above.
 
 **Tests.** `TestSlowCamerasCauseNoRejoin`. `TestLastingLossOfSlowCamerasCausesRejoinWithinThreeSeconds` checks that the deadline still holds.

@@ -199,12 +199,17 @@ func (c *Connection) relayMessage(message protocol.ClientMessage, units int) {
 		c.state.SessionID, c.state.IsSessionLost, c.isMediaSilent = message.Answer.SessionID, false, false
 	}
 	if message.Rejoin != nil && message.Rejoin.SessionID >= c.state.SessionID {
-		c.state.SessionID, c.isMediaSilent = message.Rejoin.SessionID, c.isMediaSilent || !message.Rejoin.KeepsSession
-		c.rejoinTime = cmp.Or(c.rejoinTime, c.gateway.loop.Now())
+		c.recordRejoin(message.Rejoin)
 	}
 	if c.isAttached {
 		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: message, Units: units}})
 	}
+}
+
+// recordRejoin lets an attached client withdraw its request for a new session, which the owner may have declined.
+func (c *Connection) recordRejoin(request *protocol.Rejoin) {
+	c.state.SessionID, c.isMediaSilent = request.SessionID, c.isMediaSilent && !c.isAttached || !request.KeepsSession
+	c.rejoinTime = cmp.Or(c.rejoinTime, c.gateway.loop.Now())
 }
 
 func (c *Connection) reportOwnerLoss() { c.sendHeartbeat() }

@@ -86,7 +86,6 @@ func TestLastingLossOfSlowCamerasCausesRejoinWithinThreeSeconds(t *testing.T) {
 }
 
 func TestOneLostFrameOfASlowCameraCausesNoRejoin(t *testing.T) {
-	expectedfailure.Mark(t, "only the next frame reveals the loss, and the watchdog's deadline passes before the repair")
 	c := newCall(t)
 	c.addCameras(1, time.Second, 1000)
 	expectEqual(t, "rejoin notices", 0, c.countRejoinsAfterVideoLoss(1100*time.Millisecond, 6*time.Second))
@@ -112,7 +111,20 @@ func TestTakeoverWithCameraAtTwoFramesASecondCausesNoRejoin(t *testing.T) {
 	checkTakeoverWithCamera(t, 500*time.Millisecond)
 }
 
+func TestTakeoverWithCameraAtOneFrameASecondCausesNoRejoin(t *testing.T) {
+	checkTakeoverWithCamera(t, time.Second)
+}
+
+func TestKeyframeRequestReachesASlowCameraBeforeItsNextFrame(t *testing.T) {
+	c := newCall(t)
+	c.addCameras(1, time.Second, 1000)
+	c.loop.RunFor(10300 * time.Millisecond)
+	c.client.session.media.receiver.RequestKeyframes()
+	c.loop.RunFor(time.Second)
+	expectEqual(t, "latest frame is a keyframe", true, c.client.supervisor.beacon.CountsKeyframes)
+}
+
 func TestTakeoverWithSlowCameraCausesNoRejoin(t *testing.T) {
-	expectedfailure.Mark(t, "a camera's first frame on the new owner does not raise the video watermark, and its second follows the watchdog's deadline")
+	expectedfailure.Mark(t, "a takeover that loses a frame leaves 2.5 s between two pictures, which reaches the watchdog's deadline")
 	checkTakeoverWithCamera(t, 1250*time.Millisecond)
 }

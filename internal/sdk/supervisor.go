@@ -83,7 +83,7 @@ func (s *supervisor) handleSlots(slots *protocol.Slots) {
 // GetPictureTime implements watchdog.Reception. The frames of a tile do not count while it is
 // listed as paused, since the message that ends the pause may be held up at a gateway.
 func (s *supervisor) GetPictureTime(slot int) eventloop.Time {
-	return min(s.client.session.media.receiver.GetPictureTime(slot), cmp.Or(s.pauseTimes[slot], eventloop.Never))
+	return min(s.client.session.media.receiver.GetPictureTime(slot, s.beacon.CountsKeyframes), cmp.Or(s.pauseTimes[slot], eventloop.Never))
 }
 
 func (s *supervisor) handleFailure(cause RejoinCause, reason string) {

@@ -32,7 +32,7 @@ const ENVIRONMENTS = {
 class Listener {
   now = 0;
   /** What the node sends, and what of it arrives. */
-  node = { epoch: 1, isSpeechSent: true, ageMs: 0 };
+  node = { epoch: 1, isSpeechSent: true, countsKeyframes: false, ageMs: 0 };
   path = { hasPackets: true, hasAudio: true, hasDeltaFrames: true };
   reachesOwner = true;
   /** @type {{ownerAlive?: boolean, ownerDown?: boolean}} */
@@ -140,7 +140,7 @@ class Listener {
   }
 
   #receivePackets() {
-    const { epoch, isSpeechSent, ageMs } = this.node;
+    const { epoch, isSpeechSent, countsKeyframes, ageMs } = this.node;
     const { streams } = this.connection;
     const getStream = (/** @type {number} */ ssrc, /** @type {string} */ kind) =>
       (streams[ssrc] ??= {
@@ -162,7 +162,7 @@ class Listener {
     const payload = Buffer.from(new ArrayBuffer(11));
     payload.writeUInt32BE(this.now);
     payload.writeUInt16BE(ageMs, 4);
-    payload.writeUInt8(Number(isSpeechSent), 8);
+    payload.writeUInt8(Number(isSpeechSent) | (Number(countsKeyframes) << 1), 8);
     this.#postBeacon?.({ ssrc: getSsrc(epoch, 15), payload: payload.buffer });
   }
 
@@ -459,4 +459,17 @@ test('closing stops the worker and every request', async (context) => {
   await listener.runFor(5000);
   assert.ok(listener.isWorkerTerminated);
   assert.deepEqual(listener.requests, []);
+});
+
+test('a keyframe confirms its tile while the beacon says that no frame has followed it', async (context) => {
+  const listener = await Listener.start(context, {});
+  listener.followTakeover();
+  listener.path.hasDeltaFrames = false;
+  listener.node.countsKeyframes = true;
+  await listener.runFor(2000);
+  Object.assign(listener.connection.streams[getSsrc(2, 16)], { framesDecoded: 1, keyFramesDecoded: 1 });
+  const keyframeTime = listener.now;
+  await listener.runFor(2000);
+  assert.deepEqual(listener.events, []);
+  await listener.assertRejoin('recovery-timeout', 2950, keyframeTime);
 });

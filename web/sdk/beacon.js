@@ -4,7 +4,8 @@ const HEADER_SIZE = 9;
 
 /**
  * The payload of one RTP packet on the beacon's m-line; docs/protocol.md has the format.
- * @typedef {{sendMs: number, audioAgeMs: number, videoAgeMs: number, hasSpeech: boolean, tiles: number[][]}} Beacon
+ * @typedef {{sendMs: number, audioAgeMs: number, videoAgeMs: number, hasSpeech: boolean, countsKeyframes: boolean,
+ *   tiles: number[][]}} Beacon
  */
 
 /**
@@ -17,8 +18,15 @@ export function parseBeacon(payload) {
   const tiles = [];
   for (let offset = HEADER_SIZE; offset < payload.byteLength; offset += 2)
     tiles.push([view.getUint8(offset), view.getUint8(offset + 1)]);
-  const hasSpeech = (view.getUint8(8) & 1) !== 0;
-  return { sendMs: view.getUint32(0), audioAgeMs: view.getUint16(4), videoAgeMs: view.getUint16(6), hasSpeech, tiles };
+  const flags = view.getUint8(8);
+  return {
+    sendMs: view.getUint32(0),
+    audioAgeMs: view.getUint16(4),
+    videoAgeMs: view.getUint16(6),
+    hasSpeech: (flags & 1) !== 0,
+    countsKeyframes: (flags & 2) !== 0,
+    tiles,
+  };
 }
 
 /**
@@ -60,6 +68,7 @@ export class BeaconEstimator {
       audioAgeMs: ageMs,
       videoAgeMs: ageMs,
       hasSpeech: this.#canSubscribe && this.#speakerIds.some((id) => id !== this.#memberId),
+      countsKeyframes: false,
       tiles: this.#tiles.filter(({ source, paused }) => source === 'camera' && !paused).map(({ slot }) => [slot]),
     };
   }

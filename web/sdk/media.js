@@ -179,12 +179,7 @@ export class MediaSupervisor {
         this.#isReadingBeacons = worker.readBeacons(receiver, (time, ssrc, beacon) => {
           if (session.isClosed) return;
           this.#recordPacket(performance.now());
-          watchdog.handleBeacon(
-            time,
-            ssrc,
-            beacon,
-            this.#limitPausedTiles(monitor.getReception(time, ssrc, beacon.hasSpeech)),
-          );
+          watchdog.handleBeacon(time, ssrc, beacon, this.#limitPausedTiles(monitor.getReception(time, ssrc, beacon)));
         });
         if (this.#isReadingBeacons) void this.#runPollLoop(session, worker);
       },
@@ -259,7 +254,7 @@ export class MediaSupervisor {
     if (!this.#hasBeacon) return this.#watchdog.handleConnectivity(now - SAMPLE_INTERVAL_MS);
     const ssrc = FIRST_SSRC + session.appliedEpoch * SSRCS_PER_EPOCH;
     const beacon = this.#estimator.estimateBeacon(now, SAMPLE_INTERVAL_MS);
-    this.#watchdog.handleBeacon(now, ssrc, beacon, monitor.getReception(now, ssrc, beacon.hasSpeech));
+    this.#watchdog.handleBeacon(now, ssrc, beacon, monitor.getReception(now, ssrc, beacon));
   }
 
   /**

@@ -1,3 +1,4 @@
+/** @import { Beacon } from './beacon.js' */
 /** @import { Reception } from './watchdog.js' */
 import { AUDIO_SLOT_COUNT, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX, SSRCS_PER_EPOCH } from './protocol.js';
 import { readStats } from './stats.js';
@@ -64,16 +65,16 @@ export class PathMonitor {
    * Returns what has arrived from one owner.
    * @param {number} now
    * @param {number} ownerSsrc Any SSRC of that owner's epoch.
-   * @param {boolean} hasSpeech That of the owner's beacon.
+   * @param {Beacon} beacon That owner's latest.
    * @returns {Reception}
    */
-  getReception(now, ownerSsrc, hasSpeech = true) {
+  getReception(now, ownerSsrc, { hasSpeech, countsKeyframes }) {
     if (!hasSpeech) this.#silenceTime = now;
     const firstSsrc = ownerSsrc - (ownerSsrc % SSRCS_PER_EPOCH);
     const reportDelayMs = Math.max(0, now - this.#reportTime - MAX_SAMPLE_AGE_MS);
-    const getTime = (/** @type {number} */ offset) => {
+    const getTime = (/** @type {number} */ offset, countsAll = false) => {
       const stream = this.#streams.get(firstSsrc + offset);
-      return stream ? Math.min(now, stream.time + reportDelayMs) : -Infinity;
+      return stream ? Math.min(now, (countsAll ? stream.countTime : stream.time) + reportDelayMs) : -Infinity;
     };
     const getAudioTime = () =>
       Math.max(...Array.from({ length: AUDIO_SLOT_COUNT }, (_, slot) => getTime(FIRST_AUDIO_SSRC_OFFSET + slot)));
@@ -84,7 +85,7 @@ export class PathMonitor {
         if (getAudioTime() === -Infinity) this.#recordNewAudioStreams(now);
         return getAudioTime();
       },
-      getPictureTime: (slot) => getTime(FIRST_VIDEO_SSRC_OFFSET + 2 * slot),
+      getPictureTime: (slot) => getTime(FIRST_VIDEO_SSRC_OFFSET + 2 * slot, countsKeyframes),
     };
   }
 

@@ -15,8 +15,9 @@ import (
 const Interval = 100 * time.Millisecond
 
 const (
-	headerSize = 9
-	speechFlag = 1
+	headerSize   = 9
+	speechFlag   = 1
+	keyframeFlag = 2
 )
 
 // Beacon is the payload of one RTP packet on the beacon's m-line.
@@ -27,6 +28,8 @@ type Beacon struct {
 	AudioAge, VideoAge time.Duration
 	// HasSpeech means that the client should be receiving audio.
 	HasSpeech bool
+	// CountsKeyframes means that the node has sent nothing after a listed tile's keyframe, which then confirms its tile by itself.
+	CountsKeyframes bool
 	// Tiles are those for which the client should be decoding frames.
 	Tiles []Tile
 }
@@ -44,6 +47,9 @@ func (b *Beacon) Append(buffer []byte) []byte {
 	if b.HasSpeech {
 		flags = speechFlag
 	}
+	if b.CountsKeyframes {
+		flags |= keyframeFlag
+	}
 	buffer = append(buffer, flags)
 	for _, tile := range b.Tiles {
 		buffer = append(buffer, tile[:]...)
@@ -59,7 +65,7 @@ func (b *Beacon) Parse(payload []byte) error {
 	b.SendMillis = binary.BigEndian.Uint32(payload)
 	b.AudioAge = time.Duration(binary.BigEndian.Uint16(payload[4:])) * time.Millisecond
 	b.VideoAge = time.Duration(binary.BigEndian.Uint16(payload[6:])) * time.Millisecond
-	b.HasSpeech, b.Tiles = payload[8]&speechFlag != 0, b.Tiles[:0]
+	b.HasSpeech, b.CountsKeyframes, b.Tiles = payload[8]&speechFlag != 0, payload[8]&keyframeFlag != 0, b.Tiles[:0]
 	for rest := payload[headerSize:]; len(rest) > 0; rest = rest[len(Tile{}):] {
 		b.Tiles = append(b.Tiles, Tile(rest))
 	}

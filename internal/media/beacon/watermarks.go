@@ -77,6 +77,9 @@ type Sender struct {
 	IsInherited bool
 	// HasOwnOutage means that the member is absent through its own link. That costs the others at most one rejoin.
 	HasOwnOutage bool
+	// IsUnresponsive means that the member is attached to this node, and answers no check on a path that had worked.
+	// A failure may have begun that outage, so it holds the watermarks, but only until a rejoin.
+	IsUnresponsive bool
 	// ConnectTime is when a member that joined this owner first connected, or 0. No media from before it is expected.
 	ConnectTime eventloop.Time
 	// AbsenceTime is until when that link is known to have been out, or 0. It spares them that rejoin.

@@ -76,7 +76,7 @@ func (p *Participant) isSenderMissing(now eventloop.Time, isNewSession bool) boo
 	}
 	return now.Sub(termStart) < maxMissingTime && slices.ContainsFunc(shared.proof.Senders, func(sender beacon.Sender) bool {
 		inputTime := shared.getInput(sender.MemberID).time
-		return sender.MemberID != p.config.MemberID && !sender.HasOwnOutage &&
+		return sender.MemberID != p.config.MemberID && !sender.HasOwnOutage && !sender.IsUnresponsive &&
 			(sender.IsInherited || !isNewSession || inputTime != 0) && max(inputTime, sender.ConnectTime) < termStart
 	})
 }
@@ -103,7 +103,7 @@ func (p *Participant) buildBeacon(now eventloop.Time) *beacon.Beacon {
 		Term: shared.term, DeliveryTerm: delivery, RejoinTime: state.rejoinTime, WasSenderMissing: state.wasSenderMissing,
 		SpeechTime: min(speechTime, max(delivery.End, p.downlink.delivery.speechTime)), MicrophonesTime: shared.microphonesTime, RosterTime: shared.rosterTime,
 	}
-	message.Tiles = p.view.collectTiles(now, &evidence, message.Tiles[:0])
+	p.view.collectTiles(now, &evidence, message)
 	message.HasSpeech = p.config.Rights.CanSubscribe && slices.ContainsFunc(p.room.audible.sources, func(source *microphone) bool {
 		return source.participant != p && now.Sub(source.speechTime) < speechHoldTime
 	})

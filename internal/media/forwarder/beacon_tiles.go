@@ -22,9 +22,6 @@ const (
 	estimateErrorFactor = 1.2
 	// peakPeriod covers the video deadline.
 	peakPeriod = 3 * time.Second
-	// maxKeyframeLag is how far before the list time a client may date a listed keyframe. With the list time's
-	// lag of 1.2 s and the 700 ms that the client subtracts, it leaves 400 ms of the client's 2.8 s for the beacons.
-	maxKeyframeLag = 500 * time.Millisecond
 )
 
 // tileProgress is what a tile contributes to the video watermark.
@@ -43,16 +40,10 @@ func (p *tileProgress) recordFrame(captureTime eventloop.Time, isKeyframe bool) 
 	}
 }
 
-// isFrameIsolated reports whether the newest frame is the first or follows a gap, and is the only one since listTime. A client dates
-// a keyframe by the frame before it, so listing such a tile would hold its watermark.
+// isFrameIsolated reports whether the newest frame follows a gap, and is the only one since listTime.
+// The frame before it is too old for the client's deadline, so listing the tile could cause a rejoin.
 func (p *tileProgress) isFrameIsolated(listTime eventloop.Time) bool {
-	return p.previousTime <= listTime && p.sentTime.Sub(p.previousTime) > silenceTime
-}
-
-// isKeyframeOutdated reports whether the newest frame is a keyframe that a client dates by so old a frame
-// that listing the tile would make it rejoin, although it has decoded both.
-func (p *tileProgress) isKeyframeOutdated(listTime eventloop.Time) bool {
-	return p.isKeyframe && listTime.Sub(p.previousTime) > maxKeyframeLag
+	return p.previousTime != 0 && p.previousTime <= listTime && p.sentTime.Sub(p.previousTime) > silenceTime
 }
 
 // peakEstimate is the highest estimate of the last one or two peakPeriods. A fault of the node's network lowers the estimate of a link that is unchanged.
@@ -68,12 +59,13 @@ func (p *peakEstimate) addSample(now eventloop.Time, estimate bwe.Bitrate) {
 	p.current = max(p.current, estimate)
 }
 
-// collectTiles sets the video fields of evidence. It appends to tiles those that the client should be decoding.
+// collectTiles sets the video fields of evidence and of message, which lists the tiles that the client should be decoding.
 // Video has resumed once every tile has a picture, except that a slow link is owed only some of those that it cannot carry.
-func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles []beacon.Tile) []beacon.Tile {
+func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, message *beacon.Beacon) {
 	p, shared := v.participant, &v.participant.room.evidence
 	listTime := p.beacon.watermarks.GetListTime(evidence.RejoinTime)
 	evidence.PictureTime, evidence.ExcusedPictureTime, evidence.ListedTime = now, now, eventloop.Never
+	message.Tiles, message.CountsKeyframes = message.Tiles[:0], false
 	expectedCount, paused := 0, p.engine.pausedTiles[:0]
 	for _, t := range v.tiles {
 		if t.slot == nil || t.paused == protocol.PauseCodec || !shared.isPublished(t.track.id) {
@@ -84,9 +76,6 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 			t.progress.playedTime = t.progress.sentTime
 		}
 		pictureTime := t.progress.playedTime
-		if !t.track.isScreen() && t.progress.isKeyframeOutdated(listTime) {
-			pictureTime = min(pictureTime, t.progress.previousTime)
-		}
 		switch {
 		case t.isSourceIdle(now, listTime):
 			pictureTime = shared.getInput(t.track.id.MemberID).time.Add(-sourceIdleTime)
@@ -94,7 +83,8 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 			paused = append(paused, t)
 			continue
 		case pictureTime > listTime:
-			tiles, evidence.ListedTime = append(tiles, t.getBeaconTile()), min(evidence.ListedTime, pictureTime)
+			message.Tiles, evidence.ListedTime = append(message.Tiles, t.getBeaconTile()), min(evidence.ListedTime, pictureTime)
+			message.CountsKeyframes = message.CountsKeyframes || t.paused == "" && t.progress.isKeyframe
 		}
 		expectedCount, evidence.PictureTime = expectedCount+1, min(evidence.PictureTime, pictureTime)
 		if absenceTime := shared.getSender(t.track.id.MemberID).AbsenceTime; absenceTime > pictureTime {
@@ -111,7 +101,7 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 	}
 	owedCount := min(countOwedTiles(linkRate)-expectedCount, len(paused))
 	if owedCount <= 0 {
-		return tiles
+		return
 	}
 	slices.SortStableFunc(paused, func(first, second *tile) int {
 		return cmp.Compare(second.progress.playedTime, first.progress.playedTime)
@@ -119,9 +109,8 @@ func (v *view) collectTiles(now eventloop.Time, evidence *beacon.Evidence, tiles
 	evidence.PictureTime = min(evidence.PictureTime, paused[owedCount-1].progress.playedTime)
 	evidence.ExcusedPictureTime = min(evidence.ExcusedPictureTime, paused[owedCount-1].progress.playedTime)
 	if evidence.IsVideoStopped = expectedCount == 0 && p.mayBlameNode(now, paused[0].progress.playedTime); evidence.IsVideoStopped {
-		tiles = append(tiles, paused[0].getBeaconTile())
+		message.Tiles = append(message.Tiles, paused[0].getBeaconTile())
 	}
-	return tiles
 }
 
 // mayBlameNode reports whether all video may have stopped at stopTime because the node loses packets, without a rejoin for that since.

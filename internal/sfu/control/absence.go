@@ -18,7 +18,9 @@ const (
 	connectionMargin = 200 * time.Millisecond
 	// maxCheckGap between two checks, as in a stall of this node, restarts the proof.
 	maxCheckGap = 200 * time.Millisecond
-	// For returnMemory after that, a further outage is not proven, since the listeners' gaps around it would add up.
+	// A member is unresponsive once its checks have been unanswered for its round trip plus unresponsiveMargin.
+	unresponsiveMargin = 300 * time.Millisecond
+	// For returnMemory after a member's return, a further outage is not proven, since the listeners' gaps around it would add up.
 	returnMemory = 30 * time.Second
 )
 
@@ -29,6 +31,8 @@ type absenceProof struct {
 	// The session with sessionID has been checked from startTime, unless that is 0, until checkTime.
 	sessionID            uint64
 	startTime, checkTime eventloop.Time
+	// isUnresponsive is beacon.Sender.IsUnresponsive.
+	isUnresponsive bool
 }
 
 func (m *member) hasJustReturned() bool {
@@ -54,16 +58,26 @@ func (m *member) isAbsenceProvable() bool {
 	}
 }
 
+// isAttachedWithoutMedia reports whether a gateway routes the member to this node, which has its keys and gets none of its media.
+func (m *member) isAttachedWithoutMedia() bool {
+	s := m.session
+	return m.attachment != nil && s != nil && s.state.Replica != nil && (!s.hasInput || s.isOffline)
+}
+
 func (m *member) probeAbsence() {
 	proof, now := &m.absence, m.room.node.loop.Now()
+	proof.isUnresponsive = proof.isUnresponsive && m.isAttachedWithoutMedia()
 	if !m.isAbsenceProvable() {
 		proof.startTime = 0
+		if m.isAttachedWithoutMedia() && now.Sub(m.session.startTime) >= unresponsiveMargin/2 {
+			m.room.sendCommand(mediaplane.ProbeAbsence{Key: newSessionKey(m.room.key, &m.state)})
+		}
 		return
 	}
 	if proof.sessionID != m.state.Session.ID {
 		proof.sessionID, proof.startTime, proof.checkTime = m.state.Session.ID, 0, 0
 	}
-	m.room.sendCommand(mediaplane.ProbeAbsence{Key: newSessionKey(m.room.key, &m.state), SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
+	m.room.sendCommand(mediaplane.ProbeAbsence{Key: newSessionKey(m.room.key, &m.state), IsForProof: true, SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
 }
 
 func (m *member) handleAbsenceProbe(result mediaplane.AbsenceProbed) {
@@ -71,6 +85,10 @@ func (m *member) handleAbsenceProbe(result mediaplane.AbsenceProbed) {
 	delay := connectionMargin
 	if replica != nil {
 		delay = replica.Media.RTT + absenceMargin
+		proof.isUnresponsive = result.UnansweredTime != 0 && result.Time.Sub(result.UnansweredTime) >= replica.Media.RTT+unresponsiveMargin
+	}
+	if !result.IsForProof {
+		return
 	}
 	if result.Time.Sub(proof.checkTime) > maxCheckGap {
 		proof.startTime = 0

@@ -142,7 +142,7 @@ func (r *room) sendBeaconProof() {
 		if publishing := getEffectiveRecord(&m.state).Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
 			(m.isMediaExpected() || m.isReturnAwaited()) {
 			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.hasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
-			sender.AbsenceTime = m.absence.provenTime
+			sender.AbsenceTime, sender.IsUnresponsive = m.absence.provenTime, m.absence.isUnresponsive
 			if !sender.IsInherited {
 				sender.ConnectTime = m.connectTime
 			}

@@ -12,5 +12,6 @@ func (w *Worker) probeAbsence(command mediaplane.ProbeAbsence) {
 	isSent := command.SendsCheck && s.agent.RepeatCheck() && w.totals.PacketsOut > packetCount
 	w.config.Emit(mediaplane.AbsenceProbed{
 		Key: command.Key, Time: w.config.Loop.Now(), ReceiveTime: s.agent.GetReceiveTime(), IsChecked: isSent || s.agent.HasConsentExpired(),
+		UnansweredTime: s.agent.GetUnansweredTime(), IsForProof: command.IsForProof,
 	})
 }

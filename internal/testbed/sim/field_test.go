@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -60,9 +61,14 @@ func TestTakeoverDuringClientOutageNeedsNoNewSession(t *testing.T) {
 	t.Parallel()
 	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 1, links: good}],
 faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
+	checkNoRejoinOnHealthyLinks(t, verdict)
+	// The offline member cannot distinguish its outage from a failed node, so promise 3 requires its request.
+	outage := checker.Span{Start: 9 * time.Second, End: 13 * time.Second}
 	for _, subject := range verdict.Subjects {
-		if rejoins := subject.Record.Rejoins; len(rejoins) > 1 || len(rejoins) == 1 && rejoins[0].HasNewSession {
-			t.Errorf("%s: expected at most 1 rejoin and no new session, actual %+v", subject.Identity, rejoins)
+		if rejoins := subject.Record.Rejoins; len(rejoins) > 1 || slices.ContainsFunc(rejoins, func(rejoin checker.Rejoin) bool {
+			return rejoin.HasNewSession || !outage.Contains(rejoin.At) || rejoin.EndAt > outage.End+time.Second
+		}) {
+			t.Errorf("%s: expected at most one ICE restart, starting in %v and ending within 1s after it; actual %+v", subject.Identity, outage, rejoins)
 		}
 	}
 }
@@ -130,11 +136,19 @@ faults: [{at: 15s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
 	}
 }
 
+const downlinkCollapseScenario = `{duration: 50s, rooms: [{count: 2, size: 2, links: held, join: {over: 1s}}],
+links: {held: {rtt: 80ms, down: {steps: [[0s, 5Mbps], [10s, 90kbps], [30s, 5Mbps]]}, up: {rate: 8Mbps}}}}`
+
+func TestCollapseOfADownlinkCausesNoRejoin(t *testing.T) {
+	expectedfailure.Mark(t, "the link's queue delays audio, beacons and signalling for about 1 s, as a fault of the node's network would")
+	verdict, _ := runHealthyScenario(t, downlinkCollapseScenario)
+	checkNoRejoin(t, verdict)
+}
+
 func TestEstimateRecoversAfterVideoPause(t *testing.T) {
 	t.Parallel()
 	const recoveryTime, topLayer = 30 * time.Second, 2
-	verdict, _ := runHealthyScenario(t, `{duration: 50s, rooms: [{count: 2, size: 2, links: held, join: {over: 1s}}],
-links: {held: {rtt: 80ms, down: {steps: [[0s, 5Mbps], [10s, 90kbps], [30s, 5Mbps]]}, up: {rate: 8Mbps}}}}`)
+	verdict, _ := runHealthyScenario(t, downlinkCollapseScenario)
 	for _, subject := range verdict.Subjects {
 		// The collapse queues every packet for about 0.9 s, which a client cannot distinguish from a failed node.
 		collapse := checker.Span{Start: 10700 * time.Millisecond, End: 11 * time.Second}

@@ -11,6 +11,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -132,4 +133,41 @@ func TestOutageThatBeginsJustBeforeATakeoverCausesNoRejoinOfTheOthers(t *testing
 	verdict, _ := runHealthyScenario(t, `{duration: 15s, links: {good: `+goodLink+`}, rooms: [{size: 3, max_tile_height: 180, links: good, join: {over: 1s}}],
 faults: [{at: 6s, action: isolate, target: "client:random", recover_after: 5s}, {at: 6200ms, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
 	checkNoRejoinOnHealthyLinks(t, verdict)
+}
+
+func TestOutageThatBeginsJustBeforeATakeoverCostsTheOthersAtMostOneRejoin(t *testing.T) {
+	const outageTime, returnTime = 6 * time.Second, 16 * time.Second
+	for _, action := range []string{"kill", "pause", "crash", "drain", "isolate-clients"} {
+		for _, isUplinkOut := range []bool{true, false} {
+			for _, faultDelay := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} {
+				t.Run(fmt.Sprintf("%s,isUplinkOut=%t,faultDelay=%s", action, isUplinkOut, faultDelay), func(t *testing.T) {
+					t.Parallel()
+					plan := buildPlan(t, fmt.Sprintf(`{duration: 20s, %s, faults: [{at: %s, action: %s, target: "sfu:busiest", recover_after: 2s}]}`,
+						smallCall, outageTime+faultDelay, action))
+					for _, member := range plan.Participants {
+						member.Speech = nil
+					}
+					speaker := plan.Participants[0]
+					speaker.Speech = []scenario.Interval{{End: 20 * time.Second}}
+					rate := speaker.Down.Rate[0].Rate
+					if speaker.Down.Rate = (scenario.RateSchedule{{Rate: rate}, {At: outageTime}, {At: returnTime, Rate: rate}}); isUplinkOut {
+						speaker.Up.Rate = speaker.Down.Rate
+					}
+					run, err := Run(t.Context(), plan, Options{})
+					if err != nil {
+						t.Fatal(err)
+					}
+					verdict := run.Check()
+					for _, violation := range slices.Concat(verdict.Listed[:]...) {
+						t.Error(violation)
+					}
+					for _, listener := range verdict.Subjects[1:] {
+						if rejoins := listener.Record.Rejoins; len(rejoins) > 1 || len(rejoins) == 1 && rejoins[0].HasNewSession {
+							t.Errorf("%s: expected at most 1 rejoin and no new session, actual %d: %+v", listener.Identity, len(rejoins), rejoins)
+						}
+					}
+				})
+			}
+		}
+	}
 }
