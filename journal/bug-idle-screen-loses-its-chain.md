@@ -19,4 +19,13 @@ A late viewer of such a source sees the pictures since that keyframe pass by. In
 
 **Limit.** A new owner has no chain, nor has another worker of a large room before its first viewer. A late viewer there is told `sender` until the source sends a keyframe.
 
+A late viewer also gets only the lowest layer. These ways to close both limits were rejected on paper:
+
+| Option | Why not |
+|---|---|
+| Replicate the chain | Only the old owner has the frames, so every screen's lowest layer would flow to both standbys |
+| A chain for the upper layer | It reaches 4 MiB in 28 s, so renewing it costs every viewer a keyframe each 14 s. Replaying it after the lowest layer rewinds the tile |
+
+The remaining way is for the sender's SDK to encode its last picture again on request. That was not tried.
+
 **Tests.** Those in `internal/media/forwarder/idle_restart_test.go`.

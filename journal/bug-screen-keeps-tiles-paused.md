@@ -11,6 +11,6 @@
 
 **Cost.** On 3,000 extended schedules, together with [the wait for a cut-off owner](bug-two-owners-exceed-the-estimate.md), stall went from 4.6 to 4.4% at the same quality.
 
-**Still open.** Other schedules miss promise 3 at about the same rate: two of those 3,000 before and three after, apart from losses of the store. The new one is `stopped-tiles-wait-for-keyframe.yaml`, in which the sender's keyframe budget is probably used up. `new-sessions-overrun-slow-uplinks.yaml` already passed, by its timing, and was not examined.
+**Still open.** Other schedules miss promise 3 at about the same rate: two of those 3,000 before and three after, apart from losses of the store. The new one has [since been fixed](bug-stopped-tile-waits-for-reserved-request.md). `new-sessions-overrun-slow-uplinks.yaml` already passed, by its timing, and was not examined.
 
 **Tests.** `TestScreenWithNearlyEqualCostsLeavesRoomForACamera`, and the three schedules in `internal/testbed/search/testdata`.

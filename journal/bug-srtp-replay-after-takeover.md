@@ -10,6 +10,9 @@ the first accepted packet also marks all before it. An idle stream has no such p
 **What remains.** A copy of a packet from the last seconds before a takeover is accepted if it arrives before the client's next
 packet. Closing that needs the standby's acknowledgement of every packet before it is forwarded, which would add a round trip between zones to all media.
 
+Nothing else can decide it, because the first copy of a packet and a replay are the same bytes. Refusing media until the client acknowledges the nomination only moves
+the window, since a replay can follow that acknowledgement. Skipping a range of indexes would refuse the client's live packets for as long as the range lasts.
+
 **Cost.** One more replica when a stream goes idle. Packets that are reordered across the very first one after a takeover are dropped.
 
 **Tests.** `TestRestoredCipherRefusesReplays` and `TestNewOwnerRefusesReplayOfIdleStream`. `TestNewOwnerRefusesReplayFromJustBeforeTakeover` is an expected failure.
