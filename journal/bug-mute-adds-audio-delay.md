@@ -15,3 +15,7 @@ Disabling the track instead was rejected, because the microphone would stay open
 **Cost.** A muted Firefox sends about 10 packets of silence a second, with 2 or 3 bytes of payload each.
 
 **Test.** `test/web/senders.test.js` checks the calls. The figures above come from real browsers.
+
+**Still open on a saturated CPU.** A developer (a model) saw 262 and 355 ms in 2 of 16 runs, and no rise in 4 runs without the mute. The delay rises for about 10 s, unlike the immediate one above.
+In six runs with a log in the node, the talker's timestamps fell behind by 75 to 87 ms at the unmute. One of those reached 200 ms, which that step alone does not explain.
+The slow rise resembles the listener's lip sync, but that was not confirmed, and no fix was tried.

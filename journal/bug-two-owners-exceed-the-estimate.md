@@ -21,6 +21,7 @@ Now its pacer waits those 150 ms from the connection, if the replica says that t
 
 **What remains.** While one client still sends to the old owner's worker, as after a lost nomination, that owner cannot tell the others' departure from lost feedback.
 It sends them a round trip and 450 ms more. Stopping sooner would stall video on lossy uplinks, and waiting that long would slow every takeover.
+That was seed 38. After unrelated commits it passes, and seeds 21 and 47 reach 110.3 and 110.9%; those were not traced.
 A timeout for each room instead of each worker was tried, and changed nothing. Two of the three extended schedules in 3,000 that still exceed 110% have much control traffic, and the standbys' ICE checks are in no budget; they were not traced.
 
-**Test.** `TestOldAndNewOwnerTogetherStayWithinTheEstimate` and `TestCutOffOwnerAndItsSuccessorTogetherStayWithinTheEstimate`. `TestOwnersStayWithinTheEstimateWhileOneClientFollowsLate` is the expected failure.
+**Test.** `TestOldAndNewOwnerTogetherStayWithinTheEstimate` and `TestCutOffOwnerAndItsSuccessorTogetherStayWithinTheEstimate`. `TestOwnersStayWithinTheEstimateDuringALongOverlap` is the expected failure.

@@ -23,9 +23,11 @@ func TestCutOffOwnerAndItsSuccessorTogetherStayWithinTheEstimate(t *testing.T) {
 	}
 }
 
-func TestOwnersStayWithinTheEstimateWhileOneClientFollowsLate(t *testing.T) {
+func TestOwnersStayWithinTheEstimateDuringALongOverlap(t *testing.T) {
 	expectedfailure.Mark(t, "an owner that still receives from one client takes the silence of the others for lost feedback")
-	checkTotalBitrate(t, 38, "isolate-peers")
+	for _, seed := range []int{21, 38, 47} {
+		checkTotalBitrate(t, seed, "isolate-peers")
+	}
 }
 
 func checkTotalBitrate(t *testing.T, seed int, action string) {
