@@ -230,7 +230,7 @@ func (c *Connection) attach() {
 	c.gateway.attachments[c.state.AttachmentID] = c
 	attach := c.state
 	attach.IsMediaSilent, attach.AcceptsBeacon = c.isMediaSilent, c.acceptsBeacon
-	attach.SendsDataReceipts = true
+	attach.SendsDataReceipts, attach.IsReattachment = true, c.servedEpoch != 0
 	c.route.link.send(&wire.Envelope{Attach: &attach})
 	c.sendCancellation()
 }

@@ -107,6 +107,8 @@ type Attach struct {
 	AnswersReplacement bool
 	// SendsDataReceipts is false from a gateway that predates DataReceipt.
 	SendsDataReceipts bool
+	// IsReattachment means that the connection has received Joined before, so new messages can precede its repeats.
+	IsReattachment bool
 }
 
 // Replacement asks a gateway whether a join may replace the member with the same identity. The gateway returns the

@@ -61,7 +61,7 @@ type senderState struct {
 	gapTime eventloop.Time
 	// minAttempt, if it is not 0, is the lowest Attempt of a connection that was opened after restartSender.
 	minAttempt uint32
-	// isRestarted means that the next message is the first of such a connection.
+	// isRestarted means that the next message is the first that this attachment of such a connection carries.
 	isRestarted bool
 }
 
@@ -103,7 +103,7 @@ func (m *member) handleData(message protocol.Data) {
 // owner has echoed them. Only the sender knows those: a later message can overtake its repeats.
 func (m *member) skipEchoedSequences(message *protocol.Data) {
 	firstPending := min(message.FirstPending, message.Sequence)
-	if firstPending == 0 && (m.sender.isRestarted || message.Sequence == 1) {
+	if firstPending == 0 && (m.sender.isRestarted && !m.attachment.request.IsReattachment || message.Sequence == 1) {
 		firstPending = message.Sequence
 	}
 	m.sender.isRestarted = false
@@ -158,13 +158,15 @@ func (r *room) recordRival(epoch profile.Epoch) {
 }
 
 // markHistoryLost starts the log of a room that was claimed without one, before this node's own entries.
-// The state of each earlier member records the loss, and every snapshot carries that.
+// The state of each member records the loss, and every snapshot carries that.
 func (r *room) markHistoryLost() {
 	index := uint64(r.key.Epoch) << serialBits
 	r.data.baseIndex, r.data.deliveredIndex = index, index
 	for _, m := range r.members.ListValues() {
 		if m.state.DataIndex < index {
 			m.state.LostDataIndex = index
+		} else {
+			m.startAtGap(index)
 		}
 	}
 	r.restartDataCopies()

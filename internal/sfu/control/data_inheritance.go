@@ -19,6 +19,9 @@ const (
 	// recoveryHistoryTimeout replaces it after a claim without a replica, if no gateway reaches the previous owner.
 	// That claim usually follows the loss of hosts, and a longer timeout would only delay their rooms' messages.
 	recoveryHistoryTimeout = 5 * time.Second
+	// joinDeferralTimeout is how long after its claim a node defers new joins for a previous owner that may still echo.
+	// A longer one delays joins during a partition, and a shorter one gives more new members a DataGap.
+	joinDeferralTimeout = recoveryHistoryTimeout + 2*maintenanceInterval
 	// historyRequestInterval spaces the repetitions of a request for one page.
 	historyRequestInterval = time.Second
 	// recoveredSerial is the least FencedSerial of a room that was claimed without a replica. Its log
@@ -41,6 +44,8 @@ type inheritance struct {
 	gatewayReceiveTimes map[*gatewayLink]eventloop.Time
 	// hasNoReplica means that the room was claimed without a log.
 	hasNoReplica bool
+	// defersJoins is set from the claim until joinDeferralTimeout.
+	defersJoins bool
 	// hasEnded means that the source has answered that it no longer serves the room.
 	hasEnded                     bool
 	isReadingStore, hasReadStore bool
@@ -97,6 +102,8 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 	if state == nil {
 		return
 	}
+	// The log may hold messages of the members that the claim has loaded.
+	r.raiseDataSequences(r.data.entries)
 	// A standby that this node does not continue may take over too, and must learn that it lacks messages.
 	if int(previous.LastEpoch)-int(r.key.Epoch) > len(r.standbys) {
 		r.fenceOutsiders()
@@ -113,6 +120,22 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 		}
 	}
 	r.deliverReplicatedData()
+	r.deferJoinsForInheritance()
+}
+
+// deferJoinsForInheritance delays new joins while the source may echo. Nothing orders its messages relative to a join at this node.
+func (r *room) deferJoinsForInheritance() {
+	state, loop := r.data.inheritance, r.node.loop
+	if state == nil {
+		return
+	}
+	state.defersJoins = true
+	timer := loop.RunAfter(joinDeferralTimeout, func() {
+		if state.defersJoins = false; !r.isClosed {
+			r.runDeferred()
+		}
+	})
+	r.runAfterInheritance(func() { timer.SetAt(loop.Now()) })
 }
 
 // advanceInheritance reports whether the room may deliver messages, and otherwise seeks the evidence for that.
@@ -285,7 +308,7 @@ func (r *room) mergeHistory() {
 		r.appendGapEntry()
 	default:
 		r.adoptMemberIndexes(summary, r.lastSerial)
-		r.skipHistoryForLaterMembers(summary)
+		r.skipHistoryForLaterMembers(source.listAfter(deliveredIndex), summary)
 		r.replacePendingData(source.listAfter(deliveredIndex), summary)
 		if deliveredIndex == state.startIndex {
 			// The source's BaseIndex is no delivery of this node's.
@@ -305,14 +328,30 @@ func (r *room) adoptMemberIndexes(summary *wire.HistorySummary, maxDataIndex uin
 	}
 }
 
-// skipHistoryForLaterMembers covers the members whose join the source never saw commit, and so had not acknowledged when it delivered.
+// skipHistoryForLaterMembers covers the members whose join the source never saw commit. One gets a DataGap if a skipped entry may follow its join.
 // A source that had not loaded the roster reports an earlier owner's LastSerial, so its own messages still reach them.
-func (r *room) skipHistoryForLaterMembers(summary *wire.HistorySummary) {
+func (r *room) skipHistoryForLaterMembers(entries []dataEntry, summary *wire.HistorySummary) {
+	index := min(summary.LastSerial, summary.DeliveredIndex)
 	for _, m := range r.members.ListValues() {
-		if uint64(m.state.Record.ID) > summary.RosterVersion {
-			m.state.DataIndex = max(m.state.DataIndex, min(summary.LastSerial, summary.DeliveredIndex))
-			m.markChanged(true)
+		if uint64(m.state.Record.ID) <= summary.RosterVersion {
+			continue
 		}
+		m.state.DataIndex = max(m.state.DataIndex, index)
+		// An entry's time is late by the transit time of its page, so it can prove only that the entry precedes the join.
+		for _, entry := range entries {
+			if entry.message.Index <= index && entry.time >= m.joinTime {
+				m.startAtGap(entry.message.Index)
+			}
+		}
+		m.markChanged(true)
+	}
+}
+
+// startAtGap makes a DataGap with index the first delivery to a member that joined during the inheritance.
+func (m *member) startAtGap(index uint64) {
+	m.state.DataIndex, m.state.LostDataIndex = index-1, index
+	if m.attachment != nil {
+		m.attachment.setDataPosition(0)
 	}
 }
 

@@ -321,8 +321,9 @@ func (s *standbyRoom) isHistoryAtRisk(silence time.Duration) bool {
 // inheritData continues the log of the previous owner. The room's members and lastSerial are set.
 func (r *room) inheritData(log dataLog) {
 	r.data = roomData{dataLog: log}
-	if pending := log.listPending(); len(pending) > 0 {
-		r.raiseDataSequences(pending)
+	// The member states may be from the snapshot of an owner that lacked the log's last entries.
+	r.raiseDataSequences(log.entries)
+	if len(log.listPending()) > 0 {
 		r.data.inheritedIndex = log.getLastIndex()
 	}
 }
