@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,4 +78,23 @@ func TestCallFailsOverWithoutTheStoreAndTheGateways(t *testing.T) {
 			checkIsForwarded(t, standby, clients[0], true)
 		})
 	}
+}
+
+func TestEarlierResetOfALivePeerDoesNotPreventASuspension(t *testing.T) {
+	c, clients, owner := startAudioCall(t, controltest.Options{})
+	owner.RefusedPeers = c.ListStandbys(room)[1:]
+	c.Loop.RunFor(10 * time.Second)
+	cutOffWithoutGateway(c, []*process{owner}, clients[:2], true)
+	checkOperationCode(t, c, "remove", clients[0], "")
+	checkIsForwarded(t, owner, clients[0], false)
+}
+
+func TestEndIsUnavailableBesideARivalWhoseGatewayWasResetEarlier(t *testing.T) {
+	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	_, standby := c.GetRoles(room)
+	c.Gateways[0].RefusedPeers = slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == standby })
+	c.Loop.RunFor(10 * time.Second)
+	cutOffStandby(c, true)
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkIsForwarded(t, standby, clients[0], true)
 }

@@ -56,11 +56,28 @@ func (r *room) updateSuspension() {
 	}
 }
 
-// listRecentPeers omits the peers that have drained, and those that had exited well before the last gateway was lost.
+func (n *Node) updateExitedPeers() {
+	var exitedPeers []*liveness.Peer
+	for _, peer := range n.monitor.ListPeers() {
+		if !peer.HasExited() {
+			continue
+		}
+		isConfirmed := slices.Contains(n.exitedPeers, peer)
+		if !isConfirmed && n.hasGateway() {
+			isConfirmed, _ = n.verifyExit(peer)
+		}
+		if isConfirmed {
+			exitedPeers = append(exitedPeers, peer)
+		}
+	}
+	n.exitedPeers = exitedPeers
+}
+
+// listRecentPeers omits the peers that have drained, and exitedPeers.
 // A silent one may be beyond a partition, and counts until a gateway has removed it from the registry.
 func (n *Node) listRecentPeers() []*liveness.Peer {
 	return slices.DeleteFunc(slices.Clone(n.monitor.ListPeers()), func(peer *liveness.Peer) bool {
-		return peer.HasExited() && (peer.Load.IsDraining || n.gatewayInputTime.Sub(peer.GetContactTime()) > departureWindow)
+		return peer.HasExited() && (peer.Load.IsDraining || slices.Contains(n.exitedPeers, peer))
 	})
 }
 
