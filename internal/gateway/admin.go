@@ -108,6 +108,7 @@ func (g *Gateway) EndRoom(room string, done func(*protocol.Error)) {
 		case len(committed.Members) == 0:
 			g.reportAbsence(request, committed, keepError(done))
 		default:
+			request.RosterVersion = committed.Version
 			g.callOwner(request, keepError(done))
 		}
 	})
@@ -127,6 +128,12 @@ func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Comm
 	})
 	if request.Action == wire.AdminGetStats {
 		finishRequest(nil)
+		return
+	}
+	if leave := findLastChange(committed.Changes, request.Identity); request.Action == wire.AdminRemove && leave != nil && leave.Reason != protocol.LeaveRemoved {
+		// The member may have left between a failed attempt and this one, and that leave revoked no token.
+		request.MemberID = leave.Member.ID
+		g.callOwner(request, keepError(finishRequest))
 		return
 	}
 	roster.ReadHeader(g.store, request.Room, func(header roster.Header, err error) {
@@ -149,6 +156,16 @@ func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Comm
 	})
 }
 
+// findLastChange returns the last of changes whose member has identity, or nil.
+func findLastChange(changes []protocol.RosterChange, identity string) *protocol.RosterChange {
+	for index, change := range slices.Backward(changes) {
+		if change.Member.Identity == identity {
+			return &changes[index]
+		}
+	}
+	return nil
+}
+
 // DrainNode starts the drain of the node with the given name or address. The
 // process keeps running, without rooms, until it is restarted.
 func (g *Gateway) DrainNode(node string, done func(*protocol.Error)) {
@@ -168,7 +185,7 @@ func newNotFound(format string, arguments ...any) *protocol.Error {
 	return &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// callForMember resolves identity to an ID first, so that a repeated request cannot hit a later join.
+// callForMember resolves identity to an ID, and sets the WallTime and RosterVersion that make request idempotent.
 func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done func(wire.AdminReply)) {
 	request.Identity, request.WallTime = identity, g.loop.GetWallTime()
 	g.ReadRoster(request.Room, func(committed roster.Committed, err *protocol.Error) {
@@ -178,7 +195,7 @@ func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done
 		case index < 0:
 			g.reportAbsence(request, committed, done)
 		default:
-			request.MemberID = committed.Members[index].ID
+			request.MemberID, request.RosterVersion = committed.Members[index].ID, committed.Version
 			g.callOwner(request, done)
 		}
 	})

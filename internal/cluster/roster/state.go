@@ -91,6 +91,16 @@ func (s *State) GetChanges(version uint64) (changes []Change, isComplete bool) {
 	return s.log[len(s.log)-int(missingCount):], true
 }
 
+// FindChangeAfter returns the first change in the log that follows version and satisfies isMatch, or nil.
+func (s *State) FindChangeAfter(version uint64, isMatch func(*Change) bool) (first *Change) {
+	for index := len(s.log) - 1; index >= 0 && s.log[index].Version > version; index-- {
+		if isMatch(&s.log[index]) {
+			first = &s.log[index]
+		}
+	}
+	return first
+}
+
 // ListChangesSince returns the end of the log whose changes were staged after wallTime.
 func (s *State) ListChangesSince(wallTime eventloop.Time) []Change {
 	index := len(s.log)

@@ -38,6 +38,9 @@ type AdminRequest struct {
 	Identity, RequestID string
 	// WallTime is when the gateway received the request, so that a repeated AdminRemove revokes no later token.
 	WallTime eventloop.Time
+	// RosterVersion is the version that the gateway read after it received the request, or 0 from an older program.
+	// The changes of an earlier delivery of AdminMute or AdminEndRoom follow it in the log.
+	RosterVersion uint64
 	// NeedsCoverage asks AdminListTakeovers for the Coverage instead. An older program
 	// then answers at once without it, whereas it would not answer a new action.
 	NeedsCoverage bool

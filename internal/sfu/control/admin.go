@@ -32,7 +32,6 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 }
 
 func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	staged, m := r.writer.Staged.GetMember(request.MemberID), r.members.Get(request.MemberID)
 	switch {
 	case r.proof.hasLostClients:
 		reply(wire.AdminReply{Error: newCutOffError()})
@@ -50,33 +49,97 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 			}
 		})
 	case request.Action == wire.AdminEndRoom:
-		for _, record := range r.writer.Staged.ListRecords() {
-			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
-		}
+		r.stageEnd(request)
 		r.runAfterRemoval(request.MemberID, reply)
 	case request.Action == wire.AdminRemove:
 		r.stageRemoval(request)
 		r.runAfterRemoval(request.MemberID, reply)
-	case staged == nil || m == nil:
-		message := fmt.Sprintf("member %d has left room %q", request.MemberID, r.key.Name)
-		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: message}})
 	case request.Action == wire.AdminMute:
-		// A source that is off gets a version too, since a request to turn it on may be in flight.
-		r.writer.StageUpdate(staged.ApplyMute(request.Sources, r.writer.Staged.GetVersion()+1))
-		r.runAfterRemoval(request.MemberID, reply)
+		r.muteIdentity(request, reply)
 	case request.Action == wire.AdminGetStats:
-		m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
+		r.queryIdentityStats(request, reply)
+	default:
+		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("action %d is unknown", request.Action)}})
 	}
+}
+
+// findRequestedRecord returns the record of request.MemberID, who may have left. If the log lacks it, only Identity is set.
+func (r *room) findRequestedRecord(request *wire.AdminRequest) *roster.Record {
+	if record := r.writer.Staged.GetMember(request.MemberID); record != nil {
+		return record
+	}
+	if leave := r.writer.Staged.FindLeave(request.MemberID); leave != nil {
+		return &leave.Record
+	}
+	return &roster.Record{Member: protocol.Member{Identity: request.Identity}}
+}
+
+// findAppliedChange returns the first change after request.RosterVersion that satisfies isEffect, or nil. An earlier delivery of
+// request or a concurrent request has staged it. In both cases it commits while request is in progress, so it is the linearization point.
+func (r *room) findAppliedChange(request *wire.AdminRequest, isEffect func(*roster.Change) bool) *roster.Change {
+	if request.RosterVersion == 0 {
+		return nil
+	}
+	return r.writer.Staged.FindChangeAfter(request.RosterVersion, isEffect)
+}
+
+// stageEnd removes every member that joined before request first took effect. An earlier owner may have committed only some of those leaves.
+func (r *room) stageEnd(request *wire.AdminRequest) {
+	applied := r.findAppliedChange(request, func(change *roster.Change) bool { return change.Reason == protocol.LeaveRoomEnded })
+	for _, record := range r.writer.Staged.ListRecords() {
+		if applied == nil || uint64(record.ID) < applied.Version {
+			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
+		}
+	}
+}
+
+// muteIdentity mutes the identity's member, who may have joined again since the gateway read the roster, unless request has taken effect.
+func (r *room) muteIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	staged, identity := r.writer.Staged, r.findRequestedRecord(request).Identity
+	applied := r.findAppliedChange(request, func(change *roster.Change) bool {
+		record := &change.Record
+		return record.Identity == identity && record.ApplyMute(request.Sources, change.Version).MuteVersions == record.MuteVersions
+	})
+	switch present := staged.GetMember(staged.FindIdentity(identity)); {
+	case applied != nil:
+		r.runAfterRemoval(applied.Record.ID, reply)
+	case present != nil:
+		// A source that is off gets a version too, since a request to turn it on may be in flight.
+		r.writer.StageUpdate(present.ApplyMute(request.Sources, staged.GetVersion()+1))
+		r.runAfterRemoval(present.ID, reply)
+	default:
+		// The leave may be uncommitted, or a later owner may have the identity.
+		r.writer.StageHeader()
+		r.writer.RunAfterCommit(func() { reply(newAbsenceReply(request)) })
+	}
+}
+
+// queryIdentityStats answers for the identity's committed member, who may have joined again since the gateway read the roster.
+func (r *room) queryIdentityStats(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	identity := r.findRequestedRecord(request).Identity
+	sendReply := func() {
+		if m := r.members.Get(r.writer.Committed.FindIdentity(identity)); m != nil {
+			m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
+		} else {
+			reply(newAbsenceReply(request))
+		}
+	}
+	if r.writer.Committed.FindIdentity(identity) != 0 {
+		sendReply()
+		return
+	}
+	// The store's reply to the join may be in flight, or a later owner may have the identity.
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(sendReply)
+}
+
+func newAbsenceReply(request *wire.AdminRequest) wire.AdminReply {
+	return wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("member %d has left room %q", request.MemberID, request.Room)}}
 }
 
 // stageRemoval revokes the identity's tokens, and removes its member, who may have joined again since the gateway read the roster.
 func (r *room) stageRemoval(request *wire.AdminRequest) {
-	staged := r.writer.Staged
-	record := staged.GetMember(request.MemberID)
-	if leave := staged.FindLeave(request.MemberID); record == nil && leave != nil {
-		record = &leave.Record
-	}
-	record = cmp.Or(record, &roster.Record{Member: protocol.Member{Identity: request.Identity}})
+	staged, record := r.writer.Staged, r.findRequestedRecord(request)
 	r.writer.StageRemoval(roster.NewRemoval(record.Identity, record.Token, cmp.Or(request.WallTime, r.node.loop.GetWallTime()).ToStandard().UnixMilli()))
 	if present := staged.GetMember(staged.FindIdentity(record.Identity)); present != nil && r.writer.IsTokenRevoked(present) {
 		r.writer.StageLeave(present.ID, protocol.LeaveRemoved)

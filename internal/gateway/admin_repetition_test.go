@@ -1,0 +1,166 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// repetitionFaults make the first gateway repeat its unanswered requests to the room's owner.
+var repetitionFaults = map[string]func(c *controltest.Cluster, owner *controltest.Process){
+	"takeover":         func(_ *controltest.Cluster, owner *controltest.Process) { owner.Kill() },
+	"connection reset": func(c *controltest.Cluster, owner *controltest.Process) { owner.ResetConnection(c.Gateways[0]) },
+}
+
+// callAdminWithRepetition delays the reply to call by replacing a standby. Between the commit and the reply, it runs changeRoster and then applyFault.
+func callAdminWithRepetition(t *testing.T, c *controltest.Cluster, applyFault func(*controltest.Cluster, *controltest.Process), call func(*gateway.Gateway, doneFunc), changeRoster func()) {
+	t.Helper()
+	owner, standby := c.GetRoles(room)
+	callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.DrainNode(standby.Address, done) })
+	c.WaitUntil(5*time.Second, "the standby is replaced", func() bool {
+		_, isStandby := standby.FindStandbyRoom(room)
+		return !isStandby
+	})
+	isDone := false
+	c.Gateways[0].Run(func() {
+		call(c.Gateways[0].Gateway, func(err *protocol.Error) {
+			if isDone = true; err != nil {
+				t.Errorf("the request failed with %v", err)
+			}
+		})
+	})
+	c.Loop.RunFor(200 * time.Millisecond)
+	changeRoster()
+	if c.Loop.RunFor(200 * time.Millisecond); isDone {
+		t.Fatal("the request was answered before the fault")
+	}
+	expectedVersion := c.ReadRoster(room).Version
+	applyFault(c, owner)
+	c.WaitUntil(10*time.Second, "the request is answered", func() bool { return isDone })
+	if actual := c.ReadRoster(room); actual.Version != expectedVersion {
+		t.Fatalf("the log is %+v, expected no change after version %d", actual.Changes, expectedVersion)
+	}
+}
+
+func TestRepeatedRequestDoesNotRemoveLaterMember(t *testing.T) {
+	for operation, call := range map[string]func(*gateway.Gateway, doneFunc){
+		"end":    func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) },
+		"remove": func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", done) },
+	} {
+		for fault, applyFault := range repetitionFaults {
+			t.Run(operation+"/"+fault, func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{})
+				c.StartRoom(room, 1)
+				checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "first")))
+				callAdminWithRepetition(t, c, applyFault, call, func() { checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "second"))) })
+				if code := callAdmin(c, call); code != "" || hasIdentity(c, "ada") {
+					t.Fatalf("a new request gave code %q and members %v, expected the later member's leave", code, c.ReadRoster(room).Members)
+				}
+			})
+		}
+	}
+}
+
+func hasIdentity(c *controltest.Cluster, identity string) bool {
+	return slices.ContainsFunc(c.ReadRoster(room).Members, func(member protocol.Member) bool { return member.Identity == identity })
+}
+
+func TestRepeatedEndCompletesPartialCommit(t *testing.T) {
+	const memberCount = store.MaxOperations/2 + 1
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, memberCount)
+	owner, _ := c.GetRoles(room)
+	c.ObserveEnvelope = func(_, target *controltest.Process, envelope *wire.Envelope) {
+		if envelope.AdminRequest != nil && target == owner {
+			c.AreStoreRepliesLost = true
+			c.Loop.RunAfter(100*time.Millisecond, func() {
+				if count := len(c.ReadRoster(room).Members); count == 0 || count == memberCount {
+					t.Errorf("%d of %d members remain, expected a partial commit", count, memberCount)
+				}
+				owner.Kill()
+				c.AreStoreRepliesLost = false
+			})
+		}
+	}
+	code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) })
+	if count := len(c.ReadRoster(room).Members); code != "" || count != 0 {
+		t.Fatalf("code is %q and %d members remain, expected success and 0", code, count)
+	}
+}
+
+func TestRepeatedMuteDoesNotUndoUnmute(t *testing.T) {
+	for fault, applyFault := range repetitionFaults {
+		t.Run(fault, func(t *testing.T) {
+			m := startMuteTest(t)
+			callAdminWithRepetition(t, m.Cluster, applyFault,
+				func(g *gateway.Gateway, done doneFunc) {
+					g.MuteMember(room, m.member.Claims.Identity, microphoneOnly, done)
+				},
+				func() { m.member.PublishWithVersions(microphoneAndCamera, m.getCurrentVersions()) })
+			m.checkSources(microphoneAndCamera, microphoneAndCamera)
+			m.muteSources(microphoneOnly)
+			m.checkSources(cameraOnly, cameraOnly)
+		})
+	}
+}
+
+func TestRequestFollowsIdentityThatJoinsAgain(t *testing.T) {
+	for operation, call := range map[string]func(*gateway.Gateway, doneFunc){
+		"mute": func(g *gateway.Gateway, done doneFunc) { g.MuteMember(room, "ada", microphoneOnly, done) },
+		"quality": func(g *gateway.Gateway, done doneFunc) {
+			g.GetMemberStats(room, "ada", func(_ wire.MemberStats, err *protocol.Error) { done(err) })
+		},
+	} {
+		t.Run(operation, func(t *testing.T) {
+			for delay := time.Duration(0); delay < 20*time.Millisecond; delay += time.Millisecond {
+				c := controltest.New(t, controltest.Options{})
+				checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "first")))
+				c.Loop.RunFor(time.Second)
+				c.Dial(c.Gateways[1]).Send(newJoin(c, "ada", "second"))
+				c.Loop.RunFor(delay)
+				code := callAdmin(c, call)
+				changes := c.ReadRoster(room).Changes
+				hasUpdate := slices.ContainsFunc(changes, func(change protocol.RosterChange) bool { return change.Kind == protocol.ChangeUpdate })
+				if code != "" || hasUpdate != (operation == "mute") {
+					t.Fatalf("a request %s after the join gave code %q and the log %+v, expected success", delay, code, changes)
+				}
+			}
+		})
+	}
+}
+
+func TestRemovalRevokesTokenOfMemberWhoHasLeft(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasOtherMember bool
+		delay          time.Duration
+	}{
+		"room continues":   {hasOtherMember: true},
+		"room is empty":    {},
+		"room is released": {delay: 5 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			if test.hasOtherMember {
+				c.StartRoom(room, 1)
+			}
+			join := newLongJoin(t, c, "first", c.Loop.Now().ToStandard())
+			socket := sendFirstMessage(c, join)
+			checkJoined(t, socket)
+			socket.Send(protocol.ClientMessage{Leave: &protocol.Leave{}})
+			c.WaitUntil(5*time.Second, "the leave is committed", func() bool { return !hasIdentity(c, "ada") })
+			c.Loop.RunFor(test.delay)
+			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", done) }); code != protocol.ErrorNotFound {
+				t.Fatalf("code is %q, expected %s", code, protocol.ErrorNotFound)
+			}
+			join.Join.RequestID = "again"
+			checkJoinIsRevoked(t, c, join)
+			checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "invited")))
+		})
+	}
+}
