@@ -30,7 +30,12 @@ func (w *Writer) buildBatch() *batch {
 	if len(built.removals) < len(w.stagedRemovals) {
 		freeCount = 0
 	}
-	built.changes = slices.Clone(changes[:min(len(changes), freeCount)])
+	changeCount := min(len(changes), freeCount)
+	// A replacement's leave commits in the same transaction as its join.
+	if changeCount > 0 && changeCount < len(changes) && changes[changeCount-1].Reason == protocol.LeaveReplaced {
+		changeCount--
+	}
+	built.changes = slices.Clone(changes[:changeCount])
 	built.header, w.isHeaderStaged = w.buildHeader(built.changes), len(built.removals) < len(w.stagedRemovals)
 	room := w.header.Room
 	operations := []store.Operation{built.header.newPut()}

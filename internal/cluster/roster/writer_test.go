@@ -151,3 +151,20 @@ func TestLaterFormatVersionIsRefused(t *testing.T) {
 		t.Fatalf("error is %v, expected it to name format version 3", err)
 	}
 }
+
+func TestReplacementCommitsInOneTransaction(t *testing.T) {
+	s := newUnreliableStore(0)
+	writer := s.claimRoom(t)
+	writer.HandleCommit = func([]Change) {
+		if committed := s.readRoster(t); len(committed.Members) != 1 {
+			t.Errorf("version %d has members %v, expected 1", committed.Version, committed.Members)
+		}
+	}
+	for index := range 2 * maxBatchSize {
+		writer.StageJoin(newRecord("ada", fmt.Sprint(index)))
+	}
+	s.loop.RunFor(time.Second)
+	if actual, expected := s.readRoster(t).Version, writer.Staged.GetVersion(); actual != expected {
+		t.Fatalf("committed version is %d, expected %d", actual, expected)
+	}
+}
