@@ -26,30 +26,30 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 	if err != nil {
 		return err
 	}
-	expiryErr := period.CheckExpiry(now)
-	if expiryErr != nil && (join.Attempt <= 1 || period.CheckExpiry(now.Add(-roster.Retention)) != nil) {
-		return expiryErr
-	}
+	refusal := period.CheckExpiry(now)
 	// A resume needs no admission: a member has one connection at a time, and would lose its call without it.
-	if g.routedCount >= g.config.MaxConnections {
-		return &protocol.Error{
+	if refusal == nil && g.routedCount >= g.config.MaxConnections {
+		refusal = &protocol.Error{
 			Code: protocol.ErrorNoCapacity, IsFatal: true, RetryAfterMillis: fullRetryMillis,
 			Message: fmt.Sprintf("the gateway is at its limit of %d connections", g.config.MaxConnections),
 		}
 	}
+	if refusal != nil && (join.Attempt <= 1 || period.CheckExpiry(now.Add(-roster.Retention)) != nil) {
+		return refusal
+	}
 	c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims, period), AnswersReplacement: true}
-	if expiryErr == nil {
+	if refusal == nil {
 		c.enterRoute(claims.SizeHint)
 		return nil
 	}
-	// An earlier attempt may have committed while the token was valid.
+	// An earlier attempt may have committed while the token was valid and its gateway had capacity.
 	g.callOwner(wire.AdminRequest{Action: wire.AdminFindJoin, Room: claims.Room, Identity: claims.Identity, RequestID: join.RequestID}, func(reply wire.AdminReply) {
 		switch {
 		case c.isClosed:
 		case reply.Error == nil:
 			c.enterRoute(0)
 		case reply.Error.Code == protocol.ErrorNotFound:
-			c.refuse(expiryErr)
+			c.refuse(refusal)
 		default:
 			c.refuse(reply.Error)
 		}

@@ -101,3 +101,16 @@ func TestJoinBeyondTheConnectionLimitIsRefused(t *testing.T) {
 	members[0].Leave()
 	c.WaitUntil(5*time.Second, "the newcomer takes the free connection", newcomer.IsAttached)
 }
+
+func TestFullGatewayAcceptsRetryOfCommittedJoin(t *testing.T) {
+	c := controltest.New(t, controltest.Options{GatewayCount: 1, MaxConnections: 1})
+	committedJoin, refusedJoin := newJoin(c, "ada", "committed"), newJoin(c, "bob", "refused")
+	expectedID := checkJoined(t, sendFirstMessage(c, committedJoin)).MemberID
+	committedJoin.Join.Attempt, refusedJoin.Join.Attempt = 2, 2
+	if actualID := checkJoined(t, sendFirstMessage(c, committedJoin)).MemberID; actualID != expectedID {
+		t.Fatalf("the retry got member ID %d, expected %d", actualID, expectedID)
+	}
+	socket := sendFirstMessage(c, refusedJoin)
+	c.Loop.RunFor(50 * time.Millisecond)
+	checkError(t, socket, protocol.ErrorNoCapacity, "1 connections", true)
+}
