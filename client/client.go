@@ -48,7 +48,8 @@ type Options struct {
 
 	// The handlers are optional. They run in order on one goroutine, which may
 	// call any method of the Room, and they own their arguments. Frames are
-	// dropped while maxPendingFrames of them wait for a handler.
+	// dropped while maxPendingFrames of them wait for a handler. A video slot
+	// with a dropped frame resumes at a keyframe, which the Room requests.
 	HandleEvent      func(room *Room, event Event)
 	HandleAudioFrame func(room *Room, frame *ReceivedAudio)
 	HandleVideoFrame func(room *Room, frame *ReceivedVideo)
@@ -93,7 +94,7 @@ func startRoom(options Options) (*Room, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	room := &Room{runner: runner, joined: make(chan struct{}), done: make(chan struct{}), stop: stop, declaredSources: options.Publishing}
-	room.delivery = startDelivery(room, options)
+	room.delivery = startDelivery(room, options, runner.Loop, func(slot int) { room.core.RequestSlotKeyframe(slot) })
 	socket, listenErr := openMediaSocket(runner.Listen, func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) })
 	random := csprng.New()
 	room.dialer = &wsdialer.Dialer{

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
@@ -100,6 +101,9 @@ func copyEvent(event Event) Event {
 // maxPendingFrames bounds the memory that a slow frame handler can hold.
 const maxPendingFrames = 1024
 
+// keyframeRequestInterval separates the requests for a suspended slot. One can be lost, or ignored by the node.
+const keyframeRequestInterval = 500 * time.Millisecond
+
 // delivery runs the application's handlers off the Room's loop, so that they may block.
 type delivery struct {
 	room          *Room
@@ -107,11 +111,21 @@ type delivery struct {
 	runner        *eventloop.Runner
 	stop          context.CancelFunc
 	pendingFrames atomic.Int32
+
+	// The remaining fields belong to the Room's loop.
+	// suspendedSlots holds the video slots that have had a frame dropped since their last queued keyframe.
+	suspendedSlots  map[int]bool
+	keyframeTimer   *eventloop.Timer
+	requestKeyframe func(slot int)
 }
 
-func startDelivery(room *Room, options Options) *delivery {
+func startDelivery(room *Room, options Options, loop *eventloop.Loop, requestKeyframe func(slot int)) *delivery {
 	ctx, stop := context.WithCancel(context.Background())
-	d := &delivery{room: room, options: options, runner: eventloop.NewRunner(), stop: stop}
+	d := &delivery{
+		room: room, options: options, runner: eventloop.NewRunner(), stop: stop,
+		suspendedSlots: map[int]bool{}, requestKeyframe: requestKeyframe,
+	}
+	d.keyframeTimer = loop.NewTimer(d.requestMissingKeyframes)
 	go d.runner.Run(ctx)
 	return d
 }
@@ -125,14 +139,19 @@ func (d *delivery) queueEvent(event Event) {
 	}
 }
 
-func (d *delivery) queueFrame(handle func()) {
-	if d.pendingFrames.Load() < maxPendingFrames {
-		d.pendingFrames.Add(1)
-		d.runner.Post(func() {
-			handle()
-			d.pendingFrames.Add(-1)
-		})
+func (d *delivery) isQueueFull() bool { return d.pendingFrames.Load() >= maxPendingFrames }
+
+// queueFrame returns false if it drops the frame.
+func (d *delivery) queueFrame(handle func()) bool {
+	if d.isQueueFull() {
+		return false
 	}
+	d.pendingFrames.Add(1)
+	d.runner.Post(func() {
+		handle()
+		d.pendingFrames.Add(-1)
+	})
+	return true
 }
 
 func (d *delivery) queueAudio(frame *ReceivedAudio) {
@@ -144,9 +163,30 @@ func (d *delivery) queueAudio(frame *ReceivedAudio) {
 }
 
 func (d *delivery) queueVideo(frame *ReceivedVideo) {
-	if d.options.HandleVideoFrame != nil {
-		owned := *frame
-		owned.Data, owned.References = bytes.Clone(frame.Data), slices.Clone(frame.References)
-		d.queueFrame(func() { d.options.HandleVideoFrame(d.room, &owned) })
+	if d.options.HandleVideoFrame == nil || d.suspendedSlots[frame.Slot] && !frame.IsKeyframe {
+		return
+	}
+	owned := *frame
+	owned.Data, owned.References = bytes.Clone(frame.Data), slices.Clone(frame.References)
+	if d.queueFrame(func() { d.options.HandleVideoFrame(d.room, &owned) }) {
+		delete(d.suspendedSlots, frame.Slot)
+		return
+	}
+	d.suspendedSlots[frame.Slot] = true
+	if !d.keyframeTimer.IsSet() {
+		d.keyframeTimer.SetAfter(keyframeRequestInterval)
+	}
+}
+
+// requestMissingKeyframes repeats while a slot is suspended. It sends nothing while the queue would drop the keyframe.
+func (d *delivery) requestMissingKeyframes() {
+	if len(d.suspendedSlots) == 0 {
+		return
+	}
+	d.keyframeTimer.SetAfter(keyframeRequestInterval)
+	if !d.isQueueFull() {
+		for slot := range d.suspendedSlots {
+			d.requestKeyframe(slot)
+		}
 	}
 }

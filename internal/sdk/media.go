@@ -156,6 +156,13 @@ func (c *Client) RequestKeyframes() {
 	}
 }
 
+// RequestSlotKeyframe is RequestKeyframes for the video slot at index.
+func (c *Client) RequestSlotKeyframe(index int) {
+	if c.getSender() != nil {
+		c.session.media.receiver.RequestSlotKeyframe(index)
+	}
+}
+
 // GetUplinkEstimate returns the estimate of the uplink, or 0 while no session is connected.
 func (c *Client) GetUplinkEstimate() bwe.Bitrate {
 	if sender := c.getSender(); sender != nil {
