@@ -1,4 +1,4 @@
-/** @import { Participant, PauseReason, Track } from '../sdk/index.js' */
+/** @import { Participant, Track } from '../sdk/index.js' */
 import { LocalParticipant, RemoteParticipant, RemoteVideoTrack } from '../sdk/index.js';
 import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
 import { PAUSE_MESSAGES } from './messages.js';
@@ -13,11 +13,6 @@ export class Tile {
   #feed;
   /** @type {Track | undefined} */
   #track;
-  /**
-   * Outlasts the track's pause until a new frame is shown, so that the old picture does not reappear.
-   * @type {PauseReason | undefined}
-   */
-  #pauseReason;
 
   /**
    * @param {Feed} feed
@@ -61,19 +56,11 @@ export class Tile {
     if (track === this.#track) return;
     this.#track?.detach(this.#video);
     this.#track = track;
-    this.#pauseReason = undefined;
     track?.attach(this.#video);
   }
 
   #renderPlaybackState() {
-    const getTrackPause = () => (this.#track instanceof RemoteVideoTrack ? this.#track.pauseReason : undefined);
-    const pauseReason = (this.#pauseReason = getTrackPause() ?? this.#pauseReason);
-    if (pauseReason && !getTrackPause()) {
-      this.#video.requestVideoFrameCallback(() => {
-        this.#pauseReason = getTrackPause();
-        this.#renderPlaybackState();
-      });
-    }
+    const pauseReason = this.#track instanceof RemoteVideoTrack ? this.#track.pauseReason : undefined;
     this.element.classList.toggle('playing', Boolean(this.#track) && !pauseReason && this.#video.videoWidth > 0);
     setText('.tile-status', pauseReason ? PAUSE_MESSAGES[pauseReason] : '', this.element);
   }
