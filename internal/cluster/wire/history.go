@@ -23,7 +23,7 @@ type HistoryReply struct {
 	Request HistoryRequest
 	// IsMissing means that the sender does not serve the room under Request.PreviousOwner, and has no log of that term, or none with Request.TargetIndex.
 	IsMissing bool
-	// Data is the page, and DataAges holds the time since the acceptance of each entry.
+	// Data is the page, and DataAges holds the time since the delivery of each entry, or since its acceptance while it is pending.
 	Data     []protocol.Data
 	DataAges []time.Duration
 	// Summary is set in the last page. With Request.TargetIndex, it is set if the page follows its BaseIndex instead of Request.AfterIndex.

@@ -41,7 +41,7 @@ type Replication struct {
 	// Data holds the entries of the owner's log that follow PreviousDataIndex.
 	Data              []protocol.Data
 	PreviousDataIndex uint64
-	// DataAges holds the time since the acceptance of each of Data. It is empty from an owner that predates it.
+	// DataAges holds the time since the delivery of each of Data, or since its acceptance while it is pending. It is empty from an owner that predates it.
 	DataAges []time.Duration
 	// DeliveredDataIndex is the last entry that clients may see. It is 0 from an owner that predates it.
 	DeliveredDataIndex uint64

@@ -187,6 +187,7 @@ func (m *member) runAfterOwnData(callback func()) {
 
 // deliverData releases the pending entries up to index to the clients.
 func (r *room) deliverData(index uint64) {
+	r.data.startRetention(r.node.loop.Now(), index)
 	r.data.markDelivered(index)
 	r.sendDeliveredData()
 	for len(r.data.waiters) > 0 && r.data.waiters[0].index <= index {

@@ -135,6 +135,14 @@ func (l *dataLog) takePending() []dataEntry {
 	return pending
 }
 
+// startRetention makes dataRetention count from now for the pending entries up to index. It must precede markDelivered.
+func (l *dataLog) startRetention(now eventloop.Time, index uint64) {
+	pending := l.listPending()
+	for position := 0; position < len(pending) && pending[position].message.Index <= index; position++ {
+		pending[position].time = now
+	}
+}
+
 // markDelivered raises deliveredIndex to index.
 func (l *dataLog) markDelivered(index uint64) {
 	for _, entry := range l.listPending() {

@@ -294,6 +294,8 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 	if message.IsSnapshot {
 		s.data.removeThrough(previousIndex, s.members.ListValues())
 	}
+	// This precedes the merge, because DataAges dates the messages that arrive after their delivery.
+	s.data.startRetention(now, deliveredIndex)
 	s.data.mergeMessages(now, previousIndex, message.Data, message.DataAges)
 	if len(message.Data) > 0 && message.Data[len(message.Data)-1].Index > s.data.requiredIndex {
 		// The owner's log has passed an earlier owner's requiredIndex, with or without that entry.
