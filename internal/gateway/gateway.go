@@ -158,6 +158,9 @@ func (g *Gateway) HandleDisconnect(address string) {
 	}
 }
 
+// SetSaturated tells the nodes whether writes to clients wait for the CPU. Meanwhile they time out no member that was last connected here.
+func (g *Gateway) SetSaturated(isSaturated bool) { g.monitor.IsSaturated = isSaturated }
+
 // Status is a snapshot of a Gateway.
 type Status struct {
 	// IsReady means that a node answers. One that drains still serves the members of its rooms.

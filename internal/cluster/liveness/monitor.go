@@ -27,6 +27,9 @@ const (
 
 // Monitor sends heartbeats to the peers that it watches, and acts as a witness for others.
 type Monitor struct {
+	// IsSaturated is sent in each heartbeat.
+	IsSaturated bool
+
 	loop       *eventloop.Loop
 	network    wire.Network
 	peers      sorted.Map[string, *Peer]
@@ -165,7 +168,7 @@ func (p *Peer) SendHeartbeat() {
 		p.unanswered = p.unanswered[:1]
 	}
 	p.unanswered = append(p.unanswered, sent)
-	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat}})
+	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat, IsSaturated: p.monitor.IsSaturated}})
 }
 
 // GetDelay returns the running time for which the reply to the oldest unanswered heartbeat has been overdue, or 0.

@@ -16,6 +16,8 @@ type Heartbeat struct {
 	LinkID uint64
 	// StoreFormat is the latest format of stored values that the sender reads, or 0 from a program that reads only the first.
 	StoreFormat int
+	// IsSaturated means that a gateway's writes wait for its CPU, so that its clients may time out and fail to resume.
+	IsSaturated bool
 }
 
 // HeartbeatReply is sent only while the node's media workers run.

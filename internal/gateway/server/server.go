@@ -39,6 +39,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		MaxConnections: maxConnections,
 	})
 	peer.Start(core)
+	go watchSaturation(ctx, compressionSlots, func(isSaturated bool) { peer.Runner.Post(func() { core.SetSaturated(isSaturated) }) })
 	getStatus := func(ctx context.Context) (monitoring.Status, error) {
 		status, err := role.CallLoop(ctx, peer.Runner, func(done func(gateway.Status)) { done(core.GetStatus()) })
 		return monitoring.Status{Address: settings.ClusterAdvertise, IsReady: status.IsReady, IsStoreReachable: peer.Store.IsConnected(), Gateway: &status}, err

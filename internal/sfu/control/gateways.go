@@ -39,6 +39,8 @@ type gatewayLink struct {
 	isBroken bool
 	// hasExited means that the connection closed sooner than a silence would have closed it.
 	hasExited bool
+	// isSaturated is from the latest heartbeat.
+	isSaturated bool
 	// reportedVersions holds the roster versions that the gateway has been told, by room. It is nil before the first reply.
 	reportedVersions map[string]uint64
 	attachments      sorted.Map[uint64, *attachment]
@@ -87,7 +89,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	n.monitor.RecordFormat(address, heartbeat.StoreFormat)
 	if heartbeat.LinkID != 0 {
 		link := n.getGatewayLink(address, heartbeat.LinkID)
-		if link.heartbeatTime = heartbeat.SendTime; link.isBroken {
+		if link.heartbeatTime, link.isSaturated = heartbeat.SendTime, heartbeat.IsSaturated; link.isBroken {
 			reply.BrokenLinkID = heartbeat.LinkID
 		}
 	}

@@ -37,7 +37,7 @@ func (m *member) checkPresence() {
 func (m *member) updateAbsence() (isOverdue bool) {
 	r := m.room
 	now := r.node.monitor.GetRunningTime()
-	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayAwaitLostGateway() {
+	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() {
 		m.presenceTime = now
 	}
 	// A client may be unable to resume while the store is down or no gateway reaches this node, so that time is not held against it.
@@ -58,6 +58,12 @@ func (m *member) mayAwaitLostGateway() bool {
 		return n.loop.Now().Sub(n.startTime) < gatewayMemory
 	}
 	return link.isSilent() && n.monitor.GetRunningTime().Sub(link.receiveTime) < gatewayMemory
+}
+
+// mayAwaitSaturatedGateway reports whether the member's last gateway may be too slow to serve its resume.
+func (m *member) mayAwaitSaturatedGateway() bool {
+	link := m.room.node.gateways.Get(m.state.GatewayAddress)
+	return link != nil && link.isSaturated && !link.isSilent()
 }
 
 // setAbsence replicates duration, so that a takeover does not restart the timeout.
