@@ -208,3 +208,24 @@ func TestRemovalThatWasLoadedFromTheStoreSurvivesLaterRestartsAndLossOfStore(t *
 		}
 	}
 }
+
+func TestRemovalThatWasLoadedFromTheStoreSurvivesFastRollingRestartAndLossOfStore(t *testing.T) {
+	for firstIndex := range 3 {
+		t.Run(fmt.Sprint("from node ", firstIndex), func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			revoked := startRemovalInEndedRoom(t, c)
+			for _, node := range c.Nodes {
+				node.Restart()
+			}
+			c.Loop.RunFor(5 * time.Minute)
+			for _, node := range slices.Concat(c.Nodes[firstIndex:], c.Nodes[:firstIndex]) {
+				node.Run(func() { node.Node.Drain(func() { c.Loop.RunAfter(0, node.Restart) }) })
+				c.Loop.RunFor(3 * time.Second)
+			}
+			c.Database.Restore(memstore.New())
+			c.Loop.RunFor(10 * time.Second)
+			checkJoinIsRevoked(t, c, revoked)
+		})
+	}
+}

@@ -75,7 +75,7 @@ func (n *Node) replenishCopies() {
 	startKey, endKey := schema.GetBucketKey(int(first/bucketWidth)), schema.GetBucketKey(int(last/bucketWidth)+1)
 	n.archive.RenewScannedCopies(n.newGrant(0), func(room string) bool {
 		key := schema.GetHeaderKey(room)
-		return key >= startKey && key < endKey
+		return key >= startKey && key < endKey && !n.isHandingOverCopies()
 	})
 	isStopped, sentCount := func(holder roster.Grant) bool { return !n.isRunning(holder) }, 0
 	for _, ended := range n.archive.ListEndedRooms(func(ended *restoration.ArchivedCopy) bool {
@@ -106,14 +106,7 @@ func (n *Node) loadEndedRooms(headers []roster.Header) {
 	})
 }
 
-// passOnEndedRooms replaces this node as a holder of ended rooms, before it exits.
-func (n *Node) passOnEndedRooms() {
-	for _, ended := range n.archive.ListEndedRooms(func(*restoration.ArchivedCopy) bool { return true }) {
-		n.addCopyHolders(ended, slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
-			return holder.Address == n.self.Address || !n.isRunning(holder)
-		}))
-	}
-}
+func (n *Node) isHandingOverCopies() bool { return n.drain != nil && !n.drain.isEnding }
 
 func (n *Node) isRunning(process roster.Grant) bool {
 	record, peer := n.registry.GetNode(process.Address), n.monitor.GetPeer(process.Address)
@@ -138,15 +131,23 @@ func (n *Node) addCopyHolders(copied *restoration.ArchivedCopy, holders []roster
 	if len(holders) == previousCount {
 		return false
 	}
+	n.sendCopy(copied, holders)
+	return true
+}
+
+// sendCopy records holders as those of copied, and sends it to each.
+func (n *Node) sendCopy(copied *restoration.ArchivedCopy, holders []roster.Grant) {
 	message := &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(), CopyHolders: holders, IsReleased: true}
 	message.Roster.IsScanned = copied.IsScanned
 	n.putReplicatedCopy(message)
 	for _, holder := range holders {
 		if holder.Address != n.self.Address {
 			n.send(holder.Address, &wire.Envelope{Replication: message})
+			if n.isHandingOverCopies() {
+				n.drain.copies.recordCopy(holder, message)
+			}
 		}
 	}
-	return true
 }
 
 // passOnUnwrittenCopies has a peer write back what this node cannot, for lack of a path to the store.

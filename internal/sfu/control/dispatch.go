@@ -86,6 +86,9 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.Replication != nil:
 		n.handleReplication(address, envelope.Replication)
+	case envelope.ReplicationAck != nil && envelope.ReplicationAck.Room == "" && n.drain != nil:
+		n.drain.copies.handleAck(address, envelope.ReplicationAck.Sequence)
+		n.drain.moveRooms()
 	case envelope.ReplicationAck != nil:
 		if standby := n.getStandbyLink(envelope.ReplicationAck.Room, envelope.ReplicationAck.StandbyEpoch); standby != nil {
 			standby.handleAck(envelope.ReplicationAck)

@@ -136,6 +136,7 @@ type drain struct {
 	busyTime                             eventloop.Time
 	isEnding, isDrained, isUnregistering bool
 	isReading, hasReadStore              bool
+	copies                               copyHandover
 	callbacks                            []func()
 }
 
@@ -153,7 +154,7 @@ func (n *Node) Drain(done func()) {
 func (n *Node) startDrain() {
 	if n.drain == nil {
 		n.logger.Info("drain started", "rooms", n.rooms.GetCount(), "standbyRooms", n.standbyRooms.GetCount())
-		n.drain = &drain{node: n, startTime: n.loop.Now()}
+		n.drain = &drain{node: n, startTime: n.loop.Now(), copies: copyHandover{node: n}}
 		for _, peer := range n.monitor.ListPeers() {
 			peer.SendHeartbeat()
 		}
@@ -183,9 +184,9 @@ func (d *drain) moveRooms() {
 		d.busyTime = now
 	}
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval
-	if !d.isEnding && (isIdle && d.checkCopiesStored() || d.isOverdue()) {
-		d.isEnding = true
-		n.passOnEndedRooms()
+	// The transfer of ended rooms gets the second half of drainTimeout, even if a room or the store delays the drain.
+	if isReady := !d.isEnding && isIdle && d.checkCopiesStored(); isReady || !d.isEnding && now.Sub(d.startTime) >= drainTimeout/2 {
+		d.isEnding = d.copies.passOnEndedRooms() && isReady || d.isOverdue()
 	}
 	// While a node that keeps running has a room, a gateway that starts must be able to find it.
 	if d.isEnding && !d.isUnregistering && (n.rooms.GetCount() == 0 || len(d.callbacks) > 0) {

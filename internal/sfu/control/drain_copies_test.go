@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
@@ -42,4 +43,51 @@ func TestDrainWithoutTheStoreEndsAtItsTimeout(t *testing.T) {
 	c.StartRoom(room, 2)
 	c.IsStoreDown = true
 	c.WaitUntil(20*time.Second, "every drain is done", drainEveryNode(c))
+}
+
+func TestDrainWaitsUntilThePeerHasItsEndedRooms(t *testing.T) {
+	for name, test := range map[string]struct{ isPausedFirst, resetsConnection bool }{
+		"pause before the transfer": {isPausedFirst: true},
+		"pause during the transfer": {},
+		"connection reset":          {resetsConnection: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: 1})
+			client := c.NewClient(room).Start()
+			c.WaitUntil(time.Second, "the client has joined", client.IsAttached)
+			client.Leave()
+			c.Loop.RunFor(10 * time.Second)
+			// The drain ends between two periodic checks of the copies.
+			c.Loop.RunFor(c.Loop.Now().RoundUp(2*time.Second).Sub(c.Loop.Now()) + 100*time.Millisecond)
+			expected, holder, peer := c.ReadRoster(room).Changes, c.Nodes[0], c.AddNode()
+			c.Loop.RunFor(500 * time.Millisecond)
+			if test.isPausedFirst {
+				peer.SetPaused(true)
+				c.Loop.RunFor(1200 * time.Millisecond)
+			}
+			c.ObserveEnvelope = func(_, _ *controltest.Process, envelope *wire.Envelope) {
+				if envelope.Replication == nil {
+					return
+				}
+				if c.ObserveEnvelope = nil; test.resetsConnection {
+					c.Loop.RunAfter(time.Microsecond, func() { holder.ResetConnection(peer) })
+				} else if !test.isPausedFirst {
+					peer.SetPaused(true)
+				}
+			}
+			isDrained := false
+			holder.Run(func() { holder.Node.Drain(func() { isDrained = true }) })
+			if c.Loop.RunFor(3 * time.Second); isDrained && !test.resetsConnection {
+				t.Fatal("the drain has ended while the only peer is paused")
+			}
+			peer.SetPaused(false)
+			c.WaitUntil(time.Second, "the drain is done", func() bool { return isDrained })
+			holder.Kill()
+			loseStore(c, memstore.New())
+			c.Loop.RunFor(2 * time.Second)
+			if changes := c.ReadRoster(room).Changes; !slices.Equal(changes, expected) {
+				t.Fatalf("stored changes are %+v, expected %+v", changes, expected)
+			}
+		})
+	}
 }

@@ -1,0 +1,105 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/restoration"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// copyRetryInterval is how long a copyBatch stays unacknowledged before it is sent again.
+const copyRetryInterval = time.Second
+
+// copyHandover replaces a draining node as a holder of ended rooms. The exit discards the send queues, so each batch needs an acknowledgement.
+type copyHandover struct {
+	node *Node
+	// batches is by the holder's address.
+	batches      sorted.Map[string, *copyBatch]
+	lastSequence uint64
+}
+
+// copyBatch has the copies that holder has not acknowledged.
+type copyBatch struct {
+	holder   roster.Grant
+	messages []*wire.Replication
+	// sequence is that of the acknowledgement request which follows messages, or 0 until it is sent.
+	sequence uint64
+	sendTime eventloop.Time
+}
+
+// recordCopy takes a message that has been sent to holder.
+func (h *copyHandover) recordCopy(holder roster.Grant, message *wire.Replication) {
+	batch := h.batches.Get(holder.Address)
+	if batch == nil || batch.holder.Incarnation != holder.Incarnation {
+		batch = &copyBatch{holder: holder}
+		h.batches.Put(holder.Address, batch)
+	}
+	batch.messages, batch.sequence, batch.sendTime = append(batch.messages, message), 0, h.node.loop.Now()
+}
+
+// passOnEndedRooms sends up to maxReplenishedCount rooms once the earlier ones are acknowledged. The caller repeats it until isComplete.
+func (h *copyHandover) passOnEndedRooms() (isComplete bool) {
+	if h.requestAcks() {
+		return false
+	}
+	n, sentCount, hasOnlyCopy := h.node, 0, false
+	for _, ended := range n.archive.ListEndedRooms(func(*restoration.ArchivedCopy) bool { return true }) {
+		holders := slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
+			return holder.Address == n.self.Address || !n.isRunning(holder)
+		})
+		switch {
+		case n.addCopyHolders(ended, holders):
+			sentCount++
+		case len(holders) == 0:
+			hasOnlyCopy = true
+		case ended.IsScanned && ended.Holders[0] == n.newGrant(0):
+			// The other holders pass a scanned copy on only if they have received it recently.
+			n.sendCopy(ended, holders)
+			sentCount++
+		}
+		if sentCount == maxReplenishedCount {
+			break
+		}
+	}
+	isPending := h.requestAcks() || sentCount > 0 || hasOnlyCopy && n.peers.hasPossibleTarget()
+	return !isPending
+}
+
+// requestAcks sends the requests and retransmissions that are due. Only a holder that answers heartbeats is awaited.
+func (h *copyHandover) requestAcks() (isAwaited bool) {
+	n := h.node
+	for _, batch := range h.batches.ListValues() {
+		address := batch.holder.Address
+		if n.monitor.GetPeer(address) == nil || !n.isRunning(batch.holder) {
+			continue
+		}
+		isAwaited = true
+		switch {
+		case n.loop.Now().Sub(batch.sendTime) >= copyRetryInterval:
+			batch.sendTime = n.loop.Now()
+			for _, message := range batch.messages {
+				n.send(address, &wire.Envelope{Replication: message})
+			}
+		case batch.sequence != 0:
+			continue
+		}
+		if batch.sequence == 0 {
+			h.lastSequence++
+			batch.sequence = h.lastSequence
+		}
+		// Every release declines a Replication without a Room, after it has handled the earlier messages. A Heartbeat could overtake those.
+		n.send(address, &wire.Envelope{Replication: &wire.Replication{Sequence: batch.sequence}})
+	}
+	return isAwaited
+}
+
+// handleAck takes the Sequence of a ReplicationAck without a Room.
+func (h *copyHandover) handleAck(address string, sequence uint64) {
+	if batch := h.batches.Get(address); batch != nil && batch.sequence == sequence {
+		h.batches.Delete(address)
+	}
+}
