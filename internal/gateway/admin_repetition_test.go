@@ -94,6 +94,32 @@ func TestRepeatedEndCompletesPartialCommit(t *testing.T) {
 	}
 }
 
+func TestRepeatedEndEmptiesRoomAfterJoinBetweenBatches(t *testing.T) {
+	const memberCount = store.MaxOperations/2 + 1
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, memberCount)
+	owner, _ := c.GetRoles(room)
+	c.ObserveEnvelope = func(_, target *controltest.Process, envelope *wire.Envelope) {
+		c.AreStoreRepliesLost = c.AreStoreRepliesLost || envelope.AdminRequest != nil && target == owner
+	}
+	caller, isConfirmed := c.Gateways[0], false
+	caller.Run(func() { caller.Gateway.EndRoom(room, func(err *protocol.Error) { isConfirmed = err == nil }) })
+	c.WaitUntil(time.Second, "the first batch is committed", func() bool { return len(c.ReadRoster(room).Members) < memberCount })
+	caller.SetPaused(true)
+	owner.Kill()
+	c.ObserveEnvelope, c.AreStoreRepliesLost = nil, false
+	c.Dial(c.Gateways[1]).Send(newJoin(c, "ada", "first"))
+	c.WaitUntil(2*time.Second, "the join is committed", func() bool { return hasIdentity(c, "ada") })
+	if count := len(c.ReadRoster(room).Members); count == 1 {
+		t.Fatal("the room was empty before the join, expected a partial commit")
+	}
+	caller.SetPaused(false)
+	c.WaitUntil(10*time.Second, "the request is confirmed", func() bool { return isConfirmed })
+	if members := c.ReadRoster(room).Members; len(members) != 0 {
+		t.Fatalf("the members are %v, expected none", members)
+	}
+}
+
 func TestRepeatedMuteDoesNotUndoUnmute(t *testing.T) {
 	for fault, applyFault := range repetitionFaults {
 		t.Run(fault, func(t *testing.T) {

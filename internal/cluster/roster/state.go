@@ -101,6 +101,18 @@ func (s *State) FindChangeAfter(version uint64, isMatch func(*Change) bool) (fir
 	return first
 }
 
+// WasEmptySince reports whether a change in the log, at version or later, removed the last member without replacing it.
+func (s *State) WasEmptySince(version uint64) bool {
+	memberCount := s.GetMemberCount()
+	for index := len(s.log) - 1; index >= 0 && s.log[index].Version >= version; index-- {
+		if memberCount == 0 && s.log[index].Reason != protocol.LeaveReplaced {
+			return true
+		}
+		memberCount -= s.log[index].GetMemberCountDelta()
+	}
+	return false
+}
+
 // ListChangesSince returns the end of the log whose changes were staged after wallTime.
 func (s *State) ListChangesSince(wallTime eventloop.Time) []Change {
 	index := len(s.log)

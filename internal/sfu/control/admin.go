@@ -83,13 +83,14 @@ func (r *room) findAppliedChange(request *wire.AdminRequest, isEffect func(*rost
 	return r.writer.Staged.FindChangeAfter(request.RosterVersion, isEffect)
 }
 
-// stageEnd removes every member that joined before request first took effect. An earlier owner may have committed only some of those leaves.
+// stageEnd removes every member, unless request has emptied the room before. An earlier owner may have committed only some of its leaves.
 func (r *room) stageEnd(request *wire.AdminRequest) {
 	applied := r.findAppliedChange(request, func(change *roster.Change) bool { return change.Reason == protocol.LeaveRoomEnded })
+	if applied != nil && r.writer.Staged.WasEmptySince(applied.Version) {
+		return
+	}
 	for _, record := range r.writer.Staged.ListRecords() {
-		if applied == nil || uint64(record.ID) < applied.Version {
-			r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
-		}
+		r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
 	}
 }
 
