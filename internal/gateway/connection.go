@@ -229,6 +229,7 @@ func (c *Connection) attach() {
 	c.state.AttachmentID, c.state.LinkID, c.state.Epoch = c.gateway.allocateID(), c.route.link.peer.LinkID, c.route.owner.Epoch
 	c.gateway.attachments[c.state.AttachmentID] = c
 	attach := c.state
+	attach.SizeHint = c.route.sizeHint
 	attach.IsMediaSilent, attach.AcceptsBeacon = c.isMediaSilent, c.acceptsBeacon
 	attach.SendsDataReceipts, attach.IsReattachment = true, c.servedEpoch != 0
 	c.route.link.send(&wire.Envelope{Attach: &attach})

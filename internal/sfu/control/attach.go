@@ -42,6 +42,9 @@ func (r *room) handleAttach(a *attachment) {
 		r.awaitNewSession(request.ID)
 		r.handleUnreplicatedMember(request.ID)
 	}
+	if request.ID == 0 && r.reservation.needsAdmission && r.writer.Staged.FindRequest(request.Identity, request.RequestID) == 0 && !r.admitFirstJoin(a) {
+		return
+	}
 	// A join that waits out a move lands on the new owner, instead of rejoining there.
 	if r.writer == nil || (r.move != nil || r.reservation.isPending) && request.ID == 0 {
 		r.deferred = append(r.deferred, func() { r.handleAttach(a) })

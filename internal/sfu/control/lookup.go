@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -178,13 +177,8 @@ func (l *lookup) claimRoom() {
 	}
 	expectedCount := 0
 	if l.header.MemberCount == 0 && !l.request.IsAdmitted {
-		capacity := n.workers.getResources().GetRoomCapacity()
-		expectedCount = placement.GetExpectedSize(l.request.SizeHint, capacity.Count)
-		if n.mediaFault.isOutOfService {
-			capacity = placement.Capacity{Resource: "faulty media path"}
-		}
-		if refusal := capacity.Admit(n.getLoad(), expectedCount); refusal != nil {
-			n.refusalCount++
+		var refusal *protocol.Error
+		if expectedCount, refusal = n.admitRoom(l.request.SizeHint); refusal != nil {
 			l.finish(wire.Location{Refusal: refusal})
 			return
 		}
@@ -216,7 +210,11 @@ func (l *lookup) claimRoom() {
 		default:
 			n.yieldRoom(l.request.Room, grant)
 			if !l.finishIfHeld() {
-				n.openClaimedRoom(l.header, grant, writer).reserveGrowth(expectedCount, l.request.SizeHint > 0)
+				if r := n.openClaimedRoom(l.header, grant, writer); l.header.MemberCount == 0 && l.request.IsAdmitted {
+					r.reservation.needsAdmission = true
+				} else {
+					r.reserveGrowth(expectedCount, l.request.SizeHint > 0)
+				}
 				l.finish(wire.Location{Owner: grant})
 			}
 		}

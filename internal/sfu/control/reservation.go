@@ -3,17 +3,60 @@ package control
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // maxReservationJitter spreads the checks of rooms that peers have claimed in the same instant, so that the first refusal makes capacity for the others.
 const maxReservationJitter = 300 * time.Millisecond
 
+// minReleaseDelay lets the request for which an empty room was claimed finish, since it would otherwise claim the room again.
+const minReleaseDelay = 500 * time.Millisecond
+
 // reservationCheck is the second admission of a new room with a size hint, once the rooms that peers have admitted with it have reached their standbys.
 type reservationCheck struct {
-	isPending bool
+	// needsAdmission means that the room was claimed empty and without the first admission, as for a server API request.
+	needsAdmission bool
+	isPending      bool
 	// refusal is set while the joins that have waited are refused.
 	refusal *protocol.Error
+}
+
+// admitRoom returns the participant count to reserve for a new room with sizeHint, and the refusal if the node lacks that capacity.
+func (n *Node) admitRoom(sizeHint int) (expectedCount int, refusal *protocol.Error) {
+	capacity := n.workers.getResources().GetRoomCapacity()
+	expectedCount = placement.GetExpectedSize(sizeHint, capacity.Count)
+	if n.mediaFault.isOutOfService {
+		capacity = placement.Capacity{Resource: "faulty media path"}
+	}
+	if refusal = capacity.Admit(n.getLoad(), expectedCount); refusal != nil {
+		n.refusalCount++
+	}
+	return expectedCount, refusal
+}
+
+// admitFirstJoin runs the admission that the room's claim omitted. If it fails, the room is released so that
+// the gateway places it again, or a is refused if the room still needs this owner.
+func (r *room) admitFirstJoin(a *attachment) bool {
+	expectedCount, refusal := r.node.admitRoom(a.request.SizeHint)
+	if refusal == nil {
+		r.reservation.needsAdmission = false
+		r.reserveGrowth(expectedCount, a.request.SizeHint > 0)
+		return true
+	}
+	delay := minReleaseDelay
+	if r.hasRemovalWithin(grantLifetime) {
+		delay = max(delay, r.proof.removalTime.Add(grantLifetime).Sub(r.node.loop.Now()))
+	}
+	r.node.loop.RunAfter(delay, func() {
+		if !r.isClosed && r.reservation.needsAdmission && r.isEmpty() {
+			r.releaseIfSettled()
+		}
+		if !a.isClosed && !a.isCancelled {
+			a.refuse(refusal)
+		}
+	})
+	return false
 }
 
 // startReservationCheck defers the room's joins if this node could not also inherit a peer's room of the same size.
