@@ -15,6 +15,7 @@
 
 **Cost.** None where the inheritance ends with the claim. Otherwise, as after the silent loss of all holders, joins wait up to 5.4 s longer.
 
-**Not covered.** From reading the code: if such a member's owner is then replaced by a node that has no replica of that member, the time of its join is unknown, and it may get no notice.
+**Open.** A member that is admitted after the 5.4 s gets the notice, not the messages; the two rejected options are the known alternatives. `TestMemberWhoJoinsDuringALongInheritanceGetsEveryLaterMessage` is an expected failure.
+A second change of owner could lose the notice, which has [since been fixed](bug-data-gap-lost-in-second-recovery.md).
 
 **Tests.** `TestMemberWhoJoinsAtTheNewOwnerGetsEveryLaterMessage` and `TestMemberWhoJoinsDuringALongInheritanceGetsAGapIfItMayLackMessages` in `internal/sfu/control`.

@@ -40,6 +40,8 @@ type inheritance struct {
 	startIndex uint64
 	// fencedSerial is from the header that the claim has replaced.
 	fencedSerial uint64
+	// maxRosterVersion is the highest RosterVersion of the merged summaries. An earlier owner may have sent Joined to any member up to that ID.
+	maxRosterVersion uint64
 	// gatewayReceiveTimes holds the receiveTime of each gateway link at the takeover.
 	gatewayReceiveTimes map[*gatewayLink]eventloop.Time
 	// hasNoReplica means that the room was claimed without a log.
@@ -297,7 +299,7 @@ func (r *room) mergeHistory() {
 	// If startIndex has passed the source's deliveries without them, an owner in between has delivered.
 	hasDiverged := deliveredIndex > state.startIndex && !source.hasEntry(deliveredIndex) || summary.DeliveredIndex < state.startIndex
 	isAhead := !data.isKnownIndex(summary.DeliveredIndex)
-	state.hasNoReplica = false
+	state.hasNoReplica, state.maxRosterVersion = false, max(state.maxRosterVersion, summary.RosterVersion)
 	data.ownerSerial, r.lastSerial = max(data.ownerSerial, summary.LastSerial), max(r.lastSerial, max(summary.LastSerial, source.getLastIndex())+serialJump)
 	switch {
 	case !isAhead:
@@ -337,9 +339,11 @@ func (r *room) skipHistoryForLaterMembers(entries []dataEntry, summary *wire.His
 			continue
 		}
 		m.state.DataIndex = max(m.state.DataIndex, index)
+		// If an owner between the source and this node has admitted the member, joinTime is only the time of this node's claim.
+		isJoinTimeUnknown := uint64(m.state.Record.ID) <= r.data.inheritance.maxRosterVersion
 		// An entry's time is late by the transit time of its page, so it can prove only that the entry precedes the join.
 		for _, entry := range entries {
-			if entry.message.Index <= index && entry.time >= m.joinTime {
+			if entry.message.Index <= index && (isJoinTimeUnknown || entry.time >= m.joinTime) {
 				m.startAtGap(entry.message.Index)
 			}
 		}

@@ -8,11 +8,18 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // recoverBeyondPartition separates the room's holders and Gateways[0] from the other processes and the store, until another node has claimed the room.
 func recoverBeyondPartition(t *testing.T) (c *cluster, oldOwnerMember, newOwnerMember *client) {
 	c = controltest.New(t, controltest.Options{NodeCount: 5})
+	oldOwnerMember, newOwnerMember = startRoomAndRecoverBeyondPartition(c)
+	return c, oldOwnerMember, newOwnerMember
+}
+
+// startRoomAndRecoverBeyondPartition is recoverBeyondPartition for an existing cluster with five running nodes.
+func startRoomAndRecoverBeyondPartition(c *cluster) (oldOwnerMember, newOwnerMember *client) {
 	oldOwnerMember, newOwnerMember = startDataClient(c, c.Gateways[0]), startDataClient(c, c.Gateways[1])
 	sendNumberedData(c, newOwnerMember, "before the partition ", 1, 2*time.Second)
 	side := slices.Concat(c.ListOwners(room), c.ListStandbys(room), c.Gateways[:1])
@@ -21,7 +28,7 @@ func recoverBeyondPartition(t *testing.T) (c *cluster, oldOwnerMember, newOwnerM
 	}
 	cutOff(c, side, false)
 	c.WaitUntil(10*time.Second, "another node has claimed the room", func() bool { return len(c.ListOwners(room)) == 2 })
-	return c, oldOwnerMember, newOwnerMember
+	return oldOwnerMember, newOwnerMember
 }
 
 func TestMemberWhoJoinsAtTheNewOwnerGetsEveryLaterMessage(t *testing.T) {
@@ -58,6 +65,64 @@ func TestMemberWhoJoinsDuringALongInheritanceGetsAGapIfItMayLackMessages(t *test
 			checkDataGapCount(t, test.gapCount, newcomer)
 		})
 	}
+}
+
+func TestMemberWhoJoinsDuringALongInheritanceGetsEveryLaterMessage(t *testing.T) {
+	expectedfailure.Mark(t, "nothing orders the old owner's messages relative to a join that the new owner admits after joinDeferralTimeout")
+	c, sender, _ := recoverBeyondPartition(t)
+	newcomer, expected := joinBeforeOldOwnerEchoes(t, c, sender)
+	healPartition(c)
+	c.Loop.RunFor(4 * time.Second)
+	checkDataTexts(t, expected, newcomer)
+}
+
+// The second owner admits the newcomer and hangs. The third gets its log, and then the first owner's.
+func TestMemberWhoJoinedDuringAnInheritanceGetsAGapAfterASecondRecovery(t *testing.T) {
+	for _, partitionDuration := range []time.Duration{0, 5 * time.Second, 45 * time.Second} {
+		t.Run(fmt.Sprint(partitionDuration), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: 8})
+			stoppedNodes := c.Nodes[5:]
+			for _, node := range stoppedNodes {
+				node.Kill()
+			}
+			c.Loop.RunFor(90 * time.Second)
+			sender, other := startRoomAndRecoverBeyondPartition(c)
+			newcomer, _ := joinBeforeOldOwnerEchoes(t, c, sender)
+			holders := slices.DeleteFunc(slices.Concat(c.ListOwners(room), c.ListStandbys(room)), func(p *process) bool { return p.IsStoreBlocked })
+			for _, node := range stoppedNodes {
+				node.Restart()
+			}
+			for _, node := range holders {
+				node.SetPaused(true)
+			}
+			c.WaitUntil(20*time.Second, "a node without a replica has claimed the room", func() bool {
+				return slices.ContainsFunc(c.ListOwners(room), func(p *process) bool { return slices.Contains(stoppedNodes, p) })
+			})
+			c.Loop.RunFor(200 * time.Millisecond)
+			for _, node := range holders {
+				node.SetPaused(false)
+			}
+			c.Loop.RunFor(partitionDuration)
+			healPartition(c)
+			c.Loop.RunFor(10 * time.Second)
+			checkDataTexts(t, sendNumberedData(c, other, "later ", 1, time.Second), newcomer)
+			checkDataGapCount(t, 1, newcomer)
+		})
+	}
+}
+
+// joinBeforeOldOwnerEchoes admits newcomer at the new owner. The old owner then echoes sender's messages with texts.
+func joinBeforeOldOwnerEchoes(t *testing.T, c *cluster, sender *client) (newcomer *client, texts []string) {
+	t.Helper()
+	newcomer = c.NewClient(room)
+	newcomer.OnlyGateway = c.Gateways[1]
+	sendNumberedData(c, sender, "earlier ", 1, 100*time.Millisecond)
+	c.WaitUntil(6*time.Second, "the newcomer has joined", newcomer.Start().IsAttached)
+	texts = sendNumberedData(c, sender, "during ", 3, 100*time.Millisecond)
+	if count := sender.GetPendingCount(); count != 0 {
+		t.Fatalf("%d messages have no echo from the old owner, expected 0", count)
+	}
+	return newcomer, texts
 }
 
 // The new owner closes the sender's connection. The next one reaches the old owner, and its gateway moves it when the partition ends.
