@@ -10,3 +10,18 @@
 | Extended 6000230, `slow-downlink-after-long-isolation.yaml` | After an owner's isolation of about 5 s, the estimate of a varying downlink stays at about 300 kbps for 4.5 s, and its tiles stay paused. | It has [since been fixed](bug-screen-keeps-tiles-paused.md). |
 
 Seeds 2768 and 6000230 themselves pass, because unrelated commits have changed their timing. Their scenarios have shifted fault times.
+
+## Later extended seeds
+
+These were classified from their minimal schedules and the servers' logs. No fix was tried.
+
+| Seed | Result |
+|---|---|
+| 5441, 10169 | The store has lost its data, and the only node with a copy is isolated. The rejoin waits for it, as for one that hangs: `only-holder-isolated-after-*.yaml`. |
+| 7100805, 7101387 | The kind of 5001608, with an absent store member whose disk is wiped: `store-waits-for-wiped-member-*.yaml` |
+| 7897 | A throttle causes no takeover, and a paused tile is 84 ms late: `tile-paused-after-brief-throttle.yaml` |
+| 7100506 | Passes |
+| 7103109, 7103872 | The kind of 3258: with five nodes, a media fault ends only by expiry. Both converge in a run of 80 s, and not in one of 55 s. |
+
+Two open schedules had begun to pass, so each was run 500 times with its fault times shifted by up to about 0.5 s. `end-of-pause-lost-between-takeovers.yaml` failed 151 times, and now has one of those timings.
+`new-sessions-overrun-slow-uplinks.yaml` never failed, and is now a regression test. The change that made it pass was not identified, so its limit stays documented.

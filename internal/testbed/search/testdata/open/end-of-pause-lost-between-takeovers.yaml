@@ -9,6 +9,6 @@ links:
 rooms:
   - {name: early, size: 6, cameras: 1, screen_shares: 1, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {over: 1s}}
 faults:
-  - {at: 5.257s, action: isolate-clients, target: "sfu:busiest", count: 1, recover_after: 780ms}
-  - {at: 5.817s, action: isolate, target: "gateway:busiest", count: 1, recover_after: 930ms}
-  - {at: 7.087s, action: isolate-clients, target: "sfu:busiest", count: 2, recover_after: 430ms}
+  - {at: 5.074s, action: isolate-clients, target: "sfu:busiest", count: 1, recover_after: 780ms}
+  - {at: 5.612s, action: isolate, target: "gateway:busiest", count: 1, recover_after: 930ms}
+  - {at: 6.902s, action: isolate-clients, target: "sfu:busiest", count: 2, recover_after: 430ms}
