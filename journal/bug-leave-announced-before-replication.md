@@ -21,6 +21,8 @@ That run had over 70 takeovers, but did not reproduce the wrong answer on either
 
 **Not covered.** An administrator's removal commits at once; it is its reply that waits for the standbys. The cancellation of a join commits at once too, since its client has had no `joined`.
 A standby that has taken over beyond an [ambiguous partition](../docs/failover.md#partitions) still lacks the leaves that the old owner commits after its grant's 3 s.
+It confirmed such a resume in 2 of 90 variants in virtual time, both with four nodes in one zone; in 87 the old owner acknowledged no leave. The rejected second option would prevent it; nothing else was tried.
+`TestStandbyBeyondAmbiguousPartitionConfirmsNoResumeAfterALeave` is an expected failure.
 
 **Tests.** `leave_intent_test.go` in `internal/sfu/control`; the three cases with blocked standbys failed before. It replaces the expected failure, which required an acknowledgement that no standby knew of.
 `TestNewOwnerConfirmsNoResumeOfMemberThatItsReplicaStillLists` required the same, and now uses a removal. It still fails with a `claimTimeout` of 0.

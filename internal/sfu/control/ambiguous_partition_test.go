@@ -42,6 +42,25 @@ func TestMinorityTakesNoRoomInAmbiguousPartition(t *testing.T) {
 	}
 }
 
+func TestStandbyBeyondAmbiguousPartitionConfirmsNoResumeAfterALeave(t *testing.T) {
+	expectedfailure.Mark(t, "a standby that has taken over without the store confirms resumes from its replica, which lacks the old owner's later leaves")
+	c := controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 1, GatewayCount: 3})
+	for range 2 {
+		member := c.NewClient(room)
+		member.OnlyGateway = c.Gateways[0]
+		member.Start().OnlyGateway = nil
+	}
+	leaving := c.NewClient(room)
+	leaving.OnlyGateway = c.Gateways[1]
+	leaving.Start()
+	c.Loop.RunFor(3 * time.Second)
+	cutOffStandby(c, false)
+	c.Loop.RunFor(2 * time.Second)
+	leaving.Leave()
+	c.WaitUntil(40*time.Second, "the leave is acknowledged", func() bool { return leaving.HasLeft })
+	checkResumeIsRefused(t, c, c.Gateways[0], leaving)
+}
+
 func TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval(t *testing.T) {
 	for _, partition := range ambiguousPartitions {
 		for _, delay := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second, 12 * time.Second} {
