@@ -78,6 +78,8 @@ type Load struct {
 	StoreReplyAge time.Duration `json:"-"`
 	// HasGateway means that some gateway reaches the node.
 	HasGateway bool `json:"-"`
+	// GatewayDigest identifies the set of gateways that are connected to the node. It is 0 from an older program.
+	GatewayDigest uint64 `json:"-"`
 }
 
 // IsDegraded reports whether the node should get new work only as a last resort.

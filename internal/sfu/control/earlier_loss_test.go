@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -94,6 +95,55 @@ func TestEndIsUnavailableBesideARivalWhoseGatewayWasResetEarlier(t *testing.T) {
 	_, standby := c.GetRoles(room)
 	c.Gateways[0].RefusedPeers = slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == standby })
 	c.Loop.RunFor(10 * time.Second)
+	cutOffStandby(c, true)
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkIsForwarded(t, standby, clients[0], true)
+}
+
+func TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+	checkEndAfterGatewayReset(t, 6*time.Second)
+}
+
+func TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitLongAgo(t *testing.T) {
+	expectedfailure.Mark(t, "a node retains a gateway's broken link for only 10 minutes")
+	checkEndAfterGatewayReset(t, 11*time.Minute)
+}
+
+func TestRemovalIsUnavailableBesideAMajorityWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	member := startDataClient(c, c.Gateways[1])
+	c.Loop.RunFor(3 * time.Second)
+	resetAndRefusePeers(c.Gateways[0], c.ListOwners(room))
+	c.Loop.RunFor(6 * time.Second)
+	side := append(c.ListStandbys(room), c.Gateways[0])
+	for _, p := range side {
+		p.IsStoreBlocked = true
+	}
+	cutOff(c, side, true)
+	checkOperationCode(t, c, "remove", member, protocol.ErrorUnavailable)
+}
+
+// resetAndRefusePeers makes each of nodes take gateway for exited.
+func resetAndRefusePeers(gateway *process, nodes []*process) {
+	gateway.RefusedPeers = nodes
+	for _, node := range nodes {
+		gateway.ResetConnection(node)
+	}
+}
+
+// checkEndAfterGatewayReset leaves two members with a gateway that reaches only the standby, and cuts off that standby after delay.
+func checkEndAfterGatewayReset(t *testing.T, delay time.Duration) {
+	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	_, standby := c.GetRoles(room)
+	gateway := c.Gateways[0]
+	for _, member := range clients[:2] {
+		member.OnlyGateway = gateway
+		member.Disconnect()
+	}
+	resetAndRefusePeers(gateway, slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == standby }))
+	c.Loop.RunFor(delay)
+	defer func() {
+	}()
 	cutOffStandby(c, true)
 	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
 	checkIsForwarded(t, standby, clients[0], true)

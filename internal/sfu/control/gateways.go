@@ -1,9 +1,12 @@
 package control
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -37,6 +40,8 @@ type gatewayLink struct {
 	address  string
 	id       uint64
 	isBroken bool
+	// addressHash is the link's term in the node's GatewayDigest.
+	addressHash uint64
 	// hasExited means that the connection closed sooner than a silence would have closed it.
 	hasExited bool
 	// isSaturated is from the latest heartbeat.
@@ -77,7 +82,8 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 		if link != nil {
 			link.breakLink()
 		}
-		link = &gatewayLink{node: n, address: address, id: linkID}
+		hash := sha256.Sum256([]byte(address))
+		link = &gatewayLink{node: n, address: address, id: linkID, addressHash: binary.BigEndian.Uint64(hash[:])}
 		n.gateways.Put(address, link)
 	}
 	link.receiveTime = n.monitor.GetRunningTime()
@@ -102,6 +108,22 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		}
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})
 	})
+}
+
+// getGatewayDigest returns wire.Load.GatewayDigest.
+func (n *Node) getGatewayDigest() uint64 {
+	digest := uint64(1)
+	for _, link := range n.gateways.ListValues() {
+		if !link.isBroken {
+			digest += link.addressHash
+		}
+	}
+	return digest
+}
+
+// hasDifferentGateways reports whether peer, at its last reply, may have been connected to a gateway that this node is not.
+func (n *Node) hasDifferentGateways(peer *liveness.Peer) bool {
+	return peer.Load.GatewayDigest != n.getGatewayDigest()
 }
 
 // getExpiryClock returns the earliest clock of this node and its gateways, or 0 if it has no gateway.

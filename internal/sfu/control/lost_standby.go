@@ -54,7 +54,7 @@ func (r *room) recordLeave(leave *roster.Change) {
 func (r *room) updateLostStandbys() {
 	n, now := r.node, r.node.loop.Now()
 	r.proof.lostStandbys = slices.DeleteFunc(r.proof.lostStandbys, func(lost *lostStandby) bool {
-		if n.hasLostGatewayWith(lost.lossTime) && !n.isPeerUp(lost.link.Address) {
+		if n.hasLostGatewayWith(lost.lossTime, n.hasDifferentGateways(lost.link.peer)) && !n.isPeerUp(lost.link.Address) {
 			lost.suspicionTime = now
 		}
 		return now.Sub(lost.lossTime) > departureWindow && (now.Sub(lost.suspicionTime) > grantLifetime || lost.isIdle() || !lost.mayHaveClient())

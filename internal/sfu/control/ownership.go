@@ -56,7 +56,9 @@ type ownershipProof struct {
 	// lostAddresses are those of that majority, and lossVersion bounds the IDs of the members that it has.
 	lostAddresses []string
 	lossVersion   uint64
-	lostStandbys  []*lostStandby
+	// hasDifferentGateways is Node.hasDifferentGateways for any of lostAddresses.
+	hasDifferentGateways bool
+	lostStandbys         []*lostStandby
 	// removalTime, on the loop's clock, is that of the latest request to remove or mute a member or to end the room, or 0.
 	removalTime eventloop.Time
 	// clientRemovalTime, on the loop's clock, is when a member with media last left without asking to, or 0.
@@ -377,10 +379,11 @@ func (n *Node) findGatewayLoss() eventloop.Time {
 	return max(silenceTime, exitTime)
 }
 
-// hasLostGatewayWith reports whether a lost gateway may be on the side of a node that was lost at lossTime, on the loop's clock. One that had exited well before is not.
-func (n *Node) hasLostGatewayWith(lossTime eventloop.Time) bool {
+// hasLostGatewayWith reports whether a lost gateway may be on the side of a node that was lost at lossTime, on the loop's clock.
+// One that had exited well before is not, unless that node hasDifferentGateways: a reset looks like an exit.
+func (n *Node) hasLostGatewayWith(lossTime eventloop.Time, hasDifferentGateways bool) bool {
 	silenceTime, exitTime := n.findSilentGateways()
-	return silenceTime != 0 || exitTime != 0 && n.monitor.GetRunningTime().Sub(exitTime) < n.loop.Now().Sub(lossTime)+departureWindow
+	return silenceTime != 0 || exitTime != 0 && (hasDifferentGateways || n.monitor.GetRunningTime().Sub(exitTime) < n.loop.Now().Sub(lossTime)+departureWindow)
 }
 
 // reachesMajority reports whether this node and those of peers that it reaches cover more than half of the zones, or of the nodes if there is one zone.

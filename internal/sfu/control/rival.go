@@ -34,14 +34,15 @@ func (r *room) updateRivalMajority() {
 	if n.loop.Now().Sub(lossTime) < departureWindow {
 		proof.mayHaveRivalMajority = (lossTime == proof.recoveryTime || !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia)) &&
 			n.coversMajority(n.monitor.ListPeers(), false, func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) })
-		proof.lostAddresses, proof.lossVersion = nil, r.rosterVersion
+		proof.lostAddresses, proof.lossVersion, proof.hasDifferentGateways = nil, r.rosterVersion, false
 		for _, peer := range n.monitor.ListPeers() {
 			if peer.IsDown(standbyTimeout) {
 				proof.lostAddresses = append(proof.lostAddresses, peer.Address)
+				proof.hasDifferentGateways = proof.hasDifferentGateways || n.hasDifferentGateways(peer)
 			}
 		}
 	}
-	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority && n.hasLostGatewayWith(lossTime) &&
+	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority && n.hasLostGatewayWith(lossTime, proof.hasDifferentGateways) &&
 		slices.ContainsFunc(proof.lostAddresses, func(address string) bool {
 			// A registered node is no longer watched once enough others answer.
 			return !n.isPeerUp(address) && (n.monitor.GetPeer(address) != nil || n.registry.GetNode(address) == nil)
