@@ -5,7 +5,7 @@
 **Cause.** Before a layer's first packet, a new owner could not tell whether that layer had overtaken the keyframe or was paused.
 
 **Fix.** The replica also holds its instant on the sender's absolute send time, so the first packet shows when the sender switched to the new owner.
-A keyframe that was captured over 50 ms before that waits. It passes once the first packet of every other running layer shows that it was not overtaken, and is otherwise replaced by the requested keyframe. That one never waits.
+A keyframe that was captured over 50 ms before that waits. It passes once the first packet of every other running layer shows that it was not overtaken, and is otherwise replaced by the requested keyframe. That one waited too, until [a later fix](bug-requested-keyframe-held-after-takeover.md).
 
 | Rejected on paper | Why |
 |---|---|

@@ -44,6 +44,29 @@ func (c *sendClock) getSendTime(now eventloop.Time) time.Duration {
 	return time.Duration(now.Add(-c.offset))
 }
 
+// sendDelayStep is how far one sender report can raise a sendDelay, so that a brief queue in the sender's pacer does not count.
+const sendDelayStep = 5 * time.Millisecond
+
+// sendDelay is the shortest recent time from the capture of a track's picture until its first packet left the sender.
+type sendDelay struct {
+	duration time.Duration
+	isKnown  bool
+}
+
+// measureSendDelay samples the track's sendDelay on the stream's latest picture. It follows a sender report of the stream.
+func (s *videoStream) measureSendDelay() {
+	if s.latestSendTime == 0 {
+		return
+	}
+	timestamp := s.clock.anchorTimestamp + int64(int32(s.latestTimestamp-uint32(s.clock.anchorTimestamp)))
+	sample := rtppacket.ConvertToDuration(int64(s.latestSendTime), sendTimeRate) - s.sender.sendClock.getSendTime(s.clock.getCaptureTime(timestamp))
+	sample = max(sample-sample.Round(sendTimePeriod), 0)
+	if previous := s.track.sendDelay; previous.isKnown {
+		sample = min(sample, previous.duration+sendDelayStep)
+	}
+	s.track.sendDelay = sendDelay{duration: sample, isKnown: true}
+}
+
 // inheritedClocks holds the instant of the replica on each clock of a sender.
 type inheritedClocks struct {
 	// timestamps is Replica.LayerTimestamps. sendTime is Replica.SendTime until the first packet, and then 0.
@@ -69,12 +92,12 @@ func (s *videoStream) isStopped(now eventloop.Time) bool {
 	return s.sender.encodings.isLayerStopped(s.track, s.layer) && now.Sub(s.track.layers[s.layer].packetTime) > frameLifetime
 }
 
-// listLayerTimestamps returns the RTP timestamp that each running video stream gives to a picture captured at now.
+// listLayerTimestamps returns the RTP timestamp that each running video stream gives to the newest picture that its track can send at now.
 func (u *uplink) listLayerTimestamps(now eventloop.Time) (timestamps []LayerTimestamp) {
 	for index := range u.streams {
 		for _, stream := range u.streams[index] {
 			if stream != nil && stream.clock.hasReport && !stream.isStopped(now) {
-				timestamps = append(timestamps, LayerTimestamp{stream.ssrc, uint32(stream.clock.getTimestamp(now))})
+				timestamps = append(timestamps, LayerTimestamp{stream.ssrc, uint32(stream.clock.getTimestamp(now.Add(-stream.track.sendDelay.duration)))})
 			}
 		}
 	}
@@ -107,7 +130,7 @@ func (s *videoStream) wasOvertakenBeforeTakeover(keyframe *assembly) bool {
 	})
 }
 
-// getKeyframeHoldDeadline returns until when keyframe waits, or 0. One that was captured before the sender switched to this node waits until
+// getKeyframeHoldDeadline returns until when keyframe waits, or 0. One that was encoded before the sender switched to this node waits until
 // the first packet of every other layer shows that it was not overtaken, or a later keyframe replaces it. An idle screen may send neither.
 func (s *videoStream) getKeyframeHoldDeadline(keyframe *assembly) eventloop.Time {
 	keyframeTicks, isKnown := s.alignTimestamp(uint32(keyframe.frame.timestamp))

@@ -26,7 +26,7 @@ func (c *testClient) getLowestCameraSSRC() uint32 {
 // in partition receiverIndex does not rewind. The other layers' packets are lost for lossDuration after the takeover.
 func checkDelayedKeyframe(t *testing.T, receiverIndex int, lossDuration time.Duration) {
 	t.Helper()
-	checkDelayedKeyframeWithReplica(t, receiverIndex, lossDuration, false)
+	checkDelayedKeyframeWithReplica(t, receiverIndex, lossDuration, false, 0)
 }
 
 // stampSendTime returns data with the absolute send time of now, which a sender sets as a packet leaves its pacer.
@@ -41,10 +41,11 @@ func stampSendTime(t *testing.T, data []byte, now eventloop.Time) []byte {
 }
 
 // checkDelayedKeyframeWithReplica is checkDelayedKeyframe. If isReplicaOld, the sender's replica precedes the keyframe by 3 s.
-func checkDelayedKeyframeWithReplica(t *testing.T, receiverIndex int, lossDuration time.Duration, isReplicaOld bool) {
+func checkDelayedKeyframeWithReplica(t *testing.T, receiverIndex int, lossDuration time.Duration, isReplicaOld bool, captureDelay time.Duration) {
 	t.Helper()
 	call := newSpreadCall(t)
 	sender := call.selectPartition(0).addSender(uplink.Config{}, goodLink)
+	sender.getVideoDelay = func() time.Duration { return captureDelay }
 	previous := call.selectPartition(receiverIndex).addReceiver(sender.testClient, 360, goodLink, allCapabilities)
 	call.loop.RunFor(3 * time.Second)
 	senderReplica := sender.participant.GetReplica()
@@ -88,14 +89,33 @@ func TestOvertakenKeyframeThatArrivesFirstAfterATakeoverDoesNotRewind(t *testing
 
 func TestOvertakenKeyframeThatFollowsTheReplicaDoesNotRewind(t *testing.T) {
 	for receiverIndex := range 2 {
-		checkDelayedKeyframeWithReplica(t, receiverIndex, 150*time.Millisecond, true)
+		checkDelayedKeyframeWithReplica(t, receiverIndex, 150*time.Millisecond, true, 0)
 	}
 }
 
-// The takeovers span a wrap of the absolute send time.
+func TestOvertakenKeyframeWithCaptureDelayDoesNotRewind(t *testing.T) {
+	for receiverIndex := range 2 {
+		checkDelayedKeyframeWithReplica(t, receiverIndex, 150*time.Millisecond, true, 200*time.Millisecond)
+	}
+}
+
 func TestRequestedKeyframeAfterATakeoverWaitsForNoPausedLayer(t *testing.T) {
+	checkRequestedKeyframe(t, 0)
+}
+
+func TestRequestedKeyframeWithCaptureDelayWaitsForNoPausedLayer(t *testing.T) {
+	for _, captureDelay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(captureDelay.String(), func(t *testing.T) { checkRequestedKeyframe(t, captureDelay) })
+	}
+}
+
+// checkRequestedKeyframe requires a picture within 200 ms of each takeover, from a sender that encodes captureDelay
+// after the capture and whose upper layers have stopped. The takeovers span a wrap of the absolute send time.
+func checkRequestedKeyframe(t *testing.T, captureDelay time.Duration) {
+	t.Helper()
 	call := newTestCall(t)
 	sender := call.addSender(uplink.Config{}, goodLink)
+	sender.getVideoDelay = func() time.Duration { return captureDelay }
 	receiver := call.addReceiver(sender.testClient, 360, goodLink, allCapabilities)
 	for range 14 {
 		sender.interceptRTP = nil
