@@ -1,0 +1,23 @@
+# A slow camera got four or five keyframe requests in 3 s across a takeover
+
+**Found by** an independent tester (a model), with cameras at 2 frames a second and 5% loss. [Requests between two frames](bug-slow-camera-rejoins-at-takeover.md) had made it common.
+
+| Cause | Fix |
+|---|---|
+| Any late packet allowed a retry before the next frame could answer the request | A request between frames needs 1.5 s since the previous one |
+| The lost tail of a frame caused a request before the next frame revealed the gap | No request is sent between frames while a layer has an incomplete frame |
+
+**Results.** Tiles of the tester's case whose sender got over three requests:
+
+| Build | Few concurrent runs | Ten concurrent runs and a test suite on four cores |
+|---|---|---|
+| Without requests between frames | 0 of 36 | 7 of 180 |
+| With them | 20 of 72 | not measured |
+| With this fix | 3 of 72 | 6 of 180 |
+
+**Cost.** In those two cases a slow camera's keyframe comes one frame later, as it did before requests between frames.
+
+**Open.** The request history is not replicated. A new owner reserves one request for the previous owner, which may have sent three.
+Replicating it was rejected on paper: a new owner that obeyed it could wait almost 3 s for its first keyframe, and miss promise 3.
+
+**Tests.** `TestKeyframeRequestIsNotRetriedBeforeASlowCamerasNextFrame` and `TestLostTailOfASlowCamerasFrameCausesNoKeyframeRequest`. `TestKeyframeRequestLimitHoldsAcrossATakeover` is an expected failure.
