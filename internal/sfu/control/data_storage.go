@@ -47,7 +47,11 @@ func (r *room) scheduleStoredDataDeletion() {
 	if r.data.isDeletionScheduled {
 		return
 	}
-	n, data, index := r.node, &r.data, r.data.storedIndex
+	// The retention of a message after verifiedIndex has not started, since it awaits its delivery.
+	n, data, index := r.node, &r.data, r.data.verifiedIndex
+	if r.isClosed {
+		index = data.storedIndex
+	}
 	data.isDeletionScheduled = true
 	n.loop.RunAfter(dataRetention, func() {
 		roster.DeleteMessages(n.store, r.key.Name, r.key.Epoch, index, func(err error) {

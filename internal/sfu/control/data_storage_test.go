@@ -64,3 +64,20 @@ func TestStoredMessagesExpire(t *testing.T) {
 	}
 	c.WaitUntil(2*time.Minute, "the store has no message", func() bool { return !hasStoredMessages(c) })
 }
+
+func TestStoredMessageRetentionCountsFromDelivery(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 2})
+	sender := c.StartRoom(room, 2)[0]
+	c.ListStandbys(room)[0].Kill()
+	c.Loop.RunFor(5 * time.Second)
+	c.IsStoreDown = true
+	sender.SendData("text")
+	c.Loop.RunFor(52 * time.Second)
+	checkDataTexts(t, nil, sender)
+	c.IsStoreDown = false
+	c.Loop.RunFor(59 * time.Second)
+	if checkDataTexts(t, []string{"text"}, sender); !hasStoredMessages(c) {
+		t.Fatal("the store has no message, expected the one that was delivered under 60 s ago")
+	}
+	c.WaitUntil(2*time.Minute, "the store has no message", func() bool { return !hasStoredMessages(c) })
+}
