@@ -176,7 +176,7 @@ func (r *room) runAfterRemoval(id protocol.MemberID, reply func(wire.AdminReply)
 	}
 	// The write also proves that no later owner has the member.
 	r.writer.StageHeader()
-	r.writer.RunAfterCommit(func() { r.runAfterReplication(waitForExpiry) })
+	r.runAfterReplicatedCommit(waitForExpiry)
 }
 
 func (m *member) queryStats(done func(wire.MemberStats)) {

@@ -138,6 +138,18 @@ func (r *room) runAfterReplication(callback func(isAcknowledged bool)) {
 	handleResult(true)
 }
 
+// runAfterReplicatedCommit is runAfterReplication for the staged state. A room that was claimed empty first appoints the standbys that this state needs.
+func (r *room) runAfterReplicatedCommit(callback func(isAcknowledged bool)) {
+	r.writer.RunAfterCommit(func() {
+		if len(r.standbys) > 0 || r.isClosed {
+			r.runAfterReplication(callback)
+			return
+		}
+		r.checkStandbys()
+		r.writer.RunAfterCommit(func() { r.runAfterReplication(callback) })
+	})
+}
+
 func (r *room) sendReplication() {
 	for _, link := range r.standbys {
 		link.sendChanges()
