@@ -107,8 +107,21 @@ func (n *Node) retryAwaitingRooms() {
 
 // isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime, once no reply is awaited.
 func (r *room) isOwnershipProven(requestTime eventloop.Time) bool {
-	return !r.proof.hasLostClients && !r.mayHaveBeenTakenInPause() &&
+	return !r.proof.hasLostClients && !r.mayHaveBeenTakenInPause() && !r.isClaimCheckAwaited(requestTime) &&
 		(r.hasRecentProof() || !r.mayBeSuperseded() && !r.mayHaveUnnoticedTakeover(requestTime))
+}
+
+// isClaimCheckAwaited reports whether a write must show that no recently failed standby has claimed the room before requestTime.
+// Resumes continue during a store outage, so the wait ends after storeFailureTimeout.
+func (r *room) isClaimCheckAwaited(requestTime eventloop.Time) bool {
+	lossTime := r.proof.standbyLossTime
+	for _, link := range r.standbys {
+		if link.hasFailed() {
+			lossTime = max(lossTime, link.peer.AnsweredTime)
+		}
+	}
+	return r.writer != nil && lossTime != 0 && requestTime.Sub(lossTime) < departureWindow &&
+		r.node.loop.Now().Sub(requestTime) < storeFailureTimeout && !r.node.store.hasRecentlyFailed()
 }
 
 // mayHaveBeenTakenInPause reports whether this process has resumed from a pause, and has not written the header since. The signs

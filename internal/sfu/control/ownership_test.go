@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -192,4 +194,49 @@ func TestSupersededOwnerConfirmsNoResumeJustAfterTheTakeover(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOwnerThatLostItsStandbysConfirmsNoResumeAfterTheirClaim(t *testing.T) {
+	for delay := 20 * time.Millisecond; delay < 300*time.Millisecond; delay += 40 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) { checkResumeAfterStandbyResets(t, delay, false) })
+	}
+}
+
+func TestOwnerThatLostItsStandbysAndTheStoreConfirmsNoResumeAfterTheirClaim(t *testing.T) {
+	expectedfailure.Mark(t, "an owner that hears every gateway cannot distinguish this partition from a store outage")
+	checkResumeAfterStandbyResets(t, 220*time.Millisecond, true)
+}
+
+// checkResumeAfterStandbyResets sends a resume to the previous owner, delay after the takeover.
+func checkResumeAfterStandbyResets(t *testing.T, delay time.Duration, isStoreBlocked bool) {
+	t.Helper()
+	c := controltest.New(t, controltest.Options{NodeCount: 3})
+	superseded := startMixedRoom(c, 2)[0]
+	owner, _ := c.GetRoles(room)
+	previous, _ := owner.FindRoom(room)
+	owner.RefusedPeers, owner.IsStoreBlocked = c.ListStandbys(room), isStoreBlocked
+	for _, standby := range owner.RefusedPeers {
+		owner.ResetConnection(standby)
+	}
+	// Gateways[0] routes to the previous owner until the delayed announcement of the takeover arrives.
+	c.GetExtraDelay = func(source, target *process) time.Duration {
+		if source != owner && target == c.Gateways[0] {
+			return time.Second
+		}
+		return 0
+	}
+	c.WaitUntil(time.Second, "a standby has taken over", func() bool { return c.CountTakeovers() == 1 })
+	c.Loop.RunFor(delay)
+	c.ObserveEnvelope = func(source, _ *process, envelope *wire.Envelope) {
+		if source != owner || envelope.Attached == nil {
+			return
+		}
+		// The node may own the room again under a later epoch.
+		if current, _ := owner.FindRoom(room); current.Epoch <= previous.Epoch {
+			t.Errorf("the superseded owner confirmed a resume at roster version %d", envelope.Attached.Joined.RosterVersion)
+		}
+	}
+	socket := c.Dial(c.Gateways[0])
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: superseded.ResumeToken, Attempt: 1000, RosterVersion: superseded.RosterVersion}})
+	c.WaitUntil(5*time.Second, "the resume is answered", func() bool { return len(socket.Received) > 0 })
 }
