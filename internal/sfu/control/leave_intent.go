@@ -30,10 +30,10 @@ func (m *member) replicateLeaveIntent(retry func()) (isReplicated bool) {
 	return false
 }
 
-// clearLeaveIntent drops an earlier owner's intent, once the claim has shown that its leave did not commit.
+// clearLeaveIntent drops an intent whose leave is neither staged nor waiting for the standbys. A later attempt replicates it again. The roster must be loaded.
 func (m *member) clearLeaveIntent() {
-	if m.state.HasLeaveIntent {
-		m.state.HasLeaveIntent = false
+	if m.state.HasLeaveIntent && len(m.leaveIntentWaiters) == 0 && m.room.writer.Staged.GetMember(m.state.Record.ID) != nil {
+		m.state.HasLeaveIntent, m.isLeaveIntentReplicated = false, false
 		m.markChanged(true)
 	}
 }

@@ -114,21 +114,40 @@ func TestJoinDoesNotOvertakeItsIdentitysLeaveThatWaitsForAStandby(t *testing.T) 
 	}
 }
 
+// resumeAfterTimeoutInStoreOutage returns at the end of that outage. phase delays the member's absence relative to the node's timers.
+func resumeAfterTimeoutInStoreOutage(t *testing.T, phase time.Duration) (*cluster, *client) {
+	c := controltest.New(t, controltest.Options{})
+	member := startMixedRoom(c, 0)[0]
+	c.Loop.RunFor(phase)
+	member.IsOffline = true
+	member.Disconnect()
+	c.Loop.RunFor(29500 * time.Millisecond)
+	c.IsStoreDown = true
+	c.Loop.RunFor(4 * time.Second)
+	member.IsOffline = false
+	checkAllAttached(t, c, 5*time.Second, []*client{member})
+	c.IsStoreDown = false
+	return c, member
+}
+
 func TestTimeoutThatFallsIntoAStoreOutageRemovesNoMemberThatResumes(t *testing.T) {
 	for phase := time.Duration(0); phase < 5*time.Second; phase += 700 * time.Millisecond {
-		c := controltest.New(t, controltest.Options{})
-		member := startMixedRoom(c, 0)[0]
-		c.Loop.RunFor(phase)
-		member.IsOffline = true
-		member.Disconnect()
-		c.Loop.RunFor(29500 * time.Millisecond)
-		c.IsStoreDown = true
-		c.Loop.RunFor(4 * time.Second)
-		member.IsOffline = false
-		checkAllAttached(t, c, 5*time.Second, []*client{member})
-		c.IsStoreDown = false
+		c, member := resumeAfterTimeoutInStoreOutage(t, phase)
 		if c.Loop.RunFor(3 * time.Second); member.HasLeft {
 			t.Fatalf("phase %s: the member has left with errors %v", phase, member.Errors)
 		}
+	}
+}
+
+func TestWithdrawnTimeoutDoesNotBlockAResumeAtANewOwnerWithoutStore(t *testing.T) {
+	for phase := time.Duration(0); phase < 5*time.Second; phase += 700 * time.Millisecond {
+		c, member := resumeAfterTimeoutInStoreOutage(t, phase)
+		c.Loop.RunFor(15 * time.Second)
+		c.IsStoreDown = true
+		killRoomOwner(c)
+		c.Loop.RunFor(3 * time.Second)
+		member.Disconnect()
+		c.Loop.RunFor(time.Second)
+		checkAllAttached(t, c, 5*time.Second, []*client{member})
 	}
 }

@@ -25,11 +25,14 @@ func (m *member) checkPresence() {
 		// A staged leave cannot be withdrawn, and an idle node may not have noticed that the store is down.
 		r.writer.StageHeader()
 		r.writer.RunAfterCommit(func() {
-			if m.updateAbsence() {
+			if m.updateAbsence() && m.isLeaveIntentReplicated {
 				m.hasTimedOut = true
 				r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
 			}
 		})
+	case !isOverdue:
+		// A timeout may have been withdrawn, or a replacing join abandoned.
+		m.clearLeaveIntent()
 	}
 }
 
