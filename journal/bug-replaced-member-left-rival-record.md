@@ -13,4 +13,4 @@ The tester's script now gets 503 three times.
 **Cost.** A reload and a second device look the same to the new owner. So two members who reload during a host's crash count as vanished, and an end answers 503 until that node or gateway returns, or for 24 hours.
 
 **Tests.** `TestRemovalIsUnavailableWhileThePreviousOwnerServesAReplacedMember`. `TestEndIsConfirmedOnceOfflineMembersHaveJoinedAgain` required the answer that is wrong here;
-`TestEndIsConfirmedAfterTheOnlyMissingMemberHasJoinedAgain` keeps the case that can be proven.
+`TestEndIsConfirmedAfterTheOnlyMissingMemberHasJoinedAgain` keeps the case that can be proven, and `TestEndIsConfirmedAfterSeveralMissingMembersHaveJoinedAgain` is the expected failure for the cost.

@@ -34,11 +34,13 @@ func (r *Rivals) FindIdentity(identity string) protocol.MemberID {
 type FailedStandbys struct {
 	Addresses []string       `json:"addresses"`
 	WallTime  eventloop.Time `json:"time"`
+	// LossWallTime is the earliest of their last answers, or 0 from an older program.
+	LossWallTime eventloop.Time `json:"lossTime,omitzero"`
 }
 
 // SetFailedStandbys sets Header.FailedStandbys in the next write, which it does not force.
-func (w *Writer) SetFailedStandbys(addresses []string) {
-	w.stagedHeader.FailedStandbys = &FailedStandbys{addresses, w.loop.GetWallTime()}
+func (w *Writer) SetFailedStandbys(addresses []string, lossWallTime eventloop.Time) {
+	w.stagedHeader.FailedStandbys = &FailedStandbys{addresses, w.loop.GetWallTime(), lossWallTime}
 }
 
 // StageRivals stages a write that sets Header.Rivals to rivals, which may be nil. The room is not deleted before its ExpiryMillis.

@@ -22,6 +22,9 @@ const rivalLifetime = 24 * time.Hour
 // that media it cannot be confirmed after the crash of a host. A longer one delays the removal of an offline member.
 const arrivalTimeout = 1500 * time.Millisecond
 
+// maxReplicationDelay bounds how long a silent standby can lack a leave before its owner records it as failed. It includes a margin for that write.
+const maxReplicationDelay = 2 * standbyTimeout
+
 // rivalRecord is the owner's state behind Header.Rivals.
 type rivalRecord struct {
 	// staged is the latest value of Header.Rivals, which is the union of observed and unobserved.
@@ -49,8 +52,13 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 			addresses = append(addresses, holder.Address)
 		}
 	}
+	// A claim without a replica does not know when the holders were lost.
+	var lossWallTime eventloop.Time
+	if r.takeoverTime != 0 {
+		lossWallTime = n.loop.GetWallTime().Add(cmp.Or(r.failureTime, r.takeoverTime).Sub(n.loop.Now()))
+	}
 	if failed := previous.FailedStandbys; failed != nil && n.loop.GetWallTime().Sub(failed.WallTime).Abs() < departureWindow {
-		addresses = append(addresses, failed.Addresses...)
+		addresses, lossWallTime = append(addresses, failed.Addresses...), min(lossWallTime, failed.LossWallTime)
 	}
 	// Only a standby can lack a committed leave.
 	var leavePeriod time.Duration
@@ -62,6 +70,10 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 	}
 	if len(addresses) > 0 {
 		state.superseded = rivalSet{mergeSorted(addresses), r.listExposedMembers(r.loadedVersion, leavePeriod, false)}
+		state.superseded.removeMembers(func(id protocol.MemberID) bool {
+			leave := r.writer.Committed.FindLeave(id)
+			return leave != nil && leave.Reason == protocol.LeaveReplaced && lossWallTime.Sub(leave.Time) > maxReplicationDelay
+		})
 	}
 	if !state.hasSupersededStandby {
 		// The previous owner is the only suspect, and has itself seen these clients quit.
@@ -94,13 +106,14 @@ func (r *room) listExposedMembers(version uint64, leavePeriod time.Duration, inc
 // recordFailedStandbys precedes the write that replaces them, after which the header would not name them.
 func (r *room) recordFailedStandbys() {
 	var addresses []string
+	var maxLossAge time.Duration
 	for _, lost := range r.proof.lostStandbys {
-		if r.node.loop.Now().Sub(lost.lossTime) < departureWindow {
-			addresses = append(addresses, lost.link.Address)
+		if lossAge := r.node.loop.Now().Sub(lost.lossTime); lossAge < departureWindow {
+			addresses, maxLossAge = append(addresses, lost.link.Address), max(maxLossAge, lossAge)
 		}
 	}
 	if len(addresses) > 0 {
-		r.writer.SetFailedStandbys(addresses)
+		r.writer.SetFailedStandbys(addresses, r.node.loop.GetWallTime().Add(-maxLossAge))
 	}
 }
 

@@ -323,3 +323,61 @@ func TestRemovalIsUnavailableWhileThePreviousOwnerServesAReplacedMember(t *testi
 		})
 	}
 }
+
+func TestEndIsConfirmedAfterSeveralMissingMembersHaveJoinedAgain(t *testing.T) {
+	expectedfailure.Mark(t, "nothing distinguishes a reload from a second device, whose first device continues beyond a partition")
+	c, clients := crashHostBesideOfflineMembers(t, 2)
+	for _, member := range clients[:2] {
+		joinAgain(t, c, member)
+	}
+	checkOperationCode(t, c, "end", clients[0], "")
+}
+
+func TestMembersThatWereReplacedBeforeACrashAreNotRecorded(t *testing.T) {
+	for _, ownerDelay := range []time.Duration{0, 500 * time.Millisecond} {
+		for _, killedGatewayCount := range []int{0, 1} {
+			t.Run(fmt.Sprintf("owner delay %s, %d gateways killed", ownerDelay, killedGatewayCount), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+				clients := c.StartRoom(room, 4)
+				for _, member := range clients[:2] {
+					joinAgain(t, c, member)
+				}
+				c.Loop.RunFor(4 * time.Second)
+				owner, standby := c.GetRoles(room)
+				for _, p := range append([]*process{standby}, c.Gateways[:killedGatewayCount]...) {
+					p.Kill()
+				}
+				c.Loop.RunFor(ownerDelay)
+				owner.Kill()
+				c.Loop.RunFor(40 * time.Second)
+				for _, name := range []string{"mute", "remove", "end"} {
+					checkOperationCode(t, c, name, clients[0], "")
+				}
+			})
+		}
+	}
+}
+
+func TestRemovalIsUnavailableAtTheNextOwnerWhileAStandbyServesAReplacedMember(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		for _, ownerDelay := range []time.Duration{0, 1300 * time.Millisecond, 3 * time.Second} {
+			t.Run(fmt.Sprintf("%d nodes, owner delay %s", nodeCount, ownerDelay), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{NodeCount: nodeCount, ZoneCount: 3, GatewayCount: 3})
+				clients := c.StartRoom(room, 6)
+				moveToGateway(c, clients[2:], c.Gateways[1])
+				moveToGateway(c, clients[:2], c.Gateways[0])
+				clients[0].OnlyGateway, clients[1].OnlyGateway = c.Gateways[0], c.Gateways[0]
+				owner, rival := cutOffStandby(c, true)
+				rival.BlockedClients = clients[2:]
+				for _, member := range clients[:2] {
+					joinAgain(t, c, member)
+				}
+				c.Loop.RunFor(ownerDelay)
+				owner.Kill()
+				c.Loop.RunFor(40 * time.Second)
+				checkHasSession(t, rival, clients[0], true)
+				checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+			})
+		}
+	}
+}
