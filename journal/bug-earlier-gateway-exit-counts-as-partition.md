@@ -9,7 +9,7 @@
 
 Two nodes in two zones still count as a majority, because they would themselves serve resumes beyond a partition. Both testers' scripts pass.
 
-The same mistake was in the new [suspension of forwarding](bug-cut-off-owner-keeps-forwarding.md), which counted nodes that had drained or exited earlier. Omitting each node whose connection had closed 4.5 s earlier let a removal be confirmed wrongly after a reset, so the gateways must have confirmed its exit. A node that fell silent earlier still counts while it is registered.
+The same mistake was in the new [suspension of forwarding](bug-cut-off-owner-keeps-forwarding.md), which counted nodes that had drained or exited earlier. Omitting each node whose connection had closed 4.5 s earlier let a removal be confirmed wrongly after a reset, so the gateways had to confirm its exit. The suspension has since been undone.
 
 **Cost.** A firewall that resets a gateway's connections, and cuts off the rest of its side over 4.5 s later, can be taken for separate exits. An end just then was [confirmed wrongly](bug-earlier-gateway-reset-taken-for-exit.md).
 

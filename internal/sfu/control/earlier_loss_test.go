@@ -53,7 +53,7 @@ func TestNodeThatWasLostEarlierDoesNotCauseASuspension(t *testing.T) {
 			p.Kill()
 		}
 		c.Loop.RunFor(time.Minute)
-		checkIsForwarded(t, owner, clients[0], true)
+		checkIsForwarded(t, owner, clients[0])
 	}
 }
 
@@ -76,18 +76,9 @@ func TestCallFailsOverWithoutTheStoreAndTheGateways(t *testing.T) {
 			}
 			c.Loop.RunFor(time.Minute)
 			waitForMedia(t, c, time.Second, clients, owner)
-			checkIsForwarded(t, standby, clients[0], true)
+			checkIsForwarded(t, standby, clients[0])
 		})
 	}
-}
-
-func TestEarlierResetOfALivePeerDoesNotPreventASuspension(t *testing.T) {
-	c, clients, owner := startAudioCall(t, controltest.Options{})
-	owner.RefusedPeers = c.ListStandbys(room)[1:]
-	c.Loop.RunFor(10 * time.Second)
-	cutOffWithoutGateway(c, []*process{owner}, clients[:2], true)
-	checkOperationCode(t, c, "remove", clients[0], "")
-	checkIsForwarded(t, owner, clients[0], false)
 }
 
 func TestEndIsUnavailableBesideARivalWhoseGatewayWasResetEarlier(t *testing.T) {
@@ -97,7 +88,7 @@ func TestEndIsUnavailableBesideARivalWhoseGatewayWasResetEarlier(t *testing.T) {
 	c.Loop.RunFor(10 * time.Second)
 	cutOffStandby(c, true)
 	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
-	checkIsForwarded(t, standby, clients[0], true)
+	checkIsForwarded(t, standby, clients[0])
 }
 
 func TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitEarlier(t *testing.T) {
@@ -146,5 +137,5 @@ func checkEndAfterGatewayReset(t *testing.T, delay time.Duration) {
 	}()
 	cutOffStandby(c, true)
 	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
-	checkIsForwarded(t, standby, clients[0], true)
+	checkIsForwarded(t, standby, clients[0])
 }

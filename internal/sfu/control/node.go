@@ -107,8 +107,6 @@ type Node struct {
 	gatewayLossTime, servedTime eventloop.Time
 	startTime                   eventloop.Time
 	renewal                     renewal
-	// exitedPeers are those whose exit the gateways have confirmed.
-	exitedPeers []*liveness.Peer
 	// requiredFormat is the latest of the headers that this node has owned. A standby must read it.
 	requiredFormat int
 	isRegistering  bool
@@ -160,7 +158,6 @@ func (n *Node) runMaintenance() {
 	n.moveUnservedRooms()
 	n.checkMediaPath()
 	n.renewIfPartitioned()
-	n.updateExitedPeers()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.deliverReplicatedData()

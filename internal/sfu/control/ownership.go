@@ -64,7 +64,6 @@ type ownershipProof struct {
 	// clientRemovalTime, on the loop's clock, is when a member with media last left without asking to, or 0.
 	clientRemovalTime eventloop.Time
 	rivals            rivalRecord
-	suspension        suspension
 }
 
 // isReplyAwaited reports whether the standby has yet to answer a heartbeat from after requestTime.
@@ -185,7 +184,6 @@ func (r *room) mayBeSuperseded() bool {
 func (r *room) checkOwnership() {
 	proof, now := &r.proof, r.node.monitor.GetRunningTime()
 	r.updateDoubt()
-	r.updateSuspension()
 	// A claim may have preceded this node's first renewal, or have followed a client's report of silence.
 	suspicionTime := r.node.renewal.suspicionTime
 	isClaimPossible := suspicionTime != 0 && now.Sub(max(proof.writeTime, suspicionTime)) >= claimCheckInterval

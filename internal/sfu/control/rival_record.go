@@ -11,8 +11,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// A holder of the room that was lost together with a gateway, or with more than a minority of the nodes, may serve each
-// member that has neither arrived at this owner since, nor asked to leave. The header keeps that for later owners.
+// A holder of the room that was lost together with a gateway may serve each member that has neither
+// arrived at this owner since, nor asked to leave. The header keeps that for later owners.
 
 // rivalLifetime is how long a rival that never answers counts as possible. Nothing distinguishes it from
 // a node that has exited for good, after which the room's end would never be confirmed without this limit.
@@ -22,7 +22,7 @@ const rivalLifetime = 24 * time.Hour
 // that media it cannot be confirmed after the crash of a host. A longer one delays the removal of an offline member.
 const arrivalTimeout = 1500 * time.Millisecond
 
-// maxReplicationDelay bounds how long a silent standby can lack a leave before its owner records it as failed. It includes a margin for that write.
+// maxReplicationDelay is how long before its last answer a standby may have missed a leave. A longer one records more members that have only reloaded.
 const maxReplicationDelay = 2 * standbyTimeout
 
 // rivalRecord is the owner's state behind Header.Rivals.
@@ -32,7 +32,7 @@ type rivalRecord struct {
 	// observed are the nodes of mayHaveRival, whose evidence decides about them. unobserved are lost earlier holders.
 	observed, unobserved rivalSet
 	// superseded are the holders that were replaced by this owner's claim or just before it. They
-	// become unobserved if a gateway or the majority was lost too, at a removal, before a move or after departureWindow.
+	// become unobserved if a gateway was lost too, at a removal, before a move or after departureWindow.
 	superseded           rivalSet
 	hasSupersededStandby bool
 	// gatewayLossTime is when one of the record's gateways was last unreachable, and at least loadTime.
@@ -56,6 +56,10 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 	var lossWallTime eventloop.Time
 	if r.takeoverTime != 0 {
 		lossWallTime = n.loop.GetWallTime().Add(cmp.Or(r.failureTime, r.takeoverTime).Sub(n.loop.Now()))
+	}
+	// A silent standby stays in the header while no other node could replace it.
+	for _, address := range addresses {
+		lossWallTime = min(lossWallTime, n.getAnsweredWallTime(address))
 	}
 	if failed := previous.FailedStandbys; failed != nil && n.loop.GetWallTime().Sub(failed.WallTime).Abs() < departureWindow {
 		addresses, lossWallTime = append(addresses, failed.Addresses...), min(lossWallTime, failed.LossWallTime)
@@ -83,6 +87,15 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 		})
 	}
 	r.handleRivalHolding(n.self.Address, roster.Grant{})
+}
+
+// getAnsweredWallTime returns when the node at address last answered this one, or 0 if that is unknown.
+func (n *Node) getAnsweredWallTime(address string) eventloop.Time {
+	peer := n.monitor.GetPeer(address)
+	if peer == nil || peer.AnsweredTime == 0 {
+		return 0
+	}
+	return n.loop.GetWallTime().Add(peer.AnsweredTime.Sub(n.loop.Now()))
 }
 
 // listExposedMembers returns the members with IDs up to version, and those that were made to leave within leavePeriod.
@@ -218,8 +231,7 @@ func (r *room) updateUnobservedRivals() {
 		// A rival has nobody to forward to or from its only member.
 		expiryMillis -= (rivalLifetime - memberTimeout).Milliseconds()
 	}
-	haveGatewaysReturned := len(state.staged.GatewayAddresses) > 0 && n.loop.Now().Sub(state.gatewayLossTime) > grantLifetime
-	if haveGatewaysReturned || n.getExpiryClock().ToStandard().UnixMilli() >= expiryMillis {
+	if n.loop.Now().Sub(state.gatewayLossTime) > grantLifetime || n.getExpiryClock().ToStandard().UnixMilli() >= expiryMillis {
 		state.unobserved = rivalSet{}
 	}
 }
@@ -258,7 +270,7 @@ func (r *room) updateSupersededRivals(hasRemoval bool) {
 	}
 	// A claim without a replica does not know when the holders were lost, so any lost gateway counts.
 	holderLossAge, gatewayLossTime := n.loop.Now().Sub(cmp.Or(r.failureTime, r.takeoverTime)), n.findGatewayLoss()
-	if gatewayLossTime != 0 && n.monitor.GetRunningTime().Sub(gatewayLossTime) < holderLossAge+departureWindow || !n.isSoleMajority(n.monitor.ListPeers(), true) {
+	if gatewayLossTime != 0 && n.monitor.GetRunningTime().Sub(gatewayLossTime) < holderLossAge+departureWindow {
 		r.queryRivals(state.superseded)
 		state.unobserved, state.superseded = state.unobserved.mergeSet(state.superseded), rivalSet{}
 	} else if isOverdue {

@@ -161,6 +161,13 @@ func TestRecordOfARivalThatHasExitedExpires(t *testing.T) {
 	checkOperationCode(t, c, "end", member, protocol.ErrorNotFound)
 }
 
+func TestRepeatedEndIsUnavailableAfterADayOfPartition(t *testing.T) {
+	expectedfailure.Mark(t, "nothing distinguishes a rival from a node that has exited, so its record expires after 24 hours")
+	c, member, rival := endCallAndRestartOwner(t)
+	skipDay(c, rival)
+	checkOperationCode(t, c, "end", member, protocol.ErrorUnavailable)
+}
+
 // cutOffOwner separates the owner, Gateways[0] and hiddenClients from the rest, and runs the cluster for delay.
 func cutOffOwner(c *cluster, hiddenClients []*client, isReset bool, delay time.Duration) (owner *process) {
 	owner, _ = c.GetRoles(room)
@@ -288,6 +295,23 @@ func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
 	checkHasSession(t, owner, clients[0], true)
 }
 
+func TestRemovalIsUnavailableWhileAnOwnerWithoutAGatewayServesTheMember(t *testing.T) {
+	expectedfailure.Mark(t, "the loss of a node alone is taken for a crash")
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 3)
+	moveToGateway(c, clients, c.Gateways[1])
+	owner, _ := c.GetRoles(room)
+	for _, node := range c.Nodes {
+		if node != owner {
+			node.BlockedClients = clients[:2]
+		}
+	}
+	owner.SetIsolation(true, true)
+	c.Loop.RunFor(5 * time.Second)
+	checkHasSession(t, owner, clients[0], true)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
 // joinAgain replaces member by a new client at Gateways[1].
 func joinAgain(t *testing.T, c *cluster, member *client) {
 	t.Helper()
@@ -358,26 +382,35 @@ func TestMembersThatWereReplacedBeforeACrashAreNotRecorded(t *testing.T) {
 	}
 }
 
-func TestRemovalIsUnavailableAtTheNextOwnerWhileAStandbyServesAReplacedMember(t *testing.T) {
-	for _, nodeCount := range []int{3, 6} {
-		for _, ownerDelay := range []time.Duration{0, 1300 * time.Millisecond, 3 * time.Second} {
-			t.Run(fmt.Sprintf("%d nodes, owner delay %s", nodeCount, ownerDelay), func(t *testing.T) {
-				c := controltest.New(t, controltest.Options{NodeCount: nodeCount, ZoneCount: 3, GatewayCount: 3})
-				clients := c.StartRoom(room, 6)
-				moveToGateway(c, clients[2:], c.Gateways[1])
-				moveToGateway(c, clients[:2], c.Gateways[0])
-				clients[0].OnlyGateway, clients[1].OnlyGateway = c.Gateways[0], c.Gateways[0]
-				owner, rival := cutOffStandby(c, true)
-				rival.BlockedClients = clients[2:]
-				for _, member := range clients[:2] {
-					joinAgain(t, c, member)
-				}
-				c.Loop.RunFor(ownerDelay)
-				owner.Kill()
-				c.Loop.RunFor(40 * time.Second)
-				checkHasSession(t, rival, clients[0], true)
-				checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
-			})
-		}
+// checkRemovalOfReplacedMember cuts off a standby with two of six clients, replaces those members, and kills the owner after ownerDelay.
+func checkRemovalOfReplacedMember(t *testing.T, nodeCount int, ownerDelay time.Duration) {
+	t.Logf("nodeCount %d, ownerDelay %s", nodeCount, ownerDelay)
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 6)
+	moveToGateway(c, clients[2:], c.Gateways[1])
+	moveToGateway(c, clients[:2], c.Gateways[0])
+	clients[0].OnlyGateway, clients[1].OnlyGateway = c.Gateways[0], c.Gateways[0]
+	owner, rival := cutOffStandby(c, true)
+	rival.BlockedClients = clients[2:]
+	for _, member := range clients[:2] {
+		joinAgain(t, c, member)
 	}
+	c.Loop.RunFor(ownerDelay)
+	owner.Kill()
+	c.Loop.RunFor(40 * time.Second)
+	checkHasSession(t, rival, clients[0], true)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
+func TestRemovalIsUnavailableAtTheNextOwnerWhileAStandbyServesAReplacedMember(t *testing.T) {
+	checkRemovalOfReplacedMember(t, 3, 0)
+	checkRemovalOfReplacedMember(t, 6, 0)
+}
+
+func TestRemovalIsUnavailableWhileAStandbyServesOnlyReplacedMembers(t *testing.T) {
+	expectedfailure.Mark(t, "the remaining members send their media to the owner, so after 4.5 s the standby is taken for crashed")
+	checkRemovalOfReplacedMember(t, 3, 1300*time.Millisecond)
+	checkRemovalOfReplacedMember(t, 3, 3*time.Second)
+	checkRemovalOfReplacedMember(t, 6, 1300*time.Millisecond)
+	checkRemovalOfReplacedMember(t, 6, 3*time.Second)
 }

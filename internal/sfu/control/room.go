@@ -276,10 +276,6 @@ func (r *room) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope
 func (r *room) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
 
 func (r *room) sendCommand(command mediaplane.Command) {
-	if session, isSession := command.(mediaplane.PutSession); isSession && r.proof.suspension.isActive {
-		session.Publishing = protocol.Publishing{}
-		command = session
-	}
 	r.node.workers.sendCommand(command)
 }
 
