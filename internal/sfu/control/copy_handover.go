@@ -51,12 +51,15 @@ func (h *copyHandover) passOnEndedRooms() (isComplete bool) {
 		holders := slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
 			return holder.Address == n.self.Address || !n.isRunning(holder)
 		})
+		remainingHolders := slices.DeleteFunc(slices.Clone(holders), func(holder roster.Grant) bool {
+			peer := n.monitor.GetPeer(holder.Address)
+			return peer != nil && peer.Load.IsDraining
+		})
+		hasOnlyCopy = hasOnlyCopy || len(remainingHolders) == 0
 		switch {
-		case n.addCopyHolders(ended, holders):
+		case n.addCopyHolders(ended, remainingHolders):
 			sentCount++
-		case len(holders) == 0:
-			hasOnlyCopy = true
-		case ended.IsScanned && ended.Holders[0] == n.newGrant(0):
+		case len(holders) > 0 && ended.IsScanned && ended.Holders[0] == n.newGrant(0):
 			// The other holders pass a scanned copy on only if they have received it recently.
 			n.sendCopy(ended, holders)
 			sentCount++

@@ -133,20 +133,21 @@ type drain struct {
 	node      *Node
 	startTime eventloop.Time
 	// busyTime is when the node last had a room and somewhere to move it, or events to flush.
-	busyTime                             eventloop.Time
-	isEnding, isDrained, isUnregistering bool
-	isReading, hasReadStore              bool
-	copies                               copyHandover
-	callbacks                            []func()
+	busyTime                  eventloop.Time
+	isEnding, isUnregistering bool
+	isReading, hasReadStore   bool
+	copies                    copyHandover
+	callbacks                 []func()
 }
 
 // Drain refuses new rooms, moves the live calls to other nodes, unregisters the
 // node and calls done, after at most 20 s. The process may then exit.
 func (n *Node) Drain(done func()) {
 	n.startDrain()
-	if n.drain.isDrained {
-		done()
-		return
+	if previous := n.drain; previous.isEnding {
+		// A peer that can take the copies of ended rooms may have started since the previous drain ended.
+		n.drain = &drain{node: n, startTime: n.loop.Now(), copies: previous.copies, callbacks: previous.callbacks}
+		previous.callbacks = nil
 	}
 	n.drain.callbacks = append(n.drain.callbacks, done)
 }
@@ -230,8 +231,9 @@ func (d *drain) unregisterNode() {
 			}
 		}
 		n.logger.Info("drain finished", "remainingRooms", n.rooms.GetCount())
-		d.isDrained = true
-		for _, done := range d.callbacks {
+		callbacks := d.callbacks
+		d.callbacks = nil
+		for _, done := range callbacks {
 			done()
 		}
 	}

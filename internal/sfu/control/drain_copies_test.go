@@ -10,10 +10,12 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
-// drainEveryNode ends each node when its drain is done, and returns a function that reports whether all have ended.
-func drainEveryNode(c *cluster) (haveExited func() bool) {
-	runningCount := len(c.Nodes)
-	for _, node := range c.Nodes {
+func drainEveryNode(c *cluster) (haveExited func() bool) { return drainNodes(c, c.Nodes) }
+
+// drainNodes ends each node when its drain is done, and returns a function that reports whether all have ended.
+func drainNodes(c *cluster, nodes []*controltest.Process) (haveExited func() bool) {
+	runningCount := len(nodes)
+	for _, node := range nodes {
 		node.Run(func() {
 			node.Node.Drain(func() {
 				runningCount--
@@ -90,4 +92,65 @@ func TestDrainWaitsUntilThePeerHasItsEndedRooms(t *testing.T) {
 			}
 		})
 	}
+}
+
+func newClusterWithEndedRoom(t *testing.T) *cluster {
+	t.Helper()
+	c := controltest.New(t, controltest.Options{})
+	client := c.NewClient(room).Start()
+	c.WaitUntil(time.Second, "the client has joined", client.IsAttached)
+	client.Leave()
+	c.Loop.RunFor(10 * time.Second)
+	return c
+}
+
+func checkRoomSurvivesLossOfStore(t *testing.T, c *cluster) {
+	t.Helper()
+	c.Loop.RunFor(time.Millisecond)
+	expected := c.ReadRoster(room).Changes
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(2 * time.Second)
+	if changes := c.ReadRoster(room).Changes; len(expected) == 0 || !slices.Equal(changes, expected) {
+		t.Fatalf("stored changes are %+v, expected %+v and at least 1", changes, expected)
+	}
+}
+
+func TestHoldersThatDrainTogetherWaitForAPausedPeer(t *testing.T) {
+	for _, pauseDuration := range []time.Duration{0, 300 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(pauseDuration.String(), func(t *testing.T) {
+			c := newClusterWithEndedRoom(t)
+			holders := slices.Clone(c.Nodes)
+			peer := c.AddNode()
+			c.Loop.RunFor(3 * time.Second)
+			peer.SetPaused(true)
+			c.Loop.RunFor(pauseDuration)
+			haveExited := drainNodes(c, holders)
+			c.Loop.RunFor(3 * time.Second)
+			peer.SetPaused(false)
+			c.WaitUntil(2*time.Second, "every drain is done", haveExited)
+			checkRoomSurvivesLossOfStore(t, c)
+		})
+	}
+}
+
+func TestDrainedHoldersTransferEndedRoomsToALaterNodeBeforeTheyExit(t *testing.T) {
+	for _, startDelay := range []time.Duration{5 * time.Second, time.Minute} {
+		t.Run(startDelay.String(), func(t *testing.T) {
+			c := newClusterWithEndedRoom(t)
+			holders := slices.Clone(c.Nodes)
+			for _, holder := range holders {
+				holder.Run(func() { holder.Node.Drain(func() {}) })
+			}
+			c.Loop.RunFor(startDelay)
+			c.AddNode()
+			c.Loop.RunFor(5 * time.Second)
+			c.WaitUntil(time.Second, "every drain is done", drainNodes(c, holders))
+			checkRoomSurvivesLossOfStore(t, c)
+		})
+	}
+}
+
+func TestDrainOfEveryHolderWaitsForNoPeer(t *testing.T) {
+	c := newClusterWithEndedRoom(t)
+	c.WaitUntil(time.Second, "every drain is done", drainEveryNode(c))
 }
