@@ -1,0 +1,37 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+)
+
+const outdatedDigestReason = "a lost node's last GatewayDigest is compared with the owner's present one, so an earlier gateway exit counts as a partition"
+
+func TestEndIsConfirmedIfAGatewayExitsBetweenTwoNodeCrashes(t *testing.T) {
+	expectedfailure.Mark(t, outdatedDigestReason)
+	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+	member := startMixedRoom(c, 0)[0]
+	owner, standby := c.GetRoles(room)
+	for _, p := range []*process{standby, c.Gateways[0], owner} {
+		p.Kill()
+		c.Loop.RunFor(10 * time.Second)
+	}
+	checkOperationCode(t, c, "end", member, "")
+}
+
+func TestEndIsConfirmedIfAGatewayStartsJustAfterAStandbyCrash(t *testing.T) {
+	expectedfailure.Mark(t, outdatedDigestReason)
+	c, clients, _ := startAudioCall(t, controltest.Options{NodeCount: 4, ZoneCount: 3, GatewayCount: 3})
+	c.Gateways[0].Kill()
+	c.Gateways[2].Kill()
+	c.Loop.RunFor(15 * time.Second)
+	_, standby := c.GetRoles(room)
+	standby.Kill()
+	c.Loop.RunFor(2 * time.Second)
+	c.Gateways[2].Restart()
+	c.Loop.RunFor(time.Second)
+	checkOperationCode(t, c, "end", clients[0], "")
+}
