@@ -32,6 +32,8 @@ type Client struct {
 	SilenceTimeout time.Duration
 	// IsOffline drops the client's signalling and media.
 	IsOffline bool
+	// IsSignallingBlocked drops only its signalling.
+	IsSignallingBlocked bool
 	// MediaLoss is the share of packets that are lost between the client and each node.
 	MediaLoss float64
 	// ReportedRoundTrip is the round trip in the replica of the client's session. It delays nothing.
@@ -172,11 +174,11 @@ func (c *Client) Leave() { c.sendRequest(protocol.ClientMessage{Leave: &protocol
 
 // Send sends message once, if the client is attached.
 func (c *Client) Send(message protocol.ClientMessage) {
-	if c.isAttached && c.IsOffline {
+	if c.isAttached && c.hasNoSignalling() {
 		// A connection cannot lose a message and go on, however short the outage is.
 		c.socket.IsClosed = true
 	}
-	if !c.isAttached || c.IsOffline {
+	if !c.isAttached || c.hasNoSignalling() {
 		return
 	}
 	if message.Data != nil && c.SendsFirstPending {
@@ -190,6 +192,8 @@ func (c *Client) Send(message protocol.ClientMessage) {
 		socket.Send(message)
 	}
 }
+
+func (c *Client) hasNoSignalling() bool { return c.IsOffline || c.IsSignallingBlocked }
 
 func (c *Client) sendRequest(message protocol.ClientMessage) {
 	c.pending = append(c.pending, message)
@@ -215,7 +219,7 @@ func (c *Client) runTick() {
 	now := c.cluster.Loop.Now()
 	switch {
 	case c.HasLeft || now < c.retryTime:
-	case c.IsOffline:
+	case c.hasNoSignalling():
 		// The gateway sees no close, and the connection does not survive the outage.
 		c.socket.IsClosed = true
 	case c.socket.IsClosed || !c.socket.instance.isAlive() || now.Sub(c.heardTime) > signallingTimeout:
@@ -229,7 +233,7 @@ func (c *Client) runTick() {
 }
 
 func (c *Client) handleMessage(message *protocol.ServerMessage) {
-	if c.IsOffline {
+	if c.hasNoSignalling() {
 		c.socket.IsClosed = true
 		return
 	}
