@@ -15,7 +15,7 @@
 
 **Cost.** None where the inheritance ends with the claim. Otherwise, as after the silent loss of all holders, joins wait up to 5.4 s longer.
 
-**Open.** A member that is admitted after the 5.4 s gets the notice, not the messages; the two rejected options are the known alternatives. `TestMemberWhoJoinsDuringALongInheritanceGetsEveryLaterMessage` is an expected failure.
+**Limit.** A member that was admitted after the 5.4 s got the notice, not the messages, until [a later fix](bug-data-join-during-long-inheritance.md).
 A second change of owner could lose the notice, which has [since been fixed](bug-data-gap-lost-in-second-recovery.md).
 
 **Tests.** `TestMemberWhoJoinsAtTheNewOwnerGetsEveryLaterMessage` and `TestMemberWhoJoinsDuringALongInheritanceGetsAGapIfItMayLackMessages` in `internal/sfu/control`.

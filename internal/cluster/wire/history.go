@@ -4,23 +4,29 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // HistoryRequest ends the term of a room's previous owner, and asks it for the next page of its data log. An older program does not answer.
 type HistoryRequest struct {
-	Room                 string
+	Room string
+	// PreviousOwner may also be the grant of a standby, which then ends.
 	Owner, PreviousOwner roster.Grant
 	// AfterIndex precedes the page.
 	AfterIndex uint64
 	// TargetIndex, if it is not 0, asks the node at HolderAddress for the entries up to that one, from any log that holds it. PreviousOwner is then zero.
 	TargetIndex   uint64
 	HolderAddress string
+	// RequestTime is on the clock of the sender's loop.
+	RequestTime eventloop.Time
 }
 
 // HistoryReply answers Request.
 type HistoryReply struct {
 	Request HistoryRequest
+	// SendTime is on the clock of the sender's loop.
+	SendTime eventloop.Time
 	// IsMissing means that the sender does not serve the room under Request.PreviousOwner, and has no log of that term, or none with Request.TargetIndex.
 	IsMissing bool
 	// Data is the page, and DataAges holds the time since the delivery of each entry, or since its acceptance while it is pending.
@@ -30,17 +36,23 @@ type HistoryReply struct {
 	Summary *HistorySummary
 }
 
-// HistorySummary is the state of a room's data messages at the end of an owner's term.
+// HistorySummary is the state of a room's data messages at the end of an owner's term or a standby's grant.
 type HistorySummary struct {
 	// Successor is the grant to which the owner yielded, or zero.
 	Successor roster.Grant
 	// EarlierOwner is the grant whose log the owner was still waiting for, or zero.
 	EarlierOwner roster.Grant
+	// EarlierStandbys are the grants that it would have asked after EarlierOwner.
+	EarlierStandbys []roster.Grant
+	// IsExcluded means that the grant was released or declined as a standby's, so that its owner may have echoed without it and without a store write.
+	IsExcluded bool
 	// IsSuccessorListed means that the room's header names Successor, so that no other node claims the room while it answers.
 	IsSuccessorListed bool
 	RosterVersion     uint64
 	// BaseIndex precedes the log, and clients may have seen it up to DeliveredIndex. The log lacks that entry if the term ended during a backfill.
 	BaseIndex, DeliveredIndex uint64
+	// BaseTime, on the clock of HistoryReply.SendTime, is the delivery time of the last entry that has expired, or 0.
+	BaseTime eventloop.Time
 	// LastSerial is the serial up to which the log has every echoed message that has not expired.
 	LastSerial uint64
 	Members    []HistoryMember

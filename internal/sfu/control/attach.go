@@ -64,8 +64,7 @@ func (r *room) handleAttach(a *attachment) {
 		return
 	}
 	if id == 0 {
-		if state := r.data.inheritance; state != nil && state.defersJoins {
-			r.deferred = append(r.deferred, func() { r.handleAttach(a) })
+		if r.deferJoinForInheritance(a) {
 			return
 		}
 		if !r.admitJoin(a) {

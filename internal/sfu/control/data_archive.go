@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -11,7 +13,7 @@ const maxArchivedLogs = 4
 
 // archivedLog is the data log of a term or a standby's grant that has ended. The next owner may lack messages that were echoed in it.
 type archivedLog struct {
-	// owner is zero for a standby's log.
+	// owner is this node's grant.
 	owner roster.Grant
 	// hasServed is false for a standby's log, and for a claim whose outcome is unknown.
 	hasServed bool
@@ -26,21 +28,21 @@ type archivedLog struct {
 func (r *room) archiveData(successor roster.Grant) {
 	n, name := r.node, r.key.Name
 	archived := &archivedLog{owner: n.newGrant(r.key.Epoch), hasServed: true, log: r.data.dataLog, summary: wire.HistorySummary{
-		Successor: successor, RosterVersion: r.rosterVersion, BaseIndex: r.data.baseIndex, LastSerial: r.lastSerial,
-		DeliveredIndex: max(r.data.deliveredIndex, r.data.requiredIndex, r.data.inheritedIndex), Members: listHistoryMembers(r.listMemberStates()),
+		Successor: successor, RosterVersion: r.rosterVersion, BaseIndex: r.data.baseIndex, BaseTime: r.data.baseTime, LastSerial: r.lastSerial,
+		DeliveredIndex: r.data.getMaxVisibleIndex(), Members: listHistoryMembers(r.listMemberStates()),
 	}}
 	archived.summary.IsSuccessorListed = n.getStandbyLink(name, successor.Epoch) != nil
 	if !r.hasEarlierHistory() {
 		archived.summary.LastSerial = r.data.ownerSerial
 		// A log with deliveries of this node's own cannot continue the earlier owner's.
 		if state := r.data.inheritance; r.data.deliveredIndex == state.startIndex {
-			archived.summary.EarlierOwner = state.source
+			archived.summary.EarlierOwner, archived.summary.EarlierStandbys = state.source, state.standbys
 		}
 	}
 	n.addArchivedLog(name, archived)
 }
 
-// archiveData keeps the replica's log for dataRetention, for a backfill.
+// archiveData keeps the replica's log for dataRetention, for a backfill or in place of its owner's.
 func (s *standbyRoom) archiveData() {
 	if len(s.data.entries) > 0 && s.members.GetCount() > 0 {
 		s.node.addArchivedLog(s.key.Name, s.newArchivedLog())
@@ -48,16 +50,29 @@ func (s *standbyRoom) archiveData() {
 }
 
 func (s *standbyRoom) newArchivedLog() *archivedLog {
-	return &archivedLog{log: s.data, summary: wire.HistorySummary{Members: listHistoryMembers(s.members.ListValues())}}
+	log := s.data
+	log.entries = slices.Clone(log.entries)
+	return &archivedLog{owner: s.node.newGrant(s.key.Epoch), log: log, summary: wire.HistorySummary{
+		RosterVersion: s.rosterVersion, BaseIndex: log.baseIndex, LastSerial: log.ownerSerial,
+		DeliveredIndex: max(log.deliveredIndex, log.requiredIndex, log.getLastIndex()), Members: listHistoryMembers(s.members.ListValues()),
+	}}
 }
 
-// archiveUnconfirmedClaim refers the successor of grant, if its claim has committed, to the log of earlierOwner.
-func (n *Node) archiveUnconfirmedClaim(name string, grant, earlierOwner roster.Grant) {
+// markArchiveExcluded records that the owner of the room no longer waits for the standby with grant.
+func (n *Node) markArchiveExcluded(name string, grant roster.Grant) {
+	if archived := n.findArchivedLog(name, grant); archived != nil {
+		archived.summary.IsExcluded = true
+	}
+}
+
+// archiveUnconfirmedClaim refers the successor of grant, if its claim has committed, to the logs of the holders in previous.
+func (n *Node) archiveUnconfirmedClaim(name string, grant roster.Grant, previous roster.Header) {
+	summary := wire.HistorySummary{EarlierOwner: previous.Owner, EarlierStandbys: listOtherStandbys(previous, grant.Epoch)}
 	// A claim that has not committed is repeated with the same grant.
 	if archived := n.findArchivedLog(name, grant); archived == nil {
-		n.addArchivedLog(name, &archivedLog{owner: grant, summary: wire.HistorySummary{EarlierOwner: earlierOwner}})
+		n.addArchivedLog(name, &archivedLog{owner: grant, summary: summary})
 	} else if !archived.hasServed {
-		archived.summary.EarlierOwner = earlierOwner
+		archived.summary = summary
 	}
 }
 
@@ -126,6 +141,9 @@ func (n *Node) handleHistoryRequest(address string, request *wire.HistoryRequest
 	if r := n.rooms.Get(request.Room); r != nil && (r.key.Epoch == request.PreviousOwner.Epoch || request.TargetIndex != 0) {
 		r.yieldOwnership(request.Owner)
 	}
+	if s := n.standbyRooms.Get(request.Room); s != nil && s.key.Epoch == request.PreviousOwner.Epoch {
+		n.yieldRoom(request.Room, request.Owner)
+	}
 	n.send(address, &wire.Envelope{HistoryReply: n.readHistory(request)})
 }
 
@@ -133,7 +151,7 @@ func (n *Node) readHistory(request *wire.HistoryRequest) *wire.HistoryReply {
 	if request.TargetIndex != 0 {
 		return n.readBackfillPage(request)
 	}
-	reply, archived := &wire.HistoryReply{Request: *request}, n.findArchivedLog(request.Room, request.PreviousOwner)
+	reply, archived := &wire.HistoryReply{Request: *request, SendTime: n.loop.Now()}, n.findArchivedLog(request.Room, request.PreviousOwner)
 	if reply.IsMissing = archived == nil; !reply.IsMissing && n.fillPage(reply, archived.log.listAfter(request.AfterIndex)) {
 		// The recipient, which may be this node, modifies the summary.
 		reply.Summary = new(archived.summary)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -117,7 +118,7 @@ func (b *backfill) handleReply(reply *wire.HistoryReply) {
 	if reply.Summary != nil {
 		b.previousIndex, b.entries, b.holderMembers = reply.Summary.BaseIndex, nil, reply.Summary.Members
 	}
-	b.entries, b.progressTime = append(b.entries, n.listPageEntries(reply)...), n.monitor.GetRunningTime()
+	b.entries, b.progressTime = append(b.entries, listPageEntries(reply, n.loop.Now())...), n.monitor.GetRunningTime()
 	if b.isComplete() {
 		b.applyAndResume()
 	} else {
@@ -193,9 +194,14 @@ func (r *room) completeOwnLog(b *backfill) {
 	case b.isComplete():
 		b.mergeInto(&data.dataLog)
 	case data.getLastIndex() < data.deliveredIndex:
+		isTargetPending := b.targetIndex > data.deliveredIndex
 		data.dataLog = dataLog{baseIndex: b.targetIndex, deliveredIndex: b.targetIndex, ownerSerial: data.ownerSerial}
 		for _, m := range r.members.ListValues() {
 			m.state.LostDataIndex = b.targetIndex
+		}
+		if isTargetPending {
+			// The senders' repeats also reach a member that has received targetIndex.
+			r.appendGapEntry()
 		}
 	default:
 		r.appendGapEntry()
@@ -220,9 +226,9 @@ func (r *room) backfillSourceLog() bool {
 		}
 		if b.isComplete() {
 			b.mergeInto(&source)
-			state.entries, summary.BaseIndex = source.entries, source.baseIndex
+			state.entries, summary.BaseIndex, state.clock.holder = source.entries, source.baseIndex, roster.Grant{}
 		} else {
-			r.appendGapEntry()
+			r.insertGapEntry()
 			summary.DeliveredIndex = source.getLastIndex()
 		}
 	})

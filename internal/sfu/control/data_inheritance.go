@@ -20,7 +20,7 @@ const (
 	// That claim usually follows the loss of hosts, and a longer timeout would only delay their rooms' messages.
 	recoveryHistoryTimeout = 5 * time.Second
 	// joinDeferralTimeout is how long after its claim a node defers new joins for a previous owner that may still echo.
-	// A longer one delays joins during a partition, and a shorter one gives more new members a DataGap.
+	// A longer one delays joins during a partition, and a shorter one gives more new members a DataGap if its log never arrives.
 	joinDeferralTimeout = recoveryHistoryTimeout + 2*maintenanceInterval
 	// historyRequestInterval spaces the repetitions of a request for one page.
 	historyRequestInterval = time.Second
@@ -34,6 +34,10 @@ type inheritance struct {
 	source roster.Grant
 	// earlierOwner is the next source if the source's term ended during its own inheritance, and otherwise zero.
 	earlierOwner roster.Grant
+	// standbys are the grants to ask in turn if the source's log does not suffice, including those that it awaited.
+	// isAskingStandby means that the first has its turn.
+	standbys        []roster.Grant
+	isAskingStandby bool
 	// replacedOwner is the last other owner that this node has read in the header before its claim.
 	replacedOwner roster.Grant
 	// startIndex is the room's deliveredIndex at the takeover.
@@ -48,16 +52,22 @@ type inheritance struct {
 	hasNoReplica bool
 	// defersJoins is set from the claim until joinDeferralTimeout.
 	defersJoins bool
+	// joinTimer handles the deferred joins again.
+	joinTimer *eventloop.Timer
 	// hasEnded means that the source has answered that it no longer serves the room.
 	hasEnded                     bool
 	isReadingStore, hasReadStore bool
 	// entries and summary are the pages received so far.
 	entries []dataEntry
 	summary *wire.HistorySummary
+	// clock is that of the holder. The times of entries use its maxOffset.
+	clock clockOffset
 	// callbacks run at the end.
 	callbacks []func()
 	// takeoverTime is on the loop's clock; claimTime and requestTime are on the monitor's running clock, or 0.
 	takeoverTime, claimTime, requestTime eventloop.Time
+	// progressTime, on the monitor's running clock, is that of the latest page or change of the holder, or 0.
+	progressTime eventloop.Time
 }
 
 // startInheritance follows inheritData at a takeover from source.
@@ -114,6 +124,7 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 		r.scheduleStoredDataDeletion()
 	}
 	state.claimTime, state.requestTime, state.fencedSerial = r.node.monitor.GetRunningTime(), 0, previous.FencedSerial
+	state.addStandbys(slices.Concat(listOtherStandbys(previous, r.key.Epoch), r.data.earlierHolders))
 	if previous.FencedSerial > r.data.ownerSerial && !state.hasNoReplica {
 		// The source's serials may have passed those of a standby that it replaced.
 		r.lastSerial = max(r.lastSerial, previous.FencedSerial+serialJump, uint64(previous.LastEpoch)<<serialBits|3<<(serialBits-2))
@@ -125,19 +136,19 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 	r.deferJoinsForInheritance()
 }
 
-// deferJoinsForInheritance delays new joins while the source may echo. Nothing orders its messages relative to a join at this node.
+// deferJoinsForInheritance delays new joins while the source may echo. A member that joins meanwhile gets a DataGap if its log never arrives.
 func (r *room) deferJoinsForInheritance() {
 	state, loop := r.data.inheritance, r.node.loop
 	if state == nil {
 		return
 	}
 	state.defersJoins = true
-	timer := loop.RunAfter(joinDeferralTimeout, func() {
+	state.joinTimer = loop.RunAfter(joinDeferralTimeout, func() {
 		if state.defersJoins = false; !r.isClosed {
 			r.runDeferred()
 		}
 	})
-	r.runAfterInheritance(func() { timer.SetAt(loop.Now()) })
+	r.runAfterInheritance(func() { state.joinTimer.SetAt(loop.Now()) })
 }
 
 // advanceInheritance reports whether the room may deliver messages, and otherwise seeks the evidence for that.
@@ -148,9 +159,14 @@ func (r *room) advanceInheritance() bool {
 	}
 	now, isClaimed := n.monitor.GetRunningTime(), state.claimTime != 0
 	isNeeded := r.isLackingHistory() || r.data.pendingBytes > 0 || r.data.hasUnknownIndexes
+	r.requestStandbyVerdicts()
 	switch {
 	case r.data.backfill != nil:
 		return false
+	case state.summary != nil && r.needsClockSample():
+		if now.Sub(state.requestTime) >= maintenanceInterval {
+			r.requestHistory()
+		}
 	case state.summary != nil && (isClaimed || r.isDirectSuccessor(state.summary)):
 		if r.backfillSourceLog() {
 			return false
@@ -160,11 +176,17 @@ func (r *room) advanceInheritance() bool {
 	case !isClaimed:
 		// An owner that no gateway reaches has no sender.
 		if state.hasEnded || isNeeded && state.summary == nil && r.isSourceUnreachable(n.gateways.ListValues(), wire.VerdictSilent) {
+			if r.data.isAwaitingRecovery() && r.data.pendingBytes > 0 {
+				r.insertGapEntry()
+			}
 			return true
 		}
 	case state.hasEnded && r.isLackingHistory() && state.earlierOwner.Address != "" && state.earlierOwner.Epoch < state.source.Epoch:
 		state.source, state.hasEnded, state.hasReadStore, state.requestTime = state.earlierOwner, false, false, 0
-	case state.hasEnded, now.Sub(state.claimTime) >= historyTimeout, r.hasSourceFailed():
+	case state.hasEnded, now.Sub(state.claimTime) >= historyTimeout && now.Sub(state.progressTime) >= historyRequestInterval, r.hasSourceFailed():
+		if r.isLackingHistory() && state.selectNextStandby(now) {
+			return r.advanceInheritance()
+		}
 		if r.isLackingHistory() && !state.hasReadStore {
 			if !state.isReadingStore {
 				r.readStoredHistory()
@@ -225,7 +247,7 @@ func (r *room) endInheritance() {
 		if state.hasNoReplica {
 			r.markHistoryLost()
 		} else {
-			r.appendGapEntry()
+			r.insertGapEntry()
 			r.data.inheritedGapIndex = r.data.gapIndex
 		}
 	}
@@ -235,7 +257,7 @@ func (r *room) endInheritance() {
 }
 
 func (r *room) isSourceUnreachable(gateways []*gatewayLink, minVerdict wire.Verdict) bool {
-	return isUnreachableFrom(gateways, r.data.inheritance.source.Address, r.data.inheritance.takeoverTime, minVerdict)
+	return isUnreachableFrom(gateways, r.data.inheritance.getHolder().Address, r.data.inheritance.takeoverTime, minVerdict)
 }
 
 func (s *inheritance) getReceivedIndex() uint64 {
@@ -248,8 +270,8 @@ func (s *inheritance) getReceivedIndex() uint64 {
 func (r *room) requestHistory() {
 	n, state := r.node, r.data.inheritance
 	state.requestTime = n.monitor.GetRunningTime()
-	n.sendHistoryRequest(state.source.Address, &wire.HistoryRequest{
-		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), PreviousOwner: state.source, AfterIndex: state.getReceivedIndex(),
+	n.sendHistoryRequest(state.getHolder().Address, &wire.HistoryRequest{
+		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), PreviousOwner: state.getHolder(), AfterIndex: state.getReceivedIndex(), RequestTime: n.loop.Now(),
 	})
 }
 
@@ -261,9 +283,10 @@ func (n *Node) sendHistoryRequest(address string, request *wire.HistoryRequest) 
 	n.send(address, &wire.Envelope{HistoryRequest: request})
 }
 
-func (n *Node) listPageEntries(reply *wire.HistoryReply) (entries []dataEntry) {
+// listPageEntries dates the entries of reply from sendTime, which is on this node's clock.
+func listPageEntries(reply *wire.HistoryReply, sendTime eventloop.Time) (entries []dataEntry) {
 	for position, message := range reply.Data {
-		entries = append(entries, dataEntry{message, n.loop.Now().Add(-reply.DataAges[position])})
+		entries = append(entries, dataEntry{message, sendTime.Add(-reply.DataAges[position])})
 	}
 	return entries
 }
@@ -280,12 +303,16 @@ func (n *Node) handleHistoryReply(reply *wire.HistoryReply) {
 		return
 	}
 	state := r.data.inheritance
-	if state.summary != nil || state.hasEnded || reply.Request.PreviousOwner != state.source || reply.Request.AfterIndex != state.getReceivedIndex() {
+	if state.hasEnded || state.summary != nil && !r.needsClockSample() || reply.Request.PreviousOwner != state.getHolder() {
 		return
 	}
-	state.entries = append(state.entries, n.listPageEntries(reply)...)
-	if state.summary, state.hasEnded = reply.Summary, reply.IsMissing; state.summary == nil && !state.hasEnded {
-		r.requestHistory()
+	state.addClockSample(reply, n.loop.Now())
+	if state.summary == nil && reply.Request.AfterIndex == state.getReceivedIndex() {
+		state.entries = append(state.entries, listPageEntries(reply, reply.SendTime.Add(state.clock.maxOffset))...)
+		state.summary, state.hasEnded, state.progressTime = reply.Summary, reply.IsMissing, n.monitor.GetRunningTime()
+		if !state.hasEnded && (state.summary == nil || r.needsClockSample()) {
+			r.requestHistory()
+		}
 	}
 	r.deliverReplicatedData()
 }
@@ -295,19 +322,31 @@ func (r *room) mergeHistory() {
 	data, state := &r.data, r.data.inheritance
 	source, summary := dataLog{entries: state.entries}, state.summary
 	state.entries, state.summary, state.hasEnded, state.earlierOwner = nil, nil, true, summary.EarlierOwner
+	ownerSerial := summary.LastSerial
+	if state.isAskingStandby && !state.hasReadStore {
+		if state.earlierOwner = (roster.Grant{}); summary.LastSerial < max(data.ownerSerial, recoveredSerial) {
+			return
+		}
+		// As at a takeover by that standby, resets may have made its owner echo without it.
+		if r.recordRival(r.key.Epoch - 1); summary.IsExcluded {
+			ownerSerial = min(ownerSerial, state.fencedSerial-1)
+		}
+	} else {
+		state.addStandbys(summary.EarlierStandbys)
+	}
 	deliveredIndex := data.deliveredIndex
 	// If startIndex has passed the source's deliveries without them, an owner in between has delivered.
 	hasDiverged := deliveredIndex > state.startIndex && !source.hasEntry(deliveredIndex) || summary.DeliveredIndex < state.startIndex
 	isAhead := !data.isKnownIndex(summary.DeliveredIndex)
 	state.hasNoReplica, state.maxRosterVersion = false, max(state.maxRosterVersion, summary.RosterVersion)
-	data.ownerSerial, r.lastSerial = max(data.ownerSerial, summary.LastSerial), max(r.lastSerial, max(summary.LastSerial, source.getLastIndex())+serialJump)
+	data.ownerSerial, r.lastSerial = max(data.ownerSerial, ownerSerial), max(r.lastSerial, max(summary.LastSerial, source.getLastIndex())+serialJump)
 	switch {
 	case !isAhead:
 		// The senders repeat what the source has accepted and not echoed. Its later serials may have passed the indexes of this node's own entries.
 		r.adoptMemberIndexes(summary, summary.DeliveredIndex)
 	case hasDiverged:
 		r.logger.Warn("data messages of the previous owner are lost, because both nodes have delivered", "previousOwner", state.source.Address)
-		r.appendGapEntry()
+		r.insertGapEntry()
 	default:
 		r.adoptMemberIndexes(summary, r.lastSerial)
 		r.skipHistoryForLaterMembers(source.listAfter(deliveredIndex), summary)
@@ -330,31 +369,14 @@ func (r *room) adoptMemberIndexes(summary *wire.HistorySummary, maxDataIndex uin
 	}
 }
 
-// skipHistoryForLaterMembers covers the members whose join the source never saw commit. One gets a DataGap if a skipped entry may follow its join.
-// A source that had not loaded the roster reports an earlier owner's LastSerial, so its own messages still reach them.
-func (r *room) skipHistoryForLaterMembers(entries []dataEntry, summary *wire.HistorySummary) {
-	index := min(summary.LastSerial, summary.DeliveredIndex)
-	for _, m := range r.members.ListValues() {
-		if uint64(m.state.Record.ID) <= summary.RosterVersion {
-			continue
-		}
-		m.state.DataIndex = max(m.state.DataIndex, index)
-		// If an owner between the source and this node has admitted the member, joinTime is only the time of this node's claim.
-		isJoinTimeUnknown := uint64(m.state.Record.ID) <= r.data.inheritance.maxRosterVersion
-		// An entry's time is late by the transit time of its page, so it can prove only that the entry precedes the join.
-		for _, entry := range entries {
-			if entry.message.Index <= index && (isJoinTimeUnknown || entry.time >= m.joinTime) {
-				m.startAtGap(entry.message.Index)
-			}
-		}
-		m.markChanged(true)
-	}
-}
-
 // startAtGap makes a DataGap with index the first delivery to a member that joined during the inheritance.
 func (m *member) startAtGap(index uint64) {
-	m.state.DataIndex, m.state.LostDataIndex = index-1, index
-	if m.attachment != nil {
+	m.state.LostDataIndex = index
+	m.startAtIndex(index)
+}
+
+func (m *member) startAtIndex(index uint64) {
+	if m.state.DataIndex = index - 1; m.attachment != nil {
 		m.attachment.setDataPosition(0)
 	}
 }
@@ -362,7 +384,7 @@ func (m *member) startAtGap(index uint64) {
 // replacePendingData makes entries follow the delivered messages, and accepts again the pending messages that the source has not accepted.
 func (r *room) replacePendingData(entries []dataEntry, summary *wire.HistorySummary) {
 	data, sequences := &r.data, map[protocol.MemberID]uint32{}
-	pending, hasExpired := data.takePending(), summary.BaseIndex > data.deliveredIndex
+	pending, hasExpired := data.takePending(data.deliveredIndex), summary.BaseIndex > data.deliveredIndex
 	if hasExpired {
 		data.removeThrough(summary.BaseIndex, r.listMemberStates())
 		data.markDelivered(summary.BaseIndex)
@@ -393,8 +415,35 @@ func (r *room) replacePendingData(entries []dataEntry, summary *wire.HistorySumm
 			}
 		}
 	}
-	for position := range data.waiters {
-		data.waiters[position].index = data.getLastIndex()
+	r.handleNewIndexes()
+}
+
+// insertGapEntry is appendGapEntry, but precedes the pending messages that no earlier owner can have delivered. They may repeat lost ones.
+func (r *room) insertGapEntry() {
+	data := &r.data
+	if data.gapIndex > data.deliveredIndex {
+		return
+	}
+	pending := data.takePending(data.getMaxVisibleIndex())
+	r.appendGapEntry()
+	for _, entry := range pending {
+		entry.message.Index = r.allocateSerial()
+		data.appendMessage(entry.time, entry.message)
+	}
+	if len(pending) > 0 {
+		r.handleNewIndexes()
+	}
+}
+
+// getMaxVisibleIndex returns the highest index that a client can have received from this owner or an earlier one.
+func (d *roomData) getMaxVisibleIndex() uint64 {
+	return max(d.deliveredIndex, d.requiredIndex, d.inheritedIndex)
+}
+
+// handleNewIndexes follows a change to the indexes of pending entries.
+func (r *room) handleNewIndexes() {
+	for position := range r.data.waiters {
+		r.data.waiters[position].index = r.data.getLastIndex()
 	}
 	r.restartDataCopies()
 }

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -25,6 +26,8 @@ type dataLog struct {
 	entries []dataEntry
 	// baseIndex precedes every entry. The messages up to it are no longer held.
 	baseIndex uint64
+	// baseTime is the time of the last entry that this node has removed, or 0.
+	baseTime eventloop.Time
 	// deliveredIndex is the highest index that clients may see. Later entries are pending.
 	deliveredIndex               uint64
 	deliveredBytes, pendingBytes int
@@ -34,6 +37,8 @@ type dataLog struct {
 	requiredIndex uint64
 	// ownerSerial is the last replicated serial of the latest earlier owner that had loaded the roster.
 	ownerSerial uint64
+	// earlierHolders is the latest wire.Replication.EarlierHolders.
+	earlierHolders []roster.Grant
 }
 
 type dataEntry struct {
@@ -83,6 +88,12 @@ func (l *dataLog) isIncomplete() bool {
 	return l.getLastIndex() < l.deliveredIndex || l.requiredIndex >= l.deliveredIndex && !l.isKnownIndex(l.requiredIndex)
 }
 
+// isAwaitingRecovery reports whether the log began at a claim without a replica, and has neither an earlier
+// owner's log nor the notice of its loss. No entry after requiredIndex has then been delivered.
+func (l *dataLog) isAwaitingRecovery() bool {
+	return max(l.ownerSerial, l.deliveredIndex) < recoveredSerial && !slices.ContainsFunc(l.entries, func(entry dataEntry) bool { return isGapEntry(&entry.message) })
+}
+
 func (l *dataLog) getLastIndex() uint64 {
 	if len(l.entries) == 0 {
 		return l.baseIndex
@@ -128,10 +139,13 @@ func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messag
 	}
 }
 
-// takePending removes and returns the pending entries.
-func (l *dataLog) takePending() []dataEntry {
-	pending := slices.Clone(l.listPending())
-	l.entries, l.pendingBytes = l.entries[:len(l.entries)-len(pending)], 0
+// takePending removes and returns the entries after index, which is at least deliveredIndex.
+func (l *dataLog) takePending(index uint64) []dataEntry {
+	pending := slices.Clone(l.listAfter(index))
+	l.entries = l.entries[:len(l.entries)-len(pending)]
+	for position := range pending {
+		l.countBytes(&pending[position].message, -1)
+	}
 	return pending
 }
 
@@ -179,7 +193,7 @@ func (l *dataLog) removeThrough(index uint64, states []*wire.MemberState) {
 			}
 		}
 		l.countBytes(message, -1)
-		l.entries[0] = dataEntry{}
+		l.baseTime, l.entries[0] = l.entries[0].time, dataEntry{}
 		l.entries = l.entries[1:]
 	}
 	l.baseIndex = max(l.baseIndex, index)

@@ -47,7 +47,7 @@ func TestMemberWhoJoinsDuringALongInheritanceGetsAGapIfItMayLackMessages(t *test
 	for _, test := range []struct {
 		messageCount, gapCount int
 		partitionDuration      time.Duration
-	}{{0, 0, time.Second}, {3, 1, time.Second}, {3, 1, 26 * time.Second}} {
+	}{{0, 0, time.Second}, {3, 1, 26 * time.Second}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c, sender, other := recoverBeyondPartition(t)
 			newcomer := c.NewClient(room)
@@ -68,12 +68,85 @@ func TestMemberWhoJoinsDuringALongInheritanceGetsAGapIfItMayLackMessages(t *test
 }
 
 func TestMemberWhoJoinsDuringALongInheritanceGetsEveryLaterMessage(t *testing.T) {
-	expectedfailure.Mark(t, "nothing orders the old owner's messages relative to a join that the new owner admits after joinDeferralTimeout")
 	c, sender, _ := recoverBeyondPartition(t)
 	newcomer, expected := joinBeforeOldOwnerEchoes(t, c, sender)
 	healPartition(c)
 	c.Loop.RunFor(4 * time.Second)
 	checkDataTexts(t, expected, newcomer)
+	checkDataGapCount(t, 0, newcomer)
+}
+
+// The old owner echoes without a pause, and the first pages of its log are in transit for replyDelay.
+func TestMemberWhoJoinsDuringALongInheritanceGetsNoEarlierMessage(t *testing.T) {
+	for _, replyDelay := range []time.Duration{0, 250 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(fmt.Sprint(replyDelay), func(t *testing.T) {
+			c, sender, _ := recoverBeyondPartition(t)
+			c.Loop.RunFor(6 * time.Second)
+			texts := sendNumberedData(c, sender, "earlier ", 100, 30*time.Millisecond)
+			newcomer, earlierCount := c.NewClient(room), len(texts)
+			newcomer.OnlyGateway = c.Gateways[1]
+			for newcomer.Start(); !newcomer.IsAttached() && len(texts) < 2*earlierCount; {
+				texts = append(texts, sendNumberedData(c, sender, fmt.Sprint("concurrent ", len(texts), " "), 1, 30*time.Millisecond)...)
+			}
+			const laterCount = 10
+			texts = append(texts, sendNumberedData(c, sender, "later ", laterCount, 30*time.Millisecond)...)
+			oldOwner := slices.DeleteFunc(c.ListOwners(room), func(p *process) bool { return !p.IsStoreBlocked })[0]
+			arrivalTime := c.Loop.Now().Add(replyDelay)
+			c.GetExtraDelay = func(source, destination *process) time.Duration {
+				if source != oldOwner || destination.Node == nil {
+					return 0
+				}
+				return max(0, arrivalTime.Sub(c.Loop.Now()))
+			}
+			healPartition(c)
+			c.Loop.RunFor(replyDelay + 4*time.Second)
+			count := min(max(len(newcomer.Data), laterCount), len(texts)-earlierCount)
+			checkDataTexts(t, texts[len(texts)-count:], newcomer)
+			checkDataGapCount(t, 0, newcomer)
+		})
+	}
+}
+
+func TestMemberWhoJoinsDuringALongInheritanceGetsAGapForExpiredMessages(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 5})
+	var senders []*client
+	for range 15 {
+		senders = append(senders, startDataClient(c, c.Gateways[0]))
+	}
+	startRoomAndRecoverBeyondPartition(c)
+	newcomer, _ := joinBeforeOldOwnerEchoes(t, c, senders[0])
+	for _, sender := range senders {
+		sendNumberedData(c, sender, largestText[:32_000], 9, 50*time.Millisecond)
+	}
+	healPartition(c)
+	c.Loop.RunFor(4 * time.Second)
+	checkDataGapCount(t, 1, newcomer)
+}
+
+// killOwnerDuringInheritance kills the new owner after joinBeforeOldOwnerEchoes, and ends the partition once its standby has taken over.
+func killOwnerDuringInheritance(t *testing.T) (earlierMember, newcomer *client, texts []string) {
+	c, sender, earlierMember := recoverBeyondPartition(t)
+	newcomer, texts = joinBeforeOldOwnerEchoes(t, c, sender)
+	slices.DeleteFunc(c.ListOwners(room), func(p *process) bool { return p.IsStoreBlocked })[0].Kill()
+	c.Loop.RunFor(2 * time.Second)
+	healPartition(c)
+	c.Loop.RunFor(10 * time.Second)
+	return earlierMember, newcomer, texts
+}
+
+func TestTakeoverDuringAnInheritanceFetchesTheEarlierOwnersLog(t *testing.T) {
+	earlierMember, newcomer, texts := killOwnerDuringInheritance(t)
+	checkDataTexts(t, append([]string{"before the partition 0", "earlier 0"}, texts...), earlierMember)
+	checkDataGapCount(t, 0, earlierMember)
+	if len(newcomer.DataGaps) == 0 {
+		checkDataTexts(t, texts, newcomer)
+	}
+}
+
+func TestMemberWhoJoinedDuringAnInheritanceGetsEveryLaterMessageAfterATakeover(t *testing.T) {
+	expectedfailure.Mark(t, "only the owner that has admitted the member knows the time of its join")
+	_, newcomer, texts := killOwnerDuringInheritance(t)
+	checkDataTexts(t, texts, newcomer)
 }
 
 // The second owner admits the newcomer and hangs. The third gets its log, and then the first owner's.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -132,6 +133,9 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 	}
 	if !l.room.hasEarlierHistory() || log.inheritedGapIndex > log.deliveredIndex {
 		message.InheritedSerial = log.ownerSerial
+	}
+	if state := log.inheritance; state != nil && state.claimTime != 0 && log.deliveredIndex == state.startIndex {
+		message.EarlierHolders = append([]roster.Grant{state.source}, state.standbys...)
 	}
 	if !l.hasUnsentData() {
 		return
@@ -306,7 +310,7 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 		deliveredIndex = s.data.getLastIndex()
 	}
 	s.data.markDelivered(deliveredIndex)
-	s.data.ownerSerial = cmp.Or(message.InheritedSerial, message.LastSerial)
+	s.data.ownerSerial, s.data.earlierHolders = cmp.Or(message.InheritedSerial, message.LastSerial), message.EarlierHolders
 	if index := s.data.findExpiredIndex(now, deliveredIndex); index > s.data.baseIndex {
 		s.data.removeThrough(index, s.members.ListValues())
 	}
@@ -325,7 +329,7 @@ func (r *room) inheritData(log dataLog) {
 	r.data = roomData{dataLog: log}
 	// The member states may be from the snapshot of an owner that lacked the log's last entries.
 	r.raiseDataSequences(log.entries)
-	if len(log.listPending()) > 0 {
+	if len(log.listPending()) > 0 && !log.isAwaitingRecovery() {
 		r.data.inheritedIndex = log.getLastIndex()
 	}
 }

@@ -1,8 +1,12 @@
 package control
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // An owner without a standby copies each message to the store before it echoes. A successor reads them if that owner is gone.
@@ -71,7 +75,8 @@ func (r *room) readStoredHistory() {
 		if err != nil && n.monitor.GetRunningTime().Sub(state.claimTime) < dataRetention || r.isClosed || r.hasEarlierHistory() {
 			return
 		}
-		if state.hasReadStore = true; len(messages) > 0 && state.summary == nil {
+		// A log that has arrived meanwhile is merged first. If it does not suffice, the read is repeated.
+		if state.hasReadStore = state.summary == nil; state.hasReadStore && len(messages) > 0 {
 			r.setStoredHistory(messages)
 		}
 		r.deliverReplicatedData()
@@ -80,12 +85,18 @@ func (r *room) readStoredHistory() {
 
 func (r *room) setStoredHistory(messages []roster.StoredMessage) {
 	state := r.data.inheritance
-	state.entries, state.summary = nil, &wire.HistorySummary{DeliveredIndex: messages[len(messages)-1].Data.Index}
+	state.entries, state.summary = nil, &wire.HistorySummary{RosterVersion: r.rosterVersion, DeliveredIndex: messages[len(messages)-1].Data.Index}
 	for _, stored := range messages {
 		state.entries = append(state.entries, dataEntry{stored.Data, r.node.loop.Now()})
 	}
+	state.entries = r.data.addVisibleEntries(state.entries)
+	var lostIndex uint64
+	if r.data.baseIndex < recoveredSerial {
+		// The source's term may have begun with a loss, and the stored messages may repeat ones from before it.
+		lostIndex = min(uint64(state.source.Epoch)<<serialBits, state.entries[0].message.Index-1)
+	}
 	for _, m := range r.members.ListValues() {
-		inherited := wire.HistoryMember{ID: m.state.Record.ID}
+		inherited := wire.HistoryMember{ID: m.state.Record.ID, LostDataIndex: lostIndex}
 		for _, stored := range messages {
 			if stored.LastMemberID < inherited.ID {
 				inherited.DataIndex = stored.Data.Index
@@ -93,4 +104,23 @@ func (r *room) setStoredHistory(messages []roster.StoredMessage) {
 		}
 		state.summary.Members = append(state.summary.Members, inherited)
 	}
+}
+
+// addVisibleEntries adds to stored the pending entries that it lacks and that a client may have received, so that they keep their indexes.
+func (d *roomData) addVisibleEntries(stored []dataEntry) []dataEntry {
+	type messageKey struct {
+		sender   protocol.MemberID
+		sequence uint32
+	}
+	isStored, maxIndex := map[messageKey]bool{}, min(d.getMaxVisibleIndex(), stored[len(stored)-1].message.Index)
+	for _, entry := range stored {
+		isStored[messageKey{entry.message.From, entry.message.Sequence}] = true
+	}
+	for _, entry := range d.listPending() {
+		if entry.message.Index <= maxIndex && !isStored[messageKey{entry.message.From, entry.message.Sequence}] {
+			stored = append(stored, entry)
+		}
+	}
+	slices.SortFunc(stored, func(a, b dataEntry) int { return cmp.Compare(a.message.Index, b.message.Index) })
+	return stored
 }

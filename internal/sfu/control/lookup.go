@@ -204,7 +204,7 @@ func (l *lookup) claimRoom() {
 		case err != nil:
 			n.logger.Debug("room claim failed", "room", l.request.Room, "error", err)
 			if l.header.MemberCount > 0 {
-				n.archiveUnconfirmedClaim(l.request.Room, grant, l.header.Owner)
+				n.archiveUnconfirmedClaim(l.request.Room, grant, l.header)
 			}
 			l.finish(wire.Location{})
 		default:

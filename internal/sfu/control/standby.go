@@ -62,8 +62,13 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		if s != nil && s.owner.Address == address {
 			s.close()
 		}
+		n.markArchiveExcluded(key.Name, message.Standby)
 		return
 	case s != nil && message.IsSnapshot && message.Owner.Epoch > s.owner.Epoch:
+		if message.InheritedSerial != 0 && message.InheritedSerial < s.data.ownerSerial {
+			// The new owner may lack entries that its own would replace.
+			s.archiveData()
+		}
 		s.unregister()
 		s.register(message.Owner)
 	}
@@ -81,6 +86,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 	switch {
 	case s == nil:
 		ack.IsDeclined = true
+		n.markArchiveExcluded(key.Name, message.Standby)
 	case !message.IsSnapshot && message.Sequence != s.sequence+1:
 		ack.NeedsSnapshot = true
 	default:

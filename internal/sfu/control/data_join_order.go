@@ -1,0 +1,107 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// Only time orders the previous owner's messages relative to a join at this node. A message between the join's request and its
+// reply may have either order. So each join during an inheritance lasts longer than the error in the messages' times.
+const (
+	// maxClockError is the longest round trip of a HistoryRequest that dates the entries well enough. It exceeds that between zones.
+	maxClockError = 300 * time.Millisecond
+	// clockMargin covers the drift of two clocks in historyTimeout, and the lag of a loop's clock.
+	clockMargin     = 100 * time.Millisecond
+	minJoinDuration = maxClockError + 2*clockMargin
+)
+
+// clockOffset bounds how far this node's loop clock is ahead of that of holder. The zero value has no sample.
+type clockOffset struct {
+	holder               roster.Grant
+	minOffset, maxOffset time.Duration
+}
+
+func (c clockOffset) getError() time.Duration { return max(0, c.maxOffset-c.minOffset) }
+
+// addClockSample narrows the clock's bounds by a reply that has arrived at now, and corrects the times of the entries.
+func (s *inheritance) addClockSample(reply *wire.HistoryReply, now eventloop.Time) {
+	sample := clockOffset{s.getHolder(), reply.Request.RequestTime.Sub(reply.SendTime), now.Sub(reply.SendTime)}
+	if s.clock.holder == sample.holder {
+		sample.minOffset, sample.maxOffset = max(sample.minOffset, s.clock.minOffset), min(sample.maxOffset, s.clock.maxOffset)
+		for position, entry := range s.entries {
+			s.entries[position].time = entry.time.Add(sample.maxOffset - s.clock.maxOffset)
+		}
+	}
+	s.clock = sample
+}
+
+// hasOwnerTimes reports whether the source has dated the entries. The times in any other copy are late by an unknown duration.
+func (s *inheritance) hasOwnerTimes() bool { return s.clock.holder == s.source && !s.hasReadStore }
+
+// needsClockSample reports whether the merge must wait for a faster reply. The first ones after a partition can take seconds.
+func (r *room) needsClockSample() bool {
+	state := r.data.inheritance
+	return r.writer != nil && r.rosterVersion > r.loadedVersion && r.data.backfill == nil && state.hasOwnerTimes() &&
+		state.clock.getError() > maxClockError && r.node.monitor.GetRunningTime().Sub(state.progressTime) < reconnectionTimeout
+}
+
+// deferJoinForInheritance reports whether the new join of a must wait, and then handles it again later.
+func (r *room) deferJoinForInheritance(a *attachment) bool {
+	state, loop := r.data.inheritance, r.node.loop
+	delay := a.arrivalTime.Add(minJoinDuration).Sub(loop.Now())
+	if state == nil || !state.defersJoins && delay <= 0 {
+		return false
+	}
+	r.deferred = append(r.deferred, func() { r.handleAttach(a) })
+	if !state.defersJoins {
+		state.joinTimer.SetNoLaterThan(loop.Now().Add(delay))
+	}
+	return true
+}
+
+// skipHistoryForLaterMembers covers the members whose join the source never saw commit.
+// A source that had not loaded the roster reports an earlier owner's LastSerial, so its own messages still reach them.
+func (r *room) skipHistoryForLaterMembers(entries []dataEntry, summary *wire.HistorySummary) {
+	for _, m := range r.members.ListValues() {
+		if uint64(m.state.Record.ID) > summary.RosterVersion {
+			m.state.DataIndex = max(m.state.DataIndex, min(summary.LastSerial, summary.DeliveredIndex))
+			m.startAtJoinTime(entries, summary)
+			m.markChanged(true)
+		}
+	}
+}
+
+// startAtJoinTime lowers the member's DataIndex to the first of entries that may follow its join. If that may also precede its request, it gets a DataGap instead.
+func (m *member) startAtJoinTime(entries []dataEntry, summary *wire.HistorySummary) {
+	r, state, id := m.room, m.room.data.inheritance, uint64(m.state.Record.ID)
+	// The join was requested by requestTime, and answered no earlier than replyTime.
+	requestTime, replyTime, skippedIndex := m.joinTime, m.joinTime, m.state.DataIndex
+	switch {
+	case m.joinTime == 0, id <= state.maxRosterVersion:
+		// An owner between the source and this node has admitted the member.
+		requestTime, replyTime = eventloop.Never, 0
+	case !state.hasOwnerTimes():
+		requestTime = eventloop.Never
+	case id > r.loadedVersion:
+		requestTime = m.joinTime.Add(-minJoinDuration)
+	}
+	if summary.BaseTime != 0 && summary.BaseIndex > r.data.deliveredIndex && summary.BaseTime.Add(state.clock.maxOffset+clockMargin) >= replyTime {
+		m.startAtGap(summary.BaseIndex)
+	}
+	for _, entry := range entries {
+		switch index := entry.message.Index; {
+		case index > skippedIndex:
+			return
+		case entry.time.Add(clockMargin) < replyTime:
+		case index > summary.DeliveredIndex, entry.time.Add(-state.clock.getError()-clockMargin) >= requestTime:
+			// A DataGap for an earlier entry stays first.
+			m.startAtIndex(min(index, m.state.DataIndex+1))
+			return
+		default:
+			m.startAtGap(index)
+		}
+	}
+}
