@@ -33,6 +33,8 @@ type Replication struct {
 	LastSerial uint64
 	// InheritedSerial, until the owner has loaded the roster and the earlier owners' messages, is the LastSerial of the latest owner that had. It is otherwise 0.
 	InheritedSerial uint64
+	// DataRetention is the time for which no data message may expire by age, because of a replay.
+	DataRetention time.Duration
 	// EarlierHolders are the grants whose data log the owner still awaits after its claim.
 	EarlierHolders []roster.Grant
 	// IsSnapshot means that Members replaces the standby's members, and that PreviousDataIndex precedes the owner's log.

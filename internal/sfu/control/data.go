@@ -198,19 +198,22 @@ func (r *room) deliverData(index uint64) {
 	r.removeExpiredData()
 }
 
-// removeExpiredData keeps the entries that are still being copied to a standby. Those that a connected client has yet to read expire only by size.
+// removeExpiredData keeps the entries that are still being copied to a standby. During a replay and for dataRetention after it, entries expire only by size.
 func (r *room) removeExpiredData() {
 	if len(r.data.entries) == 0 {
 		return
 	}
-	readIndex := r.data.deliveredIndex
+	now, readIndex := r.node.loop.Now(), r.data.deliveredIndex
 	// The order of this iteration has no effect on the minimum.
 	for a := range r.attachments {
 		if a.member != nil {
 			readIndex = min(readIndex, a.data.sentIndex)
 		}
 	}
-	index := r.data.findExpiredIndex(r.node.loop.Now(), readIndex)
+	if unread := r.data.listAfter(readIndex); len(unread) > len(r.data.listPending()) && now.Sub(unread[0].time) >= minReplayAge {
+		r.data.retentionEndTime = now.Add(dataRetention)
+	}
+	index := r.data.findExpiredIndex(now)
 	for _, link := range r.standbys {
 		if !link.hasFailed() {
 			index = min(index, link.data.sentIndex)

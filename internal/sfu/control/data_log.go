@@ -14,6 +14,8 @@ import (
 const (
 	// dataRetention covers the longest absence from which a member without media can resume.
 	dataRetention = 2 * memberTimeout
+	// minReplayAge is how far a connected client must be behind to extend the retention. With a lower age, every burst would extend it.
+	minReplayAge = 5 * time.Second
 	// maxDataLogBytes bounds a room's delivered messages, each counted as its text plus dataEntryBytes.
 	// A larger log serves slower readers, and takes longer to copy to a new standby.
 	maxDataLogBytes = 4 << 20
@@ -28,6 +30,8 @@ type dataLog struct {
 	baseIndex uint64
 	// baseTime is the time of the last entry that this node has removed, or 0.
 	baseTime eventloop.Time
+	// retentionEndTime is when entries may expire by age again. A client that reconnects during a replay has no position that would protect them.
+	retentionEndTime eventloop.Time
 	// deliveredIndex is the highest index that clients may see. Later entries are pending.
 	deliveredIndex               uint64
 	deliveredBytes, pendingBytes int
@@ -170,11 +174,11 @@ func (l *dataLog) markDelivered(index uint64) {
 	l.deliveredIndex = max(l.deliveredIndex, index)
 }
 
-// findExpiredIndex returns the index up to which the delivered entries exceed the limit on size, or, up to readIndex, that on age.
-func (l *dataLog) findExpiredIndex(now eventloop.Time, readIndex uint64) uint64 {
+// findExpiredIndex returns the index up to which the delivered entries exceed the limit on size or age.
+func (l *dataLog) findExpiredIndex(now eventloop.Time) uint64 {
 	index, byteCount := l.baseIndex, l.deliveredBytes
 	for _, entry := range l.entries {
-		isOutdated := entry.message.Index <= readIndex && now.Sub(entry.time) > dataRetention
+		isOutdated := now >= l.retentionEndTime && now.Sub(entry.time) > dataRetention
 		if entry.message.Index > l.deliveredIndex || byteCount <= maxDataLogBytes && !isOutdated {
 			break
 		}

@@ -128,6 +128,7 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 		l.data.sentIndex, l.data.ackedIndex = log.baseIndex, 0
 	}
 	message.PreviousDataIndex, message.DeliveredDataIndex = l.data.sentIndex, log.deliveredIndex
+	message.DataRetention = max(0, log.retentionEndTime.Sub(l.room.node.loop.Now()))
 	if message.RequiredDataIndex = log.requiredIndex; !l.data.isAdopted {
 		message.RequiredDataIndex = max(log.requiredIndex, log.inheritedIndex)
 	}
@@ -310,8 +311,9 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 		deliveredIndex = s.data.getLastIndex()
 	}
 	s.data.markDelivered(deliveredIndex)
+	s.data.retentionEndTime = now.Add(message.DataRetention)
 	s.data.ownerSerial, s.data.earlierHolders = cmp.Or(message.InheritedSerial, message.LastSerial), message.EarlierHolders
-	if index := s.data.findExpiredIndex(now, deliveredIndex); index > s.data.baseIndex {
+	if index := s.data.findExpiredIndex(now); index > s.data.baseIndex {
 		s.data.removeThrough(index, s.members.ListValues())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func drainEveryNode(c *cluster) (haveExited func() bool) { return drainNodes(c, c.Nodes) }
@@ -153,4 +154,15 @@ func TestDrainedHoldersTransferEndedRoomsToALaterNodeBeforeTheyExit(t *testing.T
 func TestDrainOfEveryHolderWaitsForNoPeer(t *testing.T) {
 	c := newClusterWithEndedRoom(t)
 	c.WaitUntil(time.Second, "every drain is done", drainEveryNode(c))
+}
+
+func TestEndedRoomSurvivesADrainThatReachesItsTimeout(t *testing.T) {
+	expectedfailure.Mark(t, "a drain ends after 20 s although no peer has its copies, so only the store has the room until the next scan")
+	c := newClusterWithEndedRoom(t)
+	holders := slices.Clone(c.Nodes)
+	peer := c.AddNode()
+	c.Loop.RunFor(3 * time.Second)
+	peer.SetBlockedPeers(holders...)
+	c.WaitUntil(20*time.Second, "every drain is done", drainNodes(c, holders))
+	checkRoomSurvivesLossOfStore(t, c)
 }
