@@ -11,3 +11,6 @@ All were read, and two were traced in the servers' logs.
 | 91007048 (traced) | The holders write the room back, and are then paused. A newcomer's join makes another node claim it | Nothing is lost. That node cannot tell whether a later copy exists, so it skips versions, as documented; the checker reports the skip |
 
 The first three rows are the known issue of `TestOpenFindingsKeepTheRoster`. A fix needs a copy on a disk outside the store.
+
+Extended seed 226 at commit bcb3026 repeated a version, and was traced too. The owner is isolated, its successor commits version 3, every store disk is wiped, and both nodes with that version exit.
+The first owner returns and continues from version 2. The members that had seen version 3 get a new roster, and the one whose join it was gets `roster-lost`. That is the same known issue.

@@ -128,6 +128,7 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 			link.handleReply(envelope.HeartbeatReply)
 		}
 	case envelope.Location != nil:
+		g.notifyPreviousOwner(envelope.Location)
 		g.handleLocation(address, envelope.Location)
 	case envelope.Directory != nil:
 		g.openLink(address)

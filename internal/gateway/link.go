@@ -58,6 +58,8 @@ type nodeLink struct {
 	restoration restorationProgress
 	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
 	roomVersions map[string]uint64
+	// supersessions is keyed by room.
+	supersessions sorted.Map[string, supersession]
 	// receipt collects what the next DataReceipt reports.
 	receipt      wire.DataReceipt
 	isReceiptDue bool
@@ -137,7 +139,8 @@ func (l *nodeLink) send(envelope *wire.Envelope) {
 }
 
 func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
-	if reply.BrokenLinkID == l.peer.LinkID || l.incarnation != 0 && l.incarnation != reply.Incarnation {
+	hasRestarted := l.incarnation != 0 && l.incarnation != reply.Incarnation
+	if reply.BrokenLinkID == l.peer.LinkID || hasRestarted {
 		l.resetID()
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
@@ -145,9 +148,11 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	l.handleRoomVersions(reply.RoomVersions)
 	l.scheduleSlot(reply)
 	l.handleStoreStatus(reply)
-	if l.hasBeenReset {
+	hasBeenReset := l.hasBeenReset
+	if hasBeenReset {
 		l.hasBeenReset, l.isDown = false, true
 	}
+	l.updateSupersessions(reply, hasRestarted, hasBeenReset)
 	l.updateState()
 }
 

@@ -48,6 +48,8 @@ type Location struct {
 	Room string
 	// Owner is zero if the sender cannot name one.
 	Owner roster.Grant
+	// PreviousOwner, if it is not zero, is the grant that Owner's committed claim has replaced. A gateway tells its holder.
+	PreviousOwner roster.Grant
 	// DeniedEpoch is an epoch that the sender does not hold, or no longer holds.
 	DeniedEpoch profile.Epoch
 	// Refusal says why the sender did not claim the room.

@@ -43,7 +43,6 @@ func TestMinorityTakesNoRoomInAmbiguousPartition(t *testing.T) {
 }
 
 func TestStandbyBeyondAmbiguousPartitionConfirmsNoResumeAfterALeave(t *testing.T) {
-	expectedfailure.Mark(t, "a standby that has taken over without the store confirms resumes from its replica, which lacks the old owner's later leaves")
 	c := controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 1, GatewayCount: 3})
 	for range 2 {
 		member := c.NewClient(room)

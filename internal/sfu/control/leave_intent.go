@@ -66,7 +66,7 @@ func (r *room) runAfterStandbysUpdate(callback func()) {
 			return
 		}
 		r.runAfterReplication(func(bool) {
-			if slices.ContainsFunc(links, isAwaited) {
+			if slices.ContainsFunc(links, isAwaited) || r.mayRivalHaveMediaProof() {
 				r.node.loop.RunAfter(liveness.TickInterval, checkStandbys)
 			} else {
 				callback()

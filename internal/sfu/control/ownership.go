@@ -45,12 +45,16 @@ type ownershipProof struct {
 	takeoverTime eventloop.Time
 	// isReplicaExpired means that the room was taken over after its grant had expired, so the replica may lack confirmed removals.
 	isReplicaExpired bool
+	// hasInheritedPath means that this node had a checked path to a client at its unplanned takeover.
+	hasInheritedPath bool
 	// standbyLossTime, on the loop's clock, is when the latest standby to fail last answered.
 	standbyLossTime eventloop.Time
 	// hasLostClients means that it seems to have taken the clients without the store, so that a write proves nothing.
 	hasLostClients bool
 	// recoveryTime, on the loop's clock, is when the room was claimed without a replica, or 0.
 	recoveryTime eventloop.Time
+	// isReclaimed means that this process then replaced itself, beside a rival.
+	isReclaimed bool
 	// mayHaveRivalMajority means that a lost holder may serve the room with a majority of the nodes, which no media would reveal.
 	mayHaveRivalMajority bool
 	// lostAddresses are those of that majority, and lossVersion bounds the IDs of the members that it has.
@@ -107,20 +111,24 @@ func (n *Node) retryAwaitingRooms() {
 // isOwnershipProven reports whether the owner may confirm, without a write, a request that arrived at requestTime, once no reply is awaited.
 func (r *room) isOwnershipProven(requestTime eventloop.Time) bool {
 	return !r.proof.hasLostClients && !r.mayHaveBeenTakenInPause() && !r.isClaimCheckAwaited(requestTime) &&
-		(r.hasRecentProof() || !r.mayBeSuperseded() && !r.mayHaveUnnoticedTakeover(requestTime))
+		(r.hasRecentProof() || !r.mayBeSuperseded() && !r.mayHaveUnnoticedTakeover(requestTime)) && !r.isGatewayReplyAwaited(requestTime)
 }
 
 // isClaimCheckAwaited reports whether a write must show that no recently failed standby has claimed the room before requestTime.
 // Resumes continue during a store outage, so the wait ends after storeFailureTimeout.
 func (r *room) isClaimCheckAwaited(requestTime eventloop.Time) bool {
+	return r.writer != nil && r.followsStandbyLoss(requestTime) && r.node.loop.Now().Sub(requestTime) < storeFailureTimeout && !r.node.store.hasRecentlyFailed()
+}
+
+// followsStandbyLoss reports whether requestTime is within departureWindow of a failed standby's last reply.
+func (r *room) followsStandbyLoss(requestTime eventloop.Time) bool {
 	lossTime := r.proof.standbyLossTime
 	for _, link := range r.standbys {
 		if link.hasFailed() {
 			lossTime = max(lossTime, link.peer.AnsweredTime)
 		}
 	}
-	return r.writer != nil && lossTime != 0 && requestTime.Sub(lossTime) < departureWindow &&
-		r.node.loop.Now().Sub(requestTime) < storeFailureTimeout && !r.node.store.hasRecentlyFailed()
+	return lossTime != 0 && requestTime.Sub(lossTime) < departureWindow
 }
 
 // mayHaveBeenTakenInPause reports whether this process has resumed from a pause, and has not written the header since. The signs
@@ -177,7 +185,7 @@ func (r *room) mayBeSuperseded() bool {
 		departedCount -= vanishedCount
 	}
 	// A takeover during the partition has needed a proof of its own.
-	return departedCount > sendingCount || !isStandbyIdle && r.proof.takeoverTime < silenceTime && !isInMajority
+	return departedCount > sendingCount || r.lacksMediaProof() || !isStandbyIdle && r.proof.takeoverTime < silenceTime && !isInMajority
 }
 
 // checkOwnership seeks the store's proof if it is needed, and without it sends the clients to another gateway.
@@ -301,10 +309,7 @@ func (m *member) bindIfProven(a *attachment) {
 		r.bindAfterCommit(a, m.state.Record.ID)
 		return
 	}
-	// The replica may lack the previous owner's last commits. A connection that was attached to that owner would have been told of its member's leave.
-	isClaimAwaited := r.writer == nil && (r.proof.isReplicaExpired || a.request.Attempt != m.state.Attempt &&
-		(m.state.HasLeaveIntent || r.node.loop.Now().Sub(r.takeoverTime) < claimTimeout && !r.node.store.hasRecentlyFailed()))
-	isProven, isReplyAwaited := !isClaimAwaited && r.isOwnershipProven(a.arrivalTime), r.isAnyReplyAwaited(a.arrivalTime)
+	isProven, isReplyAwaited := !m.isClaimAwaited(a) && r.isOwnershipProven(a.arrivalTime), r.isAnyReplyAwaited(a.arrivalTime)
 	if isProven && !isReplyAwaited {
 		m.bindAttachment(a)
 		return
@@ -332,6 +337,9 @@ func (r *room) redirectMembers() {
 		if r.writer != nil {
 			m.attachment.isRecalled = true
 			m.sendJoined(false)
+		} else {
+			// A previous owner that still runs takes the call back once these clients have tried its gateways.
+			r.recall.isRequested = true
 		}
 		m.attachment.refuse(newCutOffError())
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -203,7 +202,6 @@ func TestOwnerThatLostItsStandbysConfirmsNoResumeAfterTheirClaim(t *testing.T) {
 }
 
 func TestOwnerThatLostItsStandbysAndTheStoreConfirmsNoResumeAfterTheirClaim(t *testing.T) {
-	expectedfailure.Mark(t, "an owner that hears every gateway cannot distinguish this partition from a store outage")
 	checkResumeAfterStandbyResets(t, 220*time.Millisecond, true)
 }
 

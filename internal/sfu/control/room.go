@@ -111,6 +111,7 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
 		r.startRecovery(previous.Owner)
 		r.proof.recoveryTime, r.grantExpiryTime = n.loop.Now(), n.loop.Now().Add(grantLifetime)
+		r.proof.isReclaimed = previous.Owner == n.newGrant(previous.Owner.Epoch) && previous.Rivals != nil
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)

@@ -28,6 +28,7 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 			r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
 		}
 	}
+	r.announceClaim(previous.Owner)
 	for _, record := range writer.Committed.ListRecords() {
 		r.putMember(record)
 	}

@@ -73,7 +73,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.proof.takeoverTime = n.monitor.GetRunningTime()
 	if !isPlanned {
 		// The previous owner may be beyond a partition, and needs this long to stop serving.
-		r.grantExpiryTime = now.Add(grantLifetime)
+		r.grantExpiryTime, r.proof.hasInheritedPath = now.Add(grantLifetime), s.checkedPaths.GetCount() > 0
 		if !n.hasRecentTakeover() {
 			n.inheritedCount = 0
 		}
