@@ -1,20 +1,30 @@
-# The meeting page mixes the modules of two releases
+# The meeting page mixed the modules of two releases
 
 **Found by** an independent tester (a model). With one gateway of 7f5a4ee and one upgraded gateway behind nginx in round robin, 10 of 10 loads in Chromium stayed blank.
 None did before or after the upgrade. Open calls continued.
 
-**Cause.** The page is some fifty ES modules at URLs without a version. One load takes them from both releases, and a new module imports a file that the old gateway lacks.
+**Cause.** The page was some fifty ES modules at URLs without a version. One load took them from both releases, and a new module imported a file that the old gateway lacks.
+The SDK and the status page had the same defect.
 
-**Open.** These options were judged on paper, and none was built.
-
-| Option | Why it does not end the bug |
+| Option | Verdict |
 |---|---|
-| Content hashes in the URLs | The old gateway answers 404 for them |
-| One self-contained response | It mends the loads that start at the new gateway. Those that start at the old one still fetch from both. |
-| Also serve the files of 7f5a4ee at their URLs | With the previous option, that works. It ships a second SDK, with the privacy bugs fixed since, at the documented `/sdk/index.js`. |
+| Affinity by client address | The first response, with 0 failures in 30 loads. The manual had said that none is needed, so it was a workaround. |
+| Content hashes in the URLs | The other release answers 404 for them |
 | Reload after a failed import | Nearly every load fails |
+| Redirect an unknown module to its own URL, until an old gateway answers | Browsers follow 20 redirects, which is too few once most gateways are upgraded |
+| One self-contained response | Chosen. By itself it mends only the loads that start at a new gateway. |
+| Also serve the files of 7f5a4ee at their URLs | Chosen, except for the entry points. So only a load that has started at an old gateway gets the old code. |
+| A generated bundle in the repository | It can be stale, and doubles every change |
 
-The upgrade procedure now asks for affinity by client address while gateways of two releases run. With nginx's `ip_hash`, the tester's case had 0 failures in 30 loads.
-The manual had said that no affinity is needed, so this is a workaround and not a fix.
+**Fix.** At its start the gateway bundles the embedded sources with esbuild's Go library. Each page has its script, styles and icon inline, allowed by their hashes, and `/sdk/index.js` has no import.
+The other URLs serve an archive of 7f5a4ee. The old page imports `/sdk/index.js`, and its policy refuses the new SDK's workers, so the gateway recognizes that import by its `Referer` and answers with the old entry module.
 
-**Test.** `TestMeetingPageLoadsNoScriptOfAnotherRelease`, an expected failure, checks only the cause in `index.html`.
+**Results.** The tester's case has 0 failures in 10 loads with mixed gateways.
+
+**Cost.** The binary grows from 50 to 56 MB, and a gateway starts about 60 ms later. The archive has 74 kB, and can go when upgrades from 7f5a4ee are no longer supported.
+A program that imports an undocumented module, such as `/sdk/room.js`, gets that of 7f5a4ee.
+
+**Limits.** A page that forbids `blob:` workers loads `/sdk/keyframe-worker.js` by a second request, which a gateway of 7f5a4ee answers with 404. The changelog asks to allow them before the upgrade.
+The old page is in that position if a proxy strips `Referer` or adds a path prefix. Firefox then reports `video-unavailable`. Later releases must keep that worker's messages, or rename its file.
+
+**Tests.** `test/browser/upgrade.test.js`, and those of `internal/gateway/assets`. `TestEntryPointsLoadNoFileOfAnotherRelease` replaces the expected failure, which accepted URLs with a hash.

@@ -3,14 +3,13 @@ package admin
 import (
 	"embed"
 	"io/fs"
-	"net/http"
 )
 
 //go:embed page/index.html page/status.css page/status.js
 var pageFiles embed.FS
 
-// NewPageHandler returns the handler of PagePath. The page holds no data; it reads the API with the visitor's token.
-func NewPageHandler() http.Handler {
+// GetPageFiles returns the sources of the page at PagePath. The page holds no data; it reads the API with the visitor's token.
+func GetPageFiles() fs.FS {
 	files, _ := fs.Sub(pageFiles, "page") // It fails only for an invalid name.
-	return http.StripPrefix(PagePath, http.FileServerFS(files))
+	return files
 }

@@ -107,7 +107,7 @@ async function playTile(viewer, identity) {
 
 /** Runs in the page: measures elements with various style rules while their track plays, is empty and plays again. */
 async function measureElementSizes() {
-  const { Track } = await import(String('/sdk/track.js'));
+  const { Track } = await import(String('/sdk/index.js'));
   const rules = [
     '',
     'width: 200px',

@@ -8,8 +8,9 @@ import { checkExpiry, findReachableAddress, importDisabledSources, parseMeetingL
 import { END_MESSAGES, TOKEN_ADVICE } from './messages.js';
 import { runPrejoin } from './prejoin.js';
 
-/** The page's room. `(await import('/meeting/main.js')).room` reaches it from the console. */
-export const room = new Room();
+/** The page's room. In the console it is `room`, or `(await import('/meeting/main.js')).room`. */
+const room = new Room();
+Object.assign(globalThis, { room });
 
 /**
  * @param {string} title

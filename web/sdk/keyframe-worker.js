@@ -1,4 +1,5 @@
 // The keyframe gate's worker, for a page that allows workers of its own origin and none from a blob.
+// A gateway of another release may serve it, so an incompatible change of its messages needs a new file name.
 
 import { gateKeyframes } from './keyframe-transform.js';
 

@@ -8,19 +8,20 @@ import (
 	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/gateway/assets"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/protocol"
-	"github.com/curvato/steadycall/web"
 )
-
-// contentSecurityPolicy lets a page connect to any gateway, and load nothing from elsewhere.
-const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data: blob:; media-src blob:; worker-src 'self' blob:; base-uri 'none'"
 
 // Run runs the gateway role until ctx ends. Its clients then resume at another gateway.
 func Run(ctx context.Context, process *role.Process) error {
 	settings := &process.Config.Gateway
 	maxConnections, err := getConnectionLimit(settings.MaxConnections, process.Logger)
+	if err != nil {
+		return err
+	}
+	pages, err := assets.NewHandler()
 	if err != nil {
 		return err
 	}
@@ -46,8 +47,8 @@ func Run(ctx context.Context, process *role.Process) error {
 	}
 
 	routes := http.NewServeMux()
-	routes.Handle("/", serveFiles(http.FileServerFS(web.Files)))
-	routes.Handle("GET "+admin.PagePath, serveFiles(admin.NewPageHandler()))
+	routes.Handle("/", pages)
+	routes.Handle("GET "+admin.PagePath, pages) // This pattern also redirects the path without its trailing slash.
 	routes.Handle(admin.APIPath, admin.NewHandler(core, peer.Runner, process.Keyring, process.Logger))
 	routes.Handle("GET "+protocol.SignallingPath, &signallingHandler{
 		ctx:  ctx,
@@ -70,16 +71,4 @@ func Run(ctx context.Context, process *role.Process) error {
 	process.Logger.Info("gateway started", "listen", settings.Listen, "tls", process.PublicTLS != nil, "address", settings.ClusterAdvertise)
 	<-ctx.Done()
 	return nil
-}
-
-func serveFiles(files http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		header := writer.Header()
-		header.Set("Content-Security-Policy", contentSecurityPolicy)
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Cache-Control", "no-cache")
-		// An application on another origin may import the SDK's modules.
-		header.Set("Access-Control-Allow-Origin", "*")
-		files.ServeHTTP(writer, request)
-	})
 }
