@@ -5,11 +5,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
-	"syscall"
 
 	"github.com/curvato/steadycall/internal/csprng"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -21,9 +19,6 @@ import (
 	"github.com/curvato/steadycall/internal/transport/udp"
 	"github.com/curvato/steadycall/protocol"
 )
-
-// socketBufferSize holds the keyframes of a full grid.
-const socketBufferSize = 1 << 20
 
 // ErrClosed is returned by requests after the Room has ended.
 var ErrClosed = sdk.ErrClosed
@@ -95,14 +90,20 @@ func startRoom(options Options) (*Room, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	room := &Room{runner: runner, joined: make(chan struct{}), done: make(chan struct{}), stop: stop, declaredSources: options.Publishing}
 	room.delivery = startDelivery(room, options, runner.Loop, func(slot int) { room.core.RequestSlotKeyframe(slot) })
-	socket, listenErr := openMediaSocket(runner.Listen, func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) })
+	socket := &mediaSocket{
+		runner:           runner,
+		handleDatagram:   func(source netip.AddrPort, packet []byte) { room.core.HandleDatagram(source, packet) },
+		handlePortChange: func() { room.core.HandleMediaAddressChange() },
+	}
+	var listenErr error
+	socket.current, listenErr = socket.openPort()
 	random := csprng.New()
 	room.dialer = &wsdialer.Dialer{
 		URLs: urls, FirstIndex: random.IntN(len(urls)), Post: runner.Post, HTTPClient: options.HTTPClient,
 		HandleError: func(err error) { room.retryCause = err },
 	}
 	room.core = sdk.New(sdk.Environment{
-		Loop: runner.Loop, Random: random, Dialer: room.dialer, Socket: datagramSocket{socket}, Crypto: dtls.NewSuite(certificate, runner.Post),
+		Loop: runner.Loop, Random: random, Dialer: room.dialer, Socket: socket, Crypto: dtls.NewSuite(certificate, runner.Post),
 	}, room.buildConfig(options))
 	go func() {
 		runner.Run(ctx)
@@ -116,21 +117,6 @@ func startRoom(options Options) (*Room, error) {
 	}
 	runner.Post(room.core.Join)
 	return room, nil
-}
-
-// openMediaSocket opens a dual-stack socket, or an IPv4 socket on a kernel without IPv6.
-func openMediaSocket(listen func(udp.Config, udp.Handler) (*udp.Socket, error), handler udp.Handler) (*udp.Socket, error) {
-	socket, err := listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv6Unspecified(), 0), BufferSize: socketBufferSize}, handler)
-	if errors.Is(err, syscall.EAFNOSUPPORT) {
-		return listen(udp.Config{Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), BufferSize: socketBufferSize}, handler)
-	}
-	return socket, err
-}
-
-type datagramSocket struct{ *udp.Socket }
-
-func (s datagramSocket) SendDatagram(destination netip.AddrPort, payload []byte) {
-	s.Send(destination, payload)
 }
 
 func (r *Room) buildConfig(options Options) sdk.Config {

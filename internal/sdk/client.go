@@ -104,13 +104,18 @@ func (c *Client) HandleDatagram(source netip.AddrPort, payload []byte) {
 // HandleNetworkChange reports that the client's own address has changed. The
 // client checks its candidate pairs from the new address and resumes signalling.
 func (c *Client) HandleNetworkChange() {
+	c.HandleMediaAddressChange()
+	c.signalling.replaceConnections()
+}
+
+// HandleMediaAddressChange makes the nodes learn the new address or port of the Socket.
+func (c *Client) HandleMediaAddressChange() {
 	if c.session != nil {
 		c.session.agent.checkAllPairs()
 		if c.session.isConnected() {
 			c.session.media.keepalive.networkChangeTime = c.loop.Now()
 		}
 	}
-	c.signalling.replaceConnections()
 }
 
 func (c *Client) emit(event Event) {

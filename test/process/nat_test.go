@@ -66,11 +66,19 @@ func (f *portForwarder) start(t *testing.T, inside netip.AddrPort) netip.AddrPor
 
 // hideAddresses returns the URL of a proxy for gatewayURL whose clients cannot reach the hidden media addresses.
 func hideAddresses(t *testing.T, gatewayURL string, hidden []netip.AddrPort) string {
+	substitutes := map[netip.AddrPort]netip.AddrPort{}
+	for _, address := range hidden {
+		_, substitutes[address] = listenUDP(t, "127.0.0.1")
+	}
+	return substituteAddresses(t, gatewayURL, substitutes)
+}
+
+// substituteAddresses returns the URL of a proxy for gatewayURL that replaces media addresses by their substitutes.
+func substituteAddresses(t *testing.T, gatewayURL string, substitutes map[netip.AddrPort]netip.AddrPort) string {
 	formatCandidate := func(address netip.AddrPort) string { return fmt.Sprintf("%s %d typ", address.Addr(), address.Port()) }
 	var replacements []string
-	for _, address := range hidden {
-		_, unanswered := listenUDP(t, "127.0.0.1")
-		replacements = append(replacements, formatCandidate(address), formatCandidate(unanswered))
+	for address, substitute := range substitutes {
+		replacements = append(replacements, formatCandidate(address), formatCandidate(substitute))
 	}
 	replacer := strings.NewReplacer(replacements...)
 	copyMessages := func(destination, source *websocket.Conn) {
