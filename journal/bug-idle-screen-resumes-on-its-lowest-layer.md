@@ -1,10 +1,18 @@
-# An idle screen resumes at half its resolution (open)
+# An idle screen started or resumed at half its resolution
 
 **Found by** an independent tester (a model). After a 2 s outage of a presenter whose canvas was idle, a viewer's 960x540 picture
-became 480x270 until the canvas changed, in 3 of 3 rounds. A real `getDisplayMedia` source was not tested.
+became 480x270 until the canvas changed, in 3 of 3 rounds. A late viewer got the same. Chromium's tab capture answers keyframe requests, and was not affected.
 
-**Cause.** The paused tile restarts on the lowest layer, the only one with [a cached chain](bug-idle-screen-loses-its-chain.md), and the source answers no keyframe request.
+**Cause.** Only the lowest layer had [a cached chain](bug-idle-screen-loses-its-chain.md), and the source answers no keyframe request.
 
-**No fix was tried.** A tile whose receiver has the upper layer's last frame could stay on that layer through the pause.
+**Fix.** A screen's upper layer has a chain too. After 3.5 s without a frame, a large tile starts from it, if it ends with the present picture and crosses the link in 3.5 s.
+The tile waits up to 1 s for the estimate, and keeps that layer while the screen is idle. Waiting in every case was tried first, and delayed the last picture of a small chain.
 
-**Test.** `TestIdleScreenKeepsItsUpperLayerAfterItsPresentersOutage`, an expected failure.
+With an idle 1080p canvas, a late viewer in Chromium and in Firefox had 540p before and 1080p after, also after the presenter's outage.
+
+**Cost.** Up to 4 MiB more for each screen, and up to 1 s for the first picture on a slow link.
+
+**Open.** A tile that already plays the lowest layer is not upgraded from the cache, since it would pass through earlier slides. The upper chain is not renewed
+at its limit, which would cost every viewer of every screen a keyframe each 14 s. It is also of no use if the screen changed while no tile needed that layer.
+
+**Tests.** `TestIdleScreenKeepsItsUpperLayerAfterItsPresentersOutage`, `TestLateViewerOfIdleScreenGetsItsUpperLayer`, and `idle_upper_layer_test.go`, in which `TestEnlargedTileOfIdleScreenGetsItsUpperLayer` is an expected failure.

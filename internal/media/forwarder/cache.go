@@ -20,28 +20,49 @@ const (
 	maxTailLength = 12
 )
 
-// frameCache owns the decodable frames of one track.
-type frameCache struct {
-	pool     *framePool
-	isScreen bool
-	// recent frames are kept for queues and retransmission, in order of expiry.
-	recent []*frame
-	// chain is the lowest layer's latest keyframe and every base temporal layer
-	// frame since. Replaying it starts a picture without asking the sender.
+// frameChain is a layer's latest keyframe and every base temporal layer
+// frame since. Replaying it starts a picture without asking the sender.
+type frameChain struct {
 	chain      []*frame
 	chainBytes int
 	// chainDelay is the time from the capture of the chain's latest frame to its arrival.
 	chainDelay time.Duration
+}
+
+// frameCache owns the decodable frames of one track.
+type frameCache struct {
+	// frameChain is that of the lowest layer.
+	frameChain
+
+	pool     *framePool
+	isScreen bool
+	// recent frames are kept for queues and retransmission, in order of expiry.
+	recent []*frame
+	// upper is the chain of a screen's upper layer. It is not renewed, since that would cost every viewer a keyframe each 14 s.
+	upper frameChain
 	// tails holds, for each layer of a screen, the latest frames of upper temporal layers since its keyframe.
 	tails [allocator.LayerCount][]*frame
 }
 
-// exceedsChainLimit reports whether the chain is beyond share of its limits.
-func (c *frameCache) exceedsChainLimit(share float64) bool {
-	if c.isScreen {
-		return float64(c.chainBytes) > share*maxScreenChainBytes || float64(len(c.chain)) > share*maxScreenChainLength
+// getChain returns nil for a layer that has no chain.
+func (c *frameCache) getChain(layer int) *frameChain {
+	switch {
+	case layer == 0:
+		return &c.frameChain
+	case layer == 1 && c.isScreen:
+		return &c.upper
+	default:
+		return nil
 	}
-	return float64(c.chainBytes) > share*maxChainBytes
+}
+
+// exceedsChainLimit reports whether the chain of layer is beyond share of its limits.
+func (c *frameCache) exceedsChainLimit(layer int, share float64) bool {
+	cached := c.getChain(layer)
+	if c.isScreen {
+		return float64(cached.chainBytes) > share*maxScreenChainBytes || float64(len(cached.chain)) > share*maxScreenChainLength
+	}
+	return float64(cached.chainBytes) > share*maxChainBytes
 }
 
 func (c *frameCache) addFrame(now eventloop.Time, f *frame) {
@@ -54,14 +75,15 @@ func (c *frameCache) addFrame(now eventloop.Time, f *frame) {
 			return
 		}
 	}
-	isChained := f.layer == 0 && f.temporal == 0
-	if isChained && (f.isKey || c.exceedsChainLimit(1)) {
-		c.dropChain(now)
+	cached := c.getChain(f.layer)
+	isChained := cached != nil && f.temporal == 0
+	if isChained && (f.isKey || c.exceedsChainLimit(f.layer, 1)) {
+		c.dropChain(now, cached)
 	}
-	if isChained && (f.isKey || len(c.chain) > 0) {
-		c.chain = append(c.chain, f)
-		c.chainBytes += len(f.data) + packetHeaderSize*len(f.packetEnds)
-		c.chainDelay = now.Sub(f.captureTime)
+	if isChained && (f.isKey || len(cached.chain) > 0) {
+		cached.chain = append(cached.chain, f)
+		cached.chainBytes += len(f.data) + packetHeaderSize*len(f.packetEnds)
+		cached.chainDelay = now.Sub(f.captureTime)
 		return
 	}
 	f.expiryTime = now.Add(frameLifetime)
@@ -77,9 +99,9 @@ func (c *frameCache) discardIfUnused(f *frame) {
 	}
 }
 
-func (c *frameCache) dropChain(now eventloop.Time) {
-	c.releaseFrames(now, &c.chain, len(c.chain))
-	c.chainBytes = 0
+func (c *frameCache) dropChain(now eventloop.Time, cached *frameChain) {
+	c.releaseFrames(now, &cached.chain, len(cached.chain))
+	cached.chainBytes = 0
 }
 
 // releaseFrames removes the first count of frames and lets them expire; a replay may still be in a queue.
@@ -93,7 +115,8 @@ func (c *frameCache) releaseFrames(now eventloop.Time, frames *[]*frame, count i
 
 // recycleFrames returns every frame to the pool.
 func (c *frameCache) recycleFrames(now eventloop.Time) {
-	c.dropChain(now)
+	c.dropChain(now, &c.frameChain)
+	c.dropChain(now, &c.upper)
 	for index := range c.tails {
 		c.releaseFrames(now, &c.tails[index], len(c.tails[index]))
 	}

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
 func TestIdleScreenKeepsItsUpperLayerAfterItsPresentersOutage(t *testing.T) {
-	expectedfailure.Mark(t, "the resumed tile restarts on the lowest layer, and the source answers no keyframe request")
 	const startTime, endTime = 12 * time.Second, 14 * time.Second
 	up := newLink(0, 0)
 	up.Rate = scenario.RateSchedule{{Rate: 20 * bwe.Mbps}, {At: startTime}, {At: endTime, Rate: 20 * bwe.Mbps}}

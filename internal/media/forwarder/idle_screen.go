@@ -17,7 +17,7 @@ func (t *track) isIdleScreen(now eventloop.Time) bool {
 
 // needsNewChain reports whether a screen should send a keyframe while it is active, before the cache must drop its chain.
 func (t *track) needsNewChain(now eventloop.Time) bool {
-	return t.isScreen() && !t.isIdleScreen(now) && t.cache.exceedsChainLimit(0.5)
+	return t.isScreen() && !t.isIdleScreen(now) && t.cache.exceedsChainLimit(0, 0.5)
 }
 
 // getIdleWait returns how long the tile has been stopped, and not paused, without a frame from its screen.
@@ -34,6 +34,34 @@ func (t *tile) isStoppedOnIdleScreen(now eventloop.Time) bool {
 		return t.getIdleWait(now) > unansweredScreenWait
 	}
 	return t.getIdleWait(now) > resumeWait
+}
+
+// isUpperLayerIdle reports whether a screen has sent no frame for unansweredScreenWait, and its upper layer ends with its present picture.
+func (t *track) isUpperLayerIdle(now eventloop.Time) bool {
+	upper := &t.layers[1]
+	return t.isScreen() && now.Sub(t.frameTime) > unansweredScreenWait && !upper.isBroken && upper.blockedTime == 0 &&
+		t.layers[0].captureTime.Sub(upper.captureTime) <= captureTolerance
+}
+
+// canUseUpperChain reports whether the chain of an idle screen's upper layer suits the tile, whatever its link.
+func (t *tile) canUseUpperChain(now eventloop.Time) bool {
+	chain := t.track.cache.upper.chain
+	return len(chain) > 0 && t.track.isUpperLayerIdle(now) && t.getMaxLayer() > 0 && t.canDecode(chain[0])
+}
+
+// getReplayLayer returns the layer whose chain starts the tile. A later upgrade from the cache would rewind it.
+func (t *tile) getReplayLayer(now eventloop.Time) int {
+	estimate := t.receiver.downlink.estimate
+	if t.canUseUpperChain(now) && t.getKeyframeBitrate(1) <= estimate && estimate.GetDuration(t.track.cache.upper.chainBytes) < unansweredScreenWait {
+		return 1
+	}
+	return 0
+}
+
+// awaitsEstimate reports whether the tile's replay waits for the probes that may raise the estimate to what the upper chain needs.
+func (t *tile) awaitsEstimate(now eventloop.Time) bool {
+	return t.canUseUpperChain(now) && t.getReplayLayer(now) == 0 &&
+		(!t.receiver.isConnected || now.Sub(max(t.pauseTime, t.receiver.connectionTime)) <= resumeWait)
 }
 
 // awaitsIdleSender reports whether only the sender can give the tile a picture. One that the previous owner sent is still valid.

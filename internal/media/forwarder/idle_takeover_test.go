@@ -20,7 +20,6 @@ func TestLateViewerOfScreenThatWasIdleThroughATakeoverGetsAPicture(t *testing.T)
 }
 
 func TestLateViewerOfIdleScreenGetsItsUpperLayer(t *testing.T) {
-	expectedfailure.Mark(t, "only the lowest layer has a cached chain, and the source answers no keyframe request")
 	screen := newTestCall(t).addStillScreen(goodLink, [2]uint32{10_000, 20_000})
 	screen.call.loop.RunFor(2 * time.Second)
 	screen.isIdle = true

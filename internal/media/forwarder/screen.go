@@ -139,3 +139,12 @@ func (c *encodingControl) pollScreenTrial(now eventloop.Time) {
 		trial.freeTime, trial.delay = now, screenTrialFactor*trial.delay
 	}
 }
+
+// preservesSenderEstimate reports whether transport feedback names only the latest packet, so that the sender's probes yield no result.
+// Chromium probes at twice the bitrate of its active layers, and lowers its estimate to the result. While no tile needs an upper
+// layer, that is too low to restart a screen's, and one lost probe then delays the restart by 5 to 12 s.
+// A sender needs its probes until that layer has run, and to recover from steering.
+func (c *encodingControl) preservesSenderEstimate(now eventloop.Time) bool {
+	return c.uplink.tracks[1].layers[1].stream != nil && !c.uplink.steering.isActive &&
+		now.Sub(max(c.neededTimes[0][1], c.neededTimes[1][1])) >= layerIdleTime
+}

@@ -117,3 +117,6 @@ func (r *Recorder) AppendFeedback(buffer []byte, senderSSRC, mediaSSRC uint32) [
 	r.feedbackCount++
 	return rtppacket.FinishRTCP(buffer, start)
 }
+
+// SkipToLatest leaves every pending packet but the latest unreported.
+func (r *Recorder) SkipToLatest() { r.reportStart = max(r.reportStart, r.end-1) }
