@@ -7,6 +7,8 @@
 **Fix.** While a connected member is over 5 s behind, and for 60 s after that, the room's messages expire only by size. Each replication carries the remaining time.
 A position for each absent member was rejected: the owner does not know how much of what it sent has arrived.
 
+On real processes, a slow reader was offline for 10 s after 90 s, and its owner was killed. It got 276 of 330 messages before the fix, and all after it. The run with 3,000 members was not repeated.
+
 **Cost.** Such a room keeps up to 4 MiB on its owner and standbys for longer.
 
 **Test.** `TestMemberThatReconnectsDuringALongReplayLosesNoMessage` in `internal/sfu/control`.

@@ -21,7 +21,7 @@ Real processes ran with BBR, and Go SDK clients. TCP and a voice shared a link o
 
 **Cost.** One field in a delivery, which 7f5a4ee ignores. A file that follows a stream or another file within 16 s is unpaced while it is being sent.
 
-**Still open.** A stream whose first seconds exceed the link looks like a file, and loses one or two periods. Streams lose more audio than at 7f5a4ee; the cause was not found.
+**Still open.** A stream whose first seconds exceed the link looks like a file, and loses one or two periods. Streams lost more audio than at 7f5a4ee, for [causes that were found later](bug-last-fragment-not-compressed.md).
 `TestBulkDataLeavesBitrateForAudioThroughoutATransfer` still fails: a socket that drains at once says nothing of the link's rate, so the gateway must fill the link to measure it. A control on TCP's round trip might avoid that, and was not tried.
 
 **Test.** `TestPacingDoesNotDelayAStreamThatTheLinkCarries`.

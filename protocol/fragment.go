@@ -13,10 +13,11 @@ type Fragment struct {
 	IsLast bool   `json:"last,omitempty"`
 }
 
-// SplitMessage divides an encoded message between characters.
+// SplitMessage divides an encoded message between characters, into parts of about equal size. A short remainder would not be compressed.
 func SplitMessage(message []byte) (fragments []Fragment) {
 	for len(message) > FragmentBytes {
-		length := FragmentBytes
+		fragmentCount := (len(message) + FragmentBytes - 1) / FragmentBytes
+		length := len(message) / fragmentCount
 		for !utf8.RuneStart(message[length]) {
 			length--
 		}

@@ -22,8 +22,8 @@ const (
 	// maxUnsentBytes is what the kernel may hold unsent. A heartbeat or an offer cannot overtake those bytes.
 	maxUnsentBytes = 8 << 10
 	// minCompressedBytes selects offers and large rosters, which would take over a second on a
-	// weak link. A lower threshold spends the compressor's set-up cost on routine messages.
-	minCompressedBytes = 4 << 10
+	// weak link, and every fragment. A lower threshold spends the compressor's set-up cost on routine messages.
+	minCompressedBytes = protocol.FragmentBytes / 2
 	// maxDiscardedBytes is how much of an oversized message is skipped before the connection
 	// is closed. It also bounds the work of inflating one message.
 	maxDiscardedBytes = 16 << 20

@@ -141,3 +141,20 @@ func TestShutdownIsNotReportedAsAClientsClose(t *testing.T) {
 		t.Fatal("HandleClose was called for a connection that the gateway's shutdown has closed")
 	}
 }
+
+func TestEveryFragmentIsLargeEnoughToBeCompressed(t *testing.T) {
+	for _, character := range []string{"x", "\U0001F600"} {
+		for count := protocol.FragmentBytes/len(character) + 1; count*len(character) <= protocol.MaxMessageBytes; count += 127 {
+			message, joined := bytes.Repeat([]byte(character), count), ""
+			for index, fragment := range protocol.SplitMessage(message) {
+				joined += fragment.Text
+				if size := len(protocol.ServerMessage{Fragment: &fragment}.Encode()); size < minCompressedBytes || len(fragment.Text) > protocol.FragmentBytes {
+					t.Fatalf("fragment %d of %d bytes has size %d, expected at least %d, and a text of at most %d", index, len(message), size, minCompressedBytes, protocol.FragmentBytes)
+				}
+			}
+			if joined != string(message) {
+				t.Fatalf("the fragments of %d bytes do not form the message", len(message))
+			}
+		}
+	}
+}

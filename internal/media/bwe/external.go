@@ -60,7 +60,7 @@ func (e *BacklogEstimator) handleExternalDelay(now eventloop.Time) {
 	e.queue.sharedUntil = max(e.queue.sharedUntil, now.Add(externalHoldTime))
 	e.peakCapacity = max(e.peakCapacity, minSharedCapacity.Scale(1/fairShare)+Kbps)
 	if isBelowMinimum {
-		e.capacity, e.prober.nextTime = minSharedCapacity, now
+		e.capacity = minSharedCapacity
 	}
 }
 
