@@ -4,6 +4,7 @@ import { launchChromium } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { pressWithControl } from './harness/keyboard.js';
 import { waitUntil } from './harness/process.js';
 
 /** Runs in the page: each capture waits until the test finishes it, or fails with `errorName` if that is set. */
@@ -108,6 +109,16 @@ test("the meeting page's device buttons", async (context) => {
       await session.send('Input.dispatchKeyEvent', { type: 'rawKeyDown', key: offKey, code: 'KeyM' });
       assert.deepEqual(await listPressedSources(), [], `after key "${offKey}"`);
     }
+  });
+
+  await context.test('follow Control shortcuts while a device menu has the focus', async () => {
+    await page.click('[aria-controls=settings-panel]');
+    await page.focus('#settings-panel select');
+    for (const expectedSources of [['Microphone'], []]) {
+      await pressWithControl(page, 'd');
+      assert.deepEqual(await listPressedSources(), expectedSources);
+    }
+    await page.keyboard.press('Escape');
   });
 
   await context.test('name every muted source until it is on again', async () => {

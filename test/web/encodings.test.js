@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { computeEncodings } from '../../web/sdk/encodings.js';
+import { computeEncodings, mergeSpatialLayers } from '../../web/sdk/encodings.js';
 import { acceptAudioNack, markPausedLayers } from '../../web/sdk/sdp.js';
 
 for (const { captureHeight, requested, expectedHeights } of [
@@ -56,4 +56,22 @@ test('audio NACK is added once, and only beside audio RED', () => {
   const red = 'a=rtpmap:63 red/48000/2\r\n';
   assert.equal(acceptAudioNack(acceptAudioNack(opus + red)), `${opus}a=rtcp-fb:111 nack\r\n${red}`);
   assert.equal(acceptAudioNack(opus), opus);
+});
+
+// Each threshold is the bitrate from which libwebrtc's SVC allocator enables the top layer.
+for (const { captureHeight, requested, threshold } of [
+  { captureHeight: 480, requested: [], threshold: 448_000 },
+  { captureHeight: 520, requested: [], threshold: 497_000 },
+  { captureHeight: 1080, requested: [true, true, false], threshold: 523_000 },
+  { captureHeight: 1440, requested: [], threshold: 1_959_000 },
+]) {
+  test(`a ${captureHeight}p VP9 camera steered to [${requested}] has the bitrate for its top layer`, () => {
+    const steering = requested.map((active) => ({ active }));
+    const [{ maxBitrate }] = mergeSpatialLayers(computeEncodings('camera', captureHeight, steering), captureHeight);
+    assert.ok(maxBitrate > threshold && maxBitrate < 1.2 * threshold, `maxBitrate is ${maxBitrate}`);
+  });
+}
+
+test('a 720p VP9 camera has 70% of the simulcast bitrate', () => {
+  assert.equal(mergeSpatialLayers(computeEncodings('camera', 720, []), 720)[0].maxBitrate, 1_484_000);
 });

@@ -72,3 +72,14 @@ test('restoreChoices opens no device once the join has started', async (context)
     assert.equal(mock.callCount(), hasStartedJoin ? 0 : 2);
   }
 });
+
+test('a choice lasts for the page if the browser blocks site data', () => {
+  installPage(`${LINK}&microphone=off`);
+  Object.defineProperty(globalThis, 'localStorage', {
+    get() {
+      throw new DOMException('The operation is insecure.', 'SecurityError');
+    },
+  });
+  importDisabledSources();
+  assert.deepEqual(listEnabledSources(), ['camera']);
+});

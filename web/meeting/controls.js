@@ -61,7 +61,8 @@ export function bindShortcuts(showHint) {
       return;
     }
     const button = buttonsByShortcut.get(`${hasModifier ? 'Control+' : ''}${getShortcutKey(event)}`);
-    if (!button?.checkVisibility() || event.target instanceof HTMLSelectElement) return;
+    // In a menu, a letter selects an option.
+    if (!button?.checkVisibility() || (!hasModifier && event.target instanceof HTMLSelectElement)) return;
     event.preventDefault();
     const { source } = button.dataset;
     if (source && !hasModifier && !button.disabled && button.ariaPressed !== 'true') {

@@ -3,6 +3,7 @@ import { isCharacterKey } from './controls.js';
 import { cloneTemplate, getElement, setText } from './dom.js';
 import { listEnabledSources } from './link.js';
 import { NO_PUBLISH_MESSAGE, describeCaptureError } from './messages.js';
+import { getPreference, setPreference } from './preferences.js';
 
 /** @type {Partial<Record<string, Source>>} */
 const SOURCES_BY_KIND = { audioinput: 'microphone', videoinput: 'camera' };
@@ -67,7 +68,7 @@ export class Devices {
   async restoreChoices() {
     const sources = this.#hasStartedJoin ? [] : listEnabledSources();
     await Promise.all(sources.map((source) => this.#setEnabled(source, true)));
-    const outputId = localStorage.getItem('audiooutput');
+    const outputId = getPreference('audiooutput');
     if (outputId && (await listDevices('audiooutput')).some(({ deviceId }) => deviceId === outputId)) {
       await this.#selectDevice('audiooutput', outputId);
     }
@@ -81,7 +82,7 @@ export class Devices {
   /** @param {Source} source */
   #toggleSource(source) {
     const isEnabled = !this.#isRequested(source);
-    localStorage.setItem(source, isEnabled ? 'on' : 'off');
+    setPreference(source, isEnabled ? 'on' : 'off');
     return this.#setEnabled(source, isEnabled);
   }
 
@@ -113,7 +114,7 @@ export class Devices {
    * @param {string} deviceId
    */
   async #selectDevice(kind, deviceId) {
-    localStorage.setItem(kind, deviceId);
+    setPreference(kind, deviceId);
     const source = SOURCES_BY_KIND[kind];
     if (source) return this.#isRequested(source) ? this.#setEnabled(source, true) : undefined;
     this.#clearProblem(kind);
@@ -137,7 +138,7 @@ export class Devices {
 
   /** @param {Source} source */
   #handleMute(source) {
-    localStorage.setItem(source, 'off');
+    setPreference(source, 'off');
     // The SDK has disabled the source. This cancels a change of device that it has not been asked for yet.
     this.#startingRequests.delete(source);
     this.#mutedSources.add(source);
@@ -185,7 +186,7 @@ export class Devices {
       const devices = await listDevices(kind);
       const source = SOURCES_BY_KIND[kind];
       const selectedId =
-        (source && tracks.get(source)?.mediaStreamTrack?.getSettings().deviceId) ?? localStorage.getItem(kind);
+        (source && tracks.get(source)?.mediaStreamTrack?.getSettings().deviceId) ?? getPreference(kind);
       menu.replaceChildren(
         ...devices.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === selectedId)),
       );
@@ -208,6 +209,6 @@ async function listDevices(kind) {
  * @param {string} kind
  */
 async function getDeviceConstraint(kind) {
-  const chosenId = localStorage.getItem(kind) ?? undefined;
+  const chosenId = getPreference(kind) ?? undefined;
   return (await listDevices(kind)).some(({ deviceId }) => deviceId === chosenId) ? { exact: chosenId } : chosenId;
 }

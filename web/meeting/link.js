@@ -1,6 +1,7 @@
 /** @import { VideoCodec } from '../sdk/encodings.js' */
 
 import { getSignallingUrl } from '../sdk/signalling.js';
+import { getPreference, setPreference } from './preferences.js';
 
 const PROBE_TIMEOUT_MS = 3000;
 const DEVICE_SOURCES = /** @type {const} */ (['microphone', 'camera']);
@@ -68,14 +69,14 @@ export async function findReachableAddress() {
 
 /** Returns the sources that the user has not turned off at this origin. */
 export function listEnabledSources() {
-  return DEVICE_SOURCES.filter((source) => localStorage.getItem(source) !== 'off');
+  return DEVICE_SOURCES.filter((source) => getPreference(source) !== 'off');
 }
 
 /** Moves `microphone=off` and `camera=off` from the address to localStorage, so that a reload keeps later choices. */
 export function importDisabledSources() {
   const parameters = new URLSearchParams(location.hash.slice(1));
   for (const source of DEVICE_SOURCES.filter((source) => parameters.get(source) === 'off')) {
-    localStorage.setItem(source, 'off');
+    setPreference(source, 'off');
     parameters.delete(source);
     history.replaceState(null, '', `#${parameters}`);
   }

@@ -1,6 +1,7 @@
 /** @import { Room } from '../sdk/index.js' */
 /** @import { MeetingLink } from './link.js' */
 import { getElement, setText, setVisible, showScreen } from './dom.js';
+import { getPreference, setPreference } from './preferences.js';
 
 /** A join takes well under this long while the cluster is healthy. */
 const SLOW_JOIN_MS = 3000;
@@ -26,7 +27,7 @@ export async function runPrejoin(room, link) {
   };
 
   setText('#prejoin-title', `Join ${link.room}`);
-  nameInput.value = link.name || localStorage.getItem('name') || '';
+  nameInput.value = link.name || getPreference('name') || '';
   nameInput.readOnly = Boolean(link.name);
   room.on('localTrackChanged', renderPreview);
   showScreen('prejoin');
@@ -35,7 +36,7 @@ export async function runPrejoin(room, link) {
   await new Promise((resolve) => {
     getElement('#join-form', HTMLFormElement).onsubmit = (event) => resolve(event.preventDefault());
   });
-  if (!link.name) localStorage.setItem('name', nameInput.value);
+  if (!link.name) setPreference('name', nameInput.value);
   joinButton.disabled = true;
   joinButton.textContent = 'Joining…';
   const slowJoinTimer = setTimeout(() => setText('#join-status', SLOW_JOIN_MESSAGE), SLOW_JOIN_MS);

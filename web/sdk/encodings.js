@@ -4,6 +4,10 @@
 
 /** VP9 reaches the quality of VP8 at this share of the bitrate. */
 const VP9_BITRATE_SHARE = 0.7;
+/** libwebrtc gives each spatial layer this share of the bitrate of the one above. */
+const SPATIAL_LAYER_SHARE = 0.55;
+/** Covers libwebrtc's rounding of layer sizes and bitrates. */
+const SPATIAL_THRESHOLD_MARGIN = 1.03;
 
 /** The simulcast layers of each source, lowest first. Each has twice the height of the one below. */
 const LAYERS = {
@@ -48,11 +52,24 @@ export function computeEncodings(source, captureHeight, steering) {
 }
 
 /**
+ * Returns the bitrate under which Chromium leaves out the top spatial layer.
+ * That layer's share must reach a minimum, which grows with the square root of its pixel count.
+ * @param {number} topHeight The height of a 16:9 picture with as many pixels as the top layer.
+ * @param {number} layerCount
+ */
+function computeSpatialThreshold(topHeight, layerCount) {
+  if (layerCount === 1 || topHeight === Infinity) return 0;
+  const topMinimum = 600 * Math.sqrt((topHeight ** 2 * 16) / 9) - 95_000;
+  return (SPATIAL_THRESHOLD_MARGIN * topMinimum * (1 - SPATIAL_LAYER_SHARE ** layerCount)) / (1 - SPATIAL_LAYER_SHARE);
+}
+
+/**
  * Returns the VP9 SVC equivalent of simulcast encodings: the first encoding carries
  * every spatial layer up to the highest active one, and the others are inactive.
  * @param {ReturnType<typeof computeEncodings>} simulcast
+ * @param {number} captureHeight As for `computeEncodings`.
  */
-export function mergeSpatialLayers(simulcast) {
+export function mergeSpatialLayers(simulcast, captureHeight) {
   const layers = simulcast.slice(
     0,
     Math.max(
@@ -60,9 +77,12 @@ export function mergeSpatialLayers(simulcast) {
       simulcast.findLastIndex(({ active }) => active),
     ) + 1,
   );
+  const topLayer = layers[layers.length - 1];
+  const nominalBitrate = VP9_BITRATE_SHARE * layers.reduce((sum, { maxBitrate }) => sum + maxBitrate, 0);
+  const threshold = computeSpatialThreshold(captureHeight / topLayer.scaleResolutionDownBy, layers.length);
   const merged = {
-    ...layers[layers.length - 1],
-    maxBitrate: Math.round(VP9_BITRATE_SHARE * layers.reduce((sum, { maxBitrate }) => sum + maxBitrate, 0)),
+    ...topLayer,
+    maxBitrate: Math.round(Math.max(nominalBitrate, threshold)),
     scalabilityMode: layers.length > 1 ? `L${layers.length}T3_KEY` : 'L1T3',
   };
   return simulcast.map((encoding, index) => (index === 0 ? merged : { ...encoding, active: false }));

@@ -69,8 +69,9 @@ async function configureLayers(sender, source, track, steering, preferredCodec) 
   const findCodec = (/** @type {VideoCodec} */ name) =>
     parameters.codecs.find(({ mimeType }) => mimeType.toLowerCase() === `video/${name}`);
   const codec = (isSupported && findCodec(preferredCodec)) || findCodec('vp8');
-  const simulcast = computeEncodings(source, getCaptureHeight(track), steering[source] ?? []);
-  const layers = codec === findCodec('vp9') ? mergeSpatialLayers(simulcast) : simulcast;
+  const captureHeight = getCaptureHeight(track);
+  const simulcast = computeEncodings(source, captureHeight, steering[source] ?? []);
+  const layers = codec === findCodec('vp9') ? mergeSpatialLayers(simulcast, captureHeight) : simulcast;
   parameters.encodings.forEach((encoding, index) => Object.assign(encoding, layers[index], { codec }));
   await sender.setParameters(parameters);
 }

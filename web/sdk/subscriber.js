@@ -6,11 +6,25 @@ import { ScreenRecovery } from './screen-recovery.js';
 const UPDATE_DELAY_MS = 30;
 /** Heights are rounded up to a multiple of this, which divides every layer height, so that a resize sends few messages. */
 const HEIGHT_STEP = 90;
-/** The protocol's limit on video slots; further tiles could never play. */
-const MAX_TILE_COUNT = 32;
+/** Pixels by which a picture may exceed a step, since a scaled layer's aspect ratio is inexact. */
+const HEIGHT_TOLERANCE = 4;
+/** The protocol's limit on tiles. The server reports those beyond the video slots as paused. */
+const MAX_TILE_COUNT = 256;
 /** No event reports that an element has moved to another window. Its video can pause for this long after a move. */
 const DOCUMENT_POLL_INTERVAL_MS = 1000;
 const DOCUMENT_EVENTS = ['visibilitychange', 'enterpictureinpicture', 'leavepictureinpicture'];
+
+/**
+ * Returns the shorter side of the displayed picture, by which the server compares layers.
+ * It is at least that of a 16:9 picture, which is assumed until the first frame.
+ * @param {HTMLVideoElement} element
+ */
+function getRequiredHeight({ clientWidth, clientHeight, videoWidth, videoHeight }) {
+  const widescreenHeight = Math.min(clientHeight, (clientWidth * 9) / 16);
+  if (!videoWidth || !videoHeight) return widescreenHeight;
+  const scale = Math.min(clientWidth / videoWidth, clientHeight / videoHeight);
+  return Math.max(widescreenHeight, scale * Math.min(videoWidth, videoHeight) - HEIGHT_TOLERANCE);
+}
 
 /** Watches an element's size and visibility from its own window, since a hidden window runs no observers. */
 class ElementWatcher {
@@ -37,6 +51,7 @@ class ElementWatcher {
       observer.observe(element);
       signal.addEventListener('abort', () => observer.disconnect());
     }
+    element.addEventListener('resize', handleChange, { signal });
     for (const name of DOCUMENT_EVENTS) this.document.addEventListener(name, handleChange, { signal });
   }
 
@@ -149,8 +164,7 @@ export class Subscriber {
     const heights = new Map();
     for (const [element, { track, isVisible }] of this.#elements) {
       if (!isVisible) continue;
-      // Layers are 16:9, so the width limits the picture in a narrow element.
-      const height = Math.min(element.clientHeight, (element.clientWidth * 9) / 16);
+      const height = getRequiredHeight(element);
       heights.set(track, Math.max(heights.get(track) ?? HEIGHT_STEP, Math.ceil(height / HEIGHT_STEP) * HEIGHT_STEP));
     }
     return [...heights]
