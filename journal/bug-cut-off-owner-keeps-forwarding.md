@@ -47,3 +47,5 @@ The suspension, its two later adjustments and the rule about half of the nodes a
 
 **Tests.** `TestMediaContinuesOnANodeThatHasLostTheStoreEveryGatewayAndEveryNode` fails with the suspension. The expected failures are `TestRemovalIsUnavailableWhileAnOwnerWithoutAGatewayServesTheMember`,
 `TestRemovalIsUnavailableWhileStandbysWithoutAGatewayServeTheMember` and `TestRepeatedEndIsUnavailableAfterADayOfPartition`.
+
+**Later.** The first two of those are [fixed without a suspension](bug-partition-without-gateway-confirmed.md).

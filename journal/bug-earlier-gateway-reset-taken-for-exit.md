@@ -20,3 +20,5 @@ The earlier test and 384 variants of it missed this, because they refused the co
 `TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitLongAgo` is an expected failure. The same 4.5 s rule for a lost previous owner is unchanged, and was not tested with a reset.
 
 **Tests.** The two tests in `earlier_loss_test.go` whose names end with `SeemedToExitEarlier`; both failed before.
+
+**Later.** [A list has replaced the digest](bug-gateway-digest-blocks-ends.md), which fixes the open cases.

@@ -15,3 +15,5 @@ The comparison with the owner's loss uses two nodes' wall clocks, as the 9 s do.
 `TestRemovalIsUnavailableWhileAStandbyServesOnlyReplacedMembers`. The undone rule covered three of that test's four cases, since the owner crashes too. No other fix has been attempted.
 
 **Tests.** `TestMembersThatWereReplacedBeforeACrashAreNotRecorded`, and `TestRemovalIsUnavailableAtTheNextOwnerWhileAStandbyServesAReplacedMember` for the opposite case. That one also passes if every replacement is omitted, so it does not test the 1.2 s limit.
+
+**Later.** The open case is [fixed](bug-host-crash-blocks-ends.md).

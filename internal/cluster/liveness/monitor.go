@@ -57,6 +57,8 @@ type Peer struct {
 	Incarnation  uint64
 	Load         wire.Load
 	AnsweredTime eventloop.Time
+	// Gateways is from the latest reply that had a list.
+	Gateways wire.GatewayList
 	// RoundTrip is the time that a reply takes when nothing delays it. Before the first reply it is an estimate that includes a new connection.
 	RoundTrip time.Duration
 	// InputTime is when any message last arrived from the peer. The caller sets it.
@@ -124,6 +126,9 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	}
 	peer.measureRoundTrip(reply)
 	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
+	if reply.Gateways != nil {
+		peer.Gateways = *reply.Gateways
+	}
 	for len(peer.unanswered) > 0 && peer.unanswered[0].sendTime <= reply.SendTime {
 		peer.unanswered = peer.unanswered[1:]
 	}
@@ -168,7 +173,9 @@ func (p *Peer) SendHeartbeat() {
 		p.unanswered = p.unanswered[:1]
 	}
 	p.unanswered = append(p.unanswered, sent)
-	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat, IsSaturated: p.monitor.IsSaturated}})
+	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{
+		SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat, IsSaturated: p.monitor.IsSaturated, GatewayDigest: p.Gateways.Digest,
+	}})
 }
 
 // GetDelay returns the running time for which the reply to the oldest unanswered heartbeat has been overdue, or 0.

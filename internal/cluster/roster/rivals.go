@@ -10,10 +10,14 @@ type Rivals struct {
 	// NodeAddresses are those nodes, and GatewayAddresses the gateways that were lost with them.
 	NodeAddresses    []string `json:"nodes"`
 	GatewayAddresses []string `json:"gateways"`
+	// HasNoGateway means that one of them was lost with clients of a reachable gateway, so the return of GatewayAddresses proves nothing.
+	HasNoGateway bool `json:"noGateway,omitempty"`
 	// MemberIDs are the present and former members that they may serve.
 	MemberIDs []protocol.MemberID `json:"members"`
 	// Identities has the identity of each of MemberIDs, which outlasts its leave in the log.
 	Identities map[protocol.MemberID]string `json:"identities"`
+	// EndedVersion is the roster version of the latest end that was answered with ErrorUnavailable, or 0.
+	EndedVersion uint64 `json:"endedVersion,omitempty"`
 	// ExpiryMillis is on the wall clock.
 	ExpiryMillis int64 `json:"expiry"`
 }

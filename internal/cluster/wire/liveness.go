@@ -18,6 +18,14 @@ type Heartbeat struct {
 	StoreFormat int
 	// IsSaturated means that a gateway's writes wait for its CPU, so that its clients may time out and fail to resume.
 	IsSaturated bool
+	// GatewayDigest is that of the latest GatewayList that the sender has from the node, or 0.
+	GatewayDigest uint64
+}
+
+// GatewayList has the addresses of the gateways that are connected to a node, and a digest of them.
+type GatewayList struct {
+	Digest    uint64
+	Addresses []string
 }
 
 // HeartbeatReply is sent only while the node's media workers run.
@@ -39,6 +47,8 @@ type HeartbeatReply struct {
 	RoomVersions RoomVersions
 	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
 	HasUnwrittenCopies bool
+	// Gateways is set for a node whose Heartbeat has another digest. An older program omits it.
+	Gateways *GatewayList
 }
 
 // Alert names nodes whose heartbeat reply to one gateway is late. That gateway
@@ -78,8 +88,6 @@ type Load struct {
 	StoreReplyAge time.Duration `json:"-"`
 	// HasGateway means that some gateway reaches the node.
 	HasGateway bool `json:"-"`
-	// GatewayDigest identifies the set of gateways that are connected to the node. It is 0 from an older program.
-	GatewayDigest uint64 `json:"-"`
 }
 
 // IsDegraded reports whether the node should get new work only as a last resort.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -96,7 +95,6 @@ func TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitEarlier(t *testing.
 }
 
 func TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitLongAgo(t *testing.T) {
-	expectedfailure.Mark(t, "a node retains a gateway's broken link for only 10 minutes")
 	checkEndAfterGatewayReset(t, 11*time.Minute)
 }
 

@@ -5,13 +5,9 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
-const outdatedDigestReason = "a lost node's last GatewayDigest is compared with the owner's present one, so an earlier gateway exit counts as a partition"
-
 func TestEndIsConfirmedIfAGatewayExitsBetweenTwoNodeCrashes(t *testing.T) {
-	expectedfailure.Mark(t, outdatedDigestReason)
 	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 	member := startMixedRoom(c, 0)[0]
 	owner, standby := c.GetRoles(room)
@@ -23,7 +19,6 @@ func TestEndIsConfirmedIfAGatewayExitsBetweenTwoNodeCrashes(t *testing.T) {
 }
 
 func TestEndIsConfirmedIfAGatewayStartsJustAfterAStandbyCrash(t *testing.T) {
-	expectedfailure.Mark(t, outdatedDigestReason)
 	c, clients, _ := startAudioCall(t, controltest.Options{NodeCount: 4, ZoneCount: 3, GatewayCount: 3})
 	c.Gateways[0].Kill()
 	c.Gateways[2].Kill()

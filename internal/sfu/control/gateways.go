@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -40,7 +39,7 @@ type gatewayLink struct {
 	address  string
 	id       uint64
 	isBroken bool
-	// addressHash is the link's term in the node's GatewayDigest.
+	// addressHash is the link's term in the digest of the node's wire.GatewayList.
 	addressHash uint64
 	// hasExited means that the connection closed sooner than a silence would have closed it.
 	hasExited bool
@@ -105,25 +104,11 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		reply.CommonStoreFormat = n.monitor.GetCommonFormat()
 		if link := n.gateways.Get(address); link != nil {
 			reply.RoomVersions = link.takeRoomVersions()
+		} else {
+			reply.Gateways = n.getChangedGatewayList(heartbeat.GatewayDigest)
 		}
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})
 	})
-}
-
-// getGatewayDigest returns wire.Load.GatewayDigest.
-func (n *Node) getGatewayDigest() uint64 {
-	digest := uint64(1)
-	for _, link := range n.gateways.ListValues() {
-		if !link.isBroken {
-			digest += link.addressHash
-		}
-	}
-	return digest
-}
-
-// hasDifferentGateways reports whether peer, at its last reply, may have been connected to a gateway that this node is not.
-func (n *Node) hasDifferentGateways(peer *liveness.Peer) bool {
-	return peer.Load.GatewayDigest != n.getGatewayDigest()
 }
 
 // getExpiryClock returns the earliest clock of this node and its gateways, or 0 if it has no gateway.
@@ -258,6 +243,9 @@ func (a *attachment) sendFinal(message protocol.ServerMessage) {
 }
 
 func (a *attachment) refuse(err *protocol.Error) {
+	if isResume := a.member == nil && a.request.Member.ID != 0; isResume && !a.isClosed && err.Code == protocol.ErrorLeft && err.LeaveReason != protocol.LeaveRosterLost {
+		a.room.removeExposedMember(a.request.Member.ID)
+	}
 	err.IsFatal = true
 	a.sendFinal(protocol.ServerMessage{Error: err})
 }

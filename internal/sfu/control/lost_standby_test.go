@@ -23,10 +23,8 @@ var adminOperations = map[string]adminOperation{
 	},
 }
 
-// checkOperationCode runs the named operation on member through Gateways[1]. An empty expected code means success.
-func checkOperationCode(t *testing.T, c *cluster, name string, member *client, expected protocol.ErrorCode) {
-	t.Helper()
-	var actual protocol.ErrorCode
+// runOperation runs the named operation on member through Gateways[1]. An empty code means success.
+func runOperation(c *cluster, name string, member *client) (actual protocol.ErrorCode) {
 	isDone := false
 	c.Gateways[1].Run(func() {
 		adminOperations[name](c.Gateways[1].Gateway, member.Claims.Identity, func(err *protocol.Error) {
@@ -36,7 +34,12 @@ func checkOperationCode(t *testing.T, c *cluster, name string, member *client, e
 		})
 	})
 	c.WaitUntil(10*time.Second, "the operation is answered", func() bool { return isDone })
-	if actual != expected {
+	return actual
+}
+
+func checkOperationCode(t *testing.T, c *cluster, name string, member *client, expected protocol.ErrorCode) {
+	t.Helper()
+	if actual := runOperation(c, name, member); actual != expected {
 		t.Fatalf("the code of %s is %q, expected %q", name, actual, expected)
 	}
 }
@@ -137,6 +140,7 @@ func TestLostStandbyDoesNotPreventTheRemovalOfLaterMembers(t *testing.T) {
 				c.Loop.RunFor(2 * time.Second)
 			}
 			killStandbyAndGateway(c)
+			clients[0].IsOffline = earlierExit == "removal after the crash"
 			c.Loop.RunFor(time.Second)
 			var expectedEndCode protocol.ErrorCode
 			switch earlierExit {

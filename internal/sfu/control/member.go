@@ -39,6 +39,8 @@ type member struct {
 	joinTime eventloop.Time
 	// refusalTime is when its resume was last refused because another node seemed to serve the room.
 	refusalTime eventloop.Time
+	// rejoinRequestTime is when its client last asked this owner for a rejoin, or 0.
+	rejoinRequestTime eventloop.Time
 	// stalledSessionTime is the start of its latest session that was replaced in a stalled handshake, or 0.
 	stalledSessionTime eventloop.Time
 	// hasDeparted means that its media has stopped when a node beyond a partition could have taken the room.

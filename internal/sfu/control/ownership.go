@@ -60,14 +60,14 @@ type ownershipProof struct {
 	// lostAddresses are those of that majority, and lossVersion bounds the IDs of the members that it has.
 	lostAddresses []string
 	lossVersion   uint64
-	// hasDifferentGateways is Node.hasDifferentGateways for any of lostAddresses.
-	hasDifferentGateways bool
+	// lostGatewayAddresses are those of the gateways that may be on its side.
+	lostGatewayAddresses []string
 	lostStandbys         []*lostStandby
+	// previousOwner is the node from which the room was taken, or nil if this one has not watched it.
+	previousOwner *liveness.Peer
 	// removalTime, on the loop's clock, is that of the latest request to remove or mute a member or to end the room, or 0.
 	removalTime eventloop.Time
-	// clientRemovalTime, on the loop's clock, is when a member with media last left without asking to, or 0.
-	clientRemovalTime eventloop.Time
-	rivals            rivalRecord
+	rivals      rivalRecord
 }
 
 // isReplyAwaited reports whether the standby has yet to answer a heartbeat from after requestTime.
@@ -222,7 +222,6 @@ func (r *room) updateDoubt() {
 	}
 	proof.hasLostClients = r.checkDepartures()
 	r.updateRivalMajority()
-	r.updateLostStandbys()
 	r.updateRivalRecord()
 	proof.isOverdue = proof.hasLostClients || proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
 }
@@ -382,27 +381,10 @@ func (l *gatewayLink) isSilent() bool {
 	return l.node.monitor.GetRunningTime().Sub(l.receiveTime) > l.node.getMaxGatewaySilence()
 }
 
-// listLostGateways returns the addresses of the gateways that are silent or have exited.
-func (n *Node) listLostGateways() (addresses []string) {
-	for _, link := range n.gateways.ListValues() {
-		if link.hasExited || link.isSilent() {
-			addresses = append(addresses, link.address)
-		}
-	}
-	return addresses
-}
-
 // findGatewayLoss returns the later result of findSilentGateways. A firewall that resets connections makes a partition look like an exit.
 func (n *Node) findGatewayLoss() eventloop.Time {
 	silenceTime, exitTime := n.findSilentGateways()
 	return max(silenceTime, exitTime)
-}
-
-// hasLostGatewayWith reports whether a lost gateway may be on the side of a node that was lost at lossTime, on the loop's clock.
-// One that had exited well before is not, unless that node hasDifferentGateways: a reset looks like an exit.
-func (n *Node) hasLostGatewayWith(lossTime eventloop.Time, hasDifferentGateways bool) bool {
-	silenceTime, exitTime := n.findSilentGateways()
-	return silenceTime != 0 || exitTime != 0 && (hasDifferentGateways || n.monitor.GetRunningTime().Sub(exitTime) < n.loop.Now().Sub(lossTime)+departureWindow)
 }
 
 // reachesMajority reports whether this node and those of peers that it reaches cover more than half of the zones, or of the nodes if there is one zone.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -35,6 +36,8 @@ type standbyLink struct {
 	hasReportedPath bool
 	// recordedLossTime is the lossTime of the standby's latest failure, or 0.
 	recordedLossTime eventloop.Time
+	// unackedLeaves holds the sequence that replicates each removal or replacement of a member with media, until its acknowledgement.
+	unackedLeaves map[protocol.MemberID]uint64
 
 	sequence, ackedSequence, snapshotSequence uint64
 	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
@@ -53,7 +56,7 @@ type ackWaiter struct {
 
 func (r *room) newStandbyLink(standby wire.Standby) *standbyLink {
 	link := &standbyLink{Standby: standby, room: r, creationTime: r.node.loop.Now(), needsSnapshot: true, paths: map[protocol.MemberID]*wire.StandbyPath{}}
-	link.timer = r.node.loop.NewTimer(link.sendChanges)
+	link.timer, link.unackedLeaves = r.node.loop.NewTimer(link.sendChanges), map[protocol.MemberID]uint64{}
 	return link
 }
 
@@ -192,7 +195,7 @@ func (l *standbyLink) sendChanges() {
 		l.takeChanges(message)
 	}
 	l.takeRosterDelta(message)
-	message.IsAckOptional = l.data.isPositionKnown && len(l.waiters) == 0 && len(l.data.unacked) == 0
+	message.IsAckOptional = l.data.isPositionKnown && len(l.waiters) == 0 && len(l.data.unacked) == 0 && len(l.unackedLeaves) == 0
 	r.node.send(l.Address, &wire.Envelope{Replication: message})
 }
 
@@ -223,6 +226,7 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 	default:
 		isFirst := l.ackedSequence == 0
 		l.ackedSequence = ack.Sequence
+		maps.DeleteFunc(l.unackedLeaves, func(_ protocol.MemberID, sequence uint64) bool { return sequence <= ack.Sequence })
 		l.handleDataAck(ack)
 		for len(l.waiters) > 0 && l.waiters[0].sequence <= ack.Sequence {
 			callback := l.waiters[0].callback

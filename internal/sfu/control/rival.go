@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -34,25 +35,38 @@ func (r *room) updateRivalMajority() {
 	if n.loop.Now().Sub(lossTime) < departureWindow {
 		proof.mayHaveRivalMajority = (lossTime == proof.recoveryTime || !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia)) &&
 			n.coversMajority(n.monitor.ListPeers(), false, func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) })
-		proof.lostAddresses, proof.lossVersion, proof.hasDifferentGateways = nil, r.rosterVersion, false
+		proof.lostAddresses, proof.lossVersion = nil, r.rosterVersion
+		var lostPeers []*liveness.Peer
+		var lastAnsweredTime eventloop.Time
 		for _, peer := range n.monitor.ListPeers() {
 			if peer.IsDown(standbyTimeout) {
-				proof.lostAddresses = append(proof.lostAddresses, peer.Address)
-				proof.hasDifferentGateways = proof.hasDifferentGateways || n.hasDifferentGateways(peer)
+				proof.lostAddresses, lostPeers = append(proof.lostAddresses, peer.Address), append(lostPeers, peer)
+				lastAnsweredTime = max(lastAnsweredTime, peer.AnsweredTime)
 			}
 		}
+		// The list of a node that was lost earlier has the gateways that have exited since.
+		lostPeers = slices.DeleteFunc(lostPeers, func(peer *liveness.Peer) bool { return lastAnsweredTime.Sub(peer.AnsweredTime) > departureWindow })
+		proof.lostGatewayAddresses = mergeSorted(n.listGatewaysLostWith(lossTime, lostPeers...), n.listSilentGateways())
 	}
-	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority && n.hasLostGatewayWith(lossTime, proof.hasDifferentGateways) &&
+	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority &&
+		slices.ContainsFunc(proof.lostGatewayAddresses, func(address string) bool {
+			return n.isGatewayUnreachable(address) && (n.gateways.Get(address) != nil || n.loop.Now().Sub(lossTime) < gatewayMemory)
+		}) &&
 		slices.ContainsFunc(proof.lostAddresses, func(address string) bool {
 			// A registered node is no longer watched once enough others answer.
 			return !n.isPeerUp(address) && (n.monitor.GetPeer(address) != nil || n.registry.GetNode(address) == nil)
 		})
 }
 
-// mayHaveRival reports whether the removed or muted member with id, or any member if id is 0, could still be served, although the store has the change.
-func (r *room) mayHaveRival(id protocol.MemberID) bool {
-	return r.proof.hasLostClients || r.proof.mayHaveRivalMajority && uint64(id) <= r.proof.lossVersion || slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) ||
-		slices.ContainsFunc(r.proof.lostStandbys, func(lost *lostStandby) bool { return uint64(id) <= lost.version && lost.mayBeRival() })
+func (r *room) hasClientWithRival() bool {
+	return r.proof.hasLostClients || slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival)
+}
+
+// mayHaveRival reports whether a removed or muted member with one of ids could still be served, although the store has the change. The ID 0 stands for every member.
+func (r *room) mayHaveRival(ids ...protocol.MemberID) bool {
+	return r.hasClientWithRival() || slices.ContainsFunc(ids, func(id protocol.MemberID) bool {
+		return r.proof.mayHaveRivalMajority && uint64(id) <= r.proof.lossVersion || r.proof.rivals.unobserved.mayServeMember(id)
+	})
 }
 
 // reclaimClients takes the clients back from a rival, if the store answers and all of them reach this node's gateways. Any

@@ -5,14 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// A holder of the room that was lost together with a gateway may serve each member that has neither
-// arrived at this owner since, nor asked to leave. The header keeps that for later owners.
+// A holder of the room that was lost together with a gateway, or with several clients, may serve each member that has not
+// arrived at this owner since, asked to leave, or been told of its leave. The header keeps that for later owners.
 
 // rivalLifetime is how long a rival that never answers counts as possible. Nothing distinguishes it from
 // a node that has exited for good, after which the room's end would never be confirmed without this limit.
@@ -29,12 +30,16 @@ const maxReplicationDelay = 2 * standbyTimeout
 type rivalRecord struct {
 	// staged is the latest value of Header.Rivals, which is the union of observed and unobserved.
 	staged *roster.Rivals
-	// observed are the nodes of mayHaveRival, whose evidence decides about them. unobserved are lost earlier holders.
+	// observed are the nodes of mayHaveRivalMajority, whose evidence decides about them. unobserved are lost earlier holders.
 	observed, unobserved rivalSet
 	// superseded are the holders that were replaced by this owner's claim or just before it. They
 	// become unobserved if a gateway was lost too, at a removal, before a move or after departureWindow.
 	superseded           rivalSet
 	hasSupersededStandby bool
+	// gatewayAddresses, hasNoGateway and endedVersion are the next values of those fields of staged.
+	gatewayAddresses []string
+	hasNoGateway     bool
+	endedVersion     uint64
 	// gatewayLossTime is when one of the record's gateways was last unreachable, and at least loadTime.
 	loadTime, gatewayLossTime eventloop.Time
 }
@@ -45,7 +50,9 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 	*state = rivalRecord{staged: r.writer.GetHeader().Rivals, loadTime: n.loop.Now(), gatewayLossTime: n.loop.Now()}
 	if previous.Rivals != nil {
 		state.unobserved = rivalSet{previous.Rivals.NodeAddresses, previous.Rivals.MemberIDs}
+		state.gatewayAddresses, state.hasNoGateway, state.endedVersion = previous.Rivals.GatewayAddresses, previous.Rivals.HasNoGateway, previous.Rivals.EndedVersion
 	}
+	r.proof.previousOwner = cmp.Or(r.proof.previousOwner, n.monitor.GetPeer(previous.Owner.Address))
 	var addresses []string
 	for _, holder := range previous.ListHolders() {
 		if holder != previous.Owner && holder.Address != n.self.Address && n.getStandbyLink(r.key.Name, holder.Epoch) == nil {
@@ -130,26 +137,33 @@ func (r *room) recordFailedStandbys() {
 	}
 }
 
-// removeMember takes a member whose leave isVoluntary.
-func (s *rivalRecord) removeMember(id protocol.MemberID) {
-	isEqual := func(other protocol.MemberID) bool { return other == id }
-	s.unobserved.removeMembers(isEqual)
-	s.superseded.removeMembers(isEqual)
+// removeExposedMember takes the id of a former member whose client has asked to leave, or is told of its leave.
+func (r *room) removeExposedMember(id protocol.MemberID) {
+	state, isEqual := &r.proof.rivals, func(other protocol.MemberID) bool { return other == id }
+	state.unobserved.removeMembers(isEqual)
+	state.superseded.removeMembers(isEqual)
+	for _, lost := range r.proof.lostStandbys {
+		lost.formerMemberIDs = slices.DeleteFunc(lost.formerMemberIDs, isEqual)
+	}
 }
 
 // hasArrived reports whether the member with id uses this owner. Unlike a superseded owner, a standby
 // gives a new session to a client that is not told of its removal, so against one needsAttachment is true.
 func (r *room) hasArrived(id protocol.MemberID, needsAttachment bool) bool {
 	m := r.members.Get(id)
-	return m != nil && m.isSendingMedia() && (m.attachment != nil || !needsAttachment)
+	return m != nil && m.isSendingMedia() && (m.hasLiveGateway() || !needsAttachment)
 }
+
+func (m *member) hasLiveGateway() bool { return m.attachment != nil && !m.attachment.link.isLost() }
 
 // updateRivalRecord stages a new record if the possible rivals or their members have changed.
 func (r *room) updateRivalRecord() {
 	n, state := r.node, &r.proof.rivals
 	// An earlier request has been confirmed, or has caused a record.
 	hasRemoval := r.hasRemovalWithin(2 * grantLifetime)
-	if r.writer == nil || r.isClosed || state.staged == nil && !hasRemoval && len(r.proof.lostStandbys) == 0 && len(state.superseded.addresses) == 0 {
+	r.updateLostStandbys(hasRemoval)
+	hasLostHolder := len(r.proof.lostStandbys)+len(state.superseded.addresses)+len(state.unobserved.addresses) > 0
+	if r.writer == nil || r.isClosed || state.staged == nil && !hasRemoval && !hasLostHolder {
 		return
 	}
 	state.unobserved.removeMembers(func(id protocol.MemberID) bool { return r.hasArrived(id, true) })
@@ -162,10 +176,17 @@ func (r *room) updateRivalRecord() {
 	r.updateObservedRivals(hasRemoval)
 	r.updateSupersededRivals(hasRemoval)
 	rivals := state.observed.mergeSet(state.unobserved)
-	if slices.Equal(rivals.addresses, previous.NodeAddresses) && slices.Equal(rivals.memberIDs, previous.MemberIDs) {
+	if !rivals.mayServeMember(0) {
+		state.gatewayAddresses, state.hasNoGateway, state.endedVersion = nil, false, 0
+	}
+	next := roster.Rivals{
+		NodeAddresses: rivals.addresses, GatewayAddresses: state.gatewayAddresses, HasNoGateway: state.hasNoGateway,
+		MemberIDs: rivals.memberIDs, EndedVersion: state.endedVersion, ExpiryMillis: previous.ExpiryMillis,
+	}
+	if slices.Equal(next.NodeAddresses, previous.NodeAddresses) && slices.Equal(next.GatewayAddresses, previous.GatewayAddresses) &&
+		next.HasNoGateway == previous.HasNoGateway && slices.Equal(next.MemberIDs, previous.MemberIDs) && next.EndedVersion == previous.EndedVersion {
 		return
 	}
-	next := roster.Rivals{NodeAddresses: rivals.addresses, MemberIDs: rivals.memberIDs, GatewayAddresses: previous.GatewayAddresses, ExpiryMillis: previous.ExpiryMillis}
 	next.Identities = map[protocol.MemberID]string{}
 	for _, id := range next.MemberIDs {
 		if next.Identities[id] = previous.Identities[id]; next.Identities[id] == "" {
@@ -173,13 +194,55 @@ func (r *room) updateRivalRecord() {
 		}
 	}
 	if hasNewNode := len(mergeSorted(rivals.addresses, previous.NodeAddresses)) > len(previous.NodeAddresses); hasNewNode {
-		next.GatewayAddresses, state.gatewayLossTime = mergeSorted(next.GatewayAddresses, n.listLostGateways()), n.loop.Now()
 		next.ExpiryMillis = n.loop.GetWallTime().Add(rivalLifetime).ToStandard().UnixMilli()
 	}
 	if state.staged = nil; rivals.mayServeMember(0) {
 		state.staged = new(next)
 	}
 	r.writer.StageRivals(state.staged)
+}
+
+// addGateways takes the addresses of the gateways that were lost with a rival.
+func (s *rivalRecord) addGateways(addresses []string, now eventloop.Time) {
+	s.gatewayAddresses, s.gatewayLossTime = mergeSorted(s.gatewayAddresses, addresses), now
+}
+
+// addUnobservedRivals takes lost holders. gatewayAddresses is empty if they were lost only with clients.
+func (r *room) addUnobservedRivals(rivals rivalSet, gatewayAddresses []string) {
+	if state := &r.proof.rivals; rivals.mayServeMember(0) {
+		r.queryRivals(rivals)
+		state.unobserved, state.hasNoGateway = state.unobserved.mergeSet(rivals), state.hasNoGateway || len(gatewayAddresses) == 0
+		state.addGateways(gatewayAddresses, r.node.loop.Now())
+	}
+}
+
+// recordVanishedMembers adds the holders at addresses as rivals, if several members have lost their media with them at lossTime, which may be 0.
+// The clients of a crashed node arrive here, report their silence or close their connections. Those that do none of that may be on its side.
+func (r *room) recordVanishedMembers(addresses []string, lossTime eventloop.Time, hasLostMedia func(*session) bool) {
+	var ids []protocol.MemberID
+	for _, m := range r.members.ListValues() {
+		if m.session != nil && hasLostMedia(m.session) && m.hasLiveGateway() && !m.hasSignalledSince(lossTime) {
+			ids = append(ids, m.state.Record.ID)
+		}
+	}
+	if len(ids) > 1 {
+		r.addUnobservedRivals(rivalSet{addresses, ids}, nil)
+	}
+}
+
+// hasSignalledSince reports whether the attached member's client has resumed or asked for a rejoin after lossTime.
+func (m *member) hasSignalledSince(lossTime eventloop.Time) bool {
+	a := m.attachment
+	return m.rejoinRequestTime > lossTime || a.arrivalTime > lossTime && (a.request.IsMediaSilent || !a.request.IsReattachment)
+}
+
+// hasMissedClaim reports whether a client of the previous owner has neither followed the takeover, nor answered the offer of a claim without a replica.
+func (s *session) hasMissedClaim() bool {
+	m, r := s.member, s.member.room
+	if r.proof.recoveryTime == 0 {
+		return s.isInherited && !s.wasOfflineAtTakeover && !s.hasInput
+	}
+	return !m.hasJoinedThisOwner() && m.connectTime == 0 && s.state.RemoteFingerprint == "" && r.node.loop.Now().Sub(s.startTime) >= departureDelay
 }
 
 // findIdentity returns that of a member, or of a former one whose leave is in the log.
@@ -193,15 +256,22 @@ func (r *room) findIdentity(id protocol.MemberID) string {
 	return ""
 }
 
-// listIdentityIDs returns id, and the IDs in the record that have its member's identity.
-func (r *room) listIdentityIDs(id protocol.MemberID) []protocol.MemberID {
-	ids := []protocol.MemberID{id}
-	if record := r.proof.rivals.staged; record != nil && id != 0 {
-		identity := cmp.Or(record.Identities[id], r.findIdentity(id))
-		for _, recordedID := range record.MemberIDs {
-			if record.Identities[recordedID] == identity {
-				ids = append(ids, recordedID)
-			}
+// listAffectedIDs returns the members whose sessions a request must have reached. id is that of its member, or 0 for an end, and
+// rosterVersion is as in wire.AdminRequest. The result has the recorded IDs of the same identity, and 0 stands for every member.
+// A request on a meeting that began after an unconfirmed end does not concern the members of the ended one.
+func (r *room) listAffectedIDs(id protocol.MemberID, rosterVersion uint64) []protocol.MemberID {
+	record := r.proof.rivals.staged
+	if record == nil {
+		return []protocol.MemberID{id}
+	}
+	var minID protocol.MemberID
+	if record.EndedVersion != 0 && rosterVersion > record.EndedVersion {
+		minID = protocol.MemberID(record.EndedVersion + 1)
+	}
+	ids, identity := []protocol.MemberID{cmp.Or(id, minID)}, cmp.Or(record.Identities[id], r.findIdentity(id))
+	for _, recordedID := range record.MemberIDs {
+		if recordedID >= minID && (id == 0 || record.Identities[recordedID] == identity) {
+			ids = append(ids, recordedID)
 		}
 	}
 	return ids
@@ -209,22 +279,20 @@ func (r *room) listIdentityIDs(id protocol.MemberID) []protocol.MemberID {
 
 // hasUnstoredRivals reports whether a later owner would miss a possible rival.
 func (r *room) hasUnstoredRivals() bool {
-	return r.writer != nil && (r.proof.rivals.superseded.mayServeMember(0) || r.proof.rivals.staged != r.writer.GetHeader().Rivals)
+	return r.writer != nil && (r.proof.rivals.superseded.mayServeMember(0) || r.getStandbyEvidenceDelay(maxDepartureDelay) > 0 || r.proof.rivals.staged != r.writer.GetHeader().Rivals)
 }
 
-// updateUnobservedRivals requires a staged record. Like a lostStandby, a rival has had the time to yield once the gateways have been back for grantLifetime.
+// updateUnobservedRivals requires a staged record. A rival has had the time to yield once the gateways have been back for grantLifetime.
 func (r *room) updateUnobservedRivals() {
 	n, state := r.node, &r.proof.rivals
-	lostAddresses := n.listLostGateways()
-	for _, address := range state.staged.GatewayAddresses {
-		isForgotten := n.gateways.Get(address) == nil
-		if isForgotten && len(lostAddresses) == 0 {
-			// That ends the other evidence, and proves nothing.
+	for _, address := range state.gatewayAddresses {
+		if n.gateways.Get(address) == nil {
+			// The deletion of its link ends the other evidence, and proves nothing.
 			state.unobserved = state.unobserved.mergeSet(state.observed)
 		}
-		if isForgotten || slices.Contains(lostAddresses, address) {
-			state.gatewayLossTime = n.loop.Now()
-		}
+	}
+	if state.hasNoGateway || slices.ContainsFunc(state.gatewayAddresses, n.isGatewayUnreachable) {
+		state.gatewayLossTime = n.loop.Now()
 	}
 	expiryMillis := state.staged.ExpiryMillis
 	if len(state.staged.MemberIDs) == 1 {
@@ -239,40 +307,39 @@ func (r *room) updateUnobservedRivals() {
 // updateObservedRivals adds none while no client seems to have left and no removal is requested, as after an ordinary crash.
 func (r *room) updateObservedRivals(hasRemoval bool) {
 	proof, observed := &r.proof, &r.proof.rivals.observed
-	if len(observed.addresses) == 0 && !hasRemoval && !proof.hasLostClients && !slices.ContainsFunc(r.members.ListValues(), (*member).isWithRival) {
-		return
-	}
-	var addresses []string
-	var version uint64
-	for _, lost := range proof.lostStandbys {
-		if lost.mayBeRival() {
-			addresses, version = append(addresses, lost.link.Address), max(version, lost.version)
-		}
-	}
-	if proof.mayHaveRivalMajority {
-		addresses, version = append(addresses, proof.lostAddresses...), max(version, proof.lossVersion)
-	}
-	switch addresses = mergeSorted(addresses); {
-	case len(addresses) == 0:
+	switch {
+	case !proof.mayHaveRivalMajority:
 		*observed = rivalSet{}
-	case !slices.Equal(addresses, observed.addresses):
+	case len(observed.addresses) == 0 && !hasRemoval && !r.hasClientWithRival():
+	case !slices.Equal(proof.lostAddresses, observed.addresses):
 		lossAge := r.node.loop.Now().Sub(max(proof.standbyLossTime, proof.recoveryTime, r.takeoverTime))
-		*observed = rivalSet{addresses, mergeSorted(observed.memberIDs, r.listExposedMembers(version, lossAge+grantLifetime, proof.mayHaveRivalMajority))}
+		*observed = rivalSet{proof.lostAddresses, mergeSorted(observed.memberIDs, r.listExposedMembers(proof.lossVersion, lossAge+grantLifetime, true))}
+		proof.rivals.addGateways(proof.lostGatewayAddresses, r.node.loop.Now())
 	}
 }
 
 func (r *room) updateSupersededRivals(hasRemoval bool) {
 	n, state := r.node, &r.proof.rivals
 	age := n.loop.Now().Sub(state.loadTime)
-	isOverdue := age > departureWindow || r.move != nil && age > n.getMaxGatewaySilence()
-	if !hasRemoval && !isOverdue {
+	isOverdue := age > departureWindow || r.move != nil && age > max(arrivalTimeout, n.getMaxGatewaySilence())
+	if len(state.superseded.addresses) == 0 || !hasRemoval && !isOverdue {
 		return
 	}
+	var peers []*liveness.Peer
+	if owner := r.proof.previousOwner; owner != nil {
+		peers = append(peers, owner)
+	}
+	if isUnplanned := r.previousOwner != "" || r.proof.recoveryTime != 0; isUnplanned && age >= arrivalTimeout && !slices.ContainsFunc(peers, (*liveness.Peer).HasExited) {
+		silentAddresses := slices.DeleteFunc(slices.Clone(state.superseded.addresses), func(address string) bool {
+			peer := n.monitor.GetPeer(address)
+			return peer != nil && (peer.IsUp(standbyTimeout) || peer.HasExited() || peer.IsClosed && peer.AnsweredTime == 0)
+		})
+		r.recordVanishedMembers(silentAddresses, 0, (*session).hasMissedClaim)
+	}
 	// A claim without a replica does not know when the holders were lost, so any lost gateway counts.
-	holderLossAge, gatewayLossTime := n.loop.Now().Sub(cmp.Or(r.failureTime, r.takeoverTime)), n.findGatewayLoss()
-	if gatewayLossTime != 0 && n.monitor.GetRunningTime().Sub(gatewayLossTime) < holderLossAge+departureWindow {
-		r.queryRivals(state.superseded)
-		state.unobserved, state.superseded = state.unobserved.mergeSet(state.superseded), rivalSet{}
+	if gatewayAddresses := n.listGatewaysLostWith(cmp.Or(r.failureTime, r.takeoverTime), peers...); len(gatewayAddresses) > 0 {
+		r.addUnobservedRivals(state.superseded, gatewayAddresses)
+		state.superseded = rivalSet{}
 	} else if isOverdue {
 		state.superseded = rivalSet{}
 	}

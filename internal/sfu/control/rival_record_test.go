@@ -296,7 +296,6 @@ func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
 }
 
 func TestRemovalIsUnavailableWhileAnOwnerWithoutAGatewayServesTheMember(t *testing.T) {
-	expectedfailure.Mark(t, "the loss of a node alone is taken for a crash")
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -408,7 +407,6 @@ func TestRemovalIsUnavailableAtTheNextOwnerWhileAStandbyServesAReplacedMember(t 
 }
 
 func TestRemovalIsUnavailableWhileAStandbyServesOnlyReplacedMembers(t *testing.T) {
-	expectedfailure.Mark(t, "the remaining members send their media to the owner, so after 4.5 s the standby is taken for crashed")
 	checkRemovalOfReplacedMember(t, 3, 1300*time.Millisecond)
 	checkRemovalOfReplacedMember(t, 3, 3*time.Second)
 	checkRemovalOfReplacedMember(t, 6, 1300*time.Millisecond)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -67,7 +66,6 @@ func TestMediaContinuesOnANodeThatHasLostTheStoreEveryGatewayAndEveryNode(t *tes
 }
 
 func TestRemovalIsUnavailableWhileStandbysWithoutAGatewayServeTheMember(t *testing.T) {
-	expectedfailure.Mark(t, "the loss of nodes without a gateway is taken for a crash")
 	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3})
 	standbys := c.ListStandbys(room)
 	cutOffWithoutGateway(c, standbys, clients, false)

@@ -78,6 +78,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 			n.inheritedCount = 0
 		}
 		r.previousOwner, r.failureTime, n.takeoverTime = s.owner.Address, s.watch.peer.AnsweredTime, now
+		r.proof.previousOwner = s.watch.peer
 		n.inheritedCount += s.members.GetCount()
 	}
 	for _, state := range s.members.ListValues() {

@@ -183,7 +183,6 @@ func (n *Node) getLoad() wire.Load {
 		HasMediaFault: n.hasMediaFault(), HasSizeSuspicion: n.hasSizeSuspicion(),
 		IsUnreliable: n.hasMediaFault() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
 		IsRecovering: n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
-		GatewayDigest: n.getGatewayDigest(),
 	}
 	n.storePath.reportLoad(&load)
 	for _, watch := range n.ownerWatches.ListValues() {

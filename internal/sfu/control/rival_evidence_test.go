@@ -1,0 +1,166 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func TestMeetingAfterAnUnconfirmedEndIsConfirmed(t *testing.T) {
+	for name, startMeeting := range map[string]func(*testing.T) (*cluster, []*client){
+		"vanished members": func(t *testing.T) (*cluster, []*client) { return crashHostBesideOfflineMembers(t, 2) },
+		"lost majority": func(t *testing.T) (*cluster, []*client) {
+			c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+			clients := startMixedRoom(c, 0)
+			for _, p := range append(c.ListStandbys(room), c.Gateways[0]) {
+				p.Kill()
+			}
+			c.Loop.RunFor(6 * time.Second)
+			return c, clients
+		},
+	} {
+		for _, restartsOwner := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, restartsOwner %t", name, restartsOwner), func(t *testing.T) {
+				c, clients := startMeeting(t)
+				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+				c.Loop.RunFor(time.Second)
+				if restartsOwner {
+					c.ListOwners(room)[0].Restart()
+					c.Loop.RunFor(5 * time.Second)
+				}
+				joinAgain(t, c, clients[0])
+				c.Loop.RunFor(2 * time.Second)
+				checkOperationCode(t, c, "mute", clients[0], "")
+				checkOperationCode(t, c, "end", clients[0], "")
+				// On an empty room, the request may be a repetition of the first end.
+				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+			})
+		}
+	}
+}
+
+func TestJoinAfterTheTimeoutOfHiddenMembersDoesNotConfirmAnEnd(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 2)
+	owner := cutOffOwner(c, clients, true, time.Minute)
+	checkMemberCount(t, c, 0)
+	joinAgain(t, c, clients[0])
+	checkOperationCode(t, c, "mute", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkHasSession(t, owner, clients[0], true)
+}
+
+func TestRemovalIsConfirmedAfterAHostCrashIfTheOnlySenderStays(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := startMixedRoom(c, 1)
+	moveToGateway(c, clients, c.Gateways[1])
+	killStandbyAndGateway(c)
+	c.Loop.RunFor(time.Second)
+	checkOperationCode(t, c, "remove", clients[0], "")
+	checkOperationCode(t, c, "end", clients[0], "")
+}
+
+func TestConfirmedEndStaysConfirmedAfterAHostCrash(t *testing.T) {
+	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	checkOperationCode(t, c, "end", clients[0], "")
+	killStandbyAndGateway(c)
+	c.Loop.RunFor(time.Second)
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorNotFound)
+}
+
+func TestEndIsConfirmedIfTheMembersWithoutMediaHaveAskedToRejoin(t *testing.T) {
+	for _, losesGateway := range []bool{false, true} {
+		c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+		moveToGateway(c, clients, c.Gateways[1])
+		for _, node := range c.Nodes {
+			node.BlockedClients = clients[:2]
+		}
+		for _, member := range clients {
+			member.SilenceTimeout = 900 * time.Millisecond
+		}
+		owner.SetPaused(true)
+		c.Gateways[0].SetPaused(losesGateway)
+		checkOperationCode(t, c, "end", clients[0], "")
+	}
+}
+
+func TestEndIsUnavailableBesideAnOwnerWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	moveToGateway(c, clients[2:], c.Gateways[1])
+	resetAndRefusePeers(c.Gateways[0], c.ListStandbys(room))
+	c.Loop.RunFor(10 * time.Second)
+	cutOffOwner(c, clients[:2], true, 2*time.Second)
+	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkIsForwarded(t, owner, clients[0])
+}
+
+// cutOffOwnerWithoutGateway separates the owner and two of three members from every other process.
+func cutOffOwnerWithoutGateway(t *testing.T, isReset bool) (c *cluster, hidden []*client, owner *process) {
+	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	for _, member := range clients[:2] {
+		member.IsSignallingBlocked = true
+	}
+	cutOffWithoutGateway(c, []*process{owner}, clients[:2], isReset)
+	c.Loop.RunFor(6 * time.Second)
+	checkIsForwarded(t, owner, clients[0])
+	return c, clients[:2], owner
+}
+
+func TestRecordOfARivalWithoutAGatewayLastsUntilItAnswers(t *testing.T) {
+	c, hidden, owner := cutOffOwnerWithoutGateway(t, false)
+	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorUnavailable)
+	for _, p := range slices.Concat(c.Nodes, c.Gateways) {
+		if p != owner {
+			p.Restart()
+		}
+	}
+	c.Loop.RunFor(time.Minute)
+	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorUnavailable)
+	healPartition(c)
+	c.Loop.RunFor(10 * time.Second)
+	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorNotFound)
+	checkHasSession(t, owner, hidden[0], false)
+}
+
+func TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember(t *testing.T) {
+	expectedfailure.Mark(t, "a closed connection without a lost gateway is taken for the exit of a process")
+	c, hidden, _ := cutOffOwnerWithoutGateway(t, true)
+	checkOperationCode(t, c, "remove", hidden[0], protocol.ErrorUnavailable)
+}
+
+func TestRemovalIsUnavailableIfTheOwnerRestartsAtTheStartOfAPartition(t *testing.T) {
+	expectedfailure.Mark(t, "the owner exits before it has written the record, and its successor never knew the lost gateway")
+	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	moveToGateway(c, clients, c.Gateways[0])
+	side := append(c.ListStandbys(room), c.Gateways[0])
+	c.Gateways[0].IsStoreBlocked = true
+	cutOffWithoutGateway(c, side, clients, true)
+	owner.Restart()
+	c.Loop.RunFor(10 * time.Second)
+	checkIsForwarded(t, side[0], clients[0])
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
+// checkEndAfterMembersVanish applies fault to the owner just as two of three members go offline for good.
+func checkEndAfterMembersVanish(t *testing.T, fault func(*process)) {
+	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients[0].IsOffline, clients[1].IsOffline = true, true
+	fault(owner)
+	c.Loop.RunFor(time.Minute)
+	checkOperationCode(t, c, "end", clients[0], "")
+}
+
+func TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit(t *testing.T) {
+	checkEndAfterMembersVanish(t, (*process).Kill)
+}
+
+func TestEndIsConfirmedAfterSeveralMembersHaveVanishedWithASilentOwner(t *testing.T) {
+	expectedfailure.Mark(t, "nothing distinguishes that from a call which continues beyond a partition")
+	checkEndAfterMembersVanish(t, func(owner *process) { owner.SetPaused(true) })
+}
