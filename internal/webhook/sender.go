@@ -44,8 +44,12 @@ type Sender struct {
 // NewSender returns a Sender that posts to url.
 func NewSender(url string, secret []byte) *Sender {
 	client := &http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: time.Minute},
-		Timeout:   requestTimeout,
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: time.Minute,
+			// A request's timeout ends only its HTTP/2 stream, so every retry would reuse a dead connection.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: requestTimeout, PingTimeout: requestTimeout, WriteByteTimeout: requestTimeout},
+		},
+		Timeout: requestTimeout,
 		// Following a redirect would turn the POST into a GET without the event.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
