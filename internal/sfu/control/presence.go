@@ -12,6 +12,9 @@ import (
 // rooms. A shorter one would move rooms when all gateways restart, and reach one node before another.
 const unservedTimeout = 3 * time.Second
 
+// outageCreditFactor is the multiple of an outage's duration that does not count as absence. The excess over 1 is the time to reconnect.
+const outageCreditFactor = 2
+
 // checkPresence removes a member that has had neither signalling nor media for memberTimeout.
 func (m *member) checkPresence() {
 	r := m.room
@@ -43,9 +46,24 @@ func (m *member) updateAbsence() (isOverdue bool) {
 	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() {
 		m.presenceTime = now
 	}
-	// A client may be unable to resume while the store is down or no gateway reaches this node, so that time is not held against it.
-	m.setAbsence(now.Sub(max(m.presenceTime, r.node.store.failureTime, r.node.gatewayLossTime)))
+	r.node.creditOutage(0)
+	m.setAbsence(now.Sub(m.presenceTime))
 	return m.state.AbsenceDuration > memberTimeout
+}
+
+// creditOutage lowers every member's absence for the store's latest outage, or for gatewayOutage without a gateway. A client may be
+// unable to resume meanwhile. Restarting its timeout would keep a client that has exited for as long as short outages recur.
+func (n *Node) creditOutage(gatewayOutage time.Duration) {
+	credit := outageCreditFactor * max(n.store.outageDuration, gatewayOutage)
+	if n.store.outageDuration = 0; credit == 0 {
+		return
+	}
+	now := n.monitor.GetRunningTime()
+	for _, r := range n.rooms.ListValues() {
+		for _, m := range r.members.ListValues() {
+			m.presenceTime = min(now, m.presenceTime.Add(credit))
+		}
+	}
 }
 
 // mayAwaitLostGateway reports whether the member has no media, and its last gateway has fallen silent or exited while it was connected there.
@@ -118,9 +136,11 @@ func (n *Node) hasGateway() bool {
 // moveUnservedRooms gives up the rooms of a node that no gateway reaches, to standbys that one does.
 func (n *Node) moveUnservedRooms() {
 	now, hasGateway := n.monitor.GetRunningTime(), n.hasGateway()
+	var gatewayOutage time.Duration
 	if !hasGateway {
-		n.gatewayLossTime = now
+		gatewayOutage, n.gatewayLossTime = min(now.Sub(n.gatewayLossTime), maxSlotPeriod+gatewayDelay), now
 	}
+	n.creditOutage(gatewayOutage)
 	isUnserved := false
 	for _, peer := range n.monitor.ListPeers() {
 		isUnserved = isUnserved || !hasGateway && peer.Load.HasGateway && peer.IsUp(standbyTimeout)

@@ -111,3 +111,27 @@ func TestClosedClientTimesOutAndIsNotAwaitedWhileRoomMoves(t *testing.T) {
 	}
 	checkMemberCount(t, c, 2)
 }
+
+func TestMemberTimesOutDespiteRecurringShortOutages(t *testing.T) {
+	for name, setOutage := range map[string]func(c *cluster, isOut bool){
+		"store": func(c *cluster, isOut bool) { c.IsStoreDown = isOut },
+		"gateways": func(c *cluster, isOut bool) {
+			for _, gateway := range c.Gateways {
+				gateway.SetPaused(isOut)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			clients := c.StartRoom(room, 2)
+			clients[1].IsOffline = true
+			clients[1].Disconnect()
+			for second := range 80 {
+				setOutage(c, second%20 >= 10 && second%20 < 13)
+				clients[0].Publish(protocol.Publishing{Screen: second%2 == 0})
+				c.Loop.RunFor(time.Second)
+			}
+			checkMemberCount(t, c, 1)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -20,6 +21,9 @@ type observedStore struct {
 	monitor *liveness.Monitor
 	// failureTime and delayTime, that of the latest failure or late reply, are on the monitor's running clock.
 	failureTime, delayTime eventloop.Time
+	// resultTime, on the same clock, is that of the latest result. outageDuration sums the intervals that have ended in a failure, until creditOutage takes it.
+	resultTime     eventloop.Time
+	outageDuration time.Duration
 	// awaitedLists is by gateway address.
 	awaitedLists map[string]awaitedList
 }
@@ -40,7 +44,9 @@ func (s *observedStore) Execute(transaction store.Transaction, done func(store.R
 		now := s.monitor.GetRunningTime()
 		if err != nil {
 			s.failureTime = now
+			s.outageDuration += now.Sub(cmp.Or(s.resultTime, requestTime))
 		}
+		s.resultTime = now
 		if err != nil || now.Sub(requestTime) > maxProofDelay {
 			s.delayTime = now
 		}
