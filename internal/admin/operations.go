@@ -106,12 +106,14 @@ func muteMember(core *gateway.Gateway, values []string, done reply) {
 	core.MuteMember(values[0], values[1], sources, done.sendConfirmation)
 }
 
-// listTakeovers merges the takeovers of the nodes that answer, newest first.
+// listTakeovers merges the takeovers of the nodes that are up, newest first.
 func listTakeovers(core *gateway.Gateway, _ []string, done reply) {
 	nodes, names, merged := core.ListAllNodes(), map[string]string{}, []Takeover{}
-	pendingCount := 1
+	pendingCount, firstErr := 1, core.CheckNodeList()
 	finishOne := func() {
-		if pendingCount--; pendingCount == 0 {
+		if pendingCount--; pendingCount == 0 && firstErr != nil {
+			done(nil, firstErr)
+		} else if pendingCount == 0 {
 			slices.SortStableFunc(merged, func(left, right Takeover) int { return right.Time.Compare(left.Time) })
 			done(merged[:min(len(merged), maxListedTakeovers)], nil)
 		}
@@ -124,7 +126,8 @@ func listTakeovers(core *gateway.Gateway, _ []string, done reply) {
 			continue
 		}
 		pendingCount++
-		core.ListTakeovers(node.Address, func(takeovers []wire.Takeover, _ *protocol.Error) {
+		core.ListTakeovers(node.Address, func(takeovers []wire.Takeover, err *protocol.Error) {
+			firstErr = cmp.Or(firstErr, err)
 			for _, takeover := range takeovers[max(0, len(takeovers)-maxListedTakeovers):] {
 				from := cmp.Or(names[takeover.PreviousOwner], takeover.PreviousOwner)
 				merged = append(merged, Takeover{takeover.Time.ToStandard().UTC(), takeover.Room, from, node.Name, takeover.IsPlanned})

@@ -211,7 +211,7 @@ func (g *Gateway) callNode(name string, action wire.AdminAction, done func(wire.
 	addresses := g.findNodeAddresses(name)
 	switch len(addresses) {
 	case 0:
-		done(wire.AdminReply{Error: newNotFound("no registered node has the name or address %q", name)})
+		done(wire.AdminReply{Error: cmp.Or(g.CheckNodeList(), newNotFound("no registered node has the name or address %q", name))})
 	case 1:
 		request := g.startCall(wire.AdminRequest{Action: action}, done).request
 		g.config.Network.Send(addresses[0], &wire.Envelope{AdminRequest: &request})

@@ -99,10 +99,18 @@ func (g *Gateway) ListAllNodes() []NodeSummary {
 	return summaries
 }
 
+// CheckNodeList returns an error until the absence of a node from the lists means that it is not registered.
+func (g *Gateway) CheckNodeList() *protocol.Error {
+	if !g.hasReadRegistry {
+		return newUnavailable("this gateway has not read the list of nodes from the store yet")
+	}
+	return nil
+}
+
 // QueryNodes is ListAllNodes with the Coverage of each node that reports it in time.
 func (g *Gateway) QueryNodes(done func([]NodeSummary, *protocol.Error)) {
-	if !g.hasReadRegistry {
-		done(nil, newUnavailable("this gateway has not read the list of nodes from the store yet"))
+	if err := g.CheckNodeList(); err != nil {
+		done(nil, err)
 		return
 	}
 	summaries, pendingCount := g.ListAllNodes(), 1
