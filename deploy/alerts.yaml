@@ -15,9 +15,13 @@ groups:
         for: 2m
         labels: {severity: warning}
       - alert: SteadycallStoreUnavailable
-        expr: max(steadycall_store_reachable) == 0
+        expr: max(steadycall_store_reachable) == 0 or max(steadycall_store_reachable and steadycall_sfu_draining) == 0
         for: 30s
         labels: {severity: critical}
+      - alert: SteadycallStoreUnreachable
+        expr: steadycall_store_reachable == 0 and on () max(steadycall_store_reachable) == 1
+        for: 2m
+        labels: {severity: warning}
       - alert: SteadycallStoreWithoutRedundancy
         # Fewer ready members than one beyond a majority: 3 of 3, or 4 of 5. A member that is down exports no size.
         # Release 7f5a4ee exports no steadycall_store_members; there the size is that of the voters or of the scraped members.

@@ -175,6 +175,26 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallStoreUnavailable"}', value: 1}]
+  - name: no forwarding node reaches the store
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_store_reachable{instance="node"}', values: 0x20}
+      - {series: 'steadycall_sfu_draining{instance="node"}', values: 0x20}
+      - {series: 'steadycall_store_reachable{instance="gateway"}', values: 1x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallStoreUnavailable"}', value: 1}, {labels: '{alertname="SteadycallStoreUnreachable"}', value: 1}]
+  - name: one gateway does not reach the store
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_store_reachable{instance="node"}', values: 1x20}
+      - {series: 'steadycall_sfu_draining{instance="node"}', values: 0x20}
+      - {series: 'steadycall_store_reachable{instance="gateway"}', values: 0x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallStoreUnreachable"}', value: 1}]
   - name: slow disk
     interval: 1m
     input_series:
