@@ -12,7 +12,7 @@ The proof of a complete log is that of a takeover: it has reached the header's `
 |---|---|
 | The standby has declined its expired grant, or was released | Its log proves nothing, because the owner then echoes without it and without a store write |
 | A fenced standby takes over, and the other has the messages | The same request. That standby archives its log before the new owner's entries replace it. |
-| The new owner fails while it waits | Each replication lists the grants that it awaits, so its standby asks them |
+| The new owner fails while it waits | [The header](bug-newcomer-misses-messages-without-notice.md) lists the grants that it awaits, so its successor asks them |
 
 Keeping the grant beyond its 3 s was rejected: the standby would take over with an outdated roster and sessions.
 The tester's script lost the messages in 9 of 12 rooms before the fix, and in none after it.

@@ -29,6 +29,12 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	if owner == header.Standby {
 		claimed.Standby = header.SecondStandby
 	}
+	if header.MemberCount == 0 {
+		claimed.EarlierHolders = nil
+	} else if owner.Epoch > header.LastEpoch {
+		// An owner without an earlier grant has no data log.
+		claimed.setEarlierHolders(append(header.ListHolders(), header.EarlierHolders...))
+	}
 	claimed.LogTime = cmp.Or(header.getLogTime(), loop.GetWallTime())
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	claimed.encode()

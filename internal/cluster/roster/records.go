@@ -63,6 +63,8 @@ type Header struct {
 	// FencedSerial is the owner's serial at its latest write that let it deliver data messages without a standby.
 	// A standby that has not received this serial may lack messages that were echoed.
 	FencedSerial uint64 `json:"fencedSerial,omitzero"`
+	// EarlierHolders are the grants whose data log the owner awaits, the latest first. It delivers no message until it has cleared them.
+	EarlierHolders []Grant `json:"earlierHolders,omitempty"`
 	// Rivals is nil unless a partition prevents the confirmation of a removal, mute or end. An older program drops it.
 	Rivals *Rivals `json:"rivals,omitempty"`
 	// FailedStandbys is from the latest replacement of one, or nil. The next owner may have to count them as Rivals.
@@ -73,6 +75,13 @@ type Header struct {
 	Encoded string `json:"-"`
 	// Floors is set only by ReadHeader.
 	Floors Floors `json:"-"`
+}
+
+// maxEarlierHolders covers the holders of three successive owners.
+const maxEarlierHolders = 9
+
+func (h *Header) setEarlierHolders(grants []Grant) {
+	h.EarlierHolders = grants[:min(len(grants), maxEarlierHolders)]
 }
 
 // IsStored reports whether the header was read from the store or written to it.

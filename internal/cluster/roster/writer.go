@@ -112,9 +112,15 @@ func (w *Writer) StageHeader() {
 	w.scheduleBatch()
 }
 
-// StageFencedSerial stages a write that sets Header.FencedSerial to serial.
+// StageFencedSerial stages a write that sets Header.FencedSerial to serial, and clears Header.EarlierHolders.
 func (w *Writer) StageFencedSerial(serial uint64) {
 	w.stagedHeader.FencedSerial = serial
+	w.StageEarlierHolders(nil)
+}
+
+// StageEarlierHolders stages a write that sets Header.EarlierHolders to grants.
+func (w *Writer) StageEarlierHolders(grants []Grant) {
+	w.stagedHeader.setEarlierHolders(grants)
 	w.StageHeader()
 }
 

@@ -42,8 +42,8 @@ type HistorySummary struct {
 	Successor roster.Grant
 	// EarlierOwner is the grant whose log the owner was still waiting for, or zero.
 	EarlierOwner roster.Grant
-	// EarlierStandbys are the grants that it would have asked after EarlierOwner.
-	EarlierStandbys []roster.Grant
+	// HasOwnerTimes means that the sender has dated the entries as their owner. The times in any other copy are late by an unknown duration.
+	HasOwnerTimes bool
 	// IsExcluded means that the grant was released or declined as a standby's, so that its owner may have echoed without it and without a store write.
 	IsExcluded bool
 	// IsSuccessorListed means that the room's header names Successor, so that no other node claims the room while it answers.
@@ -53,6 +53,8 @@ type HistorySummary struct {
 	BaseIndex, DeliveredIndex uint64
 	// BaseTime, on the clock of HistoryReply.SendTime, is the delivery time of the last entry that has expired, or 0.
 	BaseTime eventloop.Time
+	// DeliveryTime, on the same clock, is that of the last entry, or of its acceptance while it is pending, or 0.
+	DeliveryTime eventloop.Time
 	// LastSerial is the serial up to which the log has every echoed message that has not expired.
 	LastSerial uint64
 	Members    []HistoryMember

@@ -35,8 +35,8 @@ type Replication struct {
 	InheritedSerial uint64
 	// DataRetention is the time for which no data message may expire by age, because of a replay.
 	DataRetention time.Duration
-	// EarlierHolders are the grants whose data log the owner still awaits after its claim.
-	EarlierHolders []roster.Grant
+	// TakeoverSerial precedes the owner's own serials, and TakeoverDataIndex is its last data index up to that. Both are 0 while InheritedSerial is not.
+	TakeoverSerial, TakeoverDataIndex uint64
 	// IsSnapshot means that Members replaces the standby's members, and that PreviousDataIndex precedes the owner's log.
 	IsSnapshot    bool
 	RosterVersion uint64

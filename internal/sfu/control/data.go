@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -32,6 +33,11 @@ type roomData struct {
 	inheritedGapIndex uint64
 	// inheritance is nil once the log continues that of every earlier owner.
 	inheritance *inheritance
+	// silentHolders had not answered when the inheritance ended, at inheritanceEndTime. One of them may still echo.
+	silentHolders      []roster.Grant
+	inheritanceEndTime eventloop.Time
+	// takeoverSerial precedes this node's own serials.
+	takeoverSerial uint64
 	// inheritedIndex is the last entry from the takeover, or 0. An earlier owner may have echoed it, although it is pending here.
 	inheritedIndex uint64
 	// backfill is nil unless the inheritance waits for entries from other nodes.

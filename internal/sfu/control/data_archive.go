@@ -29,14 +29,14 @@ func (r *room) archiveData(successor roster.Grant) {
 	n, name := r.node, r.key.Name
 	archived := &archivedLog{owner: n.newGrant(r.key.Epoch), hasServed: true, log: r.data.dataLog, summary: wire.HistorySummary{
 		Successor: successor, RosterVersion: r.rosterVersion, BaseIndex: r.data.baseIndex, BaseTime: r.data.baseTime, LastSerial: r.lastSerial,
-		DeliveredIndex: r.data.getMaxVisibleIndex(), Members: listHistoryMembers(r.listMemberStates()),
+		DeliveredIndex: r.data.getMaxVisibleIndex(), Members: listHistoryMembers(r.listMemberStates()), HasOwnerTimes: true,
 	}}
 	archived.summary.IsSuccessorListed = n.getStandbyLink(name, successor.Epoch) != nil
 	if !r.hasEarlierHistory() {
 		archived.summary.LastSerial = r.data.ownerSerial
 		// A log with deliveries of this node's own cannot continue the earlier owner's.
 		if state := r.data.inheritance; r.data.deliveredIndex == state.startIndex {
-			archived.summary.EarlierOwner, archived.summary.EarlierStandbys = state.source, state.standbys
+			archived.summary.EarlierOwner = state.source
 		}
 	}
 	n.addArchivedLog(name, archived)
@@ -65,9 +65,9 @@ func (n *Node) markArchiveExcluded(name string, grant roster.Grant) {
 	}
 }
 
-// archiveUnconfirmedClaim refers the successor of grant, if its claim has committed, to the logs of the holders in previous.
+// archiveUnconfirmedClaim refers the successor of grant, if its claim has committed, to the log of the owner in previous.
 func (n *Node) archiveUnconfirmedClaim(name string, grant roster.Grant, previous roster.Header) {
-	summary := wire.HistorySummary{EarlierOwner: previous.Owner, EarlierStandbys: listOtherStandbys(previous, grant.Epoch)}
+	summary := wire.HistorySummary{EarlierOwner: previous.Owner}
 	// A claim that has not committed is repeated with the same grant.
 	if archived := n.findArchivedLog(name, grant); archived == nil {
 		n.addArchivedLog(name, &archivedLog{owner: grant, summary: summary})
@@ -155,6 +155,9 @@ func (n *Node) readHistory(request *wire.HistoryRequest) *wire.HistoryReply {
 	if reply.IsMissing = archived == nil; !reply.IsMissing && n.fillPage(reply, archived.log.listAfter(request.AfterIndex)) {
 		// The recipient, which may be this node, modifies the summary.
 		reply.Summary = new(archived.summary)
+		if entries := archived.log.entries; len(entries) > 0 {
+			reply.Summary.DeliveryTime = entries[len(entries)-1].time
+		}
 	}
 	return reply
 }

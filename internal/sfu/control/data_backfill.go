@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -37,11 +36,8 @@ type backfill struct {
 func (r *room) startBackfill(log *dataLog, targetIndex uint64, applyResult func(b *backfill)) {
 	n := r.node
 	b := &backfill{
-		room: r, targetIndex: targetIndex, previousIndex: log.baseIndex, applyResult: applyResult, startTime: n.loop.Now(), progressTime: n.monitor.GetRunningTime(),
+		room: r, targetIndex: targetIndex, previousIndex: log.findLastIndexUpTo(targetIndex), applyResult: applyResult, startTime: n.loop.Now(), progressTime: n.monitor.GetRunningTime(),
 		isMissingByAddress: map[string]bool{n.self.Address: false, r.data.inheritance.source.Address: false}, deferredSenders: map[protocol.MemberID]bool{},
-	}
-	if count := len(log.entries) - len(log.listAfter(targetIndex)); count > 0 {
-		b.previousIndex = log.entries[count-1].message.Index
 	}
 	r.data.backfill = b
 	r.logger.Info("fetching data messages from other nodes", "afterIndex", b.previousIndex, "targetIndex", targetIndex)
@@ -226,7 +222,7 @@ func (r *room) backfillSourceLog() bool {
 		}
 		if b.isComplete() {
 			b.mergeInto(&source)
-			state.entries, summary.BaseIndex, state.clock.holder = source.entries, source.baseIndex, roster.Grant{}
+			state.entries, summary.BaseIndex, summary.HasOwnerTimes = source.entries, source.baseIndex, false
 		} else {
 			r.insertGapEntry()
 			summary.DeliveredIndex = source.getLastIndex()

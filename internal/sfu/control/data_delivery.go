@@ -102,7 +102,8 @@ func (a *attachment) isDataWindowOpen() bool {
 // findNextData returns the next delivered entry for the client, a gap entry in place of those that have expired, or nil.
 func (a *attachment) findNextData() *protocol.Data {
 	state, log := &a.member.state, &a.room.data
-	if a.data.unknownIndex != 0 || log.backfill != nil {
+	// Only the previous owner knows which entries precede the join of a member that was loaded from the store.
+	if a.data.unknownIndex != 0 || log.backfill != nil || a.member.joinTime != 0 && !a.room.hasEarlierHistory() && a.room.isLackingHistory() {
 		return nil
 	}
 	if a.data.sentIndex < state.LostDataIndex {

@@ -124,7 +124,10 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 		r.scheduleStoredDataDeletion()
 	}
 	state.claimTime, state.requestTime, state.fencedSerial = r.node.monitor.GetRunningTime(), 0, previous.FencedSerial
-	state.addStandbys(slices.Concat(listOtherStandbys(previous, r.key.Epoch), r.data.earlierHolders))
+	state.addStandbys(slices.Concat(listOtherStandbys(previous, r.key.Epoch), previous.EarlierHolders))
+	if state.replacedOwner != state.source {
+		r.reportInheritedEntriesAsGap()
+	}
 	if previous.FencedSerial > r.data.ownerSerial && !state.hasNoReplica {
 		// The source's serials may have passed those of a standby that it replaced.
 		r.lastSerial = max(r.lastSerial, previous.FencedSerial+serialJump, uint64(previous.LastEpoch)<<serialBits|3<<(serialBits-2))
@@ -132,6 +135,7 @@ func (r *room) checkFencedSerial(previous roster.Header) {
 			state.source, state.entries, state.summary, state.hasEnded = owner, nil, nil, owner.Address == ""
 		}
 	}
+	r.storeEarlierHolders()
 	r.deliverReplicatedData()
 	r.deferJoinsForInheritance()
 }
@@ -184,6 +188,9 @@ func (r *room) advanceInheritance() bool {
 	case state.hasEnded && r.isLackingHistory() && state.earlierOwner.Address != "" && state.earlierOwner.Epoch < state.source.Epoch:
 		state.source, state.hasEnded, state.hasReadStore, state.requestTime = state.earlierOwner, false, false, 0
 	case state.hasEnded, now.Sub(state.claimTime) >= historyTimeout && now.Sub(state.progressTime) >= historyRequestInterval, r.hasSourceFailed():
+		if holder := state.getHolder(); r.isLackingHistory() && !state.hasEnded && !slices.Contains(r.data.silentHolders, holder) {
+			r.data.silentHolders = append(r.data.silentHolders, holder)
+		}
 		if r.isLackingHistory() && state.selectNextStandby(now) {
 			return r.advanceInheritance()
 		}
@@ -241,7 +248,8 @@ func (r *room) hasSourceFailed() bool {
 
 func (r *room) endInheritance() {
 	state, isLacking := r.data.inheritance, r.isLackingHistory()
-	r.data.inheritance = nil
+	r.data.inheritance, r.data.inheritanceEndTime = nil, r.node.loop.Now()
+	r.pollSilentHolders()
 	if isLacking {
 		r.logger.Warn("data messages of the previous owner may be lost", "previousOwner", state.source.Address)
 		if state.hasNoReplica {
@@ -251,6 +259,7 @@ func (r *room) endInheritance() {
 			r.data.inheritedGapIndex = r.data.gapIndex
 		}
 	}
+	r.sendDeliveredData()
 	for _, callback := range state.callbacks {
 		callback()
 	}
@@ -293,7 +302,11 @@ func listPageEntries(reply *wire.HistoryReply, sendTime eventloop.Time) (entries
 
 func (n *Node) handleHistoryReply(reply *wire.HistoryReply) {
 	r := n.getRoom(reply.Request.Room, reply.Request.Owner.Epoch)
-	if r == nil || r.hasEarlierHistory() {
+	if r == nil {
+		return
+	}
+	if r.hasEarlierHistory() {
+		r.handleSilentHolderReply(reply)
 		return
 	}
 	if reply.Request.TargetIndex != 0 {
@@ -331,8 +344,6 @@ func (r *room) mergeHistory() {
 		if r.recordRival(r.key.Epoch - 1); summary.IsExcluded {
 			ownerSerial = min(ownerSerial, state.fencedSerial-1)
 		}
-	} else {
-		state.addStandbys(summary.EarlierStandbys)
 	}
 	deliveredIndex := data.deliveredIndex
 	// If startIndex has passed the source's deliveries without them, an owner in between has delivered.

@@ -38,13 +38,10 @@ func (s *inheritance) addClockSample(reply *wire.HistoryReply, now eventloop.Tim
 	s.clock = sample
 }
 
-// hasOwnerTimes reports whether the source has dated the entries. The times in any other copy are late by an unknown duration.
-func (s *inheritance) hasOwnerTimes() bool { return s.clock.holder == s.source && !s.hasReadStore }
-
 // needsClockSample reports whether the merge must wait for a faster reply. The first ones after a partition can take seconds.
 func (r *room) needsClockSample() bool {
 	state := r.data.inheritance
-	return r.writer != nil && r.rosterVersion > r.loadedVersion && r.data.backfill == nil && state.hasOwnerTimes() &&
+	return r.writer != nil && r.rosterVersion > r.loadedVersion && r.data.backfill == nil && state.summary.HasOwnerTimes &&
 		state.clock.getError() > maxClockError && r.node.monitor.GetRunningTime().Sub(state.progressTime) < reconnectionTimeout
 }
 
@@ -74,16 +71,27 @@ func (r *room) skipHistoryForLaterMembers(entries []dataEntry, summary *wire.His
 	}
 }
 
+// reportInheritedEntriesAsGap covers the members that another successor of the source may have admitted.
+// The source may have accepted the pending entries after those joins.
+func (r *room) reportInheritedEntriesAsGap() {
+	for _, m := range r.members.ListValues() {
+		if index := min(r.data.inheritedIndex, m.state.DataIndex); m.joinTime != 0 && index > r.data.deliveredIndex {
+			m.startAtGap(index)
+			m.markChanged(true)
+		}
+	}
+}
+
 // startAtJoinTime lowers the member's DataIndex to the first of entries that may follow its join. If that may also precede its request, it gets a DataGap instead.
 func (m *member) startAtJoinTime(entries []dataEntry, summary *wire.HistorySummary) {
 	r, state, id := m.room, m.room.data.inheritance, uint64(m.state.Record.ID)
 	// The join was requested by requestTime, and answered no earlier than replyTime.
 	requestTime, replyTime, skippedIndex := m.joinTime, m.joinTime, m.state.DataIndex
 	switch {
-	case m.joinTime == 0, id <= state.maxRosterVersion:
-		// An owner between the source and this node has admitted the member.
+	case m.joinTime == 0, id <= state.maxRosterVersion, id <= r.loadedVersion && state.isAskingStandby:
+		// An owner between the source and this node may have admitted the member.
 		requestTime, replyTime = eventloop.Never, 0
-	case !state.hasOwnerTimes():
+	case !summary.HasOwnerTimes:
 		requestTime = eventloop.Never
 	case id > r.loadedVersion:
 		requestTime = m.joinTime.Add(-minJoinDuration)
@@ -96,7 +104,8 @@ func (m *member) startAtJoinTime(entries []dataEntry, summary *wire.HistorySumma
 		case index > skippedIndex:
 			return
 		case entry.time.Add(clockMargin) < replyTime:
-		case index > summary.DeliveredIndex, entry.time.Add(-state.clock.getError()-clockMargin) >= requestTime:
+		// The source has dated an entry of an earlier epoch as a standby, or at its repeated delivery.
+		case index > summary.DeliveredIndex, index>>serialBits >= uint64(state.clock.holder.Epoch) && entry.time.Add(-state.clock.getError()-clockMargin) >= requestTime:
 			// A DataGap for an earlier entry stays first.
 			m.startAtIndex(min(index, m.state.DataIndex+1))
 			return

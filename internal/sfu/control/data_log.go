@@ -5,7 +5,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -41,8 +40,6 @@ type dataLog struct {
 	requiredIndex uint64
 	// ownerSerial is the last replicated serial of the latest earlier owner that had loaded the roster.
 	ownerSerial uint64
-	// earlierHolders is the latest wire.Replication.EarlierHolders.
-	earlierHolders []roster.Grant
 }
 
 type dataEntry struct {
@@ -103,6 +100,14 @@ func (l *dataLog) getLastIndex() uint64 {
 		return l.baseIndex
 	}
 	return l.entries[len(l.entries)-1].message.Index
+}
+
+// findLastIndexUpTo returns the index of the last entry up to maxIndex, or baseIndex.
+func (l *dataLog) findLastIndexUpTo(maxIndex uint64) uint64 {
+	if count := len(l.entries) - len(l.listAfter(maxIndex)); count > 0 {
+		return l.entries[count-1].message.Index
+	}
+	return l.baseIndex
 }
 
 // countBytes adds the size of message to the log's totals if sign is 1, and subtracts it if sign is -1.

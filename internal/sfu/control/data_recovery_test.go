@@ -127,7 +127,7 @@ func TestMemberWhoJoinsDuringALongInheritanceGetsAGapForExpiredMessages(t *testi
 func killOwnerDuringInheritance(t *testing.T) (earlierMember, newcomer *client, texts []string) {
 	c, sender, earlierMember := recoverBeyondPartition(t)
 	newcomer, texts = joinBeforeOldOwnerEchoes(t, c, sender)
-	slices.DeleteFunc(c.ListOwners(room), func(p *process) bool { return p.IsStoreBlocked })[0].Kill()
+	getOwnerWithStore(c).Kill()
 	c.Loop.RunFor(2 * time.Second)
 	healPartition(c)
 	c.Loop.RunFor(10 * time.Second)

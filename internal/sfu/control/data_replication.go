@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -134,9 +133,8 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 	}
 	if !l.room.hasEarlierHistory() || log.inheritedGapIndex > log.deliveredIndex {
 		message.InheritedSerial = log.ownerSerial
-	}
-	if state := log.inheritance; state != nil && state.claimTime != 0 && log.deliveredIndex == state.startIndex {
-		message.EarlierHolders = append([]roster.Grant{state.source}, state.standbys...)
+	} else {
+		message.TakeoverSerial, message.TakeoverDataIndex = log.takeoverSerial, log.findLastIndexUpTo(log.takeoverSerial)
 	}
 	if !l.hasUnsentData() {
 		return
@@ -299,6 +297,10 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 	if message.IsSnapshot {
 		s.data.removeThrough(previousIndex, s.members.ListValues())
 	}
+	if s.data.getLastIndex() <= message.TakeoverSerial {
+		// A superseded owner has accepted these after the takeover. Their indexes are too low for the members who have joined since.
+		s.data.takePending(max(message.TakeoverDataIndex, s.data.deliveredIndex))
+	}
 	// This precedes the merge, because DataAges dates the messages that arrive after their delivery.
 	s.data.startRetention(now, deliveredIndex)
 	s.data.mergeMessages(now, previousIndex, message.Data, message.DataAges)
@@ -312,7 +314,7 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 	}
 	s.data.markDelivered(deliveredIndex)
 	s.data.retentionEndTime = now.Add(message.DataRetention)
-	s.data.ownerSerial, s.data.earlierHolders = cmp.Or(message.InheritedSerial, message.LastSerial), message.EarlierHolders
+	s.data.ownerSerial = cmp.Or(message.InheritedSerial, message.LastSerial)
 	if index := s.data.findExpiredIndex(now); index > s.data.baseIndex {
 		s.data.removeThrough(index, s.members.ListValues())
 	}
@@ -328,7 +330,7 @@ func (s *standbyRoom) isHistoryAtRisk(silence time.Duration) bool {
 
 // inheritData continues the log of the previous owner. The room's members and lastSerial are set.
 func (r *room) inheritData(log dataLog) {
-	r.data = roomData{dataLog: log}
+	r.data = roomData{dataLog: log, takeoverSerial: r.lastSerial}
 	// The member states may be from the snapshot of an owner that lacked the log's last entries.
 	r.raiseDataSequences(log.entries)
 	if len(log.listPending()) > 0 && !log.isAwaitingRecovery() {

@@ -24,6 +24,22 @@ func (s *inheritance) addStandbys(grants []roster.Grant) {
 	}
 }
 
+// storeEarlierHolders follows the claim. It lets the next owner continue the inheritance if this one fails.
+func (r *room) storeEarlierHolders() {
+	state, isListed := r.data.inheritance, len(r.writer.GetHeader().EarlierHolders) > 0
+	switch hasDelivered := r.data.deliveredIndex != state.startIndex; {
+	case hasDelivered && isListed:
+		// Their logs lack this node's deliveries.
+		r.writer.StageEarlierHolders(nil)
+	case !hasDelivered && !state.hasNoReplica && r.isLackingHistory():
+		r.writer.StageEarlierHolders(append([]roster.Grant{state.source}, state.standbys...))
+		isListed = true
+	}
+	if isListed {
+		r.fenceOutsiders()
+	}
+}
+
 // getHolder returns the grant whose log is being requested.
 func (s *inheritance) getHolder() roster.Grant {
 	if s.isAskingStandby {
