@@ -45,6 +45,8 @@ class Listener {
   answers = [];
   /** @type {string[]} */
   events = [];
+  /** @type {(error: Error & {code: string}) => void} */
+  handleError = (error) => assert.ifError(error);
   isWorkerTerminated = false;
   #generation = 1;
   /** @type {{time: number, run: () => void}[]} */
@@ -61,7 +63,7 @@ class Listener {
     }),
     handleRejoinStart: (cause) => this.events.push(cause),
     handleRejoinEnd: () => this.events.push('end'),
-    handleError: (error) => assert.ifError(error),
+    handleError: (error) => this.handleError(error),
     getLocalTrack: () => null,
     prepareConnection: async () => {},
     handleTakeover: () => {},
@@ -472,4 +474,19 @@ test('a keyframe confirms its tile while the beacon says that no frame has follo
   await listener.runFor(2000);
   assert.deepEqual(listener.events, []);
   await listener.assertRejoin('recovery-timeout', 2950, keyframeTime);
+});
+
+test('sessions that do not connect cause one error', async (context) => {
+  const listener = await Listener.start(context);
+  /** @type {string[]} */
+  const errorCodes = [];
+  listener.handleError = ({ code }) => errorCodes.push(code);
+  // No further connection reports its state or its tracks.
+  context.mock.method(FakeConnection.prototype, 'dispatchEvent', () => true);
+  for (const [index, expectedCodes] of [[], [], ['media-unreachable'], ['media-unreachable']].entries()) {
+    const offer = { sessionId: 2 + index, generation: 1, epoch: 1, sdp: formatSdp(1, 1, true) };
+    listener.supervisor.handleMessage({ offer });
+    assert.deepEqual(errorCodes, expectedCodes);
+    await listener.runFor(3000);
+  }
 });

@@ -2,7 +2,7 @@
 import { Chat } from './chat.js';
 import { bindPanels, bindShortcuts } from './controls.js';
 import { getElement, setText, setVisible, showScreen } from './dom.js';
-import { QUALITY_MESSAGES } from './messages.js';
+import { MEDIA_UNREACHABLE_MESSAGE, QUALITY_MESSAGES, RECONNECTING_MESSAGE } from './messages.js';
 import { PeopleList } from './people.js';
 import { Stage } from './stage.js';
 
@@ -39,6 +39,7 @@ export function showCall(room, leaveCall) {
 
   const renderStatus = () => {
     setVisible('#reconnecting', room.state === 'reconnecting');
+    setVisible('#quality', room.state !== 'reconnecting' || room.connectionQuality === 'poor');
     setVisible('#start-audio', !room.canPlayAudio);
     getElement('#quality', HTMLElement).dataset.quality = room.connectionQuality;
     setText('#quality span', QUALITY_MESSAGES[room.connectionQuality]);
@@ -47,8 +48,14 @@ export function showCall(room, leaveCall) {
     .on('connectionStateChanged', renderStatus)
     .on('connectionQualityChanged', renderStatus)
     .on('audioPlaybackChanged', renderStatus)
-    .on('reconnected', () => showCallError('', 'room'))
-    .on('error', ({ message }) => showCallError(message, 'room'));
+    .on('reconnected', () => {
+      showCallError('', 'room');
+      setText('#reconnecting', RECONNECTING_MESSAGE);
+    })
+    .on('error', ({ code, message }) => {
+      if (code === 'media-unreachable') setText('#reconnecting', MEDIA_UNREACHABLE_MESSAGE);
+      else showCallError(message, 'room');
+    });
   renderStatus();
 
   getElement('#start-audio', HTMLButtonElement).onclick = () => room.startAudio();

@@ -13,6 +13,10 @@ export const PAUSE_MESSAGES = {
 
 export const QUALITY_MESSAGES = { good: 'Good connection', fair: 'Fair connection', poor: 'Poor connection' };
 
+export const RECONNECTING_MESSAGE = 'Reconnecting…';
+export const MEDIA_UNREACHABLE_MESSAGE =
+  'Audio and video cannot connect, so nobody hears or sees you. A firewall may block them. Still trying…';
+
 export const NO_PUBLISH_MESSAGE = 'Your link does not allow a microphone, camera or screen share';
 
 /**

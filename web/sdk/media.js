@@ -4,6 +4,7 @@
 /** @import { Signalling } from './signalling.js' */
 /** @import { Reception } from './watchdog.js' */
 import { BeaconEstimator } from './beacon.js';
+import { SteadycallError } from './errors.js';
 import { PathMonitor, SAMPLE_INTERVAL_MS } from './path-monitor.js';
 import { FIRST_SSRC, SSRCS_PER_EPOCH } from './protocol.js';
 import { hasBeaconSection } from './sdp.js';
@@ -18,6 +19,8 @@ const POLL_INTERVAL_MS = 50;
 const MEDIA_LOSS_TIMEOUT_MS = 1800;
 /** A timer that is this late follows a stall of the browser, behind which beacons have queued. */
 const STALL_THRESHOLD_MS = 300;
+/** If no session has connected for this long, the next offer causes the error `media-unreachable`. */
+const UNREACHABLE_TIMEOUT_MS = 4500;
 
 /**
  * @typedef {object} MediaHandler
@@ -31,7 +34,7 @@ const STALL_THRESHOLD_MS = 300;
  * @property {(sample: PathSample) => void} handleSample Packets are arriving.
  * @property {(cause: string) => void} handleRejoinStart The request has been issued.
  * @property {() => void} handleRejoinEnd
- * @property {(error: unknown) => void} handleError
+ * @property {(error: SteadycallError) => void} handleError
  */
 
 /** Keeps one working media session: it routes the server's media messages, and connects the watchdog to them. */
@@ -55,6 +58,8 @@ export class MediaSupervisor {
   #hasPacket = false;
   /** The highest epoch that the server has named as the session's owner. */
   #confirmedEpoch = 0;
+  /** When the first of the sessions that have not connected was offered, or Infinity once they have been reported. */
+  #connectStartTime = Infinity;
   #isClosed = false;
 
   /** @param {MediaHandler} handler */
@@ -158,11 +163,21 @@ export class MediaSupervisor {
       this.#watchdog.handleRestart(now);
     } else if (isComplete && offer.sessionId > (this.#session?.id ?? 0)) {
       if (this.#session) this.#watchdog.handleFailure(now, 'session-replaced');
+      this.#reportFailedSessions(now);
       if (this.#isClosed) return; // An event handler has left the room.
       this.#startSession(offer);
     } else return;
     this.#session?.handleOffer(offer);
     this.#confirmOwner(offer.epoch);
+  }
+
+  /** @param {number} now The time of a new session's offer, which shows that signalling works. */
+  #reportFailedSessions(now) {
+    if (!this.#session || this.#watchdog.isConnected) this.#connectStartTime = now;
+    if (this.#isClosed || now - this.#connectStartTime < UNREACHABLE_TIMEOUT_MS) return;
+    this.#connectStartTime = Infinity;
+    const message = `signalling works, but no media session has connected to the room's node in ${UNREACHABLE_TIMEOUT_MS} ms`;
+    this.#handler.handleError(new SteadycallError('media-unreachable', message));
   }
 
   /** @param {Offer} offer */
@@ -185,7 +200,7 @@ export class MediaSupervisor {
       },
       handleAnswer: (answer) => this.#handler.send({ answer }),
       handleFailure: (error) => {
-        this.#handler.handleError(error);
+        this.#handler.handleError(new SteadycallError('negotiation-failed', String(error)));
         // A first offer that fails waits for the connect timeout, which bounds the rate of failing sessions.
         if (watchdog.isConnected && !session.isClosed) watchdog.handleFailure(performance.now(), 'negotiation-failed');
       },

@@ -78,7 +78,7 @@ export class Room extends Emitter {
     getSignalling: () => this.#membership?.signalling,
     handleRejoinStart: (cause) => this.#startReconnecting(cause),
     handleRejoinEnd: () => this.#finishReconnecting(),
-    handleError: (error) => this.emit('error', new SteadycallError('negotiation-failed', String(error))),
+    handleError: (error) => this.emit('error', error),
   });
   #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false, isSilent: false };
   /** @type {ReturnType<typeof setTimeout> | undefined} */
