@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -53,4 +54,17 @@ func TestRepeatedUpdateDoesNotRestartTheProbes(t *testing.T) {
 	f.client.SetPublishing(protocol.Publishing{Microphone: true, Camera: true, Screen: true})
 	f.loop.RunFor(time.Second)
 	expectEqual(t, "a later update causes a dial", true, len(f.connections) > connectionCount)
+}
+
+func TestUnmuteOnASlowLinkBypassesAHungGatewayWithinOneSecond(t *testing.T) {
+	expectedfailure.Mark(t, "a node forwards a source only after its update, which waits for a timeout and a further connection")
+	const attachDuration = 600 * time.Millisecond
+	f := newFixture(t)
+	f.client.publishing, f.client.config.Publishing = protocol.Publishing{}, protocol.Publishing{}
+	f.loop.RunFor(attachDuration)
+	f.acknowledgeJoin(protocol.Member{ID: ownID})
+	f.loop.RunFor(dialInterval)
+	f.client.SetPublishing(protocol.Publishing{Microphone: true})
+	f.loop.RunFor(time.Second - attachDuration)
+	expectEqual(t, "connection count", 2, len(f.connections))
 }
