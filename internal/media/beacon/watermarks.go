@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -41,6 +42,9 @@ func (t *Term) Extend(at eventloop.Time, maxGap time.Duration) {
 	t.End = max(t.End, at)
 }
 
+// IsCurrent reports whether the Term has lasted until at most MaxProofGap before now.
+func (t Term) IsCurrent(now eventloop.Time) bool { return now.Sub(t.End) <= MaxProofGap }
+
 // Intersect returns the Term for which both kinds of evidence hold.
 func (t Term) Intersect(other Term) Term {
 	return Term{max(t.Start, other.Start), min(t.End, other.End)}
@@ -67,6 +71,11 @@ type Proof struct {
 	UnmovedRosterTime eventloop.Time
 	// Senders are the members whose media is expected, in ascending order of MemberID.
 	Senders []Sender
+}
+
+// IsCurrent reports whether every source of the Proof is current.
+func (p *Proof) IsCurrent(now eventloop.Time) bool {
+	return p.Roster.IsCurrent(now) && !slices.ContainsFunc(p.Ownership, func(term Term) bool { return !term.IsCurrent(now) })
 }
 
 // Sender is a member and the sources that it has turned on.
@@ -138,7 +147,7 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 	// A source may stay out of reach, as when a standby hangs while the store is down.
 	// That costs a client one rejoin, after which the other sources suffice.
 	waiveIfRejoined := func(term Term) Term {
-		if evidence.RejoinTime.Sub(term.End) > MaxProofGap {
+		if !term.IsCurrent(evidence.RejoinTime) {
 			term.End = eventloop.Never
 		}
 		return term

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/protocol"
 )
 
 const (
@@ -65,11 +66,14 @@ func (p *Participant) HandleRejoin() {
 	}
 }
 
-// isSenderMissing reports whether another sender has not been heard in this term. For a new session
-// it omits the senders that are connecting for the first time.
+// isSenderMissing reports whether another sender has not been heard in this term, while a proof is lacking without
+// which a further failure may start no term. For a new session it omits the senders that are connecting for the first time.
 func (p *Participant) isSenderMissing(now eventloop.Time, isNewSession bool) bool {
 	shared := &p.room.evidence
 	shared.refreshCache(now)
+	if shared.proof.IsCurrent(now) && p.engine.delivery.getTerm(now).IsCurrent(now) {
+		return false
+	}
 	termStart := max(shared.term.Start, p.beacon.termStart)
 	for _, ownership := range shared.proof.Ownership {
 		termStart = max(termStart, ownership.Start)
@@ -124,13 +128,16 @@ func (p *Participant) buildBeacon(now eventloop.Time) *beacon.Beacon {
 
 	arrivalTime := now.Add(min(p.downlink.estimator.GetMinRTT()/2, maxBeaconDelay))
 	message.SendMillis = uint32(now / eventloop.Time(time.Millisecond))
-	audioTime := max(state.watermarks.Audio, state.requestTime)
+	audioTime, videoTime := max(state.watermarks.Audio, state.requestTime), max(state.watermarks.Video, state.requestTime)
 	if p.presence.isOffline && p.uplink.microphone.isPublished {
 		// A client whose uplink alone has failed misses no media, but needs a rejoin to find another path.
 		audioTime = min(audioTime, state.arrivalTime)
 	}
+	if p.presence.isOffline && shared.getSender(p.config.MemberID).Publishing != (protocol.Publishing{}) {
+		videoTime = min(videoTime, state.arrivalTime)
+	}
 	message.AudioAge = arrivalTime.Sub(audioTime)
-	message.VideoAge = arrivalTime.Sub(max(state.watermarks.Video, state.requestTime))
+	message.VideoAge = arrivalTime.Sub(videoTime)
 	return message
 }
 

@@ -95,6 +95,7 @@ func (r *room) updateBeaconProof() {
 	}
 	for _, m := range r.members.ListValues() {
 		m.detectOwnOutage()
+		m.replaceSessionIfRestartFailed()
 		m.probeAbsence()
 	}
 	r.sendBeaconProof()

@@ -46,6 +46,8 @@ type session struct {
 	isOffline bool
 	// strayAudioEndTime is strayAudioTimeout after the latest packet that a standby has relayed.
 	strayAudioEndTime eventloop.Time
+	// standbyOnlyTime is since when isRestartCheckedOnlyByStandby has held, or 0.
+	standbyOnlyTime eventloop.Time
 	// checkedGeneration is the newest ICE generation in which the client has answered a check of this node.
 	checkedGeneration uint32
 	// isInherited means that the session was taken over and has not had an ICE restart since.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -84,5 +85,42 @@ func TestRoomLeavesOwnerWhosePacketsDoNotReachTwoOfItsClients(t *testing.T) {
 		if rejoins := subject.Record.Rejoins; len(rejoins) == 0 || rejoins[len(rejoins)-1].EndAt > 20*time.Second {
 			t.Errorf("%s: expected its last rejoin to end by 20s, actual %+v", subject.Identity, rejoins)
 		}
+	}
+}
+
+func TestSessionIsReplacedIfItsRestartReachesOnlyTheStandbys(t *testing.T) {
+	t.Parallel()
+	text := fmt.Sprintf(`{duration: %s, %s}`, uplinkFaultTime+3*time.Second, smallCall)
+	ownerPath, _ := runScenario(t, text, Options{}).Check().Subjects[0].FindPath(uplinkFaultTime)
+	subjects := runWithUplinkFault(t, text, uplinkFaultTime, func(memberIndex int, destination netip.AddrPort, _ []byte) bool {
+		return memberIndex == 0 && destination == ownerPath.Address
+	})
+	if rejoins := subjects[0].Record.Rejoins; len(rejoins) != 1 || !rejoins[0].HasNewSession {
+		t.Errorf("expected 1 rejoin with a new session within 3s, actual %+v", rejoins)
+	}
+	checkNoRejoin(t, &checker.Verdict{Subjects: subjects[1:]})
+}
+
+func TestMemberWhoseOutgoingDatagramsAreDroppedRejoinsWithinOneSecond(t *testing.T) {
+	expectedfailure.Mark(t, "the node takes 0.7 s to notice the silence, and only then holds the member's watermark")
+	subjects := runWithUplinkFault(t, `{duration: 6s, `+smallCall+`}`, uplinkFaultTime,
+		func(memberIndex int, _ netip.AddrPort, _ []byte) bool { return memberIndex == 0 })
+	if len(subjects[0].Record.Rejoins) == 0 {
+		t.Errorf("expected a rejoin within 1s of %s, actual none", uplinkFaultTime)
+	}
+}
+
+func TestCameraIsSeenThroughALongOutageOfOnlyItsDownlink(t *testing.T) {
+	expectedfailure.Mark(t, "a sender that gets no feedback stops its video")
+	const endTime = 20 * time.Second
+	plan := buildPlan(t, fmt.Sprintf(`{duration: %s, links: {good: %s}, rooms: [{size: 2, max_tile_height: 180, links: good, join: {over: 0s}}]}`, endTime, goodLink))
+	sender := plan.Participants[0]
+	sender.Down.Rate = scenario.RateSchedule{sender.Down.Rate[0], {At: 5 * time.Second}}
+	run, err := Run(t.Context(), plan, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if playing := run.Check().Subjects[1].Tiles[0].Playing; !playing.Contains(endTime - time.Second) {
+		t.Errorf("expected video until %s, actual %v", endTime, playing)
 	}
 }

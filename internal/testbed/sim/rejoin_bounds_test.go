@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
@@ -169,5 +170,48 @@ func TestOutageThatBeginsJustBeforeATakeoverCostsTheOthersAtMostOneRejoin(t *tes
 				})
 			}
 		}
+	}
+}
+
+func TestSenderWithoutAGatewayOrAPathCostsTheOthersAtMostOneRejoin(t *testing.T) {
+	const outageTime, endTime = 6 * time.Second, 30 * time.Second
+	for name, faults := range map[string]string{
+		"no gateway": `{at: 6200ms, action: kill, target: "sfu:busiest"}, {at: 6100ms, action: kill, target: "gateway:random", count: 2, recover_after: 100ms}`,
+		"no path":    `{at: 6200ms, action: kill, target: "sfu:busiest"}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			plan := buildPlan(t, fmt.Sprintf(`{duration: %s, links: {good: %s}, rooms: [{size: 3, cameras: 0, links: good, join: {over: 1s}}],
+faults: [%s]}`, endTime, goodLink, faults))
+			for _, member := range plan.Participants {
+				member.Speech = nil
+			}
+			speaker := plan.Participants[2]
+			speaker.Speech = []scenario.Interval{{End: endTime}}
+			speaker.Down.Rate = scenario.RateSchedule{speaker.Down.Rate[0], {At: outageTime}}
+			speaker.Up.Rate = speaker.Down.Rate
+			s, err := newSimulation(plan, Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var firstOwner netip.AddrPort
+			s.clients[speaker.Index].dropsUplinkDatagram = func(destination netip.AddrPort, _ []byte) bool {
+				firstOwner = cmp.Or(firstOwner, destination)
+				return name == "no path" && destination != firstOwner
+			}
+			run, err := s.runPlan(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			verdict := run.Check()
+			for _, violation := range slices.Concat(verdict.Listed[:]...) {
+				t.Error(violation)
+			}
+			for _, listener := range verdict.Subjects[:2] {
+				if rejoinCount := len(listener.Record.Rejoins); rejoinCount > 1 {
+					t.Errorf("%s: expected at most 1 rejoin, actual %d", listener.Identity, rejoinCount)
+				}
+			}
+		})
 	}
 }

@@ -83,6 +83,12 @@ func (p *pair) isFailing(now eventloop.Time) bool {
 	return p.check.isPending && now.Sub(max(p.check.startTime, p.lastReceiveTime)) >= failureTimeout
 }
 
+// isOneWay reports whether the pair has answered no check in its first failureTimeout. The client's
+// requests can keep it from failing, as when a firewall drops only the client's incoming UDP.
+func (p *pair) isOneWay(now eventloop.Time) bool {
+	return !p.isValid && p.check.isPending && now.Sub(p.check.startTime) >= failureTimeout
+}
+
 func (p *pair) isExpired(now eventloop.Time) bool {
 	// Between the two halves of an ICE restart, Chromium pairs its old ports with the new candidates.
 	isMismatched := p.generation.RemoteUsername != "" && !p.canCheck()

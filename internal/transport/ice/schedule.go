@@ -51,7 +51,7 @@ func (a *Agent) comparePairs(first, second *pair, now eventloop.Time) int {
 	return cmp.Or(
 		compareBy(func(p *pair) bool { return !a.isDeferred(p, now) }),
 		cmp.Compare(first.generation.Generation, second.generation.Generation),
-		compareBy(func(p *pair) bool { return !p.isFailing(now) }),
+		compareBy(func(p *pair) bool { return !p.isFailing(now) && !p.isOneWay(now) }),
 		compareBy(func(p *pair) bool { return p.endpoint.ConnectionID == 0 }),
 		a.compareRequestTimes(first, second),
 		compareBy(func(p *pair) bool { return p == a.preferred }),
