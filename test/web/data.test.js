@@ -142,3 +142,18 @@ test('fragments form one message, and keep a slow connection alive', (context) =
   }
   assert.deepEqual(events, ['complete']);
 });
+
+test('a second disconnect does not time out while echoes arrive', async (context) => {
+  const { browser, room, receiveEcho } = joinRoom(context);
+  const sends = Array.from({ length: 10 }, () => room.sendData('text'));
+  const disconnections = [room.disconnect(), room.disconnect()];
+  for (let sequence = 1; sequence <= sends.length; sequence++) {
+    context.mock.timers.tick(1000);
+    receiveEcho(sequence);
+  }
+  browser.receive({ ack: { left: true, rosterVersion: 3 } });
+  assert.deepEqual(
+    (await Promise.allSettled([...sends, ...disconnections])).filter(({ status }) => status === 'rejected'),
+    [],
+  );
+});

@@ -168,7 +168,9 @@ export class Room extends Emitter {
     const end = () => this.#end('requested', error);
     if (!this.#membership?.mayHaveJoined) return end();
     this.#joined.reject(error);
+    const isRepeated = this.#membership.isLeaving;
     this.#membership.requestLeave();
+    if (isRepeated) return this.#ended.promise;
     this.#media.close();
     this.localParticipant.close();
     const membership = this.#membership;
