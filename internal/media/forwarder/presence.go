@@ -1,9 +1,11 @@
 package forwarder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	// offlineTicks (700 ms) exceeds the 400 ms between packets of a silent microphone.
 	// It also exceeds a takeover, so that an owner that receives nothing is replaced before it reports its clients.
 	offlineTicks = 14
+	// maxTakeoverDelay covers the grant of a standby that hears no owner, and the nomination of its clients.
+	maxTakeoverDelay = 4500 * time.Millisecond
 	// returnPeriod is how long after an outage a client's video may still be missing because of it.
 	returnPeriod = 10 * time.Second
 )
@@ -26,6 +30,8 @@ type presence struct {
 	// wasCameraSilent holds the replica's state until the camera is published.
 	wasCameraSilent bool
 	hasInput        bool
+	// inputTime is when the latest packet of the client was handled.
+	inputTime eventloop.Time
 	// returnTime is when the client last stopped being offline, or 0.
 	returnTime eventloop.Time
 }
@@ -37,7 +43,8 @@ func (p *presence) hasJustReturned(now eventloop.Time) bool {
 
 // recordInput records a packet from the client.
 func (p *Participant) recordInput() {
-	p.presence.silentTicks, p.engine.inputTime = 0, p.engine.loop.Now()
+	now := p.engine.loop.Now()
+	p.presence.silentTicks, p.presence.inputTime, p.engine.inputTime = 0, now, now
 	p.beacon.recordInput(p.engine.loop.GetArrivalTime())
 	// A mirror has no output.
 	if !p.presence.hasInput && p.output != nil {
@@ -48,6 +55,14 @@ func (p *Participant) recordInput() {
 
 // hasNoInput reports whether the worker receives nothing. What video it still has is stale, and would delay the clients' watchdogs.
 func (e *Engine) hasNoInput(now eventloop.Time) bool { return now.Sub(e.inputTime) > inputTimeout }
+
+// mayHaveNewOwner reports whether the client has stopped sending just after a standby or the cluster fell silent.
+// At other times its silence is taken for lost feedback, which must not stall its video.
+func (p *Participant) mayHaveNewOwner(now eventloop.Time) bool {
+	return now.Sub(p.presence.inputTime) > inputTimeout && slices.ContainsFunc(p.room.evidence.proof.Ownership, func(term beacon.Term) bool {
+		return term.End < now.Add(-beacon.MaxProofGap) && term.End > now.Add(-maxTakeoverDelay)
+	})
+}
 
 func (p *Participant) updatePresence() {
 	state, link := &p.presence, &p.downlink

@@ -24,10 +24,14 @@ func TestCutOffOwnerAndItsSuccessorTogetherStayWithinTheEstimate(t *testing.T) {
 }
 
 func TestOwnersStayWithinTheEstimateDuringALongOverlap(t *testing.T) {
-	expectedfailure.Mark(t, "an owner that still receives from one client takes the silence of the others for lost feedback")
-	for _, seed := range []int{21, 38, 47} {
+	for _, seed := range []int{21, 38, 47, 68} {
 		checkTotalBitrate(t, seed, "isolate-peers")
 	}
+}
+
+func TestOwnersWithSeparateLimitersStayWithinTheEstimate(t *testing.T) {
+	expectedfailure.Mark(t, "a new owner's limiter does not count the bytes that a cut-off owner has sent")
+	checkTotalBitrate(t, 153, "isolate-peers")
 }
 
 func checkTotalBitrate(t *testing.T, seed int, action string) {
