@@ -29,6 +29,8 @@ type Replication struct {
 	// OtherStandby is the room's other standby, unless it has none that answers.
 	OtherStandby *Standby
 	Sequence     uint64
+	// SendTime is the owner's monotonic clock, in nanoseconds. The LatestArrivalTime of each session's replica is on that clock.
+	SendTime int64
 	// LastSerial is the owner's latest session ID or data index.
 	LastSerial uint64
 	// InheritedSerial, until the owner has loaded the roster and the earlier owners' messages, is the LastSerial of the latest owner that had. It is otherwise 0.

@@ -71,6 +71,21 @@ type Packet struct {
 
 // Parse overwrites p with the packet in data. Unknown extensions are skipped.
 func (p *Packet) Parse(data []byte) error {
+	if err := p.ParseHeader(data); err != nil {
+		return err
+	}
+	if data[0]&paddingBit != 0 {
+		p.PaddingSize = data[len(data)-1]
+		if p.PaddingSize == 0 || int(p.PaddingSize) > len(p.Payload) {
+			return ErrPadding
+		}
+		p.Payload = p.Payload[:len(p.Payload)-int(p.PaddingSize)]
+	}
+	return nil
+}
+
+// ParseHeader is Parse without the padding, so data may be an SRTP packet.
+func (p *Packet) ParseHeader(data []byte) error {
 	layout, err := parseLayout(data)
 	if err != nil {
 		return err
@@ -86,13 +101,6 @@ func (p *Packet) Parse(data []byte) error {
 	}
 	for id, value := layout.readExtension(); id != 0; id, value = layout.readExtension() {
 		p.parseExtension(id, value)
-	}
-	if data[0]&paddingBit != 0 {
-		p.PaddingSize = data[len(data)-1]
-		if p.PaddingSize == 0 || int(p.PaddingSize) > len(p.Payload) {
-			return ErrPadding
-		}
-		p.Payload = p.Payload[:len(p.Payload)-int(p.PaddingSize)]
 	}
 	return nil
 }

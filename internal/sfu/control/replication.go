@@ -177,7 +177,7 @@ func (l *standbyLink) sendChanges() {
 		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.Grant, Sequence: l.sequence,
 		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, HintLifetime: r.getHintLifetime(),
 		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
-		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial,
+		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial, SendTime: int64(r.node.loop.Now()),
 	}
 	for _, other := range r.standbys {
 		if other != l && !other.hasFailed() {

@@ -146,7 +146,7 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 		s.removeMember(id)
 	}
 	for _, state := range message.Members {
-		s.putMember(state)
+		s.putMember(state, now.Sub(eventloop.Time(message.SendTime)))
 	}
 	s.applyData(message)
 }
@@ -171,12 +171,19 @@ func (s *standbyRoom) isOffered(state *wire.MemberState) bool {
 	return state != nil && slices.Contains(state.Session.StandbyEpochs, s.key.Epoch)
 }
 
-func (s *standbyRoom) putMember(state wire.MemberState) {
+// putMember takes the state of an owner whose clock is behind this node's by clockOffset.
+func (s *standbyRoom) putMember(state wire.MemberState, clockOffset time.Duration) {
 	id := state.Record.ID
 	state.Session.ICE.IsNominationHeld = false
-	if s.isSecond && state.Session.Replica != nil {
+	if state.Session.Replica != nil {
 		state.Session.Replica = new(*state.Session.Replica)
-		state.Session.Replica.Media.TransportSequence += secondStandbySequenceLead
+		media := &state.Session.Replica.Media
+		if media.LatestArrivalTime != 0 {
+			media.LatestArrivalTime = media.LatestArrivalTime.Add(clockOffset)
+		}
+		if s.isSecond {
+			media.TransportSequence += secondStandbySequenceLead
+		}
 	}
 	if previous := s.members.Get(id); previous != nil {
 		state.LostDataIndex = max(state.LostDataIndex, previous.LostDataIndex)

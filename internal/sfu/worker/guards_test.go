@@ -65,6 +65,24 @@ func TestNewOwnerRefusesReplayOfIdleStream(t *testing.T) {
 }
 
 func TestNewOwnerRefusesReplayFromJustBeforeTakeover(t *testing.T) {
-	expectedfailure.Mark(t, "a standby lacks the indexes of the last packets, until the client sends another")
 	checkReplayAfterTakeover(t, 0)
+}
+
+func TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover(t *testing.T) {
+	expectedfailure.Mark(t, "a running old owner accepts packets until the client follows the nomination, at an instant that the new owner does not know")
+	f := startCall()
+	f.loop.RunFor(time.Second)
+	f.standby.HandleCommand(mediaplane.PromoteRoom{Room: standbyRoom})
+	var replayCount uint64
+	deliver := f.hosts[f.owner.address]
+	f.hosts[f.owner.address] = func(source netip.AddrPort, packet []byte) {
+		if deliver(source, packet); secure.ClassifyPacket(packet) == secure.PacketRTP {
+			replayCount++
+			f.standby.HandlePacket(ice.Endpoint{Address: source}, packet)
+		}
+	}
+	f.loop.RunFor(time.Second)
+	if dropped := f.standby.getDropCounters(); dropped.Duplicate != replayCount {
+		t.Errorf("drops are %+v, expected %d duplicates", dropped, replayCount)
+	}
 }

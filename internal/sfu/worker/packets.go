@@ -40,7 +40,7 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 	var plaintext []byte
 	var err error
 	if kind == secure.PacketRTP {
-		plaintext, err = s.cipher.DecryptRTP(s.worker.receiveBuffer, packet)
+		plaintext, err = s.decryptRTP(packet)
 	} else {
 		plaintext, err = s.cipher.DecryptRTCP(s.worker.receiveBuffer, packet)
 	}
@@ -66,6 +66,13 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 	default:
 		s.participant.HandleRTCP(plaintext)
 	}
+}
+
+func (s *session) decryptRTP(packet []byte) ([]byte, error) {
+	if s.isInherited && s.participant.WasSentBeforeTakeover(packet) {
+		return nil, secure.ErrReplay
+	}
+	return s.cipher.DecryptRTP(s.worker.receiveBuffer, packet)
 }
 
 // SendRTP implements forwarder.Output.

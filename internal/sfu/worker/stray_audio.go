@@ -42,7 +42,7 @@ func (w *Worker) handleStrayAudio(audio mediaplane.StrayAudio) {
 	if s == nil || s.cipher == nil || len(audio.Packet) > MaxPacketSize {
 		return
 	}
-	if plaintext, err := s.cipher.DecryptRTP(w.receiveBuffer, audio.Packet); err == nil {
+	if plaintext, err := s.decryptRTP(audio.Packet); err == nil {
 		s.participant.HandleRelayedAudio(plaintext)
 	}
 }

@@ -11,3 +11,12 @@ func (w *Workers) GetReplica(client *Client) *mediaplane.Replica {
 	}
 	return nil
 }
+
+// EmitReplica reports replica for the session of client, as the owner's worker does.
+func (w *Workers) EmitReplica(client *Client, replica *mediaplane.Replica) {
+	for _, room := range w.rooms {
+		if session := room.sessions.Get(client.MemberID); session != nil && room.key.Name == client.Claims.Room {
+			w.emit(mediaplane.ReplicaChanged{Key: session.Key, Replica: replica})
+		}
+	}
+}

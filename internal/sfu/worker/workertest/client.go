@@ -61,6 +61,7 @@ func NewClient(config Config) *Client {
 	c.header = rtppacket.Header{SSRC: uint32(memberID), Sequence: config.FirstSequence, PayloadType: profile.PayloadTypeOpus, AudioLevel: 20, IsVoice: true}
 	c.header.AddExtension(profile.ExtensionAudioLevel)
 	c.header.AddExtension(profile.ExtensionMID)
+	c.header.AddExtension(profile.ExtensionAbsoluteSendTime)
 	config.Loop.RunEvery(100*time.Millisecond, c.sendChecks)
 	config.Loop.RunEvery(20*time.Millisecond, c.sendAudio)
 	return c
@@ -80,6 +81,7 @@ func (c *Client) sendAudio() {
 		return
 	}
 	const opusCELT20Millis, payloadSize, samplesPerFrame = 0xF8, 80, 960
+	c.header.AbsoluteSendTime = uint32(rtppacket.ConvertToNTP(c.config.Loop.Now()) >> 14)
 	packet := append(append(c.header.Append(nil), opusCELT20Millis), make([]byte, payloadSize)...)
 	c.header.Sequence, c.header.Timestamp = c.header.Sequence+1, c.header.Timestamp+samplesPerFrame
 	if packet, err := c.cipher.EncryptRTP(packet); err == nil {
