@@ -20,4 +20,13 @@
 **Open.** The request history is not replicated. A new owner reserves one request for the previous owner, which may have sent three.
 Replicating it was rejected on paper: a new owner that obeyed it could wait almost 3 s for its first keyframe, and miss promise 3.
 
+It was later built, with an immediate replica for each request and an exception 1.5 s after the takeover, and undone. The limit's test passed, but
+`TestRoomLeavesNodeThatLosesLargePackets` failed, and whole rooms waited for video. A fourth request is the smaller fault.
+
+| `repeated-failover.yaml`, seeds 1 and 2 | Video gap p99, ms | Maximum, ms | Violations of promise 3 |
+|---|---|---|---|
+| Present | 1,058 and 1,029 | 1,824 | 0 |
+| History replicated | 1,772 and 1,721 | 3,207 | 0 |
+| The same, with one request always kept for an outage | 1,718 and 1,072 | 4,916 | 1 |
+
 **Tests.** `TestKeyframeRequestIsNotRetriedBeforeASlowCamerasNextFrame` and `TestLostTailOfASlowCamerasFrameCausesNoKeyframeRequest`. `TestKeyframeRequestLimitHoldsAcrossATakeover` is an expected failure.

@@ -15,4 +15,11 @@ the window, since a replay can follow that acknowledgement. Skipping a range of 
 
 **Cost.** One more replica when a stream goes idle. Packets that are reordered across the very first one after a takeover are dropped.
 
-**Tests.** `TestRestoredCipherRefusesReplays` and `TestNewOwnerRefusesReplayOfIdleStream`. `TestNewOwnerRefusesReplayFromJustBeforeTakeover` is an expected failure.
+**Second fix.** The sender's clock does decide most of it. The replica has the absolute send time of the latest packet and its arrival time, which each standby converts to its own clock.
+For 1 s, a new owner refuses every RTP packet that would have arrived before the takeover. The check precedes decryption, which would start the replay window at the refused packet.
+The clock offset of the sender reports was rejected on paper: it stays too high for minutes after a client's clock has stalled, and would refuse live media.
+
+That leaves packets in flight at the takeover, RTCP, a stream that sends nothing in that second, and a replica from commit 7f5a4ee. A client whose clock stood still just before a takeover can lose 1 s of media.
+
+**Tests.** `TestRestoredCipherRefusesReplays`, `TestNewOwnerRefusesReplayOfIdleStream`, `TestEachStandbyConvertsAReplicasArrivalTimeToItsOwnClock` and `TestNewOwnerRefusesReplayFromJustBeforeTakeover`,
+whose client now sends the absolute send time, as the SDKs do. `TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover` is an expected failure.

@@ -24,4 +24,8 @@ It sends them a round trip and 450 ms more. Stopping sooner would stall video on
 That was seed 38. After unrelated commits it passes, and seeds 21 and 47 reach 110.3 and 110.9%; those were not traced.
 A timeout for each room instead of each worker was tried, and changed nothing. Two of the three extended schedules in 3,000 that still exceed 110% have much control traffic, and the standbys' ICE checks are in no budget; they were not traced.
 
-**Test.** `TestOldAndNewOwnerTogetherStayWithinTheEstimate` and `TestCutOffOwnerAndItsSuccessorTogetherStayWithinTheEstimate`. `TestOwnersStayWithinTheEstimateDuringALongOverlap` is the expected failure.
+**Second fix.** The old owner does know that its standby has fallen silent. From 0.3 to 4.5 s after that, it sends no video to a client that has sent nothing for 150 ms.
+On 200 seeds of `isolate-peers`, runs over 110% fell from 17 to 1, and the maximum from 115% to 110.8%. A lossy uplink can stall its own video briefly after a standby's failure.
+The remaining seed was not traced. Each node has its own limiter, so nothing bounds their sum strictly.
+
+**Test.** `TestOldAndNewOwnerTogetherStayWithinTheEstimate`, `TestCutOffOwnerAndItsSuccessorTogetherStayWithinTheEstimate` and `TestOwnersStayWithinTheEstimateDuringALongOverlap`. `TestOwnersWithSeparateLimitersStayWithinTheEstimate` is the expected failure.

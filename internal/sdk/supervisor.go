@@ -32,7 +32,7 @@ type supervisor struct {
 	// rejoinedID is the session in which the present rejoin began.
 	rejoinedID uint64
 	beacon     beacon.Beacon
-	// pauseTimes holds, for each slot that the latest Slots message lists as paused, when that pause was first listed.
+	// pauseTimes holds, for each slot of the latest Slots message, when its pause was first listed, or eventloop.Never.
 	pauseTimes map[int]eventloop.Time
 }
 
@@ -73,8 +73,12 @@ func (s *supervisor) GetAudioTime() eventloop.Time {
 func (s *supervisor) handleSlots(slots *protocol.Slots) {
 	pauseTimes := map[int]eventloop.Time{}
 	for _, tile := range slots.Tiles {
-		if tile.Paused != "" {
-			pauseTimes[tile.Slot] = cmp.Or(s.pauseTimes[tile.Slot], s.client.loop.Now())
+		switch now := s.client.loop.Now(); {
+		case tile.Slot < 0:
+		case tile.Paused == "":
+			pauseTimes[tile.Slot] = eventloop.Never
+		default:
+			pauseTimes[tile.Slot] = min(cmp.Or(s.pauseTimes[tile.Slot], now), now)
 		}
 	}
 	s.pauseTimes = pauseTimes
@@ -82,8 +86,16 @@ func (s *supervisor) handleSlots(slots *protocol.Slots) {
 
 // GetPictureTime implements watchdog.Reception. The frames of a tile do not count while it is
 // listed as paused, since the message that ends the pause may be held up at a gateway.
+// A paused tile may also have moved since, to any slot that is not listed.
 func (s *supervisor) GetPictureTime(slot int) eventloop.Time {
-	return min(s.client.session.media.receiver.GetPictureTime(slot, s.beacon.CountsKeyframes), cmp.Or(s.pauseTimes[slot], eventloop.Never))
+	pauseTime, isListed := s.pauseTimes[slot]
+	if !isListed {
+		pauseTime = eventloop.Never
+		for _, otherTime := range s.pauseTimes {
+			pauseTime = min(pauseTime, otherTime)
+		}
+	}
+	return min(s.client.session.media.receiver.GetPictureTime(slot, s.beacon.CountsKeyframes), pauseTime)
 }
 
 func (s *supervisor) handleFailure(cause RejoinCause, reason string) {

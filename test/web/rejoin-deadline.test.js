@@ -341,6 +341,14 @@ test('a tile that plays while it is listed as paused counts only from the end of
   await listener.assertRejoin('recovery-timeout', 2950);
 });
 
+test('a paused tile that plays in a slot that is not listed does not count', async (context) => {
+  const listener = await Listener.start(context);
+  listener.supervisor.handleMessage({
+    slots: { tiles: [{ ...TILE, slot: 1, paused: 'sender' }], downlinkBitrate: 1e6 },
+  });
+  await listener.assertRejoin('recovery-timeout', 2950);
+});
+
 test('media that is older than the failure does not postpone the request', async (context) => {
   const listener = await Listener.start(context);
   const faultTime = listener.now;

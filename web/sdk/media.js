@@ -46,7 +46,7 @@ export class MediaSupervisor {
   /** @type {WatchdogWorker | undefined} */
   #worker;
   #estimator = new BeaconEstimator();
-  /** @type {Map<number, number>} For each video slot that is listed as paused, when that pause was first listed. */
+  /** @type {Map<number, number>} For each listed video slot, when its pause was first listed, or Infinity. */
   #pauseTimes = new Map();
   /** @type {MediaSession | undefined} */
   #session;
@@ -108,8 +108,13 @@ export class MediaSupervisor {
     this.#estimator.handleMessage(message);
     if (isFromLiveOwner(message)) this.#watchdog.handleGatewayMessage(performance.now());
     if (slots) {
-      const pausedSlots = (slots.tiles ?? []).filter(({ paused }) => paused).map(({ slot }) => slot);
-      this.#pauseTimes = new Map(pausedSlots.map((slot) => [slot, this.#pauseTimes.get(slot) ?? performance.now()]));
+      const tiles = (slots.tiles ?? []).filter(({ slot }) => slot >= 0);
+      this.#pauseTimes = new Map(
+        tiles.map(({ slot, paused }) => [
+          slot,
+          paused ? Math.min(this.#pauseTimes.get(slot) ?? Infinity, performance.now()) : Infinity,
+        ]),
+      );
     }
     if (joined) this.#watchdog.handleJoined(performance.now());
     if (joined && !this.#watchdog.isConnected) this.#session?.sendAnswer();
@@ -227,13 +232,15 @@ export class MediaSupervisor {
   /**
    * The frames of a tile do not count while it is listed as paused,
    * since the message that ends the pause may be held up at a gateway.
+   * A paused tile may also have moved since, to any slot that is not listed.
    * @param {Reception} reception
    * @returns {Reception}
    */
   #limitPausedTiles(reception) {
     return {
       ...reception,
-      getPictureTime: (slot) => Math.min(reception.getPictureTime(slot), this.#pauseTimes.get(slot) ?? Infinity),
+      getPictureTime: (slot) =>
+        Math.min(reception.getPictureTime(slot), this.#pauseTimes.get(slot) ?? Math.min(...this.#pauseTimes.values())),
     };
   }
 

@@ -103,3 +103,17 @@ func TestPresentersFeedbackMeasuresNoProbeWhileNoUpperLayerIsNeeded(t *testing.T
 	screen.call.loop.RunFor(time.Second)
 	viewer.expectLayer(2*time.Second, 1, screenFrameRate-0.5)
 }
+
+func TestTakeoverDoesNotPauseTheScreenOfAPresenterWithACamera(t *testing.T) {
+	call := newTestCall(t)
+	viewer := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink})
+	presenterID := viewer.id + 1
+	viewer.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
+		{Track: protocol.Track{MemberID: presenterID, Source: protocol.SourceScreen}, Height: 1080},
+		{Track: protocol.Track{MemberID: presenterID, Source: protocol.SourceCamera}, Height: 180},
+	}})
+	call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink}).participant.SetPublishing(allSources)
+	if actual := viewer.slots.Tiles[0].Paused; actual != "" {
+		t.Errorf("expected no pause, actual %q", actual)
+	}
+}

@@ -19,7 +19,7 @@ func TestEachStandbyConvertsAReplicasArrivalTimeToItsOwnClock(t *testing.T) {
 	}
 	c.Loop.RunFor(5 * time.Second)
 	member := c.StartRoom(room, 2)[0]
-	owner, arrivalTime := c.FindOwner(room), c.Loop.Now()
+	owner, arrivalTime := c.ListOwners(room)[0], c.Loop.Now()
 	replica := &mediaplane.Replica{KeyingMaterial: []byte{1}}
 	replica.Media.LatestArrivalTime = arrivalTime.Add(skews[owner])
 	owner.Workers.EmitReplica(member, replica)

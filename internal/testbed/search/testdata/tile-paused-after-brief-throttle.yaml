@@ -1,4 +1,4 @@
-# A throttle of 230 ms causes no takeover, and a tile on a lossy link stays paused for just over 3 s.
+# A paused tile resumed in another slot while its viewer had no gateway, and its frames raised the video watermark.
 seed: 7897
 duration: 33s
 cluster: {sfu_nodes: 2, zones: 3, node_max_participants: 0}

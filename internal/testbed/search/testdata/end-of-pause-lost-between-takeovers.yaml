@@ -1,4 +1,4 @@
-# A gateway loses the message that ends a screen's pause between two takeovers, and the rejoin comes 0.4 s late.
+# A takeover paused the screen of a presenter with a camera, a gateway lost the end of that pause, and the rejoin came 0.4 s late.
 seed: 2768
 duration: 20s
 cluster: {sfu_nodes: 5, zones: 2, node_max_participants: 0}
