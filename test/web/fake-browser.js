@@ -59,6 +59,7 @@ export class FakeBrowser {
     await new Promise((resolve) => this.#pendingCaptures.push(resolve));
     const deviceId = (audio ?? video).deviceId?.exact;
     if (deviceId && !this.deviceIds.includes(deviceId)) throw new DOMException('', 'OverconstrainedError');
+    if (video?.width?.exact > 1920) throw new DOMException('', 'OverconstrainedError');
     const track = { kind: audio ? 'audio' : 'video', deviceId, isLive: true, stop: () => (track.isLive = false) };
     this.tracks.push(track);
     return { getTracks: () => [track] };

@@ -153,3 +153,19 @@ test('an acknowledged update is repeated after each joined, without its muted so
     ],
   );
 });
+
+for (const isEnabled of [true, false]) {
+  for (const [constraints, expectedDeviceId] of /** @type {const} */ ([
+    [{ width: { exact: 99_999 } }, 'built-in'],
+    [{ deviceId: { exact: 'usb' } }, 'usb'],
+  ])) {
+    test(`the camera "${expectedDeviceId}" starts after setCameraEnabled(${isEnabled}, ${JSON.stringify(constraints)}) has captured nothing`, async (context) => {
+      const { browser, local } = await joinRoom(context);
+      await Promise.all([local.setCameraEnabled(true, { deviceId: { exact: 'built-in' } }), browser.finishCaptures()]);
+      await Promise.all([local.setCameraEnabled(isEnabled, constraints), local.setCameraEnabled(false)]);
+      await Promise.all([local.setCameraEnabled(true), browser.finishCaptures()]);
+      assert.deepEqual(browser.listLiveKinds(), ['video']);
+      assert.equal(Object(browser.tracks.at(-1)).deviceId, expectedDeviceId);
+    });
+  }
+}

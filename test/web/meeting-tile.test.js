@@ -17,6 +17,8 @@ class FakeElement {
     contains: this.#classStates.get.bind(this.#classStates),
   };
   importNode = () => this;
+  ownerDocument = { createRange: () => ({ selectNodeContents() {} }) };
+  addEventListener() {}
   toggleAttribute() {}
   requestVideoFrameCallback() {}
 

@@ -15,10 +15,15 @@ class VisibleObserver {
 
 /** @param {TestContext} context */
 function startSubscriber(context) {
-  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval', 'Date'] });
+  context.mock.method(performance, 'now', () => Date.now());
+  let unitCount = 0;
   /** @type {Tile[]} */
   let tiles = [];
-  const subscriber = new Subscriber(({ subscribe }) => void (tiles = subscribe?.tiles ?? []));
+  const subscriber = new Subscriber((message) => {
+    tiles = message.subscribe?.tiles ?? [];
+    unitCount += 1 + Math.floor(JSON.stringify(message).length / 2048);
+  });
   const defaultView = { ResizeObserver: VisibleObserver, IntersectionObserver: VisibleObserver };
   return {
     /**
@@ -32,6 +37,7 @@ function startSubscriber(context) {
       subscriber.observe(/** @type {any} */ (element), /** @type {any} */ ({ memberId, source: 'camera' }));
       return element;
     },
+    getUnitCount: () => unitCount,
     getTiles() {
       context.mock.timers.tick(100);
       return tiles;
@@ -58,5 +64,21 @@ for (const { elementSize, pictureSize, expectedHeights } of [
     [element.videoWidth, element.videoHeight] = pictureSize;
     element.dispatchEvent(new Event('resize'));
     assert.deepEqual([initialHeight, getTiles()[0].height], expectedHeights);
+  });
+}
+
+for (const tileCount of [1, 256]) {
+  test(`10 s of changes to ${tileCount} tiles stay within the gateway's rate limit, and the last is sent`, (context) => {
+    const { showCamera, getTiles, getUnitCount } = startSubscriber(context);
+    const element = showCamera(1, [1920, 90]);
+    for (let memberId = 2; memberId <= tileCount; memberId++) showCamera(memberId, [160, 90]);
+    for (let index = 0; index <= 250; index++) {
+      element.clientHeight = index === 250 ? 1080 : 90 * (1 + (index % 7));
+      element.dispatchEvent(new Event('resize'));
+      context.mock.timers.tick(40);
+    }
+    assert.ok(getUnitCount() <= 115, `${getUnitCount()} units exceed the 115 that data messages and updates leave`);
+    context.mock.timers.tick(1100);
+    assert.equal(getTiles()[0].height, 1080);
   });
 }

@@ -17,7 +17,8 @@ test('an element shows only the track that it was last attached to', () => {
     unobserve: (element) => observedElements.delete(element),
   });
   const local = new LocalTrack('camera', /** @type {any} */ ('first camera'));
-  const element = /** @type {any} */ ({ play: async () => {} });
+  const ownerDocument = { createRange: () => ({ selectNodeContents: () => {} }) };
+  const element = /** @type {any} */ (Object.assign(new EventTarget(), { ownerDocument, play: async () => {} }));
 
   local.attach(remote.attach(element));
   remote.setMediaStreamTrack(/** @type {any} */ ('slot'));

@@ -1,11 +1,10 @@
 /** @import { Data, SendMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
-import { MAX_DATA_BYTES, MAX_MESSAGE_BYTES, MAX_RECIPIENT_COUNT, MAX_TOPIC_BYTES } from './protocol.js';
+import { countRateUnits, MAX_DATA_BYTES, MAX_MESSAGE_BYTES, MAX_RECIPIENT_COUNT, MAX_TOPIC_BYTES } from './protocol.js';
 
 /** Data takes 30 of the gateway's 50 rate units a second, and half of its burst. Other messages need the rest. */
 const UNIT_INTERVAL_MS = 1000 / 30;
 const BURST_UNITS = 100;
-const BYTES_PER_UNIT = 2048;
 
 /** @param {string} text */
 const countBytes = (text) => new TextEncoder().encode(text).length;
@@ -85,7 +84,7 @@ export class DataExchange {
     return new Promise((resolve, reject) => {
       this.#pendingBySequence.set(data.sequence, {
         data,
-        cost: 1 + Math.floor(messageBytes / BYTES_PER_UNIT),
+        cost: countRateUnits(messageBytes),
         resolve,
         reject,
       });

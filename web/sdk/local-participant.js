@@ -10,6 +10,8 @@ const DEFAULT_CONSTRAINTS = {
   camera: { width: 1280, height: 720, frameRate: 30, facingMode: 'user' },
   screen: { width: { max: 1920 }, height: { max: 1080 }, frameRate: { max: 15 } },
 };
+/** getDisplayMedia answers `exact` and `min` with a TypeError. */
+const CONSTRAINT_ERROR_NAMES = ['OverconstrainedError', 'TypeError'];
 
 /**
  * @param {Source} source
@@ -43,6 +45,8 @@ export class LocalParticipant extends Participant {
    */
   tracks = new Map();
   #constraints = structuredClone(DEFAULT_CONSTRAINTS);
+  /** `#constraints` as of each source's latest successful capture. A disabling or cancelled call adds untested ones. */
+  #testedConstraints = { ...DEFAULT_CONSTRAINTS };
   /**
    * The latest call that enabled each source. A source without an entry is off, and its pending capture is discarded.
    * @type {Map<Source, symbol>}
@@ -152,15 +156,9 @@ export class LocalParticipant extends Participant {
   async #openDevice(source, request, constraints) {
     // Phones cannot open a second camera, nor Firefox a second microphone, while the first is open.
     this.tracks.get(source)?.mediaStreamTrack?.stop();
-    const kept = this.#constraints[source];
     let track;
     try {
-      track = await captureTrack(source, { ...kept, ...constraints }).catch((error) => {
-        const hasKeptDevice = kept.deviceId && !constraints?.deviceId;
-        if (error.name !== 'OverconstrainedError' || !hasKeptDevice || !this.#requests.has(source)) throw error;
-        // The device that an earlier call chose has been unplugged.
-        return captureTrack(source, { ...kept, ...constraints, deviceId: undefined });
-      });
+      track = await this.#captureWithKeptConstraints(source, constraints);
     } catch (error) {
       if (this.#requests.get(source) === request) this.#requests.delete(source);
       if (this.#removeTrack(source)) this.#handleChange(source);
@@ -168,6 +166,32 @@ export class LocalParticipant extends Participant {
     }
     if (this.#requests.has(source)) this.#setTrack(source, track);
     else track.stop();
+  }
+
+  /**
+   * Omits what earlier calls have kept if it cannot be satisfied: an unplugged device, untested constraints, or both.
+   * @param {Source} source
+   * @param {MediaTrackConstraints} [constraints]
+   */
+  async #captureWithKeptConstraints(source, constraints) {
+    /** @type {Map<string, unknown>} */
+    const errorsByAttempt = new Map();
+    for (const kept of [{ ...this.#constraints[source] }, this.#testedConstraints[source]]) {
+      for (const deviceId of [{ ...kept, ...constraints }.deviceId, constraints?.deviceId]) {
+        const attempt = { ...kept, ...constraints, deviceId };
+        if (errorsByAttempt.has(JSON.stringify(attempt))) continue;
+        try {
+          const track = await captureTrack(source, attempt);
+          if (kept === this.#testedConstraints[source]) this.#constraints[source] = { ...kept };
+          this.#testedConstraints[source] = { ...kept, ...constraints };
+          return track;
+        } catch (error) {
+          if (!CONSTRAINT_ERROR_NAMES.includes(Object(error).name) || !this.#requests.has(source)) throw error;
+          errorsByAttempt.set(JSON.stringify(attempt), error);
+        }
+      }
+    }
+    throw [...errorsByAttempt.values()].at(-1);
   }
 
   /**

@@ -107,3 +107,13 @@ export const BEACON_STREAM_ID = 'beacon';
  */
 
 /** @typedef {(message: ClientMessage) => void} SendMessage */
+
+const BYTES_PER_RATE_UNIT = 2048;
+
+/**
+ * Returns what a Data or Subscribe message costs in the gateway's rate limit.
+ * @param {number} messageBytes
+ */
+export function countRateUnits(messageBytes) {
+  return 1 + Math.floor(messageBytes / BYTES_PER_RATE_UNIT);
+}

@@ -160,6 +160,7 @@ export class Signalling {
   /**
    * Opens a connection to the next gateway that has no handshake in progress, if there
    * is one. A browser would queue a second handshake behind the first (RFC 6455, 4.1).
+   * @returns {void}
    */
   open() {
     const pendingUrls = this.#listHandshakes().map(({ url }) => url);
@@ -169,7 +170,8 @@ export class Signalling {
     const attempt = ++this.#attempt;
     const isFirefox = globalThis.navigator?.userAgent?.includes('Firefox/');
     const retryCount = Math.floor(this.#dialCount++ / this.#urls.length);
-    const socket = new WebSocket(isFirefox ? getFirefoxRetryUrl(url, retryCount) : url);
+    const socket = this.#createSocket(url, isFirefox ? getFirefoxRetryUrl(url, retryCount) : url);
+    if (!socket) return this.open();
     clearTimeout(this.#retryTimer);
     this.#dialTime = performance.now();
     this.#redialTime = Infinity;
@@ -195,6 +197,24 @@ export class Signalling {
     socket.onclose = () =>
       this.#replaceConnection(connection, new SteadycallError('unreachable', `the connection to ${url} closed`));
     this.#restartSilenceTimer(connection);
+  }
+
+  /**
+   * Returns undefined, and removes `url` from the list, if the browser forbids it, as it does ws on an https page.
+   * Throws if no other URL remains.
+   * @param {string} url
+   * @param {string} encodedUrl The form of `url` to dial.
+   */
+  #createSocket(url, encodedUrl = url) {
+    try {
+      return new WebSocket(encodedUrl);
+    } catch (error) {
+      const remainingUrls = this.#urls.filter((other) => other !== url);
+      if (remainingUrls.length === 0)
+        throw new SteadycallError('bad-request', `this page may not connect to the gateway URL ${url}: ${error}`);
+      this.#urls = remainingUrls;
+      return undefined;
+    }
   }
 
   /**
@@ -256,10 +276,14 @@ export class Signalling {
     if (!this.#isMember) this.#sendToAll({ leave: {} });
   }
 
-  /** Between two attempts, opens one more connection to cancel the Join of an earlier one. It outlives `close`. */
+  /**
+   * Between two attempts, opens one more connection to cancel the Join of an earlier one. It outlives `close`.
+   * @returns {void}
+   */
   cancelEarlierJoin() {
     if (this.#isMember || this.#connections.some(({ socket }) => socket.readyState === WebSocket.OPEN)) return;
-    const socket = new WebSocket(this.#urls[this.#attempt++ % this.#urls.length]);
+    const socket = this.#createSocket(this.#urls[this.#attempt++ % this.#urls.length]);
+    if (!socket) return this.cancelEarlierJoin();
     const leave = JSON.stringify(this.#handler.createFirstMessage(this.#attempt));
     const timer = setTimeout(() => socket.close(), CANCELLATION_TIMEOUT_MS);
     socket.onclose = () => clearTimeout(timer);

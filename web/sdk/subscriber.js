@@ -1,9 +1,13 @@
 /** @import { SendMessage, Tile } from './protocol.js' */
 /** @import { RemoteVideoTrack } from './track.js' */
+import { countRateUnits } from './protocol.js';
 import { ScreenRecovery } from './screen-recovery.js';
 
 /** Merges the changes of one layout pass or window resize. It delays a new tile's first frame by as much. */
 const UPDATE_DELAY_MS = 30;
+/** Subscriptions take 6 of the gateway's 50 rate units a second, and 30 of its burst. Data messages and Updates leave little more. */
+const UNIT_INTERVAL_MS = 1000 / 6;
+const BURST_UNITS = 30;
 /** Heights are rounded up to a multiple of this, which divides every layer height, so that a resize sends few messages. */
 const HEIGHT_STEP = 90;
 /** Pixels by which a picture may exceed a step, since a scaled layer's aspect ratio is inexact. */
@@ -70,6 +74,8 @@ export class Subscriber {
   /** @type {Map<HTMLVideoElement, ElementWatcher>} */
   #elements = new Map();
   #lastTilesJson = '[]';
+  /** When the rate limit's token bucket will be full again. */
+  #refillTime = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #updateTimer;
   /** @type {ReturnType<typeof setInterval> | undefined} */
@@ -80,10 +86,11 @@ export class Subscriber {
   );
 
   #scheduleUpdate = () => {
+    const delayMs = Math.max(UPDATE_DELAY_MS, this.#refillTime - performance.now() - BURST_UNITS * UNIT_INTERVAL_MS);
     this.#updateTimer ||= setTimeout(() => {
       this.#updateTimer = undefined;
       if (JSON.stringify(this.#computeTiles()) !== this.#lastTilesJson) this.sendSubscription();
-    }, UPDATE_DELAY_MS);
+    }, delayMs);
   };
 
   /** @param {SendMessage} send */
@@ -120,7 +127,10 @@ export class Subscriber {
     const requested = tiles.filter(
       ({ memberId, source }) => source !== 'screen' || !recovery.omittedMemberIds.has(memberId),
     );
-    this.#send({ subscribe: { tiles: requested } });
+    const message = { subscribe: { tiles: requested } };
+    const unitCount = countRateUnits(JSON.stringify(message).length);
+    this.#refillTime = Math.max(this.#refillTime, performance.now()) + unitCount * UNIT_INTERVAL_MS;
+    this.#send(message);
   }
 
   close() {

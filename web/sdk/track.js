@@ -1,5 +1,6 @@
 /** @import { PauseReason, Source, VideoSource } from './protocol.js' */
 import { releaseNaturalSize, retainNaturalSize } from './natural-size.js';
+import { undoRemovalPauses } from './removal-pause.js';
 
 /**
  * The track that each element was last attached to.
@@ -36,6 +37,11 @@ export class Track {
   connectTime = -Infinity;
   #stream = new MediaStream();
   /**
+   * Aborting an element's controller removes its listeners.
+   * @type {Map<HTMLVideoElement, AbortController>}
+   */
+  #controllers = new Map();
+  /**
    * Each element's frame count when the browser's track replaced the snapshot in `#stream`.
    * @type {Map<HTMLVideoElement, number>}
    */
@@ -65,6 +71,11 @@ export class Track {
     element.autoplay = element.playsInline = element.muted = true;
     element.srcObject = this.#stream;
     this.attachedElements.add(element);
+    if (!this.#controllers.has(element)) {
+      const controller = new AbortController();
+      this.#controllers.set(element, controller);
+      undoRemovalPauses(element, controller.signal);
+    }
     this.#snapshotFrameCounts.delete(element);
     this.connectTime = performance.now();
     return element;
@@ -77,6 +88,8 @@ export class Track {
   detach(element) {
     for (const detached of element ? [element] : [...this.attachedElements]) {
       if (!this.attachedElements.delete(detached)) continue;
+      this.#controllers.get(detached)?.abort();
+      this.#controllers.delete(detached);
       releaseNaturalSize(detached);
       this.#snapshotFrameCounts.delete(detached);
       if (detached.srcObject === this.#stream) detached.srcObject = null;
