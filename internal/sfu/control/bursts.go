@@ -33,11 +33,16 @@ func (n *Node) recordSessionStart() {
 
 func (n *Node) hasRecentTakeover() bool { return n.loop.Now().Sub(n.takeoverTime) < recoveryPeriod }
 
+// isSaturated reports whether the node's sessions may be what keeps delaying its control loop or a worker.
+func (n *Node) isSaturated() bool {
+	return n.participantCount > backlogThreshold && n.monitor.HasRepeatedStalls()
+}
+
 // isRecovering reports whether a burst may delay the node's replies, so that its standbys must use the longer timeout.
 // That includes a takeover that it is preparing: afterwards the report would wait behind the work that it announces.
 func (n *Node) isRecovering() bool {
 	return len(n.restarts.sessions) > backlogThreshold || n.hasRecentTakeover() && n.inheritedCount > backlogThreshold ||
-		n.loop.Now() < n.startMeter.burstEndTime ||
+		n.loop.Now() < n.startMeter.burstEndTime || n.isSaturated() ||
 		slices.ContainsFunc(n.ownerWatches.ListValues(), func(w *ownerWatch) bool {
 			return w.reservedCount > backlogThreshold && w.peer.IsDown(suspicionTimeout/2)
 		})

@@ -51,7 +51,7 @@ func (s *pathSample) isPending() bool { return s.lostCount < 0 || s.otherLostCou
 
 func (c *pathComparison) advance() {
 	n, now := c.node, c.node.loop.Now()
-	if n.monitor.IsStalling() || n.workers.cpuDemand > maxComparedDemand {
+	if n.mayLoseMediaToLoad() {
 		c.samples, c.faultCount = nil, 0
 		return
 	}
@@ -74,6 +74,10 @@ func (c *pathComparison) advance() {
 	} else {
 		c.faultCount = 0
 	}
+}
+
+func (n *Node) mayLoseMediaToLoad() bool {
+	return n.monitor.IsStalling() || n.isSaturated() || n.workers.cpuDemand > maxComparedDemand
 }
 
 func isLossy(replica *mediaplane.Replica) bool {

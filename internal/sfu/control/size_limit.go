@@ -63,7 +63,7 @@ func (n *Node) checkSizeLimits() {
 			if fault.hasSizeLimit && fault.direction == direction {
 				n.endMediaFault()
 			}
-		case !n.monitor.IsStalling() && n.workers.cpuDemand <= maxComparedDemand:
+		case !n.mayLoseMediaToLoad():
 			rooms, isNodeAffected = n.findSizeLimitedRooms(direction)
 		}
 		if len(rooms) == 0 {

@@ -34,6 +34,8 @@ type workerPool struct {
 	probeSequence               uint64
 	probeTime, probeRunningTime eventloop.Time
 	outstandingCount            int
+	// isMeasurementDue means that a measurement waits for a late probe. On a saturated node one is nearly always outstanding.
+	isMeasurementDue bool
 	// heldReplies holds, by sender, the latest heartbeat that waits for an overdue probe.
 	heldReplies sorted.Map[string, func()]
 
@@ -83,7 +85,11 @@ func (p *workerPool) runIfResponsive(address string, reply func()) {
 
 // isHung reports whether a worker has ignored a probe for as long as a takeover would take.
 func (p *workerPool) isHung() bool {
-	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= suspicionTimeout
+	timeout := suspicionTimeout
+	if p.node.isSaturated() {
+		timeout = overloadTimeout
+	}
+	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= timeout
 }
 
 // sendProbes also divides the node's egress limit among the receivers of all workers.
@@ -121,9 +127,13 @@ func (p *workerPool) handleProbeReply(reply mediaplane.ProbeReply) {
 		heldReply()
 	}
 	p.heldReplies = sorted.Map[string, func()]{}
+	if p.isMeasurementDue {
+		p.measureLoad()
+	}
 }
 
 func (p *workerPool) measureLoad() {
+	p.isMeasurementDue = p.outstandingCount > 0
 	if elapsed := p.probeTime.Sub(p.measureTime).Seconds(); elapsed > 0 && p.outstandingCount == 0 {
 		p.utilization, p.cpuDemand = 0, 0
 		var byteCount, reportedCount, lostCount uint64

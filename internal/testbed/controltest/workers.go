@@ -27,6 +27,8 @@ var fingerprint = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
 type Workers struct {
 	// IsHung stops the workers, and leaves the control loop running.
 	IsHung bool
+	// ProbeDelay is how long a probe waits behind the workers' backlog.
+	ProbeDelay time.Duration
 	// CPUPerSession and EgressPerSession are the load of each owned session.
 	CPUPerSession    float64
 	EgressPerSession bwe.Bitrate
@@ -166,7 +168,11 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 	case mediaplane.Probe:
 		reply := w.totals[workerIndex]
 		reply.WorkerIndex, reply.Sequence, w.EgressLimits[workerIndex] = workerIndex, command.Sequence, command.EgressShare.ReceiverLimit
-		w.emit(reply)
+		if w.ProbeDelay > 0 {
+			w.instance.loop.RunAfter(w.ProbeDelay, func() { w.emit(reply) })
+		} else {
+			w.emit(reply)
+		}
 	}
 }
 

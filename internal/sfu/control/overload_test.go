@@ -1,0 +1,76 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+)
+
+// startInheritedRoom returns a room of 20 that owner has just taken over.
+func startInheritedRoom(t *testing.T) (c *cluster, clients []*client, owner *process) {
+	c = controltest.New(t, controltest.Options{NodeCount: 4})
+	clients = c.StartRoom(room, 20)
+	failed, owner := c.GetRoles(room)
+	failed.Kill()
+	waitForMedia(t, c, time.Second, clients, failed)
+	c.Loop.RunFor(time.Second)
+	return c, clients, owner
+}
+
+// saturateWorkers raises the delay of the node's workers to 700 ms, for longer than a takeover counts as a burst.
+func saturateWorkers(c *cluster, node *process) {
+	for _, delay := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond, 700 * time.Millisecond} {
+		node.Workers.ProbeDelay = delay
+		c.Loop.RunFor(3 * time.Second)
+	}
+}
+
+func TestOwnerWithSaturatedWorkersKeepsItsRoomUntilItHangs(t *testing.T) {
+	c, clients, owner := startInheritedRoom(t)
+	saturateWorkers(c, owner)
+	checkTakeoverCount(t, c, 1)
+	owner.SetPaused(true)
+	waitForMedia(t, c, 2500*time.Millisecond, clients, owner)
+	checkSessionCount(t, clients, 1)
+}
+
+func TestRoomIsNotClaimedWhileAllItsHoldersAreSaturated(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
+	clients := startSurge(c, "", []int{20, 20, 20, 20, 20, 20, 20, 20}, 4*time.Second, false)
+	c.Loop.RunFor(10 * time.Second)
+	for _, delay := range []time.Duration{140 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
+		for _, node := range c.Nodes {
+			node.Workers.ProbeDelay = delay
+		}
+		c.Loop.RunFor(5 * time.Second)
+	}
+	checkTakeoverCount(t, c, 0)
+	checkSessionCount(t, clients, 1)
+}
+
+func TestNodeMeasuresItsCPUWhileEveryProbeIsLate(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 1})
+	startMixedRoom(c, 2)
+	node := c.Nodes[0]
+	node.Workers.ProbeDelay = 399 * time.Millisecond
+	c.Loop.RunEvery(time.Millisecond, func() {
+		node.Run(func() { node.Node.HandleEnvelope(c.Gateways[0].Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{}}) })
+	})
+	c.Loop.RunFor(time.Second)
+	node.Workers.CPUPerSession = 0.5
+	c.Loop.RunFor(6 * time.Second)
+	if utilization := node.Node.GetStatus().CPUUtilization; utilization < 0.5 {
+		t.Errorf("CPUUtilization is %.2f, expected at least 0.5", utilization)
+	}
+}
+
+func TestNewOwnerWhoseFirstStallIsLongIsNotTakenOver(t *testing.T) {
+	expectedfailure.Mark(t, "a first silence of over 450 ms cannot be distinguished from a second failure")
+	c, _, owner := startInheritedRoom(t)
+	pauseNode(c, owner, 700*time.Millisecond)
+	c.Loop.RunFor(time.Second)
+	checkTakeoverCount(t, c, 1)
+}
