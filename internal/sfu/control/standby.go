@@ -69,6 +69,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 			// The new owner may lack entries that its own would replace.
 			s.archiveData()
 		}
+		s.watch.successionTimes.Put(address, n.monitor.GetRunningTime())
 		s.unregister()
 		s.register(message.Owner)
 	}

@@ -36,6 +36,8 @@ const (
 	// successionDelay is how long the second standby waits for the first to take over. It adds to the gap
 	// when both the owner and the first have failed. With a shorter one, a busy first standby would cause two moves.
 	successionDelay = 150 * time.Millisecond
+	// snapshotRoundTrips of TCP's slow start carry about 200 KB. With fewer, both standbys take over a large room that follows a small one.
+	snapshotRoundTrips = 4
 	// inquiryInterval is the time between rounds of witness requests.
 	inquiryInterval = liveness.WitnessTimeout + 60*time.Millisecond
 	// evidenceLifetime is how long a verdict or a client's response counts.
@@ -69,6 +71,8 @@ type ownerWatch struct {
 	// doubtTime is when such a proof was first needed in the present silence, and proofTime when it first held, or 0.
 	doubtTime, proofTime eventloop.Time
 	isReadingStore       bool
+	// successionTimes holds, by address and on the monitor's running clock, when each first standby last sent the snapshot of a room that it took from the owner.
+	successionTimes sorted.Map[string, eventloop.Time]
 }
 
 func (n *Node) watchOwner(address string) *ownerWatch {
@@ -170,16 +174,30 @@ func (s *standbyRoom) isTurnDue(hasOwnerFailed bool) bool {
 	case s.failureTime == 0:
 		s.failureTime = now
 	}
-	return hasOwnerFailed && (!s.isSecond || now.Sub(s.failureTime) >= s.getSuccessionDelay()-tickTolerance)
+	return hasOwnerFailed && (!s.isSecond || now.Sub(s.failureTime) >= s.getSuccessionDelay()-tickTolerance && !s.isSnapshotAwaited())
+}
+
+// isSnapshotAwaited reports whether the first standby has just taken over another room of the owner.
+func (s *standbyRoom) isSnapshotAwaited() bool {
+	monitor, successionTime := s.node.monitor, s.watch.successionTimes.Get(s.otherStandby.Address)
+	first := monitor.GetPeer(s.otherStandby.Address)
+	return successionTime != 0 && (first == nil || !first.IsClosed) && monitor.GetRunningTime().Sub(successionTime) < snapshotRoundTrips*monitor.GetMaxRoundTrip()
 }
 
 // getSuccessionDelay allows a first standby that may be alive its later verdicts, and the path of its announcement.
 func (s *standbyRoom) getSuccessionDelay() time.Duration {
 	monitor := s.node.monitor
-	if first := monitor.GetPeer(s.otherStandby.Address); first != nil && first.IsDown(liveness.WitnessTimeout) {
+	if first := monitor.GetPeer(s.otherStandby.Address); first != nil && s.watch.hasFailedWithOwner(first) {
 		return successionDelay
 	}
 	return successionDelay + 2*monitor.GetMaxRoundTrip()
+}
+
+// hasFailedWithOwner reports whether the first standby is down for another reason than replies that wait behind its snapshots.
+func (w *ownerWatch) hasFailedWithOwner(first *liveness.Peer) bool {
+	// A first standby takes over from an owner that has exited before any heartbeat reaches it.
+	isSilentToo := first.GetSilenceStart() < w.peer.GetContactTime() || !w.peer.IsClosed && first.AnsweredTime < w.peer.GetSilenceStart()
+	return first.IsClosed || isSilentToo && first.IsDown(liveness.WitnessTimeout)
 }
 
 func (s *standbyRoom) checkClients() {
