@@ -13,18 +13,16 @@ The SDK and the status page had the same defect.
 | Reload after a failed import | Nearly every load fails |
 | Redirect an unknown module to its own URL, until an old gateway answers | Browsers follow 20 redirects, which is too few once most gateways are upgraded |
 | One self-contained response | Chosen. By itself it mends only the loads that start at a new gateway. |
-| Also serve the files of 7f5a4ee at their URLs | Chosen, except for the entry points. So only a load that has started at an old gateway gets the old code. |
+| Also serve the files of 7f5a4ee at their URLs | Built in 562ebea, with 0 failures in 10 loads, and removed. Every gateway then served a second SDK with its privacy bugs, and chose between the two by `Referer`. The project keeps no code for old programs. |
 | A generated bundle in the repository | It can be stale, and doubles every change |
 
 **Fix.** At its start the gateway bundles the embedded sources with esbuild's Go library. Each page has its script, styles and icon inline, allowed by their hashes, and `/sdk/index.js` has no import.
-The other URLs serve an archive of 7f5a4ee. The old page imports `/sdk/index.js`, and its policy refuses the new SDK's workers, so the gateway recognizes that import by its `Referer` and answers with the old entry module.
 
-**Results.** The tester's case has 0 failures in 10 loads with mixed gateways.
+**Open.** A load that starts at a gateway of 7f5a4ee still mixes releases, so affinity stays a step of that upgrade.
 
-**Cost.** The binary grows from 50 to 56 MB, and a gateway starts about 60 ms later. The archive has 74 kB, and can go when upgrades from 7f5a4ee are no longer supported.
-A program that imports an undocumented module, such as `/sdk/room.js`, gets that of 7f5a4ee.
+**Cost.** The binary grows from 50 to 56 MB, and a gateway starts about 60 ms later. A proxy that sets its own Content Security Policy must pass the gateway's instead.
 
 **Limits.** A page that forbids `blob:` workers loads `/sdk/keyframe-worker.js` by a second request, which a gateway of 7f5a4ee answers with 404. The changelog asks to allow them before the upgrade.
-The old page is in that position if a proxy strips `Referer` or adds a path prefix. Firefox then reports `video-unavailable`. Later releases must keep that worker's messages, or rename its file.
+Later releases must keep that worker's messages, or rename its file.
 
 **Tests.** `test/browser/upgrade.test.js`, and those of `internal/gateway/assets`. `TestEntryPointsLoadNoFileOfAnotherRelease` replaces the expected failure, which accepted URLs with a hash.

@@ -7,19 +7,19 @@ import { pipeline } from 'node:stream';
 import { test } from 'node:test';
 import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Cluster } from './harness/cluster.js';
-import { buildCommand, startProcess } from './harness/process.js';
 
-test('the pages and the SDK load from gateways of two releases in round robin', async (context) => {
+test('the pages and the SDK load although every later request reaches a gateway of another release', async (context) => {
   const cluster = await Cluster.start(context);
-  const archivePath = new URL('../../internal/gateway/assets/release-7f5a4ee.zip', import.meta.url).pathname;
-  const legacy = await startProcess(context, buildCommand('test/browser/legacyserver'), [archivePath]).readJson();
-  const upstreamUrls = [legacy.url, cluster.gatewayUrls[0]];
   let requestIndex = 0;
   /** @type {string[]} */
   const failures = [];
   const balancer = createServer(({ url, headers }, response) => {
     if (url === '/favicon.ico') return void response.end();
-    get(upstreamUrls[requestIndex++ % upstreamUrls.length] + url, { headers }, (upstream) => {
+    if (requestIndex++ > 0) {
+      failures.push(`${url} reached the other release`);
+      return void response.writeHead(404).end();
+    }
+    get(cluster.gatewayUrls[0] + url, { headers }, (upstream) => {
       if (upstream.statusCode !== 200) failures.push(`${url} has status ${upstream.statusCode}`);
       upstream.pipe(response.writeHead(Number(upstream.statusCode), upstream.headers));
     }).on('error', () => response.destroy());
@@ -37,32 +37,27 @@ test('the pages and the SDK load from gateways of two releases in round robin', 
 
   for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChromium, Firefox: launchFirefox })) {
     const browser = await launchBrowser(context);
-    for (const [firstIndex, release] of ['7f5a4ee', 'this release'].entries()) {
-      await context.test(`in ${browserName}, starting at ${release}`, async () => {
-        const page = await browser.newPage();
-        page.on('pageerror', (error) => failures.push(String(error)));
-        const { hash } = new URL(await cluster.fetchMeetingLink('standup', `${browserName}-${firstIndex}`));
-        requestIndex = firstIndex;
-        await page.goto(`${origin}/admin/`);
-        await page.waitForSelector('#sign-in:not([hidden])');
+    await context.test(`in ${browserName}`, async () => {
+      const page = await browser.newPage();
+      page.on('pageerror', (error) => failures.push(String(error)));
+      const { hash } = new URL(await cluster.fetchMeetingLink('standup', browserName));
+      requestIndex = 0;
+      await page.goto(`${origin}/admin/`);
+      await page.waitForSelector('#sign-in:not([hidden])');
 
-        await page.goto(`${cluster.gatewayUrls[0]}/healthz`);
-        requestIndex = firstIndex;
-        const state = await page.evaluate(
-          async (url) => new (await import(url)).Room().state,
-          `${origin}/sdk/index.js`,
-        );
-        assert.equal(state, 'disconnected');
+      await page.goto(`${cluster.gatewayUrls[0]}/healthz`);
+      requestIndex = 0;
+      const state = await page.evaluate(async (url) => new (await import(url)).Room().state, `${origin}/sdk/index.js`);
+      assert.equal(state, 'disconnected');
 
-        requestIndex = firstIndex;
-        await page.goto(`${origin}/${hash}`);
-        await page.waitForSelector('#prejoin [data-source=camera][aria-pressed=true]');
-        assert.equal(await page.evaluate(() => document.styleSheets.length), 2);
-        await page.click('#join-button');
-        await page.waitForSelector('#call:not([hidden])');
-        await page.close();
-        assert.deepEqual(failures.splice(0), []);
-      });
-    }
+      requestIndex = 0;
+      await page.goto(`${origin}/${hash}`);
+      await page.waitForSelector('#prejoin [data-source=camera][aria-pressed=true]');
+      assert.equal(await page.evaluate(() => document.styleSheets.length), 2);
+      await page.click('#join-button');
+      await page.waitForSelector('#call:not([hidden])');
+      await page.close();
+      assert.deepEqual(failures.splice(0), []);
+    });
   }
 });

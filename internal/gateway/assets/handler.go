@@ -16,17 +16,17 @@ import (
 // basePolicy is a Content Security Policy that lets a page connect to any gateway, and load nothing from elsewhere.
 const basePolicy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data: blob:; media-src blob:; worker-src 'self' blob:; base-uri 'none'"
 
-const sdkPath = "/sdk/index.js"
-
 type asset struct {
 	content []byte
 	// inlinePolicy is appended to basePolicy. It allows a page's inline elements by their hashes.
 	inlinePolicy string
 }
 
-// handler has its assets by URL path.
 type handler struct {
-	bundles, legacyFiles map[string]asset
+	// bundles has the entry points by URL path.
+	bundles map[string]asset
+	// sources serves every other path.
+	sources http.Handler
 }
 
 // NewHandler bundles the embedded sources, and returns the handler of "/".
@@ -36,14 +36,16 @@ func NewHandler() (http.Handler, error) {
 	sdk, sdkErr := bundleModule(web.Files, "sdk/index.js")
 	worker, workerErr := bundleModule(web.Files, "sdk/keyframe-worker.js")
 	console, consoleErr := bundleModule(web.Files, "meeting/console.js")
-	legacyFiles, legacyErr := readLegacyFiles()
-	if err := errors.Join(meetingErr, statusErr, sdkErr, workerErr, consoleErr, legacyErr); err != nil {
+	if err := errors.Join(meetingErr, statusErr, sdkErr, workerErr, consoleErr); err != nil {
 		return nil, err
 	}
-	return &handler{legacyFiles: legacyFiles, bundles: map[string]asset{
+	sources := http.NewServeMux()
+	sources.Handle("/", http.FileServerFS(web.Files))
+	sources.Handle(admin.PagePath, http.StripPrefix(admin.PagePath, http.FileServerFS(admin.GetPageFiles())))
+	return &handler{sources: sources, bundles: map[string]asset{
 		"/index.html":                 meetingPage,
 		admin.PagePath + "index.html": statusPage,
-		sdkPath:                       {content: sdk},
+		"/sdk/index.js":               {content: sdk},
 		"/meeting/console.js":         {content: console},
 		// The worker's URL is relative to the bundle that contains the SDK.
 		"/keyframe-worker.js":     {content: worker},
@@ -56,22 +58,16 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if strings.HasSuffix(urlPath, "/") {
 		urlPath += "index.html"
 	}
-	response, exists := h.bundles[urlPath]
-	if !exists || isSDKImportOfLegacyPage(request) {
-		response, exists = h.legacyFiles[urlPath]
-	}
-	if !exists {
-		http.NotFound(writer, request)
-		return
-	}
+	response, isBundle := h.bundles[urlPath]
 	header := writer.Header()
 	header.Set("Content-Security-Policy", basePolicy+response.inlinePolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-cache")
 	// An application on another origin may import the SDK.
 	header.Set("Access-Control-Allow-Origin", "*")
-	if urlPath == sdkPath {
-		header.Set("Vary", "Referer, Sec-Fetch-Site")
+	if !isBundle {
+		h.sources.ServeHTTP(writer, request)
+		return
 	}
 	http.ServeContent(writer, request, urlPath, time.Time{}, bytes.NewReader(response.content))
 }
