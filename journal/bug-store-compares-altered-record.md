@@ -18,4 +18,7 @@ So the member is marked as damaged before any linearizable read can see the skip
 
 **Limits.** The hook depends on a log message of etcd; the first test fails if an upgrade removes it. A watch on the damaged member is not ended until the member stops, at its next poll.
 
+**A later check** of the source of etcd 3.7.4 found no supported replacement. The applier and the backend's hooks are private fields, and a gRPC interceptor sees only its own member's requests, not the entries that Raft delivers.
+With the hook's message changed, the first test failed in four of four runs. The hook also enables the debug level, at which etcd's interceptor formats every request; that share of the cost was not measured.
+
 **Tests.** `TestMemberThatComparedAnAlteredRecordServesNoOldValue`, `TestMemberThatComparedAnAlteredRecordFailsNoConditionalRead`.
