@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestRoomThatItsOwnerHasForgottenIsAdopted(t *testing.T) {
@@ -51,4 +52,26 @@ func TestLogOfEndedRoomOutlivesSuccessiveCrashes(t *testing.T) {
 			t.Fatalf("with %d nodes the roster is %+v, expected %+v", nodeCount, actual, expected)
 		}
 	}
+}
+
+func TestOnlyMemberTimesOutIfTheOwnerFailsSilentlyAfterItsClient(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+		c := controltest.New(t, controltest.Options{})
+		member := c.StartRoom(room, 1)[0]
+		owner, _ := c.GetRoles(room)
+		member.Disconnect()
+		member.IsOffline = true
+		c.Loop.RunFor(delay)
+		owner.SetPaused(true)
+		c.WaitUntil(45*time.Second, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+	}
+}
+
+func TestOnlyMemberTimesOutIfItsClientFailsSilentlyWithTheOwner(t *testing.T) {
+	expectedfailure.Mark(t, "the standbys cannot tell that from a partition, so only the scan recovers the room")
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 1)[0].IsOffline = true
+	owner, _ := c.GetRoles(room)
+	owner.SetPaused(true)
+	c.WaitUntil(time.Minute, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
 }

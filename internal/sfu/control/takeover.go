@@ -24,9 +24,9 @@ const (
 	generationsPerEpoch = 100
 )
 
-// isCheckable reports whether the member has answered an offer that lists this node.
+// isCheckable reports whether the member has answered an offer that lists this node, and is expected to answer its checks.
 func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
-	return s.isOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.checkedPaths.Get(state.Record.ID) != nil)
+	return !state.HasClosedConnection && s.isOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.checkedPaths.Get(state.Record.ID) != nil)
 }
 
 // inheritSession continues the member's session if both ends have its keys. A

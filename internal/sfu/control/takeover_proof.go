@@ -18,7 +18,7 @@ import (
 const reconnectionTimeout = maxBackoffPeriod + time.Second
 
 func (s *standbyRoom) hasMedia() bool {
-	return slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 })
+	return slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 && !state.HasClosedConnection })
 }
 
 // isOwnerExcluded reports whether the store answers this node, no gateway reaches the owner, or this node is in a majority without it.

@@ -1,0 +1,11 @@
+# A member whose client had closed stayed listed for three minutes
+
+**Found by** an independent tester (a model). A room's only member closed its client, and the owner's host then crashed silently. The member stayed listed for 178 s.
+
+**Cause.** A standby takes a room from a silent owner only after a client has answered its check. It expected that answer from a closed client too, and discarded the room after 3 s. The scan adopts a room only after its owner has been unregistered.
+
+**Fix.** A member whose connection the owner has seen close is not expected to answer. A room of only such members counts as one without media, so its standby needs that kind's proof against a partition.
+
+**Test.** `TestOnlyMemberTimesOutIfTheOwnerFailsSilentlyAfterItsClient`. On real processes the member was still listed after 60 s, and now leaves about 30 s after the close.
+
+**Open.** If the owner has not seen the close, its standbys observe what a partition around the owner and its clients would show. A takeover would time out the members of a running call, so it was not tried. `TestOnlyMemberTimesOutIfItsClientFailsSilentlyWithTheOwner` is expected to fail.
