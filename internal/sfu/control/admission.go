@@ -76,6 +76,15 @@ func (r *room) admitJoin(a *attachment) bool {
 	}
 	id := r.writer.Staged.FindIdentity(request.Identity)
 	replaced := r.members.Get(id)
+	if replaced != nil && !a.hasProbedStore {
+		// A new owner without the store confirms no resume of a member with a leave intent, so none is replicated during an outage.
+		r.writer.StageHeader()
+		r.writer.RunAfterCommit(func() {
+			a.hasProbedStore = true
+			r.handleAttach(a)
+		})
+		return false
+	}
 	if replaced != nil && !replaced.replicateLeaveIntent(func() { r.handleAttach(a) }) {
 		return false
 	}

@@ -67,6 +67,8 @@ type attachment struct {
 	arrivalTime   eventloop.Time
 	// replacedID is the member that the gateway has allowed this join to replace.
 	replacedID protocol.MemberID
+	// hasProbedStore means that a write has committed since this join arrived.
+	hasProbedStore bool
 	// isRecalled marks the resume token of the next Joined.
 	isRecalled bool
 	// isCancelled means that the client has sent Leave before its join was answered.

@@ -151,3 +151,25 @@ func TestWithdrawnTimeoutDoesNotBlockAResumeAtANewOwnerWithoutStore(t *testing.T
 		checkAllAttached(t, c, 5*time.Second, []*client{member})
 	}
 }
+
+func TestReplacingJoinInAStoreOutageDoesNotBlockAResumeAtANewOwner(t *testing.T) {
+	for _, delay := range []time.Duration{0, 10 * time.Second} {
+		c := controltest.New(t, controltest.Options{})
+		clients := c.StartRoom(room, 3)
+		firstDevice := clients[0]
+		c.IsStoreDown = true
+		c.Loop.RunFor(delay)
+		secondDevice := c.NewClient(room)
+		secondDevice.Claims.Identity, secondDevice.Join.RequestID = firstDevice.Claims.Identity, "second device"
+		secondDevice.Start()
+		c.Loop.RunFor(5 * time.Second)
+		killRoomOwner(c)
+		c.Loop.RunFor(3 * time.Second)
+		firstDevice.Disconnect()
+		c.Loop.RunFor(time.Second)
+		checkAllAttached(t, c, 5*time.Second, clients)
+		checkDataTexts(t, sendNumberedData(c, clients[1], "", 3, time.Second), firstDevice)
+		c.IsStoreDown = false
+		c.WaitUntil(10*time.Second, "the second device has replaced the first", func() bool { return secondDevice.IsAttached() && firstDevice.HasLeft })
+	}
+}
