@@ -71,6 +71,30 @@ func (r *room) needsStandbys() bool {
 	return r.participantCount > 0 || r.reservation.isPending || !r.outbox.isEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.loop.GetWallTime().ToStandard())
 }
 
+// getReplaceableStandby returns the first standby, or nil while it or the owner is being replaced.
+func (r *room) getReplaceableStandby() *standbyLink {
+	if first := r.getLiveStandby(); r.writer != nil && r.appointed == nil && r.move == nil && first != nil && first.rank == 0 {
+		return first
+	}
+	return nil
+}
+
+// replaceFirstStandby gives successor the second rank, from which it moves up when it can reach the clients.
+// It does nothing if that would release the only standby that reaches some client.
+func (r *room) replaceFirstStandby(first *standbyLink, successor *registry.Node) (hasStarted bool) {
+	switch last := r.standbys[len(r.standbys)-1]; {
+	case last.Address == successor.Address && last.isLive():
+		first.retire()
+		r.updateStandbyLoads()
+	case last.isCoveredBy([]*standbyLink{first}):
+		first.retire()
+		r.appointStandbys([]*standbyLink{first}, successor)
+	default:
+		return false
+	}
+	return true
+}
+
 // retire asks for the standby's replacement, once the other one protects its clients.
 func (l *standbyLink) retire() {
 	if l.retirementTime == 0 {

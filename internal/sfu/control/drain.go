@@ -17,9 +17,6 @@ const (
 	abortTimeout = protectionTimeout + time.Second
 	// eventFlushTimeout is how long a drain waits for the rooms' webhook events. The next owner delivers the rest, unless it has no webhooks or no outbox.
 	eventFlushTimeout = 5 * time.Second
-	// minFreeShare is the part of its capacity that a node must have free to receive a refused room. It exceeds
-	// the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
-	minFreeShare = 0.3
 	// handoverOverlap is how long the old owner keeps forwarding audio for clients that have not moved yet.
 	handoverOverlap = 300 * time.Millisecond
 )
@@ -55,18 +52,6 @@ func (l *standbyLink) isCutOffFromClients() bool {
 	}
 	members := r.members.ListValues()
 	return !slices.ContainsFunc(members, l.canReach) && slices.ContainsFunc(members, (*member).isProtected)
-}
-
-// moveIfOutgrown moves a room that was refused a member, if its standby can hold it with space to grow.
-func (r *room) moveIfOutgrown() {
-	link := r.getMoveTarget()
-	if r.move != nil || link == nil {
-		return
-	}
-	// The standby's free count has already set the room aside, as part of InheritedCount.
-	if load := link.peer.Load; !load.IsDegraded() && load.GetFreeCount() > max(2*r.participantCount, int(minFreeShare*float64(load.Capacity))) {
-		r.move = &move{startTime: r.node.loop.Now()}
-	}
 }
 
 // shedRoom starts to move one room of a starved node, whose pauses may be too short for a takeover.
@@ -137,6 +122,7 @@ type drain struct {
 	isEnding, isUnregistering bool
 	isReading, hasReadStore   bool
 	copies                    copyHandover
+	plan                      drainPlan
 	callbacks                 []func()
 }
 
@@ -174,7 +160,7 @@ func (d *drain) moveRooms() {
 			if !r.hasRemovalWithin(grantLifetime) {
 				r.release()
 			}
-		} else if r.move == nil && r.getMoveTarget() != nil && (!isFlushing || !r.outbox.isAdvancing()) {
+		} else if d.plan.isComplete && r.move == nil && r.getMoveTarget() != nil && (!isFlushing || !r.outbox.isAdvancing()) {
 			r.move = &move{startTime: now}
 			r.advanceMove()
 		}

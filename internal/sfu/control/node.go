@@ -111,7 +111,9 @@ type Node struct {
 	requiredFormat int
 	isRegistering  bool
 	drain          *drain
-	takeovers      takeoverLog
+	// overloadTime is since when the participants have exceeded the capacity, or 0.
+	overloadTime eventloop.Time
+	takeovers    takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
 	// inheritedCount counts the members of that takeover and of those just before it.
@@ -169,12 +171,14 @@ func (n *Node) runMaintenance() {
 	}
 	switch {
 	case n.drain != nil:
+		n.drain.advancePlan()
 		n.drain.moveRooms()
 	case n.storePath.isIsolated:
 		n.storePath.giveUpRooms()
 	case n.monitor.IsStarved():
 		n.shedRoom()
 	default:
+		n.relocateRooms()
 		n.moveExcessRoom()
 		n.peers.rebalance()
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -90,8 +91,7 @@ func (s *peerSet) chooseStandby(earlier []wire.Standby) *registry.Node {
 			isTaken = isTaken || standby.Address == candidate.Address || peer.Load.IsStalling
 			isSameZone = isSameZone || standby.Zone == candidate.Zone
 		}
-		isOutdated := s.node.monitor.GetFormat(candidate.Address) < s.node.requiredFormat
-		if isTaken || isOutdated || peer.IsDown(suspicionTimeout/2) || peer.Incarnation != candidate.Incarnation || peer.Load.IsDraining {
+		if isTaken || !s.canStandBy(candidate) {
 			continue
 		}
 		score := placement.ScoreStandby(peer.Load, s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address], isSameZone)
@@ -100,6 +100,24 @@ func (s *peerSet) chooseStandby(earlier []wire.Standby) *registry.Node {
 		}
 	}
 	return best
+}
+
+func (s *peerSet) canStandBy(candidate *registry.Node) bool {
+	peer := s.node.monitor.GetPeer(candidate.Address)
+	isOutdated := s.node.monitor.GetFormat(candidate.Address) < s.node.requiredFormat
+	return !isOutdated && !peer.IsDown(suspicionTimeout/2) && peer.Incarnation == candidate.Incarnation && !peer.Load.IsDraining
+}
+
+// chooseDestination returns the healthy candidate, of any zone, with the lowest finite getScore, or nil.
+func (s *peerSet) chooseDestination(getScore func(*liveness.Peer) float64) (best *registry.Node, bestScore float64) {
+	bestScore = math.Inf(1)
+	for _, candidate := range s.candidates {
+		peer := s.node.monitor.GetPeer(candidate.Address)
+		if score := getScore(peer); score < bestScore && s.canStandBy(candidate) && !peer.Load.IsDegraded() && !peer.Load.IsStoreUnreachable {
+			best, bestScore = candidate, score
+		}
+	}
+	return best, bestScore
 }
 
 // rebalance makes the best peer the first standby of at most one room, if its present
@@ -119,25 +137,13 @@ func (s *peerSet) rebalance() {
 		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == n.self.Zone)
 	}
 	for _, r := range n.rooms.ListValues() {
-		first := r.getLiveStandby()
-		if r.writer == nil || r.appointed != nil || r.move != nil || first == nil || first.rank != 0 {
+		first := r.getReplaceableStandby()
+		if first == nil || !placement.IsWorthReplacing(getScore(first.Address, first.Zone, -1), getScore(best.Address, best.Zone, r.reservedCount), n.reservedCount) {
 			continue
 		}
-		if !placement.IsWorthReplacing(getScore(first.Address, first.Zone, -1), getScore(best.Address, best.Zone, r.reservedCount), n.reservedCount) {
-			continue
+		if r.replaceFirstStandby(first, best) {
+			return
 		}
-		// The best peer takes the second rank, and moves up when it can reach the clients.
-		switch last := r.standbys[len(r.standbys)-1]; {
-		case last.Address == best.Address && last.isLive():
-			first.retire()
-			r.updateStandbyLoads()
-		case last.isCoveredBy([]*standbyLink{first}):
-			first.retire()
-			r.appointStandbys([]*standbyLink{first}, best)
-		default:
-			continue
-		}
-		return
 	}
 }
 

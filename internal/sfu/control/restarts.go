@@ -35,6 +35,10 @@ func (q *restartQueue) enqueue(s *session) {
 	}
 }
 
+func (q *restartQueue) getSpacing() time.Duration {
+	return max(minRestartSpacing, restartSpacing/time.Duration(q.node.config.Workers.GetCount()))
+}
+
 // startNext starts one restart however late it runs, so a busy loop lowers the rate.
 func (q *restartQueue) startNext() {
 	for hasStarted := false; !hasStarted && len(q.sessions) > 0; q.sessions = q.sessions[1:] {
@@ -42,8 +46,7 @@ func (q *restartQueue) startNext() {
 		s.isQueued, q.sessions[0] = false, nil
 		if hasStarted = s.member.session == s && s.needsRestart(); hasStarted {
 			s.restartICE(holdTimeout)
-			spacing := max(minRestartSpacing, restartSpacing/time.Duration(q.node.config.Workers.GetCount()))
-			q.nextTime = q.node.loop.Now().Add(spacing)
+			q.nextTime = q.node.loop.Now().Add(q.getSpacing())
 		}
 	}
 	if len(q.sessions) > 0 {

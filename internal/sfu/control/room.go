@@ -68,6 +68,8 @@ type room struct {
 	// grantExpiryTime is when the last replaced standby can no longer take over.
 	grantExpiryTime eventloop.Time
 	move            *move
+	// relocation is nil unless this node lacks the capacity for the room.
+	relocation *relocation
 	// previousOwner is the address from which the room was taken at takeoverTime.
 	previousOwner string
 	takeoverTime  eventloop.Time

@@ -1,0 +1,101 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+)
+
+const (
+	// A drain starts to replace standbys for replacementPeriod, and waits for those replacements until planTimeout.
+	// The rest of drainTimeout is for the moves.
+	replacementPeriod = planTimeout - 2*time.Second
+	planTimeout       = drainTimeout / 2
+	// planProbeTimeout is how long a drain waits for the store before it keeps the present standbys.
+	planProbeTimeout = time.Second
+	// minShareGain is the difference in load, as a share of capacity, for which a drain replaces a standby that has the capacity.
+	minShareGain = 0.1
+)
+
+// drainPlan is the first phase of a drain, which replaces the first standbys that the rooms would overload.
+// No room moves meanwhile, so the peers' reported loads and assignedCounts count each room once.
+type drainPlan struct {
+	isProbing, hasStoreReply, hasReplacedStandby, isComplete bool
+}
+
+// advancePlan starts the replacements of one maintenanceInterval, or completes the plan.
+func (d *drain) advancePlan() {
+	n, plan, age := d.node, &d.plan, d.node.loop.Now().Sub(d.startTime)
+	// A room cannot move while its appointment waits for the store.
+	isStoreDown := n.store.hasRecentlyFailed() || !plan.hasStoreReply && age > planProbeTimeout
+	if plan.isComplete || age >= planTimeout || isStoreDown || n.monitor.IsStarved() || n.hasMediaFault() || n.isUnserved() {
+		plan.isComplete = true
+		return
+	}
+	var overloaded []*standbyLink
+	isReplacing := false
+	for _, r := range n.rooms.ListValues() {
+		switch link := r.getMoveTarget(); {
+		case link == nil || r.move != nil:
+		case link.retirementTime != 0:
+			isReplacing = plan.hasReplacedStandby
+		// A replacement restarts ICE up to twice for each client.
+		case age+2*time.Duration(len(link.paths))*n.restarts.getSpacing() > replacementPeriod:
+		case link.rank == 0 && link.findBetterDestination() != nil:
+			overloaded = append(overloaded, link)
+		}
+	}
+	switch {
+	case len(overloaded) == 0:
+		plan.isComplete = !isReplacing
+	case plan.hasStoreReply:
+		d.replaceStandbys(overloaded)
+	case !plan.isProbing:
+		plan.isProbing = true
+		n.storePath.readProbeKey(func(err error) { plan.hasStoreReply = err == nil })
+	}
+}
+
+// replaceStandbys replaces the most loaded of links, as far as the restart queue allows.
+func (d *drain) replaceStandbys(links []*standbyLink) {
+	n := d.node
+	restartBudget := int(maintenanceInterval / n.restarts.getSpacing())
+	if len(n.restarts.sessions) > 2*restartBudget {
+		return
+	}
+	slices.SortStableFunc(links, func(a, b *standbyLink) int {
+		return cmp.Compare(n.getShareAfterDrain(b.peer, 0), n.getShareAfterDrain(a.peer, 0))
+	})
+	for _, link := range links {
+		r, destination := link.room, link.findBetterDestination()
+		if destination == nil || r.getReplaceableStandby() != link || !r.replaceFirstStandby(link, destination) {
+			continue
+		}
+		d.plan.hasReplacedStandby = true
+		if restartBudget -= max(1, len(link.paths)); restartBudget <= 0 {
+			return
+		}
+	}
+}
+
+// findBetterDestination returns the peer that should get the room in a drain instead of this first standby, or nil.
+func (l *standbyLink) findBetterDestination() *registry.Node {
+	n := l.room.node
+	share := n.getShareAfterDrain(l.peer, 0)
+	if share <= 1-minFreeShare || l.room.reservedCount == 0 {
+		return nil
+	}
+	best, bestShare := n.peers.chooseDestination(func(peer *liveness.Peer) float64 { return n.getShareAfterDrain(peer, l.room.reservedCount) })
+	if share-bestShare > minShareGain || share > 1 && bestShare <= 1 {
+		return best
+	}
+	return nil
+}
+
+// getShareAfterDrain returns the share of its capacity that peer would use with addedCount and the rooms whose first standby it is.
+func (n *Node) getShareAfterDrain(peer *liveness.Peer, addedCount int) float64 {
+	return getUsedShare(peer.Load, n.peers.assignedCounts[0][peer.Address]+addedCount)
+}

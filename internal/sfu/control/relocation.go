@@ -1,0 +1,112 @@
+package control
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+const (
+	// minFreeShare is the part of its capacity that a node must have free to receive a room, or else by which it must be emptier than the owner.
+	// It exceeds the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
+	minFreeShare = 0.3
+	// overCapacityTimeout is how long a node stays over its capacity before it moves rooms. It outlasts the CPU peak of a takeover.
+	overCapacityTimeout = 5 * time.Second
+)
+
+// relocation is the search for a node that has the capacity for a room. It makes that node the first standby, and then starts a move.
+type relocation struct {
+	endTime eventloop.Time
+	// canReceive reports whether a node with load has that capacity.
+	canReceive func(load wire.Load) bool
+}
+
+// getUsedShare returns the share of its capacity that a node with load would use with addedCount more participants.
+func getUsedShare(load wire.Load, addedCount int) float64 {
+	return float64(load.ReservedCount+addedCount) / float64(max(load.Capacity, 1))
+}
+
+// isMuchEmptier reports whether a node with load and this room would have minFreeShare fewer participants than the owner has.
+// It compares counts, because an empty node has not measured its capacity.
+func (r *room) isMuchEmptier(load wire.Load) bool {
+	return float64(load.ReservedCount+r.reservedCount) <= (1-minFreeShare)*float64(r.node.reservedCount)
+}
+
+// moveIfOutgrown moves a room that was refused a member, if a peer can hold it with space to grow.
+func (r *room) moveIfOutgrown() {
+	r.startRelocation(func(load wire.Load) bool {
+		// A first standby's free count has already set the room aside, as part of InheritedCount.
+		freeCount := load.GetFreeCount()
+		return freeCount > 2*r.participantCount && (freeCount > int(minFreeShare*float64(load.Capacity)) || r.isMuchEmptier(load))
+	})
+}
+
+func (r *room) isRelocating() bool { return r.move != nil || r.relocation != nil }
+
+func (r *room) startRelocation(canReceive func(wire.Load) bool) {
+	if !r.isRelocating() {
+		r.relocation = &relocation{endTime: r.node.loop.Now().Add(retirementTimeout), canReceive: canReceive}
+		r.advanceRelocation()
+	}
+}
+
+func (r *room) advanceRelocation() {
+	n, link, canReceive := r.node, r.getMoveTarget(), r.relocation.canReceive
+	switch {
+	case r.move != nil || link == nil || n.loop.Now() > r.relocation.endTime:
+	case !link.peer.Load.IsDegraded() && canReceive(link.peer.Load):
+		r.move = &move{startTime: n.loop.Now()}
+	case link.retirementTime != 0 || r.appointed != nil:
+		return
+	case r.getReplaceableStandby() == link && !n.store.hasRecentlyFailed() && !n.isRecovering():
+		destination, _ := n.peers.chooseDestination(func(peer *liveness.Peer) float64 {
+			load := peer.Load
+			if load.InheritedCount += r.reservedCount; !canReceive(load) {
+				return math.Inf(1)
+			}
+			return getUsedShare(load, r.reservedCount)
+		})
+		if destination != nil && r.replaceFirstStandby(link, destination) {
+			return
+		}
+	}
+	r.relocation = nil
+}
+
+// relocateRooms advances the relocations, and starts one more if takeovers or drains have left the node over its capacity.
+func (n *Node) relocateRooms() {
+	remainingCount, resources := n.participantCount, n.workers.getResources()
+	for _, r := range n.rooms.ListValues() {
+		if r.relocation != nil {
+			r.advanceRelocation()
+		}
+		if r.isRelocating() {
+			remainingCount -= r.participantCount
+		}
+	}
+	capacity := resources.GetRoomCapacity().Count
+	if n.participantCount <= capacity {
+		n.overloadTime = 0
+		return
+	}
+	n.overloadTime = cmp.Or(n.overloadTime, n.loop.Now())
+	if remainingCount <= capacity || n.loop.Now().Sub(n.overloadTime) < overCapacityTimeout || n.hasRecentTakeover() || n.isRecovering() || n.store.hasRecentlyFailed() {
+		return
+	}
+	for _, r := range n.rooms.ListValues() {
+		if r.takeoverTime == 0 || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.writer == nil {
+			continue
+		}
+		r.startRelocation(func(load wire.Load) bool {
+			// Unlike a measured capacity, the participant limit has no noise.
+			return getUsedShare(load, r.reservedCount) <= 1 && (n.participantCount > resources.MaxParticipants || r.isMuchEmptier(load))
+		})
+		if r.isRelocating() {
+			return
+		}
+	}
+}
