@@ -124,6 +124,8 @@ type drain struct {
 	copies                    copyHandover
 	plan                      drainPlan
 	callbacks                 []func()
+	// mayRegisterAgain means that the node has unregistered and does not exit, so it can still take a room over.
+	mayRegisterAgain bool
 }
 
 // Drain refuses new rooms, moves the live calls to other nodes, unregisters the
@@ -176,11 +178,18 @@ func (d *drain) moveRooms() {
 		d.isEnding = d.copies.passOnEndedRooms() && isReady || d.isOverdue()
 	}
 	// While a node that keeps running has a room, a gateway that starts must be able to find it.
+	if d.mayRegisterAgain && n.rooms.GetCount() > 0 {
+		d.mayRegisterAgain, d.isUnregistering = false, false
+	}
 	if d.isEnding && !d.isUnregistering && (n.rooms.GetCount() == 0 || len(d.callbacks) > 0) {
 		d.isUnregistering = true
 		d.unregisterNode()
 	}
+	n.registerSelf()
 }
+
+// needsRegistration reports whether the draining node must write its record again if the registry lacks it.
+func (d *drain) needsRegistration() bool { return !d.isUnregistering && d.node.rooms.GetCount() > 0 }
 
 // isOverdue reports whether only the time to unregister is left of drainTimeout.
 func (d *drain) isOverdue() bool {
@@ -218,7 +227,7 @@ func (d *drain) unregisterNode() {
 		}
 		n.logger.Info("drain finished", "remainingRooms", n.rooms.GetCount())
 		callbacks := d.callbacks
-		d.callbacks = nil
+		d.callbacks, d.mayRegisterAgain = nil, len(callbacks) == 0
 		for _, done := range callbacks {
 			done()
 		}

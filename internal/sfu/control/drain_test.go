@@ -1,10 +1,14 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 )
 
@@ -69,4 +73,34 @@ func TestStarvedOwnerHandsItsRoomsOver(t *testing.T) {
 	}
 	checkTakeoverCount(t, c, 0)
 	checkSessionCount(t, clients, 1)
+}
+
+func waitForNodeRecordCount(c *cluster, expectedCount int) {
+	read := store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, schema.NodePrefix)}}
+	c.WaitUntil(5*time.Second, fmt.Sprintf("the registry has %d records", expectedCount), func() bool {
+		return len(c.Database.Apply(read).Entries[0]) == expectedCount
+	})
+}
+
+func TestDrainedNodeWithRoomRegistersAgainAfterWipe(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 1})
+	clients := startMixedRoom(c, 1)
+	drainNode(c, c.Nodes[0])
+	c.Database.Restore(memstore.New())
+	waitForNodeRecordCount(c, 1)
+	for _, member := range clients {
+		member.Leave()
+	}
+	waitForNodeRecordCount(c, 0)
+}
+
+func TestDrainedNodeRegistersAgainWhenItGetsARoom(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 2})
+	clients := c.StartRoom(room, 2)
+	owner, standby := c.GetRoles(room)
+	drainNode(c, standby)
+	waitForNodeRecordCount(c, 1)
+	owner.Kill()
+	waitForMedia(t, c, 5*time.Second, clients, owner)
+	waitForNodeRecordCount(c, 2)
 }

@@ -31,7 +31,7 @@ func (n *Node) handleRegistryChange([]*registry.Node) {
 
 // registerSelf writes the node's record whenever the registry lacks it.
 func (n *Node) registerSelf() {
-	if n.isRegistering || n.isRegistered() || n.drain != nil {
+	if n.isRegistering || n.isRegistered() || n.drain != nil && !n.drain.needsRegistration() {
 		return
 	}
 	n.isRegistering = true
