@@ -29,7 +29,7 @@ func newBackupCommand() *cobra.Command {
 		}
 		keyCount, err := save(execute, &content)
 		if errors.Is(err, backup.ErrUnconfirmed) {
-			err = fmt.Errorf("%w; try again, or pass --unconfirmed to save the store of a stopped cluster as it is", err)
+			err = fmt.Errorf("%w; try again, or pass --unconfirmed to save the store as it is", err)
 		}
 		if err != nil {
 			return 0, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,6 +98,29 @@ func TestBackupOfRestoredStoreNeedsNoConfirmation(t *testing.T) {
 		_, restoreErr := backup.Restore(execute, &file, nil)
 		if version, err := readBackupVersion(t, c); errors.Join(saveErr, restoreErr, err) != nil || version != 1 {
 			t.Fatalf("backup has version %d and error %v, expected version 1", version, errors.Join(saveErr, restoreErr, err))
+		}
+	})
+}
+
+func TestBackupNamesTheNodesThatItAwaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := controltest.New(t, controltest.Options{NodeCount: 6})
+		c.StartRoom("call", 1)
+		for _, node := range c.Nodes[:3] {
+			node.Kill()
+			c.Loop.RunFor(3 * time.Second)
+		}
+		c.Database.Restore(memstore.New())
+		addresses := c.Nodes[0].Address + ", " + c.Nodes[1].Address + ", " + c.Nodes[2].Address
+		for _, expectedCause := range []string{"the nodes are writing back", "the nodes at " + addresses, "in at most 9 min"} {
+			if _, err := readBackupVersion(t, c); !errors.Is(err, backup.ErrUnconfirmed) || !strings.Contains(err.Error(), expectedCause) {
+				t.Fatalf("backup has error %v, expected the cause %q", err, expectedCause)
+			}
+			c.Loop.RunFor(25 * time.Second)
+		}
+		c.Nodes[0].Restart()
+		if version, err := readBackupVersion(t, c); err != nil || version != 1 {
+			t.Fatalf("backup has version %d and error %v, expected version 1", version, err)
 		}
 	})
 }

@@ -54,6 +54,9 @@ const (
 // BackupRequestPrefix has one key for each backup in progress. A gateway changes its value from false to true if the store is complete.
 const BackupRequestPrefix = "/steadycall/backups/"
 
+// BackupRefusalSuffix follows the key of a backup's request in the key whose string says why a gateway does not confirm it.
+const BackupRefusalSuffix = "/refusal"
+
 // BucketCount is the number of hash buckets that divide the room headers, so
 // that a scan can be paged and shared between nodes.
 const BucketCount = 1 << 12

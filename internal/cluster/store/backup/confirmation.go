@@ -47,14 +47,35 @@ func readConfirmed(execute Executor) (snapshot, error) {
 		return snapshot{}, fmt.Errorf("%w, because the request was not written: %w", ErrUnconfirmed, err)
 	}
 	// A key that stays behind is harmless.
-	defer func() { _, _ = execute(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: key}}}) }()
+	defer func() {
+		_, _ = execute(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: key}, {Kind: store.Delete, Key: key + schema.BackupRefusalSuffix}}})
+	}()
+	var stored snapshot
 	for deadline := time.Now().Add(confirmationTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		stored, err := readSnapshot(execute, store.Condition{Key: key, Value: string(schema.NewPut(key, true).Value)})
+		var err error
+		stored, err = readSnapshot(execute, store.Condition{Key: key, Value: string(schema.NewPut(key, true).Value)})
 		if err != nil || len(stored.entries) > 0 && !stored.isBeingRestored() {
 			return stored, err
 		}
 	}
-	return snapshot{}, ErrUnconfirmed
+	return snapshot{}, fmt.Errorf("%w, because %s", ErrUnconfirmed, readRefusalCause(execute, key, stored))
+}
+
+// readRefusalCause returns why the request at requestKey has timed out. lastSnapshot is empty unless a gateway has confirmed it.
+func readRefusalCause(execute Executor, requestKey string, lastSnapshot snapshot) string {
+	result, err := execute(store.Transaction{Then: []store.Operation{
+		{Kind: store.Get, Key: schema.RestorationKey}, {Kind: store.Get, Key: requestKey + schema.BackupRefusalSuffix},
+	}})
+	if err != nil {
+		return "a read of the store failed: " + err.Error()
+	}
+	if len(result.Entries[0]) > 0 || lastSnapshot.isBeingRestored() {
+		return "the store has lost data, which the nodes are writing back"
+	}
+	if refusals, _ := schema.DecodeAll[string](result.Entries[1]); len(refusals) > 0 {
+		return refusals[0]
+	}
+	return fmt.Sprintf("no gateway that reaches the store and the nodes has answered within %s", confirmationTimeout)
 }
 
 // readWithoutConfirmation reports isComplete for the store of a cluster that cannot confirm: one
