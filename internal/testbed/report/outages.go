@@ -1,0 +1,61 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+const (
+	// An outage is over maxSilence without a packet from any node, or a rejoin of over maxRejoinDuration. These are limits of promise 3.
+	maxSilence        = 3 * time.Second
+	maxRejoinDuration = 5 * time.Second
+)
+
+// checkOutages returns an error if a call on an existing cluster had an outage that no promise covers.
+// Promise 3 covers only recorded faults, and promise 5 only a longer silence at the end, so such a run would otherwise pass.
+func checkOutages(run *checker.Run, subjects []*checker.Subject) error {
+	var descriptions []string
+	for _, subject := range subjects {
+		if outage, isFound := findUncheckedOutage(subject, run.Faults); isFound {
+			descriptions = append(descriptions, fmt.Sprintf("%s from %.1f to %.1f s", checker.DescribeParticipant(subject.Participant), outage.Start.Seconds(), outage.End.Seconds()))
+		}
+	}
+	if len(descriptions) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the run is invalid, because %d of %d participants had no media for over %s or a rejoin of over %s, at its end or without a --fault-at; %s",
+		len(descriptions), len(subjects), maxSilence, maxRejoinDuration, descriptions[0])
+}
+
+// findUncheckedOutage returns an outage on a working link that no fault explains, or that lasts until the run ends.
+func findUncheckedOutage(subject *checker.Subject, faults []checker.Fault) (outage checker.Span, isFound bool) {
+	record := subject.Record
+	for _, outage := range listOutages(record) {
+		path, hasPath := subject.FindPath(outage.Start)
+		// A rejoin can start just after the slow period that has caused it.
+		slow := subject.SlowDown.Unite(subject.SlowUp).Clip(checker.Span{Start: outage.Start - maxSilence, End: outage.End})
+		isUnresolved := outage.End == record.EndAt && record.History.LeaveRequestAt == scenario.Forever
+		if hasPath && slow.GetDuration() == 0 && (isUnresolved || !isExplained(subject, checker.Path{At: outage.Start, Address: path.Address}, outage.End, faults)) {
+			return outage, true
+		}
+	}
+	return checker.Span{}, false
+}
+
+func listOutages(record *checker.Record) []checker.Span {
+	outages := []checker.Span{{Start: record.LastPacketAt, End: record.EndAt}}
+	for index := 1; index < len(record.Paths); index++ {
+		outages = append(outages, checker.Span{Start: record.Paths[index].PreviousAt, End: min(record.Paths[index].At, record.EndAt)})
+	}
+	outages = slices.DeleteFunc(outages, func(silence checker.Span) bool { return silence.GetDuration() <= maxSilence })
+	for _, rejoin := range record.Rejoins {
+		if span := (checker.Span{Start: rejoin.At, End: min(rejoin.EndAt, record.EndAt)}); span.GetDuration() > maxRejoinDuration {
+			outages = append(outages, span)
+		}
+	}
+	return outages
+}
