@@ -113,6 +113,7 @@ type Node struct {
 	drain          *drain
 	// overloadTime is since when the participants have exceeded the capacity, or 0.
 	overloadTime eventloop.Time
+	upgradeWait  upgradeWait
 	takeovers    takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
@@ -155,6 +156,7 @@ func (n *Node) runMaintenance() {
 	n.maintenanceTimer.SetAt(n.loop.Now().Add(maintenanceInterval / 2).RoundUp(maintenanceInterval))
 	n.workers.measureLoad()
 	n.peers.updateWatches()
+	n.advanceUpgradeWait()
 	n.checkGateways()
 	n.storePath.checkIsolation()
 	n.moveUnservedRooms()
