@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	planTimeout       = drainTimeout / 2
 	// planProbeTimeout is how long a drain waits for the store before it keeps the present standbys.
 	planProbeTimeout = time.Second
+	// planSettleDelay separates the last ICE restart from the moves, so that the clients have checked their new paths.
+	planSettleDelay = time.Second
 	// minShareGain is the difference in load, as a share of capacity, for which a drain replaces a standby that has the capacity.
 	minShareGain = 0.1
 )
@@ -23,7 +26,9 @@ const (
 // drainPlan is the first phase of a drain, which replaces the first standbys that the rooms would overload.
 // No room moves meanwhile, so the peers' reported loads and assignedCounts count each room once.
 type drainPlan struct {
-	isProbing, hasStoreReply, hasReplacedStandby, isComplete bool
+	isProbing, hasStoreReply, isComplete bool
+	// replacementTime is when a replacement or its ICE restarts were last in progress, or 0 before the first.
+	replacementTime eventloop.Time
 }
 
 // advancePlan starts the replacements of one maintenanceInterval, or completes the plan.
@@ -36,21 +41,24 @@ func (d *drain) advancePlan() {
 		return
 	}
 	var overloaded []*standbyLink
-	isReplacing := false
+	isReplacing := len(n.restarts.sessions) > 0
 	for _, r := range n.rooms.ListValues() {
 		switch link := r.getMoveTarget(); {
 		case link == nil || r.move != nil:
 		case link.retirementTime != 0:
-			isReplacing = plan.hasReplacedStandby
+			isReplacing = true
 		// A replacement restarts ICE up to twice for each client.
 		case age+2*time.Duration(len(link.paths))*n.restarts.getSpacing() > replacementPeriod:
 		case link.rank == 0 && link.findBetterDestination() != nil:
 			overloaded = append(overloaded, link)
 		}
 	}
+	if isReplacing && plan.replacementTime != 0 {
+		plan.replacementTime = n.loop.Now()
+	}
 	switch {
 	case len(overloaded) == 0:
-		plan.isComplete = !isReplacing
+		plan.isComplete = n.loop.Now().Sub(plan.replacementTime) > planSettleDelay
 	case plan.hasStoreReply:
 		d.replaceStandbys(overloaded)
 	case !plan.isProbing:
@@ -74,7 +82,7 @@ func (d *drain) replaceStandbys(links []*standbyLink) {
 		if destination == nil || r.getReplaceableStandby() != link || !r.replaceFirstStandby(link, destination) {
 			continue
 		}
-		d.plan.hasReplacedStandby = true
+		d.plan.replacementTime = n.loop.Now()
 		if restartBudget -= max(1, len(link.paths)); restartBudget <= 0 {
 			return
 		}
