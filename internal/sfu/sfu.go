@@ -64,7 +64,7 @@ func Run(ctx context.Context, process *role.Process) error {
 
 	mediaContext, stopMedia := context.WithCancel(context.Background())
 	defer stopMedia()
-	defer context.AfterFunc(ctx, func() { s.peer.Runner.Post(func() { s.node.Drain(stopMedia) }) })()
+	defer context.AfterFunc(ctx, func() { s.peer.Runner.Post(func() { s.node.PrepareExit(stopMedia) }) })()
 	s.peer.Start(s.node)
 	process.Logger.Info("forwarding node started", "media", settings.MediaAdvertise, "workers", s.media.GetCount(), "address", settings.ClusterAdvertise)
 	s.media.Run(mediaContext)

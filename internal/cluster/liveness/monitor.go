@@ -43,6 +43,9 @@ type Monitor struct {
 	stallHistory
 	// outdatedProcesses is by address.
 	outdatedProcesses map[string]outdatedProcess
+	// exits is by address, and exitIncarnation is set by AnnounceExit.
+	exits           map[string]announcedExit
+	exitIncarnation uint64
 }
 
 // Peer is the state of one watched node.
@@ -79,7 +82,7 @@ type heartbeat struct{ sendTime, runningTime eventloop.Time }
 // New returns a Monitor that calls handleTick every TickInterval.
 func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
 	monitor := &Monitor{loop: loop, network: network, handleTick: handleTick, nextTick: loop.Now().Add(TickInterval)}
-	monitor.outdatedProcesses = map[string]outdatedProcess{}
+	monitor.outdatedProcesses, monitor.exits = map[string]outdatedProcess{}, map[string]announcedExit{}
 	monitor.timer = loop.RunAfter(TickInterval, monitor.runTick)
 	return monitor
 }
@@ -114,6 +117,7 @@ func (m *Monitor) GetRunningTime() eventloop.Time {
 // HandleReply takes a HeartbeatReply from address.
 func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	m.RecordFormat(address, reply.StoreFormat)
+	m.RecordIncarnation(address, reply.Incarnation)
 	m.finishProbes(func(probe *witnessProbe) bool {
 		return probe.request.Address == address && reply.SendTime >= probe.sendTime
 	}, wire.VerdictAlive)
@@ -175,6 +179,7 @@ func (p *Peer) SendHeartbeat() {
 	p.unanswered = append(p.unanswered, sent)
 	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{
 		SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat, IsSaturated: p.monitor.IsSaturated, GatewayDigest: p.Gateways.Digest,
+		ExitIncarnation: p.monitor.exitIncarnation,
 	}})
 }
 

@@ -20,6 +20,8 @@ type Heartbeat struct {
 	IsSaturated bool
 	// GatewayDigest is that of the latest GatewayList that the sender has from the node, or 0.
 	GatewayDigest uint64
+	// ExitIncarnation is that of a node that has drained and is about to exit, and otherwise 0.
+	ExitIncarnation uint64
 }
 
 // GatewayList has the addresses of the gateways that are connected to a node, and a digest of them.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -94,6 +95,9 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation, StoreFormat: schema.LatestFormat}
 	n.monitor.RecordFormat(address, heartbeat.StoreFormat)
+	if heartbeat.ExitIncarnation != 0 {
+		n.handleAnnouncedExit(address, heartbeat.ExitIncarnation)
+	}
 	if heartbeat.LinkID != 0 {
 		link := n.getGatewayLink(address, heartbeat.LinkID)
 		if link.heartbeatTime, link.isSaturated = heartbeat.SendTime, heartbeat.IsSaturated; link.isBroken {
@@ -146,10 +150,12 @@ func (n *Node) getSlotDelay(address string) time.Duration {
 }
 
 func (n *Node) checkGateways() {
+	peers := n.monitor.ListPeers()
+	isScaledDown := !slices.ContainsFunc(peers, n.isPeerLost) && slices.ContainsFunc(peers, func(peer *liveness.Peer) bool { return n.hasAnnouncedExit(peer.Address) })
 	for _, link := range n.gateways.ListValues() {
 		switch silence := n.monitor.GetRunningTime().Sub(link.receiveTime); {
 		// A silent gateway is part of the sign of a partition.
-		case silence > gatewayMemory && !n.store.hasRecentlyFailed() && n.renewal.suspicionTime == 0:
+		case silence > gatewayMemory && !n.store.hasRecentlyFailed() && (n.renewal.suspicionTime == 0 || isScaledDown && link.hasExited):
 			n.gateways.Delete(link.address)
 		case silence > gatewayTimeout:
 			link.breakLink()

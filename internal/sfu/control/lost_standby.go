@@ -25,6 +25,9 @@ type lostStandby struct {
 }
 
 func (r *room) recordStandbyLoss(link *standbyLink) {
+	if r.node.hasHolderExited(link.Grant) {
+		return
+	}
 	lossTime := link.peer.AnsweredTime
 	r.proof.standbyLossTime = max(r.proof.standbyLossTime, lossTime)
 	// An adopted standby has reported its paths to the previous owner.

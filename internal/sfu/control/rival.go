@@ -39,7 +39,7 @@ func (r *room) updateRivalMajority() {
 		var lostPeers []*liveness.Peer
 		var lastAnsweredTime eventloop.Time
 		for _, peer := range n.monitor.ListPeers() {
-			if peer.IsDown(standbyTimeout) {
+			if n.isPeerLost(peer) {
 				proof.lostAddresses, lostPeers = append(proof.lostAddresses, peer.Address), append(lostPeers, peer)
 				lastAnsweredTime = max(lastAnsweredTime, peer.AnsweredTime)
 			}

@@ -53,9 +53,10 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 		state.gatewayAddresses, state.hasNoGateway, state.endedVersion = previous.Rivals.GatewayAddresses, previous.Rivals.HasNoGateway, previous.Rivals.EndedVersion
 	}
 	r.proof.previousOwner = cmp.Or(r.proof.previousOwner, n.monitor.GetPeer(previous.Owner.Address))
+	n.recordHolderIncarnations(previous)
 	var addresses []string
 	for _, holder := range previous.ListHolders() {
-		if holder != previous.Owner && holder.Address != n.self.Address && n.getStandbyLink(r.key.Name, holder.Epoch) == nil {
+		if holder != previous.Owner && holder.Address != n.self.Address && n.getStandbyLink(r.key.Name, holder.Epoch) == nil && !n.hasHolderExited(holder) {
 			addresses = append(addresses, holder.Address)
 		}
 	}
@@ -76,7 +77,7 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 	if state.hasSupersededStandby = len(addresses) > 0; state.hasSupersededStandby {
 		leavePeriod = 2 * departureWindow
 	}
-	if isPlanned := r.takeoverTime != 0 && r.previousOwner == ""; !isPlanned && previous.Owner.Address != "" {
+	if isPlanned := r.takeoverTime != 0 && r.previousOwner == ""; !isPlanned && previous.Owner.Address != "" && !n.hasHolderExited(previous.Owner) {
 		addresses = append(addresses, previous.Owner.Address)
 	}
 	if len(addresses) > 0 {

@@ -43,7 +43,7 @@ func (s *simulation) ApplyFault(name string, action scenario.Action) error {
 		s.store.handleFault(process)
 	case instance == nil:
 	case action == scenario.ActionDrain && instance.node != nil:
-		instance.handleInput(func() { instance.node.Drain(func() { s.scheduler.RunAfter(0, instance.stop) }) })
+		instance.handleInput(func() { instance.node.PrepareExit(func() { s.scheduler.RunAfter(0, instance.stop) }) })
 	case action.EndsProcess():
 		instance.stop()
 	}

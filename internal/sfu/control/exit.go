@@ -1,0 +1,70 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/eventloop"
+)
+
+// A node that has announced its exit is no rival: the next process at its address has no replica, and gets a room only through the store.
+// That process can still be a witness or claim a room, and a restarted gateway serves at once. So both remain signs of a partition.
+
+// exitPollInterval spaces the checks for the peers' replies to the announcement.
+const exitPollInterval = 5 * time.Millisecond
+
+// PrepareExit is Drain, followed by an announcement to the peers. The process must exit when done is called.
+func (n *Node) PrepareExit(done func()) {
+	n.Drain(func() {
+		n.monitor.AnnounceExit(n.self.Incarnation)
+		n.runAfterPeerReplies(n.loop.Now(), done)
+	})
+}
+
+// runAfterPeerReplies calls callback once each peer is down, or has answered a heartbeat from sendTime or later.
+func (n *Node) runAfterPeerReplies(sendTime eventloop.Time, callback func()) {
+	if slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.AnsweredTime < sendTime && peer.IsUp(suspicionTimeout) }) {
+		n.loop.RunAfter(exitPollInterval, func() { n.runAfterPeerReplies(sendTime, callback) })
+	} else {
+		callback()
+	}
+}
+
+func (n *Node) handleAnnouncedExit(address string, incarnation uint64) {
+	n.monitor.RecordExit(address, incarnation)
+	for _, r := range n.rooms.ListValues() {
+		r.handleRivalHolding(address, roster.Grant{})
+		r.proof.lostStandbys = slices.DeleteFunc(r.proof.lostStandbys, func(lost *lostStandby) bool { return lost.link.Address == address })
+		r.proof.lostAddresses = slices.DeleteFunc(slices.Clone(r.proof.lostAddresses), n.hasAnnouncedExit)
+	}
+}
+
+// recordHolderIncarnations discards the announced exits that may precede a process which header names.
+func (n *Node) recordHolderIncarnations(header roster.Header) {
+	for _, holder := range header.ListHolders() {
+		n.monitor.RecordIncarnation(holder.Address, holder.Incarnation)
+	}
+	if header.FailedStandbys != nil {
+		for _, address := range header.FailedStandbys.Addresses {
+			n.monitor.RecordIncarnation(address, 0)
+		}
+	}
+}
+
+// hasAnnouncedExit reports whether the latest known process at address has done so. The registry may know of one that this node cannot reach.
+func (n *Node) hasAnnouncedExit(address string) bool {
+	incarnation, record := n.monitor.GetExitedIncarnation(address), n.registry.GetNode(address)
+	return incarnation != 0 && (record == nil || record.Incarnation == incarnation)
+}
+
+// hasHolderExited reports whether the process that holds grant has announced its exit.
+func (n *Node) hasHolderExited(grant roster.Grant) bool {
+	return grant.Incarnation != 0 && n.monitor.GetExitedIncarnation(grant.Address) == grant.Incarnation
+}
+
+// isPeerLost reports whether peer is down, and its latest known process may still run.
+func (n *Node) isPeerLost(peer *liveness.Peer) bool {
+	return peer.IsDown(standbyTimeout) && !n.hasAnnouncedExit(peer.Address)
+}
