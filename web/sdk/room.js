@@ -203,9 +203,11 @@ export class Room extends Emitter {
     if (recipientIds?.length !== 0) await this.#membership.data.sendData({ text, topic, to: recipientIds });
   }
 
-  /** Starts audio that the browser's autoplay policy has blocked. Call it from a user gesture. */
+  /** Starts audio and video that the browser's autoplay policy has blocked. Call it from a user gesture. */
   startAudio() {
     this.#audio.startPlayback();
+    for (const { videoTracks } of this.remoteParticipants.values())
+      videoTracks.forEach((track) => track.startPlayback());
   }
 
   /** @param {string} deviceId An `audiooutput` device from `enumerateDevices`. */

@@ -140,8 +140,12 @@ export class Track {
       }
     }
     snapshot?.stop();
-    if (!track && !this.#snapshot) return;
-    // The promise is rejected only if a later change or detach() interrupts it.
+    if (track || this.#snapshot) this.startPlayback();
+  }
+
+  /** @internal */
+  startPlayback() {
+    // The promise is rejected if a later change or detach() interrupts it, or by an autoplay policy that also blocks audio.
     for (const element of this.attachedElements) element.play().catch(() => {});
   }
 }
