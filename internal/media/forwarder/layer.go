@@ -52,6 +52,8 @@ type layer struct {
 	// overtakenCount is the other layers' frames since overtakenTime.
 	overtakenCount int
 
+	// position is that of the latest decodable frame.
+	position      picturePosition
 	captureTime   eventloop.Time
 	frameInterval time.Duration
 	windowStart   eventloop.Time
@@ -80,7 +82,7 @@ func (l *layer) measureFrame(f *frame, maxGap time.Duration) {
 		l.keyframeSize, l.keyframePositions[0] = len(f.data), f.getPosition()
 	}
 	interval := f.captureTime.Sub(l.captureTime)
-	l.captureTime = f.captureTime
+	l.position, l.captureTime = f.getPosition(), f.captureTime
 	if interval > maxGap || f.isKey {
 		l.windowStart = 0
 	} else {

@@ -42,6 +42,9 @@ type videoSlot struct {
 	keyframePacketCount int
 	// pendingBaseCount is those of base frames, since that keyframe or the start of a replay's window.
 	pendingBaseCount int
+	// pendingPacketCount is those of the latest frame, and lastSequence the transport sequence number of its latest packet.
+	pendingPacketCount int
+	lastSequence       int64
 	// playoutDelay is in rtppacket.PlayoutDelayUnit.
 	playoutDelay    uint16
 	hasPlayoutDelay bool
@@ -66,6 +69,7 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frame) {
 		timestamp += rtppacket.ConvertToTicks(max(lag-maxCachedFrameLag, 0), profile.VideoClockRate)
 	}
 	s.timeline.latest = max(timestamp, s.timeline.latest+minTimestampStep)
+	s.pendingPacketCount = 0
 	f.codec.numberFrame(f, &s.numbering)
 	if f.temporal == 0 && p.config.Capabilities.HasPlayoutDelay {
 		s.playoutDelay = uint16(s.tile.getPlayoutDelay() / rtppacket.PlayoutDelayUnit)
@@ -113,6 +117,7 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frame) {
 	}
 	slot := t.slot
 	slot.sequence++
+	slot.pendingPacketCount, slot.lastSequence = slot.pendingPacketCount+1, d.history.GetNextSequence()
 	if f.temporal == 0 {
 		slot.pendingBaseCount++
 	}
