@@ -25,7 +25,7 @@ The parts are in [the gateway lists](bug-gateway-digest-blocks-ends.md), [lost s
 | A later meeting begins | Result |
 |---|---|
 | When the room has been empty | Wrong: hidden members time out after 30 s, and the next join would let an end be confirmed beside their call |
-| After an end has answered 503 | Chosen. The caller has been told about the earlier members. A request on an absent member or an empty room may be a repetition, and still answers 503. |
+| After an end has answered 503 | Chosen at first, and [undone](bug-join-confirms-repeated-end.md): any join let the repetition of that end be confirmed |
 
 ## What stays open
 

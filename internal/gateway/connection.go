@@ -231,7 +231,7 @@ func (c *Connection) attach() {
 	attach := c.state
 	attach.SizeHint = c.route.sizeHint
 	attach.IsMediaSilent, attach.AcceptsBeacon = c.isMediaSilent, c.acceptsBeacon
-	attach.SendsDataReceipts, attach.IsReattachment = true, c.servedEpoch != 0
+	attach.SendsDataReceipts, attach.IsReattachment, attach.IsFirstAttachment = true, c.servedEpoch != 0, c.servedEpoch == 0
 	c.route.link.send(&wire.Envelope{Attach: &attach})
 	c.sendCancellation()
 }

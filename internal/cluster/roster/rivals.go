@@ -16,8 +16,6 @@ type Rivals struct {
 	MemberIDs []protocol.MemberID `json:"members"`
 	// Identities has the identity of each of MemberIDs, which outlasts its leave in the log.
 	Identities map[protocol.MemberID]string `json:"identities"`
-	// EndedVersion is the roster version of the latest end that was answered with ErrorUnavailable, or 0.
-	EndedVersion uint64 `json:"endedVersion,omitempty"`
 	// ExpiryMillis is on the wall clock.
 	ExpiryMillis int64 `json:"expiry"`
 }

@@ -113,6 +113,8 @@ type Attach struct {
 	SendsDataReceipts bool
 	// IsReattachment means that the connection has received Joined before, so new messages can precede its repeats.
 	IsReattachment bool
+	// IsFirstAttachment is its negation. An older program sets neither.
+	IsFirstAttachment bool
 }
 
 // Replacement asks a gateway whether a join may replace the member with the same identity. The gateway returns the

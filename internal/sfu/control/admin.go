@@ -36,7 +36,7 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	case r.proof.hasLostClients:
 		reply(wire.AdminReply{Error: newCutOffError()})
 	case request.IsAbsenceCheck:
-		r.runAfterRemoval(request, request.MemberID, reply)
+		r.runAfterRemoval(request.MemberID, reply)
 	case request.Action == wire.AdminFindJoin:
 		r.findJoin(request, reply)
 	case request.Action == wire.AdminCancelJoin:
@@ -52,12 +52,12 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		// An end leaves no session that would show a takeover.
 		r.runAfterStandbyEvidence(maxDepartureDelay, func() {
 			r.stageEnd(request)
-			r.runAfterRemoval(request, request.MemberID, reply)
+			r.runAfterRemoval(request.MemberID, reply)
 		})
 	case request.Action == wire.AdminRemove:
 		r.runAfterStandbyEvidence(0, func() {
 			r.stageRemoval(request)
-			r.runAfterRemoval(request, request.MemberID, reply)
+			r.runAfterRemoval(request.MemberID, reply)
 		})
 	case request.Action == wire.AdminMute:
 		r.muteIdentity(request, reply)
@@ -108,11 +108,11 @@ func (r *room) muteIdentity(request *wire.AdminRequest, reply func(wire.AdminRep
 	})
 	switch present := staged.GetMember(staged.FindIdentity(identity)); {
 	case applied != nil:
-		r.runAfterRemoval(request, applied.Record.ID, reply)
+		r.runAfterRemoval(applied.Record.ID, reply)
 	case present != nil:
 		// A source that is off gets a version too, since a request to turn it on may be in flight.
 		r.writer.StageUpdate(present.ApplyMute(request.Sources, staged.GetVersion()+1))
-		r.runAfterRemoval(request, present.ID, reply)
+		r.runAfterRemoval(present.ID, reply)
 	default:
 		// The leave may be uncommitted, or a later owner may have the identity.
 		r.writer.StageHeader()
@@ -155,18 +155,14 @@ func (r *room) stageRemoval(request *wire.AdminRequest) {
 
 // runAfterRemoval confirms once the staged leaves and mutes are committed, and every
 // standby that could take over has applied them or has lost its grant. id is that of the only member concerned, or 0.
-func (r *room) runAfterRemoval(request *wire.AdminRequest, id protocol.MemberID, reply func(wire.AdminReply)) {
+func (r *room) runAfterRemoval(id protocol.MemberID, reply func(wire.AdminReply)) {
 	loop := r.node.loop
 	r.proof.removalTime = loop.Now()
 	r.queryRivals(r.proof.rivals.unobserved)
 	r.updateRivalRecord()
-	var endedVersion uint64
-	if id == 0 && r.writer.Staged.GetMemberCount() == 0 {
-		endedVersion = r.writer.Staged.GetVersion()
-	}
 	waitForExpiry := func(isAcknowledged bool) {
 		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
-		if !isAcknowledged || slices.ContainsFunc(r.listAffectedIDs(id, request.RosterVersion), r.proof.rivals.unobserved.mayServeMember) {
+		if !isAcknowledged || slices.ContainsFunc(r.listAffectedIDs(id), r.proof.rivals.unobserved.mayServeMember) {
 			delay = grantLifetime
 		}
 		loop.RunAfter(delay, func() {
@@ -175,9 +171,7 @@ func (r *room) runAfterRemoval(request *wire.AdminRequest, id protocol.MemberID,
 			switch {
 			// A new owner gets the request again from the gateway.
 			case r.isClosed && !r.isEmpty():
-			case r.mayHaveRival(r.listAffectedIDs(id, request.RosterVersion)...):
-				r.proof.rivals.endedVersion = max(r.proof.rivals.endedVersion, endedVersion)
-				r.updateRivalRecord()
+			case r.mayHaveRival(r.listAffectedIDs(id)...):
 				reply(wire.AdminReply{Error: protocol.NewUnavailableError("the change is stored, but a node beyond a partition may still serve the room without it")})
 			default:
 				reply(wire.AdminReply{})

@@ -11,9 +11,15 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-func TestMeetingAfterAnUnconfirmedEndIsConfirmed(t *testing.T) {
+func TestJoinAfterAnUnconfirmedEndDoesNotConfirmItsRepetition(t *testing.T) {
 	for name, startMeeting := range map[string]func(*testing.T) (*cluster, []*client){
 		"vanished members": func(t *testing.T) (*cluster, []*client) { return crashHostBesideOfflineMembers(t, 2) },
+		"cut-off owner": func(t *testing.T) (*cluster, []*client) {
+			c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+			clients := c.StartRoom(room, 2)
+			cutOffOwner(c, clients, true, 8*time.Second)
+			return c, clients
+		},
 		"lost majority": func(t *testing.T) (*cluster, []*client) {
 			c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 			clients := startMixedRoom(c, 0)
@@ -30,15 +36,17 @@ func TestMeetingAfterAnUnconfirmedEndIsConfirmed(t *testing.T) {
 				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
 				c.Loop.RunFor(time.Second)
 				if restartsOwner {
-					c.ListOwners(room)[0].Restart()
+					owners := c.ListOwners(room)
+					owners[slices.IndexFunc(owners, func(owner *process) bool { return !owner.IsStoreBlocked })].Restart()
 					c.Loop.RunFor(5 * time.Second)
 				}
 				joinAgain(t, c, clients[0])
-				c.Loop.RunFor(2 * time.Second)
-				checkOperationCode(t, c, "mute", clients[0], "")
-				checkOperationCode(t, c, "end", clients[0], "")
-				// On an empty room, the request may be a repetition of the first end.
-				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+				newcomer := startClientAt(c, c.Gateways[1], true, true)
+				c.Loop.RunFor(7 * time.Second)
+				checkOperationCode(t, c, "mute", newcomer, "")
+				for _, operation := range []string{"mute", "remove", "end", "end"} {
+					checkOperationCode(t, c, operation, clients[0], protocol.ErrorUnavailable)
+				}
 			})
 		}
 	}

@@ -36,10 +36,9 @@ type rivalRecord struct {
 	// become unobserved if a gateway was lost too, at a removal, before a move or after departureWindow.
 	superseded           rivalSet
 	hasSupersededStandby bool
-	// gatewayAddresses, hasNoGateway and endedVersion are the next values of those fields of staged.
+	// gatewayAddresses and hasNoGateway are the next values of those fields of staged.
 	gatewayAddresses []string
 	hasNoGateway     bool
-	endedVersion     uint64
 	// gatewayLossTime is when one of the record's gateways was last unreachable, and at least loadTime.
 	loadTime, gatewayLossTime eventloop.Time
 }
@@ -50,7 +49,7 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 	*state = rivalRecord{staged: r.writer.GetHeader().Rivals, loadTime: n.loop.Now(), gatewayLossTime: n.loop.Now()}
 	if previous.Rivals != nil {
 		state.unobserved = rivalSet{previous.Rivals.NodeAddresses, previous.Rivals.MemberIDs}
-		state.gatewayAddresses, state.hasNoGateway, state.endedVersion = previous.Rivals.GatewayAddresses, previous.Rivals.HasNoGateway, previous.Rivals.EndedVersion
+		state.gatewayAddresses, state.hasNoGateway = previous.Rivals.GatewayAddresses, previous.Rivals.HasNoGateway
 	}
 	r.proof.previousOwner = cmp.Or(r.proof.previousOwner, n.monitor.GetPeer(previous.Owner.Address))
 	n.recordHolderIncarnations(previous)
@@ -178,14 +177,14 @@ func (r *room) updateRivalRecord() {
 	r.updateSupersededRivals(hasRemoval)
 	rivals := state.observed.mergeSet(state.unobserved)
 	if !rivals.mayServeMember(0) {
-		state.gatewayAddresses, state.hasNoGateway, state.endedVersion = nil, false, 0
+		state.gatewayAddresses, state.hasNoGateway = nil, false
 	}
 	next := roster.Rivals{
 		NodeAddresses: rivals.addresses, GatewayAddresses: state.gatewayAddresses, HasNoGateway: state.hasNoGateway,
-		MemberIDs: rivals.memberIDs, EndedVersion: state.endedVersion, ExpiryMillis: previous.ExpiryMillis,
+		MemberIDs: rivals.memberIDs, ExpiryMillis: previous.ExpiryMillis,
 	}
 	if slices.Equal(next.NodeAddresses, previous.NodeAddresses) && slices.Equal(next.GatewayAddresses, previous.GatewayAddresses) &&
-		next.HasNoGateway == previous.HasNoGateway && slices.Equal(next.MemberIDs, previous.MemberIDs) && next.EndedVersion == previous.EndedVersion {
+		next.HasNoGateway == previous.HasNoGateway && slices.Equal(next.MemberIDs, previous.MemberIDs) {
 		return
 	}
 	next.Identities = map[protocol.MemberID]string{}
@@ -234,7 +233,7 @@ func (r *room) recordVanishedMembers(addresses []string, lossTime eventloop.Time
 // hasSignalledSince reports whether the attached member's client has resumed or asked for a rejoin after lossTime.
 func (m *member) hasSignalledSince(lossTime eventloop.Time) bool {
 	a := m.attachment
-	return m.rejoinRequestTime > lossTime || a.arrivalTime > lossTime && (a.request.IsMediaSilent || !a.request.IsReattachment)
+	return m.rejoinRequestTime > lossTime || a.arrivalTime > lossTime && (a.request.IsMediaSilent || a.request.IsFirstAttachment)
 }
 
 // hasMissedClaim reports whether a client of the previous owner has neither followed the takeover, nor answered the offer of a claim without a replica.
@@ -257,21 +256,16 @@ func (r *room) findIdentity(id protocol.MemberID) string {
 	return ""
 }
 
-// listAffectedIDs returns the members whose sessions a request must have reached. id is that of its member, or 0 for an end, and
-// rosterVersion is as in wire.AdminRequest. The result has the recorded IDs of the same identity, and 0 stands for every member.
-// A request on a meeting that began after an unconfirmed end does not concern the members of the ended one.
-func (r *room) listAffectedIDs(id protocol.MemberID, rosterVersion uint64) []protocol.MemberID {
+// listAffectedIDs returns the members whose sessions a request must have reached. id is that of its member, or 0 for an end.
+// The result has the recorded IDs of the same identity, and 0 stands for every member.
+func (r *room) listAffectedIDs(id protocol.MemberID) []protocol.MemberID {
 	record := r.proof.rivals.staged
 	if record == nil {
 		return []protocol.MemberID{id}
 	}
-	var minID protocol.MemberID
-	if record.EndedVersion != 0 && rosterVersion > record.EndedVersion {
-		minID = protocol.MemberID(record.EndedVersion + 1)
-	}
-	ids, identity := []protocol.MemberID{cmp.Or(id, minID)}, cmp.Or(record.Identities[id], r.findIdentity(id))
+	ids, identity := []protocol.MemberID{id}, cmp.Or(record.Identities[id], r.findIdentity(id))
 	for _, recordedID := range record.MemberIDs {
-		if recordedID >= minID && (id == 0 || record.Identities[recordedID] == identity) {
+		if id == 0 || record.Identities[recordedID] == identity {
 			ids = append(ids, recordedID)
 		}
 	}
