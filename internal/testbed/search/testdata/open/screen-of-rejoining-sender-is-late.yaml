@@ -1,0 +1,15 @@
+# A node is drained after another has lost its clients, and the screen of a rejoining sender is missing for over 5 s.
+seed: 111000581
+duration: 33s
+cluster: {sfu_nodes: 2, zones: 2, node_max_participants: 0}
+links:
+  clean: {rtt: [20ms, 80ms], down: {rate: 700kbps}, up: {rate: 500kbps}}
+  lossy: {rtt: [60ms, 160ms], jitter: 10ms, loss: [2%, 5%], burst_length: 2, down: {rate: 700kbps}, up: {rate: 500kbps}}
+  varying: {rtt: [60ms, 160ms], loss: [0%, 2%], down: {swing: {min: 300kbps, max: 1500kbps, every: [2s, 6s]}}, up: {swing: {min: 300kbps, max: 1Mbps, every: [2s, 6s]}}}
+rooms:
+  - {name: early, size: 4, cameras: 1, screen_shares: 1, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {over: 1s}}
+  - {name: fault0, size: 6, cameras: 3, screen_shares: 0, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {start: 3.18s, over: 1s}, stay: [1500ms, 3s]}
+  - {name: fault1, size: 3, cameras: 3, screen_shares: 0, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {start: 5.54s, over: 1s}, stay: 0s}
+faults:
+  - {at: 5.54s, action: isolate-clients, target: "sfu:busiest", count: 1, recover_after: 8.97s}
+  - {at: 7.07s, action: drain, target: "sfu:busiest", count: 1, recover_after: 690ms}
