@@ -47,6 +47,9 @@ type ownershipProof struct {
 	isReplicaExpired bool
 	// hasInheritedPath means that this node had a checked path to a client at its unplanned takeover.
 	hasInheritedPath bool
+	// hasResumedSession means that a client has attached with a session of this node since it last sent its clients away.
+	// No previous owner had then taken the call back. After an outage, that client needs signalling to restore its media.
+	hasResumedSession bool
 	// standbyLossTime, on the loop's clock, is when the latest standby to fail last answered.
 	standbyLossTime eventloop.Time
 	// hasLostClients means that it seems to have taken the clients without the store, so that a write proves nothing.
@@ -275,6 +278,9 @@ func (r *room) isCutOff(request *wire.Attach) bool {
 	if r.recall.isRequested = r.recall.isRequested || request.IsRecalled; r.isRecalling() {
 		return true
 	}
+	if request.SessionID != 0 {
+		r.proof.hasResumedSession = request.SessionID <= r.lastSerial
+	}
 	if !r.proof.isOverdue {
 		return false
 	}
@@ -329,6 +335,7 @@ func (m *member) bindIfProven(a *attachment) {
 }
 
 func (r *room) redirectMembers() {
+	r.proof.hasResumedSession = false
 	for _, m := range r.members.ListValues() {
 		if m.attachment == nil {
 			continue

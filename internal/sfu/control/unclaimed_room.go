@@ -16,9 +16,9 @@ func (r *room) needsMediaProof() bool {
 		!n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsUp(standbyTimeout) })
 }
 
-// lacksMediaProof reports whether the previous owner may have taken the clients back.
+// lacksMediaProof reports whether the previous owner may have taken the clients back. A resumed session replaces that proof.
 func (r *room) lacksMediaProof() bool {
-	return r.needsMediaProof() && !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia)
+	return !r.proof.hasResumedSession && r.needsMediaProof() && !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia)
 }
 
 // isClaimAwaited reports whether the replica may lack a leave of the member that preceded a.

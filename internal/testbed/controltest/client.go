@@ -132,6 +132,9 @@ func (c *Client) GetMediaNode() *Process {
 	return c.mediaNode
 }
 
+// GetSessionID returns that of the latest offer that the client has accepted.
+func (c *Client) GetSessionID() uint64 { return c.offer.SessionID }
+
 // GetGeneration returns that of the latest offer that the client has accepted.
 func (c *Client) GetGeneration() uint32 { return c.offer.Generation }
 

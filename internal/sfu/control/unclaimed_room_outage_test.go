@@ -1,0 +1,86 @@
+package control_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// failOverWithoutStore ends the store, Gateways[0] and the owner's zone. Only the last of clients has no media.
+func failOverWithoutStore(t *testing.T, gatewayIndex int) (c *cluster, clients []*client) {
+	c = controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 2})
+	for index := range 3 {
+		clients = append(clients, startClientAt(c, c.Gateways[gatewayIndex], false, index == 2))
+		clients[index].SilenceTimeout = 2 * time.Second
+	}
+	c.Loop.RunFor(3 * time.Second)
+	owner, _ := c.GetRoles(room)
+	c.IsStoreDown = true
+	for _, p := range append(listZone(c, owner.Zone), c.Gateways[0]) {
+		p.Kill()
+	}
+	waitForMedia(t, c, time.Second, clients[:2], owner)
+	return c, clients
+}
+
+func TestCallContinuesAfterClientOutageAtAnUnclaimedOwner(t *testing.T) {
+	for gatewayIndex := range 2 {
+		for _, isSignallingBlocked := range []bool{false, true} {
+			t.Run(fmt.Sprintf("gateway %d, signalling blocked %t", gatewayIndex, isSignallingBlocked), func(t *testing.T) {
+				c, clients := failOverWithoutStore(t, gatewayIndex)
+				for _, member := range clients {
+					member.IsSignallingBlocked = isSignallingBlocked
+				}
+				c.Loop.RunFor(7 * time.Second)
+				for _, member := range clients {
+					member.IsOffline = true
+				}
+				c.Loop.RunFor(24 * time.Second)
+				// The client's ICE agent has failed, so it resumes before it sends media.
+				checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+			})
+		}
+	}
+}
+
+func TestMembersResumeAtAnUnclaimedOwnerAfterAllMediaHasEnded(t *testing.T) {
+	for gatewayIndex := range 2 {
+		t.Run(fmt.Sprintf("gateway %d", gatewayIndex), func(t *testing.T) {
+			c, clients := failOverWithoutStore(t, gatewayIndex)
+			c.Loop.RunFor(7 * time.Second)
+			clients[0].IsOffline, clients[1].IsOffline = true, true
+			c.Loop.RunFor(15 * time.Second)
+			if !clients[2].IsAttached() {
+				t.Fatalf("the member without media is detached, with errors %v", clients[2].Errors)
+			}
+			checkResumeIsConfirmed(t, c, clients[0], 0)
+		})
+	}
+}
+
+// checkResumeIsConfirmed sends a resume with sessionID to Gateways[1].
+func checkResumeIsConfirmed(t *testing.T, c *cluster, member *client, sessionID uint64) {
+	t.Helper()
+	socket := c.Dial(c.Gateways[1])
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000, RosterVersion: member.RosterVersion, SessionID: sessionID}})
+	c.WaitUntil(2*time.Second, "the resume is answered", func() bool { return len(socket.Received) > 0 })
+	if socket.Received[0].Joined == nil {
+		t.Fatalf("the first reply is %s, expected joined", socket.Received[0].Encode())
+	}
+}
+
+func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSides(t *testing.T) {
+	expectedfailure.Mark(t, "an owner without the store cannot distinguish a client that the previous owner has taken back from a reloaded page")
+	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
+	leaving := startClientAt(c, c.Gateways[0], true, false)
+	c.Loop.RunFor(3 * time.Second)
+	cutOffStandby(c, true)
+	c.Loop.RunFor(15 * time.Second)
+	leaving.OnlyGateway = c.Gateways[1]
+	leaving.Disconnect()
+	checkNoResumeAfterLeave(t, c, leaving)
+}
