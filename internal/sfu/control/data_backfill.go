@@ -92,11 +92,11 @@ func (b *backfill) checkProgress() {
 	})
 }
 
-// mayHaveHolder reports whether some node has neither denied that it holds targetIndex nor exited.
+// mayHaveHolder reports whether some node that can answer has neither denied that it holds targetIndex nor exited.
 func (b *backfill) mayHaveHolder() (mayHaveHolder bool) {
 	gateways := b.room.node.gateways.ListValues()
 	for _, address := range slices.Sorted(maps.Keys(b.isMissingByAddress)) {
-		if !b.isMissingByAddress[address] && !isUnreachableFrom(gateways, address, b.startTime, wire.VerdictClosed) {
+		if !b.isMissingByAddress[address] && !b.room.node.ignoresHistoryRequests(address, b.startTime) && !isUnreachableFrom(gateways, address, b.startTime, wire.VerdictClosed) {
 			mayHaveHolder = true
 		}
 	}

@@ -90,7 +90,10 @@ func TestNewStandbyFetchesTheHistoryFromTheOtherStandby(t *testing.T) {
 }
 
 func TestHistoryThatNoNodeHoldsIsReportedAsLost(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
+	checkLostHistoryIsReported(t, controltest.New(t, controltest.Options{}))
+}
+
+func checkLostHistoryIsReported(t *testing.T, c *cluster) {
 	clients, _ := startRoomWithHistory(c)
 	for _, standby := range c.ListStandbys(room) {
 		standby.Restart()

@@ -224,6 +224,8 @@ func (r *room) hasSourceFailed() bool {
 	n, state := r.node, r.data.inheritance
 	gateways := n.gateways.ListValues()
 	switch {
+	case n.ignoresHistoryRequests(state.getHolder().Address, state.takeoverTime):
+		return true
 	case state.hasNoReplica:
 		// The source and its standbys are all silent. Only if a gateway fell silent with them can they be serving.
 		minVerdict := wire.VerdictSilent
@@ -290,6 +292,12 @@ func (n *Node) sendHistoryRequest(address string, request *wire.HistoryRequest) 
 		return
 	}
 	n.send(address, &wire.Envelope{HistoryRequest: request})
+}
+
+// ignoresHistoryRequests reports whether a process of an older program has answered a heartbeat that was sent to address after startTime.
+func (n *Node) ignoresHistoryRequests(address string, startTime eventloop.Time) bool {
+	record, peer := n.registry.GetNode(address), n.monitor.GetPeer(address)
+	return record != nil && record.StoreFormat == 0 && peer != nil && peer.Incarnation == record.Incarnation && peer.AnsweredTime > startTime
 }
 
 // listPageEntries dates the entries of reply from sendTime, which is on this node's clock.

@@ -114,16 +114,20 @@ func TestDrainWithoutStoreKeepsOverloadedStandbys(t *testing.T) {
 	checkSessionCount(t, clients, 1)
 }
 
-func TestReadinessWaitsUntilOlderPeersHaveRebalanced(t *testing.T) {
-	c, clients := startLoadedCluster(t, controltest.Options{}, 55)
-	upgraded := c.Nodes[0]
-	drainWithoutGap(t, c, upgraded, clients)
-	// The record of an older program has no storeFormat.
+// removeStoreFormats makes each node's record that of an older program.
+func removeStoreFormats(c *cluster) {
 	for _, entry := range c.Database.Apply(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, "/")}}).Entries[0] {
 		if value := bytes.ReplaceAll(entry.Value, []byte(`"storeFormat"`), []byte(`"unknownField"`)); !bytes.Equal(value, entry.Value) {
 			c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: entry.Key, Value: value}}})
 		}
 	}
+}
+
+func TestReadinessWaitsUntilOlderPeersHaveRebalanced(t *testing.T) {
+	c, clients := startLoadedCluster(t, controltest.Options{}, 55)
+	upgraded := c.Nodes[0]
+	drainWithoutGap(t, c, upgraded, clients)
+	removeStoreFormats(c)
 	upgraded.Restart()
 	c.WaitUntil(time.Minute, "the upgraded node is ready", func() bool {
 		c.Loop.RunFor(100 * time.Millisecond)
