@@ -30,7 +30,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 		claimed.Standby = header.SecondStandby
 	}
 	if header.MemberCount == 0 {
-		claimed.EarlierHolders = nil
+		claimed.EarlierHolders, claimed.SilentHolders = nil, nil
 	} else if owner.Epoch > header.LastEpoch {
 		// An owner without an earlier grant has no data log.
 		claimed.setEarlierHolders(append(header.ListHolders(), header.EarlierHolders...))

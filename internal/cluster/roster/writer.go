@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -116,6 +117,16 @@ func (w *Writer) StageHeader() {
 func (w *Writer) StageFencedSerial(serial uint64) {
 	w.stagedHeader.FencedSerial = serial
 	w.StageEarlierHolders(nil)
+}
+
+// StageSilentHolders stages a write that sets Header.SilentHolders to a copy of holders with its last maxEarlierHolders grants, or to nil if it has none.
+func (w *Writer) StageSilentHolders(holders SilentHolders) {
+	w.stagedHeader.SilentHolders = nil
+	if count := len(holders.Grants); count > 0 {
+		holders.Grants = slices.Clone(holders.Grants[max(0, count-maxEarlierHolders):])
+		w.stagedHeader.SilentHolders = &holders
+	}
+	w.StageHeader()
 }
 
 // StageEarlierHolders stages a write that sets Header.EarlierHolders to grants.

@@ -36,6 +36,8 @@ type roomData struct {
 	// silentHolders had not answered when the inheritance ended, at inheritanceEndTime. One of them may still echo.
 	silentHolders      []roster.Grant
 	inheritanceEndTime eventloop.Time
+	// silentRecord has the Grants that the claim has loaded, and the other fields of the next write of the silentHolders.
+	silentRecord roster.SilentHolders
 	// takeoverSerial precedes this node's own serials.
 	takeoverSerial uint64
 	// inheritedIndex is the last entry from the takeover, or 0. An earlier owner may have echoed it, although it is pending here.

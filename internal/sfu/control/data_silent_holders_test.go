@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func getOwnerWithStore(c *cluster) *process {
@@ -27,8 +25,8 @@ func TestSecondRecoveryFetchesTheFirstOwnersLog(t *testing.T) {
 	checkDataGapCount(t, 0, receiver)
 }
 
-// checkGapForSilentOwner admits a member after the wait for the old owner has ended. That owner then echoes, and applyFault runs before the partition ends.
-func checkGapForSilentOwner(t *testing.T, applyFault func(*cluster)) {
+// joinBesideSilentOwner admits a member after the wait for the old owner has ended. That owner then echoes, and applyFault runs before the partition ends.
+func joinBesideSilentOwner(t *testing.T, applyFault func(*cluster)) *client {
 	c, sender, _ := recoverBeyondPartition(t)
 	c.Loop.RunFor(35 * time.Second)
 	newcomer, _ := joinBeforeOldOwnerEchoes(t, c, sender)
@@ -36,7 +34,11 @@ func checkGapForSilentOwner(t *testing.T, applyFault func(*cluster)) {
 	c.Loop.RunFor(2 * time.Second)
 	healPartition(c)
 	c.Loop.RunFor(10 * time.Second)
-	checkDataGapCount(t, 1, newcomer)
+	return newcomer
+}
+
+func checkGapForSilentOwner(t *testing.T, applyFault func(*cluster)) {
+	checkDataGapCount(t, 1, joinBesideSilentOwner(t, applyFault))
 }
 
 func TestNewcomerGetsAGapForASilentOwnersMessages(t *testing.T) {
@@ -44,6 +46,47 @@ func TestNewcomerGetsAGapForASilentOwnersMessages(t *testing.T) {
 }
 
 func TestNewcomerGetsAGapForASilentOwnersMessagesAfterATakeover(t *testing.T) {
-	expectedfailure.Mark(t, "only the owner that has ended the wait for a silent owner keeps asking it")
 	checkGapForSilentOwner(t, func(c *cluster) { getOwnerWithStore(c).Kill() })
+}
+
+func TestNewcomerGetsAGapForASilentOwnersMessagesAfterADrain(t *testing.T) {
+	checkGapForSilentOwner(t, func(c *cluster) {
+		owner := getOwnerWithStore(c)
+		owner.Run(func() { owner.Node.Drain(func() {}) })
+		c.WaitUntil(20*time.Second, "the room has moved", func() bool { return !slices.Contains(c.ListOwners(room), owner) })
+	})
+}
+
+func TestNewcomerGetsAGapForASilentOwnerThatHasRestarted(t *testing.T) {
+	newcomer := joinBesideSilentOwner(t, func(c *cluster) {
+		for _, node := range c.Nodes {
+			if node.IsStoreBlocked {
+				node.Restart()
+			}
+		}
+	})
+	if count := len(newcomer.DataGaps); count < 1 || count > 3 {
+		t.Fatalf("the newcomer was told of %d gaps, expected at least 1, and at most 1 for each of the 3 holders", count)
+	}
+}
+
+func TestNewcomerGetsAGapForSilentHoldersThatNeverReturn(t *testing.T) {
+	checkGapForSilentOwner(t, func(c *cluster) {
+		for _, node := range c.Nodes {
+			if node.IsStoreBlocked {
+				node.Kill()
+			}
+		}
+	})
+}
+
+func TestAnsweredHolderCausesNoGapAtALaterTakeover(t *testing.T) {
+	c, sender, _ := recoverBeyondPartition(t)
+	c.Loop.RunFor(35 * time.Second)
+	newcomer, _ := joinBeforeOldOwnerEchoes(t, c, sender)
+	healPartition(c)
+	c.Loop.RunFor(10 * time.Second)
+	getOwnerWithStore(c).Kill()
+	c.Loop.RunFor(10 * time.Second)
+	checkDataGapCount(t, 1, newcomer)
 }

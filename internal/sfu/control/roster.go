@@ -40,6 +40,7 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 		member.clearLeaveIntent()
 	}
 	r.updateCounts()
+	r.loadSilentHolders()
 	r.checkFencedSerial(previous)
 	r.runDeferred()
 	r.retryUnprovenAttachments()
