@@ -12,7 +12,6 @@
 
 **Cost.** One more store write before the first message after a claim without a replica. A room sends one request in 15 s to each earlier holder that never answers.
 
-**Open.** Only the owner that gave up the wait keeps asking. If the room moves again in that partition, a newcomer gets no notice.
-`TestNewcomerGetsAGapForASilentOwnersMessagesAfterATakeover` is an expected failure.
+A further move of the room in that partition needed [another fix](bug-silent-holders-forgotten-at-a-takeover.md).
 
 **Tests.** `random_joins_test.go` and `data_silent_holders_test.go` in `internal/sfu/control`.
