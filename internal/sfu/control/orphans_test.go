@@ -54,16 +54,22 @@ func TestLogOfEndedRoomOutlivesSuccessiveCrashes(t *testing.T) {
 	}
 }
 
+// checkTimeoutAfterOwnerFailure pauses the owner delay after its only client has exited.
+func checkTimeoutAfterOwnerFailure(t *testing.T, delay time.Duration) {
+	t.Helper()
+	c := controltest.New(t, controltest.Options{})
+	member := c.StartRoom(room, 1)[0]
+	owner, _ := c.GetRoles(room)
+	member.Disconnect()
+	member.IsOffline = true
+	c.Loop.RunFor(delay)
+	owner.SetPaused(true)
+	c.WaitUntil(45*time.Second, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+}
+
 func TestOnlyMemberTimesOutIfTheOwnerFailsSilentlyAfterItsClient(t *testing.T) {
-	for _, delay := range []time.Duration{100 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
-		c := controltest.New(t, controltest.Options{})
-		member := c.StartRoom(room, 1)[0]
-		owner, _ := c.GetRoles(room)
-		member.Disconnect()
-		member.IsOffline = true
-		c.Loop.RunFor(delay)
-		owner.SetPaused(true)
-		c.WaitUntil(45*time.Second, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+	for _, delay := range []time.Duration{time.Second, 3 * time.Second, 20 * time.Second} {
+		checkTimeoutAfterOwnerFailure(t, delay)
 	}
 }
 
@@ -74,4 +80,45 @@ func TestOnlyMemberTimesOutIfItsClientFailsSilentlyWithTheOwner(t *testing.T) {
 	owner, _ := c.GetRoles(room)
 	owner.SetPaused(true)
 	c.WaitUntil(time.Minute, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+}
+
+func TestOnlyMemberTimesOutIfTheOwnerFailsBeforeItReportsTheMediaStopped(t *testing.T) {
+	expectedfailure.Mark(t, "the standbys cannot tell that from a partition of a call without signalling")
+	checkTimeoutAfterOwnerFailure(t, 100*time.Millisecond)
+}
+
+// startRoomWithoutSignalling returns two clients whose WebSockets closed 2 s ago.
+func startRoomWithoutSignalling(c *controltest.Cluster, isOffline bool) []*controltest.Client {
+	members := c.StartRoom(room, 2)
+	c.Loop.RunFor(5 * time.Second)
+	for _, member := range members {
+		member.Disconnect()
+		member.IsSignallingBlocked, member.IsOffline = true, isOffline
+	}
+	c.Loop.RunFor(2 * time.Second)
+	return members
+}
+
+func TestCallWithoutSignallingIsTakenOverWithoutTheStore(t *testing.T) {
+	for _, wasOffline := range []bool{false, true} {
+		c := controltest.New(t, controltest.Options{NodeCount: 2, GatewayCount: 2})
+		members := startRoomWithoutSignalling(c, wasOffline)
+		owner, standby := c.GetRoles(room)
+		c.IsStoreDown, members[0].IsOffline = true, false
+		owner.Kill()
+		c.Gateways[0].Kill()
+		c.WaitUntil(time.Second, "the standby sends the media", func() bool { return members[0].GetMediaNode() == standby })
+	}
+}
+
+func TestCallWithoutSignallingIsNotTakenOverUntilAClientAnswers(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	for _, member := range startRoomWithoutSignalling(c, false) {
+		member.IsOffline = true
+	}
+	owner, _ := c.GetRoles(room)
+	owner.SetPaused(true)
+	if c.Loop.RunFor(2 * time.Second); c.CountTakeovers() != 0 {
+		t.Fatalf("the takeover count is %d, expected 0", c.CountTakeovers())
+	}
 }

@@ -108,11 +108,13 @@ func (m *member) setConnectionClosed(isClosed bool) {
 	}
 }
 
-// hasQuit reports whether the client has closed its connection and sends no media, as a closed browser does.
+func (m *member) hasQuit() bool { return hasClientQuit(&m.state) }
+
+// hasClientQuit reports whether the client has closed its connection and sends no media, as a closed browser does.
 // One whose link is out cannot close its connection.
-func (m *member) hasQuit() bool {
-	replica := m.state.Session.Replica
-	return m.state.HasClosedConnection && (replica == nil || replica.Media.IsUnreachable)
+func hasClientQuit(state *wire.MemberState) bool {
+	replica := state.Session.Replica
+	return state.HasClosedConnection && (replica == nil || replica.Media.IsUnreachable)
 }
 
 func (n *Node) handleResumeAttempt(envelope *wire.Envelope) {

@@ -26,7 +26,7 @@ const (
 
 // isCheckable reports whether the member has answered an offer that lists this node, and is expected to answer its checks.
 func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
-	return !state.HasClosedConnection && s.isOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.checkedPaths.Get(state.Record.ID) != nil)
+	return !hasClientQuit(state) && s.isOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.checkedPaths.Get(state.Record.ID) != nil)
 }
 
 // inheritSession continues the member's session if both ends have its keys. A

@@ -17,8 +17,10 @@ import (
 // partition. It delays the takeover of a room without media whose owner has failed during a store outage.
 const reconnectionTimeout = maxBackoffPeriod + time.Second
 
+// hasMedia reports whether a client has just answered this node, or has a session and has not quit.
 func (s *standbyRoom) hasMedia() bool {
-	return slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 && !state.HasClosedConnection })
+	return s.responseTime != 0 && s.node.loop.Now().Sub(s.responseTime) < evidenceLifetime ||
+		slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 && !hasClientQuit(state) })
 }
 
 // isOwnerExcluded reports whether the store answers this node, no gateway reaches the owner, or this node is in a majority without it.
