@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -31,4 +32,31 @@ func TestTakeoversAreUnavailableIfARunningNodeDoesNotAnswer(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	c.Nodes[0].SetPaused(true)
 	checkUnavailable(t, c, func(done reply) { listTakeovers(c.Gateways[0].Gateway, nil, done) })
+}
+
+func TestRestartedGatewayDeniesNoNodeDuringARestoration(t *testing.T) {
+	for _, blockedCount := range []int{1, 3} {
+		c := controltest.New(t, controltest.Options{NodeCount: 3})
+		c.StartRoom("standup", 1)
+		c.IsStoreDown = true
+		c.Gateways[0].Restart()
+		c.Loop.RunFor(time.Minute)
+		for _, node := range c.Nodes[:blockedCount] {
+			node.IsStoreBlocked = true
+		}
+		c.Database.Restore(memstore.New())
+		c.IsStoreDown = false
+		for range 500 {
+			c.Gateways[0].Run(func() {
+				c.Gateways[0].Gateway.DrainNode(c.Nodes[0].Address, func(err *protocol.Error) {
+					if err != nil && err.Code == protocol.ErrorNotFound {
+						t.Fatalf("with blockedCount %d the error is %v, expected none or %s", blockedCount, err, protocol.ErrorUnavailable)
+					}
+				})
+			})
+			if c.Loop.RunFor(10 * time.Millisecond); len(c.Gateways[0].Gateway.ListNodes()) > 0 {
+				c.Nodes[0].IsStoreBlocked = false
+			}
+		}
+	}
 }

@@ -41,8 +41,8 @@ type Gateway struct {
 	registry *registry.View
 	links    sorted.Map[string, *nodeLink]
 	// knownNodes holds, by address, the nodes that are or recently were registered.
-	knownNodes      sorted.Map[string, *knownNode]
-	hasReadRegistry bool
+	knownNodes       sorted.Map[string, *knownNode]
+	registryReadTime eventloop.Time
 	// linkList caches links.ListValues for placement.
 	linkList    []*nodeLink
 	routes      map[string]*route

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -42,7 +44,7 @@ type knownNode struct {
 
 // rememberNodes adds the updated records to knownNodes.
 func (g *Gateway) rememberNodes(updated []*registry.Node) {
-	g.hasReadRegistry = true
+	g.registryReadTime = cmp.Or(g.registryReadTime, g.loop.Now())
 	for _, node := range updated {
 		if known := g.knownNodes.Get(node.Address); known != nil && known.record.Incarnation == node.Incarnation {
 			known.closeTime = 0
@@ -99,9 +101,28 @@ func (g *Gateway) ListAllNodes() []NodeSummary {
 	return summaries
 }
 
-// CheckNodeList returns an error until the absence of a node from the lists means that it is not registered.
+// CheckNodeList returns an error while the lists may lack a running node.
 func (g *Gateway) CheckNodeList() *protocol.Error {
-	if !g.hasReadRegistry {
+	if err := g.checkRegistryRead(); err != nil {
+		return err
+	}
+	if g.store.IsRestoring() || g.isAwaitingRegistrations() {
+		return newUnavailable("the list of nodes may be incomplete, because a node may still have to register in the store")
+	}
+	return nil
+}
+
+// isAwaitingRegistrations reports whether the first read of the registry is less than restorationTimeout
+// old and may have followed a loss of the store: no node has answered, or one answers without a known record.
+func (g *Gateway) isAwaitingRegistrations() bool {
+	isUnknown := func(link *nodeLink) bool {
+		return link.peer.IsUp(nodeTimeout) && g.knownNodes.Get(link.peer.Address) == nil
+	}
+	return g.loop.Now().Sub(g.registryReadTime) < restorationTimeout && (g.firstReplyTime == 0 || slices.ContainsFunc(g.linkList, isUnknown))
+}
+
+func (g *Gateway) checkRegistryRead() *protocol.Error {
+	if g.registryReadTime == 0 {
 		return newUnavailable("this gateway has not read the list of nodes from the store yet")
 	}
 	return nil
@@ -109,7 +130,7 @@ func (g *Gateway) CheckNodeList() *protocol.Error {
 
 // QueryNodes is ListAllNodes with the Coverage of each node that reports it in time.
 func (g *Gateway) QueryNodes(done func([]NodeSummary, *protocol.Error)) {
-	if err := g.CheckNodeList(); err != nil {
+	if err := g.checkRegistryRead(); err != nil {
 		done(nil, err)
 		return
 	}
