@@ -1,9 +1,13 @@
 package member
 
 import (
+	"context"
+	"fmt"
 	"net"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
 
 func acceptConnection(t *testing.T, listener net.Listener) net.Conn {
@@ -21,7 +25,31 @@ func acceptConnection(t *testing.T, listener net.Listener) net.Conn {
 }
 
 func TestOnlyAStalledConnectionIsAborted(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	checkStalledConnectionAbort(t, "127.0.0.1:0", func(port int) { abortStalledConnections(port, 200*time.Millisecond) })
+}
+
+// The other member does not answer, so the removal never succeeds.
+func TestAdmissionAbortsStalledConnectionsBeforeTheRemoval(t *testing.T) {
+	t.Parallel()
+	member := newSingleMember(t, 0)
+	member.tlsFiles = member.config.Identity.Files
+	ownURL, otherURL := getRaftURL(member.config.Address), getRaftURL(reserveAddress(t))
+	initialCluster := fmt.Sprintf("%s=%s,other=%s", member.config.Address, &ownURL, &otherURL)
+	running, err := member.startLearner(admission{MemberID: 7, ClusterID: 9, InitialCluster: initialCluster}, nil)
+	requireNoError(t, err)
+	defer running.close()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	// A second loopback address gives the test connections of its own on the Raft port.
+	checkStalledConnectionAbort(t, "127.0.0.2:"+ownURL.Port(), func(int) {
+		_ = running.admitLearner(ctx, &membership.Member{ID: 8}, peerState{})
+	})
+}
+
+// checkStalledConnectionAbort calls abortConnections until a stalled connection on address fails, and checks that an idle one remains.
+func checkStalledConnectionAbort(t *testing.T, address string, abortConnections func(port int)) {
+	t.Helper()
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +66,7 @@ func TestOnlyAStalledConnectionIsAborted(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("the write to a peer that does not read still blocks, expected an error")
 		}
-		abortStalledConnections(listener.Addr().(*net.TCPAddr).Port, 200*time.Millisecond)
+		abortConnections(listener.Addr().(*net.TCPAddr).Port)
 	}
 	if _, err := idle.Write([]byte("x")); err != nil {
 		t.Fatalf("the write to the idle connection has failed with %v, expected no error", err)
