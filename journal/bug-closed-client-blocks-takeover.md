@@ -4,7 +4,7 @@
 
 **Cause.** A standby takes a room from a silent owner only after a client has answered its check. It expected that answer from a closed client too, and discarded the room after 3 s. The scan adopts a room only after its owner has been unregistered.
 
-**Fix.** A member whose connection the owner has seen close is not expected to answer. A room of only such members counts as one without media, so its standby needs that kind's proof against a partition.
+**Fix.** A member whose connection the owner has seen close, [and whose media has stopped](bug-call-without-signalling-not-taken-over.md), is not expected to answer. A room of only such members counts as one without media, so its standby needs that kind's proof against a partition.
 
 **Test.** `TestOnlyMemberTimesOutIfTheOwnerFailsSilentlyAfterItsClient`. On real processes the member was still listed after 60 s, and now leaves about 30 s after the close.
 

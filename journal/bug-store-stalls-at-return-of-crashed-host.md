@@ -10,4 +10,4 @@ The longest time without a join fell from 5.9 s to between 0.2 and 0.5 s, in thr
 
 **Limit.** This needs Linux.
 
-**Test.** `TestOnlyAStalledConnectionIsAborted` in `internal/cluster/store/member` covers the shutdown. The stall itself needs dropped packets, and has no test in CI.
+**Test.** `TestOnlyAStalledConnectionIsAborted` in `internal/cluster/store/member` covers the shutdown, and `TestAdmissionAbortsStalledConnectionsBeforeTheRemoval` fails without its call in `admitLearner`. The stall itself needs dropped packets, and has no test in CI.
