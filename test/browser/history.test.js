@@ -1,7 +1,5 @@
-import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { launchChromium, launchFirefox } from './harness/browsers.js';
-import { Call } from './harness/call.js';
+import { launchChromium } from './harness/browsers.js';
 import { Cluster } from './harness/cluster.js';
 import { waitUntil } from './harness/process.js';
 
@@ -19,23 +17,4 @@ test('the meeting page joins after the Back button has restored it', async (cont
   );
   await page.click('#join-button');
   await page.waitForSelector('#call:not([hidden])');
-});
-
-test('the meeting page leaves its room when Firefox navigates to another page', async (context) => {
-  const [cluster, firefox] = await Promise.all([Cluster.start(context), launchFirefox(context)]);
-  const call = new Call(cluster);
-  const observer = await call.addClient(firefox, 'ada', { sources: [] });
-  const { page } = await call.addClient(firefox, 'bob', { sources: [] });
-  await observer.page.evaluate(() => {
-    Reflect.get(globalThis, 'room').on(
-      'participantDisconnected',
-      (/** @type {unknown} */ _, /** @type {string} */ reason) => {
-        document.body.dataset.leaveReason = reason;
-      },
-    );
-  });
-  await page.goto(`${cluster.gatewayUrls[0]}/sdk/index.js`);
-  const getLeaveReason = () => observer.page.evaluate(() => document.body.dataset.leaveReason);
-  await waitUntil('bob has left the roster', getLeaveReason);
-  assert.equal(await getLeaveReason(), 'requested');
 });

@@ -65,8 +65,6 @@ async function rejoinMeeting() {
 getElement('#rejoin-button', HTMLButtonElement).onclick = rejoinMeeting;
 addEventListener('hashchange', () => location.reload());
 addEventListener('pagehide', () => room.disconnect());
-// Firefox closes the WebSocket at the start of a navigation, so that `pagehide` is too late for a Leave.
-if (navigator.userAgent.includes('Firefox/')) addEventListener('beforeunload', () => void room.disconnect());
 // The back/forward cache restores the page with a room that `pagehide` has ended.
 addEventListener('pageshow', ({ persisted }) => persisted && rejoinMeeting());
 runMeeting().catch((error) => {
