@@ -1,5 +1,5 @@
 import { gateKeyframes } from './keyframe-transform.js';
-import { startWorker, waitForWorker } from './worker.js';
+import { createTrustedUrl, startWorker, waitForWorker } from './worker.js';
 
 /**
  * A keyframe that has entered a slot's transform. The slot is blocked at one that changes its member.
@@ -11,6 +11,10 @@ const WORKER_SOURCE = `onrtctransform = (event) => (${gateKeyframes})(event.tran
 /** Bundlers recognize this form of the call, and emit the worker's file. */
 const createModuleWorker = () => new Worker(new URL('./keyframe-worker.js', import.meta.url), { type: 'module' });
 
+/** Trusted Types refuse the form that bundlers recognize. */
+const createTrustedModuleWorker = () =>
+  new Worker(createTrustedUrl(new URL('./keyframe-worker.js', import.meta.url).href), { type: 'module' });
+
 /** Holds the first keyframe of a slot's next member ahead of the decoder, until the page has released the slot. */
 export class KeyframeGate {
   /** Resolves when the worker runs, or when the page's Content Security Policy has refused both of its sources. */
@@ -20,7 +24,8 @@ export class KeyframeGate {
 
   constructor() {
     this.started = startWorker(WORKER_SOURCE).then(async (worker) => {
-      this.#worker = worker ?? (await waitForWorker(createModuleWorker));
+      this.#worker =
+        worker ?? (await waitForWorker(createModuleWorker)) ?? (await waitForWorker(createTrustedModuleWorker));
     });
   }
 

@@ -1,3 +1,21 @@
+/** @type {{createScriptURL: (url: string) => string} | undefined} */
+let trustedTypesPolicy;
+
+/**
+ * Returns `url` as a TrustedScriptURL, or unchanged if the browser lacks Trusted Types or the page refuses the policy.
+ * @param {string} url The URL of one of the SDK's own workers, never an application's input.
+ */
+export function createTrustedUrl(url) {
+  try {
+    trustedTypesPolicy ??= Reflect.get(globalThis, 'trustedTypes')?.createPolicy('steadycall', {
+      createScriptURL: String,
+    });
+  } catch {
+    // The page can still accept a string, directly or through its default policy.
+  }
+  return trustedTypesPolicy?.createScriptURL(url) ?? url;
+}
+
 /**
  * Starts a worker from text, so that it also loads from a bundle and from another origin. Resolves at
  * the worker's first message, or with undefined if the page's Content Security Policy refuses it.
@@ -6,7 +24,7 @@
  */
 export function startWorker(source) {
   const url = URL.createObjectURL(new Blob([source], { type: 'text/javascript' }));
-  return waitForWorker(() => new Worker(url)).finally(() => URL.revokeObjectURL(url));
+  return waitForWorker(() => new Worker(createTrustedUrl(url))).finally(() => URL.revokeObjectURL(url));
 }
 
 /**
