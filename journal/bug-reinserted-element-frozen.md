@@ -4,6 +4,6 @@
 
 **Cause.** Browsers pause a removed media element. The SDK called `play()` only when the slot changed, which a short removal does not cause, nor any removal of a local preview.
 
-**Fix.** Each attached element plays again at a `pause` event that follows a removal. `isConnected` alone misses an element that is inserted before that event, so a live range detects the removal. Playing at every `pause` would override the application's own `pause()`. The first `pause()` after a synchronous move is still overridden.
+**Fix.** Each attached element plays again at a `pause` event that follows a removal. `isConnected` alone misses an element that is inserted before that event, so the removal is recorded. Playing at every `pause` would override the application's own `pause()`. A live range recorded it at first, [wrongly](bug-removal-pause-misdetected.md).
 
 **Test.** `test/browser/reinsertion.test.js`; it failed in both browsers before the fix.

@@ -4,8 +4,11 @@ import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
 
-/** Runs in the page: returns the names of the actions after which an attached element stays paused. */
-async function listPausingActions() {
+/**
+ * Runs in the page: returns the names of the actions after which an attached element stays paused.
+ * @param {number} shadowDepth The number of nested shadow roots around the element.
+ */
+async function listPausingActions(shadowDepth) {
   const { Track } = await import(String('/sdk/index.js'));
   const canvas = document.createElement('canvas');
   const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
@@ -13,7 +16,10 @@ async function listPausingActions() {
   const track = new Track();
   track.setMediaStreamTrack(canvas.captureStream().getTracks()[0]);
   const container = document.createElement('div');
-  const video = container.appendChild(/** @type {HTMLVideoElement} */ (track.attach()));
+  let parent = container;
+  for (let depth = 0; depth < shadowDepth; depth++)
+    parent = parent.attachShadow({ mode: 'closed' }).appendChild(document.createElement('div'));
+  const video = parent.appendChild(/** @type {HTMLVideoElement} */ (track.attach()));
   const insertContainer = () => void (container.isConnected || document.body.replaceChildren(container));
   const actions = {
     removal: () => container.remove(),
@@ -22,6 +28,14 @@ async function listPausingActions() {
       container.remove();
     },
     'pause()': () => video.pause(),
+    'pause() at a move': () => {
+      document.body.prepend(container);
+      video.pause();
+    },
+    'pause() after a move': () => {
+      document.body.prepend(container);
+      setTimeout(() => video.pause());
+    },
   };
   const names = [];
   for (const [name, runAction] of Object.entries(actions)) {
@@ -41,7 +55,9 @@ test('an attached element plays after a removal from the document, and obeys pau
     await context.test(browserName, async (subtest) => {
       const { page } = await Client.open(await launchBrowser(subtest), browserName, cluster.gatewayUrls[0]);
       await page.bringToFront();
-      assert.deepEqual(await page.evaluate(listPausingActions), ['pause()']);
+      const expected = ['pause()', 'pause() at a move', 'pause() after a move'];
+      for (const shadowDepth of [2, 0])
+        assert.deepEqual(await page.evaluate(listPausingActions, shadowDepth), expected);
     });
   }
 });

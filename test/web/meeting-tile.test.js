@@ -17,7 +17,6 @@ class FakeElement {
     contains: this.#classStates.get.bind(this.#classStates),
   };
   importNode = () => this;
-  ownerDocument = { createRange: () => ({ selectNodeContents() {} }) };
   addEventListener() {}
   toggleAttribute() {}
   requestVideoFrameCallback() {}
@@ -32,7 +31,13 @@ class FakeElement {
 test('a tile shows a resumed screen whose last frame preceded the end of the pause', () => {
   for (const name of ['Element', 'HTMLElement', 'HTMLTemplateElement', 'HTMLVideoElement', 'HTMLButtonElement'])
     Reflect.set(globalThis, name, FakeElement);
-  Object.assign(globalThis, { document: new FakeElement(), MediaStream: class {} });
+  Object.assign(globalThis, {
+    document: new FakeElement(),
+    MediaStream: class {},
+    MutationObserver: class {
+      disconnect() {}
+    },
+  });
   const track = new RemoteVideoTrack(2, 'screen', { observe() {}, unobserve() {} });
   const participant = Object.setPrototypeOf(
     { id: 2, identity: 'ada', name: 'Ada', isSpeaking: false, videoTracks: new Map([['screen', track]]) },

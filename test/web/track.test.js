@@ -17,8 +17,12 @@ test('an element shows only the track that it was last attached to', () => {
     unobserve: (element) => observedElements.delete(element),
   });
   const local = new LocalTrack('camera', /** @type {any} */ ('first camera'));
-  const ownerDocument = { createRange: () => ({ selectNodeContents: () => {} }) };
-  const element = /** @type {any} */ (Object.assign(new EventTarget(), { ownerDocument, play: async () => {} }));
+  Object.assign(globalThis, {
+    MutationObserver: class {
+      disconnect() {}
+    },
+  });
+  const element = /** @type {any} */ (Object.assign(new EventTarget(), { play: async () => {} }));
 
   local.attach(remote.attach(element));
   remote.setMediaStreamTrack(/** @type {any} */ ('slot'));
