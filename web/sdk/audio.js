@@ -31,9 +31,9 @@ export class AudioPlayer {
   }
 
   startPlayback() {
-    this.#setCanPlay(true);
+    this.setCanPlay(true);
     for (const element of this.#elements) {
-      element.play().catch((error) => error.name === 'NotAllowedError' && this.#setCanPlay(false));
+      element.play().catch((error) => error.name === 'NotAllowedError' && this.setCanPlay(false));
     }
   }
 
@@ -47,7 +47,7 @@ export class AudioPlayer {
   }
 
   /** @param {boolean} canPlay */
-  #setCanPlay(canPlay) {
+  setCanPlay(canPlay) {
     if (canPlay === this.canPlay) return;
     this.canPlay = canPlay;
     this.#handleChange(canPlay);

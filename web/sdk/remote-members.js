@@ -13,6 +13,7 @@ export class RemoteMembers {
   slotRouter = new SlotRouter((error) => this.#events.emit('error', error));
   subscriber;
   #events;
+  #handleBlockedPlayback;
   /**
    * The latest Slots message. The server does not repeat it for a track that is published again.
    * @type {TileState[]}
@@ -22,8 +23,10 @@ export class RemoteMembers {
   /**
    * @param {SendMessage} send
    * @param {Emitter<RoomEvents>} events
+   * @param {() => void} handleBlockedPlayback Called when the autoplay policy refuses to play a video.
    */
-  constructor(send, events) {
+  constructor(send, events, handleBlockedPlayback = () => {}) {
+    this.#handleBlockedPlayback = handleBlockedPlayback;
     this.subscriber = new Subscriber(send);
     this.#events = events;
   }
@@ -111,6 +114,7 @@ export class RemoteMembers {
       const track = participant.videoTracks.get(source);
       if (participant.publishing[source] && !track) {
         const published = new RemoteVideoTrack(participant.id, source, this.subscriber);
+        published.handleBlockedPlayback = this.#handleBlockedPlayback;
         participant.videoTracks.set(source, published);
         this.#events.emit('trackPublished', published, participant);
         this.handleSlots(this.#tiles);

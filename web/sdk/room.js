@@ -62,7 +62,11 @@ export class Room extends Emitter {
   #membership;
   /** @type {SendMessage} */
   #send = (message) => this.#membership?.send(message);
-  #members = new RemoteMembers((message) => this.#sendSubscription(message), this);
+  #members = new RemoteMembers(
+    (message) => this.#sendSubscription(message),
+    this,
+    () => this.#audio.setCanPlay(false),
+  );
   #audio = new AudioPlayer((canPlay) => this.emit('audioPlaybackChanged', canPlay));
   #media = new MediaSupervisor({
     send: this.#send,

@@ -35,6 +35,11 @@ export class Track {
    * @internal
    */
   connectTime = -Infinity;
+  /**
+   * Called when the autoplay policy refuses to play an element.
+   * @internal
+   */
+  handleBlockedPlayback = () => {};
   #stream = new MediaStream();
   /**
    * Aborting an element's controller removes its listeners.
@@ -145,8 +150,9 @@ export class Track {
 
   /** @internal */
   startPlayback() {
-    // The promise is rejected if a later change or detach() interrupts it, or by an autoplay policy that also blocks audio.
-    for (const element of this.attachedElements) element.play().catch(() => {});
+    // The promise is also rejected if a later change or detach() interrupts it.
+    for (const element of this.attachedElements)
+      element.play().catch((error) => error.name === 'NotAllowedError' && this.handleBlockedPlayback());
   }
 }
 
