@@ -71,7 +71,9 @@ func (p *Participant) HandleRejoin() {
 func (p *Participant) isSenderMissing(now eventloop.Time, isNewSession bool) bool {
 	shared := &p.room.evidence
 	shared.refreshCache(now)
-	if shared.proof.IsCurrent(now) && p.engine.delivery.getTerm(now).IsCurrent(now) {
+	// A client that has sent no packet to this node may still get media from the previous owner, whose yield starts no term.
+	hasLeftPreviousOwner := isNewSession || p.beacon.firstArrivalTime != 0
+	if hasLeftPreviousOwner && shared.proof.IsCurrent(now) && p.engine.delivery.getTerm(now).IsCurrent(now) {
 		return false
 	}
 	termStart := max(shared.term.Start, p.beacon.termStart)

@@ -1,4 +1,4 @@
-# A node is drained after another has lost its clients, and the screen of a rejoining sender is missing for over 5 s.
+# A drain moves a room to the only peer, which is cut off from clients. The room returns 5.3 s after the drained node has restarted.
 seed: 111000581
 duration: 33s
 cluster: {sfu_nodes: 2, zones: 2, node_max_participants: 0}
