@@ -90,15 +90,17 @@ func TestNewStandbyFetchesTheHistoryFromTheOtherStandby(t *testing.T) {
 }
 
 func TestHistoryThatNoNodeHoldsIsReportedAsLost(t *testing.T) {
-	checkLostHistoryIsReported(t, controltest.New(t, controltest.Options{}))
+	checkLostHistoryIsReported(t, func(*cluster) {})
 }
 
-func checkLostHistoryIsReported(t *testing.T, c *cluster) {
+func checkLostHistoryIsReported(t *testing.T, prepareTakeover func(*cluster)) {
+	c := controltest.New(t, controltest.Options{})
 	clients, _ := startRoomWithHistory(c)
 	for _, standby := range c.ListStandbys(room) {
 		standby.Restart()
 	}
 	runAtNextSnapshot(c, func(owner, _ *process) {
+		prepareTakeover(c)
 		owner.SetPaused(true)
 		c.Loop.RunAfter(50*time.Millisecond, owner.Kill)
 	})

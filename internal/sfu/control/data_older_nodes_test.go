@@ -29,7 +29,5 @@ func TestRecoveryDoesNotWaitForTheLogOfAnOlderNode(t *testing.T) {
 }
 
 func TestBackfillDoesNotWaitForAnOlderNode(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	emulateOlderPeers(c)
-	checkLostHistoryIsReported(t, c)
+	checkLostHistoryIsReported(t, emulateOlderPeers)
 }

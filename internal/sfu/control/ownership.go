@@ -29,6 +29,8 @@ const (
 	departureDelay = time.Second
 	// departureWindow is how long after a standby's last reply a client's silence can be due to its takeover.
 	departureWindow = grantLifetime + 1500*time.Millisecond
+	// returnProofLifetime is how long a client that has resumed after an outage may take to send media, on a new session if necessary.
+	returnProofLifetime = 10 * time.Second
 )
 
 // ownershipProof is a room's evidence that no other node has taken it. The times are on the monitor's running clock.
@@ -50,6 +52,7 @@ type ownershipProof struct {
 	// hasResumedSession means that a client has attached with a session of this node since it last sent its clients away.
 	// No previous owner had then taken the call back. After an outage, that client needs signalling to restore its media.
 	hasResumedSession bool
+	idleStandby       idleStandby
 	// standbyLossTime, on the loop's clock, is when the latest standby to fail last answered.
 	standbyLossTime eventloop.Time
 	// hasLostClients means that it seems to have taken the clients without the store, so that a write proves nothing.
@@ -171,10 +174,10 @@ func (r *room) mayBeSuperseded() bool {
 	}
 	sendingCount, departedCount, vanishedCount, isStandbyIdle := 0, 0, 0, false
 	for _, m := range r.members.ListValues() {
+		isStandbyIdle = isStandbyIdle || m.hasOutlastedStandby() && n.monitor.GetRunningTime() < r.proof.idleStandby.resumeDeadlines[m]
 		if m.isSendingMedia() {
 			sendingCount++
-			// That standby would have nominated this client.
-			isStandbyIdle = isStandbyIdle || slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.hasFailed() && link.canReach(m) })
+			isStandbyIdle = m.checkIdleStandby() || isStandbyIdle
 		} else if m.hasDeparted && !m.state.IsLeaving {
 			departedCount++
 			if m.session == nil || !m.session.isPathAlive {
@@ -275,7 +278,10 @@ func (r *room) checkDepartures() bool {
 
 // isCutOff reports whether request must be refused. A resume may first show that no other node serves its client, or any client.
 func (r *room) isCutOff(request *wire.Attach) bool {
-	if r.recall.isRequested = r.recall.isRequested || request.IsRecalled; r.isRecalling() {
+	if request.IsRecalled {
+		r.recall.isRequested, r.recall.hasSeenToken = true, true
+	}
+	if r.isRecalling() {
 		return true
 	}
 	if request.SessionID != 0 {
@@ -288,6 +294,7 @@ func (r *room) isCutOff(request *wire.Attach) bool {
 		isSender := m.state.Record.ID == request.Member.ID && m.state.Record.RequestID == request.Member.RequestID
 		if isSender {
 			m.refusalTime = r.node.loop.Now()
+			m.recordResumedSession(request.SessionID)
 		}
 		if m.session != nil && (request.IsSessionLost || isSender && (request.IsMediaSilent || request.SessionID == 0)) {
 			m.session.strandedTime = m.session.unreachableTime
@@ -295,6 +302,45 @@ func (r *room) isCutOff(request *wire.Attach) bool {
 	}
 	r.updateDoubt()
 	return r.proof.isOverdue
+}
+
+// idleStandby is a silent standby that has left clients with this node for longer than it could take the room over.
+// Their media remains a proof on a later session, which that standby has not checked.
+type idleStandby struct {
+	link *standbyLink
+	// answeredTime is that of the link's peer in this silence.
+	answeredTime eventloop.Time
+	// resumeDeadlines has each of those members. Until that time on the monitor's running clock, its resume counts in place of its media.
+	resumeDeadlines map[*member]eventloop.Time
+}
+
+// checkIdleStandby reports whether a silent standby would have nominated the member, which sends media, and records a lasting silence.
+func (m *member) checkIdleStandby() bool {
+	r, idle := m.room, &m.room.proof.idleStandby
+	index := slices.IndexFunc(r.standbys, func(link *standbyLink) bool { return link.hasFailed() && link.canReach(m) })
+	if isRecorded := m.hasOutlastedStandby(); isRecorded || index < 0 {
+		return isRecorded
+	}
+	if link := r.standbys[index]; link.peer.GetDelay() >= departureWindow {
+		if idle.link != link || idle.answeredTime != link.peer.AnsweredTime {
+			*idle = idleStandby{link, link.peer.AnsweredTime, map[*member]eventloop.Time{}}
+		}
+		idle.resumeDeadlines[m] = 0
+	}
+	return true
+}
+
+func (m *member) hasOutlastedStandby() bool {
+	idle := &m.room.proof.idleStandby
+	_, isListed := idle.resumeDeadlines[m]
+	return isListed && idle.link.peer.AnsweredTime == idle.answeredTime && slices.Contains(m.room.standbys, idle.link)
+}
+
+// recordResumedSession takes a resume's sessionID. After an outage, the client needs signalling to restore that session's media.
+func (m *member) recordResumedSession(sessionID uint64) {
+	if r := m.room; sessionID != 0 && sessionID <= r.lastSerial && m.hasOutlastedStandby() {
+		r.proof.idleStandby.resumeDeadlines[m] = r.node.monitor.GetRunningTime().Add(returnProofLifetime)
+	}
 }
 
 func (r *room) writeProof() {

@@ -19,6 +19,8 @@ const (
 // recall is the state of a room that was taken from an owner which is known to be running.
 type recall struct {
 	isRequested bool
+	// hasSeenToken means that a marked resume token has arrived. Without one, no other node is known to take a room that this one yields.
+	hasSeenToken bool
 	// startTime is 0 before the period, and senders are the members whose media arrived then.
 	startTime eventloop.Time
 	senders   []*member
@@ -49,7 +51,7 @@ func (r *room) advanceRecall() {
 			departedCount++
 		}
 	}
-	if now.Sub(state.startTime) < recallMemory && 2*departedCount > len(state.senders) {
+	if state.hasSeenToken && now.Sub(state.startTime) < recallMemory && 2*departedCount > len(state.senders) {
 		r.yieldOwnership(roster.Grant{})
 	}
 }

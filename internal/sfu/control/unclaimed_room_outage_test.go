@@ -62,14 +62,19 @@ func TestMembersResumeAtAnUnclaimedOwnerAfterAllMediaHasEnded(t *testing.T) {
 	}
 }
 
+// resumeWithSession returns the first reply.
+func resumeWithSession(c *cluster, gateway *process, member *client, sessionID uint64) *protocol.ServerMessage {
+	socket := c.Dial(gateway)
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000, RosterVersion: member.RosterVersion, SessionID: sessionID}})
+	c.WaitUntil(2*time.Second, "the resume is answered", func() bool { return len(socket.Received) > 0 })
+	return &socket.Received[0]
+}
+
 // checkResumeIsConfirmed sends a resume with sessionID to Gateways[1].
 func checkResumeIsConfirmed(t *testing.T, c *cluster, member *client, sessionID uint64) {
 	t.Helper()
-	socket := c.Dial(c.Gateways[1])
-	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000, RosterVersion: member.RosterVersion, SessionID: sessionID}})
-	c.WaitUntil(2*time.Second, "the resume is answered", func() bool { return len(socket.Received) > 0 })
-	if socket.Received[0].Joined == nil {
-		t.Fatalf("the first reply is %s, expected joined", socket.Received[0].Encode())
+	if reply := resumeWithSession(c, c.Gateways[1], member, sessionID); reply.Joined == nil {
+		t.Fatalf("the first reply is %s, expected joined", reply.Encode())
 	}
 }
 
@@ -83,4 +88,68 @@ func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSides(t *testing.
 	leaving.OnlyGateway = c.Gateways[1]
 	leaving.Disconnect()
 	checkNoResumeAfterLeave(t, c, leaving)
+}
+
+// killStandbysAndStore also ends Gateways[0], and runs until the standbys' grants have expired.
+func killStandbysAndStore(c *cluster) {
+	c.IsStoreDown = true
+	for _, p := range append(c.ListStandbys(room), c.Gateways[0]) {
+		p.Kill()
+	}
+	c.Loop.RunFor(7 * time.Second)
+}
+
+func TestCallContinuesAfterClientOutageAtAnOwnerWithoutStandbysAndStore(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3})
+	clients := c.StartRoom(room, 2)
+	killStandbysAndStore(c)
+	clients[0].IsOffline, clients[1].IsOffline = true, true
+	c.Loop.RunFor(15 * time.Second)
+	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+}
+
+func TestSupersededOwnerRefusesAClientThatWasOfflineAtTheTakeover(t *testing.T) {
+	for _, delay := range []time.Duration{0, 3 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{ZoneCount: 3})
+			offline := c.StartRoom(room, 2)[0]
+			owner, _ := c.GetRoles(room)
+			offline.IsOffline = true
+			c.Loop.RunFor(delay)
+			owner.IsStoreBlocked, c.Gateways[0].IsStoreBlocked = true, true
+			cutOff(c, []*process{owner, c.Gateways[0]}, false)
+			c.Loop.RunFor(15 * time.Second)
+			if reply := resumeWithSession(c, c.Gateways[0], offline, offline.GetSessionID()); reply.Error == nil {
+				t.Fatalf("the first reply is %s, expected an error", reply.Encode())
+			}
+		})
+	}
+}
+
+// The first outage makes the owner send its clients away, and the second falls into its recall.
+func TestUnclaimedOwnerKeepsItsRoomThroughTwoClientOutages(t *testing.T) {
+	c, clients := failOverWithoutStore(t, 0)
+	for index, seconds := range []int{1, 3, 10, 15} {
+		for _, member := range clients {
+			member.IsOffline = index%2 == 1
+		}
+		c.Loop.RunFor(time.Duration(seconds) * time.Second)
+	}
+	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+}
+
+func TestMemberWithoutMediaResumesAtAnOwnerWithoutStandbysAndStore(t *testing.T) {
+	expectedfailure.Mark(t, "without a client's media, the owner cannot distinguish the loss of most zones from a partition with a takeover")
+	c := controltest.New(t, controltest.Options{ZoneCount: 3})
+	clients := startMixedRoom(c, 0)
+	killStandbysAndStore(c)
+	checkResumeIsConfirmed(t, c, clients[0], 0)
+}
+
+func TestCallContinuesAfterAClientOutageThatBeginsAtTheFailover(t *testing.T) {
+	expectedfailure.Mark(t, "clients that stop sending within 4.5 s of the loss of a peer count as having followed it")
+	c, clients := failOverWithoutStore(t, 1)
+	clients[0].IsOffline, clients[1].IsOffline = true, true
+	c.Loop.RunFor(24 * time.Second)
+	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
 }
