@@ -18,6 +18,9 @@ import (
 // maxEarlyPackets bounds the packets kept while the client lacks its SRTP keys.
 const maxEarlyPackets = 1024
 
+// MaxSilence is the longest interval without a packet from any node that is not an outage. It is a limit of promise 3.
+const MaxSilence = 3 * time.Second
+
 // downlinkTap inspects the packets that enter a participant's downlink. It
 // parses them with pion, so that a defect in the servers' parsers cannot hide itself.
 type downlinkTap struct {
@@ -227,6 +230,9 @@ func (t *downlinkTap) getNode(packet *linkPacket, ssrc uint32) *nodeTraffic {
 	epoch, _, _ := profile.ParseSSRC(ssrc)
 	for _, node := range slices.Backward(t.nodes) {
 		if node.epoch == epoch {
+			if packet.at-previousAt > MaxSilence {
+				record.Silences = append(record.Silences, Span{previousAt, packet.at})
+			}
 			return node
 		}
 	}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
@@ -15,6 +16,17 @@ func TestPacketsBeforeTheClientHasKeysAreChecked(t *testing.T) {
 	slot.forward(0, 8)
 	slot.finishHandshake()
 	expectViolation(t, &slot.recorder.Finish().Findings, PromiseDecodability, "frame 4, was skipped")
+}
+
+func TestSilenceWithinOneSessionIsRecorded(t *testing.T) {
+	node := newTestNode(t, secure.ProfileAESGCM)
+	for _, silence := range []time.Duration{4 * time.Second, MaxSilence, 4800 * time.Millisecond} {
+		node.loop.RunFor(silence)
+		node.send(node.encryptRTP(rtp.Header{SSRC: testEpoch.GetAudioSSRC(0), PayloadType: profile.PayloadTypeOpus}, []byte{1}))
+	}
+	if silences := node.recorder.Finish().Silences; len(silences) != 1 || silences[0].GetDuration() != 4800*time.Millisecond {
+		t.Errorf("expected one silence of 4.8 s, actual %v", silences)
+	}
 }
 
 func TestNonceReuse(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// An outage is over maxSilence without a packet from any node, or a rejoin of over maxRejoinDuration. These are limits of promise 3.
-	maxSilence        = 3 * time.Second
+	maxSilence        = checker.MaxSilence
 	maxRejoinDuration = 5 * time.Second
 )
 
@@ -50,6 +50,9 @@ func listOutages(record *checker.Record) []checker.Span {
 	outages := []checker.Span{{Start: record.LastPacketAt, End: record.EndAt}}
 	for index := 1; index < len(record.Paths); index++ {
 		outages = append(outages, checker.Span{Start: record.Paths[index].PreviousAt, End: min(record.Paths[index].At, record.EndAt)})
+	}
+	for _, silence := range record.Silences {
+		outages = append(outages, checker.Span{Start: silence.Start, End: min(silence.End, record.EndAt)})
 	}
 	outages = slices.DeleteFunc(outages, func(silence checker.Span) bool { return silence.GetDuration() <= maxSilence })
 	for _, rejoin := range record.Rejoins {

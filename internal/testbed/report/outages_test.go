@@ -14,6 +14,9 @@ func TestUncheckedOutageOfExistingClusterFailsTheRun(t *testing.T) {
 	addMove := func(run *checker.Run, gap time.Duration) {
 		run.Records[0].Paths = append(run.Records[0].Paths, checker.Path{PreviousAt: time.Minute, At: time.Minute + gap, Address: standbyAddress, Epoch: 2})
 	}
+	addSilence := func(run *checker.Run) {
+		run.Records[0].Silences = []checker.Span{{Start: time.Minute, End: time.Minute + 4800*time.Millisecond}}
+	}
 	addCrash := func(run *checker.Run, at time.Duration) {
 		run.Faults = []checker.Fault{{At: at, RecoverAt: runLength, Action: "crash", Nodes: []string{"node"}, MediaAddresses: []netip.AddrPort{ownerAddress}}}
 	}
@@ -28,6 +31,8 @@ func TestUncheckedOutageOfExistingClusterFailsTheRun(t *testing.T) {
 		"undeclared takeover":         {func(r *checker.Run) { addMove(r, 400*time.Millisecond) }, false},
 		"undeclared outage":           {func(r *checker.Run) { addMove(r, 12*time.Second) }, true},
 		"declared outage":             {func(r *checker.Run) { addMove(r, 4*time.Second); addCrash(r, time.Minute) }, false},
+		"undeclared silence":          {addSilence, true},
+		"declared silence":            {func(r *checker.Run) { addSilence(r); addCrash(r, time.Minute) }, false},
 		"undeclared pause": {func(r *checker.Run) {
 			r.Records[0].Rejoins = []checker.Rejoin{{At: 20 * time.Second, OfferAt: 31 * time.Second, EndAt: 32 * time.Second, IsImmediate: true}}
 		}, true},
