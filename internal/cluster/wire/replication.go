@@ -67,6 +67,8 @@ type Replication struct {
 	IsDamped bool
 	// IsHandover makes the standby take the room over now.
 	IsHandover bool
+	// IsHandoverOptional lets the standby refuse a handover that would exceed its capacity. A standby that predates it accepts.
+	IsHandoverOptional bool
 	// IsAckOptional means that the owner needs a ReplicationAck only if the message cannot be applied.
 	IsAckOptional bool
 	// IsDraining gives the cause of a handover.
@@ -143,6 +145,8 @@ type ReplicationAck struct {
 	NeedsSnapshot bool
 	// IsDeclined means that the sender does not hold the grant, and never will.
 	IsDeclined bool
+	// IsHandoverRefused means that the sender lacks the capacity for the optional handover of Sequence, and remains a standby.
+	IsHandoverRefused bool
 }
 
 // StandbyPath tells the owner whether the standby can reach a client.

@@ -26,6 +26,8 @@ type move struct {
 	startTime eventloop.Time
 	// target is the standby that has been told to take over, or nil.
 	target *standbyLink
+	// isOptional means that the move only serves to gain capacity, so a full target refuses it.
+	isOptional bool
 }
 
 // getMoveTarget returns the first standby that could take the room and keep it, or nil.
@@ -80,8 +82,7 @@ func (r *room) advanceMove() {
 	}
 	age := r.node.loop.Now().Sub(r.move.startTime)
 	if age > abortTimeout {
-		r.move = nil
-		r.runDeferred()
+		r.abortMove()
 		return
 	}
 	link := r.getMoveTarget()
@@ -102,6 +103,11 @@ func (r *room) advanceMove() {
 	}
 	r.move.target = link
 	link.sendChanges()
+}
+
+func (r *room) abortMove() {
+	r.move = nil
+	r.runDeferred()
 }
 
 // canAwaitHistory reports whether a move may wait for the data messages to be copied to its target. A drain waits longer, and restarts the move's clock.

@@ -14,6 +14,9 @@ const (
 	// minFreeShare is the part of its capacity that a node must have free to receive a room, or else by which it must be emptier than the owner.
 	// It exceeds the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
 	minFreeShare = 0.3
+	// maxRelocatingShare is the share of a node's participants in pending relocations above which a refused join starts no other.
+	// Those relocations free capacity for the join's retry, and the peers' reported loads do not include them yet.
+	maxRelocatingShare = 0.1
 	// overCapacityTimeout is how long a node stays over its capacity before it moves rooms. It outlasts the CPU peak of a takeover.
 	overCapacityTimeout = 5 * time.Second
 )
@@ -38,6 +41,9 @@ func (r *room) isMuchEmptier(load wire.Load) bool {
 
 // moveIfOutgrown moves a room that was refused a member, if a peer can hold it with space to grow.
 func (r *room) moveIfOutgrown() {
+	if r.isRelocating() || float64(r.node.countRelocatingParticipants()) > maxRelocatingShare*float64(r.node.participantCount) {
+		return
+	}
 	r.startRelocation(func(load wire.Load) bool {
 		// A first standby's free count has already set the room aside, as part of InheritedCount.
 		freeCount := load.GetFreeCount()
@@ -46,6 +52,15 @@ func (r *room) moveIfOutgrown() {
 }
 
 func (r *room) isRelocating() bool { return r.move != nil || r.relocation != nil }
+
+func (n *Node) countRelocatingParticipants() (count int) {
+	for _, r := range n.rooms.ListValues() {
+		if r.isRelocating() {
+			count += r.participantCount
+		}
+	}
+	return count
+}
 
 func (r *room) startRelocation(canReceive func(wire.Load) bool) {
 	if !r.isRelocating() {
@@ -59,7 +74,7 @@ func (r *room) advanceRelocation() {
 	switch {
 	case r.move != nil || link == nil || n.loop.Now() > r.relocation.endTime:
 	case !link.peer.Load.IsDegraded() && canReceive(link.peer.Load):
-		r.move = &move{startTime: n.loop.Now()}
+		r.move = &move{startTime: n.loop.Now(), isOptional: true}
 	case link.retirementTime != 0 || r.appointed != nil:
 		return
 	case r.getReplaceableStandby() == link && !n.store.hasRecentlyFailed() && !n.isRecovering():
@@ -79,15 +94,12 @@ func (r *room) advanceRelocation() {
 
 // relocateRooms advances the relocations, and starts one more if takeovers or drains have left the node over its capacity.
 func (n *Node) relocateRooms() {
-	remainingCount, resources := n.participantCount, n.workers.getResources()
 	for _, r := range n.rooms.ListValues() {
 		if r.relocation != nil {
 			r.advanceRelocation()
 		}
-		if r.isRelocating() {
-			remainingCount -= r.participantCount
-		}
 	}
+	remainingCount, resources := n.participantCount-n.countRelocatingParticipants(), n.workers.getResources()
 	capacity := resources.GetRoomCapacity().Count
 	if n.participantCount <= capacity {
 		n.overloadTime = 0

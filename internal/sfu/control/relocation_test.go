@@ -139,3 +139,35 @@ func TestReadinessWaitsUntilOlderPeersHaveRebalanced(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedJoinsDoNotOverloadNewNode(t *testing.T) {
+	for _, roomSize := range []int{6, 30} {
+		t.Run(fmt.Sprint("rooms of ", roomSize), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: 8, ZoneCount: 3, MaxParticipants: restartCapacity})
+			drainWithoutGap(t, c, c.Nodes[0], nil)
+			roomCount := 7 * 120 / roomSize
+			for index := range roomCount * roomSize {
+				member := c.NewClient(fmt.Sprint(index / roomSize))
+				member.Claims.SizeHint = roomSize
+				member.Start()
+				c.Loop.RunFor(20 * time.Millisecond)
+			}
+			c.Loop.RunFor(5 * time.Second)
+			c.Nodes[0].Restart()
+			c.Loop.RunFor(300 * time.Millisecond)
+			for index := range 2 * roomCount {
+				c.NewClient(fmt.Sprint(index % roomCount)).Start()
+			}
+			for range 400 {
+				c.Loop.RunFor(20 * time.Millisecond)
+				if counts := listParticipantCounts(c); slices.Max(counts) > restartCapacity {
+					t.Fatalf("participant counts are %v, expected at most %d", counts, restartCapacity)
+				}
+			}
+			if counts := listParticipantCounts(c); counts[0] == 0 {
+				t.Fatalf("participant counts are %v, expected a room on the first node", counts)
+			}
+			checkTakeoverCount(t, c, 0)
+		})
+	}
+}

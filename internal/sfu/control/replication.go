@@ -179,6 +179,7 @@ func (l *standbyLink) sendChanges() {
 		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
 		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial, SendTime: int64(r.node.loop.Now()),
 	}
+	message.IsHandoverOptional = message.IsHandover && r.move.isOptional
 	for _, other := range r.standbys {
 		if other != l && !other.hasFailed() {
 			message.OtherStandby = new(other.Standby)
@@ -235,6 +236,10 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 		}
 		if isFirst {
 			r.addStandbysToSessions()
+		}
+		// The standby could still accept a repetition of the handover with a later sequence.
+		if ack.IsHandoverRefused && ack.Sequence == l.sequence && r.move != nil && r.move.target == l {
+			r.abortMove()
 		}
 	}
 }

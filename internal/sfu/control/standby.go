@@ -93,6 +93,11 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 	default:
 		s.applyReplication(message)
 		ack.DataIndex = s.data.getLastIndex()
+		// The owner decided on a reported load, which lacks the rooms that other owners have handed over since.
+		if message.IsHandoverOptional && getUsedShare(n.getLoad(), s.reservedCount) > 1 {
+			ack.IsHandoverRefused = true
+			break
+		}
 		// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
 		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.GetContactTime()) < suspicionTimeout {
 			s.promote(true)
