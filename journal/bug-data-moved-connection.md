@@ -9,6 +9,6 @@ which took it for new. A later message overtook the repeats, and they were ackno
 
 **Fix.** The gateway marks the attachment of a connection that has already received `joined`. The owner infers nothing from its first message, and closes it again if the sequence is still unknown.
 
-**Cost.** One field between gateway and node, and one more reconnection in this case. A gateway that is not upgraded omits the field, so the bug remains for its connections.
+**Cost.** One field between gateway and node, and one more reconnection in this case. A gateway that is not upgraded omits the field, which needed [another fix](bug-data-moved-connection-older-gateway.md).
 
 **Test.** `TestMovedConnectionWithoutFirstPendingSkipsNoMessage` in `internal/sfu/control`.

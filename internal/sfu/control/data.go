@@ -71,6 +71,8 @@ type senderState struct {
 	minAttempt uint32
 	// isRestarted means that the next message is the first that this attachment of such a connection carries.
 	isRestarted bool
+	// initialSequence is that of the first message of the previous such attachment, or 0.
+	initialSequence uint32
 }
 
 // handleData accepts the sender's next message. The echo is its acknowledgement.
@@ -111,13 +113,25 @@ func (m *member) handleData(message protocol.Data) {
 // owner has echoed them. Only the sender knows those: a later message can overtake its repeats.
 func (m *member) skipEchoedSequences(message *protocol.Data) {
 	firstPending := min(message.FirstPending, message.Sequence)
-	if firstPending == 0 && (m.sender.isRestarted && !m.attachment.request.IsReattachment || message.Sequence == 1) {
+	if firstPending == 0 && (m.isFirstOfConnection(message.Sequence) || message.Sequence == 1) {
 		firstPending = message.Sequence
 	}
-	m.sender.isRestarted = false
+	if m.sender.isRestarted {
+		m.sender.isRestarted, m.sender.initialSequence = false, message.Sequence
+	}
 	if firstPending != 0 {
 		m.state.DataSequence, m.state.IsDataSequenceKnown = max(m.state.DataSequence, firstPending-1), true
 	}
+}
+
+// isFirstOfConnection reports whether sequence begins a connection that was opened after restartSender.
+// An older gateway does not mark a reattachment, so two successive connections must then begin with the same sequence.
+func (m *member) isFirstOfConnection(sequence uint32) bool {
+	if !m.sender.isRestarted {
+		return false
+	}
+	request := m.attachment.request
+	return request.IsFirstAttachment || !request.IsReattachment && sequence == m.sender.initialSequence
 }
 
 // restartSender finds the first pending message of a client that does not name it: a new connection begins with that message.

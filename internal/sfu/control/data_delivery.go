@@ -35,7 +35,7 @@ type gatewayData struct {
 // startData sets the positions from which the member's new attachment sends and receives.
 func (m *member) startData() {
 	r, a := m.room, m.attachment
-	m.sender = senderState{isRestarted: m.sender.minAttempt != 0 && a.request.Attempt >= m.sender.minAttempt}
+	m.sender = senderState{isRestarted: m.sender.minAttempt != 0 && a.request.Attempt >= m.sender.minAttempt, initialSequence: m.sender.initialSequence}
 	a.link.data.sendsReceipts = a.request.SendsDataReceipts
 	index := a.request.Cursor.DataIndex
 	if index > m.state.DataIndex && !r.data.isKnownIndex(index) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -63,7 +64,14 @@ func sendNumberedData(c *cluster, sender *client, prefix string, count int, inte
 	return texts
 }
 
-func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) {
+func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) { checkOvertakenRepeats(t, nil) }
+
+func TestNewMessageThroughAnOlderGatewaySkipsNone(t *testing.T) {
+	checkOvertakenRepeats(t, clearAttachmentKind)
+}
+
+func checkOvertakenRepeats(t *testing.T, observeEnvelope func(_, _ *process, envelope *wire.Envelope)) {
+	t.Helper()
 	for name, test := range map[string]struct {
 		failNodes   func(*cluster)
 		uplinkDelay time.Duration
@@ -74,6 +82,7 @@ func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) {
 		for _, sendsFirstPending := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, firstPending %t", name, sendsFirstPending), func(t *testing.T) {
 				c := controltest.New(t, controltest.Options{NodeCount: 5})
+				c.ObserveEnvelope = observeEnvelope
 				clients := c.StartRoom(room, 2)
 				sender := clients[0]
 				sender.SendsFirstPending = sendsFirstPending

@@ -9,13 +9,16 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+// clearAttachmentKind makes an Attach that of a gateway of commit 7f5a4ee.
+func clearAttachmentKind(_, _ *process, envelope *wire.Envelope) {
+	if attach := envelope.Attach; attach != nil {
+		attach.IsReattachment, attach.IsFirstAttachment = false, false
+	}
+}
+
 func TestReattachmentByAnOlderGatewayDoesNotConfirmARemoval(t *testing.T) {
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
-	c.ObserveEnvelope = func(_, _ *process, envelope *wire.Envelope) {
-		if attach := envelope.Attach; attach != nil {
-			attach.IsReattachment, attach.IsFirstAttachment = false, false
-		}
-	}
+	c.ObserveEnvelope = clearAttachmentKind
 	for _, member := range clients[:2] {
 		member.IsSignallingBlocked = true
 	}
