@@ -16,3 +16,6 @@ With an idle 1080p canvas, a late viewer in Chromium and in Firefox had 540p bef
 at its limit, which would cost every viewer of every screen a keyframe each 14 s. It is also of no use if the screen changed while no tile needed that layer.
 
 **Tests.** `TestIdleScreenKeepsItsUpperLayerAfterItsPresentersOutage`, `TestLateViewerOfIdleScreenGetsItsUpperLayer`, and `idle_upper_layer_test.go`, in which `TestEnlargedTileOfIdleScreenGetsItsUpperLayer` is an expected failure.
+
+**Also open.** An independent tester (a model) hid the tile of an idle Chromium canvas for 6 s, and it returned at half the resolution in 4 of 4 runs. When its upper layer is paused, Chromium encodes one more keyframe on the lowest.
+The node cannot tell that from a change, after which the upper chain would show an old slide, so no fix was tried. `TestHiddenTileOfIdleScreenReturnsOnItsUpperLayer` is the expected failure; it passes without that frame.

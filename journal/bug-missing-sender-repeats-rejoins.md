@@ -5,7 +5,7 @@ If only the speaker's downlink failed, a kill up to 3 s later caused 9. The appl
 
 **Cause.** The new owner has never heard the sender, and has no record that its outage is its own. `WasSenderMissing` then voided each rejoin, since a further failure could hide the sender's return.
 
-**Fix.** A sender does not void a rejoin if a gateway attaches it to this node, and it has answered no check on a path that had worked, for its round trip plus 300 ms. A further failure starts a term, and so costs a further rejoin.
+**Fix.** A sender does not void a rejoin if a gateway attaches it to this node, and it has answered no check on a path that had worked, for its round trip plus 300 ms. A further failure starts a term, and so costs a further rejoin. That proved wrong in [one case](bug-previous-owner-yields-after-rejoin.md).
 
 **Results.** In 1,200 simulated rooms, a node failed within 0.7 s after a member's outage began, and again around its end. All rejoins fell from 7,255 to 3,748, with no miss of promise 3 before or after.
 With this fix and those for [slow cameras](bug-slow-camera-rejoins-at-takeover.md) and [one-way outages](bug-one-way-outage-silences-member.md), the search's 8,000 schedules from seed 7000000 pass as before.

@@ -18,3 +18,12 @@ The listener's rejoin reached the new owner at 4.4 s, before any of its packets.
 **Open.** In the remaining variant the second rejoin comes 0.11 s late. It is saved as `open/second-rejoin-late-on-lossy-link.yaml`.
 
 **Test.** `audio-late-after-two-isolations.yaml` in `internal/testbed/search/testdata/`.
+
+## Other findings of that search
+
+All three also fail with the earlier fix's rule undone.
+
+| Seed | Class |
+|---|---|
+| 500677, 501378 | Known: every node of the room ends, the store loses its majority, and its restarted members wait for the absent one. |
+| Extended 111000581 | Open: a drain hands the room to its only peer, which reaches no client. The room returns 5.3 s after the drained node's restart. |

@@ -39,3 +39,5 @@ If the store fails during a replacement, that room cannot move, and is taken ove
 
 **Tests.** `TestRollingRestartOverloadsNoNode`, `TestOverloadedNodeMovesOnlyItsExcess`, `TestRefusedRoomMovesToPeerThatIsNotItsFirstStandby` and `TestReadinessWaitsUntilOlderPeersHaveRebalanced`.
 `TestDrainWithoutStoreKeepsOverloadedStandbys` checks that the plan does not block a drain during a store outage.
+
+`TestDrainWithoutStoreOverloadsNoPeer` and `TestSimultaneousDrainsOverloadNoPeer` are expected failures, with 180 and 192 participants on a node of 150. They pass with the store up, and with one drain after the other.

@@ -23,3 +23,9 @@ That leaves packets in flight at the takeover, RTCP, a stream that sends nothing
 
 **Tests.** `TestRestoredCipherRefusesReplays`, `TestNewOwnerRefusesReplayOfIdleStream`, `TestEachStandbyConvertsAReplicasArrivalTimeToItsOwnClock` and `TestNewOwnerRefusesReplayFromJustBeforeTakeover`,
 whose client now sends the absolute send time, as the SDKs do. `TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover` is an expected failure.
+
+**Open for Firefox's audio.** A developer (a model) logged the extension in a node. All 947 packets of Chromium's microphone, camera and screen had it, and all 873 of Firefox 153's video, but none of its 393 audio packets.
+So the second fix does not cover those. `TestNewOwnerRefusesReplayWithoutSendTimeFromJustBeforeTakeover` is the original expected failure again.
+Using RTP timestamps instead was rejected on paper: they count sent samples and can fall behind in a mute, so the new owner could refuse live speech.
+
+With the send time, `TestNewOwnerRefusesReplayOfIdleStream` also passed when the replica had no packet indexes. `TestNewOwnerRefusesReplayOfIdleStreamWithoutSendTime` fails then.

@@ -76,6 +76,26 @@ func TestEnlargedTileOfIdleScreenGetsItsUpperLayer(t *testing.T) {
 	screen.expectPresentPicture(t, viewer, 1)
 }
 
+func TestHiddenTileOfIdleScreenReturnsOnItsUpperLayer(t *testing.T) {
+	expectedfailure.Mark(t, "the node cannot tell a repeated picture on the lowest layer from a change")
+	screen := newTestCall(t).addStillScreen(goodLink, [2]uint32{5000, 150_000})
+	viewer, loop := screen.addViewer(goodLink), screen.call.loop
+	loop.RunFor(5 * time.Second)
+	screen.isIdle = true
+	viewer.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{}})
+	loop.RunFor(5 * time.Second)
+	// When its upper layer is paused, Chromium encodes the unchanged picture once more.
+	screen.isIdle = false
+	screen.encodePicture()
+	screen.isIdle = true
+	loop.RunFor(5 * time.Second)
+	viewer.pictures = nil
+	viewer.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
+		{Track: protocol.Track{MemberID: screen.id, Source: protocol.SourceScreen}, Height: 1080},
+	}})
+	screen.expectPresentPicture(t, viewer, 1)
+}
+
 // Chromium lowers its estimate to the result of a probe, whose bitrate follows the active layers.
 func TestPresentersFeedbackMeasuresNoProbeWhileNoUpperLayerIsNeeded(t *testing.T) {
 	screen := newTestCall(t).addStillScreen(goodLink, [2]uint32{10_000, 20_000})

@@ -31,8 +31,9 @@ func TestChecksAreRateLimitedAndStrayPacketsCounted(t *testing.T) {
 }
 
 // checkReplayAfterTakeover lets a client speak and then be silent for idleDuration, and replays its last packet to the next owner.
-func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration) {
+func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration, omitsSendTime bool) {
 	f := startCall()
+	f.clients[0].OmitsSendTime = omitsSendTime
 	f.loop.RunFor(2 * maxReplicaAge)
 	isSilent, deliver := false, f.hosts[f.owner.address]
 	var lastPacket []byte
@@ -61,11 +62,21 @@ func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration) {
 }
 
 func TestNewOwnerRefusesReplayOfIdleStream(t *testing.T) {
-	checkReplayAfterTakeover(t, 2*time.Second)
+	checkReplayAfterTakeover(t, 2*time.Second, false)
+}
+
+// Only the replicated packet index can refuse this packet.
+func TestNewOwnerRefusesReplayOfIdleStreamWithoutSendTime(t *testing.T) {
+	checkReplayAfterTakeover(t, 2*time.Second, true)
 }
 
 func TestNewOwnerRefusesReplayFromJustBeforeTakeover(t *testing.T) {
-	checkReplayAfterTakeover(t, 0)
+	checkReplayAfterTakeover(t, 0, false)
+}
+
+func TestNewOwnerRefusesReplayWithoutSendTimeFromJustBeforeTakeover(t *testing.T) {
+	expectedfailure.Mark(t, "a standby lacks the indexes of the last packets, and Firefox's audio has no absolute send time")
+	checkReplayAfterTakeover(t, 0, true)
 }
 
 func TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover(t *testing.T) {

@@ -36,6 +36,8 @@ type Config struct {
 type Client struct {
 	// Description is the command that admits this client to the room of Config.Key.
 	Description mediaplane.PutSession
+	// OmitsSendTime removes the absolute send time extension, which Firefox's audio lacks.
+	OmitsSendTime bool
 
 	config    Config
 	codec     ice.Codec
@@ -61,7 +63,6 @@ func NewClient(config Config) *Client {
 	c.header = rtppacket.Header{SSRC: uint32(memberID), Sequence: config.FirstSequence, PayloadType: profile.PayloadTypeOpus, AudioLevel: 20, IsVoice: true}
 	c.header.AddExtension(profile.ExtensionAudioLevel)
 	c.header.AddExtension(profile.ExtensionMID)
-	c.header.AddExtension(profile.ExtensionAbsoluteSendTime)
 	config.Loop.RunEvery(100*time.Millisecond, c.sendChecks)
 	config.Loop.RunEvery(20*time.Millisecond, c.sendAudio)
 	return c
@@ -81,8 +82,12 @@ func (c *Client) sendAudio() {
 		return
 	}
 	const opusCELT20Millis, payloadSize, samplesPerFrame = 0xF8, 80, 960
-	c.header.AbsoluteSendTime = uint32(rtppacket.ConvertToNTP(c.config.Loop.Now()) >> 14)
-	packet := append(append(c.header.Append(nil), opusCELT20Millis), make([]byte, payloadSize)...)
+	header := c.header
+	if !c.OmitsSendTime {
+		header.AddExtension(profile.ExtensionAbsoluteSendTime)
+		header.AbsoluteSendTime = uint32(rtppacket.ConvertToNTP(c.config.Loop.Now()) >> 14)
+	}
+	packet := append(append(header.Append(nil), opusCELT20Millis), make([]byte, payloadSize)...)
 	c.header.Sequence, c.header.Timestamp = c.header.Sequence+1, c.header.Timestamp+samplesPerFrame
 	if packet, err := c.cipher.EncryptRTP(packet); err == nil {
 		c.config.Send(c.selected, packet)
