@@ -1,5 +1,7 @@
 # One crash spread to every node that inherited its rooms
 
+**This bug is open again.** The 2 s timeout below and its two tests were [reverted](bug-overload-timeout-on-idle-nodes.md).
+
 **Found by** the run on 400 machines ([cascades.md](cascades.md)), and left open by [a first attempt](bug-stale-client-responses.md).
 
 **Reproduction.** Under `steadycall load`, four nodes with one worker each shared one core with 16 busy loops, and carried 60 audio calls of six. One node was killed.

@@ -20,37 +20,6 @@ func startInheritedRoom(t *testing.T) (c *cluster, clients []*client, owner *pro
 	return c, clients, owner
 }
 
-// saturateWorkers raises the delay of the node's workers to 700 ms, for longer than a takeover counts as a burst.
-func saturateWorkers(c *cluster, node *process) {
-	for _, delay := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond, 700 * time.Millisecond} {
-		node.Workers.ProbeDelay = delay
-		c.Loop.RunFor(3 * time.Second)
-	}
-}
-
-func TestOwnerWithSaturatedWorkersKeepsItsRoomUntilItHangs(t *testing.T) {
-	c, clients, owner := startInheritedRoom(t)
-	saturateWorkers(c, owner)
-	checkTakeoverCount(t, c, 1)
-	owner.SetPaused(true)
-	waitForMedia(t, c, 2500*time.Millisecond, clients, owner)
-	checkSessionCount(t, clients, 1)
-}
-
-func TestRoomIsNotClaimedWhileAllItsHoldersAreSaturated(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 4})
-	clients := startSurge(c, "", []int{20, 20, 20, 20, 20, 20, 20, 20}, 4*time.Second, false)
-	c.Loop.RunFor(10 * time.Second)
-	for _, delay := range []time.Duration{140 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
-		for _, node := range c.Nodes {
-			node.Workers.ProbeDelay = delay
-		}
-		c.Loop.RunFor(5 * time.Second)
-	}
-	checkTakeoverCount(t, c, 0)
-	checkSessionCount(t, clients, 1)
-}
-
 func TestNodeMeasuresItsCPUWhileEveryProbeIsLate(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 1})
 	startMixedRoom(c, 2)
@@ -73,4 +42,38 @@ func TestNewOwnerWhoseFirstStallIsLongIsNotTakenOver(t *testing.T) {
 	pauseNode(c, owner, 700*time.Millisecond)
 	c.Loop.RunFor(time.Second)
 	checkTakeoverCount(t, c, 1)
+}
+
+// maxDampedGap is the timeout of 450 ms, plus a heartbeat interval and the nomination.
+const maxDampedGap = 650 * time.Millisecond
+
+// stallRepeatedly pauses node four times, each time for less than its takeover timeout.
+func stallRepeatedly(c *cluster, node *process) {
+	for _, duration := range []time.Duration{160 * time.Millisecond, 230 * time.Millisecond, 230 * time.Millisecond, 230 * time.Millisecond} {
+		pauseNode(c, node, duration)
+		c.Loop.RunFor(1200 * time.Millisecond)
+	}
+}
+
+func TestOwnerWithSpareCPUIsTakenOverWithinDampedTimeout(t *testing.T) {
+	for name, injectFault := range map[string]func(*cluster, *process){
+		"hang after repeated stalls": func(c *cluster, owner *process) {
+			stallRepeatedly(c, owner)
+			owner.SetPaused(true)
+		},
+		"hang after one late reply": func(c *cluster, owner *process) {
+			pauseNode(c, owner, 170*time.Millisecond)
+			c.Loop.RunFor(300 * time.Millisecond)
+			owner.SetPaused(true)
+		},
+		"inbound isolation": func(_ *cluster, owner *process) { owner.SetIsolation(true, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, clients, owner := startInheritedRoom(t)
+			injectFault(c, owner)
+			checkTakeoverCount(t, c, 1)
+			waitForMedia(t, c, maxDampedGap, clients, owner)
+			checkSessionCount(t, clients, 1)
+		})
+	}
 }

@@ -85,11 +85,7 @@ func (p *workerPool) runIfResponsive(address string, reply func()) {
 
 // isHung reports whether a worker has ignored a probe for as long as a takeover would take.
 func (p *workerPool) isHung() bool {
-	timeout := suspicionTimeout
-	if p.node.isSaturated() {
-		timeout = overloadTimeout
-	}
-	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= timeout
+	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= suspicionTimeout
 }
 
 // sendProbes also divides the node's egress limit among the receivers of all workers.
