@@ -6,4 +6,4 @@
 
 **Failed attempt.** We applied [the presenter's reduced feedback](bug-still-screen-restarts-upper-layer-slowly.md) to cameras. The layer still took 5 and 7 s to resume, and still stopped while it was needed.
 
-**Test.** None.
+**Test.** `test/browser/firefox-upper-layer.test.js` is an expected failure, which occurred in 3 of 6 runs. Observed for 20 s, the layer dropped in 2 of 2 runs with a microphone and a round trip of 40 ms, and in 0 of 2 with neither.
