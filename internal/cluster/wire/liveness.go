@@ -75,6 +75,8 @@ type Load struct {
 	LongestStallMillis int `json:"longestStallMs"`
 	// IsRecovering means that the node is absorbing a takeover, and may answer late.
 	IsRecovering bool `json:"recovering"`
+	// IsOutOfCPU means that the measured CPU demand of its workers exceeds what admission allows.
+	IsOutOfCPU bool `json:"-"`
 	// IsMediaSilent means that no datagram, or no acknowledgement, arrives from any client.
 	IsMediaSilent bool `json:"mediaSilent"`
 	// HasMediaFault means that clients reach other nodes better than this one. It implies IsUnreliable, which older programs read.

@@ -22,7 +22,10 @@ const (
 	arrivalSmoothing = 0.05
 	// utilizationPerSheddingStep is about what one step saves. Without it, a worker that sheds would seem to have capacity.
 	utilizationPerSheddingStep = 0.15
-	statsTimeout               = time.Second
+	// maxCPUDemand is the cpuDemand up to which a node admits members. Above it, the node's own load can cause
+	// loss and late replies, and its rooms could overload the standbys too.
+	maxCPUDemand = 0.85
+	statsTimeout = time.Second
 )
 
 // workerPool assigns sessions to the media workers, probes them and measures their load.
@@ -83,9 +86,16 @@ func (p *workerPool) runIfResponsive(address string, reply func()) {
 	reply()
 }
 
+// isOutOfCPU follows a rise of the load only after seconds, because of loadSmoothing.
+func (p *workerPool) isOutOfCPU() bool { return p.cpuDemand > maxCPUDemand }
+
 // isHung reports whether a worker has ignored a probe for as long as a takeover would take.
 func (p *workerPool) isHung() bool {
-	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= suspicionTimeout
+	timeout := suspicionTimeout
+	if p.isOutOfCPU() && p.node.isSaturated() {
+		timeout = overloadTimeout
+	}
+	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= timeout
 }
 
 // sendProbes also divides the node's egress limit among the receivers of all workers.
@@ -186,7 +196,7 @@ func (n *Node) getLoad() wire.Load {
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
 		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.isMediaSilent(),
-		HasMediaFault: n.hasMediaFault(), HasSizeSuspicion: n.hasSizeSuspicion(),
+		HasMediaFault: n.hasMediaFault(), HasSizeSuspicion: n.hasSizeSuspicion(), IsOutOfCPU: n.workers.isOutOfCPU(),
 		IsUnreliable: n.hasMediaFault() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
 		IsRecovering: n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
 	}
