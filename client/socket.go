@@ -15,7 +15,8 @@ const (
 	// socketBufferSize holds the keyframes of a full grid.
 	socketBufferSize = 1 << 20
 	// probeDelay is how long datagrams may go unanswered before another port is tried, and probeLifetime for how long that port is.
-	probeDelay, probeLifetime = time.Second, 5 * time.Second
+	// The brief outages of a weak link end sooner, and open no second port.
+	probeDelay, probeLifetime = 3 * time.Second, 5 * time.Second
 	// minProbeReplyCount STUN packets prove the other port. When an outage of the whole link ends, the present port gets one sooner.
 	minProbeReplyCount = 6
 )
