@@ -26,4 +26,4 @@ All three also fail with the earlier fix's rule undone.
 | Seed | Class |
 |---|---|
 | 500677, 501378 | Known: every node of the room ends, the store loses its majority, and its restarted members wait for the absent one. |
-| Extended 111000581 | Open: a drain hands the room to its only peer, which reaches no client. The drained node runs for 3.8 s more, and has the room back 2 s after its exit. Commit 7f5a4ee has a video gap of 8.5 s in that schedule too. |
+| Extended 111000581 | [Since fixed](bug-drain-to-peer-without-clients.md): a drain hands the room to its only peer, which reaches no client. The drained node runs for 3.8 s more, and has the room back 2 s after its exit. Commit 7f5a4ee has a video gap of 8.5 s in that schedule too. |

@@ -79,6 +79,8 @@ type Load struct {
 	IsOutOfCPU bool `json:"-"`
 	// IsMediaSilent means that no datagram, or no acknowledgement, arrives from any client.
 	IsMediaSilent bool `json:"mediaSilent"`
+	// AcknowledgementAge is the time since any client acknowledged a packet or a check, or 0 from an older program.
+	AcknowledgementAge time.Duration `json:"-"`
 	// HasMediaFault means that clients reach other nodes better than this one. It implies IsUnreliable, which older programs read.
 	HasMediaFault bool `json:"mediaFault"`
 	// HasSizeSuspicion means that its clients seem to lose their large packets.

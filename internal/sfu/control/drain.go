@@ -101,6 +101,10 @@ func (r *room) advanceMove() {
 			return
 		}
 	}
+	if r.move.target == nil && r.isMovePostponed(link) {
+		r.abortMove()
+		return
+	}
 	r.move.target = link
 	link.sendChanges()
 }
@@ -168,7 +172,7 @@ func (d *drain) moveRooms() {
 			if !r.hasRemovalWithin(grantLifetime) {
 				r.release()
 			}
-		} else if d.plan.isComplete && r.move == nil && r.getMoveTarget() != nil && (!isFlushing || !r.outbox.isAdvancing()) {
+		} else if target := r.getMoveTarget(); d.plan.isComplete && r.move == nil && target != nil && !r.isMovePostponed(target) && (!isFlushing || !r.outbox.isAdvancing()) {
 			r.move = &move{startTime: now}
 			r.advanceMove()
 		}

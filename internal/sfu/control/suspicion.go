@@ -87,6 +87,7 @@ func (n *Node) watchOwner(address string) *ownerWatch {
 func (n *Node) checkOwners() {
 	for _, watch := range n.ownerWatches.ListValues() {
 		watch.checkOwner()
+		watch.checkClientsOfDrainingOwner()
 	}
 }
 

@@ -199,6 +199,7 @@ func (n *Node) getLoad() wire.Load {
 		HasMediaFault: n.hasMediaFault(), HasSizeSuspicion: n.hasSizeSuspicion(), IsOutOfCPU: n.workers.isOutOfCPU(),
 		IsUnreliable: n.hasMediaFault() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
 		IsRecovering: n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
+		AcknowledgementAge: n.getAcknowledgementAge(),
 	}
 	n.storePath.reportLoad(&load)
 	for _, watch := range n.ownerWatches.ListValues() {

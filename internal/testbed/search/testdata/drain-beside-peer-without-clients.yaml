@@ -1,4 +1,4 @@
-# A drain moves a room to the only peer, which is cut off from clients. The room has no media until the drained node has restarted.
+# A drain moved a room to the only peer, which was cut off from clients.
 seed: 111000581
 duration: 33s
 cluster: {sfu_nodes: 2, zones: 2, node_max_participants: 0}

@@ -1,0 +1,58 @@
+package control
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxPostponement leaves a process that must exit the time for its moves, which cost less than a takeover.
+	maxPostponement = drainTimeout - abortTimeout - time.Second
+	// maxAcknowledgementAge is how recently a client must have acknowledged a packet of a drain's target.
+	// A checked path proves less, because it fails only about 3 s after a fault.
+	maxAcknowledgementAge = evidenceLifetime / 2
+)
+
+// isMovePostponed reports whether a draining node keeps the room, because it carries the room's media and target might not.
+// A node that must exit does so for maxPostponement, and one that keeps running without a limit.
+func (r *room) isMovePostponed(target *standbyLink) bool {
+	n, d := r.node, r.node.drain
+	if d == nil || len(d.callbacks) > 0 && n.loop.Now().Sub(d.startTime) >= maxPostponement {
+		return false
+	}
+	if n.isMediaSilent() || n.hasMediaFault() || n.isUnserved() || n.storePath.isIsolated || !slices.ContainsFunc(r.members.ListValues(), target.isKnownTo) {
+		return false
+	}
+	return target.peer.Load.AcknowledgementAge > maxAcknowledgementAge || !n.canStandbyReachAnyClient(target.Address)
+}
+
+// isKnownTo reports whether the member is connected, and has answered an offer that lists the standby.
+func (l *standbyLink) isKnownTo(m *member) bool {
+	return m.isConnected() && (l.canReach(m) || m.session.isListed(l) && m.state.Session.ICE.RemoteUsername != "")
+}
+
+// canStandbyReachAnyClient reports whether the peer at address has a checked path in some room of this node.
+func (n *Node) canStandbyReachAnyClient(address string) bool {
+	for _, r := range n.rooms.ListValues() {
+		for _, link := range r.standbys {
+			if link.Address == address && slices.ContainsFunc(r.members.ListValues(), link.canReach) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// getAcknowledgementAge returns the time since any client last acknowledged a packet or a check of this node.
+func (n *Node) getAcknowledgementAge() time.Duration {
+	return n.monitor.GetRunningTime().Sub(n.outboundSilence.arrivalTime)
+}
+
+// checkClientsOfDrainingOwner obtains the acknowledgement that the owner awaits, on a node with little traffic of its own.
+func (w *ownerWatch) checkClientsOfDrainingOwner() {
+	if w.peer.Load.IsDraining && w.node.getAcknowledgementAge() > maxAcknowledgementAge/2 {
+		for _, s := range w.rooms.ListValues() {
+			s.checkClients()
+		}
+	}
+}
