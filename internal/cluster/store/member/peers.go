@@ -166,12 +166,15 @@ func (m *Member) fetchState(ctx context.Context, address string, state *peerStat
 	ctx, cancel := context.WithTimeout(ctx, stateRequestTimeout)
 	defer cancel()
 	var sendTime time.Time
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sendTime = time.Now() }}
+	var connection net.Conn
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { sendTime, connection = time.Now(), info.Conn }}
 	if err := m.fetchPath(httptrace.WithClientTrace(ctx, trace), address, "/", func(body io.Reader) error { return json.NewDecoder(body).Decode(state) }); err != nil {
 		return err
 	}
 	m.peers[address].roundTrip.AddSample(time.Since(sendTime))
 	if state.Address != address || !slices.Equal(state.Endpoints, m.config.Endpoints) {
+		// The host name may have resolved to another member. Only a new connection resolves it again.
+		_ = connection.Close()
 		return fmt.Errorf("member %s has store.advertise %q and store.endpoints %q, expected store.endpoints %q",
 			address, state.Address, state.Endpoints, m.config.Endpoints)
 	}

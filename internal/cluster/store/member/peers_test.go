@@ -1,0 +1,35 @@
+package member
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func TestPollResolvesAHostNameAgainAfterItReachedAnotherMember(t *testing.T) {
+	t.Parallel()
+	members := newThreeMembers(t)
+	poller, expected, other := members[0], members[1], members[2]
+	for _, member := range members[1:] {
+		member.state = peerState{Address: member.config.Address, Endpoints: member.config.Endpoints}
+		stop, err := member.serveState()
+		requireNoError(t, err)
+		t.Cleanup(stop)
+	}
+	var resolved atomic.Pointer[Member]
+	poller.client.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, offsetPort(resolved.Load().config.Address, statePortOffset))
+	}
+	fetchState := func() error { return poller.fetchState(t.Context(), expected.config.Address, &peerState{}) }
+
+	resolved.Store(other)
+	waitUntil(t, "an error that names the other member's store.advertise", func() bool {
+		err := fetchState()
+		return err != nil && strings.Contains(err.Error(), "store.advertise")
+	})
+	resolved.Store(expected)
+	waitUntil(t, "the state of the member that the name now resolves to", func() bool { return fetchState() == nil })
+}
