@@ -1,6 +1,6 @@
 # One crash spread to every node that inherited its rooms
 
-**This bug is partly fixed.** The 2 s timeout below now applies [only above 85% of CPU demand](bug-overload-timeout-on-idle-nodes.md). The figures below precede that condition, and `TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver` is an expected failure again.
+**This bug is open again.** The 2 s timeout below and its two tests were [reverted](bug-overload-timeout-on-idle-nodes.md).
 
 **Found by** the run on 400 machines ([cascades.md](cascades.md)), and left open by [a first attempt](bug-stale-client-responses.md).
 

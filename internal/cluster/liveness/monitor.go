@@ -125,7 +125,7 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	if peer == nil {
 		return
 	}
-	if delay := peer.GetDelay(); delay >= slowDelay && (delay < backoffDelay || peer.Load.IsOutOfCPU) && !peer.IsClosed {
+	if delay := peer.GetDelay(); delay >= slowDelay && delay < backoffDelay && !peer.IsClosed {
 		peer.slowUntil = m.loop.Now().Add(slowMemory)
 	}
 	peer.measureRoundTrip(reply)
@@ -201,11 +201,6 @@ func (p *Peer) GetSilenceStart() eventloop.Time {
 
 // IsSlow reports whether a recent reply was late, as those of a loaded node are.
 func (p *Peer) IsSlow() bool { return p.monitor.loop.Now() < p.slowUntil }
-
-// IsOverloaded reports whether the peer has reported a burst of work and a lack of CPU, and is slow or has sent another message while a reply was late.
-func (p *Peer) IsOverloaded() bool {
-	return p.Load.IsOutOfCPU && p.Load.IsRecovering && (p.IsSlow() || p.InputTime.Add(-slowDelay) >= p.GetSilenceStart())
-}
 
 // IsDown reports whether the connection has failed or a reply is timeout late.
 func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDelay() >= timeout }

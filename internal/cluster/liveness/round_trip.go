@@ -48,8 +48,8 @@ func (p *Peer) measureRoundTrip(reply *wire.HeartbeatReply) {
 		return
 	}
 	sample := p.monitor.GetRunningTime().Sub(p.unanswered[index].runningTime)
-	// A first reply has waited for a connection, and that of a stalling or overloaded peer for its CPU.
-	if p.AnsweredTime == 0 || reply.Load.IsStalling || p.IsOverloaded() {
+	// A first reply has waited for a connection, and that of a stalling peer for its CPU.
+	if p.AnsweredTime == 0 || reply.Load.IsStalling {
 		sample = min(sample, p.RoundTrip)
 	}
 	p.RoundTrip = p.roundTrips.addSample(p.monitor.loop.Now(), sample)

@@ -75,8 +75,6 @@ type Load struct {
 	LongestStallMillis int `json:"longestStallMs"`
 	// IsRecovering means that the node is absorbing a takeover, and may answer late.
 	IsRecovering bool `json:"recovering"`
-	// IsOutOfCPU means that the measured CPU demand of its workers exceeds what admission allows.
-	IsOutOfCPU bool `json:"-"`
 	// IsMediaSilent means that no datagram, or no acknowledgement, arrives from any client.
 	IsMediaSilent bool `json:"mediaSilent"`
 	// AcknowledgementAge is the time since any client acknowledged a packet or a check, or 0 from an older program.

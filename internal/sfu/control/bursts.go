@@ -42,7 +42,7 @@ func (n *Node) isSaturated() bool {
 // That includes a takeover that it is preparing: afterwards the report would wait behind the work that it announces.
 func (n *Node) isRecovering() bool {
 	return len(n.restarts.sessions) > backlogThreshold || n.hasRecentTakeover() && n.inheritedCount > backlogThreshold ||
-		n.loop.Now() < n.startMeter.burstEndTime || n.isSaturated() ||
+		n.loop.Now() < n.startMeter.burstEndTime ||
 		slices.ContainsFunc(n.ownerWatches.ListValues(), func(w *ownerWatch) bool {
 			return w.reservedCount > backlogThreshold && w.peer.IsDown(suspicionTimeout/2)
 		})

@@ -78,14 +78,10 @@ func (l *lookup) readHeader() {
 // queryHolders checks the gateway's suspicion, so that one cut-off gateway cannot move a room.
 func (l *lookup) queryHolders() {
 	var roundTrip time.Duration
-	timeout := queryTimeout
 	for _, holder := range l.header.ListHolders() {
 		if address := holder.Address; address != l.node.self.Address {
 			l.queried, roundTrip = append(l.queried, address), max(roundTrip, l.node.monitor.GetRoundTrip(address))
 			l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
-			if peer := l.node.monitor.GetPeer(address); peer != nil && peer.IsOverloaded() {
-				timeout = max(timeout, overloadTimeout-peer.GetDelay())
-			}
 		}
 	}
 	l.querySuccessor(l.node.getSuccessor(l.request.Room))
@@ -93,7 +89,7 @@ func (l *lookup) queryHolders() {
 		l.claimRoom()
 		return
 	}
-	l.timer = l.node.monitor.RunAfter(timeout+roundTrip, func() {
+	l.timer = l.node.monitor.RunAfter(queryTimeout+roundTrip, func() {
 		if l.request.MayBePartitioned || !l.request.HasLostMedia && l.node.store.wasRecentlyLate() {
 			l.finish(wire.Location{Owner: l.header.Owner})
 		} else {

@@ -20,40 +20,6 @@ func startInheritedRoom(t *testing.T) (c *cluster, clients []*client, owner *pro
 	return c, clients, owner
 }
 
-// saturatingCPUPerSession keeps one worker fully busy with 20 sessions.
-const saturatingCPUPerSession = 0.05
-
-// saturateWorkers raises the delay of the node's workers to 700 ms, for longer than a takeover counts as a burst.
-func saturateWorkers(c *cluster, node *process) {
-	for _, delay := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond, 700 * time.Millisecond} {
-		node.Workers.ProbeDelay, node.Workers.CPUPerSession = delay, saturatingCPUPerSession
-		c.Loop.RunFor(3 * time.Second)
-	}
-}
-
-func TestOwnerWithSaturatedWorkersKeepsItsRoomUntilItHangs(t *testing.T) {
-	c, clients, owner := startInheritedRoom(t)
-	saturateWorkers(c, owner)
-	checkTakeoverCount(t, c, 1)
-	owner.SetPaused(true)
-	waitForMedia(t, c, 2500*time.Millisecond, clients, owner)
-	checkSessionCount(t, clients, 1)
-}
-
-func TestRoomIsNotClaimedWhileAllItsHoldersAreSaturated(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 4})
-	clients := startSurge(c, "", []int{20, 20, 20, 20, 20, 20, 20, 20}, 4*time.Second, false)
-	c.Loop.RunFor(10 * time.Second)
-	for _, delay := range []time.Duration{140 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
-		for _, node := range c.Nodes {
-			node.Workers.ProbeDelay, node.Workers.CPUPerSession = delay, saturatingCPUPerSession
-		}
-		c.Loop.RunFor(5 * time.Second)
-	}
-	checkTakeoverCount(t, c, 0)
-	checkSessionCount(t, clients, 1)
-}
-
 func TestNodeMeasuresItsCPUWhileEveryProbeIsLate(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 1})
 	startMixedRoom(c, 2)
@@ -110,16 +76,4 @@ func TestOwnerWithSpareCPUIsTakenOverWithinDampedTimeout(t *testing.T) {
 			checkSessionCount(t, clients, 1)
 		})
 	}
-}
-
-func TestOwnerThatIsOutOfCPUIsTakenOverWithinDampedTimeout(t *testing.T) {
-	expectedfailure.Mark(t, "the hang of an owner that is out of CPU cannot be distinguished from its late replies, and has a timeout of 2 s")
-	c, clients, owner := startInheritedRoom(t)
-	owner.Workers.CPUPerSession = saturatingCPUPerSession
-	c.Loop.RunFor(6 * time.Second)
-	stallRepeatedly(c, owner)
-	owner.SetPaused(true)
-	checkTakeoverCount(t, c, 1)
-	waitForMedia(t, c, maxDampedGap, clients, owner)
-	checkSessionCount(t, clients, 1)
 }

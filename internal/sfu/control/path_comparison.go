@@ -23,6 +23,8 @@ const (
 	// roundTimeout allows for the standbys' reports, and roundInterval is the pause after a round that needs no confirmation.
 	roundTimeout  = mediaplane.PathMeasurementDuration + 1500*time.Millisecond
 	roundInterval = 5 * time.Second
+	// From maxComparedDemand of its CPU, a node's own load can cause loss, and its rooms would overload the standbys too.
+	maxComparedDemand = 0.85
 )
 
 // pathComparison measures, in rounds, whether this node loses more probes to clients than other nodes do.
@@ -75,7 +77,7 @@ func (c *pathComparison) advance() {
 }
 
 func (n *Node) mayLoseMediaToLoad() bool {
-	return n.monitor.IsStalling() || n.isSaturated() || n.workers.isOutOfCPU()
+	return n.monitor.IsStalling() || n.isSaturated() || n.workers.cpuDemand > maxComparedDemand
 }
 
 func isLossy(replica *mediaplane.Replica) bool {

@@ -26,10 +26,7 @@ const (
 	// dampedTimeout applies after a needless takeover, and while the owner shows
 	// overload. It stops a cascade under overload, and still keeps a gap under 1 s.
 	dampedTimeout = 450 * time.Millisecond
-	// overloadTimeout applies while the owner is out of CPU, reports a burst and answers late. Its rooms would overload their standbys
-	// in turn. If it does hang, its clients restart ICE before the takeover. The second standby's turn is still within grantLifetime.
-	overloadTimeout = 2 * time.Second
-	// Between the first two, the timeout is stallFactor times the owner's longest recent stall.
+	// Between the two, the timeout is stallFactor times the owner's longest recent stall.
 	stallFactor = 3
 	// It also exceeds the round trip by retransmissionMargin, because a lost segment or a full congestion window delays a reply by one round trip.
 	retransmissionMargin = 80 * time.Millisecond
@@ -254,9 +251,6 @@ func (s *standbyRoom) getClientRoundTrip(id protocol.MemberID) time.Duration {
 
 func (s *standbyRoom) getSuspicionTimeout() time.Duration {
 	owner := s.watch.peer
-	if owner.IsOverloaded() {
-		return overloadTimeout
-	}
 	if s.isDamped || owner.Load.IsRecovering || owner.IsSlow() {
 		return dampedTimeout
 	}

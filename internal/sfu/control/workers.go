@@ -22,10 +22,7 @@ const (
 	arrivalSmoothing = 0.05
 	// utilizationPerSheddingStep is about what one step saves. Without it, a worker that sheds would seem to have capacity.
 	utilizationPerSheddingStep = 0.15
-	// maxCPUDemand is the cpuDemand up to which a node admits members. Above it, the node's own load can cause
-	// loss and late replies, and its rooms could overload the standbys too.
-	maxCPUDemand = 0.85
-	statsTimeout = time.Second
+	statsTimeout               = time.Second
 )
 
 // workerPool assigns sessions to the media workers, probes them and measures their load.
@@ -86,16 +83,9 @@ func (p *workerPool) runIfResponsive(address string, reply func()) {
 	reply()
 }
 
-// isOutOfCPU follows a rise of the load only after seconds, because of loadSmoothing.
-func (p *workerPool) isOutOfCPU() bool { return p.cpuDemand > maxCPUDemand }
-
 // isHung reports whether a worker has ignored a probe for as long as a takeover would take.
 func (p *workerPool) isHung() bool {
-	timeout := suspicionTimeout
-	if p.isOutOfCPU() && p.node.isSaturated() {
-		timeout = overloadTimeout
-	}
-	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= timeout
+	return p.outstandingCount > 0 && p.node.monitor.GetRunningTime().Sub(p.probeRunningTime) >= suspicionTimeout
 }
 
 // sendProbes also divides the node's egress limit among the receivers of all workers.
@@ -196,7 +186,7 @@ func (n *Node) getLoad() wire.Load {
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
 		Capacity:   n.workers.getResources().GetRoomCapacity().Count,
 		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.isMediaSilent(),
-		HasMediaFault: n.hasMediaFault(), HasSizeSuspicion: n.hasSizeSuspicion(), IsOutOfCPU: n.workers.isOutOfCPU(),
+		HasMediaFault: n.hasMediaFault(), HasSizeSuspicion: n.hasSizeSuspicion(),
 		IsUnreliable: n.hasMediaFault() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
 		IsRecovering: n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
 		AcknowledgementAge: n.getAcknowledgementAge(),
