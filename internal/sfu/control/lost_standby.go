@@ -148,7 +148,7 @@ func (s *lostStandby) mayServeMember(m *member, isIdle bool) bool {
 		return false
 	case m.isSendingMedia():
 		return m.room.node.loop.Now() < s.evidenceTime || !isIdle && !m.hasLiveGateway()
-	case m.hasDeparted || m.session != nil && s.isLostTogether(m.session):
+	case m.departureTime != 0 || m.session != nil && s.isLostTogether(m.session):
 		return true
 	default:
 		hasQuitEarlier := m.hasQuit() && (m.session == nil || m.session.unreachableTime.Sub(s.lossTime) <= minDepartureDelay)

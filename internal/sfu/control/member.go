@@ -43,8 +43,13 @@ type member struct {
 	rejoinRequestTime eventloop.Time
 	// stalledSessionTime is the start of its latest session that was replaced in a stalled handshake, or 0.
 	stalledSessionTime eventloop.Time
-	// hasDeparted means that its media has stopped when a node beyond a partition could have taken the room.
-	hasDeparted bool
+	// departureTime is when its media stopped, if a node beyond a partition could then have taken the room, and otherwise 0.
+	departureTime eventloop.Time
+	// hasResumedSession means that its client has attached with a session of this node, and has not quit or been sent away since.
+	// No previous owner had then taken the call back. After an outage, that client needs signalling to restore its media.
+	hasResumedSession bool
+	// resumeDeadline, on the monitor's running clock, is until when its resume of a session of this node can count in place of its media.
+	resumeDeadline eventloop.Time
 	// wasConnectingAtTakeover means that its session had no keys when this node took the room over.
 	wasConnectingAtTakeover bool
 	// isLeaveIntentReplicated means that each standby that could take over has state.HasLeaveIntent.

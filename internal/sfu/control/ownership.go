@@ -49,10 +49,7 @@ type ownershipProof struct {
 	isReplicaExpired bool
 	// hasInheritedPath means that this node had a checked path to a client at its unplanned takeover.
 	hasInheritedPath bool
-	// hasResumedSession means that a client has attached with a session of this node since it last sent its clients away.
-	// No previous owner had then taken the call back. After an outage, that client needs signalling to restore its media.
-	hasResumedSession bool
-	idleStandby       idleStandby
+	idleStandby      idleStandby
 	// standbyLossTime, on the loop's clock, is when the latest standby to fail last answered.
 	standbyLossTime eventloop.Time
 	// hasLostClients means that it seems to have taken the clients without the store, so that a write proves nothing.
@@ -174,11 +171,17 @@ func (r *room) mayBeSuperseded() bool {
 	}
 	sendingCount, departedCount, vanishedCount, isStandbyIdle := 0, 0, 0, false
 	for _, m := range r.members.ListValues() {
-		isStandbyIdle = isStandbyIdle || m.hasOutlastedStandby() && n.monitor.GetRunningTime() < r.proof.idleStandby.resumeDeadlines[m]
-		if m.isSendingMedia() {
+		hasResumed := n.monitor.GetRunningTime() < m.resumeDeadline
+		isStandbyIdle = isStandbyIdle || hasResumed && m.hasOutlastedStandby()
+		switch {
+		case m.isSendingMedia():
 			sendingCount++
 			isStandbyIdle = m.checkIdleStandby() || isStandbyIdle
-		} else if m.hasDeparted && !m.state.IsLeaving {
+		case m.departureTime == 0 || m.state.IsLeaving:
+		case hasResumed && !r.followsStandbyLoss(m.departureTime):
+			// Only a standby continues a session. Any other node would have given the client a new one.
+			sendingCount++
+		default:
 			departedCount++
 			if m.session == nil || !m.session.isPathAlive {
 				vanishedCount++
@@ -232,14 +235,20 @@ func (r *room) updateDoubt() {
 	proof.isOverdue = proof.hasLostClients || proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
 }
 
-// updateDeparture sets hasDeparted when the member's media stops or starts. A client that exits has closed its connection
+// updateDeparture sets departureTime when the member's media stops or starts. A client that exits has closed its connection
 // by the time that its silence is reported. One that follows a standby waits longer than that before it leaves its gateway.
 func (m *member) updateDeparture(wasSending bool) {
 	switch {
 	case m.isSendingMedia():
-		m.hasDeparted = false
-	case wasSending:
-		m.hasDeparted = !m.state.HasClosedConnection && m.room.hasRecentPeerLoss()
+		m.departureTime = 0
+	case !wasSending:
+	case m.state.HasClosedConnection:
+		// The client may have changed to a gateway of the previous owner, which has taken the call back.
+		m.departureTime, m.hasResumedSession = 0, false
+	case m.room.hasRecentPeerLoss():
+		m.departureTime, m.resumeDeadline = m.room.node.loop.Now(), 0
+	default:
+		m.departureTime = 0
 	}
 }
 
@@ -258,7 +267,7 @@ func (r *room) checkDepartures() bool {
 	departedCount, remainingCount := 0, 0
 	for _, m := range r.members.ListValues() {
 		s := m.session
-		if s == nil || !s.isPathAlive || s.unreachableTime != 0 && m.state.HasClosedConnection && !m.hasDeparted {
+		if s == nil || !s.isPathAlive || s.unreachableTime != 0 && m.state.HasClosedConnection && m.departureTime == 0 {
 			continue
 		}
 		if delay := s.unreachableTime.Sub(r.proof.standbyLossTime); delay > 0 && delay < departureWindow {
@@ -284,19 +293,26 @@ func (r *room) isCutOff(request *wire.Attach) bool {
 	if r.isRecalling() {
 		return true
 	}
-	if request.SessionID != 0 {
-		r.proof.hasResumedSession = request.SessionID <= r.lastSerial
+	sender := r.members.Get(request.Member.ID)
+	if sender != nil && sender.state.Record.RequestID != request.Member.RequestID {
+		sender = nil
+	}
+	if request.SessionID > r.lastSerial {
+		for _, m := range r.members.ListValues() {
+			m.hasResumedSession = false
+		}
+	} else if request.SessionID != 0 && sender != nil {
+		sender.hasResumedSession = true
 	}
 	if !r.proof.isOverdue {
 		return false
 	}
 	for _, m := range r.members.ListValues() {
-		isSender := m.state.Record.ID == request.Member.ID && m.state.Record.RequestID == request.Member.RequestID
-		if isSender {
+		if m == sender {
 			m.refusalTime = r.node.loop.Now()
 			m.recordResumedSession(request.SessionID)
 		}
-		if m.session != nil && (request.IsSessionLost || isSender && (request.IsMediaSilent || request.SessionID == 0)) {
+		if m.session != nil && (request.IsSessionLost || m == sender && (request.IsMediaSilent || request.SessionID == 0)) {
 			m.session.strandedTime = m.session.unreachableTime
 		}
 	}
@@ -310,8 +326,7 @@ type idleStandby struct {
 	link *standbyLink
 	// answeredTime is that of the link's peer in this silence.
 	answeredTime eventloop.Time
-	// resumeDeadlines has each of those members. Until that time on the monitor's running clock, its resume counts in place of its media.
-	resumeDeadlines map[*member]eventloop.Time
+	members      map[*member]bool
 }
 
 // checkIdleStandby reports whether a silent standby would have nominated the member, which sends media, and records a lasting silence.
@@ -323,23 +338,22 @@ func (m *member) checkIdleStandby() bool {
 	}
 	if link := r.standbys[index]; link.peer.GetDelay() >= departureWindow {
 		if idle.link != link || idle.answeredTime != link.peer.AnsweredTime {
-			*idle = idleStandby{link, link.peer.AnsweredTime, map[*member]eventloop.Time{}}
+			*idle = idleStandby{link, link.peer.AnsweredTime, map[*member]bool{}}
 		}
-		idle.resumeDeadlines[m] = 0
+		idle.members[m], m.resumeDeadline = true, 0
 	}
 	return true
 }
 
 func (m *member) hasOutlastedStandby() bool {
 	idle := &m.room.proof.idleStandby
-	_, isListed := idle.resumeDeadlines[m]
-	return isListed && idle.link.peer.AnsweredTime == idle.answeredTime && slices.Contains(m.room.standbys, idle.link)
+	return idle.members[m] && idle.link.peer.AnsweredTime == idle.answeredTime && slices.Contains(m.room.standbys, idle.link)
 }
 
 // recordResumedSession takes a resume's sessionID. After an outage, the client needs signalling to restore that session's media.
 func (m *member) recordResumedSession(sessionID uint64) {
-	if r := m.room; sessionID != 0 && sessionID <= r.lastSerial && m.hasOutlastedStandby() {
-		r.proof.idleStandby.resumeDeadlines[m] = r.node.monitor.GetRunningTime().Add(returnProofLifetime)
+	if r := m.room; sessionID != 0 && sessionID <= r.lastSerial {
+		m.resumeDeadline = r.node.monitor.GetRunningTime().Add(returnProofLifetime)
 	}
 }
 
@@ -381,9 +395,8 @@ func (m *member) bindIfProven(a *attachment) {
 }
 
 func (r *room) redirectMembers() {
-	r.proof.hasResumedSession = false
 	for _, m := range r.members.ListValues() {
-		if m.attachment == nil {
+		if m.hasResumedSession = false; m.attachment == nil {
 			continue
 		}
 		if r.writer != nil {

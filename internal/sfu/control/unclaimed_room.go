@@ -18,7 +18,7 @@ func (r *room) needsMediaProof() bool {
 
 // lacksMediaProof reports whether the previous owner may have taken the clients back. A resumed session replaces that proof.
 func (r *room) lacksMediaProof() bool {
-	return !r.proof.hasResumedSession && r.needsMediaProof() && !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia)
+	return r.needsMediaProof() && !slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.hasResumedSession || m.isSendingMedia() })
 }
 
 // isClaimAwaited reports whether the replica may lack a leave of the member that preceded a.

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,7 +80,6 @@ func checkResumeIsConfirmed(t *testing.T, c *cluster, member *client, sessionID 
 }
 
 func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSides(t *testing.T) {
-	expectedfailure.Mark(t, "an owner without the store cannot distinguish a client that the previous owner has taken back from a reloaded page")
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
 	leaving := startClientAt(c, c.Gateways[0], true, false)
 	c.Loop.RunFor(3 * time.Second)
@@ -88,6 +88,28 @@ func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSides(t *testing.
 	leaving.OnlyGateway = c.Gateways[1]
 	leaving.Disconnect()
 	checkNoResumeAfterLeave(t, c, leaving)
+}
+
+func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSidesSilently(t *testing.T) {
+	expectedfailure.Mark(t, "the owner has the same inputs as in TestMembersResumeAtAnUnclaimedOwnerAfterAllMediaHasEnded")
+	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
+	leaving := startClientAt(c, c.Gateways[0], true, false)
+	c.Loop.RunFor(3 * time.Second)
+	cutOffStandby(c, true)
+	c.Loop.RunFor(15 * time.Second)
+	leaving.OnlyGateway, leaving.IsSignallingBlocked = c.Gateways[1], true
+	c.Loop.RunFor(time.Second)
+	leaving.IsSignallingBlocked = false
+	checkNoResumeAfterLeave(t, c, leaving)
+}
+
+func TestMembersResumeAtAnUnclaimedOwnerAfterOneClientHasQuit(t *testing.T) {
+	c, clients := failOverWithoutStore(t, 1)
+	c.Loop.RunFor(7 * time.Second)
+	clients[0].IsOffline, clients[1].IsOffline = true, true
+	clients[0].Disconnect()
+	c.Loop.RunFor(20 * time.Second)
+	checkResumeIsConfirmed(t, c, clients[2], 0)
 }
 
 // killStandbysAndStore also ends Gateways[0], and runs until the standbys' grants have expired.
@@ -147,9 +169,76 @@ func TestMemberWithoutMediaResumesAtAnOwnerWithoutStandbysAndStore(t *testing.T)
 }
 
 func TestCallContinuesAfterAClientOutageThatBeginsAtTheFailover(t *testing.T) {
-	expectedfailure.Mark(t, "clients that stop sending within 4.5 s of the loss of a peer count as having followed it")
 	c, clients := failOverWithoutStore(t, 1)
 	clients[0].IsOffline, clients[1].IsOffline = true, true
 	c.Loop.RunFor(24 * time.Second)
+	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+}
+
+// The owner refuses until half of the departed clients have resumed their sessions.
+func TestClientsReturnFromAnOutageThatBeginsAtTheFailover(t *testing.T) {
+	for _, test := range []struct{ nodeCount, zoneCount, returningCount int }{{2, 2, 5}, {4, 2, 3}, {4, 2, 2}, {3, 3, 5}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: test.nodeCount, ZoneCount: test.zoneCount})
+			clients := c.StartRoom(room, 5)
+			moveToGateway(c, clients, c.Gateways[1])
+			owner, _ := c.GetRoles(room)
+			standbys := c.ListStandbys(room)
+			c.IsStoreDown = true
+			for _, p := range append(slices.Clone(c.Nodes), c.Gateways[0]) {
+				if p.Zone != standbys[len(standbys)-1].Zone {
+					p.Kill()
+				}
+			}
+			waitForMedia(t, c, time.Second, clients, owner)
+			for _, member := range clients {
+				member.IsOffline = true
+			}
+			c.Loop.RunFor(24 * time.Second)
+			// Their ICE agents have failed, so they send no media before a resume is confirmed.
+			for _, node := range c.Nodes {
+				node.BlockedClients = clients
+			}
+			returning := clients[:test.returningCount]
+			for _, member := range returning {
+				member.IsOffline, member.OnlyGateway = false, c.Gateways[1]
+			}
+			c.Loop.RunFor(4 * time.Second)
+			if actual, expected := slices.ContainsFunc(returning, (*client).IsAttached), 2*len(returning) >= len(clients); actual != expected {
+				t.Fatalf("IsAttached is %t, expected %t", actual, expected)
+			} else if expected {
+				checkAllAttached(t, c, time.Second, returning)
+			}
+		})
+	}
+}
+
+// The clients keep their sessions at the second standby, which has the store, and lose their paths to the first.
+func TestUnclaimedOwnerRefusesAClientThatHasFollowedItsStandby(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3})
+	clients := c.StartRoom(room, 2)
+	moveToGateway(c, clients, c.Gateways[0])
+	owner, first := c.GetRoles(room)
+	owner.Kill()
+	first.IsStoreBlocked, c.Gateways[1].IsStoreBlocked = true, true
+	waitForMedia(t, c, time.Second, clients, owner)
+	cutOff(c, []*process{first, c.Gateways[1]}, false)
+	waitForMedia(t, c, 3*time.Second, clients, first)
+	first.BlockedClients = clients
+	c.Loop.RunFor(15 * time.Second)
+	for _, member := range clients {
+		if reply := resumeWithSession(c, c.Gateways[1], member, member.GetSessionID()); reply.Error == nil {
+			t.Fatalf("the first reply is %s, expected an error", reply.Encode())
+		}
+	}
+}
+
+func TestCallContinuesAfterAClientOutageThatBeginsAtTheLossOfTheStandbys(t *testing.T) {
+	expectedfailure.Mark(t, "the owner has the same inputs as in TestSupersededOwnerRefusesAClientThatWasOfflineAtTheTakeover")
+	c := controltest.New(t, controltest.Options{ZoneCount: 3})
+	clients := c.StartRoom(room, 2)
+	clients[0].IsOffline, clients[1].IsOffline = true, true
+	killStandbysAndStore(c)
+	c.Loop.RunFor(8 * time.Second)
 	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
 }
