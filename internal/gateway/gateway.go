@@ -147,13 +147,13 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 }
 
 // HandleDisconnect implements wire.Handler.
-func (g *Gateway) HandleDisconnect(address string) {
+func (g *Gateway) HandleDisconnect(address string, isOrderly bool) {
 	link := g.links.Get(address)
 	if link != nil {
 		link.resetID()
 		link.restoration.handleDisconnect(g.monitor.GetRunningTime())
 	}
-	g.monitor.HandleDisconnect(address)
+	g.monitor.HandleDisconnect(address, isOrderly)
 	if link != nil {
 		link.updateState()
 	}

@@ -70,6 +70,7 @@ type Peer struct {
 	IsClosed bool
 
 	monitor             *Monitor
+	isCloseOrderly      bool
 	sendTime, closeTime eventloop.Time
 	slowUntil           eventloop.Time
 	roundTrips          roundTripFilter
@@ -138,11 +139,11 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	}
 }
 
-// HandleDisconnect takes the failure of the connection to address.
-func (m *Monitor) HandleDisconnect(address string) {
+// HandleDisconnect takes the failure of the connection to address. isOrderly is as in wire.Handler.
+func (m *Monitor) HandleDisconnect(address string, isOrderly bool) {
 	m.finishProbes(func(probe *witnessProbe) bool { return probe.request.Address == address }, wire.VerdictClosed)
 	if peer := m.peers.Get(address); peer != nil && !peer.IsClosed {
-		peer.IsClosed, peer.closeTime = true, m.loop.Now()
+		peer.IsClosed, peer.isCloseOrderly, peer.closeTime = true, isOrderly, m.loop.Now()
 		peer.SendHeartbeat()
 	}
 }
@@ -209,6 +210,9 @@ func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDe
 func (p *Peer) HasExited() bool {
 	return p.IsClosed && p.closeTime.Sub(p.GetContactTime()) < maxExitDelay
 }
+
+// HasExitedWithoutReset is HasExited for a connection that the other end has closed. A reset may be that of a firewall.
+func (p *Peer) HasExitedWithoutReset() bool { return p.HasExited() && p.isCloseOrderly }
 
 // IsUp reports whether the peer has ever replied and is not down.
 func (p *Peer) IsUp(timeout time.Duration) bool { return p.Incarnation != 0 && !p.IsDown(timeout) }

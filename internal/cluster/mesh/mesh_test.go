@@ -17,8 +17,9 @@ import (
 
 // input is one call of the handler; envelope is nil for HandleDisconnect.
 type input struct {
-	address  string
-	envelope *wire.Envelope
+	address   string
+	envelope  *wire.Envelope
+	isOrderly bool
 }
 
 type testNode struct {
@@ -29,10 +30,12 @@ type testNode struct {
 }
 
 func (n *testNode) HandleEnvelope(address string, envelope *wire.Envelope) {
-	n.inputs <- input{address, envelope}
+	n.inputs <- input{address: address, envelope: envelope}
 }
 
-func (n *testNode) HandleDisconnect(address string) { n.inputs <- input{address: address} }
+func (n *testNode) HandleDisconnect(address string, isOrderly bool) {
+	n.inputs <- input{address: address, isOrderly: isOrderly}
+}
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

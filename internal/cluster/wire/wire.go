@@ -67,6 +67,7 @@ type Network interface {
 type Handler interface {
 	HandleEnvelope(address string, envelope *Envelope)
 	// HandleDisconnect reports that the connection to address was closed,
-	// refused or timed out. A silent peer produces no prompt call.
-	HandleDisconnect(address string)
+	// refused or timed out. A silent peer produces no prompt call. isOrderly means
+	// that the other end has closed it, which a firewall's reset does not show.
+	HandleDisconnect(address string, isOrderly bool)
 }

@@ -89,8 +89,6 @@ func TestNoRequestIsConfirmedWhileALostHolderServesTheMember(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		test := newHolderLossCase(random)
 		test.lostRanks, test.affectedCount = chooseValue(random, []int{0}, []int{1}, []int{0, 1}, []int{1, 2}), chooseValue(random, 2, 5)
-		// Resets without a lost gateway are the known issue of TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember.
-		test.isSilent = test.isSilent || !test.losesGateway
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			c, clients, lost := test.startCall(t)

@@ -113,8 +113,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 }
 
 // HandleDisconnect implements wire.Handler.
-func (n *Node) HandleDisconnect(address string) {
-	n.monitor.HandleDisconnect(address)
+func (n *Node) HandleDisconnect(address string, isOrderly bool) {
+	n.monitor.HandleDisconnect(address, isOrderly)
 	if link := n.gateways.Get(address); link != nil {
 		link.breakLink()
 	}

@@ -117,7 +117,7 @@ func (r *room) updateLostStandbys(hasRemoval bool) {
 
 func (s *lostStandby) recordIfRival() {
 	r, addresses := s.link.room, []string{s.link.Address}
-	if !s.link.peer.HasExited() {
+	if !s.link.peer.HasExitedWithoutReset() {
 		r.recordVanishedMembers(addresses, s.lossTime, s.isLostTogether)
 	}
 	gatewayAddresses := mergeSorted(r.node.listGatewaysLostWith(s.lossTime, s.link.peer), r.node.listSilentGateways())

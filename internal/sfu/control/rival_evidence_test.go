@@ -137,7 +137,6 @@ func TestRecordOfARivalWithoutAGatewayLastsUntilItAnswers(t *testing.T) {
 }
 
 func TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember(t *testing.T) {
-	expectedfailure.Mark(t, "a closed connection without a lost gateway is taken for the exit of a process")
 	c, hidden, _ := cutOffOwnerWithoutGateway(t, true)
 	checkOperationCode(t, c, "remove", hidden[0], protocol.ErrorUnavailable)
 }

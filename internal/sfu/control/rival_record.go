@@ -324,10 +324,14 @@ func (r *room) updateSupersededRivals(hasRemoval bool) {
 	if owner := r.proof.previousOwner; owner != nil {
 		peers = append(peers, owner)
 	}
-	if isUnplanned := r.previousOwner != "" || r.proof.recoveryTime != 0; isUnplanned && age >= arrivalTimeout && !slices.ContainsFunc(peers, (*liveness.Peer).HasExited) {
+	if isUnplanned := r.previousOwner != "" || r.proof.recoveryTime != 0; isUnplanned && age >= arrivalTimeout {
 		silentAddresses := slices.DeleteFunc(slices.Clone(state.superseded.addresses), func(address string) bool {
 			peer := n.monitor.GetPeer(address)
-			return peer != nil && (peer.IsUp(standbyTimeout) || peer.HasExited() || peer.IsClosed && peer.AnsweredTime == 0)
+			// The previous owner may no longer be watched.
+			if owner := r.proof.previousOwner; owner != nil && owner.Address == address && !n.isPeerUp(address) {
+				peer = owner
+			}
+			return peer != nil && (peer.IsUp(standbyTimeout) || peer.HasExitedWithoutReset() || peer.IsClosed && peer.AnsweredTime == 0)
 		})
 		r.recordVanishedMembers(silentAddresses, 0, (*session).hasMissedClaim)
 	}

@@ -106,7 +106,7 @@ func (p *Process) Kill() {
 		i.wake.Stop()
 		p.instance = nil
 		for _, peer := range i.peers {
-			p.cluster.sendDisconnect(p, peer)
+			p.cluster.sendDisconnect(p, peer, true)
 		}
 	}
 }
@@ -138,7 +138,7 @@ func (p *Process) SetBlockedPeers(peers ...*Process) { p.blockedPeers = peers }
 func (p *Process) ResetConnection(peer *Process) {
 	for _, ends := range [][2]*Process{{p, peer}, {peer, p}} {
 		p.cluster.getPath(ends[0], ends[1]).queue = nil
-		p.cluster.sendDisconnect(ends[0], ends[1])
+		p.cluster.sendDisconnect(ends[0], ends[1], false)
 	}
 }
 
