@@ -33,12 +33,12 @@ func TestChecksAreRateLimitedAndStrayPacketsCounted(t *testing.T) {
 // checkReplayAfterTakeover lets a client speak and then be silent for idleDuration, and replays its last packet to the next owner.
 func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration, omitsSendTime bool) {
 	f := startCall()
-	f.clients[0].OmitsSendTime = omitsSendTime
+	f.clients[1].OmitsSendTime = omitsSendTime
 	f.loop.RunFor(2 * maxReplicaAge)
 	isSilent, deliver := false, f.hosts[f.owner.address]
 	var lastPacket []byte
 	f.hosts[f.owner.address] = func(source netip.AddrPort, packet []byte) {
-		if source == f.clients[0].address && secure.ClassifyPacket(packet) == secure.PacketRTP {
+		if source == f.clients[1].address && secure.ClassifyPacket(packet) == secure.PacketRTP {
 			if isSilent {
 				return
 			}
@@ -48,6 +48,8 @@ func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration, omitsSen
 	}
 	f.loop.RunFor(1500 * time.Millisecond)
 	isSilent = true
+	// A client that goes offline would cause a replica by itself.
+	f.loop.RunEvery(100*time.Millisecond, f.clients[1].SendReport)
 	f.loop.RunFor(idleDuration)
 	for _, change := range filterEvents[mediaplane.ReplicaChanged](f.owner) {
 		description := f.clients[change.Key.MemberID-1].Description
@@ -55,7 +57,7 @@ func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration, omitsSen
 		f.standby.HandleCommand(description)
 	}
 	f.standby.HandleCommand(mediaplane.PromoteRoom{Room: standbyRoom})
-	f.standby.HandlePacket(ice.Endpoint{Address: f.clients[0].address}, lastPacket)
+	f.standby.HandlePacket(ice.Endpoint{Address: f.clients[1].address}, lastPacket)
 	if dropped := f.standby.getDropCounters(); dropped.Duplicate != 1 {
 		t.Errorf("drops are %+v, expected 1 duplicate", dropped)
 	}

@@ -139,3 +139,10 @@ func (c *Client) handleKeys(keys secure.Keys, err error) {
 		panic(fmt.Sprintf("the handshake's keys are invalid: %v", err))
 	}
 }
+
+// SendReport sends an empty RTCP receiver report, which keeps a client without audio online.
+func (c *Client) SendReport() {
+	if packet, err := c.cipher.EncryptRTCP([]byte{0x80, 201, 0, 1, 0, 0, 0, byte(c.header.SSRC)}); err == nil {
+		c.config.Send(c.selected, packet)
+	}
+}
