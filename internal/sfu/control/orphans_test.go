@@ -68,8 +68,27 @@ func checkTimeoutAfterOwnerFailure(t *testing.T, delay time.Duration) {
 }
 
 func TestOnlyMemberTimesOutIfTheOwnerFailsSilentlyAfterItsClient(t *testing.T) {
-	for _, delay := range []time.Duration{time.Second, 3 * time.Second, 20 * time.Second} {
+	for _, delay := range []time.Duration{750 * time.Millisecond, time.Second, 3 * time.Second, 20 * time.Second} {
 		checkTimeoutAfterOwnerFailure(t, delay)
+	}
+}
+
+// Without another call, the owner receives no datagram by the time that its worker reports the clients as unreachable.
+func TestMembersTimeOutIfTheOwnerFailsSilentlyAfterAllItsClients(t *testing.T) {
+	for _, closeDelay := range []time.Duration{0, 2 * time.Second} {
+		t.Run(closeDelay.String(), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			members := c.StartRoom(room, 5)
+			c.Loop.RunFor(5 * time.Second)
+			owner, _ := c.GetRoles(room)
+			for _, member := range members {
+				member.IsOffline = true
+				c.Loop.RunAfter(closeDelay, member.Disconnect)
+			}
+			c.Loop.RunFor(closeDelay + time.Second)
+			owner.SetPaused(true)
+			c.WaitUntil(45*time.Second, "the members have timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+		})
 	}
 }
 

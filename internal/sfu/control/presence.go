@@ -106,6 +106,9 @@ func (m *member) setConnectionClosed(isClosed bool) {
 		m.state.HasClosedConnection = isClosed
 		m.markChanged(true)
 	}
+	if s := m.session; isClosed && s != nil && s.withheldReplica != nil {
+		s.handleReplica(s.withheldReplica)
+	}
 }
 
 func (m *member) hasQuit() bool { return hasClientQuit(&m.state) }

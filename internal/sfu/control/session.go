@@ -63,6 +63,8 @@ type session struct {
 	repeatEndTime        eventloop.Time
 	attempt              connectionAttempt
 	holdTimer, moveTimer *eventloop.Timer
+	// withheldReplica is the worker's latest replica if the standbys must not get it while the client's connection is open, or nil.
+	withheldReplica *mediaplane.Replica
 	// slots and encodings are repeated to a client that attaches again.
 	slots     *protocol.Slots
 	encodings *protocol.Encodings
@@ -263,10 +265,11 @@ func (s *session) handleReplica(replica *mediaplane.Replica) {
 	}
 	s.member.updateDeparture(wasSending)
 	// The next owner would not wait for a client that only this node has lost.
-	if previous != nil && replica.Media.IsUnreachable && s.member.room.node.mayHaveLostClients() {
+	if previous != nil && replica.Media.IsUnreachable && !s.member.state.HasClosedConnection && s.member.room.node.mayHaveLostClients() {
+		s.withheldReplica = replica
 		return
 	}
-	s.state.Replica = replica
+	s.state.Replica, s.withheldReplica = replica, nil
 	if previous == nil {
 		s.member.room.node.recordNewConnection()
 		s.member.markChanged(true)
