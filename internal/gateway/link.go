@@ -143,6 +143,9 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	if reply.BrokenLinkID == l.peer.LinkID || hasRestarted {
 		l.resetID()
 	}
+	if l.incarnation != reply.Incarnation {
+		l.sendKnownGateways()
+	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
 	l.storeFormat = cmp.Or(reply.CommonStoreFormat, reply.StoreFormat)
 	l.handleRoomVersions(reply.RoomVersions)
@@ -154,6 +157,20 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	}
 	l.updateSupersessions(reply, hasRestarted, hasBeenReset)
 	l.updateState()
+}
+
+// sendKnownGateways names the gateways of every node, lost ones included. A node that has started during a partition has no other sign of it.
+func (l *nodeLink) sendKnownGateways() {
+	var addresses []string
+	isListed := map[uint64]bool{}
+	for _, link := range l.gateway.linkList {
+		if list := link.peer.Gateways; !isListed[list.Digest] {
+			isListed[list.Digest], addresses = true, append(addresses, list.Addresses...)
+		}
+	}
+	if slices.Sort(addresses); len(addresses) > 0 {
+		l.gateway.config.Network.Send(l.peer.Address, &wire.Envelope{KnownGateways: slices.Compact(addresses)})
+	}
 }
 
 // resetID abandons every attachment, because messages may have been lost.

@@ -31,6 +31,15 @@ func (n *Node) listGatewayAddresses(isSelected func(*gatewayLink) bool) (address
 	return addresses
 }
 
+// handleKnownGateways takes addresses, which include those of the gateways that were lost just before this node started.
+func (n *Node) handleKnownGateways(addresses []string) {
+	if n.remembersEarlierGateways() {
+		n.earlierGateways = mergeSorted(n.earlierGateways, addresses)
+	}
+}
+
+func (n *Node) remembersEarlierGateways() bool { return n.loop.Now().Sub(n.startTime) < gatewayMemory }
+
 func (l *gatewayLink) isLost() bool { return l.hasExited || l.isSilent() }
 
 func (n *Node) isGatewayUnreachable(address string) bool {
@@ -46,6 +55,9 @@ func (n *Node) listGatewaysLostWith(lossTime eventloop.Time, peers ...*liveness.
 	})
 	for _, peer := range peers {
 		addresses = append(addresses, peer.Gateways.Addresses...)
+	}
+	if lossTime < n.startTime && n.remembersEarlierGateways() {
+		addresses = append(addresses, n.earlierGateways...)
 	}
 	return slices.DeleteFunc(mergeSorted(addresses), func(address string) bool { return !n.isGatewayUnreachable(address) })
 }

@@ -81,6 +81,8 @@ type Node struct {
 	gateways     sorted.Map[string, *gatewayLink]
 	lookups      map[string]*lookup
 	archive      *restoration.Archive
+	// earlierGateways are the addresses of those that some node had at this one's start.
+	earlierGateways []string
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
 	// roomsAwaitingReply have attachments that wait for a standby's heartbeat reply.

@@ -142,7 +142,6 @@ func TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember(t *t
 }
 
 func TestRemovalIsUnavailableIfTheOwnerRestartsAtTheStartOfAPartition(t *testing.T) {
-	expectedfailure.Mark(t, "the owner exits before it has written the record, and its successor never knew the lost gateway")
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	moveToGateway(c, clients, c.Gateways[0])
 	side := append(c.ListStandbys(room), c.Gateways[0])
@@ -152,6 +151,61 @@ func TestRemovalIsUnavailableIfTheOwnerRestartsAtTheStartOfAPartition(t *testing
 	c.Loop.RunFor(10 * time.Second)
 	checkIsForwarded(t, side[0], clients[0])
 	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
+// checkEndAfterOwnerRestart cuts off both standbys with two members, and restarts the owner after delay.
+func checkEndAfterOwnerRestart(t *testing.T, test holderLossCase, delay time.Duration) {
+	test.lostRanks = []int{1, 2}
+	c, clients, lost := test.startCall(t)
+	owner, _ := c.GetRoles(room)
+	hidden := clients[:2]
+	moveToGateway(c, hidden, c.Gateways[0])
+	c.Gateways[0].IsStoreBlocked = test.losesGateway
+	for _, member := range hidden {
+		member.OnlyGateway, member.IsSignallingBlocked = c.Gateways[0], !test.losesGateway
+	}
+	for _, p := range lost {
+		p.BlockedClients = clients[2:]
+	}
+	cutOffWithoutGateway(c, lost, hidden, !test.isSilent)
+	c.Loop.RunFor(delay)
+	owner.Restart()
+	c.Loop.RunFor(10 * time.Second)
+	checkIsForwarded(t, lost[0], hidden[0])
+	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorUnavailable)
+}
+
+func TestEndIsUnavailableIfTheOwnerRestartsInTheFirstSecondOfAPartition(t *testing.T) {
+	for _, test := range []holderLossCase{
+		{nodeCount: 3, losesGateway: true}, {nodeCount: 3, losesGateway: true, isSilent: true},
+		{nodeCount: 6, losesGateway: true, isSilent: true}, {nodeCount: 6}, {nodeCount: 6, isSilent: true},
+	} {
+		for _, delay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%+v, delay %s", test, delay), func(t *testing.T) { checkEndAfterOwnerRestart(t, test, delay) })
+		}
+	}
+}
+
+func TestEndIsUnavailableIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway(t *testing.T) {
+	expectedfailure.Mark(t, "the new node has the same inputs as in TestStoreReturnsToItsInitialSize, in which the holder has exited")
+	checkEndAfterOwnerRestart(t, holderLossCase{nodeCount: 3}, 0)
+}
+
+func TestEndIsConfirmedAfterEveryNodeHasCrashedAndOneHasReturned(t *testing.T) {
+	for _, losesGateway := range []bool{false, true} {
+		c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+		for _, node := range c.Nodes {
+			node.Kill()
+		}
+		if losesGateway {
+			c.Gateways[0].Kill()
+		} else {
+			clients[0].IsOffline, clients[1].IsOffline = true, true
+		}
+		owner.Restart()
+		c.Loop.RunFor(10 * time.Second)
+		checkOperationCode(t, c, "end", clients[0], "")
+	}
 }
 
 // checkEndAfterMembersVanish applies fault to the owner just as two of three members go offline for good.

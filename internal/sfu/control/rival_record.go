@@ -240,7 +240,8 @@ func (m *member) hasSignalledSince(lossTime eventloop.Time) bool {
 func (s *session) hasMissedClaim() bool {
 	m, r := s.member, s.member.room
 	if r.proof.recoveryTime == 0 {
-		return s.isInherited && !s.wasOfflineAtTakeover && !s.hasInput
+		// The previous owner has reported a client that followed a lost standby as offline.
+		return s.isInherited && !s.hasInput && (!s.wasOfflineAtTakeover || r.proof.rivals.hasSupersededStandby)
 	}
 	return !m.hasJoinedThisOwner() && m.connectTime == 0 && s.state.RemoteFingerprint == "" && r.node.loop.Now().Sub(s.startTime) >= departureDelay
 }
