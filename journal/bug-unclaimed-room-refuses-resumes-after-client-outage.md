@@ -35,3 +35,5 @@ A first attempt examined the member's session only at its resume. It passed in v
 
 **Open.** The owner refuses resumes if the room's clients send it no packets, as listeners without a speaker do behind a gateway of commit 7f5a4ee: 2 or 3 of 6 such rooms in the script.
 It also does if their outage begins within 4.5 s of the hosts' failure. A superseded owner has the same inputs in both cases, so no fix was built. Both have an expected failure in that test file.
+
+**Later.** That [outage](bug-client-outage-at-failover.md) and the [change of sides](bug-resume-confirmed-after-change-of-sides.md) are partly fixed.

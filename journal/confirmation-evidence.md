@@ -34,7 +34,21 @@ In each row the owner observes the same in both columns, so one answer is wrong 
 | Answered wrongly, or not confirmed | Answered correctly | Attempt |
 |---|---|---|
 | Several members vanish with a host, or with a silent node: 503 | They continue beyond a partition | [Self-fencing](bug-cut-off-owner-keeps-forwarding.md), which silenced calls |
-| A firewall resets a node's connections, and no gateway's: 200 | Its process exits as two members vanish | Ignoring closed connections fixed it, and failed `TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit` |
-| The remaining owner restarts before it has written the record: 200 | Every node crashes, and one does not return | Recording every unreachable holder at a new node's claim fixed it, and failed `TestStoreReturnsToItsInitialSize` |
+| A proxy closes a node's connections, and no gateway's: 200 | Its process exits as two members vanish | Ignoring closed connections fixed it, and failed `TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit`. [Resets are fixed](bug-reset-holder-taken-for-exited.md). |
+| The remaining owner restarts before it has written the record, and [no gateway is lost](bug-restarted-owner-forgets-partition.md): 200 | Every node crashes, and one does not return | Recording every unreachable holder at a new node's claim fixed it, and failed `TestStoreReturnsToItsInitialSize` |
 | A partition lasts over 24 hours: 404 | A host is gone for good | Self-fencing |
 | Nodes in two of three zones and a gateway crash, in a room without media: 503 | They confirm resumes beyond a partition | None. Two of nine nodes do count themselves as a majority, so that resumes continue while the store is down. |
+
+## Evidence that a lost host has stopped
+
+A later search for such evidence, to end the lasting 503 of the first row, found none. The lost side must [continue its call](bug-cut-off-owner-keeps-forwarding.md) for any length of time, and a crashed host sends as little as one that is cut off.
+
+| Candidate | Why it fails |
+|---|---|
+| An orderly close of the node's and the gateway's connections | A host that crashes sends none. It would pass the two tests that model the crash by killing processes, and make the 200 false behind a proxy that closes connections. |
+| A refused connection, or an unreachable media port | A firewall causes both |
+| The host's store member or registration is gone | A partition has that effect too |
+| The members have joined again | Their first devices can still be in the call |
+| A later meeting has begun | [Undone](bug-join-confirms-repeated-end.md) |
+
+What does prove it is in use: an answer from any process at the node's address, the return of the gateway, an announced exit, and a resume or leave of the members themselves.

@@ -159,7 +159,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	l.updateState()
 }
 
-// sendKnownGateways names the gateways of every node, lost ones included. A node that has started during a partition has no other sign of it.
+// sendKnownGateways names the gateways that only other nodes have listed, lost ones included. A node that has started during a partition has no other sign of it.
 func (l *nodeLink) sendKnownGateways() {
 	var addresses []string
 	isListed := map[uint64]bool{}
@@ -168,6 +168,7 @@ func (l *nodeLink) sendKnownGateways() {
 			isListed[list.Digest], addresses = true, append(addresses, list.Addresses...)
 		}
 	}
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(l.peer.Gateways.Addresses, address) })
 	if slices.Sort(addresses); len(addresses) > 0 {
 		l.gateway.config.Network.Send(l.peer.Address, &wire.Envelope{KnownGateways: slices.Compact(addresses)})
 	}

@@ -141,6 +141,19 @@ func TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember(t *t
 	checkOperationCode(t, c, "remove", hidden[0], protocol.ErrorUnavailable)
 }
 
+func TestRemovalIsUnavailableIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway(t *testing.T) {
+	expectedfailure.Mark(t, "the new owner has the same inputs as in TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit")
+	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients[0].IsSignallingBlocked, clients[1].IsSignallingBlocked = true, true
+	cutOffWithoutGateway(c, []*process{owner}, clients[:2], true)
+	for _, peer := range owner.RefusedPeers {
+		owner.CloseConnection(peer)
+	}
+	c.Loop.RunFor(6 * time.Second)
+	checkIsForwarded(t, owner, clients[0])
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
 func TestRemovalIsUnavailableIfTheOwnerRestartsAtTheStartOfAPartition(t *testing.T) {
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	moveToGateway(c, clients, c.Gateways[0])

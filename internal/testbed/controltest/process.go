@@ -142,6 +142,12 @@ func (p *Process) ResetConnection(peer *Process) {
 	}
 }
 
+// CloseConnection ends the connection between two processes in an orderly way at both ends, as a proxy can.
+func (p *Process) CloseConnection(peer *Process) {
+	p.cluster.sendDisconnect(p, peer, true)
+	p.cluster.sendDisconnect(peer, p, true)
+}
+
 // Run calls callback on the process's loop.
 func (p *Process) Run(callback func()) { p.instance.post(callback) }
 

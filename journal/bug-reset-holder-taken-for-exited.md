@@ -1,0 +1,16 @@
+# A removal was confirmed beside a node whose connections were reset
+
+**Found by** a developer (a model), as the remainder of [an earlier fix](bug-partition-without-gateway-confirmed.md). A firewall reset the owner's connections and no gateway's, and two members reached only that owner.
+With real processes an end answered 200, and 100 of the next 100 audio frames arrived.
+
+**Cause.** Any prompt failure of a connection counted as the exit of the process, which exempts a holder from the rule about vanished members. The previous owner's exit also exempted its silent standbys.
+
+**Fix.** The mesh reports whether the other end has closed the connection. The kernel does so at an exit, while a firewall sends a reset. Only such a close exempts a holder, and only that holder.
+The script now gets 503, and still 200 if the owner is killed instead. `TestNoRequestIsConfirmedWhileALostHolderServesTheMember` no longer omits resets without a gateway. Both sweeps pass with 400 cases.
+
+**Cost.** A process that is killed with unread input also sends a reset. If two members vanish for good just then, and it never restarts, that room's end answers 503, as after a silent failure.
+
+**Test.** `TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember`, and `TestOnlyACloseByThePeerIsOrderly` for real sockets.
+
+**Still open.** A proxy that closes the connections between nodes looks like an exit: `TestRemovalIsUnavailableIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway`.
+And after 4 s without an owner the gateways close the members' connections, so hidden members look like those who have quit during an outage.
