@@ -28,6 +28,8 @@ const (
 	// maxDialsPerTick paces the connections to newly registered nodes. Thousands of TLS
 	// handshakes at once would all time out; a lower limit delays a gateway's start.
 	maxDialsPerTick = 25
+	// knownGatewaysPeriod is how long a new node's heartbeats have KnownGateways. It exceeds two heartbeat intervals, since a reply may be to a witness's probe.
+	knownGatewaysPeriod = 5 * time.Second
 	// unregisterDelay is how long a dead node stays in the registry. A node that
 	// is removed while it runs registers again.
 	unregisterDelay = time.Minute
@@ -40,6 +42,8 @@ type nodeLink struct {
 	addressHash uint64
 	incarnation uint64
 	routes      sorted.Map[string, *route]
+	// firstReplyTime is when incarnation first answered.
+	firstReplyTime eventloop.Time
 	// isDown is the state that routes were last told.
 	isDown bool
 	// unstableUntil is unstablePeriod after the end of the node's latest silence.
@@ -144,7 +148,9 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 		l.resetID()
 	}
 	if l.incarnation != reply.Incarnation {
-		l.sendKnownGateways()
+		l.peer.KnownGateways, l.firstReplyTime = l.listOtherGateways(), l.gateway.loop.Now()
+	} else if reply.SendTime.Sub(l.firstReplyTime) > knownGatewaysPeriod {
+		l.peer.KnownGateways = nil
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
 	l.storeFormat = cmp.Or(reply.CommonStoreFormat, reply.StoreFormat)
@@ -159,19 +165,16 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	l.updateState()
 }
 
-// sendKnownGateways names the gateways that only other nodes have listed, lost ones included. A node that has started during a partition has no other sign of it.
-func (l *nodeLink) sendKnownGateways() {
-	var addresses []string
-	isListed := map[uint64]bool{}
+// listOtherGateways returns the gateways that only other nodes have listed, lost ones included. A node that has started during a partition has no other sign of it.
+func (l *nodeLink) listOtherGateways() (addresses []string) {
+	isListed := map[uint64]bool{l.peer.Gateways.Digest: true}
 	for _, link := range l.gateway.linkList {
 		if list := link.peer.Gateways; !isListed[list.Digest] {
 			isListed[list.Digest], addresses = true, append(addresses, list.Addresses...)
 		}
 	}
-	addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(l.peer.Gateways.Addresses, address) })
-	if slices.Sort(addresses); len(addresses) > 0 {
-		l.gateway.config.Network.Send(l.peer.Address, &wire.Envelope{KnownGateways: slices.Compact(addresses)})
-	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return slices.Contains(l.peer.Gateways.Addresses, address) })
 }
 
 // resetID abandons every attachment, because messages may have been lost.

@@ -20,6 +20,8 @@ type Heartbeat struct {
 	IsSaturated bool
 	// GatewayDigest is that of the latest GatewayList that the sender has from the node, or 0.
 	GatewayDigest uint64
+	// KnownGateways is set by a gateway after a node's first reply. It has the addresses that are only in other nodes' GatewayLists.
+	KnownGateways []string
 	// ExitIncarnation is that of a node that has drained and is about to exit, and otherwise 0.
 	ExitIncarnation uint64
 }
@@ -49,7 +51,7 @@ type HeartbeatReply struct {
 	RoomVersions RoomVersions
 	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
 	HasUnwrittenCopies bool
-	// Gateways is set for a node whose Heartbeat has another digest. An older program omits it.
+	// Gateways is set if the Heartbeat has another digest. An older program omits it.
 	Gateways *GatewayList
 }
 

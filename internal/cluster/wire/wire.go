@@ -11,8 +11,6 @@ type Envelope struct {
 	WitnessRequest *WitnessRequest
 	WitnessReply   *WitnessReply
 	Alert          *Alert
-	// KnownGateways goes from a gateway to a node that first answers it. It has the addresses that are only in other nodes' GatewayLists.
-	KnownGateways []string
 
 	// StoreStatus is from a gateway, during a restoration of the store and at its end.
 	StoreStatus  *StoreStatus

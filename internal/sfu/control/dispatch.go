@@ -35,8 +35,6 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.Alert != nil:
 		n.sendToGateways(envelope)
-	case envelope.KnownGateways != nil:
-		n.handleKnownGateways(envelope.KnownGateways)
 	case envelope.StoreStatus != nil:
 		n.store.MergeStatus(*envelope.StoreStatus)
 	case envelope.AwaitedRooms != nil:

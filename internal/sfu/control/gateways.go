@@ -95,6 +95,7 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation, StoreFormat: schema.LatestFormat}
 	n.monitor.RecordFormat(address, heartbeat.StoreFormat)
+	n.handleKnownGateways(heartbeat.KnownGateways)
 	if heartbeat.ExitIncarnation != 0 {
 		n.handleAnnouncedExit(address, heartbeat.ExitIncarnation)
 	}

@@ -33,7 +33,7 @@ func (n *Node) listGatewayAddresses(isSelected func(*gatewayLink) bool) (address
 
 // handleKnownGateways takes addresses, which include those of the gateways that were lost just before this node started.
 func (n *Node) handleKnownGateways(addresses []string) {
-	if n.remembersEarlierGateways() {
+	if len(addresses) > 0 && n.remembersEarlierGateways() {
 		n.earlierGateways = mergeSorted(n.earlierGateways, addresses)
 	}
 }
