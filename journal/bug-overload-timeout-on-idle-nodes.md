@@ -26,10 +26,10 @@ That attempt was committed as 625d37d and reverted too, after an independent tes
 |---|---|---|
 | One of three nodes runs out of CPU gradually, beside idle standbys: audio loss | 12, 21, 16, 0.1% | 0.8, 0.1, 0.1% |
 | The same: rejoins | 1,689, 2,635, 2,170, 14 | 33, 5, 12 |
-| Every node is saturated: needless takeovers | 0, 0, 69 | 323, 0, 68 |
-| The same: audio loss | 62, 60, 54% | 54, 45, 59% |
+| Every node is saturated, and one is killed or hangs: needless takeovers in 8 runs | 175 | 1,598 |
+| The same: audio loss | 45 to 62% | The same range |
 | A saturated node hangs: audio gap | 2.4 s | 0.64 s |
 
-The takeover after 450 ms is what moves calls off a slow node. Our wrong guess was that fewer takeovers mean better calls: where every node is saturated, the members heard no more with the longer timeout.
+The takeover after 450 ms is what moves calls off a slow node. Our wrong guess was that fewer takeovers mean better calls: where every node is saturated, the members heard no more with the longer timeout. A hang in that state broke promise 3 either way, with 20 to 101 violations in 4 of 5 pairs of runs.
 
 **Test.** `TestOwnerWithSpareCPUIsTakenOverWithinDampedTimeout`. Its three cases failed before.
