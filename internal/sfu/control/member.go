@@ -45,6 +45,8 @@ type member struct {
 	stalledSessionTime eventloop.Time
 	// departureTime is when its media stopped, if a node beyond a partition could then have taken the room, and otherwise 0.
 	departureTime eventloop.Time
+	// mediaEndTime is when its media last stopped while it counted as a proof of ownership, or 0.
+	mediaEndTime eventloop.Time
 	// hasResumedSession means that its client has attached with a session of this node, and has not quit or been sent away since.
 	// No previous owner had then taken the call back. After an outage, that client needs signalling to restore its media.
 	hasResumedSession bool

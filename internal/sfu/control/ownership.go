@@ -49,7 +49,9 @@ type ownershipProof struct {
 	isReplicaExpired bool
 	// hasInheritedPath means that this node had a checked path to a client at its unplanned takeover.
 	hasInheritedPath bool
-	idleStandby      idleStandby
+	// mediaEndTime, on the loop's clock, is when the last sender of an unclaimed room stopped, or 0 while one sends.
+	mediaEndTime eventloop.Time
+	idleStandby  idleStandby
 	// standbyLossTime, on the loop's clock, is when the latest standby to fail last answered.
 	standbyLossTime eventloop.Time
 	// hasLostClients means that it seems to have taken the clients without the store, so that a write proves nothing.
@@ -238,6 +240,7 @@ func (r *room) updateDoubt() {
 // updateDeparture sets departureTime when the member's media stops or starts. A client that exits has closed its connection
 // by the time that its silence is reported. One that follows a standby waits longer than that before it leaves its gateway.
 func (m *member) updateDeparture(wasSending bool) {
+	m.updateMediaEnd(wasSending)
 	switch {
 	case m.isSendingMedia():
 		m.departureTime = 0

@@ -18,7 +18,28 @@ func (r *room) needsMediaProof() bool {
 
 // lacksMediaProof reports whether the previous owner may have taken the clients back. A resumed session replaces that proof.
 func (r *room) lacksMediaProof() bool {
-	return r.needsMediaProof() && !slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.hasResumedSession || m.isSendingMedia() })
+	return r.needsMediaProof() && !slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
+		return m.wasPresentAtMediaEnd() && (m.hasResumedSession || m.isSendingMedia())
+	})
+}
+
+// wasPresentAtMediaEnd reports whether the room has media, or the member was among its last senders.
+// The previous owner takes a call back without the clients that are offline, so their return proves nothing.
+func (m *member) wasPresentAtMediaEnd() bool {
+	endTime := m.room.proof.mediaEndTime
+	return endTime == 0 || endTime.Sub(m.mediaEndTime) < departureDelay
+}
+
+func (m *member) updateMediaEnd(wasSending bool) {
+	switch r := m.room; {
+	case r.writer != nil || !m.wasPresentAtMediaEnd():
+	case m.isSendingMedia():
+		r.proof.mediaEndTime = 0
+	case wasSending:
+		if m.mediaEndTime = r.node.loop.Now(); !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia) {
+			r.proof.mediaEndTime = m.mediaEndTime
+		}
+	}
 }
 
 // isClaimAwaited reports whether the replica may lack a leave of the member that preceded a.

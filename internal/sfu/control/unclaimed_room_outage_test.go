@@ -242,3 +242,54 @@ func TestCallContinuesAfterAClientOutageThatBeginsAtTheLossOfTheStandbys(t *test
 	c.Loop.RunFor(8 * time.Second)
 	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
 }
+
+// The previous owner takes the call back without the clients that are offline, so their return proves nothing.
+func TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheOthersWereTakenBack(t *testing.T) {
+	for _, outageDelay := range []time.Duration{-2 * time.Second, 1500 * time.Millisecond, 5 * time.Second} {
+		for gatewayIndex := range 2 {
+			t.Run(fmt.Sprintf("outage after %s, gateway %d", outageDelay, gatewayIndex), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+				others := []*client{startClientAt(c, c.Gateways[1], true, false), startClientAt(c, c.Gateways[1], true, false)}
+				offline := startClientAt(c, c.Gateways[gatewayIndex], true, false)
+				c.Loop.RunAfter(5*time.Second+outageDelay, func() { offline.IsOffline = true })
+				c.Loop.RunFor(5 * time.Second)
+				owner, rival := cutOffStandby(c, true)
+				waitForMedia(t, c, time.Second, others, owner)
+				waitForMedia(t, c, 12*time.Second, others, rival)
+				c.Loop.RunFor(10 * time.Second)
+				offline.IsOffline, offline.OnlyGateway = false, c.Gateways[0]
+				if c.Loop.RunFor(6 * time.Second); offline.IsAttached() {
+					t.Fatalf("the client is attached at %s, expected a refusal", offline.GetGateway().Address)
+				}
+				offline.OnlyGateway = nil
+				c.WaitUntil(5*time.Second, "the client has media from the owner", func() bool { return offline.GetMediaNode() == owner })
+			})
+		}
+	}
+}
+
+func TestClientsReturnFromOverlappingOutagesAtAnUnclaimedOwner(t *testing.T) {
+	for gatewayIndex := range 2 {
+		for _, isSignallingBlocked := range []bool{false, true} {
+			t.Run(fmt.Sprintf("gateway %d, signalling blocked %t", gatewayIndex, isSignallingBlocked), func(t *testing.T) {
+				c, clients := failOverWithoutStore(t, gatewayIndex)
+				for _, member := range clients {
+					member.IsSignallingBlocked = isSignallingBlocked
+				}
+				for _, member := range clients[:2] {
+					c.Loop.RunFor(7 * time.Second)
+					member.IsOffline = true
+				}
+				for _, member := range clients {
+					c.Loop.RunFor(7 * time.Second)
+					member.IsOffline, member.IsSignallingBlocked = false, false
+				}
+				checkAllAttached(t, c, 5*time.Second, clients)
+				clients[1].IsOffline = true
+				clients[1].Disconnect()
+				c.Loop.RunFor(7 * time.Second)
+				checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+			})
+		}
+	}
+}
