@@ -109,3 +109,22 @@ func TestMemberWhoseOnlyGatewayHasExitedIsKeptThroughARollingRestart(t *testing.
 	c.Loop.RunFor(10 * time.Minute)
 	checkMemberCount(t, c, 1)
 }
+
+func TestMembersOfACutOffOwnerDoNotTimeOutAfterItsStandbysHaveRestarted(t *testing.T) {
+	expectedfailure.Mark(t, "each side has the same inputs as after a crash of the other, in which one must continue the call and the other time out its members")
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := c.StartRoom(room, 2)
+	moveToGateway(c, clients, c.Gateways[0])
+	owner, _ := c.GetRoles(room)
+	standbys := c.ListStandbys(room)
+	owner.IsStoreBlocked, c.Gateways[0].IsStoreBlocked = true, true
+	cutOff(c, []*process{owner, c.Gateways[0]}, false)
+	for _, standby := range standbys {
+		standby.Restart()
+	}
+	c.Loop.RunFor(8 * time.Second)
+	checkAllAttached(t, c, 15*time.Second, []*client{startClientAt(c, c.Gateways[1], true, false)})
+	c.Loop.RunFor(40 * time.Second)
+	checkAllAttached(t, c, time.Second, clients)
+	checkMemberCount(t, c, 3)
+}

@@ -1,0 +1,15 @@
+# Members with working media time out beyond a partition
+
+**Found by** an independent tester (a model), with real processes; 7f5a4ee has it too. A partition cut off an owner and a gateway, and both standbys restarted. A join on the store's side had the room claimed without a replica.
+The earlier members kept their media at the old owner, never saw the newcomer, and got `left` with `timeout` when the partition ended.
+
+**Cause.** No standby took the clients, so nothing showed the old owner that it was superseded. The new owner never heard of them.
+
+**Open.** The old owner has the same inputs as after a crash of the other zones, and must continue the call. The new owner has the same as after a crash of the old one whose clients have vanished, and must time them out.
+
+| Option, not built | Why not |
+|---|---|
+| Keep the members that the record of rivals names | Vanished members stay listed for 24 hours after a host's crash |
+| The old owner sends its clients to the other gateways | The first one there causes the claim. That splits calls that are whole today, and drops each client that reaches only the cut-off gateway. |
+
+**Test.** `TestMembersOfACutOffOwnerDoNotTimeOutAfterItsStandbysHaveRestarted` is an expected failure.
