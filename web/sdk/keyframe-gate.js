@@ -1,5 +1,5 @@
 import { gateKeyframes } from './keyframe-transform.js';
-import { createTrustedUrl, startWorker, waitForWorker } from './worker.js';
+import { createWithTrustedUrl, startWorker, waitForWorker } from './worker.js';
 
 /**
  * A keyframe that has entered a slot's transform. The slot is blocked at one that changes its member.
@@ -11,9 +11,8 @@ const WORKER_SOURCE = `onrtctransform = (event) => (${gateKeyframes})(event.tran
 /** Bundlers recognize this form of the call, and emit the worker's file. */
 const createModuleWorker = () => new Worker(new URL('./keyframe-worker.js', import.meta.url), { type: 'module' });
 
-/** Trusted Types refuse the form that bundlers recognize. */
-const createTrustedModuleWorker = () =>
-  new Worker(createTrustedUrl(new URL('./keyframe-worker.js', import.meta.url).href), { type: 'module' });
+/** Trusted Types refuse that form, and bundlers emit no usable worker for any other. */
+const createTrustedModuleWorker = () => createWithTrustedUrl(createModuleWorker);
 
 /** Holds the first keyframe of a slot's next member ahead of the decoder, until the page has released the slot. */
 export class KeyframeGate {

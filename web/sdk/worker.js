@@ -5,7 +5,7 @@ let trustedTypesPolicy;
  * Returns `url` as a TrustedScriptURL, or unchanged if the browser lacks Trusted Types or the page refuses the policy.
  * @param {string} url The URL of one of the SDK's own workers, never an application's input.
  */
-export function createTrustedUrl(url) {
+function createTrustedUrl(url) {
   try {
     trustedTypesPolicy ??= Reflect.get(globalThis, 'trustedTypes')?.createPolicy('steadycall', {
       createScriptURL: String,
@@ -14,6 +14,23 @@ export function createTrustedUrl(url) {
     // The page can still accept a string, directly or through its default policy.
   }
   return trustedTypesPolicy?.createScriptURL(url) ?? url;
+}
+
+/**
+ * Calls `createWorker` with a global `Worker` that makes its URL trusted. Only that call of the constructor gets
+ * the URL that a bundler has given the worker. The call is synchronous, so no other script sees the substitution.
+ * @param {() => Worker} createWorker Constructs one of the SDK's own workers.
+ */
+export function createWithTrustedUrl(createWorker) {
+  const PageWorker = Worker;
+  Reflect.set(globalThis, 'Worker', function (/** @type {URL} */ url, /** @type {WorkerOptions} */ options) {
+    return new PageWorker(createTrustedUrl(String(url)), options);
+  });
+  try {
+    return createWorker();
+  } finally {
+    Reflect.set(globalThis, 'Worker', PageWorker);
+  }
 }
 
 /**
