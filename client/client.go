@@ -123,7 +123,7 @@ func (r *Room) buildConfig(options Options) sdk.Config {
 	return sdk.Config{
 		Token: options.Token, Name: options.Name, Publishing: options.Publishing,
 		VideoSlots: options.VideoSlots, IsSignallingOnly: options.IsSignallingOnly,
-		Uplink: uplink.Config{Camera: options.Camera, Screen: options.Screen},
+		Uplink: uplink.Config{Camera: options.Camera, Screen: options.Screen, HasCustomLayers: true},
 		Downlink: downlink.Config{
 			Capabilities:     profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true},
 			HandleAudioFrame: r.delivery.queueAudio, HandleVideoFrame: r.delivery.queueVideo,

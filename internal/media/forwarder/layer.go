@@ -6,6 +6,7 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
 )
 
 const (
@@ -15,17 +16,6 @@ const (
 	maxFrameCost = 400 * time.Millisecond
 	// packetHeaderSize is the typical overhead of a forwarded packet, from IP to payload descriptor.
 	packetHeaderSize = 74
-)
-
-// layerDefaults are assumed until a layer's packets tell otherwise.
-type layerDefaults struct {
-	height  int
-	bitrate bwe.Bitrate
-}
-
-var (
-	cameraDefaults = [allocator.LayerCount]layerDefaults{{180, 120 * bwe.Kbps}, {360, 500 * bwe.Kbps}, {720, 1500 * bwe.Kbps}}
-	screenDefaults = [allocator.LayerCount]layerDefaults{{540, 200 * bwe.Kbps}, {1080, 1200 * bwe.Kbps}, {1080, 1200 * bwe.Kbps}}
 )
 
 // layer is what a track has learned about one simulcast or spatial layer.
@@ -63,10 +53,10 @@ type layer struct {
 	keyframePositions [keyframeHistoryLength]picturePosition
 }
 
-func newLayer(defaults layerDefaults) layer {
-	cost := defaults.bitrate.Scale(1.1)
+func newLayer(defaults profile.DefaultLayer) layer {
+	cost := defaults.Bitrate.Scale(1.1)
 	return layer{
-		height: defaults.height, frameInterval: 33 * time.Millisecond,
+		height: defaults.Height, frameInterval: 33 * time.Millisecond,
 		costs: [...]bwe.Bitrate{cost.Scale(0.4), cost.Scale(0.6), cost},
 	}
 }

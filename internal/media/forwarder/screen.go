@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -63,7 +64,7 @@ func (t *track) getIdleRequestTime() eventloop.Time {
 
 // roundScreenLimit returns bitrate as a limit of the lowest layer, or 0 if it limits nothing.
 func roundScreenLimit(bitrate bwe.Bitrate) bwe.Bitrate {
-	if bitrate >= screenDefaults[0].bitrate {
+	if bitrate >= profile.ScreenDefaults[0].Bitrate {
 		return 0
 	}
 	return max(bitrate/screenLimitStep, 2) * screenLimitStep
@@ -88,7 +89,7 @@ func (t *tile) getScreenLimit(now eventloop.Time) bwe.Bitrate {
 	default:
 		// One receiver does not take the layer below half of its bitrate.
 		bitrate := link.estimate.Scale(screenLinkShare) - audioStreamBitrate
-		return roundScreenLimit(max(bitrate, screenDefaults[0].bitrate.Scale(minLayerShare)))
+		return roundScreenLimit(max(bitrate, profile.ScreenDefaults[0].Bitrate.Scale(minLayerShare)))
 	}
 }
 

@@ -23,14 +23,6 @@ const (
 
 const (
 	initialUplinkEstimate = 2 * bwe.Mbps
-	// uplinkShare of the estimate, less the loss rate, goes to the encoders. The
-	// rest is for headers and keyframes; at 0.95 the keyframe rate doubles.
-	uplinkShare = 0.8
-	// uplinkAudioBitrate is a voice with its redundancy, less what the other margins cover.
-	uplinkAudioBitrate = 70 * bwe.Kbps
-	// pacingGain lets a frame leave faster than the estimate, so that it waits
-	// in no pacer and its packets measure the link.
-	pacingGain = 2
 	// minUplinkLimit stops every upper layer. A lower REMB would also starve the
 	// lowest one, because a browser paces video at that rate less its audio.
 	minUplinkLimit = 280 * bwe.Kbps
@@ -108,7 +100,7 @@ func (s *steering) initialize(u *uplink, replica *Replica) {
 		s.estimator, s.isActive = *bwe.NewBacklogEstimator(replica.UplinkEstimate, replica.UplinkLossRate), true
 		s.congestionTime = u.participant.engine.loop.Now()
 		s.restorationEnd = s.congestionTime.Add(restorationTime)
-		s.limit = max(replica.UplinkEstimate.Scale(pacingGain), minUplinkLimit)
+		s.limit = max(replica.UplinkEstimate.Scale(profile.UplinkPacingGain), minUplinkLimit)
 	}
 }
 
@@ -206,7 +198,7 @@ func (s *steering) updateEstimate(now eventloop.Time) {
 
 // updateLimit sends a lower REMB at once, and leaves a higher one to the next tick.
 func (s *steering) updateLimit(now eventloop.Time) {
-	limit := s.estimator.GetEstimate().Scale(pacingGain)
+	limit := s.estimator.GetEstimate().Scale(profile.UplinkPacingGain)
 	switch {
 	case !s.isSteered(now):
 		limit = bwe.MaxEstimate
@@ -230,7 +222,7 @@ func (s *steering) getVideoBudget(now eventloop.Time) bwe.Bitrate {
 	if !s.isSteered(now) {
 		return bwe.MaxEstimate
 	}
-	return s.estimator.GetEstimate().Scale(uplinkShare-s.estimator.GetLossRate()) - uplinkAudioBitrate
+	return profile.ComputeVideoBudget(s.estimator.GetEstimate(), s.estimator.GetLossRate())
 }
 
 // appendLimit appends a REMB if the limit is new, and with each report while the steering is active.

@@ -43,6 +43,8 @@ type Sender struct {
 	rtt         time.Duration
 	hasFeedback bool
 	loss        lossFilter
+	// receiverLimit is the bitrate of the latest REMB, or 0.
+	receiverLimit bwe.Bitrate
 	// windowRatio is the share of the estimate that the congestion window allows.
 	windowRatio float64
 

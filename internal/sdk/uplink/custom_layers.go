@@ -1,0 +1,53 @@
+package uplink
+
+import (
+	"cmp"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
+)
+
+// fitCustomLayers sets the limits of layers that can differ from a node's default layers. A node budgets
+// each layer at its default bitrate, and caps it only below that. The layers share what its REMB leaves
+// beyond that budget, in proportion to the bitrate that each could still use.
+func (s *Sender) fitCustomLayers() {
+	sources := [...]*videoSource{&s.camera, &s.screen}
+	surplus := profile.ComputeVideoBudget(cmp.Or(s.receiverLimit, bwe.MaxEstimate)/profile.UplinkPacingGain, 0)
+	var excess bwe.Bitrate
+	for _, source := range sources {
+		for index := range source.layers {
+			if source.isPublished && source.layers[index].isActive {
+				budgeted, allowed := source.getBitrateRange(index)
+				share := source.usage.getMediaShare(s.loop.Now())
+				surplus -= budgeted.Scale(1 / share)
+				excess += (allowed - budgeted).Scale(1 / share)
+			}
+		}
+	}
+	fraction := min(float64(max(surplus, 0))/float64(max(excess, 1)), 1)
+	for _, source := range sources {
+		for index := range source.layers {
+			layer := &source.layers[index]
+			budgeted, allowed := source.getBitrateRange(index)
+			layer.maxBitrate = budgeted + (allowed - budgeted).Scale(fraction)
+			// The application cannot be expected to reduce its pictures, so a large layer runs at the default layer's minimum.
+			height := source.Layers[index].Height
+			layer.minBitrate = min(getSimulcastLimits(min(height, source.getDefaultLayer(index).Height)).minBitrate, layer.maxBitrate)
+			layer.targetBitrate = min(getSimulcastLimits(height).targetBitrate, layer.maxBitrate)
+		}
+	}
+}
+
+// getBitrateRange returns the bitrate that a node budgets for a layer, and the most that the node and the application allow.
+func (v *videoSource) getBitrateRange(index int) (budgeted, allowed bwe.Bitrate) {
+	configured := v.Layers[index].MaxBitrate
+	allowed = min(configured, cmp.Or(v.layers[index].bitrateCap, configured))
+	return min(allowed, v.getDefaultLayer(index).Bitrate), allowed
+}
+
+func (v *videoSource) getDefaultLayer(index int) profile.DefaultLayer {
+	if v.isScreen {
+		return profile.ScreenDefaults[index]
+	}
+	return profile.CameraDefaults[index]
+}
