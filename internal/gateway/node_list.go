@@ -103,8 +103,8 @@ func (g *Gateway) ListAllNodes() []NodeSummary {
 
 // CheckNodeList returns an error while the lists may lack a running node.
 func (g *Gateway) CheckNodeList() *protocol.Error {
-	if err := g.checkRegistryRead(); err != nil {
-		return err
+	if g.registryReadTime == 0 {
+		return newUnavailable("this gateway has not read the list of nodes from the store yet")
 	}
 	if g.store.IsRestoring() || g.isAwaitingRegistrations() {
 		return newUnavailable("the list of nodes may be incomplete, because a node may still have to register in the store")
@@ -116,21 +116,16 @@ func (g *Gateway) CheckNodeList() *protocol.Error {
 // old and may have followed a loss of the store: no node has answered, or one answers without a known record.
 func (g *Gateway) isAwaitingRegistrations() bool {
 	isUnknown := func(link *nodeLink) bool {
-		return link.peer.IsUp(nodeTimeout) && g.knownNodes.Get(link.peer.Address) == nil
+		// A node that has drained does not register again.
+		isDrained := link.peer.Load.IsDraining && link.peer.Load.ParticipantCount == 0
+		return link.peer.IsUp(nodeTimeout) && !isDrained && g.knownNodes.Get(link.peer.Address) == nil
 	}
 	return g.loop.Now().Sub(g.registryReadTime) < restorationTimeout && (g.firstReplyTime == 0 || slices.ContainsFunc(g.linkList, isUnknown))
 }
 
-func (g *Gateway) checkRegistryRead() *protocol.Error {
-	if g.registryReadTime == 0 {
-		return newUnavailable("this gateway has not read the list of nodes from the store yet")
-	}
-	return nil
-}
-
 // QueryNodes is ListAllNodes with the Coverage of each node that reports it in time.
 func (g *Gateway) QueryNodes(done func([]NodeSummary, *protocol.Error)) {
-	if err := g.checkRegistryRead(); err != nil {
+	if err := g.CheckNodeList(); err != nil {
 		done(nil, err)
 		return
 	}
