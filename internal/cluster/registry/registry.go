@@ -47,7 +47,7 @@ func NewDeleteTransaction(node *Node) store.Transaction {
 		If: []store.Condition{node.version},
 		Then: []store.Operation{
 			{Kind: store.Delete, Key: schema.GetNodeKey(node.Address)}, {Kind: store.Delete, Key: schema.GetRingKey(node.Address)},
-			{Kind: store.Delete, Key: schema.GetRenewalKey(node.Address)},
+			{Kind: store.Delete, Key: schema.GetRenewalKey(node.Address)}, schema.NewPrefixOperation(store.Delete, schema.GetCopyRequestPrefix(node.Address)),
 		},
 	}
 }

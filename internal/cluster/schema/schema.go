@@ -67,6 +67,14 @@ func GetNodeKey(address string) string { return NodePrefix + url.PathEscape(addr
 // GetRenewalKey returns the key that a node keeps rewriting while a partition may hide it from other nodes.
 func GetRenewalKey(address string) string { return "/steadycall/renewals/" + url.PathEscape(address) }
 
+// CopyRequestPrefix has the names of the ended rooms that draining nodes ask their peers to load.
+const CopyRequestPrefix = "/steadycall/handovers/"
+
+// GetCopyRequestPrefix returns the prefix of the requests to the node with the given cluster address.
+func GetCopyRequestPrefix(address string) string {
+	return CopyRequestPrefix + url.PathEscape(address) + "/"
+}
+
 // MaxCellDepth is the number of bits of a node's ring position that its ring key spells out.
 const MaxCellDepth = 16
 

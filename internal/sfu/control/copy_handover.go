@@ -20,6 +20,7 @@ type copyHandover struct {
 	// batches is by the holder's address.
 	batches      sorted.Map[string, *copyBatch]
 	lastSequence uint64
+	requester    copyRequester
 }
 
 // copyBatch has the copies that holder has not acknowledged.
@@ -41,8 +42,24 @@ func (h *copyHandover) recordCopy(holder roster.Grant, message *wire.Replication
 	batch.messages, batch.sequence, batch.sendTime = append(batch.messages, message), 0, h.node.loop.Now()
 }
 
-// passOnEndedRooms sends up to maxReplenishedCount rooms once the earlier ones are acknowledged. The caller repeats it until isComplete.
+// passOnEndedRooms advances the handover. The caller repeats it until isComplete.
 func (h *copyHandover) passOnEndedRooms() (isComplete bool) {
+	if isComplete = h.sendEndedRooms(); isComplete && h.node.rooms.GetCount() == 0 {
+		h.requester.dueTime = 0
+	} else {
+		h.requestCopies()
+	}
+	return isComplete
+}
+
+// isRemainingHolder reports whether holder is another process that runs and is not known to drain.
+func (n *Node) isRemainingHolder(holder roster.Grant) bool {
+	peer := n.monitor.GetPeer(holder.Address)
+	return holder.Address != n.self.Address && n.isRunning(holder) && (peer == nil || !peer.Load.IsDraining)
+}
+
+// sendEndedRooms sends up to maxReplenishedCount rooms once the earlier ones are acknowledged.
+func (h *copyHandover) sendEndedRooms() (isComplete bool) {
 	if h.requestAcks() {
 		return false
 	}
@@ -51,10 +68,7 @@ func (h *copyHandover) passOnEndedRooms() (isComplete bool) {
 		holders := slices.DeleteFunc(slices.Clone(ended.Holders), func(holder roster.Grant) bool {
 			return holder.Address == n.self.Address || !n.isRunning(holder)
 		})
-		remainingHolders := slices.DeleteFunc(slices.Clone(holders), func(holder roster.Grant) bool {
-			peer := n.monitor.GetPeer(holder.Address)
-			return peer != nil && peer.Load.IsDraining
-		})
+		remainingHolders := slices.DeleteFunc(slices.Clone(holders), func(holder roster.Grant) bool { return !n.isRemainingHolder(holder) })
 		hasOnlyCopy = hasOnlyCopy || len(remainingHolders) == 0
 		switch {
 		case n.addCopyHolders(ended, remainingHolders):

@@ -8,7 +8,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func drainEveryNode(c *cluster) (haveExited func() bool) { return drainNodes(c, c.Nodes) }
@@ -157,7 +156,6 @@ func TestDrainOfEveryHolderWaitsForNoPeer(t *testing.T) {
 }
 
 func TestEndedRoomSurvivesADrainThatReachesItsTimeout(t *testing.T) {
-	expectedfailure.Mark(t, "a drain ends after 20 s although no peer has its copies, so only the store has the room until the next scan")
 	c := newClusterWithEndedRoom(t)
 	holders := slices.Clone(c.Nodes)
 	peer := c.AddNode()

@@ -68,6 +68,7 @@ func (n *Node) openStore() {
 	})
 	n.loop.RunEvery(copyCheckInterval, n.replenishCopies)
 	n.loop.RunEvery(unwrittenCopyInterval, n.passOnUnwrittenCopies)
+	n.watchCopyRequests()
 }
 
 func (n *Node) listKnownNodes() (addresses []string) {

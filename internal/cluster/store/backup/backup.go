@@ -37,10 +37,11 @@ func readSnapshot(execute Executor, conditions ...store.Condition) (snapshot, er
 	return snapshot{result.Revision, slices.Concat(result.Entries...)}, nil
 }
 
-// listSavedEntries omits data messages, and the keys that belong to one run of a backup or a restore.
+// listSavedEntries omits data messages, and the keys that belong to one run of a backup, a restore or a drain.
 func (s snapshot) listSavedEntries() []store.Entry {
 	return slices.DeleteFunc(slices.Clone(s.entries), func(entry store.Entry) bool {
-		return entry.Key == schema.BackupFloorKey || strings.HasPrefix(entry.Key, schema.BackupRequestPrefix) || roster.IsMessageKey(entry.Key)
+		return entry.Key == schema.BackupFloorKey || strings.HasPrefix(entry.Key, schema.BackupRequestPrefix) ||
+			strings.HasPrefix(entry.Key, schema.CopyRequestPrefix) || roster.IsMessageKey(entry.Key)
 	})
 }
 
