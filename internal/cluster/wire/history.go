@@ -8,6 +8,12 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+// TimeRange bounds an instant on the clock of a node's loop. The zero value means that the instant is unknown.
+type TimeRange struct{ Earliest, Latest eventloop.Time }
+
+// IsKnown reports whether r is not the zero value.
+func (r TimeRange) IsKnown() bool { return r != TimeRange{} }
+
 // HistoryRequest ends the term of a room's previous owner, and asks it for the next page of its data log. An older program does not answer.
 type HistoryRequest struct {
 	Room string
@@ -32,6 +38,8 @@ type HistoryReply struct {
 	// Data is the page, and DataAges holds the time since the delivery of each entry, or since its acceptance while it is pending.
 	Data     []protocol.Data
 	DataAges []time.Duration
+	// DataAcceptanceTimes holds, on the clock of SendTime, when an owner accepted each entry.
+	DataAcceptanceTimes []TimeRange
 	// Summary is set in the last page. With Request.TargetIndex, it is set if the page follows its BaseIndex instead of Request.AfterIndex.
 	Summary *HistorySummary
 }

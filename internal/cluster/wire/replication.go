@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
@@ -31,6 +32,8 @@ type Replication struct {
 	Sequence     uint64
 	// SendTime is the owner's monotonic clock, in nanoseconds. The LatestArrivalTime of each session's replica is on that clock.
 	SendTime int64
+	// MinSendTime is a lower bound of that instant on the standby's clock, or 0 before its first ReplicationAck with a SendTime.
+	MinSendTime eventloop.Time
 	// LastSerial is the owner's latest session ID or data index.
 	LastSerial uint64
 	// InheritedSerial, until the owner has loaded the roster and the earlier owners' messages, is the LastSerial of the latest owner that had. It is otherwise 0.
@@ -49,6 +52,8 @@ type Replication struct {
 	PreviousDataIndex uint64
 	// DataAges holds the time since the delivery of each of Data, or since its acceptance while it is pending. It is empty from an owner that predates it.
 	DataAges []time.Duration
+	// DataAcceptanceTimes holds, on the owner's clock, when an owner accepted each of Data. It is empty from an owner that predates it.
+	DataAcceptanceTimes []TimeRange
 	// DeliveredDataIndex is the last entry that clients may see. It is 0 from an owner that predates it.
 	DeliveredDataIndex uint64
 	// RequiredDataIndex is the last entry that an earlier owner may have echoed without the recipient's acknowledgement, or 0.
@@ -112,7 +117,9 @@ type MemberState struct {
 	DataIndex uint64
 	// LostDataIndex is that of the last message for the member that the log no longer holds.
 	LostDataIndex uint64
-	Session       SessionState
+	// JoinTime, on the owner's clock, is set for a member that was admitted while an earlier owner's messages were awaited.
+	JoinTime TimeRange
+	Session  SessionState
 }
 
 // SessionState is one media session. Its ID is 0 if there is none.
@@ -141,6 +148,8 @@ type ReplicationAck struct {
 	Sequence     uint64
 	// DataIndex is the end of the standby's data log.
 	DataIndex uint64
+	// SendTime is on the clock of the standby's loop, or 0 from an older program.
+	SendTime eventloop.Time
 	// NeedsSnapshot reports a gap before Sequence.
 	NeedsSnapshot bool
 	// IsDeclined means that the sender does not hold the grant, and never will.

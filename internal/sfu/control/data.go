@@ -162,7 +162,8 @@ func (m *member) acknowledgeRepeat(message protocol.Data) {
 }
 
 func (r *room) appendData(message protocol.Data) {
-	r.data.appendMessage(r.node.loop.Now(), message)
+	now := r.node.loop.Now()
+	r.data.appendEntry(dataEntry{message, now, wire.TimeRange{Earliest: now, Latest: now}})
 	r.deliverReplicatedData()
 }
 

@@ -192,6 +192,7 @@ func (n *Node) fillPage(reply *wire.HistoryReply, entries []dataEntry) bool {
 			return false
 		}
 		reply.Data, reply.DataAges = append(reply.Data, entry.message), append(reply.DataAges, n.loop.Now().Sub(entry.time))
+		reply.DataAcceptanceTimes = append(reply.DataAcceptanceTimes, entry.acceptanceTime)
 		byteCount += getDataSize(&entry.message)
 	}
 	return true

@@ -114,7 +114,7 @@ func (b *backfill) handleReply(reply *wire.HistoryReply) {
 	if reply.Summary != nil {
 		b.previousIndex, b.entries, b.holderMembers = reply.Summary.BaseIndex, nil, reply.Summary.Members
 	}
-	b.entries, b.progressTime = append(b.entries, listPageEntries(reply, n.loop.Now())...), n.monitor.GetRunningTime()
+	b.entries, b.progressTime = append(b.entries, newEntries(reply.Data, reply.DataAges, nil, n.loop.Now(), clockOffset{})...), n.monitor.GetRunningTime()
 	if b.isComplete() {
 		b.applyAndResume()
 	} else {
@@ -134,10 +134,7 @@ func (b *backfill) mergeInto(log *dataLog) {
 			}
 		}
 	}
-	for _, entry := range b.entries {
-		log.mergeMessages(entry.time, previousIndex, []protocol.Data{entry.message}, nil)
-		previousIndex = entry.message.Index
-	}
+	log.mergeMessages(previousIndex, b.entries)
 	log.markDelivered(deliveredIndex)
 }
 

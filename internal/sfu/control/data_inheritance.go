@@ -300,14 +300,6 @@ func (n *Node) ignoresHistoryRequests(address string, startTime eventloop.Time) 
 	return record != nil && record.StoreFormat == 0 && peer != nil && peer.Incarnation == record.Incarnation && peer.AnsweredTime > startTime
 }
 
-// listPageEntries dates the entries of reply from sendTime, which is on this node's clock.
-func listPageEntries(reply *wire.HistoryReply, sendTime eventloop.Time) (entries []dataEntry) {
-	for position, message := range reply.Data {
-		entries = append(entries, dataEntry{message, sendTime.Add(-reply.DataAges[position])})
-	}
-	return entries
-}
-
 func (n *Node) handleHistoryReply(reply *wire.HistoryReply) {
 	r := n.getRoom(reply.Request.Room, reply.Request.Owner.Epoch)
 	if r == nil {
@@ -329,7 +321,7 @@ func (n *Node) handleHistoryReply(reply *wire.HistoryReply) {
 	}
 	state.addClockSample(reply, n.loop.Now())
 	if state.summary == nil && reply.Request.AfterIndex == state.getReceivedIndex() {
-		state.entries = append(state.entries, listPageEntries(reply, reply.SendTime.Add(state.clock.maxOffset))...)
+		state.entries = append(state.entries, newEntries(reply.Data, reply.DataAges, reply.DataAcceptanceTimes, reply.SendTime.Add(state.clock.maxOffset), state.clock)...)
 		state.summary, state.hasEnded, state.progressTime = reply.Summary, reply.IsMissing, n.monitor.GetRunningTime()
 		if !state.hasEnded && (state.summary == nil || r.needsClockSample()) {
 			r.requestHistory()
@@ -409,7 +401,7 @@ func (r *room) replacePendingData(entries []dataEntry, summary *wire.HistorySumm
 		data.markDelivered(summary.BaseIndex)
 	}
 	for _, entry := range entries {
-		data.appendMessage(entry.time, entry.message)
+		data.appendEntry(entry)
 		sequences[entry.message.From] = entry.message.Sequence
 	}
 	r.raiseDataSequences(entries)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -16,6 +17,8 @@ const (
 	// clockMargin covers the drift of two clocks in historyTimeout, and the lag of a loop's clock.
 	clockMargin     = 100 * time.Millisecond
 	minJoinDuration = maxClockError + 2*clockMargin
+	// Two clocks diverge by at most one part in driftDivisor, since NTP slews each by up to 500 ppm.
+	driftDivisor = 1000
 )
 
 // clockOffset bounds how far this node's loop clock is ahead of that of holder. The zero value has no sample.
@@ -26,13 +29,48 @@ type clockOffset struct {
 
 func (c clockOffset) getError() time.Duration { return max(0, c.maxOffset-c.minOffset) }
 
+// convertRange returns the bounds on this node's clock of an instant that has the given ones on the holder's.
+func (c clockOffset) convertRange(bounds wire.TimeRange) wire.TimeRange {
+	if c == (clockOffset{}) || !bounds.IsKnown() {
+		return wire.TimeRange{}
+	}
+	return wire.TimeRange{Earliest: bounds.Earliest.Add(c.minOffset), Latest: bounds.Latest.Add(c.maxOffset)}
+}
+
+// getMinStandbyTime returns a lower bound of the present time on the standby's clock, or 0.
+func (l *standbyLink) getMinStandbyTime() eventloop.Time {
+	if l.lastAckTime == 0 {
+		return 0
+	}
+	age := l.room.node.loop.Now().Sub(l.lastAckArrivalTime)
+	return l.lastAckTime.Add(age - age/driftDivisor)
+}
+
+// measureOwnerClock takes a message that has arrived at now.
+func measureOwnerClock(message *wire.Replication, now eventloop.Time) clockOffset {
+	if message.MinSendTime == 0 {
+		return clockOffset{}
+	}
+	sendTime := eventloop.Time(message.SendTime)
+	return clockOffset{message.Owner, min(message.MinSendTime, now).Sub(sendTime), now.Sub(sendTime)}
+}
+
+// getJoinTime bounds the commit of a join that has lasted minJoinDuration during an inheritance, at this owner or an earlier one.
+func (m *member) getJoinTime() wire.TimeRange {
+	if m.hasJoinedThisOwner() && !m.room.hasEarlierHistory() {
+		return wire.TimeRange{Earliest: m.joinTime, Latest: m.joinTime}
+	}
+	return m.state.JoinTime
+}
+
 // addClockSample narrows the clock's bounds by a reply that has arrived at now, and corrects the times of the entries.
 func (s *inheritance) addClockSample(reply *wire.HistoryReply, now eventloop.Time) {
 	sample := clockOffset{s.getHolder(), reply.Request.RequestTime.Sub(reply.SendTime), now.Sub(reply.SendTime)}
 	if s.clock.holder == sample.holder {
 		sample.minOffset, sample.maxOffset = max(sample.minOffset, s.clock.minOffset), min(sample.maxOffset, s.clock.maxOffset)
+		correction := clockOffset{sample.holder, sample.minOffset - s.clock.minOffset, sample.maxOffset - s.clock.maxOffset}
 		for position, entry := range s.entries {
-			s.entries[position].time = entry.time.Add(sample.maxOffset - s.clock.maxOffset)
+			s.entries[position].time, s.entries[position].acceptanceTime = entry.time.Add(correction.maxOffset), correction.convertRange(entry.acceptanceTime)
 		}
 	}
 	s.clock = sample
@@ -41,7 +79,8 @@ func (s *inheritance) addClockSample(reply *wire.HistoryReply, now eventloop.Tim
 // needsClockSample reports whether the merge must wait for a faster reply. The first ones after a partition can take seconds.
 func (r *room) needsClockSample() bool {
 	state := r.data.inheritance
-	return r.writer != nil && r.rosterVersion > r.loadedVersion && r.data.backfill == nil && state.summary.HasOwnerTimes &&
+	hasNewcomer := r.rosterVersion > r.loadedVersion || slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.JoinTime.IsKnown() })
+	return r.writer != nil && hasNewcomer && r.data.backfill == nil && (state.summary.HasOwnerTimes || !state.hasReadStore) &&
 		state.clock.getError() > maxClockError && r.node.monitor.GetRunningTime().Sub(state.progressTime) < reconnectionTimeout
 }
 
@@ -87,28 +126,30 @@ func (m *member) startAtJoinTime(entries []dataEntry, summary *wire.HistorySumma
 	r, state, id := m.room, m.room.data.inheritance, uint64(m.state.Record.ID)
 	// The join was requested by requestTime, and answered no earlier than replyTime.
 	requestTime, replyTime, skippedIndex := m.joinTime, m.joinTime, m.state.DataIndex
-	switch {
+	switch joinTime := m.getJoinTime(); {
+	case joinTime.IsKnown():
+		requestTime, replyTime = joinTime.Latest.Add(-minJoinDuration), joinTime.Earliest
 	case m.joinTime == 0, id <= state.maxRosterVersion, id <= r.loadedVersion && state.isAskingStandby:
 		// An owner between the source and this node may have admitted the member.
 		requestTime, replyTime = eventloop.Never, 0
-	case !summary.HasOwnerTimes:
-		requestTime = eventloop.Never
-	case id > r.loadedVersion:
-		requestTime = m.joinTime.Add(-minJoinDuration)
 	}
 	if summary.BaseTime != 0 && summary.BaseIndex > r.data.deliveredIndex && summary.BaseTime.Add(state.clock.maxOffset+clockMargin) >= replyTime {
 		m.startAtGap(summary.BaseIndex)
 	}
 	for _, entry := range entries {
-		switch index := entry.message.Index; {
+		index, acceptanceTime := entry.message.Index, entry.acceptanceTime
+		// The source has dated an entry of an earlier epoch as a standby, or at its repeated delivery.
+		isDatedByOwner := summary.HasOwnerTimes && index>>serialBits >= uint64(state.clock.holder.Epoch)
+		switch {
 		case index > skippedIndex:
 			return
 		case entry.time.Add(clockMargin) < replyTime:
-		// The source has dated an entry of an earlier epoch as a standby, or at its repeated delivery.
-		case index > summary.DeliveredIndex, index>>serialBits >= uint64(state.clock.holder.Epoch) && entry.time.Add(-state.clock.getError()-clockMargin) >= requestTime:
+		case index > summary.DeliveredIndex, isDatedByOwner && entry.time.Add(-state.clock.getError()-clockMargin) >= requestTime,
+			acceptanceTime.IsKnown() && acceptanceTime.Earliest.Add(-clockMargin) >= requestTime:
 			// A DataGap for an earlier entry stays first.
 			m.startAtIndex(min(index, m.state.DataIndex+1))
 			return
+		case acceptanceTime.IsKnown() && acceptanceTime.Latest.Add(clockMargin) < replyTime:
 		default:
 			m.startAtGap(index)
 		}

@@ -45,6 +45,23 @@ type dataLog struct {
 type dataEntry struct {
 	message protocol.Data
 	time    eventloop.Time
+	// acceptanceTime bounds when an owner accepted the message. Unlike time, it allows for the delay of each copy.
+	acceptanceTime wire.TimeRange
+}
+
+// newEntries converts messages that were sent at sendTime. clock is that of their sender. ages and acceptanceTimes may be empty.
+func newEntries(messages []protocol.Data, ages []time.Duration, acceptanceTimes []wire.TimeRange, sendTime eventloop.Time, clock clockOffset) (entries []dataEntry) {
+	for position, message := range messages {
+		entry := dataEntry{message: message, time: sendTime}
+		if position < len(ages) {
+			entry.time = sendTime.Add(-ages[position])
+		}
+		if position < len(acceptanceTimes) {
+			entry.acceptanceTime = clock.convertRange(acceptanceTimes[position])
+		}
+		entries = append(entries, entry)
+	}
+	return entries
 }
 
 func newDataLog(baseIndex uint64) dataLog {
@@ -120,15 +137,19 @@ func (l *dataLog) countBytes(message *protocol.Data, sign int) {
 }
 
 func (l *dataLog) appendMessage(now eventloop.Time, message protocol.Data) {
-	l.entries = append(l.entries, dataEntry{message, now})
-	l.countBytes(&message, 1)
+	l.appendEntry(dataEntry{message: message, time: now})
+}
+
+func (l *dataLog) appendEntry(entry dataEntry) {
+	l.entries = append(l.entries, entry)
+	l.countBytes(&entry.message, 1)
 }
 
 // mergeMessages stores the messages that follow previousIndex in the owner's log.
 // An entry that the owner does not have is removed, with all the entries after it.
-func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messages []protocol.Data, ages []time.Duration) {
-	for number, message := range messages {
-		later, commonIndex := l.listAfter(previousIndex), previousIndex
+func (l *dataLog) mergeMessages(previousIndex uint64, entries []dataEntry) {
+	for _, entry := range entries {
+		message, later, commonIndex := &entry.message, l.listAfter(previousIndex), previousIndex
 		previousIndex = message.Index
 		if message.Index <= l.baseIndex || len(later) > 0 && later[0].message.Index == message.Index {
 			continue
@@ -140,11 +161,7 @@ func (l *dataLog) mergeMessages(now eventloop.Time, previousIndex uint64, messag
 			// An earlier owner may have delivered the removed entries. The present one has yet to fetch them.
 			l.entries, l.deliveredIndex = l.entries[:len(l.entries)-len(later)], min(l.deliveredIndex, max(commonIndex, l.baseIndex))
 		}
-		acceptanceTime := now
-		if number < len(ages) {
-			acceptanceTime = now.Add(-ages[number])
-		}
-		l.appendMessage(acceptanceTime, message)
+		l.appendEntry(entry)
 	}
 }
 

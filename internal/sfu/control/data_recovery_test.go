@@ -8,7 +8,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // recoverBeyondPartition separates the room's holders and Gateways[0] from the other processes and the store, until another node has claimed the room.
@@ -47,7 +46,7 @@ func TestMemberWhoJoinsDuringALongInheritanceGetsAGapIfItMayLackMessages(t *test
 	for _, test := range []struct {
 		messageCount, gapCount int
 		partitionDuration      time.Duration
-	}{{0, 0, time.Second}, {3, 1, 26 * time.Second}} {
+	}{{0, 0, time.Second}, {3, 1, 45 * time.Second}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c, sender, other := recoverBeyondPartition(t)
 			newcomer := c.NewClient(room)
@@ -74,6 +73,17 @@ func TestMemberWhoJoinsDuringALongInheritanceGetsEveryLaterMessage(t *testing.T)
 	c.Loop.RunFor(4 * time.Second)
 	checkDataTexts(t, expected, newcomer)
 	checkDataGapCount(t, 0, newcomer)
+}
+
+// After historyTimeout, the log comes from a standby of the old owner.
+func TestMemberWhoJoinsDuringALongInheritanceGetsEveryLaterMessageFromAStandby(t *testing.T) {
+	c, sender, other := recoverBeyondPartition(t)
+	newcomer, expected := joinBeforeOldOwnerEchoes(t, c, sender)
+	c.Loop.RunFor(26 * time.Second)
+	healPartition(c)
+	c.Loop.RunFor(4 * time.Second)
+	checkDataTexts(t, append(expected, sendNumberedData(c, other, "later ", 1, time.Second)...), newcomer)
+	checkDataGapCount(t, 0, newcomer, other)
 }
 
 // The old owner echoes without a pause, and the first pages of its log are in transit for replyDelay.
@@ -144,7 +154,6 @@ func TestTakeoverDuringAnInheritanceFetchesTheEarlierOwnersLog(t *testing.T) {
 }
 
 func TestMemberWhoJoinedDuringAnInheritanceGetsEveryLaterMessageAfterATakeover(t *testing.T) {
-	expectedfailure.Mark(t, "only the owner that has admitted the member knows the time of its join")
 	_, newcomer, texts := killOwnerDuringInheritance(t)
 	checkDataTexts(t, texts, newcomer)
 }

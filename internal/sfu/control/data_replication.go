@@ -147,6 +147,7 @@ func (l *standbyLink) takeData(message *wire.Replication) {
 			}
 			message.Data, l.data.sentIndex = append(message.Data, entry.message), entry.message.Index
 			message.DataAges = append(message.DataAges, l.room.node.loop.Now().Sub(entry.time))
+			message.DataAcceptanceTimes = append(message.DataAcceptanceTimes, entry.acceptanceTime)
 			byteCount += getDataSize(&entry.message)
 			window.ramp.sentBytes += getDataSize(&entry.message)
 			l.markSender(&entry.message)
@@ -303,7 +304,7 @@ func (s *standbyRoom) applyData(message *wire.Replication) {
 	}
 	// This precedes the merge, because DataAges dates the messages that arrive after their delivery.
 	s.data.startRetention(now, deliveredIndex)
-	s.data.mergeMessages(now, previousIndex, message.Data, message.DataAges)
+	s.data.mergeMessages(previousIndex, newEntries(message.Data, message.DataAges, message.DataAcceptanceTimes, now, s.ownerClock))
 	if len(message.Data) > 0 && message.Data[len(message.Data)-1].Index > s.data.requiredIndex {
 		// The owner's log has passed an earlier owner's requiredIndex, with or without that entry.
 		s.data.requiredIndex = 0

@@ -87,7 +87,7 @@ func (r *room) setStoredHistory(messages []roster.StoredMessage) {
 	state := r.data.inheritance
 	state.entries, state.summary = nil, &wire.HistorySummary{RosterVersion: r.rosterVersion, DeliveredIndex: messages[len(messages)-1].Data.Index}
 	for _, stored := range messages {
-		state.entries = append(state.entries, dataEntry{stored.Data, r.node.loop.Now()})
+		state.entries = append(state.entries, dataEntry{message: stored.Data, time: r.node.loop.Now()})
 	}
 	state.entries = r.data.addVisibleEntries(state.entries)
 	var lostIndex uint64

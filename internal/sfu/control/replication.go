@@ -45,8 +45,10 @@ type standbyLink struct {
 	changeDueTime eventloop.Time
 	rosterCursor  roster.DeltaCursor
 	data          standbyData
-	waiters       []ackWaiter
-	timer         *eventloop.Timer
+	// lastAckTime is the SendTime of the standby's latest acknowledgement, and lastAckArrivalTime its arrival on this node's clock.
+	lastAckTime, lastAckArrivalTime eventloop.Time
+	waiters                         []ackWaiter
+	timer                           *eventloop.Timer
 }
 
 type ackWaiter struct {
@@ -177,7 +179,7 @@ func (l *standbyLink) sendChanges() {
 		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.Grant, Sequence: l.sequence,
 		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, HintLifetime: r.getHintLifetime(),
 		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
-		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial, SendTime: int64(r.node.loop.Now()),
+		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial, SendTime: int64(r.node.loop.Now()), MinSendTime: l.getMinStandbyTime(),
 	}
 	message.IsHandoverOptional = message.IsHandover && r.move.isOptional
 	for _, other := range r.standbys {
@@ -204,6 +206,7 @@ func (l *standbyLink) takeChanges(message *wire.Replication) {
 	for _, id := range l.changedIDs.ListValues() {
 		if member := l.room.members.Get(id); member != nil {
 			message.Members = append(message.Members, member.state)
+			message.Members[len(message.Members)-1].JoinTime = member.getJoinTime()
 		} else {
 			message.RemovedIDs = append(message.RemovedIDs, id)
 			delete(l.paths, id)
@@ -226,7 +229,7 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 		}
 	default:
 		isFirst := l.ackedSequence == 0
-		l.ackedSequence = ack.Sequence
+		l.ackedSequence, l.lastAckTime, l.lastAckArrivalTime = ack.Sequence, ack.SendTime, r.node.loop.Now()
 		maps.DeleteFunc(l.unackedLeaves, func(_ protocol.MemberID, sequence uint64) bool { return sequence <= ack.Sequence })
 		l.handleDataAck(ack)
 		for len(l.waiters) > 0 && l.waiters[0].sequence <= ack.Sequence {

@@ -32,6 +32,8 @@ type standbyRoom struct {
 	rosterVersion uint64
 	members       sorted.Map[protocol.MemberID, *wire.MemberState]
 	data          dataLog
+	// ownerClock is from the latest replication.
+	ownerClock clockOffset
 	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
 	reservedCount, inheritedCount int
 	isDamped, isOwnerDraining     bool
@@ -83,7 +85,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		n.openStandbyRoom(key, message.Owner)
 	}
 	s := n.getStandbyRoom(key)
-	ack := &wire.ReplicationAck{Room: key.Name, StandbyEpoch: key.Epoch, Sequence: message.Sequence}
+	ack := &wire.ReplicationAck{Room: key.Name, StandbyEpoch: key.Epoch, Sequence: message.Sequence, SendTime: n.loop.Now()}
 	switch {
 	case s == nil:
 		ack.IsDeclined = true
@@ -137,7 +139,7 @@ func (s *standbyRoom) setInheritedCount(count int) {
 func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
-	s.isOwnerDraining, s.hintLifetime = message.IsDraining, message.HintLifetime
+	s.isOwnerDraining, s.hintLifetime, s.ownerClock = message.IsDraining, message.HintLifetime, measureOwnerClock(message, now)
 	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
 	if s.isSecond {
 		s.setInheritedCount(0)

@@ -83,6 +83,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	}
 	for _, state := range s.members.ListValues() {
 		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime().Add(-state.AbsenceDuration)}
+		m.state.JoinTime = s.ownerClock.convertRange(state.JoinTime)
 		r.members.Put(state.Record.ID, m)
 		m.inheritSession(s.owner.Epoch)
 	}
