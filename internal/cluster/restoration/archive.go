@@ -62,6 +62,9 @@ func (a *Archive) GetCopy(room string) *roster.Copy {
 	return nil
 }
 
+// GetArchivedCopy is GetCopy with the copy's holders.
+func (a *Archive) GetArchivedCopy(room string) *ArchivedCopy { return a.copies[room] }
+
 // IsEmpty reports whether the Archive has no copy.
 func (a *Archive) IsEmpty() bool { return len(a.copies) == 0 }
 

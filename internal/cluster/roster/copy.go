@@ -55,6 +55,11 @@ type DeltaCursor struct {
 	removalCount int
 }
 
+// HasUnsentChanges reports whether cursor lacks a committed change or removal.
+func (w *Writer) HasUnsentChanges(cursor DeltaCursor) bool {
+	return cursor.header.Owner != w.header.Owner || cursor.header.Version != w.header.Version || cursor.removalCount != w.removalCount
+}
+
 // TakeDelta returns the next part of what a standby lacks, or nil, and advances cursor.
 func (w *Writer) TakeDelta(cursor *DeltaCursor) *Delta {
 	previous, log := cursor.header, w.Committed.log

@@ -28,6 +28,7 @@ const (
 // roster.Retention, and adopts those that lost owner and clients, whose members then time out.
 func (n *Node) startCleanup() {
 	step, releases := 0, &releaseTracker{loop: n.loop, observations: map[string]releaseObservation{}}
+	loader := n.newCopyLoader()
 	n.loop.RunEvery(roster.Retention, releases.removeStaleObservations)
 	n.loop.RunEvery(cleanupInterval, func() {
 		step = (step + 1) % cleanupStepCount
@@ -37,7 +38,7 @@ func (n *Node) startCleanup() {
 			bucketCount := getBucket(last) + 1 - getBucket(first)
 			start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
 			// In a large cluster the range of most steps is empty, and the read only samples the store's health.
-			roster.ListRooms(n.store, start, end, func(headers []roster.Header, removalExpiries map[string]int64, err error) {
+			roster.ListRooms(loader, start, end, func(headers []roster.Header, removalExpiries map[string]int64, err error) {
 				if err != nil {
 					n.logger.Warn("room scan failed", "error", err)
 				}

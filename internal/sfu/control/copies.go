@@ -68,6 +68,25 @@ func (n *Node) putReplicatedCopy(message *wire.Replication) {
 	}
 }
 
+// listCurrentHolders returns the owner of an empty room, and the standbys that have acknowledged its last change.
+func (r *room) listCurrentHolders() []roster.Grant {
+	holders := []roster.Grant{r.node.newGrant(r.key.Epoch)}
+	for _, link := range r.standbys {
+		if !r.writer.HasUnsentChanges(link.rosterCursor) && link.ackedSequence >= link.endSequence {
+			holders = append(holders, link.Grant)
+		}
+	}
+	return holders
+}
+
+// removeOutdatedHolders leaves only currentHolders as those of a room that is being released. replenishCopies then replaces the others.
+func (n *Node) removeOutdatedHolders(name string, currentHolders []roster.Grant) {
+	archived := n.archive.GetArchivedCopy(name)
+	if slices.ContainsFunc(archived.Holders, func(holder roster.Grant) bool { return !slices.Contains(currentHolders, holder) }) {
+		n.sendCopy(archived, currentHolders)
+	}
+}
+
 // replenishCopies replaces the failed holders of the rooms that no owner replicates any more. The first running holder of each does so.
 func (n *Node) replenishCopies() {
 	first, last := n.registry.GetRingShare()
@@ -77,6 +96,9 @@ func (n *Node) replenishCopies() {
 		key := schema.GetHeaderKey(room)
 		return key >= startKey && key < endKey && !n.isHandingOverCopies()
 	})
+	if n.copies.requestAcks() {
+		return
+	}
 	isStopped, sentCount := func(holder roster.Grant) bool { return !n.isRunning(holder) }, 0
 	for _, ended := range n.archive.ListEndedRooms(func(ended *restoration.ArchivedCopy) bool {
 		index := slices.IndexFunc(ended.Holders, n.isRunning)
@@ -88,6 +110,7 @@ func (n *Node) replenishCopies() {
 			sentCount++
 		}
 	}
+	n.copies.requestAcks()
 }
 
 // loadEndedRooms archives one room at a time, since all of its holders may have exited together. After a failure the next scan finds the rest.
@@ -143,9 +166,7 @@ func (n *Node) sendCopy(copied *restoration.ArchivedCopy, holders []roster.Grant
 	for _, holder := range holders {
 		if holder.Address != n.self.Address {
 			n.send(holder.Address, &wire.Envelope{Replication: message})
-			if n.isHandingOverCopies() {
-				n.drain.copies.recordCopy(holder, message)
-			}
+			n.copies.recordCopy(holder, message)
 		}
 	}
 }

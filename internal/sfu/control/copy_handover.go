@@ -14,7 +14,8 @@ import (
 // copyRetryInterval is how long a copyBatch stays unacknowledged before it is sent again.
 const copyRetryInterval = time.Second
 
-// copyHandover replaces a draining node as a holder of ended rooms. The exit discards the send queues, so each batch needs an acknowledgement.
+// copyHandover gives copies of ended rooms to peers, and replaces a draining node as their holder.
+// An exit or a reset discards the send queues, so each batch needs an acknowledgement.
 type copyHandover struct {
 	node *Node
 	// batches is by the holder's address.
@@ -34,6 +35,10 @@ type copyBatch struct {
 
 // recordCopy takes a message that has been sent to holder.
 func (h *copyHandover) recordCopy(holder roster.Grant, message *wire.Replication) {
+	if h.node.monitor.GetPeer(holder.Address) == nil {
+		// Such a holder was chosen by another node, and cannot be awaited.
+		return
+	}
 	batch := h.batches.Get(holder.Address)
 	if batch == nil || batch.holder.Incarnation != holder.Incarnation {
 		batch = &copyBatch{holder: holder}
@@ -92,6 +97,9 @@ func (h *copyHandover) requestAcks() (isAwaited bool) {
 	for _, batch := range h.batches.ListValues() {
 		address := batch.holder.Address
 		if n.monitor.GetPeer(address) == nil || !n.isRunning(batch.holder) {
+			if n.loop.Now().Sub(batch.sendTime) > roster.Retention {
+				h.batches.Delete(address)
+			}
 			continue
 		}
 		isAwaited = true

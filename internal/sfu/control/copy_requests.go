@@ -17,7 +17,7 @@ import (
 // It then writes the names of those rooms to the store, and the peers load them from there.
 const (
 	// copyRequestInterval precedes the first request and spaces the others. A shorter one loads the store in ordinary drains.
-	copyRequestInterval = 3 * time.Second
+	copyRequestInterval = 2 * time.Second
 	// maxCopyReadCount rooms are loaded at once. More finish sooner, and delay the store's other transactions.
 	maxCopyReadCount = 8
 )
@@ -94,8 +94,10 @@ func (n *Node) listCopyRecipients() []*registry.Node {
 	return recipients[:min(len(recipients), wire.MaxStandbys+1)]
 }
 
-// copyLoader is the recipient's side.
+// copyLoader is the recipient's side. It adds a read of the node's requests to each step of the scan, so that no node needs a further watch.
 type copyLoader struct {
+	store.Store
+
 	node *Node
 	// queue holds the rooms that wait for a read. isQueued has those, and the rooms that are being read.
 	queue     []string
@@ -103,12 +105,22 @@ type copyLoader struct {
 	readCount int
 }
 
-func (n *Node) watchCopyRequests() {
-	loader := &copyLoader{node: n, isQueued: map[string]bool{}}
-	n.config.Store.Watch(schema.GetCopyRequestPrefix(n.config.Address), func(event store.WatchEvent) {
-		for _, entry := range event.Updated {
-			loader.handleRequest(entry)
+func (n *Node) newCopyLoader() *copyLoader {
+	return &copyLoader{Store: n.store, node: n, isQueued: map[string]bool{}}
+}
+
+// Execute implements store.Store for a transaction without conditions.
+func (l *copyLoader) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	count := len(transaction.Then)
+	transaction.Then = append(slices.Clip(transaction.Then), schema.NewPrefixOperation(store.Get, schema.GetCopyRequestPrefix(l.node.self.Address)))
+	l.Store.Execute(transaction, func(result store.Result, err error) {
+		if err == nil {
+			for _, entry := range result.Entries[count] {
+				l.handleRequest(entry)
+			}
+			result.Entries = result.Entries[:count]
 		}
+		done(result, err)
 	})
 }
 
@@ -123,7 +135,7 @@ func (l *copyLoader) handleRequest(entry store.Entry) {
 		}
 	}
 	l.startReads()
-	// If this fails, the key is deleted with the node's record.
+	// If this fails, the next step of the scan reads the request again.
 	l.node.store.Execute(store.Transaction{
 		If: []store.Condition{{Key: entry.Key, Revision: entry.Revision}}, Then: []store.Operation{{Kind: store.Delete, Key: entry.Key}},
 	}, func(store.Result, error) {})

@@ -41,7 +41,6 @@ func TestRevocationSurvivesADrainThatReachesNoPeer(t *testing.T) {
 			c.IsStoreDown = true
 			c.Loop.RunAfter(outageDuration, func() { c.IsStoreDown = false })
 			c.WaitUntil(20*time.Second, "every drain is done", drainNodes(c, holders))
-			checkKeyCount(t, c, schema.CopyRequestPrefix, 0)
 			checkRoomSurvivesLossOfStore(t, c)
 			checkKeyCount(t, c, schema.GetRemovalPrefix(room), 1)
 		})
@@ -67,6 +66,14 @@ func TestWaitingWebhooksSurviveADrainThatReachesNoPeer(t *testing.T) {
 			checkUniqueEvents(t, c, expected)
 		})
 	}
+}
+
+func TestRecipientDeletesItsCopyRequests(t *testing.T) {
+	c := newClusterWithEndedRoom(t)
+	holders, _ := addIsolatedNode(c)
+	c.WaitUntil(20*time.Second, "every drain is done", drainNodes(c, holders))
+	c.Loop.RunFor(6 * time.Second)
+	checkKeyCount(t, c, schema.CopyRequestPrefix, 0)
 }
 
 func TestCopyRequestsAreDeletedWithTheRecordOfTheirRecipient(t *testing.T) {

@@ -86,9 +86,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.Replication != nil:
 		n.handleReplication(address, envelope.Replication)
-	case envelope.ReplicationAck != nil && envelope.ReplicationAck.Room == "" && n.drain != nil:
-		n.drain.copies.handleAck(address, envelope.ReplicationAck.Sequence)
-		n.drain.moveRooms()
+	case envelope.ReplicationAck != nil && envelope.ReplicationAck.Room == "":
+		if n.copies.handleAck(address, envelope.ReplicationAck.Sequence); n.drain != nil {
+			n.drain.moveRooms()
+		}
 	case envelope.ReplicationAck != nil:
 		if standby := n.getStandbyLink(envelope.ReplicationAck.Room, envelope.ReplicationAck.StandbyEpoch); standby != nil {
 			standby.handleAck(envelope.ReplicationAck)

@@ -131,7 +131,6 @@ type drain struct {
 	busyTime                  eventloop.Time
 	isEnding, isUnregistering bool
 	isReading, hasReadStore   bool
-	copies                    copyHandover
 	plan                      drainPlan
 	callbacks                 []func()
 	// mayRegisterAgain means that the node has unregistered and does not exit, so it can still take a room over.
@@ -144,7 +143,7 @@ func (n *Node) Drain(done func()) {
 	n.startDrain()
 	if previous := n.drain; previous.isEnding {
 		// A peer that can take the copies of ended rooms may have started since the previous drain ended.
-		n.drain = &drain{node: n, startTime: n.loop.Now(), copies: previous.copies, callbacks: previous.callbacks}
+		n.drain = &drain{node: n, startTime: n.loop.Now(), callbacks: previous.callbacks}
 		previous.callbacks = nil
 	}
 	n.drain.callbacks = append(n.drain.callbacks, done)
@@ -153,7 +152,7 @@ func (n *Node) Drain(done func()) {
 func (n *Node) startDrain() {
 	if n.drain == nil {
 		n.logger.Info("drain started", "rooms", n.rooms.GetCount(), "standbyRooms", n.standbyRooms.GetCount())
-		n.drain = &drain{node: n, startTime: n.loop.Now(), copies: copyHandover{node: n}}
+		n.drain = &drain{node: n, startTime: n.loop.Now()}
 		for _, peer := range n.monitor.ListPeers() {
 			peer.SendHeartbeat()
 		}
@@ -185,7 +184,7 @@ func (d *drain) moveRooms() {
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval
 	// The transfer of ended rooms gets the second half of drainTimeout, even if a room or the store delays the drain.
 	if isReady := !d.isEnding && isIdle && d.checkCopiesStored(); isReady || !d.isEnding && now.Sub(d.startTime) >= drainTimeout/2 {
-		d.isEnding = d.copies.passOnEndedRooms() && isReady || d.isOverdue()
+		d.isEnding = n.copies.passOnEndedRooms() && isReady || d.isOverdue()
 	}
 	// While a node that keeps running has a room, a gateway that starts must be able to find it.
 	if d.mayRegisterAgain && n.rooms.GetCount() > 0 {

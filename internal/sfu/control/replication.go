@@ -44,7 +44,9 @@ type standbyLink struct {
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
 	changeDueTime eventloop.Time
 	rosterCursor  roster.DeltaCursor
-	data          standbyData
+	// endSequence is that of the latest message with a change that leaves the room empty, or 0.
+	endSequence uint64
+	data        standbyData
 	// lastAckTime is the SendTime of the standby's latest acknowledgement, and lastAckArrivalTime its arrival on this node's clock.
 	lastAckTime, lastAckArrivalTime eventloop.Time
 	waiters                         []ackWaiter
@@ -198,7 +200,7 @@ func (l *standbyLink) sendChanges() {
 		l.takeChanges(message)
 	}
 	l.takeRosterDelta(message)
-	message.IsAckOptional = l.data.isPositionKnown && len(l.waiters) == 0 && len(l.data.unacked) == 0 && len(l.unackedLeaves) == 0
+	message.IsAckOptional = l.data.isPositionKnown && len(l.waiters) == 0 && len(l.data.unacked) == 0 && len(l.unackedLeaves) == 0 && l.ackedSequence >= l.endSequence
 	r.node.send(l.Address, &wire.Envelope{Replication: message})
 }
 

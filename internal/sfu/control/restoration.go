@@ -68,7 +68,7 @@ func (n *Node) openStore() {
 	})
 	n.loop.RunEvery(copyCheckInterval, n.replenishCopies)
 	n.loop.RunEvery(unwrittenCopyInterval, n.passOnUnwrittenCopies)
-	n.watchCopyRequests()
+	n.copies = copyHandover{node: n}
 }
 
 func (n *Node) listKnownNodes() (addresses []string) {
@@ -117,6 +117,9 @@ func (l *standbyLink) takeRosterDelta(message *wire.Replication) {
 		l.rosterCursor = roster.DeltaCursor{}
 	}
 	if writer := l.room.writer; writer != nil {
+		if writer.HasUnsentChanges(l.rosterCursor) && writer.GetHeader().MemberCount == 0 {
+			l.endSequence = message.Sequence
+		}
 		message.Roster = writer.TakeDelta(&l.rosterCursor)
 	} else if inherited := l.room.node.archive.GetCopy(message.Room); inherited != nil && message.IsSnapshot {
 		message.Roster = inherited.NewSnapshot()

@@ -1,0 +1,75 @@
+package control_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+)
+
+// endRoomWithoutStandbys ends the room while its owner cannot reach the standbys, for outageDuration.
+func endRoomWithoutStandbys(c *cluster, member *client, isReset bool, outageDuration time.Duration) {
+	owner, peers := c.ListOwners(room)[0], c.ListStandbys(room)
+	owner.SetBlockedPeers(peers...)
+	member.Leave()
+	c.Loop.RunFor(outageDuration)
+	owner.SetBlockedPeers()
+	for _, peer := range peers {
+		if isReset {
+			owner.ResetConnection(peer)
+		}
+	}
+	c.Loop.RunFor(12 * time.Second)
+}
+
+func TestStandbyThatMissedTheEndOfARoomGetsItsCopy(t *testing.T) {
+	for _, nodeCount := range []int{2, 3} {
+		for _, isReset := range []bool{false, true} {
+			for outageDuration := time.Second; outageDuration <= 12*time.Second; outageDuration += 500 * time.Millisecond {
+				t.Run(fmt.Sprintf("%d nodes, reset %t, outage of %s", nodeCount, isReset, outageDuration), func(t *testing.T) {
+					c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
+					member := c.StartRoom(room, 1)[0]
+					c.Loop.RunFor(2 * time.Second)
+					owner := c.ListOwners(room)[0]
+					endRoomWithoutStandbys(c, member, isReset, outageDuration)
+					owner.Kill()
+					checkRoomSurvivesLossOfStore(t, c)
+				})
+			}
+		}
+	}
+}
+
+func TestStandbyPassesAnEndedRoomToTheOneThatMissedItsEnd(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	member := c.StartRoom(room, 1)[0]
+	c.Loop.RunFor(2 * time.Second)
+	owner, standbys := c.ListOwners(room)[0], c.ListStandbys(room)
+	owner.SetBlockedPeers(standbys[1])
+	c.Loop.RunFor(5 * time.Second)
+	member.Leave()
+	c.Loop.RunFor(10 * time.Second)
+	owner.Kill()
+	c.WaitUntil(5*time.Second, "the drain is done", drainNodes(c, standbys[:1]))
+	checkRoomSurvivesLossOfStore(t, c)
+}
+
+func TestCopyThatAResetHasDiscardedIsSentAgain(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 1})
+	member := c.NewClient(room).Start()
+	c.WaitUntil(time.Second, "the member has joined", member.IsAttached)
+	member.Leave()
+	c.Loop.RunFor(10 * time.Second)
+	holder, peer := c.Nodes[0], c.AddNode()
+	c.ObserveEnvelope = func(_, _ *process, envelope *wire.Envelope) {
+		if envelope.Replication != nil {
+			c.ObserveEnvelope = nil
+			c.Loop.RunAfter(time.Microsecond, func() { holder.ResetConnection(peer) })
+		}
+	}
+	c.Loop.RunFor(10 * time.Second)
+	holder.Kill()
+	checkRoomSurvivesLossOfStore(t, c)
+}
