@@ -20,4 +20,4 @@ possible targets are silent.
 **Limits.** Copies that are unsent at the 20 s limit are not handed over: on a 20 Mbps link with 12,000 rooms, the tester counted 1,021
 violations for 3,000 checked revocations after a wipe. A drained node that is killed does not repeat the handover. The store still has
 those rooms, and the next scan copies them.
-`TestEndedRoomSurvivesADrainThatReachesItsTimeout` is an expected failure. No fix keeps both the 20 s limit and a copy outside the store when no peer can receive one in that time.
+The first limit was [fixed later](bug-drain-timeout-loses-ended-rooms.md).

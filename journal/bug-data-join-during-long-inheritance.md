@@ -21,6 +21,6 @@ On real processes, 14 members joined during a partition of 14 s, while the old o
 **Cost.** Those joins take 0.5 s.
 
 **Open.** The newcomer still gets the notice if either owner fails before the merge. A standby knows the time of a join or a message only with an unknown delay.
-`TestMemberWhoJoinedDuringAnInheritanceGetsEveryLaterMessageAfterATakeover` is an expected failure.
+That was [fixed later](bug-data-join-before-owner-fails.md).
 
 **Tests.** The `TestMemberWhoJoinsDuringALongInheritance` tests in `internal/sfu/control`. One earlier case required the notice in place of the messages, and was removed.

@@ -6,6 +6,6 @@
 
 **Fix.** Both answer `unavailable` during a restoration. For 30 s after the first read they also do while no node has answered, or one answers whose record the gateway has never seen. Without the last condition the test still failed, because a restoration can end before a node has registered. The tester's script passes.
 
-**Limit.** `GET nodes` still lists the nodes that have registered so far.
+**Limit.** `GET nodes` still listed the nodes that had registered so far, which was [fixed later](bug-partial-node-list.md).
 
 **Test.** `TestRestartedGatewayDeniesNoNodeDuringARestoration` in `internal/admin`; it failed before the fix.

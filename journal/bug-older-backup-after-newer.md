@@ -21,5 +21,8 @@ Backups keep their format. If the directory is read-only, `restore` warns and co
 |---|---|
 | No margin for a backup that is behind the clock | One plain restore, soon after another and a surge of joins, would repeat IDs |
 | A margin that grows quickly with the backup's age | A newer backup that is restored after an older one would get the lower floor |
+| A random epoch floor | It lowers the probability of a repetition, but is below the previous floor half of the time, and clients follow the higher epoch |
+| Refusing a restore without the file | The first restore has none either, and the release's procedure must keep working |
+| A second file in the user's state directory | It does not help on another host or in a new container |
 
 **Tests.** `TestOlderBackupContinuesAboveNewerOneFromADayAfterARestore`, `TestOlderBackupContinuesAboveNewerOneFromAnHourAfterARestore` and `history_test.go`. `TestOlderBackupContinuesAboveNewerOneWithoutHistory` is expected to fail.

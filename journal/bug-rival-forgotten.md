@@ -14,6 +14,6 @@ A sweep over the times of partition, request and owner's exit also gave a first 
 its earlier members, takes effect but answers 503 for 24 hours. An owner of 7f5a4ee drops the record.
 
 **Still open.** The record expires after 24 hours, and the answer is then 404: `TestRepeatedEndIsUnavailableAfterADayOfPartition`. A node that was replaced for good and one that is still cut off
-both send nothing, so any limit is wrong for one of them. Without a limit, one crashed host would keep a room's name answering 503 forever.
+both send nothing, so any limit is wrong for one of them. Without a limit, one crashed host would keep a room's name answering 503 forever. [No fix keeps the other promises](bug-end-confirmed-after-a-day.md).
 
 **Tests.** `TestRepeatedEndIsUnavailableAfterTheOwnerHasDrained` and `rival_record_test.go` in `internal/sfu/control`.

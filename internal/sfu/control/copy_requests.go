@@ -90,7 +90,7 @@ func (n *Node) listCopyRecipients() []*registry.Node {
 			silent = append(silent, record)
 		}
 	}
-	recipients := append(answering, silent...)
+	recipients := slices.Concat(answering, silent)
 	return recipients[:min(len(recipients), wire.MaxStandbys+1)]
 }
 

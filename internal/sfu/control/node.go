@@ -81,9 +81,9 @@ type Node struct {
 	gateways     sorted.Map[string, *gatewayLink]
 	lookups      map[string]*lookup
 	archive      *restoration.Archive
+	copies       copyHandover
 	// earlierGateways are the addresses of those that some node had at this one's start.
 	earlierGateways []string
-	copies          copyHandover
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
 	// roomsAwaitingReply have attachments that wait for a standby's heartbeat reply.
