@@ -38,6 +38,8 @@ type roomData struct {
 	inheritanceEndTime eventloop.Time
 	// silentRecord has the Grants that the claim has loaded, and the other fields of the next write of the silentHolders.
 	silentRecord roster.SilentHolders
+	// silentGapVersion is the roster version at this owner's latest DataGap for silentHolders, or 0.
+	silentGapVersion uint64
 	// takeoverSerial precedes this node's own serials.
 	takeoverSerial uint64
 	// inheritedIndex is the last entry from the takeover, or 0. An earlier owner may have echoed it, although it is pending here.

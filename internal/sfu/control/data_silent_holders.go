@@ -60,9 +60,16 @@ func (r *room) requestSilentSummaries() {
 }
 
 // checkSilentHoldersGateways reports a possible loss once every gateway is back, and none of them reaches a holder, which may never answer.
+// A gateway may never return either, so a newcomer is told after historyTimeout, as the earlier members were.
 func (r *room) checkSilentHoldersGateways() {
 	record := &r.data.silentRecord
-	if r.isClosed || !record.MayHaveGateway || len(r.data.silentHolders) == 0 || r.mayHaveGateway(r.data.silentHolders) {
+	if r.isClosed || !record.MayHaveGateway || len(r.data.silentHolders) == 0 {
+		return
+	}
+	if r.mayHaveGateway(r.data.silentHolders) {
+		if slices.ContainsFunc(r.members.ListValues(), (*member).isSilentHolderGapDue) {
+			r.reportSilentHolderLoss(r.data.silentHolders[0])
+		}
 		return
 	}
 	if record.MayHaveGateway = false; r.hasMemberAfter(record.Version) {
@@ -71,7 +78,15 @@ func (r *room) checkSilentHoldersGateways() {
 	r.storeSilentHoldersAfterGap()
 }
 
+// isSilentHolderGapDue reports whether the member has joined after the latest DataGap for the silent holders, and historyTimeout has passed.
+func (m *member) isSilentHolderGapDue() bool {
+	data := &m.room.data
+	return uint64(m.state.Record.ID) > max(data.silentRecord.Version, data.silentGapVersion) &&
+		m.room.node.loop.Now().Sub(max(m.joinTime, data.inheritanceEndTime)) >= historyTimeout
+}
+
 func (r *room) reportSilentHolderLoss(holder roster.Grant) {
+	r.data.silentGapVersion = r.rosterVersion
 	r.logger.Warn("a previous owner may have delivered data messages after the wait for them", "previousOwner", holder.Address)
 	r.appendGapEntry()
 	r.deliverReplicatedData()

@@ -90,3 +90,25 @@ func TestAnsweredHolderCausesNoGapAtALaterTakeover(t *testing.T) {
 	c.Loop.RunFor(10 * time.Second)
 	checkDataGapCount(t, 1, newcomer)
 }
+
+func TestNewcomerGetsAGapIfTheSilentHoldersGatewayNeverReturns(t *testing.T) {
+	for _, killsOwner := range []bool{false, true} {
+		var c *cluster
+		newcomer := joinBesideSilentOwner(t, func(faultedCluster *cluster) {
+			c = faultedCluster
+			for _, p := range slices.Concat(c.Nodes, c.Gateways) {
+				if p.IsStoreBlocked {
+					p.Kill()
+				}
+			}
+			if killsOwner {
+				getOwnerWithStore(c).Kill()
+			}
+		})
+		// The fault was 12 s ago.
+		c.Loop.RunFor(33 * time.Second)
+		checkDataGapCount(t, 1, newcomer)
+		c.Loop.RunFor(2 * time.Minute)
+		checkDataGapCount(t, 1, newcomer)
+	}
+}
