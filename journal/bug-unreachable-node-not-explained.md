@@ -9,6 +9,6 @@
 **Fix.** An offer of a further session proves that signalling works. If no session has connected for 4.5 s by then, the room emits the error `media-unreachable`, once for each outage.
 The page then says that nobody hears or sees the member, and shows no good or fair quality during a reconnection. The Go SDK is unchanged: `Rejoining` without a later `SessionConnected` already says this.
 
-**Open.** The room does not move for one client; see `TestRoomLeavesNodeThatOneOfItsClientsCannotReach`. The quality reads `good` for the first 5 s of such a join.
+**Open.** The room [now moves](bug-one-client-cannot-reach-owner.md) for such a client. The quality reads `good` for the first 5 s of such a join.
 
 **Test.** "sessions that do not connect cause one error" in `test/web/rejoin-deadline.test.js`. In Chromium the page's message came 4.9 s after the join.

@@ -21,6 +21,8 @@ const (
 	// A session that has not connected for unconnectedTimeout, on a node that hears no client, is replaced by one that lists the standbys.
 	// That precedes the SDKs' own timeouts. A shorter one restarts the first connection of a slow client.
 	unconnectedTimeout = 3 * time.Second
+	// lostPathTimeout is the same on any node, for a member that has had media there. It exceeds the SDKs' own timeouts.
+	lostPathTimeout = 10 * time.Second
 	// standbyLeadTimeout is how much later than a standby a client may reach the owner.
 	standbyLeadTimeout = 1500 * time.Millisecond
 	// moveCooldown is how long a planned move keeps a room from causing the next, since the cause may have moved with it.
@@ -144,10 +146,11 @@ func (m *member) listInitialStandbys() []*standbyLink {
 	return slices.DeleteFunc(slices.Clone(m.room.standbys), func(link *standbyLink) bool { return !link.isLive() })
 }
 
-// checkConnectionAttempts finds the clients that reach a standby and not this node. It moves a room that has several, or no other.
+// checkConnectionAttempts finds the clients that reach a standby and not this node. It moves a room that has several, or no other, or one that canMoveFor.
 func (r *room) checkConnectionAttempts() {
 	n, now := r.node, r.node.monitor.GetRunningTime()
-	failedCount, connectedCount := 0, 0
+	var failed []*member
+	connectedCount := 0
 	for _, m := range r.members.ListValues() {
 		s := m.session
 		if m.isConnected() {
@@ -161,7 +164,9 @@ func (r *room) checkConnectionAttempts() {
 		case attempt.startTime == 0:
 			attempt.startTime = now
 		case len(s.state.StandbyEpochs) == 0:
-			if now.Sub(attempt.startTime) >= unconnectedTimeout && n.outboundSilence.hasSilentSessions && m.attachment != nil && r.getLiveStandby() != nil {
+			age := now.Sub(attempt.startTime)
+			isOverdue := age >= unconnectedTimeout && n.outboundSilence.hasSilentSessions || age >= lostPathTimeout && m.connectTime != 0
+			if isOverdue && m.attachment != nil && r.getLiveStandby() != nil {
 				m.replaceSession("the client has not reached the room's owner")
 			}
 		case !m.isProtected():
@@ -169,15 +174,31 @@ func (r *room) checkConnectionAttempts() {
 		case attempt.standbyTime == 0:
 			attempt.standbyTime = now
 		case now.Sub(attempt.standbyTime) >= standbyLeadTimeout:
-			if failedCount++; !attempt.isReported {
+			if failed = append(failed, m); !attempt.isReported {
 				attempt.isReported = true
 				n.recordFailedClient(r.key.Name, &m.state.Record.Member)
 			}
 		}
 	}
-	if (failedCount >= minAffectedCount || failedCount > 0 && connectedCount == 0) && !r.hasJustMoved() && r.findHealthyTarget() != nil {
+	if len(failed) == 0 || r.hasJustMoved() {
+		return
+	}
+	if link := r.findHealthyTarget(); link != nil && (len(failed) >= minAffectedCount || connectedCount == 0 || r.canMoveFor(failed[0], link)) {
 		r.move = &move{startTime: n.loop.Now()}
 	}
+}
+
+// canMoveFor reports whether a move to target would give the failed member media, and leave every other member with its own.
+// An identity that is in several of the node's rooms moves none, so that one client cannot empty a node.
+func (r *room) canMoveFor(failed *member, target *standbyLink) bool {
+	if load := target.peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.canReach(failed) {
+		return false
+	}
+	wouldLoseMedia := func(m *member) bool { return m.isConnected() && !target.canReach(m) }
+	hasSameIdentity := func(m *member) bool { return m.state.Record.Identity == failed.state.Record.Identity }
+	return !slices.ContainsFunc(r.members.ListValues(), wouldLoseMedia) && !slices.ContainsFunc(r.node.rooms.ListValues(), func(other *room) bool {
+		return other != r && slices.ContainsFunc(other.members.ListValues(), hasSameIdentity)
+	})
 }
 
 // recordFailedClient reports a fault at the second client, of another room, that reaches only a standby.

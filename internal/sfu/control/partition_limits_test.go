@@ -55,7 +55,6 @@ func TestClientsThatVanishWithHungZoneCauseNoLastingRefusal(t *testing.T) {
 }
 
 func TestRoomLeavesNodeThatOneOfItsClientsCannotReach(t *testing.T) {
-	expectedfailure.Mark(t, "a node has a media fault only if two identities show it, so that one client cannot move a room")
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 4)
 	owner, _ := c.GetRoles(room)
