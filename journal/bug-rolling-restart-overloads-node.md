@@ -35,9 +35,9 @@
 **Cost.** A drain that replaces standbys takes up to 10 s longer, and each client of such a room gets one or two more ICE restarts. Each room that leaves an overloaded node has the gap of a drain.
 If the store fails during a replacement, that room cannot move, and is taken over at the node's exit. An upgrade from 7f5a4ee waits up to 90 s more for each loaded node.
 
-**Not prevented.** A drain still overloads a peer if the store is down, if several nodes drain at once, or if its 8 s of ICE restarts do not suffice. So does a drain of 7f5a4ee whose only empty peer is in its own zone. Part 2 then repairs it.
+**Not prevented.** A drain still overloads a peer if the store is down, or if its 8 s of ICE restarts do not suffice. So does a drain of 7f5a4ee whose only empty peer is in its own zone. Part 2 then repairs it.
 
 **Tests.** `TestRollingRestartOverloadsNoNode`, `TestOverloadedNodeMovesOnlyItsExcess`, `TestRefusedRoomMovesToPeerThatIsNotItsFirstStandby` and `TestReadinessWaitsUntilOlderPeersHaveRebalanced`.
 `TestDrainWithoutStoreKeepsOverloadedStandbys` checks that the plan does not block a drain during a store outage.
 
-`TestDrainWithoutStoreOverloadsNoPeer` and `TestSimultaneousDrainsOverloadNoPeer` are expected failures, with 180 and 192 participants on a node of 150. They pass with the store up, and with one drain after the other.
+`TestDrainWithoutStoreOverloadsNoPeer` is an expected failure, with 180 participants on a node of 150. It passes with the store up. Simultaneous drains were [fixed later](bug-simultaneous-drains-overload-peer.md).

@@ -78,6 +78,8 @@ type Replication struct {
 	IsAckOptional bool
 	// IsDraining gives the cause of a handover.
 	IsDraining bool
+	// IsFirstRetiring means that the second standby is about to replace the first.
+	IsFirstRetiring bool
 	// IsReleased ends the standby's duty.
 	IsReleased bool
 }

@@ -43,7 +43,13 @@ func TestDrainWithoutStoreOverloadsNoPeer(t *testing.T) {
 }
 
 func TestSimultaneousDrainsOverloadNoPeer(t *testing.T) {
-	expectedfailure.Mark(t, "each drain plans its moves without those of the others")
 	c := startClusterWithEmptyNode(t, controltest.Options{NodeCount: 6, ZoneCount: 3}, 60)
 	checkCapacityDuringDrains(t, c, c.Nodes[1], c.Nodes[4])
+}
+
+func TestDrainOfAWholeZoneOverloadsNoPeer(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 7} {
+		c := startClusterWithEmptyNode(t, controltest.Options{NodeCount: 6, ZoneCount: 2, Seed: seed}, 40)
+		checkCapacityDuringDrains(t, c, c.Nodes[1], c.Nodes[3], c.Nodes[5])
+	}
 }

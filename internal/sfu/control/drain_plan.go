@@ -19,6 +19,8 @@ const (
 	planProbeTimeout = time.Second
 	// planSettleDelay separates the last ICE restart from the moves, so that the clients have checked their new paths.
 	planSettleDelay = time.Second
+	// otherDrainDelay is how long the standbys' loads can lack a drain that has started together with this one.
+	otherDrainDelay = 2 * standbyHeartbeatInterval
 	// minShareGain is the difference in load, as a share of capacity, for which a drain replaces a standby that has the capacity.
 	minShareGain = 0.1
 )
@@ -58,7 +60,7 @@ func (d *drain) advancePlan() {
 	}
 	switch {
 	case len(overloaded) == 0:
-		plan.isComplete = n.loop.Now().Sub(plan.replacementTime) > planSettleDelay
+		plan.isComplete = n.loop.Now().Sub(plan.replacementTime) > planSettleDelay && (age > otherDrainDelay || !n.hasDrainingPeer())
 	case plan.hasStoreReply:
 		d.replaceStandbys(overloaded)
 	case !plan.isProbing:
@@ -83,6 +85,8 @@ func (d *drain) replaceStandbys(links []*standbyLink) {
 			continue
 		}
 		d.plan.replacementTime = n.loop.Now()
+		// The standbys report the replacement to other draining nodes.
+		r.sendReplication()
 		if restartBudget -= max(1, len(link.paths)); restartBudget <= 0 {
 			return
 		}
@@ -103,7 +107,26 @@ func (l *standbyLink) findBetterDestination() *registry.Node {
 	return nil
 }
 
-// getShareAfterDrain returns the share of its capacity that peer would use with addedCount and the rooms whose first standby it is.
+// getShareAfterDrain returns the share of its capacity that peer would use with addedCount and the rooms that this and other drains give it.
 func (n *Node) getShareAfterDrain(peer *liveness.Peer, addedCount int) float64 {
-	return getUsedShare(peer.Load, n.peers.assignedCounts[0][peer.Address]+addedCount)
+	return getUsedShare(peer.Load, n.peers.assignedCounts[0][peer.Address]+peer.Load.OtherDrainCount+addedCount)
+}
+
+func (n *Node) hasDrainingPeer() bool {
+	return slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.Load.IsDraining && peer.IsUp(standbyTimeout) })
+}
+
+// countOtherDrains returns the participants that this node is about to get from draining owners other than the one at address.
+func (n *Node) countOtherDrains(address string) (count int) {
+	for _, watch := range n.ownerWatches.ListValues() {
+		if !watch.peer.Load.IsDraining || watch.peer.Address == address {
+			continue
+		}
+		for _, s := range watch.rooms.ListValues() {
+			if s.isSecond == s.isFirstRetiring {
+				count += s.reservedCount
+			}
+		}
+	}
+	return count
 }

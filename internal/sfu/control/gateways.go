@@ -111,6 +111,8 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		reply.CommonStoreFormat = n.monitor.GetCommonFormat()
 		if link := n.gateways.Get(address); link != nil {
 			reply.RoomVersions = link.takeRoomVersions()
+		} else {
+			reply.Load.OtherDrainCount = n.countOtherDrains(address)
 		}
 		reply.Gateways = n.getChangedGatewayList(heartbeat.GatewayDigest)
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})

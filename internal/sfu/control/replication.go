@@ -183,6 +183,7 @@ func (l *standbyLink) sendChanges() {
 		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
 		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial, SendTime: int64(r.node.loop.Now()), MinSendTime: l.getMinStandbyTime(),
 	}
+	message.IsFirstRetiring = len(r.standbys) > 1 && r.standbys[0].retirementTime != 0
 	message.IsHandoverOptional = message.IsHandover && r.move.isOptional
 	for _, other := range r.standbys {
 		if other != l && !other.hasFailed() {

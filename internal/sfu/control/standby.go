@@ -37,6 +37,7 @@ type standbyRoom struct {
 	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
 	reservedCount, inheritedCount int
 	isDamped, isOwnerDraining     bool
+	isFirstRetiring               bool
 	// hintLifetime counts from replicationTime.
 	hintLifetime time.Duration
 	// checkedPaths holds the clients that this node can reach.
@@ -140,6 +141,7 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
 	s.isOwnerDraining, s.hintLifetime, s.ownerClock = message.IsDraining, message.HintLifetime, measureOwnerClock(message, now)
+	s.isFirstRetiring = message.IsFirstRetiring
 	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
 	if s.isSecond {
 		s.setInheritedCount(0)
