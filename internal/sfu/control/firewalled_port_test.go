@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestRoomLeavesNodeWhoseMediaPortIsFirewalled(t *testing.T) {
@@ -52,4 +53,13 @@ func TestRoomStaysIfItsMoveForOneClientWouldCutOffAnother(t *testing.T) {
 		clients[3].RequestRejoin()
 	}
 	checkNoRoomHasMoved(t, c)
+}
+
+func TestRoomMovesForClientThatReachesOnlyItsSecondStandby(t *testing.T) {
+	expectedfailure.Mark(t, "a move goes to the first standby, which is not replaced for one client")
+	c, clients, owner := startRoomWithBlockedNewcomer(t)
+	_, first := c.GetRoles(room)
+	first.BlockedClients = owner.BlockedClients
+	clients[3].RequestRejoin()
+	waitForMedia(t, c, time.Minute, clients)
 }
