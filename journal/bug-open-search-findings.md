@@ -25,3 +25,22 @@ These were classified from their minimal schedules and the servers' logs. No fix
 
 Two open schedules had begun to pass, so each was run 500 times with its fault times shifted by up to about 0.5 s. `end-of-pause-lost-between-takeovers.yaml` failed 151 times, and now has one of those timings.
 `new-sessions-overrun-slow-uplinks.yaml` never failed, and is now a regression test. The change that made it pass was not identified, so its limit stays documented.
+
+## Two seeds of a later search
+
+Both were traced by a developer (a model), and are expected failures. No fix was built.
+
+| Seed | Cause | Why it is open |
+|---|---|---|
+| 130011343 | A takeover of 0.63 s loses a whole utterance of 0.54 s. The speaker is then heard to be silent for 1.7 s. A second fault loses the next utterance, and the rejoin follows after 0.69 s. No speech arrived in between, so the checker adds the two. | A new owner cannot know whether speech was lost. It would have to hold the watermark back by the takeover's duration until someone speaks, which leaves under 0.3 s of the 0.9 s for the path, in every quiet room. |
+| 130015970 | The kind of 5001608. The previous owner survives, but has yielded to a standby that is killed. All three store members fail, and one stays down for 8.3 s. | As there |
+
+## A repaired node without test clients
+
+Three further options for seed 3258 were judged without a run.
+
+| Option | Verdict |
+|---|---|
+| Keep the node as the second standby of one room | That room has one working standby, and its clients restart ICE every 15 s, for as long as the fault lasts. A live call would pay for the readiness of an idle node. |
+| Peers probe its media port | The probes pass a fault between the node and the clients only, as in this seed |
+| A shorter expiry | A node that is still faulty would report that it is ready sooner |

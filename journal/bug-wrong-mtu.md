@@ -39,3 +39,8 @@ On loopback that needs `ip link set lo gso_max_segs 1`. The rule otherwise sees 
 **Still open.** One video client, one site, or only lossy clients give no finding. Nor does a room that has just moved to the faulty node. A node with one affected room at a time stays ready.
 
 **Tests.** `TestOwnerThatReceivesOnlySmallPacketsKeepsTheVideoDeadline` and `size_limit_test.go` in `internal/testbed/sim`. `TestRoomWithOneCameraLeavesNodeThatReceivesNoLargePackets` is the expected failure.
+
+## Why a limit on all clients' links still moves their room
+
+`TestSizeLimitOfAllClientsMovesNoRoom` and the inbound case of `TestRoomLeavesNodeThatLosesLargePackets` differ only in whether large packets to other nodes would be lost too. Clients send those nodes none, so every process observes the same until the move.
+No rule can pass both: the move is the comparison. For the downlink a standby could send padded checks. That was not built, since the needless move costs one drain's gap in a room whose video is already frozen.
