@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/internal/transport/udp"
 )
@@ -17,7 +18,10 @@ const (
 	// probeDelay is how long datagrams may go unanswered before another port is tried, and probeLifetime for how long that port is.
 	// The brief outages of a weak link end sooner, and open no second port.
 	probeDelay, probeLifetime = 3 * time.Second, 5 * time.Second
-	// minProbeReplyCount STUN packets prove the other port. When an outage of the whole link ends, the present port gets one sooner.
+	// maxUnansweredCheckCount ICE checks in a row also start a probe, since datagrams still arrive at a port that is
+	// blocked only outbound. A rejoin sends that many in 2 s.
+	maxUnansweredCheckCount = 40
+	// minProbeReplyCount answers to checks prove the other port. When an outage of the whole link ends, the present port gets one sooner.
 	minProbeReplyCount = 6
 )
 
@@ -30,8 +34,11 @@ type mediaSocket struct {
 	// probe is nil, or the socket on another port that repeats the ICE checks.
 	current, probe  *udp.Socket
 	probeReplyCount int
-	// nextProbeTime is 0 if a datagram has arrived since the last one was sent.
+	// nextProbeTime is 0 if a datagram has arrived since the last one was sent, and no probe is open or due.
 	nextProbeTime eventloop.Time
+	// unansweredCheckCount counts the ICE checks since the last answer on the present port.
+	unansweredCheckCount int
+	codec                ice.Codec
 }
 
 // openMediaSocket opens a dual-stack socket, or an IPv4 socket on a kernel without IPv6.
@@ -47,7 +54,12 @@ func (s *mediaSocket) openPort() (socket *udp.Socket, err error) {
 	return openMediaSocket(s.runner.Listen, func(source netip.AddrPort, packet []byte) {
 		switch socket {
 		case s.current:
-			s.closeProbe()
+			if s.isSTUNMessage(packet, ice.MessageResponse) {
+				s.closeProbe()
+				s.unansweredCheckCount = 0
+			} else if s.probe == nil && s.unansweredCheckCount < maxUnansweredCheckCount {
+				s.nextProbeTime = 0
+			}
 			s.handleDatagram(source, packet)
 		case s.probe:
 			s.handleProbeReply(packet)
@@ -58,24 +70,38 @@ func (s *mediaSocket) openPort() (socket *udp.Socket, err error) {
 // SendDatagram implements sdk.Socket.
 func (s *mediaSocket) SendDatagram(destination netip.AddrPort, payload []byte) {
 	s.current.Send(destination, payload)
-	if now := s.runner.Loop.Now(); s.nextProbeTime == 0 {
+	now, isCheck := s.runner.Loop.Now(), s.isSTUNMessage(payload, ice.MessageRequest)
+	if isCheck {
+		if s.unansweredCheckCount++; s.unansweredCheckCount == maxUnansweredCheckCount && s.probe == nil {
+			s.nextProbeTime = now
+		}
+	}
+	if s.nextProbeTime == 0 {
 		s.nextProbeTime = now.Add(probeDelay)
 	} else if now >= s.nextProbeTime {
 		s.closeProbe()
 		s.probe, _ = s.openPort() // A failure is retried at nextProbeTime.
 		s.nextProbeTime = now.Add(probeLifetime)
 	}
-	if s.probe != nil && secure.ClassifyPacket(payload) == secure.PacketSTUN {
+	if s.probe != nil && isCheck {
 		s.probe.Send(destination, payload)
 	}
 }
 
-func (s *mediaSocket) handleProbeReply(packet []byte) {
+func (s *mediaSocket) isSTUNMessage(packet []byte, kind ice.MessageKind) bool {
 	if secure.ClassifyPacket(packet) != secure.PacketSTUN {
+		return false
+	}
+	message, err := s.codec.Decode(packet)
+	return err == nil && message.Kind == kind
+}
+
+func (s *mediaSocket) handleProbeReply(packet []byte) {
+	if !s.isSTUNMessage(packet, ice.MessageResponse) {
 		return
 	}
 	if s.probeReplyCount++; s.probeReplyCount == minProbeReplyCount {
-		s.current, s.probe = s.probe, s.current
+		s.current, s.probe, s.unansweredCheckCount = s.probe, s.current, 0
 		s.closeProbe()
 		s.handlePortChange()
 	}
