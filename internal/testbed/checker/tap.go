@@ -187,7 +187,12 @@ func (t *downlinkTap) handleAudio(at time.Duration) {
 	if t.packet.PayloadType == profile.PayloadTypeAudioRED {
 		_, frame = findPrimaryBlock(frame)
 	}
-	if tag, isSpoken := truth.ParseAudioTag(frame); isSpoken && t.recorder.canBeOnTime(at-tag.CaptureAt, MediaDeadline) && t.recorder.checkSender(tag.Sender) {
+	tag, isSpoken := truth.ParseAudioTag(frame)
+	if !isSpoken {
+		return
+	}
+	t.recorder.record.ForwardedSpeech.addFrame(tag.CaptureAt, MaxSilence)
+	if t.recorder.canBeOnTime(at-tag.CaptureAt, MediaDeadline) && t.recorder.checkSender(tag.Sender) {
 		t.recorder.getVoice(tag.Sender).Forwarded.Add(getAudioSpan(tag.CaptureAt))
 	}
 }

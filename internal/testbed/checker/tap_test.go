@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/testbed/truth"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -26,6 +27,20 @@ func TestSilenceWithinOneSessionIsRecorded(t *testing.T) {
 	}
 	if silences := node.recorder.Finish().Silences; len(silences) != 1 || silences[0].GetDuration() != 4800*time.Millisecond {
 		t.Errorf("expected one silence of 4.8 s, actual %v", silences)
+	}
+}
+
+func TestOnlyLongGapsInForwardedSpeechAreRecorded(t *testing.T) {
+	node := newTestNode(t, secure.ProfileAESGCM)
+	// Every frame is late.
+	node.loop.RunFor(time.Minute)
+	for _, captureAt := range []time.Duration{time.Second, time.Second + MaxSilence, 8 * time.Second} {
+		frame := make([]byte, 80)
+		truth.AudioTag{Sender: 1, CaptureAt: captureAt}.Write(frame)
+		node.send(node.encryptRTP(rtp.Header{SSRC: testEpoch.GetAudioSSRC(0), PayloadType: profile.PayloadTypeOpus}, frame))
+	}
+	if speech := node.recorder.Finish().ForwardedSpeech; len(speech) != 2 || !speech.Contains(2*time.Second) || speech.Contains(6*time.Second) {
+		t.Errorf("expected speech from 1 to 4 s and at 8 s, actual %v", speech)
 	}
 }
 

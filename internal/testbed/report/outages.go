@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// An outage is over maxSilence without a packet from any node, or a rejoin of over maxRejoinDuration. These are limits of promise 3.
+	// An outage is over maxSilence without a packet from any node or without the others' speech, or a rejoin of over
+	// maxRejoinDuration. These are limits of promise 3.
 	maxSilence        = checker.MaxSilence
 	maxRejoinDuration = 5 * time.Second
 )
@@ -34,7 +35,7 @@ func checkOutages(run *checker.Run, subjects []*checker.Subject) error {
 // findUncheckedOutage returns an outage on a working link that no fault explains, or that lasts until the run ends.
 func findUncheckedOutage(subject *checker.Subject, faults []checker.Fault) (outage checker.Span, isFound bool) {
 	record := subject.Record
-	for _, outage := range listOutages(record) {
+	for _, outage := range append(listOutages(record), subject.ListSpeechOutages(faults)...) {
 		path, hasPath := subject.FindPath(outage.Start)
 		// A rejoin can start just after the slow period that has caused it.
 		slow := subject.SlowDown.Unite(subject.SlowUp).Clip(checker.Span{Start: outage.Start - maxSilence, End: outage.End})
