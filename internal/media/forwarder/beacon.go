@@ -73,7 +73,10 @@ func (p *Participant) isSenderMissing(now eventloop.Time, isNewSession bool) boo
 	shared.refreshCache(now)
 	// A client that has sent no packet to this node may still get media from the previous owner, whose yield starts no term.
 	hasLeftPreviousOwner := isNewSession || p.beacon.firstArrivalTime != 0
-	if hasLeftPreviousOwner && shared.proof.IsCurrent(now) && p.engine.delivery.getTerm(now).IsCurrent(now) {
+	// The client learned nothing of a failure during its handshake.
+	hasMissedFailure := isNewSession && p.config.OfferTime != 0 &&
+		slices.ContainsFunc(shared.proof.Ownership, func(term beacon.Term) bool { return term.Start > p.config.OfferTime })
+	if hasLeftPreviousOwner && !hasMissedFailure && shared.proof.IsCurrent(now) && p.engine.delivery.getTerm(now).IsCurrent(now) {
 		return false
 	}
 	termStart := max(shared.term.Start, p.beacon.termStart)

@@ -156,6 +156,10 @@ func (n *Node) startDrain() {
 		for _, peer := range n.monitor.ListPeers() {
 			peer.SendHeartbeat()
 		}
+		// A session that connects before the next tick must know of the new term.
+		for _, r := range n.rooms.ListValues() {
+			r.updateBeaconProof()
+		}
 	}
 }
 

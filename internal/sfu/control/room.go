@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -112,6 +113,8 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
 		r.startRecovery(previous.Owner)
+		// The term must not start after the offers of the new sessions, as it would at the next tick.
+		r.beaconProof.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
 		r.proof.recoveryTime, r.grantExpiryTime = n.loop.Now(), n.loop.Now().Add(grantLifetime)
 		r.proof.isReclaimed = previous.Owner == n.newGrant(previous.Owner.Epoch) && previous.Rivals != nil
 		r.announceOwnership()

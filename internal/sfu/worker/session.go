@@ -3,6 +3,7 @@ package worker
 import (
 	"slices"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/pacer"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
@@ -35,6 +36,7 @@ type session struct {
 
 	description  mediaplane.PutSession
 	room         *room
+	offerTime    eventloop.Time
 	keys         secure.Keys
 	earlyPackets [][]byte
 	earlyMedia   []earlyMedia
@@ -47,7 +49,7 @@ type session struct {
 
 func newSession(r *room, key mediaplane.SessionKey) *session {
 	config := &r.worker.config
-	s := &session{worker: r.worker, room: r, description: mediaplane.PutSession{Key: key}, isInherited: !r.isOwner()}
+	s := &session{worker: r.worker, room: r, description: mediaplane.PutSession{Key: key}, isInherited: !r.isOwner(), offerTime: r.worker.config.Loop.Now()}
 	s.replicator.timer = config.Loop.NewTimer(s.pollReplica)
 	s.agent = ice.NewAgent(ice.AgentConfig{
 		Loop: config.Loop, Random: config.Random, Codec: &r.worker.codec, Epoch: key.Room.Epoch, Listener: s,
@@ -120,6 +122,7 @@ func (s *session) startMedia(keys secure.Keys, indexes []secure.StreamIndex, rep
 		VideoSlots:     description.VideoSlots,
 		Capabilities:   description.Capabilities,
 		PacketOverhead: s.getPacketOverhead(),
+		OfferTime:      s.offerTime,
 		Replica:        replica,
 	}, s)
 	s.participant.SetPublishing(description.Publishing)
