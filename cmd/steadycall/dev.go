@@ -2,12 +2,16 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/netip"
 	"os"
+	"os/signal"
 	"runtime"
+	"strings"
+	"syscall"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -47,7 +51,14 @@ func newDevCommand() *cobra.Command {
 		options.HandleExit = func(process *devcluster.Process, cause error) {
 			command.PrintErrf("%s has ended (%v); its log is %s\n", process.Name, cause, process.GetLogPath())
 		}
-		cluster, err := devcluster.Start(command.Context(), options)
+		ctx := command.Context()
+		// Closing the terminal also removes the files. A handler would override nohup, which ignores the signal.
+		if !signal.Ignored(syscall.SIGHUP) {
+			var restoreSignal context.CancelFunc
+			ctx, restoreSignal = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer restoreSignal()
+		}
+		cluster, err := devcluster.Start(ctx, options)
 		if err != nil {
 			return err
 		}
@@ -62,7 +73,7 @@ func newDevCommand() *cobra.Command {
 			err = description.writeText(command.OutOrStdout())
 		}
 		if err == nil {
-			<-command.Context().Done()
+			<-ctx.Done()
 		}
 		return err
 	}
@@ -123,7 +134,8 @@ func (d *clusterDescription) writeText(output io.Writer) error {
 		// A node's cluster address is the one by which 'admin rooms' names an owner.
 		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", process.Name, process.PID, cmp.Or(process.URL, process.Address), process.LogFile)
 	}
-	fmt.Fprintf(table, "\nStatus page: %sadmin\n\nFor the token and admin commands:\n  export STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES=%s\n", d.JoinURL, d.GatewayURLs[0], d.TokenKeyFile)
+	fmt.Fprintf(table, "\nStatus page: %sadmin\n\nFor the token and admin commands:\n  export STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES='%s'\n",
+		d.JoinURL, d.GatewayURLs[0], strings.ReplaceAll(d.TokenKeyFile, "'", `'\''`))
 	fmt.Fprintln(table, "\nPress Ctrl-C to stop every process.")
 	return table.Flush()
 }

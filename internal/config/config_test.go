@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -102,6 +103,21 @@ func TestNoRoleIsValidWithoutSecretsOrAddress(t *testing.T) {
 	for _, role := range Roles {
 		for _, expectedText := range []string{"secrets.tls_directory is required", "secrets.token_key_files is required", "node.ip is required"} {
 			checkError(t, config.Validate(role), expectedText)
+		}
+	}
+}
+
+func TestStoreMemberNeedsItsNextTwoPorts(t *testing.T) {
+	for _, variable := range []string{"STORE_LISTEN=:%d", "STORE_ENDPOINTS=10.0.0.11:7870,10.0.0.12:%d"} {
+		for port, isValid := range map[int]bool{65533: true, 65534: false} {
+			setting := "STEADYCALL_" + fmt.Sprintf(variable, port)
+			config, err := NewLoader().Load("../../deploy/steadycall.yaml", []string{"STEADYCALL_NODE_IP=10.0.0.11", "STEADYCALL_STORE_ADVERTISE=10.0.0.11:7870", setting})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := config.Validate(RoleStore); (err == nil) != isValid {
+				t.Errorf("%s: expected valid %v, actual error %v", setting, isValid, err)
+			}
 		}
 	}
 }

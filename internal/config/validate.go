@@ -133,6 +133,22 @@ func (c *Config) checkStoreMember() error {
 	if !slices.Contains(c.Store.Endpoints, c.Store.Advertise) {
 		return fmt.Errorf("store.advertise %q is not in store.endpoints %q", c.Store.Advertise, c.Store.Endpoints)
 	}
+	problems := []error{checkStorePorts("store.listen", c.Store.Listen)}
+	for _, endpoint := range c.Store.Endpoints {
+		problems = append(problems, checkStorePorts("store.endpoints", endpoint))
+	}
+	return errors.Join(problems...)
+}
+
+// StorePortCount is the number of consecutive ports that a store member uses.
+const StorePortCount = 3
+
+func checkStorePorts(key, address string) error {
+	const maxPort = math.MaxUint16 - StorePortCount + 1
+	_, port, _ := net.SplitHostPort(address)
+	if number, _ := strconv.Atoi(port); number > maxPort {
+		return fmt.Errorf("%s has %q, expected a port of at most %d: a store member uses %d consecutive ports", key, address, maxPort, StorePortCount)
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	ossignal "os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -63,14 +64,21 @@ func isRunning(pid int) bool {
 }
 
 func TestDevServesTheMeetingPageAndLeavesNoChild(t *testing.T) {
-	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGHUP, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
+			if signal == syscall.SIGHUP {
+				// A child inherits an ignored signal, as under nohup, but gets the default action for a handled one.
+				hangups := make(chan os.Signal, 1)
+				ossignal.Notify(hangups, signal)
+				defer ossignal.Stop(hangups)
+			}
 			command := exec.CommandContext(t.Context(), executable, "dev", "--json")
 			command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+t.TempDir()), os.Stderr
 			output, err := command.StdoutPipe()
 			requireNoError(t, errors.Join(err, command.Start()))
 			var description struct {
 				JoinURL   string
+				Directory string
 				Processes []struct{ PID int }
 			}
 			requireNoError(t, json.NewDecoder(output).Decode(&description))
@@ -82,8 +90,11 @@ func TestDevServesTheMeetingPageAndLeavesNoChild(t *testing.T) {
 			}
 
 			requireNoError(t, command.Process.Signal(signal))
-			if err := command.Wait(); err != nil && signal == syscall.SIGINT {
-				t.Errorf("exit after SIGINT: %v", err)
+			if err := command.Wait(); err != nil && signal != syscall.SIGKILL {
+				t.Errorf("exit after %v: %v", signal, err)
+			}
+			if _, err := os.Stat(description.Directory); err == nil && signal != syscall.SIGKILL {
+				t.Errorf("%s still exists after %v", description.Directory, signal)
 			}
 			for _, process := range description.Processes {
 				waitUntil(t, fmt.Sprintf("process %d to end", process.PID), func() bool { return !isRunning(process.PID) })

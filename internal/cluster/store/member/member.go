@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
 
@@ -33,7 +34,7 @@ const (
 	raftPortOffset  = 1
 	statePortOffset = 2
 	// PortCount is the number of consecutive ports that a member uses.
-	PortCount = 3
+	PortCount = config.StorePortCount
 )
 
 // pollInterval is the period at which members read each other's state. A rejoin takes about four.
