@@ -14,6 +14,7 @@ A standby with little traffic checks the clients of a draining owner to get one.
 | With the age of the last acknowledgement | 0 |
 
 The search's 500 schedules from seed 1 pass before and after. Of 700 extended ones from seed 111000000, only 111000581 changes.
+With real processes and Chromium, and a peer whose port was firewalled for the first 8 s of the drain, the longest video gap fell from 4.3 s to 0.2 s in single runs, and nobody reconnected.
 
 **Cost.** A drain to a nearly idle peer waits for one check, and a drain beside a cut-off peer takes up to 19 s. `Load.AcknowledgementAge` is new; for an older peer only the checked paths count.
 

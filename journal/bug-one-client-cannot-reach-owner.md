@@ -13,7 +13,9 @@ The evidence is a session that lists the standbys. The SDKs request one after 5 
 | List the standbys in the first new session after a lost path | Not run. It would save 5 s, but Chromium with one-way UDP [prefers the standbys' TCP candidates](bug-one-way-udp-delays-tcp.md). |
 | Move only for a member that has had media on the node | Not run. It omits a blocked newcomer, and a client can meet it at will. |
 
-**Result.** In `sim`, with one direction blocked from the join or during the call, the client has media after 8 to 9.5 s instead of never. It was not run with browsers.
+**Result.** In `sim`, with one direction blocked from the join or during the call, the client has media after 8 to 9.5 s instead of never.
+In single runs with real processes and nftables, Chromium had video after 7.8 s, or 9.0 s when blocked from its join, and Firefox after 7.6 s. The other member did not reconnect.
+One-way UDP to all nodes, and 40% loss on the client's link, moved no room.
 
 **Cost.** The other members have the gap of a drain. A member can cause that on purpose, once a minute.
 
