@@ -3,7 +3,7 @@
 # Results up to commit 7f5a4ee
 
 These are the measurements and limits that the manual of that release stated, with their commands and conditions. "Now" and "present" refer to
-that release. [docs/results.md](../docs/results.md) has the current figures.
+that release. The [README](../README.md#figures) links to the current figures.
 
 ## Smoothness
 
