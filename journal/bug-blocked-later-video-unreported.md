@@ -6,6 +6,6 @@
 
 **Fix.** That error turns `canPlayAudio` false. In the same case, the next `startAudio()` played the video.
 
-**Remaining, by reading.** A second element that is attached to a playing track relies on `autoplay`, whose refusal raises no error. `startAudio()` plays it.
+**Later.** A second element of a playing track had the same defect: see [bug-element-removed-before-first-frame.md](bug-element-removed-before-first-frame.md).
 
 **Test.** `test/web/autoplay.test.js`; it failed before the fix.

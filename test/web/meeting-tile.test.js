@@ -35,6 +35,7 @@ test('a tile shows a resumed screen whose last frame preceded the end of the pau
     document: new FakeElement(),
     MediaStream: class {},
     MutationObserver: class {
+      observe() {}
       disconnect() {}
     },
   });

@@ -19,6 +19,7 @@ test('an element shows only the track that it was last attached to', () => {
   const local = new LocalTrack('camera', /** @type {any} */ ('first camera'));
   Object.assign(globalThis, {
     MutationObserver: class {
+      observe() {}
       disconnect() {}
     },
   });

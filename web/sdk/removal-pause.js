@@ -13,13 +13,15 @@ export function undoRemovalPauses(element, signal) {
     for (const root of listRoots(element)) observer.observe(root, { childList: true, subtree: true });
   };
   const observer = createWeakObserver(new WeakRef(recordConnection));
+  // A removal can precede the first event.
+  observer.observe(element.ownerDocument, { childList: true, subtree: true });
   const handlePause = () => {
     // The promise is rejected only if a later pause or change of the source interrupts it.
     if ((wasRemoved || !element.isConnected) && !element.ended) element.play().catch(() => {});
     wasRemoved = false;
   };
   // An insertion into a tree that is not yet observed causes no mutation record.
-  for (const type of ['playing', 'timeupdate']) element.addEventListener(type, recordConnection, { signal });
+  for (const type of ['play', 'playing', 'timeupdate']) element.addEventListener(type, recordConnection, { signal });
   element.addEventListener('pause', handlePause, { signal });
   signal.addEventListener('abort', () => observer.disconnect());
 }

@@ -83,6 +83,8 @@ export class Track {
     }
     this.#snapshotFrameCounts.delete(element);
     this.connectTime = performance.now();
+    // `autoplay` raises no event if the browser refuses it, or if a removal before the first frame cancels it.
+    if (this.#track || this.#snapshot) this.#playElement(element);
     return element;
   }
 
@@ -150,9 +152,13 @@ export class Track {
 
   /** @internal */
   startPlayback() {
+    for (const element of this.attachedElements) this.#playElement(element);
+  }
+
+  /** @param {HTMLVideoElement} element */
+  #playElement(element) {
     // The promise is also rejected if a later change or detach() interrupts it.
-    for (const element of this.attachedElements)
-      element.play().catch((error) => error.name === 'NotAllowedError' && this.handleBlockedPlayback());
+    element.play().catch((error) => error.name === 'NotAllowedError' && this.handleBlockedPlayback());
   }
 }
 
