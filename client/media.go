@@ -84,9 +84,14 @@ func (r *Room) SetPublishing(publishing protocol.Publishing) error {
 }
 
 // Subscribe replaces the tiles to receive, most important first. Audio needs no subscription.
+// For an invalid list it returns a *protocol.Error, and the previous tiles remain.
 func (r *Room) Subscribe(tiles ...protocol.Tile) error {
+	subscription := protocol.Subscription{Tiles: slices.Clone(tiles)}
+	if err := subscription.Validate(); err != nil {
+		return err
+	}
 	return r.runOnLoop(func() error {
-		r.core.SetSubscription(protocol.Subscription{Tiles: slices.Clone(tiles)})
+		r.core.SetSubscription(subscription)
 		return nil
 	})
 }

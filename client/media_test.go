@@ -120,3 +120,21 @@ func TestAudioLeadIsRemovedOnlyAfterABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestSubscribeRefusesTilesThatTheGatewayWould(t *testing.T) {
+	options, _ := startGateway(t, func() *protocol.Joined { return &protocol.Joined{MemberID: 1, RosterVersion: 1} }, nil)
+	room := connectRoom(t, options)
+	defer room.Close()
+	tiles := make([]protocol.Tile, protocol.MaxTiles+1)
+	for index := range tiles {
+		tiles[index].Track = protocol.Track{MemberID: protocol.MemberID(index + 2), Source: protocol.SourceCamera}
+	}
+	for expected, invalid := range map[string][]protocol.Tile{"the limit is 256": tiles, "repeats the camera": {tiles[0], tiles[0]}, "source": {{}}} {
+		if err := room.Subscribe(invalid...); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("expected an error with %q, actual %v", expected, err)
+		}
+	}
+	if err := room.Subscribe(tiles[:protocol.MaxTiles]...); err != nil {
+		t.Errorf("expected no error for %d tiles, actual %v", protocol.MaxTiles, err)
+	}
+}

@@ -29,7 +29,7 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 	case message.Join != nil:
 		return message, validateJoin(message.Join)
 	case message.Subscribe != nil:
-		return message, validateSubscription(message.Subscribe)
+		return message, message.Subscribe.Validate()
 	case message.Data != nil:
 		return message, validateData(message.Data)
 	}
@@ -58,25 +58,6 @@ func validateJoin(join *protocol.Join) *protocol.Error {
 	return cmp.Or(
 		checkSize("join.requestId", len(join.RequestID), protocol.MaxNameBytes, "bytes"),
 		checkSize("join.name", len(join.Name), protocol.MaxNameBytes, "bytes"))
-}
-
-func validateSubscription(subscription *protocol.Subscription) *protocol.Error {
-	if err := checkSize("subscribe.tiles", len(subscription.Tiles), protocol.MaxTiles, "tiles"); err != nil {
-		return err
-	}
-	tracks := make(map[protocol.Track]bool, len(subscription.Tiles))
-	for index, tile := range subscription.Tiles {
-		switch {
-		case tile.Source != protocol.SourceCamera && tile.Source != protocol.SourceScreen:
-			return newBadRequest("subscribe.tiles[%d].source is %.32q, expected \"camera\" or \"screen\"", index, tile.Source)
-		case tile.Height < 0:
-			return newBadRequest("subscribe.tiles[%d].height %d is negative", index, tile.Height)
-		case tracks[tile.Track]:
-			return newBadRequest("subscribe.tiles[%d] repeats the %s of member %d", index, tile.Source, tile.MemberID)
-		}
-		tracks[tile.Track] = true
-	}
-	return nil
 }
 
 func validateData(data *protocol.Data) *protocol.Error {

@@ -121,7 +121,7 @@ export class RemoteMembers {
       } else if (!participant.publishing[source] && track) {
         participant.videoTracks.delete(source);
         this.#events.emit('trackUnpublished', track, participant);
-        track.detach();
+        track.close();
       }
     }
   }

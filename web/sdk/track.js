@@ -193,6 +193,7 @@ export class RemoteVideoTrack extends Track {
    * @internal
    */
   keyframeTime = -Infinity;
+  /** @type {ElementObserver | undefined} */
   #observer;
 
   /**
@@ -213,7 +214,7 @@ export class RemoteVideoTrack extends Track {
    */
   attach(element) {
     const attached = super.attach(element);
-    this.#observer.observe(attached, this);
+    this.#observer?.observe(attached, this);
     return attached;
   }
 
@@ -222,7 +223,16 @@ export class RemoteVideoTrack extends Track {
    * @param {HTMLVideoElement} [element]
    */
   detach(element) {
-    for (const detached of element ? [element] : this.attachedElements) this.#observer.unobserve(detached, this);
+    for (const detached of element ? [element] : this.attachedElements) this.#observer?.unobserve(detached, this);
     super.detach(element);
+  }
+
+  /**
+   * Detaches an unpublished track. A later element subscribes to nothing, since another track can have its member and source.
+   * @internal
+   */
+  close() {
+    this.detach();
+    this.#observer = undefined;
   }
 }
