@@ -67,6 +67,8 @@ type outbox struct {
 	// memberCount and isReplacing describe the room after the latest queued change.
 	memberCount int
 	isReplacing bool
+	// supersededVersion is the highest that an earlier owner has replicated since the takeover. Only openOutbox reads it.
+	supersededVersion uint64
 	// stagedVersion is the unreported version of the latest write that writeProgress has caused.
 	stagedVersion            uint64
 	retryDelay               time.Duration
@@ -79,16 +81,22 @@ type queuedEvent struct {
 	queueTime eventloop.Time
 }
 
-// openOutbox queues the events that earlier owners may not have delivered.
-func (r *room) openOutbox() {
+// openOutbox queues the events that earlier owners may not have delivered. replicatedVersion is the room's before its claim.
+func (r *room) openOutbox(replicatedVersion uint64) {
 	writer, o := r.writer, &r.outbox
 	if r.node.config.PostRoomEvent == nil {
 		writer.SetUnreportedVersion(0)
 		return
 	}
+	replicatedVersion = max(replicatedVersion, o.supersededVersion)
 	*o = outbox{room: r, memberCount: writer.Committed.GetMemberCount(), retryDelay: firstRetryDelay}
 	o.postTimer, o.progressTimer = r.node.loop.NewTimer(o.postOldest), r.node.loop.NewTimer(o.writeProgress)
-	firstVersion := cmp.Or(writer.GetUnreportedVersion(), writer.Committed.GetVersion()+1)
+	reportedVersion := writer.Committed.GetVersion()
+	if r.takeoverTime != 0 {
+		// An older program records no progress. It replicates a version after queuing its events, and drops those of a write that outlasts its term.
+		reportedVersion = min(reportedVersion, replicatedVersion)
+	}
+	firstVersion := cmp.Or(writer.GetUnreportedVersion(), reportedVersion+1)
 	writer.SetUnreportedVersion(firstVersion)
 	log := writer.Committed.GetLog()
 	reportedCount := len(log)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/protocol"
@@ -138,6 +139,56 @@ func TestDrainRepeatsNoDeliveredEvent(t *testing.T) {
 	if expected := listExpectedEvents(c); len(c.Events) != len(expected) {
 		t.Errorf("deliveries are %+v, expected one of each of %q", c.Events, expected)
 	}
+}
+
+// startRoomWithoutProgress returns a room whose standby has webhooks, and whose owner stands for an older program. That posts
+// the events of a write when it gets the reply, unless it has yielded the room by then.
+func startRoomWithoutProgress(t *testing.T) (c *cluster, owner *process, clients []*client) {
+	c = controltest.New(t, controltest.Options{NodeCount: 1})
+	owner = c.Nodes[0]
+	owner.HasNoWebhooks = true
+	owner.Restart()
+	c.Loop.RunFor(time.Second)
+	clients = []*client{c.NewClient(room).Start(), c.NewClient(room).Start()}
+	checkAllAttached(t, c, 5*time.Second, clients)
+	c.AddNode()
+	c.Loop.RunFor(10 * time.Second)
+	return c, owner, clients
+}
+
+func TestNewOwnerRepeatsNoWriteThatAnOwnerWithoutProgressSawAfterTheHandover(t *testing.T) {
+	c, owner, clients := startRoomWithoutProgress(t)
+	version := c.ReadRoster(room).Version
+	c.GetExtraDelay = func(source, target *process) time.Duration {
+		if source == owner && target.Node != nil {
+			return 50 * time.Millisecond
+		}
+		return 0
+	}
+	c.ObserveEnvelope = func(_, standby *process, envelope *wire.Envelope) {
+		if envelope.Replication != nil && envelope.Replication.IsHandover {
+			c.ObserveEnvelope, standby.IsStoreBlocked = nil, true
+			c.Loop.RunAfter(time.Millisecond, func() { clients[0].Publish(protocol.Publishing{Screen: true}) })
+			c.Loop.RunAfter(200*time.Millisecond, func() { standby.IsStoreBlocked = false })
+		}
+	}
+	drainAndKill(c, owner)
+	c.Loop.RunFor(5 * time.Second)
+	if actual := c.ReadRoster(room).Version; actual != version+1 || len(c.Events) != 0 {
+		t.Fatalf("the version is %d with the events %+v, expected %d and none", actual, c.Events, version+1)
+	}
+}
+
+func TestNewOwnerPostsTheLastWriteOfAnOwnerThatRecordsNoProgress(t *testing.T) {
+	c, owner, clients := startRoomWithoutProgress(t)
+	c.AreStoreRepliesLost = true
+	clients[0].Leave()
+	c.WaitUntil(time.Second, "the leave has committed", func() bool { return len(c.ReadRoster(room).Members) == 1 })
+	c.AreStoreRepliesLost = false
+	owner.Kill()
+	c.Loop.RunFor(5 * time.Second)
+	expected := listExpectedEvents(c)
+	checkUniqueEvents(t, c, expected[len(expected)-1:])
 }
 
 func TestDrainDeliversToSlowReceiverBeforeItMovesTheRoom(t *testing.T) {

@@ -10,9 +10,10 @@ import (
 // installWriter reconciles the room with its committed roster, and runs what waited for that.
 func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	writer.GetExpiryClock = r.node.getExpiryClock
+	replicatedVersion := r.rosterVersion
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
-	r.openOutbox()
+	r.openOutbox(replicatedVersion)
 	r.loadRivalRecord(previous)
 	if writer.GetHeader().DefersMembers {
 		r.node.requiredFormat = schema.DeferredMembersFormat

@@ -104,12 +104,16 @@ func (c *Cluster) AddNode() *Process {
 	node := c.addProcess(fmt.Sprintf("sfu-%d", index), func(i *instance) {
 		p := i.process
 		p.Zone, p.Workers = zone, newWorkers(i, max(1, c.options.WorkerCount))
+		postRoomEvent := i.postRoomEvent
+		if p.HasNoWebhooks {
+			postRoomEvent = nil
+		}
 		p.Node = control.New(control.Config{
 			Loop: i.loop, Network: i, Store: i, Workers: p.Workers, Random: c.forkRandom(), Logger: slog.New(slog.DiscardHandler),
 			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
-			PostRoomEvent: i.postRoomEvent,
+			PostRoomEvent: postRoomEvent,
 		})
 		i.handler = p.Node
 	})
