@@ -13,11 +13,13 @@ import (
 
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/gateway/server"
+	"github.com/curvato/steadycall/internal/nameserver"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu"
 )
 
 func main() {
+	nameserver.Install()
 	// The first signal cancels the command's context, and a second one ends the process.
 	ctx, restoreSignals := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, restoreSignals)
