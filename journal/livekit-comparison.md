@@ -81,4 +81,4 @@ The ratios to the better LiveKit are 4.0, 4.2 and 4.3, and to `baseline` 1.35, 1
 | 600 | 12 | 61 | 94% | 0.4% | 446 |
 
 LiveKit is cheapest when small and Steadycall when large, so the ratio at usable quality runs from 3.6 to 7.3. The published runs, at b11d7b4, use the full scenario and 12 threads, and give 7.5 to 8.5.
-A session with 10 threads on a contended host was discarded: two of its three runs ended with errors from LiveKit, and the third had 304 against 68 a core with LiveKit at 37% quality.
+A series of runs with 10 threads on a contended host was discarded: two of its three runs ended with errors from LiveKit, and the third had 304 against 68 a core with LiveKit at 37% quality.

@@ -206,7 +206,7 @@ At 720, which is 80% of the default limit, it was 30, 80 and 47 ms on the idle m
 The table in results-7f5a4ee.md is of d7e27bc, before the heap's growth went from 30% to 50%. Its four further runs are three of 28 s at 84618a6 and one at b11d7b4, which had 4.35 µs. We do not know why that one was slow:
 beside LiveKit, minutes earlier, the same binary had 3.8 to 4.1 µs, as 84618a6 had (3.7 to 4.2). One `paired-2-120` at b11d7b4 had 84% quality, 0.66% stall and 24 refusals.
 
-One session at c4702f1 had a contended host: its vCPUs waited 50 to 355 s a run, against under 3 s in most others. There `paired-2-120` cost 5.4 to 7.0 µs a packet and shed to 30 to 51% quality, with no violation,
+One series of runs at c4702f1 had a contended host: its vCPUs waited 50 to 355 s a run, against under 3 s in most others. There `paired-2-120` cost 5.4 to 7.0 µs a packet and shed to 30 to 51% quality, with no violation,
 and 642 participants on two cores had a p99 of 31 to 109 ms. Two cores hold 120 rooms only if they are really there.
 
 ## The real mix, with the fallback layer

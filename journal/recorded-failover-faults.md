@@ -70,7 +70,7 @@ Nothing here ran on real processes.
 | H69, keyframe requests | Kept. No promise depends on it, but the limit of three is not always met. | Over three requests reached a sender in 19 schedules, six at most. With a FIR counted once for each source: 45 schedules, eight at most. Overlapping faults add to both. |
 | H69, `new_standby_p99_ms` | Kept. It measures the time until a receiver is protected, not until two standbys exist. | Read only. The search separately requires two standbys at its end. |
 | H71, a failed final read | **Narrowed** to two store members that are down | Any two processes of a zone sufficed, although the store kept its quorum. No schedule needs the excuse. Four new cases of `TestRoster` failed before. |
-| H71, a member ends 15 s behind | Kept. The brief sets no deadline for delivery, and the order is checked regardless. | The longest lag was 1.8 s. |
+| H71, a member ends 15 s behind | Kept. No promise sets a deadline for delivery, and the order is checked regardless. | The longest lag was 1.8 s. |
 | H71, a timeout on a slow link | **Narrowed** from 10 s under 300 kbps to 25 s under 60 kbps | It excused a removal on a steady 250 kbps, or 19 s after a link's return. Both are new cases of `TestDroppedCalls`, and failed before. No schedule needs the excuse. 64 runs with outages of 41 to 70 s have the same verdict under both rules. |
 | H71, bitrate windows for each node | **Hides a broken promise**, which [is open](bug-two-owners-exceed-the-estimate.md) | The sum of all nodes exceeded 110% in 8 extended schedules, and in no plain one. |
 

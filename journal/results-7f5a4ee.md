@@ -301,7 +301,7 @@ idle machine. Links are good and rooms have six cameras, unless stated. No run b
 |---|---|
 | Two cores hold 120 rooms | Met, at about two thirds of both. With a single peer to stand by for, admission refused up to 1.7% of the joins. |
 | Two cores hold the all-hands | Met, at under half of both and with no shedding. Its stall and quality come from its links. |
-| 85% of linear scaling from 1 to 8 cores | **Missed** against one core on an idle machine, with 73% by the medians. Against eight unrelated nodes it is 97% (508 to 539 in the same session), so the loss is in the machine, which the generator shares. |
+| 85% of linear scaling from 1 to 8 cores | **Missed** against one core on an idle machine, with 73% by the medians. Against eight unrelated nodes it is 97% (508 to 539 in the same series of runs), so the loss is in the machine, which the generator shares. |
 | A flat cost from small rooms to 1,000 | Met. A receiver in the room of 1,000 costs about as much as in rooms of 6, and less than in rooms of 9. |
 | A burst of 500 joins causes no stall | Met. In `join-burst`, 504 join with cameras in 1 s beside 396 on two cores. The running calls had 0.06% stall and 99% quality; the newcomers had video after 2.3 s at p99. |
 | 2 ms of CPU a join | **Missed**; see the cost of a join. |

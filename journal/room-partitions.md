@@ -63,7 +63,7 @@ instant. With the cameras on a thread of their own (cd6bfa6), quality was 97 to 
 **Eight cores gave 72% of linear scaling** (421 to 424 participants a core against 546 to 640, at 330 a core). The generator then takes 14 more cores
 of the same machine, and the cost of a cache miss rises. The control is eight unrelated one-core nodes at the same time. At 300 a core they
 carried 495 to 573, and one node of eight cores 508 to 539.
-A later session (eef1b75) gave 503 to 538 against 584 to 719 for one core on an idle machine, which is 73%. We did not separate
+A later series of runs (eef1b75) gave 503 to 538 against 584 to 719 for one core on an idle machine, which is 73%. We did not separate
 the causes in the machine, such as shared caches and sibling threads.
 
 ## Where the published figures come from
