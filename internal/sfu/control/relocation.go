@@ -92,7 +92,7 @@ func (r *room) advanceRelocation() {
 	r.relocation = nil
 }
 
-// relocateRooms advances the relocations, and starts one more if takeovers or drains have left the node over its capacity.
+// relocateRooms advances the relocations, and starts one more if takeovers, recoveries or drains have left the node over its capacity.
 func (n *Node) relocateRooms() {
 	for _, r := range n.rooms.ListValues() {
 		if r.relocation != nil {
@@ -110,7 +110,7 @@ func (n *Node) relocateRooms() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.takeoverTime == 0 || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.writer == nil {
+		if r.takeoverTime == 0 && r.proof.recoveryTime == 0 || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.writer == nil {
 			continue
 		}
 		r.startRelocation(func(load wire.Load) bool {

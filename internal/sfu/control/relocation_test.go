@@ -171,3 +171,24 @@ func TestRefusedJoinsDoNotOverloadNewNode(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeThatClaimsEveryRoomMovesItsExcess(t *testing.T) {
+	c, clients := startLoadedCluster(t, controltest.Options{}, 50)
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	c.Nodes[0].Restart()
+	c.WaitUntil(20*time.Second, "the first node has every participant", func() bool {
+		return c.Nodes[0].Node.GetStatus().Load.ParticipantCount == len(clients)
+	})
+	for _, node := range c.Nodes[1:] {
+		node.Restart()
+	}
+	c.Loop.RunFor(30 * time.Second)
+	if counts := listParticipantCounts(c); counts[0] > restartCapacity || counts[0] <= restartCapacity-restartRoomSize {
+		t.Fatalf("participant counts are %v, expected the first within one room below %d", counts, restartCapacity)
+	}
+	waitForMedia(t, c, time.Second, clients)
+	checkSessionCount(t, clients, 2)
+	c.CheckRosters(clients...)
+}
