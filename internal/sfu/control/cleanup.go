@@ -27,14 +27,16 @@ const (
 // startCleanup keeps the store bounded. It deletes rooms that have been empty for
 // roster.Retention, and adopts those that lost owner and clients, whose members then time out.
 func (n *Node) startCleanup() {
-	step, releases := 0, &releaseTracker{loop: n.loop, observations: map[string]releaseObservation{}}
+	// The first step follows from the wall clock, so that a restarted node continues its scan.
+	step := int(uint64(n.loop.GetWallTime()) / uint64(cleanupInterval) % cleanupStepCount)
+	releases := &releaseTracker{loop: n.loop, observations: map[string]releaseObservation{}}
 	loader := n.newCopyLoader()
 	n.loop.RunEvery(roster.Retention, releases.removeStaleObservations)
+	n.loop.RunAfter(cleanupInterval, func() { n.loadShare(0) })
 	n.loop.RunEvery(cleanupInterval, func() {
 		step = (step + 1) % cleanupStepCount
 		n.queriedOwners = map[string]roster.Grant{}
 		scanShare := func(first, last uint64) {
-			getBucket := func(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
 			bucketCount := getBucket(last) + 1 - getBucket(first)
 			start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
 			// In a large cluster the range of most steps is empty, and the read only samples the store's health.
@@ -54,6 +56,9 @@ func (n *Node) startCleanup() {
 		}
 	})
 }
+
+// getBucket returns the bucket of rooms at a position of the ring.
+func getBucket(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
 
 func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]int64, releases *releaseTracker) {
 	var expired, unarchived []roster.Header
@@ -80,7 +85,7 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]in
 		}
 	}
 	n.deleteRooms(expired)
-	n.loadEndedRooms(unarchived)
+	n.loadEndedRooms(unarchived, func() {})
 	// An owner rewrites the header, and deletes the expired Removals.
 	for _, name := range slices.Sorted(maps.Keys(unrecorded))[:min(len(unrecorded), maxRepairCount)] {
 		n.handleLocate("", &wire.Locate{Room: name, IsAdmitted: true})

@@ -90,8 +90,7 @@ func (n *Node) removeOutdatedHolders(name string, currentHolders []roster.Grant)
 // replenishCopies replaces the failed holders of the rooms that no owner replicates any more. The first running holder of each does so.
 func (n *Node) replenishCopies() {
 	first, last := n.registry.GetRingShare()
-	const bucketWidth = 1 << 64 / schema.BucketCount
-	startKey, endKey := schema.GetBucketKey(int(first/bucketWidth)), schema.GetBucketKey(int(last/bucketWidth)+1)
+	startKey, endKey := schema.GetBucketKey(getBucket(first)), schema.GetBucketKey(getBucket(last)+1)
 	n.archive.RenewScannedCopies(n.newGrant(0), func(room string) bool {
 		key := schema.GetHeaderKey(room)
 		return key >= startKey && key < endKey && !n.isHandingOverCopies()
@@ -113,9 +112,40 @@ func (n *Node) replenishCopies() {
 	n.copies.requestAcks()
 }
 
-// loadEndedRooms archives one room at a time, since all of its holders may have exited together. After a failure the next scan finds the rest.
-func (n *Node) loadEndedRooms(headers []roster.Header) {
+// loadShare archives the released rooms with revocations in the node's share of the scan, from startBucket on.
+// A node does so once after its start: if all holders have restarted, only the store has those rooms, and the scan takes a minute.
+func (n *Node) loadShare(startBucket int) {
+	retry := func() { n.loop.RunAfter(cleanupInterval, func() { n.loadShare(startBucket) }) }
+	if !n.isRegistered() || n.store.hasRecentlyFailed() {
+		retry()
+		return
+	}
+	first, last := n.registry.GetRingShare()
+	start, shareEnd := max(startBucket, getBucket(first)), getBucket(last)+1
+	if start >= shareEnd {
+		return
+	}
+	// A read is as large as that of a step of the scan.
+	end := min(shareEnd, start+(shareEnd-getBucket(first))/cleanupStepCount+1)
+	// The scan logs an error, and headers has every valid entry of a successful read.
+	roster.ListHeaders(n.store, start, end, func(headers []roster.Header, _ error) {
+		expiryClock := n.getExpiryClock().ToStandard()
+		n.loadEndedRooms(slices.DeleteFunc(headers, func(header roster.Header) bool {
+			return header.Owner.Address != "" || !header.HasActiveRemovals(expiryClock) || !n.archive.LacksState(header)
+		}), func() {
+			if n.store.hasRecentlyFailed() {
+				retry()
+			} else {
+				n.loadShare(end)
+			}
+		})
+	})
+}
+
+// loadEndedRooms archives one room at a time, since all of its holders may have exited together. It stops after a failure of the store, and calls done in either case.
+func (n *Node) loadEndedRooms(headers []roster.Header, done func()) {
 	if len(headers) == 0 {
+		done()
 		return
 	}
 	roster.ReadCopy(n.loop, n.store, headers[0], func(stored roster.Copy, err error) {
@@ -123,8 +153,10 @@ func (n *Node) loadEndedRooms(headers []roster.Header) {
 			n.store.RaiseFloor(stored.Header.GetFloor())
 			n.archive.PutScannedCopy(&stored, []roster.Grant{n.newGrant(0)})
 		}
-		if !n.store.hasRecentlyFailed() {
-			n.loadEndedRooms(headers[1:])
+		if n.store.hasRecentlyFailed() {
+			done()
+		} else {
+			n.loadEndedRooms(headers[1:], done)
 		}
 	})
 }
