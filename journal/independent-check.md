@@ -3,7 +3,7 @@
 
 # Independent check on separate machines
 
-Done by someone who had not written the servers or the checkers. 30 virtual machines: 3 stores, 2 gateways, 10 forwarding nodes and 14 generators, at a 1,500-byte MTU.
+Done by a model that had not written the servers or the checkers. 30 virtual machines: 3 stores, 2 gateways, 10 forwarding nodes and 14 generators, at a 1,500-byte MTU.
 The scenario is scenarios/churn.yaml, with about 70 joins and 70 leaves a second. Power loss drops unsynced writes and closes no connection.
 The evidence is the clients' records, merged, and a final read of every roster. The roster goes through Porcupine.
 

@@ -2,35 +2,35 @@
 
 A model gave these verdicts. Unless a row says "rerun", its evidence is the linked entry.
 
-| Entry | Verdict | Evidence |
+| Fault | Verdict | Evidence |
 |---|---|---|
-| H26, four seeds | Pass as scenarios | Rerun. [Only one](bug-rejoin-waits.md#searches) demonstrably passes through the new rules. |
-| H27, overloaded node; H28, slow path | Fixed | Both scripts rerun on real processes |
-| H29, harsh links; H30, throttle; H31, drain and two nodes; H32, lost output; H38, long round trips | Do not occur | [30 to 200 runs each](bug-rejoin-waits.md#older-reports). Relatives of H29 and H32 are open in `TestOpenFindingsKeepTheFailoverDeadline`. |
-| H33, unexplained violations in `load` | Not reproduced, in a small sample | One run of `keyframe-storm.yaml --scale 0.1 --workers 3`: 78 affected, no violation. `faults.yaml` was not rerun. |
-| H34, doubled load; H36, cascades | Open | `TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver`. Nothing has run on separate machines. |
-| H35, egress limit | Open | `TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing` |
-| H37, browsers' video gaps | Not reproduced, in a sample too small to tell | Two runs of `transports.test.js`: eight gaps, of 227 ms at most |
-| H39, offline member | Mostly fixed | [Its entry](bug-offline-sender-costs-a-rejoin.md) |
-| H40, gateway failure | Nearly gone, and documented | [1 rejoin among 580](bug-rejoin-waits.md#older-reports) |
-| H41, fault to some clients | [Fixed](bug-media-fault.md) for two clients, open for one | `TestRoomLeavesNodeThatOneOfItsClientsCannotReach` |
-| H42, few poor clients | Mostly fixed; still a known limit | Rerun: no takeover in 60 runs of 2 minutes, with round trips up to 600 ms, 15% loss and outages |
-| H43, healing partition | Does not occur | Rerun: 96 partitions of 0.3 to 2.5 s had no claim by a lookup, and moved no room twice |
-| H44, silent zone | Occurs as documented, and breaks no promise | Rerun: in 30 crashes of one of two zones, the longest audio gap was 0.4 to 0.75 s. 142 of 408 receivers rejoined. |
-| H45, H46 | Speed goals | No work |
-| H47, screen sender's estimate | Not reproduced | [1,148 receivers](media-leads.md) |
-| H48, keyframe requests | Not reproduced, in a sample too small to tell | Rerun with 12 affected clients for each of three faults: one request at most |
-| H49, audio lost in a drain | Open during joins and leaves; not traced | Rerun at a round trip of 40 ms: 12 of 120 such drains lost 60 to 80 ms, and 60 without churn at most 20 ms. `TestDrainDuringJoinsAndLeavesLosesAtMostOneRoundTripOfAudio`. |
-| H50, standby during `isolate-inbound` | Not reproduced | One rerun: the log shows the standbys replaced after 0.8 s |
-| H51, SDK of d7828ec | Not rerun; it concerns an upgrade from before the release, and the changelog states it | Upgrades [from 7f5a4ee](bug-rejoin-waits.md#older-reports) were run |
-| H61, H62, H68, lenient readings | Fixed | [The review](strict-failover-deadline.md). A rejoin's clock still stops while two processes have faults. |
-| H63, H64, H70 | As defined | The same |
-| H65, first keyframe | [Fixed](bug-checker-blames-lost-first-packet.md) | |
-| H66, H67, H69 | Kept | [An independent review](#review-of-the-checkers-exemptions) |
-| H71 | Two exemptions narrowed, one kept, and one hides an open bug | The same |
-| H75, eased deadline test | Replaced with the old watchdog | [`TestRecoveryDeadlines`](bug-rejoin-waits.md) |
-| H77, eased scenario | [Restored](strict-failover-deadline.md) | |
-| H81, actions that the search omits | Covered by `search --extended` | It draws all five actions, links whose rate changes, and rooms of six with three cameras and a screen share. The plain search is unchanged. Neither leaves a fault in place for over 9 s. |
+| Four seeds | Pass as scenarios | Rerun. [Only one](bug-rejoin-waits.md#searches) demonstrably passes through the new rules. |
+| Overloaded node; slow path | Fixed | Both scripts rerun on real processes |
+| Harsh links; throttle; drain and two nodes; lost output; long round trips | Do not occur | [30 to 200 runs each](bug-rejoin-waits.md#older-reports). Relatives of the harsh links and the lost output are open in `TestOpenFindingsKeepTheFailoverDeadline`. |
+| Unexplained violations in `load` | Not reproduced, in a small sample | One run of `keyframe-storm.yaml --scale 0.1 --workers 3`: 78 affected, no violation. `faults.yaml` was not rerun. |
+| Doubled load; cascades | Open | `TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver`. Nothing has run on separate machines. |
+| Egress limit | Open | `TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing` |
+| Browsers' video gaps | Not reproduced, in a sample too small to tell | Two runs of `transports.test.js`: eight gaps, of 227 ms at most |
+| Offline member | Mostly fixed | [Its entry](bug-offline-sender-costs-a-rejoin.md) |
+| Gateway failure | Nearly gone, and documented | [1 rejoin among 580](bug-rejoin-waits.md#older-reports) |
+| Fault to some clients | [Fixed](bug-media-fault.md) for two clients, open for one | `TestRoomLeavesNodeThatOneOfItsClientsCannotReach` |
+| Few poor clients | Mostly fixed; still a known limit | Rerun: no takeover in 60 runs of 2 minutes, with round trips up to 600 ms, 15% loss and outages |
+| Healing partition | Does not occur | Rerun: 96 partitions of 0.3 to 2.5 s had no claim by a lookup, and moved no room twice |
+| Silent zone | Occurs as documented, and breaks no promise | Rerun: in 30 crashes of one of two zones, the longest audio gap was 0.4 to 0.75 s. 142 of 408 receivers rejoined. |
+| Missed gap and rejoin goals; Firefox's later video | Speed goals | No work |
+| Screen sender's estimate | Not reproduced | [1,148 receivers](media-leads.md) |
+| Keyframe requests | Not reproduced, in a sample too small to tell | Rerun with 12 affected clients for each of three faults: one request at most |
+| Audio lost in a drain | Seen during joins and leaves, and [traced to the test](bug-drain-gap-was-first-handshake.md) | Rerun at a round trip of 40 ms: 12 of 120 such drains lost 60 to 80 ms, and 60 without churn at most 20 ms. `TestDrainDuringJoinsAndLeavesLosesAtMostOneRoundTripOfAudio`. |
+| Standby during `isolate-inbound` | Not reproduced | One rerun: the log shows the standbys replaced after 0.8 s |
+| SDK of d7828ec | Not rerun; it concerns an upgrade from before the release, and the changelog states it | Upgrades [from 7f5a4ee](bug-rejoin-waits.md#older-reports) were run |
+| Lenient readings | Fixed | [The review](strict-failover-deadline.md). A rejoin's clock still stops while two processes have faults. |
+| The checker's rules for new tiles, new senders and weak links | As defined | The same |
+| First keyframe | [Fixed](bug-checker-blames-lost-first-packet.md) | |
+| The final read, room restarts, arrival times and two metrics | Kept | [An independent review](#review-of-the-checkers-exemptions) |
+| Four further exemptions | Two exemptions narrowed, one kept, and one hides an open bug | The same |
+| Eased deadline test | Replaced with the old watchdog | [`TestRecoveryDeadlines`](bug-rejoin-waits.md) |
+| Eased scenario | [Restored](strict-failover-deadline.md) | |
+| Actions that the search omits | Covered by `search --extended` | It draws all five actions, links whose rate changes, and rooms of six with three cameras and a screen share. The plain search is unchanged. Neither leaves a fault in place for over 9 s. |
 
 The documents' two contradictions are gone: the watermarks' description names its exceptions, and so does that of a gateway's failure.
 
@@ -63,16 +63,16 @@ Nothing here ran on real processes.
 
 | Exemption | Verdict | Evidence |
 |---|---|---|
-| H66, the final read waits 40 s | Kept. It ends when a user could first read the roster, and the content is then checked in full. | 228 schedules lost the store. 224 waited 20 ms at most. The other four waited 4 to 19 s, and still failed. |
-| H66, the read stays with one gateway | Kept. A wrong roster still fails, but only one gateway's answers are checked. | Read only; the search does not use that code. |
-| H67, a room restarts after 10 minutes | Kept. Every member's leave must have been acknowledged. | No schedule is long enough. `TestRoster` fails an earlier deletion, and one with a member. |
-| H67, estimated arrival times | Kept. It can hide a miss of up to 150 ms, in a deadline that does not start at a scheduled fault. | Every schedule was also checked with each frame's exact arrival. No count of violations differed. |
-| H69, keyframe requests | Kept. No promise depends on it, but the limit of three is not always met. | Over three requests reached a sender in 19 schedules, six at most. With a FIR counted once for each source: 45 schedules, eight at most. Overlapping faults add to both. |
-| H69, `new_standby_p99_ms` | Kept. It measures the time until a receiver is protected, not until two standbys exist. | Read only. The search separately requires two standbys at its end. |
-| H71, a failed final read | **Narrowed** to two store members that are down | Any two processes of a zone sufficed, although the store kept its quorum. No schedule needs the excuse. Four new cases of `TestRoster` failed before. |
-| H71, a member ends 15 s behind | Kept. No promise sets a deadline for delivery, and the order is checked regardless. | The longest lag was 1.8 s. |
-| H71, a timeout on a slow link | **Narrowed** from 10 s under 300 kbps to 25 s under 60 kbps | It excused a removal on a steady 250 kbps, or 19 s after a link's return. Both are new cases of `TestDroppedCalls`, and failed before. No schedule needs the excuse. 64 runs with outages of 41 to 70 s have the same verdict under both rules. |
-| H71, bitrate windows for each node | **Hides a broken promise**, which [is open](bug-two-owners-exceed-the-estimate.md) | The sum of all nodes exceeded 110% in 8 extended schedules, and in no plain one. |
+| The final read waits 40 s | Kept. It ends when a user could first read the roster, and the content is then checked in full. | 228 schedules lost the store. 224 waited 20 ms at most. The other four waited 4 to 19 s, and still failed. |
+| The read stays with one gateway | Kept. A wrong roster still fails, but only one gateway's answers are checked. | Read only; the search does not use that code. |
+| A room restarts after 10 minutes | Kept. Every member's leave must have been acknowledged. | No schedule is long enough. `TestRoster` fails an earlier deletion, and one with a member. |
+| Estimated arrival times | Kept. It can hide a miss of up to 150 ms, in a deadline that does not start at a scheduled fault. | Every schedule was also checked with each frame's exact arrival. No count of violations differed. |
+| Keyframe requests | Kept. No promise depends on it, but the limit of three is not always met. | Over three requests reached a sender in 19 schedules, six at most. With a FIR counted once for each source: 45 schedules, eight at most. Overlapping faults add to both. |
+| `new_standby_p99_ms` | Kept. It measures the time until a receiver is protected, not until two standbys exist. | Read only. The search separately requires two standbys at its end. |
+| A failed final read | **Narrowed** to two store members that are down | Any two processes of a zone sufficed, although the store kept its quorum. No schedule needs the excuse. Four new cases of `TestRoster` failed before. |
+| A member ends 15 s behind | Kept. No promise sets a deadline for delivery, and the order is checked regardless. | The longest lag was 1.8 s. |
+| A timeout on a slow link | **Narrowed** from 10 s under 300 kbps to 25 s under 60 kbps | It excused a removal on a steady 250 kbps, or 19 s after a link's return. Both are new cases of `TestDroppedCalls`, and failed before. No schedule needs the excuse. 64 runs with outages of 41 to 70 s have the same verdict under both rules. |
+| Bitrate windows for each node | **Hides a broken promise**, which [is open](bug-two-owners-exceed-the-estimate.md) | The sum of all nodes exceeded 110% in 8 extended schedules, and in no plain one. |
 
 Both rules for a timeout can fail wrongly. If a whole room is offline, only the final read sees its removals, and the outage may have ended long before. That happened in 18 of the 64 runs.
 
