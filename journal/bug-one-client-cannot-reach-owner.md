@@ -19,6 +19,6 @@ One-way UDP to all nodes, and 40% loss on the client's link, moved no room.
 
 **Cost.** The other members have the gap of a drain. A member can cause that on purpose, once a minute.
 
-**Limits.** The room stays if only its second standby reaches the client, or if the target misses another member.
+**Limits.** The room stays if only its second standby reaches the client, if the target misses another member, or [while the store is down](bug-move-for-one-client-uses-up-failover.md).
 
 **Tests.** `TestRoomLeavesNodeThatOneOfItsClientsCannotReach`, `TestRoomMovesForOneClientThatCannotReachItsOwner`, `TestRoomMovesWithoutGapForNewcomerThatCannotReachItsOwner` and `TestRoomStaysIfItsMoveForOneClientWouldCutOffAnother`.

@@ -63,3 +63,15 @@ func TestRoomMovesForClientThatReachesOnlyItsSecondStandby(t *testing.T) {
 	clients[3].RequestRejoin()
 	waitForMedia(t, c, time.Minute, clients)
 }
+
+func TestRoomMovesForOneClientOnlyWhileTheStoreIsUp(t *testing.T) {
+	c, clients, owner := startRoomWithBlockedNewcomer(t)
+	c.IsStoreDown = true
+	for range 4 {
+		c.Loop.RunFor(7 * time.Second)
+		clients[3].RequestRejoin()
+	}
+	checkNoRoomHasMoved(t, c)
+	c.IsStoreDown = false
+	waitForMedia(t, c, 10*time.Second, clients, owner)
+}

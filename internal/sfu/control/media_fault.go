@@ -190,8 +190,9 @@ func (r *room) checkConnectionAttempts() {
 
 // canMoveFor reports whether a move to target would give the failed member media, and leave every other member with its own.
 // An identity that is in several of the node's rooms moves none, so that one client cannot empty a node.
+// Without the store this node could not become a standby, so the move would use up one of the room's failovers.
 func (r *room) canMoveFor(failed *member, target *standbyLink) bool {
-	if load := target.peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.canReach(failed) {
+	if load := target.peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.canReach(failed) || r.node.store.hasRecentlyFailed() {
 		return false
 	}
 	wouldLoseMedia := func(m *member) bool { return m.isConnected() && !target.canReach(m) }
