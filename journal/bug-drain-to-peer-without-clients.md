@@ -18,6 +18,6 @@ With real processes and Chromium, and a peer whose port was firewalled for the f
 
 **Cost.** A drain to a nearly idle peer waits for one check, and a drain beside a cut-off peer takes up to 19 s. `Load.AcknowledgementAge` is new; for an older peer only the checked paths count.
 
-**Limits.** A peer that is cut off in the last 0.7 s before the handover, or until after a `SIGTERM`'s 15 s, still gets the room. No other node is then left to carry it.
+**Limits.** A peer that is cut off in the last 0.7 s before the handover, or until after a `SIGTERM`'s 15 s, still gets the room. No other node is then left to carry it. An [outage of the clients](bug-client-outage-ends-postponement.md) used to end the wait too.
 
 **Tests.** `drain_target_test.go` in `internal/sfu/control`, and `drain-beside-peer-without-clients.yaml` in `internal/testbed/search/testdata/`.

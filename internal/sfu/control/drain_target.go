@@ -20,10 +20,20 @@ func (r *room) isMovePostponed(target *standbyLink) bool {
 	if d == nil || len(d.callbacks) > 0 && n.loop.Now().Sub(d.startTime) >= maxPostponement {
 		return false
 	}
-	if n.isMediaSilent() || n.hasMediaFault() || n.isUnserved() || n.storePath.isIsolated || !slices.ContainsFunc(r.members.ListValues(), target.isKnownTo) {
+	hasMedia := !n.isMediaSilent() && slices.ContainsFunc(r.members.ListValues(), target.isKnownTo)
+	if n.hasMediaFault() || n.isUnserved() || n.storePath.isIsolated || !hasMedia && (len(d.callbacks) > 0 || !r.mayHaveClientOutage()) {
 		return false
 	}
 	return target.peer.Load.AcknowledgementAge > maxAcknowledgementAge || !n.canStandbyReachAnyClient(target.Address)
+}
+
+// mayHaveClientOutage reports whether a member has lost its media on this node, and may return with it.
+// The node's last acknowledgement limits that to memberTimeout, since a member with only signalling never times out.
+func (r *room) mayHaveClientOutage() bool {
+	n := r.node
+	return n.getAcknowledgementAge() < memberTimeout && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
+		return m.connectTime != 0 && (n.isMediaSilent() || !m.isConnected())
+	})
 }
 
 // isKnownTo reports whether the member is connected, and has answered an offer that lists the standby.

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -80,4 +81,43 @@ func TestDrainWaitsForPeerThatOnlyItsOwnClientsReach(t *testing.T) {
 	}
 	owner.Run(func() { owner.Node.Drain(func() {}) })
 	checkMediaHolds(t, c, 10*time.Second, standby.BlockedClients, standby)
+}
+
+func TestDrainedNodeKeepsItsRoomThroughAnOutageOfItsClients(t *testing.T) {
+	for _, duration := range []time.Duration{4 * time.Second, 7 * time.Second, 20 * time.Second} {
+		for _, precedesDrain := range []bool{false, true} {
+			t.Run(fmt.Sprintf("duration %s, precedesDrain %t", duration, precedesDrain), func(t *testing.T) {
+				c, clients, owner, standby := startCallWithBlockedStandby(t, 5*time.Second)
+				setOffline(clients, precedesDrain)
+				c.Loop.RunFor(4 * time.Second)
+				drainNode(c, owner)
+				if !precedesDrain {
+					setOffline(clients, true)
+					c.Loop.RunFor(4 * time.Second)
+				}
+				c.Loop.RunFor(duration - 4*time.Second)
+				setOffline(clients, false)
+				waitForMedia(t, c, 5*time.Second, clients, standby)
+				checkMediaHolds(t, c, time.Minute, clients, standby)
+				standby.IsMediaBlocked = false
+				waitForMedia(t, c, 3*time.Second, clients, owner)
+			})
+		}
+	}
+}
+
+func TestDrainedNodeThatLosesItsMediaHandsOverToItsRepairedPeer(t *testing.T) {
+	c, clients, owner, standby := startCallWithBlockedStandby(t, 5*time.Second)
+	drainNode(c, owner)
+	owner.IsMediaBlocked = true
+	c.Loop.RunFor(5 * time.Second)
+	standby.IsMediaBlocked = false
+	waitForMedia(t, c, 3*time.Second, clients, owner)
+}
+
+func TestDrainedNodeHandsOverMembersWhoseMediaDoesNotReturn(t *testing.T) {
+	c, _, owner, standby := startCallWithBlockedStandby(t, 5*time.Second)
+	drainNode(c, owner)
+	owner.IsMediaBlocked = true
+	c.WaitUntil(40*time.Second, "the standby owns the room", func() bool { return len(standby.Node.GetStatus().OwnedRooms) == 1 })
 }
