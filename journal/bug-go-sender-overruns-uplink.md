@@ -26,6 +26,6 @@ Synthetic clients do not set `HasCustomLayers`, so they still model libwebrtc. T
 
 **Cost.** A large layer that used to fill a limited uplink now leaves the same margins as the default layers, and gets up to 47% less.
 
-**Remaining.** A collapse under a layer of several Mbps fills the link's queue before the sender can react. The README lists stalls at a swinging rate.
+**Remaining.** A collapse under a layer of several Mbps fills the link's queue before the sender can react. `TestLargeLayerOnASwingingUplinkRarelyStalls` is the expected failure: with a collapse every 10 s, a layer of 4 Mbps stalls for 18.9 of 60 s.
 
 **Tests.** `TestCustomLayersFitTheUplink` and `TestCapOfANodeOnlyLowersMaxBitrate`. Both failed before the fix.

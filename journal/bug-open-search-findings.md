@@ -44,3 +44,7 @@ Three further options for seed 3258 were judged without a run.
 | Keep the node as the second standby of one room | That room has one working standby, and its clients restart ICE every 15 s, for as long as the fault lasts. A live call would pay for the readiness of an idle node. |
 | Peers probe its media port | The probes pass a fault between the node and the clients only, as in this seed |
 | A shorter expiry | A node that is still faulty would report that it is ready sooner |
+
+## Seed 7100805 passes without a fix
+
+Its scenario fails with 3 of 40 neighbouring seeds. It fails with 20 of them, its own included, if the wiped member stays down for 6 s, and with none at 0.3 s. So the bug is open, and `store-waits-for-wiped-member-7100814.yaml` shows it.

@@ -13,4 +13,4 @@ The script now gets 503, and still 200 if the owner is killed instead. `TestNoRe
 **Test.** `TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember`, and `TestOnlyACloseByThePeerIsOrderly` for real sockets.
 
 **Still open.** A proxy that closes the connections between nodes looks like an exit: `TestRemovalIsUnavailableIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway`.
-And after 4 s without an owner the gateways close the members' connections, so hidden members look like those who have quit during an outage.
+And after 4 s without an owner the gateways close the members' connections, so hidden members look like those who have quit during an outage: `TestRemovalIsUnavailableAfterAPartitionHasLeftTheRoomWithoutAnOwner`.

@@ -8,8 +8,28 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
 )
+
+// startCustomLayerCall returns a sender of layers on the uplink up and its viewer, after 10 s of their call.
+func startCustomLayerCall(t *testing.T, source protocol.Source, layers []uplink.Layer, up scenario.Link) (*testEncoder, *testClient) {
+	call := newTestCall(t)
+	config := uplink.Config{StartBitrate: profile.UplinkStartKbps * bwe.Kbps, HasULPFEC: true, HasAudioRED: true, HasCustomLayers: true}
+	config.Camera.Layers, config.Screen.Layers = layers, layers
+	sender := call.addSender(config, up)
+	sender.source = source
+	publishing := protocol.Publishing{Microphone: true, Camera: source == protocol.SourceCamera, Screen: source == protocol.SourceScreen}
+	sender.participant.SetPublishing(publishing)
+	sender.sender.SetPublishing(publishing)
+	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink})
+	receiver.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
+		{Track: protocol.Track{MemberID: sender.id, Source: source}, Height: 1080},
+	}})
+	call.loop.RunFor(10 * time.Second)
+	return sender, receiver
+}
 
 func TestCustomLayersFitTheUplink(t *testing.T) {
 	const duration = 15 * time.Second
@@ -30,20 +50,7 @@ func TestCustomLayersFitTheUplink(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(test.source, test.layers, test.rate), func(t *testing.T) {
 			t.Parallel()
-			call := newTestCall(t)
-			config := uplink.Config{StartBitrate: profile.UplinkStartKbps * bwe.Kbps, HasULPFEC: true, HasAudioRED: true, HasCustomLayers: true}
-			config.Camera.Layers, config.Screen.Layers = test.layers, test.layers
-			sender := call.addSender(config, newLink(test.rate, test.loss))
-			sender.source = test.source
-			publishing := protocol.Publishing{Microphone: true, Camera: test.source == protocol.SourceCamera, Screen: test.source == protocol.SourceScreen}
-			sender.participant.SetPublishing(publishing)
-			sender.sender.SetPublishing(publishing)
-			receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink})
-			receiver.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
-				{Track: protocol.Track{MemberID: sender.id, Source: test.source}, Height: 1080},
-			}})
-			call.loop.RunFor(10 * time.Second)
-
+			sender, receiver := startCustomLayerCall(t, test.source, test.layers, newLink(test.rate, test.loss))
 			previousKeyCount := sender.keyPictureCount
 			pictures := receiver.collectPictures(duration)
 			if minCount := int(duration.Seconds()) * (frameRate - 5); len(pictures) < minCount {
@@ -60,5 +67,29 @@ func TestCustomLayersFitTheUplink(t *testing.T) {
 				t.Errorf("expected at least %d bps of video, actual %d", test.minDelivered, delivered)
 			}
 		})
+	}
+}
+
+func TestLargeLayerOnASwingingUplinkRarelyStalls(t *testing.T) {
+	expectedfailure.Mark(t, "a collapse under a layer of several Mbps fills the link's queue before the sender can react")
+	const duration = time.Minute
+	up := newLink(5*bwe.Mbps, 0)
+	for index := range 14 {
+		rate := [...]bwe.Bitrate{300 * bwe.Kbps, 5 * bwe.Mbps}[index%2]
+		up.Rate = append(up.Rate, scenario.RateStep{At: time.Duration(index+3) * 5 * time.Second, Rate: rate})
+	}
+	_, receiver := startCustomLayerCall(t, protocol.SourceCamera, []uplink.Layer{{Width: 1920, Height: 1080, MaxBitrate: 4 * bwe.Mbps}}, up)
+	pictures := receiver.collectPictures(duration)
+	var stalled time.Duration
+	previous := pictures[0].CaptureTime
+	for _, picture := range pictures {
+		if gap := picture.CaptureTime.Sub(previous); gap > 0 && picture.receiveTime.Sub(picture.CaptureTime) <= 400*time.Millisecond {
+			if previous = picture.CaptureTime; gap > 200*time.Millisecond {
+				stalled += gap
+			}
+		}
+	}
+	if stalled > duration/200 {
+		t.Errorf("expected a stall of at most 0.5%% of %v, actual %v", duration, stalled)
 	}
 }

@@ -238,3 +238,71 @@ func TestEndIsConfirmedAfterSeveralMembersHaveVanishedWithASilentOwner(t *testin
 	expectedfailure.Mark(t, "nothing distinguishes that from a call which continues beyond a partition")
 	checkEndAfterMembersVanish(t, func(owner *process) { owner.SetPaused(true) })
 }
+
+func TestRemovalIsUnavailableAfterAPartitionHasLeftTheRoomWithoutAnOwner(t *testing.T) {
+	expectedfailure.Mark(t, "the gateways close the members' connections after 4 s without an owner, so hidden members look like those who have quit")
+	checkRemovalAfterLateClaim(t, 6*time.Second)
+}
+
+func TestRemovalIsUnavailableAfterAPromptClaimInAPartitionWithoutAGateway(t *testing.T) {
+	checkRemovalAfterLateClaim(t, 0)
+}
+
+// checkRemovalAfterLateClaim cuts off every holder of the room with two members. The store is down for claimDelay.
+func checkRemovalAfterLateClaim(t *testing.T, claimDelay time.Duration) {
+	c, clients, owner := startAudioCall(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
+	holders := append(c.ListStandbys(room), owner)
+	clients[0].IsSignallingBlocked, clients[1].IsSignallingBlocked = true, true
+	for _, holder := range holders {
+		holder.BlockedClients = clients[2:]
+	}
+	cutOffWithoutGateway(c, holders, clients[:2], false)
+	c.IsStoreDown = true
+	c.Loop.RunFor(claimDelay)
+	c.IsStoreDown = false
+	c.Loop.RunFor(10 * time.Second)
+	checkIsForwarded(t, owner, clients[0])
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
+// checkEndAtReplacementNodes applies fault to every node and to Gateways[0], starts new nodes, and ends the room. Two members reach no other process.
+func checkEndAtReplacementNodes(t *testing.T, fault func(*cluster), expected protocol.ErrorCode) (owner *process, hidden []*client) {
+	c, clients, owner := startAudioCall(t, controltest.Options{})
+	moveToGateway(c, clients, c.Gateways[1])
+	hidden = clients[:2]
+	for _, member := range hidden {
+		member.IsSignallingBlocked = true
+	}
+	fault(c)
+	c.Loop.RunFor(15 * time.Second)
+	side := append(slices.Clone(c.Nodes), c.Gateways[0])
+	for range 3 {
+		node := c.AddNode()
+		node.BlockedClients, node.RefusedPeers = hidden, side
+	}
+	c.Loop.RunFor(10 * time.Second)
+	checkOperationCode(t, c, "end", clients[0], expected)
+	return owner, hidden
+}
+
+func TestEndIsUnavailableAtNewNodesIfAProxyHasCutOffTheOldOnesWithAGateway(t *testing.T) {
+	owner, hidden := checkEndAtReplacementNodes(t, func(c *cluster) {
+		side := append(slices.Clone(c.Nodes), c.Gateways[0])
+		cutOff(c, side, true)
+		for _, p := range side {
+			p.IsStoreBlocked = true
+			p.CloseConnection(c.Gateways[1])
+		}
+	}, protocol.ErrorUnavailable)
+	checkIsForwarded(t, owner, hidden[0])
+}
+
+func TestEndIsConfirmedAtNewNodesAfterTheOldOnesAndAGatewayHaveExited(t *testing.T) {
+	expectedfailure.Mark(t, "the new nodes have the same inputs as in TestEndIsUnavailableAtNewNodesIfAProxyHasCutOffTheOldOnesWithAGateway")
+	checkEndAtReplacementNodes(t, func(c *cluster) {
+		for _, node := range c.Nodes {
+			node.Kill()
+		}
+		c.Loop.RunAfter(10*time.Second, c.Gateways[0].Kill)
+	}, "")
+}

@@ -1,0 +1,17 @@
+# Every process is killed, and the rejoins wait for a store member that is then wiped and stays down.
+seed: 7100814
+duration: 33s
+cluster: {sfu_nodes: 2, zones: 1, node_max_participants: 0}
+links:
+  clean: {rtt: [20ms, 80ms], down: {rate: 700kbps}, up: {rate: 500kbps}}
+  lossy: {rtt: [60ms, 160ms], jitter: 10ms, loss: [2%, 5%], burst_length: 2, down: {rate: 700kbps}, up: {rate: 500kbps}}
+  varying: {rtt: [60ms, 160ms], loss: [0%, 2%], down: {swing: {min: 300kbps, max: 1500kbps, every: [2s, 6s]}}, up: {swing: {min: 300kbps, max: 1Mbps, every: [2s, 6s]}}}
+rooms:
+  - {name: early, size: 2, cameras: 2, screen_shares: 1, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {over: 1s}}
+  - {name: fault0, size: 4, cameras: 3, screen_shares: 1, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {start: 0s, over: 1s}, stay: [1500ms, 3s]}
+  - {name: fault1, size: 6, cameras: 3, screen_shares: 0, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, join: {start: 0s, over: 1s}, stay: [1500ms, 3s]}
+faults:
+  - {at: 1.13s, action: kill, target: "store:leader", count: 1, recover_after: 510ms}
+  - {at: 2.08s, action: kill, target: "zone:random", count: 1, recover_after: 230ms}
+  - {at: 2.53s, action: wipe, target: "store:random", count: 1, recover_after: 2.96s}
+  - {at: 2.53s, action: isolate-inbound, target: "sfu:busiest", count: 1, recover_after: 710ms}
