@@ -5,3 +5,5 @@
 **Cause.** The video is not back within 3 s of the failure, and the new owner cannot tell a closed device from lost packets. Promise 3 then requires the rejoin.
 
 **Rejected, without a trial.** Announcing the camera as off would unpublish its track at every viewer in each slow switch. Keeping the old camera open fails on phones.
+
+**Tests.** `TestTakeoverAtTheStartOfASlowCameraSwitchCausesNoRejoin` in `internal/sdk` is expected to fail. The two cases without a rejoin are ordinary tests beside it.

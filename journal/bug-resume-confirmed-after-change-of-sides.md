@@ -20,5 +20,8 @@ In each row the node without the store has the same inputs in both columns.
 | The previous owner's zone has crashed with the store, and the clients go offline | The clients lose their connections silently, the previous owner takes them back, and one leaves | `TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSidesSilently` |
 | One zone of three hangs while the store is down | That zone is cut off with the store, and acknowledges a leave | `TestUnclaimedOwnerWithMostNodesConfirmsNoResumeAfterALeave` |
 
+The first row's test passed at first, because the model's client sent its leave on the lost connection, and so told the standby. It now waits for the resume at the previous owner, and fails.
+The client need not have resumed at the standby, since its gateway's attach also names the session. Resumes were confirmed 0 to 40 s after the leave, and none in a trial build that ignored `hasResumedSession` in `lacksMediaProof`.
+
 Only the side with the store could prevent the wrong answer, by holding its leaves for the whole partition. It cannot tell that from a crash of the other side's hosts, after which nobody could leave or time out until they return.
 A proof that expires, with leaves that wait as long, was considered for the first row and not built. It ends the signalling of members without media, and a resume with the old session would renew it.

@@ -12,8 +12,16 @@ import (
 
 // startCamera sends VP8 frames. A keyframe follows each request, and is also sent every keyframePeriod frames.
 func (c *call) startCamera(frameInterval time.Duration, keyframePeriod int) {
+	c.startSwitchableCamera(frameInterval, keyframePeriod, new(false))
+}
+
+// startSwitchableCamera is startCamera, without frames while isSwitching is true.
+func (c *call) startSwitchableCamera(frameInterval time.Duration, keyframePeriod int, isSwitching *bool) {
 	frameCount := 0
 	c.loop.RunEvery(frameInterval, func() {
+		if *isSwitching {
+			return
+		}
 		frameCount++
 		isKeyframe := c.client.PollEncoderTarget(protocol.SourceCamera).IsKeyframe || frameCount%keyframePeriod == 0
 		data := make([]byte, 2000)
@@ -127,4 +135,34 @@ func TestKeyframeRequestReachesASlowCameraBeforeItsNextFrame(t *testing.T) {
 func TestTakeoverWithSlowCameraCausesNoRejoin(t *testing.T) {
 	expectedfailure.Mark(t, "a takeover that loses a frame leaves 2.5 s between two pictures, which reaches the watchdog's deadline")
 	checkTakeoverWithCamera(t, 1250*time.Millisecond)
+}
+
+// checkTakeoverInCameraSwitch stops a camera's frames for switchDuration, and promotes the standby takeoverDelay after they stop.
+func checkTakeoverInCameraSwitch(t *testing.T, switchDuration, takeoverDelay time.Duration) {
+	t.Helper()
+	c, isSwitching := newCall(t), false
+	sender := c.connectSender(protocol.Publishing{Camera: true})
+	sender.startSwitchableCamera(50*time.Millisecond, 1000, &isSwitching)
+	c.subscription.Tiles = []protocol.Tile{{Track: protocol.Track{MemberID: sender.memberID, Source: protocol.SourceCamera}, Height: 180}}
+	c.putSession(c.owner)
+	c.loop.RunFor(10 * time.Second)
+	isSwitching = true
+	c.loop.RunAfter(switchDuration, func() { isSwitching = false })
+	c.loop.RunFor(takeoverDelay)
+	expectEqual(t, "rejoin requests before the takeover", 0, c.getRejoinRequestCount())
+	c.promoteStandby()
+	c.expectTakeoverWithoutRejoin()
+}
+
+func TestTakeoverAtTheStartOfAFastCameraSwitchCausesNoRejoin(t *testing.T) {
+	checkTakeoverInCameraSwitch(t, 1500*time.Millisecond, 200*time.Millisecond)
+}
+
+func TestTakeoverLateInASlowCameraSwitchCausesNoRejoin(t *testing.T) {
+	checkTakeoverInCameraSwitch(t, 6*time.Second, 2*time.Second)
+}
+
+func TestTakeoverAtTheStartOfASlowCameraSwitchCausesNoRejoin(t *testing.T) {
+	expectedfailure.Mark(t, "the new owner cannot tell a closed camera from lost packets, after which promise 3 requires a rejoin")
+	checkTakeoverInCameraSwitch(t, 4*time.Second, 200*time.Millisecond)
 }

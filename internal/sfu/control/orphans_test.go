@@ -92,13 +92,34 @@ func TestMembersTimeOutIfTheOwnerFailsSilentlyAfterAllItsClients(t *testing.T) {
 	}
 }
 
-func TestOnlyMemberTimesOutIfItsClientFailsSilentlyWithTheOwner(t *testing.T) {
-	expectedfailure.Mark(t, "the standbys cannot tell that from a partition, so only the scan recovers the room")
+// checkTimeoutAfterJointFailure takes the only client offline, pauses the owner, and calls applyFault.
+// A healthy owner removes that member after about 45 s: the gateway's idle timeout of 15 s, and then the member's 30 s.
+func checkTimeoutAfterJointFailure(t *testing.T, applyFault func(*client)) {
+	t.Helper()
 	c := controltest.New(t, controltest.Options{})
-	c.StartRoom(room, 1)[0].IsOffline = true
+	member := c.StartRoom(room, 1)[0]
+	member.IsOffline = true
 	owner, _ := c.GetRoles(room)
 	owner.SetPaused(true)
+	applyFault(member)
 	c.WaitUntil(time.Minute, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+}
+
+// The gateway still has the client's connection, and so requests a new owner.
+func TestOnlyMemberTimesOutIfItsClientFailsSilentlyWithTheOwner(t *testing.T) {
+	checkTimeoutAfterJointFailure(t, func(*client) {})
+}
+
+func TestOnlyMemberTimesOutIfItsConnectionEndsAsTheOwnerFails(t *testing.T) {
+	for name, applyFault := range map[string]func(*client){
+		"client exits":  (*client).Disconnect,
+		"gateway hangs": func(member *client) { member.GetGateway().SetPaused(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectedfailure.Mark(t, "the standbys cannot tell that from a partition, and no gateway requests an owner, so only the scan recovers the room")
+			checkTimeoutAfterJointFailure(t, applyFault)
+		})
+	}
 }
 
 func TestOnlyMemberTimesOutIfTheOwnerFailsBeforeItReportsTheMediaStopped(t *testing.T) {
