@@ -11,3 +11,6 @@ The tester's script passes in one zone, with resets, and after a removal.
 **Cost.** After a real loss of the other hosts, a member whose outage began over 1 s before the last sender's waits for that sender or the store, unless that sender had resumed here and has not quit.
 
 **Test.** `TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheOthersWereTakenBack`, and `TestClientsReturnFromOverlappingOutagesAtAnUnclaimedOwner` for the crash.
+
+**Open.** A second tester (a model) showed that cost with real processes. Two members had an outage of 35 s, and the third exited 3 s into it. The two had no audio for the remaining 25 s, in 3 of 3 runs.
+If all three went offline together, audio returned within 1 s. `TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit` is the expected failure. No fix was tried.

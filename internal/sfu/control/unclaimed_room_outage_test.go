@@ -295,3 +295,15 @@ func TestClientsReturnFromOverlappingOutagesAtAnUnclaimedOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit(t *testing.T) {
+	expectedfailure.Mark(t, "only the last sender proves that no previous owner has taken the call back, as in TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheOthersWereTakenBack")
+	c, clients := failOverWithoutStore(t, 1)
+	c.Loop.RunFor(7 * time.Second)
+	clients[0].IsOffline = true
+	c.Loop.RunFor(3 * time.Second)
+	clients[1].IsOffline = true
+	clients[1].Disconnect()
+	c.Loop.RunFor(32 * time.Second)
+	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+}

@@ -1,0 +1,71 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+)
+
+const takeoverPauseDuration = 700 * time.Millisecond
+
+// startClusterWithUnreliableNode returns 10 s after a pause has emptied Nodes[0]. The cluster uses 40% of its
+// capacity, and each of the other two nodes reserves the rest of its own for the other's failure.
+func startClusterWithUnreliableNode(t *testing.T) (*cluster, []*client) {
+	t.Helper()
+	c, clients := startLoadedCluster(t, controltest.Options{}, 40)
+	pauseNode(c, c.Nodes[0], takeoverPauseDuration)
+	c.Loop.RunFor(10 * time.Second)
+	if status := c.Nodes[0].Node.GetStatus(); !status.IsReady || status.ParticipantCount != 0 {
+		t.Fatalf("the paused node has IsReady %t and ParticipantCount %d, expected true and 0", status.IsReady, status.ParticipantCount)
+	}
+	return c, clients
+}
+
+// joinExistingRooms starts a client in each of four rooms. Each retries until its token expires, after a minute.
+func joinExistingRooms(c *cluster) (clients []*client) {
+	for index := range 4 {
+		clients = append(clients, c.NewClient(fmt.Sprint(index)).Start())
+	}
+	return clients
+}
+
+func TestExistingRoomAdmitsMemberBesideANodeThatHasPausedOnce(t *testing.T) {
+	expectedfailure.Mark(t, "until a second pause, the nodes have the same inputs as in TestRefusedJoinsMoveNoCallToANodeThatPausesRepeatedly")
+	c, _ := startClusterWithUnreliableNode(t)
+	waitForMedia(t, c, 20*time.Second, joinExistingRooms(c))
+}
+
+func TestCrashOverloadsNoPeerBesideANodeThatHasPausedOnce(t *testing.T) {
+	expectedfailure.Mark(t, "an unreliable node ranks after a full one as a standby, and receives no excess")
+	c, _ := startClusterWithUnreliableNode(t)
+	c.Nodes[1].Kill()
+	c.Loop.RunFor(20 * time.Second)
+	if counts := listParticipantCounts(c); slices.Max(counts) > restartCapacity {
+		t.Fatalf("participant counts are %v, expected at most %d", counts, restartCapacity)
+	}
+}
+
+// Both further pauses fall within the two minutes for which the node reports IsUnreliable.
+func TestRefusedJoinsMoveNoCallToANodeThatPausesRepeatedly(t *testing.T) {
+	c, clients := startClusterWithUnreliableNode(t)
+	takeoverCount := c.CountTakeovers()
+	for range 2 {
+		joinExistingRooms(c)
+		c.Loop.RunFor(45 * time.Second)
+		pauseNode(c, c.Nodes[0], takeoverPauseDuration)
+	}
+	c.Loop.RunFor(time.Second)
+	checkTakeoverCount(t, c, takeoverCount)
+	checkSessionCount(t, clients, 1)
+}
+
+func TestExistingRoomAdmitsMemberTwoMinutesAfterANodeHasPaused(t *testing.T) {
+	c, clients := startClusterWithUnreliableNode(t)
+	c.Loop.RunFor(110 * time.Second)
+	waitForMedia(t, c, 10*time.Second, joinExistingRooms(c))
+	checkSessionCount(t, clients, 1)
+}
