@@ -16,6 +16,7 @@
 
 **Still open** when the next owner also runs that commit, as at the first drain of an upgrade. No new code takes part in that handover, and nothing records which events were dropped.
 A later owner could only post the whole log again, under new IDs, which would repeat ten minutes of every room's events. CI does not run that commit, so there is no test.
+A later independent tester (a model) traced the remaining losses, and 6 of 6 were in moves between two nodes of that commit. This fix also caused [a regression](bug-partition-repeats-old-owners-webhooks.md).
 
 The tester also found that the release archive lacked `CHANGELOG.md`, which has the upgrade's steps. `deploy/build-release` now packs it.
 

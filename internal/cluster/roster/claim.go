@@ -38,13 +38,16 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	claimed.LogTime = cmp.Or(header.getLogTime(), loop.GetWallTime())
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	claimed.encode()
-	roomLoader := newLoader(loop, target, claimed, func(stored Copy, err error) {
+	roomLoader := newLoader(loop, target, claimed, nil)
+	roomLoader.done = func(stored Copy, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		done(newWriter(loop, target, stored), nil)
-	})
+		writer := newWriter(loop, target, stored)
+		writer.LoadedBatchSize = roomLoader.lastBatchSize
+		done(writer, nil)
+	}
 	roomLoader.isExclusive = true
 	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}
 	// A roster is deleted together with its header, so a room without one has only the Removals that an older program has left.

@@ -32,6 +32,8 @@ type loader struct {
 	firstVersion, lastVersion uint64
 	hasReachedLogStart        bool
 	failureCount              int
+	// lastBatchSize is the number of changes that the first page's last transaction wrote.
+	lastBatchSize int
 }
 
 func newLoader(loop *eventloop.Loop, source store.Store, header Header, done func(Copy, error)) *loader {
@@ -113,7 +115,18 @@ func (l *loader) addChanges(entries [][]store.Entry) (header Header, olderCount 
 	if err != nil {
 		return Header{}, 0, err
 	}
+	if len(l.pages) == 0 {
+		l.lastBatchSize = countLastBatch(entries[1])
+	}
 	newer, err := schema.DecodeAll[Change](entries[2])
 	l.pages, l.lastVersion = slices.Concat([][]Change{older}, l.pages, [][]Change{newer}), header.Version
 	return header, len(older), err
+}
+
+// countLastBatch returns the number of entries of log that have the revision of its last one.
+func countLastBatch(log []store.Entry) (count int) {
+	for count < len(log) && log[len(log)-1-count].Revision == log[len(log)-1].Revision {
+		count++
+	}
+	return count
 }

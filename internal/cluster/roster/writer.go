@@ -32,6 +32,8 @@ type Writer struct {
 	HandleLoss func()
 	// GetExpiryClock returns the wall time by which Removals expire. The default is the host's.
 	GetExpiryClock func() eventloop.Time
+	// LoadedBatchSize is the number of changes in the last transaction that extended the log before the claim.
+	LoadedBatchSize int
 
 	loop  *eventloop.Loop
 	store store.Store

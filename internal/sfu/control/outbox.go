@@ -94,7 +94,8 @@ func (r *room) openOutbox(replicatedVersion uint64) {
 	reportedVersion := writer.Committed.GetVersion()
 	if r.takeoverTime != 0 {
 		// An older program records no progress. It replicates a version after queuing its events, and drops those of a write that outlasts its term.
-		reportedVersion = min(reportedVersion, replicatedVersion)
+		// Only its last write can, however many it has failed to replicate.
+		reportedVersion = max(min(reportedVersion, replicatedVersion), reportedVersion-uint64(writer.LoadedBatchSize))
 	}
 	firstVersion := cmp.Or(writer.GetUnreportedVersion(), reportedVersion+1)
 	writer.SetUnreportedVersion(firstVersion)

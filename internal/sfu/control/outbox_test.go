@@ -191,6 +191,20 @@ func TestNewOwnerPostsTheLastWriteOfAnOwnerThatRecordsNoProgress(t *testing.T) {
 	checkUniqueEvents(t, c, expected[len(expected)-1:])
 }
 
+func TestNewOwnerPostsOnlyTheLastWriteThatAnOwnerWithoutProgressHasNotReplicated(t *testing.T) {
+	c, owner, clients := startRoomWithoutProgress(t)
+	owner.SetBlockedPeers(c.Nodes[1])
+	version := c.ReadRoster(room).Version
+	for index := range uint64(3) {
+		clients[0].Publish(protocol.Publishing{Screen: index%2 == 0})
+		c.WaitUntil(time.Second, "the update has committed", func() bool { return c.ReadRoster(room).Version > version+index })
+	}
+	owner.Kill()
+	c.Loop.RunFor(10 * time.Second)
+	expected := listExpectedEvents(c)
+	checkUniqueEvents(t, c, expected[len(expected)-1:])
+}
+
 func TestDrainDeliversToSlowReceiverBeforeItMovesTheRoom(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	c.WebhookDelay = 300 * time.Millisecond
