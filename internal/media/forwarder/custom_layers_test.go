@@ -2,6 +2,7 @@ package forwarder_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,4 +93,30 @@ func TestLargeLayerOnASwingingUplinkRarelyStalls(t *testing.T) {
 	if stalled > duration/200 {
 		t.Errorf("expected a stall of at most 0.5%% of %v, actual %v", duration, stalled)
 	}
+}
+
+func TestTopOfSmallLayersReturnsAfterACollapse(t *testing.T) {
+	for _, kbps := range [][3]bwe.Bitrate{{20, 50, 150}, {40, 100, 300}, {60, 150, 500}} {
+		t.Run(fmt.Sprint(kbps), func(t *testing.T) {
+			t.Parallel()
+			layers := slices.Clone(cameraLayers)
+			for index := range layers {
+				layers[index].MaxBitrate = kbps[index] * bwe.Kbps
+			}
+			up := newLink(8*bwe.Mbps, 0)
+			up.Rate = append(up.Rate, scenario.RateStep{At: 10 * time.Second, Rate: 250 * bwe.Kbps}, scenario.RateStep{At: 14 * time.Second, Rate: 8 * bwe.Mbps})
+			_, receiver := startCustomLayerCall(t, protocol.SourceCamera, layers, up)
+			receiver.call.loop.RunFor(30 * time.Second)
+			receiver.expectLayer(5*time.Second, 2, frameRate-5)
+		})
+	}
+}
+
+func TestSmallLayersThatFitAWeakUplinkAreSent(t *testing.T) {
+	expectedfailure.Mark(t, "a node budgets each layer at its default bitrate")
+	layers := slices.Clone(cameraLayers)
+	layers[0].MaxBitrate, layers[1].MaxBitrate = 40*bwe.Kbps, 100*bwe.Kbps
+	_, receiver := startCustomLayerCall(t, protocol.SourceCamera, layers, newLink(400*bwe.Kbps, 0))
+	receiver.call.loop.RunFor(30 * time.Second)
+	receiver.expectLayer(5*time.Second, 1, frameRate-5)
 }

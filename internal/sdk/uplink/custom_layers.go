@@ -2,9 +2,17 @@ package uplink
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
+)
+
+// Small layers are padded for paddingDuration of each paddingPeriod. A longer period saves
+// bytes on an uplink that stays weak, and delays the return of a layer on one that has recovered.
+const (
+	paddingDuration = 500 * time.Millisecond
+	paddingPeriod   = 5 * time.Second
 )
 
 // fitCustomLayers sets the limits of layers that can differ from a node's default layers. A node budgets
@@ -12,7 +20,7 @@ import (
 // beyond that budget, in proportion to the bitrate that each could still use.
 func (s *Sender) fitCustomLayers() {
 	sources := [...]*videoSource{&s.camera, &s.screen}
-	surplus := profile.ComputeVideoBudget(cmp.Or(s.receiverLimit, bwe.MaxEstimate)/profile.UplinkPacingGain, 0)
+	surplus := s.getVideoBudget()
 	var excess bwe.Bitrate
 	for _, source := range sources {
 		for index := range source.layers {
@@ -36,6 +44,29 @@ func (s *Sender) fitCustomLayers() {
 			layer.targetBitrate = min(getSimulcastLimits(height).targetBitrate, layer.maxBitrate)
 		}
 	}
+}
+
+// getSmallLayerPadding returns the bitrate up to which the pacer pads a camera whose layers use less than a node has budgeted, or 0.
+// The node's estimate rises only to a multiple of what arrives, which would never leave the budget for a layer that it has stopped.
+func (s *Sender) getSmallLayerPadding() bwe.Bitrate {
+	if !s.config.HasCustomLayers || !s.camera.isPublished {
+		return 0
+	}
+	var budgeted, used bwe.Bitrate
+	for index := range s.camera.layers {
+		layer, defaultBitrate := &s.camera.layers[index], s.camera.getDefaultLayer(index).Bitrate
+		if layer.isActive {
+			budgeted, used = budgeted+cmp.Or(layer.bitrateCap, defaultBitrate), used+layer.maxBitrate
+		} else if used < budgeted && s.getVideoBudget() < budgeted+defaultBitrate {
+			return budgeted + profile.UplinkAudioBitrate
+		}
+	}
+	return 0
+}
+
+// getVideoBudget returns the payload bitrate that the node's REMB implies.
+func (s *Sender) getVideoBudget() bwe.Bitrate {
+	return profile.ComputeVideoBudget(cmp.Or(s.receiverLimit, bwe.MaxEstimate)/profile.UplinkPacingGain, 0)
 }
 
 // getBitrateRange returns the bitrate that a node budgets for a layer, and the most that the node and the application allow.
