@@ -41,6 +41,7 @@ func (r *room) checkStandbys() {
 			kept = append(kept, link)
 		}
 	}
+	r.sendCopiesToAppointed()
 	// A node that hears nobody must not revoke the grant that is about to replace it.
 	hasNoClusterInput := len(r.standbys) > 0 && r.node.hasNoClusterInput()
 	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil || !r.needsStandbys() {
@@ -67,8 +68,10 @@ func (r *room) checkStandbys() {
 }
 
 // needsStandbys reports whether the room has or awaits members, or has state that must outlast this node and the store.
+// replenishCopies covers an ended room only after its release, so until then a changed or inherited roster needs standbys.
 func (r *room) needsStandbys() bool {
-	return r.participantCount > 0 || r.reservation.isPending || !r.outbox.isEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.loop.GetWallTime().ToStandard())
+	return r.participantCount > 0 || r.reservation.isPending || r.rosterVersion > r.loadedVersion || r.takeoverTime != 0 ||
+		!r.outbox.isEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.loop.GetWallTime().ToStandard())
 }
 
 // getReplaceableStandby returns the first standby, or nil while it or the owner is being replaced.

@@ -68,6 +68,22 @@ func (n *Node) putReplicatedCopy(message *wire.Replication) {
 	}
 }
 
+// sendCopiesToAppointed sends the committed state of a room without a live standby to the nodes whose grants wait for the store.
+// If the store has lost its data, the owner has the only copy.
+func (r *room) sendCopiesToAppointed() {
+	n := r.node
+	if r.appointed == nil || r.getLiveStandby() != nil || !n.store.hasRecentlyFailed() {
+		return
+	}
+	for _, link := range r.appointed {
+		if !slices.Contains(r.standbys, link) && r.writer.HasUnsentChanges(link.rosterCursor) {
+			message := &wire.Replication{Room: r.key.Name, Roster: r.writer.TakeDelta(&link.rosterCursor), IsReleased: true}
+			n.send(link.Address, &wire.Envelope{Replication: message})
+			n.copies.recordCopy(link.Grant, message)
+		}
+	}
+}
+
 // listCurrentHolders returns the owner of an empty room, and the standbys that have acknowledged its last change.
 func (r *room) listCurrentHolders() []roster.Grant {
 	holders := []roster.Grant{r.node.newGrant(r.key.Epoch)}
