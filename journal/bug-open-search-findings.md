@@ -35,6 +35,13 @@ Both were traced by a developer (a model), and are expected failures. No fix was
 | 130011343 | A takeover of 0.63 s loses a whole utterance of 0.54 s. The speaker is then heard to be silent for 1.7 s. A second fault loses the next utterance, and the rejoin follows after 0.69 s. No speech arrived in between, so the checker adds the two. | A new owner cannot know whether speech was lost. It would have to hold the watermark back by the takeover's duration until someone speaks, which leaves under 0.3 s of the 0.9 s for the path, in every quiet room. |
 | 130015970 | The kind of 5001608. The previous owner survives, but has yielded to a standby that is killed. All three store members fail, and one stays down for 8.3 s. | As there |
 
+## A tile that is paused during a partition
+
+Extended seed 150003506 was traced by a developer (a model). The viewer's estimate is 338 kbps on a link of 450 kbps, and a screen and a camera barely fit in it. The camera is paused 0.3 s after a partition that causes no takeover,
+and stays paused for 4.2 s, although the measurement counts it as owed. The same run has such a pause at 30 s without any fault, so the cause is the allocation on a slow link. A change to that affects every slow link, and was not tried.
+
+An unrelated fix changed the seed's timing, so `tile-paused-beside-screen-in-partition.yaml` starts the partition at 7 s instead of 6.67 s. Of 36 start times from 6.4 to 7.1 s, the last 12 fail.
+
 ## A repaired node without test clients
 
 Three further options for seed 3258 were judged without a run.
