@@ -13,6 +13,6 @@ With an observer that started at the `play` event, Firefox still stayed paused i
 
 **Results.** No element stays paused in the tester's 60 trials, in 108 with shorter delays, or in 48 that aim at the regression. The blocked element turns `canPlayAudio` false.
 
-**Cost.** None.
+**Cost.** It caused [a regression](bug-early-pause-undone.md).
 
 **Test.** `test/web/early-removal.test.js`; it failed before the fix.

@@ -6,6 +6,6 @@
 
 **Fix.** A mutation observer on the element's root and on those of its shadow hosts records whether the playing element is disconnected. It runs after a synchronous move is complete, and before the browser's pause.
 
-**Cost.** One short callback per attached element for each batch of child list mutations in its document. A `pause()` of an element that is outside the document at its `pause` event is still undone.
+**Cost.** One short callback per attached element for each batch of child list mutations in its document. A `pause()` of an element outside the document was still undone, until [a later fix](bug-early-pause-undone.md).
 
 **Test.** `test/browser/reinsertion.test.js`; it failed in both browsers before the fix.

@@ -1,29 +1,56 @@
 /**
+ * Whether each element's `pause()` was called after its latest playback began.
+ * @type {WeakMap<HTMLVideoElement, boolean>}
+ */
+const pauseRequests = new WeakMap();
+
+/**
  * Undoes the pause with which a browser answers an element's removal from its document, until `signal` aborts.
+ * A pause is undone unless `pause()` requested it, or the element is known to have stayed connected, as it does when
+ * the user pauses it with the browser's controls.
  * @param {HTMLVideoElement} element
  * @param {AbortSignal} signal
  */
 export function undoRemovalPauses(element, signal) {
+  recordPauseRequests(element);
   // The element can be in the document again before the pause event. An observer runs between a removal and the
   // browser's pause. After a synchronous move, which causes no pause, it finds the element connected.
-  let wasRemoved = false;
+  let hasStayedConnected = false;
   const recordConnection = () => {
-    if (element.paused) return;
-    wasRemoved = !element.isConnected;
+    if (!element.paused) pauseRequests.set(element, false);
+    hasStayedConnected = element.isConnected && (hasStayedConnected || !element.paused);
     for (const root of listRoots(element)) observer.observe(root, { childList: true, subtree: true });
   };
   const observer = createWeakObserver(new WeakRef(recordConnection));
-  // A removal can precede the first event.
-  observer.observe(element.ownerDocument, { childList: true, subtree: true });
   const handlePause = () => {
+    if (pauseRequests.get(element) || hasStayedConnected || element.ended) return;
     // The promise is rejected only if a later pause or change of the source interrupts it.
-    if ((wasRemoved || !element.isConnected) && !element.ended) element.play().catch(() => {});
-    wasRemoved = false;
+    element.play().catch(() => {});
+    recordConnection();
   };
   // An insertion into a tree that is not yet observed causes no mutation record.
   for (const type of ['play', 'playing', 'timeupdate']) element.addEventListener(type, recordConnection, { signal });
   element.addEventListener('pause', handlePause, { signal });
   signal.addEventListener('abort', () => observer.disconnect());
+}
+
+/**
+ * Wraps the `play` and `pause` methods of `element`, once, to maintain `pauseRequests`. A pause event does not state
+ * its cause, and no observer reports a removal from a shadow root that the element has only just entered.
+ * @param {HTMLVideoElement} element
+ */
+function recordPauseRequests(element) {
+  if (pauseRequests.has(element)) return;
+  pauseRequests.set(element, false);
+  const { play, pause } = element;
+  element.play = () => {
+    pauseRequests.set(element, false);
+    return play.call(element);
+  };
+  element.pause = () => {
+    pauseRequests.set(element, true);
+    pause.call(element);
+  };
 }
 
 /**

@@ -1,0 +1,101 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setImmediate } from 'node:timers/promises';
+import { LocalTrack } from '../../web/sdk/track.js';
+
+/** A document or shadow root. It reports mutations only to its own observers. */
+class FakeRoot {
+  nodeType = 9;
+  /** @type {Set<() => void>} */
+  callbacks = new Set();
+}
+
+Object.assign(globalThis, {
+  MediaStream: class {},
+  MutationObserver: class {
+    constructor(/** @type {() => void} */ callback) {
+      this.observe = (/** @type {FakeRoot} */ root) => root.callbacks.add(callback);
+      this.disconnect = () => {};
+    }
+  },
+});
+
+class FakeVideo extends EventTarget {
+  paused = true;
+  isConnected = false;
+  ownerDocument = new FakeRoot();
+  #root = new FakeRoot();
+  getRootNode = () => this.#root;
+
+  async play() {
+    this.setPaused(false);
+  }
+
+  pause() {
+    this.setPaused(true);
+  }
+
+  insertInto(/** @type {FakeRoot} */ root) {
+    const callbacks = [...(this.isConnected ? this.#root.callbacks : []), ...root.callbacks];
+    this.#root = root;
+    this.isConnected = true;
+    for (const callback of callbacks) queueMicrotask(callback);
+  }
+
+  /** As in HTML, the pause follows the observers, and only if the element is still disconnected. */
+  remove() {
+    for (const callback of this.#root.callbacks) queueMicrotask(callback);
+    this.#root = new FakeRoot();
+    this.isConnected = false;
+    return Promise.resolve().then(() => this.isConnected || this.setPaused(true));
+  }
+
+  /** What the browser and its controls do, without a call of `play` or `pause`. */
+  setPaused(/** @type {boolean} */ isPaused) {
+    if (isPaused === this.paused) return;
+    this.paused = isPaused;
+    void setImmediate().then(() => this.dispatchEvent(new Event(isPaused ? 'pause' : 'play')));
+  }
+}
+
+/** Maps a description to the expected `paused`, and to an action on an element that has just been inserted into `root`. */
+const CASES = /** @type {Record<string, [boolean, (video: FakeVideo, root: FakeRoot) => unknown]>} */ ({
+  'pause()': [true, (video) => video.pause()],
+  'pause() and a removal': [true, (video) => (video.pause(), video.remove())],
+  'a removal and pause()': [true, (video) => video.remove().then(() => video.pause())],
+  'a reinsertion': [false, (video, root) => video.remove().then(() => video.insertInto(root))],
+  'pause(), play() and a reinsertion': [
+    false,
+    (video, root) => (video.pause(), video.play(), video.remove().then(() => video.insertInto(root))),
+  ],
+  "pause(), the user's play and a removal": [
+    false,
+    async (video) => {
+      video.pause();
+      video.setPaused(false);
+      await setImmediate();
+      await video.remove();
+    },
+  ],
+  "the user's pause during playback": [
+    true,
+    (video) => (video.dispatchEvent(new Event('timeupdate')), video.setPaused(true)),
+  ],
+});
+
+for (const [description, [expectedPaused, runAction]] of Object.entries(CASES)) {
+  for (const rootName of ['the document', 'a shadow root']) {
+    for (const order of ['before', 'after']) {
+      test(`paused is ${expectedPaused} after ${description}, with an insertion into ${rootName} ${order} the play event`, async () => {
+        const video = new FakeVideo();
+        const root = rootName === 'the document' ? video.ownerDocument : new FakeRoot();
+        new LocalTrack('camera', /** @type {any} */ ('camera')).attach(/** @type {any} */ (video));
+        if (order === 'after') await setImmediate();
+        video.insertInto(root);
+        await runAction(video, root);
+        await setImmediate();
+        assert.equal(video.paused, expectedPaused);
+      });
+    }
+  }
+}
