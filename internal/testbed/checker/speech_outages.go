@@ -12,7 +12,9 @@ func (s *Subject) ListSpeechOutages(faults []Fault) (outages []Span) {
 			if sender == s {
 				continue
 			}
-			if spoken := sender.Record.Spoken.Clip(sender.connected.Intersect(gap)); len(spoken) > 0 {
+			// Later speech can still be in the sender's uplink when either record ends.
+			delivered := Span{0, min(s.Record.EndAt, sender.Record.EndAt) - sender.Up.Queue - sender.Up.Delay}
+			if spoken := sender.Record.Spoken.Clip(sender.connected.Intersect(gap).Intersect(delivered)); len(spoken) > 0 {
 				lost = lost.Unite(spoken.Subtract(sender.findInterruptions(faults)))
 			}
 		}

@@ -51,18 +51,22 @@ func TestUncheckedOutageOfExistingClusterFailsTheRun(t *testing.T) {
 }
 
 func TestLossOfAllSpeechIsAnOutage(t *testing.T) {
+	setDeepQueue := func(r *checker.Run) { r.Plan.Participants[1].Up.Queue = 5 * time.Second }
 	crash := checker.Fault{At: time.Minute, RecoverAt: runLength, Action: "crash", MediaAddresses: []netip.AddrPort{ownerAddress}}
 	for name, test := range map[string]struct {
 		lost      checker.Span
 		changeRun func(*checker.Run)
 		isInvalid bool
 	}{
-		"undeclared loss":       {buildSpan(60, 64), func(*checker.Run) {}, true},
-		"brief loss":            {buildSpan(60, 63), func(*checker.Run) {}, false},
-		"declared loss":         {buildSpan(60, 72), func(r *checker.Run) { r.Faults = []checker.Fault{crash} }, false},
-		"speaker connects late": {buildSpan(0, 20), func(r *checker.Run) { r.Records[1].Paths[0].At = 19 * time.Second }, false},
-		"speaker's link is out": {buildSpan(60, 75), func(r *checker.Run) { setRate(&r.Plan.Participants[1].Up, 0, 60, 70) }, false},
-		"nobody speaks":         {buildSpan(60, 70), func(r *checker.Run) { r.Records[1].Spoken = checker.Spans{buildSpan(0, 61), buildSpan(69, 90)} }, false},
+		"undeclared loss":                   {buildSpan(60, 64), func(*checker.Run) {}, true},
+		"brief loss":                        {buildSpan(60, 63), func(*checker.Run) {}, false},
+		"declared loss":                     {buildSpan(60, 72), func(r *checker.Run) { r.Faults = []checker.Fault{crash} }, false},
+		"speaker connects late":             {buildSpan(0, 20), func(r *checker.Run) { r.Records[1].Paths[0].At = 19 * time.Second }, false},
+		"speaker's link is out":             {buildSpan(60, 75), func(r *checker.Run) { setRate(&r.Plan.Participants[1].Up, 0, 60, 70) }, false},
+		"nobody speaks":                     {buildSpan(60, 70), func(r *checker.Run) { r.Records[1].Spoken = checker.Spans{buildSpan(0, 61), buildSpan(69, 90)} }, false},
+		"loss until the end":                {checker.Span{Start: runLength - 4*time.Second, End: runLength}, func(*checker.Run) {}, true},
+		"speech is still queued at the end": {checker.Span{Start: runLength - 4*time.Second, End: runLength}, setDeepQueue, false},
+		"loss behind a deep queue":          {buildSpan(60, 64), setDeepQueue, true},
 		"speaker rejoins after the listener's declared takeover": {buildSpan(61, 65), func(r *checker.Run) {
 			r.Faults = []checker.Fault{crash}
 			r.Records[0].Paths = append(r.Records[0].Paths, checker.Path{PreviousAt: time.Minute, At: convertSeconds(60.4), Address: standbyAddress, Epoch: 2})
