@@ -101,7 +101,7 @@ func (r *room) advanceMove() {
 			return
 		}
 	}
-	if r.move.target == nil && r.isMovePostponed(link) {
+	if r.move.target == nil && (r.isMovePostponed(link) || r.move.isOptional && r.isOptionalMovePostponed(link)) {
 		r.abortMove()
 		return
 	}

@@ -27,6 +27,12 @@ func (r *room) isMovePostponed(target *standbyLink) bool {
 	return target.peer.Load.AcknowledgementAge > maxAcknowledgementAge || !n.canStandbyReachAnyClient(target.Address)
 }
 
+// isOptionalMovePostponed reports whether a move for capacity waits, because this node carries the room's media and target reaches none of its clients.
+func (r *room) isOptionalMovePostponed(target *standbyLink) bool {
+	n := r.node
+	return !n.isMediaSilent() && !n.hasMediaFault() && slices.ContainsFunc(r.members.ListValues(), target.isKnownTo) && !n.canStandbyReachAnyClient(target.Address)
+}
+
 // mayHaveClientOutage reports whether a member has lost its media on this node, and may return with it.
 // The node's last acknowledgement limits that to memberTimeout, since a member with only signalling never times out.
 func (r *room) mayHaveClientOutage() bool {

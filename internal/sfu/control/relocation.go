@@ -74,6 +74,10 @@ func (r *room) advanceRelocation() {
 	switch {
 	case r.move != nil || link == nil || n.loop.Now() > r.relocation.endTime:
 	case !link.peer.Load.IsDegraded() && canReceive(link.peer.Load):
+		// The relocation waits, since a move would defer the room's joins.
+		if r.isOptionalMovePostponed(link) {
+			return
+		}
 		r.move = &move{startTime: n.loop.Now(), isOptional: true}
 	case link.retirementTime != 0 || r.appointed != nil:
 		return

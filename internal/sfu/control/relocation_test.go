@@ -192,3 +192,26 @@ func TestNodeThatClaimsEveryRoomMovesItsExcess(t *testing.T) {
 	checkSessionCount(t, clients, 2)
 	c.CheckRosters(clients...)
 }
+
+func TestExcessWaitsForPeersThatReachNoClient(t *testing.T) {
+	c, clients := startLoadedCluster(t, controltest.Options{}, 50)
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	c.Nodes[0].Restart()
+	c.WaitUntil(20*time.Second, "the first node has every participant", func() bool {
+		return c.Nodes[0].Node.GetStatus().Load.ParticipantCount == len(clients)
+	})
+	waitForMedia(t, c, 5*time.Second, clients)
+	for _, node := range c.Nodes[1:] {
+		node.Restart()
+		node.IsMediaBlocked = true
+	}
+	checkMediaHolds(t, c, 30*time.Second, clients, c.Nodes[1])
+	for _, node := range c.Nodes[1:] {
+		node.IsMediaBlocked = false
+	}
+	c.WaitUntil(90*time.Second, "the first node is within its capacity", func() bool { return listParticipantCounts(c)[0] <= restartCapacity })
+	waitForMedia(t, c, time.Second, clients)
+	checkSessionCount(t, clients, 2)
+}
