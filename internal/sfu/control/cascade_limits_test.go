@@ -8,8 +8,12 @@ import (
 
 func TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver(t *testing.T) {
 	expectedfailure.Mark(t, "heartbeat replies wait on the control loop, which an inheritance beyond the node's CPU delays by over 450 ms")
-	c, clients := startLimitedCluster(t, 8, 0, 1.15)
-	if result := measureCascade(c, clients, hangAfterStall); result.takeoverCount > 0 {
-		t.Fatalf("one hang caused %+v, expected no takeover from a healthy node", result)
+	// The bug shows at about half of the seeds.
+	for _, offset := range []uint64{0, 1, 5, 6} {
+		seed := *clusterSeed + offset
+		c, clients := startLimitedClusterWithSeed(t, 8, 0, 1.15, seed)
+		if result := measureCascade(c, clients, hangAfterStall); result.takeoverCount > 0 {
+			t.Fatalf("seed %d: one hang caused %+v, expected no takeover from a healthy node", seed, result)
+		}
 	}
 }

@@ -51,7 +51,11 @@ func pauseNode(c *cluster, node *process, duration time.Duration) {
 // startLimitedCluster returns a cluster with 20 gateways and limited CPU. The nodes of one registry cell, of the
 // given depth, have 180 sessions each. Standbys come from the cell, so the other nodes only serve lookups.
 func startLimitedCluster(t testing.TB, nodeCount, cellDepth int, coreCount float64) (*cluster, []*client) {
-	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: 20, ZoneCount: 3, WorkerCount: 2, Seed: *clusterSeed})
+	return startLimitedClusterWithSeed(t, nodeCount, cellDepth, coreCount, *clusterSeed)
+}
+
+func startLimitedClusterWithSeed(t testing.TB, nodeCount, cellDepth int, coreCount float64, seed uint64) (*cluster, []*client) {
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, GatewayCount: 20, ZoneCount: 3, WorkerCount: 2, Seed: seed})
 	idleNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return schema.HashAddress(node.Address)>>(64-cellDepth) == 0 })
 	for _, gateway := range c.Gateways {
 		gateway.SetBlockedPeers(idleNodes...)
