@@ -1,0 +1,37 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func TestOvertakenAttemptIsDiscardedAfterAllHoldersHaveCrashed(t *testing.T) {
+	expectedfailure.Mark(t, "only the owner and its standbys have a member's highest attempt")
+	c := controltest.New(t, controltest.Options{})
+	member := c.NewClient(room)
+	member.Join.Attempt = 1
+	member.Start()
+	c.WaitUntilProtected(time.Second, room, 1)
+	delayed := member.Join
+	delayed.Attempt = 1
+	member.IsOffline = true
+	member.Disconnect()
+	c.Loop.RunFor(100 * time.Millisecond)
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	c.Loop.RunFor(3 * time.Second)
+	socket := c.Dial(c.Gateways[1])
+	socket.Send(protocol.ClientMessage{Join: &delayed})
+	c.WaitUntil(5*time.Second, "the join is answered", func() bool { return len(socket.Received) > 0 })
+	if reply := socket.Received[0]; reply.Error == nil || reply.Error.Code != protocol.ErrorStaleAttempt {
+		t.Fatalf("attempt 1 got joined %t and error %v, expected %s", reply.Joined != nil, reply.Error, protocol.ErrorStaleAttempt)
+	}
+}
