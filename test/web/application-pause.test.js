@@ -99,3 +99,57 @@ for (const [description, [expectedPaused, runAction]] of Object.entries(CASES)) 
     }
   }
 }
+
+/** As in Chromium, an adoption by another document discards the queued events and restarts `autoplay`. */
+class AdoptableVideo extends FakeVideo {
+  #queuedEvents = new Set();
+  #isAutoplayPending = false;
+
+  /** @override */
+  insertInto(/** @type {FakeRoot} */ root) {
+    super.insertInto(root);
+    if (root === this.ownerDocument) return;
+    this.ownerDocument = root;
+    this.#queuedEvents.clear();
+    this.#queueEvent('emptied');
+    this.paused = this.#isAutoplayPending = true;
+    void setImmediate().then(() => this.#isAutoplayPending && this.setPaused(false));
+  }
+
+  /** A pause cancels `autoplay`, with no event if the element is already paused. @override */
+  setPaused(/** @type {boolean} */ isPaused) {
+    this.#isAutoplayPending = false;
+    if (isPaused === this.paused) return;
+    this.paused = isPaused;
+    this.#queueEvent(isPaused ? 'pause' : 'play');
+  }
+
+  #queueEvent(/** @type {string} */ type) {
+    const event = new Event(type);
+    this.#queuedEvents.add(event);
+    void setImmediate().then(() => this.#queuedEvents.delete(event) && this.dispatchEvent(event));
+  }
+}
+
+for (const [rootName, removalCount, todo] of /** @type {const} */ ([
+  ['its document', 2, false],
+  ['another document', 1, false],
+  ['another document', 2, 'the adoption discards the pause event, and the second removal cancels autoplay'],
+])) {
+  test(`an element plays after its insertion into ${rootName}, removalCount ${removalCount}`, { todo }, async () => {
+    const video = new AdoptableVideo();
+    const root = rootName === 'its document' ? video.ownerDocument : new FakeRoot();
+    new LocalTrack('camera', /** @type {any} */ ('camera')).attach(/** @type {any} */ (video));
+    video.insertInto(video.ownerDocument);
+    await setImmediate();
+    assert.equal(video.paused, false);
+    for (let index = 0; index < removalCount; index++) {
+      // Each insertion precedes the pause event of its removal.
+      await video.remove();
+      video.insertInto(root);
+    }
+    await setImmediate();
+    await setImmediate();
+    assert.equal(video.paused, false, 'expected playback after the last insertion');
+  });
+}

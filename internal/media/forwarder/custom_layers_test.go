@@ -120,3 +120,36 @@ func TestSmallLayersThatFitAWeakUplinkAreSent(t *testing.T) {
 	receiver.call.loop.RunFor(30 * time.Second)
 	receiver.expectLayer(5*time.Second, 1, frameRate-5)
 }
+
+func TestTopLayerOfAnUndershootingEncoderReturnsAfterACollapse(t *testing.T) {
+	expectedfailure.Mark(t, "the sender pads by its layers' MaxBitrate, so too little arrives for the node's estimate to recover")
+	up := newLink(8*bwe.Mbps, 0)
+	up.Rate = append(up.Rate, scenario.RateStep{At: 20 * time.Second, Rate: 400 * bwe.Kbps}, scenario.RateStep{At: 24 * time.Second, Rate: 8 * bwe.Mbps})
+	sender, receiver := startCustomLayerCall(t, protocol.SourceCamera, cameraLayers, up)
+	sender.utilization = 0.3
+	receiver.expectLayer(10*time.Second, 2, frameRate-5)
+	receiver.call.loop.RunFor(75 * time.Second)
+	receiver.expectLayer(5*time.Second, 2, frameRate-5)
+}
+
+func TestUpperScreenLayerDoesNotRestartRepeatedlyOnASteadyUplink(t *testing.T) {
+	expectedfailure.Mark(t, "FEC after one queue overflow leaves too little bitrate for the upper layer whenever the REMB halves")
+	const duration, maxKeyCount = 35 * time.Second, 15
+	for _, test := range []struct {
+		lowerBitrate, upperBitrate, rate bwe.Bitrate
+		queue                            time.Duration
+	}{
+		{200 * bwe.Kbps, 1200 * bwe.Kbps, 1450 * bwe.Kbps, 60 * time.Millisecond},
+		{600 * bwe.Kbps, 2500 * bwe.Kbps, 1600 * bwe.Kbps, 300 * time.Millisecond},
+	} {
+		layers := []uplink.Layer{{Width: 960, Height: 540, MaxBitrate: test.lowerBitrate}, {Width: 1920, Height: 1080, MaxBitrate: test.upperBitrate}}
+		up := newLink(test.rate, 0)
+		up.Delay, up.Queue = 20*time.Millisecond, test.queue
+		sender, receiver := startCustomLayerCall(t, protocol.SourceScreen, layers, up)
+		sender.isSingleTemporalLayer, sender.keyPictureCount = true, 0
+		receiver.call.loop.RunFor(duration)
+		if sender.keyPictureCount > maxKeyCount {
+			t.Errorf("layers %v: expected at most %d key pictures in %v, actual %d", layers, maxKeyCount, duration, sender.keyPictureCount)
+		}
+	}
+}

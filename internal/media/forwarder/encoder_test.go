@@ -128,6 +128,8 @@ type testEncoder struct {
 	getVideoDelay func() time.Duration
 	// forcedKeyframePosition, if set, makes one unrequested keyframe that many pictures after the latest.
 	forcedKeyframePosition int
+	// utilization, if set, is the share of its target bitrate that each layer uses.
+	utilization float64
 
 	position        int
 	numbers         [uplink.MaxLayerCount]uint32
@@ -180,6 +182,9 @@ func (e *testEncoder) encodePicture(captureTime eventloop.Time) {
 	for layer, bitrate := range target.Bitrates[:e.layerCount] {
 		if bitrate == 0 {
 			continue
+		}
+		if e.utilization != 0 {
+			bitrate = bitrate.Scale(e.utilization)
 		}
 		e.numbers[layer]++
 		tag := frameTag{
