@@ -87,3 +87,16 @@ The seeds were fixed beforehand. At c4d66c8, 8,000 plain schedules from seed 100
 | 3,000 extended from 111000000 | 111001944 | After a fault of 30 ms, a tile stayed paused for 4.9 s with no rejoin |
 | | 111002254 | After three faults, a rejoin restored a paused tile in 5.6 s |
 | | 111000042, 111000108, 111000273, 111000748, 111001340, 111002295, 111002822 | Promise 1, each with a wipe or rollback of every store disk and a failure of nodes; not traced |
+
+## Searches at e473657
+
+The seeds were fixed beforehand. The causes are read from the schedules, and were not traced.
+
+| Search | Seeds | Failure |
+|---|---|---|
+| 20,000 plain from 140000001 | 140018746, 140018826 | A rejoin took 6.8 and 6.0 s. Nodes and store members had ended while one member was cut off. |
+| | 140008739 | The rejoin for a paused tile on a lossy link came after 3.19 s |
+| 3,000 extended from 160000001 | 160002039 | A rejoin took 6.4 s, after the only zone was killed while a store member was down |
+| | 160000214, 160000912, 160000994, 160002034 | Promise 1, each with a wipe or rollback of every store disk and a failure of the room's nodes |
+
+An earlier search of 6,000 extended schedules from 150000001, at 6ae67e3, had 29 failures against 26 at bcb3026. Of the three further ones, 150002110 was a lost leave that 1ba45c7 fixes, 150003506 is an open finding, and 150001511 fails at about half of its neighbouring seeds on both commits.
