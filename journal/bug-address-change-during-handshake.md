@@ -7,4 +7,6 @@
 **Fix.** The node remembers such a check, and tests its pair once that has been silent for 200 ms. During the handshake, DTLS from another checked pair moves the path as media does.
 DTLS is not authenticated at that point, but the pair is: it has answered a check with the session's password.
 
+**Cost.** A further check of the pair after such a change. No format changes.
+
 **Tests.** `TestAddressChangeDuringHandshakeDelaysAudioByUnderOneSecond` and `TestOwnerFollowsAddressChangeThatDirectlyFollowsTraffic`.

@@ -6,4 +6,6 @@
 
 **Fix.** The tiles leave their slots, and copy their pictures, before the connection closes. As at any change of slot, an element is empty until the copy loads, for 8 to 24 ms in Chromium.
 
+**Cost.** The empty 8 to 24 ms above.
+
 **Test.** "keep their picture while the session is replaced" in `test/browser/tiles.test.js`.

@@ -6,4 +6,6 @@
 
 **Fix.** It also plays the elements of remote video tracks.
 
+**Cost.** None known.
+
 **Test.** `test/web/autoplay.test.js`; it failed before the fix.

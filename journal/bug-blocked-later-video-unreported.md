@@ -8,4 +8,6 @@
 
 **Later.** A second element of a playing track had the same defect: see [bug-element-removed-before-first-frame.md](bug-element-removed-before-first-frame.md).
 
+**Cost.** A page can now ask for a click that only its video needs.
+
 **Test.** `test/web/autoplay.test.js`; it failed before the fix.

@@ -6,6 +6,8 @@
 
 **Fix.** A member whose connection the owner has seen close, [and whose media has stopped](bug-call-without-signalling-not-taken-over.md), is not expected to answer. A room of only such members counts as one without media, so its standby needs that kind's proof against a partition.
 
+**Cost.** Such a room waits for the proof that rooms without media need. No speed was measured.
+
 **Test.** `TestOnlyMemberTimesOutIfTheOwnerFailsSilentlyAfterItsClient`. On real processes the member was still listed after 60 s, and now leaves about 30 s after the close.
 
 **Open.** If the owner has not seen the close, its standbys observe what a partition around the owner and its clients would show. A takeover would time out the members of a running call, so it was not tried. `TestOnlyMemberTimesOutIfItsConnectionEndsAsTheOwnerFails` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Limit.** A node sends heartbeats only to its peers. In a large cluster it still waits 30 s for any other older node.
 
+**Cost.** Messages that only an older node holds are reported by `dataGap` sooner. That node never sent them.
+
 **Tests.** `data_older_nodes_test.go` in `internal/sfu/control`. In the tester's script, 0 of 1,343 echoes now take over 10 s.

@@ -6,4 +6,6 @@
 
 **Fix.** The end of the dominant speaker's session lifts the rule. A mute does not, since a fan would then take over at each one. A steady source that starts after silence counts as a voice for its first seconds, so it needed no change.
 
+**Cost.** Steady noise can become the dominant speaker after a leave.
+
 **Test.** `TestSteadySourceBecomesDominantAfterTheVoiceHasLeft`.

@@ -6,6 +6,8 @@
 
 **Fix.** After a failed unregistration, a node that holds copies waits for the store again, within the drain's 20 s.
 
+**Cost.** A drain can take its whole 20 s when the store fails.
+
 **Test.** `wipe-before-drain-unregisters.yaml` in `TestPastFindingsStayFixed`.
 
 **Remaining report.** The whole schedule of seed 592 now keeps both rosters, but the search still reports it. A newcomer claims one room first, so its versions skip ahead, and the

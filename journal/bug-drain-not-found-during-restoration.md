@@ -8,4 +8,6 @@
 
 **Limit.** `GET nodes` still listed the nodes that had registered so far, which was [fixed later](bug-partial-node-list.md).
 
+**Cost.** Those requests can be unavailable for 30 s after a gateway starts.
+
 **Test.** `TestRestartedGatewayDeniesNoNodeDuringARestoration` in `internal/admin`; it failed before the fix.

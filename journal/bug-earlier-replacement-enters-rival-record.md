@@ -14,6 +14,8 @@ The comparison with the owner's loss uses two nodes' wall clocks, as the 9 s do.
 **Still open,** also without this fix, and seen only in simulation. If a cut-off standby has taken only members that are then replaced, no session shows the takeover, and after 4.5 s it counts as crashed:
 `TestRemovalIsUnavailableWhileAStandbyServesOnlyReplacedMembers`. The undone rule covered three of that test's four cases, since the owner crashes too. No other fix has been attempted.
 
+**Cost.** One optional field in the room header.
+
 **Tests.** `TestMembersThatWereReplacedBeforeACrashAreNotRecorded`, and `TestRemovalIsUnavailableAtTheNextOwnerWhileAStandbyServesAReplacedMember` for the opposite case. That one also passes if every replacement is omitted, so it does not test the 1.2 s limit.
 
 **Later.** The open case is [fixed](bug-host-crash-blocks-ends.md).

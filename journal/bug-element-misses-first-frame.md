@@ -11,4 +11,6 @@ With the page's thread blocked for 150 ms after the keyframe's release, 12 of 12
 
 **Limit.** A slot that changes its member is connected only after it has output a frame, so that tile still needs a second one.
 
+**Cost.** A tile's first picture can wait up to 500 ms.
+
 **Tests.** "a slot's first keyframe is released after…" in `test/web/slots.test.js`.

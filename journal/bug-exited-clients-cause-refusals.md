@@ -13,4 +13,6 @@ An exit closes the connection 700 ms before that report. A client that follows a
 **Later fix.** Clients that vanished in those 4.5 s without closing their connection still counted for good. They stop counting once their path is lost, 5 s later, if the owner is in the majority and a client
 that the lost standby could reach still sends to it (`TestClientsThatVanishWithHungZoneCauseNoLastingRefusal`).
 
+**Cost.** None known.
+
 **Tests.** `TestClientsThatStopAfterZoneFailureCauseNoLastingRefusal` and `TestClientThatExitsAfterZoneFailureCausesNoRefusal` in `internal/sfu/control`.

@@ -6,4 +6,6 @@
 
 **Fix.** Such a URL is removed from the list, and the next is dialled. Without another, `connect` rejects with `bad-request`. Refusing every mixed list would break applications that connect today, and Chromium permits ws to a private address.
 
+**Cost.** The client has one gateway fewer than the application listed.
+
 **Test.** `test/web/refused-url.test.js`; all five cases failed before the fix.

@@ -6,4 +6,6 @@
 
 **Fix.** The owner replaces a session whose path works, and whose client has repeated its request for 2.5 s without sending media. This ran only in the simulator.
 
+**Cost.** Such a client gets a new session, with its handshake.
+
 **Test.** `TestSessionThatSendsOnlyICEChecksIsReplaced`. Without the fix, its clients restarted ICE 16 times in 15 s.

@@ -7,4 +7,6 @@ The first offers listed no standby, so none could reach a client and take over. 
 
 **Fix.** A session that replaces one without a path lists the standbys at once, if no client answers the owner. The takeover comes at 7.05 s instead of 10.25 s.
 
+**Cost.** The client checks the standbys' candidates during that session's handshake. That was not measured.
+
 **Test.** `new-session-on-silent-owner.yaml` in `TestPastFindingsStayFixed`.

@@ -8,4 +8,6 @@ It took each member's first index from that owner's list, which lacked the newco
 **Fix.** A member whose ID exceeds the source's roster version starts after what the source has delivered. The source cannot echo after the claim, and nobody had acknowledged the join before it.
 The source's pending messages still reach the member, since one may have been sent after the acknowledgement.
 
+**Cost.** None known.
+
 **Test.** `TestInheritedHistorySkipsMemberThatThePreviousOwnerNeverSaw`.

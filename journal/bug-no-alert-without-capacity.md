@@ -6,4 +6,6 @@
 
 **Fix.** `CapacityLow` also fires at a capacity of 0, and `GatewayNotReady` is new.
 
+**Cost.** None known.
+
 **Test.** "every node is drained" and "gateway that is not ready" in `test/alerts.test.yaml`.

@@ -6,4 +6,6 @@
 
 **Fix.** Only `IsFirstAttachment` counts, so a missing field is no evidence. Until that gateway is upgraded, a member who resumes there with no media and no report of silence can cause a 503.
 
+**Cost.** That 503.
+
 **Test.** `TestReattachmentByAnOlderGatewayDoesNotConfirmARemoval`. One run of the reviewer's script had no false confirmation in 24 rooms.

@@ -6,4 +6,6 @@
 
 **Fix.** The list is taken only with a copy that is not outdated. A standby's copy, which lacks only the room's release, still counts.
 
+**Cost.** None known.
+
 **Test.** `TestOutdatedCopyDoesNotReplaceTheHoldersOfALaterOne` in `internal/cluster/restoration`.

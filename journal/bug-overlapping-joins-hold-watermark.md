@@ -9,4 +9,6 @@ so no audio watermark could reach the start of a new term, and each rejoin count
 **Fix.** The proof carries `Sender.ConnectTime` for a member that joined this owner, as a lower bound of its input time. Until that time the member was not in the proof,
 so the watermarks could already rise to it. An inherited member has no such bound, and a later session does not move it.
 
+**Cost.** One more field in the proof.
+
 **Test.** `TestOverlappingJoinsOfSilentRoomCauseNoRejoin` in `internal/testbed/sim`, for a new partition, a drain and a kill.

@@ -6,4 +6,6 @@
 
 **Fix.** A choice that cannot be stored is kept in memory until the page closes.
 
+**Cost.** Such a choice does not survive a reload.
+
 **Test.** `test/web/meeting-devices.test.js`.

@@ -15,4 +15,6 @@ The tester's script now shows 4 repeats, in each of two runs. Ten drains of an o
 
 **Still open.** That last write repeats if the old owner has posted it, since nothing records that. A repeat is preferred to a loss, and has the same `room`, `rosterVersion` and `kind`.
 
+**Cost.** The claim also counts the log's last batch. That was not measured.
+
 **Tests.** `TestNewOwnerPostsOnlyTheLastWriteThatAnOwnerWithoutProgressHasNotReplicated`, which failed before the fix, and `TestClaimCountsTheChangesOfTheLastBatch`.

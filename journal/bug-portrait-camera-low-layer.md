@@ -6,4 +6,6 @@
 
 **Fix.** Once an element has a picture, the SDK requests its displayed shorter side, if that is more. This also corrects 4:3 pictures.
 
+**Cost.** Such tiles receive a higher layer, at its bitrate.
+
 **Test.** `test/web/subscriber.test.js`.

@@ -6,4 +6,6 @@
 
 **Fix.** A frame from before the first report is dated again by that report, so both sides of the comparison have the same error.
 
+**Cost.** None known.
+
 **Test.** `TestKeyframeAfterQueuedFirstReportsIsOlderThanFrameBeforeThem`.

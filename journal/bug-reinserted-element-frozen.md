@@ -6,4 +6,6 @@
 
 **Fix.** Each attached element plays again at a `pause` event that follows a removal. `isConnected` alone misses an element that is inserted before that event, so the removal is recorded. Playing at every `pause` would override the application's own `pause()`. A live range recorded it at first, [wrongly](bug-removal-pause-misdetected.md).
 
+**Cost.** An event listener on each attached element.
+
 **Test.** `test/browser/reinsertion.test.js`; it failed in both browsers before the fix.

@@ -6,4 +6,6 @@
 
 **Fix.** A header with removals is lost unless a later creation was deleted. The stored cancellation of a join (fc5493e) had the same need, and added that rule.
 
+**Cost.** None known.
+
 **Test.** `TestRepairedRemovalSurvivesLossOfStore`, which fails without the rule.

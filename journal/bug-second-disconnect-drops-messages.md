@@ -6,4 +6,6 @@
 
 **Fix.** A repeated call waits for the first one.
 
+**Cost.** A repeated call resolves only with the first.
+
 **Test.** `test/web/data.test.js`.

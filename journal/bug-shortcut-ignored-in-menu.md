@@ -6,4 +6,6 @@
 
 **Fix.** Shortcuts with Control or Meta work in a menu.
 
+**Cost.** None known.
+
 **Test.** `test/browser/devices.test.js`.

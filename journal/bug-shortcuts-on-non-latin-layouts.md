@@ -6,4 +6,6 @@
 
 **Fix.** A non-Latin letter counts as the Latin letter of its `event.code`. Using `event.code` always would move the shortcuts of Dvorak and AZERTY users away from their letters.
 
+**Cost.** None known.
+
 **Test.** `test/browser/devices.test.js`, "follow the shortcuts on a non-Latin keyboard layout".

@@ -6,4 +6,6 @@
 
 **Fix.** A camera's frame that is the first, or follows a silence, counts on the node only with the next one. Exempting the first frame left one rejoin for each viewer.
 
+**Cost.** The loss of such an isolated frame causes no rejoin either.
+
 **Test.** `TestIsolatedFrameDoesNotCountAsAPlayingCamera` covers the rule, and `TestBeaconDoesNotListIsolatedFrames` its effect on the beacon.

@@ -10,6 +10,8 @@ and it counted their responses, although the owner's new checks could not have b
 **Result.** Six pairs on six nodes, with round trips up to 600 ms, up to 15% loss and outages: 15 needless takeovers in 2 hours of `sim` before, and 3 after.
 Two of those had a lone member, whose round trip is not measured without downlink media. In the third the owner's checks were lost and the standby's were not.
 
+**Cost.** None for a real takeover, as above.
+
 **Test.** `TestResponsesSoonerThanARoundTripCauseNoTakeover`.
 
 ## Related reports

@@ -6,4 +6,6 @@
 
 **Fix.** A standby's path needs a response within 5 s. A move passes over a standby that has had 3 s and reaches no client, if the other one reaches some.
 
+**Cost.** A standby loses a path whose responses take over 5 s.
+
 **Tests.** `TestStandbyLosesPathWhoseChecksAreUnansweredAlthoughRequestsArrive` and `TestStandbyThatCannotSendToClientsIsPassedOverByADrain`.

@@ -15,4 +15,6 @@ Now two were ready after 31 s, and the third 2 s after its disk returned. All ha
 
 **Limit.** A member whose reads hang too cannot report its logs, and is like an absent one.
 
+**Cost.** The recovery waits 30 s for the hung disk.
+
 **Test.** `TestDiskThatHangsAfterStartOfRecoveryDoesNotKeepOthersWaiting`.

@@ -9,3 +9,5 @@
 | The printed `export` command broke on a temporary directory with a space | The path was not quoted | It is quoted | `TestDevPrintsAnExportCommandThatKeepsThePath` |
 
 The tester also saw an ended room with revocations answer `GET members` after 12 minutes. Its header has to outlive the revocations, as docs/failover.md said; docs/server-api.md now agrees.
+
+**Cost.** None known: the refused ports never worked.

@@ -10,4 +10,6 @@ The longest time without a join fell from 5.9 s to between 0.2 and 0.5 s, in thr
 
 **Limit.** This needs Linux.
 
+**Cost.** An admission examines the leader's descriptors, and a peer whose connection was only stalled has to reconnect.
+
 **Test.** `TestOnlyAStalledConnectionIsAborted` in `internal/cluster/store/member` covers the shutdown, and `TestAdmissionAbortsStalledConnectionsBeforeTheRemoval` fails without its call in `admitLearner`. The stall itself needs dropped packets, and has no test in CI.

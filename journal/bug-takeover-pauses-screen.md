@@ -8,4 +8,6 @@
 
 **Limit.** A tile with a true pause whose end is lost can still be taken for an idle screen. No schedule shows that.
 
+**Cost.** None known.
+
 **Tests.** `TestTakeoverDoesNotPauseTheScreenOfAPresenterWithACamera`, and `end-of-pause-lost-between-takeovers.yaml` in `TestPastFindingsStayFixed`.

@@ -6,4 +6,6 @@
 
 **Fix.** It subscribes up to the protocol's 256 tiles.
 
+**Cost.** A subscription can list up to 256 tiles.
+
 **Test.** `test/web/subscriber.test.js`.

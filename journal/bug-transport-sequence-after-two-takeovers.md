@@ -9,4 +9,6 @@ learned a delay baseline that was too low, and withheld video for the apparent q
 
 **Limit.** The numbers still overlap if the first standby sends over about 3,600 packets as the owner without reaching the second.
 
+**Cost.** None known.
+
 **Tests.** `TestSecondStandbyStartsAfterTheTransportSequenceOfTheFirst` and `TestVideoContinuesAfterFeedbackWithTooEarlyArrivalTimes`, which had no picture in 2 s.

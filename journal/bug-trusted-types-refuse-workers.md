@@ -8,4 +8,6 @@
 
 **Remaining.** A page that also has a `trusted-types` list must add that name, although 7f5a4ee played without it. The changelog says so.
 
+**Cost.** The name that such a page must add.
+
 **Test.** `test/browser/trusted-types.test.js`; it failed before the fix.

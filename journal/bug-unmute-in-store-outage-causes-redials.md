@@ -6,4 +6,6 @@
 
 **Fix.** In both SDKs the 3 s count from the first transmission of each `sequence`. The tester's case then redialled at most once. The JavaScript change ran only in unit tests.
 
+**Cost.** These probes do not cover a gateway that hangs after those 3 s.
+
 **Tests.** `TestRepeatedUpdateDoesNotRestartTheProbes` and `test/web/gateway-probe.test.js`.

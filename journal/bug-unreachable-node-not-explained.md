@@ -11,4 +11,6 @@ The page then says that nobody hears or sees the member, and shows no good or fa
 
 **Open.** The room [now moves](bug-one-client-cannot-reach-owner.md) for such a client. The quality reads `good` for the first 5 s of such a join.
 
+**Cost.** Applications get one new error code.
+
 **Test.** "sessions that do not connect cause one error" in `test/web/rejoin-deadline.test.js`. In Chromium the page's message came 4.9 s after the join.

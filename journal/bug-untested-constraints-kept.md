@@ -6,4 +6,6 @@
 
 **Fix.** If the kept constraints cannot be satisfied, the SDK returns to those of the latest successful capture. Discarding those of every cancelled call would lose a valid choice of device.
 
+**Cost.** Unsatisfiable constraints take a second capture request.
+
 **Test.** `test/web/local-sources.test.js`; two cases failed before the fix.

@@ -6,4 +6,6 @@
 
 **Fix.** The limit is at least that threshold. Such a camera sends up to 36% more, at 1440p.
 
+**Cost.** That higher uplink bitrate.
+
 **Test.** `test/web/encodings.test.js`; four sizes failed before the fix.
