@@ -1,8 +1,8 @@
-// Package nameserver keeps a silent nameserver from failing every dial of a host name.
+// Package nameserver keeps a slow or silent nameserver from failing every dial of a host name.
 //
-// Go's resolver waits 5 s for each nameserver in turn, and starts every lookup at the first. The cluster's dials have shorter
-// timeouts, including those inside etcd, so they would never reach the second. A nameserver that has timed out therefore gets
-// a short timeout until it answers again.
+// Go's resolver waits 5 s for each nameserver in turn, and starts every lookup at the first. The cluster's dials have
+// shorter timeouts, so Dial lets a lookup outlast them. To spare each new connection that wait, Install gives a
+// nameserver that has timed out a short timeout until it answers again.
 package nameserver
 
 import (

@@ -4,8 +4,6 @@ import (
 	"net"
 	"testing"
 	"time"
-
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // testTimeout bounds the waits that are expected to end much sooner.
@@ -86,21 +84,5 @@ func TestOneLostQueryKeepsTheTimeout(t *testing.T) {
 	isFirstAnswered := f.isSlowAnswerAwaited()
 	if readAnswer(lost); !isFirstAnswered || !f.isSlowAnswerAwaited() {
 		t.Fatal("a slow answer is not awaited, although the nameserver has answered since the lost query")
-	}
-}
-
-func TestNameserverThatDropsEveryOtherQueryIsNotAwaited(t *testing.T) {
-	expectedfailure.Mark(t, "any answer restores the full timeout, as that to an A query does beside a dropped AAAA query")
-	const dialTimeout = 2 * time.Second
-	f := newFixture(t)
-	for range 5 {
-		dropped, answered := f.sendQuery(silentTimeout), f.sendQuery(testTimeout)
-		f.sendAnswer(answered)
-		readAnswer(answered)
-		readAnswer(dropped)
-	}
-	startTime := time.Now()
-	if readAnswer(f.sendQuery(dialTimeout)); time.Since(startTime) >= dialTimeout {
-		t.Fatalf("a dropped query has taken %s, expected less than a dial's %s", time.Since(startTime), dialTimeout)
 	}
 }

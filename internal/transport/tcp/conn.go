@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"github.com/curvato/steadycall/internal/nameserver"
 )
 
 // Conn is a TCP connection whose system calls bypass the Go scheduler. They cannot block,
@@ -22,7 +24,7 @@ type Conn struct {
 
 // Dial connects to address, without TCP keepalives: each protocol above has its own timeouts.
 func Dial(ctx context.Context, address string) (*Conn, error) {
-	connection, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	connection, err := nameserver.Dial(ctx, &net.Dialer{KeepAlive: -1}, address)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"net"
+
+	"github.com/curvato/steadycall/internal/nameserver"
 )
 
 // anyConnection is a maxConnectionNumber that accepts every connection.
@@ -14,7 +16,7 @@ var errReconnected = errors.New("the connection is new, and the store may have l
 
 // dialMember numbers the connections to all members in the order of their opening.
 func (s *selector) dialMember(ctx context.Context, member *endpoint) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", member.address)
+	connection, err := nameserver.Dial(ctx, new(net.Dialer), member.address)
 	if err == nil {
 		member.connectionNumber.Store(s.connectionCount.Add(1))
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store/recovery"
 	"github.com/curvato/steadycall/internal/latency"
+	"github.com/curvato/steadycall/internal/nameserver"
 	"github.com/curvato/steadycall/internal/pki"
 )
 
@@ -94,7 +95,9 @@ func (m *Member) addRoundTrips(timeout time.Duration, count int) time.Duration {
 
 func newStateClient(identity *pki.Identity) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: stateRequestTimeout}).DialContext,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return nameserver.Dial(ctx, &net.Dialer{Timeout: stateRequestTimeout}, address)
+		},
 		TLSClientConfig: identity.NewStoreTLSConfig(), TLSHandshakeTimeout: stateRequestTimeout,
 	}}
 }
