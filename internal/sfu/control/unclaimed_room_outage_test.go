@@ -100,7 +100,6 @@ func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSidesSilently(t *
 	leaving.OnlyGateway, leaving.IsSignallingBlocked = c.Gateways[1], true
 	c.Loop.RunFor(time.Second)
 	leaving.IsSignallingBlocked = false
-	// An earlier leave would reach the standby on the old connection.
 	c.WaitUntil(10*time.Second, "the client has resumed at the previous owner", leaving.IsAttached)
 	checkNoResumeAfterLeave(t, c, leaving)
 }

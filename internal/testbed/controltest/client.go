@@ -181,7 +181,7 @@ func (c *Client) Send(message protocol.ClientMessage) {
 		// A connection cannot lose a message and go on, however short the outage is.
 		c.socket.IsClosed = true
 	}
-	if !c.isAttached || c.hasNoSignalling() {
+	if !c.IsAttached() {
 		return
 	}
 	if message.Data != nil && c.SendsFirstPending {
