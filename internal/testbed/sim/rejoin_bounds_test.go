@@ -31,43 +31,57 @@ func runModifiedScenario(t *testing.T, text string, modify func(s *simulation)) 
 	return run.Check()
 }
 
+const takeoverFault = `{at: 6s, action: kill, target: "sfu:busiest"}`
+
+var audioKinds, videoKinds = []profile.StreamKind{profile.StreamAudio}, []profile.StreamKind{profile.StreamVideo, profile.StreamRTX}
+
 // Beacons and RTCP still arrive, so only the client's own reception shows that a medium is missing.
 func TestMissingMediumCausesRejoinByItsDeadline(t *testing.T) {
-	const faultTime, takeover = 6 * time.Second, `{at: 6s, action: kill, target: "sfu:busiest"}`
-	audio, video := []profile.StreamKind{profile.StreamAudio}, []profile.StreamKind{profile.StreamVideo, profile.StreamRTX}
 	for name, test := range map[string]struct {
 		fault              string
 		droppedKinds       []profile.StreamKind
 		minDelay, maxDelay time.Duration
 	}{
-		"inaudible speaker after a takeover":      {takeover, audio, 700 * time.Millisecond, time.Second},
-		"tile without a picture after a takeover": {takeover, video, 2 * time.Second, 3 * time.Second},
-		"inaudible speaker of a degraded owner":   {"", audio, 700 * time.Millisecond, time.Second},
-		"tile of a degraded owner":                {"", video, 2 * time.Second, 3 * time.Second},
+		"inaudible speaker after a takeover":      {takeoverFault, audioKinds, 700 * time.Millisecond, time.Second},
+		"tile without a picture after a takeover": {takeoverFault, videoKinds, 2 * time.Second, 3 * time.Second},
+		"inaudible speaker of a degraded owner":   {"", audioKinds, 700 * time.Millisecond, time.Second},
+		"tile of a degraded owner":                {"", videoKinds, 2 * time.Second, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			verdict := runModifiedScenario(t, `{duration: 10s, links: {good: `+goodLink+`}, faults: [`+test.fault+`],
-rooms: [{size: 3, max_tile_height: 180, speaker_turn: [15s, 20s], links: good, join: {over: 1s}}]}`, func(s *simulation) {
-				s.dropsDownlinkDatagram = func(at time.Duration, _ *process, _ int, packet []byte) bool {
-					if at < faultTime || secure.ClassifyPacket(packet) != secure.PacketRTP {
-						return false
-					}
-					_, kind, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[8:]))
-					return slices.Contains(test.droppedKinds, kind)
-				}
-			})
-			listeners := slices.DeleteFunc(slices.Clone(verdict.Subjects), func(subject *checker.Subject) bool { return subject.Record.Spoken.Contains(faultTime) })
-			if len(listeners) != 2 {
-				t.Fatalf("expected 2 listeners, actual %d", len(listeners))
-			}
-			expected := checker.Span{Start: faultTime + test.minDelay, End: faultTime + test.maxDelay}
-			for _, listener := range listeners {
-				if rejoins := listener.Record.Rejoins; len(rejoins) == 0 || !rejoins[0].IsImmediate || !expected.Contains(rejoins[0].At) {
-					t.Errorf("%s: expected the first rejoin request in %v, actual %+v", listener.Identity, expected, rejoins)
-				}
-			}
+			checkRejoinDelay(t, test.fault, test.droppedKinds, test.minDelay, test.maxDelay)
 		})
+	}
+}
+
+func TestMissingVideoCausesNoRejoinLongBeforeItsDeadline(t *testing.T) {
+	expectedfailure.Mark(t, "the video watermark is 0.3 to 0.5 s older than the last picture")
+	checkRejoinDelay(t, takeoverFault, videoKinds, 2550*time.Millisecond, 3*time.Second)
+}
+
+// checkRejoinDelay drops the droppedKinds on every downlink from 6 s on, and bounds the delay of each listener's first rejoin.
+func checkRejoinDelay(t *testing.T, fault string, droppedKinds []profile.StreamKind, minDelay, maxDelay time.Duration) {
+	t.Helper()
+	const faultTime = 6 * time.Second
+	verdict := runModifiedScenario(t, `{duration: 10s, links: {good: `+goodLink+`}, faults: [`+fault+`],
+rooms: [{size: 3, max_tile_height: 180, speaker_turn: [15s, 20s], links: good, join: {over: 1s}}]}`, func(s *simulation) {
+		s.dropsDownlinkDatagram = func(at time.Duration, _ *process, _ int, packet []byte) bool {
+			if at < faultTime || secure.ClassifyPacket(packet) != secure.PacketRTP {
+				return false
+			}
+			_, kind, _ := profile.ParseSSRC(binary.BigEndian.Uint32(packet[8:]))
+			return slices.Contains(droppedKinds, kind)
+		}
+	})
+	listeners := slices.DeleteFunc(slices.Clone(verdict.Subjects), func(subject *checker.Subject) bool { return subject.Record.Spoken.Contains(faultTime) })
+	if len(listeners) != 2 {
+		t.Fatalf("expected 2 listeners, actual %d", len(listeners))
+	}
+	expected := checker.Span{Start: faultTime + minDelay, End: faultTime + maxDelay}
+	for _, listener := range listeners {
+		if rejoins := listener.Record.Rejoins; len(rejoins) == 0 || !rejoins[0].IsImmediate || !expected.Contains(rejoins[0].At) {
+			t.Errorf("%s: expected the first rejoin request in %v, actual %+v", listener.Identity, expected, rejoins)
+		}
 	}
 }
 
