@@ -146,10 +146,15 @@ func TestUpdatesTakeEffectWhileTheStoreIsDown(t *testing.T) {
 
 func TestMuteIsConfirmedOnlyWhenNoStandbyWouldUndoIt(t *testing.T) {
 	m := startMuteTest(t)
-	_, standby := m.GetRoles(room)
+	owner, standby := m.GetRoles(room)
 	standby.SetIsolation(true, true)
 	m.muteSources(microphoneOnly)
 	if standby.Workers.GetForwardedSources(m.member).Microphone {
 		t.Fatal("a standby would forward the microphone after the mute was confirmed")
 	}
+	m.IsStoreDown = true
+	owner.Kill()
+	standby.SetIsolation(false, false)
+	m.Loop.RunFor(3 * time.Second)
+	m.checkSources(cameraOnly, cameraOnly)
 }

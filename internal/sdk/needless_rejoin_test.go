@@ -106,3 +106,19 @@ func TestOwnerFollowsNetworkChangeOfClientThatSendsNoMedia(t *testing.T) {
 		t.Errorf("time since the last SRTCP packet: expected at most 150ms, actual %s", silence)
 	}
 }
+
+func TestMemberWithoutTheRightToSubscribeExpectsNoAudio(t *testing.T) {
+	for _, isSpeakerMissing := range []bool{false, true} {
+		t.Run(fmt.Sprintf("speaker missing %t", isSpeakerMissing), func(t *testing.T) {
+			c := prepareCall(t, true)
+			c.lacksSubscribeRight = true
+			c.connectClient()
+			sender := c.addSender(protocol.Publishing{Microphone: true})
+			if isSpeakerMissing {
+				sender.handleDatagram = func(netip.AddrPort, []byte) {}
+			}
+			c.promoteStandby()
+			c.expectTakeoverWithoutRejoin()
+		})
+	}
+}

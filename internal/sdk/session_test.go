@@ -48,17 +48,25 @@ type call struct {
 	random         *rand.Rand
 	// dropsVideo discards the large datagrams to the client.
 	dropsVideo bool
+	// lacksSubscribeRight must be set before connectClient.
+	lacksSubscribeRight bool
 }
 
 func newCall(t *testing.T) *call { return startCall(t, true) }
 
 func startCall(t *testing.T, hasBeacon bool) *call {
+	c := prepareCall(t, hasBeacon)
+	c.connectClient()
+	return c
+}
+
+// prepareCall starts the nodes, and connects no client.
+func prepareCall(t *testing.T, hasBeacon bool) *call {
 	c := &call{
 		fixture: newJoinedFixture(t), memberID: ownID, hasBeacon: hasBeacon,
 		clientAddress: netip.MustParseAddrPort("192.0.2.9:9"), random: rand.New(rand.NewPCG(3, 4)),
 	}
 	c.owner, c.standby = c.newNode(1), c.newNode(2)
-	c.connectClient()
 	return c
 }
 
@@ -150,7 +158,7 @@ func (c *call) putSession(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.HandleCommand(mediaplane.PutSession{
 			Key: mediaplane.SessionKey{Room: node.room, MemberID: c.memberID, SessionID: 1}, VideoSlots: protocol.DefaultVideoSlots,
-			Rights: protocol.Rights{CanPublish: true, CanSubscribe: true}, Publishing: c.client.publishing, Subscription: c.subscription,
+			Rights: protocol.Rights{CanPublish: true, CanSubscribe: !c.lacksSubscribeRight}, Publishing: c.client.publishing, Subscription: c.subscription,
 			ICE: c.generations, RemoteFingerprint: c.client.environment.Crypto.GetFingerprint(), Replica: c.owner.replicas[c.memberID],
 			Capabilities: profile.Capabilities{HasBeacon: c.hasBeacon}, RejoinCount: c.getRejoinRequestCount(),
 		})

@@ -13,15 +13,18 @@ import (
 
 // ambiguousPartition is one that the standby beyond it cannot distinguish from a failure of the owner, a gateway and the store.
 type ambiguousPartition struct {
-	zoneCount                int
+	nodeCount, zoneCount     int
 	isReset, hasClientOutage bool
 }
 
-var ambiguousPartitions = []ambiguousPartition{{1, false, false}, {1, true, false}, {2, true, false}, {3, true, false}, {2, false, true}, {3, false, true}}
+var ambiguousPartitions = []ambiguousPartition{
+	{2, 1, false, false}, {2, 1, true, false}, {2, 2, true, false}, {3, 3, true, false}, {2, 2, false, true}, {3, 3, false, true},
+	{3, 1, false, true}, {3, 1, true, true}, {2, 2, true, true}, {3, 3, true, true},
+}
 
 // startPartition returns once the standby has the evidence for a takeover on its way.
 func (p ambiguousPartition) startPartition(t *testing.T) (c *cluster, clients []*client, standby *process) {
-	c = controltest.New(t, controltest.Options{NodeCount: max(2, p.zoneCount), ZoneCount: p.zoneCount, GatewayCount: 3})
+	c = controltest.New(t, controltest.Options{NodeCount: p.nodeCount, ZoneCount: p.zoneCount, GatewayCount: 3})
 	clients = c.StartRoom(room, 3)
 	_, standby = cutOffStandby(c, p.isReset)
 	if p.hasClientOutage {

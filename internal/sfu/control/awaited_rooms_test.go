@@ -166,14 +166,26 @@ func TestRestorationWaitIgnoresOtherClocks(t *testing.T) {
 				gateway.IsStoreBlocked = true
 				c.Loop.RunAfter(3*time.Second, func() { gateway.IsStoreBlocked = false })
 			}
-			c.Nodes[0].SetPaused(true)
-			loseStore(c, memstore.New())
-			c.Loop.RunFor(time.Second)
-			newcomer := c.NewClient(room).Start()
-			if duration := c.WaitUntil(32*time.Second, "the join commits", func() bool { return newcomer.MemberID != 0 }); duration < 28*time.Second {
-				t.Fatalf("the restoration waited %s for a silent node, expected 30 s", duration)
-			}
+			checkRestorationWaitsForSilentNode(t, c)
 		})
+		t.Run("gateway "+skew.String(), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			c.Gateways[0].StepClock(skew)
+			c.Gateways[0].Restart()
+			c.Loop.RunFor(time.Minute)
+			checkRestorationWaitsForSilentNode(t, c)
+		})
+	}
+}
+
+func checkRestorationWaitsForSilentNode(t *testing.T, c *cluster) {
+	t.Helper()
+	c.Nodes[0].SetPaused(true)
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(time.Second)
+	newcomer := c.NewClient(room).Start()
+	if duration := c.WaitUntil(32*time.Second, "the join commits", func() bool { return newcomer.MemberID != 0 }); duration < 28*time.Second {
+		t.Fatalf("the restoration waited %s for a silent node, expected 30 s", duration)
 	}
 }
 

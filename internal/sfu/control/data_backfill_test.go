@@ -90,11 +90,10 @@ func TestNewStandbyFetchesTheHistoryFromTheOtherStandby(t *testing.T) {
 }
 
 func TestHistoryThatNoNodeHoldsIsReportedAsLost(t *testing.T) {
-	checkLostHistoryIsReported(t, func(*cluster) {})
+	checkLostHistoryIsReported(t, controltest.New(t, controltest.Options{}), func(*cluster) {})
 }
 
-func checkLostHistoryIsReported(t *testing.T, prepareTakeover func(*cluster)) {
-	c := controltest.New(t, controltest.Options{})
+func checkLostHistoryIsReported(t *testing.T, c *cluster, prepareTakeover func(*cluster)) {
 	clients, _ := startRoomWithHistory(c)
 	for _, standby := range c.ListStandbys(room) {
 		standby.Restart()

@@ -29,5 +29,12 @@ func TestRecoveryDoesNotWaitForTheLogOfAnOlderNode(t *testing.T) {
 }
 
 func TestBackfillDoesNotWaitForAnOlderNode(t *testing.T) {
-	checkLostHistoryIsReported(t, emulateOlderPeers)
+	t.Run("from the start", func(t *testing.T) {
+		c := controltest.New(t, controltest.Options{})
+		emulateOlderPeers(c)
+		checkLostHistoryIsReported(t, c, func(*cluster) {})
+	})
+	t.Run("from the takeover", func(t *testing.T) {
+		checkLostHistoryIsReported(t, controltest.New(t, controltest.Options{}), emulateOlderPeers)
+	})
 }

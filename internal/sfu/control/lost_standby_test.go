@@ -94,7 +94,13 @@ func TestEndIsConfirmedIfMediaHasOutlastedALostStandbysGrant(t *testing.T) {
 }
 
 func TestRemovalWithoutMediaIsConfirmedOnceTheLostNodesHaveReturned(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 30, ZoneCount: 3})
+	for _, nodeCount := range []int{9, 30} {
+		t.Run(fmt.Sprintf("%d nodes", nodeCount), func(t *testing.T) { checkRemovalAfterLostNodesReturn(t, nodeCount) })
+	}
+}
+
+func checkRemovalAfterLostNodesReturn(t *testing.T, nodeCount int) {
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, ZoneCount: 3})
 	clients := startMixedRoom(c, 0)
 	owner, _ := c.GetRoles(room)
 	lostNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node.Zone == owner.Zone })

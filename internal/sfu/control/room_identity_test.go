@@ -56,12 +56,20 @@ func TestResumeDoesNotCreateDeletedRoom(t *testing.T) {
 }
 
 func TestOwnerOfDeletedRoomDisturbsNoLaterCall(t *testing.T) {
+	// With a step, the deleted room's creation time is later than the present on every other host.
+	for _, clockStep := range []time.Duration{0, time.Hour} {
+		t.Run(clockStep.String(), func(t *testing.T) { checkCallAfterOwnerOfDeletedRoomWakes(t, clockStep) })
+	}
+}
+
+func checkCallAfterOwnerOfDeletedRoomWakes(t *testing.T, clockStep time.Duration) {
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	// An earlier use raises the epoch.
 	c.StartRoom(room, 1)[0].Leave()
 	c.Loop.RunFor(10 * time.Second)
 	former := c.StartRoom(room, 1)[0]
 	frozen, _ := c.GetRoles(room)
+	frozen.StepClock(clockStep)
 	frozen.SetPaused(true)
 	others := slices.DeleteFunc(slices.Concat(c.Nodes, c.Gateways), func(p *process) bool { return p == frozen })
 	frozen.RefusedPeers = others
