@@ -26,4 +26,7 @@ If an old owner that has echoed alone stays unreachable, they wait up to 30 s, a
 
 **Still open.** If no gateway reaches any holder, a claim reports a gap at once, although the holders may be running. So does a new owner that delivered while no gateway reached the old one, if that one later echoes too.
 
+The gap after 30 s is `TestEchoedMessagesSurviveAPreviousOwnerThatStaysUnreachable`. A wait of 24 hours was tried. It passed that test and failed 7 others, in which the room must continue beside a silent owner.
+Only the unreachable nodes have those messages, and a crashed node is as silent as they are. So any limit loses them in a longer partition, and no limit ends a room's data messages for good after a crash.
+
 **Tests.** In `internal/sfu/control`: `TestClaimAfterTheOwnerHasEchoedAloneKeepsTheMessage`, `TestRandomPartitionLosesNoEchoedMessage` (5,000 schedules passed) and `data_inheritance_test.go`.

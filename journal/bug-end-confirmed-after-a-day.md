@@ -16,7 +16,7 @@
 2. B requires a confirmation at some time T, so A gets one at T too.
 3. That is true only if the standby has ended the call by T. It receives nothing from the other side in either A or C, so it would end it in C too.
 
-So one requirement must go. Neither alternative was built.
+So one requirement must go. Without the expiry, the test of A passes and that of B fails. The lease was [built and undone](bug-cut-off-owner-keeps-forwarding.md).
 
 | Give up | By | Who is affected |
 |---|---|---|

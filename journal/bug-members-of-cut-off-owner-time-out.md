@@ -7,9 +7,9 @@ The earlier members kept their media at the old owner, never saw the newcomer, a
 
 **Open.** The old owner has the same inputs as after a crash of the other zones, and must continue the call. The new owner has the same as after a crash of the old one whose clients have vanished, and must time them out.
 
-| Option, not built | Why not |
+| Option | Why not |
 |---|---|
-| Keep the members that the record of rivals names | Vanished members stay listed for 24 hours after a host's crash |
-| The old owner sends its clients to the other gateways | The first one there causes the claim. That splits calls that are whole today, and drops each client that reaches only the cut-off gateway. |
+| Keep the members that the record of rivals names | Tried. The test passes, but members without signalling or media no longer time out, which fails `TestJoinAfterTheTimeoutOfHiddenMembersDoesNotConfirmAnEnd`. After a host's crash they would stay listed for 24 hours, in place of the promised 30 s. |
+| The old owner sends its clients to the other gateways | Not built. The first one there causes the claim. That splits calls that are whole today, and drops each client that reaches only the cut-off gateway. |
 
 **Test.** `TestMembersOfACutOffOwnerDoNotTimeOutAfterItsStandbysHaveRestarted` is an expected failure.

@@ -14,3 +14,8 @@ The script now gets 503, and still 200 if the owner is killed instead. `TestNoRe
 
 **Still open.** A proxy that closes the connections between nodes looks like an exit: `TestRemovalIsUnavailableIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway`.
 And after 4 s without an owner the gateways close the members' connections, so hidden members look like those who have quit during an outage: `TestRemovalIsUnavailableAfterAPartitionHasLeftTheRoomWithoutAnOwner`.
+
+**Attempt, not kept.** After a claim without a replica, members without a connection counted as vanished too. That passed the second test. But if a room's members had quit and its owner then failed silently, its end answered 503:
+`TestEndIsConfirmedAfterMembersHaveQuitBeforeTheirNodesFailedSilently`. That needs one ordinary fault and lasts a day. That test also loses all three holders, so limiting the rule to that case would not pass it.
+
+The claiming node has the same inputs in both, but the gateways do not: they know which side closed each connection. They would have to keep that for each room without a route, for the length of a store outage, and pass it to any later owner. That was not built.

@@ -22,5 +22,4 @@ A restarted node now has [the lasting 503](confirmation-evidence.md#what-stays-o
 
 **Tests.** `TestRemovalIsUnavailableIfTheOwnerRestartsAtTheStartOfAPartition` and `TestEndIsUnavailableIfTheOwnerRestartsInTheFirstSecondOfAPartition`.
 
-**Still open.** Without a lost gateway, the new process sees a holder that it cannot connect to, and members who do not answer. It sees the same in `TestStoreReturnsToItsInitialSize`, where all have exited and the room must be deleted.
-`TestEndIsUnavailableIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway` is the expected failure.
+The case without a lost gateway was [fixed later](bug-new-node-takes-cut-off-holder-for-exited.md).

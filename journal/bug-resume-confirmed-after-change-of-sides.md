@@ -24,4 +24,5 @@ The first row's test passed at first, because the model's client sent its leave 
 The client need not have resumed at the standby, since its gateway's attach also names the session. Resumes were confirmed 0 to 40 s after the leave, and none in a trial build that ignored `hasResumedSession` in `lacksMediaProof`.
 
 Only the side with the store could prevent the wrong answer, by holding its leaves for the whole partition. It cannot tell that from a crash of the other side's hosts, after which nobody could leave or time out until they return.
-A proof that expires, with leaves that wait as long, was considered for the first row and not built. It ends the signalling of members without media, and a resume with the old session would renew it.
+A proof that expires was tried for the first row: it ended with the member's connection, and leaves waited for 30 s after the call was taken back. That failed 8 passing tests, and the row's own.
+Six of them had members refused after a real failover and an outage of the clients, such as `TestCallContinuesAfterClientOutageAtAnUnclaimedOwner`. The others timed out on the leave.

@@ -13,4 +13,7 @@ The tester's script passes in one zone, with resets, and after a removal.
 **Test.** `TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheOthersWereTakenBack`, and `TestClientsReturnFromOverlappingOutagesAtAnUnclaimedOwner` for the crash.
 
 **Open.** A second tester (a model) showed that cost with real processes. Two members had an outage of 35 s, and the third exited 3 s into it. The two had no audio for the remaining 25 s, in 3 of 3 runs.
-If all three went offline together, audio returned within 1 s. `TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit` is the expected failure. No fix was tried.
+If all three went offline together, audio returned within 1 s. `TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit` is the expected failure.
+
+**Attempt, not kept.** Once every last sender had quit, any member could give the proof. That passed the test. But a sender that changes to the previous owner's gateway also closes its connection and stops its media here.
+The standby then confirmed the resume of a member whose call had been taken back: `TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheLastSenderChangedSides`. It cannot distinguish the two, and `unavailable` is never false.

@@ -35,7 +35,7 @@ In each row the owner observes the same in both columns, so one answer is wrong 
 |---|---|---|
 | Several members vanish with a host, or with a silent node: 503 | They continue beyond a partition | [Self-fencing](bug-cut-off-owner-keeps-forwarding.md), which silenced calls |
 | A proxy closes a node's connections, and no gateway's: 200 | Its process exits as two members vanish | Ignoring closed connections fixed it, and failed `TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit`. [Resets are fixed](bug-reset-holder-taken-for-exited.md). |
-| The remaining owner restarts before it has written the record, and [no gateway is lost](bug-restarted-owner-forgets-partition.md): 200 | Every node crashes, and one does not return | Recording every unreachable holder at a new node's claim fixed it, and failed `TestStoreReturnsToItsInitialSize` |
+| The gateways close the hidden members' connections before the claim, and no gateway is lost: 200 | The members quit, and their owner fails silently | [Counting members without a connection](bug-reset-holder-taken-for-exited.md) fixed it, and left a 503 after that crash. [A prompt restart is fixed](bug-new-node-takes-cut-off-holder-for-exited.md). |
 | A partition lasts over 24 hours: 404 | A host is gone for good | Self-fencing |
 | Nodes in two of three zones and a gateway crash, in a room without media: 503 | They confirm resumes beyond a partition | None. Two of nine nodes do count themselves as a majority, so that resumes continue while the store is down. |
 

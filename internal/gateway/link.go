@@ -28,7 +28,7 @@ const (
 	// maxDialsPerTick paces the connections to newly registered nodes. Thousands of TLS
 	// handshakes at once would all time out; a lower limit delays a gateway's start.
 	maxDialsPerTick = 25
-	// knownGatewaysPeriod is how long a new node's heartbeats have KnownGateways. It exceeds two heartbeat intervals, since a reply may be to a witness's probe.
+	// knownGatewaysPeriod is how long a new node's heartbeats have KnownGateways and LostNodes. It exceeds two heartbeat intervals, since a reply may be to a witness's probe.
 	knownGatewaysPeriod = 5 * time.Second
 	// unregisterDelay is how long a dead node stays in the registry. A node that
 	// is removed while it runs registers again.
@@ -149,8 +149,11 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	}
 	if l.incarnation != reply.Incarnation {
 		l.peer.KnownGateways, l.firstReplyTime = l.listOtherGateways(), l.gateway.loop.Now()
-	} else if reply.SendTime.Sub(l.firstReplyTime) > knownGatewaysPeriod {
-		l.peer.KnownGateways = nil
+	}
+	if reply.SendTime.Sub(l.firstReplyTime) > knownGatewaysPeriod {
+		l.peer.KnownGateways, l.peer.LostNodes = nil, nil
+	} else {
+		l.peer.LostNodes = l.gateway.listLostNodes()
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
 	l.storeFormat = cmp.Or(reply.CommonStoreFormat, reply.StoreFormat)
@@ -175,6 +178,16 @@ func (l *nodeLink) listOtherGateways() (addresses []string) {
 	}
 	slices.Sort(addresses)
 	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return slices.Contains(l.peer.Gateways.Addresses, address) })
+}
+
+// listLostNodes returns the nodes that may run beyond a partition. A node that has started since cannot distinguish them from those that have exited.
+func (g *Gateway) listLostNodes() (addresses []string) {
+	for _, link := range g.linkList {
+		if peer := link.peer; peer.AnsweredTime != 0 && peer.IsDown(nodeTimeout) && !peer.HasExitedWithoutReset() {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
 }
 
 // resetID abandons every attachment, because messages may have been lost.

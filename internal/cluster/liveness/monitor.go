@@ -55,8 +55,8 @@ type Peer struct {
 	Interval time.Duration
 	// LinkID is sent in each heartbeat; the caller may change it.
 	LinkID uint64
-	// KnownGateways is sent in each heartbeat; the caller may change it.
-	KnownGateways []string
+	// KnownGateways and LostNodes are sent in each heartbeat; the caller may change them.
+	KnownGateways, LostNodes []string
 	// Incarnation and Load are from the latest reply, whose heartbeat was sent at
 	// AnsweredTime. All are zero before the first reply.
 	Incarnation  uint64
@@ -182,7 +182,7 @@ func (p *Peer) SendHeartbeat() {
 	p.unanswered = append(p.unanswered, sent)
 	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{
 		SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat, IsSaturated: p.monitor.IsSaturated, GatewayDigest: p.Gateways.Digest,
-		KnownGateways: p.KnownGateways, ExitIncarnation: p.monitor.exitIncarnation,
+		KnownGateways: p.KnownGateways, LostNodes: p.LostNodes, ExitIncarnation: p.monitor.exitIncarnation,
 	}})
 }
 

@@ -22,6 +22,8 @@ type Heartbeat struct {
 	GatewayDigest uint64
 	// KnownGateways is set by a gateway after a node's first reply. It has the addresses that are only in other nodes' GatewayLists.
 	KnownGateways []string
+	// LostNodes is set for the same period. It has the addresses of the nodes that have stopped answering the gateway without an orderly close.
+	LostNodes []string
 	// ExitIncarnation is that of a node that has drained and is about to exit, and otherwise 0.
 	ExitIncarnation uint64
 }

@@ -96,6 +96,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation, StoreFormat: schema.LatestFormat}
 	n.monitor.RecordFormat(address, heartbeat.StoreFormat)
 	n.handleKnownGateways(heartbeat.KnownGateways)
+	n.handleLostNodes(heartbeat.LostNodes)
 	if heartbeat.ExitIncarnation != 0 {
 		n.handleAnnouncedExit(address, heartbeat.ExitIncarnation)
 	}

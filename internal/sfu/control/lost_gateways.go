@@ -38,6 +38,13 @@ func (n *Node) handleKnownGateways(addresses []string) {
 	}
 }
 
+// handleLostNodes takes the addresses of Heartbeat.LostNodes.
+func (n *Node) handleLostNodes(addresses []string) {
+	if len(addresses) > 0 && n.remembersEarlierGateways() {
+		n.earlierLostNodes = mergeSorted(n.earlierLostNodes, addresses)
+	}
+}
+
 func (n *Node) remembersEarlierGateways() bool { return n.loop.Now().Sub(n.startTime) < gatewayMemory }
 
 func (l *gatewayLink) isLost() bool { return l.hasExited || l.isSilent() }

@@ -84,6 +84,8 @@ type Node struct {
 	copies       copyHandover
 	// earlierGateways are the addresses of those that some node had at this one's start.
 	earlierGateways []string
+	// earlierLostNodes are the addresses of the nodes that a gateway had lost without an orderly close at that time.
+	earlierLostNodes []string
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
 	// roomsAwaitingReply have attachments that wait for a standby's heartbeat reply.

@@ -200,8 +200,76 @@ func TestEndIsUnavailableIfTheOwnerRestartsInTheFirstSecondOfAPartition(t *testi
 }
 
 func TestEndIsUnavailableIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway(t *testing.T) {
-	expectedfailure.Mark(t, "the new node has the same inputs as in TestStoreReturnsToItsInitialSize, in which the holder has exited")
 	checkEndAfterOwnerRestart(t, holderLossCase{nodeCount: 3}, 0)
+}
+
+// checkEndAfterAllHoldersAreLost applies fault to both standbys as two members lose their signalling, and restarts the owner after downtime.
+func checkEndAfterAllHoldersAreLost(t *testing.T, nodeCount int, downtime time.Duration, fault func(*cluster, []*process, []*client), expected protocol.ErrorCode) {
+	t.Helper()
+	c, clients, standbys := holderLossCase{nodeCount: nodeCount, lostRanks: []int{1, 2}}.startCall(t)
+	c.Loop.RunFor(6 * time.Second)
+	owner, _ := c.GetRoles(room)
+	clients[0].IsSignallingBlocked, clients[1].IsSignallingBlocked = true, true
+	for _, standby := range standbys {
+		standby.BlockedClients = clients[2:]
+	}
+	fault(c, standbys, clients[:2])
+	owner.Kill()
+	c.Loop.RunFor(downtime)
+	owner.Restart()
+	c.Loop.RunFor(10 * time.Second)
+	if expected == protocol.ErrorUnavailable {
+		checkIsForwarded(t, standbys[0], clients[0])
+	}
+	checkOperationCode(t, c, "end", clients[0], expected)
+}
+
+func resetStandbys(c *cluster, standbys []*process, hidden []*client) {
+	cutOffWithoutGateway(c, standbys, hidden, true)
+}
+
+func killStandbysAndClients(_ *cluster, standbys []*process, clients []*client) {
+	for _, standby := range standbys {
+		standby.Kill()
+	}
+	for _, member := range clients {
+		member.IsOffline = true
+	}
+}
+
+func TestNewNodeDistinguishesExitedHoldersFromCutOffOnes(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 300 * time.Millisecond} {
+		checkEndAfterAllHoldersAreLost(t, 3, downtime, resetStandbys, protocol.ErrorUnavailable)
+		checkEndAfterAllHoldersAreLost(t, 3, downtime, killStandbysAndClients, "")
+	}
+}
+
+func TestEndIsUnavailableAfterAPartitionHasLeftTheGatewaysWithoutANode(t *testing.T) {
+	expectedfailure.Mark(t, "the gateways close the members' connections after 1 s without a node, so hidden members look like those who have quit")
+	checkEndAfterAllHoldersAreLost(t, 3, 1500*time.Millisecond, resetStandbys, protocol.ErrorUnavailable)
+}
+
+func TestEndIsConfirmedAtANodeThatDidNotWatchTheExitedHolders(t *testing.T) {
+	expectedfailure.Mark(t, "the claiming node has no connection to the holders, whose close would show that they have exited")
+	checkEndAfterAllHoldersAreLost(t, 24, 0, killStandbysAndClients, "")
+}
+
+func TestEndIsConfirmedAfterMembersHaveQuitBeforeTheirNodesFailedSilently(t *testing.T) {
+	for _, lostCount := range []int{1, 3} {
+		c, clients, owner := startAudioCall(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
+		holders := append([]*process{owner}, c.ListStandbys(room)...)
+		for _, member := range clients {
+			member.IsOffline = true
+			member.Disconnect()
+		}
+		for _, holder := range holders[:lostCount] {
+			holder.SetPaused(true)
+		}
+		c.Loop.RunFor(16 * time.Second)
+		if code := runOperation(c, "end", clients[0]); code != "" {
+			t.Errorf("lostCount %d: the code of end is %q, expected none", lostCount, code)
+		}
+	}
 }
 
 func TestEndIsConfirmedAfterEveryNodeHasCrashedAndOneHasReturned(t *testing.T) {

@@ -332,7 +332,10 @@ func (r *room) updateSupersededRivals(hasRemoval bool) {
 			if owner := r.proof.previousOwner; owner != nil && owner.Address == address && !n.isPeerUp(address) {
 				peer = owner
 			}
-			return peer != nil && (peer.IsUp(standbyTimeout) || peer.HasExitedWithoutReset() || peer.IsClosed && peer.AnsweredTime == 0)
+			if peer != nil && peer.AnsweredTime == 0 {
+				return peer.IsClosed && !slices.Contains(n.earlierLostNodes, address)
+			}
+			return peer != nil && (peer.IsUp(standbyTimeout) || peer.HasExitedWithoutReset())
 		})
 		r.recordVanishedMembers(silentAddresses, 0, (*session).hasMissedClaim)
 	}

@@ -306,3 +306,22 @@ func TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit(t *testing.T) 
 	c.Loop.RunFor(32 * time.Second)
 	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
 }
+
+// The last sender closes its connection and stops its media at the standby, as one that quits does.
+func TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheLastSenderChangedSides(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
+	sender, offline := startClientAt(c, c.Gateways[0], true, false), startClientAt(c, c.Gateways[0], true, false)
+	c.Loop.RunFor(3 * time.Second)
+	owner, rival := cutOffStandby(c, true)
+	waitForMedia(t, c, time.Second, []*client{sender, offline}, owner)
+	c.Loop.RunFor(5 * time.Second)
+	offline.IsOffline = true
+	c.Loop.RunFor(10 * time.Second)
+	sender.OnlyGateway = c.Gateways[1]
+	sender.Disconnect()
+	waitForMedia(t, c, 12*time.Second, []*client{sender}, rival)
+	c.Loop.RunFor(2 * time.Second)
+	if reply := resumeWithSession(c, c.Gateways[0], offline, offline.GetSessionID()); reply.Joined != nil {
+		t.Fatalf("the first reply is %s, expected a refusal", reply.Encode())
+	}
+}
