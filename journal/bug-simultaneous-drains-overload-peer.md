@@ -22,5 +22,6 @@ The runs below drain two or three of 4 to 9 nodes of 150 participants, 0 to 2 s 
 **Open: a drain while the store is down.** In `TestDrainWithoutStoreOverloadsNoPeer`, the two nodes that hold grants have 300 of capacity for 360 participants, so only a new grant could avoid the overload.
 An epoch is issued by a write of the header, and two nodes with one epoch would share SRTP nonces. Keeping the rooms would pass that test, which does not end the process, but the same standbys would take them over at its exit.
 Where the second standby is the emptier one, a handover to it would leave the room without any standby for the whole outage. Neither was built.
+Waiting for a short outage to end was judged without a run: `TestDrainWithoutStoreKeepsOverloadedStandbys` requires the rooms of the same cluster to move within 3 s.
 
 **Tests.** `TestSimultaneousDrainsOverloadNoPeer` and `TestDrainOfAWholeZoneOverloadsNoPeer`.

@@ -138,10 +138,14 @@ func (s *peerSet) rebalance() {
 	}
 	for _, r := range n.rooms.ListValues() {
 		first := r.getReplaceableStandby()
-		if first == nil || !placement.IsWorthReplacing(getScore(first.Address, first.Zone, -1), getScore(best.Address, best.Zone, r.reservedCount), n.reservedCount) {
+		if first == nil || first.isNeededInsteadOf(best) {
 			continue
 		}
-		if r.replaceFirstStandby(first, best) {
+		successor := first.findUnreliableSuccessor()
+		if successor == nil && placement.IsWorthReplacing(getScore(first.Address, first.Zone, -1), getScore(best.Address, best.Zone, r.reservedCount), n.reservedCount) {
+			successor = best
+		}
+		if successor != nil && r.replaceFirstStandby(first, successor) {
 			return
 		}
 	}

@@ -34,13 +34,11 @@ func joinExistingRooms(c *cluster) (clients []*client) {
 }
 
 func TestExistingRoomAdmitsMemberBesideANodeThatHasPausedOnce(t *testing.T) {
-	expectedfailure.Mark(t, "until a second pause, the nodes have the same inputs as in TestRefusedJoinsMoveNoCallToANodeThatPausesRepeatedly")
 	c, _ := startClusterWithUnreliableNode(t)
 	waitForMedia(t, c, 20*time.Second, joinExistingRooms(c))
 }
 
 func TestCrashOverloadsNoPeerBesideANodeThatHasPausedOnce(t *testing.T) {
-	expectedfailure.Mark(t, "an unreliable node ranks after a full one as a standby, and receives no excess")
 	c, _ := startClusterWithUnreliableNode(t)
 	c.Nodes[1].Kill()
 	c.Loop.RunFor(20 * time.Second)
@@ -68,4 +66,56 @@ func TestExistingRoomAdmitsMemberTwoMinutesAfterANodeHasPaused(t *testing.T) {
 	c.Loop.RunFor(110 * time.Second)
 	waitForMedia(t, c, 10*time.Second, joinExistingRooms(c))
 	checkSessionCount(t, clients, 1)
+}
+
+// sumStandbyEpochs rises with each appointment of a standby.
+func sumStandbyEpochs(c *cluster) (sum int) {
+	for _, node := range c.Nodes {
+		for _, standbyRoom := range node.Node.GetStatus().StandbyRooms {
+			sum += int(standbyRoom.Epoch)
+		}
+	}
+	return sum
+}
+
+func TestUnreliableNodeKeepsOnlyTheStandbyDutyThatItsPeersCannotCarry(t *testing.T) {
+	c, _ := startClusterWithUnreliableNode(t)
+	expectedSum := sumStandbyEpochs(c)
+	c.Loop.RunFor(30 * time.Second)
+	pauseNode(c, c.Nodes[0], takeoverPauseDuration)
+	c.Loop.RunFor(30 * time.Second)
+	if sum := sumStandbyEpochs(c); sum != expectedSum {
+		t.Errorf("the sum of the standbys' epochs is %d, expected %d as before", sum, expectedSum)
+	}
+	// Of an owner's 90 participants, its healthy peer carries 44.
+	if count := c.Nodes[0].Node.GetStatus().Load.InheritedCount; count != 46 {
+		t.Errorf("the unreliable node has InheritedCount %d, expected 46", count)
+	}
+}
+
+func TestUnreliableNodeThatReachesNoClientGetsNoStandbyDuty(t *testing.T) {
+	c, _ := startLoadedCluster(t, controltest.Options{}, 40)
+	c.Nodes[0].IsMediaBlocked = true
+	pauseNode(c, c.Nodes[0], takeoverPauseDuration)
+	c.Loop.RunFor(30 * time.Second)
+	if count := c.Nodes[0].Node.GetStatus().Load.InheritedCount; count != 0 {
+		t.Errorf("the node without a media path has InheritedCount %d, expected 0", count)
+	}
+}
+
+func TestPauseOfAnUnreliableNodeAfterACrashCausesNoRejoin(t *testing.T) {
+	c, clients := startClusterWithUnreliableNode(t)
+	c.Nodes[1].Kill()
+	c.Loop.RunFor(20 * time.Second)
+	pauseNode(c, c.Nodes[0], takeoverPauseDuration)
+	waitForMedia(t, c, time.Second, clients)
+	checkSessionCount(t, clients, 1)
+}
+
+func TestExistingRoomsAdmitMembersBesideAPausedNodeOfAnOwnersZone(t *testing.T) {
+	expectedfailure.Mark(t, "the first standby must be in another zone, so only a move of calls to the unreliable node would free capacity")
+	c, _ := startLoadedCluster(t, controltest.Options{NodeCount: 4, ZoneCount: 2}, 55)
+	pauseNode(c, c.Nodes[0], takeoverPauseDuration)
+	c.Loop.RunFor(10 * time.Second)
+	waitForMedia(t, c, 20*time.Second, joinExistingRooms(c))
 }
