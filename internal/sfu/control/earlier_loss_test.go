@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -136,4 +137,130 @@ func checkEndAfterGatewayReset(t *testing.T, delay time.Duration) {
 	cutOffStandby(c, true)
 	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
 	checkIsForwarded(t, standby, clients[0])
+}
+
+// startRoomAfterHostLoss pauses the last node and Gateways[2], and starts a room 14 s later.
+func startRoomAfterHostLoss(t *testing.T, nodeCount, mediaCount int) (c *cluster, clients []*client) {
+	c = controltest.New(t, controltest.Options{NodeCount: nodeCount, ZoneCount: 3, GatewayCount: 3})
+	c.Loop.RunFor(2 * time.Second)
+	c.Nodes[nodeCount-1].SetPaused(true)
+	c.Gateways[2].SetPaused(true)
+	c.Loop.RunFor(14 * time.Second)
+	for range 2 {
+		clients = append(clients, startClientAt(c, c.Gateways[1], true, mediaCount == 0))
+	}
+	c.Loop.RunFor(3 * time.Second)
+	return c, clients
+}
+
+func TestRequestsAreConfirmedAfterAHolderHasReturnedBesideAnEarlierLostHost(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		for _, mediaCount := range []int{0, 2} {
+			for rank := range 2 {
+				for _, isPause := range []bool{false, true} {
+					t.Run(fmt.Sprintf("%d nodes, %d with media, rank %d, pause %t", nodeCount, mediaCount, rank, isPause), func(t *testing.T) {
+						c, clients := startRoomAfterHostLoss(t, nodeCount, mediaCount)
+						holder := append(c.ListOwners(room), c.ListStandbys(room)...)[rank]
+						if holder.SetPaused(isPause); !isPause {
+							holder.Kill()
+						}
+						c.Loop.RunAfter(6*time.Second, func() {
+							if holder.SetPaused(false); !isPause {
+								holder.Restart()
+							}
+						})
+						if c.Loop.RunFor(500 * time.Millisecond); mediaCount > 0 {
+							runOperation(c, "end", clients[0])
+						}
+						c.Loop.RunFor(15 * time.Second)
+						if mediaCount > 0 {
+							clients[0] = startClientAt(c, c.Gateways[1], true, false)
+							c.Loop.RunFor(3 * time.Second)
+						}
+						checkOperationCode(t, c, "mute", clients[0], "")
+						checkOperationCode(t, c, "end", clients[0], "")
+					})
+				}
+			}
+		}
+	}
+}
+
+// checkRemovalAfterPartialHealing cuts off the first standby with a majority, and reconnects the rest of that majority.
+// The standby keeps the room that it has taken. The node that chooseLostNode returns is then down for 6 s.
+func checkRemovalAfterPartialHealing(t *testing.T, chooseLostNode func(c *cluster, first, second *process) *process) {
+	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+	clients := startMixedRoom(c, 0)
+	moveToGateway(c, clients, c.Gateways[1])
+	second := c.ListStandbys(room)[1]
+	witness := slices.DeleteFunc(listZone(c, second.Zone), func(node *process) bool { return node == second })[0]
+	_, first := cutOffStandby(c, false)
+	cutOff(c, []*process{first, witness, c.Gateways[0]}, false)
+	c.Loop.RunFor(10 * time.Second)
+	witness.SetBlockedPeers()
+	cutOff(c, []*process{first, c.Gateways[0]}, false)
+	c.Loop.RunFor(5 * time.Second)
+	lostNode := chooseLostNode(c, first, second)
+	lostNode.Kill()
+	c.Loop.RunFor(6 * time.Second)
+	lostNode.Restart()
+	c.Loop.RunFor(5 * time.Second)
+	if owners := c.ListOwners(room); len(owners) != 2 || !slices.Contains(owners, first) {
+		t.Fatalf("the room has %d owners, expected %s and one other", len(owners), first.Address)
+	}
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
+func TestRemovalIsUnavailableWhileAnEarlierLostStandbyStaysCutOff(t *testing.T) {
+	checkRemovalAfterPartialHealing(t, func(_ *cluster, _, second *process) *process { return second })
+}
+
+func TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierRival(t *testing.T) {
+	checkRemovalAfterPartialHealing(t, func(c *cluster, first, _ *process) *process {
+		return slices.DeleteFunc(c.ListStandbys(room), func(node *process) bool { return node.Zone != first.Zone || node == first })[0]
+	})
+}
+
+func TestRivalWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
+	expectedfailure.Mark(t, "a record in the header before the first request would fail TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned")
+	checkRemovalAfterPartialHealing(t, func(c *cluster, first, _ *process) *process {
+		return slices.DeleteFunc(c.ListOwners(room), func(owner *process) bool { return owner == first })[0]
+	})
+}
+
+func TestRemovalIsUnavailableBesideAMajorityThatAnEarlierOwnerHasLost(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+	clients := startMixedRoom(c, 0)
+	moveToGateway(c, clients, c.Gateways[1])
+	owner, _ := c.GetRoles(room)
+	side := append(c.ListStandbys(room), c.Gateways[0])
+	for _, p := range side {
+		p.IsStoreBlocked = true
+	}
+	cutOff(c, side, false)
+	c.Loop.RunFor(15 * time.Second)
+	owner.Kill()
+	c.Loop.RunFor(6 * time.Second)
+	owner.Restart()
+	c.Loop.RunFor(5 * time.Second)
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
+func TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned(t *testing.T) {
+	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+	clients := startMixedRoom(c, 0)
+	moveToGateway(c, clients, c.Gateways[1])
+	standbys := c.ListStandbys(room)
+	for _, p := range append(slices.Clone(standbys), c.Gateways[0]) {
+		p.Kill()
+	}
+	c.Loop.RunFor(10 * time.Second)
+	standbys[0].Restart()
+	c.Loop.RunFor(5 * time.Second)
+	for _, member := range clients {
+		member.IsOffline = true
+		member.Disconnect()
+	}
+	c.Loop.RunFor(time.Minute)
+	checkOperationCode(t, c, "end", startDataClient(c, c.Gateways[1]), "")
 }

@@ -62,9 +62,13 @@ type ownershipProof struct {
 	isReclaimed bool
 	// mayHaveRivalMajority means that a lost holder may serve the room with a majority of the nodes, which no media would reveal.
 	mayHaveRivalMajority bool
-	// lostAddresses are those of that majority, and lossVersion bounds the IDs of the members that it has.
+	// majorityLossTime, on the loop's clock, is that of the loss which has set it.
+	majorityLossTime eventloop.Time
+	// lostAddresses are those of that majority that may have a replica, and lossVersion bounds the IDs of the members that it has.
 	lostAddresses []string
 	lossVersion   uint64
+	// lostHolderAddresses are those of the standbys and earlier owners that may have been lost with a replica.
+	lostHolderAddresses []string
 	// lostGatewayAddresses are those of the gateways that may be on its side.
 	lostGatewayAddresses []string
 	lostStandbys         []*lostStandby

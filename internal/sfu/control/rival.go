@@ -33,20 +33,7 @@ func (r *room) updateRivalMajority() {
 	n, proof := r.node, &r.proof
 	lossTime := max(proof.standbyLossTime, proof.recoveryTime, r.takeoverTime)
 	if n.loop.Now().Sub(lossTime) < departureWindow {
-		proof.mayHaveRivalMajority = (lossTime == proof.recoveryTime || !slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia)) &&
-			n.coversMajority(n.monitor.ListPeers(), false, func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) })
-		proof.lostAddresses, proof.lossVersion = nil, r.rosterVersion
-		var lostPeers []*liveness.Peer
-		var lastAnsweredTime eventloop.Time
-		for _, peer := range n.monitor.ListPeers() {
-			if n.isPeerLost(peer) {
-				proof.lostAddresses, lostPeers = append(proof.lostAddresses, peer.Address), append(lostPeers, peer)
-				lastAnsweredTime = max(lastAnsweredTime, peer.AnsweredTime)
-			}
-		}
-		// The list of a node that was lost earlier has the gateways that have exited since.
-		lostPeers = slices.DeleteFunc(lostPeers, func(peer *liveness.Peer) bool { return lastAnsweredTime.Sub(peer.AnsweredTime) > departureWindow })
-		proof.lostGatewayAddresses = mergeSorted(n.listGatewaysLostWith(lossTime, lostPeers...), n.listSilentGateways())
+		r.recordLostMajority(lossTime)
 	}
 	proof.mayHaveRivalMajority = proof.mayHaveRivalMajority &&
 		slices.ContainsFunc(proof.lostGatewayAddresses, func(address string) bool {
@@ -56,6 +43,45 @@ func (r *room) updateRivalMajority() {
 			// A registered node is no longer watched once enough others answer.
 			return !n.isPeerUp(address) && (n.monitor.GetPeer(address) != nil || n.registry.GetNode(address) == nil)
 		})
+}
+
+// recordLostMajority evaluates the loss of a holder at lossTime. It keeps the result of an earlier loss, whose rival no longer needs its majority.
+func (r *room) recordLostMajority(lossTime eventloop.Time) {
+	n, proof := r.node, &r.proof
+	if !proof.mayHaveRivalMajority || n.loop.Now().Sub(proof.majorityLossTime) < departureWindow {
+		proof.mayHaveRivalMajority, proof.majorityLossTime, proof.lostAddresses, proof.lostGatewayAddresses = false, lossTime, nil, nil
+	}
+	if lossTime != proof.recoveryTime && slices.ContainsFunc(r.members.ListValues(), (*member).isSendingMedia) ||
+		!n.coversMajority(n.monitor.ListPeers(), false, func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) }) {
+		return
+	}
+	var lostPeers []*liveness.Peer
+	var lastAnsweredTime eventloop.Time
+	for _, peer := range n.monitor.ListPeers() {
+		if n.isPeerLost(peer) {
+			lostPeers, lastAnsweredTime = append(lostPeers, peer), max(lastAnsweredTime, peer.AnsweredTime)
+		}
+	}
+	proof.mayHaveRivalMajority, proof.lossVersion = true, r.rosterVersion
+	proof.lostAddresses = mergeSorted(proof.lostAddresses, r.listPossibleRivals(lostPeers, lossTime))
+	// The list of a node that was lost earlier has the gateways that have exited since.
+	lostPeers = slices.DeleteFunc(lostPeers, func(peer *liveness.Peer) bool { return lastAnsweredTime.Sub(peer.AnsweredTime) > departureWindow })
+	proof.lostGatewayAddresses = mergeSorted(proof.lostGatewayAddresses, n.listGatewaysLostWith(lossTime, lostPeers...), n.listSilentGateways())
+}
+
+// listPossibleRivals returns the addresses of lostPeers, without those that were lost well before lossTime and had no replica.
+// Any of them may have had one before the claim has shown the holders, or if they are a majority, which an earlier owner may have lost.
+func (r *room) listPossibleRivals(lostPeers []*liveness.Peer, lossTime eventloop.Time) (addresses []string) {
+	isLostEarlier := func(peer *liveness.Peer) bool {
+		return peer.IsDown(standbyTimeout) && lossTime.Sub(peer.AnsweredTime) > departureWindow
+	}
+	areHoldersKnown := r.writer != nil && !r.node.coversMajority(r.node.monitor.ListPeers(), false, isLostEarlier)
+	for _, peer := range lostPeers {
+		if !areHoldersKnown || !isLostEarlier(peer) || slices.Contains(r.proof.lostHolderAddresses, peer.Address) {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
 }
 
 func (r *room) hasClientWithRival() bool {

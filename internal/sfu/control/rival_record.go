@@ -80,6 +80,7 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 		addresses = append(addresses, previous.Owner.Address)
 	}
 	if len(addresses) > 0 {
+		r.proof.lostHolderAddresses = mergeSorted(r.proof.lostHolderAddresses, addresses)
 		state.superseded = rivalSet{mergeSorted(addresses), r.listExposedMembers(r.loadedVersion, leavePeriod, false)}
 		state.superseded.removeMembers(func(id protocol.MemberID) bool {
 			leave := r.writer.Committed.FindLeave(id)

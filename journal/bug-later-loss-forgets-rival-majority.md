@@ -1,0 +1,15 @@
+# The loss of another standby made an owner forget a rival
+
+**Found by** a developer (a model), in virtual time, while testing [another fix](bug-earlier-lost-host-prevents-confirmation.md). It was not run on real processes.
+A standby was cut off with a gateway and a majority, and took a room without media. The rest of that majority was reconnected, and another standby restarted. A removal then answered 200, although the first standby was still an owner.
+
+**Cause.** Each loss of a holder replaced the result of the earlier one, and the nodes that were down by then were no majority. A standby that has taken over no longer needs its majority.
+
+**Fix.** A later loss only adds to a result that is over 4.5 s old.
+
+**Cost.** After a crash of such a majority, the 503 no longer ends by chance at the next loss.
+
+**Test.** `TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierRival`.
+
+**Still open.** The header gets the record only at the first request. If the owner changes before that, its successor sees no lost majority: `TestRivalWhoseMajorityHasReturnedOutlastsTheOwner`.
+Writing the record once a part of the majority has returned was tried, and passed that test. But after a crash of two hosts of which one returns, the ends of later meetings then answered 503: `TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned`.
