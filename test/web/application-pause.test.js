@@ -131,12 +131,12 @@ class AdoptableVideo extends FakeVideo {
   }
 }
 
-for (const [rootName, removalCount, todo] of /** @type {const} */ ([
-  ['its document', 2, false],
-  ['another document', 1, false],
-  ['another document', 2, 'the adoption discards the pause event, and the second removal cancels autoplay'],
+for (const [rootName, removalCount] of /** @type {const} */ ([
+  ['its document', 2],
+  ['another document', 1],
+  ['another document', 2],
 ])) {
-  test(`an element plays after its insertion into ${rootName}, removalCount ${removalCount}`, { todo }, async () => {
+  test(`an element plays after its insertion into ${rootName}, removalCount ${removalCount}`, async () => {
     const video = new AdoptableVideo();
     const root = rootName === 'its document' ? video.ownerDocument : new FakeRoot();
     new LocalTrack('camera', /** @type {any} */ ('camera')).attach(/** @type {any} */ (video));

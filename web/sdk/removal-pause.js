@@ -22,15 +22,18 @@ export function undoRemovalPauses(element, signal) {
     for (const root of listRoots(element)) observer.observe(root, { childList: true, subtree: true });
   };
   const observer = createWeakObserver(new WeakRef(recordConnection));
-  const handlePause = () => {
-    if (pauseRequests.get(element) || hasStayedConnected || element.ended) return;
+  const resumePlayback = () => {
+    if (pauseRequests.get(element) || element.ended) return;
     // The promise is rejected only if a later pause or change of the source interrupts it.
     element.play().catch(() => {});
     recordConnection();
   };
   // An insertion into a tree that is not yet observed causes no mutation record.
   for (const type of ['play', 'playing', 'timeupdate']) element.addEventListener(type, recordConnection, { signal });
-  element.addEventListener('pause', handlePause, { signal });
+  element.addEventListener('pause', () => hasStayedConnected || resumePlayback(), { signal });
+  // Chromium reloads an element that another document adopts. That discards a queued pause event, and leaves the
+  // restart to `autoplay`, which a removal cancels without an event.
+  element.addEventListener('emptied', () => element.srcObject && resumePlayback(), { signal });
   signal.addEventListener('abort', () => observer.disconnect());
 }
 
