@@ -22,6 +22,6 @@ While an element is empty, inline `contain-intrinsic-size` and `aspect-ratio` st
 **Cost.** One canvas for each tile without a slot. A tile that returns shows its old picture until the next frame, as in the release.
 
 **Open.** A keyframe names its member but not its source, so the gate cannot tell a change between one member's camera and screen from a change of layer.
-With `slots` withheld, the camera's tile shows that member's screen. With timely signalling it did in 0 of 12 switches. A fix needs the source in the media.
+With `slots` withheld, the camera's tile shows that member's screen. With timely signalling it did in 0 of 12 switches. A complete fix needs the source in the media; [a later one](bug-tile-shows-other-source.md) covers this case.
 
-**Tests.** "keep their picture without a slot" and "keep their size" in `test/browser/tiles.test.js`, which has the open case as an expected failure.
+**Tests.** "keep their picture without a slot" and "keep their size" in `test/browser/tiles.test.js`.

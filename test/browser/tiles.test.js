@@ -257,8 +257,7 @@ test('two tiles that share one slot', async (context) => {
     }
   });
 
-  const todo = 'a keyframe names its member, but not its source';
-  await context.test("never show their member's other source", { todo }, async () => {
+  await context.test("never show their member's other source", async () => {
     const { page } = await Client.open(chromium, 'attendee', cluster.gatewayUrls[0]);
     const viewer = await page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, 'attendee'), GREY_STEP);
     await playTile(viewer, IDENTITIES[0]);

@@ -1,6 +1,6 @@
 /** @import { Emitter } from './emitter.js' */
 /** @import { RoomEvents } from './events.js' */
-/** @import { Data, LeaveReason, Member, SendMessage, TileState } from './protocol.js' */
+/** @import { Data, LeaveReason, Member, SendMessage, Tile, TileState } from './protocol.js' */
 import { RemoteParticipant } from './participant.js';
 import { SlotRouter } from './slots.js';
 import { Subscriber } from './subscriber.js';
@@ -27,7 +27,7 @@ export class RemoteMembers {
    */
   constructor(send, events, handleBlockedPlayback = () => {}) {
     this.#handleBlockedPlayback = handleBlockedPlayback;
-    this.subscriber = new Subscriber(send);
+    this.subscriber = new Subscriber(send, () => this.handleSlots(this.#tiles));
     this.#events = events;
   }
 
@@ -82,7 +82,7 @@ export class RemoteMembers {
     this.#tiles = tiles;
     /** @type {Map<RemoteVideoTrack, number>} */
     const slotIndexes = new Map();
-    for (const { memberId, source, slot, paused } of tiles) {
+    for (const { memberId, source, slot, paused } of tiles.map((tile) => this.#applySubscription(tile))) {
       const track = this.participants.get(memberId)?.videoTracks.get(source);
       if (!track) continue;
       slotIndexes.set(track, slot);
@@ -100,6 +100,22 @@ export class RemoteMembers {
     this.#tiles = [];
     this.subscriber.close();
     this.slotRouter.close();
+  }
+
+  /**
+   * Returns `state` without its slot if the latest subscription can pass that slot to the member's other source.
+   * A keyframe names only its member, so the tile would show that source until the next Slots message.
+   * @param {TileState} state
+   * @returns {TileState}
+   */
+  #applySubscription(state) {
+    const { tiles } = this.subscriber;
+    const isOfMember = (/** @type {Tile} */ { memberId }) => memberId === state.memberId;
+    const isOwnSource = (/** @type {Tile} */ { source }) => source === state.source;
+    // The node gives its slots to the first tiles.
+    const carried = tiles.slice(0, this.slotRouter.slotCount).filter(isOfMember);
+    if (carried.length === 0 || carried.some(isOwnSource)) return state;
+    return { ...state, slot: -1, paused: tiles.filter(isOfMember).some(isOwnSource) ? 'no-slot' : state.paused };
   }
 
   /** @param {RemoteParticipant} participant */

@@ -32,6 +32,10 @@ export class SlotRouter {
     this.#reportError = reportError;
   }
 
+  get slotCount() {
+    return this.#slots.length;
+  }
+
   /** Starts the gate's worker, for which the first session would otherwise wait. */
   startGate() {
     return (this.#gate ??= new KeyframeGate());

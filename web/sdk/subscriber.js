@@ -70,10 +70,15 @@ class ElementWatcher {
 
 /** Derives the subscription from the size and visibility of the attached elements. */
 export class Subscriber {
+  /**
+   * The latest subscription, including the screens that it leaves out for a renewal.
+   * @type {Tile[]}
+   */
+  tiles = [];
   #send;
+  #handleChange;
   /** @type {Map<HTMLVideoElement, ElementWatcher>} */
   #elements = new Map();
-  #lastTilesJson = '[]';
   /** When the rate limit's token bucket will be full again. */
   #refillTime = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -89,13 +94,17 @@ export class Subscriber {
     const delayMs = Math.max(UPDATE_DELAY_MS, this.#refillTime - performance.now() - BURST_UNITS * UNIT_INTERVAL_MS);
     this.#updateTimer ||= setTimeout(() => {
       this.#updateTimer = undefined;
-      if (JSON.stringify(this.#computeTiles()) !== this.#lastTilesJson) this.sendSubscription();
+      if (JSON.stringify(this.#computeTiles()) !== JSON.stringify(this.tiles)) this.sendSubscription();
     }, delayMs);
   };
 
-  /** @param {SendMessage} send */
-  constructor(send) {
+  /**
+   * @param {SendMessage} send
+   * @param {() => void} handleChange Called after `tiles` has been sent.
+   */
+  constructor(send, handleChange = () => {}) {
     this.#send = send;
+    this.#handleChange = handleChange;
   }
 
   /**
@@ -121,7 +130,7 @@ export class Subscriber {
 
   sendSubscription() {
     const tiles = this.#computeTiles();
-    this.#lastTilesJson = JSON.stringify(tiles);
+    this.tiles = tiles;
     const recovery = this.#screenRecovery;
     recovery.setScreens(tiles.filter(({ source }) => source === 'screen').map(({ memberId }) => memberId));
     const requested = tiles.filter(
@@ -131,6 +140,7 @@ export class Subscriber {
     const unitCount = countRateUnits(JSON.stringify(message).length);
     this.#refillTime = Math.max(this.#refillTime, performance.now()) + unitCount * UNIT_INTERVAL_MS;
     this.#send(message);
+    this.#handleChange();
   }
 
   close() {
