@@ -11,6 +11,6 @@ The developer (a model) found two more cases. A tile kept its snapshot of an old
 
 **Cost.** One more replay for that viewer. The replay is of the lowest layer, so the track's other elements lose resolution too if the source answers no keyframe request.
 
-**Limit.** In these cases the picture appeared after 1.3 to 1.6 s in Chromium, and 2.7 to 3.8 s in Firefox.
+**Limit.** In these cases the picture appeared after 1.3 to 1.6 s in Chromium, and 2.7 to 3.8 s in Firefox. [A later fix](bug-single-frame-waits-in-firefox.md) shortens one of them.
 
 **Tests.** `test/browser/still-screen.test.js` and `test/web/screen-recovery.test.js`. The limit is a todo test in `test/web/slots.test.js`.

@@ -76,9 +76,9 @@ async function startRouter(context, hasTransforms) {
     /** @param {any} [tile] */
     assignSlot: (tile) => router.setAssignments(new Map(tile ? [[tile, 0]] : [])),
     /** @param {number} rtpTimestamp */
-    async outputKeyframe(rtpTimestamp) {
-      const isMemberChange = rtpTimestamp === 0;
-      await pagePort.onmessage({ data: { memberId: MEMBER_ID, ssrc: SSRC, rtpTimestamp, isMemberChange } });
+    async outputKeyframe(rtpTimestamp, memberId = MEMBER_ID) {
+      const isMemberChange = rtpTimestamp === 0 || memberId !== MEMBER_ID;
+      await pagePort.onmessage({ data: { memberId, ssrc: SSRC, rtpTimestamp, isMemberChange } });
       sources[0] = { source: SSRC, rtpTimestamp };
     },
     /** @param {number} durationMs */
@@ -200,8 +200,7 @@ test('a slot without the keyframe gate never plays, and one error is reported', 
   assert.deepEqual([tile.isPlaying, errorCodes], [false, ['video-unavailable']]);
 });
 
-const todo = 'Firefox lists a frame only when the next packet arrives';
-test("in Firefox, a share's only keyframe is shown within 1 s of a late Slots message", { todo }, async (context) => {
+test("in Firefox, a share's only keyframe is shown within 1 s of a late Slots message", async (context) => {
   const { assignSlot, outputKeyframe, advanceTime } = await startRouter(context, true);
   assignSlot(createTile());
   await outputKeyframe(0);
@@ -214,3 +213,52 @@ test("in Firefox, a share's only keyframe is shown within 1 s of a late Slots me
   await advanceTime(1000);
   assert.equal(tile.isPlaying, true);
 });
+
+test("in Firefox, an ended share's late keyframe does not start the next share", async (context) => {
+  const { assignSlot, outputKeyframe, advanceTime } = await startRouter(context, true);
+  assignSlot(createTile());
+  await outputKeyframe(0);
+  await advanceTime(5000);
+  assignSlot();
+  await advanceTime(500);
+  await outputKeyframe(450_000);
+  const tile = createTile();
+  assignSlot(tile);
+  await advanceTime(2500);
+  assert.equal(tile.isPlaying, false);
+});
+
+test(
+  "in Firefox, a share's only keyframe is shown within 1.2 s in a slot that showed another member",
+  { todo: 'Firefox lists a frame only when the next packet arrives' },
+  async (context) => {
+    const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+    assignSlot(createTile());
+    await outputKeyframe(0);
+    const tile = Object.assign(createTile(), { memberId: MEMBER_ID + 1 });
+    assignSlot(tile);
+    const [lastFrame] = sources;
+    await outputKeyframe(450_000, tile.memberId);
+    sources[0] = lastFrame;
+    await advanceTime(1200);
+    assert.equal(tile.isPlaying, true);
+  },
+);
+
+test(
+  "a screen's tile does not play the frames of its member's camera that follow the Slots message",
+  { todo: 'a keyframe names its member, but not its source' },
+  async (context) => {
+    const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+    assignSlot(Object.assign(createTile(), { source: 'camera' }));
+    await outputKeyframe(0);
+    await advanceTime(5000);
+    const screen = Object.assign(createTile(), { source: 'screen' });
+    assignSlot(screen);
+    for (const rtpTimestamp of [450_000, 459_000, 468_000]) {
+      sources[0] = { source: SSRC, rtpTimestamp };
+      await advanceTime(100);
+    }
+    assert.equal(screen.isPlaying, false);
+  },
+);

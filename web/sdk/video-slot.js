@@ -17,6 +17,8 @@ const NEW_FRAME_TIMEOUT_MS = 3000;
 const KEYFRAME_OUTPUT_TIMEOUT_MS = 1000;
 /** A keyframe that precedes a Slots message by less than this may be the first frame of the tile that it assigns. */
 const MAX_SLOTS_DELAY_MS = 1000;
+/** A keyframe that follows the end of a slot's tile by less than this may still belong to that tile. */
+const MAX_MEDIA_DELAY_MS = 1000;
 /** Ends the wait for an element whose load has been cancelled, as by `detach`. */
 const LOAD_START_TIMEOUT_MS = 500;
 
@@ -87,6 +89,8 @@ export class VideoSlot {
   #hasGatedKeyframe = false;
   /** The time of the latest keyframe since the tile last changed. */
   #keyframeTime = -Infinity;
+  /** When the slot lost its tile, or Infinity while it has one. */
+  #releaseTime = -Infinity;
   #latestKeyframe = { memberId: 0, time: -Infinity };
   /**
    * The member whose keyframes have passed the gate, until the track has output a frame of that member.
@@ -129,14 +133,17 @@ export class VideoSlot {
   /** @param {RemoteVideoTrack | undefined} tile The tile to which the latest Slots message assigns the slot. */
   setTile(tile) {
     if (tile === this.#tile) return;
-    this.#tile = tile;
-    if (!HAS_MEDIA_GRAPH || !this.#hasGatedKeyframe) return;
     const now = performance.now();
+    const hasRecentKeyframe = now - this.#keyframeTime < MAX_SLOTS_DELAY_MS;
+    const hasOwnKeyframe = hasRecentKeyframe && this.#keyframeTime - this.#releaseTime > MAX_MEDIA_DELAY_MS;
+    this.#tile = tile;
+    this.#releaseTime = tile ? Infinity : now;
+    if (!HAS_MEDIA_GRAPH || !this.#hasGatedKeyframe) return;
     this.#staleFrame = {
       rtpTimestamp: this.#getLatestFrame()?.rtpTimestamp,
       // Firefox lists a frame only when the next packet arrives, so the first change can be the previous tile's last frame.
-      pendingChangeCount: now - this.#keyframeTime < MAX_SLOTS_DELAY_MS ? 1 : 2,
-      deadline: now + NEW_FRAME_TIMEOUT_MS,
+      pendingChangeCount: hasRecentKeyframe ? 1 : 2,
+      deadline: hasOwnKeyframe ? this.#keyframeTime + KEYFRAME_OUTPUT_TIMEOUT_MS : now + NEW_FRAME_TIMEOUT_MS,
       isReplaced: false,
     };
     this.#keyframeTime = -Infinity;
