@@ -33,7 +33,7 @@ class Listener {
   now = 0;
   /** What the node sends, and what of it arrives. */
   node = { epoch: 1, isSpeechSent: true, countsKeyframes: false, ageMs: 0 };
-  path = { hasPackets: true, hasAudio: true, hasDeltaFrames: true };
+  path = { hasPackets: true, hasAudio: true, hasDeltaFrames: true, hasUndecodableFrames: false };
   reachesOwner = true;
   /** @type {{ownerAlive?: boolean, ownerDown?: boolean}} */
   ownerReport = { ownerAlive: true };
@@ -150,6 +150,7 @@ class Listener {
         ssrc,
         kind,
         packetsReceived: 0,
+        framesReceived: 0,
         framesDecoded: 0,
         keyFramesDecoded: 0,
       });
@@ -159,6 +160,9 @@ class Listener {
     }
     const video = getStream(getSsrc(epoch, 16), 'video');
     if (this.path.hasDeltaFrames) video.framesDecoded++;
+    if (this.path.hasDeltaFrames || this.path.hasUndecodableFrames) video.framesReceived++;
+    // Firefox counts the keyframes that its decoder refuses.
+    if (this.path.hasUndecodableFrames && this.now % 1000 === 0) video.keyFramesDecoded++;
     this.connection.bytesReceived++;
     if (this.now % 100 !== 0) return;
     const payload = Buffer.from(new ArrayBuffer(11));
@@ -497,4 +501,41 @@ test('sessions that do not connect cause one error', async (context) => {
     assert.deepEqual(errorCodes, expectedCodes);
     await listener.runFor(3000);
   }
+});
+
+/**
+ * Returns a listener that has completed one rejoin for a tile whose frames arrive and do not decode.
+ * @param {TestContext} context
+ * @param {Environment} environment
+ */
+async function startUndecodableTile(context, environment = {}) {
+  const listener = await Listener.start(context, environment);
+  Object.assign(listener.path, { hasDeltaFrames: false, hasUndecodableFrames: true });
+  await listener.assertRejoin('recovery-timeout', 3000);
+  listener.receiveRestart();
+  await listener.runFor(10_000);
+  assert.deepEqual([listener.requests.splice(0).length, listener.events.splice(0)], [1, ['recovery-timeout', 'end']]);
+  return listener;
+}
+
+for (const [name, environment] of Object.entries(ENVIRONMENTS)) {
+  test(`${name}, undecodable video causes one rejoin, and another when its frames stop`, async (context) => {
+    const listener = await startUndecodableTile(context, environment);
+    listener.path.hasUndecodableFrames = false;
+    await listener.assertRejoin('recovery-timeout', 3000);
+  });
+}
+
+test('undecodable video causes a further rejoin after a takeover', async (context) => {
+  const listener = await startUndecodableTile(context);
+  listener.followTakeover();
+  await listener.assertRejoin('recovery-timeout', 3000);
+});
+
+test('undecodable video causes a further rejoin after it has played', async (context) => {
+  const listener = await startUndecodableTile(context);
+  listener.path.hasDeltaFrames = true;
+  await listener.runFor(500);
+  listener.path.hasDeltaFrames = false;
+  await listener.assertRejoin('recovery-timeout', 3000);
 });

@@ -50,6 +50,8 @@ export class MediaSupervisor {
   #pauseTimes = new Map();
   /** @type {MediaSession | undefined} */
   #session;
+  /** @type {PathMonitor | undefined} That of #session. */
+  #monitor;
   /** Whether the session has a beacon, and whether this page can read it. */
   #hasBeacon = false;
   #isReadingBeacons = false;
@@ -66,8 +68,10 @@ export class MediaSupervisor {
   constructor(handler) {
     this.#handler = handler;
     this.#watchdog = new Watchdog({
-      sendRejoin: (reason, keepSession) =>
-        handler.getSignalling()?.sendRejoin({ sessionId: this.#session?.id ?? 0, reason, keepSession }),
+      sendRejoin: (reason, keepSession) => {
+        this.#monitor?.handleRejoinRequest();
+        handler.getSignalling()?.sendRejoin({ sessionId: this.#session?.id ?? 0, reason, keepSession });
+      },
       handleRejoinStart: handler.handleRejoinStart,
       handleRejoinEnd: handler.handleRejoinEnd,
     });
@@ -220,6 +224,7 @@ export class MediaSupervisor {
         watchdog.handleFailure(performance.now(), 'connect-failure');
     });
     this.#session = session;
+    this.#monitor = monitor;
     this.#confirmedEpoch = epoch;
     this.#hasBeacon = hasBeaconSection(sdp);
     this.#isReadingBeacons = false;

@@ -10,6 +10,8 @@ const MAX_SAMPLE_AGE_MS = 1.5 * SAMPLE_INTERVAL_MS;
 /** The offsets of the first slots among the SSRCs of an epoch. Each video slot has two. */
 const FIRST_AUDIO_SSRC_OFFSET = 1;
 const FIRST_VIDEO_SSRC_OFFSET = 16;
+/** A stream counts as undecodable at this many frames. A single one may be a keyframe that awaits its playout time. */
+const MIN_UNDECODED_COUNT = 2;
 
 /**
  * @typedef {object} PathSample
@@ -17,6 +19,16 @@ const FIRST_VIDEO_SSRC_OFFSET = 16;
  * @property {boolean} hasReceived A packet other than STUN has arrived since the previous sample.
  * @property {{address?: string, port: number}} [remote] The selected pair's remote end. WebKit may omit the address.
  * @property {number} roundTripMs
+ */
+
+/**
+ * The frames that a video stream has received since it last decoded a delta frame.
+ * @typedef {object} Backlog
+ * @property {number} deltaCount The decoded delta frames. In Firefox it falls by each keyframe that the decoder refuses.
+ * @property {number} initialCount The received frames less the decoded ones, when `deltaCount` last rose.
+ * @property {number} count How far that difference has risen since.
+ * @property {number} receiveTime When `count` last rose.
+ * @property {boolean} hasRejoined Whether a rejoin has been requested while the stream was undecodable.
  */
 
 /** Follows what a peer connection receives, by its statistics. */
@@ -34,6 +46,8 @@ export class PathMonitor {
    * @type {Map<number, {count: number, deltaCount: number, countTime: number, time: number}>}
    */
   #streams = new Map();
+  /** @type {Map<number, Backlog>} By SSRC. */
+  #backlogs = new Map();
 
   /** @param {RTCPeerConnection} connection */
   constructor(connection) {
@@ -47,7 +61,10 @@ export class PathMonitor {
     this.#requestTime = time;
     const entries = [...report.values()];
     const streams = entries.filter(({ type }) => type === 'inbound-rtp');
-    for (const stats of streams) this.#recordStream(stats);
+    for (const stats of streams) {
+      this.#recordStream(stats);
+      if (stats.kind === 'video') this.#recordBacklog(stats);
+    }
     const pair = findSelectedPair(report);
     // Firefox reports no selected pair during an ICE restart, while packets keep arriving.
     const counters = pair ? [pair] : entries.filter(({ type }) => type === 'candidate-pair');
@@ -74,7 +91,12 @@ export class PathMonitor {
     const reportDelayMs = Math.max(0, now - this.#reportTime - MAX_SAMPLE_AGE_MS);
     const getTime = (/** @type {number} */ offset, countsAll = false) => {
       const stream = this.#streams.get(firstSsrc + offset);
-      return stream ? Math.min(now, (countsAll ? stream.countTime : stream.time) + reportDelayMs) : -Infinity;
+      const backlog = this.#backlogs.get(firstSsrc + offset);
+      const time = Math.max(
+        (countsAll ? stream?.countTime : stream?.time) ?? -Infinity,
+        backlog?.hasRejoined ? backlog.receiveTime : -Infinity,
+      );
+      return time === -Infinity ? time : Math.min(now, time + reportDelayMs);
     };
     const getAudioTime = () =>
       Math.max(...Array.from({ length: AUDIO_SLOT_COUNT }, (_, slot) => getTime(FIRST_AUDIO_SSRC_OFFSET + slot)));
@@ -87,6 +109,28 @@ export class PathMonitor {
       },
       getPictureTime: (slot) => getTime(FIRST_VIDEO_SSRC_OFFSET + 2 * slot, countsKeyframes),
     };
+  }
+
+  /**
+   * Lets the complete frames of each undecodable stream count as its pictures, until it decodes a delta frame.
+   * If this rejoin does not repair such a stream, its sender is at fault, and no further rejoin would.
+   */
+  handleRejoinRequest() {
+    for (const backlog of this.#backlogs.values()) backlog.hasRejoined ||= backlog.count >= MIN_UNDECODED_COUNT;
+  }
+
+  /** @param {RTCInboundRtpStreamStats} stats */
+  #recordBacklog({ ssrc, framesReceived = 0, framesDecoded = 0, keyFramesDecoded = 0 }) {
+    const deltaCount = framesDecoded - keyFramesDecoded;
+    const undecodedCount = framesReceived - framesDecoded;
+    let backlog = this.#backlogs.get(ssrc);
+    if (!backlog || deltaCount > backlog.deltaCount) {
+      backlog = { deltaCount, initialCount: undecodedCount, count: 0, receiveTime: -Infinity, hasRejoined: false };
+      this.#backlogs.set(ssrc, backlog);
+    }
+    backlog.deltaCount = deltaCount;
+    const count = undecodedCount - backlog.initialCount;
+    if (count > backlog.count) Object.assign(backlog, { count, receiveTime: this.#reportTime });
   }
 
   /**
