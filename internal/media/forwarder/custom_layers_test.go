@@ -16,8 +16,13 @@ import (
 
 // startCustomLayerCall returns a sender of layers on the uplink up and its viewer, after 10 s of their call.
 func startCustomLayerCall(t *testing.T, source protocol.Source, layers []uplink.Layer, up scenario.Link) (*testEncoder, *testClient) {
+	return startLayerCall(t, source, layers, up, true)
+}
+
+// startLayerCall is startCustomLayerCall for either kind of sender. One without hasCustomLayers behaves as the Go SDK of commit 7f5a4ee.
+func startLayerCall(t *testing.T, source protocol.Source, layers []uplink.Layer, up scenario.Link, hasCustomLayers bool) (*testEncoder, *testClient) {
 	call := newTestCall(t)
-	config := uplink.Config{StartBitrate: profile.UplinkStartKbps * bwe.Kbps, HasULPFEC: true, HasAudioRED: true, HasCustomLayers: true}
+	config := uplink.Config{StartBitrate: profile.UplinkStartKbps * bwe.Kbps, HasULPFEC: true, HasAudioRED: true, HasCustomLayers: hasCustomLayers}
 	config.Camera.Layers, config.Screen.Layers = layers, layers
 	sender := call.addSender(config, up)
 	sender.source = source
@@ -122,7 +127,6 @@ func TestSmallLayersThatFitAWeakUplinkAreSent(t *testing.T) {
 }
 
 func TestTopLayerOfAnUndershootingEncoderReturnsAfterACollapse(t *testing.T) {
-	expectedfailure.Mark(t, "the sender pads by its layers' MaxBitrate, so too little arrives for the node's estimate to recover")
 	up := newLink(8*bwe.Mbps, 0)
 	up.Rate = append(up.Rate, scenario.RateStep{At: 20 * time.Second, Rate: 400 * bwe.Kbps}, scenario.RateStep{At: 24 * time.Second, Rate: 8 * bwe.Mbps})
 	sender, receiver := startCustomLayerCall(t, protocol.SourceCamera, cameraLayers, up)
@@ -133,7 +137,6 @@ func TestTopLayerOfAnUndershootingEncoderReturnsAfterACollapse(t *testing.T) {
 }
 
 func TestUpperScreenLayerDoesNotRestartRepeatedlyOnASteadyUplink(t *testing.T) {
-	expectedfailure.Mark(t, "FEC after one queue overflow leaves too little bitrate for the upper layer whenever the REMB halves")
 	const duration, maxKeyCount = 35 * time.Second, 15
 	for _, test := range []struct {
 		lowerBitrate, upperBitrate, rate bwe.Bitrate
@@ -151,5 +154,82 @@ func TestUpperScreenLayerDoesNotRestartRepeatedlyOnASteadyUplink(t *testing.T) {
 		if sender.keyPictureCount > maxKeyCount {
 			t.Errorf("layers %v: expected at most %d key pictures in %v, actual %d", layers, maxKeyCount, duration, sender.keyPictureCount)
 		}
+	}
+}
+
+func TestUpperLayerOfAnUndershootingScreenBesideACameraReturnsAfterACollapse(t *testing.T) {
+	for _, utilization := range []float64{0.1, 0.3} {
+		t.Run(fmt.Sprint(utilization), func(t *testing.T) {
+			t.Parallel()
+			up := newLink(8*bwe.Mbps, 0)
+			up.Rate = append(up.Rate, scenario.RateStep{At: 20 * time.Second, Rate: 200 * bwe.Kbps}, scenario.RateStep{At: 24 * time.Second, Rate: 8 * bwe.Mbps})
+			screen, receiver := startCustomLayerCall(t, protocol.SourceScreen, createScreenLayers(200*bwe.Kbps, 1200*bwe.Kbps), up)
+			camera := &testEncoder{testClient: screen.testClient, source: protocol.SourceCamera, layerCount: len(cameraLayers)}
+			screen.utilization, camera.utilization = utilization, utilization
+			publishing := protocol.Publishing{Microphone: true, Camera: true, Screen: true}
+			screen.participant.SetPublishing(publishing)
+			screen.sender.SetPublishing(publishing)
+			loop := screen.call.loop
+			loop.RunEvery(time.Second/frameRate, func() { camera.encodePicture(loop.Now()) })
+			screen.call.addReceiver(screen.testClient, 180, goodLink, allCapabilities)
+			loop.RunFor(14 * time.Second)
+			receiver.expectLayer(time.Second, 0, 1)
+			loop.RunFor(45 * time.Second)
+			receiver.expectLayer(5*time.Second, 1, frameRate-5)
+		})
+	}
+}
+
+func createScreenLayers(lowerBitrate, upperBitrate bwe.Bitrate) []uplink.Layer {
+	return []uplink.Layer{{Width: 960, Height: 540, MaxBitrate: lowerBitrate}, {Width: 1920, Height: 1080, MaxBitrate: upperBitrate}}
+}
+
+func TestFECWithoutTemporalLayersFitsALossyUplink(t *testing.T) {
+	const duration, maxKeyCount = 40 * time.Second, 8
+	for rate := 1650 * bwe.Kbps; rate <= 2250*bwe.Kbps; rate += 200 * bwe.Kbps {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			sender, receiver := startCustomLayerCall(t, protocol.SourceScreen, createScreenLayers(200*bwe.Kbps, 1200*bwe.Kbps), newLink(rate, 0.04))
+			sender.isSingleTemporalLayer, sender.keyPictureCount = true, 0
+			fecCount := sender.countFECPackets(duration)
+			if sender.keyPictureCount > maxKeyCount || fecCount == 0 {
+				t.Errorf("expected FEC and at most %d key pictures in %v, actual %d FEC packets and %d key pictures", maxKeyCount, duration, fecCount, sender.keyPictureCount)
+			}
+			receiver.expectLayer(2*time.Second, 1, frameRate-5)
+		})
+	}
+}
+
+func TestFECOfTheSDKOfCommit7f5a4eeFitsALossyUplink(t *testing.T) {
+	expectedfailure.Mark(t, "that SDK does not limit its FEC, which doubles the bitrate of a source without temporal layers")
+	const duration, maxKeyCount = 40 * time.Second, 8
+	sender, _ := startLayerCall(t, protocol.SourceScreen, createScreenLayers(200*bwe.Kbps, 1200*bwe.Kbps), newLink(2050*bwe.Kbps, 0.04), false)
+	sender.isSingleTemporalLayer, sender.keyPictureCount = true, 0
+	sender.call.loop.RunFor(duration)
+	if sender.keyPictureCount > maxKeyCount {
+		t.Errorf("expected at most %d key pictures in %v, actual %d", maxKeyCount, duration, sender.keyPictureCount)
+	}
+}
+
+func TestQueueOverflowByAScreenDoesNotTurnOnFEC(t *testing.T) {
+	for rate := 1400 * bwe.Kbps; rate <= 1600*bwe.Kbps; rate += 50 * bwe.Kbps {
+		sender, _ := startCustomLayerCall(t, protocol.SourceScreen, createScreenLayers(600*bwe.Kbps, 2500*bwe.Kbps), newLink(rate, 0))
+		if fecCount := sender.countFECPackets(35 * time.Second); fecCount > 0 {
+			t.Errorf("uplink of %d bps without random loss: expected no FEC packets, actual %d", rate, fecCount)
+		}
+	}
+}
+
+func TestUpperCameraLayersDoNotRestartRepeatedlyBehindAPolicer(t *testing.T) {
+	expectedfailure.Mark(t, "each probe passes on the policer's burst allowance, and restarts layers that do not fit")
+	const duration, maxKeyCount = time.Minute, 10
+	up := newLink(500*bwe.Kbps, 0)
+	up.Policer = 300 * time.Millisecond
+	sender, _ := startCustomLayerCall(t, protocol.SourceCamera, cameraLayers, up)
+	sender.call.loop.RunFor(duration)
+	sender.keyPictureCount = 0
+	sender.call.loop.RunFor(duration)
+	if sender.keyPictureCount > maxKeyCount {
+		t.Errorf("expected at most %d key pictures in the second minute, actual %d", maxKeyCount, sender.keyPictureCount)
 	}
 }

@@ -58,21 +58,29 @@ func TestPolicedSenderFitsItsRate(t *testing.T) {
 	}
 }
 
+// countFECPackets runs the call for duration and returns the number of FEC packets that the client sent in it.
+func (c *testClient) countFECPackets(duration time.Duration) (fecCount int) {
+	c.interceptRTP = func(data []byte) []byte {
+		var packet rtppacket.Packet
+		if packet.Parse(data) == nil && packet.PayloadType == profile.PayloadTypeVideoRED {
+			if payloadType, _, _ := red.ParseVideo(packet.Payload); payloadType == profile.PayloadTypeULPFEC {
+				fecCount++
+			}
+		}
+		return data
+	}
+	c.call.loop.RunFor(duration)
+	c.interceptRTP = nil
+	return fecCount
+}
+
 func TestSenderUsesFECOnlyWithRoomForIt(t *testing.T) {
 	for rate, expected := range map[bwe.Bitrate]bool{8 * bwe.Mbps: true, 500 * bwe.Kbps: false} {
 		sender, receiver := startSteeredCall(t, newLink(rate, 0.05), 360)
 		receiver.call.loop.RunFor(15 * time.Second)
-		fecCount := 0
-		sender.interceptRTP = func(data []byte) []byte {
-			var packet rtppacket.Packet
-			if packet.Parse(data) == nil && packet.PayloadType == profile.PayloadTypeVideoRED {
-				if payloadType, _, _ := red.ParseVideo(packet.Payload); payloadType == profile.PayloadTypeULPFEC {
-					fecCount++
-				}
-			}
-			return data
-		}
-		if pictureCount := len(receiver.collectPictures(5 * time.Second)); (fecCount > 0) != expected || pictureCount < 5*(frameRate-5) {
+		previousCount := len(receiver.pictures)
+		fecCount := sender.countFECPackets(5 * time.Second)
+		if pictureCount := len(receiver.pictures) - previousCount; (fecCount > 0) != expected || pictureCount < 5*(frameRate-5) {
 			t.Errorf("uplink of %d bps: expected FEC %t, actual %d FEC packets and %d pictures", rate, expected, fecCount, pictureCount)
 		}
 	}

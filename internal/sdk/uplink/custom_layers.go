@@ -21,12 +21,14 @@ const (
 func (s *Sender) fitCustomLayers() {
 	sources := [...]*videoSource{&s.camera, &s.screen}
 	surplus := s.getVideoBudget()
+	s.repairBudget.bitrate = surplus
 	var excess bwe.Bitrate
 	for _, source := range sources {
 		for index := range source.layers {
 			if source.isPublished && source.layers[index].isActive {
 				budgeted, allowed := source.getBitrateRange(index)
 				share := source.usage.getMediaShare(s.loop.Now())
+				s.repairBudget.bitrate -= budgeted
 				surplus -= budgeted.Scale(1 / share)
 				excess += (allowed - budgeted).Scale(1 / share)
 			}
@@ -46,22 +48,33 @@ func (s *Sender) fitCustomLayers() {
 	}
 }
 
-// getSmallLayerPadding returns the bitrate up to which the pacer pads a camera whose layers use less than a node has budgeted, or 0.
-// The node's estimate rises only to a multiple of what arrives, which would never leave the budget for a layer that it has stopped.
+// getSmallLayerPadding returns the bitrate that a node has budgeted for the active layers, if its REMB leaves none for a stopped layer, or 0.
+// The pacer pads up to it, since small layers and simple pictures use less. The node's estimate rises only to a multiple of what arrives,
+// which would never restart that layer. A screen without a camera needs no padding, because the node tries its upper layer periodically.
 func (s *Sender) getSmallLayerPadding() bwe.Bitrate {
 	if !s.config.HasCustomLayers || !s.camera.isPublished {
 		return 0
 	}
-	var budgeted, used bwe.Bitrate
-	for index := range s.camera.layers {
-		layer, defaultBitrate := &s.camera.layers[index], s.camera.getDefaultLayer(index).Bitrate
-		if layer.isActive {
-			budgeted, used = budgeted+cmp.Or(layer.bitrateCap, defaultBitrate), used+layer.maxBitrate
-		} else if used < budgeted && s.getVideoBudget() < budgeted+defaultBitrate {
-			return budgeted + profile.UplinkAudioBitrate
+	var budgeted, missing bwe.Bitrate
+	for _, source := range [...]*videoSource{&s.camera, &s.screen} {
+		for index := 0; source.isPublished && index < len(source.layers); index++ {
+			layer, defaultBitrate := &source.layers[index], source.getDefaultLayer(index).Bitrate
+			if !layer.isActive {
+				missing += defaultBitrate
+				break
+			}
+			budgeted += cmp.Or(layer.bitrateCap, defaultBitrate)
 		}
 	}
-	return 0
+	budget := s.getVideoBudget()
+	if missing == 0 || budget >= budgeted+missing {
+		return 0
+	}
+	if s.screen.isPublished {
+		// A screen's upper layer needs a budget of more than four times the lowest layers.
+		budgeted = max(budgeted, budget/2)
+	}
+	return budgeted + profile.UplinkAudioBitrate
 }
 
 // getVideoBudget returns the payload bitrate that the node's REMB implies.

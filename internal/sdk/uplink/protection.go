@@ -51,6 +51,27 @@ func (f *lossFilter) addReport(now eventloop.Time, expectedCount, lostCount int)
 	f.expectedCount, f.lostCount = 0, 0
 }
 
+// maxRepairBurst is how long an unused repairBudget accumulates. It covers the interval between base-layer frames.
+const maxRepairBurst = 200 * time.Millisecond
+
+// repairBudget is a token bucket that keeps FEC within the bitrate that a node's budget leaves beside the layers.
+// The node reports loss once 30% is spare, but without temporal layers every frame is protected, which can double the bitrate.
+type repairBudget struct {
+	bitrate    bwe.Bitrate
+	byteCount  float64
+	updateTime eventloop.Time
+}
+
+// reservePackets returns how many of packetCount FEC packets of packetSize bytes fit the budget, and deducts them.
+func (b *repairBudget) reservePackets(now eventloop.Time, packetCount, packetSize int) int {
+	bitrate := max(b.bitrate, 0)
+	b.byteCount = min(b.byteCount+convertToBytes(bitrate, now.Sub(b.updateTime)), convertToBytes(bitrate, maxRepairBurst))
+	b.updateTime = now
+	packetCount = min(packetCount, int(b.byteCount)/packetSize)
+	b.byteCount -= float64(packetCount * packetSize)
+	return packetCount
+}
+
 // getCodeRate approximates libwebrtc's rate table, in which protection grows
 // with loss, and with the size of a frame up to about 70 kbit at 704x576.
 func (s *Sender) getCodeRate(source *videoSource, isKeyframe bool) float64 {
@@ -86,6 +107,9 @@ func (s *Sender) protectPacket(stream *stream, prefix []byte, packet storedPacke
 	}
 	if codeRate := s.getCodeRate(stream.source, packet.isKeyframe); codeRate > 0 {
 		repairCount := max(int(math.Round(float64(encoder.GetMediaCount())*codeRate/(1-codeRate))), 1)
+		if s.config.HasCustomLayers {
+			repairCount = s.repairBudget.reservePackets(s.loop.Now(), repairCount, len(prefix)+len(packet.tail)+s.config.PacketOverhead)
+		}
 		for index := range repairCount {
 			repair := s.pushPacket(stream, packet.timestamp)
 			repair.payloadType, repair.isRepair = profile.PayloadTypeVideoRED, true

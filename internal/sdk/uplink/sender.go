@@ -43,6 +43,8 @@ type Sender struct {
 	rtt         time.Duration
 	hasFeedback bool
 	loss        lossFilter
+	// repairBudget limits FEC if config.HasCustomLayers is set.
+	repairBudget repairBudget
 	// receiverLimit is the bitrate of the latest REMB, or 0.
 	receiverLimit bwe.Bitrate
 	// windowRatio is the share of the estimate that the congestion window allows.
