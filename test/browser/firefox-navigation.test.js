@@ -28,12 +28,18 @@ test('the meeting page in Firefox', async (context) => {
   const { page } = await call.addClient(firefox, 'bob', { sources: [] });
 
   await context.test('leaves at a navigation', { todo: 'Firefox closes the WebSocket before pagehide' }, async () => {
+    await observer.page.evaluate(() => {
+      Reflect.get(globalThis, 'room').on(
+        'participantDisconnected',
+        (/** @type {unknown} */ _, /** @type {string} */ reason) => {
+          document.body.dataset.leaveReason = reason;
+        },
+      );
+    });
     await page.goto(`${cluster.gatewayUrls[0]}/sdk/index.js`);
-    await waitUntil(
-      'bob has left the roster',
-      () => observer.page.evaluate(() => Reflect.get(globalThis, 'room').remoteParticipants.size === 0),
-      LEAVE_TIMEOUT_MS,
-    );
+    const getLeaveReason = () => observer.page.evaluate(() => document.body.dataset.leaveReason);
+    await waitUntil('bob has left the roster', getLeaveReason, LEAVE_TIMEOUT_MS);
+    assert.equal(await getLeaveReason(), 'requested');
   });
 
   await context.test('does not leave at a cancelled navigation', async () => {
