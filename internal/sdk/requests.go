@@ -26,6 +26,17 @@ const (
 // ErrDataBacklog is returned by SendData while too many messages are unacknowledged.
 var ErrDataBacklog = fmt.Errorf("%d data messages are unacknowledged", maxPendingData)
 
+type requestKind int
+
+// After a Joined, the kinds are sent in this order.
+const (
+	subscriptionRequest requestKind = iota
+	updateRequest
+	dataRequest
+	leaveRequest
+	requestKindCount
+)
+
 // requests holds what the client must repeat after each Joined.
 type requests struct {
 	joinID         string
@@ -50,6 +61,7 @@ type requests struct {
 	// These fields describe what was sent since the latest Joined.
 	isSubscriptionSent, isUpdateSent, isLeaveSent bool
 	sentDataCount                                 int
+	nextKind                                      requestKind
 	nextSendTime                                  eventloop.Time
 	flushTimer                                    *eventloop.Timer
 }
@@ -111,6 +123,7 @@ func newDataMessage(data protocol.Data, firstPending uint32) *protocol.ClientMes
 func (c *Client) repeatRequests() {
 	requests := &c.requests
 	requests.isSubscriptionSent, requests.isUpdateSent, requests.isLeaveSent, requests.sentDataCount = false, false, false, 0
+	requests.nextKind = subscriptionRequest
 	c.flushRequests()
 }
 
@@ -140,25 +153,40 @@ func (c *Client) flushRequests() {
 	}
 }
 
-// takeUnsent returns the next message, and its cost apart from its size.
+// takeUnsent returns the next message, and its cost apart from its size. The kinds
+// are served round-robin, so that an application that repeats one starves no other.
 func (c *Client) takeUnsent() (message *protocol.ClientMessage, cost int) {
 	r := &c.requests
+	for offset := range requestKindCount {
+		kind := (r.nextKind + offset) % requestKindCount
+		if message, cost = c.takeUnsentOfKind(kind); message != nil {
+			r.nextKind = (kind + 1) % requestKindCount
+			return message, cost
+		}
+	}
+	r.nextKind = subscriptionRequest
+	return nil, 0
+}
+
+func (c *Client) takeUnsentOfKind(kind requestKind) (message *protocol.ClientMessage, cost int) {
+	r := &c.requests
+	hasUnsentUpdate := r.pendingUpdate != nil && !r.isUpdateSent
 	switch {
-	case r.subscription != nil && !r.isSubscriptionSent:
+	case kind == subscriptionRequest && r.subscription != nil && !r.isSubscriptionSent:
 		r.isSubscriptionSent = true
 		return &protocol.ClientMessage{Subscribe: r.subscription}, 1
-	case r.pendingUpdate != nil && !r.isUpdateSent:
+	case kind == updateRequest && hasUnsentUpdate:
 		r.isUpdateSent = true
 		return &protocol.ClientMessage{Update: r.pendingUpdate}, updateCost
-	case r.updateSequence != 0 && !r.isUpdateSent && !r.isLeaving:
+	case kind == updateRequest && r.updateSequence != 0 && !r.isUpdateSent && !r.isLeaving:
 		// A new owner's replica may lack an acknowledged update until the store answers. An owner that has it changes nothing.
 		r.isUpdateSent = true
 		return &protocol.ClientMessage{Update: c.buildUpdate()}, updateCost
-	case r.sentDataCount < len(r.pendingData):
+	case kind == dataRequest && r.sentDataCount < len(r.pendingData):
 		data := r.pendingData[r.sentDataCount]
 		r.sentDataCount++
 		return newDataMessage(*data, r.pendingData[0].Sequence), 1
-	case r.isLeaving && !r.isLeaveSent && len(r.pendingData) == 0:
+	case kind == leaveRequest && r.isLeaving && !r.isLeaveSent && len(r.pendingData) == 0 && !hasUnsentUpdate:
 		// An earlier leave could reach a new owner ahead of the repeats of the data messages.
 		r.isLeaveSent = true
 		return &protocol.ClientMessage{Leave: &protocol.Leave{}}, 1
