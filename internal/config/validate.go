@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -187,10 +188,16 @@ func checkRange(key string, value, lowest, highest float64) error {
 	return fmt.Errorf("%s is %v, expected %.0f to %.0f", key, value, lowest, highest)
 }
 
+// hostNamePattern matches the characters of a host name, and an empty host.
+var hostNamePattern = regexp.MustCompile(`^[\w.-]*$`)
+
 func checkListen(key, address string) error {
-	_, port, splitErr := net.SplitHostPort(address)
+	host, port, splitErr := net.SplitHostPort(address)
 	if number, err := strconv.ParseUint(port, 10, 16); splitErr != nil || err != nil || number == 0 {
 		return fmt.Errorf("%s has %q, expected host:port with a port from 1 to 65535", key, address)
+	}
+	if _, err := netip.ParseAddr(host); err != nil && !hostNamePattern.MatchString(host) {
+		return fmt.Errorf("%s has %q, expected an IP address or a host name before the port", key, address)
 	}
 	return nil
 }

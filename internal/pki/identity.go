@@ -45,6 +45,9 @@ func LoadIdentity(files Files) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkChain(certificate); err != nil {
+		return nil, fmt.Errorf("%s: %w", files.Certificate, err)
+	}
 	content, err := config.ReadSecret(files.CA)
 	if err != nil {
 		return nil, err
@@ -60,6 +63,9 @@ func LoadIdentity(files Files) (*Identity, error) {
 // other processes will accept them.
 func LoadRoleIdentity(directory string, role config.Role) (*Identity, error) {
 	identity, err := LoadIdentity(GetFiles(directory, role))
+	if err == nil {
+		err = checkAuthorityFile(identity.Files.CA)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("secrets.tls_directory: %w", err)
 	}
@@ -137,6 +143,9 @@ func LoadPublicTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
 func CheckPublicCertificate(tlsConfig *tls.Config, host string, now time.Time) error {
 	if tlsConfig == nil {
 		return nil
+	}
+	if err := checkChain(tlsConfig.Certificates[0]); err != nil {
+		return err
 	}
 	leaf := tlsConfig.Certificates[0].Leaf
 	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {

@@ -107,6 +107,55 @@ func TestConfigRefusesWhatTheRoleWouldFailOn(t *testing.T) {
 	expectCommandFailure(t, "incompatible key usage", s.getArguments("sfu")...)
 }
 
+func TestConfigRefusesADamagedCertificateAfterAValidOne(t *testing.T) {
+	s := newOperatorSecrets(t)
+	s.issueCertificate("public", func(*x509.Certificate) {})
+	readFile := func(name string) string {
+		content, err := os.ReadFile(s.getPath(name))
+		requireNoError(t, err)
+		return string(content)
+	}
+	// appendText returns the function that restores the file.
+	appendText := func(name, text string) func() {
+		original := readFile(name)
+		requireNoError(t, os.WriteFile(s.getPath(name), []byte(original+text), 0o600))
+		return func() { requireNoError(t, os.WriteFile(s.getPath(name), []byte(original), 0o600)) }
+	}
+	intact := strings.TrimPrefix(readFile("ca.crt"), "\ufeff")
+	lines := strings.SplitAfter(intact, "\n")
+	withoutLine, key := strings.Replace(intact, lines[2], "", 1), strings.TrimPrefix(readFile("ca.key"), "\ufeff")
+	for _, role := range []string{"store", "gateway", "sfu"} {
+		arguments := s.getArguments(role, "--store.data-directory="+s.getPath("data"))
+		for _, damaged := range []string{withoutLine, key, "\ufeff" + intact, lines[0] + lines[1], strings.TrimPrefix(intact, lines[0])} {
+			restoreFile := appendText("ca.crt", damaged)
+			expectCommandFailure(t, s.getPath("ca.crt"), arguments...)
+			restoreFile()
+		}
+		restoreFile := appendText(role+".crt", withoutLine)
+		expectCommandFailure(t, role+".crt: certificate 2 of the chain", arguments...)
+		restoreFile()
+
+		restoreFile = appendText("ca.crt", "subject=CN = next\n"+intact+"# "+strings.Join(lines, "# "))
+		if output, err := runCommand(arguments...); err != nil {
+			t.Errorf("%s refused two authorities with comments: %s", role, output)
+		}
+		restoreFile()
+	}
+	appendText("public.crt", withoutLine)
+	expectCommandFailure(t, "certificate 2 of the chain",
+		s.getArguments("gateway", "--gateway.tls-cert-file="+s.getPath("public.crt"), "--gateway.tls-key-file="+s.getPath("public.key"))...)
+}
+
+func TestConfigRefusesAHostThatCannotBeResolved(t *testing.T) {
+	s := newOperatorSecrets(t)
+	expectCommandFailure(t, `gateway.listen has "*:7880"`, s.getArguments("gateway", "--gateway.listen=*:7880")...)
+	for _, address := range []string{":7880", "[::]:7880", "[fe80::1%eth0]:7880", "gateway_1.example-a.com.:7880"} {
+		if output, err := runCommand(s.getArguments("gateway", "--gateway.listen="+address)...); err != nil {
+			t.Errorf("gateway.listen %q was refused: %s", address, output)
+		}
+	}
+}
+
 func TestCertificateExpiresWithItsAuthority(t *testing.T) {
 	s := newOperatorSecrets(t)
 	identity, err := pki.LoadRoleIdentity(s.directory, config.RoleSFU)
