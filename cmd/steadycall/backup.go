@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/backup"
+	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/fileutil"
 	"github.com/curvato/steadycall/internal/role"
@@ -70,7 +72,7 @@ func newStoreFileCommand(usage, summary, pastVerb string, copyKeys func(execute 
 		}
 		defer client.Close()
 		keyCount, err := copyKeys(func(transaction store.Transaction) (store.Result, error) {
-			return client.Run(transaction, backupTimeout)
+			return runUnlessCancelled(command.Context(), client, transaction)
 		}, arguments[0])
 		if err != nil {
 			return err
@@ -79,4 +81,24 @@ func newStoreFileCommand(usage, summary, pastVerb string, copyKeys func(execute 
 		return err
 	}
 	return command
+}
+
+// runUnlessCancelled sends no transaction once ctx has ended, and abandons one that is in progress.
+func runUnlessCancelled(ctx context.Context, client *etcdstore.Client, transaction store.Transaction) (store.Result, error) {
+	if ctx.Err() != nil {
+		return store.Result{}, context.Cause(ctx)
+	}
+	var result store.Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = client.Run(transaction, backupTimeout)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return store.Result{}, context.Cause(ctx)
+	}
 }

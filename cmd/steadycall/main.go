@@ -24,9 +24,22 @@ func main() {
 	ctx, restoreSignals := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, restoreSignals)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "steadycall:", err)
-		os.Exit(1)
+		exitWithError(err)
 	}
+}
+
+func exitWithError(err error) {
+	fmt.Fprintln(os.Stderr, "steadycall:", err)
+	os.Exit(1)
+}
+
+// exitOnSignal makes the first signal end a command that does not read its context, and has nothing to clean up.
+func exitOnSignal(command *cobra.Command) *cobra.Command {
+	command.PreRun = func(command *cobra.Command, _ []string) {
+		ctx := command.Context()
+		context.AfterFunc(ctx, func() { exitWithError(context.Cause(ctx)) })
+	}
+	return command
 }
 
 func newRootCommand() *cobra.Command {
@@ -47,14 +60,14 @@ func newRootCommand() *cobra.Command {
 		newRoleCommand(config.RoleGateway, "Run a gateway: signalling, the meeting page and the server API", server.Run),
 		newRoleCommand(config.RoleSFU, "Run a forwarding node; SIGTERM moves its calls to other nodes", sfu.Run),
 		newDevCommand(),
-		newTokenCommand(),
+		exitOnSignal(newTokenCommand()),
 		newAdminCommand(),
 		newKeygenCommand(),
-		newConfigCommand(),
+		exitOnSignal(newConfigCommand()),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newLoadCommand(),
-		newMergeCommand(),
+		exitOnSignal(newMergeCommand()),
 		newSimCommand(),
 		newSearchCommand(),
 	)
