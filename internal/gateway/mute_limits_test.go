@@ -25,27 +25,46 @@ func TestMuteHoldsAgainstACrossingUpdateThatChangesNothing(t *testing.T) {
 	m.checkSources(cameraOnly, cameraOnly)
 }
 
-func TestMuteAfterABackupSurvivesItsRestoreWithoutAnUpdate(t *testing.T) {
-	expectedfailure.Mark(t, "no server has a record of the mute, and the member does not report its sources")
-	m := startMuteTest(t)
+// restoreAfterChange takes a backup, calls change, and restores that backup.
+func (m *muteTest) restoreAfterChange(change func()) {
 	executeTransaction := func(transaction store.Transaction) (store.Result, error) { return m.Database.Apply(transaction), nil }
 	var file bytes.Buffer
 	if _, err := backup.Save(executeTransaction, &file); err != nil {
-		t.Fatal(err)
+		m.t.Fatal(err)
 	}
-	m.muteSources(microphoneOnly)
-	m.checkSources(cameraOnly, cameraOnly)
+	change()
 	processes := slices.Concat(m.Nodes, m.Gateways)
 	for _, process := range processes {
 		process.Kill()
 	}
 	m.Database.Restore(memstore.New())
 	if _, err := backup.Restore(executeTransaction, &file, nil); err != nil {
-		t.Fatal(err)
+		m.t.Fatal(err)
 	}
 	for _, process := range processes {
 		process.Restart()
 	}
 	m.Loop.RunFor(5 * time.Second)
+}
+
+func TestMuteAfterABackupSurvivesItsRestoreWithoutAnUpdate(t *testing.T) {
+	expectedfailure.Mark(t, "no server has a record of the mute, and the member does not report its sources")
+	m := startMuteTest(t)
+	m.restoreAfterChange(func() {
+		m.muteSources(microphoneOnly)
+		m.checkSources(cameraOnly, cameraOnly)
+	})
 	m.checkSources(cameraOnly, cameraOnly)
+}
+
+func TestUnmuteAfterABackupSurvivesItsRestoreWithoutAnUpdate(t *testing.T) {
+	expectedfailure.Mark(t, "no server has a record of the unmute, and the member does not report its sources")
+	m := startMuteTest(t)
+	m.member.Publish(cameraOnly)
+	m.checkSources(cameraOnly, cameraOnly)
+	m.restoreAfterChange(func() {
+		m.member.Publish(microphoneAndCamera)
+		m.checkSources(microphoneAndCamera, microphoneAndCamera)
+	})
+	m.checkSources(microphoneAndCamera, microphoneAndCamera)
 }
