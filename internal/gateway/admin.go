@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -50,24 +49,6 @@ func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
 		}
 		slices.SortFunc(summaries, func(a, b RoomSummary) int { return strings.Compare(a.Name, b.Name) })
 		done(summaries, nil)
-	})
-}
-
-// ReadRoster reads the committed roster and change log of room. An absent room is empty.
-func (g *Gateway) ReadRoster(room string, done func(roster.Committed, *protocol.Error)) {
-	g.runAfterStatusExchange(func() { g.readCommitted(room, done) }, func(err *protocol.Error) { done(roster.Committed{}, err) })
-}
-
-func (g *Gateway) readCommitted(room string, done func(roster.Committed, *protocol.Error)) {
-	roster.ReadCommitted(g.loop, g.store, room, func(committed roster.Committed, err error) {
-		if err == nil && g.mayLackRoom(room, committed) {
-			err = errors.New(awaitedCopyMessage)
-		}
-		if err != nil {
-			done(committed, newUnavailable(fmt.Sprintf("read room %q: %v", room, err)))
-			return
-		}
-		done(committed, nil)
 	})
 }
 

@@ -49,6 +49,8 @@ type Gateway struct {
 	attachments map[uint64]*Connection
 	adminCalls  map[uint64]*adminCall
 	fragments   fragmentCache
+	// queuedReads has an entry for each room whose roster is being read, with the requests that wait for the next read.
+	queuedReads map[string][]rosterCallback
 	// storeFormat is the latest that every process is known to read.
 	storeFormat int
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
@@ -88,7 +90,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, loop: config.Loop, lastID: config.Random.Uint64() >> 1,
 		routes: map[string]*route{}, roomOwners: map[string]*nodeLink{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
-		errorCounts: map[protocol.ErrorCode]uint64{},
+		errorCounts: map[protocol.ErrorCode]uint64{}, queuedReads: map[string][]rosterCallback{},
 	}
 	g.unauthenticated.Limit = max(minUnauthenticatedLimit, config.MaxConnections/4)
 	g.monitor = liveness.New(g.loop, config.Network, g.checkLinks)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/eventloop"
@@ -62,6 +63,8 @@ type Cluster struct {
 	GetExtraDelay func(source, target *Process) time.Duration
 	// ObserveEnvelope, if it is set, sees each envelope when it is sent.
 	ObserveEnvelope func(source, target *Process, envelope *wire.Envelope)
+	// ObserveTransaction, if it is set, sees each transaction when the store applies it.
+	ObserveTransaction func(source *Process, transaction store.Transaction)
 
 	t         testing.TB
 	options   Options

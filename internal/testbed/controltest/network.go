@@ -95,6 +95,9 @@ func (i *instance) Execute(transaction store.Transaction, done func(store.Result
 		if c.IsStoreDown || p.IsStoreBlocked || p.isOutboundBlocked {
 			return
 		}
+		if c.ObserveTransaction != nil {
+			c.ObserveTransaction(p, transaction)
+		}
 		result := c.Database.Apply(transaction)
 		if result.HasSucceeded && slices.ContainsFunc(transaction.Then, func(o store.Operation) bool { return o.Kind != store.Get }) {
 			c.WriteCount++
