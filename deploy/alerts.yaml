@@ -44,7 +44,13 @@ groups:
         expr: sum(increase(steadycall_gateway_errors_total{code="no-capacity"}[5m])) > 0 or sum(increase(steadycall_sfu_refusals_total[5m])) > 10
         labels: {severity: critical}
       - alert: SteadycallCapacityLow
-        expr: sum(steadycall_sfu_free_participants) < 0.2 * sum(steadycall_sfu_capacity_participants) or sum(steadycall_sfu_capacity_participants) == 0
+        # A node that is down exports no capacity. If none exports any, the gateways' count of nodes decides, and without gateways the capacity is 0 for a day.
+        expr: >-
+          sum(steadycall_sfu_free_participants) < 0.2 * sum(steadycall_sfu_capacity_participants)
+          or (
+            sum(steadycall_sfu_capacity_participants) or max(steadycall_gateway_nodes)
+            or 0 * max(last_over_time(steadycall_sfu_capacity_participants[1d]))
+          ) == 0
         for: 10m
         labels: {severity: warning}
       - alert: SteadycallCallsUnprotected

@@ -245,6 +245,38 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallCapacityLow"}', value: 1}]
+  - name: every node is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="steadycall",instance="a"}', values: 1x4 0x15}
+      - {series: 'steadycall_sfu_capacity_participants{instance="a"}', values: 100x4 stale}
+      - {series: 'steadycall_sfu_free_participants{instance="a"}', values: 100x4 stale}
+      - {series: 'up{job="steadycall",instance="b"}', values: 1x20}
+      - {series: 'steadycall_gateway_nodes{instance="b"}', values: 1x4 0x15}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallCapacityLow"}', value: 1}, {labels: '{alertname="SteadycallProcessDown"}', value: 1}]
+  - name: every node and gateway is down
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_sfu_capacity_participants{instance="a"}', values: 100x4 stale}
+      - {series: 'steadycall_sfu_free_participants{instance="a"}', values: 100x4 stale}
+      - {series: 'steadycall_gateway_nodes{instance="b"}', values: 1x4 stale}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallCapacityLow"}', value: 1}]
+  - name: no node is scraped, but a gateway reaches some
+    interval: 1m
+    input_series:
+      - {series: 'up{job="steadycall",instance="a"}', values: 0x20}
+      - {series: 'up{job="steadycall",instance="b"}', values: 1x20}
+      - {series: 'steadycall_gateway_nodes{instance="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallProcessDown"}', value: 1}]
   - name: low capacity
     interval: 1m
     input_series:
