@@ -41,7 +41,7 @@ func (o *reportOptions) writeReport(command *cobra.Command, plan *scenario.Plan,
 	figures := result.BuildReport(plan)
 	for _, index := range unmatchedIndexes {
 		command.PrintErrf("warning: no node stopped sending media near --fault-at %s\n", o.faultTimes[index])
-		figures.SkippedFaults = append(figures.SkippedFaults, fmt.Sprintf("--fault-at %s: no node stopped sending media", o.faultTimes[index]))
+		figures.AddUnmatchedFault(o.faultTimes[index])
 	}
 	return o.WriteReport(command.OutOrStdout(), figures)
 }

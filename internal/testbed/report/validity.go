@@ -60,6 +60,16 @@ func listSkippedFaults(run *checker.Run, driver Driver) (skipped []string, err e
 	return skipped, err
 }
 
+// AddUnmatchedFault records a --fault-at near whose faultTime no node stopped sending media. That is valid, since the failed node
+// may have had no call, unless a takeover is unexplained: the run then had a failure for which promise 3 was not checked.
+func (r *Report) AddUnmatchedFault(faultTime string) {
+	r.SkippedFaults = append(r.SkippedFaults, fmt.Sprintf("--fault-at %s: no node stopped sending media", faultTime))
+	if count := r.Failover.SpuriousTakeovers; count > 0 {
+		r.validityError = errors.Join(r.validityError,
+			fmt.Errorf("the run is invalid, because --fault-at %s matches no failure, and no fault explains %d takeovers", faultTime, count))
+	}
+}
+
 // findJoinOutages returns the times at which the run's faults may keep a join from being admitted.
 func findJoinOutages(run *checker.Run) (outages checker.Spans) {
 	cluster := run.Plan.Scenario.Cluster
