@@ -6,6 +6,6 @@
 
 **Fix.** It sends a burst of 6 and then one every 800 ms, with the latest state. That fits beside the budget of data messages. A change of device sends none.
 
-**Cost.** Beyond the burst, turning a source on takes up to 800 ms longer. Turning it off is local, and does not wait.
+**Cost.** Beyond the burst, turning a source on took up to 800 ms longer, until [a later fix](bug-push-to-talk-loses-speech.md). Turning it off is local, and does not wait.
 
 **Test.** "20 toggles a second stay within the gateway's rate limit" in `test/web/local-sources.test.js`.

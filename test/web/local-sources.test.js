@@ -169,3 +169,32 @@ for (const isEnabled of [true, false]) {
     });
   }
 }
+
+for (const [pressMs, pauseMs] of [
+  [700, 500],
+  [600, 400],
+  [100, 100],
+  [100, 1000],
+]) {
+  test(`each unmute of ${pressMs} ms after a mute of ${pauseMs} ms is announced at once`, async (context) => {
+    const { browser, local } = await joinRoom(context, 'camera');
+    const isAnnouncedOn = () => browser.listUpdates().at(-1).publishing.microphone;
+    const advanceTime = (/** @type {number} */ durationMs) => {
+      for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+        if (Date.now() % 1000 === 0) browser.receive({ heartbeat: {} });
+        context.mock.timers.tick(10);
+      }
+    };
+    for (let index = 0; index < 30; index++) {
+      await Promise.all([local.setMicrophoneEnabled(true), browser.finishCaptures()]);
+      assert.equal(isAnnouncedOn(), true, `unmute ${index}`);
+      advanceTime(pressMs);
+      await local.setMicrophoneEnabled(false);
+      assert.deepEqual(browser.listLiveKinds(), ['video']);
+      advanceTime(pauseMs);
+    }
+    assert.ok(browser.listUpdates().length <= 6 + Date.now() / 800, `${browser.listUpdates().length} updates`);
+    advanceTime(1600 - pauseMs);
+    assert.equal(isAnnouncedOn(), false);
+  });
+}

@@ -19,6 +19,11 @@ export class PublishingAnnouncer {
    * @type {Set<Source>}
    */
   #uncommittedSources = new Set();
+  /**
+   * The sources that have changed since an Update was last sent.
+   * @type {Set<Source>}
+   */
+  #unsentSources = new Set();
   #sequence = 0;
   #acknowledgedSequence = 0;
   /** Whether the latest Update is to be sent although it is acknowledged. */
@@ -52,7 +57,10 @@ export class PublishingAnnouncer {
   setPublishing(publishing) {
     const changedSources = SOURCES.filter((source) => publishing[source] !== this.#publishing[source]);
     if (changedSources.length === 0) return;
-    for (const source of changedSources) this.#uncommittedSources.add(source);
+    for (const source of changedSources) {
+      this.#uncommittedSources.add(source);
+      this.#unsentSources.add(source);
+    }
     this.#publishing = publishing;
     this.#sequence++;
     this.sendPending();
@@ -85,13 +93,16 @@ export class PublishingAnnouncer {
     if (this.#acknowledgedSequence >= this.#sequence && !this.#isRepetitionDue) return;
     const now = performance.now();
     const refillTime = Math.max(this.#refillTime, now) + UPDATE_INTERVAL_MS;
-    const delayMs = refillTime - now - BURST_UPDATE_COUNT * UPDATE_INTERVAL_MS;
+    // The node discards a source until it is announced as on. Any other Update leaves a token for that announcement.
+    const isUrgent = this.#isRepetitionDue || [...this.#unsentSources].some((source) => this.#publishing[source]);
+    const delayMs = refillTime - now - (BURST_UPDATE_COUNT - (isUrgent ? 0 : 1)) * UPDATE_INTERVAL_MS;
     if (delayMs > 0) {
       this.#pacingTimer = setTimeout(() => this.sendPending(), delayMs);
       return;
     }
     this.#refillTime = refillTime;
     this.#isRepetitionDue = false;
+    this.#unsentSources.clear();
     this.#send({
       update: { sequence: this.#sequence, publishing: this.#publishing, requestVersions: this.#requestVersions },
     });
