@@ -11,6 +11,7 @@ Ignoring a selected standby was rejected: the selection is the only sign of a ta
 **Result.** None of 16 outages in the tester's script ended in that freeze.
 
 **Open.** On saturated cores, 1 of 16 further outages did: Chromium decoded one keyframe, and then sent no NACK. We did not find out why.
+An attempt at a test used outages of 7 s beside three busy loops on two cores. None of 10 ended in a freeze of 3 s; the longest gap was 1.9 s. With signalling left up, each of 10 more got a new session instead. So this case has no test.
 
 **Cost.** A keyframe request, within the sender's limits.
 

@@ -6,6 +6,13 @@
 
 **Failed attempt, undone.** The page left at `beforeunload` in Firefox. An independent tester (a model) showed that a cancelled navigation then ended the call, in 2 of 2 runs, which is worse. It also sent no Leave while a data message awaited its echo.
 
+**Second attempt, not kept.** In Firefox the page registered a service worker. At `pagehide` it passed that worker a `resume` for each gateway, and the worker sent the `leave` on a new connection.
+The member left within 0.2 s in 9 of 9 cases, among them a reload, another origin and a slow navigation, and in 5.1 s if the first gateway hung. A cancelled navigation kept the call.
+But a service worker cannot be inline, and `test/browser/upgrade.test.js` requires the page to be one response. It would also stay registered after the call. We judged that too much for a stale entry of 30 s.
+
+**Third attempt, failed.** A shared worker can be inline, but Firefox 153 does not keep it alive. A connection that it opened at `pagehide` delivered 6 of 12 messages, and none at a reload.
+One that was already open delivered 12 of 12, so signalling through such a worker might work. That was not built.
+
 **Rejected, without a trial.** A gateway that treats the WebSocket's close as a leave could not tell a cancelled navigation either. An HTTP beacon at `pagehide` could, but needs a new authenticated endpoint.
 
 **Test.** `test/browser/firefox-navigation.test.js`: an expected failure for the leave, and a test of the cancelled navigation that failed with the attempt.

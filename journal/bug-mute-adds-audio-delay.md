@@ -19,3 +19,5 @@ Disabling the track instead was rejected, because the microphone would stay open
 **Still open on a saturated CPU.** A developer (a model) saw 262 and 355 ms in 2 of 16 runs, and no rise in 4 runs without the mute. The delay rises for about 10 s, unlike the immediate one above.
 In six runs with a log in the node, the talker's timestamps fell behind by 75 to 87 ms at the unmute. One of those reached 200 ms, which that step alone does not explain.
 The slow rise resembles the listener's lip sync, but that was not confirmed, and no fix was tried.
+
+**No test of that.** Beside three busy loops on two cores, 1 of 8 mutes was followed by a rise, from 61 to 315 ms over 12 s. A test would need minutes of saturated cores to fail reliably.

@@ -20,4 +20,5 @@ A share also starts with both layers for 3 s, as a session does, so that there i
 
 **Limit.** A steered uplink gets full feedback, since its sender needs probes to recover from a limit. A lost probe still delays the layer there.
 
-**Test.** `TestPresentersFeedbackMeasuresNoProbeWhileNoUpperLayerIsNeeded`.
+**Test.** `TestPresentersFeedbackMeasuresNoProbeWhileNoUpperLayerIsNeeded`. The limit is the todo test of `test/browser/screen-upper-layer.test.js`.
+With 5% loss, full resolution took over 6 s in 7 of 8 runs, and with a clean uplink in none of 8.
