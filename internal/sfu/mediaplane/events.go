@@ -25,7 +25,7 @@ const (
 	PathNominated
 	// PathLost means that the client has been silent for 5 s.
 	PathLost
-	// PathFailed means that the DTLS handshake failed; the session cannot recover.
+	// PathFailed means that the session cannot recover, as when its DTLS handshake has failed.
 	PathFailed
 )
 

@@ -55,6 +55,7 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 	// The client has the keys, so it needs no further DTLS flight.
 	s.closeHandshake()
 	s.agent.HandleMedia(source)
+	s.checkInputGap()
 	switch {
 	case !s.limiter.admitPacket(s.worker.config.Loop.Now(), len(packet)):
 		s.worker.totals.Dropped.RateLimited++
@@ -72,7 +73,9 @@ func (s *session) decryptRTP(packet []byte) ([]byte, error) {
 	if s.isInherited && s.participant.WasSentBeforeTakeover(packet) {
 		return nil, secure.ErrReplay
 	}
-	return s.cipher.DecryptRTP(s.worker.receiveBuffer, packet)
+	plaintext, err := s.cipher.DecryptRTP(s.worker.receiveBuffer, packet)
+	s.checkInheritedIndex(packet, err == nil)
+	return plaintext, err
 }
 
 // SendRTP implements forwarder.Output.

@@ -29,6 +29,7 @@ type session struct {
 	isConnected bool
 	handshake   secure.Handshake
 	limiter     senderLimiter
+	inputGap    inputGap
 	// cipher, nonces, participant and keys are set once an owner has the keys.
 	cipher      secure.Cipher
 	nonces      *nonceGuard
@@ -115,6 +116,7 @@ func (s *session) startMedia(keys secure.Keys, indexes []secure.StreamIndex, rep
 		return false
 	}
 	s.keys, s.cipher, s.nonces = keys, cipher, &nonceGuard{epoch: s.room.key.Epoch}
+	s.inputGap = newInputGap(s.worker.config.Loop.Now(), indexes, replica)
 	description := &s.description
 	s.participant = s.room.media.AddParticipant(forwarder.ParticipantConfig{
 		MemberID:       description.Key.MemberID,

@@ -43,6 +43,7 @@ func (w *Worker) handleStrayAudio(audio mediaplane.StrayAudio) {
 		return
 	}
 	if plaintext, err := s.decryptRTP(audio.Packet); err == nil {
+		s.checkInputGap()
 		s.participant.HandleRelayedAudio(plaintext)
 	}
 }
