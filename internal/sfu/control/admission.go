@@ -46,6 +46,10 @@ func (a *attachment) cancelJoin() {
 
 // commitCancellation calls done with nil once no attempt of the join with identity and requestID has a member, or can add one.
 func (r *room) commitCancellation(identity, requestID string, done func(*protocol.Error)) {
+	cancelled := r.members.Get(r.writer.Staged.FindRequest(identity, requestID))
+	if cancelled != nil && !cancelled.replicateLeaveIntent(func() { r.commitCancellation(identity, requestID, done) }) {
+		return
+	}
 	if !r.writer.StageCancellation(identity, requestID) {
 		done(&protocol.Error{Code: protocol.ErrorRateLimited, IsFatal: true, RetryAfterMillis: roster.Retention.Milliseconds(), Message: fmt.Sprintf(
 			"the cancellation is not stored: the limit in %s is %d for an identity and %d for a room", roster.Retention, roster.MaxIdentityCancellations, roster.MaxRoomCancellations,

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,6 +51,38 @@ func TestRemovalInReleasedRoomReachesBothStandbysBeforeItsConfirmation(t *testin
 			if len(informedStandbys) != 2 {
 				t.Fatalf("%d standbys had the %s at its confirmation, expected 2", len(informedStandbys), operation)
 			}
+		})
+	}
+}
+
+func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedCancellation(t *testing.T) {
+	for _, isBlocked := range []bool{false, true} {
+		t.Run(fmt.Sprintf("standbys blocked %t", isBlocked), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			clients := startMixedRoom(c, 2)
+			observer, leaving := clients[0], clients[len(clients)-1]
+			owner, _ := c.GetRoles(room)
+			standbys, version := c.ListStandbys(room), observer.RosterVersion
+			leaving.IsOffline = true
+			leaving.Disconnect()
+			c.Loop.RunFor(100 * time.Millisecond)
+			if isBlocked {
+				owner.SetBlockedPeers(standbys...)
+			}
+			c.Dial(observer.GetGateway()).Send(protocol.ClientMessage{Leave: &protocol.Leave{Token: c.SignToken(leaving.Claims), RequestID: leaving.Join.RequestID}})
+			for endTime := c.Loop.Now().Add(1200 * time.Millisecond); c.Loop.Now() < endTime && observer.RosterVersion == version; {
+				c.Loop.RunFor(time.Millisecond)
+			}
+			c.IsStoreDown = true
+			killWithUnsentReplication(owner, standbys)
+			c.Loop.RunFor(2 * time.Second)
+			checkTakeoverCount(t, c, 1)
+			c.Loop.RunAfter(3*time.Second, func() { c.IsStoreDown = false })
+			if !isBlocked || observer.RosterVersion > version {
+				checkResumeIsRefused(t, c, observer.GetGateway(), leaving)
+			}
+			c.WaitUntil(40*time.Second, "the leave is announced", func() bool { return observer.RosterVersion > version })
+			checkResumeIsRefused(t, c, observer.GetGateway(), leaving)
 		})
 	}
 }
