@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -160,4 +161,18 @@ func TestCancellationInAnEmptyRoomSurvivesLossOfItsOwnerAndTheStore(t *testing.T
 	c.Database.Restore(memstore.New())
 	c.Loop.RunFor(15 * time.Second)
 	checkFirstErrorCode(t, c, join, protocol.ErrorLeft)
+}
+
+func TestCancellationsExpireAfterAGatewayHasStartedWithASlowClock(t *testing.T) {
+	expectedfailure.Mark(t, "the expiry clock ignores the correction of a clock after the start of its process")
+	c := controltest.New(t, controltest.Options{})
+	c.Gateways[1].StepClock(-time.Hour)
+	c.Gateways[1].Restart()
+	c.Loop.RunFor(5 * time.Second)
+	c.Gateways[1].StepClock(time.Hour)
+	for index := range roster.MaxIdentityCancellations {
+		checkFirstErrorCode(t, c, newCancellation(newJoin(c, "ada", fmt.Sprint(index))), protocol.ErrorLeft)
+	}
+	c.Loop.RunFor(roster.Retention + time.Minute)
+	checkFirstErrorCode(t, c, newCancellation(newJoin(c, "ada", "later")), protocol.ErrorLeft)
 }
