@@ -82,3 +82,30 @@ for (const [width, height, expectedCount] of [
     assert.deepEqual([layers.length, layers.at(-1)?.scaleResolutionDownBy], [expectedCount, 1]);
   });
 }
+
+/**
+ * Joins a room, and fires its timers of the next 5 s late, as after a blocked page.
+ * @param {TestContext} context
+ */
+async function joinAndBlockPage(context) {
+  let now = performance.now();
+  context.mock.method(performance, 'now', () => now);
+  const { browser, room } = await joinRoom(context);
+  now += 6000;
+  context.mock.timers.tick(5000);
+  return { browser, room };
+}
+
+test('a page that was blocked handles its queued messages before it reports silence', async (context) => {
+  const { browser, room } = await joinAndBlockPage(context);
+  assert.deepEqual([room.state, room.connectionQuality], ['connected', 'good']);
+  browser.receive({ heartbeat: { ownerAlive: true } });
+  context.mock.timers.tick(1000);
+  assert.equal(room.state, 'connected');
+});
+
+test('a page that was blocked reports silence if nothing has queued', async (context) => {
+  const { room } = await joinAndBlockPage(context);
+  context.mock.timers.tick(250);
+  assert.deepEqual([room.state, room.connectionQuality], ['reconnecting', 'poor']);
+});

@@ -12,6 +12,7 @@ import { MediaSupervisor } from './media.js';
 import { Membership } from './membership.js';
 import { SOURCES } from './protocol.js';
 import { rateConnection } from './quality.js';
+import { SilenceTimer } from './silence-timer.js';
 import { RemoteMembers } from './remote-members.js';
 import { getCaptureHeight } from './senders.js';
 import { readStats } from './stats.js';
@@ -85,8 +86,7 @@ export class Room extends Emitter {
     handleError: (error) => this.emit('error', error),
   });
   #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false, isSilent: false };
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #silenceTimer;
+  #silenceTimer = new SilenceTimer();
   /** The server's latest list, which is not ordered with the roster. */
   #speakers = { activeIds: /** @type {number[]} */ ([]), dominantId: 0 };
   #captureHeights = { camera: Infinity, screen: Infinity };
@@ -326,8 +326,7 @@ export class Room extends Emitter {
 
   /** @param {number} timeoutMs */
   #expectPacket(timeoutMs) {
-    clearTimeout(this.#silenceTimer);
-    if (!this.#hasEnded) this.#silenceTimer = setTimeout(() => this.#updateLinkState(true), timeoutMs);
+    if (!this.#hasEnded) this.#silenceTimer.startTimeout(timeoutMs, () => this.#updateLinkState(true));
   }
 
   /** @param {boolean} isSilent */
@@ -363,7 +362,7 @@ export class Room extends Emitter {
     const previousState = this.state;
     for (const part of [this.#membership, this.#media, this.#members, this.#audio]) part?.close();
     this.localParticipant.close();
-    clearTimeout(this.#silenceTimer);
+    this.#silenceTimer.cancelTimeout();
     this.#speakers = { activeIds: [], dominantId: 0 };
     this.#updateSpeakers();
     for (const type of PAGE_EVENT_TYPES) globalThis.removeEventListener?.(type, this.#handlePageTransition);

@@ -1,6 +1,7 @@
 /** @import { ClientMessage, Rejoin, ServerError, ServerMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
 import { SIGNALLING_PATH } from './protocol.js';
+import { SilenceTimer } from './silence-timer.js';
 
 /** A third of the silence after which a gateway closes the connection. Pings are most of an idle member's cost to it. */
 const PING_INTERVAL_MS = 5000;
@@ -90,7 +91,7 @@ export function isFromLiveOwner({ error, heartbeat }) {
  * @property {string} url Its element of the gateway URLs.
  * @property {number} dialTime
  * @property {boolean} hasMessage
- * @property {ReturnType<typeof setTimeout>} [silenceTimer]
+ * @property {SilenceTimer} silenceTimer
  * @property {ReturnType<typeof setInterval>} [pingTimer]
  */
 
@@ -176,7 +177,7 @@ export class Signalling {
     this.#dialTime = performance.now();
     this.#redialTime = Infinity;
     /** @type {GatewayConnection} */
-    const connection = { socket, url, dialTime: this.#dialTime, hasMessage: false };
+    const connection = { socket, url, dialTime: this.#dialTime, hasMessage: false, silenceTimer: new SilenceTimer() };
     this.#connections.push(connection);
     socket.onopen = () => {
       socket.send(JSON.stringify(this.#handler.createFirstMessage(attempt)));
@@ -348,7 +349,7 @@ export class Signalling {
     this.#connections = this.#connections.filter((connection) => !connections.includes(connection));
     for (const connection of connections) {
       const { socket, silenceTimer, pingTimer } = connection;
-      clearTimeout(silenceTimer);
+      silenceTimer.cancelTimeout();
       clearInterval(pingTimer);
       socket.onopen = socket.onmessage = socket.onclose = null;
       socket.close();
@@ -405,11 +406,10 @@ export class Signalling {
 
   /** @param {GatewayConnection} connection */
   #restartSilenceTimer(connection) {
-    clearTimeout(connection.silenceTimer);
-    connection.silenceTimer = setTimeout(() => {
+    connection.silenceTimer.startTimeout(SILENCE_TIMEOUT_MS, () => {
       const message = `no message from ${connection.url} for ${SILENCE_TIMEOUT_MS} ms`;
       this.#replaceConnection(connection, new SteadycallError('unreachable', message));
-    }, SILENCE_TIMEOUT_MS);
+    });
   }
 
   /**
