@@ -9,7 +9,7 @@ A sweep then showed that with 4% loss, at 1.6 to 2.4 Mbps, it recurred for as lo
 While a queue drains, the REMB halves, and `allocateLayers` stops the upper layer. The REMB then doubles, and the layer restarts with a key picture.
 A screen gets at most 80% of the budget, so the node saw room for FEC even while the uplink capped the screen, and it reported the loss of one queue overflow.
 
-**Fix.** A `Room` keeps its FEC within what the node's budget leaves beside its layers, by a token bucket. A node reports no loss while the screen's share of the budget lacks room for FEC, unless the link has random loss.
+**Fix.** A `Room` limits its FEC by a token bucket, whose rate was [corrected later](bug-fec-budget-stalls-video.md). A node reports no loss while the screen's share of the budget lacks room for FEC, unless the link has random loss.
 
 Runs with over 15 key pictures in 10 s, of 124 in virtual time at 350 kbps to 5 Mbps, with each change alone:
 

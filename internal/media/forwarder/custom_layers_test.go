@@ -200,6 +200,42 @@ func TestFECWithoutTemporalLayersFitsALossyUplink(t *testing.T) {
 	}
 }
 
+func TestFECIsNotLimitedOnAnUplinkWithRoomForIt(t *testing.T) {
+	const duration, maxMeanStall = 40 * time.Second, time.Second
+	for _, test := range []struct {
+		source protocol.Source
+		layers []uplink.Layer
+		kbps   []bwe.Bitrate
+	}{
+		{protocol.SourceCamera, cameraLayers, []bwe.Bitrate{4500, 4750, 5000, 5250}},
+		{protocol.SourceScreen, createScreenLayers(200*bwe.Kbps, 1200*bwe.Kbps), []bwe.Bitrate{2750, 3000, 3100, 3200}},
+	} {
+		t.Run(fmt.Sprint(test.source), func(t *testing.T) {
+			t.Parallel()
+			var totalStall time.Duration
+			for _, kbps := range test.kbps {
+				up := newLink(kbps*bwe.Kbps, 0.06)
+				up.Delay = 100 * time.Millisecond
+				sender, receiver := startCustomLayerCall(t, test.source, test.layers, up)
+				sender.isSingleTemporalLayer = true
+				sender.call.loop.RunFor(5 * time.Second)
+				pictures := receiver.collectPictures(duration)
+				if minCount := int(duration.Seconds()) * (frameRate - 5); len(pictures) < minCount {
+					t.Fatalf("uplink of %d kbps: expected at least %d pictures, actual %d", kbps, minCount, len(pictures))
+				}
+				for index, picture := range pictures[1:] {
+					if gap := picture.receiveTime.Sub(pictures[index].receiveTime); gap > 200*time.Millisecond {
+						totalStall += gap
+					}
+				}
+			}
+			if meanStall := totalStall / time.Duration(len(test.kbps)); meanStall > maxMeanStall {
+				t.Errorf("expected a mean stall of at most %v in %v, actual %v", maxMeanStall, duration, meanStall)
+			}
+		})
+	}
+}
+
 func TestFECOfTheSDKOfCommit7f5a4eeFitsALossyUplink(t *testing.T) {
 	expectedfailure.Mark(t, "that SDK does not limit its FEC, which doubles the bitrate of a source without temporal layers")
 	const duration, maxKeyCount = 40 * time.Second, 8

@@ -21,7 +21,7 @@ const (
 func (s *Sender) fitCustomLayers() {
 	sources := [...]*videoSource{&s.camera, &s.screen}
 	surplus := s.getVideoBudget()
-	s.repairBudget.bitrate = surplus
+	s.repairBudget.bitrate = s.getNodeEstimate().Scale(repairShare) - profile.UplinkAudioBitrate
 	var excess bwe.Bitrate
 	for _, source := range sources {
 		for index := range source.layers {
@@ -79,7 +79,12 @@ func (s *Sender) getSmallLayerPadding() bwe.Bitrate {
 
 // getVideoBudget returns the payload bitrate that the node's REMB implies.
 func (s *Sender) getVideoBudget() bwe.Bitrate {
-	return profile.ComputeVideoBudget(cmp.Or(s.receiverLimit, bwe.MaxEstimate)/profile.UplinkPacingGain, 0)
+	return profile.ComputeVideoBudget(s.getNodeEstimate(), 0)
+}
+
+// getNodeEstimate returns the estimate of the uplink that the node's REMB implies.
+func (s *Sender) getNodeEstimate() bwe.Bitrate {
+	return cmp.Or(s.receiverLimit, bwe.MaxEstimate) / profile.UplinkPacingGain
 }
 
 // getBitrateRange returns the bitrate that a node budgets for a layer, and the most that the node and the application allow.

@@ -51,10 +51,15 @@ func (f *lossFilter) addReport(now eventloop.Time, expectedCount, lostCount int)
 	f.expectedCount, f.lostCount = 0, 0
 }
 
-// maxRepairBurst is how long an unused repairBudget accumulates. It covers the interval between base-layer frames.
-const maxRepairBurst = 200 * time.Millisecond
+const (
+	// maxRepairBurst is how long an unused repairBudget accumulates. It covers the interval between base-layer frames.
+	maxRepairBurst = 200 * time.Millisecond
+	// repairShare of the node's estimate is for audio, the layers and a screen's FEC. At 0.8 more frames wait for a
+	// retransmission, and at 1 a queue builds and the upper layer restarts.
+	repairShare = 0.9
+)
 
-// repairBudget is a token bucket that keeps FEC within the bitrate that a node's budget leaves beside the layers.
+// repairBudget is a token bucket that keeps a screen's FEC within the bitrate that a node's estimate leaves beside the layers.
 // The node reports loss once 30% is spare, but without temporal layers every frame is protected, which can double the bitrate.
 type repairBudget struct {
 	bitrate    bwe.Bitrate
@@ -107,7 +112,7 @@ func (s *Sender) protectPacket(stream *stream, prefix []byte, packet storedPacke
 	}
 	if codeRate := s.getCodeRate(stream.source, packet.isKeyframe); codeRate > 0 {
 		repairCount := max(int(math.Round(float64(encoder.GetMediaCount())*codeRate/(1-codeRate))), 1)
-		if s.config.HasCustomLayers {
+		if s.config.HasCustomLayers && stream.source.isScreen {
 			repairCount = s.repairBudget.reservePackets(s.loop.Now(), repairCount, len(prefix)+len(packet.tail)+s.config.PacketOverhead)
 		}
 		for index := range repairCount {

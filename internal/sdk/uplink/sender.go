@@ -43,7 +43,7 @@ type Sender struct {
 	rtt         time.Duration
 	hasFeedback bool
 	loss        lossFilter
-	// repairBudget limits FEC if config.HasCustomLayers is set.
+	// repairBudget limits the screen's FEC if config.HasCustomLayers is set.
 	repairBudget repairBudget
 	// receiverLimit is the bitrate of the latest REMB, or 0.
 	receiverLimit bwe.Bitrate
