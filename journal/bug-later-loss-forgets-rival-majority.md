@@ -8,8 +8,11 @@ A standby was cut off with a gateway and a majority, and took a room without med
 **Fix.** A later loss only adds to a result that is over 4.5 s old.
 
 **Cost.** After a crash of such a majority, the 503 no longer ends by chance at the next loss.
+A reviewer (a model) showed that with real processes: two hosts crash, one returns, and two other nodes restart later. Requests answered 503 in 5 of 5 runs, and in 0 of 4 before. Without the later restarts both versions answer 503.
+It is not repaired, and `TestEndIsConfirmedAfterOneOfTwoCrashedHostsHasReturned` is its expected failure. The later restarts say nothing about the absent host, so ending the 503 at one restores the false 200.
+Trusting an orderly close or a new incarnation was not built: it would answer 200 behind a proxy that closes connections, or after a restart beyond the partition.
 
 **Test.** `TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierRival`.
 
-**Still open.** The header gets the record only at the first request. If the owner changes before that, its successor sees no lost majority: `TestRivalWhoseMajorityHasReturnedOutlastsTheOwner`.
-Writing the record once a part of the majority has returned was tried, and passed that test. But after a crash of two hosts of which one returns, the ends of later meetings then answered 503: `TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned`.
+**Still open.** The header gets the record only at the first request. If the owner drains or restarts at once before that, its successor sees no lost majority: `TestRivalWhoseMajorityHasReturnedOutlastsAPromptRestartOfTheOwner`. A longer downtime was [a separate bug](bug-successor-forgets-lost-holders.md).
+Writing the record once a part of the majority has returned was tried, and passed the test with the longer downtime. But after a crash of two hosts of which one returns, the ends of later meetings then answered 503: `TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned`.

@@ -6,7 +6,7 @@ With real processes an end answered 200, and 100 of the next 100 audio frames ar
 **Cause.** A node that had never reached a holder took the failed connection for an exit. It does have the same inputs after one, and the case was listed as having no fix. But the gateways' inputs differ: they saw how that holder's connection ended.
 
 **Fix.** For 5 s after a node's first reply, a gateway's heartbeats list the nodes that it has lost without an orderly close. The new node treats those as any older node does.
-The script now gets 503 in both partitions, and still 200 if the standbys are killed instead.
+The script now gets 503 in both partitions, and 200 if the standbys are killed instead and their connections close without a reset.
 
 A sweep in virtual time had 288 cases, with 3 to 40 nodes, resets, silence or exits, and the owner down for 0 to 3 s or for good.
 
@@ -17,6 +17,10 @@ A sweep in virtual time had 288 cases, with 3 to 40 nodes, resets, silence or ex
 | Also take a holder that the node does not watch for exited | 46 | 0 |
 
 **Cost.** A new node now has [the lasting 503](confirmation-evidence.md#what-stays-open) of any other, if a holder fails silently for good and two members vanish with it. A gateway of 7f5a4ee sends no list.
+
+Ordinary crashes often count too, because the kernel resets the connections of a killed process that has unread data. A reviewer (a model) killed all three holders as two members vanished: 503 in 4 of 6 runs, exactly those in which a gateway saw a reset, and in 0 of 6 before.
+It is not repaired, and `TestEndIsConfirmedAtANewNodeAfterTheHoldersHaveCrashedWithResets` is its expected failure. A firewall's reset looks the same, and ignoring resets restores the false 200.
+Requiring a reset at every gateway was not built. A gateway that lists nothing may be new or of 7f5a4ee, and a crash can reset every connection.
 
 **Tests.** `TestEndIsUnavailableIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway` and `TestNewNodeDistinguishesExitedHoldersFromCutOffOnes`.
 

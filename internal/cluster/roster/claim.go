@@ -24,11 +24,13 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	if isNew {
 		// The earlier room's host may have had a later clock.
 		claimed.CreationTime = max(loop.GetWallTime(), header.CreationTime+1)
+		claimed.LostHolders = []string{}
 	}
 	claimed.Owner, claimed.Standby, claimed.SecondStandby = owner, Grant{}, Grant{}
 	if owner == header.Standby {
 		claimed.Standby = header.SecondStandby
 	}
+	claimed.addReplacedHolders(header)
 	if header.MemberCount == 0 {
 		claimed.EarlierHolders, claimed.SilentHolders = nil, nil
 	} else if owner.Epoch > header.LastEpoch {

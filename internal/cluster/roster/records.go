@@ -71,6 +71,9 @@ type Header struct {
 	Rivals *Rivals `json:"rivals,omitempty"`
 	// FailedStandbys is from the latest replacement of one, or nil. The next owner may have to count them as Rivals.
 	FailedStandbys *FailedStandbys `json:"failedStandbys,omitempty"`
+	// LostHolders has the sorted addresses of the former owners and standbys that may have been lost with a replica.
+	// An older program drops it. It then stays nil, which unlike an empty list means that they are unknown.
+	LostHolders []string `json:"lostHolders,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -43,6 +45,27 @@ type FailedStandbys struct {
 // SetFailedStandbys sets Header.FailedStandbys in the next write, which it does not force.
 func (w *Writer) SetFailedStandbys(addresses []string, lossWallTime eventloop.Time) {
 	w.stagedHeader.FailedStandbys = &FailedStandbys{addresses, w.loop.GetWallTime(), lossWallTime}
+}
+
+// SetLostHolders sets Header.LostHolders to addresses in the next write, which it does not force.
+func (w *Writer) SetLostHolders(addresses []string) { w.stagedHeader.setLostHolders(addresses) }
+
+// setLostHolders leaves a nil LostHolders unchanged, since addresses may lack the holders that an older program has lost.
+func (h *Header) setLostHolders(addresses []string) {
+	if h.LostHolders != nil {
+		h.LostHolders = append([]string{}, slices.Compact(slices.Sorted(slices.Values(addresses)))...)
+	}
+}
+
+// addReplacedHolders adds to LostHolders the holders of previous that h no longer names.
+func (h *Header) addReplacedHolders(previous Header) {
+	addresses := slices.Clone(h.LostHolders)
+	for _, holder := range previous.ListHolders() {
+		if !slices.Contains(h.ListHolders(), holder) {
+			addresses = append(addresses, holder.Address)
+		}
+	}
+	h.setLostHolders(addresses)
 }
 
 // StageRivals stages a write that sets Header.Rivals to rivals, which may be nil. The room is not deleted before its ExpiryMillis.

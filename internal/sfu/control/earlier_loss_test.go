@@ -186,29 +186,43 @@ func TestRequestsAreConfirmedAfterAHolderHasReturnedBesideAnEarlierLostHost(t *t
 	}
 }
 
-// checkRemovalAfterPartialHealing cuts off the first standby with a majority, and reconnects the rest of that majority.
-// The standby keeps the room that it has taken. The node that chooseLostNode returns is then down for 6 s.
-func checkRemovalAfterPartialHealing(t *testing.T, chooseLostNode func(c *cluster, first, second *process) *process) {
-	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
+// startPartiallyHealedRoom cuts off the first standby with a majority, and reconnects the rest of that majority.
+// The standby keeps the room that it has taken.
+func startPartiallyHealedRoom(t *testing.T) (c *cluster, member *client, owner, first, second *process) {
+	c = controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
-	second := c.ListStandbys(room)[1]
+	second = c.ListStandbys(room)[1]
 	witness := slices.DeleteFunc(listZone(c, second.Zone), func(node *process) bool { return node == second })[0]
-	_, first := cutOffStandby(c, false)
+	owner, first = cutOffStandby(c, false)
 	cutOff(c, []*process{first, witness, c.Gateways[0]}, false)
 	c.Loop.RunFor(10 * time.Second)
 	witness.SetBlockedPeers()
 	cutOff(c, []*process{first, c.Gateways[0]}, false)
 	c.Loop.RunFor(5 * time.Second)
-	lostNode := chooseLostNode(c, first, second)
-	lostNode.Kill()
-	c.Loop.RunFor(6 * time.Second)
-	lostNode.Restart()
+	return c, clients[0], owner, first, second
+}
+
+func restartNodeAfter(c *cluster, node *process, downtime time.Duration) {
+	node.Kill()
+	c.Loop.RunFor(downtime)
+	node.Restart()
 	c.Loop.RunFor(5 * time.Second)
+}
+
+// checkRemovalAfterPartialHealing restarts the node that chooseLostNode returns, after a downtime of 6 s.
+func checkRemovalAfterPartialHealing(t *testing.T, chooseLostNode func(c *cluster, first, second *process) *process) {
+	c, member, _, first, second := startPartiallyHealedRoom(t)
+	restartNodeAfter(c, chooseLostNode(c, first, second), 6*time.Second)
+	checkRemovalBesideRival(t, c, first, member)
+}
+
+func checkRemovalBesideRival(t *testing.T, c *cluster, first *process, member *client) {
+	t.Helper()
 	if owners := c.ListOwners(room); len(owners) != 2 || !slices.Contains(owners, first) {
 		t.Fatalf("the room has %d owners, expected %s and one other", len(owners), first.Address)
 	}
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", member, protocol.ErrorUnavailable)
 }
 
 func TestRemovalIsUnavailableWhileAnEarlierLostStandbyStaysCutOff(t *testing.T) {
@@ -222,10 +236,60 @@ func TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierRival(t *testing.T) {
 }
 
 func TestRivalWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
-	expectedfailure.Mark(t, "a record in the header before the first request would fail TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned")
 	checkRemovalAfterPartialHealing(t, func(c *cluster, first, _ *process) *process {
 		return slices.DeleteFunc(c.ListOwners(room), func(owner *process) bool { return owner == first })[0]
 	})
+}
+
+func TestSuccessorAwaitsARivalAfterAnotherStandbyHasFailed(t *testing.T) {
+	c, member, owner, first, _ := startPartiallyHealedRoom(t)
+	restartNodeAfter(c, c.ListStandbys(room)[0], 2*time.Second)
+	restartNodeAfter(c, owner, 6*time.Second)
+	checkRemovalBesideRival(t, c, first, member)
+}
+
+func TestSuccessorWithAnEarlierWallClockAwaitsTheReplacedStandby(t *testing.T) {
+	c, member, owner, first, _ := startPartiallyHealedRoom(t)
+	for _, standby := range c.ListStandbys(room) {
+		standby.StepClock(-time.Minute)
+	}
+	restartNodeAfter(c, owner, 6*time.Second)
+	checkRemovalBesideRival(t, c, first, member)
+}
+
+func TestRivalWhoseMajorityHasReturnedOutlastsAPromptRestartOfTheOwner(t *testing.T) {
+	expectedfailure.Mark(t, "a record in the header before the first request would fail TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned")
+	c, member, owner, first, _ := startPartiallyHealedRoom(t)
+	restartNodeAfter(c, owner, 0)
+	checkRemovalBesideRival(t, c, first, member)
+}
+
+func TestEndIsConfirmedBesideANodeThatWasLostDuringTheMeetingWithoutAReplica(t *testing.T) {
+	for rank := range 2 {
+		c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
+		member := startDataClient(c, c.Gateways[1])
+		c.Loop.RunFor(10 * time.Second)
+		holders := append(c.ListOwners(room), c.ListStandbys(room)...)
+		slices.DeleteFunc(listZone(c, holders[2].Zone), func(node *process) bool { return node == holders[2] })[0].SetPaused(true)
+		c.Gateways[2].SetPaused(true)
+		c.Loop.RunFor(14 * time.Second)
+		restartNodeAfter(c, holders[rank], 6*time.Second)
+		checkOperationCode(t, c, "end", member, "")
+	}
+}
+
+func TestEndIsConfirmedAfterOneOfTwoCrashedHostsHasReturned(t *testing.T) {
+	expectedfailure.Mark(t, "the other standby may have taken over beyond a partition, as in TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierRival")
+	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
+	member := startDataClient(c, c.Gateways[1])
+	c.Loop.RunFor(3 * time.Second)
+	standbys := c.ListStandbys(room)
+	standbys[1].Kill()
+	c.Gateways[2].Kill()
+	restartNodeAfter(c, standbys[0], 8*time.Second)
+	restartNodeAfter(c, c.ListStandbys(room)[0], 3*time.Second)
+	c.Loop.RunFor(time.Minute)
+	checkOperationCode(t, c, "end", member, "")
 }
 
 func TestRemovalIsUnavailableBesideAMajorityThatAnEarlierOwnerHasLost(t *testing.T) {

@@ -28,9 +28,7 @@ func (r *room) recordStandbyLoss(link *standbyLink) {
 	if r.node.hasHolderExited(link.Grant) {
 		return
 	}
-	if !slices.Contains(r.proof.lostHolderAddresses, link.Address) {
-		r.proof.lostHolderAddresses = append(r.proof.lostHolderAddresses, link.Address)
-	}
+	r.addLostHolders(link.Address)
 	lossTime := link.peer.AnsweredTime
 	r.proof.standbyLossTime = max(r.proof.standbyLossTime, lossTime)
 	// An adopted standby has reported its paths to the previous owner.

@@ -70,12 +70,12 @@ func (r *room) recordLostMajority(lossTime eventloop.Time) {
 }
 
 // listPossibleRivals returns the addresses of lostPeers, without those that were lost well before lossTime and had no replica.
-// Any of them may have had one before the claim has shown the holders, or if they are a majority, which an earlier owner may have lost.
+// Any of them may have had one before the claim has shown the holders, if an older program has written the header, or if they are a majority.
 func (r *room) listPossibleRivals(lostPeers []*liveness.Peer, lossTime eventloop.Time) (addresses []string) {
 	isLostEarlier := func(peer *liveness.Peer) bool {
 		return peer.IsDown(standbyTimeout) && lossTime.Sub(peer.AnsweredTime) > departureWindow
 	}
-	areHoldersKnown := r.writer != nil && !r.node.coversMajority(r.node.monitor.ListPeers(), false, isLostEarlier)
+	areHoldersKnown := r.writer != nil && r.writer.GetHeader().LostHolders != nil && !r.node.coversMajority(r.node.monitor.ListPeers(), false, isLostEarlier)
 	for _, peer := range lostPeers {
 		if !areHoldersKnown || !isLostEarlier(peer) || slices.Contains(r.proof.lostHolderAddresses, peer.Address) {
 			addresses = append(addresses, peer.Address)

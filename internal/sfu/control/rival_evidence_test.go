@@ -244,6 +244,17 @@ func TestNewNodeDistinguishesExitedHoldersFromCutOffOnes(t *testing.T) {
 	}
 }
 
+func TestEndIsConfirmedAtANewNodeAfterTheHoldersHaveCrashedWithResets(t *testing.T) {
+	expectedfailure.Mark(t, "a killed process with unread data resets its connections, as the partition in TestNewNodeDistinguishesExitedHoldersFromCutOffOnes does")
+	checkEndAfterAllHoldersAreLost(t, 3, 0, func(c *cluster, standbys []*process, clients []*client) {
+		for _, standby := range standbys {
+			standby.RefusedPeers = c.Gateways
+		}
+		c.Loop.RunFor(300 * time.Millisecond)
+		killStandbysAndClients(c, standbys, clients)
+	}, "")
+}
+
 func TestEndIsUnavailableAfterAPartitionHasLeftTheGatewaysWithoutANode(t *testing.T) {
 	expectedfailure.Mark(t, "the gateways close the members' connections after 1 s without a node, so hidden members look like those who have quit")
 	checkEndAfterAllHoldersAreLost(t, 3, 1500*time.Millisecond, resetStandbys, protocol.ErrorUnavailable)

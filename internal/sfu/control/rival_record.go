@@ -79,8 +79,8 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 	if isPlanned := r.takeoverTime != 0 && r.previousOwner == ""; !isPlanned && previous.Owner.Address != "" && !n.hasHolderExited(previous.Owner) {
 		addresses = append(addresses, previous.Owner.Address)
 	}
+	r.addLostHolders(slices.Concat(previous.LostHolders, addresses)...)
 	if len(addresses) > 0 {
-		r.proof.lostHolderAddresses = mergeSorted(r.proof.lostHolderAddresses, addresses)
 		state.superseded = rivalSet{mergeSorted(addresses), r.listExposedMembers(r.loadedVersion, leavePeriod, false)}
 		state.superseded.removeMembers(func(id protocol.MemberID) bool {
 			leave := r.writer.Committed.FindLeave(id)
@@ -95,6 +95,17 @@ func (r *room) loadRivalRecord(previous roster.Header) {
 		})
 	}
 	r.handleRivalHolding(n.self.Address, roster.Grant{})
+}
+
+// addLostHolders adds addresses to lostHolderAddresses, and passes those to later owners with the next write.
+// The header omits the nodes that are neither registered nor watched, which no later owner would count as lost peers.
+func (r *room) addLostHolders(addresses ...string) {
+	r.proof.lostHolderAddresses = mergeSorted(r.proof.lostHolderAddresses, addresses)
+	if r.writer != nil {
+		r.writer.SetLostHolders(slices.DeleteFunc(slices.Clone(r.proof.lostHolderAddresses), func(address string) bool {
+			return r.node.registry.GetNode(address) == nil && r.node.monitor.GetPeer(address) == nil
+		}))
+	}
 }
 
 // getAnsweredWallTime returns when the node at address last answered this one, or 0 if that is unknown.

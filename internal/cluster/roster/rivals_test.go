@@ -1,0 +1,33 @@
+package roster
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestClaimListsTheReplacedHoldersInItsOwnWrite(t *testing.T) {
+	s := newUnreliableStore(1)
+	previous := s.claimRoom(t)
+	previous.SetLostHolders([]string{"lost"})
+	previous.StageStandbys(previous.IssueGrant("standby", 1), Grant{})
+	s.loop.RunFor(time.Second)
+	if actual, expected := s.claimRoom(t).GetHeader().LostHolders, []string{"lost", "node", "standby"}; !slices.Equal(actual, expected) {
+		t.Fatalf("LostHolders is %q, expected %q", actual, expected)
+	}
+}
+
+func TestLostHoldersStayUnknownAfterAnOlderProgramsWrite(t *testing.T) {
+	s := newUnreliableStore(1)
+	older := s.claimRoom(t)
+	older.stagedHeader.LostHolders = nil
+	older.StageHeader()
+	s.loop.RunFor(time.Second)
+	writer := s.claimRoom(t)
+	writer.SetLostHolders([]string{"lost"})
+	writer.StageHeader()
+	s.loop.RunFor(time.Second)
+	if actual := writer.GetHeader().LostHolders; actual != nil {
+		t.Fatalf("LostHolders is %q, expected nil", actual)
+	}
+}
