@@ -19,6 +19,9 @@
 
 A camera's figures equal those without a limit in all 24 cases. The reviewer's script now measures 0.9% on real processes.
 
+**Open.** On real processes, a screen at 3.0 to 3.4 Mbps, 6% loss and 200 ms has gaps over 250 ms for 3 to 8% of the time, in one run of each rate. That was 10 to 20% at a limit of 80%, and is about 1% without a limit.
+No gap reached 1 s. A higher limit brings back the restarts. `TestScreenWithLimitedFECRarelyStalls` is the expected failure.
+
 **Unchanged.** At 6% loss and 200 ms, a screen at some rates under 3 Mbps and a camera under 4.5 Mbps stall for about 20% of the time, with any limit or none.
 
 **Test.** `TestFECIsNotLimitedOnAnUplinkWithRoomForIt`, which failed for both sources before the fix.

@@ -1,4 +1,4 @@
-# A Go sender whose encoder undershoots did not regain its top layer
+# A Go sender whose encoder undershoots did not regain its top layer (open beside a screen)
 
 **Found by** an independent tester (a model). Commit 7f5a4ee has it too.
 
@@ -22,4 +22,6 @@ In the tester's script, 0 of 12 viewers now lack the top layer; it returns after
 
 **Cost.** On an uplink that stays weak, the padding averages up to about 60 kbps for a camera, and is estimated at up to 130 kbps beside a screen.
 
-**Tests.** `TestTopLayerOfAnUndershootingEncoderReturnsAfterACollapse` and `TestUpperLayerOfAnUndershootingScreenBesideACameraReturnsAfterACollapse`. Both failed before the fix.
+**Partly undone.** That padding [restarted layers behind a policer](bug-padding-restarts-layers-behind-a-policer.md). A camera alone now pads with a backoff. Beside a screen no backoff sufficed, so the bug is open there.
+
+**Tests.** `TestTopLayerOfAnUndershootingEncoderReturnsAfterACollapse` failed before the fix. `TestUpperLayerOfAnUndershootingScreenBesideACameraReturnsAfterACollapse` is the expected failure.

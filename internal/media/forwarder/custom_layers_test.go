@@ -158,6 +158,7 @@ func TestUpperScreenLayerDoesNotRestartRepeatedlyOnASteadyUplink(t *testing.T) {
 }
 
 func TestUpperLayerOfAnUndershootingScreenBesideACameraReturnsAfterACollapse(t *testing.T) {
+	expectedfailure.Mark(t, "a sender does not pad a simple picture beside a screen, so too little arrives for the node's estimate to recover")
 	for _, utilization := range []float64{0.1, 0.3} {
 		t.Run(fmt.Sprint(utilization), func(t *testing.T) {
 			t.Parallel()
@@ -200,6 +201,33 @@ func TestFECWithoutTemporalLayersFitsALossyUplink(t *testing.T) {
 	}
 }
 
+// measureLossyStall returns the sum of the gaps over 200 ms in duration, for layers without temporal layers on an uplink with 6% loss and a round trip of 200 ms.
+func measureLossyStall(t *testing.T, source protocol.Source, layers []uplink.Layer, rate bwe.Bitrate, duration time.Duration) (stall time.Duration) {
+	up := newLink(rate, 0.06)
+	up.Delay = 100 * time.Millisecond
+	sender, receiver := startCustomLayerCall(t, source, layers, up)
+	sender.isSingleTemporalLayer = true
+	sender.call.loop.RunFor(5 * time.Second)
+	pictures := receiver.collectPictures(duration)
+	if minCount := int(duration.Seconds()) * (frameRate - 5); len(pictures) < minCount {
+		t.Fatalf("uplink of %d bps: expected at least %d pictures, actual %d", rate, minCount, len(pictures))
+	}
+	for index, picture := range pictures[1:] {
+		if gap := picture.receiveTime.Sub(pictures[index].receiveTime); gap > 200*time.Millisecond {
+			stall += gap
+		}
+	}
+	return stall
+}
+
+func TestScreenWithLimitedFECRarelyStalls(t *testing.T) {
+	expectedfailure.Mark(t, "the limit that keeps the upper layer from restarting leaves some frames to retransmission")
+	const duration = 40 * time.Second
+	if stall := measureLossyStall(t, protocol.SourceScreen, createScreenLayers(200*bwe.Kbps, 1200*bwe.Kbps), 3100*bwe.Kbps, duration); stall > duration/200 {
+		t.Errorf("expected a stall of at most 0.5%% of %v, actual %v", duration, stall)
+	}
+}
+
 func TestFECIsNotLimitedOnAnUplinkWithRoomForIt(t *testing.T) {
 	const duration, maxMeanStall = 40 * time.Second, time.Second
 	for _, test := range []struct {
@@ -214,20 +242,7 @@ func TestFECIsNotLimitedOnAnUplinkWithRoomForIt(t *testing.T) {
 			t.Parallel()
 			var totalStall time.Duration
 			for _, kbps := range test.kbps {
-				up := newLink(kbps*bwe.Kbps, 0.06)
-				up.Delay = 100 * time.Millisecond
-				sender, receiver := startCustomLayerCall(t, test.source, test.layers, up)
-				sender.isSingleTemporalLayer = true
-				sender.call.loop.RunFor(5 * time.Second)
-				pictures := receiver.collectPictures(duration)
-				if minCount := int(duration.Seconds()) * (frameRate - 5); len(pictures) < minCount {
-					t.Fatalf("uplink of %d kbps: expected at least %d pictures, actual %d", kbps, minCount, len(pictures))
-				}
-				for index, picture := range pictures[1:] {
-					if gap := picture.receiveTime.Sub(pictures[index].receiveTime); gap > 200*time.Millisecond {
-						totalStall += gap
-					}
-				}
+				totalStall += measureLossyStall(t, test.source, test.layers, kbps*bwe.Kbps, duration)
 			}
 			if meanStall := totalStall / time.Duration(len(test.kbps)); meanStall > maxMeanStall {
 				t.Errorf("expected a mean stall of at most %v in %v, actual %v", maxMeanStall, duration, meanStall)
@@ -267,5 +282,53 @@ func TestUpperCameraLayersDoNotRestartRepeatedlyBehindAPolicer(t *testing.T) {
 	sender.call.loop.RunFor(duration)
 	if sender.keyPictureCount > maxKeyCount {
 		t.Errorf("expected at most %d key pictures in the second minute, actual %d", maxKeyCount, sender.keyPictureCount)
+	}
+}
+
+// startPolicedSimplePictureCall returns a camera that uses 20% of its target on the uplink up, which has a policer, and its viewer.
+func startPolicedSimplePictureCall(t *testing.T, up scenario.Link) (*testEncoder, *testClient) {
+	up.Policer = 300 * time.Millisecond
+	sender, receiver := startCustomLayerCall(t, protocol.SourceCamera, cameraLayers, up)
+	sender.utilization = 0.2
+	return sender, receiver
+}
+
+func TestPaddingDoesNotRestartLayersRepeatedlyBehindAPolicer(t *testing.T) {
+	const duration, maxKeyCount = 3 * time.Minute, 6
+	for _, rate := range []bwe.Bitrate{450 * bwe.Kbps, 500 * bwe.Kbps} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			sender, receiver := startPolicedSimplePictureCall(t, newLink(rate, 0))
+			sender.call.loop.RunFor(2 * time.Minute)
+			sender.keyPictureCount = 0
+			sender.call.loop.RunFor(duration)
+			if sender.keyPictureCount > maxKeyCount {
+				t.Errorf("expected at most %d key pictures in %v, actual %d", maxKeyCount, duration, sender.keyPictureCount)
+			}
+			receiver.expectLayer(5*time.Second, 1, frameRate-5)
+		})
+	}
+}
+
+func TestTopLayerOfAnUndershootingEncoderReturnsAfterAPolicerIsLifted(t *testing.T) {
+	up := newLink(500*bwe.Kbps, 0)
+	up.Rate = append(up.Rate, scenario.RateStep{At: 50 * time.Second, Rate: 8 * bwe.Mbps})
+	sender, receiver := startPolicedSimplePictureCall(t, up)
+	sender.call.loop.RunFor(2 * time.Minute)
+	receiver.expectLayer(5*time.Second, 2, frameRate-5)
+}
+
+func TestUndershootingEncoderNeedsFewKeyPicturesBehindAPolicerWithAShortBurst(t *testing.T) {
+	expectedfailure.Mark(t, "padding starts the top layer, and the node keeps it on although the policer drops parts of its frames")
+	const duration, maxKeyCount = time.Minute, 10
+	up := newLink(bwe.Mbps, 0)
+	up.Policer = 30 * time.Millisecond
+	sender, _ := startCustomLayerCall(t, protocol.SourceCamera, cameraLayers, up)
+	sender.isSingleTemporalLayer, sender.utilization = true, 0.15
+	sender.call.loop.RunFor(2 * time.Minute)
+	sender.keyPictureCount = 0
+	sender.call.loop.RunFor(duration)
+	if sender.keyPictureCount > maxKeyCount {
+		t.Errorf("expected at most %d key pictures in %v, actual %d", maxKeyCount, duration, sender.keyPictureCount)
 	}
 }

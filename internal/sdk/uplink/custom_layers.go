@@ -48,33 +48,24 @@ func (s *Sender) fitCustomLayers() {
 	}
 }
 
-// getSmallLayerPadding returns the bitrate that a node has budgeted for the active layers, if its REMB leaves none for a stopped layer, or 0.
+// getSmallLayerPadding returns the bitrate that a node has budgeted for the camera's active layers, if its REMB leaves none for a stopped layer, or 0.
 // The pacer pads up to it, since small layers and simple pictures use less. The node's estimate rises only to a multiple of what arrives,
-// which would never restart that layer. A screen without a camera needs no padding, because the node tries its upper layer periodically.
+// which would never restart that layer. Beside a screen, only small layers are padded,
+// because behind a policer the screen's probes repeat a failed start indefinitely.
 func (s *Sender) getSmallLayerPadding() bwe.Bitrate {
 	if !s.config.HasCustomLayers || !s.camera.isPublished {
 		return 0
 	}
-	var budgeted, missing bwe.Bitrate
-	for _, source := range [...]*videoSource{&s.camera, &s.screen} {
-		for index := 0; source.isPublished && index < len(source.layers); index++ {
-			layer, defaultBitrate := &source.layers[index], source.getDefaultLayer(index).Bitrate
-			if !layer.isActive {
-				missing += defaultBitrate
-				break
-			}
-			budgeted += cmp.Or(layer.bitrateCap, defaultBitrate)
+	var budgeted, used bwe.Bitrate
+	for index := range s.camera.layers {
+		layer, defaultBitrate := &s.camera.layers[index], s.camera.getDefaultLayer(index).Bitrate
+		if layer.isActive {
+			budgeted, used = budgeted+cmp.Or(layer.bitrateCap, defaultBitrate), used+layer.maxBitrate
+		} else if (used < budgeted || !s.screen.isPublished) && s.getVideoBudget() < budgeted+defaultBitrate {
+			return budgeted + profile.UplinkAudioBitrate
 		}
 	}
-	budget := s.getVideoBudget()
-	if missing == 0 || budget >= budgeted+missing {
-		return 0
-	}
-	if s.screen.isPublished {
-		// A screen's upper layer needs a budget of more than four times the lowest layers.
-		budgeted = max(budgeted, budget/2)
-	}
-	return budgeted + profile.UplinkAudioBitrate
+	return 0
 }
 
 // getVideoBudget returns the payload bitrate that the node's REMB implies.
@@ -92,6 +83,15 @@ func (v *videoSource) getBitrateRange(index int) (budgeted, allowed bwe.Bitrate)
 	configured := v.Layers[index].MaxBitrate
 	allowed = min(configured, cmp.Or(v.layers[index].bitrateCap, configured))
 	return min(allowed, v.getDefaultLayer(index).Bitrate), allowed
+}
+
+func (v *videoSource) countActiveLayers() (layerCount int) {
+	for index := range v.layers {
+		if v.layers[index].isActive {
+			layerCount++
+		}
+	}
+	return layerCount
 }
 
 func (v *videoSource) getDefaultLayer(index int) profile.DefaultLayer {

@@ -45,6 +45,8 @@ type Sender struct {
 	loss        lossFilter
 	// repairBudget limits the screen's FEC if config.HasCustomLayers is set.
 	repairBudget repairBudget
+	// paddingBackoff suspends the padding of getSmallLayerPadding.
+	paddingBackoff paddingBackoff
 	// receiverLimit is the bitrate of the latest REMB, or 0.
 	receiverLimit bwe.Bitrate
 	// windowRatio is the share of the estimate that the congestion window allows.
