@@ -61,6 +61,10 @@ func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []co
 			absentCount++
 		}
 	}
+	expectedProtectedCount := expectedCount
+	if expectedStandbyCount == 0 {
+		expectedProtectedCount = 0
+	}
 	switch {
 	case len(final.Members) != expectedCount+absentCount:
 		return fmt.Errorf("room %s has %d committed members, expected %d", room.Name, len(final.Members), expectedCount)
@@ -68,9 +72,9 @@ func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []co
 		return nil
 	case len(owners) != 1 || len(standbys) != expectedStandbyCount:
 		return fmt.Errorf("room %s has %d owners and %d standbys, expected 1 and %d", room.Name, len(owners), len(standbys), expectedStandbyCount)
-	case owners[0].ParticipantCount != len(final.Members) || owners[0].ProtectedCount != expectedCount:
+	case owners[0].ParticipantCount != len(final.Members) || owners[0].ProtectedCount != expectedProtectedCount:
 		return fmt.Errorf("owner of room %s has %d members, %d of them protected, expected %d",
-			room.Name, owners[0].ParticipantCount, owners[0].ProtectedCount, expectedCount)
+			room.Name, owners[0].ParticipantCount, owners[0].ProtectedCount, expectedProtectedCount)
 	}
 	for _, standby := range standbys {
 		if standby.ProtectedCount != expectedCount {

@@ -1,22 +1,15 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
-	"github.com/curvato/steadycall/internal/testbed/report"
 )
 
 func TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing(t *testing.T) {
 	expectedfailure.Mark(t, "a receiver's share of the egress gets the margins of a weak link, and a tile has no layer below its lowest")
-	// A single node protects no session, so the convergence check of runHealthyScenario does not apply.
-	run := runScenario(t, `{duration: 15s, cluster: {sfu_nodes: 1, node_egress: 10Mbps}, links: {good: `+goodLink+`},
-rooms: [{size: 12, links: good, join: {over: 1s}}]}`, Options{})
-	for _, violation := range slices.Concat(run.Check().Listed[:]...) {
-		t.Error(violation)
-	}
-	result := report.Build(run, report.Driver{Name: "sim"})
+	_, result := runHealthyScenario(t, `{duration: 15s, cluster: {sfu_nodes: 1, node_egress: 10Mbps}, links: {good: `+goodLink+`},
+rooms: [{size: 12, links: good, join: {over: 1s}}]}`)
 	if actual := *result.Links["good"].VideoStallMean; actual > 0.005 {
 		t.Errorf("expected a stall of at most 0.005, actual %.3f", actual)
 	}
