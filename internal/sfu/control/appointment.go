@@ -27,6 +27,7 @@ func (r *room) getLiveStandby() *standbyLink {
 // checkStandbys appoints standbys for the vacant ranks, and in place of dispensable
 // ones. A silent standby is kept while no other peer could replace it.
 func (r *room) checkStandbys() {
+	r.cancelFailedReplacement()
 	var kept []*standbyLink
 	for index, link := range r.standbys {
 		if link.hasFailed() {
@@ -53,7 +54,7 @@ func (r *room) checkStandbys() {
 	}
 	var chosen []*registry.Node
 	for len(taken) < wire.MaxStandbys {
-		node := r.node.peers.chooseStandby(taken)
+		node := r.node.peers.chooseStandby(r.node.peers.candidates, taken)
 		if node == nil {
 			break
 		}
@@ -84,9 +85,10 @@ func (r *room) getReplaceableStandby() *standbyLink {
 
 // replaceFirstStandby gives successor the second rank, from which it moves up when it can reach the clients.
 // It does nothing if that would release the only standby that reaches some client.
+// If first reaches no client and the second standby does, that one moves up instead.
 func (r *room) replaceFirstStandby(first *standbyLink, successor *registry.Node) (hasStarted bool) {
 	switch last := r.standbys[len(r.standbys)-1]; {
-	case last.Address == successor.Address && last.isLive():
+	case last.isLive() && (last.Address == successor.Address || r.node.peers.isCutOff(first.Address) && last.hasBetterPathThan(first.Address)):
 		first.retire()
 		r.updateStandbyLoads()
 	case last.isCoveredBy([]*standbyLink{first}):
@@ -106,9 +108,13 @@ func (l *standbyLink) retire() {
 }
 
 // isCoveredBy reports whether one of others has the data messages, and can reach every client that this standby can.
+// After retirementTimeout any live one suffices. One that reaches no client of this node covers only a standby that drains, or reaches none either.
 func (l *standbyLink) isCoveredBy(others []*standbyLink) bool {
 	isOverdue := l.retirementTime != 0 && l.room.node.loop.Now().Sub(l.retirementTime) > retirementTimeout
 	return slices.ContainsFunc(others, func(other *standbyLink) bool {
+		if !l.peer.Load.IsDraining && l.hasBetterPathThan(other.Address) {
+			return false
+		}
 		return other.isLive() && (isOverdue || other.hasHistory() && !slices.ContainsFunc(l.room.members.ListValues(), func(m *member) bool {
 			return l.canReach(m) && !other.canReach(m)
 		}))

@@ -192,7 +192,7 @@ func (n *Node) addCopyHolders(copied *restoration.ArchivedCopy, holders []roster
 	}
 	previousCount := len(holders)
 	for len(holders) <= wire.MaxStandbys {
-		peer := n.peers.chooseStandby(taken)
+		peer := n.peers.chooseStandby(n.peers.candidates, taken)
 		if peer == nil {
 			break
 		}

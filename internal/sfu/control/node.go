@@ -150,7 +150,7 @@ func New(config Config) *Node {
 	n.pathComparison = pathComparison{node: n}
 	n.restarts, n.starts = newRestartQueue(n), newStartQueue(n)
 	n.workers = newWorkerPool(n)
-	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}}
+	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}, cutOffExpiryTimes: map[string]eventloop.Time{}}
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startCleanup()
@@ -167,6 +167,7 @@ func (n *Node) runMaintenance() {
 	n.moveUnservedRooms()
 	n.checkMediaPath()
 	n.renewIfPartitioned()
+	n.peers.updateCutOffPeers()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.deliverReplicatedData()

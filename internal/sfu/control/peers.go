@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/eventloop"
 )
 
 const (
@@ -33,6 +34,8 @@ type peerSet struct {
 	isOrderStale        bool
 	// assignedCounts holds, by rank and address, the participants that each standby covers.
 	assignedCounts [wire.MaxStandbys]map[string]int
+	// cutOffExpiryTimes holds, by address, the peers that reach no client of this node.
+	cutOffExpiryTimes map[string]eventloop.Time
 }
 
 // updateWatches extends candidates past unusable nodes, and sets every heartbeat interval.
@@ -79,11 +82,11 @@ func (s *peerSet) updateWatches() {
 	}
 }
 
-// chooseStandby returns the best live candidate for the rank after the standbys in earlier, or nil.
-func (s *peerSet) chooseStandby(earlier []wire.Standby) *registry.Node {
+// chooseStandby returns the best live one of candidates for the rank after the standbys in earlier, or nil.
+func (s *peerSet) chooseStandby(candidates []*registry.Node, earlier []wire.Standby) *registry.Node {
 	var best *registry.Node
 	var bestScore float64
-	for _, candidate := range s.candidates {
+	for _, candidate := range candidates {
 		peer := s.node.monitor.GetPeer(candidate.Address)
 		isTaken, isSameZone := false, candidate.Zone == s.node.self.Zone
 		for _, standby := range earlier {
@@ -111,7 +114,7 @@ func (s *peerSet) canStandBy(candidate *registry.Node) bool {
 // chooseDestination returns the healthy candidate, of any zone, with the lowest finite getScore, or nil.
 func (s *peerSet) chooseDestination(getScore func(*liveness.Peer) float64) (best *registry.Node, bestScore float64) {
 	bestScore = math.Inf(1)
-	for _, candidate := range s.candidates {
+	for _, candidate := range s.listSuccessors() {
 		peer := s.node.monitor.GetPeer(candidate.Address)
 		if score := getScore(peer); score < bestScore && s.canStandBy(candidate) && !peer.Load.IsDegraded() && !peer.Load.IsStoreUnreachable {
 			best, bestScore = candidate, score
@@ -126,7 +129,7 @@ func (s *peerSet) chooseDestination(getScore func(*liveness.Peer) float64) (best
 // stay, because moving one costs its clients as much as a failure does.
 func (s *peerSet) rebalance() {
 	n := s.node
-	best := s.chooseStandby(nil)
+	best := s.chooseStandby(s.listSuccessors(), nil)
 	if best == nil || len(n.restarts.sessions) > 0 || n.hasRecentTakeover() || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}

@@ -28,6 +28,8 @@ type standbyLink struct {
 	creationTime        eventloop.Time
 	// retirementTime is when its replacement was first requested, or 0.
 	retirementTime eventloop.Time
+	// isFailedSuccessor means that it was to replace the first standby, and reached no client.
+	isFailedSuccessor bool
 	// inputTerm is the period in which the standby's messages have arrived.
 	inputTerm beacon.Term
 	// paths holds the standby's latest report on each client.

@@ -34,7 +34,7 @@ func (l *standbyLink) findUnreliableSuccessor() *registry.Node {
 		return nil
 	}
 	var successor *registry.Node
-	for _, candidate := range n.peers.candidates {
+	for _, candidate := range n.peers.listSuccessors() {
 		peer := n.monitor.GetPeer(candidate.Address)
 		losesZone := candidate.Zone == n.self.Zone && l.Zone != n.self.Zone
 		if losesZone || !n.peers.canStandBy(candidate) || n.peers.getShareAfterFailure(peer, l.room.reservedCount) > maxStandbyShare {
@@ -49,13 +49,6 @@ func (l *standbyLink) findUnreliableSuccessor() *registry.Node {
 		}
 	}
 	return successor
-}
-
-// hasBetterPathThan reports whether this standby reaches a client, and the peer at address stands by for this node and reaches none.
-func (l *standbyLink) hasBetterPathThan(address string) bool {
-	n := l.room.node
-	isStandby := n.peers.assignedCounts[0][address]+n.peers.assignedCounts[1][address] > 0
-	return isStandby && !n.canStandbyReachAnyClient(address) && n.canStandbyReachAnyClient(l.Address)
 }
 
 // isNeededInsteadOf reports whether this first standby is unreliable, and keeps its rank because the room would nearly fill other.

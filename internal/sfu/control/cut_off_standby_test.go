@@ -1,0 +1,98 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/controltest"
+)
+
+// checkStandbysAreKept runs for duration, and fails if blocked becomes a room's first standby.
+func checkStandbysAreKept(t *testing.T, c *cluster, blocked *process, duration time.Duration) {
+	t.Helper()
+	for deadline := c.Loop.Now().Add(duration); c.Loop.Now() < deadline; c.Loop.RunFor(200 * time.Millisecond) {
+		for _, node := range c.Nodes {
+			for _, owned := range node.Node.GetStatus().OwnedRooms {
+				if owned.StandbyAddress == blocked.Address {
+					t.Fatalf("%s reaches no client, and is the first standby of room %s", blocked.Address, owned.Name)
+				}
+			}
+		}
+	}
+}
+
+func checkStandbyRoomCount(t *testing.T, node *process, expectedCount int) {
+	t.Helper()
+	if count := len(node.Node.GetStatus().StandbyRooms); count != expectedCount {
+		t.Fatalf("%s stands by for %d rooms, expected %d", node.Address, count, expectedCount)
+	}
+}
+
+func startClusterWithBlockedUnreliableNode(t *testing.T) (c *cluster, clients []*client, blocked *process) {
+	t.Helper()
+	c, clients = startLoadedCluster(t, controltest.Options{NodeCount: 5}, 65)
+	blocked = c.Nodes[0]
+	blocked.IsMediaBlocked = true
+	pauseNode(c, blocked, takeoverPauseDuration)
+	c.Loop.RunFor(2 * time.Second)
+	return c, clients, blocked
+}
+
+func TestUnreliableNodeThatReachesNoClientReplacesNoStandby(t *testing.T) {
+	c, clients, blocked := startClusterWithBlockedUnreliableNode(t)
+	checkStandbysAreKept(t, c, blocked, 25*time.Second)
+	checkStandbyRoomCount(t, blocked, 0)
+	expectedSum := sumStandbyEpochs(c)
+	checkStandbysAreKept(t, c, blocked, time.Minute)
+	if sum := sumStandbyEpochs(c); sum != expectedSum {
+		t.Errorf("the sum of the standbys' epochs is %d, expected %d as before", sum, expectedSum)
+	}
+	checkSessionCount(t, clients, 1)
+}
+
+// startClusterWithBlockedNewNode adds an empty node, which reaches no client, to a cluster that rebalances its standbys to such a node.
+func startClusterWithBlockedNewNode(t *testing.T, nodeCount int) (c *cluster, clients []*client, blocked *process) {
+	t.Helper()
+	c, clients = startLoadedCluster(t, controltest.Options{NodeCount: nodeCount}, 40)
+	blocked = c.AddNode()
+	blocked.IsMediaBlocked = true
+	return c, clients, blocked
+}
+
+func TestNewNodeReplacesNoStandbyUntilItReachesClients(t *testing.T) {
+	for name, nodeCount := range map[string]int{"it fills a vacant rank": 2, "it displaces second standbys": 4} {
+		t.Run(name, func(t *testing.T) {
+			c, clients, blocked := startClusterWithBlockedNewNode(t, nodeCount)
+			checkStandbysAreKept(t, c, blocked, 30*time.Second)
+			if nodeCount > 2 {
+				checkStandbyRoomCount(t, blocked, 0)
+			}
+			blocked.IsMediaBlocked = false
+			c.Loop.RunFor(130 * time.Second)
+			if count := blocked.Node.GetStatus().Load.InheritedCount; count == 0 {
+				t.Error("the repaired node has InheritedCount 0, expected standby duty")
+			}
+			checkSessionCount(t, clients, 1)
+		})
+	}
+}
+
+func TestDrainBesideNewNodeThatReachesNoClientCausesNoRejoin(t *testing.T) {
+	c, clients, blocked := startClusterWithBlockedNewNode(t, 4)
+	c.Loop.RunFor(20 * time.Second)
+	drainWithoutGap(t, c, c.Nodes[0], clients)
+	checkStandbysAreKept(t, c, blocked, 30*time.Second)
+	checkSessionCount(t, clients, 1)
+}
+
+// The owner crashes during a replacement, so the next owner adopts the successor as its first standby.
+func TestInheritedUnreliableStandbyThatReachesNoClientLosesTheFirstRank(t *testing.T) {
+	c, clients, blocked := startClusterWithBlockedUnreliableNode(t)
+	c.WaitUntil(10*time.Second, "the unreliable node is a standby", func() bool { return len(blocked.Node.GetStatus().StandbyRooms) > 0 })
+	c.Loop.RunFor(2 * time.Second)
+	owner, _ := c.GetRoles(blocked.Node.GetStatus().StandbyRooms[0].Name)
+	owner.Kill()
+	c.Loop.RunFor(25 * time.Second)
+	checkStandbysAreKept(t, c, blocked, 10*time.Second)
+	checkSessionCount(t, clients, 1)
+}
