@@ -1,10 +1,12 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // checkStandbysAreKept runs for duration, and fails if blocked becomes a room's first standby.
@@ -95,4 +97,21 @@ func TestInheritedUnreliableStandbyThatReachesNoClientLosesTheFirstRank(t *testi
 	c.Loop.RunFor(25 * time.Second)
 	checkStandbysAreKept(t, c, blocked, 10*time.Second)
 	checkSessionCount(t, clients, 1)
+}
+
+func TestRoomFailsOverTwiceWhenTheStoreFailsDuringAFailedReplacement(t *testing.T) {
+	expectedfailure.Mark(t, "a room has two grants, so a successor displaces the second standby before it can check a path")
+	c, clients, blocked := startClusterWithBlockedUnreliableNode(t)
+	c.WaitUntil(10*time.Second, "the unreliable node is a standby", func() bool { return len(blocked.Node.GetStatus().StandbyRooms) > 0 })
+	roomName := blocked.Node.GetStatus().StandbyRooms[0].Name
+	c.Loop.RunFor(time.Second)
+	for _, node := range c.Nodes {
+		node.IsStoreBlocked = true
+	}
+	for range 2 {
+		owner, _ := c.GetRoles(roomName)
+		owner.Kill()
+		c.Loop.RunFor(5 * time.Second)
+	}
+	waitForMedia(t, c, time.Second, slices.DeleteFunc(clients, func(member *client) bool { return member.Claims.Room != roomName }))
 }
