@@ -32,7 +32,7 @@ No fix was tried: a longer timeout would miss the 3 s whenever the watermark is 
 | Where | Defect |
 |---|---|
 | `controltest.Client.Send` | It sent on a connection that the client had lost or closed. No test depended on that. `TestClientSendsNothingOnALostConnection` fails without the correction. |
-| `TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing` | It required protected sessions on a single node, so it could never have passed. It keeps the five promises and its limit. |
+| `TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing` | It required protected sessions on a single node, so it could never have passed. The convergence check now expects none there, and the test is otherwise unchanged. |
 
 ## Changed on purpose
 
