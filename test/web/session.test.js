@@ -37,7 +37,7 @@ async function startSession(context) {
   };
   const { remoteSdps } = /** @type {FakeConnection} */ (/** @type {unknown} */ (session.connection));
   // In generation 0, the session version is the epoch.
-  return { selectPort, listAppliedEpochs: () => remoteSdps.map((sdp) => Number(sdp.split(' ')[2])) };
+  return { session, selectPort, listAppliedEpochs: () => remoteSdps.map((sdp) => Number(sdp.split(' ')[2])) };
 }
 
 test('a brief selection of the second standby applies only the offer of the first', async (context) => {
@@ -53,3 +53,20 @@ test('a lasting selection of the second standby is followed, and so is the retur
   await selectPort(1, 1000);
   assert.deepEqual(listAppliedEpochs(), [1, 3, 1]);
 });
+
+for (const hasLocalCandidate of [false, true]) {
+  test(`remote candidates are repeated after gathering only without a local one: ${hasLocalCandidate}`, async (context) => {
+    const { session } = await startSession(context);
+    const connection = /** @type {FakeConnection} */ (/** @type {unknown} */ (session.connection));
+    const candidate = 'candidate:31 1 udp 31 127.0.0.1 1 typ host';
+    session.handleOffer({ sessionId: 1, generation: 1, epoch: 1, sdp: `o=- 1 2\r\na=${candidate}\r\n` });
+    await runPendingTasks();
+    const sdp = hasLocalCandidate ? 'a=candidate:0 1 udp 1 127.0.0.1 5000 typ host\r\n' : 'a=end-of-candidates\r\n';
+    for (const iceGatheringState of ['gathering', 'complete']) {
+      Object.assign(connection, { iceGatheringState, localDescription: { sdp } });
+      connection.dispatchEvent(new Event('icegatheringstatechange'));
+      await runPendingTasks();
+    }
+    assert.deepEqual(connection.addedCandidates, hasLocalCandidate ? [] : [candidate]);
+  });
+}

@@ -88,6 +88,7 @@ export class MediaSession {
     this.connection.addEventListener('track', ({ receiver, streams }) => {
       if (streams[0]?.id === BEACON_STREAM_ID) handler.handleBeaconReceiver(receiver);
     });
+    this.connection.addEventListener('icegatheringstatechange', () => this.#pairHiddenCandidates());
     this.#enqueue(async () => void (await handler.prepareConnection?.(this.connection)));
   }
 
@@ -222,6 +223,18 @@ export class MediaSession {
     if (!offer || !isOnStandby || this.#announcedEpoch > offer.epoch) return;
     await this.#addCandidates(listPreferredOwnerCandidates(offer, ++this.#restorationCount));
     this.#priorityOffset += getPrioritySpan(offer.sdp);
+  }
+
+  /**
+   * Repeats the offer's candidates if gathering has revealed no local one. Firefox with `media.peerconnection.ice.no_host`
+   * pairs a hidden candidate only with the remote candidates that it receives after gathering it.
+   */
+  #pairHiddenCandidates() {
+    const { iceGatheringState, localDescription } = this.connection;
+    if (iceGatheringState !== 'complete' || !localDescription || localDescription.sdp.includes('a=candidate:')) return;
+    this.#enqueue(async () => {
+      if (this.#offer) await this.#addCandidates(extractCandidates(this.#offer.sdp).candidates);
+    });
   }
 
   /** @param {string[]} candidates */
