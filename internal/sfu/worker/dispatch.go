@@ -44,6 +44,7 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 	case kind != secure.PacketSTUN:
 		s.handleSRTP(source, kind, packet)
 	case message.Kind == ice.MessageResponse && s.agent.HandleResponse(source, message):
+		s.recordSTUN()
 		s.room.handleClientResponse(s.description.Key.MemberID)
 		if s.agent.IsNominationIgnored() {
 			w.config.Emit(mediaplane.NominationIgnored{Key: s.description.Key})
@@ -74,6 +75,7 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 		w.endpoints.setSession(source, s)
 		s.reportRoute(source)
 	}
+	s.recordSTUN()
 	s.handleCheck(source)
 	return false
 }

@@ -90,3 +90,49 @@ func TestInheritedSessionContinuesFromAnOldIndexThatStillFits(t *testing.T) {
 	f.expectAudio(t, standbyRoom.Epoch, 49, 51)
 	checkFailureCount(t, f.standby, 0)
 }
+
+// runWithoutMedia lets the owner receive only STUN for duration, and then every packet for 1 s.
+func (f *fixture) runWithoutMedia(duration time.Duration) {
+	handlePacket := f.hosts[f.owner.address]
+	f.hosts[f.owner.address] = func(source netip.AddrPort, packet []byte) {
+		if secure.ClassifyPacket(packet) == secure.PacketSTUN {
+			handlePacket(source, packet)
+		}
+	}
+	f.loop.RunFor(duration)
+	f.hosts[f.owner.address] = handlePacket
+	f.loop.RunFor(time.Second)
+}
+
+func TestSessionContinuesAfterItsClientHasSentOnlyChecks(t *testing.T) {
+	f := startCall()
+	f.runWithoutMedia(3 * maxInputGap)
+	f.expectAudio(t, ownerRoom.Epoch, 49, 51)
+	checkFailureCount(t, f.owner, 0)
+}
+
+func TestSessionFailsAfterItsPathHasPassedOnlyChecksForAnAmbiguousGap(t *testing.T) {
+	// SRTP refuses the first gap's packets as replays, and those of the second for their rollover counter.
+	for _, gap := range []time.Duration{ambiguousGap, 2 * ambiguousGap} {
+		f := startCall()
+		f.runWithoutMedia(gap)
+		checkFailureCount(t, f.owner, len(f.clients))
+	}
+}
+
+// SRTP accepts the jump, because the nearest index would be negative, but the forwarder takes it for a backward one.
+func TestSessionFailsAfterAnAmbiguousJumpFromALowIndex(t *testing.T) {
+	f := newFixtureAtSequence(0)
+	for _, client := range f.clients {
+		f.owner.HandleCommand(client.Description)
+	}
+	f.loop.RunFor(time.Second)
+	f.runWithoutMedia(ambiguousGap)
+	checkFailureCount(t, f.owner, len(f.clients))
+}
+
+func TestChecksAfterAnOutageDoNotHideIt(t *testing.T) {
+	f := startCall()
+	f.runOutage(2*maxInputGap, func() { f.runWithoutMedia(10 * time.Second) })
+	checkFailureCount(t, f.owner, len(f.clients))
+}

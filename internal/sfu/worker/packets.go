@@ -74,7 +74,7 @@ func (s *session) decryptRTP(packet []byte) ([]byte, error) {
 		return nil, secure.ErrReplay
 	}
 	plaintext, err := s.cipher.DecryptRTP(s.worker.receiveBuffer, packet)
-	s.checkInheritedIndex(packet, err == nil)
+	s.checkUnconfirmedIndex(packet, err == nil)
 	return plaintext, err
 }
 

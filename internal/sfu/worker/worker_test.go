@@ -61,7 +61,9 @@ func (f *fixture) sendPacket(source, destination netip.AddrPort, packet []byte) 
 	})
 }
 
-func newFixture() *fixture {
+func newFixture() *fixture { return newFixtureAtSequence(65536 - 100) }
+
+func newFixtureAtSequence(firstSequence uint16) *fixture {
 	f := &fixture{loop: eventloop.New(eventloop.Time(time.Hour)), hosts: map[netip.AddrPort]func(netip.AddrPort, []byte){}}
 	random := rand.New(rand.NewPCG(1, 2))
 	addNode := func(address string, command mediaplane.OpenRoom) *testNode {
@@ -89,7 +91,7 @@ func newFixture() *fixture {
 			Key:             mediaplane.SessionKey{Room: ownerRoom, MemberID: protocol.MemberID(i + 1), SessionID: 1},
 			NodeFingerprint: f.owner.config.Suite.GetFingerprint(),
 			Nodes:           []netip.AddrPort{f.owner.address, f.standby.address},
-			FirstSequence:   65536 - 100,
+			FirstSequence:   firstSequence,
 			Send:            func(destination netip.AddrPort, packet []byte) { f.sendPacket(client.address, destination, packet) },
 			HandleAudio:     func(epoch profile.Epoch) { client.audioCounts[epoch]++ },
 		})
