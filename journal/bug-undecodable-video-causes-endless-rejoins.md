@@ -20,3 +20,6 @@ The Go SDK has no decoder: it counts frames whose references it has received, wh
 **Cost.** The SDK cannot tell a faulty sender from a faulty takeover, so each viewer still restarts ICE once for such a tile, and again for each new owner or slot. The tile has no pause reason.
 
 **Tests.** The last cases of `test/web/rejoin-deadline.test.js`; they failed before the fix.
+
+**A gap in the fix,** found by an independent reviewer (a model). With valid keyframes and corrupt delta frames, Firefox still rejoined up to 5 times in 140 s. It increments `keyFramesDecoded` before `framesDecoded`, so a sample between the two lowered the difference, and the next one raised it.
+A rise by 1 directly after a fall no longer ends the exemption. After a refused keyframe, it therefore takes two decoded delta frames to end it.

@@ -539,3 +539,13 @@ test('undecodable video causes a further rejoin after it has played', async (con
   listener.path.hasDeltaFrames = false;
   await listener.assertRejoin('recovery-timeout', 3000);
 });
+
+test('undecodable video causes no further rejoin for a sample between the two counts of a keyframe', async (context) => {
+  const listener = await startUndecodableTile(context);
+  const video = listener.connection.streams[getSsrc(1, 16)];
+  // Firefox increments keyFramesDecoded first, which the listener does every second.
+  await listener.runFor(1500 - (listener.now % 1000));
+  video.framesDecoded++;
+  await listener.runFor(10_000);
+  assert.deepEqual([listener.requests, listener.events], [[], []]);
+});

@@ -25,6 +25,7 @@ const MIN_UNDECODED_COUNT = 2;
  * The frames that a video stream has received since it last decoded a delta frame.
  * @typedef {object} Backlog
  * @property {number} deltaCount The decoded delta frames. In Firefox it falls by each keyframe that the decoder refuses.
+ * @property {boolean} hasFallen Whether the latest change of `deltaCount` was a fall.
  * @property {number} initialCount The received frames less the decoded ones, when `deltaCount` last rose.
  * @property {number} count How far that difference has risen since.
  * @property {number} receiveTime When `count` last rose.
@@ -124,10 +125,19 @@ export class PathMonitor {
     const deltaCount = framesDecoded - keyFramesDecoded;
     const undecodedCount = framesReceived - framesDecoded;
     let backlog = this.#backlogs.get(ssrc);
-    if (!backlog || deltaCount > backlog.deltaCount) {
-      backlog = { deltaCount, initialCount: undecodedCount, count: 0, receiveTime: -Infinity, hasRejoined: false };
+    // Firefox increments keyFramesDecoded before framesDecoded, so a rise by 1 after a fall may be that of a keyframe.
+    if (!backlog || deltaCount > backlog.deltaCount + Number(backlog.hasFallen)) {
+      backlog = {
+        deltaCount,
+        hasFallen: false,
+        initialCount: undecodedCount,
+        count: 0,
+        receiveTime: -Infinity,
+        hasRejoined: false,
+      };
       this.#backlogs.set(ssrc, backlog);
     }
+    if (deltaCount !== backlog.deltaCount) backlog.hasFallen = deltaCount < backlog.deltaCount;
     backlog.deltaCount = deltaCount;
     const count = undecodedCount - backlog.initialCount;
     if (count > backlog.count) Object.assign(backlog, { count, receiveTime: this.#reportTime });
