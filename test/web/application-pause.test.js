@@ -153,3 +153,38 @@ for (const [rootName, removalCount] of /** @type {const} */ ([
     assert.equal(video.paused, false, 'expected playback after the last insertion');
   });
 }
+
+/** As in Chromium, an element loses its event listeners when the window that shows it closes. */
+class PopupVideo extends AdoptableVideo {
+  /** @type {[string, any][]} */
+  #listeners = [];
+
+  /** @override @type {EventTarget['addEventListener']} */
+  addEventListener(type, listener, options) {
+    this.#listeners.push([type, listener]);
+    super.addEventListener(type, listener, options);
+  }
+
+  closeWindow() {
+    for (const [type, listener] of this.#listeners.splice(0)) this.removeEventListener(type, listener);
+  }
+}
+
+test('an element that has returned from a closed window plays after a reinsertion', async () => {
+  const video = new PopupVideo();
+  const root = video.ownerDocument;
+  new LocalTrack('camera', /** @type {any} */ ('camera')).attach(/** @type {any} */ (video));
+  for (const runStep of [
+    () => video.insertInto(root),
+    () => video.insertInto(new FakeRoot()),
+    () => video.closeWindow(),
+    () => video.insertInto(root),
+    () => video.remove(),
+    () => video.insertInto(root),
+  ]) {
+    await runStep();
+    await setImmediate();
+    await setImmediate();
+  }
+  assert.equal(video.paused, false);
+});

@@ -16,7 +16,10 @@ export function undoRemovalPauses(element, signal) {
   // The element can be in the document again before the pause event. An observer runs between a removal and the
   // browser's pause. After a synchronous move, which causes no pause, it finds the element connected.
   let hasStayedConnected = false;
+  let listenerDocument = element.ownerDocument;
   const recordConnection = () => {
+    // Chromium removes the listeners of the elements in a window that closes. Adding a listener twice has no effect.
+    if (element.ownerDocument !== listenerDocument) addListeners();
     if (!element.paused) pauseRequests.set(element, false);
     hasStayedConnected = element.isConnected && (hasStayedConnected || !element.paused);
     for (const root of listRoots(element)) observer.observe(root, { childList: true, subtree: true });
@@ -28,12 +31,18 @@ export function undoRemovalPauses(element, signal) {
     element.play().catch(() => {});
     recordConnection();
   };
-  // An insertion into a tree that is not yet observed causes no mutation record.
-  for (const type of ['play', 'playing', 'timeupdate']) element.addEventListener(type, recordConnection, { signal });
-  element.addEventListener('pause', () => hasStayedConnected || resumePlayback(), { signal });
+  const handlePause = () => hasStayedConnected || resumePlayback();
   // Chromium reloads an element that another document adopts. That discards a queued pause event, and leaves the
   // restart to `autoplay`, which a removal cancels without an event.
-  element.addEventListener('emptied', () => element.srcObject && resumePlayback(), { signal });
+  const handleReload = () => element.srcObject && resumePlayback();
+  const addListeners = () => {
+    listenerDocument = element.ownerDocument;
+    // An insertion into a tree that is not yet observed causes no mutation record.
+    for (const type of ['play', 'playing', 'timeupdate']) element.addEventListener(type, recordConnection, { signal });
+    element.addEventListener('pause', handlePause, { signal });
+    element.addEventListener('emptied', handleReload, { signal });
+  };
+  addListeners();
   signal.addEventListener('abort', () => observer.disconnect());
 }
 
