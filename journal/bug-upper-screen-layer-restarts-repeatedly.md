@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model). Without random loss it was a regression: commit 7f5a4ee mostly stays on the lower layer on such a link. With random loss, that commit has it too.
 
 **How it showed.** A Go sender shares a screen without a camera, on a steady uplink of 1.5 to 1.7 Mbps. Its viewer got 21 to 36 keyframes in 10 s, at about half the bitrate, and at times a stall of 0.3 to 1.3 s.
-A sweep then showed that with 4% loss, at 1.6 to 2.4 Mbps, it recurred for as long as the share lasted. Browsers, whose screens have three temporal layers, were not tried.
+A sweep then showed that with 4% loss, at 1.6 to 2.4 Mbps, it recurred for as long as the share lasted. Chromium had [a related bug](bug-chromium-fec-displaces-upper-screen-layer.md).
 
 **Cause.** The node reports loss once 30% of its budget is spare, and the sender then adds FEC to base-layer frames for 10 s. Without temporal layers that is every frame, which doubles the bitrate and builds a queue.
 While a queue drains, the REMB halves, and `allocateLayers` stops the upper layer. The REMB then doubles, and the layer restarts with a key picture.

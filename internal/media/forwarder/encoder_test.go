@@ -13,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/codec/bitstream"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -137,10 +138,14 @@ type testEncoder struct {
 }
 
 func (c *testCall) addSender(config uplink.Config, up scenario.Link) *testEncoder {
+	return c.addSenderWithCapabilities(config, up, allCapabilities)
+}
+
+func (c *testCall) addSenderWithCapabilities(config uplink.Config, up scenario.Link, capabilities profile.Capabilities) *testEncoder {
 	if config.Camera.Layers == nil {
 		config.Camera.Layers = cameraLayers
 	}
-	client := c.addClient(clientConfig{uplink: config, capabilities: allCapabilities, up: up, down: goodLink})
+	client := c.addClient(clientConfig{uplink: config, capabilities: capabilities, up: up, down: goodLink})
 	encoder := &testEncoder{testClient: client, source: protocol.SourceCamera, layerCount: len(cameraLayers)}
 	publishing := protocol.Publishing{Microphone: true, Camera: true}
 	client.participant.SetPublishing(publishing)
