@@ -117,6 +117,27 @@ func TestTopOfSmallLayersReturnsAfterACollapse(t *testing.T) {
 	}
 }
 
+func TestTopOfSmallLayersReturnsAfterRepeatedCollapses(t *testing.T) {
+	const collapseCount, period = 3, 20 * time.Second
+	for _, kbps := range [][3]bwe.Bitrate{{40, 100, 300}, {60, 150, 400}, {50, 200, 600}, {100, 200, 400}} {
+		t.Run(fmt.Sprint(kbps), func(t *testing.T) {
+			t.Parallel()
+			layers := slices.Clone(cameraLayers)
+			for index := range layers {
+				layers[index].MaxBitrate = kbps[index] * bwe.Kbps
+			}
+			up := newLink(5*bwe.Mbps, 0)
+			for index := range collapseCount {
+				endTime := time.Duration(index+1) * period
+				up.Rate = append(up.Rate, scenario.RateStep{At: endTime - period/2, Rate: 300 * bwe.Kbps}, scenario.RateStep{At: endTime, Rate: 5 * bwe.Mbps})
+			}
+			_, receiver := startCustomLayerCall(t, protocol.SourceCamera, layers, up)
+			receiver.call.loop.RunFor(collapseCount*period + 20*time.Second)
+			receiver.expectLayer(5*time.Second, 2, frameRate-5)
+		})
+	}
+}
+
 func TestSmallLayersThatFitAWeakUplinkAreSent(t *testing.T) {
 	expectedfailure.Mark(t, "a node budgets each layer at its default bitrate")
 	layers := slices.Clone(cameraLayers)

@@ -52,9 +52,10 @@ func (s *Sender) fitCustomLayers() {
 // The pacer pads up to it, since small layers and simple pictures use less. The node's estimate rises only to a multiple of what arrives,
 // which would never restart that layer. Beside a screen, only small layers are padded,
 // because behind a policer the screen's probes repeat a failed start indefinitely.
-func (s *Sender) getSmallLayerPadding() bwe.Bitrate {
+// hasSmallLayers reports whether the active layers' maximum bitrates are below their budgets. No paddingBackoff applies then.
+func (s *Sender) getSmallLayerPadding() (bitrate bwe.Bitrate, hasSmallLayers bool) {
 	if !s.config.HasCustomLayers || !s.camera.isPublished {
-		return 0
+		return 0, false
 	}
 	var budgeted, used bwe.Bitrate
 	for index := range s.camera.layers {
@@ -62,10 +63,10 @@ func (s *Sender) getSmallLayerPadding() bwe.Bitrate {
 		if layer.isActive {
 			budgeted, used = budgeted+cmp.Or(layer.bitrateCap, defaultBitrate), used+layer.maxBitrate
 		} else if (used < budgeted || !s.screen.isPublished) && s.getVideoBudget() < budgeted+defaultBitrate {
-			return budgeted + profile.UplinkAudioBitrate
+			return budgeted + profile.UplinkAudioBitrate, used < budgeted
 		}
 	}
-	return 0
+	return 0, false
 }
 
 // getVideoBudget returns the payload bitrate that the node's REMB implies.
