@@ -88,7 +88,7 @@ func (r *room) getReplaceableStandby() *standbyLink {
 // If first reaches no client and the second standby does, that one moves up instead.
 func (r *room) replaceFirstStandby(first *standbyLink, successor *registry.Node) (hasStarted bool) {
 	switch last := r.standbys[len(r.standbys)-1]; {
-	case last.isLive() && (last.Address == successor.Address || r.node.peers.isCutOff(first.Address) && last.hasBetterPathThan(first.Address)):
+	case last.isLive() && (last.Address == successor.Address || last.hasBetterPathThan(first.Address)):
 		first.retire()
 		r.updateStandbyLoads()
 	case last.isCoveredBy([]*standbyLink{first}):
@@ -108,7 +108,7 @@ func (l *standbyLink) retire() {
 }
 
 // isCoveredBy reports whether one of others has the data messages, and can reach every client that this standby can.
-// After retirementTimeout any live one suffices. One that reaches no client of this node covers only a standby that drains, or reaches none either.
+// After retirementTimeout any live one suffices. One that has failed to reach any client of this node covers only a standby that drains, or reaches none either.
 func (l *standbyLink) isCoveredBy(others []*standbyLink) bool {
 	isOverdue := l.retirementTime != 0 && l.room.node.loop.Now().Sub(l.retirementTime) > retirementTimeout
 	return slices.ContainsFunc(others, func(other *standbyLink) bool {

@@ -38,11 +38,11 @@ func (s *peerSet) listSuccessors() []*registry.Node {
 	return slices.DeleteFunc(slices.Clone(s.candidates), func(candidate *registry.Node) bool { return s.isCutOff(candidate.Address) })
 }
 
-// hasBetterPathThan reports whether this standby reaches a client, and the peer at address stands by for this node and reaches none.
+// hasBetterPathThan reports whether this standby reaches a client, and the peer at address has failed to reach any.
+// A peer whose rooms have no client with media has checked no path, and so has not failed.
 func (l *standbyLink) hasBetterPathThan(address string) bool {
 	n := l.room.node
-	isStandby := n.peers.assignedCounts[0][address]+n.peers.assignedCounts[1][address] > 0
-	return isStandby && !n.canStandbyReachAnyClient(address) && n.canStandbyReachAnyClient(l.Address)
+	return n.peers.isCutOff(address) && !n.canStandbyReachAnyClient(address) && n.canStandbyReachAnyClient(l.Address)
 }
 
 // cancelFailedReplacement keeps a retiring first standby whose successor has reached no client within retirementTimeout.

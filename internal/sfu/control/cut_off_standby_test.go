@@ -1,10 +1,12 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
@@ -77,6 +79,27 @@ func TestNewNodeReplacesNoStandbyUntilItReachesClients(t *testing.T) {
 			checkSessionCount(t, clients, 1)
 		})
 	}
+}
+
+// The signalling-only rooms sort first, so the rebalancing gives the new node no client with a media path to check.
+func TestNewNodeBecomesFirstStandbyOfSignallingOnlyRooms(t *testing.T) {
+	c := controltest.New(t, controltest.Options{MaxParticipants: 30})
+	var clients []*client
+	for index := range 54 {
+		member := c.NewClient(fmt.Sprintf("room%02d", index/2))
+		member.Claims.SizeHint, member.Join.IsSignallingOnly = 2, index < 36
+		clients = append(clients, member.Start())
+		c.Loop.RunFor(100 * time.Millisecond)
+	}
+	c.Loop.RunFor(5 * time.Second)
+	added := c.AddNode()
+	c.Loop.RunFor(30 * time.Second)
+	for _, node := range c.Nodes[:3] {
+		if !slices.ContainsFunc(node.Node.GetStatus().OwnedRooms, func(owned control.RoomStatus) bool { return owned.StandbyAddress == added.Address }) {
+			t.Errorf("%s is the first standby of no room of %s, expected at least one", added.Address, node.Address)
+		}
+	}
+	checkSessionCount(t, clients[36:], 1)
 }
 
 func TestDrainBesideNewNodeThatReachesNoClientCausesNoRejoin(t *testing.T) {

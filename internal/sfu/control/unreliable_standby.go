@@ -44,7 +44,7 @@ func (l *standbyLink) findUnreliableSuccessor() *registry.Node {
 			// A healthy peer has the capacity.
 			return nil
 		}
-		if successor == nil && isOnlyUnreliable(peer.Load) && !l.hasBetterPathThan(candidate.Address) {
+		if successor == nil && isOnlyUnreliable(peer.Load) {
 			successor = candidate
 		}
 	}
