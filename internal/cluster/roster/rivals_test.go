@@ -1,9 +1,13 @@
 package roster
 
 import (
+	"bytes"
+	"encoding/gob"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestClaimListsTheReplacedHoldersInItsOwnWrite(t *testing.T) {
@@ -29,5 +33,20 @@ func TestLostHoldersStayUnknownAfterAnOlderProgramsWrite(t *testing.T) {
 	s.loop.RunFor(time.Second)
 	if actual := writer.GetHeader().LostHolders; actual != nil {
 		t.Fatalf("LostHolders is %q, expected nil", actual)
+	}
+}
+
+func TestEmptyLostHoldersStayKnownInAStandbysCopy(t *testing.T) {
+	expectedfailure.Mark(t, "gob decodes an empty LostHolders as nil, which a restoration stores as unknown")
+	var buffer bytes.Buffer
+	if err := gob.NewEncoder(&buffer).Encode(newUnreliableStore(1).claimRoom(t).TakeDelta(&DeltaCursor{})); err != nil {
+		t.Fatal(err)
+	}
+	var delta Delta
+	if err := gob.NewDecoder(&buffer).Decode(&delta); err != nil {
+		t.Fatal(err)
+	}
+	if copied := (*Copy)(nil).ApplyDelta(&delta); copied.Header.LostHolders == nil {
+		t.Fatal("LostHolders is nil, expected an empty list")
 	}
 }

@@ -264,6 +264,14 @@ func TestRivalWhoseMajorityHasReturnedOutlastsAPromptRestartOfTheOwner(t *testin
 	checkRemovalBesideRival(t, c, first, member)
 }
 
+func TestUnregisteredRivalWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
+	expectedfailure.Mark(t, "the rival's registration ends after a minute of silence, so the successor does not watch it and sees no lost majority")
+	c, member, owner, first, _ := startPartiallyHealedRoom(t)
+	c.Loop.RunFor(85 * time.Second)
+	restartNodeAfter(c, owner, 6*time.Second)
+	checkRemovalBesideRival(t, c, first, member)
+}
+
 func TestEndIsConfirmedBesideANodeThatWasLostDuringTheMeetingWithoutAReplica(t *testing.T) {
 	for rank := range 2 {
 		c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
