@@ -24,7 +24,7 @@ Steady links with a queue of 30 to 1,000 ms had no key pictures in 160 cases. On
 | Only a stop within 3 s of a start or of padding counts | Small layers recovered no sooner after a swinging link. |
 | A stop with the node's lowest REMB, which implies a queue, does not count | The mean layer after a swinging link rose from 1.3 to 1.7 for small layers. It was left out, since it ties the SDK to a constant of the node. |
 
-**Cost.** Each failed start costs a few keyframes. A second collapse, or a smaller tile on a weak uplink, counts as a failure too, so after a swinging link an upper layer can return up to 16 minutes late. Small layers did not have that delay before.
+**Cost.** Each failed start costs a few keyframes. A second collapse, or a smaller tile on a weak uplink, counts as a failure too, so after a swinging link an upper layer can return up to 16 minutes late. It first applied to small layers too, which was [a regression](bug-padding-backoff-delays-small-layers.md). They now have no backoff, so the table's last figure is outdated.
 
 **Open.** With a burst of 30 ms at 1 Mbps, the top layer starts and stays on, and 22 to 30 key pictures a minute follow. Without padding those two cases stayed on the middle layer. This was seen only in virtual time.
 `TestUndershootingEncoderNeedsFewKeyPicturesBehindAPolicerWithAShortBurst` is the expected failure.

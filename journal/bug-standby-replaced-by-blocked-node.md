@@ -9,7 +9,7 @@ An ordinary rebalancing to a new node with a blocked port had the same defect in
 
 **Fix.** The rules are in `cut_off_standby.go` and `isCoveredBy`, so they hold for every reason of a replacement.
 
-- A standby that reaches a client of the owner is not released for one that reaches none, unless it drains.
+- A standby that reaches a client of the owner is not released for one that [has failed to reach any](bug-new-standby-without-media-taken-for-blocked.md), unless it drains.
 - After 10 s the retirement is cancelled. Another peer, if there is one, takes the successor's second rank.
 - A standby that has reached no client for 3 s is no successor until it reaches one, or for two minutes after its last duty.
 - If a first standby that reaches no client is to be replaced, the second moves up. That was refused unless the second was the best peer.
