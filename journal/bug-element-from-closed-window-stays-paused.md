@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** The last case of `test/web/application-pause.test.js`; it failed before the fix.
+
+**Open.** A second reviewer (a model) showed that an element which was created in the closed window still stays paused (4 of 4 trials). Observing the page's document too did not help (4 of 4 in Chromium), and was not kept.
+The cause is not confirmed. The `todo` test in that file assumes that the element's `addEventListener`, which belongs to the closed window, has no effect.

@@ -188,3 +188,26 @@ test('an element that has returned from a closed window plays after a reinsertio
   }
   assert.equal(video.paused, false);
 });
+
+test(
+  'an element that was created in a closed window plays after a reinsertion',
+  { todo: "the SDK's listeners do not return; this test assumes that the closed window's addEventListener has no effect" },
+  async () => {
+    const video = new PopupVideo();
+    const page = new FakeRoot();
+    new LocalTrack('camera', /** @type {any} */ ('camera')).attach(/** @type {any} */ (video));
+    for (const runStep of [
+      () => video.insertInto(video.ownerDocument),
+      () => (video.closeWindow(), Object.assign(video, { addEventListener: () => {} })),
+      () => video.insertInto(page),
+      () => video.setPaused(false),
+      () => video.remove(),
+      () => video.insertInto(page),
+    ]) {
+      await runStep();
+      await setImmediate();
+      await setImmediate();
+    }
+    assert.equal(video.paused, false);
+  },
+);

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -85,4 +86,26 @@ func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedCancellation(t *tes
 			checkResumeIsRefused(t, c, observer.GetGateway(), leaving)
 		})
 	}
+}
+
+func TestNewOwnerCompletesACancellationThatAwaitedAHungStandby(t *testing.T) {
+	expectedfailure.Mark(t, "a cancellation replicates HasLeaveIntent but not IsLeaving, so the new owner waits for the member's timeout")
+	c := controltest.New(t, controltest.Options{})
+	clients := startMixedRoom(c, 2)
+	observer, leaving := clients[0], clients[len(clients)-1]
+	owner, first := c.GetRoles(room)
+	version := observer.RosterVersion
+	leaving.IsOffline = true
+	leaving.Disconnect()
+	first.SetPaused(true)
+	join := leaving.Join
+	join.Token, join.Attempt = c.SignToken(leaving.Claims), 9
+	connection := c.Dial(observer.GetGateway())
+	connection.Send(protocol.ClientMessage{Join: &join})
+	connection.Send(protocol.ClientMessage{Leave: &protocol.Leave{}})
+	c.Loop.RunFor(50 * time.Millisecond)
+	connection.Close()
+	c.Loop.RunFor(time.Second)
+	owner.Kill()
+	c.WaitUntil(10*time.Second, "the leave is announced", func() bool { return observer.RosterVersion > version })
 }
