@@ -1,6 +1,6 @@
 # A new owner confirmed the resume of a cancelled member
 
-**Found by** an independent tester (a model), by reading the code. A developer reproduced it in virtual time. An independent tester (a model) later showed it on real processes, in 5 of 5 runs before the fix and 0 of 5 after.
+**Found by** an independent tester (a model), by reading the code. A developer reproduced it in virtual time. An independent tester (a model) later showed it on real processes, in 5 of 5 runs before the fix and 0 of 4 after.
 
 **Symptom.** A client that has had `joined` leaves with its `token` and `requestId` on a new connection. The other members see the leave. The owner crashes before its standbys have it, and the store is down. The new owner answers that member's resume with `joined`.
 
