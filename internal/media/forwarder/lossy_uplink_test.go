@@ -12,8 +12,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// startBrowserScreenCall returns a presenter with a browser's capabilities and unlimited FEC, after 20 s on an uplink of rate with 4% loss.
-func startBrowserScreenCall(t *testing.T, rate bwe.Bitrate, tileHeight int) *testEncoder {
+// startBrowserScreenCall returns a presenter with a browser's capabilities and unlimited FEC, and its viewer, after 20 s on an uplink of rate with 4% loss.
+func startBrowserScreenCall(t *testing.T, rate bwe.Bitrate, tileHeight int) (*testEncoder, *testClient) {
 	call, capabilities := newTestCall(t), allCapabilities
 	capabilities.HasPlayoutDelay = true
 	config := uplink.Config{StartBitrate: profile.UplinkStartKbps * bwe.Kbps, HasULPFEC: true, HasAudioRED: true}
@@ -24,11 +24,15 @@ func startBrowserScreenCall(t *testing.T, rate bwe.Bitrate, tileHeight int) *tes
 	sender.participant.SetPublishing(publishing)
 	sender.sender.SetPublishing(publishing)
 	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink})
+	subscribeToScreen(receiver, sender, tileHeight)
+	call.loop.RunFor(20 * time.Second)
+	return sender, receiver
+}
+
+func subscribeToScreen(receiver *testClient, sender *testEncoder, tileHeight int) {
 	receiver.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
 		{Track: protocol.Track{MemberID: sender.id, Source: protocol.SourceScreen}, Height: tileHeight},
 	}})
-	call.loop.RunFor(20 * time.Second)
-	return sender
 }
 
 func TestFECDoesNotDisplaceTheUpperScreenLayerOfABrowser(t *testing.T) {
@@ -43,18 +47,31 @@ func TestFECDoesNotDisplaceTheUpperScreenLayerOfABrowser(t *testing.T) {
 		{1650 * bwe.Kbps, 1080, false},
 		{1850 * bwe.Kbps, 1080, false},
 		{2050 * bwe.Kbps, 1080, false},
-		{2050 * bwe.Kbps, 90, true},
+		{900 * bwe.Kbps, 90, true},
+		{2050 * bwe.Kbps, 90, false},
+		{5 * bwe.Mbps, 90, true},
 		{5 * bwe.Mbps, 1080, true},
 	} {
 		t.Run(fmt.Sprint(test.rate, test.tileHeight), func(t *testing.T) {
 			t.Parallel()
-			sender := startBrowserScreenCall(t, test.rate, test.tileHeight)
+			sender, _ := startBrowserScreenCall(t, test.rate, test.tileHeight)
 			sender.keyPictureCount = 0
 			if fecCount := sender.countFECPackets(duration); (fecCount > 0) != test.expectsFEC || sender.keyPictureCount > maxKeyCount {
 				t.Errorf("expected FEC %t and at most %d key pictures in %v, actual %d FEC packets and %d key pictures",
 					test.expectsFEC, maxKeyCount, duration, fecCount, sender.keyPictureCount)
 			}
 		})
+	}
+}
+
+func TestBrowserSendsNoFECWithItsUpperScreenLayerAfterATileIsEnlarged(t *testing.T) {
+	const duration = 12 * time.Second
+	for _, rate := range []bwe.Bitrate{1650 * bwe.Kbps, 1850 * bwe.Kbps, 2050 * bwe.Kbps} {
+		sender, receiver := startBrowserScreenCall(t, rate, 90)
+		subscribeToScreen(receiver, sender, 1080)
+		if fecCount := sender.countFECPackets(duration); fecCount > 0 {
+			t.Errorf("uplink of %d bps: expected no FEC packets in %v after the enlargement, actual %d", rate, duration, fecCount)
+		}
 	}
 }
 
