@@ -55,3 +55,16 @@ Three further options for seed 3258 were judged without a run.
 ## Seed 7100805 passes without a fix
 
 Its scenario fails with 3 of 40 neighbouring seeds. It fails with 20 of them, its own included, if the wiped member stays down for 6 s, and with none at 0.3 s. So the bug is open, and `store-waits-for-wiped-member-7100814.yaml` shows it.
+
+## The search from seed 180000001
+
+A developer (a model) traced these misses of commit 7587c66. Each fails identically at commit 8f7e55b. They pass the simulator of commit 7f5a4ee, whose checker is less strict. No fix was tried, and none was run on real processes.
+
+| Seed | Cause |
+|---|---|
+| 180001454, 180011007 | The kind of 5001608. The rejoins take 5.6 and 7.7 s. Commit 7f5a4ee has longer gaps in both. |
+| 180005164 | After a drain, a tile is paused for 0.5 s. The viewer's gateway hangs in that time, and delays the `slots` message that ends the pause by 2.3 s. The rejoin is 0.96 s late: `end-of-pause-delayed-by-hung-gateway.yaml` |
+| 180010411 | The same after a throttle, with an isolated gateway. The message is delayed by 1.5 s, and the rejoin is 19 ms late: `end-of-pause-delayed-by-isolated-gateway.yaml` |
+| 180012412 | Both gateways restart while the store has no quorum, and are then cut off, so they know no node. The simulated watch doubles its retransmission timeout up to 10 s, and is retried 8.6 s after the repair: `restarted-gateways-wait-for-watch-retry.yaml` |
+
+Seed 180012412 depends on the phase of that timeout. With nine durations of the gateways' isolation from 5.5 to 13 s, the room is recovered at 24 s in seven. At commit 7f5a4ee, it is recovered at 26 to 27 s in four, and at 16 s in the others.

@@ -353,3 +353,29 @@ func TestUndershootingEncoderNeedsFewKeyPicturesBehindAPolicerWithAShortBurst(t 
 		t.Errorf("expected at most %d key pictures in %v, actual %d", maxKeyCount, duration, sender.keyPictureCount)
 	}
 }
+
+func TestSmallLayersNeedFewKeyPicturesBehindAPolicer(t *testing.T) {
+	expectedfailure.Mark(t, "the padding of small layers has no backoff, so it repeatedly starts a layer that does not fit")
+	const duration, maxKeyCount = 70 * time.Second, 10
+	for _, test := range []struct {
+		kbps        [3]bwe.Bitrate
+		utilization float64
+	}{{[3]bwe.Bitrate{60, 150, 600}, 1}, {[3]bwe.Bitrate{100, 450, 1500}, 0.25}} {
+		t.Run(fmt.Sprint(test.kbps), func(t *testing.T) {
+			layers := slices.Clone(cameraLayers)
+			for index := range layers {
+				layers[index].MaxBitrate = test.kbps[index] * bwe.Kbps
+			}
+			up := newLink(500*bwe.Kbps, 0)
+			up.Policer = 200 * time.Millisecond
+			sender, _ := startCustomLayerCall(t, protocol.SourceCamera, layers, up)
+			sender.isSingleTemporalLayer, sender.utilization = true, test.utilization
+			sender.call.loop.RunFor(2 * time.Minute)
+			sender.keyPictureCount = 0
+			sender.call.loop.RunFor(duration)
+			if sender.keyPictureCount > maxKeyCount {
+				t.Errorf("expected at most %d key pictures in %v, actual %d", maxKeyCount, duration, sender.keyPictureCount)
+			}
+		})
+	}
+}

@@ -138,3 +138,29 @@ func TestRoomFailsOverTwiceWhenTheStoreFailsDuringAFailedReplacement(t *testing.
 	}
 	waitForMedia(t, c, time.Second, slices.DeleteFunc(clients, func(member *client) bool { return member.Claims.Room != roomName }))
 }
+
+func TestBlockedStandbyOfSignallingOnlyRoomIsReplacedOnceTheRoomHasMedia(t *testing.T) {
+	expectedfailure.Mark(t, "a peer that reaches no client is excluded as a successor, but is not retired as an installed standby")
+	c := controltest.New(t, controltest.Options{MaxParticipants: 60})
+	for index := range 48 {
+		member := c.NewClient(fmt.Sprintf("room%02d", index/2))
+		member.Claims.SizeHint, member.Join.IsSignallingOnly = 2, index < 40
+		member.Start()
+		c.Loop.RunFor(100 * time.Millisecond)
+	}
+	c.Loop.RunFor(5 * time.Second)
+	blocked := c.AddNode()
+	blocked.IsMediaBlocked = true
+	c.Loop.RunFor(30 * time.Second)
+	if len(blocked.Node.GetStatus().StandbyRooms) == 0 {
+		t.Fatalf("%s stands by for no room, expected at least one", blocked.Address)
+	}
+	var speakers []*client
+	for index := range 40 {
+		speakers = append(speakers, c.NewClient(fmt.Sprintf("room%02d", index/2)).Start())
+		c.Loop.RunFor(100 * time.Millisecond)
+	}
+	waitForMedia(t, c, 5*time.Second, speakers)
+	c.Loop.RunFor(time.Minute)
+	checkStandbysAreKept(t, c, blocked, time.Second)
+}
