@@ -58,11 +58,11 @@ Its scenario fails with 3 of 40 neighbouring seeds. It fails with 20 of them, it
 
 ## The search from seed 180000001
 
-A developer (a model) traced these misses of commit 7587c66. Each fails identically at commit 8f7e55b. They pass the simulator of commit 7f5a4ee, whose checker is less strict. No fix was tried, and none was run on real processes.
+A developer (a model) traced these misses of commit 7587c66. Each fails identically at commit 8f7e55b. Those other than 180017833 were also run in the simulator of commit 7f5a4ee. They pass there, but its checker is less strict. No fix was tried, and none was run on real processes.
 
 | Seed | Cause |
 |---|---|
-| 180001454, 180011007 | The kind of 5001608. The rejoins take 5.6 and 7.7 s. Commit 7f5a4ee has longer gaps in both. |
+| 180001454, 180011007, 180017833 | The kind of 5001608. The rejoins take 5.6 to 7.7 s. Commit 7f5a4ee has longer gaps in the first two. |
 | 180005164 | After a drain, a tile is paused for 0.5 s. The viewer's gateway hangs in that time, and delays the `slots` message that ends the pause by 2.3 s. The rejoin is 0.96 s late: `end-of-pause-delayed-by-hung-gateway.yaml` |
 | 180010411 | The same after a throttle, with an isolated gateway. The message is delayed by 1.5 s, and the rejoin is 19 ms late: `end-of-pause-delayed-by-isolated-gateway.yaml` |
 | 180012412 | Both gateways restart while the store has no quorum, and are then cut off, so they know no node. The simulated watch doubles its retransmission timeout up to 10 s, and is retried 8.6 s after the repair: `restarted-gateways-wait-for-watch-retry.yaml` |
