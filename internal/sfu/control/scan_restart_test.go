@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -16,6 +17,12 @@ const scannedRoomCount = 60
 
 // newClusterWithRevocations returns a cluster with scannedRoomCount released rooms that have one revocation each.
 func newClusterWithRevocations(t *testing.T) *cluster {
+	t.Helper()
+	return newClusterAfterRemovals(t, 10*time.Second)
+}
+
+// newClusterAfterRemovals removes the only member of each of scannedRoomCount rooms, and returns the cluster delay after the last removal.
+func newClusterAfterRemovals(t *testing.T, delay time.Duration) *cluster {
 	t.Helper()
 	c := controltest.New(t, controltest.Options{})
 	for index := range scannedRoomCount {
@@ -29,7 +36,7 @@ func newClusterWithRevocations(t *testing.T) *cluster {
 			})
 		})
 	}
-	c.Loop.RunFor(10 * time.Second)
+	c.Loop.RunFor(delay)
 	checkKeyCount(t, c, schema.RemovalPrefix, scannedRoomCount)
 	return c
 }
@@ -66,6 +73,14 @@ func TestRevocationsHaveCopiesAlthoughANodeRestartsDuringItsFirstScan(t *testing
 		c.Nodes[1].Restart()
 		c.Loop.RunFor(25 * time.Second)
 	}
+	checkRevocationsSurviveLossOfStore(t, c)
+}
+
+func TestRevocationsOfUnreleasedRoomsHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
+	expectedfailure.Mark(t, "a node loads no room whose header names an owner, even one that has crashed")
+	c := newClusterAfterRemovals(t, time.Second)
+	restartWithStore(c, c.Database.Clone())
+	c.Loop.RunFor(30 * time.Second)
 	checkRevocationsSurviveLossOfStore(t, c)
 }
 
