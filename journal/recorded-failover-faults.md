@@ -100,3 +100,14 @@ The seeds were fixed beforehand. The causes are read from the schedules, and wer
 | | 160000214, 160000912, 160000994, 160002034 | Promise 1, each with a wipe or rollback of every store disk and a failure of the room's nodes |
 
 An earlier search of 6,000 extended schedules from 150000001, at 6ae67e3, had 29 failures against 26 at bcb3026. Of the three further ones, 150002110 was a lost leave that 1ba45c7 fixes, 150003506 is an open finding, and 150001511 fails at about half of its neighbouring seeds on both commits.
+
+## Searches at 7587c66
+
+The seeds were fixed beforehand. All six plain schedules fail with the same message at 8f7e55b.
+
+| Search | Seeds | Failure |
+|---|---|---|
+| 20,000 plain from 180000001 | 180001454, 180011007, 180017833 | Rejoins of 5.6 to 7.7 s waited for a store member |
+| | 180005164, 180010411 | A hung or isolated gateway delayed the end of a tile's pause, and the rejoins were 0.96 and 0.02 s late |
+| | 180012412 | Restarted gateways were cut off before their first read of the store, and a rejoin took 8.2 s |
+| 3,000 extended from 190000001 | 190000079, 190001411, 190001587, 190002026, 190002147, 190002300, 190002684, 190002787, 190002852 | Promise 1. Each wipes or rolls back every store disk and ends every node. |
