@@ -8,5 +8,7 @@ In that node's rooms without media, and in those that were ended just then, ever
 **Fix.** The owner does not wait for a node that was lost over 4.5 s before the holder, unless it was a holder too. It waits for all if the earlier nodes are a majority by themselves, since an earlier owner may have had a standby among them.
 The tester's script had 4 of 10 failures, and now has none with three or six nodes. The fix first caused [a false 200](bug-successor-forgets-lost-holders.md).
 
+**Cost.** The repair of that false 200 adds the optional field `lostHolders` to the room header.
+
 **Tests.** `TestRequestsAreConfirmedAfterAHolderHasReturnedBesideAnEarlierLostHost`, of whose 16 cases 12 fail without the fix. `TestRemovalIsUnavailableWhileAnEarlierLostStandbyStaysCutOff`
 and `TestRemovalIsUnavailableBesideAMajorityThatAnEarlierOwnerHasLost` each fail without one of the two exceptions.

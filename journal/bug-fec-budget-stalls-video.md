@@ -19,6 +19,8 @@
 
 A camera's figures equal those without a limit in all 24 cases. The reviewer's script now measures 0.9% on real processes.
 
+**Cost.** On a lossy uplink, a screen sends more FEC, by up to 10% of the estimate. A camera sends as much as it did without a limit.
+
 **Open.** On real processes, a screen at 3.0 to 3.4 Mbps, 6% loss and 200 ms has gaps over 250 ms for 3 to 8% of the time, in one run of each rate. That was 10 to 20% at a limit of 80%, and is about 1% without a limit.
 No gap reached 1 s. A higher limit brings back the restarts. `TestScreenWithLimitedFECRarelyStalls` is the expected failure.
 

@@ -9,4 +9,6 @@
 **Rejected.** Failing every unmatched `--fault-at`. The manual of commit 7f5a4ee asks for the option whenever a node is failed, and that node may have no call of the run or of the shard.
 Such a run still exits 0, and its `PASS` line counts the fault as not run.
 
+**Cost.** A run whose `--fault-at` rightly matches nothing is invalid too, if it has an unrelated spurious takeover.
+
 **Test.** `TestUnmatchedFaultInvalidatesARunWithAnUnexplainedTakeover`.
