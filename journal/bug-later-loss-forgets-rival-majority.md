@@ -16,3 +16,5 @@ Trusting an orderly close or a new incarnation was not built: it would answer 20
 
 **Still open.** The header gets the record only at the first request. If the owner drains or restarts at once before that, its successor sees no lost majority: `TestRivalWhoseMajorityHasReturnedOutlastsAPromptRestartOfTheOwner`. A longer downtime is [a separate bug](bug-successor-forgets-lost-holders.md), which is fixed only while the rival is registered.
 Writing the record once a part of the majority has returned was tried, and passed the test with the longer downtime. But after a crash of two hosts of which one returns, the ends of later meetings then answered 503: `TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned`.
+
+**Later.** That standby [no longer serves without its majority](bug-rival-serves-without-its-majority.md). The answer is still 200.

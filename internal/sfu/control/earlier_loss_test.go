@@ -186,6 +186,16 @@ func TestRequestsAreConfirmedAfterAHolderHasReturnedBesideAnEarlierLostHost(t *t
 	}
 }
 
+// cutOffStandbyWithMajority cuts off the first standby, Gateways[0] and a node of the third zone, and runs the cluster for 10 s.
+func cutOffStandbyWithMajority(c *cluster) (owner, first, witness *process) {
+	second := c.ListStandbys(room)[1]
+	witness = slices.DeleteFunc(listZone(c, second.Zone), func(node *process) bool { return node == second })[0]
+	owner, first = cutOffStandby(c, false)
+	cutOff(c, []*process{first, witness, c.Gateways[0]}, false)
+	c.Loop.RunFor(10 * time.Second)
+	return owner, first, witness
+}
+
 // startPartiallyHealedRoom cuts off the first standby with a majority, and reconnects the rest of that majority.
 // The standby keeps the room that it has taken.
 func startPartiallyHealedRoom(t *testing.T) (c *cluster, member *client, owner, first, second *process) {
@@ -193,10 +203,7 @@ func startPartiallyHealedRoom(t *testing.T) (c *cluster, member *client, owner, 
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
 	second = c.ListStandbys(room)[1]
-	witness := slices.DeleteFunc(listZone(c, second.Zone), func(node *process) bool { return node == second })[0]
-	owner, first = cutOffStandby(c, false)
-	cutOff(c, []*process{first, witness, c.Gateways[0]}, false)
-	c.Loop.RunFor(10 * time.Second)
+	owner, first, witness := cutOffStandbyWithMajority(c)
 	witness.SetBlockedPeers()
 	cutOff(c, []*process{first, c.Gateways[0]}, false)
 	c.Loop.RunFor(5 * time.Second)
@@ -270,6 +277,68 @@ func TestUnregisteredRivalWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T)
 	c.Loop.RunFor(85 * time.Second)
 	restartNodeAfter(c, owner, 6*time.Second)
 	checkRemovalBesideRival(t, c, first, member)
+}
+
+func TestRivalWhoseMajorityHasReturnedConfirmsNoResume(t *testing.T) {
+	for _, test := range []struct{ delay, downtime time.Duration }{{0, 0}, {85 * time.Second, 6 * time.Second}} {
+		t.Run(fmt.Sprintf("delay %s, downtime %s", test.delay, test.downtime), func(t *testing.T) {
+			c, member, owner, _, _ := startPartiallyHealedRoom(t)
+			c.Loop.RunFor(test.delay)
+			restartNodeAfter(c, owner, test.downtime)
+			member.IsOffline = true
+			member.Disconnect()
+			runOperation(c, "remove", member)
+			checkMemberCount(t, c, 1)
+			member.IsOffline, member.OnlyGateway = false, c.Gateways[0]
+			for range 1000 {
+				if c.Loop.RunFor(10 * time.Millisecond); member.IsAttached() {
+					t.Fatal("the removed member has resumed at the cut-off gateway")
+				}
+			}
+		})
+	}
+}
+
+func TestRemovalIsUnavailableAtASuccessorThatSeesNoLostMajority(t *testing.T) {
+	expectedfailure.Mark(t, "the successor does not watch every node of the rival's majority, so it sees the loss of one host")
+	c := controltest.New(t, controltest.Options{NodeCount: 24, ZoneCount: 3, GatewayCount: 3})
+	clients := startMixedRoom(c, 0)
+	moveToGateway(c, clients, c.Gateways[1])
+	moveToGateway(c, clients[:1], c.Gateways[0])
+	owner, _, _ := cutOffStandbyWithMajority(c)
+	restartNodeAfter(c, owner, 0)
+	checkAllAttached(t, c, time.Second, clients[:1])
+	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+}
+
+func TestUnclaimedOwnerServesARoomWithoutMediaWithAMajorityOrTheStore(t *testing.T) {
+	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
+	clients := startMixedRoom(c, 0)
+	moveToGateway(c, clients, c.Gateways[1])
+	owner, _ := c.GetRoles(room)
+	second := c.ListStandbys(room)[1]
+	checkResumes := func() {
+		t.Helper()
+		c.Loop.RunFor(3 * time.Second)
+		moveToGateway(c, clients, c.Gateways[1])
+		// The gateway finds the room again only after a read of the store has timed out.
+		checkAllAttached(t, c, 3*time.Second, clients)
+	}
+	c.IsStoreDown = true
+	c.Gateways[0].Kill()
+	owner.Kill()
+	checkResumes()
+
+	second.Kill()
+	c.Loop.RunFor(time.Minute)
+	second.Restart()
+	checkResumes()
+
+	second.Kill()
+	c.Loop.RunFor(time.Minute)
+	c.IsStoreDown = false
+	checkResumes()
+	checkMemberCount(t, c, 2)
 }
 
 func TestEndIsConfirmedBesideANodeThatWasLostDuringTheMeetingWithoutAReplica(t *testing.T) {

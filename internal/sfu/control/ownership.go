@@ -49,6 +49,9 @@ type ownershipProof struct {
 	isReplicaExpired bool
 	// hasInheritedPath means that this node had a checked path to a client at its unplanned takeover.
 	hasInheritedPath bool
+	// isTakenByMajority means that the room had no media at its takeover, and the store had not answered.
+	// If a gateway was lost by then, a majority of the nodes was the only proof.
+	isTakenByMajority bool
 	// mediaEndTime, on the loop's clock, is when the last sender of an unclaimed room stopped, or 0 while one sends.
 	mediaEndTime eventloop.Time
 	idleStandby  idleStandby
@@ -199,8 +202,10 @@ func (r *room) mayBeSuperseded() bool {
 		// A client that follows a standby in the minority still answers this node's ICE checks.
 		departedCount -= vanishedCount
 	}
-	// A takeover during the partition has needed a proof of its own.
-	return departedCount > sendingCount || r.lacksMediaProof() || !isStandbyIdle && r.proof.takeoverTime < silenceTime && !isInMajority
+	// A takeover during the partition has needed a proof of its own. A majority is one only while it lasts, or until the claim:
+	// once its nodes have reconnected to the store's side, a new owner there sees no sign of this one.
+	needsMajority := r.proof.takeoverTime < silenceTime || r.proof.isTakenByMajority && r.writer == nil
+	return departedCount > sendingCount || r.lacksMediaProof() || !isStandbyIdle && needsMajority && !isInMajority
 }
 
 // checkOwnership seeks the store's proof if it is needed, and without it sends the clients to another gateway.
