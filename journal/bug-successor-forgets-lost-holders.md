@@ -28,4 +28,4 @@ A second reviewer (a model) showed two more cases with real processes.
 - The rival's registration ends after a minute of silence, or with the store's data. A successor then does not watch it, and a removal answers 200 after any change of owner (4 of 4 runs, and 3 of 3 before the fix). `TestUnregisteredRivalWhoseMajorityHasReturnedOutlastsTheOwner` is the expected failure.
   That rival [no longer serves without its majority](bug-rival-serves-without-its-majority.md).
 - A standby's copy travels as gob, which decodes an empty list as nil. A room that is restored from it has unknown lost holders, so an earlier lost host causes 503 there as before its fix (2 of 2 runs).
-  Reading nil as empty would restore the false 200 for an older program's copy, so a repair needs a new field in the message. `TestEmptyLostHoldersStayKnownInAStandbysCopy` is the expected failure.
+  Reading nil as empty would restore the false 200 for an older program's copy, so a repair seemed to need a new field in the message. It was [fixed without one](bug-copy-loses-empty-lost-holders.md).

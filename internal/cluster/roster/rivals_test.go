@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestClaimListsTheReplacedHoldersInItsOwnWrite(t *testing.T) {
@@ -37,7 +35,6 @@ func TestLostHoldersStayUnknownAfterAnOlderProgramsWrite(t *testing.T) {
 }
 
 func TestEmptyLostHoldersStayKnownInAStandbysCopy(t *testing.T) {
-	expectedfailure.Mark(t, "gob decodes an empty LostHolders as nil, which a restoration stores as unknown")
 	var buffer bytes.Buffer
 	if err := gob.NewEncoder(&buffer).Encode(newUnreliableStore(1).claimRoom(t).TakeDelta(&DeltaCursor{})); err != nil {
 		t.Fatal(err)
