@@ -10,6 +10,9 @@ The earlier members kept their media at the old owner, never saw the newcomer, a
 | Option | Why not |
 |---|---|
 | Keep the members that the record of rivals names | Tried. The test passes, but members without signalling or media no longer time out, which fails `TestJoinAfterTheTimeoutOfHiddenMembersDoesNotConfirmAnEnd`. After a host's crash they would stay listed for 24 hours, in place of the promised 30 s. |
-| The old owner sends its clients to the other gateways | Not built. The first one there causes the claim. That splits calls that are whole today, and drops each client that reaches only the cut-off gateway. |
+| The old owner sends its clients to the other gateways | Tried, every 10 s while it lacks the store, a gateway and a majority. Members who reach another gateway then stay, but the test's do not reach one. And the first one there causes the claim: with one client of each kind and no newcomer, a call that stays whole for 100 s today was split at 25 s, and had lost a member at 50 s. |
+
+With the test's partition, and with a crash of that side and its members instead, the store's side sent the same 5,530 messages and transactions at the same times.
+The members reach no process there, so no fix can keep them and also time out vanished members after 30 s.
 
 **Test.** `TestMembersOfACutOffOwnerDoNotTimeOutAfterItsStandbysHaveRestarted` is an expected failure.

@@ -25,6 +25,7 @@ Requiring a reset at every gateway was not built. A gateway that lists nothing m
 **Tests.** `TestEndIsUnavailableIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway` and `TestNewNodeDistinguishesExitedHoldersFromCutOffOnes`.
 
 **Still open.** The 16 are clusters of three whose owner is down for 1.5 s or more. The gateways then reach no node and [close the members' connections](bug-reset-holder-taken-for-exited.md): `TestEndIsUnavailableAfterAPartitionHasLeftTheGatewaysWithoutANode`.
+Keeping those connections [was tried](bug-reset-holder-taken-for-exited.md), and gave the same 503 after a crash.
 
 The 40 are clusters of 24 and 40 nodes in which all three holders exit as two members vanish. The claiming node had no connection to them: `TestEndIsConfirmedAtANodeThatDidNotWatchTheExitedHolders`.
 The gateways could report the orderly closes too. That was not built, because it would answer 200 behind a proxy that closes connections, where such a cluster answers 503 today.
