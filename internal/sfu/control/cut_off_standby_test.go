@@ -140,7 +140,6 @@ func TestRoomFailsOverTwiceWhenTheStoreFailsDuringAFailedReplacement(t *testing.
 }
 
 func TestBlockedStandbyOfSignallingOnlyRoomIsReplacedOnceTheRoomHasMedia(t *testing.T) {
-	expectedfailure.Mark(t, "a peer that reaches no client is excluded as a successor, but is not retired as an installed standby")
 	c := controltest.New(t, controltest.Options{MaxParticipants: 60})
 	for index := range 48 {
 		member := c.NewClient(fmt.Sprintf("room%02d", index/2))
@@ -163,4 +162,54 @@ func TestBlockedStandbyOfSignallingOnlyRoomIsReplacedOnceTheRoomHasMedia(t *test
 	waitForMedia(t, c, 5*time.Second, speakers)
 	c.Loop.RunFor(time.Minute)
 	checkStandbysAreKept(t, c, blocked, time.Second)
+}
+
+// startRoomWithBlockedStandby blocks the media port of a signalling-only room's standby in rank, and then adds two speakers.
+func startRoomWithBlockedStandby(t *testing.T, nodeCount, rank int) (c *cluster, speakers []*client, blocked *process) {
+	t.Helper()
+	c = controltest.New(t, controltest.Options{NodeCount: nodeCount})
+	member := c.NewClient("room")
+	member.Join.IsSignallingOnly = true
+	member.Start()
+	c.Loop.RunFor(5 * time.Second)
+	_, first := c.GetRoles("room")
+	blocked = c.Nodes[slices.IndexFunc(c.Nodes, func(node *process) bool {
+		return len(node.Node.GetStatus().StandbyRooms) > 0 && (node == first) == (rank == 0)
+	})]
+	blocked.IsMediaBlocked = true
+	speakers = []*client{c.NewClient("room").Start(), c.NewClient("room").Start()}
+	waitForMedia(t, c, 5*time.Second, speakers)
+	return c, speakers, blocked
+}
+
+func TestRoomFailsOverTwiceWithoutStoreAfterItsBlockedStandbyIsReplaced(t *testing.T) {
+	for name, rank := range map[string]int{"first standby": 0, "second standby": 1} {
+		t.Run(name, func(t *testing.T) {
+			c, speakers, blocked := startRoomWithBlockedStandby(t, 4, rank)
+			c.Loop.RunFor(15 * time.Second)
+			checkStandbyRoomCount(t, blocked, 0)
+			for _, node := range c.Nodes {
+				node.IsStoreBlocked = true
+			}
+			for range 2 {
+				owner, _ := c.GetRoles("room")
+				owner.Kill()
+				c.Loop.RunFor(5 * time.Second)
+			}
+			waitForMedia(t, c, time.Second, speakers)
+			checkSessionCount(t, speakers, 1)
+		})
+	}
+}
+
+func TestBlockedFirstStandbyOfThreeNodesMovesToTheSecondRankOnce(t *testing.T) {
+	c, speakers, blocked := startRoomWithBlockedStandby(t, 3, 0)
+	c.Loop.RunFor(15 * time.Second)
+	expectedSum := sumStandbyEpochs(c)
+	checkStandbysAreKept(t, c, blocked, 5*time.Minute)
+	checkStandbyRoomCount(t, blocked, 1)
+	if sum := sumStandbyEpochs(c); sum != expectedSum {
+		t.Errorf("the sum of the standbys' epochs is %d, expected %d as before", sum, expectedSum)
+	}
+	checkSessionCount(t, speakers, 1)
 }

@@ -188,6 +188,7 @@ func (n *Node) runMaintenance() {
 	default:
 		n.relocateRooms()
 		n.moveExcessRoom()
+		n.peers.replaceCutOffStandby()
 		n.peers.rebalance()
 	}
 }
