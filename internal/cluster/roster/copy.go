@@ -115,6 +115,10 @@ func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 	}
 	switch {
 	case c != nil && !c.Header.Precedes(delta.Header):
+		if delta.IsSnapshot && !delta.Header.Precedes(c.Header) {
+			// A lost Delta that had only Removals leaves no gap in the versions, so c may have this header without them.
+			c.Removals = mergeRemovals(c.Removals, delta.Removals)
+		}
 		return c
 	case delta.IsSnapshot:
 		c = &delta.NewSnapshot().Copy

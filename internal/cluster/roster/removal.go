@@ -39,8 +39,7 @@ func NewRemoval(identity string, token protocol.TokenPeriod, nowMillis int64) Re
 
 // StageRemoval adds removal to any earlier one with its Identity and RequestID. It removes no member.
 func (w *Writer) StageRemoval(removal Removal) {
-	earlier := w.getRemoval(removal)
-	removal.LastIssueMillis, removal.ExpiryMillis = max(removal.LastIssueMillis, earlier.LastIssueMillis), max(removal.ExpiryMillis, earlier.ExpiryMillis)
+	removal = removal.mergeTimes(w.getRemoval(removal))
 	w.stagedRemovals = append(w.stagedRemovals, removal)
 	w.stagedHeader.RemovalExpiryMillis = max(w.stagedHeader.RemovalExpiryMillis, removal.ExpiryMillis)
 	w.StageHeader()
@@ -107,6 +106,24 @@ func (h Header) HasActiveRemovals(wallTime time.Time) bool {
 }
 
 func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, other) == 0 }
+
+// mergeTimes returns the Removal that refuses what r or other does. Both have the same key, or other is zero.
+func (r Removal) mergeTimes(other Removal) Removal {
+	r.LastIssueMillis, r.ExpiryMillis = max(r.LastIssueMillis, other.LastIssueMillis), max(r.ExpiryMillis, other.ExpiryMillis)
+	return r
+}
+
+// mergeRemovals returns the union of left and right in identity order, and modifies neither.
+func mergeRemovals(left, right []Removal) (merged []Removal) {
+	for _, removal := range slices.SortedFunc(slices.Values(slices.Concat(left, right)), compareRemovals) {
+		if lastIndex := len(merged) - 1; lastIndex >= 0 && merged[lastIndex].hasSameKey(removal) {
+			merged[lastIndex] = removal.mergeTimes(merged[lastIndex])
+		} else {
+			merged = append(merged, removal)
+		}
+	}
+	return merged
+}
 
 func (r Removal) newPut(room string) store.Operation {
 	return schema.NewPut(r.getKey(room), r)

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,16 @@ func TestRemovalOutlastsLongTokens(t *testing.T) {
 	token := protocol.TokenPeriod{IssueMillis: dayMillis, ExpiryMillis: 366 * dayMillis}
 	if actual, expected := NewRemoval("ada", token, 11*dayMillis).ExpiryMillis, int64(376*dayMillis); actual != expected {
 		t.Fatalf("ExpiryMillis is %d, expected %d", actual, expected)
+	}
+}
+
+func TestSnapshotWithAnEqualHeaderOnlyAddsRemovals(t *testing.T) {
+	left := []Removal{{Identity: "ada", LastIssueMillis: 2, ExpiryMillis: 3}, {Identity: "grace"}}
+	right := []Removal{{Identity: "ada", LastIssueMillis: 1, ExpiryMillis: 4}, {Identity: "ada", RequestID: "1"}}
+	expected := []Removal{{Identity: "ada", LastIssueMillis: 2, ExpiryMillis: 4}, right[1], left[1]}
+	for _, pair := range [][2]Copy{{{Removals: left}, {Removals: right}}, {{Removals: right}, {Removals: left}}} {
+		if actual := pair[0].ApplyDelta(pair[1].NewSnapshot()).Removals; !slices.Equal(actual, expected) {
+			t.Fatalf("Removals is %+v, expected %+v", actual, expected)
+		}
 	}
 }

@@ -96,6 +96,9 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		n.markArchiveExcluded(key.Name, message.Standby)
 	case !message.IsSnapshot && message.Sequence != s.sequence+1:
 		ack.NeedsSnapshot = true
+	case !message.IsSnapshot && message.Roster != nil && n.archive.LacksState(message.Roster.Header):
+		// The delta does not continue the archived copy, which another holder has replaced.
+		ack.NeedsSnapshot = true
 	default:
 		s.applyReplication(message)
 		ack.DataIndex = s.data.getLastIndex()
