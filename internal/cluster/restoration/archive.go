@@ -95,7 +95,7 @@ func (a *Archive) LacksState(header roster.Header) bool {
 	return known == nil || known.Header.Precedes(header)
 }
 
-// PutScannedCopy takes a released room that was read from the store, and that holders keep. The node remains one of the room's own holders if it is.
+// PutScannedCopy takes a room that was read from the store, and that holders keep. The node remains one of the room's own holders if it is.
 func (a *Archive) PutScannedCopy(copied *roster.Copy, holders []roster.Grant) {
 	room := copied.Header.Room
 	if previous := a.copies[room]; a.LacksState(copied.Header) {

@@ -69,17 +69,16 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]in
 		isRecorded := removalExpiries[header.Room] <= header.RemovalExpiryMillis
 		if isRecorded || header.Owner.Address != "" {
 			delete(unrecorded, header.Room)
+			if n.needsScannedCopy(header, expiryClock) {
+				unarchived = append(unarchived, header)
+			}
 		}
 		switch {
 		case header.Owner.Address != "":
 			if n.loop.Now().Sub(header.WriteTime).Abs() > orphanAge {
 				n.adoptIfOrphaned(header)
 			}
-		case !isRecorded:
-		case header.HasActiveRemovals(expiryClock):
-			if n.archive.LacksState(header) {
-				unarchived = append(unarchived, header)
-			}
+		case !isRecorded, header.HasActiveRemovals(expiryClock):
 		case releases.observeHeader(header) >= roster.Retention:
 			expired = append(expired, header)
 		}

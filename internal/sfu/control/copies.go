@@ -128,7 +128,12 @@ func (n *Node) replenishCopies() {
 	n.copies.requestAcks()
 }
 
-// loadShare archives the released rooms with revocations in the node's share of the scan, from startBucket on.
+// needsScannedCopy reports whether the room of header has revocations, no role on a node that is known to run, and no current copy on this one.
+func (n *Node) needsScannedCopy(header roster.Header, expiryClock time.Time) bool {
+	return header.HasActiveRemovals(expiryClock) && !slices.ContainsFunc(header.ListHolders(), n.isRunning) && n.archive.LacksState(header)
+}
+
+// loadShare archives the rooms that need a scanned copy in the node's share of the scan, from startBucket on.
 // A node does so once after its start: if all holders have restarted, only the store has those rooms, and the scan takes a minute.
 func (n *Node) loadShare(startBucket int) {
 	retry := func() { n.loop.RunAfter(cleanupInterval, func() { n.loadShare(startBucket) }) }
@@ -147,7 +152,7 @@ func (n *Node) loadShare(startBucket int) {
 	roster.ListHeaders(n.store, start, end, func(headers []roster.Header, _ error) {
 		expiryClock := n.getExpiryClock().ToStandard()
 		n.loadEndedRooms(slices.DeleteFunc(headers, func(header roster.Header) bool {
-			return header.Owner.Address != "" || !header.HasActiveRemovals(expiryClock) || !n.archive.LacksState(header)
+			return !n.needsScannedCopy(header, expiryClock)
 		}), func() {
 			if n.store.hasRecentlyFailed() {
 				retry()
@@ -166,6 +171,10 @@ func (n *Node) loadEndedRooms(headers []roster.Header, done func()) {
 	}
 	roster.ReadCopy(n.loop, n.store, headers[0], func(stored roster.Copy, err error) {
 		if err == nil && stored.Header.Encoded == headers[0].Encoded {
+			if stored.Header.Owner.Address != "" {
+				// That owner may only be unreachable. Without Encoded, a restoration skips the epochs that it has granted since, as for a standby's copy.
+				stored.Header.Encoded = ""
+			}
 			n.store.RaiseFloor(stored.Header.GetFloor())
 			n.archive.PutScannedCopy(&stored, []roster.Grant{n.newGrant(0)})
 		}

@@ -77,11 +77,131 @@ func TestRevocationsHaveCopiesAlthoughANodeRestartsDuringItsFirstScan(t *testing
 }
 
 func TestRevocationsOfUnreleasedRoomsHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
-	expectedfailure.Mark(t, "a node loads no room whose header names an owner, even one that has crashed")
 	c := newClusterAfterRemovals(t, time.Second)
 	restartWithStore(c, c.Database.Clone())
 	c.Loop.RunFor(30 * time.Second)
 	checkRevocationsSurviveLossOfStore(t, c)
+}
+
+func TestRevocationsOfRoomsWithVanishedMembersHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
+	c := newClusterWithRevocations(t)
+	for _, member := range joinScannedRooms(c) {
+		member.IsOffline = true
+	}
+	restartWithStore(c, c.Database.Clone())
+	c.Loop.RunFor(30 * time.Second)
+	checkRevocationsSurviveLossOfStore(t, c)
+	c.WaitUntil(6*time.Minute, "every member has timed out", func() bool {
+		c.Loop.RunFor(time.Second)
+		return countScannedMembers(c) == 0
+	})
+}
+
+// joinScannedRooms adds one member to each room of newClusterAfterRemovals.
+func joinScannedRooms(c *cluster) (members []*client) {
+	for index := range scannedRoomCount {
+		members = append(members, c.NewClient(fmt.Sprint("ended-", index)).Start())
+	}
+	for _, member := range members {
+		c.WaitUntil(10*time.Second, "the member has joined", member.IsAttached)
+	}
+	return members
+}
+
+func countScannedMembers(c *cluster) (memberCount int) {
+	for index := range scannedRoomCount {
+		memberCount += len(c.ReadRoster(fmt.Sprint("ended-", index)).Members)
+	}
+	return memberCount
+}
+
+func TestScannedCopyRestoresNoMemberWhoHasLeftSince(t *testing.T) {
+	c := newClusterWithRevocations(t)
+	members := joinScannedRooms(c)
+	for _, member := range members {
+		member.IsOffline = true
+	}
+	c.AddNode()
+	c.AddNode()
+	restartWithStore(c, c.Database.Clone())
+	c.Loop.RunFor(10 * time.Second)
+	for _, member := range members {
+		member.IsOffline = false
+		member.Leave()
+	}
+	c.WaitUntil(20*time.Second, "every member has left", func() bool {
+		return !slices.ContainsFunc(members, func(member *client) bool { return !member.HasLeft })
+	})
+	checkRevocationsSurviveLossOfStore(t, c)
+	if memberCount := countScannedMembers(c); memberCount != 0 {
+		t.Fatalf("the restored rooms have %d members, expected 0", memberCount)
+	}
+}
+
+// newClusterAfterHoldersRestart restarts the holders of unreleased rooms with revocations, while a node without a copy keeps running.
+func newClusterAfterHoldersRestart(t *testing.T) *cluster {
+	t.Helper()
+	c := newClusterWithRevocations(t)
+	members := joinScannedRooms(c)
+	holders, scanner := addIsolatedNode(c)
+	c.Loop.RunFor(10 * time.Second)
+	for _, member := range members {
+		member.Leave()
+	}
+	c.Loop.RunFor(time.Second)
+	for _, holder := range holders {
+		holder.Kill()
+	}
+	for _, holder := range holders {
+		holder.Restart()
+	}
+	scanner.SetBlockedPeers()
+	return c
+}
+
+func TestScanLoadsTheRevocationsOfUnreleasedRoomsWhoseHoldersHaveCrashed(t *testing.T) {
+	c := newClusterAfterHoldersRestart(t)
+	c.Loop.RunFor(65 * time.Second)
+	checkRevocationsSurviveLossOfStore(t, c)
+}
+
+func TestRevocationsHaveCopiesSoonAfterTheirHoldersCrashWhileTheScanningNodeRuns(t *testing.T) {
+	expectedfailure.Mark(t, "a node that keeps running finds a room without a holder only in its scan, which takes a minute")
+	c := newClusterAfterHoldersRestart(t)
+	c.Loop.RunFor(15 * time.Second)
+	checkRevocationsSurviveLossOfStore(t, c)
+}
+
+func TestJoinsSurviveInAStandbyThatScannedWhileItReachedNoPeer(t *testing.T) {
+	for nodeIndex := range 3 {
+		t.Run(fmt.Sprint("node ", nodeIndex), func(t *testing.T) {
+			c := newClusterWithRevocations(t)
+			survivor, others := c.Nodes[nodeIndex], slices.Delete(slices.Clone(c.Nodes), nodeIndex, nodeIndex+1)
+			survivor.Restart()
+			// The node loads its share 5 s after its start, which is during the outage.
+			outageTime := c.Loop.Now().Add(4700 * time.Millisecond)
+			c.Loop.RunFor(2 * time.Second)
+			joinScannedRooms(c)
+			c.Loop.RunFor(outageTime.Sub(c.Loop.Now()))
+			survivor.RefusedPeers = others
+			for _, other := range others {
+				survivor.ResetConnection(other)
+			}
+			c.Loop.RunFor(10 * time.Millisecond)
+			joinScannedRooms(c)
+			c.Loop.RunFor(700 * time.Millisecond)
+			joinScannedRooms(c)
+			survivor.RefusedPeers = nil
+			c.Loop.RunFor(3 * time.Second)
+			for _, other := range others {
+				other.Kill()
+			}
+			checkRevocationsSurviveLossOfStore(t, c)
+			if actual, expected := countScannedMembers(c), 3*scannedRoomCount; actual != expected {
+				t.Fatalf("the restored rooms have %d members, expected %d", actual, expected)
+			}
+		})
+	}
 }
 
 func TestScanAdoptsEveryOrphanAlthoughANodeKeepsRestarting(t *testing.T) {
