@@ -1,4 +1,4 @@
-# A process that starts with a slow clock delays expiry (open)
+# A process that starts with a slow clock delays expiry (partly open)
 
 **Found by** an independent tester (a model), by reading the code. A developer reproduced it in virtual time.
 
@@ -7,7 +7,18 @@ By the code, revocations and the record of a possible rival, which causes 503s, 
 
 **Cause.** `getExpiryClock` is the earliest clock of a node and its gateways, and each ignores forward steps since its process started.
 
-**Why it is open.** A process cannot tell a correction from a wrong forward step, and following a wrong one deletes revocations for good; `TestRemovalSurvivesForwardStepOfNodeClocks` requires that it does not.
-Counting only recent cancellations towards the limit would leave the stored ones without a bound. Neither was implemented. The present error is a refusal, not a wrong answer.
+**Fix of the refusal.** The limits of 64 and 1,024 count the cancellations of the last 10 minutes by the owner's wall clock, which also dates them. Expiry and deletion still follow the expiry clock, so nothing expires earlier.
+The stored ones are bounded at four times those limits. That covers a clock that is 30 minutes slow at the highest permitted rate, and a slower one at a lower rate.
 
-**Test.** `TestCancellationsExpireAfterAGatewayHasStartedWithASlowClock`, an expected failure.
+**Cost.** With a wrong clock, a room stores and replicates up to 4,096 cancellations instead of 1,024.
+
+**Still open.** Expiry itself is as late as before, and a cancellation beyond that bound is `rate-limited`. The error is a refusal, not a wrong answer.
+
+| Rejected without a run | Why |
+|---|---|
+| Following forward steps | A process cannot tell a correction from a wrong step, and a wrong one deletes revocations for good. `TestRemovalSurvivesForwardStepOfNodeClocks` forbids it. |
+| Expiry once the node and any one gateway agree | Both can run on one host with a fast clock |
+| Dating a cancellation by the expiry clock | It expires early when the slow process restarts |
+| Expiry by the room's own clock | It needs a stored field, and that clock stops while the room has no owner |
+
+**Tests.** `TestCancellationsExpireAfterAGatewayHasStartedWithASlowClock` and `TestCancellationsAreKeptAndBoundedWhileTheExpiryClockIsStopped`. `TestCancellationIsDeletedAfterAGatewayHasStartedWithASlowClock` is an expected failure.

@@ -164,7 +164,6 @@ func TestCancellationInAnEmptyRoomSurvivesLossOfItsOwnerAndTheStore(t *testing.T
 }
 
 func TestCancellationsExpireAfterAGatewayHasStartedWithASlowClock(t *testing.T) {
-	expectedfailure.Mark(t, "the expiry clock ignores the correction of a clock after the start of its process")
 	c := controltest.New(t, controltest.Options{})
 	c.Gateways[1].StepClock(-time.Hour)
 	c.Gateways[1].Restart()
@@ -175,4 +174,19 @@ func TestCancellationsExpireAfterAGatewayHasStartedWithASlowClock(t *testing.T) 
 	}
 	c.Loop.RunFor(roster.Retention + time.Minute)
 	checkFirstErrorCode(t, c, newCancellation(newJoin(c, "ada", "later")), protocol.ErrorLeft)
+}
+
+func TestCancellationIsDeletedAfterAGatewayHasStartedWithASlowClock(t *testing.T) {
+	expectedfailure.Mark(t, "the expiry clock ignores the correction of a clock after the start of its process")
+	c := controltest.New(t, controltest.Options{})
+	c.Gateways[1].StepClock(-time.Hour)
+	c.Gateways[1].Restart()
+	c.Loop.RunFor(5 * time.Second)
+	c.Gateways[1].StepClock(time.Hour)
+	emptyKeyCount := c.Database.GetKeyCount()
+	checkFirstErrorCode(t, c, newCancellation(newJoin(c, "ada", "cancelled")), protocol.ErrorLeft)
+	c.Loop.RunFor(2*roster.Retention + 3*time.Minute)
+	if actual := c.Database.GetKeyCount(); actual != emptyKeyCount+1 {
+		t.Fatalf("the store has %d keys, expected the initial %d and the floor of the deleted room", actual, emptyKeyCount)
+	}
 }

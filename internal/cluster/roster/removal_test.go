@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -64,6 +65,27 @@ func TestSnapshotWithAnEqualHeaderOnlyAddsRemovals(t *testing.T) {
 	for _, pair := range [][2]Copy{{{Removals: left}, {Removals: right}}, {{Removals: right}, {Removals: left}}} {
 		if actual := pair[0].ApplyDelta(pair[1].NewSnapshot()).Removals; !slices.Equal(actual, expected) {
 			t.Fatalf("Removals is %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+func TestCancellationsAreKeptAndBoundedWhileTheExpiryClockIsStopped(t *testing.T) {
+	for identityCount, limit := range map[int]int{1: MaxIdentityCancellations, 100: MaxRoomCancellations} {
+		s := newUnreliableStore(1)
+		writer := s.claimRoom(t)
+		writer.GetExpiryClock = func() eventloop.Time { return 0 }
+		for periodIndex, expected := range []int{limit, limit, limit, limit, 0} {
+			stagedCount := 0
+			for stagedCount <= limit && writer.StageCancellation(fmt.Sprint(stagedCount%identityCount), fmt.Sprint(periodIndex, "/", stagedCount)) {
+				stagedCount++
+			}
+			if stagedCount != expected {
+				t.Fatalf("%d identities staged %d cancellations in period %d, expected %d", identityCount, stagedCount, periodIndex, expected)
+			}
+			s.loop.RunFor(Retention + time.Second)
+		}
+		if !writer.IsJoinCancelled("0", "0/0") {
+			t.Fatal("the first cancellation has expired before the expiry clock reached its ExpiryMillis")
 		}
 	}
 }
