@@ -8,7 +8,6 @@
 
 **Fix.** `commitCancellation` replicates the intent first if the join has a committed member. The new owner's claim loads the stored roster, so rosters did not diverge before either.
 
-**Cost.** Such a cancellation takes one more round trip between nodes, and waits for the grant of a silent standby, as a leave does. If the owner fails in that time and the client has gone, the member times out.
-A reviewer (a model) measured 33 s with real processes, against 0.02 s before. No repair was tried. `TestNewOwnerCompletesACancellationThatAwaitedAHungStandby` is the expected failure.
+**Cost.** Such a cancellation takes one more round trip between nodes, and waits for the grant of a silent standby, as a leave does. A crash of the owner in that time [lost the cancellation](bug-cancellation-lost-while-awaiting-standby.md).
 
 **Test.** `TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedCancellation`.

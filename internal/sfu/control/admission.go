@@ -47,8 +47,11 @@ func (a *attachment) cancelJoin() {
 // commitCancellation calls done with nil once no attempt of the join with identity and requestID has a member, or can add one.
 func (r *room) commitCancellation(identity, requestID string, done func(*protocol.Error)) {
 	cancelled := r.members.Get(r.writer.Staged.FindRequest(identity, requestID))
-	if cancelled != nil && !cancelled.replicateLeaveIntent(func() { r.commitCancellation(identity, requestID, done) }) {
-		return
+	if cancelled != nil {
+		cancelled.markLeaving()
+		if !cancelled.replicateLeaveIntent(func() { r.commitCancellation(identity, requestID, done) }) {
+			return
+		}
 	}
 	if !r.writer.StageCancellation(identity, requestID) {
 		done(&protocol.Error{Code: protocol.ErrorRateLimited, IsFatal: true, RetryAfterMillis: roster.Retention.Milliseconds(), Message: fmt.Sprintf(

@@ -7,7 +7,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/controltest"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -89,7 +88,6 @@ func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedCancellation(t *tes
 }
 
 func TestNewOwnerCompletesACancellationThatAwaitedAHungStandby(t *testing.T) {
-	expectedfailure.Mark(t, "a cancellation replicates HasLeaveIntent but not IsLeaving, so the new owner waits for the member's timeout")
 	c := controltest.New(t, controltest.Options{})
 	clients := startMixedRoom(c, 2)
 	observer, leaving := clients[0], clients[len(clients)-1]

@@ -115,6 +115,12 @@ func (m *member) markChanged(isUrgent bool) {
 	}
 }
 
+// markLeaving replicates the member's request to leave, so that a later owner completes it if the client has gone.
+func (m *member) markLeaving() {
+	m.state.IsLeaving = true
+	m.markChanged(true)
+}
+
 // send drops message if the member is detached; bindAttachment repeats what still matters.
 func (m *member) send(message protocol.ServerMessage) {
 	if m.attachment != nil {
@@ -145,8 +151,7 @@ func (m *member) handleRequest(message *protocol.ClientMessage) {
 	case message.Update != nil:
 		m.handleUpdate(*message.Update)
 	case message.Leave != nil:
-		m.state.IsLeaving = true
-		m.markChanged(true)
+		m.markLeaving()
 		m.endSession()
 		m.runAfterOwnData(func() { r.runAfterLoad(m.stageRequestedLeave) })
 	case message.Sync != nil:
