@@ -1,8 +1,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setImmediate as runPendingTasks } from 'node:timers/promises';
 import { Devices } from '../../web/meeting/devices.js';
 import { findReachableAddress, importDisabledSources, listEnabledSources } from '../../web/meeting/link.js';
 import { Room } from '../../web/sdk/index.js';
+import { FakeAudioOutputs } from './fake-audio-outputs.js';
 import './fake-browser.js';
 
 class FakeElement {
@@ -82,4 +84,61 @@ test('a choice lasts for the page if the browser blocks site data', () => {
   });
   importDisabledSources();
   assert.deepEqual(listEnabledSources(), ['camera']);
+});
+
+class FakeOption {
+  /** @param {[text: string, value: string, defaultSelected: boolean, selected: boolean]} parameters */
+  constructor(...parameters) {
+    this.text = parameters[0];
+    this.selected = parameters[3];
+  }
+}
+
+class FakeSpeakerMenu {
+  dataset = { kind: 'audiooutput' };
+  /** @type {FakeOption[]} */
+  options = [];
+  replaceChildren = (/** @type {FakeOption[]} */ ...options) => (this.options = options);
+  append = (/** @type {FakeOption} */ option) => this.options.push(option);
+  getSelectedText = () => (this.options.find(({ selected }) => selected) ?? this.options[0]).text;
+}
+
+/** @param {string[]} deviceIds The output devices at page load. The saved choice is `headset`. */
+async function openSpeakerMenu(deviceIds) {
+  installPage(`${LINK}&microphone=off&camera=off`);
+  importDisabledSources();
+  localStorage.setItem('audiooutput', 'headset');
+  const outputs = Object.assign(new FakeAudioOutputs(), { deviceIds });
+  const menu = new FakeSpeakerMenu();
+  Object.assign(globalThis, { Option: FakeOption });
+  Object.assign(document, {
+    querySelectorAll: (/** @type {string} */ selector) => (selector === 'select' ? [menu] : []),
+  });
+  /** @type {string[]} */
+  const notices = [];
+  const room = new Room();
+  await new Devices(room, (notice) => notices.push(notice)).restoreChoices();
+  await runPendingTasks();
+  return { outputs, menu, notices, room };
+}
+
+test('the page reports an unplugged speaker until startAudio selects the default one', async () => {
+  const { outputs, menu, notices, room } = await openSpeakerMenu(['built-in', 'headset']);
+  assert.equal(menu.getSelectedText(), 'headset');
+  await outputs.changeDevices(['built-in']);
+  assert.equal(menu.getSelectedText(), 'Disconnected');
+  assert.match(notices[0], /speaker was disconnected/);
+  assert.equal(room.canPlayAudio, false);
+
+  room.startAudio();
+  await runPendingTasks();
+  assert.equal(menu.getSelectedText(), 'built-in');
+  assert.deepEqual(notices.slice(1), ['']);
+  assert.equal(room.canPlayAudio, true);
+});
+
+test('the menu does not select a saved speaker that is connected later and is not in use', async () => {
+  const { outputs, menu } = await openSpeakerMenu(['built-in']);
+  await outputs.changeDevices(['built-in', 'headset']);
+  assert.equal(menu.getSelectedText(), 'built-in');
 });

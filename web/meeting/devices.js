@@ -9,6 +9,7 @@ import { getPreference, setPreference } from './preferences.js';
 const SOURCES_BY_KIND = { audioinput: 'microphone', videoinput: 'camera' };
 /** @type {Partial<Record<Source, string>>} */
 const KINDS_BY_SOURCE = { microphone: 'audioinput', camera: 'videoinput' };
+const UNPLUGGED_SPEAKER_MESSAGE = 'Your speaker was disconnected. Connect it again, or choose another in the settings.';
 
 /** The device menus and the microphone, camera and screen buttons. Choices are kept for this browser. */
 export class Devices {
@@ -24,6 +25,7 @@ export class Devices {
   #startingRequests = new Map();
   /**
    * Why a source, or `audiooutput`, is not as the user has asked, until the next request for it.
+   * The key `speaker` is present while the output device is unplugged.
    * @type {Map<string, string>}
    */
   #problems = new Map();
@@ -56,6 +58,7 @@ export class Devices {
     room
       .on('localTrackChanged', (source, track) => this.#handleTrackChange(source, track?.mediaStreamTrack))
       .on('mutedByServer', (source) => this.#handleMute(source))
+      .on('audioPlaybackChanged', () => this.#render())
       .on('connectionStateChanged', () => {
         this.#hasStartedJoin = true;
         void this.#render();
@@ -121,6 +124,7 @@ export class Devices {
     await this.#room
       .setAudioOutputDevice(deviceId)
       .catch(({ message }) => this.#reportProblem(kind, `The speaker cannot be used: ${message}`));
+    void this.#render();
   }
 
   /**
@@ -185,13 +189,30 @@ export class Devices {
       const kind = menu.dataset.kind ?? '';
       const devices = await listDevices(kind);
       const source = SOURCES_BY_KIND[kind];
-      const selectedId =
-        (source && tracks.get(source)?.mediaStreamTrack?.getSettings().deviceId) ?? getPreference(kind);
+      const selectedId = source
+        ? (tracks.get(source)?.mediaStreamTrack?.getSettings().deviceId ?? getPreference(kind))
+        : this.#room.audioOutputDeviceId;
       menu.replaceChildren(
         ...devices.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === selectedId)),
       );
       menu.parentElement?.toggleAttribute('hidden', devices.length === 0);
+      if (!source) this.#renderUnpluggedSpeaker(menu, devices);
     }
+  }
+
+  /**
+   * @param {HTMLSelectElement} menu
+   * @param {MediaDeviceInfo[]} devices The output devices in `menu`.
+   */
+  #renderUnpluggedSpeaker(menu, devices) {
+    const { audioOutputDeviceId: outputId, canPlayAudio } = this.#room;
+    if (canPlayAudio || !outputId || devices.some(({ deviceId }) => deviceId === outputId)) {
+      this.#clearProblem('speaker');
+      return;
+    }
+    // Without this option the menu selects its first device, and choosing that device fires no `change`.
+    menu.append(Object.assign(new Option('Disconnected', outputId, false, true), { disabled: true }));
+    if (!this.#problems.has('speaker')) this.#reportProblem('speaker', UNPLUGGED_SPEAKER_MESSAGE);
   }
 }
 

@@ -106,9 +106,14 @@ export class Room extends Emitter {
     return this.#members.participants;
   }
 
-  /** False while the browser blocks audio until `startAudio` is called from a user gesture. */
+  /** False while the browser blocks audio or the chosen output device is unplugged. See `startAudio`. */
   get canPlayAudio() {
     return this.#audio.canPlay;
+  }
+
+  /** The device that audio is sent to, or the empty string for the default device. */
+  get audioOutputDeviceId() {
+    return this.#audio.outputDeviceId;
   }
 
   /**
@@ -207,8 +212,12 @@ export class Room extends Emitter {
     if (recipientIds?.length !== 0) await this.#membership.data.sendData({ text, topic, to: recipientIds });
   }
 
-  /** Starts audio and video that the browser's autoplay policy has blocked. Call it from a user gesture. */
+  /**
+   * Starts audio and video that the browser's autoplay policy has blocked, and replaces an unplugged output device
+   * with the default one. Call it from a user gesture.
+   */
   startAudio() {
+    this.#audio.replaceUnpluggedDevice();
     this.#audio.startPlayback();
     for (const { videoTracks } of this.remoteParticipants.values())
       videoTracks.forEach((track) => track.startPlayback());
