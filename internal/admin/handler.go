@@ -6,6 +6,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/monitoring"
 	"github.com/curvato/steadycall/internal/role"
+	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -29,14 +31,14 @@ const (
 
 var statusCodes = map[protocol.ErrorCode]int{protocol.ErrorBadRequest: http.StatusBadRequest, protocol.ErrorNotFound: http.StatusNotFound}
 
-// NewHandler returns the handler of APIPath, for a core that runs on runner.
-func NewHandler(core *gateway.Gateway, runner *eventloop.Runner, keyring *protocol.Keyring, logger *slog.Logger) http.Handler {
+// NewHandler returns the handler of APIPath, for a core that runs on runner until ctx ends. Its server must use tcp.AttachConn.
+func NewHandler(ctx context.Context, core *gateway.Gateway, runner *eventloop.Runner, keyring *protocol.Keyring, logger *slog.Logger) http.Handler {
 	routes := http.NewServeMux()
 	for name, operation := range operations {
 		routes.HandleFunc(operation.method+" "+APIPath+name, func(writer http.ResponseWriter, request *http.Request) {
-			body, err := operation.run(request, core, runner)
+			body, err := operation.run(ctx, request, core, runner)
 			if operation.method == http.MethodPost {
-				logger.Info("server API request", "operation", name, "query", request.URL.RawQuery, "subject", monitoring.GetAdminSubject(request), "succeeded", err == nil)
+				logRequest(logger, name, request, err)
 			}
 			if err != nil {
 				monitoring.WriteJSON(writer, cmp.Or(statusCodes[err.Code], http.StatusServiceUnavailable), err)
@@ -47,6 +49,14 @@ func NewHandler(core *gateway.Gateway, runner *eventloop.Runner, keyring *protoc
 	}
 	routes.HandleFunc(APIPath, refuseRequest)
 	return monitoring.RequireAdminToken(keyring, routes)
+}
+
+func logRequest(logger *slog.Logger, name string, request *http.Request, err *protocol.Error) {
+	attributes := []any{"operation", name, "query", request.URL.RawQuery, "subject", monitoring.GetAdminSubject(request), "succeeded", err == nil}
+	if err != nil {
+		attributes = append(attributes, "error", err.Error())
+	}
+	logger.Info("server API request", attributes...)
 }
 
 // refuseRequest answers a request whose method and path match no operation.
@@ -61,7 +71,7 @@ func refuseRequest(writer http.ResponseWriter, request *http.Request) {
 	monitoring.WriteJSON(writer, http.StatusNotFound, protocol.Error{Code: protocol.ErrorNotFound, Message: message})
 }
 
-func (o operation) run(request *http.Request, core *gateway.Gateway, runner *eventloop.Runner) (any, *protocol.Error) {
+func (o operation) run(ctx context.Context, request *http.Request, core *gateway.Gateway, runner *eventloop.Runner) (any, *protocol.Error) {
 	values, refusal := o.parseQuery(request.URL.RawQuery)
 	if refusal != nil {
 		return nil, refusal
@@ -70,8 +80,24 @@ func (o operation) run(request *http.Request, core *gateway.Gateway, runner *eve
 		body any
 		err  *protocol.Error
 	}
-	result, err := role.CallLoop(request.Context(), runner, func(done func(outcome)) {
-		o.start(core, values, func(body any, err *protocol.Error) { done(outcome{body, err}) })
+	// net/http cancels the request's context asynchronously, and not at all while a body is unread, so the socket decides.
+	connection := tcp.GetAttachedConn(request.Context())
+	checkClient := func() *protocol.Error {
+		if connection.HasEnded() {
+			return protocol.NewUnavailableError("the client has closed its connection, so the request was not started")
+		}
+		return nil
+	}
+	// The handler of a POST outlasts its client, in order to log the outcome.
+	if o.method != http.MethodPost {
+		ctx = request.Context()
+	}
+	result, err := role.CallLoop(ctx, runner, func(done func(outcome)) {
+		if err := checkClient(); err != nil {
+			done(outcome{err: err})
+			return
+		}
+		o.start(core, values, checkClient, func(body any, err *protocol.Error) { done(outcome{body, err}) })
 	})
 	if err != nil {
 		return nil, &protocol.Error{Code: protocol.ErrorUnavailable, Message: err.Error()}

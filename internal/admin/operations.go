@@ -45,37 +45,45 @@ func forwardTo[Body any](done reply) func(Body, *protocol.Error) {
 }
 
 // operation is one endpoint. start runs on the gateway's loop, with the values of parameters in order.
+// checkClient fails once the request's client has disconnected.
 type operation struct {
 	method     string
 	parameters []string
-	start      func(core *gateway.Gateway, values []string, done reply)
+	start      func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply)
+}
+
+// newReadOperation returns an operation that has no effect.
+func newReadOperation(parameters []string, start func(core *gateway.Gateway, values []string, done reply)) operation {
+	return operation{http.MethodGet, parameters, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
+		start(core, values, done)
+	}}
 }
 
 var operations = map[string]operation{
-	"nodes":     {http.MethodGet, nil, listNodes},
-	"takeovers": {http.MethodGet, nil, listTakeovers},
-	"rooms": {http.MethodGet, nil, func(core *gateway.Gateway, _ []string, done reply) {
+	"nodes":     newReadOperation(nil, listNodes),
+	"takeovers": newReadOperation(nil, listTakeovers),
+	"rooms": newReadOperation(nil, func(core *gateway.Gateway, _ []string, done reply) {
 		core.ListRooms(forwardTo[[]gateway.RoomSummary](done))
-	}},
-	"members": {http.MethodGet, []string{"room"}, func(core *gateway.Gateway, values []string, done reply) {
+	}),
+	"members": newReadOperation([]string{"room"}, func(core *gateway.Gateway, values []string, done reply) {
 		core.ReadRoster(values[0], func(committed roster.Committed, err *protocol.Error) {
 			if err == nil && len(committed.Members)+len(committed.Changes) == 0 {
 				err = &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("room %q has no members and no recent changes", values[0])}
 			}
 			done(Roster{committed.Version, committed.Members, committed.Changes}, err)
 		})
-	}},
-	"quality": {http.MethodGet, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
+	}),
+	"quality": newReadOperation([]string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
 		core.GetMemberStats(values[0], values[1], func(stats wire.MemberStats, err *protocol.Error) { done(describeQuality(stats), err) })
-	}},
+	}),
 	"mute": {http.MethodPost, []string{"room", "identity", "sources"}, muteMember},
-	"remove": {http.MethodPost, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
-		core.RemoveMember(values[0], values[1], done.sendConfirmation)
+	"remove": {http.MethodPost, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
+		core.RemoveMember(values[0], values[1], done.sendConfirmation, checkClient)
 	}},
-	"end": {http.MethodPost, []string{"room"}, func(core *gateway.Gateway, values []string, done reply) {
-		core.EndRoom(values[0], done.sendConfirmation)
+	"end": {http.MethodPost, []string{"room"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
+		core.EndRoom(values[0], done.sendConfirmation, checkClient)
 	}},
-	"drain": {http.MethodPost, []string{"node"}, func(core *gateway.Gateway, values []string, done reply) {
+	"drain": {http.MethodPost, []string{"node"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
 		core.DrainNode(values[0], done.sendConfirmation)
 	}},
 }
@@ -93,7 +101,7 @@ func listNodes(core *gateway.Gateway, _ []string, done reply) {
 	})
 }
 
-func muteMember(core *gateway.Gateway, values []string, done reply) {
+func muteMember(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
 	var sources protocol.Publishing
 	for name := range strings.SplitSeq(values[2], ",") {
 		source := map[string]*bool{"microphone": &sources.Microphone, "camera": &sources.Camera, "screen": &sources.Screen}[strings.ToLower(strings.TrimSpace(name))]
@@ -103,7 +111,7 @@ func muteMember(core *gateway.Gateway, values []string, done reply) {
 		}
 		*source = true
 	}
-	core.MuteMember(values[0], values[1], sources, done.sendConfirmation)
+	core.MuteMember(values[0], values[1], sources, done.sendConfirmation, checkClient)
 }
 
 // listTakeovers merges the takeovers of the nodes that are up, newest first.

@@ -62,14 +62,28 @@ func (g *Gateway) ListMembers(room string, done func([]protocol.Member, *protoco
 	})
 }
 
+// Precondition runs on the loop after a request's roster read, which fixes what the request applies to. An error
+// ends the request without an effect. Otherwise it runs to its end, since a new owner may have to complete it.
+type Precondition func() *protocol.Error
+
+// readRosterAndCheck is ReadRoster, which then fails with the first error of preconditions.
+func (g *Gateway) readRosterAndCheck(room string, preconditions []Precondition, done rosterCallback) {
+	g.ReadRoster(room, func(committed roster.Committed, err *protocol.Error) {
+		for _, check := range preconditions {
+			err = cmp.Or(err, check())
+		}
+		done(committed, err)
+	})
+}
+
 // MuteMember turns off the given sources of a member, who may turn them on again.
-func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing, done func(*protocol.Error)) {
-	g.callForMember(wire.AdminRequest{Action: wire.AdminMute, Room: room, Sources: sources}, identity, keepError(done))
+func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing, done func(*protocol.Error), preconditions ...Precondition) {
+	g.callForMember(wire.AdminRequest{Action: wire.AdminMute, Room: room, Sources: sources}, identity, keepError(done), preconditions...)
 }
 
 // RemoveMember commits a member's leave, and revokes the identity's earlier tokens. Once it is done, no takeover can send media to the member.
-func (g *Gateway) RemoveMember(room, identity string, done func(*protocol.Error)) {
-	g.callForMember(wire.AdminRequest{Action: wire.AdminRemove, Room: room}, identity, keepError(done))
+func (g *Gateway) RemoveMember(room, identity string, done func(*protocol.Error), preconditions ...Precondition) {
+	g.callForMember(wire.AdminRequest{Action: wire.AdminRemove, Room: room}, identity, keepError(done), preconditions...)
 }
 
 // GetMemberStats explains the connection and quality of a member.
@@ -80,9 +94,9 @@ func (g *Gateway) GetMemberStats(room, identity string, done func(wire.MemberSta
 }
 
 // EndRoom removes every member of room.
-func (g *Gateway) EndRoom(room string, done func(*protocol.Error)) {
+func (g *Gateway) EndRoom(room string, done func(*protocol.Error), preconditions ...Precondition) {
 	request := wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}
-	g.ReadRoster(room, func(committed roster.Committed, err *protocol.Error) {
+	g.readRosterAndCheck(room, preconditions, func(committed roster.Committed, err *protocol.Error) {
 		switch {
 		case err != nil:
 			done(err)
@@ -167,9 +181,9 @@ func newNotFound(format string, arguments ...any) *protocol.Error {
 }
 
 // callForMember resolves identity to an ID, and sets the WallTime and RosterVersion that make request idempotent.
-func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done func(wire.AdminReply)) {
+func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done func(wire.AdminReply), preconditions ...Precondition) {
 	request.Identity, request.WallTime = identity, g.loop.GetWallTime()
-	g.ReadRoster(request.Room, func(committed roster.Committed, err *protocol.Error) {
+	g.readRosterAndCheck(request.Room, preconditions, func(committed roster.Committed, err *protocol.Error) {
 		switch index := slices.IndexFunc(committed.Members, func(member protocol.Member) bool { return member.Identity == identity }); {
 		case err != nil:
 			done(wire.AdminReply{Error: err})

@@ -49,7 +49,7 @@ func Run(ctx context.Context, process *role.Process) error {
 	routes := http.NewServeMux()
 	routes.Handle("/", pages)
 	routes.Handle("GET "+admin.PagePath, pages) // This pattern also redirects the path without its trailing slash.
-	routes.Handle(admin.APIPath, admin.NewHandler(core, peer.Runner, process.Keyring, process.Logger))
+	routes.Handle(admin.APIPath, admin.NewHandler(ctx, core, peer.Runner, process.Keyring, process.Logger))
 	routes.Handle("GET "+protocol.SignallingPath, &signallingHandler{
 		ctx:  ctx,
 		post: peer.Runner.Post,

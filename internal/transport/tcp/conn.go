@@ -3,11 +3,14 @@ package tcp
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/curvato/steadycall/internal/nameserver"
 )
@@ -58,6 +61,20 @@ func newConn(connection net.Conn) *Conn {
 
 // CloseWrite lets an HTTP server deliver a response before it closes a connection with unread input.
 func (c *Conn) CloseWrite() error { return c.socket.CloseWrite() }
+
+// HasEnded reports whether the connection is closed, or the kernel has the peer's FIN or reset, even behind unread input. It does not block.
+func (c *Conn) HasEnded() (hasEnded bool) {
+	err := c.raw.Control(func(descriptor uintptr) {
+		descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: peerClosedEvent}}
+		for {
+			if _, err := unix.Poll(descriptors, 0); !errors.Is(err, unix.EINTR) {
+				break
+			}
+		}
+		hasEnded = descriptors[0].Revents != 0
+	})
+	return hasEnded || err != nil
+}
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (byteCount int, err error) {
