@@ -35,16 +35,45 @@ func checkOutages(run *checker.Run, subjects []*checker.Subject) error {
 // findUncheckedOutage returns an outage on a working link that no fault explains, or that lasts until the run ends.
 func findUncheckedOutage(subject *checker.Subject, faults []checker.Fault) (outage checker.Span, isFound bool) {
 	record := subject.Record
+	wait := getFirstPacketWait(subject)
+	if wait.GetDuration() > maxRejoinDuration && !hasSlowLink(subject, wait) && subtractFaults(wait, faults).GetDuration() > maxRejoinDuration {
+		return wait, true
+	}
 	for _, outage := range append(listOutages(record), subject.ListSpeechOutages(faults)...) {
 		path, hasPath := subject.FindPath(outage.Start)
-		// A rejoin can start just after the slow period that has caused it.
-		slow := subject.SlowDown.Unite(subject.SlowUp).Clip(checker.Span{Start: outage.Start - maxSilence, End: outage.End})
 		isUnresolved := outage.End == record.EndAt && record.History.LeaveRequestAt == scenario.Forever
-		if hasPath && slow.GetDuration() == 0 && (isUnresolved || !isExplained(subject, checker.Path{At: outage.Start, Address: path.Address}, outage.End, faults)) {
+		if hasPath && !hasSlowLink(subject, outage) && (isUnresolved || !isExplained(subject, checker.Path{At: outage.Start, Address: path.Address}, outage.End, faults)) {
 			return outage, true
 		}
 	}
 	return checker.Span{}, false
+}
+
+// getFirstPacketWait returns the span from the admission of a participant with media until its first packet or its end.
+// It includes the ICE and DTLS handshakes, as a rejoin does.
+func getFirstPacketWait(subject *checker.Subject) checker.Span {
+	switch record := subject.Record; {
+	case !subject.IsAdmitted() || subject.Room.IsSignallingOnly:
+	case record.LastPacketAt == 0:
+		return checker.Span{Start: record.History.JoinAckAt, End: record.EndAt}
+	case len(record.Paths) > 0:
+		return checker.Span{Start: record.History.JoinAckAt, End: min(record.Paths[0].At, record.EndAt)}
+	}
+	return checker.Span{}
+}
+
+// hasSlowLink includes maxSilence before outage, because a rejoin can start just after the slow period that has caused it.
+func hasSlowLink(subject *checker.Subject, outage checker.Span) bool {
+	return subject.SlowDown.Unite(subject.SlowUp).Clip(checker.Span{Start: outage.Start - maxSilence, End: outage.End}).GetDuration() > 0
+}
+
+// subtractFaults returns wait without the Aftermath of every fault's start, since a participant's node is unknown until its first packet.
+func subtractFaults(wait checker.Span, faults []checker.Fault) (remaining checker.Spans) {
+	remaining.Add(wait)
+	for _, fault := range faults {
+		remaining = remaining.Subtract(checker.Spans{{Start: fault.At, End: fault.At + checker.Aftermath}})
+	}
+	return remaining
 }
 
 func listOutages(record *checker.Record) []checker.Span {
