@@ -183,3 +183,24 @@ func TestFailoverGapsAreRaw(t *testing.T) {
 		t.Errorf("expected one failover with gaps 500ms and 4s, actual %+v", failovers)
 	}
 }
+
+func TestRejoinClockStopsOnlyForAFaultOfASoleProcess(t *testing.T) {
+	for _, test := range []struct {
+		cluster     scenario.Cluster
+		processName string
+		isViolation bool
+	}{
+		{scenario.Cluster{SFUNodes: 1, Gateways: 2}, "sfu-1", false},
+		{scenario.Cluster{SFUNodes: 3, Gateways: 1}, "gateway-1", false},
+		{scenario.Cluster{SFUNodes: 3, Gateways: 1}, "sfu-1", true},
+		{scenario.Cluster{SFUNodes: 1, Gateways: 1}, ownerAddress.String(), true},
+	} {
+		run := newFailoverRun()
+		run.Plan.Scenario.Cluster, run.Faults[0].Nodes = test.cluster, []string{test.processName}
+		run.Records[0].AudioArrivals = buildArrivals(11 * second)
+		run.addRejoin(faultAt + second)
+		if err := run.checkRejoinGap(run.Check().Subjects[0], &run.Faults[0], excuseLink); (err != nil) != test.isViolation {
+			t.Errorf("%+v: actual error %v", test, err)
+		}
+	}
+}

@@ -25,6 +25,12 @@ func (s *Subject) findRejoinTime(at time.Duration) time.Duration {
 	return scenario.Forever
 }
 
+// hasHitSoleProcess reports whether fault hit the only node or the only gateway of a cluster that the run has started.
+func (r *Run) hasHitSoleProcess(fault *Fault) bool {
+	cluster := r.Plan.Scenario.Cluster
+	return cluster.SFUNodes == 1 && len(fault.ListProcesses("sfu")) > 0 || cluster.Gateways == 1 && len(fault.ListProcesses("gateway")) > 0
+}
+
 // checkRejoinGap applies maxRejoinGap to the time in which at most one process has failed. The
 // records do not show whether a healthy node and gateway are reachable while several have.
 func (r *Run) checkRejoinGap(subject *Subject, fault *Fault, excuse senderExcuse) error {
@@ -38,7 +44,7 @@ func (r *Run) checkRejoinGap(subject *Subject, fault *Fault, excuse senderExcuse
 	missing := audio.clock.Unite(video.clock)
 	for _, other := range r.Faults {
 		span := Span{other.At, min(other.RecoverAt, scenario.Forever-startupPeriod) + startupPeriod}
-		if len(other.Nodes) > 1 || min(r.Plan.Scenario.Cluster.SFUNodes, r.Plan.Scenario.Cluster.Gateways) < 2 {
+		if len(other.Nodes) > 1 || r.hasHitSoleProcess(&other) {
 			outages.Add(span)
 		}
 		outages = outages.Unite(failed.Clip(span))

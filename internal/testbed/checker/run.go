@@ -3,6 +3,7 @@ package checker
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -40,6 +41,11 @@ type Fault struct {
 
 // IsDrain reports whether the fault is a planned move and not a failure.
 func (f *Fault) IsDrain() bool { return f.Action == string(scenario.ActionDrain) }
+
+// ListProcesses returns the names of the processes of role that the fault hit. A fault of an existing cluster names none.
+func (f *Fault) ListProcesses(role string) []string {
+	return slices.DeleteFunc(slices.Clone(f.Nodes), func(name string) bool { return !strings.HasPrefix(name, role+"-") })
+}
 
 // HasHit reports whether the fault hit the forwarding node that subject reaches at address.
 func (f *Fault) HasHit(subject *Subject, address netip.AddrPort) bool {

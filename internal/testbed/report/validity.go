@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -91,8 +90,8 @@ func findJoinOutages(run *checker.Run) (outages checker.Spans) {
 func countFailedProcesses(faults []checker.Fault, role string, at time.Duration) (count int, recoverAt time.Duration) {
 	names := map[string]bool{}
 	for _, fault := range faults {
-		for _, name := range fault.Nodes {
-			if fault.At <= at && at < fault.RecoverAt && strings.HasPrefix(name, role+"-") {
+		for _, name := range fault.ListProcesses(role) {
+			if fault.At <= at && at < fault.RecoverAt {
 				names[name], recoverAt = true, max(recoverAt, fault.RecoverAt)
 			}
 		}
