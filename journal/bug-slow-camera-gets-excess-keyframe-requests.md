@@ -29,4 +29,8 @@ It was later built, with an immediate replica for each request and an exception 
 | History replicated | 1,772 and 1,721 | 3,207 | 0 |
 | The same, with one request always kept for an outage | 1,718 and 1,072 | 4,916 | 1 |
 
+A drain has the same cause. In three simulated drains of the rooms of `faults.yaml`, three senders got four or five requests in 3 s.
+Each had two from the old owner, 0.06 to 2.1 s before the move, and none from it during the overlap. Five of those six were for upgrades.
+A move that first waits 3 s without such requests was not built: `TestDrainWithoutStoreKeepsOverloadedStandbys` requires rooms to move within that time.
+
 **Tests.** `TestKeyframeRequestIsNotRetriedBeforeASlowCamerasNextFrame` and `TestLostTailOfASlowCamerasFrameCausesNoKeyframeRequest`. `TestKeyframeRequestLimitHoldsAcrossATakeover` is an expected failure.
