@@ -12,6 +12,7 @@ Nothing retired an installed standby for being cut off, in either rank.
 **Fix.** `replaceCutOffStandby` replaces a standby that reaches no client in any room of the owner, after 10 s in which the room's other standby has reached one.
 The 10 s exclude a first speaker whom one standby checks sooner than the other. With no further peer, a blocked first standby moves to the second rank and stays there.
 Only calling `retire` was rejected without a run: `checkStandbys` could give the vacant rank to the same node, which is the emptiest.
+A peer that reports its own fault [is exempt](bug-faulty-node-loses-its-path-test.md).
 
 **Result.** With four real nodes, one such room and the store down, each of two crashes lost 1 or 2 audio frames (3 of 3 runs). Commit 7f5a4ee lost 28 at the first (1 run).
 The fault search gives the same verdicts before and after, on 500 schedules from seed 7000001 and 150 extended ones from 7100001. Seed 7100019 fails in both, with a node that is not ready.

@@ -103,7 +103,11 @@ func (s *peerSet) replaceCutOffStandby() {
 }
 
 // isDispensableBeside reports whether this standby has been cut off for retirementTimeout, and other reaches a client, has the data messages and is not retiring.
+// A peer that reports a media fault or silence is left to rebalance, because its standby duty is its only test of that fault and of the repair.
 func (l *standbyLink) isDispensableBeside(other *standbyLink) bool {
+	if l.peer.Load.HasMediaFault || l.peer.Load.IsMediaSilent {
+		return false
+	}
 	return l.cutOffTime != 0 && l.room.node.monitor.GetRunningTime().Sub(l.cutOffTime) > retirementTimeout &&
 		other.isLive() && other.hasHistory() && other.retirementTime == 0 && other.hasBetterPathThan(l.Address)
 }

@@ -188,14 +188,7 @@ func TestRoomFailsOverTwiceWithoutStoreAfterItsBlockedStandbyIsReplaced(t *testi
 			c, speakers, blocked := startRoomWithBlockedStandby(t, 4, rank)
 			c.Loop.RunFor(15 * time.Second)
 			checkStandbyRoomCount(t, blocked, 0)
-			for _, node := range c.Nodes {
-				node.IsStoreBlocked = true
-			}
-			for range 2 {
-				owner, _ := c.GetRoles("room")
-				owner.Kill()
-				c.Loop.RunFor(5 * time.Second)
-			}
+			killTwoOwnersWithoutStore(c, "room")
 			waitForMedia(t, c, time.Second, speakers)
 			checkSessionCount(t, speakers, 1)
 		})
@@ -212,4 +205,48 @@ func TestBlockedFirstStandbyOfThreeNodesMovesToTheSecondRankOnce(t *testing.T) {
 		t.Errorf("the sum of the standbys' epochs is %d, expected %d as before", sum, expectedSum)
 	}
 	checkSessionCount(t, speakers, 1)
+}
+
+// startFourNodesWithMediaFault returns once blocked, which had rooms, reports its fault.
+func startFourNodesWithMediaFault(t *testing.T) (c *cluster, clients []*client, blocked *process) {
+	t.Helper()
+	c = controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 3})
+	clients = startPairs(c, "call-", 16)
+	c.Loop.RunFor(2 * time.Second)
+	blocked = c.Nodes[1]
+	blocked.IsMediaBlocked = true
+	waitForReadiness(c, 12*time.Second, blocked, false)
+	return c, clients, blocked
+}
+
+// The fourth node could take all standby duty from the blocked one, which would then have no client on which to test its path.
+func TestNodeWithMediaFaultKeepsTestingItsPathBesideASpareNode(t *testing.T) {
+	c, _, blocked := startFourNodesWithMediaFault(t)
+	checkReadinessHolds(t, c, 2*time.Minute, false, blocked)
+	checkStandbysAreKept(t, c, blocked, time.Second)
+	blocked.IsMediaBlocked = false
+	waitForReadiness(c, 10*time.Second, blocked, true)
+}
+
+func TestRoomFailsOverTwiceWithoutStoreAfterItsStandbyReportsAMediaFault(t *testing.T) {
+	expectedfailure.Mark(t, "a node with a media fault keeps its second ranks, on which it tests its path")
+	c, clients, blocked := startFourNodesWithMediaFault(t)
+	c.Loop.RunFor(30 * time.Second)
+	roomName := clients[0].Claims.Room
+	if rooms := blocked.Node.GetStatus().StandbyRooms; len(rooms) > 0 {
+		roomName = rooms[0].Name
+	}
+	killTwoOwnersWithoutStore(c, roomName)
+	waitForMedia(t, c, time.Second, slices.DeleteFunc(clients, func(member *client) bool { return member.Claims.Room != roomName }))
+}
+
+func killTwoOwnersWithoutStore(c *cluster, roomName string) {
+	for _, node := range c.Nodes {
+		node.IsStoreBlocked = true
+	}
+	for range 2 {
+		owner, _ := c.GetRoles(roomName)
+		owner.Kill()
+		c.Loop.RunFor(5 * time.Second)
+	}
 }
