@@ -79,7 +79,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		}
 		r.previousOwner, r.failureTime, n.takeoverTime = s.owner.Address, s.watch.peer.AnsweredTime, now
 		r.proof.previousOwner = s.watch.peer
-		r.proof.isTakenByMajority = s.isAwaitingProof && !s.watch.isRecent(s.watch.storeTime)
+		r.proof.isTakenByMajority = s.isAwaitingProof && !s.hasMedia() && !s.watch.isRecent(s.watch.storeTime)
 		n.inheritedCount += s.members.GetCount()
 	}
 	for _, state := range s.members.ListValues() {
