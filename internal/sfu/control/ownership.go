@@ -50,7 +50,7 @@ type ownershipProof struct {
 	// hasInheritedPath means that this node had a checked path to a client at its unplanned takeover.
 	hasInheritedPath bool
 	// isTakenByMajority means that the room had no media at its takeover, and the store had not answered.
-	// If a gateway was lost by then, a majority of the nodes was the only proof.
+	// If a gateway was lost by then, a majority of the nodes was the only proof, of this node or of its unclaimed predecessor.
 	isTakenByMajority bool
 	// mediaEndTime, on the loop's clock, is when the last sender of an unclaimed room stopped, or 0 while one sends.
 	mediaEndTime eventloop.Time

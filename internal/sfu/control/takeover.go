@@ -71,6 +71,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	}
 	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
 	r.proof.takeoverTime = n.monitor.GetRunningTime()
+	r.proof.isTakenByMajority = (s.isAwaitingProof && !isPlanned || s.isOwnerUnclaimed()) && !s.hasMedia() && !s.watch.isRecent(s.watch.storeTime)
 	if !isPlanned {
 		// The previous owner may be beyond a partition, and needs this long to stop serving.
 		r.grantExpiryTime, r.proof.hasInheritedPath = now.Add(grantLifetime), s.checkedPaths.GetCount() > 0
@@ -79,7 +80,6 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		}
 		r.previousOwner, r.failureTime, n.takeoverTime = s.owner.Address, s.watch.peer.AnsweredTime, now
 		r.proof.previousOwner = s.watch.peer
-		r.proof.isTakenByMajority = s.isAwaitingProof && !s.hasMedia() && !s.watch.isRecent(s.watch.storeTime)
 		n.inheritedCount += s.members.GetCount()
 	}
 	for _, state := range s.members.ListValues() {

@@ -23,6 +23,12 @@ func (s *standbyRoom) hasMedia() bool {
 		slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 && !hasClientQuit(state) })
 }
 
+// isOwnerUnclaimed reports whether the owner has replicated no header with its own claim. Its successor has no better proof than it had.
+func (s *standbyRoom) isOwnerUnclaimed() bool {
+	copied := s.node.archive.GetCopy(s.key.Name)
+	return copied != nil && copied.Header.Owner.Epoch < s.owner.Epoch
+}
+
 // isOwnerExcluded reports whether the store answers this node, no gateway reaches the owner, or this node is in a majority without it.
 func (w *ownerWatch) isOwnerExcluded() bool {
 	n, contactTime := w.node, w.peer.GetContactTime()
