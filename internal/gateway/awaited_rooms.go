@@ -153,7 +153,9 @@ func (g *Gateway) mayLackRoom(name string, committed roster.Committed) bool {
 	if room := g.awaitedRooms.Get(name); room != nil && g.isWaiting(room) {
 		return committed.Version < max(uint64(room.evidence.MemberID), room.evidence.RosterVersion)
 	}
-	return committed.Version == 0 && len(g.unreportedAddresses) > wire.MaxStandbys
+	// A roster whose members no owner reports may be a former holder's copy of a room that has ended.
+	mayHaveEnded := committed.Version == 0 || len(committed.Members) > 0 && g.roomOwners[name] == nil
+	return mayHaveEnded && len(g.unreportedAddresses) > wire.MaxStandbys
 }
 
 // addEvidence completes a Locate.

@@ -21,6 +21,13 @@ import (
 	"github.com/curvato/steadycall/internal/eventloop"
 )
 
+const (
+	// missingNodeTimeout bounds the wait of CheckMissingCopies for a node, like that of a gateway for an awaited room.
+	missingNodeTimeout = 10 * time.Minute
+	// writeBackTimeout lets a node that has registered write its copies back, which takes up to 3 ms for each room.
+	writeBackTimeout = time.Minute
+)
+
 // ErrPending is the result of every transaction during a restoration.
 var ErrPending = fmt.Errorf("%w: the store has lost data, which the nodes are writing back", store.ErrUnknownOutcome)
 
@@ -51,6 +58,10 @@ type Guard struct {
 	firstMarkRevision *int64
 	// lossNoticeTime is when this process learned of the latest loss.
 	lossNoticeTime eventloop.Time
+	// missingAddresses are those of the nodes from before that loss that have not registered again.
+	missingAddresses []string
+	// writeBackDeadline is writeBackTimeout after CheckMissingCopies last found such a node.
+	writeBackDeadline eventloop.Time
 }
 
 // NewGuard returns a Guard that knows of no loss.
@@ -70,6 +81,17 @@ func (g *Guard) GetLossCount() uint64 { return g.status.LossCount }
 
 // GetLossAge returns how long the process has known of the latest loss.
 func (g *Guard) GetLossAge() time.Duration { return g.config.Loop.Now().Sub(g.lossNoticeTime) }
+
+// CheckMissingCopies reports whether a node that has missed the latest restoration may still write back a later state of a room.
+// It must be called several times in each writeBackTimeout.
+func (g *Guard) CheckMissingCopies(isRegistered func(address string) bool) bool {
+	now := g.config.Loop.Now()
+	g.missingAddresses = slices.DeleteFunc(g.missingAddresses, isRegistered)
+	if len(g.missingAddresses) > 0 && g.GetLossAge() < missingNodeTimeout {
+		g.writeBackDeadline = now.Add(writeBackTimeout)
+	}
+	return now < g.writeBackDeadline
+}
 
 // RaiseFloor records numbers that a room has used. Those of the rooms that are created after a loss exceed them.
 func (g *Guard) RaiseFloor(floor roster.Floor) { g.status.Floor = g.status.Floor.Merge(floor) }
@@ -189,6 +211,7 @@ func newLossCountPut(lossCount uint64) store.Operation {
 
 func (g *Guard) endRestoration() {
 	g.config.Logger.Info("store restored", "duration", g.GetLossAge())
+	g.missingAddresses = slices.Clone(g.awaited.ListValues())
 	g.status.IsRestoring, g.awaited = false, sorted.Map[string, string]{}
 }
 
@@ -199,6 +222,7 @@ func (g *Guard) newLossStatus() wire.StoreStatus {
 func (g *Guard) startRestoration(status wire.StoreStatus) {
 	status.AwaitedAddresses, status.Floor = nil, g.status.Floor
 	g.status, g.lossNoticeTime = status, g.config.Loop.Now()
+	g.missingAddresses = slices.Concat(g.awaited.ListValues(), g.config.ListNodes())
 	if status.IsRestoring {
 		g.config.Logger.Error("the store has lost committed data; joins and leaves wait until the nodes have written their rooms back")
 		g.addAwaited(g.config.ListNodes())

@@ -36,6 +36,8 @@ func (n *Node) startCleanup() {
 	n.loop.RunEvery(cleanupInterval, func() {
 		step = (step + 1) % cleanupStepCount
 		n.queriedOwners = map[string]roster.Grant{}
+		// A claim of a stale copy would prevail over the later state, whose epoch is lower.
+		mayBeStale := n.store.CheckMissingCopies(func(address string) bool { return n.registry.GetNode(address) != nil })
 		scanShare := func(first, last uint64) {
 			bucketCount := getBucket(last) + 1 - getBucket(first)
 			start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
@@ -44,7 +46,7 @@ func (n *Node) startCleanup() {
 				if err != nil {
 					n.logger.Warn("room scan failed", "error", err)
 				}
-				n.cleanRooms(headers, removalExpiries, releases)
+				n.cleanRooms(headers, removalExpiries, releases, mayBeStale)
 			})
 		}
 		scanShare(n.registry.GetRingShare())
@@ -60,7 +62,8 @@ func (n *Node) startCleanup() {
 // getBucket returns the bucket of rooms at a position of the ring.
 func getBucket(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
 
-func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]int64, releases *releaseTracker) {
+// cleanRooms claims no room if mayBeStale.
+func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]int64, releases *releaseTracker, mayBeStale bool) {
 	var expired, unarchived []roster.Header
 	// unrecorded keeps the rooms whose header does not account for their Removals.
 	unrecorded := maps.Clone(removalExpiries)
@@ -75,7 +78,7 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]in
 		}
 		switch {
 		case header.Owner.Address != "":
-			if n.loop.Now().Sub(header.WriteTime).Abs() > orphanAge {
+			if !mayBeStale && n.loop.Now().Sub(header.WriteTime).Abs() > orphanAge {
 				n.adoptIfOrphaned(header)
 			}
 		case !isRecorded, header.HasActiveRemovals(expiryClock):
@@ -85,6 +88,9 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]in
 	}
 	n.deleteRooms(expired)
 	n.loadEndedRooms(unarchived, func() {})
+	if mayBeStale {
+		return
+	}
 	// An owner rewrites the header, and deletes the expired Removals.
 	for _, name := range slices.Sorted(maps.Keys(unrecorded))[:min(len(unrecorded), maxRepairCount)] {
 		n.handleLocate("", &wire.Locate{Room: name, IsAdmitted: true})
