@@ -109,3 +109,20 @@ test('a page that was blocked reports silence if nothing has queued', async (con
   context.mock.timers.tick(250);
   assert.deepEqual([room.state, room.connectionQuality], ['reconnecting', 'poor']);
 });
+
+test('disconnect() in the first participantConnected never leads to the state connected', async (context) => {
+  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  const browser = new FakeBrowser();
+  const room = new Room();
+  /** @type {string[]} */
+  const states = [];
+  room.on('connectionStateChanged', (state) => states.push(state)).on('participantConnected', () => room.disconnect());
+  const connected = room.connect('http://127.0.0.1', 'token');
+  browser.socket.onopen();
+  const members = [{ id: OWN_ID, publishing: ALL_OFF }, OTHER];
+  browser.receive({ joined: { memberId: OWN_ID, rights: {}, rosterVersion: 1, members } });
+  await assert.rejects(connected, { code: 'disconnected' });
+  assert.ok(browser.sent.some(({ leave }) => leave));
+  context.mock.timers.tick(3000);
+  assert.deepEqual(states, ['connecting', 'disconnected']);
+});

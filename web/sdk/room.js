@@ -245,7 +245,8 @@ export class Room extends Emitter {
     if (members) this.#members.replaceMembers(members.filter((member) => member !== ownMember));
     this.#members.subscriber.sendSubscription();
     this.#updateSpeakers();
-    if (this.state === 'connecting') {
+    // A listener can have called disconnect(), which rejects connect().
+    if (this.state === 'connecting' && !this.#membership?.isLeaving) {
       this.#expectPacket(FIRST_PACKET_TIMEOUT_MS);
       this.#setState('connected');
       this.#joined.resolve();
