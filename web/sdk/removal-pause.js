@@ -3,6 +3,21 @@
  * @type {WeakMap<HTMLVideoElement, boolean>}
  */
 const pauseRequests = new WeakMap();
+/**
+ * The `preparePlayback` callback of each attached element.
+ * @type {WeakMap<HTMLVideoElement, () => void>}
+ */
+const playCallbacks = new WeakMap();
+
+/** @param {HTMLVideoElement} element */
+export function isPauseRequested(element) {
+  return pauseRequests.get(element) ?? false;
+}
+
+/** @param {HTMLVideoElement} element */
+export function clearPauseRequest(element) {
+  if (isPauseRequested(element)) pauseRequests.set(element, false);
+}
 
 /**
  * Undoes the pause with which a browser answers an element's removal from its document, until `signal` aborts.
@@ -10,9 +25,11 @@ const pauseRequests = new WeakMap();
  * the user pauses it with the browser's controls.
  * @param {HTMLVideoElement} element
  * @param {AbortSignal} signal
+ * @param {() => void} preparePlayback Runs before `play()`, and at the `play` event, since the browser's controls call no method.
  */
-export function undoRemovalPauses(element, signal) {
+export function undoRemovalPauses(element, signal, preparePlayback) {
   recordPauseRequests(element);
+  playCallbacks.set(element, preparePlayback);
   // The element can be in the document again before the pause event. An observer runs between a removal and the
   // browser's pause. After a synchronous move, which causes no pause, it finds the element connected.
   let hasStayedConnected = false;
@@ -31,6 +48,7 @@ export function undoRemovalPauses(element, signal) {
     element.play().catch(() => {});
     recordConnection();
   };
+  const handlePlay = () => element.paused || preparePlayback();
   const handlePause = () => hasStayedConnected || resumePlayback();
   // Chromium reloads an element that another document adopts. That discards a queued pause event, and leaves the
   // restart to `autoplay`, which a removal cancels without an event.
@@ -39,11 +57,15 @@ export function undoRemovalPauses(element, signal) {
     listenerDocument = element.ownerDocument;
     // An insertion into a tree that is not yet observed causes no mutation record.
     for (const type of ['play', 'playing', 'timeupdate']) element.addEventListener(type, recordConnection, { signal });
+    element.addEventListener('play', handlePlay, { signal });
     element.addEventListener('pause', handlePause, { signal });
     element.addEventListener('emptied', handleReload, { signal });
   };
   addListeners();
-  signal.addEventListener('abort', () => observer.disconnect());
+  signal.addEventListener('abort', () => {
+    observer.disconnect();
+    playCallbacks.delete(element);
+  });
 }
 
 /**
@@ -57,6 +79,7 @@ function recordPauseRequests(element) {
   const { play, pause } = element;
   element.play = () => {
     pauseRequests.set(element, false);
+    playCallbacks.get(element)?.();
     return play.call(element);
   };
   element.pause = () => {

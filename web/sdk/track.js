@@ -1,6 +1,6 @@
 /** @import { PauseReason, Source, VideoSource } from './protocol.js' */
 import { releaseNaturalSize, retainNaturalSize } from './natural-size.js';
-import { undoRemovalPauses } from './removal-pause.js';
+import { clearPauseRequest, isPauseRequested, undoRemovalPauses } from './removal-pause.js';
 
 /**
  * The track that each element was last attached to.
@@ -51,6 +51,11 @@ export class Track {
    * @type {Map<HTMLVideoElement, number>}
    */
   #snapshotFrameCounts = new Map();
+  /**
+   * The elements that keep an earlier, emptied stream after `pause()`. A new source would clear and restart them.
+   * @type {Set<HTMLVideoElement>}
+   */
+  #deferredElements = new Set();
   /** @type {MediaStreamTrack | null} */
   #track = null;
   /**
@@ -73,13 +78,15 @@ export class Track {
     const previous = tracksByElement.get(element);
     if (previous !== this) previous?.detach(element);
     tracksByElement.set(element, this);
+    clearPauseRequest(element);
+    this.#deferredElements.delete(element);
     element.autoplay = element.playsInline = element.muted = true;
     element.srcObject = this.#stream;
     this.attachedElements.add(element);
     if (!this.#controllers.has(element)) {
       const controller = new AbortController();
       this.#controllers.set(element, controller);
-      undoRemovalPauses(element, controller.signal);
+      undoRemovalPauses(element, controller.signal, () => this.#assignDeferredStream(element));
     }
     this.#snapshotFrameCounts.delete(element);
     this.connectTime = performance.now();
@@ -99,18 +106,18 @@ export class Track {
       this.#controllers.delete(detached);
       releaseNaturalSize(detached);
       this.#snapshotFrameCounts.delete(detached);
-      if (detached.srcObject === this.#stream) detached.srcObject = null;
+      if (this.#deferredElements.delete(detached) || detached.srcObject === this.#stream) detached.srcObject = null;
     }
   }
 
   /**
    * Reports whether an attached element has received no frame of the browser's track: it is empty, or shows the snapshot.
-   * A browser that counts no frames of a stream reveals only the first case.
+   * A browser that counts no frames of a stream reveals only the first case. After `pause()` no frame is awaited.
    * @internal
    * @param {HTMLVideoElement} element
    */
   isAwaitingFrame(element) {
-    if (element.srcObject !== this.#stream) return false;
+    if (element.srcObject !== this.#stream || isPauseRequested(element)) return false;
     if (element.readyState < element.HAVE_CURRENT_DATA) return true;
     const frameCount = getFrameCount(element);
     return frameCount > 0 && frameCount === this.#snapshotFrameCounts.get(element);
@@ -118,7 +125,8 @@ export class Track {
 
   /**
    * Plays another browser track, or nothing. The previous track is always left through a new stream, which makes
-   * each element discard its picture at once, and which that track cannot reach.
+   * each element discard its picture at once, and which that track cannot reach. An element that the application
+   * has paused gets the new stream when it plays again.
    * @internal
    * @param {MediaStreamTrack | null} track
    * @param {boolean} keepsPicture Whether, with null, the elements show a copy of their picture until the next frame.
@@ -133,17 +141,29 @@ export class Track {
       (element) => element.srcObject === this.#stream && element.readyState >= element.HAVE_CURRENT_DATA,
     );
     this.#snapshot = !track && keepsPicture && loadedElements[0] ? captureSnapshot(loadedElements[0]) : null;
-    if (track && snapshot && loadedElements.length === this.attachedElements.size) {
+    // An added track restarts a paused element in Firefox, and its picture in Chromium.
+    const canReuseStream =
+      loadedElements.length === this.attachedElements.size - this.#deferredElements.size &&
+      !loadedElements.some(isPauseRequested);
+    if (track && snapshot && canReuseStream) {
       // Firefox renders an added track only if the stream has no other, and the element has loaded a frame.
       this.#stream.removeTrack(snapshot);
       this.#stream.addTrack(track);
       for (const element of loadedElements) this.#snapshotFrameCounts.set(element, getFrameCount(element));
     } else {
+      const previousStream = this.#stream;
       const nextTrack = track ?? this.#snapshot;
       this.#stream = new MediaStream(nextTrack ? [nextTrack] : []);
       for (const element of this.attachedElements) {
         retainNaturalSize(element);
-        element.srcObject = this.#stream;
+        if (isPauseRequested(element)) {
+          this.#deferredElements.add(element);
+          // The previous track's slot can pass to another member.
+          for (const previousTrack of previousStream.getTracks()) previousStream.removeTrack(previousTrack);
+        } else {
+          this.#deferredElements.delete(element);
+          element.srcObject = this.#stream;
+        }
       }
     }
     snapshot?.stop();
@@ -152,7 +172,14 @@ export class Track {
 
   /** @internal */
   startPlayback() {
-    for (const element of this.attachedElements) this.#playElement(element);
+    for (const element of this.attachedElements) if (!isPauseRequested(element)) this.#playElement(element);
+  }
+
+  /** @param {HTMLVideoElement} element */
+  #assignDeferredStream(element) {
+    if (!this.#deferredElements.delete(element)) return;
+    element.srcObject = this.#stream;
+    this.connectTime = performance.now();
   }
 
   /** @param {HTMLVideoElement} element */
