@@ -70,3 +70,17 @@ for (const hasLocalCandidate of [false, true]) {
     assert.deepEqual(connection.addedCandidates, hasLocalCandidate ? [] : [candidate]);
   });
 }
+
+test(
+  "the connection accepts the standby's audio while a dialog blocks the page's thread",
+  { todo: "only the page's thread can apply the standby's SSRCs" },
+  async (context) => {
+    const { session } = await startSession(context);
+    const standby = { epoch: 2, addresses: ['127.0.0.1:2'] };
+    session.handleOffer({ sessionId: 1, generation: 1, epoch: 1, sdp: 'o=- 1 2\r\na=ssrc:1000 cname:a\r\n', standby });
+    await runPendingTasks();
+    // A blocked page runs no handler, so this description stays in effect. Each epoch adds 128 to an SSRC.
+    const { remoteSdps } = /** @type {FakeConnection} */ (/** @type {unknown} */ (session.connection));
+    assert.match(remoteSdps.at(-1) ?? '', /a=ssrc:1128 /);
+  },
+);
