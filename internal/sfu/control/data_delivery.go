@@ -78,11 +78,16 @@ func (a *attachment) resolveUnknownIndex() {
 		data.maxRivalIndex = 0
 		a.room.appendGapEntry()
 	}
-	if data.gapIndex > data.deliveredIndex {
-		a.setDataPosition(min(index, data.gapIndex-1))
+	// The client has received no entry of this owner since it attached, although index may exceed theirs.
+	maxReceivedIndex := max(a.data.sentIndex, data.requiredIndex, data.inheritedIndex)
+	if data.gapIndex <= data.deliveredIndex {
+		index = min(index, data.deliveredIndex)
+	} else if index = min(index, data.gapIndex-1); data.findLastIndexUpTo(index) <= maxReceivedIndex {
+		a.setDataPosition(index)
 		return
 	}
-	a.setDataPosition(min(index, data.deliveredIndex))
+	// The notice precedes those entries, because they may repeat messages that the other owner has delivered.
+	a.setDataPosition(min(index, maxReceivedIndex))
 	a.link.sendData(new(newGapEntry(a.data.sentIndex)), a)
 }
 

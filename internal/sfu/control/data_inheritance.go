@@ -27,6 +27,8 @@ const (
 	// recoveredSerial is the least FencedSerial of a room that was claimed without a replica. Its log
 	// begins just below it, so that it and its standbys lack the history until they have an earlier owner's.
 	recoveredSerial = 2
+	// maxMergeEpochDistance keeps getMergeSerialJump at about an eighth of an epoch's serials.
+	maxMergeEpochDistance = 128
 )
 
 // inheritance is the state of a room whose previous owner may have echoed messages that this node lacks.
@@ -350,7 +352,7 @@ func (r *room) mergeHistory() {
 	hasDiverged := deliveredIndex > state.startIndex && !source.hasEntry(deliveredIndex) || summary.DeliveredIndex < state.startIndex
 	isAhead := !data.isKnownIndex(summary.DeliveredIndex)
 	state.hasNoReplica, state.maxRosterVersion = false, max(state.maxRosterVersion, summary.RosterVersion)
-	data.ownerSerial, r.lastSerial = max(data.ownerSerial, ownerSerial), max(r.lastSerial, max(summary.LastSerial, source.getLastIndex())+serialJump)
+	data.ownerSerial, r.lastSerial = max(data.ownerSerial, ownerSerial), max(r.lastSerial, max(summary.LastSerial, source.getLastIndex())+r.getMergeSerialJump())
 	switch {
 	case !isAhead:
 		// The senders repeat what the source has accepted and not echoed. Its later serials may have passed the indexes of this node's own entries.
@@ -367,6 +369,12 @@ func (r *room) mergeHistory() {
 			state.startIndex = data.deliveredIndex
 		}
 	}
+}
+
+// getMergeSerialJump returns how far a merge passes the source's serials. Each of the source's standbys can take over unaware
+// of the others, and continue serialJump above them or merge too, so each epoch has its own multiple of serialJump.
+func (r *room) getMergeSerialJump() uint64 {
+	return serialJump * (1 + min(uint64(r.key.Epoch-r.data.inheritance.source.Epoch), maxMergeEpochDistance))
 }
 
 // adoptMemberIndexes applies the source's knowledge of which messages are for each member. It raises no DataIndex above maxDataIndex.
