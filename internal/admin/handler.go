@@ -80,10 +80,11 @@ func (o operation) run(ctx context.Context, request *http.Request, core *gateway
 		body any
 		err  *protocol.Error
 	}
-	// net/http cancels the request's context asynchronously, and not at all while a body is unread, so the socket decides.
+	// net/http cancels the request's context asynchronously, and not at all while a body is unread, so the socket is polled too.
+	// Only the context shows a TLS close_notify without a FIN.
 	connection := tcp.GetAttachedConn(request.Context())
 	checkClient := func() *protocol.Error {
-		if connection.HasEnded() {
+		if connection.HasEnded() || request.Context().Err() != nil {
 			return protocol.NewUnavailableError("the client has closed its connection, so the request was not started")
 		}
 		return nil

@@ -52,7 +52,7 @@ func openConnection(t *testing.T) (*tcp.Conn, func()) {
 }
 
 // servePost runs the handler for a POST on connection, and the cluster until the handler returns. It returns the handler's log.
-func servePost(t *testing.T, c *controltest.Cluster, connection *tcp.Conn, target string) string {
+func servePost(requestContext context.Context, t *testing.T, c *controltest.Cluster, connection *tcp.Conn, target string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -68,7 +68,7 @@ func servePost(t *testing.T, c *controltest.Cluster, connection *tcp.Conn, targe
 		}
 	})
 	var log strings.Builder
-	request := httptest.NewRequestWithContext(tcp.AttachConn(ctx, connection), http.MethodPost, APIPath+target, nil)
+	request := httptest.NewRequestWithContext(tcp.AttachConn(requestContext, connection), http.MethodPost, APIPath+target, nil)
 	request.Header.Set("Authorization", "Bearer "+c.Keyring.SignAdminToken("application", time.Now().Add(time.Hour)))
 	NewHandler(ctx, c.Gateways[0].Gateway, runner, c.Keyring, slog.New(slog.NewTextHandler(&log, nil))).ServeHTTP(httptest.NewRecorder(), request)
 	return log.String()
@@ -91,12 +91,23 @@ func TestPostStartsOnlyWhileItsClientIsConnected(t *testing.T) {
 				if !isStartExpected {
 					closeClient()
 				}
-				log := servePost(t, c, connection, replacer.Replace(target))
+				log := servePost(t.Context(), t, c, connection, replacer.Replace(target))
 				if isStarted != isStartExpected || strings.Contains(log, "succeeded=true") != isStartExpected || strings.Contains(log, "not started") == isStartExpected {
 					t.Fatalf("isStarted is %t and the log is %q, expected %t in both", isStarted, log, isStartExpected)
 				}
 			})
 		}
+	}
+}
+
+func TestPostDoesNotStartWithACancelledContextOnAnOpenSocket(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom("standup", 1)
+	connection, _ := openConnection(t)
+	requestContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	if log := servePost(requestContext, t, c, connection, "end?room=standup"); len(c.ReadRoster("standup").Members) != 1 {
+		t.Fatalf("the room has ended with the log %q, expected no effect", log)
 	}
 }
 
