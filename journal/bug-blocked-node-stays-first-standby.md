@@ -1,5 +1,7 @@
 # A blocked node stayed the first standby of a room that got its media later
 
+The fix and new tests below are at commits b5b496f and 02f1ccd. They are not in the product, because they [removed a room's only standby in another zone](bug-standby-replacement-loses-the-other-zone.md).
+
 **Found by** an independent reviewer (a model), with real processes. Commit 7f5a4ee has it too (1 of 1 runs).
 
 **How it showed.** Three nodes held 20 signalling-only rooms and 4 audio rooms. A fourth started with its media port blocked, and became the first standby of 12 rooms. Two speakers then joined each signalling-only room.

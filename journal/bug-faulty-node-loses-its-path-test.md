@@ -1,5 +1,7 @@
 # A node with a blocked media port became ready again
 
+The fix and new tests below are at commits b5b496f and 02f1ccd. They are not in the product, because they [removed a room's only standby in another zone](bug-standby-replacement-loses-the-other-zone.md).
+
 **Found by** a developer (a model), in virtual time, while tracing extended seed 7100019 of the fault search. It was a regression of [the replacement of blocked standbys](bug-blocked-node-stays-first-standby.md), and was never released.
 
 **How it showed.** One of four nodes had its media port blocked and reported the fault. After 74 s it was ready again, although the port was still blocked.

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -11,7 +10,7 @@ import (
 )
 
 // A peer with a blocked media port and no rooms reports no fault, so only its paths as a standby show one.
-// Such a peer replaces no working standby, and is itself replaced.
+// Such a peer replaces no working standby.
 
 // updateCutOffPeers records the standbys that fail to reach a room's clients, and reach none in another room.
 // A record ends when the peer reaches a client, or unreliablePeriod after its last evidence.
@@ -21,9 +20,6 @@ func (s *peerSet) updateCutOffPeers() {
 		for _, link := range r.standbys {
 			if link.isLive() && link.isCutOffFromClients() {
 				s.cutOffExpiryTimes[link.Address] = now.Add(unreliablePeriod)
-				link.cutOffTime = cmp.Or(link.cutOffTime, n.monitor.GetRunningTime())
-			} else {
-				link.cutOffTime = 0
 			}
 		}
 	}
@@ -71,43 +67,4 @@ func (r *room) cancelFailedReplacement() {
 	if node := n.peers.chooseStandby(n.peers.listSuccessors(), []wire.Standby{first.Standby}); node != nil {
 		r.appointStandbys([]*standbyLink{first}, node)
 	}
-}
-
-// replaceCutOffStandby replaces at most one standby that has reached no client for retirementTimeout, while the room's other standby has.
-// If no further peer is available, a first standby exchanges ranks with the second.
-func (s *peerSet) replaceCutOffStandby() {
-	n := s.node
-	if len(s.cutOffExpiryTimes) == 0 || s.areReplacementsDeferred() || n.store.hasRecentlyFailed() {
-		return
-	}
-	for _, r := range n.rooms.ListValues() {
-		if len(r.standbys) < wire.MaxStandbys || r.getReplaceableStandby() == nil {
-			continue
-		}
-		for index, link := range r.standbys {
-			other := r.standbys[1-index]
-			if !link.isDispensableBeside(other) {
-				continue
-			}
-			successor := s.chooseStandby(s.listSuccessors(), []wire.Standby{other.Standby})
-			if successor == nil && index == 0 {
-				successor = s.chooseStandby(s.candidates, []wire.Standby{other.Standby})
-			}
-			if successor != nil {
-				r.logger.Warn("replacing a standby that reaches no client", "standby", link.Address, "successor", successor.Address)
-				r.appointStandbys([]*standbyLink{other}, successor)
-				return
-			}
-		}
-	}
-}
-
-// isDispensableBeside reports whether this standby has been cut off for retirementTimeout, and other reaches a client, has the data messages and is not retiring.
-// A peer that reports a media fault or silence is left to rebalance, because its standby duty is its only test of that fault and of the repair.
-func (l *standbyLink) isDispensableBeside(other *standbyLink) bool {
-	if l.peer.Load.HasMediaFault || l.peer.Load.IsMediaSilent {
-		return false
-	}
-	return l.cutOffTime != 0 && l.room.node.monitor.GetRunningTime().Sub(l.cutOffTime) > retirementTimeout &&
-		other.isLive() && other.hasHistory() && other.retirementTime == 0 && other.hasBetterPathThan(l.Address)
 }

@@ -188,7 +188,6 @@ func (n *Node) runMaintenance() {
 	default:
 		n.relocateRooms()
 		n.moveExcessRoom()
-		n.peers.replaceCutOffStandby()
 		n.peers.rebalance()
 	}
 }

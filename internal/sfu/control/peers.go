@@ -123,12 +123,6 @@ func (s *peerSet) chooseDestination(getScore func(*liveness.Peer) float64) (best
 	return best, bestScore
 }
 
-// areReplacementsDeferred reports whether the ICE restarts for replacing a live standby would add to a backlog of this node.
-func (s *peerSet) areReplacementsDeferred() bool {
-	n := s.node
-	return len(n.restarts.sessions) > 0 || n.hasRecentTakeover() || n.monitor.IsStalling()
-}
-
 // rebalance makes the best peer the first standby of at most one room, if its present
 // one shares this node's zone, lacks capacity, or if the best is underloaded.
 // So the next failure fills a node that has returned empty. The rooms themselves
@@ -136,7 +130,7 @@ func (s *peerSet) areReplacementsDeferred() bool {
 func (s *peerSet) rebalance() {
 	n := s.node
 	best := s.chooseStandby(s.listSuccessors(), nil)
-	if best == nil || s.areReplacementsDeferred() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
+	if best == nil || len(n.restarts.sessions) > 0 || n.hasRecentTakeover() || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}
 	getScore := func(address, zone string, addedCount int) float64 {

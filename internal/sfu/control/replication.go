@@ -30,8 +30,6 @@ type standbyLink struct {
 	retirementTime eventloop.Time
 	// isFailedSuccessor means that it was to replace the first standby, and reached no client.
 	isFailedSuccessor bool
-	// cutOffTime is the running time since which isCutOffFromClients has held, or 0.
-	cutOffTime eventloop.Time
 	// inputTerm is the period in which the standby's messages have arrived.
 	inputTerm beacon.Term
 	// paths holds the standby's latest report on each client.
