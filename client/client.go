@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"net/netip"
 
-	"github.com/curvato/steadycall/internal/csprng"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/csprng"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/sdk/uplink"

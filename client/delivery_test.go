@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 func TestDroppedVideoFrameSuspendsItsSlotUntilAKeyframe(t *testing.T) {

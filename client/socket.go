@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/internal/transport/udp"

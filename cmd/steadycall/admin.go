@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curvato/steadycall/internal/admin"
+	"github.com/curvato/steadycall/internal/ops/admin"
 )
 
 // adminOptions are the flags of one subcommand of admin.

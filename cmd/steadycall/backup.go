@@ -13,8 +13,8 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/backup"
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
-	"github.com/curvato/steadycall/internal/config"
-	"github.com/curvato/steadycall/internal/fileutil"
+	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/platform/fileutil"
 	"github.com/curvato/steadycall/internal/role"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/gateway/server"
-	"github.com/curvato/steadycall/internal/nameserver"
+	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/platform/nameserver"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu"
 )

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/protocol"
 )

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curvato/steadycall/internal/admin"
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/admin"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/protocol"
 )
 

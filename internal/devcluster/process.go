@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // SupervisedFlag makes a role exit when its standard input ends, which it does when the parent dies.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/ops/monitoring"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/backup"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 // The store is wiped before each transaction of the backup in turn. The restoration then writes one header, and never the room "late".

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // TCP fills the queue of a slow link, which then drops the audio that shares it. So a backlog

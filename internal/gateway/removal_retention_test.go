@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // An owner that has lost its standbys and the store can learn of a takeover only from a gateway.

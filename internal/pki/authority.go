@@ -18,8 +18,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
-	"github.com/curvato/steadycall/internal/fileutil"
+	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/platform/fileutil"
 	"github.com/curvato/steadycall/protocol"
 )
 

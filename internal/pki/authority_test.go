@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 func generateDirectory(t *testing.T) string {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // clusterHostname is in the certificate of every role. It is never resolved.

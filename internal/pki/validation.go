@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"regexp"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // pemBoundary matches each line that is meant to begin or end a block, unless it is a comment.

@@ -1,6 +1,6 @@
 package role
 
-import "github.com/curvato/steadycall/internal/config"
+import "github.com/curvato/steadycall/internal/ops/config"
 
 // collectorSettings trade memory for CPU time. A loaded forwarding node can collect
 // often, because most of its heap is frame buffers without pointers.

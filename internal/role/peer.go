@@ -10,10 +10,10 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/mesh"
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/config"
-	"github.com/curvato/steadycall/internal/csprng"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/internal/platform/csprng"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // Peer is the control loop of a gateway or forwarding node, with its links to the store and to other peers.

@@ -14,11 +14,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/curvato/steadycall/internal/config"
-	"github.com/curvato/steadycall/internal/gctuner"
-	"github.com/curvato/steadycall/internal/logbuffer"
-	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/ops/monitoring"
 	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/internal/platform/gctuner"
+	"github.com/curvato/steadycall/internal/platform/logbuffer"
 	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
 )

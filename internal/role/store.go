@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"github.com/curvato/steadycall/internal/cluster/store/member"
-	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/ops/monitoring"
 )
 
 // RunStore runs the store role until ctx ends.

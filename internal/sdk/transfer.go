@@ -3,7 +3,7 @@ package sdk
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // transferByteRate, in bytes a second, is the data rate above which a bulk transfer is in progress. Chat stays below it,

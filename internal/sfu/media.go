@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/mediaserver"

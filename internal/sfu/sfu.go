@@ -8,16 +8,16 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
-	"github.com/curvato/steadycall/internal/gctuner"
-	"github.com/curvato/steadycall/internal/hugepage"
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/ops/monitoring"
+	"github.com/curvato/steadycall/internal/ops/webhook"
+	"github.com/curvato/steadycall/internal/platform/gctuner"
+	"github.com/curvato/steadycall/internal/platform/hugepage"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/mediaserver"
-	"github.com/curvato/steadycall/internal/webhook"
 	"github.com/curvato/steadycall/protocol"
 )
 

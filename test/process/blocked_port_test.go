@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // portFilter relays a client's datagrams. Once isBlocking is set, it drops those to the ports that it has already seen.

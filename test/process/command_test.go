@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/client"
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 const (

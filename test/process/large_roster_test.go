@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/backup"
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/ops/admin"
+	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 var largeRoomCount = flag.Int("rooms", 120_000, "number of rooms, of six members each, in BenchmarkLargeRoster")

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // waitTimeout bounds every wait for a condition. It is a limit for hangs, not a speed goal.

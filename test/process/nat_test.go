@@ -13,8 +13,8 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 func listenUDP(t *testing.T, ip string) (*net.UDPConn, netip.AddrPort) {

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/client"
-	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/ops/admin"
 	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/protocol"

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 func TestProcessRefusesTheAddressOfARunningOne(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/curvato/steadycall/internal/admin"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/ops/admin"
 	"github.com/curvato/steadycall/protocol"
 )
 

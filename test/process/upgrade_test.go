@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
 

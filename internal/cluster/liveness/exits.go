@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // exitMemory is the minimum time for which the announced exit of an unwatched node is remembered.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // formatMemory is how long an older program counts after its last message. It outlasts a reboot of its host.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/config"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // input is one call of the handler; envelope is nil for HandleDisconnect.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // A room that fills early tends to end up large, so each join predicts more. Higher weights spread

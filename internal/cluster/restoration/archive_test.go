@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 func TestOutdatedCopyDoesNotReplaceTheHoldersOfALaterOne(t *testing.T) {

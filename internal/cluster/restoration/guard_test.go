@@ -8,7 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 var testWrite = store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: "key"}}}

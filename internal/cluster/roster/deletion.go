@@ -1,6 +1,6 @@
 package roster
 
-import "github.com/curvato/steadycall/internal/eventloop"
+import "github.com/curvato/steadycall/internal/platform/eventloop"
 
 // maxBucketLosses bounds the size of a bucket's floor. A room that is awaited through more losses can count as deleted.
 const maxBucketLosses = 8

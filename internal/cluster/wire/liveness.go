@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // Heartbeat asks a node for a HeartbeatReply. The round trip proves that the

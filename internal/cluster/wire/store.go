@@ -2,7 +2,7 @@ package wire
 
 import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // StoreStatus is what a process knows of the store's progress and losses.

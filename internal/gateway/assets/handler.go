@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curvato/steadycall/internal/admin"
+	"github.com/curvato/steadycall/internal/ops/admin"
 	"github.com/curvato/steadycall/web"
 )
 

@@ -5,11 +5,11 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/curvato/steadycall/internal/admin"
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/gateway/assets"
-	"github.com/curvato/steadycall/internal/monitoring"
+	"github.com/curvato/steadycall/internal/ops/admin"
+	"github.com/curvato/steadycall/internal/ops/monitoring"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/protocol"
 )

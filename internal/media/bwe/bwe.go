@@ -4,7 +4,7 @@ package bwe
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // Bitrate is in bits per second.

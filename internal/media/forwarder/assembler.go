@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // These bound what one layer holds while it waits for repairs.

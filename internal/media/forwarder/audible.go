@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // maxAudibleCount is the number of sources that compete for each receiver's audio

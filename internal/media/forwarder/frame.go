@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/codec/vp8"
 	"github.com/curvato/steadycall/internal/media/codec/vp9"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (

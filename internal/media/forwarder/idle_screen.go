@@ -3,7 +3,7 @@ package forwarder
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // An idle screen sends no frame, and may answer no keyframe request. So its tiles reach the present picture from the cache.

@@ -3,7 +3,7 @@ package forwarder
 import (
 	"math/bits"
 
-	"github.com/curvato/steadycall/internal/prefetch"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 )
 
 // frameToken is a frameHandle without a pointer. Each receiver holds a thousand

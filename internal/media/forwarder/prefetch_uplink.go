@@ -2,7 +2,7 @@ package forwarder
 
 import (
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/prefetch"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 )
 
 // ExpectedPacket describes, from its unencrypted header, a packet that is about to be handled.

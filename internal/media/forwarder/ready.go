@@ -3,7 +3,7 @@ package forwarder
 import (
 	"slices"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // readyList collects the receivers that must send at the present instant, so that their cache misses overlap.

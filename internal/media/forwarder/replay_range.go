@@ -3,9 +3,9 @@ package forwarder
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // replayCheckDuration ends the check of send times, which a client's suspended clock would fail.

@@ -1,6 +1,6 @@
 package forwarder
 
-import "github.com/curvato/steadycall/internal/eventloop"
+import "github.com/curvato/steadycall/internal/platform/eventloop"
 
 // VP8 numbers base frames with 8 bits. A receiver that misses over 128 of them takes an old frame for a reference,
 // and a replay sends that many in one burst. So it pauses after each replayWindow base frames, until those are delivered.

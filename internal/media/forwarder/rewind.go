@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // A tile never goes back in capture time. Three things could make it: the replay of a cached chain, a snapshot,

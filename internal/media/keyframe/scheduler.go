@@ -5,7 +5,7 @@ package keyframe
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // Urgency is the reason for a keyframe. A higher value is served sooner.

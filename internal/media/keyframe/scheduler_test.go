@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const startTime = eventloop.Time(time.Hour)

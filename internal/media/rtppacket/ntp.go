@@ -3,7 +3,7 @@ package rtppacket
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // NTPTime is seconds since 1900 in 32.32 fixed point.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/pion/rtcp"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const testTime = eventloop.Time(1_800_000_000*time.Second + 123456789)

@@ -3,7 +3,7 @@ package rtppacket
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const maxTotalLost = 1<<23 - 1

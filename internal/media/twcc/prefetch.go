@@ -3,7 +3,7 @@ package twcc
 import (
 	"unsafe"
 
-	"github.com/curvato/steadycall/internal/prefetch"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 )
 
 // PrefetchNext prefetches the entries of the next count packets.

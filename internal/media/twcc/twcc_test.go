@@ -7,9 +7,9 @@ import (
 
 	"github.com/pion/rtcp"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (

@@ -3,8 +3,8 @@ package uplink
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // The pacer's constants are libwebrtc's.

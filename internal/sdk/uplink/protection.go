@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/red"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // These follow libwebrtc's hybrid NACK and FEC mode with three temporal layers:

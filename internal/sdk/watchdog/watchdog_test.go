@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 type vectorEvent struct {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 // TestAdmissionFollowsMeasuredLoad makes the same joins over 25 s.

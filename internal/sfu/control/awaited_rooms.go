@@ -7,7 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // awaitedListLifetime is how long a gateway's list counts after its last repetition. It lets the clients of a failed gateway resume at another.

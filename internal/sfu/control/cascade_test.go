@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 var cascadeCoreCount = flag.Float64("core-count", 2, "mean cores of a node in BenchmarkCascade")

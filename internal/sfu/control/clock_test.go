@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func TestEmptyRoomIsKeptForRetentionWhateverTheClockSkew(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // A peer with a blocked media port and no rooms reports no fault, so only its paths as a standby show one.

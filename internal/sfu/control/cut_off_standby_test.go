@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/control"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 // checkStandbysAreKept runs for duration, and fails if blocked becomes a room's first standby.

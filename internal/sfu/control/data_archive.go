@@ -5,7 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // maxArchivedLogs bounds a node's logs of one room. A larger count outlasts more changes of role, and each log takes up to maxDataLogBytes.

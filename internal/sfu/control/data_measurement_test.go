@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 // TestBulkDataLeavesBitrateForAudio checks the mean bitrate of a transfer. This test checks it between consecutive messages.

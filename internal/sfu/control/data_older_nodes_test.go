@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 // emulateOlderPeers makes each node appear to its peers as one of commit 7f5a4ee, which answers no HistoryRequest.

@@ -3,7 +3,7 @@ package control
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // TCP starts a burst with about 14 KB, and doubles that each round trip. A heartbeat or reply behind

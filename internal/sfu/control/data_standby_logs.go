@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // If the previous owner's log is unavailable, an inheritance asks the standbys of the header that the claim has replaced.

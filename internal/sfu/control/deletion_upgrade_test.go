@@ -5,8 +5,8 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func TestRoomDeletedByCommit7f5a4eeContinuesItsVersions(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 // zoneDistances are the round trips between zones 0 and 1, 0 and 2, and 1 and 2, in milliseconds.

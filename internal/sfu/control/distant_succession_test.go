@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // delaySnapshots delays the next snapshot on each path, and the messages behind it, as a full congestion window does.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func drainEveryNode(c *cluster) (haveExited func() bool) { return drainNodes(c, c.Nodes) }

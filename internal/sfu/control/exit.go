@@ -6,7 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // A node that has announced its exit is no rival: the next process at its address has no replica, and gets a room only through the store.

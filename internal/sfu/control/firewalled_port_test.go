@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func TestRoomLeavesNodeWhoseMediaPortIsFirewalled(t *testing.T) {

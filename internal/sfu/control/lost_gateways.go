@@ -5,7 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // getChangedGatewayList returns the connected gateways, or nil if their digest is knownDigest.

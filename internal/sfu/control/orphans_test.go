@@ -7,8 +7,8 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func TestRoomThatItsOwnerHasForgottenIsAdopted(t *testing.T) {

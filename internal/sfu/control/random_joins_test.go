@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 // sentMessage records the members that had joined when it was sent, and how many had requested a join when its echo was noticed.

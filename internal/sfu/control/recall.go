@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // Only the clients connect the two sides of a partition. An owner that loses them to a standby therefore marks their resume tokens.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func TestEachStandbyConvertsAReplicasArrivalTimeToItsOwnClock(t *testing.T) {

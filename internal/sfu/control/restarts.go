@@ -3,7 +3,7 @@ package control
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (

@@ -3,7 +3,7 @@ package control
 import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // exitCheck holds the time of the latest witness request to one gateway about one node, and the latest answer with the time of its request.

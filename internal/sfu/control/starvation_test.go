@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 // starveNode stalls a node as a contended virtual machine does: every 1.5 s on

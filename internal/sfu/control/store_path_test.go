@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func TestNodeWithoutStoreGivesUpItsRooms(t *testing.T) {

@@ -3,7 +3,7 @@ package control_test
 import (
 	"testing"
 
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func TestSecondStandbyStartsAfterTheTransportSequenceOfTheFirst(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
-	"github.com/curvato/steadycall/internal/testbed/controltest"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func expectBalance(t *testing.T, label string, counts []int, maxDifference int) {

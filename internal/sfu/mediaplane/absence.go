@@ -1,6 +1,6 @@
 package mediaplane
 
-import "github.com/curvato/steadycall/internal/eventloop"
+import "github.com/curvato/steadycall/internal/platform/eventloop"
 
 // ProbeAbsence asks an owner about a client that is offline. It yields AbsenceProbed.
 type ProbeAbsence struct {

@@ -4,10 +4,10 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/latency"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/latency"
 	"github.com/curvato/steadycall/protocol"
 )
 

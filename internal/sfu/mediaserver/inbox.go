@@ -3,7 +3,7 @@ package mediaserver
 import (
 	"sync"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
 

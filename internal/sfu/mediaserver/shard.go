@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"github.com/curvato/steadycall/internal/csprng"
-	"github.com/curvato/steadycall/internal/latency"
+	"github.com/curvato/steadycall/internal/platform/csprng"
+	"github.com/curvato/steadycall/internal/platform/latency"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/worker"
 	"github.com/curvato/steadycall/internal/transport/dtls"

@@ -3,9 +3,9 @@ package worker
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/pacer"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/downlink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
-	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -18,13 +18,13 @@ func newTestRecorder() (*Recorder, *eventloop.Loop) {
 	return NewRecorder(RecorderConfig{Loop: loop, Plan: plan, Member: plan.Participants[0]}), loop
 }
 
-func buildDecodedFrame(tag truth.VideoTag) *downlink.VideoFrame {
+func buildDecodedFrame(tag testmedia.VideoTag) *downlink.VideoFrame {
 	return &downlink.VideoFrame{Data: buildFrame(tag), Size: tag.Size, IsPictureEnd: true}
 }
 
 func buildAudioFrame(captureAt time.Duration) *downlink.AudioFrame {
 	frame := &downlink.AudioFrame{Data: make([]byte, 80)}
-	truth.AudioTag{Sender: 1, CaptureAt: captureAt}.Write(frame.Data)
+	testmedia.AudioTag{Sender: 1, CaptureAt: captureAt}.Write(frame.Data)
 	return frame
 }
 

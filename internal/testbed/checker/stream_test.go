@@ -7,7 +7,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -29,9 +29,9 @@ func newTestSlot(t testing.TB) *testSlot {
 }
 
 // buildTag describes a frame of Chromium's VP8 pattern. Every 16th is a keyframe.
-func buildTag(sender, layer int, number uint32) truth.VideoTag {
+func buildTag(sender, layer int, number uint32) testmedia.VideoTag {
 	position := number % 8
-	tag := truth.VideoTag{
+	tag := testmedia.VideoTag{
 		Sender: sender, Source: protocol.SourceCamera, Layer: layer, Number: number, IsKeyframe: number%16 == 0, Size: 100,
 		TemporalLayer: []int{0, 2, 1, 2}[position%4], CaptureAt: time.Duration(number+1) * 33 * millisecond,
 	}
@@ -41,7 +41,7 @@ func buildTag(sender, layer int, number uint32) truth.VideoTag {
 	return tag
 }
 
-func buildFrame(tag truth.VideoTag) []byte {
+func buildFrame(tag testmedia.VideoTag) []byte {
 	frame := make([]byte, tag.Size)
 	tag.Write(frame)
 	return frame

@@ -11,7 +11,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -187,7 +187,7 @@ func (t *downlinkTap) handleAudio(at time.Duration) {
 	if t.packet.PayloadType == profile.PayloadTypeAudioRED {
 		_, frame = findPrimaryBlock(frame)
 	}
-	tag, isSpoken := truth.ParseAudioTag(frame)
+	tag, isSpoken := testmedia.ParseAudioTag(frame)
 	if !isSpoken {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/curvato/steadycall/internal/media/profile"
-	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 
@@ -36,7 +36,7 @@ func TestOnlyLongGapsInForwardedSpeechAreRecorded(t *testing.T) {
 	node.loop.RunFor(time.Minute)
 	for _, captureAt := range []time.Duration{time.Second, time.Second + MaxSilence, 8 * time.Second} {
 		frame := make([]byte, 80)
-		truth.AudioTag{Sender: 1, CaptureAt: captureAt}.Write(frame)
+		testmedia.AudioTag{Sender: 1, CaptureAt: captureAt}.Write(frame)
 		node.send(node.encryptRTP(rtp.Header{SSRC: testEpoch.GetAudioSSRC(0), PayloadType: profile.PayloadTypeOpus}, frame))
 	}
 	if speech := node.recorder.Finish().ForwardedSpeech; len(speech) != 2 || !speech.Contains(2*time.Second) || speech.Contains(6*time.Second) {

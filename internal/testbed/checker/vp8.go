@@ -6,7 +6,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
-	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 )
 
 func parseVP8Descriptor(payload []byte, hasMarker bool) (descriptor, []byte, error) {
@@ -15,7 +15,7 @@ func parseVP8Descriptor(payload []byte, hasMarker bool) (descriptor, []byte, err
 	if err != nil {
 		return descriptor{}, nil, fmt.Errorf("malformed VP8 payload descriptor: %w", err)
 	}
-	if packet.I == 0 || packet.L == 0 || packet.T == 0 || packet.TID >= truth.TemporalLayerCount {
+	if packet.I == 0 || packet.L == 0 || packet.T == 0 || packet.TID >= testmedia.TemporalLayerCount {
 		return descriptor{}, nil, errors.New("the VP8 payload descriptor lacks a picture ID, TL0PICIDX or valid temporal layer")
 	}
 	return descriptor{
@@ -35,7 +35,7 @@ type vp8Headers struct {
 	frameCount int
 	// lastHole is the number of the latest frame that follows a missing or incomplete picture.
 	lastHole int
-	latest   [truth.TemporalLayerCount]headerFrame
+	latest   [testmedia.TemporalLayerCount]headerFrame
 }
 
 type headerFrame struct {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
-	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 )
 
 // vp9HistoryLength exceeds the picture offsets of any synthetic pattern.
@@ -17,7 +17,7 @@ const vp9HistoryLength = 16
 // lists the picture IDs that it references in its own spatial layer.
 type vp9Headers struct {
 	// frames is indexed by spatial layer and picture ID.
-	frames [truth.MaxLayerCount][vp9HistoryLength]vp9Frame
+	frames [testmedia.MaxLayerCount][vp9HistoryLength]vp9Frame
 	// hasUnobservedFrames means that frames since the last keyframe were lost before the link.
 	hasUnobservedFrames bool
 	offsetBuffer        [3]uint8
@@ -36,7 +36,7 @@ func (h *vp9Headers) parseDescriptor(payload []byte) (descriptor, []byte, error)
 	if err != nil {
 		return descriptor{}, nil, fmt.Errorf("malformed VP9 payload descriptor: %w", err)
 	}
-	if !packet.I || !packet.L || !packet.F || packet.SID >= truth.MaxLayerCount {
+	if !packet.I || !packet.L || !packet.F || packet.SID >= testmedia.MaxLayerCount {
 		return descriptor{}, nil, errors.New("the VP9 payload descriptor is not in flexible mode, or lacks a picture ID or valid layer indexes")
 	}
 	result := descriptor{

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/hugepage"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/hugepage"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 	"github.com/curvato/steadycall/internal/testbed/checker"

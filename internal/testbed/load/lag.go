@@ -3,7 +3,7 @@ package load
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/report"
 )
 

@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/prefetch"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 

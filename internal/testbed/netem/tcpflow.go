@@ -3,7 +3,7 @@ package netem
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // tcpFlow is a bulk transfer with NewReno congestion control that shares a

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // The timeouts of package mesh, whose connection rules this file models.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // The one-way latency between servers, and TCP's retransmission timeouts.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/sdk/uplink"
-	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 )
 
 const (
@@ -33,9 +33,9 @@ func (e *audioEncoder) captureFrame(at time.Duration) (nextAt time.Duration) {
 	e.buffer[0] = opusTableOfContents
 	switch {
 	case e.frame.IsVoice:
-		meanSize := float64(truth.AudioBitrate.GetBytes(truth.AudioFrameDuration))
+		meanSize := float64(testmedia.AudioBitrate.GetBytes(testmedia.AudioFrameDuration))
 		e.frame.Level, e.frame.Data = speechLevel, e.buffer[:int(meanSize*e.drawSizeFactor()+0.5)]
-		truth.AudioTag{Sender: e.member.Index, CaptureAt: at}.Write(e.frame.Data)
+		testmedia.AudioTag{Sender: e.member.Index, CaptureAt: at}.Write(e.frame.Data)
 		e.recorder.HandleSpokenFrame(at)
 		e.nextNoiseAt = at
 	case at >= e.nextNoiseAt:
@@ -43,9 +43,9 @@ func (e *audioEncoder) captureFrame(at time.Duration) (nextAt time.Duration) {
 		clear(e.frame.Data[1:])
 		e.nextNoiseAt = at + dtxInterval
 	default:
-		return at + truth.AudioFrameDuration
+		return at + testmedia.AudioFrameDuration
 	}
 	e.frame.Level += uint8(e.random.IntN(levelSpread))
 	e.output.SendAudio(&e.frame)
-	return at + truth.AudioFrameDuration
+	return at + testmedia.AudioFrameDuration
 }

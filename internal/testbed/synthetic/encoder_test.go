@@ -9,13 +9,13 @@ import (
 
 	pionvp9 "github.com/pion/rtp/codecs/vp9"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/codec/vp8"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
-	"github.com/curvato/steadycall/internal/testbed/truth"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -23,7 +23,7 @@ import (
 type testOutput struct {
 	t       *testing.T
 	target  uplink.EncoderTarget
-	tags    []truth.VideoTag
+	tags    []testmedia.VideoTag
 	headers [][]byte
 	audio   []uplink.AudioFrame
 }
@@ -31,7 +31,7 @@ type testOutput struct {
 func (o *testOutput) PollEncoderTarget(protocol.Source) uplink.EncoderTarget { return o.target }
 
 func (o *testOutput) SendVideo(frame *uplink.VideoFrame) {
-	tag, isValid := truth.ParseVideoTag(frame.Data)
+	tag, isValid := testmedia.ParseVideoTag(frame.Data)
 	if !isValid || tag.Size != len(frame.Data)+len(frame.SharedData) || tag.Layer != frame.Layer || tag.IsKeyframe != frame.IsKeyframe {
 		o.t.Fatalf("tag %+v (valid %t) does not describe its frame", tag, isValid)
 	}
@@ -160,8 +160,8 @@ func TestAudioUsesDTXOutsideSpeech(t *testing.T) {
 	captureFor(28*time.Second, (&audioEncoder{encoderConfig: config}).captureFrame)
 	var spokenBytes, spokenCount, silentCount float64
 	for _, frame := range output.audio {
-		tag, isSpoken := truth.ParseAudioTag(frame.Data)
-		if isSpoken != frame.IsVoice || isSpoken != (frame.Level < 50) || isSpoken && tag != (truth.AudioTag{Sender: 3, CaptureAt: time.Duration(frame.CaptureTime)}) {
+		tag, isSpoken := testmedia.ParseAudioTag(frame.Data)
+		if isSpoken != frame.IsVoice || isSpoken != (frame.Level < 50) || isSpoken && tag != (testmedia.AudioTag{Sender: 3, CaptureAt: time.Duration(frame.CaptureTime)}) {
 			t.Fatalf("tag %+v (valid %t) does not describe frame %+v", tag, isSpoken, frame)
 		}
 		if isSpoken {

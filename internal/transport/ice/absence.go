@@ -1,6 +1,6 @@
 package ice
 
-import "github.com/curvato/steadycall/internal/eventloop"
+import "github.com/curvato/steadycall/internal/platform/eventloop"
 
 // RepeatCheck sends one check on the best pair, ahead of its schedule. It returns false unless that pair has answered before.
 func (a *Agent) RepeatCheck() (hasPath bool) {

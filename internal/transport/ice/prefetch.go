@@ -1,6 +1,6 @@
 package ice
 
-import "github.com/curvato/steadycall/internal/prefetch"
+import "github.com/curvato/steadycall/internal/platform/prefetch"
 
 // PrefetchMedia prefetches what HandleMedia touches, in stages 0 and 1.
 func (a *Agent) PrefetchMedia(stage int) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // updatePairs expires pairs, chooses the preferred one, sends due checks and reports the path.

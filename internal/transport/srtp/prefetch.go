@@ -1,7 +1,7 @@
 package srtp
 
 import (
-	"github.com/curvato/steadycall/internal/prefetch"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
 

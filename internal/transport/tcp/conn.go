@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/nameserver"
+	"github.com/curvato/steadycall/internal/platform/nameserver"
 )
 
 // Conn is a TCP connection whose system calls bypass the Go scheduler. They cannot block,

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/latency"
+	"github.com/curvato/steadycall/internal/platform/latency"
 )
 
 func TestSteeringSelectsSocketBySource(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // receiveBatchSize is how many datagrams share one reading of the clock.

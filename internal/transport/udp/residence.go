@@ -1,8 +1,8 @@
 package udp
 
 import (
-	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/latency"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/latency"
 )
 
 // MeasureResidence makes the Runner count, for each datagram, the time from its

@@ -7,7 +7,7 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 )
 

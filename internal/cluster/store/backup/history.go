@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/eventloop"
-	"github.com/curvato/steadycall/internal/fileutil"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/fileutil"
 )
 
 // historyName is hidden, so that a script which selects the latest file of a directory does not take it for a backup.

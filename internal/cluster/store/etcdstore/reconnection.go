@@ -6,7 +6,7 @@ import (
 	"math"
 	"net"
 
-	"github.com/curvato/steadycall/internal/nameserver"
+	"github.com/curvato/steadycall/internal/platform/nameserver"
 )
 
 // anyConnection is a maxConnectionNumber that accepts every connection.

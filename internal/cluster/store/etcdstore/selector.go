@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/latency"
+	"github.com/curvato/steadycall/internal/platform/latency"
 )
 
 // FlowControlBytes is the HTTP/2 window at both ends. It is fixed, because gRPC sizes

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 // openFileSnapshot returns a file whose Name keeps the present content of path until it is closed.

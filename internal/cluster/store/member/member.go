@@ -25,7 +25,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
 

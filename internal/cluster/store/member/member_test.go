@@ -20,7 +20,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
 

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/recovery"
-	"github.com/curvato/steadycall/internal/latency"
-	"github.com/curvato/steadycall/internal/nameserver"
 	"github.com/curvato/steadycall/internal/pki"
+	"github.com/curvato/steadycall/internal/platform/latency"
+	"github.com/curvato/steadycall/internal/platform/nameserver"
 )
 
 const (

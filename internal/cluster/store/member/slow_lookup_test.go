@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
-	"github.com/curvato/steadycall/internal/nameserver/nameservertest"
+	"github.com/curvato/steadycall/internal/platform/nameserver/nameservertest"
 )
 
 // The delay exceeds the timeout of every dial.

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (

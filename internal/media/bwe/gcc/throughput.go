@@ -3,8 +3,8 @@ package gcc
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/eventloop"
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // The throughput window holds at least minWindowPackets and minWindowDuration,

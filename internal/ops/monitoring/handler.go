@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curvato/steadycall/internal/config"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/protocol"
 )
 

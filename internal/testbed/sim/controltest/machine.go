@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/eventloop"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // The costs on a small virtual machine, with the kernel's and the network tunnel's part. journal/cascades.md derives them.

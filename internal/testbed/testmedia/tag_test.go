@@ -1,4 +1,4 @@
-package truth
+package testmedia
 
 import (
 	"testing"

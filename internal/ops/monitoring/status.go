@@ -6,8 +6,8 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/store/member"
-	"github.com/curvato/steadycall/internal/config"
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/sfu/control"
 )
 

@@ -111,7 +111,7 @@ func TestStoreMemberNeedsItsNextTwoPorts(t *testing.T) {
 	for _, variable := range []string{"STORE_LISTEN=:%d", "STORE_ENDPOINTS=10.0.0.11:7870,10.0.0.12:%d"} {
 		for port, isValid := range map[int]bool{65533: true, 65534: false} {
 			setting := "STEADYCALL_" + fmt.Sprintf(variable, port)
-			config, err := NewLoader().Load("../../deploy/steadycall.yaml", []string{"STEADYCALL_NODE_IP=10.0.0.11", "STEADYCALL_STORE_ADVERTISE=10.0.0.11:7870", setting})
+			config, err := NewLoader().Load("../../../deploy/steadycall.yaml", []string{"STEADYCALL_NODE_IP=10.0.0.11", "STEADYCALL_STORE_ADVERTISE=10.0.0.11:7870", setting})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -138,7 +138,7 @@ func TestKeyFileIgnoresByteOrderMarkAndLineEnding(t *testing.T) {
 }
 
 func TestExampleFileIsValidAndMentionsEveryKey(t *testing.T) {
-	const path = "../../deploy/steadycall.yaml"
+	const path = "../../../deploy/steadycall.yaml"
 	loader := NewLoader()
 	config, err := loader.Load(path, []string{"STEADYCALL_NODE_IP=10.0.0.11"})
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/nameserver/nameservertest"
+	"github.com/curvato/steadycall/internal/platform/nameserver/nameservertest"
 )
 
 const lookupDuration = 500 * time.Millisecond

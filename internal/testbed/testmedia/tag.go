@@ -1,7 +1,7 @@
-// Package truth defines the synthetic media: its layers and rates, and the tags
+// Package testmedia defines the synthetic media: its layers and rates, and the tags
 // inside its frames that state where each really came from. Times are durations
 // since the start of the run.
-package truth
+package testmedia
 
 import (
 	"encoding/binary"
