@@ -68,7 +68,7 @@ limit would close the connection. The SDK therefore checks every limit before it
 ## The tests' cameras
 
 To fit 2 cores, the three-client fault test had been cut from 360p at 15 fps to 288p at 10 fps, with less rendering, on every machine. That eased
-a test after it had failed. Its original workload is back on every machine: with [watermarks](bug-js-rejoin-waits.md) it passed 20 of 20 runs on 2 cores, with audio gaps of at most 678 ms. The other browser tests still use 10 fps, not the first 15.
+a test after it had failed. Its original workload is back on every machine: with [watermarks](bugs/js-rejoin-waits.md) it passed 20 of 20 runs on 2 cores, with audio gaps of at most 678 ms. The other browser tests still use 10 fps, not the first 15.
 
 ## The first keyframe after a takeover
 

@@ -1,6 +1,6 @@
 # Checks that the change to watermarks had weakened
 
-An independent reviewer (a model) compared the checks after [the new watchdog](bug-rejoin-waits.md) with those of 02646c4 and with the definition of promise 3.
+An independent reviewer (a model) compared the checks after [the new watchdog](bugs/rejoin-waits.md) with those of 02646c4 and with the definition of promise 3.
 
 ## Restored
 
@@ -8,7 +8,7 @@ An independent reviewer (a model) compared the checks after [the new watchdog](b
 |---|---|---|
 | A rejoin's 5 s stopped without a store quorum | No exception | No miss in 600 extended schedules |
 | They stopped after a wipe while a node was failed | No exception | Open: `only-holder-paused-after-wipe.yaml` takes 5.3 s. Only the paused node has the roster, so serving the room sooner would break promise 1. `TestLossOfEveryStoreDiskBreaksNoPromise` has the same schedule; it leaves out that violation and requires audio within 1 s of the node's return. |
-| A paused tile counted after playing for 1 s | It counts when the pause ends | [A bug](bug-paused-tile-behind-silent-gateway.md), fixed |
+| A paused tile counted after playing for 1 s | It counts when the pause ends | [A bug](bugs/paused-tile-behind-silent-gateway.md), fixed |
 | `dropped_calls` trusted the SDK's report | A rejoin is pending, immediate or not, until a packet follows its offer | No finding |
 | A simulated watch retried every 400 ms | TCP's backoff for a process that is cut off, and twice the real client's window on every retry. That window doubles with failed snapshots, not during an outage. | No finding |
 | An inaudible speaker, a tile without a picture, a degraded owner | `TestMissingMediumCausesRejoinByItsDeadline` | Passes |

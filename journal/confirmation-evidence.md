@@ -18,14 +18,14 @@ No simpler rule won, and the chosen one has more code than before. It does repla
 With 1,000 cases each, both sweeps also have no failure. They omit the cases under "What stays open". A third sweep, not kept, added an exit, drain or restart of the remaining owner in three of four cases.
 Its false confirmations fell from 371 to 94 of 3,000, and no case became wrong. All 94 have an exit or restart of that owner.
 
-The parts are in [the gateway lists](bug-gateway-digest-blocks-ends.md), [lost standbys](bug-host-crash-blocks-ends.md) and [partitions without a gateway](bug-partition-without-gateway-confirmed.md).
+The parts are in [the gateway lists](bugs/gateway-digest-blocks-ends.md), [lost standbys](bugs/host-crash-blocks-ends.md) and [partitions without a gateway](bugs/partition-without-gateway-confirmed.md).
 
 ## Later meetings
 
 | A later meeting begins | Result |
 |---|---|
 | When the room has been empty | Wrong: hidden members time out after 30 s, and the next join would let an end be confirmed beside their call |
-| After an end has answered 503 | Chosen at first, and [undone](bug-join-confirms-repeated-end.md): any join let the repetition of that end be confirmed |
+| After an end has answered 503 | Chosen at first, and [undone](bugs/join-confirms-repeated-end.md): any join let the repetition of that end be confirmed |
 
 ## What stays open
 
@@ -33,15 +33,15 @@ In each row the owner observes the same in both columns, so one answer is wrong 
 
 | Answered wrongly, or not confirmed | Answered correctly | Attempt |
 |---|---|---|
-| Several members vanish with a host, or with a silent node: 503 | They continue beyond a partition | [Self-fencing](bug-cut-off-owner-keeps-forwarding.md), which silenced calls |
-| A proxy closes a node's connections, and no gateway's: 200 | Its process exits as two members vanish | Ignoring closed connections fixed it, and failed `TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit`. [Resets are fixed](bug-reset-holder-taken-for-exited.md). |
-| The gateways close the hidden members' connections before the claim, and no gateway is lost: 200 | The members quit, and their owner fails silently | [Counting members without a connection](bug-reset-holder-taken-for-exited.md) fixed it, and left a 503 after that crash. [A prompt restart is fixed](bug-new-node-takes-cut-off-holder-for-exited.md). |
+| Several members vanish with a host, or with a silent node: 503 | They continue beyond a partition | [Self-fencing](bugs/cut-off-owner-keeps-forwarding.md), which silenced calls |
+| A proxy closes a node's connections, and no gateway's: 200 | Its process exits as two members vanish | Ignoring closed connections fixed it, and failed `TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit`. [Resets are fixed](bugs/reset-holder-taken-for-exited.md). |
+| The gateways close the hidden members' connections before the claim, and no gateway is lost: 200 | The members quit, and their owner fails silently | [Counting members without a connection](bugs/reset-holder-taken-for-exited.md) fixed it, and left a 503 after that crash. [A prompt restart is fixed](bugs/new-node-takes-cut-off-holder-for-exited.md). |
 | A partition lasts over 24 hours: 404 | A host is gone for good | Self-fencing |
 | Nodes in two of three zones and a gateway crash, in a room without media: 503 | They confirm resumes beyond a partition | None. Two of nine nodes do count themselves as a majority, so that resumes continue while the store is down. |
 
 ## Evidence that a lost host has stopped
 
-A later search for such evidence, to end the lasting 503 of the first row, found none. The lost side must [continue its call](bug-cut-off-owner-keeps-forwarding.md) for any length of time, and a crashed host sends as little as one that is cut off.
+A later search for such evidence, to end the lasting 503 of the first row, found none. The lost side must [continue its call](bugs/cut-off-owner-keeps-forwarding.md) for any length of time, and a crashed host sends as little as one that is cut off.
 
 | Candidate | Why it fails |
 |---|---|
@@ -49,6 +49,6 @@ A later search for such evidence, to end the lasting 503 of the first row, found
 | A refused connection, or an unreachable media port | A firewall causes both |
 | The host's store member or registration is gone | A partition has that effect too |
 | The members have joined again | Their first devices can still be in the call |
-| A later meeting has begun | [Undone](bug-join-confirms-repeated-end.md) |
+| A later meeting has begun | [Undone](bugs/join-confirms-repeated-end.md) |
 
 What does prove it is in use: an answer from any process at the node's address, the return of the gateway, an announced exit, and a resume or leave of the members themselves.

@@ -4,31 +4,31 @@ A model gave these verdicts. Unless a row says "rerun", its evidence is the link
 
 | Fault | Verdict | Evidence |
 |---|---|---|
-| Four seeds | Pass as scenarios | Rerun. [Only one](bug-rejoin-waits.md#searches) demonstrably passes through the new rules. |
+| Four seeds | Pass as scenarios | Rerun. [Only one](bugs/rejoin-waits.md#searches) demonstrably passes through the new rules. |
 | Overloaded node; slow path | Fixed | Both scripts rerun on real processes |
-| Harsh links; throttle; drain and two nodes; lost output; long round trips | Do not occur | [30 to 200 runs each](bug-rejoin-waits.md#older-reports). Relatives of the harsh links and the lost output are open in `TestOpenFindingsKeepTheFailoverDeadline`. |
+| Harsh links; throttle; drain and two nodes; lost output; long round trips | Do not occur | [30 to 200 runs each](bugs/rejoin-waits.md#older-reports). Relatives of the harsh links and the lost output are open in `TestOpenFindingsKeepTheFailoverDeadline`. |
 | Unexplained violations in `load` | Not reproduced, in a small sample | One run of `keyframe-storm.yaml --scale 0.1 --workers 3`: 78 affected, no violation. `faults.yaml` was not rerun. |
 | Doubled load; cascades | Open | `TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver`. Nothing has run on separate machines. |
 | Egress limit | Open | `TestNodeAtItsEgressLimitLowersQualityInsteadOfPausing` |
 | Browsers' video gaps | Not reproduced, in a sample too small to tell | Two runs of `transports.test.js`: eight gaps, of 227 ms at most |
-| Offline member | Mostly fixed | [Its entry](bug-offline-sender-costs-a-rejoin.md) |
-| Gateway failure | Nearly gone, and documented | [1 rejoin among 580](bug-rejoin-waits.md#older-reports) |
-| Fault to some clients | [Fixed](bug-media-fault.md) for two clients, open for one | `TestRoomLeavesNodeThatOneOfItsClientsCannotReach` |
+| Offline member | Mostly fixed | [Its entry](bugs/offline-sender-costs-a-rejoin.md) |
+| Gateway failure | Nearly gone, and documented | [1 rejoin among 580](bugs/rejoin-waits.md#older-reports) |
+| Fault to some clients | [Fixed](bugs/media-fault.md) for two clients, open for one | `TestRoomLeavesNodeThatOneOfItsClientsCannotReach` |
 | Few poor clients | Mostly fixed; still a known limit | Rerun: no takeover in 60 runs of 2 minutes, with round trips up to 600 ms, 15% loss and outages |
 | Healing partition | Does not occur | Rerun: 96 partitions of 0.3 to 2.5 s had no claim by a lookup, and moved no room twice |
 | Silent zone | Occurs as documented, and breaks no promise | Rerun: in 30 crashes of one of two zones, the longest audio gap was 0.4 to 0.75 s. 142 of 408 receivers rejoined. |
 | Missed gap and rejoin goals; Firefox's later video | Speed goals | No work |
 | Screen sender's estimate | Not reproduced | [1,148 receivers](media-leads.md) |
 | Keyframe requests | Not reproduced, in a sample too small to tell | Rerun with 12 affected clients for each of three faults: one request at most |
-| Audio lost in a drain | Seen during joins and leaves, and [traced to the test](bug-drain-gap-was-first-handshake.md) | Rerun at a round trip of 40 ms: 12 of 120 such drains lost 60 to 80 ms, and 60 without churn at most 20 ms. `TestDrainDuringJoinsAndLeavesLosesAtMostOneRoundTripOfAudio`. |
+| Audio lost in a drain | Seen during joins and leaves, and [traced to the test](bugs/drain-gap-was-first-handshake.md) | Rerun at a round trip of 40 ms: 12 of 120 such drains lost 60 to 80 ms, and 60 without churn at most 20 ms. `TestDrainDuringJoinsAndLeavesLosesAtMostOneRoundTripOfAudio`. |
 | Standby during `isolate-inbound` | Not reproduced | One rerun: the log shows the standbys replaced after 0.8 s |
-| SDK of d7828ec | Not rerun; it concerns an upgrade from before the release, and the changelog states it | Upgrades [from 7f5a4ee](bug-rejoin-waits.md#older-reports) were run |
+| SDK of d7828ec | Not rerun; it concerns an upgrade from before the release, and the changelog states it | Upgrades [from 7f5a4ee](bugs/rejoin-waits.md#older-reports) were run |
 | Lenient readings | Fixed | [The review](strict-failover-deadline.md). A rejoin's clock still stops while two processes have faults. |
 | The checker's rules for new tiles, new senders and weak links | As defined | The same |
-| First keyframe | [Fixed](bug-checker-blames-lost-first-packet.md) | |
+| First keyframe | [Fixed](bugs/checker-blames-lost-first-packet.md) | |
 | The final read, room restarts, arrival times and two metrics | Kept | [An independent review](#review-of-the-checkers-exemptions) |
 | Four further exemptions | Two exemptions narrowed, one kept, and one hides an open bug | The same |
-| Eased deadline test | Replaced with the old watchdog | [`TestRecoveryDeadlines`](bug-rejoin-waits.md) |
+| Eased deadline test | Replaced with the old watchdog | [`TestRecoveryDeadlines`](bugs/rejoin-waits.md) |
 | Eased scenario | [Restored](strict-failover-deadline.md) | |
 | Actions that the search omits | Covered by `search --extended` | It draws all five actions, links whose rate changes, and rooms of six with three cameras and a screen share. The plain search is unchanged. Neither leaves a fault in place for over 9 s. |
 
@@ -37,7 +37,7 @@ The documents' two contradictions are gone: the watermarks' description names it
 ## An owner that receives only small packets
 
 An independent tester (a model) dropped inbound packets of over 576 bytes at the owner. Every tile froze, with no takeover and no rejoin, as at 7f5a4ee. Any packet extends the input term, so the node attributes the silence of each camera to its sender.
-A rejoin to that node would repair nothing, and moving the room needs a comparison of paths with large packets. [It has since been fixed](bug-wrong-mtu.md) for two senders or more.
+A rejoin to that node would repair nothing, and moving the room needs a comparison of paths with large packets. [It has since been fixed](bugs/wrong-mtu.md) for two senders or more.
 
 ## Extended search at 8d612ac
 
@@ -72,7 +72,7 @@ Nothing here ran on real processes.
 | A failed final read | **Narrowed** to two store members that are down | Any two processes of a zone sufficed, although the store kept its quorum. No schedule needs the excuse. Four new cases of `TestRoster` failed before. |
 | A member ends 15 s behind | Kept. No promise sets a deadline for delivery, and the order is checked regardless. | The longest lag was 1.8 s. |
 | A timeout on a slow link | **Narrowed** from 10 s under 300 kbps to 25 s under 60 kbps | It excused a removal on a steady 250 kbps, or 19 s after a link's return. Both are new cases of `TestDroppedCalls`, and failed before. No schedule needs the excuse. 64 runs with outages of 41 to 70 s have the same verdict under both rules. |
-| Bitrate windows for each node | **Hides a broken promise**, which [is open](bug-two-owners-exceed-the-estimate.md) | The sum of all nodes exceeded 110% in 8 extended schedules, and in no plain one. |
+| Bitrate windows for each node | **Hides a broken promise**, which [is open](bugs/two-owners-exceed-the-estimate.md) | The sum of all nodes exceeded 110% in 8 extended schedules, and in no plain one. |
 
 Both rules for a timeout can fail wrongly. If a whole room is offline, only the final read sees its removals, and the outage may have ended long before. That happened in 18 of the 64 runs.
 

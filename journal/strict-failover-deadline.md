@@ -2,7 +2,7 @@
 
 ## Problem
 
-The definition says that a rejoin counts only if the SDK acts on it at once. The checker accepted the notice, so the search showed few misses. **The promise is not kept under the definition, and this entry does not fix that.** [A later one](bug-rejoin-waits.md) does.
+The definition says that a rejoin counts only if the SDK acts on it at once. The checker accepted the notice, so the search showed few misses. **The promise is not kept under the definition, and this entry does not fix that.** [A later one](bugs/rejoin-waits.md) does.
 
 ## Review of the checker
 
@@ -11,7 +11,7 @@ The definition says that a rejoin counts only if the SDK acts on it at once. The
 | A notice counts although its request waits or is cancelled | Too lenient | Strict: only a request that is not cancelled |
 | A pending rejoin covers every later fault, with no limit | Too lenient | Strict: 5 s. It still covers later faults, and its clock stops while several processes have faults. |
 | One snapshot ends a paused tile's gap | Too lenient | Strict: not before the pause ends |
-| A stream may start without a keyframe after unobserved packets | Needed, but it rested on the drivers' word | [Fixed](bug-checker-blames-lost-first-packet.md) |
+| A stream may start without a keyframe after unobserved packets | Needed, but it rested on the drivers' word | [Fixed](bugs/checker-blames-lost-first-packet.md) |
 | A later tile can be an owed one; weak links stop the clock; any speaker's frame resumes audio | As defined | Kept |
 | A sender counts 2 s after its join | The definition of a measured participant; promise 5 covers one without media | Kept |
 | The final roster read, arrival times away from a fault, keyframe and standby metrics, and the exemptions from promises 1, 4 and 5 | Not reviewed | Open |

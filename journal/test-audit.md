@@ -38,7 +38,7 @@ No fix was tried: a longer timeout would miss the 3 s whenever the watermark is 
 
 | Change | Why it stays |
 |---|---|
-| `TestEstimateRecoversAfterVideoPause`, `TestTakeoverDuringClientOutageNeedsNoNewSession` and `TestOutageOfOwnLinkKeepsSession` allow one ICE restart. | [Promise 3 needs the request](bug-own-link-causes-ice-restart.md). This is weaker than at 7f5a4ee, and a known issue. |
+| `TestEstimateRecoversAfterVideoPause`, `TestTakeoverDuringClientOutageNeedsNoNewSession` and `TestOutageOfOwnLinkKeepsSession` allow one ICE restart. | [Promise 3 needs the request](bugs/own-link-causes-ice-restart.md). This is weaker than at 7f5a4ee, and a known issue. |
 | The watchdogs' waits of 2 to 7.5 s, and the checker's cancelled rejoins, are gone. | Those waits broke promise 3. The checker counts only a request, and limits each rejoin to 5 s. |
 | `TestStallOfOverloadedOwnerCausesNoRejoin` is gone. | `TestStallOfOverloadedNodeKeepsTheFailoverDeadline` fails on a rejoin whose media returned in time. |
 | `TestLossOfEveryStoreDiskBreaksNoPromise` exempts one rejoin from the 5 s. | 7f5a4ee had no such limit, and an open scenario shows it. |
@@ -62,5 +62,5 @@ Commits c4d7093 and b31d827 edit only marked tests, so that they fail. They also
 ## Known issues and markers
 
 Each test that the README names exists and is marked, and each marked test has a row. No test of 7f5a4ee is marked.
-All marked Go tests fail except `store-waits-for-wiped-member-7100805.yaml`, which [passes without a fix](bug-open-search-findings.md#seed-7100805-passes-without-a-fix).
+All marked Go tests fail except `store-waits-for-wiped-member-7100805.yaml`, which [passes without a fix](bugs/open-search-findings.md#seed-7100805-passes-without-a-fix).
 All marked JavaScript tests fail, but `firefox-upper-layer.test.js` only in 1 of 2 runs. Five rows have no test: three of Chromium, and two that need the binary of 7f5a4ee.

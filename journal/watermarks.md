@@ -1,4 +1,4 @@
-> Commit a0b6490 has the code of this entry. The product has its beacon and its rejoin, [with some differences](bug-rejoin-waits.md).
+> Commit a0b6490 has the code of this entry. The product has its beacon and its rejoin, [with some differences](bugs/rejoin-waits.md).
 
 # Rejoin by watermark
 
