@@ -34,3 +34,18 @@ func (v *SourceVersions) SetVersion(sources Publishing, version uint64) {
 func (v SourceVersions) GetLaterSources(other SourceVersions) Publishing {
 	return Publishing{v.Microphone > other.Microphone, v.Camera > other.Camera, v.Screen > other.Screen}
 }
+
+// GetAppliedVersion returns the Applied.RosterVersion of a client at rosterVersion. unlisted holds the sources
+// that it sends although its roster entry shows them as off. Each overrides only the mutes up to its version in v.
+func (v SourceVersions) GetAppliedVersion(unlisted Publishing, rosterVersion uint64) uint64 {
+	if unlisted.Microphone {
+		rosterVersion = min(rosterVersion, v.Microphone)
+	}
+	if unlisted.Camera {
+		rosterVersion = min(rosterVersion, v.Camera)
+	}
+	if unlisted.Screen {
+		rosterVersion = min(rosterVersion, v.Screen)
+	}
+	return rosterVersion
+}

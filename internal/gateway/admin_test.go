@@ -48,6 +48,8 @@ func TestRemovedMemberGetsNoMediaFromAnyNode(t *testing.T) {
 			socket := c.Dial(c.Gateways[1])
 			socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: removed.ResumeToken, Attempt: 9}})
 			c.Loop.RunFor(time.Second)
+			socket.Send(protocol.ClientMessage{Applied: &protocol.Applied{HasLeft: true}})
+			c.Loop.RunFor(25 * time.Millisecond)
 			checkError(t, socket, protocol.ErrorLeft, string(protocol.LeaveRemoved), true)
 		})
 	}

@@ -18,6 +18,8 @@ type roster struct {
 	// isShared means that members has been handed out and must be copied before a change.
 	isShared     bool
 	nextSyncTime eventloop.Time
+	// unappliedVersion is that of a Joined, or of a change of the client's own entry, that no Applied has covered, or 0.
+	unappliedVersion uint64
 }
 
 func (r *roster) reset(members []protocol.Member, version uint64) {
@@ -47,6 +49,7 @@ func (r *roster) applyChange(change protocol.RosterChange) {
 }
 
 func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
+	defer c.sendAppliedIfDue()
 	for _, change := range changes {
 		if c.isClosed || change.Version <= c.roster.version {
 			continue
@@ -56,6 +59,9 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 			return
 		}
 		c.roster.applyChange(change)
+		if change.Member.ID == c.memberID {
+			c.roster.unappliedVersion = change.Version
+		}
 		if change.Member.ID == c.memberID || change.Version == c.requests.acknowledgedVersion {
 			c.applyMutes()
 		}
@@ -70,8 +76,10 @@ func (c *Client) handleMemberLeft(change protocol.RosterChange) {
 	switch {
 	case change.Member.ID != c.memberID:
 	case c.requests.isLeaving:
+		c.acknowledgeLeave(change.Version)
 		c.handleAck(protocol.Ack{HasLeft: true, RosterVersion: change.Version})
 	default:
+		c.acknowledgeLeave(change.Version)
 		c.closeWithError(&protocol.Error{
 			Code: protocol.ErrorLeft, Message: "the member left the roster with reason " + string(change.Reason),
 			IsFatal: true, LeaveReason: change.Reason, RosterVersion: change.Version,

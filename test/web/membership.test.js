@@ -110,3 +110,19 @@ test('a reset replaces a later roster, and repeats what the member publishes', (
   assert.equal(sockets[0].sent.at(-1)?.update.publishing.camera, false);
   assert.ok(membership.data.acceptDelivery(2, 1));
 });
+
+test('Applied follows a Joined, a change of the own entry and the leave', (context) => {
+  const { sockets, events } = startJoin(context);
+  const member = { id: 1, publishing: {} };
+  [
+    { joined: { ...JOINED.joined, members: [member] } },
+    { roster: { changes: [{ version: 2, kind: 'join', member: { id: 2 } }] } },
+    { roster: { changes: [{ version: 3, kind: 'update', member }] } },
+    { error: { code: 'left', fatal: true, leaveReason: 'removed', rosterVersion: 4 } },
+  ].forEach(sockets[0].receive);
+  assert.deepEqual(
+    sockets[0].sent.flatMap(({ applied }) => applied ?? []),
+    [{ rosterVersion: 1 }, { rosterVersion: 3 }, { rosterVersion: 4, left: true }],
+  );
+  assert.equal(events.at(-1), 'end removed');
+});

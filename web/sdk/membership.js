@@ -40,6 +40,8 @@ export class Membership {
    * @type {Publishing | undefined}
    */
   #committedPublishing;
+  /** That of a Joined, or of a change of this member, that no Applied has covered, or 0. */
+  #unappliedVersion = 0;
   #dataIndex = 0;
   #isLeaving = false;
   #isUnloading = false;
@@ -148,6 +150,7 @@ export class Membership {
     if (dataGap) this.#dataIndex = dataGap.index;
     if (ack?.updateSequence) this.#announcer.handleAck(ack.updateSequence, ack.rosterVersion);
     if (ack) this.#applyMutes();
+    if ((roster || ack) && this.#unappliedVersion > 0) this.#sendApplied(false);
     if (ack?.left) this.#endWithLeave('requested');
     if (error?.retryAfterMs) {
       clearTimeout(this.#resendTimer);
@@ -161,6 +164,7 @@ export class Membership {
     const members = joined.reset || joined.rosterVersion > this.#roster.version ? joined.members : undefined;
     this.memberId = joined.memberId;
     this.#resumeToken = joined.resumeToken;
+    this.#unappliedVersion = joined.rosterVersion;
     if (this.data.pendingCount > 0 && !joined.rights.data)
       this.data.rejectPending(new SteadycallError('forbidden', 'the token lacks the right to send data'));
     if (members) this.#roster.version = joined.rosterVersion;
@@ -171,6 +175,7 @@ export class Membership {
       this.data.forgetSenders();
     }
     this.#applyMutes();
+    this.#sendApplied(true);
     if (!this.#isLeaving) this.#announcer.scheduleRepetition();
     this.#resendRequests();
   }
@@ -178,9 +183,28 @@ export class Membership {
   /** @param {RosterChange} change */
   #handleRosterChange(change) {
     if (change.member.id !== this.memberId) this.#handler.handleRosterChange(change);
-    else if (change.kind === 'leave') this.#endWithLeave(change.reason ?? 'requested');
-    else this.#committedPublishing = change.member.publishing;
+    else this.#handleOwnChange(change);
     this.#applyMutes();
+  }
+
+  /** @param {RosterChange} change */
+  #handleOwnChange({ version, kind, member, reason = 'requested' }) {
+    if (kind === 'leave') {
+      this.signalling.acknowledgeLeave(version);
+      this.#endWithLeave(reason);
+    } else {
+      this.#committedPublishing = member.publishing;
+      this.#unappliedVersion = version;
+    }
+  }
+
+  /** @param {boolean} followsJoined Whether to send it although it does not reach `#unappliedVersion`. */
+  #sendApplied(followsJoined) {
+    if (!this.#committedPublishing) return;
+    const rosterVersion = this.#announcer.getAppliedVersion(this.#committedPublishing, this.#roster.version);
+    const isComplete = rosterVersion >= this.#unappliedVersion;
+    if (isComplete) this.#unappliedVersion = 0;
+    if (isComplete || followsJoined) this.send({ applied: { rosterVersion } });
   }
 
   #applyMutes() {

@@ -56,6 +56,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {boolean} [fatal]
  * @property {number} [retryAfterMs]
  * @property {LeaveReason} [leaveReason]
+ * @property {number} [rosterVersion]
  */
 
 /**
@@ -102,6 +103,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {{tiles: Tile[]}} [subscribe]
  * @property {Data} [data]
  * @property {{rosterVersion: number}} [sync]
+ * @property {{rosterVersion: number, left?: boolean}} [applied]
  * @property {{token?: string, requestId?: string}} [leave]
  * @property {{ mediaSilent?: boolean }} [ping]
  */

@@ -139,6 +139,17 @@ export class PublishingAnnouncer {
     return mutedSources;
   }
 
+  /**
+   * Returns the version up to which every mute is applied. A source that
+   * is on although `committed` shows it as off overrides only the mutes before its request.
+   * @param {Publishing} committed This member's roster entry.
+   * @param {number} rosterVersion
+   */
+  getAppliedVersion(committed, rosterVersion) {
+    const unlistedSources = SOURCES.filter((source) => this.#publishing[source] && !committed[source]);
+    return Math.min(rosterVersion, ...unlistedSources.map((source) => this.#requestVersions[source] ?? 0));
+  }
+
   close() {
     clearTimeout(this.#pacingTimer);
   }

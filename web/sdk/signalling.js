@@ -272,6 +272,14 @@ export class Signalling {
     this.#sendToAll({ rejoin });
   }
 
+  /**
+   * Tells the server that the member's media has ended. The caller closes the media session in the same task.
+   * @param {number} rosterVersion
+   */
+  acknowledgeLeave(rosterVersion) {
+    this.#sendToAll({ applied: { rosterVersion, left: true } });
+  }
+
   /** Sends a Leave behind a Join that is unanswered, so that it leaves no member behind. */
   cancelJoin() {
     if (!this.#isMember) this.#sendToAll({ leave: {} });
@@ -394,6 +402,7 @@ export class Signalling {
     if (this.#isRetryable(error)) {
       this.#replaceConnection(connection, new SteadycallError(error.code, error.message), error.retryAfterMs);
     } else {
+      if (error.code === 'left') this.acknowledgeLeave(error.rosterVersion ?? 0);
       this.close();
       this.#handler.handleRefusal(error);
     }

@@ -31,6 +31,7 @@ type Envelope struct {
 	Request  *Request
 	Delivery *Delivery
 	Detach   *Detach
+	Applied  *Applied
 
 	Replacement   *Replacement
 	ResumeAttempt *ResumeAttempt

@@ -134,8 +134,13 @@ func (c *connection) Send(message *protocol.ClientMessage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queue = append(c.queue, message)
-	c.hasLeave = c.hasLeave || message.Leave != nil && (c.socket != nil || c.queue[0].Join == nil)
+	c.hasLeave = c.hasLeave || isFinalMessage(message) && (c.socket != nil || c.queue[0].Join == nil)
 	c.startWriter()
+}
+
+// isFinalMessage reports whether message requests or acknowledges a leave, and so must be written although Close follows.
+func isFinalMessage(message *protocol.ClientMessage) bool {
+	return message.Leave != nil || message.Applied != nil && message.Applied.HasLeft
 }
 
 // startWriter requires the mutex.
@@ -159,7 +164,7 @@ func (c *connection) writeQueue() {
 	for queue := c.takeQueue(); len(queue) > 0; queue = c.takeQueue() {
 		for _, message := range queue {
 			_ = c.socket.Write(context.Background(), websocket.MessageText, message.Encode())
-			if message.Leave != nil {
+			if isFinalMessage(message) {
 				c.closeLeaveWritten()
 			}
 		}

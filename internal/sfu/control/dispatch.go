@@ -66,6 +66,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		if attachment := n.getAttachment(address, envelope.Request.AttachmentID); attachment != nil {
 			attachment.handleRequest(envelope.Request)
 		}
+	case envelope.Applied != nil:
+		if room := n.rooms.Get(envelope.Applied.Room); room != nil {
+			room.handleApplied(envelope.Applied)
+		}
 	case envelope.Replacement != nil:
 		if attachment := n.getAttachment(address, envelope.Replacement.AttachmentID); attachment != nil {
 			attachment.replacedID = envelope.Replacement.MemberID

@@ -249,7 +249,8 @@ func (a *attachment) send(message protocol.ServerMessage, cursor wire.Cursor) {
 // sendFinal closes the client's connection after message.
 func (a *attachment) sendFinal(message protocol.ServerMessage) {
 	isCapacityRefusal := message.Error != nil && message.Error.Code == protocol.ErrorNoCapacity
-	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), IsFinal: true, IsCapacityRefusal: isCapacityRefusal})
+	isLeave := message.Error != nil && message.Error.Code == protocol.ErrorLeft && message.Error.LeaveReason != protocol.LeaveRosterLost
+	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), IsFinal: true, AwaitsApplied: isLeave, IsCapacityRefusal: isCapacityRefusal})
 	a.close()
 }
 

@@ -46,6 +46,8 @@ type Client struct {
 	UplinkDelay time.Duration
 	// SendsFirstPending sets Data.FirstPending.
 	SendsFirstPending bool
+	// OmitsApplied makes it a client that predates protocol.Applied.
+	OmitsApplied bool
 
 	MemberID      protocol.MemberID
 	ResumeToken   string
@@ -75,7 +77,7 @@ type Client struct {
 	// pending holds the requests that are repeated after each Joined.
 	pending                      []protocol.ClientMessage
 	updateSequence, dataSequence uint32
-	dataIndex                    uint64
+	dataIndex, joinedVersion     uint64
 	heardTime, retryTime         eventloop.Time
 
 	offer     protocol.Offer
@@ -248,6 +250,7 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		for _, change := range message.Roster.Changes {
 			c.applyChange(change)
 		}
+		c.acknowledgeChanges(message.Roster.Changes)
 	case message.Ack != nil:
 		c.HasLeft = c.HasLeft || message.Ack.HasLeft
 		c.pending = slices.DeleteFunc(c.pending, func(m protocol.ClientMessage) bool {
@@ -270,6 +273,10 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	case message.Error != nil:
 		c.Errors = append(c.Errors, *message.Error)
 		c.HasLeft = c.HasLeft || message.Error.Code == protocol.ErrorLeft
+		if message.Error.Code == protocol.ErrorLeft {
+			c.sendApplied(max(c.RosterVersion, message.Error.RosterVersion))
+			c.socket.Close()
+		}
 		c.retryTime = c.heardTime.Add(time.Duration(message.Error.RetryAfterMillis) * time.Millisecond)
 	}
 }
@@ -287,6 +294,23 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	}
 	for _, message := range c.pending {
 		c.Send(message)
+	}
+	c.joinedVersion = joined.RosterVersion
+	c.sendApplied(c.RosterVersion)
+}
+
+// acknowledgeChanges sends Applied if changes update the client's own entry, or reach the version of the latest Joined.
+func (c *Client) acknowledgeChanges(changes []protocol.RosterChange) {
+	if slices.ContainsFunc(changes, func(change protocol.RosterChange) bool {
+		return change.Version == c.joinedVersion || change.Member.ID == c.MemberID && change.Kind == protocol.ChangeUpdate
+	}) && slices.ContainsFunc(c.Members, func(member protocol.Member) bool { return member.ID == c.MemberID }) {
+		c.sendApplied(c.RosterVersion)
+	}
+}
+
+func (c *Client) sendApplied(rosterVersion uint64) {
+	if !c.OmitsApplied {
+		c.socket.Send(protocol.ClientMessage{Applied: &protocol.Applied{RosterVersion: rosterVersion, HasLeft: c.HasLeft}})
 	}
 }
 
