@@ -10,6 +10,12 @@ groups:
         expr: steadycall_ready == 0 and steadycall_sfu_draining == 0
         for: 2m
         labels: {severity: warning}
+      - alert: SteadycallLostNodeNotRetired
+        expr: max by (node, address, node_zone) (steadycall_gateway_lost_node) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} does not answer. If it has ended for good, run `steadycall admin retire {{ $labels.address }}`.
       - alert: SteadycallGatewayNotReady
         expr: steadycall_ready == 0 and steadycall_gateway_nodes
         for: 2m

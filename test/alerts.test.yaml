@@ -36,6 +36,17 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: []
+  - name: lost node that is not retired
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_gateway_lost_node{instance="a",node="sfu-1",address="10.0.0.1:7881",node_zone="east"}', values: 1x20}
+      - {series: 'steadycall_gateway_lost_node{instance="b",node="sfu-1",address="10.0.0.1:7881",node_zone="east"}', values: 1x20}
+      - {series: 'steadycall_gateway_lost_node{instance="a",node="sfu-2",address="10.0.0.2:7881",node_zone="east"}', values: 1x10 stale}
+    promql_expr_test:
+      - expr: group by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SteadycallLostNodeNotRetired",node="sfu-1"}', value: 1}
   - name: external etcd
     interval: 1m
     input_series:

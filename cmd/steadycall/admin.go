@@ -39,7 +39,24 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation),
 		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation),
 		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation),
+		newRetireCommand(),
 	)
+	return command
+}
+
+func newRetireCommand() *cobra.Command {
+	command := newOperationCommand("retire [NODE]", "Assert that a lost node, or each lost node of a zone, has ended for good", admin.WriteRetiredNodes)
+	zone := command.Flags().String("zone", "", "Retire the nodes of this zone that do not answer, instead of NODE.")
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) > 1 || (len(arguments) == 1) == (*zone != "") {
+			return fmt.Errorf("the arguments are %q and --zone is %q, expected either one NODE or --zone", arguments, *zone)
+		}
+		return nil
+	}
+	callOperation := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return callOperation(command, []string{strings.Join(arguments, ""), *zone})
+	}
 	return command
 }
 

@@ -97,6 +97,7 @@ func New(config Config) *Gateway {
 	g.silenceTimer = g.loop.NewTimer(g.reportSilentRooms)
 	g.openStore()
 	g.registry = registry.Watch(g.store, config.Logger, g.handleRegistryChange)
+	g.startRetiredRecordCleanup()
 	return g
 }
 
@@ -171,13 +172,15 @@ type Status struct {
 	// NodeCount counts the forwarding nodes that answer and are not draining.
 	NodeCount       int
 	ConnectionCount int
+	// LostNodes are those that do not answer and are not retired.
+	LostNodes []NodeIdentity
 	// ErrorCounts counts the errors that the gateway itself has sent to clients, and the owners' refusals for capacity.
 	ErrorCounts map[protocol.ErrorCode]uint64
 }
 
 // GetStatus returns a snapshot.
 func (g *Gateway) GetStatus() Status {
-	status := Status{ConnectionCount: g.connectionCount, ErrorCounts: maps.Clone(g.errorCounts)}
+	status := Status{ConnectionCount: g.connectionCount, ErrorCounts: maps.Clone(g.errorCounts), LostNodes: g.listUnretiredLostNodes()}
 	for _, link := range g.linkList {
 		if link.acceptsRooms() {
 			status.NodeCount++

@@ -30,8 +30,8 @@ const (
 	maxDialsPerTick = 25
 	// knownGatewaysPeriod is how long a new node's heartbeats have KnownGateways and LostNodes. It exceeds two heartbeat intervals, since a reply may be to a witness's probe.
 	knownGatewaysPeriod = 5 * time.Second
-	// unregisterDelay is how long a dead node stays in the registry. A node that
-	// is removed while it runs registers again.
+	// unregisterDelay is how long a dead node stays active in the registry. A node that
+	// is deactivated while it runs registers again.
 	unregisterDelay = time.Minute
 )
 
@@ -81,6 +81,9 @@ func (g *Gateway) openLink(address string) *nodeLink {
 }
 
 func (g *Gateway) handleRegistryChange(updated []*registry.Node) {
+	if g.registryReadTime == 0 {
+		g.dialInactiveNodes()
+	}
 	g.rememberNodes(updated)
 	for _, node := range updated {
 		if link := g.links.Get(node.Address); link == nil {
@@ -231,6 +234,6 @@ func (l *nodeLink) removeIfDead() {
 	case node != nil && l.peer.GetDelay() > time.Duration(l.unregisterCount+1)*unregisterDelay:
 		l.unregisterCount++
 		// A failure needs no handling: the next attempt is one unregisterDelay later.
-		g.store.Execute(registry.NewDeleteTransaction(node), func(store.Result, error) {})
+		g.store.Execute(registry.NewDeactivationTransaction(node), func(store.Result, error) {})
 	}
 }

@@ -10,7 +10,20 @@ import (
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
 
-// Node is the record of one forwarding node.
+// State is the stage of one process's life.
+type State string
+
+// The values of State.
+const (
+	// StateActive means that the node is listed, and so gets rooms.
+	StateActive State = ""
+	// StateInactive means that the node has drained or has long been silent. It may still run.
+	StateInactive State = "inactive"
+	// StateRetired is final: the process has announced its exit, or an operator has asserted that it has ended.
+	StateRetired State = "retired"
+)
+
+// Node is the record of the latest forwarding node at one address.
 type Node struct {
 	Name string `json:"name"`
 	// Address is the advertised cluster address.
@@ -19,6 +32,7 @@ type Node struct {
 	// Incarnation identifies one start of the process.
 	Incarnation uint64          `json:"incarnation"`
 	Candidates  []ice.Candidate `json:"candidates"`
+	State       State           `json:"state,omitzero"`
 	// HasRingKey means that the record has a copy under its ring key. An older program writes none.
 	HasRingKey bool `json:"ringKey"`
 	// StoreFormat is the latest format of stored values that the node reads. An older program writes none.
@@ -31,36 +45,52 @@ type Node struct {
 // if the View is behind, because every write goes to every gateway.
 func (v *View) NewPutTransaction(node Node) store.Transaction {
 	condition := store.Condition{Key: v.getKey(node.Address)}
-	if known := v.GetNode(node.Address); known != nil {
+	if known := v.GetRecord(node.Address); known != nil {
 		condition = known.version
 	}
 	node.HasRingKey, node.StoreFormat = true, schema.LatestFormat
-	return store.Transaction{
-		If:   []store.Condition{condition},
-		Then: []store.Operation{schema.NewPut(schema.GetNodeKey(node.Address), node), schema.NewPut(schema.GetRingKey(node.Address), node)},
-	}
+	return store.Transaction{If: []store.Condition{condition}, Then: node.listPuts()}
 }
 
-// NewDeleteTransaction returns the transaction that removes node unless it has registered again.
+func (n Node) listPuts() []store.Operation {
+	return []store.Operation{schema.NewPut(schema.GetNodeKey(n.Address), n), schema.NewPut(schema.GetRingKey(n.Address), n)}
+}
+
+// GetProcess returns the process that n describes.
+func (n *Node) GetProcess() Process { return Process{n.Address, n.Incarnation} }
+
+// NewDeactivationTransaction returns the transaction that gives node StateInactive, unless its record has changed.
+func NewDeactivationTransaction(node *Node) store.Transaction {
+	return node.newStateTransaction(StateInactive)
+}
+
+func (n Node) newStateTransaction(state State) store.Transaction {
+	n.State = state
+	return store.Transaction{If: []store.Condition{n.version}, Then: append(n.listPuts(),
+		store.Operation{Kind: store.Delete, Key: schema.GetRenewalKey(n.Address)},
+		schema.NewPrefixOperation(store.Delete, schema.GetCopyRequestPrefix(n.Address)),
+	)}
+}
+
+// NewDeleteTransaction returns the transaction that removes the record of a retired node, unless it has changed.
 func NewDeleteTransaction(node *Node) store.Transaction {
 	return store.Transaction{
 		If: []store.Condition{node.version},
 		Then: []store.Operation{
 			{Kind: store.Delete, Key: schema.GetNodeKey(node.Address)}, {Kind: store.Delete, Key: schema.GetRingKey(node.Address)},
-			{Kind: store.Delete, Key: schema.GetRenewalKey(node.Address)}, schema.NewPrefixOperation(store.Delete, schema.GetCopyRequestPrefix(node.Address)),
 		},
 	}
 }
 
-// ReadNode reads the record of the node with the given cluster address, which is nil if there is none.
+// ReadNode reads the record of the node with the given cluster address, in any State. It is nil if there is none.
 func ReadNode(source store.Store, address string, done func(*Node, error)) {
 	read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GetNodeKey(address)}}}
 	source.Execute(read, func(result store.Result, err error) {
-		if err != nil || len(result.Entries[0]) == 0 {
+		if err != nil {
 			done(nil, err)
 			return
 		}
-		done(decodeNode(result.Entries[0][0]))
+		done(decodeOptionalNode(result.Entries[0]))
 	})
 }
 
@@ -68,4 +98,11 @@ func decodeNode(entry store.Entry) (*Node, error) {
 	node, err := schema.Decode[Node](entry)
 	node.version = store.Condition{Key: entry.Key, Revision: entry.Revision}
 	return &node, err
+}
+
+func decodeOptionalNode(entries []store.Entry) (*Node, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	return decodeNode(entries[0])
 }

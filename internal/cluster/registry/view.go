@@ -27,13 +27,13 @@ type View struct {
 	handleChange func(updated []*Node)
 	// address is that of the node whose cell this is, or empty for the whole registry.
 	address string
-	// nodes holds, by key, the cell at depth.
-	nodes       sorted.Map[string, *Node]
-	depth       int
-	cancelWatch func()
+	// records holds, by key, the cell at depth, and nodes those with StateActive.
+	records, nodes sorted.Map[string, *Node]
+	depth          int
+	cancelWatch    func()
 }
 
-// Watch returns a View of all nodes, and calls handleChange after each change with the records that were written.
+// Watch returns a View of all nodes, and calls handleChange after each change with the active records that were written.
 func Watch(source store.Store, logger *slog.Logger, handleChange func(updated []*Node)) *View {
 	view := &View{source: source, logger: logger, handleChange: handleChange, cancelWatch: func() {}}
 	view.watchDepth(0)
@@ -47,10 +47,16 @@ func WatchCell(source store.Store, logger *slog.Logger, address string, handleCh
 	return view
 }
 
-// GetNode returns the node with the given cluster address, or nil if the View lacks it.
+// GetNode returns the active node with the given cluster address, or nil if the View lacks it.
 func (v *View) GetNode(address string) *Node { return v.nodes.Get(v.getKey(address)) }
 
-// ListNodes returns the nodes in key order.
+// GetRecord is GetNode for a node in any State.
+func (v *View) GetRecord(address string) *Node { return v.records.Get(v.getKey(address)) }
+
+// ListRecords is ListNodes for the nodes in any State.
+func (v *View) ListRecords() []*Node { return v.records.ListValues() }
+
+// ListNodes returns the active nodes in key order.
 func (v *View) ListNodes() []*Node { return v.nodes.ListValues() }
 
 // GetRingShare returns the first and last position of the node's part of the ring. Two neighbors
@@ -101,14 +107,16 @@ func (v *View) watchDepth(depth int) {
 
 func (v *View) handleEvent(depth int, event store.WatchEvent) {
 	if event.IsSnapshot {
-		if count := len(event.Updated); depth > 0 && count < minCellSize {
+		if count := countActive(event.Updated); depth > 0 && count < minCellSize {
 			// Each bit less doubles the expected count.
 			v.watchDepth(max(0, depth-bits.Len(uint(minCellSize/(count+1))|1)))
 			return
 		}
-		v.nodes, v.depth = sorted.Map[string, *Node]{}, depth
+		v.records, v.nodes, v.depth = sorted.Map[string, *Node]{}, sorted.Map[string, *Node]{}, depth
 	}
+	previousCount := v.nodes.GetCount()
 	for _, key := range event.Deleted {
+		v.records.Delete(key)
 		v.nodes.Delete(key)
 	}
 	var updated []*Node
@@ -118,12 +126,16 @@ func (v *View) handleEvent(depth int, event store.WatchEvent) {
 			v.logger.Error("node record is ignored", "error", err)
 			continue
 		}
+		if v.records.Put(entry.Key, node); node.State != StateActive {
+			v.nodes.Delete(entry.Key)
+			continue
+		}
 		v.nodes.Put(entry.Key, node)
 		updated = append(updated, node)
 	}
 	switch {
 	case v.address == "":
-	case depth > 0 && len(event.Deleted) > 0 && v.nodes.GetCount() < minCellSize:
+	case depth > 0 && v.nodes.GetCount() < min(previousCount, minCellSize):
 		v.watchDepth(depth - 1)
 	case depth < schema.MaxCellDepth && v.countSubcell() >= splitCellSize:
 		v.watchDepth(depth + 1)
@@ -136,6 +148,15 @@ func (v *View) countSubcell() (count int) {
 	position := schema.HashAddress(v.address)
 	for _, node := range v.ListNodes() {
 		if node.HasRingKey && bits.LeadingZeros64(schema.HashAddress(node.Address)^position) > v.depth {
+			count++
+		}
+	}
+	return count
+}
+
+func countActive(entries []store.Entry) (count int) {
+	for _, entry := range entries {
+		if node, err := decodeNode(entry); err == nil && node.State == StateActive {
 			count++
 		}
 	}

@@ -228,3 +228,6 @@ func (a *Archive) writeCopy(copied *roster.Copy) {
 		a.startWrites()
 	})
 }
+
+// Clear discards every copy.
+func (a *Archive) Clear() { clear(a.copies) }

@@ -27,8 +27,10 @@ type Client struct {
 // decodes the reply into result. A refusal is a *protocol.Error.
 func (c Client) Call(ctx context.Context, result any, name string, values ...string) error {
 	operation, query := operations[name], url.Values{}
-	for index, parameter := range operation.parameters {
-		query.Set(parameter, values[index])
+	for index, name := range strings.FieldsFunc(strings.Join(operation.parameters, "|"), func(r rune) bool { return r == '|' }) {
+		if values[index] != "" {
+			query.Set(name, values[index])
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

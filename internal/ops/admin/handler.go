@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/curvato/steadycall/internal/gateway"
@@ -116,12 +117,15 @@ func (o operation) parseQuery(rawQuery string) ([]string, *protocol.Error) {
 		return nil, newBadRequest("query: %v", err)
 	}
 	var values []string
-	for _, name := range o.parameters {
-		if len(query[name]) != 1 || query.Get(name) == "" {
-			return nil, newBadRequest("expected one non-empty query parameter %q", name)
+	for _, parameter := range o.parameters {
+		var given []string
+		for name := range strings.SplitSeq(parameter, "|") {
+			given, values = append(given, query[name]...), append(values, query.Get(name))
+			query.Del(name)
 		}
-		values = append(values, query.Get(name))
-		query.Del(name)
+		if len(given) != 1 || given[0] == "" {
+			return nil, newBadRequest("expected one non-empty query parameter %s", strings.ReplaceAll(strconv.Quote(parameter), "|", `" or "`))
+		}
 	}
 	for name := range query {
 		return nil, newBadRequest("unknown query parameter %q, expected %q", name, o.parameters)

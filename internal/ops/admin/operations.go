@@ -45,7 +45,7 @@ func forwardTo[Body any](done reply) func(Body, *protocol.Error) {
 }
 
 // operation is one endpoint. start runs on the gateway's loop, with the values of parameters in order.
-// checkClient fails once the request's client has disconnected.
+// A parameter of the form "a|b" needs exactly one of its names, and has a value for each. checkClient fails once the request's client has disconnected.
 type operation struct {
 	method     string
 	parameters []string
@@ -85,6 +85,9 @@ var operations = map[string]operation{
 	}},
 	"drain": {http.MethodPost, []string{"node"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
 		core.DrainNode(values[0], done.sendConfirmation)
+	}},
+	"retire": {http.MethodPost, []string{"node|zone"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
+		core.RetireNodes(gateway.NodeSelector{Node: values[0], Zone: values[1]}, forwardTo[[]gateway.NodeIdentity](done))
 	}},
 }
 

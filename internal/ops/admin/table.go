@@ -82,3 +82,10 @@ func WriteConfirmation(output io.Writer, _ struct{}) error {
 	_, err := fmt.Fprintln(output, "Done.")
 	return err
 }
+
+// WriteRetiredNodes writes the reply to POST retire as text.
+func WriteRetiredNodes(output io.Writer, nodes []gateway.NodeIdentity) error {
+	return writeTable(output, "RETIRED ADDRESS ZONE", nodes, func(node gateway.NodeIdentity) []any {
+		return []any{node.Name, node.Address, node.Zone}
+	})
+}

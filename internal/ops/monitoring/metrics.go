@@ -128,6 +128,10 @@ func (w metricWriter) writeStore(status *member.Status) {
 func (w metricWriter) writeGateway(status *gateway.Status) {
 	w.writeMetric("gateway_connections", "Open signalling connections.", float64(status.ConnectionCount))
 	w.writeMetric("gateway_nodes", "Forwarding nodes that answer.", float64(status.NodeCount))
+	for _, node := range status.LostNodes {
+		labelled := w.cloneWithLabel("node", node.Name).cloneWithLabel("address", node.Address).cloneWithLabel("node_zone", node.Zone)
+		labelled.writeFlag("gateway_lost_node", "A forwarding node that does not answer and is not retired.", true)
+	}
 	// An alert sees no increase in a series that starts with the first refusal.
 	errorCounts := map[protocol.ErrorCode]uint64{protocol.ErrorNoCapacity: 0}
 	maps.Copy(errorCounts, status.ErrorCounts)

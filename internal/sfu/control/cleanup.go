@@ -99,7 +99,9 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]in
 
 // adoptIfOrphaned claims a room whose owner is not registered, or denies holding it. After a failure the next scan repeats it.
 func (n *Node) adoptIfOrphaned(header roster.Header) {
-	isOwner := func(node *registry.Node) bool { return node != nil && node.Incarnation == header.Owner.Incarnation }
+	isOwner := func(node *registry.Node) bool {
+		return node != nil && node.State == registry.StateActive && node.Incarnation == header.Owner.Incarnation
+	}
 	checkOwner := func(node *registry.Node, err error) {
 		switch {
 		case err != nil:

@@ -246,7 +246,7 @@ func (d *drain) unregisterNode() {
 		}
 	}
 	if n.isRegistered() {
-		n.store.Execute(registry.NewDeleteTransaction(n.registry.GetNode(n.self.Address)), finish)
+		n.store.Execute(registry.NewDeactivationTransaction(n.registry.GetNode(n.self.Address)), finish)
 	} else {
 		finish(store.Result{}, nil)
 	}

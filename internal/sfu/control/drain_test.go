@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
@@ -77,8 +78,9 @@ func TestStarvedOwnerHandsItsRoomsOver(t *testing.T) {
 
 func waitForNodeRecordCount(c *cluster, expectedCount int) {
 	read := store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, schema.NodePrefix)}}
-	c.WaitUntil(5*time.Second, fmt.Sprintf("the registry has %d records", expectedCount), func() bool {
-		return len(c.Database.Apply(read).Entries[0]) == expectedCount
+	c.WaitUntil(5*time.Second, fmt.Sprintf("the registry has %d active records", expectedCount), func() bool {
+		nodes, err := schema.DecodeAll[registry.Node](c.Database.Apply(read).Entries[0])
+		return err == nil && len(slices.DeleteFunc(nodes, func(node registry.Node) bool { return node.State != registry.StateActive })) == expectedCount
 	})
 }
 

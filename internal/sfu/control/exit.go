@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -19,7 +20,8 @@ const exitPollInterval = 5 * time.Millisecond
 func (n *Node) PrepareExit(done func()) {
 	n.Drain(func() {
 		n.monitor.AnnounceExit(n.self.Incarnation)
-		n.runAfterPeerReplies(n.loop.Now(), done)
+		sendTime := n.loop.Now()
+		n.retireSelf(func() { n.runAfterPeerReplies(sendTime, done) })
 	})
 }
 
@@ -34,6 +36,7 @@ func (n *Node) runAfterPeerReplies(sendTime eventloop.Time, callback func()) {
 
 func (n *Node) handleAnnouncedExit(address string, incarnation uint64) {
 	n.monitor.RecordExit(address, incarnation)
+	n.retirements.RecordExit(registry.Process{Address: address, Incarnation: incarnation})
 	for _, r := range n.rooms.ListValues() {
 		r.handleRivalHolding(address, roster.Grant{})
 		r.proof.lostStandbys = slices.DeleteFunc(r.proof.lostStandbys, func(lost *lostStandby) bool { return lost.link.Address == address })

@@ -171,7 +171,7 @@ func (l *lookup) claimRoom() {
 	case !l.header.IsStored() && l.request.HasNoJoin:
 		l.reportAbsence()
 		return
-	case n.drain != nil && (!l.request.AreAllNodesDraining || l.header.MemberCount == 0):
+	case !n.hasRegistered || n.drain != nil && (!l.request.AreAllNodesDraining || l.header.MemberCount == 0):
 		l.finish(wire.Location{})
 		return
 	}
@@ -206,6 +206,9 @@ func (l *lookup) claimRoom() {
 			if l.header.MemberCount > 0 {
 				n.archiveUnconfirmedClaim(l.request.Room, grant, l.header)
 			}
+			l.finish(wire.Location{})
+		case grant.Incarnation != n.self.Incarnation:
+			writer.Close()
 			l.finish(wire.Location{})
 		default:
 			n.yieldRoom(l.request.Room, grant)

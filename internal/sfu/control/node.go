@@ -59,16 +59,17 @@ type Node struct {
 	loop   *eventloop.Loop
 	logger *slog.Logger
 	// self is the node's record in the registry.
-	self       registry.Node
-	store      *observedStore
-	storePath  *storePath
-	monitor    *liveness.Monitor
-	registry   *registry.View
-	workers    *workerPool
-	peers      *peerSet
-	restarts   *restartQueue
-	starts     *startQueue
-	startMeter startMeter
+	self        registry.Node
+	store       *observedStore
+	storePath   *storePath
+	monitor     *liveness.Monitor
+	registry    *registry.View
+	retirements *registry.Retirements
+	workers     *workerPool
+	peers       *peerSet
+	restarts    *restartQueue
+	starts      *startQueue
+	startMeter  startMeter
 	// inboundSilence watches all datagrams, and outboundSilence only those that acknowledge the node's own.
 	inboundSilence, outboundSilence silenceDetector
 	mediaFault                      mediaFault
@@ -114,8 +115,11 @@ type Node struct {
 	renewal                     renewal
 	// requiredFormat is the latest of the headers that this node has owned. A standby must read it.
 	requiredFormat int
-	isRegistering  bool
-	drain          *drain
+	// hasRegistered means that the store has had the record of self. Before that, the node claims no room.
+	isRegistering, hasRegistered bool
+	// isExiting means that the node has announced its exit.
+	isExiting bool
+	drain     *drain
 	// overloadTime is since when the participants have exceeded the capacity, or 0.
 	overloadTime eventloop.Time
 	upgradeWait  upgradeWait
@@ -152,6 +156,7 @@ func New(config Config) *Node {
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}, cutOffExpiryTimes: map[string]eventloop.Time{}}
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
+	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startCleanup()
 	return n

@@ -15,6 +15,11 @@ func (n *Node) isRegistered() bool {
 }
 
 func (n *Node) handleRegistryChange([]*registry.Node) {
+	n.hasRegistered = n.hasRegistered || n.isRegistered()
+	if record := n.registry.GetRecord(n.self.Address); record != nil && record.State == registry.StateRetired &&
+		record.Incarnation == n.self.Incarnation && !n.isExiting {
+		n.startIncarnation()
+	}
 	n.registerSelf()
 	n.peers.isOrderStale = true
 	// A large cluster changes often, and waits for the next maintenance.
@@ -31,7 +36,7 @@ func (n *Node) handleRegistryChange([]*registry.Node) {
 
 // registerSelf writes the node's record whenever the registry lacks it.
 func (n *Node) registerSelf() {
-	if n.isRegistering || n.isRegistered() || n.drain != nil && !n.drain.needsRegistration() {
+	if n.isRegistering || n.isExiting || n.isRegistered() || n.drain != nil && !n.drain.needsRegistration() {
 		return
 	}
 	n.isRegistering = true

@@ -94,6 +94,10 @@ func readWithoutConfirmation(execute Executor) (stored snapshot, isComplete bool
 			return stored, false, err
 		}
 		nodeEntries, floors := stored.listEntries(schema.NodePrefix), stored.listEntries(schema.BackupFloorKey)
+		nodeEntries = slices.DeleteFunc(nodeEntries, func(entry store.Entry) bool {
+			node, err := schema.Decode[registry.Node](entry)
+			return err == nil && node.State != registry.StateActive
+		})
 		isRestored := len(floors) > 0 && !slices.ContainsFunc(nodeEntries, func(node store.Entry) bool { return node.Revision > floors[0].Revision })
 		if isRestored || len(nodeEntries) == 0 && len(stored.listEntries(schema.HeaderPrefix)) > 0 {
 			// A changed revision may be that of another disk, which the running processes have not checked yet.

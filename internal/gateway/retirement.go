@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// retiredRecordRetention is how long a node that was retired while it ran can still learn of that. Every node reads the retired records of its cell.
+const retiredRecordRetention = 12 * time.Hour
+
+// NodeIdentity names a forwarding node for an operator.
+type NodeIdentity struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Zone    string `json:"zone"`
+}
+
+func newNodeIdentity(node *registry.Node) NodeIdentity {
+	return NodeIdentity{node.Name, node.Address, node.Zone}
+}
+
+// NodeSelector selects the nodes that match each of its non-empty fields.
+type NodeSelector struct {
+	// Node is a name or a cluster address.
+	Node string
+	Zone string
+}
+
+func (s NodeSelector) isMatch(node *registry.Node) bool {
+	return (s.Node == "" || s.Node == node.Name || s.Node == node.Address) && (s.Zone == "" || s.Zone == node.Zone)
+}
+
+func (s NodeSelector) String() string {
+	var parts []string
+	if s.Node != "" {
+		parts = append(parts, fmt.Sprintf("the name or address %q", s.Node))
+	}
+	if s.Zone != "" {
+		parts = append(parts, fmt.Sprintf("the zone %q", s.Zone))
+	}
+	return strings.Join(parts, " and ")
+}
+
+// RetireNodes stores an operator's assertion that the selected nodes which do not answer have ended for good.
+// done gets every selected node that is retired, so a repetition has the same result.
+func (g *Gateway) RetireNodes(selector NodeSelector, done func([]NodeIdentity, *protocol.Error)) {
+	selected := slices.DeleteFunc(g.registry.ListRecords(), func(node *registry.Node) bool { return !selector.isMatch(node) })
+	ended := slices.DeleteFunc(slices.Clone(selected), func(node *registry.Node) bool {
+		return node.State != registry.StateRetired && !g.isLost(node)
+	})
+	switch {
+	case selector == NodeSelector{}:
+		done(nil, newBadRequest("expected a node or a zone"))
+	case len(selected) == 0:
+		done(nil, cmp.Or(g.CheckNodeList(), newNotFound("no node has %s", selector)))
+	case len(ended) == 0:
+		done(nil, newBadRequest("every node with %s answers this gateway; stop a node before you retire it", selector))
+	default:
+		g.storeRetirements(ended, done)
+	}
+}
+
+func (g *Gateway) storeRetirements(nodes []*registry.Node, done func([]NodeIdentity, *protocol.Error)) {
+	var retired []NodeIdentity
+	var failure *protocol.Error
+	pendingCount := len(nodes)
+	for _, node := range nodes {
+		retired = append(retired, newNodeIdentity(node))
+		registry.Retire(g.store.GetUnguarded(), node.GetProcess(), func(err error) {
+			if err != nil {
+				failure = newUnavailable(fmt.Sprintf("retire node %q: %v", node.Name, err))
+			}
+			if pendingCount--; pendingCount == 0 {
+				done(retired, failure)
+			}
+		})
+	}
+}
+
+// isLost reports whether node is not retired, and has been asked and does not answer.
+func (g *Gateway) isLost(node *registry.Node) bool {
+	if node.State == registry.StateRetired {
+		return false
+	}
+	if link := g.links.Get(node.Address); link != nil {
+		return link.peer.IsDown(nodeTimeout)
+	}
+	return node.State == registry.StateInactive && !slices.Contains(g.unlinked, node.Address)
+}
+
+func (g *Gateway) listUnretiredLostNodes() (lost []NodeIdentity) {
+	for _, node := range g.registry.ListRecords() {
+		if g.isLost(node) {
+			lost = append(lost, newNodeIdentity(node))
+		}
+	}
+	return lost
+}
+
+// dialInactiveNodes finds out whether the nodes that were inactive before this gateway started still run, as a drained one may.
+func (g *Gateway) dialInactiveNodes() {
+	for _, node := range g.registry.ListRecords() {
+		if node.State == registry.StateInactive {
+			g.unlinked = append(g.unlinked, node.Address)
+		}
+	}
+}
+
+// startRetiredRecordCleanup deletes the records that stay retired for a whole retiredRecordRetention.
+func (g *Gateway) startRetiredRecordCleanup() {
+	var previous map[registry.Process]bool
+	g.loop.RunEvery(retiredRecordRetention, func() {
+		current := map[registry.Process]bool{}
+		for _, node := range g.registry.ListRecords() {
+			if node.State != registry.StateRetired {
+				continue
+			}
+			if current[node.GetProcess()] = true; previous[node.GetProcess()] {
+				// The next period repeats a failed deletion.
+				g.store.Execute(registry.NewDeleteTransaction(node), func(store.Result, error) {})
+			}
+		}
+		previous = current
+	})
+}

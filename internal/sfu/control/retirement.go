@@ -1,0 +1,33 @@
+package control
+
+import (
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+)
+
+// handleRetirement is called when n.retirements learns that process can serve no client any more.
+func (n *Node) handleRetirement(process registry.Process) {
+	n.logger.Debug("node is retired", "address", process.Address, "incarnation", process.Incarnation)
+}
+
+// retireSelf stores the node's exit. Without a store, the peers that hear the announcement do so later.
+func (n *Node) retireSelf(done func()) {
+	if n.isExiting = true; n.storePath.failureStartTime != 0 {
+		done()
+		return
+	}
+	registry.Retire(n.store.GetUnguarded(), n.self.GetProcess(), func(error) { done() })
+}
+
+// startIncarnation makes a process that was retired while it ran equal to a new one, since the cluster relies on its end.
+func (n *Node) startIncarnation() {
+	n.logger.Error("this node was retired while it was running; it discards its rooms and registers as a new process")
+	for _, r := range n.rooms.ListValues() {
+		r.yieldOwnership(roster.Grant{})
+	}
+	for _, standby := range n.standbyRooms.ListValues() {
+		standby.close()
+	}
+	n.archive.Clear()
+	n.self.Incarnation, n.hasRegistered = n.config.Random.Uint64()|1, false
+}
