@@ -6,7 +6,11 @@ import (
 )
 
 const (
-	audioFrameDuration = 20 * time.Millisecond
+	// An Opus packet lasts minAudioDuration to maxAudioDuration. Receivers take shorter ones for duplicates.
+	minAudioDuration = 10 * time.Millisecond
+	maxAudioDuration = 120 * time.Millisecond
+	// maxCaptureJitter is how far the application's CaptureTime can be off and still continue the previous frame.
+	maxCaptureJitter = 10 * time.Millisecond
 	// maxAudioLag is how late a frame without a CaptureTime can be and still continue the previous one.
 	// A higher value tolerates more jitter in the application, and lets a short pause shift audio against video by as much.
 	maxAudioLag = 120 * time.Millisecond
@@ -39,16 +43,17 @@ func (c *audioClock) removeLead(requestedTime, now Time) time.Duration {
 	return lead
 }
 
-// assignCaptureTime returns the capture time of the next frame. requestedTime is the application's, or 0.
-func (c *audioClock) assignCaptureTime(requestedTime, now Time) Time {
+// assignCaptureTime returns the capture time of the next frame, which lasts duration.
+// requestedTime is the application's, or 0.
+func (c *audioClock) assignCaptureTime(requestedTime, now Time, duration time.Duration) Time {
 	isContinuous := now.Sub(c.nextTime) <= maxAudioLag
 	if requestedTime != 0 {
-		isContinuous = requestedTime.Sub(c.nextTime).Abs() < audioFrameDuration/2
+		isContinuous = requestedTime.Sub(c.nextTime).Abs() < maxCaptureJitter
 	}
 	captureTime := cmp.Or(requestedTime, now)
 	if isContinuous {
 		captureTime = c.nextTime
 	}
-	c.nextTime = captureTime.Add(audioFrameDuration)
+	c.nextTime = captureTime.Add(duration)
 	return captureTime
 }

@@ -125,7 +125,7 @@ func (r *Room) buildConfig(options Options) sdk.Config {
 		VideoSlots: options.VideoSlots, IsSignallingOnly: options.IsSignallingOnly,
 		Uplink: uplink.Config{Camera: options.Camera, Screen: options.Screen, HasCustomLayers: true},
 		Downlink: downlink.Config{
-			Capabilities:     profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true},
+			Capabilities:     profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasCapture: true},
 			HandleAudioFrame: r.delivery.queueAudio, HandleVideoFrame: r.delivery.queueVideo,
 		},
 		HandleEvent: r.handleEvent,

@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // Event is one of the event types below. Ignore any other type.
@@ -117,6 +119,8 @@ type delivery struct {
 	suspendedSlots  map[int]bool
 	keyframeTimer   *eventloop.Timer
 	requestKeyframe func(slot int)
+	audioTimelines  [profile.AudioSlotCount]slotTimeline
+	videoTimelines  [protocol.MaxVideoSlots + profile.MaxFallbackSlots]slotTimeline
 }
 
 func startDelivery(room *Room, options Options, loop *eventloop.Loop, requestKeyframe func(slot int)) *delivery {
@@ -158,6 +162,7 @@ func (d *delivery) queueAudio(frame *ReceivedAudio) {
 	if d.options.HandleAudioFrame != nil {
 		owned := *frame
 		owned.Data = bytes.Clone(frame.Data)
+		owned.Timestamp = d.audioTimelines[frame.Slot].mapTimestamp(frame.Timestamp, frame.CaptureTime, profile.AudioClockRate)
 		d.queueFrame(func() { d.options.HandleAudioFrame(d.room, &owned) })
 	}
 }
@@ -168,6 +173,7 @@ func (d *delivery) queueVideo(frame *ReceivedVideo) {
 	}
 	owned := *frame
 	owned.Data, owned.References = bytes.Clone(frame.Data), slices.Clone(frame.References)
+	owned.Timestamp = d.videoTimelines[frame.Slot].mapTimestamp(frame.Timestamp, frame.CaptureTime, profile.VideoClockRate)
 	if d.queueFrame(func() { d.options.HandleVideoFrame(d.room, &owned) }) {
 		delete(d.suspendedSlots, frame.Slot)
 		return

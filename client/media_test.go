@@ -11,6 +11,21 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+const audioFrameDuration = 20 * time.Millisecond
+
+func TestAudioCaptureTimesFollowThePacketDurations(t *testing.T) {
+	var clock audioClock
+	expected := Time(time.Hour)
+	for index := range 200 {
+		duration := []time.Duration{10, 60, 20, 120, 40}[index%5] * time.Millisecond
+		now := expected.Add(time.Duration(index%3) * time.Millisecond)
+		if step, actual := clock.removeLead(0, now), clock.assignCaptureTime(0, now, duration); step != 0 || actual != expected {
+			t.Fatalf("packet %d: expected no step and no offset, actual %v and %v", index, step, actual.Sub(expected))
+		}
+		expected = expected.Add(duration)
+	}
+}
+
 func TestAudioCaptureTimesAreContinuous(t *testing.T) {
 	const startTime = Time(time.Hour)
 	for name, test := range map[string]struct {
@@ -30,7 +45,7 @@ func TestAudioCaptureTimesAreContinuous(t *testing.T) {
 			if test.hasCaptureTime {
 				requestedTime = now
 			}
-			actual := clock.assignCaptureTime(requestedTime, now).Sub(startTime)
+			actual := clock.assignCaptureTime(requestedTime, now, audioFrameDuration).Sub(startTime)
 			if expected := time.Duration(test.expectedMillis[index]) * time.Millisecond; actual != expected {
 				t.Errorf("%s: frame %d: expected %v, actual %v", name, index, expected, actual)
 			}
@@ -69,6 +84,8 @@ func TestFramesThatCannotArriveAreRefused(t *testing.T) {
 	}
 	expectError(room.SendVideo(video), `"camera" was never turned on`)
 	expectError(room.SendAudio(AudioFrame{Data: make([]byte, 1024)}), "1024 bytes")
+	expectError(room.SendAudio(AudioFrame{Data: []byte{0x88, 0}}), "Opus packet of 5ms")
+	expectError(room.SendAudio(AudioFrame{Data: []byte{0xfb, 7}}), "Opus packet of 140ms")
 	expectError(room.SendAudio(AudioFrame{Data: audio.Data, Level: 128}), "Level 128")
 }
 
@@ -108,7 +125,7 @@ func TestAudioLeadIsRemovedOnlyAfterABacklog(t *testing.T) {
 			if step := clock.removeLead(0, now); step != 0 {
 				totalStep, stepCount = totalStep+step, stepCount+1
 			}
-			captureTime := clock.assignCaptureTime(0, now)
+			captureTime := clock.assignCaptureTime(0, now, audioFrameDuration)
 			rtpTime := captureTime.Add(totalStep)
 			if interval := rtpTime.Sub(previousRTPTime); index != 0 && index != 50 && interval != audioFrameDuration {
 				t.Errorf("%s: frame %d: expected an RTP interval of %v, actual %v", name, index, audioFrameDuration, interval)

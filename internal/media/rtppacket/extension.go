@@ -91,6 +91,9 @@ func (h *Header) parseExtension(id int, value []byte) {
 		h.TransportSequence = binary.BigEndian.Uint16(value)
 	case id == profile.ExtensionEstimate && size == 4:
 		h.Estimate, h.SendTimeMillis = binary.BigEndian.Uint16(value), binary.BigEndian.Uint16(value[2:])
+	case id == profile.ExtensionCapture && size == 4:
+		h.IsScreen, h.AgeMillis = value[0]&0x80 != 0, int16(binary.BigEndian.Uint16(value)<<1)>>1
+		h.SendTimeMillis = binary.BigEndian.Uint16(value[2:])
 	case id == profile.ExtensionAudioLevel && size == 1:
 		h.IsVoice, h.AudioLevel = value[0]&0x80 != 0, value[0]&0x7f
 	case id == profile.ExtensionPlayoutDelay && size == 3:
@@ -149,6 +152,12 @@ func (h *Header) appendExtensionValue(buffer []byte, id int) []byte {
 		return binary.BigEndian.AppendUint16(buffer, h.TransportSequence)
 	case profile.ExtensionEstimate:
 		return binary.BigEndian.AppendUint32(buffer, uint32(h.Estimate)<<16|uint32(h.SendTimeMillis))
+	case profile.ExtensionCapture:
+		value := uint32(h.AgeMillis&0x7fff)<<16 | uint32(h.SendTimeMillis)
+		if h.IsScreen {
+			value |= 1 << 31
+		}
+		return binary.BigEndian.AppendUint32(buffer, value)
 	case profile.ExtensionAudioLevel:
 		if h.IsVoice {
 			return append(buffer, 0x80|h.AudioLevel)

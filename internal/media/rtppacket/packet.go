@@ -10,6 +10,9 @@ import (
 // FixedHeaderSize is the size of an RTP header without CSRCs and extensions.
 const FixedHeaderSize = 12
 
+// MaxAgeMillis bounds Header.AgeMillis.
+const MaxAgeMillis = 1<<14 - 1
+
 const (
 	version      = 2
 	paddingBit   = 0x20
@@ -44,6 +47,9 @@ type Header struct {
 	// Estimate is in profile.EstimateUnit. SendTimeMillis is in the same extension.
 	Estimate       uint16
 	SendTimeMillis uint16
+	// AgeMillis, within ±MaxAgeMillis, and IsScreen share profile.ExtensionCapture with SendTimeMillis.
+	AgeMillis int16
+	IsScreen  bool
 	// MinPlayoutDelay and MaxPlayoutDelay are 12-bit values in PlayoutDelayUnit.
 	MinPlayoutDelay uint16
 	MaxPlayoutDelay uint16

@@ -20,7 +20,9 @@ type payloadHeader struct {
 	isEmpty                          bool
 	isFrameStart, isFrameEnd, marker bool
 	// isKeyframe is set on the packet that starts a keyframe.
-	isKeyframe    bool
+	isKeyframe bool
+	// isScreen is valid in a keyframe with profile.ExtensionCapture.
+	isScreen      bool
 	pictureID     uint16
 	temporalLayer uint8
 
@@ -43,7 +45,7 @@ type payloadParser struct {
 
 // parsePayload fills the zero value header and returns the packet's part of the frame, valid until the next call.
 func (p *payloadParser) parsePayload(packet *rtppacket.Packet, capabilities *profile.Capabilities, header *payloadHeader) (data []byte, isValid bool) {
-	header.timestamp, header.csrc = packet.Timestamp, packet.CSRC
+	header.timestamp, header.csrc, header.isScreen = packet.Timestamp, packet.CSRC, packet.IsScreen
 	header.marker, header.isFrameEnd = packet.Marker, packet.Marker
 	switch {
 	case len(packet.Payload) == 0:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/nack"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -14,6 +15,8 @@ const (
 	videoReportInterval = time.Second
 	// maxNACKSequences keeps one NACK packet near 1,000 bytes.
 	maxNACKSequences = 253
+	// maxAnchorError exceeds the rounding of profile.ExtensionCapture, so that capture times advance evenly.
+	maxAnchorError = 5 * time.Millisecond
 )
 
 // stream is the state that audio and video slots share: one SSRC's reports and NACKs.
@@ -27,21 +30,36 @@ type stream struct {
 	missing        nack.Generator
 	nextReportTime eventloop.Time
 
-	// senderReportTime and senderReportTimestamp are the latest clock mapping.
-	senderReportTime      eventloop.Time
-	senderReportTimestamp uint32
+	// anchorTime is the capture time of anchorTimestamp, or 0 while that is unknown.
+	anchorTime      eventloop.Time
+	anchorTimestamp uint32
 }
 
 func (s *stream) handleSenderReport(info rtppacket.SenderInfo) {
 	s.stats.HandleSenderReport(s.receiver.loop.Now(), info.NTPTime)
-	s.senderReportTime, s.senderReportTimestamp = info.NTPTime.ToTime(), info.Timestamp
+	if !s.receiver.config.Capabilities.HasCapture {
+		s.anchorTime, s.anchorTimestamp = info.NTPTime.ToTime(), info.Timestamp
+	}
+}
+
+// handleCaptureExtension moves the anchor if the header contradicts it.
+func (s *stream) handleCaptureExtension(header *rtppacket.Header) {
+	if !header.HasExtension(profile.ExtensionCapture) {
+		return
+	}
+	r := s.receiver
+	arrivalTime := r.nodeClock.removeQueueDelay(r.loop.GetArrivalTime(), header.SendTimeMillis)
+	captureTime := arrivalTime.Add(-time.Duration(header.AgeMillis) * time.Millisecond)
+	if captureTime.Sub(s.getCaptureTime(header.Timestamp)).Abs() > maxAnchorError {
+		s.anchorTime, s.anchorTimestamp = captureTime, header.Timestamp
+	}
 }
 
 func (s *stream) getCaptureTime(timestamp uint32) eventloop.Time {
-	if s.senderReportTime == 0 {
+	if s.anchorTime == 0 {
 		return 0
 	}
-	return s.senderReportTime.Add(rtppacket.ConvertToDuration(int64(int32(timestamp-s.senderReportTimestamp)), s.clockRate))
+	return s.anchorTime.Add(rtppacket.ConvertToDuration(int64(int32(timestamp-s.anchorTimestamp)), s.clockRate))
 }
 
 // sendDueReport sends a receiver report at random intervals around meanInterval, while packets arrive.

@@ -77,7 +77,7 @@ func TestStandbyOfferDiffersOnlyInSSRCsAndVersion(t *testing.T) {
 
 func TestParseAnswerReportsCapabilities(t *testing.T) {
 	for _, capabilities := range []profile.Capabilities{
-		{}, {HasAudioRED: true}, {HasAudioNACK: true}, {HasULPFEC: true}, {HasPlayoutDelay: true}, {HasEstimate: true}, {HasVP9: true}, {HasH264: true},
+		{}, {HasAudioRED: true}, {HasAudioNACK: true}, {HasULPFEC: true}, {HasPlayoutDelay: true}, {HasEstimate: true}, {HasCapture: true}, {HasVP9: true}, {HasH264: true},
 		{IsDTLSPassive: true},
 	} {
 		expected := Answer{testTransport, capabilities}

@@ -1,0 +1,30 @@
+// Package opus reads the header of an Opus packet.
+package opus
+
+import "time"
+
+// GetDuration returns the length of the sound in a packet (RFC 6716, section 3.1), or 0 if it has no frame.
+func GetDuration(packet []byte) time.Duration {
+	if len(packet) == 0 {
+		return 0
+	}
+	var frameDuration time.Duration
+	switch configuration := packet[0] >> 3; {
+	case configuration < 12: // SILK
+		frameDuration = [...]time.Duration{10, 20, 40, 60}[configuration%4] * time.Millisecond
+	case configuration < 16: // Hybrid
+		frameDuration = 10 * time.Millisecond << (configuration % 2)
+	default: // CELT
+		frameDuration = 2500 * time.Microsecond << (configuration % 4)
+	}
+	switch code := packet[0] & 3; {
+	case code == 0:
+		return frameDuration
+	case code < 3:
+		return 2 * frameDuration
+	case len(packet) < 2:
+		return 0
+	default:
+		return frameDuration * time.Duration(packet[1]&0x3f)
+	}
+}
