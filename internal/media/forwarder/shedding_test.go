@@ -110,10 +110,14 @@ func TestSocketOverflowIsNotUplinkLoss(t *testing.T) {
 	for inputDelay, isLossExpected := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
 		call := newTestCall(t)
 		sender := call.addSender(uplink.Config{}, newLink(20*bwe.Mbps, 0.1)).testClient
-		call.loop.SetInputDelay(inputDelay)
+		call.inputDelay = inputDelay
 		call.loop.RunFor(5 * time.Second)
-		if actual := sender.participant.GetStats().UplinkLossRate; actual > 0.02 != isLossExpected {
-			t.Errorf("input delay %v: expected uplink loss %t, actual rate %.3f", inputDelay, isLossExpected, actual)
+		for name, actual := range map[string]float64{
+			"measured": sender.participant.GetStats().UplinkLossRate, "estimated": sender.participant.GetReplica().UplinkLossRate,
+		} {
+			if actual > 0.02 != isLossExpected {
+				t.Errorf("input delay %v: expected uplink loss %t, actual %s rate %.3f", inputDelay, isLossExpected, name, actual)
+			}
 		}
 	}
 }

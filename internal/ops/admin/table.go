@@ -70,11 +70,23 @@ func WriteQuality(output io.Writer, quality Quality) error {
 		_, err := fmt.Fprintln(output, strings.Join(quality.Findings, "\n"))
 		return err
 	}
-	fmt.Fprintf(output, "%s\n\nDownlink: %d kbps estimated, %.1f%% loss\nUplink: %d kbps estimated, %.1f%% loss\nRound trip: %d ms\n\n", strings.Join(quality.Findings, "\n"),
-		quality.DownlinkEstimate/bwe.Kbps, 100*quality.DownlinkLossRate, quality.UplinkBitrate/bwe.Kbps, 100*quality.UplinkLossRate, quality.RTTMillis)
-	return writeTable(output, "SENDER SOURCE REQUESTED FORWARDED PAUSED", quality.Tiles, func(tile Tile) []any {
-		return []any{tile.MemberID, tile.Source, tile.RequestedHeight, tile.ForwardedHeight, tile.Paused}
+	formatLink := func(throughput, estimate *bwe.Bitrate, lossRate *float64) string {
+		return fmt.Sprintf("throughput %s, loss %s, estimated capacity %s",
+			formatFigure(throughput, 1e-3, "%.0f kbps"), formatFigure(lossRate, 100, "%.1f%%"), formatFigure(estimate, 1e-3, "%.0f kbps"))
+	}
+	fmt.Fprintf(output, "%s\n\nDownlink: %s\nUplink: %s\nRound trip: %s\n\n", strings.Join(quality.Findings, "\n"),
+		formatLink(quality.DownlinkThroughput, quality.DownlinkEstimate, quality.DownlinkLossRate),
+		formatLink(quality.UplinkThroughput, quality.UplinkEstimate, quality.UplinkLossRate), formatFigure(quality.RTTMillis, 1, "%.0f ms"))
+	return writeTable(output, "SENDER SOURCE REQUESTED FORWARDED PAUSED LIMIT", quality.Tiles, func(tile Tile) []any {
+		return []any{tile.MemberID, tile.Source, tile.RequestedHeight, tile.ForwardedHeight, tile.Paused, tile.Limit}
 	})
+}
+
+func formatFigure[Number ~int64 | ~float64](figure *Number, scale float64, format string) string {
+	if figure == nil {
+		return "unknown"
+	}
+	return fmt.Sprintf(format, float64(*figure)*scale)
 }
 
 // WriteConfirmation writes the reply to a POST as text.

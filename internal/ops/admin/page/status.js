@@ -255,11 +255,13 @@ function renderSelection() {
     '#figures',
     quality?.mediaConnected
       ? {
-          'Downlink estimate': `${Math.round(quality.downlinkEstimate / 1000)} kbps`,
-          'Downlink loss': `${(100 * quality.downlinkLossRate).toFixed(1)}%`,
-          'Uplink estimate': `${Math.round(quality.uplinkBitrate / 1000)} kbps`,
-          'Uplink loss': `${(100 * quality.uplinkLossRate).toFixed(1)}%`,
-          'Round trip': `${quality.rttMs} ms`,
+          'Downlink throughput': formatBitrate(quality.downlinkThroughput),
+          'Downlink estimate': formatBitrate(quality.downlinkEstimate),
+          'Downlink loss': formatLossRate(quality.downlinkLossRate),
+          'Uplink throughput': formatBitrate(quality.uplinkThroughput),
+          'Uplink estimate': formatBitrate(quality.uplinkBitrate),
+          'Uplink loss': formatLossRate(quality.uplinkLossRate),
+          'Round trip': quality.rttMs === null ? 'unknown' : `${quality.rttMs} ms`,
         }
       : {},
   );
@@ -274,6 +276,16 @@ function renderSelection() {
       tile.paused ? createWarning(`paused (${tile.paused})`) : `${tile.forwardedHeight}p`,
     ]),
   );
+}
+
+/** @param {number | null} bitrate */
+function formatBitrate(bitrate) {
+  return bitrate === null ? 'unknown' : `${Math.round(bitrate / 1000)} kbps`;
+}
+
+/** @param {number | null} lossRate */
+function formatLossRate(lossRate) {
+  return lossRate === null ? 'unknown' : `${(100 * lossRate).toFixed(1)}%`;
 }
 
 function renderTakeovers() {
