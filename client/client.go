@@ -34,6 +34,9 @@ type Options struct {
 	Publishing protocol.Publishing
 	// Camera and Screen describe the encoders. A source without layers cannot be sent.
 	Camera, Screen VideoConfig
+	// Fallback describes an optional second encoder of the camera, with one layer of about 90p at 20 kbps. Its source
+	// is protocol.SourceFallback. It keeps the picture moving for the viewers whose link collapses.
+	Fallback VideoConfig
 	// VideoSlots is the most tiles that can play at once; 0 means protocol.DefaultVideoSlots.
 	VideoSlots int
 	// IsSignallingOnly joins for the roster and data messages, without media.
@@ -48,6 +51,9 @@ type Options struct {
 	HandleEvent      func(room *Room, event Event)
 	HandleAudioFrame func(room *Room, frame *ReceivedAudio)
 	HandleVideoFrame func(room *Room, frame *ReceivedVideo)
+	// HandleShownFrame repeats each frame of HandleVideoFrame that its tile should show, at the time to show it.
+	// With it, a tile on an unsteady link also receives its sender's fallback stream, on a second slot.
+	HandleShownFrame func(room *Room, frame *ReceivedVideo)
 }
 
 // Connect joins the room that options.Token names. While the cluster is full or
@@ -76,7 +82,7 @@ func startRoom(options Options) (*Room, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := validateVideo(options.Camera, options.Screen); err != nil {
+	if err := validateVideo(&options); err != nil {
 		return nil, err
 	}
 	certificate, err := dtls.NewCertificate()
@@ -120,14 +126,18 @@ func startRoom(options Options) (*Room, error) {
 }
 
 func (r *Room) buildConfig(options Options) sdk.Config {
-	return sdk.Config{
+	config := sdk.Config{
 		Token: options.Token, Name: options.Name, Publishing: options.Publishing,
 		VideoSlots: options.VideoSlots, IsSignallingOnly: options.IsSignallingOnly,
-		Uplink: uplink.Config{Camera: options.Camera, Screen: options.Screen, HasCustomLayers: true},
+		Uplink: uplink.Config{Camera: options.Camera, Screen: options.Screen, Fallback: options.Fallback, HasCustomLayers: true},
 		Downlink: downlink.Config{
 			Capabilities:     profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasCapture: true},
 			HandleAudioFrame: r.delivery.queueAudio, HandleVideoFrame: r.delivery.queueVideo,
 		},
 		HandleEvent: r.handleEvent,
 	}
+	if options.HandleShownFrame != nil {
+		config.HandleShownFrame, config.Downlink.Capabilities.HasPlayoutDelay = r.delivery.queueShownVideo, true
+	}
+	return config
 }

@@ -184,6 +184,16 @@ func (d *delivery) queueVideo(frame *ReceivedVideo) {
 	}
 }
 
+// queueShownVideo may drop a frame, because the application has decoded it already.
+func (d *delivery) queueShownVideo(frame *ReceivedVideo) {
+	if d.suspendedSlots[frame.Slot] {
+		return
+	}
+	owned := *frame
+	owned.Data, owned.Timestamp = bytes.Clone(frame.Data), frame.Timestamp+d.videoTimelines[frame.Slot].offset
+	d.queueFrame(func() { d.options.HandleShownFrame(d.room, &owned) })
+}
+
 // requestMissingKeyframes repeats while a slot is suspended. It sends nothing while the queue would drop the keyframe.
 func (d *delivery) requestMissingKeyframes() {
 	if len(d.suspendedSlots) == 0 {
