@@ -17,7 +17,7 @@ func TestAudioCaptureTimesFollowThePacketDurations(t *testing.T) {
 	var clock audioClock
 	expected := Time(time.Hour)
 	for index := range 200 {
-		duration := []time.Duration{10, 60, 20, 120, 40}[index%5] * time.Millisecond
+		duration := time.Duration([]int{10, 60, 20, 120, 40}[index%5]) * time.Millisecond
 		now := expected.Add(time.Duration(index%3) * time.Millisecond)
 		if step, actual := clock.removeLead(0, now), clock.assignCaptureTime(0, now, duration); step != 0 || actual != expected {
 			t.Fatalf("packet %d: expected no step and no offset, actual %v and %v", index, step, actual.Sub(expected))

@@ -8,7 +8,7 @@ import (
 func TestTimestampsContinueAcrossNodes(t *testing.T) {
 	var timeline slotTimeline
 	for index, step := range []struct {
-		captureMillis       time.Duration
+		captureMillis       int
 		timestamp, expected uint32
 	}{
 		{0, 1<<32 - 960, 1<<32 - 960},
@@ -18,7 +18,7 @@ func TestTimestampsContinueAcrossNodes(t *testing.T) {
 		{527, 799_040, 24_000},         // A repair.
 		{60_547, 3_680_000, 2_904_960}, // A silence.
 	} {
-		captureTime := Time(time.Hour + step.captureMillis*time.Millisecond)
+		captureTime := Time(time.Hour + time.Duration(step.captureMillis)*time.Millisecond)
 		if actual := timeline.mapTimestamp(step.timestamp, captureTime, 48_000); actual != step.expected {
 			t.Errorf("frame %d: expected timestamp %d, actual %d", index, step.expected, actual)
 		}
