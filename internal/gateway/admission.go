@@ -37,7 +37,7 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 	if refusal != nil && (join.Attempt <= 1 || period.CheckExpiry(now.Add(-roster.Retention)) != nil) {
 		return refusal
 	}
-	c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims, period), AnswersReplacement: true}
+	c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims, period)}
 	if refusal == nil {
 		c.enterRoute(claims.SizeHint)
 		return nil
@@ -73,9 +73,6 @@ func (c *Connection) handleCancellation(leave *protocol.Leave) *protocol.Error {
 	route := g.openRoute(claims.Room)
 	route.sizeHint = max(route.sizeHint, claims.SizeHint)
 	g.callOwner(wire.AdminRequest{Action: wire.AdminCancelJoin, Room: claims.Room, Identity: claims.Identity, RequestID: leave.RequestID}, func(reply wire.AdminReply) {
-		if reply.Error != nil && reply.Error.Code == protocol.ErrorNotFound {
-			reply.Error = newUnavailable("the room's owner runs an older program, which cannot cancel a join")
-		}
 		if !c.isClosed {
 			c.refuse(cmp.Or(reply.Error, wire.NewCancelledError()))
 			c.closeSocket()

@@ -51,8 +51,6 @@ type Gateway struct {
 	fragments   fragmentCache
 	// queuedReads has an entry for each room whose roster is being read, with the requests that wait for the next read.
 	queuedReads map[string][]rosterCallback
-	// storeFormat is the latest that every process is known to read.
-	storeFormat int
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
 	unlinked  []string
 	dialCount int

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -57,9 +56,7 @@ type nodeLink struct {
 	// pendingCount is the participants sent to the node that its Load does not show yet.
 	pendingCount    int
 	unregisterCount int
-	// storeFormat is from the latest reply.
-	storeFormat int
-	restoration restorationProgress
+	restoration     restorationProgress
 	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
 	roomVersions map[string]uint64
 	// supersessions is keyed by room.
@@ -109,12 +106,7 @@ func (g *Gateway) checkLinks() {
 	g.sendAlerts()
 	g.advanceRestoration()
 	g.checkAwaitedRooms()
-	g.storeFormat = g.monitor.GetCommonFormat()
-	if len(g.unlinked) > 0 {
-		g.storeFormat = schema.BaseFormat
-	}
 	for _, link := range g.linkList {
-		g.storeFormat = min(g.storeFormat, link.storeFormat)
 		link.updateState()
 		if link.isDown && !g.store.IsRestoring() && !slices.Contains(g.unreportedAddresses, link.peer.Address) {
 			link.removeIfDead()
@@ -159,7 +151,6 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 		l.peer.LostNodes = l.gateway.listLostNodes()
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
-	l.storeFormat = cmp.Or(reply.CommonStoreFormat, reply.StoreFormat)
 	l.handleRoomVersions(reply.RoomVersions)
 	l.scheduleSlot(reply)
 	l.handleStoreStatus(reply)

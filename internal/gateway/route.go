@@ -177,7 +177,7 @@ func (r *route) sendLocate() {
 		r.locateTimer.SetAfter(locateRetryInterval)
 		return
 	}
-	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus(), StoreFormat: r.gateway.storeFormat}
+	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus()}
 	locate.HasLostMedia, locate.AreAllNodesDraining = hasLostMedia(r), areAllNodesDraining
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
 	locate.WasOwnerNeverReached = r.link != nil && r.link.peer.AnsweredTime < r.ownerChangeTime && r.gateway.loop.Now().Sub(r.ownerChangeTime) < ownerChangePeriod

@@ -38,7 +38,6 @@ func (s loopStore) fillRoom(room string, done func()) {
 			s.fillRoom(room, done)
 			return
 		}
-		header.DefersMembers = true
 		roster.Claim(s.runner.Loop, s, header, roster.Grant{Address: "node", Epoch: header.LastEpoch + 1}, func(writer *roster.Writer, err error) {
 			if err != nil {
 				s.fillRoom(room, done)

@@ -5,7 +5,6 @@ package liveness
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -41,8 +40,6 @@ type Monitor struct {
 	stalledTime  time.Duration
 	maxRoundTrip time.Duration
 	stallHistory
-	// outdatedProcesses is by address.
-	outdatedProcesses map[string]outdatedProcess
 	// exits is by address, and exitIncarnation is set by AnnounceExit.
 	exits           map[string]announcedExit
 	exitIncarnation uint64
@@ -85,7 +82,7 @@ type heartbeat struct{ sendTime, runningTime eventloop.Time }
 // New returns a Monitor that calls handleTick every TickInterval.
 func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
 	monitor := &Monitor{loop: loop, network: network, handleTick: handleTick, nextTick: loop.Now().Add(TickInterval)}
-	monitor.outdatedProcesses, monitor.exits = map[string]outdatedProcess{}, map[string]announcedExit{}
+	monitor.exits = map[string]announcedExit{}
 	monitor.timer = loop.RunAfter(TickInterval, monitor.runTick)
 	return monitor
 }
@@ -119,7 +116,6 @@ func (m *Monitor) GetRunningTime() eventloop.Time {
 
 // HandleReply takes a HeartbeatReply from address.
 func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
-	m.RecordFormat(address, reply.StoreFormat)
 	m.RecordIncarnation(address, reply.Incarnation)
 	m.finishProbes(func(probe *witnessProbe) bool {
 		return probe.request.Address == address && reply.SendTime >= probe.sendTime
@@ -181,7 +177,7 @@ func (p *Peer) SendHeartbeat() {
 	}
 	p.unanswered = append(p.unanswered, sent)
 	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{
-		SendTime: p.sendTime, LinkID: p.LinkID, StoreFormat: schema.LatestFormat, IsSaturated: p.monitor.IsSaturated, GatewayDigest: p.Gateways.Digest,
+		SendTime: p.sendTime, LinkID: p.LinkID, IsSaturated: p.monitor.IsSaturated, GatewayDigest: p.Gateways.Digest,
 		KnownGateways: p.KnownGateways, LostNodes: p.LostNodes, ExitIncarnation: p.monitor.exitIncarnation,
 	}})
 }

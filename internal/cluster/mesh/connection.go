@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/gob"
@@ -91,6 +92,9 @@ func (c *connection) dial(address string) error {
 	if err := c.socket.HandshakeContext(c.ctx); err != nil {
 		return err
 	}
+	if err := c.checkVersion(address); err != nil {
+		return err
+	}
 	return c.encoder.Encode(frame{Address: c.mesh.config.Address})
 }
 
@@ -102,6 +106,10 @@ func (c *connection) accept(socket net.Conn) (string, error) {
 	first, err := c.readFrame()
 	if err == nil && first.IsProbe {
 		err = c.answerProbe()
+	}
+	// A probe needs no version. A dialler that has noticed the mismatch sends no valid frame.
+	if state := c.socket.ConnectionState(); !first.IsProbe && state.HandshakeComplete && (err == nil || state.NegotiatedProtocol != "") {
+		err = cmp.Or(c.checkVersion(cmp.Or(first.Address, socket.RemoteAddr().String())), err)
 	}
 	if err == nil && first.Address == "" {
 		err = errors.New("first frame has no address")

@@ -68,6 +68,7 @@ type Mesh struct {
 	ctx              context.Context
 	cancel           context.CancelFunc
 	handshakeLimiter *rate.Limiter
+	mismatchLog      rate.Sometimes
 
 	// The loop owns the remaining fields.
 	handler wire.Handler
@@ -102,9 +103,10 @@ func Listen(config Config) (*Mesh, error) {
 	if config.IsPaced {
 		limit = rate.Every(handshakeInterval)
 	}
+	config.TLS = addVersionProtocols(config.TLS)
 	return &Mesh{
 		config: config, listener: listener, ctx: ctx, cancel: cancel, handshakeLimiter: rate.NewLimiter(limit, handshakeBurst),
-		peers: map[string]*peer{}, failed: map[string]bool{},
+		peers: map[string]*peer{}, failed: map[string]bool{}, mismatchLog: rate.Sometimes{Interval: mismatchLogInterval},
 	}, nil
 }
 
@@ -219,7 +221,9 @@ func (m *Mesh) serveAccepted(socket net.Conn) {
 	accepted := newConnection(m)
 	address, err := accepted.accept(socket)
 	if err != nil {
-		m.config.Logger.Warn("refused a cluster connection", "remote", socket.RemoteAddr().String(), "error", err)
+		if !errors.Is(err, errVersionMismatch) {
+			m.config.Logger.Warn("refused a cluster connection", "remote", socket.RemoteAddr().String(), "error", err)
+		}
 		return
 	}
 	var source *peer

@@ -55,7 +55,12 @@ func newClusterTLS(t *testing.T) *tls.Config {
 
 func startNode(t *testing.T, tlsConfig *tls.Config, listenAddress string) *testNode {
 	t.Helper()
-	mesh, err := Listen(Config{Runner: eventloop.NewRunner(), ListenAddress: listenAddress, TLS: tlsConfig, Logger: slog.New(slog.DiscardHandler), IsPaced: true})
+	return startLoggingNode(t, tlsConfig, listenAddress, slog.New(slog.DiscardHandler))
+}
+
+func startLoggingNode(t *testing.T, tlsConfig *tls.Config, listenAddress string, logger *slog.Logger) *testNode {
+	t.Helper()
+	mesh, err := Listen(Config{Runner: eventloop.NewRunner(), ListenAddress: listenAddress, TLS: tlsConfig, Logger: logger, IsPaced: true})
 	requireNoError(t, err)
 	mesh.config.Address = mesh.listener.Addr().String()
 	node := &testNode{t: t, mesh: mesh, address: mesh.config.Address, inputs: make(chan input, 1<<16)}

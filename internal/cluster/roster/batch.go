@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"math"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -53,14 +52,9 @@ func (w *Writer) buildBatch() *batch {
 	for _, removal := range built.expiredRemovals {
 		operations = append(operations, store.Operation{Kind: store.Delete, Key: removal.getKey(room)})
 	}
-	var expired []Change
-	if w.header.DefersMembers {
-		expired = w.Committed.listExpiredChanges(built.header, maxBatchSize)
-		operations = appendMemberWrites(operations, room, expired)
-	} else {
-		expired = w.Committed.listExpiredChanges(built.header, math.MaxInt)
-		operations = appendMemberWrites(operations, room, built.changes)
-	}
+	// A member's key is written only when its change leaves the log, which spares the store one of the three keys of a join.
+	expired := w.Committed.listExpiredChanges(built.header, maxBatchSize)
+	operations = appendMemberWrites(operations, room, expired)
 	if len(expired) > 0 {
 		built.expiredVersion = expired[len(expired)-1].Version
 		operations = append(operations, store.Operation{Kind: store.Delete, Key: getLogPrefix(room), End: getLogKey(room, built.expiredVersion+1)})

@@ -28,26 +28,23 @@ func putFirstFormatRoom(s *unreliableStore) {
 }
 
 func TestFirstFormatOpensWhole(t *testing.T) {
-	for defersMembers, expectedPrefix := range map[bool]string{false: `{"format":1,`, true: `{"format":2,`} {
-		s := newUnreliableStore(1)
-		putFirstFormatRoom(s)
-		s.defersMembers = defersMembers
-		writer := s.claimRoom(t)
-		expected := []protocol.Member{{ID: 1, Identity: "a"}, {ID: 4, Identity: "c"}}
-		if actual := s.readRoster(t); !slices.Equal(actual.Members, expected) || len(actual.Changes) != 2 || writer.Staged.FindRequest("b", "1") != 2 {
-			t.Fatalf("defersMembers %t: roster is %+v, expected members %+v and 2 changes", defersMembers, actual, expected)
-		}
-		writer.StageLeave(1, protocol.LeaveRequested)
-		s.loop.RunFor(time.Second)
-		if actual := s.readRoster(t); !slices.Equal(actual.Members, expected[1:]) || !strings.HasPrefix(writer.header.Encoded, expectedPrefix) {
-			t.Fatalf("defersMembers %t: members are %+v under header %s, expected %+v and %s", defersMembers, actual.Members, writer.header.Encoded, expected[1:], expectedPrefix)
-		}
+	const expectedPrefix = `{"format":3,`
+	s := newUnreliableStore(1)
+	putFirstFormatRoom(s)
+	writer := s.claimRoom(t)
+	expected := []protocol.Member{{ID: 1, Identity: "a"}, {ID: 4, Identity: "c"}}
+	if actual := s.readRoster(t); !slices.Equal(actual.Members, expected) || len(actual.Changes) != 2 || writer.Staged.FindRequest("b", "1") != 2 {
+		t.Fatalf("roster is %+v, expected members %+v and 2 changes", actual, expected)
+	}
+	writer.StageLeave(1, protocol.LeaveRequested)
+	s.loop.RunFor(time.Second)
+	if actual := s.readRoster(t); !slices.Equal(actual.Members, expected[1:]) || !strings.HasPrefix(writer.header.Encoded, expectedPrefix) {
+		t.Fatalf("members are %+v under header %s, expected %+v and %s", actual.Members, writer.header.Encoded, expected[1:], expectedPrefix)
 	}
 }
 
 func TestDeferredMembersOutlastTheLog(t *testing.T) {
 	s := newUnreliableStore(1)
-	s.defersMembers = true
 	writer := s.claimRoom(t)
 	for step := range 300 {
 		// Some bursts need several transactions to expire.

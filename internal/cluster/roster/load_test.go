@@ -42,7 +42,6 @@ func stageChurn(writer *Writer, changeCount int) {
 func newLongLog(t *testing.T) (*unreliableStore, *Writer) {
 	t.Helper()
 	s := newUnreliableStore(0)
-	s.defersMembers = true
 	writer := s.claimRoom(t)
 	stageChurn(writer, 3*LogPageSize)
 	s.loop.RunFor(time.Second)

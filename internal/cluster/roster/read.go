@@ -148,7 +148,10 @@ func parseHeader(entries []store.Entry) (Header, error) {
 	if len(entries) == 0 {
 		return Header{}, nil
 	}
-	header, err := schema.Decode[Header](entries[0])
+	header, format, err := schema.DecodeWithFormat[Header](entries[0])
+	if err == nil && format < schema.HeaderFormat {
+		header.UpgradeGrace = newUpgradeGrace(header)
+	}
 	header.Encoded = string(entries[0].Value)
 	return header, err
 }

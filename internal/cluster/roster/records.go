@@ -52,9 +52,8 @@ type Header struct {
 	RemovalExpiryMillis int64 `json:"removalExpiry,omitzero"`
 	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
 	CreationTime eventloop.Time `json:"creationTime,omitzero"`
-	// DefersMembers means that a member's key is written only when its change leaves the log, which
-	// spares the store one of the three keys of a join. It may be set once every process reads that format, and is never cleared.
-	DefersMembers bool `json:"defersMembers,omitzero"`
+	// UpgradeGrace is zero unless the room was last written in an earlier format, or descends from such a header.
+	UpgradeGrace UpgradeGrace `json:"upgradeGrace,omitzero"`
 	// UnreportedVersion is the first change whose webhooks may not have been delivered, or 0 if the
 	// owner sends none. The log keeps it and the later ones, whatever their age.
 	UnreportedVersion uint64 `json:"unreportedVersion,omitzero"`
@@ -118,13 +117,7 @@ func (h Header) Precedes(other Header) bool {
 }
 
 // encode must follow the last change to a header that is to be written.
-func (h *Header) encode() {
-	format := schema.BaseFormat
-	if h.DefersMembers {
-		format = schema.DeferredMembersFormat
-	}
-	h.Encoded = string(schema.Encode(format, *h))
-}
+func (h *Header) encode() { h.Encoded = string(schema.Encode(schema.HeaderFormat, *h)) }
 
 func (h Header) newPut() store.Operation {
 	return store.Operation{Kind: store.Put, Key: schema.GetHeaderKey(h.Room), Value: []byte(h.Encoded)}

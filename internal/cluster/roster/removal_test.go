@@ -12,41 +12,38 @@ import (
 
 func TestRemovalsCommitBeforeTheirCallbacksAndExpire(t *testing.T) {
 	const identityCount = 3 * maxBatchSize
-	for _, defersMembers := range []bool{false, true} {
-		s := newUnreliableStore(1)
-		s.defersMembers = defersMembers
-		writer := s.claimRoom(t)
-		// The second half repeats the identities, and has no leave.
-		for index := range 2 * identityCount {
-			record := newRecord(fmt.Sprint("a/", index%identityCount), "1")
-			if index < identityCount {
-				writer.StageLeave(writer.StageJoin(record), protocol.LeaveRemoved)
-			}
-			writer.StageRemoval(NewRemoval(record.Identity, record.Token, int64(index)))
-			writer.RunAfterCommit(func() {
-				if writer.removalCount <= index {
-					t.Fatalf("removal %d was confirmed after %d had committed", index, writer.removalCount)
-				}
-			})
+	s := newUnreliableStore(1)
+	writer := s.claimRoom(t)
+	// The second half repeats the identities, and has no leave.
+	for index := range 2 * identityCount {
+		record := newRecord(fmt.Sprint("a/", index%identityCount), "1")
+		if index < identityCount {
+			writer.StageLeave(writer.StageJoin(record), protocol.LeaveRemoved)
 		}
+		writer.StageRemoval(NewRemoval(record.Identity, record.Token, int64(index)))
+		writer.RunAfterCommit(func() {
+			if writer.removalCount <= index {
+				t.Fatalf("removal %d was confirmed after %d had committed", index, writer.removalCount)
+			}
+		})
+	}
+	s.loop.RunFor(time.Second)
+	writer = s.claimRoom(t)
+	for index := range identityCount {
+		record := newRecord(fmt.Sprint("a/", index), "2")
+		for offset, expected := range []bool{true, false} {
+			if record.Token.IssueMillis = int64(identityCount + index + offset); writer.IsTokenRevoked(&record) != expected {
+				t.Fatalf("IsTokenRevoked(%+v) is %t", record, !expected)
+			}
+		}
+	}
+	s.loop.RunFor(MinRemovalLifetime + time.Second)
+	for range 20 {
+		writer.StageHeader()
 		s.loop.RunFor(time.Second)
-		writer = s.claimRoom(t)
-		for index := range identityCount {
-			record := newRecord(fmt.Sprint("a/", index), "2")
-			for offset, expected := range []bool{true, false} {
-				if record.Token.IssueMillis = int64(identityCount + index + offset); writer.IsTokenRevoked(&record) != expected {
-					t.Fatalf("IsTokenRevoked(%+v) is %t", record, !expected)
-				}
-			}
-		}
-		s.loop.RunFor(MinRemovalLifetime + time.Second)
-		for range 20 {
-			writer.StageHeader()
-			s.loop.RunFor(time.Second)
-		}
-		if actual := s.database.GetKeyCount(); actual != 1 {
-			t.Fatalf("the store has %d keys, expected only the header", actual)
-		}
+	}
+	if actual := s.database.GetKeyCount(); actual != 1 {
+		t.Fatalf("the store has %d keys, expected only the header", actual)
 	}
 }
 

@@ -21,11 +21,10 @@ const room = "meeting"
 // unreliableStore times out on a share of its transactions, which then commit late or never.
 type unreliableStore struct {
 	store.Store
-	loop          *eventloop.Loop
-	database      *memstore.Database
-	random        *rand.Rand
-	timeoutShare  float64
-	defersMembers bool
+	loop         *eventloop.Loop
+	database     *memstore.Database
+	random       *rand.Rand
+	timeoutShare float64
 }
 
 func newUnreliableStore(seed uint64) *unreliableStore {
@@ -46,7 +45,6 @@ func (s *unreliableStore) Execute(transaction store.Transaction, done func(store
 func (s *unreliableStore) claimRoom(t *testing.T) (writer *Writer) {
 	t.Helper()
 	ReadHeader(s, room, func(header Header, _ error) {
-		header.DefersMembers = s.defersMembers
 		Claim(s.loop, s, header, Grant{Address: "node", Epoch: header.LastEpoch + 1}, func(claimed *Writer, _ error) { writer = claimed })
 	})
 	s.loop.RunFor(5 * time.Millisecond)
@@ -73,7 +71,6 @@ func newRecord(identity, requestID string) Record {
 func TestEveryChangeCommitsOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(20) {
 		s := newUnreliableStore(seed)
-		s.defersMembers = seed%2 == 1
 		writer := s.claimRoom(t)
 		s.timeoutShare = 0.4
 		var announced []protocol.RosterChange
@@ -146,9 +143,9 @@ func TestLogKeepsIdempotencyKeysForRetention(t *testing.T) {
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
 	s := newUnreliableStore(1)
-	s.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: []byte(`{"format":3}`)}}})
-	if _, err := ParseCommitted(s.database.Apply(NewReadTransaction(room))); err == nil || !strings.Contains(err.Error(), "format version is 3") {
-		t.Fatalf("error is %v, expected it to name format version 3", err)
+	s.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: []byte(`{"format":4}`)}}})
+	if _, err := ParseCommitted(s.database.Apply(NewReadTransaction(room))); err == nil || !strings.Contains(err.Error(), "format version is 4") {
+		t.Fatalf("error is %v, expected it to name format version 4", err)
 	}
 }
 

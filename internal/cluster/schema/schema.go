@@ -17,10 +17,11 @@ import (
 // added only with a change that older programs must not read, and not for a new field.
 const (
 	BaseFormat = 1
-	// DeferredMembersFormat is that of the header of a room whose member keys lag behind its log.
-	DeferredMembersFormat = 2
+	// HeaderFormat is that of a room's header. In format 1 a room's member keys were current, and since
+	// format 2 they lag behind its log. Format 3 excludes the writers that confirm a request without a commit.
+	HeaderFormat = 3
 	// LatestFormat is the highest that this program reads.
-	LatestFormat = DeferredMembersFormat
+	LatestFormat = HeaderFormat
 )
 
 // The prefixes of the key space. Names are percent-encoded, so that none can
@@ -151,6 +152,12 @@ func Encode[T any](format int, record T) []byte {
 
 // Decode returns the record that NewPut stored in entry.
 func Decode[T any](entry store.Entry) (T, error) {
+	record, _, err := DecodeWithFormat[T](entry)
+	return record, err
+}
+
+// DecodeWithFormat is Decode, and also returns the format version of entry.
+func DecodeWithFormat[T any](entry store.Entry) (T, int, error) {
 	var decoded value[T]
 	err := json.Unmarshal(entry.Value, &decoded)
 	if err == nil && (decoded.Format < BaseFormat || decoded.Format > LatestFormat) {
@@ -158,9 +165,9 @@ func Decode[T any](entry store.Entry) (T, error) {
 	}
 	if err != nil {
 		var zero T
-		return zero, fmt.Errorf("decode key %q: %w", entry.Key, err)
+		return zero, 0, fmt.Errorf("decode key %q: %w", entry.Key, err)
 	}
-	return decoded.Record, nil
+	return decoded.Record, decoded.Format, nil
 }
 
 // DecodeAll decodes each of entries.

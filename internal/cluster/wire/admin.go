@@ -21,7 +21,6 @@ const (
 	// AdminFindJoin fails with ErrorNotFound unless the room has accepted the join with Identity and RequestID.
 	AdminFindJoin
 	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
-	// An older program answers ErrorNotFound.
 	AdminCancelJoin
 )
 

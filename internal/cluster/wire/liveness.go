@@ -14,8 +14,6 @@ type Heartbeat struct {
 	// LinkID is set by a gateway, and changes whenever messages between it and
 	// the node may have been lost. Attachments do not outlive their link.
 	LinkID uint64
-	// StoreFormat is the latest format of stored values that the sender reads, or 0 from a program that reads only the first.
-	StoreFormat int
 	// IsSaturated means that a gateway's writes wait for its CPU, so that its clients may time out and fail to resume.
 	IsSaturated bool
 	// GatewayDigest is that of the latest GatewayList that the sender has from the node, or 0.
@@ -46,14 +44,11 @@ type HeartbeatReply struct {
 	// node has so many gateways that they take turns, and must send each other Alerts.
 	SlotDelay time.Duration
 	Store     StoreStatus
-	// StoreFormat is as in Heartbeat. CommonStoreFormat is the latest that the node and every process
-	// that it has recently heard read, or 0 from an older program.
-	StoreFormat, CommonStoreFormat int
 	// RoomVersions is set for a gateway.
 	RoomVersions RoomVersions
 	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
 	HasUnwrittenCopies bool
-	// Gateways is set if the Heartbeat has another digest. An older program omits it.
+	// Gateways is set if the Heartbeat has another digest.
 	Gateways *GatewayList
 }
 
@@ -83,9 +78,9 @@ type Load struct {
 	IsRecovering bool `json:"recovering"`
 	// IsMediaSilent means that no datagram, or no acknowledgement, arrives from any client.
 	IsMediaSilent bool `json:"mediaSilent"`
-	// AcknowledgementAge is the time since any client acknowledged a packet or a check, or 0 from an older program.
+	// AcknowledgementAge is the time since any client acknowledged a packet or a check.
 	AcknowledgementAge time.Duration `json:"-"`
-	// HasMediaFault means that clients reach other nodes better than this one. It implies IsUnreliable, which older programs read.
+	// HasMediaFault means that clients reach other nodes better than this one. It implies IsUnreliable.
 	HasMediaFault bool `json:"mediaFault"`
 	// HasSizeSuspicion means that its clients seem to lose their large packets.
 	HasSizeSuspicion bool `json:"-"`

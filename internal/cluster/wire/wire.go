@@ -3,6 +3,10 @@ package wire
 
 import "github.com/curvato/steadycall/internal/sfu/mediaplane"
 
+// MeshVersion changes when two releases cannot serve one cluster. A process refuses a peer with another value.
+// A new field needs no new version, since gob ignores unknown ones.
+const MeshVersion = 2
+
 // Envelope holds one message. It is gob-encoded between processes and passed by
 // pointer in the simulator, so it is immutable once sent.
 type Envelope struct {

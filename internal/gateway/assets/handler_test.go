@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
-
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func createHandler(t *testing.T) http.Handler {
@@ -37,13 +35,6 @@ func TestEntryPointsLoadNoFileOfAnotherRelease(t *testing.T) {
 		if references := reference.FindAllString(fetchBody(t, server, urlPath), -1); references != nil {
 			t.Errorf("%s refers to other files: %q", urlPath, references)
 		}
-	}
-}
-
-func TestPageOfCommit7f5a4eeGetsItsFilesFromAnUpgradedGateway(t *testing.T) {
-	expectedfailure.Mark(t, "a gateway serves only the files of its own release")
-	if !strings.Contains(fetchBody(t, createHandler(t), "/sdk/recovery.js"), "export ") {
-		t.Error("/sdk/recovery.js is not a module")
 	}
 }
 

@@ -72,11 +72,6 @@ func (r *room) admitJoin(a *attachment) bool {
 		return false
 	}
 	if r.writer.IsTokenRevoked(request) {
-		// Every token expires, so the gateway has not passed on its times, and the token may be a later one.
-		if request.Token.ExpiryMillis == 0 {
-			a.refuse(protocol.NewUnavailableError("the identity was removed from the room, and only an upgraded gateway can check whether its token is later than that"))
-			return false
-		}
 		message := "the identity was removed from the room, and needs a token whose \"iat\" claim is later than that"
 		r.writer.RunAfterCommit(func() { a.refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
 		return false
@@ -95,7 +90,7 @@ func (r *room) admitJoin(a *attachment) bool {
 	if replaced != nil && !replaced.replicateLeaveIntent(func() { r.handleAttach(a) }) {
 		return false
 	}
-	if id != 0 && id != a.replacedID && a.request.AnswersReplacement {
+	if id != 0 && id != a.replacedID {
 		replacement := &wire.Replacement{AttachmentID: a.request.AttachmentID, MemberID: id}
 		if replaced != nil {
 			replacement.MemberAge = r.node.loop.Now().Sub(max(replaced.joinTime, r.takeoverTime))

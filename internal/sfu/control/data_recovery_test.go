@@ -209,17 +209,7 @@ func joinBeforeOldOwnerEchoes(t *testing.T, c *cluster, sender *client) (newcome
 
 // The new owner closes the sender's connection. The next one reaches the old owner, and its gateway moves it when the partition ends.
 func TestMovedConnectionWithoutFirstPendingSkipsNoMessage(t *testing.T) {
-	checkDataOfMovedConnection(t, nil)
-}
-
-func TestMovedConnectionOfAnOlderGatewaySkipsNoMessage(t *testing.T) {
-	checkDataOfMovedConnection(t, clearAttachmentKind)
-}
-
-func checkDataOfMovedConnection(t *testing.T, observeEnvelope func(_, _ *process, envelope *wire.Envelope)) {
-	t.Helper()
 	c, receiver, sender := recoverBeyondPartition(t)
-	c.ObserveEnvelope = observeEnvelope
 	c.Loop.RunFor(100 * time.Millisecond)
 	sender.OnlyGateway, sender.UplinkDelay, receiver.Data = c.Gateways[0], 200*time.Millisecond, nil
 	c.Loop.RunAfter(time.Second, func() { cutOff(c, c.Gateways[:1], false) })

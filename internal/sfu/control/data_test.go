@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -64,14 +63,7 @@ func sendNumberedData(c *cluster, sender *client, prefix string, count int, inte
 	return texts
 }
 
-func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) { checkOvertakenRepeats(t, nil) }
-
-func TestNewMessageThroughAnOlderGatewaySkipsNone(t *testing.T) {
-	checkOvertakenRepeats(t, clearAttachmentKind)
-}
-
-func checkOvertakenRepeats(t *testing.T, observeEnvelope func(_, _ *process, envelope *wire.Envelope)) {
-	t.Helper()
+func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) {
 	for name, test := range map[string]struct {
 		failNodes   func(*cluster)
 		uplinkDelay time.Duration
@@ -82,7 +74,6 @@ func checkOvertakenRepeats(t *testing.T, observeEnvelope func(_, _ *process, env
 		for _, sendsFirstPending := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, firstPending %t", name, sendsFirstPending), func(t *testing.T) {
 				c := controltest.New(t, controltest.Options{NodeCount: 5})
-				c.ObserveEnvelope = observeEnvelope
 				clients := c.StartRoom(room, 2)
 				sender := clients[0]
 				sender.SendsFirstPending = sendsFirstPending

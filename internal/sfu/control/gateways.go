@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -93,8 +92,7 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 }
 
 func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
-	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation, StoreFormat: schema.LatestFormat}
-	n.monitor.RecordFormat(address, heartbeat.StoreFormat)
+	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation}
 	n.handleKnownGateways(heartbeat.KnownGateways)
 	n.handleLostNodes(heartbeat.LostNodes)
 	if heartbeat.ExitIncarnation != 0 {
@@ -109,7 +107,6 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	n.workers.runIfResponsive(address, func() {
 		reply.Load, reply.SlotDelay = n.getLoad(), n.getSlotDelay(address)
 		reply.Store, reply.HasUnwrittenCopies = n.store.GetStatus(), n.archive.HasUnwrittenCopies()
-		reply.CommonStoreFormat = n.monitor.GetCommonFormat()
 		if link := n.gateways.Get(address); link != nil {
 			reply.RoomVersions = link.takeRoomVersions()
 		} else {

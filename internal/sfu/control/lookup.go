@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -190,7 +189,6 @@ func (l *lookup) claimRoom() {
 	l.header.SkipUsedNumbers(l.request.Evidence, n.loop.GetWallTime().ToStandard())
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
 	grant := n.newGrant(max(l.header.LastEpoch, n.archive.GetRetiredEpoch(l.header)) + 1)
-	l.header.DefersMembers = l.header.DefersMembers || l.isReadEverywhere(schema.DeferredMembersFormat)
 	if l.header.MemberCount > 0 {
 		l.header.FencedSerial = max(l.header.FencedSerial, recoveredSerial)
 	}
@@ -222,11 +220,6 @@ func (l *lookup) claimRoom() {
 			}
 		}
 	})
-}
-
-// isReadEverywhere reports whether every node and gateway reads format, which some do not during a rolling upgrade.
-func (l *lookup) isReadEverywhere(format int) bool {
-	return min(l.request.StoreFormat, l.node.monitor.GetCommonFormat()) >= format
 }
 
 func (l *lookup) finish(location wire.Location) {

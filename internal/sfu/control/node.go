@@ -113,8 +113,6 @@ type Node struct {
 	gatewayLossTime, servedTime eventloop.Time
 	startTime                   eventloop.Time
 	renewal                     renewal
-	// requiredFormat is the latest of the headers that this node has owned. A standby must read it.
-	requiredFormat int
 	// hasRegistered means that the store has had the record of self. Before that, the node claims no room.
 	isRegistering, hasRegistered bool
 	// isExiting means that the node has announced its exit.
@@ -122,7 +120,6 @@ type Node struct {
 	drain     *drain
 	// overloadTime is since when the participants have exceeded the capacity, or 0.
 	overloadTime eventloop.Time
-	upgradeWait  upgradeWait
 	takeovers    takeoverLog
 	// takeoverTime is that of the latest unplanned takeover.
 	takeoverTime eventloop.Time
@@ -166,7 +163,6 @@ func (n *Node) runMaintenance() {
 	n.maintenanceTimer.SetAt(n.loop.Now().Add(maintenanceInterval / 2).RoundUp(maintenanceInterval))
 	n.workers.measureLoad()
 	n.peers.updateWatches()
-	n.advanceUpgradeWait()
 	n.checkGateways()
 	n.storePath.checkIsolation()
 	n.moveUnservedRooms()

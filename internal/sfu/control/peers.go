@@ -107,8 +107,7 @@ func (s *peerSet) chooseStandby(candidates []*registry.Node, earlier []wire.Stan
 
 func (s *peerSet) canStandBy(candidate *registry.Node) bool {
 	peer := s.node.monitor.GetPeer(candidate.Address)
-	isOutdated := s.node.monitor.GetFormat(candidate.Address) < s.node.requiredFormat
-	return !isOutdated && !peer.IsDown(suspicionTimeout/2) && peer.Incarnation == candidate.Incarnation && !peer.Load.IsDraining
+	return !peer.IsDown(suspicionTimeout/2) && peer.Incarnation == candidate.Incarnation && !peer.Load.IsDraining
 }
 
 // chooseDestination returns the healthy candidate, of any zone, with the lowest finite getScore, or nil.

@@ -48,7 +48,7 @@ func (m *member) updateAbsence() (isOverdue bool) {
 	}
 	r.node.creditOutage(0)
 	m.setAbsence(now.Sub(m.presenceTime))
-	return m.state.AbsenceDuration > memberTimeout
+	return m.state.AbsenceDuration > memberTimeout && (r.writer == nil || !r.writer.IsInUpgradeGrace(m.state.Record.ID))
 }
 
 // creditOutage lowers every member's absence for the store's latest outage, or for gatewayOutage without a gateway. A client may be

@@ -1,14 +1,11 @@
 package control_test
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -112,32 +109,6 @@ func TestDrainWithoutStoreKeepsOverloadedStandbys(t *testing.T) {
 	node.Run(func() { node.Node.Drain(func() {}) })
 	waitForMedia(t, c, 3*time.Second, clients, node)
 	checkSessionCount(t, clients, 1)
-}
-
-// removeStoreFormats makes each node's record that of an older program.
-func removeStoreFormats(c *cluster) {
-	for _, entry := range c.Database.Apply(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, "/")}}).Entries[0] {
-		if value := bytes.ReplaceAll(entry.Value, []byte(`"storeFormat"`), []byte(`"unknownField"`)); !bytes.Equal(value, entry.Value) {
-			c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: entry.Key, Value: value}}})
-		}
-	}
-}
-
-func TestReadinessWaitsUntilOlderPeersHaveRebalanced(t *testing.T) {
-	c, clients := startLoadedCluster(t, controltest.Options{}, 55)
-	upgraded := c.Nodes[0]
-	drainWithoutGap(t, c, upgraded, clients)
-	removeStoreFormats(c)
-	upgraded.Restart()
-	c.WaitUntil(time.Minute, "the upgraded node is ready", func() bool {
-		c.Loop.RunFor(100 * time.Millisecond)
-		return upgraded.Node.GetStatus().IsReady
-	})
-	for _, node := range c.Nodes {
-		if freeCount := node.Node.GetStatus().Load.GetFreeCount(); freeCount < 0 {
-			t.Fatalf("%s has the free count %d when the upgraded node is ready, expected at least 0", node.Address, freeCount)
-		}
-	}
 }
 
 func TestRefusedJoinsDoNotOverloadNewNode(t *testing.T) {

@@ -2,7 +2,6 @@ package control
 
 import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -15,9 +14,6 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
 	r.openOutbox(replicatedVersion)
 	r.loadRivalRecord(previous)
-	if writer.GetHeader().DefersMembers {
-		r.node.requiredFormat = schema.DeferredMembersFormat
-	}
 	for _, superseded := range previous.ListHolders() {
 		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
 			continue

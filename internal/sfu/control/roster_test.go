@@ -3,14 +3,12 @@ package control_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -283,26 +281,5 @@ func TestDataArrivesOnceAndInOrderThroughFailures(t *testing.T) {
 		if len(newcomer.Data) > 0 {
 			t.Fatalf("seed %d: newcomer received %v from before its join", seed, newcomer.Data)
 		}
-	}
-}
-
-func TestLaterStoreFormatWaitsForEveryGateway(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	getHeader := func(name string) string {
-		result := c.Database.Apply(roster.NewReadTransaction(name))
-		return string(result.Entries[0][0].Value)
-	}
-	c.StartRoom("current", 1)
-	outdated := c.Gateways[0]
-	outdated.SetPaused(true)
-	for _, node := range c.Nodes {
-		// A program that reads only the first format sends no StoreFormat.
-		node.Run(func() {
-			node.Node.HandleEnvelope(outdated.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{LinkID: 1}})
-		})
-	}
-	c.StartRoom("mixed", 1)
-	if current, mixed := getHeader("current"), getHeader("mixed"); !strings.HasPrefix(current, `{"format":2,`) || !strings.HasPrefix(mixed, `{"format":1,`) {
-		t.Fatalf("headers are %s and %s, expected formats 2 and 1", current, mixed)
 	}
 }

@@ -14,7 +14,6 @@ const maxRecentTakeovers = 1024
 // Status is a snapshot of a Node.
 type Status struct {
 	// IsReady means that the node is registered, is not draining, and reaches the store, a gateway and its clients if its peers do.
-	// An upgradeWait delays it.
 	IsReady    bool
 	IsDraining bool
 	// ParticipantCount counts the members of OwnedRooms.
@@ -85,7 +84,7 @@ func (n *Node) measureCoverage() *wire.Coverage {
 // GetStatus returns a snapshot.
 func (n *Node) GetStatus() Status {
 	status := Status{
-		IsReady:    n.isRegistered() && n.drain == nil && !n.storePath.isIsolated && !n.isUnserved() && !n.mediaFault.isOutOfService && !n.isAwaitingOlderPeers(),
+		IsReady:    n.isRegistered() && n.drain == nil && !n.storePath.isIsolated && !n.isUnserved() && !n.mediaFault.isOutOfService,
 		IsDraining: n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount, EventCounters: n.eventCounters,

@@ -102,9 +102,6 @@ func (m *Member) startAlone(content recovery.Content, clocks recovery.Clocks) (*
 // that answers, whose view may be stale, and then waits for each other member in turn.
 func (m *Member) startLearner(admitted admission, clocks recovery.Clocks) (*instance, error) {
 	directory, err := m.disk.createGeneration(recovery.Origin{Clocks: clocks}, func(directory string) error {
-		if admitted.MemberID == 0 {
-			return nil
-		}
 		return recovery.WriteLearner(directory, admitted.MemberID, admitted.ClusterID)
 	})
 	if err != nil {

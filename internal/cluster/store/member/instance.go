@@ -138,7 +138,7 @@ func (i *instance) supervise(ctx context.Context) error {
 
 // isOwnLeader reports whether state is that of a leader which still lists this identity. A second leader may have replaced its admission.
 func (i *instance) isOwnLeader(state peerState) bool {
-	return state.IsLeader && (state.isEarlierRelease() || slices.Contains(state.MemberIDs, uint64(i.server.MemberID())))
+	return state.IsLeader && slices.Contains(state.MemberIDs, uint64(i.server.MemberID()))
 }
 
 // advanceRole retires the older generations and opens the client port, each once it is safe.

@@ -20,7 +20,7 @@ const (
 	reconfigurationTimeout        = time.Second
 	reconfigurationRoundTripCount = 4
 	// admissionTimeout is how long an admitted member that has not started delays the next
-	// admission, which replaces its own. A poll and the start of an earlier release take several round trips.
+	// admission, which replaces its own. A poll and a start take several round trips.
 	admissionTimeout        = 3 * time.Second
 	admissionRoundTripCount = 20
 	// The admissions of a member that never comes to vote are spaced by a delay that doubles between these bounds.

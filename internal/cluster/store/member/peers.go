@@ -41,9 +41,6 @@ type peerState struct {
 	IsUnwritable bool
 	// RecoveryError is why this member's attempt to recover the store has failed.
 	RecoveryError string
-	// Position and HasUnreadableLog are all that release 7f5a4ee compares.
-	Position         recovery.Position
-	HasUnreadableLog bool
 	// disk can be large, and is served at diskPath.
 	disk *recovery.Disk
 
@@ -59,9 +56,6 @@ type peerState struct {
 	DefragmenterAddress string
 }
 
-// isEarlierRelease reports whether the member runs 7f5a4ee or an earlier release.
-func (s peerState) isEarlierRelease() bool { return s.Clock.WallTime.IsZero() }
-
 // findState returns the zero peerState if the member at address has not answered.
 func findState(states []peerState, address string) peerState {
 	if index := slices.IndexFunc(states, func(state peerState) bool { return state.Address == address }); index >= 0 {
@@ -74,7 +68,7 @@ func findState(states []peerState, address string) peerState {
 type admission struct {
 	WaitID              string
 	MemberID, ClusterID uint64
-	// InitialCluster is all that release 7f5a4ee sends and reads.
+	// InitialCluster is the etcd setting that lists the members.
 	InitialCluster string
 }
 

@@ -90,10 +90,7 @@ func (w *waiter) publishState() {
 	if w.waitID == "" {
 		w.waitID = rand.Text()
 	}
-	state := peerState{WaitID: w.waitID, IsUnwritable: w.disk.WriteError != "", HasUnreadableLog: w.disk.ReadError != "", disk: new(w.disk)}
-	if logs := w.getOwnPlan().Sources; len(logs) > 0 {
-		state.Position = logs[0].Position
-	}
+	state := peerState{WaitID: w.waitID, IsUnwritable: w.disk.WriteError != "", disk: new(w.disk)}
 	if err := cmp.Or(w.recoveryErr, w.startErr); err != nil {
 		state.RecoveryError = err.Error()
 	}
@@ -154,9 +151,6 @@ func haveSameWaitIDs(left, right []peerState, ignoredAddress string) bool {
 }
 
 func (w *waiter) planRecovery(ctx context.Context, states []peerState) (recovery.Plan, error) {
-	if slices.ContainsFunc(states, peerState.isEarlierRelease) {
-		return w.planAsEarlierRelease(states)
-	}
 	if !haveSameWaitIDs(states, w.diskStates, "") {
 		disks, err := w.member.fetchDisks(ctx, states)
 		if err != nil {
@@ -165,27 +159,6 @@ func (w *waiter) planRecovery(ctx context.Context, states []peerState) (recovery
 		w.disks, w.diskStates = disks, states
 	}
 	return recovery.NewPlan(w.disks)
-}
-
-// planAsEarlierRelease is for an outage during an upgrade, when all members
-// must still choose the same leader: the first one with the highest position.
-func (w *waiter) planAsEarlierRelease(states []peerState) (recovery.Plan, error) {
-	leader := slices.MaxFunc(states, func(left, right peerState) int { return left.Position.Compare(right.Position) })
-	if leader.Position == (recovery.Position{}) && slices.ContainsFunc(states, func(state peerState) bool { return state.HasUnreadableLog }) {
-		return recovery.Plan{}, recovery.ErrUnreadable
-	}
-	plan := w.getOwnPlan()
-	plan.LeaderAddress = leader.Address
-	return plan, nil
-}
-
-// getOwnPlan returns a plan that uses only the member's most advanced log.
-func (w *waiter) getOwnPlan() recovery.Plan {
-	plan := recovery.Plan{IsComplete: true}
-	if len(w.disk.Logs) > 0 {
-		plan.Sources = []recovery.Log{slices.MaxFunc(w.disk.Logs, func(left, right recovery.Log) int { return left.Position.Compare(right.Position) })}
-	}
-	return plan
 }
 
 // recoverStore carries out plan, which was made from states.
@@ -261,9 +234,7 @@ func (w *waiter) finishStart(running *instance, err error) (*instance, error) {
 func collectClocks(states []peerState) recovery.Clocks {
 	clocks := recovery.Clocks{}
 	for _, state := range states {
-		if !state.isEarlierRelease() {
-			clocks[state.Address] = state.Clock
-		}
+		clocks[state.Address] = state.Clock
 	}
 	return clocks
 }

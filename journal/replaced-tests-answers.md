@@ -1,0 +1,10 @@
+# Tests replaced with the upgrade and the store clock
+
+| Test | Reason | Replacement |
+|---|---|---|
+| `TestLaterStoreFormatWaitsForEveryGateway`, `TestLaterStoreFormatWaitsForProcessThatIsAway` | No format is negotiated: releases do not mix. | `TestDiallerOfAnotherVersionIsRefused`, `TestListenerOfAnotherVersionGetsNoMessage` |
+| `TestReadinessWaitsUntilOlderPeersHaveRebalanced`, `TestReadmissionAtEarlierGatewayIsRetryable`, `TestReattachmentByAnOlderGatewayDoesNotConfirmARemoval`, `TestRecoveryDoesNotWaitForTheLogOfAnOlderNode`, `TestBackfillDoesNotWaitForAnOlderNode` | Each emulates a peer of 7f5a4ee, which is now refused. | The same |
+| `TestNewMessageThroughAnOlderGatewaySkipsNone`, `TestMovedConnectionOfAnOlderGatewaySkipsNoMessage` | As above. | Their twins with a current gateway remain. |
+| `TestRoomDeletedByCommit7f5a4eeContinuesItsVersions`, `TestPageOfCommit7f5a4eeGetsItsFilesFromAnUpgradedGateway` | Expected failures of a 7f5a4ee process in the cluster. | None |
+| The `defersMembers` false variants in `roster` | Format 1 is read but no longer written. | `TestFirstFormatOpensWhole` |
+| `TestLaterFormatVersionIsRefused` | Format 3 exists. | The same test with format 4 |
