@@ -8,3 +8,4 @@
 | `TestRoomDeletedByCommit7f5a4eeContinuesItsVersions`, `TestPageOfCommit7f5a4eeGetsItsFilesFromAnUpgradedGateway` | Expected failures of a 7f5a4ee process in the cluster. | None |
 | The `defersMembers` false variants in `roster` | Format 1 is read but no longer written. | `TestFirstFormatOpensWhole` |
 | `TestLaterFormatVersionIsRefused` | Format 3 exists. | The same test with format 4 |
+| `TestEventsAreSignedAndTheirStatusIsClassified`, status 302 | A redirect is now retried, like 401 and 404. | The same test, with more statuses |

@@ -62,3 +62,20 @@ func TestIssueTimeIsNeverInTheFuture(t *testing.T) {
 		}
 	}
 }
+
+func TestAudienceMayBeOneOfSeveral(t *testing.T) {
+	keyring := newTestKeyring(t, newTestKey("a"))
+	for audiences, expected := range map[string]struct{ isAccess, isAdmin bool }{
+		`["https://app.example", "steadycall:access"]`: {isAccess: true},
+		`["steadycall:admin", "billing"]`:              {isAdmin: true},
+		`["billing", "steadycall"]`:                    {},
+		`[]`:                                           {},
+	} {
+		token := signClaimText(`"aud": ` + audiences + `, "sub": "ada", "room": "lobby", "exp": 1800000060`)
+		_, accessErr := keyring.VerifyAccessToken(token, tokenTestTime)
+		_, adminErr := keyring.VerifyAdminToken(token, tokenTestTime)
+		if (accessErr == nil) != expected.isAccess || (adminErr == nil) != expected.isAdmin {
+			t.Errorf("aud %s: errors are %v and %v, expected %+v", audiences, accessErr, adminErr, expected)
+		}
+	}
+}

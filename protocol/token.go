@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -229,7 +230,7 @@ func (k *Keyring) parseToken(token, audience string) (claimSet, *Error) {
 	if _, err := tokenParser.ParseWithClaims(token, claims, k.findSecret); err != nil {
 		return nil, newInvalidTokenError(err)
 	}
-	if actual, _ := claims.GetAudience(); len(actual) != 1 || actual[0] != audience {
+	if actual, _ := claims.GetAudience(); !slices.Contains(actual, audience) {
 		return nil, newInvalidTokenError(fmt.Errorf("token has audience %q, expected %q", []string(actual), audience))
 	}
 	return claimSet(claims), nil

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/control"
 )
@@ -82,4 +84,20 @@ func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
 		}
 		t.Fatalf("attempt %d has failed with %v, expected a new connection", maxAttemptCount, err)
 	})
+}
+
+func TestConnectionToAHungReceiverIsClosed(t *testing.T) {
+	for _, url := range []string{"http://127.0.0.1", "https://127.0.0.1"} {
+		synctest.Test(t, func(t *testing.T) {
+			sender := NewSender(url, secret)
+			clientEnd, serverEnd := net.Pipe()
+			defer serverEnd.Close()
+			sender.client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return clientEnd, nil }
+			go func() { _, _ = sender.PostEvent(control.RoomEvent{}) }()
+			_ = serverEnd.SetDeadline(time.Now().Add(requestTimeout + time.Second))
+			if _, err := io.Copy(io.Discard, serverEnd); err != nil {
+				t.Errorf("%s: the receiver's read ended with %v, expected a close at the request's timeout", url, err)
+			}
+		})
+	}
 }

@@ -3,12 +3,11 @@ package webhook
 
 import (
 	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -33,8 +32,9 @@ const (
 
 // Sender posts events. It is safe for concurrent use.
 type Sender struct {
-	url                      string
-	secret                   []byte
+	url string
+	// keys each sign every event.
+	keys                     [][]byte
 	client                   *http.Client
 	semaphore, slowSemaphore chan struct{}
 	// slowRooms has, by name, the start time of the latest request of each slow room.
@@ -46,6 +46,8 @@ func NewSender(url string, secret []byte) *Sender {
 	client := &http.Client{
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: time.Minute,
+			// A dial and its handshake outlive the request that started them.
+			DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext, TLSHandshakeTimeout: requestTimeout, ForceAttemptHTTP2: true,
 			// A request's timeout ends only its HTTP/2 stream, so every retry would reuse a dead connection.
 			HTTP2: &http.HTTP2Config{SendPingTimeout: requestTimeout, PingTimeout: requestTimeout, WriteByteTimeout: requestTimeout},
 		},
@@ -54,7 +56,7 @@ func NewSender(url string, secret []byte) *Sender {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	return &Sender{
-		url: url, secret: secret, client: client,
+		url: url, keys: listSigningKeys(secret), client: client,
 		semaphore: make(chan struct{}, maxRequestCount), slowSemaphore: make(chan struct{}, maxRequestCount),
 	}
 }
@@ -102,22 +104,44 @@ func (s *Sender) PostEvent(event control.RoomEvent) (isRetryable bool, err error
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Webhook-Id", event.ID)
 	request.Header.Set("Webhook-Timestamp", timestamp)
-	request.Header.Set("Webhook-Signature", computeSignature(s.secret, event.ID, timestamp, body))
+	request.Header.Set("Webhook-Signature", computeSignatures(s.keys, event.ID, timestamp, body))
 	response, err := s.client.Do(request)
 	if err != nil {
 		return true, err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes)
-	if code := response.StatusCode; code >= http.StatusMultipleChoices {
-		isRetryable = code >= http.StatusInternalServerError || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout
-		return isRetryable, fmt.Errorf("application answered %s", response.Status)
-	}
-	return false, nil
+	return classifyResponse(response)
 }
 
-func computeSignature(secret []byte, id, timestamp string, body []byte) string {
-	mac := hmac.New(sha256.New, secret)
-	fmt.Fprintf(mac, "%s.%s.%s", id, timestamp, body)
-	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+// classifyResponse retries every status that does not refuse the event itself. A receiver that is being
+// deployed can answer 404, 401 or a redirect.
+func classifyResponse(response *http.Response) (isRetryable bool, err error) {
+	if response.StatusCode/100 == http.StatusOK/100 {
+		return false, nil
+	}
+	err = fmt.Errorf("application answered %s", response.Status)
+	switch response.StatusCode {
+	case http.StatusBadRequest, http.StatusGone, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return false, err
+	}
+	return true, &control.RetryAfterError{Cause: err, Delay: parseRetryAfter(response.Header)}
+}
+
+// parseRetryAfter returns the delay of RFC 9110, section 10.2.3, or 0 if header has no valid one.
+func parseRetryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	// ParseUint returns the maximum for a larger number.
+	if seconds, err := strconv.ParseUint(value, 10, 32); !errors.Is(err, strconv.ErrSyntax) {
+		return time.Duration(seconds) * time.Second
+	}
+	retryTime, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	// The difference of the receiver's own times is free of clock skew.
+	if responseTime, err := http.ParseTime(header.Get("Date")); err == nil {
+		return retryTime.Sub(responseTime)
+	}
+	return time.Until(retryTime)
 }

@@ -6,12 +6,15 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/protocol"
@@ -37,7 +40,8 @@ func TestEventsAreSignedAndTheirStatusIsClassified(t *testing.T) {
 	defer application.Close()
 	sender := NewSender(application.URL, secret)
 	for statusCode, expected := range map[int]struct{ isRetryable, hasError bool }{
-		200: {false, false}, 204: {false, false}, 302: {false, true}, 400: {false, true}, 408: {true, true}, 429: {true, true}, 503: {true, true},
+		200: {false, false}, 204: {false, false}, 400: {false, true}, 410: {false, true}, 422: {false, true},
+		302: {true, true}, 401: {true, true}, 403: {true, true}, 404: {true, true}, 405: {true, true}, 408: {true, true}, 429: {true, true}, 503: {true, true},
 	} {
 		isRetryable, err := sender.PostEvent(control.RoomEvent{ID: strconv.Itoa(statusCode), Kind: control.EventRoomStarted})
 		if isRetryable != expected.isRetryable || (err != nil) != expected.hasError {
@@ -65,4 +69,36 @@ func TestHungRequestsDoNotBlockOthers(t *testing.T) {
 		})
 	}
 	posts.Wait()
+}
+
+func TestRetryAfterIsParsed(t *testing.T) {
+	for value, expected := range map[string]time.Duration{
+		"": 0, "soon": 0, "-5": 0, "120": 2 * time.Minute, "99999999999999999999": math.MaxUint32 * time.Second,
+		"Sat, 09 Jan 2027 10:01:30 GMT": 90 * time.Second,
+	} {
+		header := http.Header{"Retry-After": {value}, "Date": {"Sat, 09 Jan 2027 10:00:00 GMT"}}
+		_, err := classifyResponse(&http.Response{StatusCode: http.StatusTooManyRequests, Header: header})
+		if actual, isRetryAfter := errors.AsType[*control.RetryAfterError](err); !isRetryAfter || actual.Delay != expected {
+			t.Errorf("Retry-After %q: error is %#v, expected a delay of %s", value, err, expected)
+		}
+	}
+}
+
+func TestEncodedSecretSignsWithItsKeyAndItsText(t *testing.T) {
+	key := bytes.Repeat([]byte{0xfb}, 32)
+	encoded := base64.StdEncoding.EncodeToString(key)
+	signWithKey := func(key string) string {
+		mac := hmac.New(sha256.New, []byte(key))
+		mac.Write([]byte("id.1.{}"))
+		return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+	}
+	for text, expected := range map[string]string{
+		"whsec_" + encoded:  signWithKey(string(key)) + " " + signWithKey("whsec_"+encoded),
+		"whsec_not base64!": signWithKey("whsec_not base64!"),
+		encoded:             signWithKey(encoded),
+	} {
+		if actual := computeSignatures(listSigningKeys([]byte(text)), "id", "1", []byte("{}")); actual != expected {
+			t.Errorf("secret %q: signature is %q, expected %q", text, actual, expected)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"time"
 
@@ -50,6 +51,14 @@ type RoomEvent struct {
 	Member *protocol.Member     `json:"member,omitempty"`
 	Reason protocol.LeaveReason `json:"reason,omitempty"`
 }
+
+// RetryAfterError is a failed delivery whose receiver has asked for no further attempt within Delay.
+type RetryAfterError struct {
+	Cause error
+	Delay time.Duration
+}
+
+func (e *RetryAfterError) Error() string { return e.Cause.Error() }
 
 // EventCounters count events by their outcome.
 type EventCounters struct {
@@ -163,13 +172,17 @@ func (o *outbox) postOldest() {
 }
 
 func (o *outbox) handleResult(isRetried bool, err error) {
+	var requestedDelay time.Duration
+	if request, hasRequest := errors.AsType[*RetryAfterError](err); hasRequest {
+		requestedDelay = min(max(request.Delay, 0), eventRetryPeriod)
+	}
 	switch {
 	case err == nil:
 		o.room.node.eventCounters.Delivered++
 		o.retryDelay = firstRetryDelay
 		o.removeOldest()
 	case isRetried:
-		o.postTimer.SetAfter(o.retryDelay)
+		o.postTimer.SetAfter(max(o.retryDelay, requestedDelay))
 		o.retryDelay = min(2*o.retryDelay, maxRetryDelay)
 		return
 	default:
@@ -179,7 +192,7 @@ func (o *outbox) handleResult(isRetried bool, err error) {
 		}
 	}
 	if !o.isEmpty() {
-		o.postTimer.SetAfter(0)
+		o.postTimer.SetAfter(requestedDelay)
 	}
 }
 
