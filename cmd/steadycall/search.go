@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,12 +24,14 @@ func newSearchCommand() *cobra.Command {
 	outputDirectory := command.Flags().String("output-directory", "findings", "Output `directory` for the failing scenarios.")
 	var options search.Options
 	command.Flags().BoolVar(&options.IsExtended, "extended", false, "Draw every fault action, larger rooms, screen shares and varying links.")
+	command.Flags().BoolVar(&options.HasRequests, "requests", false, "Add mutes, removals, ends, data messages, resumes and further partitions.")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		failureCount := 0
+		failedSeeds, kindCounts := map[uint64]bool{}, map[string]int{}
 		err := options.Run(command.Context(), *firstSeed, *count, func(finding *search.Finding) error {
-			failureCount++
-			path := filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d.yaml", finding.Schedule.Seed))
+			failedSeeds[finding.Schedule.Seed] = true
+			kindCounts[finding.Failure.Kind]++
+			path := filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d-%s.yaml", finding.Schedule.Seed, finding.Failure.Kind))
 			_, _ = fmt.Fprintf(command.OutOrStdout(), "%s: %s: %s\n", path, finding.Failure.Kind, finding.Failure.GetSummary())
 			if err := os.MkdirAll(*outputDirectory, 0o755); err != nil {
 				return err
@@ -36,8 +41,12 @@ func newSearchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if failureCount > 0 {
-			return fmt.Errorf("%d of %d schedules failed", failureCount, *count)
+		if len(failedSeeds) > 0 {
+			var counts []string
+			for _, kind := range slices.Sorted(maps.Keys(kindCounts)) {
+				counts = append(counts, fmt.Sprintf("%s %d", kind, kindCounts[kind]))
+			}
+			return fmt.Errorf("%d of %d schedules failed: %s", len(failedSeeds), *count, strings.Join(counts, ", "))
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "All %d schedules passed.\n", *count)
 		return err

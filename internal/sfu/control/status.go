@@ -52,6 +52,8 @@ type RoomStatus struct {
 	MediaCount int
 	// ProtectedCount counts the participants whose standby path is checked.
 	ProtectedCount int
+	// RosterVersion is the latest committed version that the node holds.
+	RosterVersion uint64
 }
 
 // Takeover records that a node became the owner of a room.
@@ -93,6 +95,7 @@ func (n *Node) GetStatus() Status {
 	for _, room := range n.rooms.ListValues() {
 		roomStatus := RoomStatus{
 			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.members.GetCount(),
+			RosterVersion: room.rosterVersion,
 		}
 		if link := room.getLiveStandby(); link != nil {
 			roomStatus.StandbyAddress = link.Address
@@ -111,6 +114,7 @@ func (n *Node) GetStatus() Status {
 		status.StandbyRooms = append(status.StandbyRooms, RoomStatus{
 			Name: standby.key.Name, Epoch: standby.key.Epoch, OwnerAddress: standby.owner.Address, StandbyAddress: n.self.Address,
 			ParticipantCount: standby.members.GetCount(), ProtectedCount: standby.checkedPaths.GetCount(),
+			RosterVersion: standby.rosterVersion,
 		})
 	}
 	return status

@@ -32,6 +32,10 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 		silence := Spans{{max(record.LastPacketAt, history.JoinAckAt), record.EndAt}}.Subtract(slow).GetDuration()
 		rejoinAt := subject.findPendingRejoin()
 		switch {
+		case wasRemoved && leave.seenAt >= subject.findLeaveRequestTime(leave.change.Reason):
+		case leave == nil && subject.findLeaveRequestTime(history.CloseReason) <= record.EndAt:
+		case leave == nil && history.CloseCode == protocol.ErrorLeft && subject.findTimeoutTime() <= record.EndAt:
+			verdict.LostToLink++
 		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout && subject.hasOutageBefore(leave.seenAt):
 			verdict.LostToLink++
 		case wasRemoved:
@@ -49,8 +53,27 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 
 // hasOutageBefore reports whether the member's link excuses a timeout that was first seen at seenAt.
 func (s *Subject) hasOutageBefore(seenAt time.Duration) bool {
-	outages := findSlowSpans(s.Down.Rate, minEstimate).Unite(findSlowSpans(s.Up.Rate, minEstimate))
-	return outages.Clip(Span{seenAt - outageLookback, seenAt}).GetDuration() >= minOutage
+	return s.listOutages().Clip(Span{seenAt - outageLookback, seenAt}).GetDuration() >= minOutage
+}
+
+func (s *Subject) listOutages() Spans {
+	return findSlowSpans(s.Down.Rate, minEstimate).Unite(findSlowSpans(s.Up.Rate, minEstimate))
+}
+
+// findTimeoutTime returns the first time at which the member's link excuses a timeout, or scenario.Forever.
+// It disregards the outages after which the client was sent media again.
+func (s *Subject) findTimeoutTime() time.Duration {
+	const resolution = 100 * time.Millisecond
+	// A node keeps sending into an outage until the timeout.
+	call := Span{max(s.Record.History.JoinAckAt, s.Record.LastPacketAt-outageLookback), s.Record.EndAt}
+	for _, outage := range s.listOutages().Clip(call) {
+		for at := outage.Start; at <= min(outage.End, outage.Start+minOutage); at += resolution {
+			if s.hasOutageBefore(at) {
+				return at
+			}
+		}
+	}
+	return scenario.Forever
 }
 
 // findPendingRejoin returns the start of the first rejoin after the last complete one, or scenario.Forever.

@@ -130,7 +130,7 @@ func explainHistory(operations []*rosterOperation) (time.Duration, error) {
 	return 0, errors.New("no single operation explains it")
 }
 
-// listReads returns the join snapshots and the final read, in version order.
+// listReads returns the snapshots, the reads of the server API and the final read, in version order.
 func (c *rosterCheck) listReads() []*rosterOperation {
 	var reads []*rosterOperation
 	addRead := func(reader string, span Span, version uint64, members []protocol.Member) {
@@ -140,7 +140,13 @@ func (c *rosterCheck) listReads() []*rosterOperation {
 	for _, subject := range c.roommates {
 		if history := &subject.Record.History; subject.IsAdmitted() {
 			addRead(subject.Identity, Span{history.JoinRequestAt, history.JoinAckAt}, history.SnapshotVersion, history.Snapshot)
+			for _, replacement := range history.Replacements {
+				addRead(subject.Identity, Span{history.JoinAckAt, replacement.At}, replacement.Version, replacement.Members)
+			}
 		}
+	}
+	for _, read := range c.reads {
+		addRead(apiReader, Span{read.RequestAt, read.ReplyAt}, read.Version, read.Members)
 	}
 	if final := c.final; final != nil {
 		addRead("the final read", Span{final.RequestAt, final.ReplyAt}, final.Version, final.Members)
@@ -149,20 +155,22 @@ func (c *rosterCheck) listReads() []*rosterOperation {
 	return reads
 }
 
-// listWrites returns the logged changes, and the joins and leaves that are known only by their effect.
+// listWrites returns the logged changes, and those that are known only by their effect.
 func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
-	histories := make(map[string]*History, len(c.roommates))
+	subjects := make(map[string]*Subject, len(c.roommates))
 	for _, subject := range c.roommates {
-		histories[subject.Identity] = &subject.Record.History
+		subjects[subject.Identity] = subject
 	}
 	var writes []*rosterOperation
-	joinedAs := map[string]protocol.MemberID{}
+	joinedAs, updateVersions := map[string]protocol.MemberID{}, map[protocol.MemberID]uint64{}
 	addWrite := func(change protocol.RosterChange, seenAt time.Duration) {
 		write := &rosterOperation{Span: Span{0, seenAt}, version: change.Version, change: change}
 		writes = append(writes, write)
-		history := histories[change.Member.Identity]
-		switch {
-		case history == nil:
+		subject := subjects[change.Member.Identity]
+		if subject == nil {
+			return
+		}
+		switch history := &subject.Record.History; {
 		case change.Kind == protocol.ChangeJoin:
 			write.Span = Span{history.JoinRequestAt, min(seenAt, history.JoinAckAt)}
 			if earlierID, isRepeat := joinedAs[change.Member.Identity]; isRepeat {
@@ -171,12 +179,14 @@ func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
 			joinedAs[change.Member.Identity] = change.Member.ID
 		case change.Reason == protocol.LeaveRequested:
 			write.Span = Span{history.LeaveRequestAt, min(seenAt, history.LeaveAckAt)}
+		case change.Kind == protocol.ChangeUpdate:
+			updateVersions[change.Member.ID] = cmp.Or(updateVersions[change.Member.ID], change.Version)
 		}
 	}
 
 	// joins holds each member's join, as a change whose version may be an upper bound.
 	joins := map[protocol.MemberID]protocol.RosterChange{}
-	for _, version := range slices.Sorted(maps.Keys(c.log.entries)) {
+	for _, version := range c.log.versions {
 		entry := c.log.entries[version]
 		addWrite(entry.change, entry.seenAt)
 		if entry.change.Kind == protocol.ChangeJoin {
@@ -185,15 +195,25 @@ func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
 	}
 	for _, read := range reads {
 		for _, member := range read.members {
-			if _, isKnown := joins[member.ID]; !isKnown {
+			join, isKnown := joins[member.ID]
+			if !isKnown {
 				joins[member.ID] = protocol.RosterChange{Version: read.version, Kind: protocol.ChangeJoin, Member: member}
 				addWrite(joins[member.ID], read.End)
+				continue
+			}
+			updateVersion, isUpdated := updateVersions[member.ID]
+			if subject := subjects[member.Identity]; member != join.Member && (!isUpdated || updateVersion > read.version) &&
+				subject != nil && subject.findRequestTime(scenario.OperationMute) <= read.End {
+				muted := join.Member
+				muted.Publishing = protocol.Publishing{}
+				addWrite(protocol.RosterChange{Version: read.version, Kind: protocol.ChangeUpdate, Member: muted}, read.End)
+				updateVersions[member.ID] = read.version
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(joins)) {
 		if c.log.leaves[id] == nil {
-			if leave, seenAt := inferLeave(joins[id], histories[joins[id].Member.Identity], reads); seenAt != scenario.Forever {
+			if leave, seenAt := inferLeave(joins[id], subjects[joins[id].Member.Identity], reads); seenAt != scenario.Forever {
 				addWrite(leave, seenAt)
 			}
 		}
@@ -201,20 +221,21 @@ func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
 	return writes
 }
 
-// inferLeave returns the leave of a member that is in no log, from its
-// acknowledgement or the first read that lacks the member. A recorded member
-// that did not ask to leave has none, so a read that lacks it is illegal.
-func inferLeave(join protocol.RosterChange, history *History, reads []*rosterOperation) (leave protocol.RosterChange, seenAt time.Duration) {
-	leave, seenAt = protocol.RosterChange{Kind: protocol.ChangeLeave, Member: join.Member, Reason: protocol.LeaveRequested}, scenario.Forever
-	if history != nil {
-		if history.LeaveRequestAt == scenario.Forever {
-			return leave, seenAt
+// inferLeave returns the leave of a member that is in no log, from its acknowledgement or the first read that lacks
+// the member. A recorded member has none before the servers were entitled to it, so an earlier read that lacks it is illegal.
+func inferLeave(join protocol.RosterChange, subject *Subject, reads []*rosterOperation) (leave protocol.RosterChange, seenAt time.Duration) {
+	leave, seenAt = protocol.RosterChange{Kind: protocol.ChangeLeave, Member: join.Member}, scenario.Forever
+	var earliestAt time.Duration
+	if subject != nil {
+		history := &subject.Record.History
+		earliestAt = min(history.LeaveRequestAt, subject.findEarliestLeaveTime())
+		if leave.Version, seenAt = history.LeaveVersion, history.LeaveAckAt; earliestAt == history.LeaveRequestAt {
+			leave.Reason = protocol.LeaveRequested
 		}
-		leave.Version, seenAt = history.LeaveVersion, history.LeaveAckAt
 	}
 	for _, read := range reads {
 		_, isPresent := slices.BinarySearchFunc(read.members, join.Member, compareMembers)
-		if !isPresent && read.version > join.Version && (seenAt == scenario.Forever || read.version < leave.Version) {
+		if !isPresent && read.version > join.Version && read.End >= earliestAt && (seenAt == scenario.Forever || read.version < leave.Version) {
 			leave.Version, seenAt = read.version, read.End
 		}
 	}

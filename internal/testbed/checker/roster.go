@@ -12,10 +12,24 @@ import (
 // maxRosterLag is how long a member with a working link may miss a change that another has seen.
 const maxRosterLag = 15 * time.Second
 
+// maxSettledLag is how long a data message may wait at the end of a run whose faults have ended long before.
+const maxSettledLag = 5 * time.Second
+
+// maxLogAge and maxLogLength bound the changes that the servers must be able to replay to a client.
+const (
+	maxLogAge    = 10 * time.Minute
+	maxLogLength = 8192
+)
+
+// apiReader names the witness of a read through the server API.
+const apiReader = "the server API"
+
 // rosterLog is one room's changes, as its members and the final read saw them.
 type rosterLog struct {
 	entries map[uint64]*logEntry
-	leaves  map[protocol.MemberID]*logEntry
+	// versions holds the keys of entries, in ascending order.
+	versions []uint64
+	leaves   map[protocol.MemberID]*logEntry
 }
 
 type logEntry struct {
@@ -31,11 +45,14 @@ type rosterCheck struct {
 	roommates []*Subject
 	// final is nil if the final read failed, or the room was deleted before it.
 	final *FinalRoster
-	log   *rosterLog
+	// reads are those of the server API.
+	reads       []FinalRoster
+	log         *rosterLog
+	storeLossAt time.Duration
 }
 
-func newRosterCheck(roommates []*Subject, verdict *Verdict) *rosterCheck {
-	return &rosterCheck{verdict: verdict, roommates: roommates, log: &rosterLog{
+func newRosterCheck(run *Run, roommates []*Subject, verdict *Verdict) *rosterCheck {
+	return &rosterCheck{verdict: verdict, roommates: roommates, storeLossAt: run.FindStoreLossTime(), log: &rosterLog{
 		entries: map[uint64]*logEntry{}, leaves: map[protocol.MemberID]*logEntry{},
 	}}
 }
@@ -57,6 +74,7 @@ func (c *rosterCheck) checkHistories() *rosterLog {
 	c.collectChanges()
 	for _, subject := range c.roommates {
 		c.checkMember(subject)
+		c.checkConfirmation(subject)
 	}
 	c.checkLinearizability()
 	return c.log
@@ -86,13 +104,14 @@ func (c *rosterCheck) addViolation(at time.Duration, format string, arguments ..
 
 func (c *rosterCheck) collectChanges() {
 	for _, subject := range c.roommates {
-		version := subject.Record.History.SnapshotVersion
+		c.checkSequence(subject)
 		for _, observed := range subject.Record.History.Changes {
-			if observed.Change.Version != version+1 {
-				c.addViolation(observed.At, "%s saw version %d after version %d", subject.Identity, observed.Change.Version, version)
-			}
-			version = observed.Change.Version
 			c.addChange(logEntry{observed.Change, observed.At, subject.Identity})
+		}
+	}
+	for _, read := range c.reads {
+		for _, change := range read.Changes {
+			c.addChange(logEntry{change, read.ReplyAt, apiReader})
 		}
 	}
 	if c.final != nil {
@@ -100,10 +119,35 @@ func (c *rosterCheck) collectChanges() {
 			c.addChange(logEntry{change, c.final.ReplyAt, "the final read"})
 		}
 	}
-	for _, version := range slices.Sorted(maps.Keys(c.log.entries)) {
+	c.log.versions = slices.Sorted(maps.Keys(c.log.entries))
+	for _, version := range c.log.versions {
 		if entry := c.log.entries[version]; entry.change.Kind == protocol.ChangeLeave {
 			c.log.leaves[entry.change.Member.ID] = entry
 		}
+	}
+}
+
+// checkSequence requires consecutive versions, except at a snapshot that replaces changes which the servers may lack.
+func (c *rosterCheck) checkSequence(subject *Subject) {
+	history := &subject.Record.History
+	version, at, replacements := history.SnapshotVersion, history.JoinAckAt, history.Replacements
+	for index := 0; ; index++ {
+		for ; len(replacements) > 0 && replacements[0].ChangeCount == index; replacements = replacements[1:] {
+			next := replacements[0]
+			mayLackChanges := next.At >= c.storeLossAt || next.At-at >= maxLogAge || next.Version-version >= maxLogLength
+			if next.Version < version || next.Version > version && !mayLackChanges {
+				c.addViolation(next.At, "%s got a snapshot of version %d after version %d", subject.Identity, next.Version, version)
+			}
+			version, at = next.Version, next.At
+		}
+		if index == len(history.Changes) {
+			return
+		}
+		observed := history.Changes[index]
+		if observed.Change.Version != version+1 {
+			c.addViolation(observed.At, "%s saw version %d after version %d", subject.Identity, observed.Change.Version, version)
+		}
+		version, at = observed.Change.Version, observed.At
 	}
 }
 
@@ -133,15 +177,17 @@ func (c *rosterCheck) checkMember(subject *Subject) {
 		c.addViolation(history.LeaveAckAt, "the leave of %s was acknowledged at version %d, but committed at version %d",
 			subject.Identity, history.LeaveVersion, leave.change.Version)
 	}
-	missedVersion := history.SnapshotVersion + 1
+	lastVersion := history.SnapshotVersion
 	if count := len(history.Changes); count > 0 {
-		missedVersion = history.Changes[count-1].Change.Version + 1
+		lastVersion = history.Changes[count-1].Change.Version
 	}
-	if missed := c.log.entries[missedVersion]; missed != nil {
-		lag := Spans{{max(missed.seenAt, history.JoinAckAt), subject.Record.EndAt}}.Subtract(subject.SlowDown).Subtract(subject.SlowUp).GetDuration()
-		if lag > maxRosterLag {
+	for _, replacement := range history.Replacements {
+		lastVersion = max(lastVersion, replacement.Version)
+	}
+	if index, _ := slices.BinarySearch(c.log.versions, lastVersion+1); index < len(c.log.versions) {
+		if missed := c.log.entries[c.log.versions[index]]; subject.getWorkingTime(missed.seenAt) > maxRosterLag {
 			c.addViolation(subject.Record.EndAt, "%s never saw version %d, which %s saw at %s",
-				subject.Identity, missedVersion, missed.witness, formatTime(missed.seenAt))
+				subject.Identity, missed.change.Version, missed.witness, formatTime(missed.seenAt))
 		}
 	}
 }

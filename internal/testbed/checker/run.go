@@ -18,6 +18,12 @@ type Run struct {
 	Records      []*Record
 	Faults       []Fault
 	FinalRosters []FinalRoster
+	// APICalls holds the calls of each room in the order of their starts.
+	APICalls []APICall
+	// DestroyedRooms holds, by room index, when a fault destroyed the last copy of the room's latest roster.
+	// Only the simulator knows that. It affects the verdict only if ExcusesDestroyedRooms is set.
+	DestroyedRooms        map[int]time.Duration
+	ExcusesDestroyedRooms bool
 }
 
 // Fault is one server fault as it happened.
@@ -79,18 +85,27 @@ type Verdict struct {
 	UnreadRooms int
 	// LostToLink counts the members who timed out because their own link was down.
 	LostToLink int
+	// DestroyedRooms counts the rooms that were excused by Run.ExcusesDestroyedRooms.
+	DestroyedRooms int
+	// Unfinished lists the messages and requests that were still waiting at the end. No promise limits that wait during a fault.
+	Unfinished []error
 }
 
 // Check checks the five promises.
 func (r *Run) Check() *Verdict {
-	verdict := &Verdict{Subjects: r.buildSubjects()}
+	roomCalls := map[int][]*APICall{}
+	for index := range r.APICalls {
+		call := &r.APICalls[index]
+		roomCalls[call.RoomIndex] = append(roomCalls[call.RoomIndex], call)
+	}
+	verdict := &Verdict{Subjects: r.buildSubjects(roomCalls)}
 	finalRosters := make(map[int]*FinalRoster, len(r.FinalRosters))
 	for index := range r.FinalRosters {
 		finalRosters[r.FinalRosters[index].RoomIndex] = &r.FinalRosters[index]
 	}
 	for _, subject := range verdict.Subjects {
 		if subject == subject.Roommates[0] {
-			checkRoom(r, subject.Roommates, finalRosters[subject.Room.Index], verdict)
+			checkRoom(r, subject.Roommates, finalRosters[subject.Room.Index], roomCalls[subject.Room.Index], verdict)
 		}
 		verdict.merge(&subject.Record.Findings)
 		r.checkFailovers(subject, verdict)
@@ -98,10 +113,13 @@ func (r *Run) Check() *Verdict {
 	return verdict
 }
 
-func (r *Run) buildSubjects() []*Subject {
+func (r *Run) buildSubjects(roomCalls map[int][]*APICall) []*Subject {
 	byIndex := make([]*Subject, len(r.Plan.Participants))
 	for _, record := range r.Records {
-		byIndex[record.Index] = newSubject(r.Plan.Participants[record.Index], record)
+		subject := newSubject(r.Plan.Participants[record.Index], record)
+		subject.isPresentAtEnd = record.EndAt >= r.Plan.Duration
+		subject.applyRestrictions(roomCalls[subject.Room.Index])
+		byIndex[record.Index] = subject
 	}
 	for _, room := range r.Plan.Rooms {
 		var roommates []*Subject

@@ -57,6 +57,10 @@ type Subject struct {
 	connected Span
 	// excused holds the times at which its link stops the clock of promise 3.
 	excused Spans
+	// restrictions holds the calls of the server API that may affect it, in the order of their starts.
+	restrictions []*APICall
+	// isPresentAtEnd means that its call lasted until the end of the run.
+	isPresentAtEnd bool
 }
 
 func newSubject(member *scenario.Participant, record *Record) *Subject {
@@ -77,6 +81,11 @@ func newSubject(member *scenario.Participant, record *Record) *Subject {
 
 // IsAdmitted reports whether the participant's join was acknowledged.
 func (s *Subject) IsAdmitted() bool { return s.Record.History.JoinAckAt != scenario.Forever }
+
+// getWorkingTime returns for how long both directions of the link worked, from start until the end of the call.
+func (s *Subject) getWorkingTime(start time.Duration) time.Duration {
+	return Spans{{max(start, s.Record.History.JoinAckAt), s.Record.EndAt}}.Subtract(s.SlowDown).Subtract(s.SlowUp).GetDuration()
+}
 
 // GetOwedTiles returns how many tiles the downlink must carry at the given
 // time, before the limit of the layout.

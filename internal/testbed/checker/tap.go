@@ -192,8 +192,13 @@ func (t *downlinkTap) handleAudio(at time.Duration) {
 		return
 	}
 	t.recorder.record.ForwardedSpeech.addFrame(tag.CaptureAt, MaxSilence)
-	if t.recorder.canBeOnTime(at-tag.CaptureAt, MediaDeadline) && t.recorder.checkSender(tag.Sender) {
-		t.recorder.getVoice(tag.Sender).Forwarded.Add(getAudioSpan(tag.CaptureAt))
+	if !t.recorder.checkSender(tag.Sender) {
+		return
+	}
+	voice := t.recorder.getVoice(tag.Sender)
+	t.recorder.noteCapture(&voice.LastCaptureAt, tag.CaptureAt)
+	if t.recorder.canBeOnTime(at-tag.CaptureAt, MediaDeadline) {
+		voice.Forwarded.Add(getAudioSpan(tag.CaptureAt))
 	}
 }
 

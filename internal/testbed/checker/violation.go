@@ -7,7 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-// Promise is one of the five promises, numbered from 0.
+// Promise is one of the five promises, numbered from 0, or a guarantee of the signalling protocol.
 type Promise int
 
 // The promises.
@@ -17,11 +17,15 @@ const (
 	PromiseFailover
 	PromiseBitrate
 	PromiseDroppedCalls
+	// PromiseRestrictions is that a confirmed mute, removal or end holds.
+	PromiseRestrictions
+	// PromiseDataMessages is that reliable data messages reach their recipients once, in one order.
+	PromiseDataMessages
 	PromiseCount
 )
 
 func (p Promise) String() string {
-	return [...]string{"roster", "decodability", "failover", "bitrate", "dropped_calls"}[p]
+	return [...]string{"roster", "decodability", "failover", "bitrate", "dropped_calls", "restrictions", "data_messages"}[p]
 }
 
 // Violation is one breach of a promise.

@@ -54,7 +54,7 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	token, err := config.Keyring.SignAccessTokenAt(protocol.AccessClaims{
 		Room: member.Room.Name, Identity: member.Identity, SizeHint: member.Room.Size,
 		Rights: protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true},
-	}, config.Start.ToStandard(), config.Start.Add(member.JoinAt+tokenLifetime).ToStandard())
+	}, config.Start.Add(member.JoinAt).ToStandard(), config.Start.Add(member.JoinAt+tokenLifetime).ToStandard())
 	if err != nil {
 		return nil, fmt.Errorf("sign the token of %s: %w", member.Identity, err)
 	}

@@ -185,8 +185,9 @@ func (g *generator) runPlan(ctx context.Context, start eventloop.Time, readRoste
 	if err := g.scheduleParticipants(start); err != nil {
 		return nil, err
 	}
+	getCalls := g.startRequests(ctx, start)
 	err := sleepUntil(ctx, start.Add(g.config.plan.Duration))
-	result := &Result{}
+	result := &Result{APICalls: getCalls()}
 	if err == nil {
 		result.FinalRosters, err = readRosters(ctx, g.config.rooms, func() time.Duration { return eventloop.ReadClock().Sub(start) })
 	}

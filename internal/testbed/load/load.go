@@ -24,6 +24,7 @@ type Result struct {
 	Records      []*checker.Record
 	FinalRosters []checker.FinalRoster
 	Faults       []checker.Fault
+	APICalls     []checker.APICall
 	Lag          Lag
 	// Cost is nil for an existing cluster.
 	Cost *report.Cost
@@ -34,7 +35,7 @@ type Result struct {
 
 // BuildReport checks the promises and computes the figures.
 func (r *Result) BuildReport(plan *scenario.Plan) *report.Report {
-	run := &checker.Run{Plan: plan, Records: r.Records, Faults: r.Faults, FinalRosters: r.FinalRosters}
+	run := &checker.Run{Plan: plan, Records: r.Records, Faults: r.Faults, FinalRosters: r.FinalRosters, APICalls: r.APICalls}
 	if len(r.Parts) > 0 {
 		run.Faults = slices.Concat(r.Faults, findDrains(plan, r.Records))
 		slices.SortStableFunc(run.Faults, func(a, b checker.Fault) int { return cmp.Compare(a.At, b.At) })

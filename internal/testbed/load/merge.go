@@ -88,6 +88,7 @@ func MergeFiles(plan *scenario.Plan, paths []string) (*Result, error) {
 		}
 		merged.Records = append(merged.Records, result.Records...)
 		merged.FinalRosters = append(merged.FinalRosters, result.FinalRosters...)
+		merged.APICalls = append(merged.APICalls, result.APICalls...)
 		merged.Parts = append(merged.Parts, result.Parts...)
 		merged.Lag.add(result.Lag)
 	}

@@ -16,6 +16,7 @@ const (
 	maxFaultLength = 9 * time.Second
 	settleTime     = 12 * time.Second
 	maxFaultCount  = 6
+	minRoomSize    = 2
 )
 
 // Schedule is a small scenario, kept as the YAML of its parts so that a finding is a file that "steadycall sim" replays.
@@ -57,7 +58,10 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 
 // DrawSchedule returns the schedule of a seed.
 func (o Options) DrawSchedule(seed uint64) Schedule {
-	random := (&scenario.Scenario{Seed: seed}).NewRandom(scenario.StreamSearch, 0)
+	newRandom := func(index int) *rand.Rand {
+		return (&scenario.Scenario{Seed: seed}).NewRandom(scenario.StreamSearch, index)
+	}
+	random := newRandom(baseStreamIndex)
 	schedule := Schedule{
 		Seed: seed,
 		Cluster: fmt.Sprintf("{sfu_nodes: %d, zones: %d, node_max_participants: %d}",
@@ -68,17 +72,18 @@ func (o Options) DrawSchedule(seed uint64) Schedule {
 	}
 	drawRoom := func(name, timing string) string {
 		if o.IsExtended {
-			size := drawOne(random, 2, 3, 4, 6)
+			size := drawOne(random, minRoomSize, 3, 4, 6)
 			return fmt.Sprintf("{name: %s, size: %d, cameras: %d, screen_shares: %d, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1, varying: 1}, %s}",
 				name, size, min(size, drawOne(random, 0, 1, 3)), drawOne(random, 0, 0, 0, 1), timing)
 		}
 		return fmt.Sprintf("{name: %s, size: %d, cameras: %d, speaker_turn: [2s, 6s], links: {clean: 3, lossy: 1}, %s}",
-			name, drawOne(random, 2, 3, 4), drawOne(random, 0, 1, 1), timing)
+			name, drawOne(random, minRoomSize, 3, 4), drawOne(random, 0, 1, 1), timing)
 	}
 	schedule.Rooms = []string{drawRoom("early", "join: {over: 1s}")}
 	at := drawDuration(random, activeTime/2)
+	var faultTimes []time.Duration
 	for index := range 1 + random.IntN(maxFaultCount) {
-		schedule.Faults = append(schedule.Faults, o.drawFault(random, at))
+		schedule.Faults, faultTimes = append(schedule.Faults, o.drawFault(random, at)), append(faultTimes, at)
 		if index < 2 {
 			// These members join, or leave, while the fault strikes.
 			start, stay := max(0, at-drawDuration(random, time.Second)), "0s"
@@ -89,6 +94,10 @@ func (o Options) DrawSchedule(seed uint64) Schedule {
 		}
 		// Short gaps land within the takeover and the ICE restart that follow the previous fault.
 		at = min(activeTime, at+drawDuration(random, drawOne(random, 100*time.Millisecond, time.Second, time.Second, 5*time.Second)))
+	}
+	schedule.drawEarlierClients(newRandom(clientStreamIndex))
+	if o.HasRequests {
+		schedule.drawRequests(newRandom(requestStreamIndex), faultTimes)
 	}
 	return schedule
 }

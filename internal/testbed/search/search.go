@@ -31,17 +31,24 @@ func (f Failure) GetSummary() string {
 	return summary
 }
 
-// Options choose the schedules and the checks. The zero value is the default search.
+// promisesBySeverity puts the wrong answers first.
+var promisesBySeverity = [checker.PromiseCount]checker.Promise{
+	checker.PromiseRoster, checker.PromiseRestrictions, checker.PromiseDataMessages, checker.PromiseDecodability,
+	checker.PromiseDroppedCalls, checker.PromiseFailover, checker.PromiseBitrate,
+}
+
+// Options choose the schedules. The zero value is the default search.
 type Options struct {
 	// IsExtended draws every fault action, larger rooms, more cameras, screen shares and links whose rate changes.
 	IsExtended bool
+	// HasRequests adds mutes, removals, ends, data messages, resumes and further partitions.
+	HasRequests bool
 }
 
 // Finding is a schedule that fails, with no room or fault that the failure does not need.
 type Finding struct {
 	Schedule Schedule
 	Failure  Failure
-	options  Options
 }
 
 // FormatYAML returns the finding as a scenario file that starts with a comment on the failure.
@@ -49,13 +56,17 @@ func (f *Finding) FormatYAML() string {
 	return fmt.Sprintf("# %s: %s\n%s", f.Failure.Kind, strings.ReplaceAll(f.Failure.Detail, "\n", "\n# "), f.Schedule.FormatYAML())
 }
 
-// CheckScenario applies the default checks.
+// CheckScenario simulates a scenario that ends quietly, and returns its most severe failure or nil.
 func CheckScenario(ctx context.Context, text string) (*Failure, error) {
-	return Options{}.CheckScenario(ctx, text)
+	failures, err := listFailures(ctx, text)
+	if len(failures) == 0 {
+		return nil, err
+	}
+	return &failures[0], err
 }
 
-// CheckScenario simulates a scenario that ends quietly, and returns its first failure or nil.
-func (o Options) CheckScenario(ctx context.Context, text string) (failure *Failure, err error) {
+// listFailures returns the first failure of each kind, in order of severity.
+func listFailures(ctx context.Context, text string) (failures []Failure, err error) {
 	parsed, err := scenario.Parse([]byte(text), "")
 	if err != nil {
 		return nil, err
@@ -66,7 +77,7 @@ func (o Options) CheckScenario(ctx context.Context, text string) (failure *Failu
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
-			failure = &Failure{"panic", fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+			failures = []Failure{{"panic", fmt.Sprintf("%v\n%s", cause, debug.Stack())}}
 		}
 	}()
 	run, divergence, err := sim.RunToConvergence(ctx, plan, sim.Options{ThreadCount: 1})
@@ -74,16 +85,16 @@ func (o Options) CheckScenario(ctx context.Context, text string) (failure *Failu
 		return nil, err
 	}
 	verdict := run.Check()
-	for promise, violations := range verdict.Listed {
-		if len(violations) > 0 {
-			kind := checker.Promise(promise).String()
-			return &Failure{kind, strings.TrimPrefix(violations[0].String(), kind+": ")}, nil
+	for _, promise := range promisesBySeverity {
+		if violations := verdict.Listed[promise]; len(violations) > 0 {
+			kind := promise.String()
+			failures = append(failures, Failure{kind, strings.TrimPrefix(violations[0].String(), kind+": ")})
 		}
 	}
-	if divergence != nil {
-		return &Failure{"convergence", divergence.Error()}, nil
+	if divergence = errors.Join(divergence, errors.Join(verdict.Unfinished...)); divergence != nil {
+		failures = append(failures, Failure{"convergence", divergence.Error()})
 	}
-	return nil, nil
+	return failures, nil
 }
 
 // Run is the default search.
@@ -92,6 +103,7 @@ func Run(ctx context.Context, firstSeed, count uint64, handleFinding func(*Findi
 }
 
 // Run checks the schedules of count seeds on every core. It calls handleFinding for one finding at a time.
+// A schedule has a finding for each kind of its failures.
 func (o Options) Run(ctx context.Context, firstSeed, count uint64, handleFinding func(*Finding) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -99,18 +111,17 @@ func (o Options) Run(ctx context.Context, firstSeed, count uint64, handleFinding
 	for offset := uint64(0); offset < count && groupContext.Err() == nil; offset++ {
 		group.Go(func() error {
 			schedule := o.DrawSchedule(firstSeed + offset)
-			failure, err := o.CheckScenario(groupContext, schedule.FormatYAML())
-			if failure == nil {
-				return err
+			failures, err := listFailures(groupContext, schedule.FormatYAML())
+			for _, failure := range failures {
+				finding := &Finding{schedule, failure}
+				if err := finding.minimizeSchedule(groupContext); err != nil {
+					return err
+				}
+				mutex.Lock()
+				err = errors.Join(err, handleFinding(finding))
+				mutex.Unlock()
 			}
-			finding := &Finding{schedule, *failure, o}
-			err = errors.Join(finding.removeItems(groupContext, &finding.Schedule.Faults, 0), finding.removeItems(groupContext, &finding.Schedule.Rooms, 1))
-			if err != nil {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			return handleFinding(finding)
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -119,17 +130,21 @@ func (o Options) Run(ctx context.Context, firstSeed, count uint64, handleFinding
 	return ctx.Err()
 }
 
+func (f *Finding) minimizeSchedule(ctx context.Context) error {
+	return errors.Join(f.removeItems(ctx, &f.Schedule.Faults, 0), f.removeItems(ctx, &f.Schedule.Rooms, 1))
+}
+
 // removeItems removes, down to minCount, each element of a list of f.Schedule without which the same kind of failure occurs.
 func (f *Finding) removeItems(ctx context.Context, items *[]string, minCount int) error {
 	for index := len(*items) - 1; index >= 0 && len(*items) > minCount; index-- {
 		original := *items
 		*items = slices.Delete(slices.Clone(original), index, index+1)
-		failure, err := f.options.CheckScenario(ctx, f.Schedule.FormatYAML())
+		failures, err := listFailures(ctx, f.Schedule.FormatYAML())
 		if err != nil {
 			return err
 		}
-		if failure != nil && failure.Kind == f.Failure.Kind {
-			f.Failure = *failure
+		if position := slices.IndexFunc(failures, func(other Failure) bool { return other.Kind == f.Failure.Kind }); position >= 0 {
+			f.Failure = failures[position]
 		} else {
 			*items = original
 		}

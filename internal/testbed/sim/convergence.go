@@ -24,6 +24,7 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 	if run, err = s.runPlan(ctx); err != nil {
 		return nil, nil, err
 	}
+	run.ExcusesDestroyedRooms = true
 	owned, replicas := map[string][]control.RoomStatus{}, map[string][]control.RoomStatus{}
 	for _, node := range s.nodes {
 		if node.instance == nil {
@@ -52,7 +53,9 @@ func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []co
 	for _, member := range room.Members {
 		history := &run.Records[member.Index].History
 		isRefused := run.Plan.Scenario.Cluster.NodeMaxParticipants > 0 && history.RefusalCount > 0 && history.JoinAckAt == scenario.Forever
-		if member.LeaveAt == run.Plan.Duration && !isRefused {
+		// The checker judges whether the servers may end an admitted call.
+		isEnded := history.CloseError != "" && (history.JoinAckAt != scenario.Forever || mayRefuseToken(run, member))
+		if member.LeaveAt == run.Plan.Duration && !isRefused && !isEnded {
 			expectedCount++
 		}
 		// A delayed join may commit after its client has given up. That member leaves by timeout, maybe after the run.
@@ -82,4 +85,12 @@ func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []co
 		}
 	}
 	return nil
+}
+
+// mayRefuseToken reports whether a removal, an end or a loss of the store can have ended a join before its acknowledgement.
+func mayRefuseToken(run *checker.Run, member *scenario.Participant) bool {
+	return slices.ContainsFunc(run.APICalls, func(call checker.APICall) bool {
+		isTarget := call.Operation == scenario.OperationEnd || call.Operation == scenario.OperationRemove && call.Identity == member.Identity
+		return call.RoomIndex == member.Room.Index && isTarget && call.End >= member.JoinAt
+	})
 }

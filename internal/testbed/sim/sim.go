@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -109,7 +110,8 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	// Faults take effect between windows, so that all three phases see them at one instant.
 	faultLoop := eventloop.New(s.scheduler.Now())
-	injector := harness.StartFaults(harness.FaultConfig{Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: s, ReadClock: faultLoop.Now})
+	copies, requests := &copyTracker{simulation: s, destroyedRooms: map[int]time.Duration{}}, s.startRequests()
+	injector := harness.StartFaults(harness.FaultConfig{Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: copies, ReadClock: faultLoop.Now})
 	defaultThreadCount := min(runtime.GOMAXPROCS(0), 1+len(s.plan.Participants)/participantsPerThread)
 	pool := newThreadPool(min(cmp.Or(s.options.ThreadCount, defaultThreadCount), len(s.partitions)))
 	defer pool.close()
@@ -126,6 +128,7 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	s.logTraffic(s.gateways)
 	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
+	run.APICalls, run.DestroyedRooms = slices.Clone(requests.GetCalls()), copies.destroyedRooms
 	pool.runTasks(len(s.partitions), func(index int) {
 		for _, client := range s.partitions[index].clients {
 			client.runUntil(s.scheduler.Now())

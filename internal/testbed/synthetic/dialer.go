@@ -10,18 +10,29 @@ import (
 type recordingDialer struct {
 	dialer   sdk.Dialer
 	recorder *checker.Recorder
+	// latest is the connection that was dialled last, or nil.
+	latest *recordingConnection
 }
 
-func (d recordingDialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
-	connection := &recordingConnection{ConnectionHandler: handler, recorder: d.recorder}
-	connection.Connection = d.dialer.Dial(attempt, connection)
+func (d *recordingDialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
+	connection := &recordingConnection{ConnectionHandler: handler, recorder: d.recorder.NewConnection()}
+	connection.Connection, d.latest = d.dialer.Dial(attempt, connection), connection
 	return connection
+}
+
+// resetConnection closes the latest connection at both ends, as a proxy does.
+func (d *recordingDialer) resetConnection() {
+	if connection := d.latest; connection != nil {
+		d.latest = nil
+		connection.Close()
+		connection.HandleClose()
+	}
 }
 
 type recordingConnection struct {
 	sdk.Connection
 	sdk.ConnectionHandler
-	recorder *checker.Recorder
+	recorder *checker.ConnectionRecorder
 }
 
 func (c *recordingConnection) Send(message *protocol.ClientMessage) {

@@ -1,0 +1,115 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// storeMemberCount is that of both drivers.
+const storeMemberCount = 3
+
+// FindStoreLossTime returns the time by which faults had wiped or rolled back every store member, or scenario.Forever.
+func (r *Run) FindStoreLossTime() time.Duration {
+	damagedMembers := map[string]bool{}
+	for _, fault := range r.Faults {
+		if action := scenario.Action(fault.Action); action != scenario.ActionWipe && action != scenario.ActionRollback {
+			continue
+		}
+		for _, name := range fault.StoreMembers {
+			if damagedMembers[name] = true; len(damagedMembers) == storeMemberCount {
+				return fault.At
+			}
+		}
+	}
+	return scenario.Forever
+}
+
+// checkDestroyedRoom checks a room whose latest roster lost its last copy at lossAt. The promises hold until then.
+// Afterwards, each client must end its call or agree with the final read, and no version may name two changes.
+func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, lossAt time.Duration, verdict *Verdict) {
+	verdict.DestroyedRooms++
+	earlier := newRosterCheck(run, nil, verdict)
+	for _, subject := range roommates {
+		earlier.roommates = append(earlier.roommates, subject.truncateHistory(lossAt))
+	}
+	earlier.checkHistories()
+
+	later := newRosterCheck(run, roommates, verdict)
+	later.setFinalRead(run, final)
+	later.checkVersionsAreUnique()
+	for _, subject := range roommates {
+		if later.final != nil && subject.IsAdmitted() && subject.isPresentAtEnd {
+			if actual := subject.Record.History.buildRoster(); !slices.Equal(actual, later.final.Members) {
+				later.addViolation(final.ReplyAt, "%s lists %v, but the final read %v", subject.Identity, actual, final.Members)
+			}
+		}
+	}
+}
+
+// checkVersionsAreUnique reports a version that names two changes.
+func (c *rosterCheck) checkVersionsAreUnique() {
+	for _, subject := range c.roommates {
+		for _, observed := range subject.Record.History.Changes {
+			c.addChange(logEntry{observed.Change, observed.At, subject.Identity})
+		}
+	}
+	if c.final != nil {
+		for _, change := range c.final.Changes {
+			c.addChange(logEntry{change, c.final.ReplyAt, "the final read"})
+		}
+	}
+}
+
+// truncateHistory returns a copy of s without the roster events that followed end.
+func (s *Subject) truncateHistory(end time.Duration) *Subject {
+	truncated := new(*s)
+	truncated.Record, truncated.restrictions = new(*s.Record), nil
+	truncated.Record.EndAt = min(s.Record.EndAt, end)
+	history := &truncated.Record.History
+	for _, at := range []*time.Duration{&history.JoinAckAt, &history.LeaveAckAt} {
+		if *at > end {
+			*at = scenario.Forever
+		}
+	}
+	for _, call := range s.restrictions {
+		if call.Start <= end {
+			truncated.restrictions = append(truncated.restrictions, call)
+		}
+	}
+	if history.LastConfirmation.End > end {
+		history.LastConfirmation = Span{}
+	}
+	history.Changes = slices.DeleteFunc(slices.Clone(history.Changes), func(c ObservedChange) bool { return c.At > end })
+	history.Replacements = slices.DeleteFunc(slices.Clone(history.Replacements), func(r Replacement) bool { return r.At > end })
+	return truncated
+}
+
+// buildRoster returns the members that the client lists last, in ID order.
+func (h *History) buildRoster() []protocol.Member {
+	snapshot, changes := h.Snapshot, h.Changes
+	if count := len(h.Replacements); count > 0 {
+		snapshot, changes = h.Replacements[count-1].Members, changes[h.Replacements[count-1].ChangeCount:]
+	}
+	members := map[protocol.MemberID]protocol.Member{}
+	for _, member := range snapshot {
+		members[member.ID] = member
+	}
+	for _, observed := range changes {
+		if members[observed.Change.Member.ID] = observed.Change.Member; observed.Change.Kind == protocol.ChangeLeave {
+			delete(members, observed.Change.Member.ID)
+		}
+	}
+	return slices.SortedFunc(maps.Values(members), compareMembers)
+}
+
+// addUnfinished notes a wait of a subject that stays until the end of the run.
+func (v *Verdict) addUnfinished(subject *Subject, format string, arguments ...any) {
+	if subject.isPresentAtEnd {
+		v.Unfinished = append(v.Unfinished, fmt.Errorf("%s %s", subject.Identity, fmt.Sprintf(format, arguments...)))
+	}
+}

@@ -1,0 +1,103 @@
+package checker
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// SentMessage is a reliable data message. Its sequence is its position in Record.SentMessages plus 1.
+type SentMessage struct {
+	At, EchoAt time.Duration
+	Checksum   uint32
+	// Recipients is empty for a message to everyone.
+	Recipients []protocol.MemberID
+	// Index is that of its echo, or 0 if the echo had none.
+	Index uint64
+}
+
+// Delivery is a reliable data message that the client handed to its application, or a notice of a gap.
+type Delivery struct {
+	At    time.Duration
+	IsGap bool
+	// Sender is an identity.
+	Sender             string
+	Sequence, Checksum uint32
+	Index              uint64
+}
+
+// ConnectionRecorder records one signalling connection of a participant.
+type ConnectionRecorder struct {
+	recorder *Recorder
+	// requestAt is when the connection's join or resume was sent.
+	requestAt time.Duration
+}
+
+// NewConnection returns the recorder of a connection that the client has just dialled.
+func (r *Recorder) NewConnection() *ConnectionRecorder { return &ConnectionRecorder{recorder: r} }
+
+// HandleClientMessage records a message that the client hands to the connection.
+func (c *ConnectionRecorder) HandleClientMessage(message *protocol.ClientMessage) {
+	c.recorder.HandleClientMessage(message)
+	if message.Join != nil || message.Resume != nil {
+		c.requestAt = c.recorder.getElapsed()
+	}
+}
+
+// HandleServerMessage records a message before the client handles it.
+func (c *ConnectionRecorder) HandleServerMessage(message *protocol.ServerMessage) {
+	r := c.recorder
+	r.HandleServerMessage(message)
+	if history := &r.record.History; message.Joined != nil && c.requestAt > history.LastConfirmation.Start {
+		history.LastConfirmation = Span{c.requestAt, r.getElapsed()}
+	}
+	if data := message.Data; data != nil && data.From == r.record.History.MemberID {
+		r.handleEcho(data)
+	}
+}
+
+// HandleSentMessage records a reliable data message that the client has accepted from its application.
+func (r *Recorder) HandleSentMessage(text string, recipients []protocol.MemberID) {
+	r.record.SentMessages = append(r.record.SentMessages, SentMessage{
+		At: r.getElapsed(), EchoAt: scenario.Forever, Checksum: crc32.ChecksumIEEE([]byte(text)), Recipients: recipients,
+	})
+}
+
+// handleEcho acknowledges the message with echo.Sequence and those before it.
+func (r *Recorder) handleEcho(echo *protocol.Data) {
+	now, sent := r.getElapsed(), r.record.SentMessages
+	if echo.Sequence == 0 || int(echo.Sequence) > len(sent) {
+		r.addViolation(PromiseDataMessages, now, "an echo has sequence %d, expected 1 to %d", echo.Sequence, len(sent))
+		return
+	}
+	for index := int(echo.Sequence) - 1; index >= 0 && sent[index].EchoAt == scenario.Forever; index-- {
+		sent[index].EchoAt = now
+	}
+	if message := &sent[echo.Sequence-1]; message.Index == 0 {
+		message.Index = echo.Index
+	}
+}
+
+func (r *Recorder) handleDataEvent(event sdk.Event) {
+	switch event := event.(type) {
+	case sdk.DataReceived:
+		data := &event.Data
+		r.record.Deliveries = append(r.record.Deliveries, Delivery{
+			At: r.getElapsed(), Sender: data.FromIdentity, Sequence: data.Sequence, Index: data.Index,
+			Checksum: crc32.ChecksumIEEE([]byte(data.Text)),
+		})
+	case sdk.DataLost:
+		r.record.Deliveries = append(r.record.Deliveries, Delivery{At: r.getElapsed(), IsGap: true})
+	}
+}
+
+// noteCapture raises lastCaptureAt to the capture time of a frame that was sent to the client. A client that
+// has closed its session cannot read the frame, so that does not count.
+func (r *Recorder) noteCapture(lastCaptureAt *time.Duration, captureAt time.Duration) {
+	if r.record.EndAt == scenario.Forever {
+		*lastCaptureAt = max(*lastCaptureAt, captureAt)
+	}
+}

@@ -1,0 +1,199 @@
+package checker
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// addCall records a call for m1 from 29 s to 32 s.
+func (r *Run) addCall(operation scenario.Operation, status int) *APICall {
+	call := APICall{Span: Span{29 * second, 32 * second}, Operation: operation, APIReply: APIReply{Status: status}}
+	if operation != scenario.OperationEnd {
+		call.Identity = "m1"
+	}
+	r.APICalls = append(r.APICalls, call)
+	return &r.APICalls[len(r.APICalls)-1]
+}
+
+// addRemoval commits the removal of m1 at 31 s, during a call that gets status.
+func (r *Run) addRemoval(status int) *APICall {
+	r.removeMember(1, protocol.LeaveRemoved)
+	return r.addCall(scenario.OperationRemove, status)
+}
+
+func (r *Run) addRead(at time.Duration, version uint64, members ...protocol.Member) {
+	r.APICalls = append(r.APICalls, APICall{
+		Span: Span{at, at}, Operation: scenario.OperationRead,
+		APIReply: APIReply{http.StatusOK, FinalRoster{Version: version, Members: members}},
+	})
+}
+
+func (r *Run) addSpeech(sender, receiver int, captureAt time.Duration) {
+	r.Records[receiver].Voices = []*Voice{{Sender: sender, LastCaptureAt: captureAt}}
+}
+
+// addMessage records a message that is echoed and delivered to receivers 100 ms after sentAt.
+func (r *Run) addMessage(sender int, sentAt time.Duration, index uint64, receivers ...int) {
+	record, at := r.Records[sender], sentAt+100*millisecond
+	record.SentMessages = append(record.SentMessages, SentMessage{At: sentAt, EchoAt: at, Index: index})
+	for _, receiver := range receivers {
+		r.Records[receiver].Deliveries = append(r.Records[receiver].Deliveries, Delivery{
+			At: at, Sender: buildMember(sender).Identity, Sequence: uint32(len(record.SentMessages)), Index: index,
+		})
+	}
+}
+
+func TestRestrictions(t *testing.T) {
+	const late = 33 * second
+	checkRuns(t, PromiseRestrictions, func() *Run { return newRosterRun(3) }, map[string]runTest{
+		"speech before the reply":  {func(r *Run) { r.addRemoval(200); r.addSpeech(1, 0, 32*second) }, ""},
+		"speech after a 202":       {func(r *Run) { r.addRemoval(202); r.addSpeech(1, 0, late) }, ""},
+		"speech after a 503":       {func(r *Run) { r.addRemoval(503); r.addSpeech(1, 0, late) }, ""},
+		"speech of the others":     {func(r *Run) { r.addRemoval(200); r.addSpeech(2, 0, late) }, ""},
+		"removed member is heard":  {func(r *Run) { r.addRemoval(200); r.addSpeech(1, 0, late) }, "m0 was sent media that m1"},
+		"removed member can hear":  {func(r *Run) { r.addRemoval(200); r.addSpeech(0, 1, late) }, "m1 was sent media that m0"},
+		"removed member can write": {func(r *Run) { r.addRemoval(200); r.addMessage(1, late, 1, 0, 2) }, "a message that m1 sent"},
+		"removed member can read":  {func(r *Run) { r.addRemoval(200); r.addMessage(0, late, 1, 1, 2) }, "m1 received a message"},
+		"repetition gets 404 too early": {func(r *Run) {
+			r.addRemoval(404).IsRepetition = true
+			r.addSpeech(1, 0, late)
+		}, "answered 404"},
+		"muted member can hear": {func(r *Run) { r.addCall(scenario.OperationMute, 200); r.addSpeech(0, 1, late) }, ""},
+		"muted member is seen": {func(r *Run) {
+			r.addCall(scenario.OperationMute, 200)
+			r.Records[0].Tiles = []*Tile{{Sender: 1, LastCaptureAt: late}}
+		}, "m0 was sent media that m1"},
+		"ended room continues": {func(r *Run) { r.addCall(scenario.OperationEnd, 200); r.addSpeech(2, 0, late) }, "after the end"},
+		"202 without a commit": {func(r *Run) {
+			r.addCall(scenario.OperationRemove, 202)
+			r.addRead(late, 3, r.FinalRosters[0].Members...)
+		}, "the read at 33.000s lists"},
+		"404 for a present member": {func(r *Run) {
+			r.addCall(scenario.OperationMute, 404)
+			r.addRead(late, 3, r.FinalRosters[0].Members...)
+		}, "the read at 33.000s lists"},
+	})
+}
+
+func TestRemovalNeedsItsRequest(t *testing.T) {
+	checkRuns(t, PromiseDroppedCalls, func() *Run { return newRosterRun(3) }, map[string]runTest{
+		"request for another member": {func(r *Run) { r.addRemoval(503).Identity = "m2" }, `reason "removed"`},
+		"request after the removal":  {func(r *Run) { r.addRemoval(503).Start = 32 * second }, `reason "removed"`},
+		"mute":                       {func(r *Run) { r.addRemoval(503).Operation = scenario.OperationMute }, `reason "removed"`},
+	})
+}
+
+func (r *Run) addStoreLoss() {
+	names := []string{"a", "b", "c"}
+	r.Faults = append(r.Faults, Fault{At: 10 * second, RecoverAt: 11 * second, Action: "wipe", Nodes: names, StoreMembers: names})
+}
+
+func (r *Run) skipVersions() {
+	r.FinalRosters[0].Version = 1000
+	for _, record := range r.Records {
+		history := &record.History
+		history.Replacements = []Replacement{{20 * second, len(history.Changes), 1000, r.FinalRosters[0].Members}}
+	}
+}
+
+// loseRoom loses the store and the roster at 10 s. The first closedCount clients are told.
+func (r *Run) loseRoom(closedCount int) {
+	r.addStoreLoss()
+	r.FinalRosters[0].Version, r.FinalRosters[0].Members, r.ExcusesDestroyedRooms = 0, nil, true
+	for _, record := range r.Records[:closedCount] {
+		record.EndAt = 20 * second
+	}
+}
+
+func TestConfirmationsAndSnapshots(t *testing.T) {
+	resumeAt := func(r *Run, at time.Duration) { r.Records[1].History.LastConfirmation = Span{at, 40 * second} }
+	destroyed := map[int]time.Duration{0: 10 * second}
+	checkRuns(t, PromiseRoster, func() *Run { return newRosterRun(3) }, map[string]runTest{
+		"resume that overlaps the leave": {func(r *Run) { r.addRemoval(200); resumeAt(r, 30*second) }, ""},
+		"resume after the leave":         {func(r *Run) { r.addRemoval(503); resumeAt(r, 32*second) }, "committed by 31.000s"},
+		"stale read":                     {func(r *Run) { r.addRead(10*second, 1, buildMember(0)) }, "the server API at version 1"},
+		"snapshot without a store loss":  {(*Run).skipVersions, "snapshot of version 1000 after version 3"},
+		"snapshot after a store loss":    {func(r *Run) { r.addStoreLoss(); r.skipVersions() }, ""},
+		"snapshot that lacks a member": {func(r *Run) {
+			r.addStoreLoss()
+			r.skipVersions()
+			r.Records[0].History.Replacements[0].Members = r.FinalRosters[0].Members[:2]
+		}, "it lacks [{3 m2"},
+		"lost roster with a surviving copy": {func(r *Run) { r.loseRoom(3) }, "the final read at version 0"},
+		"lost roster without a copy":        {func(r *Run) { r.loseRoom(3); r.DestroyedRooms = destroyed }, ""},
+		"client is not told of the loss":    {func(r *Run) { r.loseRoom(2); r.DestroyedRooms = destroyed }, "m2 lists"},
+		"disagreement before the loss": {func(r *Run) {
+			r.loseRoom(3)
+			r.DestroyedRooms = destroyed
+			slices.Reverse(r.Records[0].History.Changes)
+		}, "saw version 3 after version 1"},
+	})
+}
+
+func TestRoomMayBeDeletedAfterATimeout(t *testing.T) {
+	// The link of m0 fails at 20 s, after which nobody sees its leave.
+	deleteRoom := func(at time.Duration, hasOutage bool) func(*Run) {
+		return func(r *Run) {
+			if hasOutage {
+				r.Plan.Participants[0].Down.Rate = append(r.Plan.Participants[0].Down.Rate, scenario.RateStep{At: 20 * second})
+			}
+			r.Records[0].LastPacketAt = 50 * second
+			r.FinalRosters[0] = FinalRoster{RequestAt: at, ReplyAt: at}
+		}
+	}
+	checkRuns(t, PromiseRoster, func() *Run { return newRosterRun(1) }, map[string]runTest{
+		"after the retention":  {deleteRoom(11*time.Minute, true), ""},
+		"before the retention": {deleteRoom(10*time.Minute+40*second, true), "the final read at version 0"},
+		"without an outage":    {deleteRoom(11*time.Minute, false), "the final read at version 0"},
+	})
+}
+
+func TestDataMessages(t *testing.T) {
+	newRun := func() *Run {
+		run := newRosterRun(3)
+		run.addMessage(0, 1500*millisecond, 1)
+		run.addMessage(0, 20*second, 2, 1, 2)
+		run.addMessage(1, 58*second, 3, 0, 2)
+		run.addMessage(0, 59*second, 4, 1, 2)
+		return run
+	}
+	dropDelivery := func(r *Run, position int) {
+		r.Records[2].Deliveries = slices.Delete(r.Records[2].Deliveries, position, position+1)
+	}
+	addGap := func(r *Run, position int) { r.Records[2].Deliveries[position] = Delivery{At: 59 * second, IsGap: true} }
+	checkRuns(t, PromiseDataMessages, newRun, map[string]runTest{
+		"complete":               {func(*Run) {}, ""},
+		"last one is in flight":  {func(r *Run) { dropDelivery(r, 2) }, ""},
+		"skipped":                {func(r *Run) { dropDelivery(r, 1) }, "never received message 1 of m1"},
+		"never delivered":        {func(r *Run) { r.Records[2].Deliveries = nil }, "never received message 2 of m0"},
+		"reordered":              {func(r *Run) { slices.Reverse(r.Records[2].Deliveries) }, "after index 4"},
+		"two indexes":            {func(r *Run) { r.Records[2].Deliveries[2].Index = 5 }, "with index 5"},
+		"one index for two":      {func(r *Run) { r.addMessage(2, 59*second, 4) }, "has the index of"},
+		"changed text":           {func(r *Run) { r.Records[2].Deliveries[0].Checksum++ }, "did not send"},
+		"repeated":               {func(r *Run) { r.Records[2].Deliveries[1] = r.Records[2].Deliveries[0] }, "twice"},
+		"another recipient":      {func(r *Run) { r.Records[0].SentMessages[1].Recipients = []protocol.MemberID{2} }, "recipients are [2]"},
+		"from before the join":   {func(r *Run) { r.Records[2].Deliveries[0].Sequence = 1 }, "echoed before the join"},
+		"gap":                    {func(r *Run) { addGap(r, 1) }, "was told of a gap"},
+		"gap after a store loss": {func(r *Run) { r.addStoreLoss(); addGap(r, 1) }, ""},
+		"gap in another position": {func(r *Run) {
+			r.addStoreLoss()
+			addGap(r, 2)
+			dropDelivery(r, 0)
+		}, "never received message 2 of m0"},
+	})
+}
+
+func TestUnfinishedRequestsAndMessagesAreListed(t *testing.T) {
+	run := newRosterRun(3)
+	run.addCall(scenario.OperationMute, http.StatusAccepted)
+	run.addMessage(0, 50*second, 1, 1)
+	run.Records[2].SentMessages = []SentMessage{{At: 50 * second, EchoAt: scenario.Forever}}
+	if actual := run.Check().Unfinished; len(actual) != 3 {
+		t.Errorf("Unfinished: expected the mute, the delivery to m2 and the echo of m2, actual %v", actual)
+	}
+}

@@ -1,0 +1,71 @@
+package scenario
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/protocol"
+)
+
+// minMessageBytes holds the sender's index and the sequence, which make each text unique.
+const minMessageBytes = 20
+
+// Signalling is the traffic of a room beside its joins, leaves and media. The zero value adds none.
+type Signalling struct {
+	// MessageInterval is between two reliable data messages of one member; zero means that it sends none.
+	MessageInterval Range[time.Duration]
+	MessageBytes    int
+	// ResumeInterval is between two resets of one member's signalling connection; zero means never.
+	ResumeInterval Range[time.Duration]
+	Requests       []Request
+}
+
+// Operation is an operation of the server API.
+type Operation string
+
+// The operations. A scenario cannot request OperationRead, which polls each room that has a Request.
+const (
+	OperationMute   Operation = "mute"
+	OperationRemove Operation = "remove"
+	OperationEnd    Operation = "end"
+	OperationRead   Operation = "members"
+)
+
+// Request is a call of the server API, which is repeated until it is confirmed. A mute covers every source.
+type Request struct {
+	At        time.Duration
+	Operation Operation
+	// MemberIndex is the position in Room.Members of the target of a mute or removal.
+	MemberIndex int
+}
+
+func readSignalling(v value) Signalling {
+	signalling := Signalling{MessageBytes: minMessageBytes}
+	readInterval := newRangeReader(newDurationReader(minPeriod))
+	v.readFields(fields{
+		"message_interval": assign(&signalling.MessageInterval, readInterval),
+		"message_bytes":    assign(&signalling.MessageBytes, newIntegerReader(minMessageBytes, protocol.MaxDataBytes)),
+		"resume_interval":  assign(&signalling.ResumeInterval, readInterval),
+		"requests": func(v value) {
+			for _, item := range v.listItems() {
+				var request Request
+				item.readFields(fields{
+					"at":        assign(&request.At, readDuration),
+					"operation": assign(&request.Operation, newEnumReader(OperationMute, OperationRemove, OperationEnd)),
+					"member":    assign(&request.MemberIndex, newIntegerReader(0, maxRoomSize-1)),
+				}, "at", "operation")
+				signalling.Requests = append(signalling.Requests, request)
+			}
+		},
+	})
+	return signalling
+}
+
+// checkRequestTargets refuses a request for a member that some room of the group lacks. v is its "signalling" key.
+func (g *RoomGroup) checkRequestTargets(v value) {
+	for _, request := range g.Signalling.Requests {
+		if slices.ContainsFunc(g.Sizes, func(size Weighted[int]) bool { return request.MemberIndex >= size.Value }) {
+			v.fail("a request has member %d, expected less than the room's size", request.MemberIndex)
+		}
+	}
+}

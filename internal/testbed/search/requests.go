@@ -1,0 +1,58 @@
+package search
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// The indexes within scenario.StreamSearch. Each part of a schedule has its own, so that an option adds to a seed's
+// schedule and changes none of its other draws.
+const (
+	baseStreamIndex = iota
+	clientStreamIndex
+	requestStreamIndex
+)
+
+// addRoomKey inserts a key and its value into the YAML of a room.
+func addRoomKey(room, key, value string) string {
+	return fmt.Sprintf("%s, %s: %s}", strings.TrimSuffix(room, "}"), key, value)
+}
+
+// drawEarlierClients gives some rooms members without the fallback stream, as the SDKs of earlier releases are.
+func (s *Schedule) drawEarlierClients(random *rand.Rand) {
+	for index, room := range s.Rooms {
+		if share := drawOne(random, "", "", "50%", "100%"); share != "" {
+			s.Rooms[index] = addRoomKey(room, "without_fallback", share)
+		}
+	}
+}
+
+// drawRequests adds data messages, resumes, and requests to the server API around the start of a fault.
+// A further fault usually separates a node from the store and leaves it its clients, where a stale node can answer.
+func (s *Schedule) drawRequests(random *rand.Rand, faultTimes []time.Duration) {
+	for range drawOne(random, 0, 1, 1, 2) {
+		at := 2*time.Second + drawDuration(random, activeTime-2*time.Second)
+		target := drawOne(random, scenario.TargetBusiestSFU, scenario.TargetStandbyOfBusiest, scenario.TargetRandomZone)
+		action := drawOne(random, scenario.ActionPartition, scenario.ActionPartition, scenario.ActionIsolatePeers)
+		s.Faults = append(s.Faults, fmt.Sprintf("{at: %s, action: %s, target: %q, count: %d, recover_after: %s}",
+			at, action, target, drawOne(random, 1, 1, 2), time.Second+drawDuration(random, maxFaultLength-time.Second)))
+		faultTimes = append(faultTimes, at, at)
+	}
+	for index, room := range s.Rooms {
+		var requests []string
+		for range drawOne(random, 0, 1, 1, 2, 3) {
+			offset := drawDuration(random, drawOne(random, 200*time.Millisecond, time.Second, 6*time.Second))
+			at := max(0, drawOne(random, faultTimes...)+offset-100*time.Millisecond)
+			operation := drawOne(random, scenario.OperationMute, scenario.OperationMute,
+				scenario.OperationRemove, scenario.OperationRemove, scenario.OperationEnd)
+			requests = append(requests, fmt.Sprintf("{at: %s, operation: %s, member: %d}", at, operation, random.IntN(minRoomSize)))
+		}
+		s.Rooms[index] = addRoomKey(room, "signalling", fmt.Sprintf("{message_interval: %s, message_bytes: %d, %srequests: [%s]}",
+			drawOne(random, "[100ms, 300ms]", "[300ms, 2s]"), drawOne(random, 20, 20, 20, 1500),
+			drawOne(random, "", "resume_interval: [1s, 4s], ", "resume_interval: [3s, 15s], "), strings.Join(requests, ", ")))
+	}
+}

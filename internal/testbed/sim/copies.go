@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/testbed/harness"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+// copyTracker is a harness.Cluster that notices when a fault destroys the last copy of a room's latest roster.
+// A copy that a server discards by itself is never counted as destroyed.
+type copyTracker struct {
+	*simulation
+	// destroyedRooms holds the time of the first such fault, by room index.
+	destroyedRooms map[int]time.Duration
+	hasEndedNode   bool
+}
+
+// ApplyFault implements harness.Cluster.
+func (t *copyTracker) ApplyFault(name string, action scenario.Action) error {
+	losesDisk := func(fault scenario.Fault) bool {
+		return fault.Action == scenario.ActionWipe || fault.Action == scenario.ActionRollback
+	}
+	if !action.EndsProcess() || !slices.ContainsFunc(t.plan.Faults, losesDisk) {
+		return t.simulation.ApplyFault(name, action)
+	}
+	previousVersions := t.listLatestVersions()
+	err := t.simulation.ApplyFault(name, action)
+	// While every node runs, the one that committed a version must have a copy of it.
+	t.hasEndedNode = t.hasEndedNode || t.processesByName[name].role == harness.RoleSFU
+	for index, version := range t.listLatestVersions() {
+		if _, isDestroyed := t.destroyedRooms[index]; !isDestroyed && t.hasEndedNode && version < previousVersions[index] {
+			t.destroyedRooms[index] = t.getElapsed()
+		}
+	}
+	return err
+}
+
+// listLatestVersions returns, by room index, the highest roster version in the store or in a running node.
+func (t *copyTracker) listLatestVersions() []uint64 {
+	heldVersions := map[string]uint64{}
+	for _, node := range t.nodes {
+		if node.instance != nil {
+			status := node.instance.node.GetStatus()
+			for _, room := range slices.Concat(status.OwnedRooms, status.StandbyRooms) {
+				heldVersions[room.Name] = max(heldVersions[room.Name], room.RosterVersion)
+			}
+		}
+	}
+	versions := make([]uint64, len(t.plan.Rooms))
+	for index, room := range t.plan.Rooms {
+		stored := harness.ReadFinalRoster(room, t.getElapsed, func(transaction store.Transaction) (store.Result, error) {
+			return t.store.database.Apply(transaction), nil
+		})
+		versions[index] = max(stored.Version, heldVersions[room.Name])
+	}
+	return versions
+}
