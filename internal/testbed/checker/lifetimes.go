@@ -9,7 +9,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// roomRetention is how long the store must keep an empty room. A later join may find it deleted, and versions then start again.
+// roomRetention is how long the store must keep an empty room. A later join may find it deleted, and versions then
+// start again.
 const roomRetention = 10 * time.Minute
 
 // checkRoom checks everything but the media of one room. Promises 1 and 5 apply to each of its lifetimes.

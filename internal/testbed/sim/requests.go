@@ -18,7 +18,8 @@ func (s *simulation) startRequests() *harness.RequestSender {
 	})
 }
 
-// callGateway implements harness.ServerAPI. The caller has no delay, so a reply is judged from the instant of its sending.
+// callGateway implements harness.ServerAPI. The caller has no delay, so a reply is judged from the instant of its
+// sending.
 func (s *simulation) callGateway(
 	gatewayIndex int, room string, call checker.APICall, deadline eventloop.Time, done func(checker.APIReply),
 ) {
