@@ -68,6 +68,10 @@ func newSubject(member *scenario.Participant, record *Record) *Subject {
 		Participant: member, Record: record, Sending: Span{0, record.EndAt},
 		SlowDown: findSlowSpans(member.Down.Rate, MinMeasuredRate), SlowUp: findSlowSpans(member.Up.Rate, MinMeasuredRate),
 	}
+	if cutoff, hasCutoff := member.FindCutoff(); hasCutoff {
+		outage := Spans{{cutoff.At, cutoff.At + cutoff.RecoverAfter}}
+		subject.SlowDown, subject.SlowUp = subject.SlowDown.Unite(outage), subject.SlowUp.Unite(outage)
+	}
 	if subject.IsAdmitted() {
 		subject.Measured = Span{record.History.AdmissionRequestAt + JoinGracePeriod, record.EndAt}
 	}

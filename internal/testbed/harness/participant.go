@@ -46,6 +46,7 @@ type Participant struct {
 	client   *synthetic.Participant
 	down, up *netem.Link
 	dialer   *dialer
+	cutoff   cutoffFilter
 }
 
 // NewParticipant schedules the participant of config.Member.
@@ -58,7 +59,11 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	if err != nil {
 		return nil, fmt.Errorf("sign the token of %s: %w", member.Identity, err)
 	}
-	participant := &Participant{}
+	participant := &Participant{cutoff: cutoffFilter{raw: environment.Dialer}}
+	if cutoff, hasCutoff := member.FindCutoff(); hasCutoff {
+		participant.cutoff.scheduleCutoff(environment.Loop, config.Start, cutoff)
+		environment.Dialer = &participant.cutoff
+	}
 	link := netem.Config{Loop: environment.Loop, Start: config.Start, Pool: config.Pool}
 	link.Link, link.Random = member.Down, config.Plan.Scenario.NewRandom(scenario.StreamLinks, 2*member.Index)
 	link.Deliver = func(source netip.AddrPort, packet []byte) { participant.client.HandleDatagram(source, packet) }
@@ -68,7 +73,9 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	link.Link, link.Random = member.Up, config.Plan.Scenario.NewRandom(scenario.StreamLinks, 2*member.Index+1)
 	link.Transit, link.DeliveryWindow = config.UplinkTransit, 0
 	link.Deliver = func(destination netip.AddrPort, packet []byte) {
-		config.Environment.Socket.SendDatagram(destination, packet)
+		if participant.cutoff.canReach(destination) {
+			config.Environment.Socket.SendDatagram(destination, packet)
+		}
 	}
 	participant.up = netem.NewLink(link)
 
@@ -98,6 +105,9 @@ func (p *Participant) HandleDatagram(source netip.AddrPort, payload []byte) {
 // HandleEgressDatagram is HandleDatagram for a datagram that its node's capped
 // egress has delayed or dropped. The recorder sees it as the node sent it.
 func (p *Participant) HandleEgressDatagram(source netip.AddrPort, payload []byte, delay time.Duration, isDropped bool) {
+	if p.cutoff.noteDatagram(source, payload); !p.cutoff.canReach(source) {
+		return
+	}
 	p.client.HandleLinkEntry(source, payload, netem.GetIPPacketSize(source, len(payload)))
 	if !isDropped {
 		p.down.SendDelayed(source, payload, delay)

@@ -18,6 +18,22 @@ type Signalling struct {
 	// ResumeInterval is between two resets of one member's signalling connection; zero means never.
 	ResumeInterval Range[time.Duration]
 	Requests       []Request
+	Cutoff         Cutoff
+}
+
+// Cutoff puts the first MemberCount members of a room on their node's side of a partition. They reach only the
+// node that sent them media last, and open no signalling connection.
+type Cutoff struct {
+	At, RecoverAfter time.Duration
+	MemberCount      int
+	// KeepsGateway means that their open signalling connections continue.
+	KeepsGateway bool
+}
+
+// FindCutoff returns the Cutoff of the participant's room, if it covers the participant.
+func (p *Participant) FindCutoff() (cutoff Cutoff, isFound bool) {
+	cutoff, members := p.Room.Signalling.Cutoff, p.Room.Members
+	return cutoff, slices.Contains(members[:min(len(members), cutoff.MemberCount)], p)
 }
 
 // Operation is an operation of the server API.
@@ -46,6 +62,14 @@ func readSignalling(v value) Signalling {
 		"message_interval": assign(&signalling.MessageInterval, readInterval),
 		"message_bytes":    assign(&signalling.MessageBytes, newIntegerReader(minMessageBytes, protocol.MaxDataBytes)),
 		"resume_interval":  assign(&signalling.ResumeInterval, readInterval),
+		"cutoff": func(v value) {
+			v.readFields(fields{
+				"at":            assign(&signalling.Cutoff.At, readDuration),
+				"recover_after": assign(&signalling.Cutoff.RecoverAfter, newDurationReader(minPeriod)),
+				"members":       assign(&signalling.Cutoff.MemberCount, newIntegerReader(1, maxRoomSize)),
+				"keeps_gateway": assign(&signalling.Cutoff.KeepsGateway, readBool),
+			}, "at", "recover_after", "members")
+		},
 		"requests": func(v value) {
 			for _, item := range v.listItems() {
 				var request Request

@@ -31,16 +31,23 @@ func (s *Schedule) drawEarlierClients(random *rand.Rand) {
 	}
 }
 
-// drawRequests adds data messages, resumes, and requests to the server API around the start of a fault.
-// A further fault usually separates a node from the store and leaves it its clients, where a stale node can answer.
+// drawRequests adds data messages, resumes, and requests to the server API around the start of a fault. A further
+// fault usually separates a node from the store, sometimes with its clients, so that a stale node can answer them.
 func (s *Schedule) drawRequests(random *rand.Rand, faultTimes []time.Duration) {
-	for range drawOne(random, 0, 1, 1, 2) {
+	var cutoff string
+	for range drawOne(random, 0, 1, 1, 1, 2) {
 		at := 2*time.Second + drawDuration(random, activeTime-2*time.Second)
-		target := drawOne(random, scenario.TargetBusiestSFU, scenario.TargetStandbyOfBusiest, scenario.TargetRandomZone)
+		length := 2*time.Second + drawDuration(random, maxFaultLength-2*time.Second)
+		target := drawOne(random, scenario.TargetBusiestSFU, scenario.TargetBusiestSFU,
+			scenario.TargetStandbyOfBusiest, scenario.TargetRandomZone, scenario.TargetRandomZone)
 		action := drawOne(random, scenario.ActionPartition, scenario.ActionPartition, scenario.ActionIsolatePeers)
 		s.Faults = append(s.Faults, fmt.Sprintf("{at: %s, action: %s, target: %q, count: %d, recover_after: %s}",
-			at, action, target, drawOne(random, 1, 1, 2), time.Second+drawDuration(random, maxFaultLength-time.Second)))
-		faultTimes = append(faultTimes, at, at)
+			at, action, target, drawOne(random, 1, 1, 2), length))
+		faultTimes = append(faultTimes, at, at, at)
+		// A later cutoff leaves the clients with a standby that has taken them over.
+		delay := drawOne(random, 0, 0, drawDuration(random, 1500*time.Millisecond))
+		cutoff = fmt.Sprintf("cutoff: {at: %s, recover_after: %s, members: %d, keeps_gateway: %t}, ",
+			at+delay, length-delay, drawOne(random, 1, 2, 2, 6), random.IntN(2) == 0)
 	}
 	for index, room := range s.Rooms {
 		var requests []string
@@ -51,8 +58,9 @@ func (s *Schedule) drawRequests(random *rand.Rand, faultTimes []time.Duration) {
 				scenario.OperationRemove, scenario.OperationRemove, scenario.OperationEnd)
 			requests = append(requests, fmt.Sprintf("{at: %s, operation: %s, member: %d}", at, operation, random.IntN(minRoomSize)))
 		}
-		s.Rooms[index] = addRoomKey(room, "signalling", fmt.Sprintf("{message_interval: %s, message_bytes: %d, %srequests: [%s]}",
+		s.Rooms[index] = addRoomKey(room, "signalling", fmt.Sprintf("{message_interval: %s, message_bytes: %d, %s%srequests: [%s]}",
 			drawOne(random, "[100ms, 300ms]", "[300ms, 2s]"), drawOne(random, 20, 20, 20, 1500),
-			drawOne(random, "", "resume_interval: [1s, 4s], ", "resume_interval: [3s, 15s], "), strings.Join(requests, ", ")))
+			drawOne(random, "", "resume_interval: [1s, 4s], ", "resume_interval: [3s, 15s], "), drawOne(random, "", cutoff),
+			strings.Join(requests, ", ")))
 	}
 }
