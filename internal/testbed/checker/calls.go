@@ -36,7 +36,8 @@ func checkCalls(roommates []*Subject, log *rosterLog, verdict *Verdict) {
 		case leave == nil && subject.findLeaveRequestTime(history.CloseReason) <= record.EndAt:
 		case leave == nil && history.CloseCode == protocol.ErrorLeft && subject.findTimeoutTime() <= record.EndAt:
 			verdict.LostToLink++
-		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout && subject.hasOutageBefore(leave.seenAt):
+		case wasRemoved && leave.change.Reason == protocol.LeaveTimeout &&
+			(subject.hasOutageBefore(leave.seenAt) || subject.findTimeoutTime() <= leave.seenAt):
 			verdict.LostToLink++
 		case wasRemoved:
 			verdict.add(PromiseDroppedCalls, name, leave.seenAt, "roster version %d removed member %d with reason %q, although it had not asked to leave",
@@ -61,11 +62,12 @@ func (s *Subject) listOutages() Spans {
 }
 
 // findTimeoutTime returns the first time at which the member's link excuses a timeout, or scenario.Forever.
-// It disregards the outages after which the client was sent media again.
+// It disregards the outages after which the client resumed or was sent media again.
 func (s *Subject) findTimeoutTime() time.Duration {
 	const resolution = 100 * time.Millisecond
 	// A node keeps sending into an outage until the timeout.
-	call := Span{max(s.Record.History.JoinAckAt, s.Record.LastPacketAt-outageLookback), s.Record.EndAt}
+	history := &s.Record.History
+	call := Span{max(history.JoinAckAt, history.LastConfirmation.End, s.Record.LastPacketAt-outageLookback), s.Record.EndAt}
 	for _, outage := range s.listOutages().Clip(call) {
 		for at := outage.Start; at <= min(outage.End, outage.Start+minOutage); at += resolution {
 			if s.hasOutageBefore(at) {

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -53,6 +54,9 @@ func (c *ConnectionRecorder) HandleServerMessage(message *protocol.ServerMessage
 	r.HandleServerMessage(message)
 	if history := &r.record.History; message.Joined != nil && c.requestAt > history.LastConfirmation.Start {
 		history.LastConfirmation = Span{c.requestAt, r.getElapsed()}
+	}
+	if takeover := message.Takeover; takeover != nil && takeover.FailureAgeMillis == 0 {
+		r.record.PlannedEpochs = append(r.record.PlannedEpochs, profile.Epoch(takeover.Epoch))
 	}
 	if data := message.Data; data != nil && data.From == r.record.History.MemberID {
 		r.handleEcho(data)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -196,4 +197,20 @@ func TestUnfinishedRequestsAndMessagesAreListed(t *testing.T) {
 	if actual := run.Check().Unfinished; len(actual) != 3 {
 		t.Errorf("Unfinished: expected the mute, the delivery to m2 and the echo of m2, actual %v", actual)
 	}
+}
+
+func TestTimeoutMayBeFirstSeenByTheFinalRead(t *testing.T) {
+	newRun := func() *Run {
+		run, member := newRosterRun(1), buildMember(0)
+		run.Plan.Participants[0].Up.Rate = scenario.RateSchedule{{Rate: bwe.Mbps}, {At: 5 * second}, {At: 45 * second, Rate: bwe.Mbps}}
+		run.Records[0].LastPacketAt = 35 * second
+		run.FinalRosters[0] = FinalRoster{RequestAt: 5 * time.Minute, ReplyAt: 5 * time.Minute, Version: 2, Changes: []protocol.RosterChange{
+			{Version: 2, Kind: protocol.ChangeLeave, Member: member, Reason: protocol.LeaveTimeout},
+		}}
+		return run
+	}
+	checkRuns(t, PromiseDroppedCalls, newRun, map[string]runTest{
+		"in the outage":  {func(*Run) {}, ""},
+		"after a resume": {func(r *Run) { r.Records[0].History.LastConfirmation = Span{46 * second, 47 * second} }, `reason "timeout"`},
+	})
 }

@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -14,9 +13,6 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/synthetic"
 	"github.com/curvato/steadycall/protocol"
 )
-
-// tokenLifetime is short, so that every longer run has calls that outlive their token.
-const tokenLifetime = 2 * time.Minute
 
 // ParticipantConfig configures a Participant.
 type ParticipantConfig struct {
@@ -52,12 +48,9 @@ type Participant struct {
 // NewParticipant schedules the participant of config.Member.
 func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	member, environment := config.Member, config.Environment
-	token, err := config.Keyring.SignAccessTokenAt(protocol.AccessClaims{
-		Room: member.Room.Name, Identity: member.Identity, SizeHint: member.Room.Size,
-		Rights: protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true},
-	}, config.Start.Add(member.JoinAt).ToStandard(), config.Start.Add(member.JoinAt+tokenLifetime).ToStandard())
-	if err != nil {
-		return nil, fmt.Errorf("sign the token of %s: %w", member.Identity, err)
+	issuer := &tokenIssuer{config: config}
+	if err := issuer.signToken(member.JoinAt); err != nil {
+		return nil, err
 	}
 	participant := &Participant{cutoff: cutoffFilter{raw: environment.Dialer}}
 	if cutoff, hasCutoff := member.FindCutoff(); hasCutoff {
@@ -82,10 +75,10 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	participant.dialer = &dialer{
 		raw: environment.Dialer, loop: environment.Loop, down: participant.down, up: participant.up, uplinkTransit: config.UplinkTransit,
 	}
-	environment.Dialer, environment.Socket = participant.dialer, uplinkSocket{participant.up}
+	issuer.raw, environment.Dialer, environment.Socket = participant.dialer, issuer, uplinkSocket{participant.up}
 	environment.Random = rand.New(rand.NewPCG(member.Seed, 0))
 	participant.client = synthetic.New(synthetic.Config{
-		Environment: environment, Start: config.Start, Plan: config.Plan, Member: member, Token: token, NewClient: config.NewClient,
+		Environment: environment, Start: config.Start, Plan: config.Plan, Member: member, Token: issuer.token, NewClient: config.NewClient,
 	})
 	for _, at := range member.AddressChanges {
 		environment.Loop.NewTimer(func() {

@@ -52,16 +52,13 @@ func selectStall(m *measurement) (ratio, []attribution)     { return m.video.sta
 func selectAudioLoss(m *measurement) (ratio, []attribution) { return m.audioLoss, m.lossCauses }
 
 func (r *Report) addBreakdown(failovers []checker.Failover) {
-	faults := map[*checker.Subject][]time.Duration{}
+	outages := map[*checker.Subject]checker.Spans{}
 	for _, failover := range failovers {
-		faults[failover.Subject] = append(faults[failover.Subject], failover.Fault.At)
-		if movedAt := failover.MovedAt; movedAt-failover.Fault.At > failoverLength {
-			faults[failover.Subject] = append(faults[failover.Subject], movedAt-failoverLength/2)
-		}
+		outages[failover.Subject] = outages[failover.Subject].Unite(findFailoverSpans(failover))
 	}
 	sampleInterval := checker.GetSampleInterval(r.run.Plan)
 	runInParallel(len(r.measurements), func(index int) {
-		r.measurements[index].findCauses(sampleInterval, faults[r.measurements[index].Subject])
+		r.measurements[index].findCauses(sampleInterval, outages)
 	})
 	r.Breakdown = Breakdown{VideoStall: r.tabulateCauses(selectStall), AudioLoss: r.tabulateCauses(selectAudioLoss)}
 }

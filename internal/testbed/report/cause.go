@@ -58,12 +58,13 @@ type attribution struct {
 type causeFinder struct {
 	*measurement
 	sampleInterval time.Duration
-	faults         []time.Duration
-	halvings       checker.Spans
+	// outages holds the times at which an impairment of a participant begins because of a fault.
+	outages  map[*checker.Subject]checker.Spans
+	halvings checker.Spans
 }
 
-func (m *measurement) findCauses(sampleInterval time.Duration, faults []time.Duration) {
-	finder := causeFinder{m, sampleInterval, faults, checker.FindHalvings(m.Down.Rate, collapseLength)}
+func (m *measurement) findCauses(sampleInterval time.Duration, outages map[*checker.Subject]checker.Spans) {
+	finder := causeFinder{m, sampleInterval, outages, checker.FindHalvings(m.Down.Rate, collapseLength)}
 	for _, stall := range m.video.stalls {
 		offset := getPlayoutOffset(stall.tile)
 		captured := checker.Spans{stall.Span}.Shift(-offset)
@@ -84,10 +85,41 @@ func (m *measurement) findCauses(sampleInterval time.Duration, faults []time.Dur
 		forwarded := m.Record.FindVoice(sender.Index).Forwarded
 		for index, parts := range []checker.Spans{lost.Subtract(forwarded), forwarded.Intersect(lost)} {
 			for _, part := range parts {
-				m.lossCauses = append(m.lossCauses, attribution{part, finder.explainAudioLoss(sender, part, index == 1), sender, nil, part.GetDuration().Seconds()})
+				m.addAudioLoss(sender, part, finder.explainAudioLoss(sender, part, index == 1))
 			}
 		}
 	}
+}
+
+// addAudioLoss limits CauseSpeechStart to the start of the turn.
+func (m *measurement) addAudioLoss(sender *checker.Subject, part checker.Span, cause Cause) {
+	turn, _ := sender.Record.Spoken.Find(part.Start)
+	if end := turn.Start + speechStartLength; cause == CauseSpeechStart && part.End > end {
+		m.addAudioLoss(sender, checker.Span{Start: part.Start, End: end}, cause)
+		part.Start, cause = end, CauseWithheld
+	}
+	m.lossCauses = append(m.lossCauses, attribution{part, cause, sender, nil, part.GetDuration().Seconds()})
+}
+
+// findFailoverSpans returns the times around a fault and a later move, and the silences of the nodes during the fault.
+func findFailoverSpans(failover checker.Failover) (spans checker.Spans) {
+	fault, record := failover.Fault, failover.Subject.Record
+	spans.Add(checker.Span{Start: fault.At - checker.MediaDeadline, End: fault.At + failoverLength})
+	silences := slices.Clone(record.Silences)
+	if record.EndAt-record.LastPacketAt > checker.MaxSilence {
+		silences = append(silences, checker.Span{Start: record.LastPacketAt, End: record.EndAt})
+	}
+	for _, path := range record.Paths {
+		if path.At == failover.MovedAt || path.PreviousAt <= fault.At && fault.At < path.At {
+			silences = append(silences, checker.Span{Start: min(path.PreviousAt, path.At-failoverLength/2), End: path.At})
+		}
+	}
+	for _, silence := range silences {
+		if silence.End > fault.At && silence.Start <= min(fault.RecoverAt+checker.Aftermath, failover.MovedAt) {
+			spans.Add(checker.Span{Start: max(fault.At, silence.Start) - checker.MediaDeadline, End: silence.End + failoverLength/2})
+		}
+	}
+	return spans
 }
 
 // explainStall attributes the frames captured in part, which entered the link in time if wasForwarded.
@@ -106,7 +138,7 @@ func (f *causeFinder) explainStall(stall *stall, part checker.Span, wasForwarded
 	switch {
 	case stall.isPaused && isPausedByDownlink:
 		return CauseDownlinkPaused
-	case f.isFailover(gap.Start):
+	case f.isFailover(tile.Sender, gap.Start):
 		return CauseFailover
 	case isPausedByDownlink:
 		return CauseDownlinkResume
@@ -149,7 +181,7 @@ func (f *causeFinder) explainAudioLoss(sender *checker.Subject, part checker.Spa
 	switch {
 	case isJoining(f.Subject, part.Start) || isJoining(sender, part.Start):
 		return CauseLateJoin
-	case f.isFailover(part.Start):
+	case f.isFailover(sender, part.Start):
 		return CauseFailover
 	case wasForwarded && f.isDownlinkCongested(part):
 		return CauseDownlinkQueue
@@ -180,10 +212,8 @@ func isJoining(subject *checker.Subject, at time.Duration) bool {
 	return !hasPath
 }
 
-func (f *causeFinder) isFailover(startAt time.Duration) bool {
-	return slices.ContainsFunc(f.faults, func(faultAt time.Duration) bool {
-		return startAt >= faultAt-checker.MediaDeadline && startAt < faultAt+failoverLength
-	})
+func (f *causeFinder) isFailover(sender *checker.Subject, startAt time.Duration) bool {
+	return f.outages[f.Subject].Contains(startAt) || f.outages[sender].Contains(startAt)
 }
 
 // hasWitness reports whether the node forwarded the same media to another receiver in time.

@@ -32,8 +32,13 @@ type Gaps struct {
 type Failover struct {
 	Gaps
 	// SpuriousTakeovers counts the rooms' changes of owner that no fault of the previous owner explains.
-	SpuriousTakeovers int      `json:"spurious_takeovers"`
-	UnprotectedShare  *float64 `json:"unprotected_share"`
+	SpuriousTakeovers int `json:"spurious_takeovers"`
+	// PlannedMoves is the part of SpuriousTakeovers that was announced as planned, and NeedlessTakeovers the rest.
+	PlannedMoves      int `json:"planned_moves"`
+	NeedlessTakeovers int `json:"needless_takeovers"`
+	// RejoinsWithoutFault is the part of AllRejoins that no server fault explains.
+	RejoinsWithoutFault int      `json:"rejoins_without_fault"`
+	UnprotectedShare    *float64 `json:"unprotected_share"`
 	// AllRejoins counts every rejoin of the run, with or without a fault.
 	AllRejoins int            `json:"all_rejoins"`
 	Faults     []FaultOutcome `json:"faults"`
@@ -71,22 +76,43 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 		room  int
 		epoch profile.Epoch
 	}
-	spurious := map[takeover]bool{}
+	spurious, planned := map[takeover]bool{}, map[takeover]bool{}
 	var unprotected ratio
 	for _, subject := range verdict.Subjects {
 		for index, paths := 1, subject.Record.Paths; index < len(paths); index++ {
 			if paths[index].Epoch != paths[index-1].Epoch && !isExplained(subject, paths[index-1], paths[index].At, run.Faults) {
-				spurious[takeover{subject.Room.Index, paths[index].Epoch}] = true
+				key := takeover{subject.Room.Index, paths[index].Epoch}
+				if spurious[key] = true; slices.Contains(subject.Record.PlannedEpochs, key.epoch) {
+					planned[key] = true
+				}
 			}
 		}
 		summary.AllRejoins += len(subject.Record.Rejoins)
+		summary.RejoinsWithoutFault += countRejoinsWithoutFault(subject, run.Faults)
 		if !subject.Room.IsSignallingOnly {
 			measured := subject.Measured.GetDuration().Seconds()
 			unprotected.add(ratio{measured - getSeconds(findProtection(subject, subject.Record.Standbys, run.Faults).Clip(subject.Measured)), measured})
 		}
 	}
 	summary.SpuriousTakeovers, summary.UnprotectedShare = len(spurious), unprotected.getValue()
+	summary.PlannedMoves, summary.NeedlessTakeovers = len(planned), len(spurious)-len(planned)
 	return summary
+}
+
+// countRejoinsWithoutFault counts the rejoins that began while no fault had hit the subject's node,
+// and later than checker.Aftermath after the start and the end of every fault.
+func countRejoinsWithoutFault(subject *checker.Subject, faults []checker.Fault) (count int) {
+	for _, rejoin := range subject.Record.Rejoins {
+		path, _ := subject.FindPath(rejoin.At)
+		isRecent := func(at time.Duration) bool { return rejoin.At >= at && rejoin.At-at < checker.Aftermath }
+		if !slices.ContainsFunc(faults, func(fault checker.Fault) bool {
+			isOngoing := fault.HasHit(subject, path.Address) && checker.Span{Start: fault.At, End: fault.RecoverAt}.Contains(rejoin.At)
+			return len(fault.Nodes) > 0 && (isOngoing || isRecent(fault.At) || isRecent(fault.RecoverAt))
+		}) {
+			count++
+		}
+	}
+	return count
 }
 
 // groupFaults joins the entries in which several shards recorded one fault. faults is in time order.

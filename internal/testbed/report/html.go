@@ -6,6 +6,7 @@ import (
 	"html/template"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,7 +28,8 @@ const (
 	minPlottedRate = 50 * bwe.Kbps
 	maxPlottedRate = 25 * bwe.Mbps
 
-	plottedWorstCount = 3
+	plottedWorstCount    = 3
+	plottedLowVideoCount = 10
 )
 
 const slowLinkTitle = "missing while a link was under 300 kbps"
@@ -92,6 +94,11 @@ func (r *Report) WriteHTML(writer io.Writer) error {
 		byProfile[m.Profile] = append(byProfile[m.Profile], m)
 		if rank < plottedWorstCount {
 			page.Charts = append(page.Charts, r.buildChart(fmt.Sprintf("Worst stall, rank %d", rank+1), m))
+		}
+	}
+	for rank, m := range r.listLowVideo() {
+		if rank < plottedLowVideoCount && !slices.Contains(ranked[:min(len(ranked), plottedWorstCount)], m) {
+			page.Charts = append(page.Charts, r.buildChart(fmt.Sprintf("Least video, rank %d", rank+1), m))
 		}
 	}
 	for _, profile := range r.run.Plan.Scenario.Links {

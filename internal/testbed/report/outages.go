@@ -36,7 +36,7 @@ func checkOutages(run *checker.Run, subjects []*checker.Subject) error {
 func findUncheckedOutage(subject *checker.Subject, faults []checker.Fault) (outage checker.Span, isFound bool) {
 	record := subject.Record
 	wait := getFirstPacketWait(subject)
-	if wait.GetDuration() > maxRejoinDuration && !hasSlowLink(subject, wait) && subtractFaults(wait, faults).GetDuration() > maxRejoinDuration {
+	if subtractFaults(wait, faults).Subtract(findSlowPeriods(subject)).GetDuration() > maxRejoinDuration {
 		return wait, true
 	}
 	for _, outage := range append(listOutages(record), subject.ListSpeechOutages(faults)...) {
@@ -65,6 +65,14 @@ func getFirstPacketWait(subject *checker.Subject) checker.Span {
 // hasSlowLink includes maxSilence before outage, because a rejoin can start just after the slow period that has caused it.
 func hasSlowLink(subject *checker.Subject, outage checker.Span) bool {
 	return subject.SlowDown.Unite(subject.SlowUp).Clip(checker.Span{Start: outage.Start - maxSilence, End: outage.End}).GetDuration() > 0
+}
+
+// findSlowPeriods returns when the subject's link was slow, and the maxSilence after that, in which a handshake retries.
+func findSlowPeriods(subject *checker.Subject) (periods checker.Spans) {
+	for _, slow := range subject.SlowDown.Unite(subject.SlowUp) {
+		periods.Add(checker.Span{Start: slow.Start, End: slow.End + maxSilence})
+	}
+	return periods
 }
 
 // subtractFaults returns wait without the Aftermath of every fault's start, since a participant's node is unknown until its first packet.

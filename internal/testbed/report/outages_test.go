@@ -11,7 +11,7 @@ import (
 
 func TestUncheckedOutageOfExistingClusterFailsTheRun(t *testing.T) {
 	stopMedia := func(run *checker.Run) { run.Records[0].LastPacketAt = runLength - 12*time.Second }
-	addMove := func(run *checker.Run, gap time.Duration) {
+	addTakeover := func(run *checker.Run, gap time.Duration) {
 		run.Records[0].Paths = append(run.Records[0].Paths, checker.Path{PreviousAt: time.Minute, At: time.Minute + gap, Address: standbyAddress, Epoch: 2})
 	}
 	addSilence := func(run *checker.Run) {
@@ -32,9 +32,9 @@ func TestUncheckedOutageOfExistingClusterFailsTheRun(t *testing.T) {
 		"silence at the end":                  {stopMedia, true},
 		"declared silence at the end":         {func(r *checker.Run) { stopMedia(r); addCrash(r, runLength-12*time.Second) }, true},
 		"own link is out":                     {func(r *checker.Run) { stopMedia(r); setRate(&r.Plan.Participants[0].Down, 0, 90, 200) }, false},
-		"undeclared takeover":                 {func(r *checker.Run) { addMove(r, 400*time.Millisecond) }, false},
-		"undeclared outage":                   {func(r *checker.Run) { addMove(r, 12*time.Second) }, true},
-		"declared outage":                     {func(r *checker.Run) { addMove(r, 4*time.Second); addCrash(r, time.Minute) }, false},
+		"undeclared takeover":                 {func(r *checker.Run) { addTakeover(r, 400*time.Millisecond) }, false},
+		"undeclared outage":                   {func(r *checker.Run) { addTakeover(r, 12*time.Second) }, true},
+		"declared outage":                     {func(r *checker.Run) { addTakeover(r, 4*time.Second); addCrash(r, time.Minute) }, false},
 		"undeclared silence":                  {addSilence, true},
 		"declared silence":                    {func(r *checker.Run) { addSilence(r); addCrash(r, time.Minute) }, false},
 		"no packet in a short call":           {func(r *checker.Run) { removePackets(r); r.Records[0].EndAt = 12 * time.Second }, true},
@@ -45,6 +45,10 @@ func TestUncheckedOutageOfExistingClusterFailsTheRun(t *testing.T) {
 			delayFirstPacket(r, 30*time.Second)
 			setRate(&r.Plan.Participants[0].Down, 0, 1, 29)
 		}, false},
+		"late first packet on a link that was briefly slow": {func(r *checker.Run) {
+			delayFirstPacket(r, 30*time.Second)
+			setRate(&r.Plan.Participants[0].Down, 200, 10, 11)
+		}, true},
 		"late first packet after a fault":  {func(r *checker.Run) { delayFirstPacket(r, 9*time.Second); addCrash(r, time.Second) }, false},
 		"late first packet before a fault": {func(r *checker.Run) { delayFirstPacket(r, 30*time.Second); addCrash(r, 29*time.Second) }, true},
 		"undeclared pause": {func(r *checker.Run) {

@@ -186,9 +186,13 @@ func TestJSONHasEveryKeyAndNullWithoutSamples(t *testing.T) {
 	for paths, isNull := range map[string]bool{
 		`participants rooms violations.roster violations.decodability violations.failover violations.bitrate violations.dropped_calls
 		video_stall.mean video_stall.worst_1_percent audio_loss.mean audio_loss.worst_1_percent failover.affected failover.rejoins
-		failover.spurious_takeovers failover.unprotected_share joins.admitted joins.refused joins.ack_p99_ms layer_switches_per_tile_minute`: false,
+		failover.spurious_takeovers failover.unprotected_share joins.admitted joins.refused joins.ack_p99_ms
+		video_stall.worst_1_percent_with_pauses video_stall.worst_1_percent_shown failover.new_sessions failover.planned_moves
+		failover.needless_takeovers failover.rejoins_without_fault joins.never_admitted layer_switches_per_tile_minute`: false,
 		`links.unused.video_stall_mean links.unused.audio_loss_mean links.unused.quality_mean links.unused.quality_p5 links.unused.delay_p95_ms
 		links.unused.estimate_error_median links.unused.underrun_share failover.audio_gap_p99_ms failover.audio_gap_max_ms
+		links.unused.paused_share links.unused.fallback_share links.unused.speaker_fallback_share
+		links.unused.picture_changes_per_tile_minute links.unused.display_delay_p50_ms links.unused.display_delay_p95_ms
 		failover.video_gap_p99_ms failover.video_gap_max_ms failover.keyframe_requests_per_sender_max joins.first_audio_p99_ms
 		joins.first_video_p99_ms keyframes_per_sender_minute cost.participants_per_core cost.cpu_ns_per_packet cost.rss_bytes_per_participant`: true,
 	} {
