@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
@@ -91,4 +92,13 @@ func TestRetiredNodeThatStillRunsReturnsAsANewProcess(t *testing.T) {
 	c.WaitUntil(10*time.Second, "the node is a standby again", func() bool { return slices.Contains(c.ListStandbys(room), owner) })
 	checkLostNodes(t, c)
 	checkRoomWorks(t, c, clients)
+}
+
+func TestRecordOfARetiredNodeIsDeleted(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 1, GatewayCount: 1})
+	stopNodes(c, c.Nodes[0])
+	c.Loop.RunFor(24 * time.Hour)
+	checkKeyCount(t, c, schema.NodePrefix, 0)
+	checkKeyCount(t, c, schema.GetRingKey(c.Nodes[0].Address), 0)
 }

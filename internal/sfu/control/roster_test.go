@@ -223,8 +223,8 @@ func TestStoreReturnsToItsInitialSize(t *testing.T) {
 	c.Nodes[1].Restart()
 	c.Nodes[2].Restart()
 	c.Loop.RunFor(roster.Retention + 5*time.Minute)
-	if count := c.Database.GetKeyCount(); count != 4+5 {
-		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes, and the floors of 5 buckets", count)
+	if count := c.Database.GetKeyCount(); count != 6+5 {
+		t.Fatalf("store has %d keys, expected only the node key and the ring key of 3 unretired nodes, and the floors of 5 buckets", count)
 	}
 }
 
