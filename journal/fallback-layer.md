@@ -1,4 +1,4 @@
-> Commit a0b6490 has the code of this entry. That code is not in the product.
+> The figures are those of commit a0b6490. [media-port.md](media-port.md) says what the product has of it.
 
 # The fallback layer in the node and the Go SDK
 

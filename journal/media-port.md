@@ -1,0 +1,28 @@
+# Porting the fallback stream to main
+
+## Problem
+
+Commit a0b6490 had the fallback stream, parity and sending by deadline, and was never released. Main had some 60 later fixes in the same files. A cherry-pick conflicted in 400 files, and 63 of main's tests failed on that commit.
+
+## Choice
+
+Main stayed the base. A fallback stream became a `tile` with a `parent`, so that main's replay, idle screen, rewind and beacon code serves it too. The port came as a prepared patch, with these figures (`peak.yaml --scale 0.15 --duration 120s`, mean of 8 seeds, not repeated here):
+
+| | main | a0b6490 | Port |
+|---|---|---|---|
+| Stall, worst 1% | 8.52% | 2.25% | 2.52% |
+| Quality on weak links | 61.0% | 55.8% | 54.1% |
+
+The fallback stream alone gave 4.2%. Sending by deadline to a client without one raised its worst 1% from 8.6 to 14.1%, so two send paths remain.
+
+Not ported yet: policer detection and cut trials, the startup and steady probes, the classification of uplink queues, the allocator's upgrade margins, early join and keyframe prefetch.
+
+## What the review of the patch found
+
+| Finding | Result |
+|---|---|
+| The rewind check exempted screens and `keyframe_requesters`. | The exemption is gone. 3 of 1,000 extended schedules then showed a screen going back by 0.6 to 4.5 s. |
+| Two of them: a sender's outage looked like an idle screen, so the node replayed its cache. | Fixed: no rewinding replay during an outage, or for 3.5 s after it. |
+| The third: a picture loss report crossed the repair of a new owner's keyframe. | Fixed: that replay needs a keyframe that was delivered in full. |
+| A client that asks for a keyframe just after a takeover, although it has a picture, still gets the replay. | Open. The node cannot tell it from a browser that has discarded the keyframe. Commit a0b6490 sent a request instead, which needs the browsers' fallback stream to cover the wait. |
+| Four tests ran only without the fallback stream. | Each has a variant with it. With large packets blocked, the picture continues at 90p and needs no rejoin. Three variants are open bugs: a needless move, 3.1 layer switches a minute against 3, and 53 keyframes a minute against 48. |
