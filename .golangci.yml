@@ -5,6 +5,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocritic
@@ -19,6 +20,60 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard:
+      # Each layer lists what it may import of this module. docs/architecture.md has the layout.
+      rules:
+        platform:
+          list-mode: lax
+          files: ["**/internal/platform/**", "!$test"]
+          deny: [{pkg: github.com/curvato/steadycall/, desc: imports point down}]
+          allow:
+            - github.com/curvato/steadycall/internal/platform
+        media:
+          list-mode: lax
+          files: ["**/internal/media/**", "!$test"]
+          deny: [{pkg: github.com/curvato/steadycall/, desc: imports point down}]
+          allow:
+            - github.com/curvato/steadycall/protocol
+            - github.com/curvato/steadycall/internal/platform
+            - github.com/curvato/steadycall/internal/media
+        transport:
+          list-mode: lax
+          files: ["**/internal/transport/**", "!$test"]
+          deny: [{pkg: github.com/curvato/steadycall/, desc: imports point down}]
+          allow:
+            - github.com/curvato/steadycall/protocol
+            - github.com/curvato/steadycall/internal/platform
+            - github.com/curvato/steadycall/internal/media
+            - github.com/curvato/steadycall/internal/transport
+        sdk:
+          list-mode: lax
+          files: ["**/internal/sdk/**", "!$test"]
+          deny: [{pkg: github.com/curvato/steadycall/, desc: imports point down}]
+          allow:
+            - github.com/curvato/steadycall/protocol
+            - github.com/curvato/steadycall/internal/platform
+            - github.com/curvato/steadycall/internal/media
+            - github.com/curvato/steadycall/internal/transport
+            - github.com/curvato/steadycall/internal/sdk
+        cluster:
+          list-mode: lax
+          files: ["**/internal/cluster/**", "!$test"]
+          deny: [{pkg: github.com/curvato/steadycall/, desc: imports point down}]
+          allow:
+            - github.com/curvato/steadycall/protocol
+            - github.com/curvato/steadycall/internal/platform
+            - github.com/curvato/steadycall/internal/media
+            - github.com/curvato/steadycall/internal/transport
+            - github.com/curvato/steadycall/internal/pki
+            - github.com/curvato/steadycall/internal/cluster
+            - github.com/curvato/steadycall/internal/ops/config
+            - github.com/curvato/steadycall/internal/sfu/mediaplane
+        servers:
+          files: ["**/internal/gateway/**", "**/internal/sfu/**", "**/internal/ops/**", "**/internal/role/**", "!$test"]
+          deny:
+            - {pkg: github.com/curvato/steadycall/internal/testbed, desc: no server code uses the testbed}
+            - {pkg: github.com/curvato/steadycall/internal/sdk, desc: no server code uses a client}
     errcheck:
       exclude-functions:
         - (*github.com/coder/websocket.Conn).CloseNow
