@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -16,6 +18,9 @@ const (
 	departedNodeRetention = 24 * time.Hour
 	// coverageTimeout bounds how long one silent node delays the list.
 	coverageTimeout = time.Second
+	// nodeCheckTimeout is how long, beyond a round trip, a node must leave heartbeats unanswered before an operator's
+	// list has it as down. It covers a new connection: the nodes close that of a gateway which has stalled.
+	nodeCheckTimeout = time.Second
 )
 
 // NodeSummary describes a forwarding node.
@@ -26,6 +31,8 @@ type NodeSummary struct {
 	// IsUp means that the node answers this gateway. Load is from its latest answer.
 	IsUp bool      `json:"up"`
 	Load wire.Load `json:"load"`
+	// IsFull means that the node is up, and refuses a new room of the usual size for lack of capacity.
+	IsFull bool `json:"full"`
 	// IsRegistered is false once the node has finished a drain, or has been down for unregisterDelay.
 	IsRegistered bool `json:"registered"`
 	// Coverage is nil unless the node has reported it for this request.
@@ -123,8 +130,37 @@ func (g *Gateway) isAwaitingRegistrations() bool {
 	return g.loop.Now().Sub(g.registryReadTime) < restorationTimeout && (g.firstReplyTime == 0 || slices.ContainsFunc(g.linkList, isUnknown))
 }
 
-// QueryNodes is ListAllNodes with the Coverage of each node that reports it in time.
+// RunAfterNodeCheck calls callback once each node has answered a recent heartbeat, or has been silent for nodeCheckTimeout.
+// What the gateway knew before may date from its own start or stall.
+func (g *Gateway) RunAfterNodeCheck(callback func()) {
+	startTime := g.loop.Now()
+	pending := slices.DeleteFunc(slices.Clone(g.linkList), func(link *nodeLink) bool {
+		return link.peer.IsUp(nodeTimeout) && startTime.Sub(link.peer.AnsweredTime) < nodeCheckTimeout
+	})
+	for _, link := range pending {
+		link.peer.SendHeartbeat()
+	}
+	var checkPending func()
+	checkPending = func() {
+		pending = slices.DeleteFunc(pending, func(link *nodeLink) bool {
+			peer := link.peer
+			return peer.AnsweredTime >= startTime || peer.GetDelay() >= nodeCheckTimeout || g.links.Get(peer.Address) != link
+		})
+		if len(pending) == 0 {
+			callback()
+		} else {
+			g.loop.RunAfter(liveness.TickInterval/5, checkPending)
+		}
+	}
+	checkPending()
+}
+
+// QueryNodes is ListAllNodes after a check of the nodes, with IsFull and the Coverage of each node that reports it in time.
 func (g *Gateway) QueryNodes(done func([]NodeSummary, *protocol.Error)) {
+	g.RunAfterNodeCheck(func() { g.queryCheckedNodes(done) })
+}
+
+func (g *Gateway) queryCheckedNodes(done func([]NodeSummary, *protocol.Error)) {
 	if err := g.CheckNodeList(); err != nil {
 		done(nil, err)
 		return
@@ -137,6 +173,7 @@ func (g *Gateway) QueryNodes(done func([]NodeSummary, *protocol.Error)) {
 	}
 	for index, node := range summaries {
 		if node.IsUp {
+			summaries[index].IsFull = node.Load.GetFreeCount() < placement.GetExpectedSize(0, node.Load.Capacity)
 			pendingCount++
 			call := g.startCall(wire.AdminRequest{Action: wire.AdminListTakeovers, NeedsCoverage: true}, func(reply wire.AdminReply) {
 				summaries[index].Coverage = reply.Coverage

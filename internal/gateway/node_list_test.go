@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -60,5 +61,40 @@ func TestDeadNodeStaysListedUntilItIsReplaced(t *testing.T) {
 	c.Loop.RunFor(time.Second)
 	if node := queryNode(c, owner.Address); node.Name != "" {
 		t.Errorf("expected no entry after a node of the same name has started, actual %+v", node)
+	}
+}
+
+func TestNodesAreListedTrulyAfterAStallOfTheGateway(t *testing.T) {
+	t.Parallel()
+	for index := range 3 {
+		c := controltest.New(t, controltest.Options{GatewayCount: 1})
+		c.Loop.RunFor(time.Second)
+		stalled, hung := c.Gateways[0], c.Nodes[0]
+		stalled.SetPaused(true)
+		c.Loop.RunFor(6 * time.Second)
+		// The nodes end an idle connection.
+		for _, node := range c.Nodes[1:] {
+			node.CloseConnection(stalled)
+		}
+		hung.SetPaused(true)
+		c.Loop.RunFor(time.Second)
+		stalled.SetPaused(false)
+		if node, expected := queryNode(c, c.Nodes[index].Address), index > 0; node.Name == "" || node.IsUp != expected {
+			t.Errorf("node %d is listed as %+v, expected IsUp %t", index, node, expected)
+		}
+	}
+}
+
+func TestNodeIsListedAsFullWhileItRefusesRooms(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 20})
+	for index, isRefused := 0, false; !isRefused; index++ {
+		c.Loop.RunFor(time.Second)
+		isFull := queryNode(c, c.Nodes[0].Address).IsFull
+		client := c.NewClient(fmt.Sprint("room-", index)).Start()
+		c.Loop.RunFor(500 * time.Millisecond)
+		if isRefused = !client.IsAttached(); isRefused != isFull {
+			t.Fatalf("room %d: IsFull is %t, and the join has errors %v", index, isFull, client.Errors)
+		}
 	}
 }

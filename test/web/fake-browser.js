@@ -38,6 +38,7 @@ export class FakeBrowser {
       ResizeObserver: FakeObserver,
       IntersectionObserver: FakeObserver,
       Audio: class {},
+      RTCPeerConnection: class {},
       MediaStream: class {
         #tracks;
         constructor(/** @type {object[]} */ tracks = []) {
@@ -52,7 +53,7 @@ export class FakeBrowser {
       },
     };
     for (const [name, value] of Object.entries(globals))
-      Object.defineProperty(globalThis, name, { value, configurable: true });
+      Object.defineProperty(globalThis, name, { value, configurable: true, writable: true });
   }
 
   #getUserMedia = async (/** @type {Record<string, any>} */ { audio, video }) => {

@@ -1,5 +1,6 @@
 /** @import { Participant, Room, SteadycallError } from '../sdk/index.js' */
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
+import { ScrollFollower } from './scroll-follower.js';
 
 const CHAT_TOPIC = 'chat';
 /** Bounds the page's memory in a long meeting; older messages are removed. */
@@ -24,6 +25,7 @@ export class Chat {
   #room;
   #showError;
   #unreadCount = 0;
+  #follower = new ScrollFollower(this.#log, () => this.#setUnreadCount(0));
 
   /**
    * @param {Room} room
@@ -35,14 +37,11 @@ export class Chat {
     room.on('dataReceived', ({ topic, text, participant }) => {
       if (topic !== CHAT_TOPIC) return;
       const message = createMessage(participant?.name ?? 'A former participant', text);
-      this.#insertEntry(message);
-      if (participant) this.#identifySender(message, participant);
-      this.#countUnread();
+      this.#insertEntry(message, participant);
     });
     room.on('dataLost', () => {
       if (this.#log.querySelector('.chat-gap:not(:has(~ :not(.pending)))')) return;
       this.#insertEntry(cloneTemplate('#gap-template'));
-      this.#countUnread();
     });
 
     const form = getElement('#chat-form', HTMLFormElement);
@@ -64,13 +63,13 @@ export class Chat {
   }
 
   markRead() {
-    this.#unreadCount = 0;
-    setText('#unread-count', '');
-    this.#log.scrollTop = this.#log.scrollHeight;
+    this.#follower.scrollToEnd();
   }
 
-  #countUnread() {
-    if (this.#panel.hidden) setText('#unread-count', String(++this.#unreadCount));
+  /** @param {number} count */
+  #setUnreadCount(count) {
+    this.#unreadCount = count;
+    setText('#unread-count', count ? String(count) : '');
   }
 
   /** @param {string} text */
@@ -99,12 +98,17 @@ export class Chat {
     }
   }
 
-  /** @param {HTMLElement} entry */
-  #insertEntry(entry) {
-    const isScrolledToEnd = this.#log.scrollHeight - this.#log.scrollTop - this.#log.clientHeight < 20;
-    this.#log.insertBefore(entry, this.#log.querySelector('.pending'));
-    this.#removeOldestEntry();
-    if (isScrolledToEnd) this.#log.scrollTop = this.#log.scrollHeight;
+  /**
+   * @param {HTMLElement} entry
+   * @param {Participant} [sender]
+   */
+  #insertEntry(entry, sender) {
+    const isInView = this.#follower.applyChange(() => {
+      this.#log.insertBefore(entry, this.#log.querySelector('.pending'));
+      this.#removeOldestEntry();
+      if (sender) this.#identifySender(entry, sender);
+    });
+    if (this.#panel.hidden || !isInView) this.#setUnreadCount(this.#unreadCount + 1);
   }
 
   #removeOldestEntry() {

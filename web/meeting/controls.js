@@ -56,16 +56,18 @@ export function bindShortcuts(showHint) {
     const hasModifier = event.ctrlKey || event.metaKey;
     if (event.repeat || event.altKey || (hasModifier && event.shiftKey)) return;
     const textField = document.querySelector('.panel:not([hidden]) :is(input, textarea)');
-    if (textField instanceof HTMLElement) {
-      if (!hasModifier && isCharacterKey(event)) textField.focus();
+    if (textField instanceof HTMLElement && !hasModifier) {
+      if (isCharacterKey(event)) textField.focus();
       return;
     }
     const button = buttonsByShortcut.get(`${hasModifier ? 'Control+' : ''}${getShortcutKey(event)}`);
     // In a menu, a letter selects an option.
     if (!button?.checkVisibility() || (!hasModifier && event.target instanceof HTMLSelectElement)) return;
+    const turnsDeviceOn = button.dataset.source && !button.disabled && button.ariaPressed !== 'true';
+    // In a text field on macOS, Control+D deletes a character and Control+E moves the cursor.
+    if (turnsDeviceOn && event.ctrlKey && event.target === textField && /Mac|iP/.test(navigator.platform)) return;
     event.preventDefault();
-    const { source } = button.dataset;
-    if (source && !hasModifier && !button.disabled && button.ariaPressed !== 'true') {
+    if (turnsDeviceOn && !hasModifier) {
       return showHint(`${button.ariaLabel} is off. Press ${button.ariaKeyShortcuts?.split(' ')[0]} to turn it on.`);
     }
     showHint('');

@@ -40,6 +40,7 @@ export const END_MESSAGES = {
   'token-expired': 'This meeting link has expired',
   'no-capacity': 'The service is full; try again in a minute',
   unavailable: 'The service is unavailable',
+  unsupported: 'This browser cannot make calls',
   unreachable: 'The server cannot be reached',
 };
 

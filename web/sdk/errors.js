@@ -1,6 +1,6 @@
 /** @import { ServerErrorCode } from './protocol.js' */
 
-/** @typedef {ServerErrorCode | 'unreachable' | 'disconnected' | 'negotiation-failed' | 'video-unavailable' | 'media-unreachable'} ErrorCode */
+/** @typedef {ServerErrorCode | 'unreachable' | 'unsupported' | 'disconnected' | 'negotiation-failed' | 'video-unavailable' | 'media-unreachable'} ErrorCode */
 
 /** A refused or failed operation. `code` is the machine-readable cause. */
 export class SteadycallError extends Error {

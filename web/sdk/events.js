@@ -5,7 +5,7 @@
 
 /** @typedef {'disconnected' | 'connecting' | 'connected' | 'reconnecting'} ConnectionState */
 /** @typedef {'good' | 'fair' | 'poor'} ConnectionQuality */
-/** @typedef {LeaveReason | ServerErrorCode} DisconnectReason */
+/** @typedef {LeaveReason | ServerErrorCode | 'unsupported'} DisconnectReason */
 /** @typedef {{text: string, topic: string, participant: RemoteParticipant | undefined}} DataMessage */
 
 /**

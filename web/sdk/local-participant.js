@@ -1,4 +1,5 @@
 /** @import { Rights, Source } from './protocol.js' */
+import { checkCaptureArguments } from './constraints.js';
 import { SteadycallError } from './errors.js';
 import { Participant } from './participant.js';
 import { SOURCES } from './protocol.js';
@@ -107,9 +108,10 @@ export class LocalParticipant extends Participant {
    * @returns {Promise<LocalTrack | undefined>}
    */
   async setSourceEnabled(source, isEnabled, constraints) {
+    if (!isEnabled) this.disableSources([source]);
+    checkCaptureArguments(source, isEnabled, constraints);
     if (!isEnabled) {
       Object.assign(this.#constraints[source], constraints);
-      this.disableSources([source]);
       return undefined;
     }
     if (this.#isClosed)

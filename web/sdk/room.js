@@ -16,6 +16,7 @@ import { SilenceTimer } from './silence-timer.js';
 import { RemoteMembers } from './remote-members.js';
 import { getCaptureHeight } from './senders.js';
 import { readStats } from './stats.js';
+import { checkWebRtcSupport } from './support.js';
 
 const VIDEO_CODECS = ['vp8', 'vp9', 'h264'];
 const PAGE_EVENT_TYPES = ['pagehide', 'pageshow'];
@@ -95,6 +96,8 @@ export class Room extends Emitter {
   /** @type {PromiseWithResolvers<void>} */
   #ended = Promise.withResolvers();
   #hasEnded = false;
+  /** The room leaves because the browser has refused to create a peer connection. */
+  #isUnsupported = false;
   /** @param {Event} event */
   #handlePageTransition = ({ type }) => this.#membership?.setUnloading(type === 'pagehide');
 
@@ -129,6 +132,7 @@ export class Room extends Emitter {
       throw new SteadycallError('bad-request', `videoCodec "${videoCodec}" is not one of ${VIDEO_CODECS.join(', ')}`);
     if (!(timeoutMs >= 0))
       throw new SteadycallError('bad-request', `timeoutMs is ${timeoutMs}, expected 0 to Infinity milliseconds`);
+    checkWebRtcSupport();
     this.#media.cameraCodec = videoCodec;
     let lastCause = new SteadycallError(
       'unreachable',
@@ -278,7 +282,7 @@ export class Room extends Emitter {
   /** @param {ServerMessage} message */
   #handleMessage(message) {
     const { slots, speakers, dataGap, error } = message;
-    this.#media.handleMessage(message);
+    this.#handleMediaMessage(message);
     if (slots) {
       const tiles = slots.tiles ?? [];
       this.#link.downlinkBitrate = slots.demandMet ? 0 : slots.downlinkBitrate;
@@ -292,6 +296,18 @@ export class Room extends Emitter {
     }
     if (dataGap) this.emit('dataLost');
     if (error) this.emit('error', new SteadycallError(error.code, error.message));
+  }
+
+  /** @param {ServerMessage} message */
+  #handleMediaMessage(message) {
+    try {
+      this.#media.handleMessage(message);
+    } catch (error) {
+      if (!(error instanceof SteadycallError && error.code === 'unsupported')) throw error;
+      this.#isUnsupported = true;
+      this.emit('error', error);
+      void this.disconnect();
+    }
   }
 
   /** Reports the listed speakers who are in the roster. Nobody is speaking while no media arrives. */
@@ -380,7 +396,7 @@ export class Room extends Emitter {
     if (previousState === 'disconnected') return;
     this.#setState('disconnected');
     if (previousState === 'connecting') this.#joined.reject(error);
-    else this.emit('disconnected', reason);
+    else this.emit('disconnected', this.#isUnsupported ? 'unsupported' : reason);
   }
 
   /** @param {ConnectionState} state */

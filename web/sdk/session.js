@@ -17,6 +17,7 @@ import {
   requestPassiveRole,
 } from './sdp.js';
 import { configureSenders } from './senders.js';
+import { createPeerConnection } from './support.js';
 
 /** Covers a TURN allocation over TLS, five round trips. One that never completes delays a standby's checks by this much. */
 const GATHERING_TIMEOUT_MS = 1500;
@@ -41,7 +42,7 @@ const ANNOUNCEMENT_TIMEOUT_MS = 500;
 /** One media session: a peer connection that answers the server's offers and follows a takeover. */
 export class MediaSession {
   id;
-  connection = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
+  connection = createPeerConnection({ bundlePolicy: 'max-bundle' });
   #cameraCodec;
   #handler;
   /** Serializes every change to the connection. */

@@ -119,6 +119,10 @@ func muteMember(core *gateway.Gateway, values []string, checkClient gateway.Prec
 
 // listTakeovers merges the takeovers of the nodes that are up, newest first.
 func listTakeovers(core *gateway.Gateway, _ []string, done reply) {
+	core.RunAfterNodeCheck(func() { mergeTakeovers(core, done) })
+}
+
+func mergeTakeovers(core *gateway.Gateway, done reply) {
 	nodes, names, merged := core.ListAllNodes(), map[string]string{}, []Takeover{}
 	pendingCount, firstErr := 1, core.CheckNodeList()
 	finishOne := func() {

@@ -14,7 +14,7 @@ const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster.
  * @typedef {string | number | Node} Content
  * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, mediaFault: boolean, storeUnreachable: boolean}} Load
  * @typedef {{mediaCount: number, protectedCount: number}} Coverage
- * @typedef {{name: string, address: string, zone: string, up: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
+ * @typedef {{name: string, address: string, zone: string, up: boolean, full: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
  * @typedef {{name: string, memberCount: number, ownerAddress: string, standbyAddress: string}} Room
  * @typedef {{id: number, identity: string, name?: string, publishing: Record<string, boolean>}} Member
  * @typedef {{time: string, room: string, from: string, to: string, planned: boolean}} Takeover
@@ -142,10 +142,11 @@ function describeNode(address) {
 }
 
 /** @param {ForwardingNode} node */
-function describeState({ up, registered, load }) {
+function describeState({ up, full, registered, load }) {
   const problems = up
     ? [
         load.draining && (registered ? 'draining' : 'drained'),
+        full && 'full',
         load.stalling && 'stalling',
         load.mediaSilent && 'no media from clients',
         load.mediaFault && 'faulty media path',
@@ -174,6 +175,14 @@ function describeCoverage() {
   return protectedCount < mediaCount ? createWarning(text) : text;
 }
 
+/** @returns {Content} */
+function describeCapacity() {
+  const nodes = replies.nodes.value;
+  if (!nodes) return createUnknown();
+  const availableCount = nodes.filter(({ up, full, load }) => up && !full && !load.draining).length;
+  return availableCount || createWarning('none: new rooms are refused');
+}
+
 function renderNodes() {
   const [nodes, rooms] = [replies.nodes.value, replies.rooms.value];
   const drainedCount = nodes?.filter((node) => node.up && node.load.draining).length;
@@ -184,6 +193,7 @@ function renderNodes() {
     Rooms: rooms?.length ?? createUnknown(),
     Members: rooms?.reduce((total, room) => total + room.memberCount, 0) ?? createUnknown(),
     'Protected members': describeCoverage(),
+    'Nodes with free capacity': describeCapacity(),
   });
   const roomsByRole = [
     Map.groupBy(rooms ?? [], (room) => room.ownerAddress),
