@@ -12,6 +12,11 @@ import { buildCommand, startProcess } from './process.js';
  * @property {number} [loss] The share of packets lost in each direction.
  */
 
+/**
+ * The link that a scenario file gives to the participant with `index` among those of `profile`.
+ * @typedef {{scenario: string, seed: number, profile: string, index: number}} ProfileDraw
+ */
+
 /** One browser's emulated access link: a relay process in front of each server's media address. */
 export class Link {
   /**
@@ -30,11 +35,11 @@ export class Link {
   /**
    * @param {Scope} scope
    * @param {string[]} serverAddresses
-   * @param {LinkConditions} conditions
+   * @param {LinkConditions | ProfileDraw} conditions
    */
   static async start(scope, serverAddresses, conditions) {
     const link = new Link(scope);
-    await link.setConditions(conditions);
+    await ('profile' in conditions ? link.#sendRequest({ draw: conditions }) : link.setConditions(conditions));
     for (const server of serverAddresses) link.addresses[server] = (await link.#sendRequest({ server })).address;
     return link;
   }
@@ -44,6 +49,23 @@ export class Link {
     const shared = { delayMs: roundTripMs / 2, queueMs, loss };
     this.roundTripMs = roundTripMs;
     await this.#sendRequest({ down: { ...shared, steps: down }, up: { ...shared, steps: up } });
+  }
+
+  /**
+   * Returns the URL that reaches `url` through the link.
+   * @param {string} url
+   */
+  async proxyUrl(url) {
+    const { host } = new URL(url);
+    return url.replace(host, (await this.#sendRequest({ tcpServer: host.replace('localhost', '127.0.0.1') })).address);
+  }
+
+  /**
+   * Delays every copy of each received VP8 delta frame whose RTP timestamp leaves `remainder`.
+   * @param {{modulus: number, remainder: number, delayMs: number}} filter
+   */
+  async delayFrames(filter) {
+    await this.#sendRequest({ delay: filter });
   }
 
   /** Changes the address from which the servers see the browser, as a NAT or a new network does. */

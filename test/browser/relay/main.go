@@ -1,4 +1,4 @@
-// Command relay is an emulated access link for one browser: a UDP relay on
+// Command relay is an emulated access link for one browser: a UDP and TCP relay on
 // loopback whose two directions pass through package netem.
 //
 // It reads one JSON request per line from standard input, writes one JSON line
@@ -21,15 +21,21 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-// request sets any of its fields.
+// request sets one of its fields, or Down and Up.
 type request struct {
 	// Server asks for a relay address that forwards to this address.
 	Server netip.AddrPort `json:"server"`
-	// Down and Up replace a direction. Its steps count from this request.
-	Down *direction `json:"down"`
-	Up   *direction `json:"up"`
+	// TCPServer is Server for a TCP port.
+	TCPServer netip.AddrPort `json:"tcpServer"`
+	// Draw replaces both directions with a link of a scenario.
+	Draw *profileDraw `json:"draw"`
+	// Down and Up replace the directions. Their steps count from this request.
+	Down direction `json:"down"`
+	Up   direction `json:"up"`
 	// Rebind gives the client new addresses, as the servers see it.
 	Rebind bool `json:"rebind"`
+	// Delay selects video frames of which the downlink delays every copy.
+	Delay *frameFilter `json:"delay"`
 }
 
 type reply struct {
@@ -51,7 +57,9 @@ func (d *direction) toLink() scenario.Link {
 		Loss:  d.Loss,
 	}
 	for _, step := range d.Steps {
-		link.Rate = append(link.Rate, scenario.RateStep{At: time.Duration(step[0]) * time.Millisecond, Rate: bwe.Bitrate(step[1]) * bwe.Kbps})
+		link.Rate = append(link.Rate, scenario.RateStep{
+			At: time.Duration(step[0]) * time.Millisecond, Rate: bwe.Bitrate(step[1]) * bwe.Kbps,
+		})
 	}
 	return link
 }
@@ -76,13 +84,9 @@ func serveRequests(input io.Reader, output io.Writer) error {
 		} else if err != nil {
 			return fmt.Errorf("read request: %w", err)
 		}
-		runner.Post(func() { link.configure(next) })
-		var result reply
-		if next.Server.IsValid() {
-			var err error
-			if result.Address, err = link.addServer(next.Server); err != nil {
-				return err
-			}
+		result, err := link.handleRequest(next)
+		if err != nil {
+			return err
 		}
 		if err := encoder.Encode(result); err != nil {
 			return err

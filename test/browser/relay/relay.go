@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/netem"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
 // socketBufferBytes holds a burst of keyframes, so that only the emulated link loses packets.
@@ -19,6 +21,7 @@ type relay struct {
 	runner   *eventloop.Runner
 	pool     netem.BufferPool
 	down, up *netem.Link
+	filter   *frameFilter
 	// flows is keyed by the address of the flow's upstream socket.
 	flows map[netip.AddrPort]*flow
 }
@@ -29,27 +32,46 @@ type flow struct {
 	downstream, upstream *net.UDPConn
 }
 
-// configure applies a request. A replaced direction still delivers its packets in flight.
-func (r *relay) configure(settings request) {
-	if settings.Down != nil {
-		r.down = r.newLink(settings.Down, func(f *flow, packet []byte) { _, _ = f.downstream.WriteToUDPAddrPort(packet, f.client) })
-	}
-	if settings.Up != nil {
-		r.up = r.newLink(settings.Up, func(f *flow, packet []byte) { _, _ = f.upstream.WriteToUDPAddrPort(packet, f.server) })
-	}
-	if settings.Rebind {
-		for _, closed := range r.flows {
-			_ = closed.upstream.Close()
+func (r *relay) handleRequest(settings request) (result reply, err error) {
+	switch {
+	case settings.Server.IsValid():
+		result.Address, err = r.addServer(settings.Server)
+	case settings.TCPServer.IsValid():
+		result.Address, err = r.addTCPServer(settings.TCPServer)
+	case settings.Draw != nil:
+		participant, err := settings.Draw.findParticipant()
+		if err != nil {
+			return result, err
 		}
-		clear(r.flows)
+		r.runner.Post(func() { r.replaceLinks(participant.Down, participant.Up) })
+	case settings.Delay != nil:
+		r.runner.Post(func() { r.filter = settings.Delay })
+	case settings.Rebind:
+		r.runner.Post(r.closeFlows)
+	default:
+		r.runner.Post(func() { r.replaceLinks(settings.Down.toLink(), settings.Up.toLink()) })
 	}
+	return result, err
 }
 
-func (r *relay) newLink(settings *direction, deliver func(*flow, []byte)) *netem.Link {
+// replaceLinks sets both directions. A replaced one still delivers its packets in flight.
+func (r *relay) replaceLinks(down, up scenario.Link) {
+	r.down = r.newLink(down, func(f *flow, packet []byte) { _, _ = f.downstream.WriteToUDPAddrPort(packet, f.client) })
+	r.up = r.newLink(up, func(f *flow, packet []byte) { _, _ = f.upstream.WriteToUDPAddrPort(packet, f.server) })
+}
+
+func (r *relay) closeFlows() {
+	for _, closed := range r.flows {
+		_ = closed.upstream.Close()
+	}
+	clear(r.flows)
+}
+
+func (r *relay) newLink(link scenario.Link, deliver func(*flow, []byte)) *netem.Link {
 	return netem.NewLink(netem.Config{
 		Loop:   r.runner.Loop,
 		Start:  r.runner.Loop.Now(),
-		Link:   settings.toLink(),
+		Link:   link,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
 		Pool:   &r.pool,
 		Deliver: func(key netip.AddrPort, packet []byte) {
@@ -78,11 +100,19 @@ func (r *relay) addServer(server netip.AddrPort) (netip.AddrPort, error) {
 
 func (r *relay) addFlow(added *flow) (key netip.AddrPort) {
 	var err error
-	if added.upstream, key, err = listenOnLoopback(); err != nil {
+	added.upstream, key, err = listenOnLoopback()
+	if err != nil {
 		log.Fatal(err)
 	}
 	r.flows[key] = added
-	go r.readPackets(added.upstream, func(_ netip.AddrPort, packet []byte) { r.down.Send(key, packet) })
+	go r.readPackets(added.upstream, func(_ netip.AddrPort, packet []byte) {
+		if r.filter == nil || !r.filter.matchPacket(packet) {
+			r.down.Send(key, packet)
+			return
+		}
+		timer := r.runner.Loop.NewTimer(func() { r.down.Send(key, packet) })
+		timer.SetAfter(time.Duration(r.filter.DelayMillis) * time.Millisecond)
+	})
 	return key
 }
 
