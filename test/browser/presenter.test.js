@@ -23,7 +23,8 @@ test('Firefox and Chromium answer one request for the keyframes of a camera and 
 
   await call.assertTakeover(context, 'SIGKILL');
   for (const client of call.clients) {
-    const streams = (await client.getStats('outbound-rtp')).filter(({ firCount }) => firCount > 0);
+    // The request may also name the fallback stream, which alone has no RID.
+    const streams = (await client.getStats('outbound-rtp')).filter(({ firCount, rid }) => rid && firCount > 0);
     assert.equal(streams.length, 2, `streams of ${client.identity} that received a FIR`);
   }
 });

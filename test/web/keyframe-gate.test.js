@@ -6,7 +6,7 @@ import { runInNewContext } from 'node:vm';
 import { KeyframeGate } from '../../web/sdk/keyframe-gate.js';
 
 /** Runs the gate's worker for one slot, whose page is played by the test. */
-async function startWorker() {
+async function startWorker(copiesFrames = false) {
   let blob;
   Reflect.set(globalThis, 'Worker', function (/** @type {string} */ url) {
     blob = resolveObjectURL(url);
@@ -20,12 +20,16 @@ async function startWorker() {
   let input;
   /** @type {number[]} */
   const passedTimestamps = [];
-  const port = { postMessage: () => {}, onmessage: () => {} };
+  /** @type {number[]} */
+  const copiedTimestamps = [];
+  const postMessage = (/** @type {any} */ { frame }) => frame && copiedTimestamps.push(frame.rtpTimestamp);
+  const port = { postMessage, onmessage: () => {} };
   const readable = new ReadableStream({ start: (controller) => (input = controller) }, { highWaterMark: 0 });
   const writable = new WritableStream({ write: ({ timestamp }) => void passedTimestamps.push(timestamp) });
-  scope.onrtctransform({ transformer: { readable, writable, options: { port } } });
+  scope.onrtctransform({ transformer: { readable, writable, options: { port, copiesFrames } } });
   return {
     passedTimestamps,
+    copiedTimestamps,
     getUnreadCount: () => Math.abs(input.desiredSize ?? 0),
     /**
      * @param {number} timestamp
@@ -59,4 +63,14 @@ test("a previous member's keyframe that completes late is dropped, also across t
   await worker.receiveFrame(2 ** 32 - 100, 7);
   await worker.receiveFrame(200, 8);
   assert.deepEqual(worker.passedTimestamps, [100, 200]);
+});
+
+test('a fallback slot copies exactly the frames that it passes', async () => {
+  const worker = await startWorker(true);
+  await worker.receiveFrame(100, 8);
+  assert.deepEqual(worker.copiedTimestamps, []);
+  await worker.releaseSlot();
+  await worker.receiveFrame(50, 7);
+  await worker.receiveFrame(200);
+  assert.deepEqual(worker.copiedTimestamps, [100, 200]);
 });

@@ -30,6 +30,14 @@ export function parseBeacon(payload) {
 }
 
 /**
+ * Returns a tile's video slot, and its fallback slot if it has one.
+ * @param {TileState} tile
+ */
+export function listTileSlots({ slot, fallbackSlot }) {
+  return fallbackSlot ? [slot, fallbackSlot] : [slot];
+}
+
+/**
  * Substitutes for the beacons on a page that cannot read them. It expects audio while `speakers` lists another member,
  * and frames for each camera that `slots` has not paused. It cannot detect a failure of which the node is unaware.
  */
@@ -69,7 +77,7 @@ export class BeaconEstimator {
       videoAgeMs: ageMs,
       hasSpeech: this.#canSubscribe && this.#speakerIds.some((id) => id !== this.#memberId),
       countsKeyframes: false,
-      tiles: this.#tiles.filter(({ source, paused }) => source === 'camera' && !paused).map(({ slot }) => [slot]),
+      tiles: this.#tiles.filter(({ source, paused }) => source === 'camera' && !paused).map(listTileSlots),
     };
   }
 }

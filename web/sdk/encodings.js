@@ -22,6 +22,9 @@ const LAYERS = {
   ],
 };
 
+/** The stream that stays on when a link collapses. */
+const FALLBACK_LAYER = { height: 90, maxBitrate: 20_000, maxFramerate: 15 };
+
 /** A camera fills a layer from this share of its height: Chromium encodes three layers from 540p. */
 const MIN_LAYER_FILL = 0.75;
 /** Chromium encodes only the lowest layer of a capture under this height. */
@@ -49,6 +52,24 @@ export function computeEncodings(source, captureHeight, steering) {
     scaleResolutionDownBy: captureHeight < MIN_SIMULCAST_HEIGHT ? 1 : 2 ** Math.max(0, topIndex - index),
     scalabilityMode: 'L1T3',
   }));
+}
+
+/**
+ * Returns the encoding parameters of the fallback uplink.
+ * @param {number} captureHeight As for `computeEncodings`. A track that has no size yet counts as the top camera layer.
+ * @param {Encoding | undefined} steering
+ * @returns {RTCRtpEncodingParameters & {scalabilityMode: string}}
+ */
+export function computeFallbackEncoding(captureHeight, steering) {
+  const height = captureHeight === Infinity ? LAYERS.camera[LAYERS.camera.length - 1].height : captureHeight;
+  return {
+    active: steering?.active ?? false,
+    maxBitrate: steering?.maxBitrate || FALLBACK_LAYER.maxBitrate,
+    maxFramerate: FALLBACK_LAYER.maxFramerate,
+    scaleResolutionDownBy: Math.max(1, height / FALLBACK_LAYER.height),
+    scalabilityMode: 'L1T2',
+    priority: 'high',
+  };
 }
 
 /**

@@ -1,3 +1,4 @@
+/** @import { EncodedFrame } from './frame-chain.js' */
 import { gateKeyframes } from './keyframe-transform.js';
 import { createWithTrustedUrl, startWorker, waitForWorker } from './worker.js';
 
@@ -34,19 +35,22 @@ export class KeyframeGate {
    * Call it after `started`, and from the receiver's `track` event: Chromium ignores a later transform.
    * @param {RTCRtpReceiver & {createEncodedStreams?: () => ReadableWritablePair}} receiver
    * @param {(keyframe: SlotKeyframe) => Promise<void>} handleKeyframe A change of member waits for its result.
+   * @param {(frame: EncodedFrame & {ssrc: number}) => void} [handleFrame] Gets a copy of each frame that passes.
    */
-  addReceiver(receiver, handleKeyframe) {
+  addReceiver(receiver, handleKeyframe, handleFrame) {
     const { port1: pagePort, port2: port } = new MessageChannel();
+    const options = { port, copiesFrames: Boolean(handleFrame) };
     if (this.#worker && globalThis.RTCRtpScriptTransform) {
-      receiver.transform = new RTCRtpScriptTransform(this.#worker, { port }, [port]);
+      receiver.transform = new RTCRtpScriptTransform(this.#worker, options, [port]);
     } else if (receiver.createEncodedStreams) {
-      gateKeyframes({ ...receiver.createEncodedStreams(), options: { port } });
+      gateKeyframes({ ...receiver.createEncodedStreams(), options });
     } else {
       return false;
     }
-    pagePort.onmessage = async (/** @type {MessageEvent<SlotKeyframe>} */ { data: keyframe }) => {
-      await handleKeyframe(keyframe);
-      if (keyframe.isMemberChange) pagePort.postMessage('released');
+    pagePort.onmessage = async ({ data }) => {
+      if (data.frame) return handleFrame?.(data.frame);
+      await handleKeyframe(data);
+      if (data.isMemberChange) pagePort.postMessage('released');
     };
     return true;
   }

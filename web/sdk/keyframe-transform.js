@@ -6,27 +6,38 @@
  * keyframe is dropped if it belongs to a previous member. "Behind" means by under 10 s, or 900,000 ticks, on one SSRC.
  * The gate queues the frames of a blocked slot itself. Chromium drops those beyond 60 unread ones,
  * and a node can start a member with more.
- * @param {{readable: ReadableStream, writable: WritableStream, options: {port: MessagePort}}} transformer
+ *
+ * With `copiesFrames`, `port` also gets a copy of each frame that passes.
+ * @param {{readable: ReadableStream, writable: WritableStream, options: {port: MessagePort, copiesFrames?: boolean}}} transformer
  */
-export function gateKeyframes({ readable, writable, options: { port } }) {
+export function gateKeyframes({ readable, writable, options: { port, copiesFrames } }) {
   /** @type {{memberId: number, ssrc: number, rtpTimestamp: number} | undefined} */
   let latest;
+  /** @type {(frame: any, output: TransformStreamDefaultController) => void} */
+  const passFrame = (frame, output) => {
+    if (copiesFrames) {
+      const { synchronizationSource: ssrc, rtpTimestamp = frame.timestamp } = frame.getMetadata();
+      const data = new Uint8Array(frame.data);
+      port.postMessage({ frame: { ssrc, rtpTimestamp, isKeyframe: frame.type === 'key', data } });
+    }
+    output.enqueue(frame);
+  };
   const gate = new TransformStream(
     {
       transform(frame, output) {
-        if (frame.type !== 'key') return output.enqueue(frame);
+        if (frame.type !== 'key') return passFrame(frame, output);
         const metadata = frame.getMetadata();
         const { contributingSources, synchronizationSource: ssrc, rtpTimestamp = frame.timestamp } = metadata;
         const memberId = contributingSources?.[0];
-        if (!memberId) return output.enqueue(frame);
+        if (!memberId) return passFrame(frame, output);
         const isMemberChange = memberId !== latest?.memberId;
         if (latest && ssrc === latest.ssrc && (latest.rtpTimestamp - rtpTimestamp - 1) >>> 0 < 900000) {
-          return isMemberChange ? undefined : output.enqueue(frame);
+          return isMemberChange ? undefined : passFrame(frame, output);
         }
         latest = { memberId, ssrc, rtpTimestamp };
         port.postMessage({ memberId, ssrc, rtpTimestamp, isMemberChange });
-        if (!isMemberChange) return output.enqueue(frame);
-        return new Promise((resolve) => (port.onmessage = resolve)).then(() => output.enqueue(frame));
+        if (!isMemberChange) return passFrame(frame, output);
+        return new Promise((resolve) => (port.onmessage = resolve)).then(() => passFrame(frame, output));
       },
     },
     { highWaterMark: 3000 },

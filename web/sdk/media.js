@@ -1,9 +1,12 @@
+/** @import { Beacon } from './beacon.js' */
 /** @import { VideoCodec } from './encodings.js' */
+/** @import { Layout } from './layout.js' */
 /** @import { Offer, SendMessage, ServerMessage, Source } from './protocol.js' */
 /** @import { PathSample } from './path-monitor.js' */
+/** @import { SessionHandler } from './session.js' */
 /** @import { Signalling } from './signalling.js' */
 /** @import { Reception } from './watchdog.js' */
-import { BeaconEstimator } from './beacon.js';
+import { BeaconEstimator, listTileSlots } from './beacon.js';
 import { SteadycallError } from './errors.js';
 import { PathMonitor, SAMPLE_INTERVAL_MS } from './path-monitor.js';
 import { FIRST_SSRC, SSRCS_PER_EPOCH } from './protocol.js';
@@ -27,8 +30,11 @@ const UNREACHABLE_TIMEOUT_MS = 4500;
  * @property {SendMessage} send
  * @property {() => Pick<Signalling, 'reachesOwner' | 'sendRejoin' | 'probeGateway' | 'redialIfStalled'> | undefined} getSignalling
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
- * @property {(connection: RTCPeerConnection) => Promise<void>} prepareConnection
+ * @property {(connection: RTCPeerConnection, layout: Layout) => Promise<void>} prepareConnection
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
+ * @property {(video: RTCRtpReceiver[]) => void} [handleAddedSlots]
+ * @property {() => number} [countRemoteVideos]
+ * @property {(ssrc: number, payload: ArrayBuffer) => void} [handleParity]
  * @property {() => void} [handleSessionChange] Precedes the end of the previous session's tracks, which Chromium shows as black.
  * @property {(epoch: number) => void} handleTakeover The server has named a new owner of the session.
  * @property {(sample: PathSample) => void} handleSample Packets are arriving.
@@ -114,11 +120,12 @@ export class MediaSupervisor {
     if (slots) {
       const tiles = (slots.tiles ?? []).filter(({ slot }) => slot >= 0);
       this.#pauseTimes = new Map(
-        tiles.map(({ slot, paused }) => [
-          slot,
-          paused ? Math.min(this.#pauseTimes.get(slot) ?? Infinity, performance.now()) : Infinity,
-        ]),
+        tiles.flatMap((tile) => {
+          const listedTime = Math.min(this.#pauseTimes.get(tile.slot) ?? Infinity, performance.now());
+          return listTileSlots(tile).map((slot) => [slot, tile.paused ? listedTime : Infinity]);
+        }),
       );
+      this.provideSlots();
     }
     if (joined) this.#watchdog.handleJoined(performance.now());
     if (joined && !this.#watchdog.isConnected) this.#session?.sendAnswer();
@@ -139,6 +146,11 @@ export class MediaSupervisor {
 
   handleSignallingLoss() {
     this.#estimator.handleSignallingLoss();
+  }
+
+  /** Call it when the number of remote videos may have risen. */
+  provideSlots() {
+    this.#session?.provideSlots(this.#handler.countRemoteVideos?.() ?? 0, [...this.#pauseTimes.keys()]);
   }
 
   updateSenders() {
@@ -195,15 +207,22 @@ export class MediaSupervisor {
     const worker = this.startWorker();
     this.#handler.handleSessionChange?.();
     this.#session?.close();
-    const session = new MediaSession(sessionId, this.cameraCodec, {
+    /** @type {(time: number, ssrc: number, beacon: Beacon) => void} */
+    const handleBeacon = (time, ssrc, beacon) => {
+      if (session.isClosed) return;
+      this.#recordPacket(performance.now());
+      watchdog.handleBeacon(time, ssrc, beacon, this.#limitPausedTiles(monitor.getReception(time, ssrc, beacon)));
+    };
+    /** @type {SessionHandler} */
+    const sessionHandler = {
       getLocalTrack: this.#handler.getLocalTrack,
-      prepareConnection: (connection) => Promise.all([this.#handler.prepareConnection(connection), worker.started]),
+      prepareConnection: (connection, layout) =>
+        Promise.all([this.#handler.prepareConnection(connection, layout), worker.started]),
       handleReceivers: this.#handler.handleReceivers,
+      handleAddedSlots: this.#handler.handleAddedSlots,
       handleBeaconReceiver: (receiver) => {
-        this.#isReadingBeacons = worker.readBeacons(receiver, (time, ssrc, beacon) => {
-          if (session.isClosed) return;
-          this.#recordPacket(performance.now());
-          watchdog.handleBeacon(time, ssrc, beacon, this.#limitPausedTiles(monitor.getReception(time, ssrc, beacon)));
+        this.#isReadingBeacons = worker.readBeacons(receiver, handleBeacon, (ssrc, payload) => {
+          if (!session.isClosed) this.#handler.handleParity?.(ssrc, payload);
         });
         if (this.#isReadingBeacons) void this.#runPollLoop(session, worker);
       },
@@ -213,7 +232,8 @@ export class MediaSupervisor {
         // A first offer that fails waits for the connect timeout, which bounds the rate of failing sessions.
         if (watchdog.isConnected && !session.isClosed) watchdog.handleFailure(performance.now(), 'negotiation-failed');
       },
-    });
+    };
+    const session = new MediaSession(sessionId, this.cameraCodec, sessionHandler, sdp);
     const { connection } = session;
     const monitor = new PathMonitor(connection);
     connection.addEventListener('connectionstatechange', () => {
@@ -224,6 +244,7 @@ export class MediaSupervisor {
         watchdog.handleFailure(performance.now(), 'connect-failure');
     });
     this.#session = session;
+    this.provideSlots();
     this.#monitor = monitor;
     this.#confirmedEpoch = epoch;
     this.#hasBeacon = hasBeaconSection(sdp);
@@ -303,6 +324,7 @@ export class MediaSupervisor {
     const watchdog = this.#watchdog;
     const signalling = this.#handler.getSignalling();
     if (!this.#isClosed) watchdog.poll(now, signalling?.reachesOwner ?? false);
+    if (watchdog.isDownlinkStalled(now)) this.#session?.refreshFallback();
     if (this.#isClosed || !(this.#isSilent || watchdog.isRejoining)) return;
     // The first packet can follow the handshake by a round trip. A report before it could justify a false takeover.
     const mediaSilent = this.#isSilent && watchdog.isConnected && (this.#hasPacket || watchdog.isRejoining);

@@ -28,9 +28,9 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
-/** @typedef {{memberId: number, source: VideoSource, slot: number, paused?: PauseReason}} TileState */
+/** @typedef {{memberId: number, source: VideoSource, slot: number, fallbackSlot?: number, paused?: PauseReason}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
-/** @typedef {Record<VideoSource, Encoding[] | null> & {needsVp8?: boolean}} Encodings */
+/** @typedef {Record<VideoSource, Encoding[] | null> & {fallback?: Encoding, needsVp8?: boolean}} Encodings */
 /** @typedef {{rosterVersion: number, ownerAlive?: boolean, ownerNew?: boolean}} Heartbeat */
 /** @typedef {{epoch: number, addresses: string[]}} Standby */
 /** @typedef {Standby & {sdp: string}} StandbyOffer */
@@ -94,13 +94,13 @@ export const BEACON_STREAM_ID = 'beacon';
 /**
  * @typedef {object} ClientMessage
  * @property {{token: string, requestId: string, attempt: number, name?: string, publishing: Publishing,
- *   videoSlots?: number, acceptsFragments: boolean, acceptsBeacon: boolean}} [join]
+ *   videoSlots?: number, acceptsFragments: boolean, acceptsBeacon: boolean, acceptsFallback?: boolean}} [join]
  * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number, dataIndex: number,
- *   acceptsFragments: boolean, acceptsBeacon: boolean}} [resume]
+ *   acceptsFragments: boolean, acceptsBeacon: boolean, acceptsFallback?: boolean}} [resume]
  * @property {Answer} [answer]
  * @property {Rejoin} [rejoin]
  * @property {{sequence: number, publishing: Publishing, requestVersions: Partial<Record<Source, number>>}} [update]
- * @property {{tiles: Tile[]}} [subscribe]
+ * @property {{tiles: Tile[], acceptsFallback?: boolean, acceptsParity?: boolean}} [subscribe]
  * @property {Data} [data]
  * @property {{rosterVersion: number}} [sync]
  * @property {{rosterVersion: number, left?: boolean}} [applied]

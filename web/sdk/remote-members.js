@@ -31,6 +31,11 @@ export class RemoteMembers {
     this.#events = events;
   }
 
+  /** The number of cameras and screens that the other members publish. */
+  get videoCount() {
+    return [...this.participants.values()].reduce((sum, { videoTracks }) => sum + videoTracks.size, 0);
+  }
+
   /** @param {Member[]} members The complete roster. It does not say why the missing members left. */
   replaceMembers(members) {
     // After a reset of the roster, an ID may name someone else.
@@ -82,16 +87,19 @@ export class RemoteMembers {
     this.#tiles = tiles;
     /** @type {Map<RemoteVideoTrack, number>} */
     const slotIndexes = new Map();
-    for (const { memberId, source, slot, paused } of tiles.map((tile) => this.#applySubscription(tile))) {
+    /** @type {Map<RemoteVideoTrack, number>} */
+    const fallbackSlotIndexes = new Map();
+    for (const { memberId, source, slot, fallbackSlot, paused } of tiles.map((tile) => this.#applySubscription(tile))) {
       const track = this.participants.get(memberId)?.videoTracks.get(source);
       if (!track) continue;
       slotIndexes.set(track, slot);
+      if (fallbackSlot) fallbackSlotIndexes.set(track, fallbackSlot);
       if (track.pauseReason === paused) continue;
       track.pauseReason = paused;
       if (paused) this.#events.emit('trackPaused', track, paused);
       else this.#events.emit('trackResumed', track);
     }
-    this.slotRouter.setAssignments(slotIndexes);
+    this.slotRouter.setAssignments(slotIndexes, fallbackSlotIndexes);
   }
 
   close() {

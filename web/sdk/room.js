@@ -73,11 +73,14 @@ export class Room extends Emitter {
   #media = new MediaSupervisor({
     send: this.#send,
     getLocalTrack: (source) => this.localParticipant.tracks.get(source)?.mediaStreamTrack ?? null,
-    prepareConnection: (connection) => this.#members.slotRouter.prepareConnection(connection),
+    prepareConnection: (connection, layout) => this.#members.slotRouter.prepareConnection(connection, layout),
     handleReceivers: (audio, video) => {
       this.#audio.setReceivers(audio);
       this.#members.slotRouter.setReceivers(video);
     },
+    handleAddedSlots: (video) => this.#members.slotRouter.setReceivers(video),
+    countRemoteVideos: () => this.#members.videoCount,
+    handleParity: (ssrc, payload) => this.#members.slotRouter.recovery.addParity(ssrc, payload),
     handleSessionChange: () => this.#members.slotRouter.setReceivers([]),
     handleTakeover: (epoch) => this.emit('nodeChanged', epoch),
     handleSample: (sample) => this.#handlePathSample(sample),
@@ -165,7 +168,8 @@ export class Room extends Emitter {
     for (const type of PAGE_EVENT_TYPES) globalThis.addEventListener?.(type, this.#handlePageTransition);
     this.#membership.signalling.open();
     this.#members.slotRouter.startGate();
-    this.#media.startWorker();
+    const worker = this.#media.startWorker();
+    this.#members.subscriber.canReadParity = () => worker.canReadBeacons;
     this.#setState('connecting');
     const timer =
       timeoutMs > MAX_TIMER_DELAY_MS ? undefined : setTimeout(() => this.#end('timeout', lastCause), timeoutMs);
@@ -247,6 +251,7 @@ export class Room extends Emitter {
     const ownMember = members?.find(({ id }) => id === memberId);
     if (ownMember) local.setMember(ownMember);
     if (members) this.#members.replaceMembers(members.filter((member) => member !== ownMember));
+    this.#media.provideSlots();
     this.#members.subscriber.sendSubscription();
     this.#updateSpeakers();
     // A listener can have called disconnect(), which rejects connect().
@@ -263,6 +268,7 @@ export class Room extends Emitter {
     if (this.#hasEnded) return;
     if (kind === 'leave') this.#members.removeMember(member.id, reason ?? 'requested');
     else this.#members.putMember(member);
+    this.#media.provideSlots();
     this.#updateSpeakers();
   }
 

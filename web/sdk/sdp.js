@@ -5,13 +5,33 @@ import { BEACON_STREAM_ID, SSRCS_PER_EPOCH } from './protocol.js';
 const CANDIDATE_PRIORITY_PATTERN = /(?<=^(?:a=)?candidate:\S+ \d+ \S+ )\d+/gm;
 
 /**
+ * Separates a description's session attributes from its m-lines.
+ * @param {string} sdp
+ */
+export function splitSections(sdp) {
+  const [session, ...sections] = sdp.split(/^(?=m=)/m);
+  return { session, sections };
+}
+
+/**
+ * Returns an offer with only some of its m-lines.
+ * @param {string} offerSdp
+ * @param {number[]} indexes In the order of the result.
+ */
+export function selectSections(offerSdp, indexes) {
+  const { session, sections } = splitSections(offerSdp);
+  const header = session.replace(/(?<=^a=group:BUNDLE ).*/m, indexes.join(' '));
+  return header + indexes.map((index) => sections[index]).join('');
+}
+
+/**
  * Marks the inactive simulcast layers as paused in an offer. Chromium resets each encoding's
  * `active` from the descriptions, so an unmarked layer would restart, with a keyframe, at each offer.
  * @param {string} offerSdp
  * @param {(mediaIndex: number, rid: string) => boolean} isActive
  */
 export function markPausedLayers(offerSdp, isActive) {
-  const [session, ...sections] = offerSdp.split(/^(?=m=)/m);
+  const { session, sections } = splitSections(offerSdp);
   const markSection = (/** @type {string} */ section, /** @type {number} */ mediaIndex) =>
     section.replace(/(?<=^a=simulcast:recv )\S+/m, (rids) =>
       rids

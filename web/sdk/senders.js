@@ -1,6 +1,7 @@
 /** @import { VideoCodec } from './encodings.js' */
-/** @import { Encodings, Source, VideoSource } from './protocol.js' */
-import { computeEncodings, mergeSpatialLayers } from './encodings.js';
+/** @import { Encoding, Encodings, Source, VideoSource } from './protocol.js' */
+import { computeEncodings, computeFallbackEncoding, mergeSpatialLayers } from './encodings.js';
+import { getLinkedClone } from './linked-clone.js';
 import { SOURCES, UPLINK_INDEXES } from './protocol.js';
 
 /**
@@ -29,6 +30,29 @@ export async function configureSenders(connection, getLocalTrack, steering, came
 }
 
 /**
+ * Makes the fallback uplink send the camera. It needs a track of its own, because Chromium applies an encoder's
+ * frame rate limit to the track.
+ * @param {RTCRtpSender} sender
+ * @param {MediaStreamTrack | null} camera
+ * @param {Encoding | undefined} steering
+ */
+export async function configureFallbackSender(sender, camera, steering) {
+  const track = camera && getLinkedClone(camera);
+  if (track) await setEncoding(sender, computeFallbackEncoding(getCaptureHeight(track), steering));
+  if (sender.track !== track) await sender.replaceTrack(track);
+}
+
+/**
+ * Only Chromium supports the option; other browsers ignore it.
+ * @param {RTCRtpSender} sender One with a single encoding.
+ */
+export async function requestKeyframe(sender) {
+  const parameters = sender.getParameters();
+  if (sender.track && parameters.encodings[0].active)
+    await sender.setParameters(parameters, { encodingOptions: [{ keyFrame: true }] });
+}
+
+/**
  * Returns the height of a 16:9 picture with as many pixels as the track's. Chromium drops the top layers by pixel count.
  * @param {MediaStreamTrack | null | undefined} track
  */
@@ -45,15 +69,20 @@ export function getCaptureHeight(track) {
  * @param {MediaStreamTrack | null} track
  */
 async function replaceAudio(sender, track) {
-  const setActive = (/** @type {boolean} */ active) => {
-    const parameters = sender.getParameters();
-    parameters.encodings[0].active = active;
-    return sender.setParameters(parameters);
-  };
   if (!track) return;
-  await setActive(false);
+  await setEncoding(sender, { active: false });
   await sender.replaceTrack(track);
-  await setActive(true);
+  await setEncoding(sender, { active: true });
+}
+
+/**
+ * @param {RTCRtpSender} sender One with a single encoding.
+ * @param {RTCRtpEncodingParameters} encoding
+ */
+function setEncoding(sender, encoding) {
+  const parameters = sender.getParameters();
+  Object.assign(parameters.encodings[0], encoding);
+  return sender.setParameters(parameters);
 }
 
 /**

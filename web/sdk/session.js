@@ -1,6 +1,8 @@
 /** @import { VideoCodec } from './encodings.js' */
+/** @import { Layout } from './layout.js' */
 /** @import { Answer, Encodings, Offer, Source, StandbyOffer } from './protocol.js' */
-import { AUDIO_SLOT_COUNT, BEACON_STREAM_ID, FIRST_AUDIO_SLOT_INDEX, FIRST_VIDEO_SLOT_INDEX } from './protocol.js';
+import { getSlotIndex, parseLayout } from './layout.js';
+import { AUDIO_SLOT_COUNT, BEACON_STREAM_ID, FIRST_AUDIO_SLOT_INDEX } from './protocol.js';
 import {
   acceptAudioNack,
   expandFragment,
@@ -16,7 +18,8 @@ import {
   removeDependencyDescriptor,
   requestPassiveRole,
 } from './sdp.js';
-import { configureSenders } from './senders.js';
+import { SectionFilter } from './section-filter.js';
+import { configureFallbackSender, configureSenders, requestKeyframe } from './senders.js';
 import { createPeerConnection } from './support.js';
 
 /** Covers a TURN allocation over TLS, five round trips. One that never completes delays a standby's checks by this much. */
@@ -28,13 +31,17 @@ const GATHERING_TIMEOUT_MS = 1500;
 const SECOND_STANDBY_DELAY_MS = 150;
 /** How long a Takeover may trail the selection of its standby. */
 const ANNOUNCEMENT_TIMEOUT_MS = 500;
+/** The least time between two keyframes of `refreshFallback`. */
+const REFRESH_INTERVAL_MS = 100;
 
 /**
  * @typedef {object} SessionHandler
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
- * @property {(connection: RTCPeerConnection) => Promise<unknown>} [prepareConnection] The first offer waits for it.
+ * @property {(connection: RTCPeerConnection, layout: Layout) => Promise<unknown>} [prepareConnection] The first offer waits for it.
  * @property {(answer: Answer) => void} handleAnswer
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
+ *   `video` is indexed by slot number, and has a hole for each slot that the room does not need yet.
+ * @property {(video: RTCRtpReceiver[]) => void} [handleAddedSlots] Reports all of the video slots again.
  * @property {(receiver: RTCRtpReceiver) => void} handleBeaconReceiver Is called from the receiver's `track` event.
  * @property {(error: unknown) => void} handleFailure The session cannot continue.
  */
@@ -75,22 +82,30 @@ export class MediaSession {
   /** The selected address that the session acts on. */
   #followedAddress = '';
   /** @type {Encodings} */
-  #steering = { camera: [], screen: [] };
+  #steering = { camera: [], screen: [], fallback: { active: true } };
+  #refreshTime = -Infinity;
+  #layout;
+  #sectionFilter;
+  /** The latest SDP that has been applied, with all of its m-lines. */
+  #appliedSdp = '';
 
   /**
    * @param {number} id
    * @param {VideoCodec} cameraCodec
    * @param {SessionHandler} handler
+   * @param {string} firstOfferSdp Determines the session's m-lines. `handleOffer` applies the offer.
    */
-  constructor(id, cameraCodec, handler) {
+  constructor(id, cameraCodec, handler, firstOfferSdp = '') {
     this.id = id;
+    this.#layout = parseLayout(firstOfferSdp);
+    this.#sectionFilter = new SectionFilter(this.#layout);
     this.#cameraCodec = cameraCodec;
     this.#handler = handler;
     this.connection.addEventListener('track', ({ receiver, streams }) => {
       if (streams[0]?.id === BEACON_STREAM_ID) handler.handleBeaconReceiver(receiver);
     });
     this.connection.addEventListener('icegatheringstatechange', () => this.#pairHiddenCandidates());
-    this.#enqueue(async () => void (await handler.prepareConnection?.(this.connection)));
+    this.#enqueue(async () => void (await handler.prepareConnection?.(this.connection, this.#layout)));
   }
 
   get isClosed() {
@@ -99,6 +114,10 @@ export class MediaSession {
 
   get appliedEpoch() {
     return this.#appliedEpoch;
+  }
+
+  get #fallbackUplink() {
+    return this.connection.getTransceivers().find(({ mid }) => mid === this.#layout.fallbackUplinkMid);
   }
 
   /** @param {Offer} offer Without `sdp`, it only asks for the answer again. */
@@ -147,6 +166,8 @@ export class MediaSession {
   handleSelectedAddress(address, port) {
     const selectedAddress = formatAddress(address, port);
     if (selectedAddress === this.#selectedAddress) return;
+    // A new owner's keyframe request may be lost, or precede the nomination so that the old owner gets the keyframe.
+    if (this.#selectedAddress) this.refreshFallback();
     this.#selectedAddress = selectedAddress;
     const followAddress = () => {
       this.#followedAddress = this.#selectedAddress;
@@ -167,8 +188,32 @@ export class MediaSession {
   /** Sends the handler's current local tracks. */
   updateSenders() {
     this.#enqueue(async () => {
-      if (this.#offer)
-        await configureSenders(this.connection, this.#handler.getLocalTrack, this.#steering, this.#cameraCodec);
+      if (!this.#offer) return;
+      const { getLocalTrack } = this.#handler;
+      await configureSenders(this.connection, getLocalTrack, this.#steering, this.#cameraCodec);
+      const sender = this.#fallbackUplink?.sender;
+      if (sender) await configureFallbackSender(sender, getLocalTrack('camera'), this.#steering.fallback);
+    });
+  }
+
+  /** Gives the fallback stream a keyframe, unless it has just had one. Call it repeatedly while the downlink is stalled. */
+  refreshFallback() {
+    const sender = this.#fallbackUplink?.sender;
+    if (!sender || performance.now() - this.#refreshTime < REFRESH_INTERVAL_MS) return;
+    this.#refreshTime = Infinity;
+    this.#enqueue(() => requestKeyframe(sender).finally(() => (this.#refreshTime = performance.now())));
+  }
+
+  /**
+   * Adds the video slots that the room has come to need. The node has offered them already, so no answer is sent.
+   * @param {number} remoteVideoCount
+   * @param {number[]} assignedSlots
+   */
+  provideSlots(remoteVideoCount, assignedSlots) {
+    if (this.#layout.fallbackSlotCount === 0) return;
+    this.#sectionFilter.setDemand(remoteVideoCount, assignedSlots);
+    this.#enqueue(async () => {
+      if (this.#offer && this.#sectionFilter.lacksSlots) await this.#negotiate(this.#appliedSdp);
     });
   }
 
@@ -200,7 +245,7 @@ export class MediaSession {
     const receivers = this.connection.getReceivers();
     this.#handler.handleReceivers(
       receivers.slice(FIRST_AUDIO_SLOT_INDEX, FIRST_AUDIO_SLOT_INDEX + AUDIO_SLOT_COUNT),
-      receivers.slice(FIRST_VIDEO_SLOT_INDEX).filter(({ track }) => track.kind === 'video'),
+      this.#listVideoSlots(),
     );
     // Firefox lacks this event; there the path monitor reports the address from getStats.
     receivers[0].transport?.iceTransport?.addEventListener('selectedcandidatepairchange', () => {
@@ -242,6 +287,17 @@ export class MediaSession {
   #addCandidates(candidates) {
     const raised = candidates.map((candidate) => raisePriorities(candidate, this.#priorityOffset));
     return Promise.all(raised.map((candidate) => this.connection.addIceCandidate({ candidate, sdpMLineIndex: 0 })));
+  }
+
+  #listVideoSlots() {
+    const { videoSlotCount, fallbackSlotCount } = this.#layout;
+    /** @type {RTCRtpReceiver[]} */
+    const receivers = [];
+    for (const transceiver of this.connection.getTransceivers()) {
+      const slotIndex = getSlotIndex(transceiver);
+      if (slotIndex >= 0 && slotIndex < videoSlotCount + fallbackSlotCount) receivers[slotIndex] = transceiver.receiver;
+    }
+    return receivers;
   }
 
   /** Firefox does not report it. */
@@ -289,16 +345,20 @@ export class MediaSession {
   async #negotiate(offerSdp) {
     const { connection } = this;
     const senders = connection.getSenders();
+    const filteredSdp = this.#sectionFilter.filterOffer(offerSdp);
+    this.#appliedSdp = offerSdp;
     const sdp = markPausedLayers(
-      raisePriorities(this.#isPassive ? requestPassiveRole(offerSdp) : offerSdp, this.#priorityOffset),
+      raisePriorities(this.#isPassive ? requestPassiveRole(filteredSdp) : filteredSdp, this.#priorityOffset),
       (mediaIndex, rid) => senders[mediaIndex]?.getParameters().encodings[Number(rid)]?.active ?? true,
     );
     await connection.setRemoteDescription({
       type: 'offer',
       sdp: this.#cameraCodec === 'vp8' ? removeDependencyDescriptor(sdp) : sdp,
     });
-    for (const transceiver of connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX))
-      transceiver.direction = 'sendonly';
+    if (this.#offer && connection.getSenders().length > senders.length)
+      this.#handler.handleAddedSlots?.(this.#listVideoSlots());
+    for (const transceiver of [...connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX), this.#fallbackUplink])
+      if (transceiver) transceiver.direction = 'sendonly';
     const answerSdp = (await connection.createAnswer()).sdp ?? '';
     // A browser may forbid the edit. The call then has no audio retransmission.
     return this.#applyAnswer(acceptAudioNack(answerSdp)).catch((error) => {

@@ -1,6 +1,10 @@
+/** @import { Layout } from './layout.js' */
 /** @import { RemoteVideoTrack } from './track.js' */
 import { SteadycallError } from './errors.js';
+import { FallbackRecovery } from './fallback-recovery.js';
 import { KeyframeGate } from './keyframe-gate.js';
+import { getSlotIndex } from './layout.js';
+import { TileRoute } from './tile-route.js';
 import { VideoSlot } from './video-slot.js';
 
 /** While a track waits for its first keyframe in a slot, the slot is polled about once a display frame. */
@@ -14,12 +18,20 @@ const IDLE_POLL_INTERVAL_MS = 100;
  * travel separately, so either alone would briefly show one member in another's tile.
  */
 export class SlotRouter {
+  /** It takes the parity packets of the present session. */
+  recovery = new FallbackRecovery();
   /** @type {(VideoSlot | undefined)[]} */
   #slots = [];
   /** @type {WeakMap<RTCRtpReceiver, VideoSlot>} */
   #slotsByReceiver = new WeakMap();
   /** @type {Map<RemoteVideoTrack, number>} */
   #slotIndexes = new Map();
+  /** @type {Map<RemoteVideoTrack, number>} */
+  #fallbackSlotIndexes = new Map();
+  /** @type {Map<RemoteVideoTrack, TileRoute>} */
+  #routes = new Map();
+  /** @type {Layout | undefined} */
+  #layout;
   /** @type {KeyframeGate | undefined} */
   #gate;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -32,8 +44,9 @@ export class SlotRouter {
     this.#reportError = reportError;
   }
 
+  /** The number of video slots, without the fallback slots. */
   get slotCount() {
-    return this.#slots.length;
+    return this.#layout?.videoSlotCount ?? 0;
   }
 
   /** Starts the gate's worker, for which the first session would otherwise wait. */
@@ -44,33 +57,50 @@ export class SlotRouter {
   /**
    * Resolves when a new session's connection can take its first offer.
    * @param {RTCPeerConnection} connection
+   * @param {Layout} [layout]
    */
-  prepareConnection(connection) {
+  prepareConnection(connection, layout) {
     const gate = this.startGate();
-    connection.addEventListener('track', ({ receiver }) => {
+    this.#layout = layout;
+    this.recovery.reset();
+    const recovery = (this.recovery = new FallbackRecovery());
+    connection.addEventListener('track', ({ receiver, transceiver }) => {
       if (receiver.track.kind !== 'video' || this.#slotsByReceiver.has(receiver)) return;
-      this.#slotsByReceiver.set(receiver, new VideoSlot(receiver, gate, () => this.#routeTracks()));
+      const isFallbackSlot = layout && getSlotIndex(transceiver) >= layout.videoSlotCount;
+      const parity =
+        isFallbackSlot && globalThis.VideoDecoder ? { recovery, slotIndex: getSlotIndex(transceiver) } : undefined;
+      this.#slotsByReceiver.set(receiver, new VideoSlot(receiver, gate, () => this.#routeTracks(), parity));
     });
     return gate.started;
   }
 
-  /** @param {RTCRtpReceiver[]} receivers The video slots of a new session. */
+  /** @param {RTCRtpReceiver[]} receivers The session's video and fallback slots by number, with holes for absent ones. */
   setReceivers(receivers) {
     this.#slots = receivers.map((receiver) => this.#slotsByReceiver.get(receiver));
     this.#routeTracks();
   }
 
-  /** @param {Map<RemoteVideoTrack, number>} slotIndexes Every subscribed track, with -1 for no slot. */
-  setAssignments(slotIndexes) {
-    for (const track of this.#slotIndexes.keys()) {
-      if (!slotIndexes.has(track)) track.setMediaStreamTrack(null, true);
+  /**
+   * @param {Map<RemoteVideoTrack, number>} slotIndexes Every subscribed track, with -1 for no slot.
+   * @param {Map<RemoteVideoTrack, number>} fallbackSlotIndexes Those of the tracks that have a fallback slot.
+   */
+  setAssignments(slotIndexes, fallbackSlotIndexes = new Map()) {
+    for (const [track, route] of this.#routes) {
+      if (slotIndexes.has(track)) continue;
+      route.close();
+      this.#routes.delete(track);
+    }
+    for (const track of slotIndexes.keys()) {
+      if (!this.#routes.has(track)) this.#routes.set(track, new TileRoute(track, () => this.#routeTracks()));
     }
     this.#slotIndexes = slotIndexes;
+    this.#fallbackSlotIndexes = fallbackSlotIndexes;
     this.#routeTracks();
   }
 
   close() {
     this.#gate?.close();
+    this.recovery.reset();
     this.#slots = [];
     this.setAssignments(new Map());
   }
@@ -83,18 +113,26 @@ export class SlotRouter {
     this.#reportError(new SteadycallError('video-unavailable', message));
   }
 
-  #routeTracks() {
-    const tracksBySlotIndex = new Map([...this.#slotIndexes].map(([track, slotIndex]) => [slotIndex, track]));
-    for (const [slotIndex, slot] of this.#slots.entries()) slot?.setTile(tracksBySlotIndex.get(slotIndex));
-    let isPending = false;
-    for (const [track, slotIndex] of this.#slotIndexes) {
-      const slot = this.#slots[slotIndex];
-      track.keyframeTime = slot?.getKeyframeTime(track.memberId) ?? -Infinity;
-      const isConfirmed = slot?.pollPlayable();
-      track.setMediaStreamTrack(slot && isConfirmed ? slot.track : null, true);
-      isPending ||= Boolean(slot?.isGated) && !isConfirmed && !track.pauseReason;
-      if (slot && !slot.isGated) this.#reportMissingGate();
+  /** Tells each route its slots, and each slot its tile. An assignment takes a slot from a tile that still drains it. */
+  #assignSlots() {
+    /** @type {Map<VideoSlot | undefined, RemoteVideoTrack>} */
+    const tracksBySlot = new Map();
+    for (const [track, route] of this.#routes) {
+      const sharpSlot = this.#slots[this.#slotIndexes.get(track) ?? -1];
+      const fallbackSlot = this.#slots[this.#fallbackSlotIndexes.get(track) ?? -1];
+      route.assignSlots(sharpSlot, fallbackSlot);
+      if (!tracksBySlot.has(route.drainingSlot)) tracksBySlot.set(route.drainingSlot, track);
+      tracksBySlot.set(sharpSlot, track).set(fallbackSlot, track);
     }
+    for (const slot of this.#slots) slot?.setTile(tracksBySlot.get(slot));
+  }
+
+  #routeTracks() {
+    this.#assignSlots();
+    for (const route of this.#routes.values()) route.updateTrack();
+    const isPending = [...this.#routes.values()].some((route) => route.isPending);
+    if ([...this.#slotIndexes.values()].some((slotIndex) => this.#slots[slotIndex]?.isGated === false))
+      this.#reportMissingGate();
     clearTimeout(this.#pollTimer);
     if (this.#slots.length === 0) return;
     this.#pollTimer = setTimeout(

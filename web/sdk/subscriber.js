@@ -2,6 +2,7 @@
 /** @import { RemoteVideoTrack } from './track.js' */
 import { countRateUnits } from './protocol.js';
 import { ScreenRecovery } from './screen-recovery.js';
+import { canMergeFrames } from './video-frames.js';
 
 /** Merges the changes of one layout pass or window resize. It delays a new tile's first frame by as much. */
 const UPDATE_DELAY_MS = 30;
@@ -75,6 +76,10 @@ export class Subscriber {
    * @type {Tile[]}
    */
   tiles = [];
+  /** Reports whether the page can read parity packets, which arrive among the beacons. */
+  canReadParity = () => false;
+  /** That of the latest subscription. */
+  #acceptsFallback = false;
   #send;
   #handleChange;
   /** @type {Map<HTMLVideoElement, ElementWatcher>} */
@@ -94,7 +99,8 @@ export class Subscriber {
     const delayMs = Math.max(UPDATE_DELAY_MS, this.#refillTime - performance.now() - BURST_UNITS * UNIT_INTERVAL_MS);
     this.#updateTimer ||= setTimeout(() => {
       this.#updateTimer = undefined;
-      if (JSON.stringify(this.#computeTiles()) !== JSON.stringify(this.tiles)) this.sendSubscription();
+      const hasNewTiles = JSON.stringify(this.#computeTiles()) !== JSON.stringify(this.tiles);
+      if (hasNewTiles || this.#hasStaleFallback) this.sendSubscription();
     }, delayMs);
   };
 
@@ -105,6 +111,11 @@ export class Subscriber {
   constructor(send, handleChange = () => {}) {
     this.#send = send;
     this.#handleChange = handleChange;
+  }
+
+  /** A hidden Firefox page cannot merge the streams of the elements that it has in other windows. */
+  get #hasStaleFallback() {
+    return this.tiles.length > 0 && this.#acceptsFallback !== canMergeFrames();
   }
 
   /**
@@ -136,7 +147,10 @@ export class Subscriber {
     const requested = tiles.filter(
       ({ memberId, source }) => source !== 'screen' || !recovery.omittedMemberIds.has(memberId),
     );
-    const message = { subscribe: { tiles: requested } };
+    this.#acceptsFallback = canMergeFrames();
+    const acceptsParity = Boolean(globalThis.VideoDecoder) && this.canReadParity();
+    const flags = this.#acceptsFallback && { acceptsFallback: true, acceptsParity };
+    const message = { subscribe: { tiles: requested, ...flags } };
     const unitCount = countRateUnits(JSON.stringify(message).length);
     this.#refillTime = Math.max(this.#refillTime, performance.now()) + unitCount * UNIT_INTERVAL_MS;
     this.#send(message);
@@ -162,6 +176,7 @@ export class Subscriber {
     for (const [element, { document, track }] of this.#elements) {
       if (element.ownerDocument !== document) this.#watchElement(element, track);
     }
+    if (this.#hasStaleFallback) this.#scheduleUpdate();
   }
 
   /** Maps each screen with a visible element to whether such an element awaits a frame. */

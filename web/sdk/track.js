@@ -137,15 +137,9 @@ export class Track {
     this.#snapshotFrameCounts.clear();
     this.connectTime = performance.now();
     const snapshot = this.#snapshot;
-    const loadedElements = [...this.attachedElements].filter(
-      (element) => element.srcObject === this.#stream && element.readyState >= element.HAVE_CURRENT_DATA,
-    );
+    const loadedElements = this.#listLoadedElements();
     this.#snapshot = !track && keepsPicture && loadedElements[0] ? captureSnapshot(loadedElements[0]) : null;
-    // An added track restarts a paused element in Firefox, and its picture in Chromium.
-    const canReuseStream =
-      loadedElements.length === this.attachedElements.size - this.#deferredElements.size &&
-      !loadedElements.some(isPauseRequested);
-    if (track && snapshot && canReuseStream) {
+    if (track && snapshot && this.#canReuseStream()) {
       // Firefox renders an added track only if the stream has no other, and the element has loaded a frame.
       this.#stream.removeTrack(snapshot);
       this.#stream.addTrack(track);
@@ -170,9 +164,42 @@ export class Track {
     if (track || this.#snapshot) this.startPlayback();
   }
 
+  /**
+   * Like `setMediaStreamTrack`, for a track that continues the present picture. The elements keep that until its first frame.
+   * @internal
+   * @param {MediaStreamTrack} track
+   */
+  continueWithTrack(track) {
+    const previous = this.#track;
+    if (!previous || previous === track || !this.#canReuseStream()) return this.setMediaStreamTrack(track);
+    this.#track = track;
+    // An empty stream would end the elements. Firefox renders an added track only if it renders no other.
+    const placeholder = track.clone();
+    this.#stream.addTrack(placeholder);
+    this.#stream.removeTrack(previous);
+    this.#stream.addTrack(track);
+    this.#stream.removeTrack(placeholder);
+    placeholder.stop();
+  }
+
   /** @internal */
   startPlayback() {
     for (const element of this.attachedElements) if (!isPauseRequested(element)) this.#playElement(element);
+  }
+
+  #listLoadedElements() {
+    return [...this.attachedElements].filter(
+      (element) => element.srcObject === this.#stream && element.readyState >= element.HAVE_CURRENT_DATA,
+    );
+  }
+
+  /** An added track restarts a paused element in Firefox, and its picture in Chromium. */
+  #canReuseStream() {
+    const loadedElements = this.#listLoadedElements();
+    return (
+      loadedElements.length === this.attachedElements.size - this.#deferredElements.size &&
+      !loadedElements.some(isPauseRequested)
+    );
   }
 
   /** @param {HTMLVideoElement} element */

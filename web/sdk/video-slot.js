@@ -1,11 +1,10 @@
+/** @import { FallbackRecovery } from './fallback-recovery.js' */
 /** @import { KeyframeGate, SlotKeyframe } from './keyframe-gate.js' */
 /** @import { RemoteVideoTrack } from './track.js' */
+/** @import { Picture } from './video-frames.js' */
+import { getTimelineId, RTP_TICKS_PER_MS, subtractTimestamps } from './rtp.js';
+import { closePicture, HAS_MEDIA_GRAPH, readFrames } from './video-frames.js';
 
-/**
- * Firefox connects and disconnects elements on the thread of its media graph, and starts a new element
- * with the oldest frame that this thread has not discarded yet. Chromium orders these steps with the frames.
- */
-const HAS_MEDIA_GRAPH = 'mozPaintedFrames' in (globalThis.HTMLVideoElement?.prototype ?? {});
 /** Ends the wait for the media graph on a track that has no frame. A shorter one would also end it on a busy machine. */
 const MEDIA_GRAPH_TIMEOUT_MS = 2000;
 /**
@@ -21,6 +20,8 @@ const MAX_SLOTS_DELAY_MS = 1000;
 const MAX_MEDIA_DELAY_MS = 1000;
 /** Ends the wait for an element whose load has been cancelled, as by `detach`. */
 const LOAD_START_TIMEOUT_MS = 500;
+/** A decoded frame belongs to the listed SSRC if their timestamps differ by less than this. */
+const MAX_LISTING_LAG_MS = 1000;
 
 /**
  * Resolves when `element` receives the frames of its `srcObject`. Setting that property starts the load only in a later task.
@@ -49,22 +50,12 @@ async function waitForMediaGraph(track) {
 }
 
 /**
- * Resolves when Firefox would start a new element with the latest frame of `track`. One iteration
- * of the media graph takes in that frame, and the next has discarded the frames before it.
- * @param {MediaStreamTrack} track
- */
-async function waitForLatestFrame(track) {
-  await waitForMediaGraph(track);
-  await waitForMediaGraph(track);
-}
-
-/**
  * Reports whether a listed frame is at or after `rtpTimestamp`.
  * @param {RTCRtpSynchronizationSource} frame
  * @param {number} rtpTimestamp
  */
 function hasReachedTimestamp(frame, rtpTimestamp) {
-  return ((frame.rtpTimestamp - rtpTimestamp) | 0) >= 0;
+  return subtractTimestamps(frame.rtpTimestamp, rtpTimestamp) >= 0;
 }
 
 /**
@@ -76,6 +67,16 @@ function hasReachedTimestamp(frame, rtpTimestamp) {
  * @property {SlotKeyframe} [keyframe]
  * @property {number} deadline
  * @property {boolean} isReplaced
+ */
+
+/**
+ * The frames of a slot in one epoch. `startTime` is when their first keyframe entered the gate.
+ * @typedef {{id: number, ssrc: number, startTimestamp: number, startTime: number, hasOutput: boolean}} Timeline
+ */
+
+/**
+ * `time` is when the frame was seen.
+ * @typedef {{timeline: Timeline, rtpTimestamp: number, time: number}} FramePosition
  */
 
 /** One video receiver, which carries different members at different times. */
@@ -106,20 +107,34 @@ export class VideoSlot {
   #staleFrame;
   /** @type {RemoteVideoTrack | undefined} */
   #tile;
+  /** @type {Timeline | undefined} */
+  #timeline;
+  #parity;
 
   /**
    * @param {RTCRtpReceiver} receiver
    * @param {KeyframeGate} gate
    * @param {() => void} handleChange Must disconnect the track from each tile that `pollPlayable` refuses.
+   * @param {{recovery: FallbackRecovery, slotIndex: number}} [parity] For a fallback slot.
    */
-  constructor(receiver, gate, handleChange) {
+  constructor(receiver, gate, handleChange, parity) {
     this.#receiver = receiver;
     this.#handleChange = handleChange;
-    this.isGated = gate.addReceiver(receiver, (keyframe) => this.#handleKeyframe(keyframe));
+    this.#parity = parity;
+    this.isGated = gate.addReceiver(
+      receiver,
+      (keyframe) => this.#handleKeyframe(keyframe),
+      parity && ((frame) => parity.recovery.addFrame(parity.slotIndex, frame)),
+    );
   }
 
   get track() {
     return this.#receiver.track;
+  }
+
+  /** Whether a keyframe has passed the gate, and `pollPlayable` has yet to see its output. */
+  get isAwaitingOutput() {
+    return Boolean(this.#change ?? this.#staleFrame?.keyframe);
   }
 
   /**
@@ -149,8 +164,11 @@ export class VideoSlot {
     this.#keyframeTime = -Infinity;
   }
 
-  /** Reports whether the slot's tile may play the track. It reads the track's latest frame, which no event reports. */
-  pollPlayable() {
+  /**
+   * Reports whether `tile` may play the track. It reads the track's latest frame, which no event reports.
+   * @param {RemoteVideoTrack} tile
+   */
+  pollPlayable(tile) {
     const change = this.#change;
     if (change && !change.isDecoded) {
       // Only the keyframe has a CSRC, and the browser may decode it without outputting it.
@@ -160,7 +178,63 @@ export class VideoSlot {
         void this.#completeChange(change);
     }
     if (this.#staleFrame && !this.#staleFrame.isReplaced) void this.#pollStaleFrame(this.#staleFrame);
-    return !this.#staleFrame && this.#memberId === this.#tile?.memberId;
+    return !this.#staleFrame && tile === this.#tile && this.#memberId === tile.memberId;
+  }
+
+  /**
+   * Returns the track's latest frame, unless it precedes the slot's present epoch.
+   * @returns {FramePosition | undefined}
+   */
+  getLatestPosition() {
+    const timeline = this.#timeline;
+    const latest = this.#getLatestFrame();
+    if (!timeline || latest?.source !== timeline.ssrc) return undefined;
+    return { timeline, rtpTimestamp: latest.rtpTimestamp, time: performance.now() };
+  }
+
+  /**
+   * Passes on each decoded or restored frame of the present epoch, and returns the function that ends this.
+   * @param {(picture: Picture, position: FramePosition) => void} handleFrame It must close the picture.
+   */
+  readFrames(handleFrame) {
+    let isStopped = false;
+    /** @type {(picture: Picture, rtpTimestamp: number) => void} */
+    const passFrame = (picture, rtpTimestamp) => {
+      const timeline = isStopped ? undefined : this.#confirmTimeline(rtpTimestamp);
+      if (timeline) handleFrame(picture, { timeline, rtpTimestamp, time: performance.now() });
+      else closePicture(picture);
+    };
+    const stopReading = readFrames(this.track, (picture, rtpTimestamp) => {
+      if (!isStopped) this.#parity?.recovery.handlePlayedFrame(this.#parity.slotIndex, rtpTimestamp, passFrame);
+      passFrame(picture, rtpTimestamp);
+    });
+    return () => {
+      isStopped = true;
+      stopReading();
+    };
+  }
+
+  /**
+   * Resolves when a new element would start with the track's latest frame. In Firefox one iteration
+   * of the media graph takes in that frame, and the next has discarded the frames before it.
+   */
+  async waitForLatestFrame() {
+    if (!HAS_MEDIA_GRAPH) return;
+    await waitForMediaGraph(this.track);
+    await waitForMediaGraph(this.track);
+  }
+
+  /**
+   * Returns the present timeline, unless the frame may precede it. A decoded frame does not name its SSRC.
+   * @param {number} rtpTimestamp
+   */
+  #confirmTimeline(rtpTimestamp) {
+    const timeline = this.#timeline;
+    if (!timeline || timeline.hasOutput) return timeline;
+    const listed = this.getLatestPosition();
+    const lagTicks = listed ? Math.abs(subtractTimestamps(rtpTimestamp, listed.rtpTimestamp)) : Infinity;
+    timeline.hasOutput = rtpTimestamp === timeline.startTimestamp || lagTicks < MAX_LISTING_LAG_MS * RTP_TICKS_PER_MS;
+    return timeline.hasOutput ? timeline : undefined;
   }
 
   /** The list is newest first, and drops an SSRC after 10 s without a frame. */
@@ -182,7 +256,7 @@ export class VideoSlot {
       : staleFrame.pendingChangeCount <= 0;
     if (!hasNewFrame && performance.now() < staleFrame.deadline) return;
     staleFrame.isReplaced = true;
-    await waitForLatestFrame(this.track);
+    await this.waitForLatestFrame();
     if (this.#staleFrame === staleFrame) this.#staleFrame = undefined;
   }
 
@@ -191,6 +265,10 @@ export class VideoSlot {
     const { memberId, ssrc, rtpTimestamp, isMemberChange } = keyframe;
     this.#keyframeTime = performance.now();
     this.#latestKeyframe = { memberId, time: this.#keyframeTime };
+    if (ssrc !== this.#timeline?.ssrc) {
+      const id = getTimelineId(ssrc);
+      this.#timeline = { id, ssrc, startTimestamp: rtpTimestamp, startTime: this.#keyframeTime, hasOutput: false };
+    }
     if (this.#staleFrame && this.#staleFrame.keyframe?.ssrc !== ssrc) {
       this.#staleFrame.keyframe = keyframe;
       this.#staleFrame.deadline = this.#keyframeTime + KEYFRAME_OUTPUT_TIMEOUT_MS;
@@ -216,7 +294,7 @@ export class VideoSlot {
   /** @param {{memberId: number, isDecoded: boolean}} change */
   async #completeChange(change) {
     change.isDecoded = true;
-    if (HAS_MEDIA_GRAPH) await waitForLatestFrame(this.track);
+    if (HAS_MEDIA_GRAPH) await this.waitForLatestFrame();
     if (this.#change !== change) return;
     this.#change = undefined;
     this.#memberId = change.memberId;

@@ -30,12 +30,21 @@ export class WatchdogWorker {
   #clockOffsetMs = Infinity;
   /** @type {(time: number, ssrc: number, beacon: Beacon) => void} */
   #handleBeacon = () => {};
+  /** @type {(ssrc: number, payload: ArrayBuffer) => void} */
+  #handleParity = () => {};
+  #isRefused = false;
 
   constructor() {
     this.started = startWorker(WORKER_SOURCE).then((worker) => {
       this.#worker = worker;
+      this.#isRefused = !worker;
       if (worker) worker.onmessage = ({ data }) => this.#handleMessage(data);
     });
+  }
+
+  /** Before `started`, it assumes that the page allows the worker. */
+  get canReadBeacons() {
+    return !this.#isRefused && Boolean(globalThis.RTCRtpScriptTransform);
   }
 
   /**
@@ -43,10 +52,12 @@ export class WatchdogWorker {
    * Call it after `started`, and from the receiver's `track` event: Chromium ignores a later transform.
    * @param {RTCRtpReceiver} receiver
    * @param {(time: number, ssrc: number, beacon: Beacon) => void} handleBeacon
+   * @param {(ssrc: number, payload: ArrayBuffer) => void} handleParity Gets the other payloads of the receiver.
    */
-  readBeacons(receiver, handleBeacon) {
-    if (!this.#worker || !globalThis.RTCRtpScriptTransform) return false;
+  readBeacons(receiver, handleBeacon, handleParity) {
+    if (!this.#worker || !this.canReadBeacons) return false;
     this.#handleBeacon = handleBeacon;
+    this.#handleParity = handleParity;
     receiver.transform = new RTCRtpScriptTransform(this.#worker, { readerId: ++this.#readerId });
     return true;
   }
@@ -79,6 +90,7 @@ export class WatchdogWorker {
     } else if (message.readerId === this.#readerId) {
       const beacon = parseBeacon(message.payload);
       if (beacon) this.#handleBeacon(time, message.ssrc, beacon);
+      else this.#handleParity(message.ssrc, message.payload);
     }
   }
 }

@@ -15,6 +15,7 @@ const MAX_BACKOFF_SHIFT = 3;
 const BACKOFF_RESET_MS = 10_000;
 const MAX_RETRY_DELAY_MS = 10_000;
 const MAX_CLOCK_DRIFT_MS = 0.05;
+const DOWNLINK_STALL_TIMEOUT_MS = 600;
 
 /**
  * @typedef {object} WatchdogOutput
@@ -150,6 +151,14 @@ export class Watchdog {
       const postponedTime = Math.min(now + RESTART_TIMEOUT_MS, this.#offerTime + MAX_RETRY_DELAY_MS);
       this.#retryTime = Math.max(this.#retryTime, postponedTime);
     }
+  }
+
+  /**
+   * Reports whether the node's packets, and so its requests for repairs, are missing or far too late.
+   * @param {number} now
+   */
+  isDownlinkStalled(now) {
+    return this.#lastBeacon.ssrc !== 0 && now - this.#lastBeacon.time > DOWNLINK_STALL_TIMEOUT_MS;
   }
 
   /**

@@ -7,7 +7,14 @@ import { Link } from '../harness/link.js';
 import { installProbe } from '../harness/probe.js';
 import { REPOSITORY_DIRECTORY } from '../harness/process.js';
 
-/** @typedef {{scope: Scope, server: Server, seed: number, codec: string}} Run */
+/** @typedef {{scope: Scope, server: Server, seed: number, codec: string, omitsFallback?: boolean}} Run */
+
+/** Runs in the page: joins as a client that has no fallback stream. */
+function omitFallback() {
+  const { stringify } = JSON;
+  JSON.stringify = (/** @type {unknown} */ value) =>
+    stringify(value, (key, field) => (key === 'acceptsFallback' || key === 'acceptsParity' ? undefined : field));
+}
 
 /**
  * Opens the benchmark's page behind a link of scenarios/peak.yaml, which carries its media and its signalling.
@@ -16,7 +23,8 @@ import { REPOSITORY_DIRECTORY } from '../harness/process.js';
  * @param {string} identity The link's profile and the index of its draw, as in "weak-1".
  * @param {{cameraHeight: number, tileHeight: number}} sizes 0 sends nothing, or shows nothing.
  */
-export async function openParticipant({ scope, server, seed, codec }, browser, identity, { cameraHeight, tileHeight }) {
+export async function openParticipant(run, browser, identity, { cameraHeight, tileHeight }) {
+  const { scope, server, seed, codec, omitsFallback } = run;
   const [profile, index] = identity.split('-');
   const page = await (await browser.createBrowserContext()).newPage();
   page.on('pageerror', (error) => console.log(`${identity}: ${error}`));
@@ -26,6 +34,7 @@ export async function openParticipant({ scope, server, seed, codec }, browser, i
   const link = await Link.start(scope, server.mediaAddresses, { scenario, seed, profile, index: Number(index) });
   const { addresses } = link;
   await page.evaluateOnNewDocument(installProbe, { camera: FULL_CAMERA, addresses, signallingDelayMs: 0 });
+  if (omitsFallback) await page.evaluateOnNewDocument(omitFallback);
   await page.goto(server.pageUrl);
   await page.mouse.click(1, 1); // Permits audio playback.
   /** @type {import('puppeteer-core').JSHandle<typeof import('./page/main.js')>} */

@@ -1,4 +1,4 @@
-// Measures what real browsers display and play. docs/testing.md describes the modes.
+// Measures what real browsers display and play. docs/browsers.md describes the modes.
 
 /** @import { Browser } from 'puppeteer-core' */
 /** @import { ShownFrame } from './page/main.js' */
@@ -30,6 +30,7 @@ const {
     seconds: { type: 'string', default: '90' },
     codec: { type: 'string', default: 'vp8' },
     firefox: { type: 'boolean', default: false },
+    'without-fallback': { type: 'boolean', default: false },
     'grid-link': { type: 'string', default: 'good' },
     'observed-tiles': { type: 'string', default: '16' },
     steadycall: { type: 'string' },
@@ -173,7 +174,7 @@ test(`the ${mode} benchmark`, async (context) => {
       const server = await (flags.livekit
         ? startLiveKit(scope, flags.livekit, flags['livekit-client'], !flags['livekit-defaults'])
         : startSteadycall(scope, flags.steadycall));
-      await measure({ scope, server, seed, codec: flags.codec }, chromium);
+      await measure({ scope, server, seed, codec: flags.codec, omitsFallback: flags['without-fallback'] }, chromium);
     });
   }
   if (mode === 'call' && seeds.length > 1) printTiles(tilesByPath);

@@ -13,6 +13,7 @@
  * @property {WebSocket[]} sockets
  * @property {number[]} rejoinTimes When each rejoin request was sent.
  * @property {number[]} audioTimes When the playout of any audio slot was seen to advance.
+ * @property {{memberId: number, source: string, slot: number, fallbackSlot?: number}[]} tiles The latest Slots message.
  * @property {any} room The meeting page's Room.
  * @property {{time: number, name: string, detail: string}[]} events The room's events.
  * @property {Record<string, Frame[]>} frames The presented frames of each remote tile, by "identity/source".
@@ -32,6 +33,7 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
       connections: [],
       sockets: [],
       rejoinTimes: [],
+      tiles: [],
       audioTimes: [],
       events: [],
       frames: {},
@@ -64,7 +66,10 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
         if (!event.isTrusted) return;
         event.stopImmediatePropagation();
         const data = typeof event.data === 'string' ? rewriteAddresses(event.data) : event.data;
-        runAfterDelay(() => this.dispatchEvent(new MessageEvent('message', { data })));
+        runAfterDelay(() => {
+          if (String(data).startsWith('{"slots"')) probe.tiles = JSON.parse(data).slots.tiles ?? [];
+          this.dispatchEvent(new MessageEvent('message', { data }));
+        });
       });
     }
 
@@ -108,13 +113,28 @@ export async function recordRoomEvents() {
 
 /** Records every frame that a remote tile presents, and the first playout of each audio SSRC. */
 export function recordPlayback() {
-  const getReceivers = () =>
+  const [FIRST_AUDIO_SLOT_MID, FIRST_VIDEO_SLOT_MID] = [3, 6];
+  const getTransceivers = () =>
     probe.connections.flatMap((connection) =>
-      connection.signalingState === 'closed' ? [] : connection.getReceivers(),
+      connection.signalingState === 'closed' ? [] : connection.getTransceivers(),
     );
-  // The last receiver of a connection is the beacon's.
-  /** @type {(receiver: RTCRtpReceiver, index: number, receivers: RTCRtpReceiver[]) => boolean} */
-  const isAudioSlot = ({ track }, index, receivers) => track.kind === 'audio' && index < receivers.length - 1;
+  /** @param {RTCRtpTransceiver} transceiver */
+  const isAudioSlot = ({ mid }) => Number(mid) >= FIRST_AUDIO_SLOT_MID && Number(mid) < FIRST_VIDEO_SLOT_MID;
+  /**
+   * Returns the slot that an element plays, or the slots that its track merges. A snapshot has none.
+   * @param {HTMLVideoElement} video
+   */
+  const listSourceSlots = (video) => {
+    const track = /** @type {MediaStream | null} */ (video.srcObject)?.getVideoTracks()[0];
+    const direct = getTransceivers().filter(({ receiver }) => receiver.track === track);
+    if (!track || direct.length > 0) return direct;
+    const tile = probe.tiles.find(
+      ({ memberId, source }) =>
+        probe.room.remoteParticipants.get(memberId)?.videoTracks.get(source)?.mediaStreamTrack === track,
+    );
+    const slots = tile ? [tile.slot, tile.fallbackSlot] : [];
+    return getTransceivers().filter(({ mid }) => slots.includes(Number(mid) - FIRST_VIDEO_SLOT_MID));
+  };
   const observedVideos = new WeakSet();
   let previousTimestamps = '';
 
@@ -124,17 +144,15 @@ export function recordPlayback() {
    */
   const recordFrames = (video, frames) =>
     video.requestVideoFrameCallback((_, { height }) => {
-      const track = /** @type {MediaStream | null} */ (video.srcObject)?.getVideoTracks()[0];
-      const receiver = getReceivers().find((candidate) => candidate.track === track);
-      if (receiver)
-        frames.push({ time: Date.now(), height, ssrc: receiver.getSynchronizationSources()[0]?.source ?? 0 });
+      const ssrcs = listSourceSlots(video).map(({ receiver }) => receiver.getSynchronizationSources()[0]?.source ?? 0);
+      if (ssrcs.length > 0) frames.push({ time: Date.now(), height, ssrc: Math.max(...ssrcs) });
       recordFrames(video, frames);
     });
 
   setInterval(() => {
-    const audioSources = getReceivers()
+    const audioSources = getTransceivers()
       .filter(isAudioSlot)
-      .flatMap((receiver) => receiver.getSynchronizationSources());
+      .flatMap(({ receiver }) => receiver.getSynchronizationSources());
     for (const { source } of audioSources) probe.firstAudioTimes[source] ??= Date.now();
     const timestamps = audioSources.map(({ rtpTimestamp }) => rtpTimestamp).join();
     if (timestamps !== previousTimestamps) probe.audioTimes.push(Date.now());
