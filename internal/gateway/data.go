@@ -15,7 +15,7 @@ const (
 	// drainTimeout is how long a client may take to read one batch. It exceeds the silence after which a client
 	// reconnects by itself. One that has stopped reading is disconnected while its messages are still in the room's log.
 	drainTimeout = 5 * time.Second
-	// maxQueuedDataBytes applies to an owner that predates wire.DataReceipt, and may send a whole log at once.
+	// maxQueuedDataBytes bounds a queue that successive owners have filled, each with a window of its own.
 	maxQueuedDataBytes = 8 << 20
 	// A receipt is sent when a window has been used by 1/receiptsPerWindow.
 	receiptsPerWindow = 4

@@ -51,6 +51,8 @@ type Gateway struct {
 	fragments   fragmentCache
 	// queuedReads has an entry for each room whose roster is being read, with the requests that wait for the next read.
 	queuedReads map[string][]rosterCallback
+	// allocationTime is that of the latest allocateDataBudget.
+	allocationTime eventloop.Time
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
 	unlinked  []string
 	dialCount int
@@ -106,7 +108,7 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		if envelope.Delivery.IsCapacityRefusal {
 			g.errorCounts[protocol.ErrorNoCapacity]++
 		}
-		if link := g.links.Get(address); link != nil && envelope.Delivery.Cursor.DataIndex != 0 {
+		if link := g.links.Get(address); link != nil && envelope.Delivery.IsData() {
 			link.countDelivery(envelope.Delivery)
 		}
 		for _, id := range envelope.Delivery.AttachmentIDs {

@@ -64,6 +64,7 @@ type nodeLink struct {
 	// receipt collects what the next DataReceipt reports.
 	receipt      wire.DataReceipt
 	isReceiptDue bool
+	dataDemand   wire.DataDemand
 }
 
 func (g *Gateway) openLink(address string) *nodeLink {
@@ -104,6 +105,7 @@ func (g *Gateway) checkLinks() {
 	g.openWaitingLinks()
 	g.checkIsolation()
 	g.sendAlerts()
+	g.allocateDataBudget()
 	g.advanceRestoration()
 	g.checkAwaitedRooms()
 	for _, link := range g.linkList {
@@ -152,6 +154,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
 	l.handleRoomVersions(reply.RoomVersions)
+	l.dataDemand = reply.DataDemand
 	l.scheduleSlot(reply)
 	l.handleStoreStatus(reply)
 	hasBeenReset := l.hasBeenReset

@@ -61,11 +61,14 @@ func validateJoin(join *protocol.Join) *protocol.Error {
 }
 
 func validateData(data *protocol.Data) *protocol.Error {
-	if data.Sequence == 0 {
+	maxTextBytes := protocol.MaxDataBytes
+	if data.IsUnreliable {
+		maxTextBytes = protocol.MaxUnreliableDataBytes
+	} else if data.Sequence == 0 {
 		return newBadRequest("data.sequence is 0, expected a count from 1")
 	}
 	return cmp.Or(
-		checkSize("data.text", len(data.Text), protocol.MaxDataBytes, "bytes"),
+		checkSize("data.text", len(data.Text), maxTextBytes, "bytes"),
 		checkSize("data.topic", len(data.Topic), protocol.MaxNameBytes, "bytes"),
 		checkSize("data.to", len(data.To), protocol.MaxRecipientCount, "members"))
 }

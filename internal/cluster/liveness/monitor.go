@@ -52,6 +52,8 @@ type Peer struct {
 	Interval time.Duration
 	// LinkID is sent in each heartbeat; the caller may change it.
 	LinkID uint64
+	// DataShare is sent in each heartbeat; the caller may change it.
+	DataShare wire.DataShare
 	// KnownGateways and LostNodes are sent in each heartbeat; the caller may change them.
 	KnownGateways, LostNodes []string
 	// Incarnation and Load are from the latest reply, whose heartbeat was sent at
@@ -177,7 +179,7 @@ func (p *Peer) SendHeartbeat() {
 	}
 	p.unanswered = append(p.unanswered, sent)
 	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{
-		SendTime: p.sendTime, LinkID: p.LinkID, IsSaturated: p.monitor.IsSaturated, GatewayDigest: p.Gateways.Digest,
+		SendTime: p.sendTime, LinkID: p.LinkID, DataShare: p.DataShare, IsSaturated: p.monitor.IsSaturated, GatewayDigest: p.Gateways.Digest,
 		KnownGateways: p.KnownGateways, LostNodes: p.LostNodes, ExitIncarnation: p.monitor.exitIncarnation,
 	}})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // maxBatchSize leaves a log key and a member key for each change, one operation for the header and one for pruning.
-const maxBatchSize = (store.MaxOperations - 2) / 2
+const maxBatchSize = (store.MaxOperations - 2 - MaxMessageOperations) / 2
 
 // batch is one transaction and its effect.
 type batch struct {
@@ -17,6 +17,7 @@ type batch struct {
 	header         Header
 	changes        []Change
 	expiredVersion uint64
+	messages       *MessageWrite
 	// removals are the first of the staged ones, and expiredRemovals are deleted.
 	removals, expiredRemovals []Removal
 }
@@ -35,6 +36,7 @@ func (w *Writer) buildBatch() *batch {
 		changeCount--
 	}
 	built.changes = slices.Clone(changes[:changeCount])
+	w.addMessageWrite(built)
 	built.header, w.isHeaderStaged = w.buildHeader(built.changes), len(built.removals) < len(w.stagedRemovals)
 	room := w.header.Room
 	operations := []store.Operation{built.header.newPut()}
@@ -58,6 +60,9 @@ func (w *Writer) buildBatch() *batch {
 	if len(expired) > 0 {
 		built.expiredVersion = expired[len(expired)-1].Version
 		operations = append(operations, store.Operation{Kind: store.Delete, Key: getLogPrefix(room), End: getLogKey(room, built.expiredVersion+1)})
+	}
+	if built.messages != nil {
+		operations = append(operations, built.messages.Operations...)
 	}
 	built.transaction = store.Transaction{If: newHeaderCondition(w.header), Then: operations, Else: []store.Operation{newHeaderGet(room)}}
 	return built

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -31,15 +32,11 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 		claimed.Standby = header.SecondStandby
 	}
 	claimed.addReplacedHolders(header)
-	if header.MemberCount == 0 {
-		claimed.EarlierHolders, claimed.SilentHolders = nil, nil
-	} else if owner.Epoch > header.LastEpoch {
-		// An owner without an earlier grant has no data log.
-		claimed.setEarlierHolders(append(header.ListHolders(), header.EarlierHolders...))
-	}
+	claimed.Messages.IsTracked = header.Messages.IsTracked || header.MemberCount == 0
 	claimed.LogTime = cmp.Or(header.getLogTime(), loop.GetWallTime())
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	claimed.encode()
+	var messagePage []store.Entry
 	roomLoader := newLoader(loop, target, claimed, nil)
 	roomLoader.done = func(stored Copy, err error) {
 		if err != nil {
@@ -47,7 +44,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 			return
 		}
 		writer := newWriter(loop, target, stored)
-		writer.LoadedBatchSize = roomLoader.lastBatchSize
+		writer.LoadedBatchSize, writer.FirstMessagePage = roomLoader.lastBatchSize, messagePage
 		done(writer, nil)
 	}
 	roomLoader.isExclusive = true
@@ -59,6 +56,8 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	} else {
 		transaction.Then = append(transaction.Then, roomLoader.newOperations()...)
 	}
+	rosterCount := len(transaction.Then)
+	transaction.Then = append(transaction.Then, claimed.newFirstMessageReads()...)
 	target.Execute(transaction, func(result store.Result, err error) {
 		switch {
 		case err != nil:
@@ -69,7 +68,8 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 			removals, removalsErr := parseRemovals(result.Entries[1])
 			roomLoader.done(Copy{Header: claimed, Removals: removals}, removalsErr)
 		default:
-			roomLoader.handlePage(result.Entries[1:])
+			messagePage = slices.Concat(result.Entries[rosterCount:]...)
+			roomLoader.handlePage(result.Entries[1:rosterCount])
 		}
 	})
 }

@@ -2,29 +2,69 @@ package roster
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
 )
 
-const messageSegment = "messages/"
+const (
+	messageSegment = "messages/"
+	// MaxMessageOperations is the part of each roster transaction that is reserved for a MessageWrite.
+	MaxMessageOperations = 3
+	// MessagePageBytes of entries take about 4 ms to decode. Larger pages load a log sooner, and delay the loop's
+	// other work.
+	MessagePageBytes = 256 << 10
+)
 
-// StoredMessage is a data message that an owner has written to the store, because it had no standby.
+// StoredMessage is a data message with its set of possible recipients.
 type StoredMessage struct {
 	Data protocol.Data `json:"data"`
-	// LastMemberID is the highest of the members that had joined before the message.
+	// LastMemberID is at least the ID of each member that joined before the message, and below all later ones.
 	LastMemberID protocol.MemberID `json:"lastMember"`
 }
 
-func getMessagePrefix(room string) string { return schema.GetRosterPrefix(room) + messageSegment }
-
-func getMessageKey(room string, epoch profile.Epoch, index uint64) string {
-	return fmt.Sprintf("%s%08x/%016x", getMessagePrefix(room), epoch, index)
+// MessagePosition is a header's record of the room's data log.
+type MessagePosition struct {
+	// IsTracked is false in a header from before the store ordered messages. Any message may be missing then.
+	IsTracked bool `json:"tracked,omitzero"`
+	// LastIndex is that of the latest committed message, or 0.
+	LastIndex uint64 `json:"last,omitzero"`
+	// StartOffset and EndOffset delimit the stored entries. An entry's offset is the total size of all before it.
+	StartOffset uint64 `json:"start,omitzero"`
+	EndOffset   uint64 `json:"end,omitzero"`
 }
+
+// MayHaveMessages reports whether the room may ever have delivered a message.
+func (p MessagePosition) MayHaveMessages() bool { return !p.IsTracked || p.LastIndex != 0 }
+
+// MessageWrite is the data log's part of a roster transaction.
+type MessageWrite struct {
+	Position MessagePosition
+	// Operations has at most MaxMessageOperations.
+	Operations []store.Operation
+}
+
+// MessageSource adds data messages to the transactions of a Writer.
+type MessageSource interface {
+	// TakeMessageWrite is called once for each transaction, and may return nil.
+	TakeMessageWrite() *MessageWrite
+	// HandleMessageCommit reports the commit of the latest MessageWrite, before Writer.HandleCommit.
+	HandleMessageCommit()
+}
+
+// GetMessagePrefix returns the prefix of a room's message keys. Those of earlier releases sort first, then the
+// entries, and then the summary.
+func GetMessagePrefix(room string) string { return schema.GetRosterPrefix(room) + messageSegment }
+
+// GetMessageEntryKey returns the key of the entry at offset.
+func GetMessageEntryKey(room string, offset uint64) string {
+	return fmt.Sprintf("%sentries/%016x", GetMessagePrefix(room), offset)
+}
+
+// GetMessageSummaryKey returns the key of the summary of a room's expired messages.
+func GetMessageSummaryKey(room string) string { return GetMessagePrefix(room) + "summary" }
 
 // IsMessageKey reports whether key holds data messages.
 func IsMessageKey(key string) bool {
@@ -33,32 +73,46 @@ func IsMessageKey(key string) bool {
 	return isRosterKey && strings.HasPrefix(rest, messageSegment)
 }
 
-// PutMessages stores messages of the owner under epoch, and deletes that owner's up to expiredIndex. It writes nothing to a deleted room.
-func PutMessages(target store.Store, room string, epoch profile.Epoch, messages []StoredMessage, expiredIndex uint64, done func(error)) {
-	target.Execute(store.Transaction{
-		If: []store.Condition{{Key: schema.GetHeaderKey(room)}},
-		Else: []store.Operation{
-			{Kind: store.Delete, Key: getMessageKey(room, epoch, 0), End: getMessageKey(room, epoch, expiredIndex+1)},
-			schema.NewPut(getMessageKey(room, epoch, messages[len(messages)-1].Data.Index), messages),
-		},
-	}, func(_ store.Result, err error) { done(err) })
+// NewMessagePageRead returns the read of the page of entries that starts at offset.
+func NewMessagePageRead(room string, offset uint64) store.Operation {
+	start, end := GetMessageEntryKey(room, offset), GetMessageEntryKey(room, offset+MessagePageBytes)
+	return store.Operation{Kind: store.Get, Key: start, End: end}
 }
 
-// ReadMessages returns the messages that the owner under epoch has stored, in index order.
-func ReadMessages(source store.Store, room string, epoch profile.Epoch, done func([]StoredMessage, error)) {
-	read := store.Operation{Kind: store.Get, Key: getMessageKey(room, epoch, 0), End: getMessageKey(room, epoch+1, 0)}
-	source.Execute(store.Transaction{Then: []store.Operation{read}}, func(result store.Result, err error) {
+// newFirstMessageReads returns the reads of Writer.FirstMessagePage.
+func (h Header) newFirstMessageReads() []store.Operation {
+	if !h.Messages.MayHaveMessages() {
+		return nil
+	}
+	page := NewMessagePageRead(h.Room, h.Messages.StartOffset)
+	if !h.Messages.IsTracked {
+		page.Key = GetMessagePrefix(h.Room)
+	}
+	return []store.Operation{{Kind: store.Get, Key: GetMessageSummaryKey(h.Room)}, page}
+}
+
+// addMessageWrite runs before the batch's header is built.
+func (w *Writer) addMessageWrite(built *batch) {
+	if w.Messages == nil {
+		return
+	}
+	if built.messages = w.Messages.TakeMessageWrite(); built.messages != nil {
+		w.stagedHeader.Messages = built.messages.Position
+	}
+}
+
+// ReadAsOwner runs read, and fails unless the room's header still names this owner. It then stages a write, which
+// ends this Writer or reports the loss of the store.
+func (w *Writer) ReadAsOwner(read store.Operation, done func([]store.Entry, error)) {
+	transaction := store.Transaction{Then: []store.Operation{newHeaderGet(w.header.Room), read}}
+	w.store.Execute(transaction, func(result store.Result, err error) {
 		if err != nil {
 			done(nil, err)
-			return
+		} else if header, err := parseHeader(result.Entries[0]); err != nil || header.Owner != w.header.Owner {
+			w.StageHeader()
+			done(nil, ErrConflict)
+		} else {
+			done(result.Entries[1], nil)
 		}
-		chunks, err := schema.DecodeAll[[]StoredMessage](result.Entries[0])
-		done(slices.Concat(chunks...), err)
 	})
-}
-
-// DeleteMessages deletes the messages of the owners before epoch, and those of its own owner up to index.
-func DeleteMessages(target store.Store, room string, epoch profile.Epoch, index uint64, done func(error)) {
-	deletion := store.Operation{Kind: store.Delete, Key: getMessagePrefix(room), End: getMessageKey(room, epoch, index+1)}
-	target.Execute(store.Transaction{Then: []store.Operation{deletion}}, func(_ store.Result, err error) { done(err) })
 }

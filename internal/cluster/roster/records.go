@@ -58,14 +58,8 @@ type Header struct {
 	// owner sends none. The log keeps it and the later ones, whatever their age.
 	UnreportedVersion uint64 `json:"unreportedVersion,omitzero"`
 	// LostVersions is the latest range that the room has skipped, because a history that the store lacks may have used it.
-	LostVersions VersionRange `json:"lostVersions,omitzero"`
-	// FencedSerial is the owner's serial at its latest write that let it deliver data messages without a standby.
-	// A standby that has not received this serial may lack messages that were echoed.
-	FencedSerial uint64 `json:"fencedSerial,omitzero"`
-	// EarlierHolders are the grants whose data log the owner awaits, the latest first. It delivers no message until it has cleared them.
-	EarlierHolders []Grant `json:"earlierHolders,omitempty"`
-	// SilentHolders is nil unless that wait has ended without an answer from some grant. An older program drops it.
-	SilentHolders *SilentHolders `json:"silentHolders,omitempty"`
+	LostVersions VersionRange    `json:"lostVersions,omitzero"`
+	Messages     MessagePosition `json:"messages,omitzero"`
 	// Rivals is nil unless a partition prevents the confirmation of a removal, mute or end. An older program drops it.
 	Rivals *Rivals `json:"rivals,omitempty"`
 	// FailedStandbys is from the latest replacement of one, or nil. The next owner may have to count them as Rivals.
@@ -79,22 +73,6 @@ type Header struct {
 	Encoded string `json:"-"`
 	// Floors is set only by ReadHeader.
 	Floors Floors `json:"-"`
-}
-
-// SilentHolders are earlier holders of a room that may still echo data messages beyond a partition.
-type SilentHolders struct {
-	Grants []Grant `json:"grants"`
-	// Version is that of the roster at the first end of a wait for them. A member with a higher ID has had no DataGap for that.
-	Version uint64 `json:"version"`
-	// MayHaveGateway means that a gateway was lost, or may have reached one of them, at the end of such a wait.
-	MayHaveGateway bool `json:"mayHaveGateway,omitzero"`
-}
-
-// maxEarlierHolders covers the holders of three successive owners.
-const maxEarlierHolders = 9
-
-func (h *Header) setEarlierHolders(grants []Grant) {
-	h.EarlierHolders = grants[:min(len(grants), maxEarlierHolders)]
 }
 
 // IsStored reports whether the header was read from the store or written to it.

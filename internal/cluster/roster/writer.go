@@ -2,7 +2,6 @@ package roster
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -34,6 +33,9 @@ type Writer struct {
 	GetExpiryClock func() eventloop.Time
 	// LoadedBatchSize is the number of changes in the last transaction that extended the log before the claim.
 	LoadedBatchSize int
+	// FirstMessagePage is what the claim has read of the data log. Messages may be nil.
+	FirstMessagePage []store.Entry
+	Messages         MessageSource
 
 	loop  *eventloop.Loop
 	store store.Store
@@ -113,28 +115,6 @@ func (w *Writer) StageRelease() {
 func (w *Writer) StageHeader() {
 	w.isHeaderStaged = true
 	w.scheduleBatch()
-}
-
-// StageFencedSerial stages a write that sets Header.FencedSerial to serial, and clears Header.EarlierHolders.
-func (w *Writer) StageFencedSerial(serial uint64) {
-	w.stagedHeader.FencedSerial = serial
-	w.StageEarlierHolders(nil)
-}
-
-// StageSilentHolders stages a write that sets Header.SilentHolders to a copy of holders with its last maxEarlierHolders grants, or to nil if it has none.
-func (w *Writer) StageSilentHolders(holders SilentHolders) {
-	w.stagedHeader.SilentHolders = nil
-	if count := len(holders.Grants); count > 0 {
-		holders.Grants = slices.Clone(holders.Grants[max(0, count-maxEarlierHolders):])
-		w.stagedHeader.SilentHolders = &holders
-	}
-	w.StageHeader()
-}
-
-// StageEarlierHolders stages a write that sets Header.EarlierHolders to grants.
-func (w *Writer) StageEarlierHolders(grants []Grant) {
-	w.stagedHeader.setEarlierHolders(grants)
-	w.StageHeader()
 }
 
 // RunAfterCommit calls callback once everything staged so far is committed; at once if it is.
@@ -245,6 +225,9 @@ func (w *Writer) commitBatch() {
 	}
 	w.Committed.pruneLog(committed.expiredVersion)
 	w.Staged.pruneLog(committed.expiredVersion)
+	if committed.messages != nil {
+		w.Messages.HandleMessageCommit()
+	}
 	if len(committed.changes) > 0 {
 		w.HandleCommit(committed.changes)
 	}

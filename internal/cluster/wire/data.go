@@ -1,5 +1,12 @@
 package wire
 
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/media/profile"
+)
+
 // The windows of the data messages from a node to a gateway. A node sends no further one while a window is
 // full. Larger windows serve a longer round trip, and cost the gateway's memory and the delay of heartbeats.
 const (
@@ -11,7 +18,10 @@ const (
 	recipientCost = 64
 )
 
-// GetCost returns the part of LinkDataWindow that a Delivery with a Cursor.DataIndex takes.
+// IsData reports whether the windows apply to d.
+func (d *Delivery) IsData() bool { return d.Cursor.DataIndex != 0 || d.IsUnreliable }
+
+// GetCost returns the part of LinkDataWindow that d takes if it IsData.
 func (d *Delivery) GetCost() int { return len(d.Payload) + recipientCost*len(d.AttachmentIDs) }
 
 // DataReceipt reopens a node's windows. Its counts are the increase since the gateway's previous one.
@@ -25,3 +35,51 @@ type WrittenData struct {
 	AttachmentID uint64
 	ByteCount    int
 }
+
+// DataStatus lets a standby continue the retention of a room's messages. Its times are on the data log's own clock.
+type DataStatus struct {
+	Clock time.Duration
+	// RetentionEndTime is until when no message expires by age, because of a replay.
+	RetentionEndTime time.Duration
+	// PrunedIndex is the last message that has left the store.
+	PrunedIndex uint64
+}
+
+// Payload is a message that a stored entry may reference. Epoch is that of the owner that accepted it.
+type Payload struct {
+	Epoch   profile.Epoch
+	Message roster.StoredMessage
+}
+
+// PayloadRange names the messages from FirstIndex to LastIndex that the owner under Epoch has accepted.
+type PayloadRange struct {
+	Epoch                 profile.Epoch
+	FirstIndex, LastIndex uint64
+}
+
+// PayloadMessage moves payloads between nodes. It is a Copy, a Request, or the answer to one.
+type PayloadMessage struct {
+	Room string
+	// Incarnation is that of the sender.
+	Incarnation uint64
+	// ID is chosen by the sender of a Copy or Request, and repeated in the answer.
+	ID uint64
+	// Copy asks a standby to keep payloads. It answers with IsAck.
+	Copy  []Payload
+	IsAck bool
+	// Request asks any node for payloads. It answers with IsReply, and with an empty Reply if it lacks the first of
+	// each range.
+	Request []PayloadRange
+	IsReply bool
+	Reply   []Payload
+}
+
+// DataDemand is what a node has recently asked of the store, in fractions of the cluster's budget for data messages.
+type DataDemand struct {
+	Entries, Bytes float64
+	// Joins counts the transactions with roster changes, in the unit of Entries.
+	Joins float64
+}
+
+// DataShare is the fractions of that budget which a node may use.
+type DataShare struct{ Entries, Bytes float64 }

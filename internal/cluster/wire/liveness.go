@@ -24,6 +24,8 @@ type Heartbeat struct {
 	LostNodes []string
 	// ExitIncarnation is that of a node that has drained and is about to exit, and otherwise 0.
 	ExitIncarnation uint64
+	// DataShare is set by a gateway.
+	DataShare DataShare
 }
 
 // GatewayList has the addresses of the gateways that are connected to a node, and a digest of them.
@@ -46,6 +48,8 @@ type HeartbeatReply struct {
 	Store     StoreStatus
 	// RoomVersions is set for a gateway.
 	RoomVersions RoomVersions
+	// DataDemand is set for a gateway.
+	DataDemand DataDemand
 	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
 	HasUnwrittenCopies bool
 	// Gateways is set if the Heartbeat has another digest.

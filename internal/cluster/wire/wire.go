@@ -50,8 +50,7 @@ type Envelope struct {
 	// StrayAudio goes from a standby to the owner.
 	StrayAudio *mediaplane.StrayAudio
 
-	HistoryRequest *HistoryRequest
-	HistoryReply   *HistoryReply
+	Payloads *PayloadMessage
 
 	AdminRequest *AdminRequest
 	AdminReply   *AdminReply

@@ -30,7 +30,7 @@ func (a *attachment) handleRequest(request *wire.Request) {
 		a.cancelJoin()
 	case a.member == nil:
 	// A client repeats its unacknowledged data after each resume. A charge for that would leave it less than its rate.
-	case data != nil && data.Sequence <= a.member.state.DataSequence, a.chargeUnits(a.member.state.Record.Identity, request.Units):
+	case data != nil && !bool(data.IsUnreliable) && data.Sequence <= a.member.getAcceptedSequence(), a.chargeUnits(a.member.state.Record.Identity, request.Units):
 		a.member.handleRequest(&request.Message)
 	}
 }

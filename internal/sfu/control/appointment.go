@@ -159,10 +159,7 @@ func (r *room) installStandbys() {
 		// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
 		r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))
 		if link.hasFailed() {
-			r.data.replacedStandbys = append(r.data.replacedStandbys, link)
-		} else {
-			// It may have taken over before it hears of its release.
-			r.fenceOutsiders()
+			r.replacedStandbys = append(r.replacedStandbys, link)
 		}
 		link.release()
 	}
@@ -177,7 +174,7 @@ func (r *room) installStandbys() {
 func (r *room) adoptStandby(standby wire.Standby) {
 	link := r.newStandbyLink(standby)
 	// Sequence 1 would open the grant again if it has been closed.
-	link.sequence, link.data.isAdopted = 1, true
+	link.sequence, link.isAdopted = 1, true
 	link.peer = r.node.monitor.Watch(link.Address, standbyHeartbeatInterval, 0)
 	r.standbys = append(r.standbys, link)
 }

@@ -64,9 +64,6 @@ func (r *room) handleAttach(a *attachment) {
 		return
 	}
 	if id == 0 {
-		if r.deferJoinForInheritance(a) {
-			return
-		}
 		if !r.admitJoin(a) {
 			return
 		}

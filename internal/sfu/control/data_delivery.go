@@ -2,11 +2,16 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/protocol"
 )
+
+// maxStepsPerCall bounds the reads of the log in one callback, to about 2 ms.
+const maxStepsPerCall = 4096
 
 // attachmentData is one client's position in its room's data log. Each client reads the log at its own pace.
 type attachmentData struct {
@@ -14,18 +19,16 @@ type attachmentData struct {
 	startIndex, sentIndex uint64
 	// unconfirmedBytes have been sent to the gateway, which has not reported them as written to the client.
 	unconfirmedBytes int
-	// unknownIndex is the index with which the client attached if the log lacks it, until resolveUnknownIndex, and otherwise 0.
-	unknownIndex uint64
-	isWaiting    bool
+	// isStarted means that the log is loaded, and that the positions are in it.
+	isStarted, isWaiting bool
 }
 
 // gatewayData paces the data messages to one gateway, over all rooms.
 type gatewayData struct {
-	// sendsReceipts is false for a gateway that predates DataReceipt. No window applies to it.
-	sendsReceipts   bool
 	unconfirmedCost int
 	ramp            dataRamp
-	isRampAwaited   bool
+	// isResumeScheduled means that a timer will call sendWaitingData.
+	isResumeScheduled bool
 	// waiting holds the attachments that may have a message to receive, in the order of their turns.
 	waiting []*attachment
 	// exitChecks holds, by the address of a node, this gateway's verdicts on it.
@@ -34,65 +37,36 @@ type gatewayData struct {
 
 // startData sets the positions from which the member's new attachment sends and receives.
 func (m *member) startData() {
-	r, a := m.room, m.attachment
-	m.sender = senderState{isRestarted: m.sender.minAttempt != 0 && a.request.Attempt >= m.sender.minAttempt, initialSequence: m.sender.initialSequence}
-	a.link.data.sendsReceipts = a.request.SendsDataReceipts
-	index := a.request.Cursor.DataIndex
-	if index > m.state.DataIndex && !r.data.isKnownIndex(index) {
-		a.data.unknownIndex, r.data.hasUnknownIndexes = index, true
-		index = r.data.deliveredIndex
+	a, sender := m.attachment, &m.sender
+	sender.gapTime = 0
+	sender.isRestarted = sender.minAttempt != 0 && a.request.Attempt >= sender.minAttempt && !a.request.IsReattachment
+	if a.data.startIndex = a.request.Cursor.DataIndex; m.room.data.log != nil && m.room.data.log.IsLoaded() {
+		a.startReading()
 	}
-	a.setDataPosition(index)
 }
 
-func (a *attachment) setDataPosition(index uint64) {
-	index = max(index, a.member.state.DataIndex)
-	a.data.startIndex, a.data.sentIndex = index, index
-}
-
-// resolveUnknownIndexes continues the attachments whose index was not in the log, once no earlier owner's messages are awaited.
-func (r *room) resolveUnknownIndexes() {
-	if !r.data.hasUnknownIndexes {
+// startReading needs a loaded log.
+func (a *attachment) startReading() {
+	r, log, index := a.room, a.room.data.log, a.request.Cursor.DataIndex
+	if log.IsKnownIndex(index) {
+		a.data.sentIndex, a.data.isStarted = log.GetStartIndex(a.member.state.Record.ID, index), true
 		return
 	}
-	r.data.hasUnknownIndexes = false
-	for _, m := range r.members.ListValues() {
-		if a := m.attachment; a != nil && a.data.unknownIndex != 0 {
-			a.resolveUnknownIndex()
+	// The index may be from a later owner, unless this write succeeds.
+	a.data.startIndex = log.FindKnownIndex(index)
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(func() {
+		if !a.isClosed {
+			r.logger.Info("a client has a data index that the room lacks", "member", a.member.state.Record.ID, "index", index)
+			a.data.isStarted = true
+			a.link.sendStep(datalog.Step{Index: a.data.startIndex, IsGap: true}, a)
+			a.member.replayData()
 		}
-	}
-	r.sendDeliveredData()
-}
-
-// resolveUnknownIndex reports a loss if the log still lacks the client's index. The index is the client's own claim,
-// so the other members are told only if another owner can have issued it, and only once for each such owner.
-func (a *attachment) resolveUnknownIndex() {
-	data, index := &a.room.data, a.data.unknownIndex
-	a.data.unknownIndex = 0
-	if index <= a.member.state.DataIndex || data.isKnownIndex(index) {
-		a.setDataPosition(index)
-		return
-	}
-	a.room.logger.Info("a client has a data index that the room lacks", "member", a.member.state.Record.ID, "index", index)
-	if index <= data.maxRivalIndex {
-		data.maxRivalIndex = 0
-		a.room.appendGapEntry()
-	}
-	// The client has received no entry of this owner since it attached, although index may exceed theirs.
-	maxReceivedIndex := max(a.data.sentIndex, data.requiredIndex, data.inheritedIndex)
-	if data.gapIndex <= data.deliveredIndex {
-		index = min(index, data.deliveredIndex)
-	} else if index = min(index, data.gapIndex-1); data.findLastIndexUpTo(index) <= maxReceivedIndex {
-		a.setDataPosition(index)
-		return
-	}
-	// The notice precedes those entries, because they may repeat messages that the other owner has delivered.
-	a.setDataPosition(min(index, maxReceivedIndex))
-	a.link.sendData(new(newGapEntry(a.data.sentIndex)), a)
+	})
 }
 
 func (l *gatewayLink) isDataWindowOpen() bool {
-	return !l.data.sendsReceipts || l.data.unconfirmedCost < wire.LinkDataWindow
+	return l.data.unconfirmedCost < wire.LinkDataWindow
 }
 
 // isRampOpen assumes that the gateway is as distant as the most distant peer.
@@ -101,28 +75,19 @@ func (l *gatewayLink) isRampOpen() bool {
 }
 
 func (a *attachment) isDataWindowOpen() bool {
-	return !a.isClosed && (!a.link.data.sendsReceipts || a.data.unconfirmedBytes < wire.AttachmentDataWindow)
+	return !a.isClosed && a.data.unconfirmedBytes < wire.AttachmentDataWindow
 }
 
-// findNextData returns the next delivered entry for the client, a gap entry in place of those that have expired, or nil.
-func (a *attachment) findNextData() *protocol.Data {
-	state, log := &a.member.state, &a.room.data
-	// Only the previous owner knows which entries precede the join of a member that was loaded from the store.
-	if a.data.unknownIndex != 0 || log.backfill != nil || a.member.joinTime != 0 && !a.room.hasEarlierHistory() && a.room.isLackingHistory() {
-		return nil
+// findNextStep returns what the client receives next, and passes the messages that are not for it.
+func (a *attachment) findNextStep() datalog.Step {
+	if !a.data.isStarted {
+		return datalog.Step{IsAtEnd: true}
 	}
-	if a.data.sentIndex < state.LostDataIndex {
-		return new(newGapEntry(state.LostDataIndex))
+	step := a.room.data.log.FindNext(a.member.state.Record.ID, a.data.sentIndex)
+	if step.IsEmpty() {
+		a.data.sentIndex = step.Index
 	}
-	entries := log.listAfter(a.data.sentIndex)
-	for position := 0; position < len(entries) && entries[position].message.Index <= log.deliveredIndex; position++ {
-		message := &entries[position].message
-		if isRecipient(state, message) {
-			return message
-		}
-		a.data.sentIndex = message.Index
-	}
-	return nil
+	return step
 }
 
 func (a *attachment) queueForData() {
@@ -131,16 +96,13 @@ func (a *attachment) queueForData() {
 	}
 }
 
-// replayData sends the delivered messages that the client has missed, as the windows allow.
+// replayData sends the committed messages that the client has missed, as the windows allow.
 func (m *member) replayData() {
-	if m.attachment.data.unknownIndex != 0 {
-		m.room.deliverReplicatedData()
-	}
 	m.attachment.queueForData()
 	m.attachment.link.sendWaitingData()
 }
 
-func (r *room) sendDeliveredData() {
+func (r *room) sendCommittedData() {
 	var links []*gatewayLink
 	for _, m := range r.members.ListValues() {
 		if a := m.attachment; a != nil {
@@ -155,60 +117,92 @@ func (r *room) sendDeliveredData() {
 	}
 }
 
-// sendWaitingData serves the waiting attachments in rounds of one message each. Those that need the same message share a Delivery.
+// sendWaitingData serves the waiting attachments in rounds of one step each.
 func (l *gatewayLink) sendWaitingData() {
-	type groupKey struct {
-		room  *room
-		index uint64
+	stepCount := 0
+	for len(l.data.waiting) > 0 && stepCount < maxStepsPerCall && l.isDataWindowOpen() && l.isRampOpen() {
+		count := min(len(l.data.waiting), maxStepsPerCall)
+		round := l.data.waiting[:count:count]
+		l.data.waiting, stepCount = l.data.waiting[count:], stepCount+count
+		l.sendRound(round)
 	}
+	if len(l.data.waiting) == 0 || !l.isDataWindowOpen() || l.data.isResumeScheduled {
+		return
+	}
+	delay := time.Microsecond
+	if !l.isRampOpen() {
+		delay = l.data.ramp.periodEndTime.Sub(l.node.loop.Now())
+	}
+	l.data.isResumeScheduled = true
+	l.node.loop.RunAfter(delay, func() {
+		l.data.isResumeScheduled = false
+		l.sendWaitingData()
+	})
+}
+
+// sendRound gives the attachments that need the same message one Delivery.
+func (l *gatewayLink) sendRound(round []*attachment) {
 	type group struct {
-		message    *protocol.Data
+		step       datalog.Step
 		recipients []*attachment
 	}
-	for len(l.data.waiting) > 0 && l.isDataWindowOpen() && l.isRampOpen() {
-		var groups []group
-		positions := map[groupKey]int{}
-		for _, a := range l.data.waiting {
-			if a.data.isWaiting = false; !a.isDataWindowOpen() {
-				continue
-			}
-			if message := a.findNextData(); message != nil {
-				key := groupKey{a.room, message.Index}
-				if _, isFound := positions[key]; !isFound {
-					positions[key], groups = len(groups), append(groups, group{message: message})
-				}
-				groups[positions[key]].recipients = append(groups[positions[key]].recipients, a)
-			}
+	var groups []group
+	positions := map[*protocol.Data]int{}
+	for _, a := range round {
+		if a.data.isWaiting = false; !a.isDataWindowOpen() {
+			continue
 		}
-		l.data.waiting = nil
-		sentCount := 0
-		for ; sentCount < len(groups) && l.isDataWindowOpen() && l.isRampOpen(); sentCount++ {
-			l.sendData(groups[sentCount].message, groups[sentCount].recipients...)
-		}
-		for _, next := range slices.Concat(groups[sentCount:], groups[:sentCount]) {
-			for _, a := range next.recipients {
+		step := a.findNextStep()
+		if step.IsEmpty() {
+			if !step.IsAtEnd {
 				a.queueForData()
 			}
+			continue
 		}
+		position, isFound := positions[step.Message]
+		if !isFound || step.Message == nil {
+			position, groups = len(groups), append(groups, group{step: step})
+			positions[step.Message] = position
+		}
+		groups[position].recipients = append(groups[position].recipients, a)
 	}
-	if len(l.data.waiting) > 0 && !l.isRampOpen() && !l.data.isRampAwaited {
-		l.data.isRampAwaited = true
-		l.node.loop.RunAfter(l.data.ramp.periodEndTime.Sub(l.node.loop.Now()), func() {
-			l.data.isRampAwaited = false
-			l.sendWaitingData()
-		})
+	sentCount := 0
+	for ; sentCount < len(groups) && l.isDataWindowOpen() && l.isRampOpen(); sentCount++ {
+		l.sendStep(groups[sentCount].step, groups[sentCount].recipients...)
+	}
+	for _, next := range slices.Concat(groups[sentCount:], groups[:sentCount]) {
+		for _, a := range next.recipients {
+			a.queueForData()
+		}
 	}
 }
 
-func (l *gatewayLink) sendData(data *protocol.Data, recipients ...*attachment) {
-	message := protocol.ServerMessage{Data: data}
-	if isGapEntry(data) {
-		message = protocol.ServerMessage{DataGap: &protocol.DataGap{Index: data.Index}}
+// sendStep takes several recipients only for a step with a Message.
+func (l *gatewayLink) sendStep(step datalog.Step, recipients ...*attachment) {
+	first, message := recipients[0], protocol.ServerMessage{Data: step.Message}
+	if step.AcknowledgedSequence != 0 {
+		record := &first.member.state.Record
+		first.member.send(protocol.ServerMessage{Data: &protocol.Data{
+			From: record.ID, FromIdentity: record.Identity, FromName: record.Name, Sequence: step.AcknowledgedSequence,
+		}})
 	}
-	delivery := &wire.Delivery{Payload: message.Encode(), Cursor: wire.Cursor{DataIndex: data.Index}, RoomDataBytes: recipients[0].room.data.totalBytes}
+	if step.IsGap {
+		message.DataGap = &protocol.DataGap{Index: step.Index}
+	} else if step.Message == nil {
+		first.data.sentIndex = step.Index
+		return
+	}
+	for _, a := range recipients {
+		a.data.sentIndex = step.Index
+	}
+	l.sendDataDelivery(&wire.Delivery{Payload: message.Encode(), Cursor: wire.Cursor{DataIndex: step.Index}}, recipients)
+}
+
+// sendDataDelivery addresses delivery to recipients, which are in one room, and charges the windows.
+func (l *gatewayLink) sendDataDelivery(delivery *wire.Delivery, recipients []*attachment) {
+	delivery.RoomDataBytes = recipients[0].room.getRelayedBytes()
 	for _, a := range recipients {
 		delivery.AttachmentIDs = append(delivery.AttachmentIDs, a.request.AttachmentID)
-		a.data.sentIndex = data.Index
 		a.data.unconfirmedBytes += len(delivery.Payload)
 	}
 	l.data.unconfirmedCost += delivery.GetCost()
@@ -228,25 +222,14 @@ func (l *gatewayLink) handleDataReceipt(receipt *wire.DataReceipt) {
 	l.sendWaitingData()
 }
 
-// findLastMessages returns the index of each sender's last message among those that fit the attachment's window.
-func (a *attachment) findLastMessages() map[protocol.MemberID]uint64 {
-	indexes, byteCount := map[protocol.MemberID]uint64{}, 0
-	for _, entry := range a.room.data.listAfter(a.data.sentIndex) {
-		if byteCount += getDataSize(&entry.message); byteCount > wire.AttachmentDataWindow {
-			break
-		}
-		indexes[entry.message.From] = entry.message.Index
-	}
-	return indexes
-}
-
 // sendChangesAfterData sends changes, and puts each member's messages before its leave.
 // The roster never waits for a window, so a client that is far behind gets the leave first.
 func (a *attachment) sendChangesAfterData(changes []roster.Change) {
-	if len(changes) == 0 {
+	if len(changes) == 0 || !a.data.isStarted {
+		a.sendChanges(changes)
 		return
 	}
-	lastIndexes, start := a.findLastMessages(), 0
+	lastIndexes, start := a.room.data.log.FindLastMessages(a.data.sentIndex, wire.AttachmentDataWindow), 0
 	for position := range changes {
 		lastIndex := lastIndexes[changes[position].Record.ID]
 		if changes[position].Kind != protocol.ChangeLeave || lastIndex <= a.data.sentIndex {
@@ -255,11 +238,11 @@ func (a *attachment) sendChangesAfterData(changes []roster.Change) {
 		a.sendChanges(changes[start:position])
 		start = position
 		for a.isDataWindowOpen() && a.link.isDataWindowOpen() {
-			message := a.findNextData()
-			if message == nil || message.Index > lastIndex {
+			step := a.findNextStep()
+			if step.Index > lastIndex || step.IsEmpty() && step.IsAtEnd {
 				break
 			}
-			a.link.sendData(message, a)
+			a.link.sendStep(step, a)
 		}
 	}
 	a.sendChanges(changes[start:])

@@ -87,7 +87,7 @@ func TestResetConnectionDoesNotCountAsTheExitOfAStandby(t *testing.T) {
 	}
 }
 
-func TestMemberWhoseJoinWasNotReplicatedMissesNoLaterMessageSilently(t *testing.T) {
+func TestMemberWhoseJoinWasNotReplicatedMissesNoLaterMessage(t *testing.T) {
 	for _, hasSecondTakeover := range []bool{false, true} {
 		t.Run(fmt.Sprint("second takeover ", hasSecondTakeover), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -99,27 +99,26 @@ func TestMemberWhoseJoinWasNotReplicatedMissesNoLaterMessageSilently(t *testing.
 			c.WaitUntil(time.Second, "the join commits", func() bool { return len(c.ReadRoster(room).Members) == 2 })
 			owner.Kill()
 			c.IsStoreDown, c.AreStoreRepliesLost = true, false
-			expected, gapCount := sendNumberedData(c, host, "after ", 1, 2*time.Second), 0
+			expected := sendNumberedData(c, host, "after ", 1, 2*time.Second)
 			if hasSecondTakeover {
 				first.Kill()
 				c.Loop.RunFor(2 * time.Second)
 			} else {
-				expected, gapCount = nil, 1
 				c.Loop.RunFor(65 * time.Second)
 			}
 			c.IsStoreDown = false
 			c.Loop.RunFor(10 * time.Second)
 			checkDataTexts(t, expected, guest)
-			checkDataGapCount(t, gapCount, guest)
+			checkDataGapCount(t, 0, guest)
 		})
 	}
 }
 
-func TestFirstSnapshotOfARecoveredRoomCarriesTheLoss(t *testing.T) {
+func TestCrashOfARecoveredRoomsOwnerLosesNoMessage(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 6})
 	clients := c.StartRoom(room, 2)
 	clients[1].IsOffline = true
-	sendNumberedData(c, clients[0], "lost ", 1, 100*time.Millisecond)
+	expected := sendNumberedData(c, clients[0], "earlier ", 1, 100*time.Millisecond)
 	killRoomHolders(c)
 	var claimer *process
 	c.ObserveEnvelope = func(source, _ *process, envelope *wire.Envelope) {
@@ -134,7 +133,8 @@ func TestFirstSnapshotOfARecoveredRoomCarriesTheLoss(t *testing.T) {
 	c.WaitUntil(5*time.Second, "a standby has acknowledged the snapshot", func() bool { return c.ObserveEnvelope == nil })
 	clients[1].IsOffline = false
 	c.Loop.RunFor(5 * time.Second)
-	checkDataGapCount(t, 1, clients...)
+	checkDataTexts(t, expected, clients...)
+	checkDataGapCount(t, 0, clients...)
 }
 
 func TestInventedIndexIsReportedOnlyToItsMember(t *testing.T) {
@@ -142,12 +142,9 @@ func TestInventedIndexIsReportedOnlyToItsMember(t *testing.T) {
 		c := controltest.New(t, controltest.Options{})
 		clients := c.StartRoom(room, 2)
 		sendNumberedData(c, clients[0], "", 1, 100*time.Millisecond)
-		// Only after a fault can another owner have issued an index, and one notice covers that owner.
-		expectedCount := 0
 		if clients[1].IsOffline = true; hasTakeover {
 			killRoomOwner(c)
 			c.Loop.RunFor(5 * time.Second)
-			expectedCount = 1
 		}
 		lastIndex := clients[0].Data[0].Index
 		for attempt, index := range []uint64{1 << 50, 1<<50 + 1, lastIndex + 1, lastIndex + 1000, lastIndex + 1<<30, lastIndex + 1<<31} {
@@ -160,6 +157,6 @@ func TestInventedIndexIsReportedOnlyToItsMember(t *testing.T) {
 				t.Fatalf("a resume with dataIndex %d received %+v, expected a gap first", index, actual)
 			}
 		}
-		checkDataGapCount(t, expectedCount, clients[0])
+		checkDataGapCount(t, 0, clients[0])
 	}
 }

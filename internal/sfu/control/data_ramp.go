@@ -27,7 +27,7 @@ type dataRamp struct {
 // isOpen reports whether a further message may be sent before periodEndTime.
 func (r *dataRamp) isOpen(now eventloop.Time, roundTrip time.Duration) bool {
 	if roundTrip < minRampRoundTrip {
-		r.sentBytes = 0
+		*r = dataRamp{}
 		return true
 	}
 	if now >= r.periodEndTime {
@@ -37,4 +37,12 @@ func (r *dataRamp) isOpen(now eventloop.Time, roundTrip time.Duration) bool {
 		*r = dataRamp{limitBytes: max(initialRampBytes, int(rampGrowth*float64(min(r.sentBytes, r.limitBytes)))), periodEndTime: now.Add(roundTrip)}
 	}
 	return r.sentBytes < r.limitBytes
+}
+
+// limitChunk returns the part of byteCount that fits the present round trip. isOpen has just been true.
+func (r *dataRamp) limitChunk(byteCount int) int {
+	if r.limitBytes == 0 {
+		return byteCount
+	}
+	return min(byteCount, r.limitBytes-r.sentBytes)
 }

@@ -38,13 +38,9 @@ func TestDataBurstDelaysDistantHeartbeatsByOneRoundTripAtMost(t *testing.T) {
 	owner, _ := c.GetRoles(room)
 	paths, startTime := map[*process]*slowStartPath{}, c.Loop.Now()
 	c.ObserveEnvelope = func(source, target *process, envelope *wire.Envelope) {
-		byteCount := 0
+		byteCount := countPayloadBytes(envelope)
 		if envelope.Delivery != nil && envelope.Delivery.Cursor.DataIndex != 0 {
 			byteCount = len(envelope.Delivery.Payload)
-		} else if envelope.Replication != nil {
-			for _, message := range envelope.Replication.Data {
-				byteCount += len(message.Text)
-			}
 		}
 		if source != owner || byteCount == 0 {
 			return

@@ -14,7 +14,9 @@ import (
 
 func hasStoredMessages(c *cluster) bool {
 	result := c.Database.Apply(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, schema.RosterPrefix)}})
-	return slices.ContainsFunc(result.Entries[0], func(entry store.Entry) bool { return roster.IsMessageKey(entry.Key) })
+	return slices.ContainsFunc(result.Entries[0], func(entry store.Entry) bool {
+		return roster.IsMessageKey(entry.Key) && entry.Key != roster.GetMessageSummaryKey(room)
+	})
 }
 
 func TestMessagesThatAnOwnerHasEchoedAloneSurviveItsCrash(t *testing.T) {
@@ -49,7 +51,7 @@ func TestMessagesThatAnOwnerHasEchoedAloneSurviveItsCrash(t *testing.T) {
 			expected = append(expected, sendNumberedData(c, sender, "after ", 1, time.Second)...)
 			checkDataTexts(t, expected, sender, receiver)
 			checkDataTexts(t, expected[5:], newcomer)
-			c.WaitUntil(time.Minute, "the store has no message", func() bool { return !hasStoredMessages(c) })
+			c.WaitUntil(90*time.Second, "the store has no message", func() bool { return !hasStoredMessages(c) })
 		})
 	}
 }
@@ -60,7 +62,7 @@ func TestStoredMessagesExpire(t *testing.T) {
 	c.ListStandbys(room)[0].Kill()
 	sendNumberedData(c, clients[0], "", 3, 10*time.Second)
 	if !hasStoredMessages(c) {
-		t.Fatal("the store has no message, expected those that were echoed without a standby")
+		t.Fatal("the store has no message, expected those that were echoed")
 	}
 	c.WaitUntil(2*time.Minute, "the store has no message", func() bool { return !hasStoredMessages(c) })
 }

@@ -42,6 +42,13 @@ func checkDataGapCount(t *testing.T, expected int, clients ...*client) {
 	}
 }
 
+// removeAcknowledgements leaves the messages with an index. An echo without one only acknowledges a repeat.
+func removeAcknowledgements(clients []*client) {
+	for _, member := range clients {
+		member.Data = slices.DeleteFunc(member.Data, func(data protocol.Data) bool { return data.From == member.MemberID && data.Index == 0 })
+	}
+}
+
 func killRoomOwner(c *cluster) {
 	owner, _ := c.GetRoles(room)
 	owner.Kill()
@@ -83,8 +90,7 @@ func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) {
 				expected = append(expected, sendNumberedData(c, sender, "during ", 400, 25*time.Millisecond)...)
 				c.WaitUntil(40*time.Second, "every message is echoed", func() bool { return sender.GetPendingCount() == 0 })
 				c.Loop.RunFor(time.Second)
-				// A message whose echo was lost with all holders may arrive twice.
-				if actual := slices.Compact(listDataTexts(clients[1])); !slices.Equal(actual, expected) {
+				if actual := listDataTexts(clients[1]); !slices.Equal(actual, expected) {
 					t.Fatalf("received %d of %d echoed messages: %q", len(actual), len(expected), actual)
 				}
 			})
@@ -92,7 +98,7 @@ func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) {
 	}
 }
 
-func TestOwnerEchoesNothingThatAStandbyCouldLose(t *testing.T) {
+func TestEchoFollowsTheCommitWhateverTheStandbysHave(t *testing.T) {
 	for _, blockedCount := range []int{1, 2} {
 		for _, isStoreDown := range []bool{false, true} {
 			for _, duration := range []time.Duration{time.Second, 2500 * time.Millisecond} {
@@ -104,11 +110,14 @@ func TestOwnerEchoesNothingThatAStandbyCouldLose(t *testing.T) {
 					owner.SetBlockedPeers(c.ListStandbys(room)[:blockedCount]...)
 					clients[0].SendData("first")
 					c.Loop.RunFor(duration)
-					checkDataTexts(t, nil, clients[0])
+					if isEchoed := len(clients[0].Data) > 0; isEchoed == isStoreDown {
+						t.Fatalf("isEchoed is %t while isStoreDown is %t", isEchoed, isStoreDown)
+					}
 					owner.Kill()
 					c.IsStoreDown, clients[1].IsOffline = false, false
 					c.Loop.RunFor(8 * time.Second)
 					checkDataTexts(t, []string{"first"}, clients...)
+					checkDataGapCount(t, 0, clients...)
 				})
 			}
 		}
@@ -128,53 +137,52 @@ func TestOwnerWithoutStandbyEchoesOnlyAfterTheStoreConfirmsIt(t *testing.T) {
 	checkDataTexts(t, []string{"text"}, clients...)
 }
 
-func TestStandbyFailureDelaysDataOnlyWhileItCanTakeOver(t *testing.T) {
-	pauseNode := func(node *process) { node.SetPaused(true) }
-	for name, test := range map[string]struct {
-		nodeCount   int
-		isStoreDown bool
-		failStandby func(*process)
-		maxDelay    time.Duration
-	}{
-		"no fault but the store's":   {3, true, func(*process) {}, 50 * time.Millisecond},
-		"killed, store down":         {3, true, (*process).Kill, 300 * time.Millisecond},
-		"only standby is killed":     {2, false, (*process).Kill, 300 * time.Millisecond},
-		"hangs":                      {3, false, pauseNode, 3600 * time.Millisecond},
-		"hangs, and has a successor": {4, false, pauseNode, 3600 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := controltest.New(t, controltest.Options{NodeCount: test.nodeCount})
-			clients := c.StartRoom(room, 2)
-			c.IsStoreDown = test.isStoreDown
-			test.failStandby(c.ListStandbys(room)[0])
-			for index, maxDelay := range []time.Duration{test.maxDelay, 50 * time.Millisecond} {
-				clients[0].SendData("text")
-				t.Log(c.WaitUntil(maxDelay, "the message arrives", func() bool { return len(clients[1].Data) > index }))
-			}
-		})
+func TestStandbyFailureDelaysNoMessage(t *testing.T) {
+	for _, nodeCount := range []int{2, 3, 4} {
+		for name, failStandby := range map[string]func(*process){"exits": (*process).Kill, "hangs": func(node *process) { node.SetPaused(true) }} {
+			t.Run(fmt.Sprint(nodeCount, " nodes, standby ", name), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
+				clients := c.StartRoom(room, 2)
+				failStandby(c.ListStandbys(room)[0])
+				for index := range 20 {
+					clients[0].SendData("text")
+					c.WaitUntil(50*time.Millisecond, "the message arrives", func() bool { return len(clients[1].Data) > index })
+					c.Loop.RunFor(200 * time.Millisecond)
+				}
+			})
+		}
 	}
 }
 
-func TestOnlyNodeRelaysDataWhileTheStoreIsDown(t *testing.T) {
+func TestOnlyNodeDeliversDataAfterAStoreOutage(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 1})
 	member := c.NewClient(room).Start()
 	c.Loop.RunFor(time.Second)
 	c.IsStoreDown = true
-	checkDataTexts(t, sendNumberedData(c, member, "", 2, 100*time.Millisecond), member)
+	expected := sendNumberedData(c, member, "", 2, time.Second)
+	checkDataTexts(t, nil, member)
+	c.IsStoreDown = false
+	c.Loop.RunFor(time.Second)
+	checkDataTexts(t, expected, member)
 }
 
 func TestFullBacklogDisconnectsSendersAndLosesNothing(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	clients := c.StartRoom(room, 16)
-	c.ListStandbys(room)[0].SetPaused(true)
-	for _, sender := range slices.Repeat(clients[1:], 6) {
-		sender.SendData(largestText, clients[0].MemberID)
+	// 126 messages of the largest size fit 4 MiB.
+	for messageCount, isDisconnected := range map[int]bool{126: false, 147: true} {
+		c := controltest.New(t, controltest.Options{})
+		clients := c.StartRoom(room, 22)
+		c.IsStoreDown = true
+		for _, sender := range slices.Repeat(clients[1:], messageCount/21) {
+			sender.SendData(largestText, clients[0].MemberID)
+		}
+		c.Loop.RunFor(2 * time.Second)
+		c.IsStoreDown = false
+		c.WaitUntil(10*time.Second, "every message arrives", func() bool { return len(clients[0].Data) == messageCount })
+		if actual := slices.ContainsFunc(clients, func(member *client) bool { return len(member.Errors) > 0 }); actual != isDisconnected {
+			t.Errorf("with %d waiting messages, isDisconnected is %t, expected %t", messageCount, actual, isDisconnected)
+		}
+		checkDataGapCount(t, 0, clients...)
 	}
-	c.WaitUntil(10*time.Second, "every message arrives", func() bool { return len(clients[0].Data) == 90 })
-	if !slices.ContainsFunc(clients, func(member *client) bool { return len(member.Errors) > 0 }) {
-		t.Error("no sender was disconnected, although 2.8 MiB waited for the standby")
-	}
-	checkDataGapCount(t, 0, clients...)
 }
 
 func TestHistorySurvivesAHangOfTheOwnerWhileNoClientAnswers(t *testing.T) {
@@ -253,11 +261,11 @@ func TestHistoryExpiresOnTimeWhileItsRoomMoves(t *testing.T) {
 	}
 }
 
-func TestLossOfEveryHolderIsReportedOnceToEarlierMembers(t *testing.T) {
+func TestLossOfEveryHolderLosesNoMessage(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 6})
 	clients := c.StartRoom(room, 2)
 	clients[1].IsOffline = true
-	sendNumberedData(c, clients[0], "lost ", 1, 100*time.Millisecond)
+	expected := sendNumberedData(c, clients[0], "earlier ", 1, 100*time.Millisecond)
 	killRoomHolders(c)
 	c.Loop.RunFor(3 * time.Second)
 	newcomer := c.NewClient(room).Start()
@@ -265,8 +273,9 @@ func TestLossOfEveryHolderIsReportedOnceToEarlierMembers(t *testing.T) {
 	killRoomOwner(c)
 	clients[1].IsOffline = false
 	c.Loop.RunFor(3 * time.Second)
-	checkDataGapCount(t, 1, clients...)
-	checkDataGapCount(t, 0, newcomer)
+	checkDataTexts(t, expected, clients...)
+	checkDataTexts(t, nil, newcomer)
+	checkDataGapCount(t, 0, append(clients, newcomer)...)
 }
 
 func TestClientAheadOfItsRoomIsToldAndReceivesLaterMessages(t *testing.T) {
@@ -315,12 +324,12 @@ func TestReplayedMessageNamesItsSenderAndPrecedesTheLeave(t *testing.T) {
 func TestLeaveWaitsForTheMembersAcceptedMessages(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
-	version, standby := clients[1].RosterVersion, c.ListStandbys(room)[1]
-	standby.SetPaused(true)
+	version := clients[1].RosterVersion
+	c.IsStoreDown = true
 	clients[0].SendData("text")
 	clients[0].Leave()
 	c.Loop.RunFor(300 * time.Millisecond)
-	standby.SetPaused(false)
+	c.IsStoreDown = false
 	c.Loop.RunFor(time.Second)
 	checkDataTexts(t, []string{"text"}, clients...)
 	if !clients[0].HasLeft || clients[1].DataVersions[0] != version {

@@ -108,10 +108,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.pathComparison.handleResult(*envelope.PathReport)
 	case envelope.StrayAudio != nil:
 		n.handleStrayAudio(*envelope.StrayAudio)
-	case envelope.HistoryRequest != nil:
-		n.handleHistoryRequest(address, envelope.HistoryRequest)
-	case envelope.HistoryReply != nil:
-		n.handleHistoryReply(envelope.HistoryReply)
+	case envelope.Payloads != nil:
+		n.data.handleMessage(address, envelope.Payloads)
 	case envelope.AdminRequest != nil:
 		n.handleAdminRequest(address, envelope.AdminRequest)
 	}
@@ -120,6 +118,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 // HandleDisconnect implements wire.Handler.
 func (n *Node) HandleDisconnect(address string, isOrderly bool) {
 	n.monitor.HandleDisconnect(address, isOrderly)
+	n.data.handleDisconnect(address)
 	if link := n.gateways.Get(address); link != nil {
 		link.breakLink()
 	}

@@ -100,6 +100,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	}
 	if heartbeat.LinkID != 0 {
 		link := n.getGatewayLink(address, heartbeat.LinkID)
+		n.data.getBudget().SetShare(heartbeat.DataShare)
 		if link.heartbeatTime, link.isSaturated = heartbeat.SendTime, heartbeat.IsSaturated; link.isBroken {
 			reply.BrokenLinkID = heartbeat.LinkID
 		}
@@ -109,6 +110,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		reply.Store, reply.HasUnwrittenCopies = n.store.GetStatus(), n.archive.HasUnwrittenCopies()
 		if link := n.gateways.Get(address); link != nil {
 			reply.RoomVersions = link.takeRoomVersions()
+			reply.DataDemand = n.data.getBudget().GetDemand()
 		} else {
 			reply.Load.OtherDrainCount = n.countOtherDrains(address)
 		}

@@ -46,7 +46,7 @@ func (m *member) stageRequestedLeave() {
 
 // runAfterStandbysUpdate calls callback once each standby has the room's present state, has exited or has lost its grant, unless the room closes first.
 func (r *room) runAfterStandbysUpdate(callback func()) {
-	links, sentSequences := slices.Concat(r.standbys, r.data.replacedStandbys), map[*standbyLink]uint64{}
+	links, sentSequences := slices.Concat(r.standbys, r.replacedStandbys), map[*standbyLink]uint64{}
 	for _, link := range links {
 		sentSequences[link] = link.sequence
 	}
@@ -54,7 +54,7 @@ func (r *room) runAfterStandbysUpdate(callback func()) {
 		switch {
 		case link.ackedSequence > sentSequences[link]:
 			return false
-		case link.hasFailed() || slices.Contains(r.data.replacedStandbys, link):
+		case link.hasFailed() || slices.Contains(r.replacedStandbys, link):
 			return link.mayHoldGrant()
 		default:
 			return slices.Contains(r.standbys, link)
@@ -75,6 +75,3 @@ func (r *room) runAfterStandbysUpdate(callback func()) {
 	}
 	checkStandbys()
 }
-
-// mayHoldGrant is mayTakeOver without the wait for its write, which starts at the standby's exit or the end of its grant.
-func (l *standbyLink) mayHoldGrant() bool { return l.mayTakeOver() && !l.data.isFencing }

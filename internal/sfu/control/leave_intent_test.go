@@ -168,7 +168,9 @@ func TestReplacingJoinInAStoreOutageDoesNotBlockAResumeAtANewOwner(t *testing.T)
 		firstDevice.Disconnect()
 		c.Loop.RunFor(time.Second)
 		checkAllAttached(t, c, 5*time.Second, clients)
-		checkDataTexts(t, sendNumberedData(c, clients[1], "", 3, time.Second), firstDevice)
+		clients[1].SendUnreliableData("text")
+		c.Loop.RunFor(3 * time.Second)
+		checkDataTexts(t, []string{"text"}, firstDevice)
 		c.IsStoreDown = false
 		c.WaitUntil(10*time.Second, "the second device has replaced the first", func() bool { return secondDevice.IsAttached() && firstDevice.HasLeft })
 	}

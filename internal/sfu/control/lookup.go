@@ -83,7 +83,7 @@ func (l *lookup) queryHolders() {
 			l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
 		}
 	}
-	l.querySuccessor(l.node.getSuccessor(l.request.Room))
+	l.querySuccessor(l.node.successors[l.request.Room])
 	if len(l.queried) == 0 {
 		l.claimRoom()
 		return
@@ -113,7 +113,7 @@ func (n *Node) handleQuery(address, name string) {
 		owner = l.grant
 	}
 	if !n.workers.isHung() {
-		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner, Successor: n.getSuccessor(name)}})
+		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner, Successor: n.successors[name]}})
 	}
 }
 
@@ -189,9 +189,6 @@ func (l *lookup) claimRoom() {
 	l.header.SkipUsedNumbers(l.request.Evidence, n.loop.GetWallTime().ToStandard())
 	// A claim is never repeated from the same header: by then the suspicion behind it is stale.
 	grant := n.newGrant(max(l.header.LastEpoch, n.archive.GetRetiredEpoch(l.header)) + 1)
-	if l.header.MemberCount > 0 {
-		l.header.FencedSerial = max(l.header.FencedSerial, recoveredSerial)
-	}
 	l.grant = grant
 	roster.Claim(n.loop, n.store, l.header, grant, func(writer *roster.Writer, err error) {
 		l.grant = roster.Grant{}
@@ -201,9 +198,6 @@ func (l *lookup) claimRoom() {
 			l.readHeader()
 		case err != nil:
 			n.logger.Debug("room claim failed", "room", l.request.Room, "error", err)
-			if l.header.MemberCount > 0 {
-				n.archiveUnconfirmedClaim(l.request.Room, grant, l.header)
-			}
 			l.finish(wire.Location{})
 		case grant.Incarnation != n.self.Incarnation:
 			writer.Close()

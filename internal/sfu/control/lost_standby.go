@@ -32,7 +32,7 @@ func (r *room) recordStandbyLoss(link *standbyLink) {
 	lossTime := link.peer.AnsweredTime
 	r.proof.standbyLossTime = max(r.proof.standbyLossTime, lossTime)
 	// An adopted standby has reported its paths to the previous owner.
-	if link.recordedLossTime != lossTime && (link.hasReportedPath || link.data.isAdopted) {
+	if link.recordedLossTime != lossTime && (link.hasReportedPath || link.isAdopted) {
 		evidenceTime := min(link.peer.GetSilenceStart(), r.node.loop.Now()).Add(max(silenceReportDelay, r.node.getMaxGatewaySilence()))
 		r.proof.lostStandbys = append(r.proof.lostStandbys, &lostStandby{link, lossTime, evidenceTime, r.rosterVersion, slices.Sorted(maps.Keys(link.unackedLeaves))})
 	}

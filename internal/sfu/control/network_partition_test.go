@@ -79,6 +79,6 @@ func TestGatewayThatRestartsWithoutTheStoreFindsItsRooms(t *testing.T) {
 	c.IsStoreDown = true
 	c.Gateways[0].Restart()
 	c.Loop.RunFor(2 * time.Second)
-	clients[0].SendData("text")
+	clients[0].SendUnreliableData("text")
 	c.WaitUntil(time.Second, "the data message arrives", func() bool { return len(clients[1].Data) == 1 })
 }

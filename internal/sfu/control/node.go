@@ -16,6 +16,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
@@ -42,6 +43,8 @@ type Config struct {
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
 	EgressLimit bwe.Bitrate
+	// DataRates is the cluster's budget for data messages.
+	DataRates datalog.Rates
 	// PostRoomEvent, if it is set, makes one attempt to deliver an event of a room
 	// that this node owns, and later calls done on Loop.
 	PostRoomEvent func(event RoomEvent, done func(isRetryable bool, err error))
@@ -91,10 +94,9 @@ type Node struct {
 	queriedOwners map[string]roster.Grant
 	// roomsAwaitingReply have attachments that wait for a standby's heartbeat reply.
 	roomsAwaitingReply []*room
-	// archivedLogs is keyed by room.
-	archivedLogs map[string]*archivedLog
-	// replicationWindows is keyed by the standby's address.
-	replicationWindows map[string]*replicationWindow
+	// successors is keyed by room.
+	successors map[string]roster.Grant
+	data       *nodeData
 	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
 	participantCount, reservedCount, hintedCount, replicatedCount int
 	growth                                                        placement.GrowthForecast
@@ -138,7 +140,7 @@ type Node struct {
 func New(config Config) *Node {
 	n := &Node{
 		config: config, loop: config.Loop, logger: config.Logger, lookups: map[string]*lookup{}, startTime: config.Loop.Now(),
-		replicationWindows: map[string]*replicationWindow{}, archivedLogs: map[string]*archivedLog{},
+		successors: map[string]roster.Grant{},
 		self: registry.Node{
 			Name: config.Name, Address: config.Address, Zone: config.Zone,
 			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,
@@ -146,6 +148,7 @@ func New(config Config) *Node {
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.handleTick)
 	n.openStore()
+	n.data = newNodeData(n)
 	n.inboundSilence = silenceDetector{node: n}
 	n.outboundSilence = silenceDetector{node: n}
 	n.pathComparison = pathComparison{node: n}
@@ -171,7 +174,7 @@ func (n *Node) runMaintenance() {
 	n.peers.updateCutOffPeers()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
-		room.deliverReplicatedData()
+		room.updateStandbyExpiries()
 		room.advanceMove()
 		room.redirectIfSuperseded()
 		room.checkOwnership()

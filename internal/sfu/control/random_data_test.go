@@ -77,41 +77,20 @@ func TestRandomFaultsLeaveEveryMemberWithTheSameMessages(t *testing.T) {
 	}
 }
 
-// listFirstDeliveries returns the sequences that receiver has from sender, without the repeats that an SDK drops.
-func listFirstDeliveries(receiver, sender *client) (sequences []uint32) {
-	for _, data := range receiver.Data {
-		if data.From == sender.MemberID && (len(sequences) == 0 || data.Sequence > sequences[len(sequences)-1]) {
-			sequences = append(sequences, data.Sequence)
-		}
-	}
-	return sequences
-}
-
-func checkLossesAreReported(t *testing.T, clients []*client, sentCounts map[*client]int) {
-	t.Helper()
-	for _, receiver := range clients {
-		for _, sender := range clients {
-			if actual := listFirstDeliveries(receiver, sender); receiver != sender && len(actual) != sentCounts[sender] && len(receiver.DataGaps) == 0 {
-				t.Fatalf("%s has %d of the %d messages of %s, and no notice", receiver.Claims.Identity, len(actual), sentCounts[sender], sender.Claims.Identity)
-			}
-		}
-	}
-}
-
-// Faults overlap, so the history may be lost. Every message must still be echoed, and no member may miss one without a notice.
-func TestOverlappingFaultsLoseNoMessageSilently(t *testing.T) {
+// Faults overlap, and may destroy every holder. The store keeps the messages, so all members still get the same ones.
+func TestOverlappingFaultsLoseNoMessage(t *testing.T) {
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 8))
 			c := controltest.New(t, controltest.Options{NodeCount: 2 + random.IntN(4), ZoneCount: 1 + random.IntN(3), Seed: seed})
-			clients, sentCounts := c.StartRoom(room, 4), map[*client]int{}
+			clients, sentCount := c.StartRoom(room, 4), 0
 			for index, member := range clients {
 				member.SendsFirstPending, member.UplinkDelay = index%2 == 0, time.Duration(random.IntN(300))*time.Millisecond
 			}
 			timer := c.Loop.RunEvery(40*time.Millisecond, func() {
 				sender := clients[random.IntN(len(clients))]
-				sentCounts[sender]++
-				sender.SendData("text")
+				sentCount++
+				sender.SendData(fmt.Sprint(sentCount))
 			})
 			for range 3 {
 				absent := clients[random.IntN(len(clients))]
@@ -132,7 +111,10 @@ func TestOverlappingFaultsLoseNoMessageSilently(t *testing.T) {
 				return !slices.ContainsFunc(clients, func(member *client) bool { return member.GetPendingCount() > 0 })
 			})
 			c.Loop.RunFor(5 * time.Second)
-			checkLossesAreReported(t, clients, sentCounts)
+			removeAcknowledgements(clients)
+			checkDataCounts(t, sentCount, clients...)
+			checkDataTexts(t, listDataTexts(clients[0]), clients...)
+			checkDataGapCount(t, 0, clients...)
 		})
 	}
 }

@@ -55,8 +55,10 @@ func TestRandomPartitionsGiveEachNewcomerOnlyTheLaterMessages(t *testing.T) {
 			}
 			timer.Stop()
 			c.Loop.RunFor(15 * time.Second)
+			removeAcknowledgements(clients)
+			checkDataGapCount(t, 0, clients...)
 			for index, receiver := range clients {
-				checkSequencesBetweenGaps(t, receiver)
+				checkSequencesRise(t, receiver)
 				texts := listDataTexts(receiver)
 				for _, message := range messages {
 					isReceived := slices.Contains(texts, message.text)
@@ -64,8 +66,8 @@ func TestRandomPartitionsGiveEachNewcomerOnlyTheLaterMessages(t *testing.T) {
 						t.Fatalf("%s has message %s, which was echoed before its request to join", receiver.Claims.Identity, message.text)
 					}
 					isExpected := receiver != message.sender && !receiver.HasLeft && !message.sender.HasLeft && slices.Contains(message.recipients, receiver)
-					if isExpected && !isReceived && len(receiver.DataGaps) == 0 {
-						t.Fatalf("%s lacks message %s, and has no notice", receiver.Claims.Identity, message.text)
+					if isExpected && !isReceived {
+						t.Fatalf("%s lacks message %s", receiver.Claims.Identity, message.text)
 					}
 				}
 			}

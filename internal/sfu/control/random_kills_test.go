@@ -11,17 +11,11 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// checkSequencesBetweenGaps checks that each sender's sequences rise at receiver, except across a DataGap.
-func checkSequencesBetweenGaps(t *testing.T, receiver *client) {
+// checkSequencesRise checks that each sender's sequences rise at receiver.
+func checkSequencesRise(t *testing.T, receiver *client) {
 	t.Helper()
 	previous := map[protocol.MemberID]protocol.Data{}
 	for position, data := range receiver.Data {
-		if slices.Contains(receiver.DataGaps, position) {
-			clear(previous)
-		}
-		if data.From == receiver.MemberID {
-			continue
-		}
 		if last := previous[data.From]; data.Sequence <= last.Sequence {
 			t.Fatalf("message %d at %s has sequence %d (index %#x) after %d (index %#x) from member %d, and the gaps are at %v",
 				position, receiver.Claims.Identity, data.Sequence, data.Index, last.Sequence, last.Index, data.From, receiver.DataGaps)
@@ -31,7 +25,7 @@ func checkSequencesBetweenGaps(t *testing.T, receiver *client) {
 }
 
 // The kills leave owners without a standby, and rooms without any holder.
-func TestOverlappingKillsRepeatNoMessageBeforeAGap(t *testing.T) {
+func TestOverlappingKillsLoseAndRepeatNoMessage(t *testing.T) {
 	// Past findings: a recovery that reads the store, and two takeovers during the copy of the history.
 	seeds := []uint64{687, 1171, 2005}
 	for seed := range *scheduleCount {
@@ -42,15 +36,15 @@ func TestOverlappingKillsRepeatNoMessageBeforeAGap(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 9))
 			c := controltest.New(t, controltest.Options{NodeCount: 2 + random.IntN(3), ZoneCount: 1 + random.IntN(3), Seed: seed})
-			clients, sentCounts := c.StartRoom(room, 4), map[*client]int{}
+			clients, sentCount := c.StartRoom(room, 4), 0
 			for index, member := range clients {
 				member.SendsFirstPending, member.UplinkDelay = index%2 == 0, time.Duration(random.IntN(100))*time.Millisecond
 			}
 			timer := c.Loop.RunEvery(20*time.Millisecond, func() {
 				sender := clients[random.IntN(len(clients))]
 				if sender.GetPendingCount() < 20 {
-					sentCounts[sender]++
-					sender.SendData("text")
+					sentCount++
+					sender.SendData(fmt.Sprint(sentCount))
 				}
 			})
 			for range 3 {
@@ -59,8 +53,8 @@ func TestOverlappingKillsRepeatNoMessageBeforeAGap(t *testing.T) {
 				for _, index := range random.Perm(len(processes))[:2+random.IntN(len(processes)-1)] {
 					// The sender misses the echo of a message that the others receive, and repeats it later.
 					sender := clients[random.IntN(len(clients))]
-					sentCounts[sender]++
-					sender.SendData("text")
+					sentCount++
+					sender.SendData(fmt.Sprint(sentCount))
 					c.Loop.RunFor(sender.UplinkDelay + 19*time.Millisecond)
 					sender.IsOffline = true
 					c.Loop.RunAfter(time.Duration(10+random.IntN(1<<random.IntN(13)))*time.Millisecond, func() { sender.IsOffline = false })
@@ -84,9 +78,12 @@ func TestOverlappingKillsRepeatNoMessageBeforeAGap(t *testing.T) {
 				return !slices.ContainsFunc(clients, func(member *client) bool { return member.GetPendingCount() > 0 })
 			})
 			c.Loop.RunFor(5 * time.Second)
-			checkLossesAreReported(t, clients, sentCounts)
+			removeAcknowledgements(clients)
+			checkDataCounts(t, sentCount, clients...)
+			checkDataTexts(t, listDataTexts(clients[0]), clients...)
+			checkDataGapCount(t, 0, clients...)
 			for _, receiver := range clients {
-				checkSequencesBetweenGaps(t, receiver)
+				checkSequencesRise(t, receiver)
 			}
 		})
 	}

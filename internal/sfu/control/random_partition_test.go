@@ -7,9 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
-	"github.com/curvato/steadycall/protocol"
 )
 
 // startRandomPartition divides the processes into two sides, of which either, both or neither reach the store.
@@ -28,7 +26,7 @@ func startRandomPartition(t *testing.T, c *cluster, random *rand.Rand) {
 	t.Logf("owner %s; side %v, reset %t, store blocked there %t and elsewhere %t", owner.Address, addresses, isReset, isSideBlocked, areOthersBlocked)
 }
 
-// No process fails, so every member must get every message, once and in one order. Only a claim by a node without a replica may report a gap.
+// No process fails, so every member must get every message, once and in one order.
 func TestRandomPartitionLosesNoEchoedMessage(t *testing.T) {
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -41,16 +39,10 @@ func TestRandomPartitionLosesNoEchoedMessage(t *testing.T) {
 					member.OnlyGateway = member.GetGateway()
 				}
 			}
-			sentCount, sentCounts, hasLostHolders := 0, map[*client]int{}, false
-			c.ObserveEnvelope = func(_, _ *process, envelope *wire.Envelope) {
-				if request := envelope.HistoryRequest; request != nil && request.AfterIndex == 1 {
-					hasLostHolders = true
-				}
-			}
+			sentCount := 0
 			timer := c.Loop.RunEvery(130*time.Millisecond, func() {
 				sentCount++
 				sender := clients[random.IntN(len(clients))]
-				sentCounts[sender]++
 				sender.SendData(fmt.Sprint(sentCount))
 			})
 			c.Loop.RunFor(time.Duration(random.IntN(500)) * time.Millisecond)
@@ -63,14 +55,7 @@ func TestRandomPartitionLosesNoEchoedMessage(t *testing.T) {
 				return !slices.ContainsFunc(clients, func(member *client) bool { return member.GetPendingCount() > 0 })
 			})
 			c.Loop.RunFor(6 * time.Second)
-			if hasLostHolders {
-				checkLossesAreReported(t, clients, sentCounts)
-				return
-			}
-			for _, member := range clients {
-				// An echo without an index only acknowledges a repeat.
-				member.Data = slices.DeleteFunc(member.Data, func(data protocol.Data) bool { return data.Index == 0 })
-			}
+			removeAcknowledgements(clients)
 			checkDataGapCount(t, 0, clients...)
 			checkDataTexts(t, listDataTexts(clients[0]), clients...)
 			if actual := len(clients[0].Data); actual != sentCount {

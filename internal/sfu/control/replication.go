@@ -49,10 +49,12 @@ type standbyLink struct {
 	// endSequence is that of the latest message with a change that leaves the room empty, or 0.
 	endSequence uint64
 	data        standbyData
-	// lastAckTime is the SendTime of the standby's latest acknowledgement, and lastAckArrivalTime its arrival on this node's clock.
-	lastAckTime, lastAckArrivalTime eventloop.Time
-	waiters                         []ackWaiter
-	timer                           *eventloop.Timer
+	// isAdopted means that the standby's grant is from the previous owner.
+	isAdopted bool
+	// expiryTime is when the grant of a silent standby expires, on the monitor's running clock, or 0 if it answers.
+	expiryTime eventloop.Time
+	waiters    []ackWaiter
+	timer      *eventloop.Timer
 }
 
 type ackWaiter struct {
@@ -93,7 +95,7 @@ func (l *standbyLink) handlePath(path *wire.StandbyPath) {
 
 func (l *standbyLink) stop() {
 	l.timer.Stop()
-	l.stopData()
+	l.data.isStopped = true
 	l.setLoad(0, 0)
 }
 
@@ -171,19 +173,12 @@ func (l *standbyLink) sendChanges() {
 	if l.isDeclined || l.sequence > 0 && l.peer.IsClosed {
 		return
 	}
-	// Messages are echoed without a fenced standby, so a later serial must not tell it that it has them all.
-	if l.data.isFenced || l.data.isFencing && l.data.expiryTime != 0 {
-		l.timer.SetAfter(maintenanceInterval)
-		return
-	}
-	// The log may have expired past a standby that was silent.
-	l.needsSnapshot = l.needsSnapshot || l.data.sentIndex < r.data.baseIndex
 	l.sequence++
 	message := &wire.Replication{
 		Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch), Standby: l.Grant, Sequence: l.sequence,
 		IsSnapshot: l.needsSnapshot, RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount, HintLifetime: r.getHintLifetime(),
 		IsDamped: r.node.loop.Now() < r.dampedUntil, IsHandover: r.move != nil && r.move.target == l,
-		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial, SendTime: int64(r.node.loop.Now()), MinSendTime: l.getMinStandbyTime(),
+		IsDraining: r.node.drain != nil, LastSerial: r.lastSerial, SendTime: int64(r.node.loop.Now()), Data: r.getDataStatus(),
 	}
 	message.IsFirstRetiring = len(r.standbys) > 1 && r.standbys[0].retirementTime != 0
 	message.IsHandoverOptional = message.IsHandover && r.move.isOptional
@@ -198,12 +193,11 @@ func (l *standbyLink) sendChanges() {
 			l.changedIDs.Put(member.state.Record.ID, member.state.Record.ID)
 		}
 	}
-	l.takeData(message)
 	if message.IsSnapshot || message.IsHandover || !message.IsSecond() || r.node.loop.Now() >= l.changeDueTime {
 		l.takeChanges(message)
 	}
 	l.takeRosterDelta(message)
-	message.IsAckOptional = l.data.isPositionKnown && len(l.waiters) == 0 && len(l.data.unacked) == 0 && len(l.unackedLeaves) == 0 && l.ackedSequence >= l.endSequence
+	message.IsAckOptional = l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 && len(l.unackedLeaves) == 0 && l.ackedSequence >= l.endSequence
 	r.node.send(l.Address, &wire.Envelope{Replication: message})
 }
 
@@ -211,13 +205,11 @@ func (l *standbyLink) takeChanges(message *wire.Replication) {
 	for _, id := range l.changedIDs.ListValues() {
 		if member := l.room.members.Get(id); member != nil {
 			message.Members = append(message.Members, member.state)
-			message.Members[len(message.Members)-1].JoinTime = member.getJoinTime()
 		} else {
 			message.RemovedIDs = append(message.RemovedIDs, id)
 			delete(l.paths, id)
 		}
 	}
-	l.excludeUnsentData(message.Members)
 	l.changedIDs = sorted.Map[protocol.MemberID, protocol.MemberID]{}
 	l.changeDueTime = l.room.node.loop.Now().Add(secondStandbyInterval)
 }
@@ -234,9 +226,9 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 		}
 	default:
 		isFirst := l.ackedSequence == 0
-		l.ackedSequence, l.lastAckTime, l.lastAckArrivalTime = ack.Sequence, ack.SendTime, r.node.loop.Now()
+		l.ackedSequence = ack.Sequence
 		maps.DeleteFunc(l.unackedLeaves, func(_ protocol.MemberID, sequence uint64) bool { return sequence <= ack.Sequence })
-		l.handleDataAck(ack)
+		l.scheduleCopy()
 		for len(l.waiters) > 0 && l.waiters[0].sequence <= ack.Sequence {
 			callback := l.waiters[0].callback
 			l.waiters = l.waiters[1:]

@@ -86,6 +86,7 @@ func (n *Node) restoreRooms() {
 		if r.archiveRoster(); r.writer != nil {
 			// The write fails if the store has a later state of the room, or a later room of its name.
 			r.writer.StageHeader()
+			r.rewriteDataLog()
 		}
 	}
 	n.archive.RestoreAll()

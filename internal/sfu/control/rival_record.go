@@ -245,7 +245,7 @@ func (r *room) recordVanishedMembers(addresses []string, lossTime eventloop.Time
 // hasSignalledSince reports whether the attached member's client has resumed or asked for a rejoin after lossTime.
 func (m *member) hasSignalledSince(lossTime eventloop.Time) bool {
 	a := m.attachment
-	return m.rejoinRequestTime > lossTime || a.arrivalTime > lossTime && (a.request.IsMediaSilent || a.request.IsFirstAttachment)
+	return m.rejoinRequestTime > lossTime || a.arrivalTime > lossTime && (a.request.IsMediaSilent || !a.request.IsReattachment)
 }
 
 // hasMissedClaim reports whether a client of the previous owner has neither followed the takeover, nor answered the offer of a claim without a replica.

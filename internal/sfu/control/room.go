@@ -28,8 +28,8 @@ const (
 	// verifyInterval spaces the writes by which an owner without clients learns
 	// whether they have gone to a later owner that could not tell it.
 	verifyInterval = 3 * time.Second
-	// serialBits is the width of the counter in session IDs and data indexes. The
-	// epoch above it makes both rise across owners without a write to the store.
+	// serialBits is the width of the counter in session IDs. The
+	// epoch above it makes them rise across owners without a write to the store.
 	serialBits = 30
 )
 
@@ -66,6 +66,8 @@ type room struct {
 
 	// standbys is in epoch order. appointed replaces it once the new grants are committed.
 	standbys, appointed []*standbyLink
+	// replacedStandbys had failed, and may still take the room over.
+	replacedStandbys []*standbyLink
 	// grantExpiryTime is when the last replaced standby can no longer take over.
 	grantExpiryTime eventloop.Time
 	move            *move
@@ -99,7 +101,6 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{}, lastSerial: uint64(key.Epoch) << serialBits,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
-	r.inheritData(newDataLog(r.lastSerial))
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
@@ -112,7 +113,6 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 	if previous.MemberCount > 0 {
 		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
-		r.startRecovery(previous.Owner)
 		// The term must not start after the offers of the new sessions, as it would at the next tick.
 		r.beaconProof.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
 		r.proof.recoveryTime, r.grantExpiryTime = n.loop.Now(), n.loop.Now().Add(grantLifetime)
@@ -188,7 +188,7 @@ func (r *room) runTick() {
 	}
 	r.updateCounts()
 	maps.DeleteFunc(r.rateLimiters, func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) })
-	r.removeExpiredData()
+	r.runDataTick()
 	for _, member := range r.members.ListValues() {
 		member.runTick()
 	}
@@ -227,6 +227,7 @@ func (r *room) release() {
 	r.close(roster.Grant{}, 0)
 	r.node.removeOutdatedHolders(r.key.Name, holders)
 	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
+	r.deleteData()
 	r.writer.StageRelease()
 	r.writer.RunAfterCommit(r.archiveRoster)
 }
@@ -245,7 +246,7 @@ func (r *room) yieldOwnership(owner roster.Grant) {
 	} else {
 		r.node.unreliableUntil = r.node.loop.Now().Add(unreliablePeriod)
 	}
-	r.archiveData(owner)
+	r.node.recordSuccessor(r.key.Name, owner)
 	r.close(owner, closeDelay)
 }
 

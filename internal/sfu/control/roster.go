@@ -29,6 +29,7 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	for _, record := range writer.Committed.ListRecords() {
 		r.putMember(record)
 	}
+	r.openDataLog(previous)
 	for _, member := range r.members.ListValues() {
 		member.sendMissingChanges()
 		if writer.Committed.GetMember(member.state.Record.ID) == nil {
@@ -37,8 +38,6 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 		member.clearLeaveIntent()
 	}
 	r.updateCounts()
-	r.loadSilentHolders()
-	r.checkFencedSerial(previous)
 	r.runDeferred()
 	r.retryUnprovenAttachments()
 	r.checkStandbys()

@@ -176,11 +176,11 @@ func TestStoreOutageTimesNobodyOut(t *testing.T) {
 
 func TestMembersResumeAtAnotherGatewayDuringStoreOutage(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 20})
-	member := c.StartRoom(room, 1)[0]
+	clients := c.StartRoom(room, 2)
 	c.IsStoreDown = true
-	member.GetGateway().Kill()
-	member.SendData("text")
-	c.WaitUntil(time.Second, "the data message is echoed", func() bool { return len(member.Data) == 1 })
+	clients[0].GetGateway().Kill()
+	c.Loop.RunEvery(50*time.Millisecond, func() { clients[1].SendUnreliableData("text") })
+	c.WaitUntil(time.Second, "a data message arrives", func() bool { return len(clients[0].Data) > 0 })
 }
 
 func TestSameIdentityReplacesOlderMember(t *testing.T) {

@@ -35,8 +35,8 @@ func TestEchoedMessagesSurviveOnAStandbyThatIsTheOnlyProcessLeft(t *testing.T) {
 	checkDataGapCount(t, 0, absent)
 }
 
-// The survivor is paused beyond its grant. The owner then echoes without it, after a store write or after the survivor has declined.
-func TestOutdatedLogOfAStandbyIsDeliveredWithAGap(t *testing.T) {
+// The survivor is paused beyond its grant. The owner then echoes without it, unless the store is down.
+func TestOutdatedStandbyDeliversEveryEchoedMessage(t *testing.T) {
 	for _, isStoreDown := range []bool{false, true} {
 		t.Run(fmt.Sprint("store down ", isStoreDown), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 3})
@@ -51,8 +51,11 @@ func TestOutdatedLogOfAStandbyIsDeliveredWithAGap(t *testing.T) {
 			c.Loop.RunFor(5 * time.Second)
 			survivor.SetPaused(!isStoreDown)
 			c.Loop.RunFor(2 * time.Second)
-			checkDataTexts(t, append(slices.Clone(expected), sendNumberedData(c, sender, "lost ", 1, time.Second)...), sender)
-			// No client shows the index of the lost message to the next owner.
+			if later := sendNumberedData(c, sender, "later ", 1, time.Second); !isStoreDown {
+				expected = append(expected, later...)
+			}
+			checkDataTexts(t, expected, sender)
+			// No client shows the index of the last message to the next owner.
 			sender.IsOffline = true
 			owner.Kill()
 			first.Kill()
@@ -60,13 +63,13 @@ func TestOutdatedLogOfAStandbyIsDeliveredWithAGap(t *testing.T) {
 			c.IsStoreDown, absent.IsOffline = false, false
 			c.Loop.RunFor(12 * time.Second)
 			checkDataTexts(t, expected, absent)
-			checkDataGapCount(t, 1, absent)
+			checkDataGapCount(t, 0, absent)
 		})
 	}
 }
 
 // The first standby takes over beyond a partition, while the owner echoes with the second. Both then hang, and only the second returns.
-func TestNewOwnerFetchesTheLogOfTheOtherStandby(t *testing.T) {
+func TestStandbyThatTookOverBeyondAPartitionDeliversTheOwnersLaterMessages(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := startMixedRoom(c, 1)
 	sender, absent := clients[1], clients[2]

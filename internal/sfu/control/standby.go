@@ -31,9 +31,7 @@ type standbyRoom struct {
 	lastSerial    uint64
 	rosterVersion uint64
 	members       sorted.Map[protocol.MemberID, *wire.MemberState]
-	data          dataLog
-	// ownerClock is from the latest replication.
-	ownerClock clockOffset
+	dataStatus    wire.DataStatus
 	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
 	reservedCount, inheritedCount int
 	isDamped, isOwnerDraining     bool
@@ -65,13 +63,8 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		if s != nil && s.owner.Address == address {
 			s.close()
 		}
-		n.markArchiveExcluded(key.Name, message.Standby)
 		return
 	case s != nil && message.IsSnapshot && message.Owner.Epoch > s.owner.Epoch:
-		if message.InheritedSerial != 0 && message.InheritedSerial < s.data.ownerSerial {
-			// The new owner may lack entries that its own would replace.
-			s.archiveData()
-		}
 		s.watch.successionTimes.Put(address, n.monitor.GetRunningTime())
 		s.unregister()
 		s.register(message.Owner)
@@ -89,11 +82,10 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		n.openStandbyRoom(key, message.Owner)
 	}
 	s := n.getStandbyRoom(key)
-	ack := &wire.ReplicationAck{Room: key.Name, StandbyEpoch: key.Epoch, Sequence: message.Sequence, SendTime: n.loop.Now()}
+	ack := &wire.ReplicationAck{Room: key.Name, StandbyEpoch: key.Epoch, Sequence: message.Sequence}
 	switch {
 	case s == nil:
 		ack.IsDeclined = true
-		n.markArchiveExcluded(key.Name, message.Standby)
 	case !message.IsSnapshot && message.Sequence != s.sequence+1:
 		ack.NeedsSnapshot = true
 	case !message.IsSnapshot && message.Roster != nil && n.archive.LacksState(message.Roster.Header):
@@ -101,7 +93,6 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		ack.NeedsSnapshot = true
 	default:
 		s.applyReplication(message)
-		ack.DataIndex = s.data.getLastIndex()
 		// The owner decided on a reported load, which lacks the rooms that other owners have handed over since.
 		if message.IsHandoverOptional && getUsedShare(n.getLoad(), s.reservedCount) > 1 {
 			ack.IsHandoverRefused = true
@@ -146,7 +137,7 @@ func (s *standbyRoom) setInheritedCount(count int) {
 func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
-	s.isOwnerDraining, s.hintLifetime, s.ownerClock = message.IsDraining, message.HintLifetime, measureOwnerClock(message, now)
+	s.isOwnerDraining, s.hintLifetime = message.IsDraining, message.HintLifetime
 	s.isFirstRetiring = message.IsFirstRetiring
 	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
 	if s.isSecond {
@@ -164,7 +155,7 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	for _, state := range message.Members {
 		s.putMember(state, now.Sub(eventloop.Time(message.SendTime)))
 	}
-	s.applyData(message)
+	s.applyDataStatus(message.Data)
 }
 
 func (s *standbyRoom) resetToSnapshot(message *wire.Replication) {
@@ -200,9 +191,6 @@ func (s *standbyRoom) putMember(state wire.MemberState, clockOffset time.Duratio
 		if s.isSecond {
 			media.TransportSequence += secondStandbySequenceLead
 		}
-	}
-	if previous := s.members.Get(id); previous != nil {
-		state.LostDataIndex = max(state.LostDataIndex, previous.LostDataIndex)
 	}
 	if previous := s.members.Get(id); s.isOffered(previous) && (previous.Session.ID != state.Session.ID || !s.isOffered(&state)) {
 		s.removeMember(id)
@@ -246,7 +234,6 @@ func (s *standbyRoom) unregister() {
 }
 
 func (s *standbyRoom) close() {
-	s.archiveData()
 	s.unregister()
 	s.sendCommand(mediaplane.CloseRoom{Room: s.key})
 }

@@ -154,7 +154,7 @@ func (w *ownerWatch) checkOwner() {
 		s.isAwaitingProof = needsProof || s.isAwaitingProof && isSuspected
 		isDue := s.isTurnDue(hasFailed && (!needsProof || w.isOwnerExcluded()))
 		switch {
-		case isDue && (isCertain || s.canReachClients() || s.isHistoryAtRisk(silence)):
+		case isDue && (isCertain || s.canReachClients()):
 			s.promote(false)
 		// The first standby checks ahead of the verdicts, but only once: a node that receives nothing never gets one.
 		case isSilent || isSuspected && !s.isSecond && s.checkTime < peer.GetSilenceStart():

@@ -84,15 +84,10 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	}
 	for _, state := range s.members.ListValues() {
 		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime().Add(-state.AbsenceDuration)}
-		m.state.JoinTime = s.ownerClock.convertRange(state.JoinTime)
 		r.members.Put(state.Record.ID, m)
 		m.inheritSession(s.owner.Epoch)
 	}
-	r.inheritData(s.data)
-	r.startInheritance(s.owner)
-	if r.data.backfill != nil && s.otherStandby != nil {
-		r.data.backfill.addCandidate(s.otherStandby.Address)
-	}
+	r.inheritDataStatus(s)
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.updateBeaconProof()
 	r.awaitSenders()
@@ -140,7 +135,6 @@ func (r *room) claimHeader() {
 		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):
 			r.yieldOwnership(header.Owner)
 		default:
-			r.recordReplacedOwner(header.Owner)
 			roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
 				if err != nil {
 					retry(err)

@@ -169,6 +169,13 @@ func (c *Client) SendData(text string, to ...protocol.MemberID) {
 	c.sendRequest(protocol.ClientMessage{Data: &protocol.Data{Sequence: c.dataSequence, Text: text, To: to}})
 }
 
+// SendUnreliableData sends an unreliable data message, if the client is attached.
+func (c *Client) SendUnreliableData(text string, to ...protocol.MemberID) {
+	if c.IsAttached() && !c.hasNoSignalling() {
+		c.socket.Send(protocol.ClientMessage{Data: &protocol.Data{Text: text, To: to, IsUnreliable: true}})
+	}
+}
+
 // RequestRejoin asks for a new session, as an SDK does when its session fails to connect.
 func (c *Client) RequestRejoin() {
 	c.Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: c.offer.SessionID}})

@@ -23,6 +23,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/protocol"
@@ -35,7 +36,8 @@ type Options struct {
 	EgressLimit                                     bwe.Bitrate
 	Seed                                            uint64
 	// NodeName names every node; if it is empty, each node's address is its name.
-	NodeName string
+	NodeName  string
+	DataRates datalog.Rates
 }
 
 // Cluster is a set of processes, their store and their clients.
@@ -116,7 +118,7 @@ func (c *Cluster) AddNode() *Process {
 			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
-			PostRoomEvent: postRoomEvent,
+			PostRoomEvent: postRoomEvent, DataRates: c.options.DataRates,
 		})
 		i.handler = p.Node
 	})

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -17,7 +16,7 @@ func healPartition(c *cluster) {
 	}
 }
 
-// The owner takes its standby for exited, and cannot record that in the store. The standby claims the room, with another node as its witness.
+// The owner takes its standby for exited. The standby claims the room, with another node as its witness.
 func TestResetsThatLookLikeTheExitOfAStandbyLoseNoMessage(t *testing.T) {
 	for _, isOwnerStoreBlocked := range []bool{false, true} {
 		t.Run(fmt.Sprint("owner without store ", isOwnerStoreBlocked), func(t *testing.T) {
@@ -31,6 +30,9 @@ func TestResetsThatLookLikeTheExitOfAStandbyLoseNoMessage(t *testing.T) {
 			cutOff(c, farSide, true)
 			c.Loop.RunFor(400 * time.Millisecond)
 			expected := sendNumberedData(c, sender, "", 2, 150*time.Millisecond)
+			if isOwnerStoreBlocked {
+				expected = nil
+			}
 			checkDataTexts(t, expected, sender)
 			checkTakeoverCount(t, c, 1)
 			// The only other member that has seen the messages does not show their index to the next owner.
@@ -46,7 +48,7 @@ func TestResetsThatLookLikeTheExitOfAStandbyLoseNoMessage(t *testing.T) {
 	}
 }
 
-func TestMessagesContinueAfterATakeoverWhileTheStoreIsDown(t *testing.T) {
+func TestMessagesWaitThroughATakeoverWhileTheStoreIsDown(t *testing.T) {
 	faults := map[string]func(c *cluster, owner *process){
 		"drain": func(_ *cluster, owner *process) { owner.Run(func() { owner.Node.Drain(func() {}) }) },
 		"short pause": func(c *cluster, owner *process) {
@@ -66,7 +68,11 @@ func TestMessagesContinueAfterATakeoverWhileTheStoreIsDown(t *testing.T) {
 			c.IsStoreDown = true
 			applyFault(c, owner)
 			waitForMedia(t, c, time.Second, clients, owner)
-			checkDataTexts(t, sendNumberedData(c, clients[0], "", 20, 500*time.Millisecond), clients...)
+			expected := sendNumberedData(c, clients[0], "", 20, 500*time.Millisecond)
+			checkDataTexts(t, nil, clients...)
+			c.IsStoreDown = false
+			c.Loop.RunFor(time.Second)
+			checkDataTexts(t, expected, clients...)
 			checkDataGapCount(t, 0, clients...)
 		})
 	}
@@ -105,7 +111,6 @@ func TestInheritedHistorySpansPagesAndSkipsLaterMembers(t *testing.T) {
 
 // The owner and its second standby echo with the store. The store then passes to the first standby's side, and they stay unreachable.
 func TestEchoedMessagesSurviveAPreviousOwnerThatStaysUnreachable(t *testing.T) {
-	expectedfailure.Mark(t, "the new owner waits 30 s for the previous owner's log, and then reports a gap")
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := startMixedRoom(c, 1)
 	sender, absent := clients[1], clients[2]

@@ -73,7 +73,7 @@ func checkDataCounts(t *testing.T, expected int, clients ...*client) {
 	}
 }
 
-func TestNewStandbyFetchesTheHistoryFromTheOtherStandby(t *testing.T) {
+func TestNewStandbyThatTakesOverHasTheHistory(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients, expected := startRoomWithHistory(c)
 	standbys := c.ListStandbys(room)
@@ -89,26 +89,21 @@ func TestNewStandbyFetchesTheHistoryFromTheOtherStandby(t *testing.T) {
 	checkDataGapCount(t, 0, clients...)
 }
 
-func TestHistoryThatNoNodeHoldsIsReportedAsLost(t *testing.T) {
-	checkLostHistoryIsReported(t, controltest.New(t, controltest.Options{}), func(*cluster) {})
-}
-
-func checkLostHistoryIsReported(t *testing.T, c *cluster, prepareTakeover func(*cluster)) {
-	clients, _ := startRoomWithHistory(c)
+func TestHistoryThatNoNodeHoldsIsLoadedFromTheStore(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	clients, expected := startRoomWithHistory(c)
 	for _, standby := range c.ListStandbys(room) {
 		standby.Restart()
 	}
 	runAtNextSnapshot(c, func(owner, _ *process) {
-		prepareTakeover(c)
 		owner.SetPaused(true)
 		c.Loop.RunAfter(50*time.Millisecond, owner.Kill)
 	})
 	clients[2].IsOffline = false
 	clients[0].SendData("later")
 	c.Loop.RunFor(4 * time.Second)
-	checkDataTexts(t, []string{"later"}, clients[2])
-	checkDataGapCount(t, 1, clients[2])
-	checkDataGapCount(t, 0, clients[:2]...)
+	checkDataTexts(t, append(expected, "later"), clients[2])
+	checkDataGapCount(t, 0, clients...)
 }
 
 // The first owner echoes a message, and does not replicate that fact. Its successor is replaced by a standby that has not copied the message.
@@ -263,7 +258,6 @@ func TestLostReplyToTheSecondStandbysClaimLosesNoMessage(t *testing.T) {
 	checkDataGapCount(t, 0, sender, receiver)
 }
 
-// The owner's serials jump when it replaces the standby that has taken over, so the newcomer's DataIndex exceeds the indexes that the standby issues.
 func TestMemberWhoJoinedAtTheOldOwnerGetsTheSuccessorsWaitingMessages(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 5, ZoneCount: 1})
 	sender := startDataClient(c, c.Gateways[0])

@@ -1,0 +1,209 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// budgetPollInterval is how late a room may learn that the budget allows its write.
+const budgetPollInterval = 10 * time.Millisecond
+
+// nodeData is the state for data messages that a node's rooms share.
+type nodeData struct {
+	node   *Node
+	budget *datalog.Budget
+	// waiting holds the rooms that need a write, in the order of their turns.
+	waiting []*room
+	timer   *eventloop.Timer
+	// caches is keyed by room, and windows by the address of a standby.
+	caches  map[string]*payloadCache
+	windows map[string]*copyWindow
+	// lastMessageID is that of the latest wire.PayloadMessage.
+	lastMessageID uint64
+}
+
+func newNodeData(n *Node) *nodeData {
+	d := &nodeData{
+		node: n, budget: datalog.NewBudget(n.loop.Now(), n.config.DataRates),
+		caches: map[string]*payloadCache{}, windows: map[string]*copyWindow{},
+	}
+	d.timer = n.loop.NewTimer(d.startWrites)
+	n.loop.RunEvery(datalog.Retention/4, d.removeUnusedCaches)
+	return d
+}
+
+func (d *nodeData) getBudget() *datalog.Budget {
+	d.budget.Advance(d.node.loop.Now())
+	return d.budget
+}
+
+// dataWrite is a room's turn in the budget.
+type dataWrite struct {
+	// isWaiting means that the room is in nodeData.waiting, and isStaged that its turn has come.
+	isWaiting, isStaged bool
+	// reservedBytes have been taken from the budget for the staged write.
+	reservedBytes int
+}
+
+// openDataLog follows the claim, which has replaced previous.
+func (r *room) openDataLog(previous roster.Header) {
+	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus)
+	r.data.fetch.earlierHolders = previous.ListHolders()
+	r.writer.Messages = r
+	page := r.writer.FirstMessagePage
+	r.writer.FirstMessagePage = nil
+	r.handleDataPage(page)
+}
+
+func (r *room) handleDataPage(page []store.Entry) {
+	if err := r.data.log.HandlePage(r.node.loop.Now(), page); err != nil {
+		r.logger.Error("stored data messages are undecodable, and count as lost", "error", err)
+	}
+	if !r.data.log.IsLoaded() {
+		r.readDataPage()
+		return
+	}
+	r.requestPayloads()
+	for _, m := range r.members.ListValues() {
+		if m.attachment != nil {
+			m.attachment.startReading()
+		}
+	}
+	// The roster's catch-up runs first, and puts each member's messages before its leave.
+	r.node.loop.RunAfter(0, func() {
+		if !r.isClosed {
+			r.sendCommittedData()
+			r.runDeferredData()
+			r.requestDataWrite()
+		}
+	})
+}
+
+func (r *room) readDataPage() {
+	if r.isClosed {
+		return
+	}
+	r.writer.ReadAsOwner(r.data.log.GetNextRead(), func(page []store.Entry, err error) {
+		switch {
+		case r.isClosed:
+		case err != nil:
+			r.node.loop.RunAfter(roster.RetryInterval, r.readDataPage)
+		default:
+			r.handleDataPage(page)
+		}
+	})
+}
+
+// rewriteDataLog stores the room's messages again, after a loss of the store.
+func (r *room) rewriteDataLog() {
+	if r.data.log != nil {
+		r.data.log.Rewrite()
+		r.requestDataWrite()
+	}
+}
+
+// deleteData makes the next write delete the messages of a room that has no member.
+func (r *room) deleteData() { r.data.log.ExpireAll(r.node.loop.Now()) }
+
+// requestDataWrite gives the room a turn in the budget, if its log needs one.
+func (r *room) requestDataWrite() {
+	d, write, log := r.node.data, &r.data.write, r.data.log
+	if waitingBytes := log.GetUnstoredBytes(); d.getBudget().GetInlineBytes(waitingBytes)+write.reservedBytes < waitingBytes {
+		log.OfferPending()
+		r.scheduleCopies()
+	}
+	if !write.isWaiting && !write.isStaged && log.NeedsWrite(r.node.loop.Now()) {
+		write.isWaiting, d.waiting = true, append(d.waiting, r)
+		d.timer.SetNoLaterThan(r.node.loop.Now())
+	}
+}
+
+// startWrites stages a transaction for each waiting room that the budget allows. The others keep their turns.
+func (d *nodeData) startWrites() {
+	now, budget := d.node.loop.Now(), d.getBudget()
+	var remaining []*room
+	for _, r := range d.waiting {
+		write, log := &r.data.write, r.data.log
+		if r.isClosed || !log.NeedsWrite(now) {
+			write.isWaiting = false
+			continue
+		}
+		limits := r.getDataLimits(min(budget.GetInlineBytes(log.GetUnstoredBytes()), datalog.MaxEntryBytes))
+		if !budget.HasEntry() || !log.CanWrite(now, limits) {
+			r.requestDataWrite()
+			remaining = append(remaining, r)
+			continue
+		}
+		budget.TakeEntry()
+		budget.TakeBytes(limits.InlineBytes)
+		*write = dataWrite{isStaged: true, reservedBytes: limits.InlineBytes}
+		r.writer.StageHeader()
+	}
+	if d.waiting = remaining; len(remaining) > 0 {
+		d.timer.SetAfter(budgetPollInterval)
+	}
+}
+
+// getDataLimits lets an entry reference only what every holder of the staged header has acknowledged.
+func (r *room) getDataLimits(inlineBytes int) datalog.Limits {
+	links := r.standbys
+	if r.appointed != nil {
+		links = r.appointed
+	}
+	limits := datalog.Limits{InlineBytes: inlineBytes, Holders: []roster.Grant{r.node.newGrant(r.key.Epoch)}, CopiedIndex: r.data.log.GetLastIndex()}
+	for _, link := range links {
+		limits.Holders, limits.CopiedIndex = append(limits.Holders, link.Grant), min(limits.CopiedIndex, link.data.ackedIndex)
+	}
+	return limits
+}
+
+// TakeMessageWrite implements roster.MessageSource. Messages accompany any transaction without an entry of the budget.
+func (r *room) TakeMessageWrite() *roster.MessageWrite {
+	budget, write, log := r.node.data.getBudget(), &r.data.write, r.data.log
+	hasChanges := r.writer.Staged.GetVersion() > r.writer.Committed.GetVersion()
+	budget.TakeBytes(-write.reservedBytes)
+	maxBytes := datalog.MaxEntryBytes
+	if hasChanges {
+		budget.CountRosterWrite()
+		maxBytes = datalog.MaxSharedEntryBytes
+	}
+	limits := r.getDataLimits(min(max(write.reservedBytes, budget.GetInlineBytes(log.GetUnstoredBytes())), maxBytes))
+	write.isStaged, write.reservedBytes = false, 0
+	built := log.BuildWrite(r.node.loop.Now(), limits, func(id protocol.MemberID) bool { return r.members.Get(id) != nil })
+	if built == nil {
+		if !r.isClosed {
+			r.requestDataWrite()
+		}
+		return nil
+	}
+	for _, operation := range built.Operations {
+		budget.TakeBytes(len(operation.Value))
+	}
+	return built
+}
+
+// HandleMessageCommit implements roster.MessageSource.
+func (r *room) HandleMessageCommit() {
+	data, isFirst := &r.data, r.data.log.GetCommittedIndex() == 0
+	data.log.HandleCommit(r.node.loop.Now(), r.node.data.getCache(r.key.Name))
+	if r.isClosed {
+		return
+	}
+	if isFirst {
+		// A copy of the header that shows no message would hide their loss with the store.
+		r.node.loop.RunAfter(0, r.sendReplication)
+	}
+	r.sendCommittedData()
+	count := 0
+	for ; count < len(data.waiters) && data.waiters[count].index <= data.log.GetCommittedIndex(); count++ {
+		data.waiters[count].callback()
+	}
+	data.waiters = slices.Delete(data.waiters, 0, count)
+	r.requestDataWrite()
+}

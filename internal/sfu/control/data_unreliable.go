@@ -1,0 +1,74 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// A room relays unreliable messages to maxUnreliableRate recipients a second, and to those of unreliableBurst at
+	// once. A higher rate takes more of the loop from the other rooms.
+	maxUnreliableRate = 100_000
+	unreliableBurst   = 200 * time.Millisecond
+)
+
+// unreliableData is a room's state for the messages that bypass the store.
+type unreliableData struct {
+	// idleTime is when the relayed messages no longer count toward maxUnreliableRate.
+	idleTime     eventloop.Time
+	relayedBytes int
+}
+
+// relayUnreliable sends message to its connected recipients. It uses only half of each window, so that it never delays
+// reliable messages for long, and it drops what does not fit.
+func (r *room) relayUnreliable(message protocol.Data) {
+	state, now := &r.data.unreliable, r.node.loop.Now()
+	if state.idleTime.Sub(now) > unreliableBurst {
+		return
+	}
+	var recipients []*member
+	if len(message.To) == 0 {
+		recipients = r.members.ListValues()
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(message.To))) {
+		recipients = append(recipients, r.members.Get(id))
+	}
+	state.idleTime = max(state.idleTime, now).Add(time.Duration(len(recipients)) * time.Second / maxUnreliableRate)
+	state.relayedBytes += datalog.GetSize(&message)
+	var links []*gatewayLink
+	groups := map[*gatewayLink][]*attachment{}
+	for _, m := range recipients {
+		if m == nil || m.state.Record.ID == message.From || m.attachment == nil || !m.attachment.acceptsUnreliable() {
+			continue
+		}
+		link := m.attachment.link
+		if groups[link] == nil {
+			links = append(links, link)
+		}
+		groups[link] = append(groups[link], m.attachment)
+	}
+	message.Sequence, message.FirstPending = 0, 0
+	payload := protocol.ServerMessage{Data: &message}.Encode()
+	for _, link := range links {
+		if link.data.unconfirmedCost < wire.LinkDataWindow/2 && link.isRampOpen() {
+			link.sendDataDelivery(&wire.Delivery{Payload: payload, IsUnreliable: true}, groups[link])
+		}
+	}
+}
+
+func (a *attachment) acceptsUnreliable() bool {
+	return a.data.unconfirmedBytes < wire.AttachmentDataWindow/2
+}
+
+// getRelayedBytes returns the size of all messages that this owner has released to its clients.
+func (r *room) getRelayedBytes() int {
+	if r.data.log == nil {
+		return r.data.unreliable.relayedBytes
+	}
+	return r.data.unreliable.relayedBytes + r.data.log.GetDeliveredBytes()
+}

@@ -1,0 +1,138 @@
+package datalog
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// loader is the state of a Log between its pages.
+type loader struct {
+	// nextOffset starts the next page.
+	nextOffset uint64
+	// lastMemberID is the roster version at the claim.
+	lastMemberID protocol.MemberID
+	// clock is the latest known value of the log's clock. It does not run during the load.
+	clock time.Duration
+}
+
+// Open starts the log of the owner whose claim has committed header. status is from the previous owner, or zero.
+// Until IsLoaded, the caller passes HandlePage the Writer's FirstMessagePage, and then the result of each GetNextRead.
+func Open(header roster.Header, status wire.DataStatus) *Log {
+	return &Log{
+		room: header.Room, owner: header.Owner, position: header.Messages, pendingSequences: map[protocol.MemberID]uint32{},
+		loader:    &loader{header.Messages.StartOffset, protocol.MemberID(header.Version), status.Clock},
+		retention: retention{endTime: status.RetentionEndTime},
+	}
+}
+
+// GetNextRead returns the read of the next page. Its result is valid only if no other owner has claimed the room.
+func (l *Log) GetNextRead() store.Operation {
+	return roster.NewMessagePageRead(l.room, l.loader.nextOffset)
+}
+
+// HandlePage takes the entries of one page. It counts an undecodable one as lost, and returns the cause.
+func (l *Log) HandlePage(now eventloop.Time, page []store.Entry) (err error) {
+	for _, stored := range page {
+		switch {
+		case stored.Key == roster.GetMessageSummaryKey(l.room):
+			err = errors.Join(err, l.loadSummary(stored))
+		case stored.Key < roster.GetMessageEntryKey(l.room, 0):
+			err = errors.Join(err, l.loadUnorderedMessages(stored))
+		case stored.Key < roster.GetMessageEntryKey(l.room, l.position.EndOffset):
+			err = errors.Join(err, l.loadEntry(stored))
+		}
+	}
+	if l.loader.nextOffset += roster.MessagePageBytes; l.loader.nextOffset >= l.position.EndOffset {
+		l.finishLoad(now)
+	}
+	return err
+}
+
+func (l *Log) loadSummary(stored store.Entry) (err error) {
+	l.expired, err = schema.Decode[summary](stored)
+	l.committed.addSummary(&l.expired)
+	l.committedIndex, l.retention.prunedIndex = l.expired.LastIndex, l.expired.LastIndex
+	return err
+}
+
+// loadUnorderedMessages takes a chunk that an owner of an earlier release has stored while it had no standby.
+func (l *Log) loadUnorderedMessages(stored store.Entry) error {
+	messages, err := schema.Decode[[]roster.StoredMessage](stored)
+	for _, message := range messages {
+		// Those owners stored gap notices too, and could repeat each other's messages.
+		if message.Data.From == 0 || message.Data.Sequence <= l.GetAcceptedSequence(message.Data.From) {
+			continue
+		}
+		if message.Data.Index != l.committedIndex+1 {
+			l.loadRecord(newLossRecord(message.Data.Index-1, message.LastMemberID))
+		}
+		l.loadRecord(record{StoredMessage: message, byteCount: GetSize(&message.Data)})
+	}
+	return err
+}
+
+func (l *Log) loadEntry(stored store.Entry) error {
+	decoded, err := schema.Decode[entry[roster.StoredMessage]](stored)
+	offset, offsetErr := strconv.ParseUint(stored.Key[strings.LastIndexByte(stored.Key, '/')+1:], 16, 64)
+	if err = errors.Join(err, offsetErr); err != nil {
+		return err
+	}
+	var records []record
+	if decoded.Summary != nil {
+		records = append(records, newPlaceholder(decoded.Summary, decoded.Reference))
+	}
+	for _, message := range decoded.Messages {
+		records = append(records, record{StoredMessage: message, byteCount: GetSize(&message.Data)})
+	}
+	if len(records) == 0 {
+		return fmt.Errorf("key %q has neither messages nor a summary", stored.Key)
+	}
+	l.loader.clock = max(l.loader.clock, decoded.Time)
+	if decoded.PreviousIndex > l.committedIndex {
+		lastMemberID := records[0].LastMemberID
+		records = append([]record{newLossRecord(decoded.PreviousIndex, lastMemberID)}, records...)
+	}
+	for _, loaded := range records {
+		loaded.commitTime = decoded.Time
+		l.loadRecord(loaded)
+	}
+	l.retention.entries = append(l.retention.entries, storedEntry{offset, l.committedIndex})
+	return nil
+}
+
+// loadRecord skips a record that the summary covers. A summary can end within an entry.
+func (l *Log) loadRecord(loaded record) {
+	if loaded.Data.Index > l.committedIndex {
+		l.records, l.committedIndex = append(l.records, loaded), loaded.Data.Index
+		l.committed.addRecord(&loaded)
+		l.retainedBytes += loaded.byteCount
+	}
+}
+
+func (l *Log) finishLoad(now eventloop.Time) {
+	l.setClock(now, l.loader.clock)
+	l.nextIndex = max(uint64(l.owner.Epoch)<<epochShift, l.committedIndex, l.position.LastIndex) + 1
+	if !l.position.IsTracked || l.committedIndex != l.position.LastIndex {
+		// The header is from a backup, a copy or an earlier release, so later messages may have existed too.
+		loss := newLossRecord(l.nextIndex, l.loader.lastMemberID)
+		loss.commitTime = l.loader.clock
+		l.loadRecord(loss)
+		l.nextIndex++
+		l.retention.mustRewrite = true
+	}
+	l.loader, l.storedIndex = nil, l.committedIndex
+	l.expireBySize(now)
+	if l.retention.mustRewrite {
+		l.Rewrite()
+	}
+}

@@ -1,0 +1,261 @@
+// Package datalog orders a room's reliable data messages through the store.
+//
+// The owner appends messages to a Log. BuildWrite turns the waiting ones into one entry of the roster's next
+// transaction, which compares the room's header. Only after HandleCommit does FindNext return them, for delivery
+// and echo. A later owner loads the same log, so no decision here depends on which nodes seem to be alive.
+//
+// An entry contains its messages while the Budget allows. Otherwise every holder of the room first acknowledges
+// them into its PayloadCache, and the entry has a reference: those holders, and a summary of the messages.
+//
+// Nothing here does I/O or reads a clock.
+package datalog
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// MaxPendingBytes bounds a room's messages that wait for their commit, each counted by GetSize. It is at most
+	// maxRetainedBytes, so that none of them expires when all commit at once.
+	MaxPendingBytes = 4 << 20
+	// messageOverheadBytes stands for a message's other fields.
+	messageOverheadBytes = 256
+	// epochShift places the owner's epoch above the counter in an index, so that indexes rise through a store loss.
+	epochShift = 30
+	// maxScanCount bounds the work of one FindNext.
+	maxScanCount = 64
+)
+
+// GetSize returns what message counts toward the limits on pending and retained messages.
+func GetSize(message *protocol.Data) int {
+	return messageOverheadBytes + len(message.Text) + 4*len(message.To)
+}
+
+// record is one message, or a placeholder for a run of messages whose payloads the log lacks.
+type record struct {
+	// StoredMessage has only Data.Index in a placeholder, which is that of its last message.
+	roster.StoredMessage
+	// summary is set in a placeholder.
+	summary *summary
+	// reference is set if the payload is outside the store. In a placeholder it means that the payload is awaited.
+	reference *reference
+	byteCount int
+	// commitTime is on the log's clock.
+	commitTime time.Duration
+}
+
+func (r *record) isAwaited() bool { return r.summary != nil && r.reference != nil }
+
+// Log is one owner's view of a room's messages.
+type Log struct {
+	room  string
+	owner roster.Grant
+	// position is the committed one.
+	position roster.MessagePosition
+	loader   *loader
+
+	// records is in index order. Those after committedIndex are pending.
+	records []record
+	// storedIndex is below committedIndex only while records that the store has lost are written again.
+	storedIndex, committedIndex, nextIndex uint64
+	// expired covers the messages before records, and committed all up to committedIndex.
+	expired, committed summary
+	pendingSequences   map[protocol.MemberID]uint32
+	// copyIndex is the last pending message that is offered to the standbys.
+	copyIndex uint64
+
+	retainedBytes, pendingBytes, deliveredBytes int
+	retention                                   retention
+	inFlight                                    *write
+}
+
+// IsLoaded reports whether the log has every stored entry. Until then it accepts and returns no message.
+func (l *Log) IsLoaded() bool { return l.loader == nil }
+
+// GetCommittedIndex returns the index of the last message that clients may see, or 0.
+func (l *Log) GetCommittedIndex() uint64 { return l.committedIndex }
+
+// GetLastIndex returns the index of the last accepted message, or 0.
+func (l *Log) GetLastIndex() uint64 {
+	if len(l.records) == 0 {
+		return l.committedIndex
+	}
+	return l.records[len(l.records)-1].Data.Index
+}
+
+// GetPendingBytes returns the size of the messages that wait for their commit.
+func (l *Log) GetPendingBytes() int { return l.pendingBytes }
+
+// GetDeliveredBytes returns the size of all messages that this owner has committed.
+func (l *Log) GetDeliveredBytes() int { return l.deliveredBytes }
+
+// GetAcceptedSequence returns the sequence of the last pending or committed message of sender, or 0.
+func (l *Log) GetAcceptedSequence(sender protocol.MemberID) uint32 {
+	return max(l.pendingSequences[sender], l.committed.Members[sender].Sequence)
+}
+
+// HasPendingMessage reports whether a message of sender waits for its commit.
+func (l *Log) HasPendingMessage(sender protocol.MemberID) bool {
+	return l.pendingSequences[sender] != 0
+}
+
+// HasEchoAfter reports whether a reader that starts at index is, or will be, given the acknowledgement of the
+// sender's accepted message with sequence.
+func (l *Log) HasEchoAfter(sender protocol.MemberID, sequence uint32, index uint64) bool {
+	mark := l.committed.Members[sender]
+	return sequence > mark.Sequence || mark.SentIndex > index
+}
+
+// Append accepts message, for the members up to lastMemberID. Its Sequence must exceed GetAcceptedSequence.
+func (l *Log) Append(message protocol.Data, lastMemberID protocol.MemberID) {
+	if accepted := l.GetAcceptedSequence(message.From); !l.IsLoaded() || message.Sequence <= accepted {
+		panic(fmt.Sprintf("Append of sequence %d after %d, with IsLoaded %t", message.Sequence, accepted, l.IsLoaded()))
+	}
+	message.Index = l.nextIndex
+	l.nextIndex++
+	stored := roster.StoredMessage{Data: message, LastMemberID: lastMemberID}
+	l.records = append(l.records, record{StoredMessage: stored, byteCount: GetSize(&message)})
+	l.pendingSequences[message.From] = message.Sequence
+	l.pendingBytes += GetSize(&message)
+}
+
+// listAfter returns the records whose index exceeds index. The slice is valid until the log changes.
+func (l *Log) listAfter(index uint64) []record {
+	return l.records[sort.Search(len(l.records), func(position int) bool { return l.records[position].Data.Index > index }):]
+}
+
+// listBetween returns the records whose index exceeds afterIndex and is at most lastIndex.
+func (l *Log) listBetween(afterIndex, lastIndex uint64) []record {
+	records := l.listAfter(afterIndex)
+	return records[:max(0, len(records)-len(l.listAfter(lastIndex)))]
+}
+
+// GetStartIndex returns the position from which member reads if its client has received clientIndex.
+func (l *Log) GetStartIndex(member protocol.MemberID, clientIndex uint64) uint64 {
+	count := sort.Search(len(l.records), func(position int) bool {
+		record := &l.records[position]
+		return record.LastMemberID >= member || record.Data.Index > l.committedIndex
+	})
+	if count == 0 {
+		return clientIndex
+	}
+	return max(clientIndex, l.records[count-1].Data.Index)
+}
+
+// IsKnownIndex reports whether a client that has received index can continue in this log. Otherwise it has invented
+// index, or has it from a later owner or from a history that the store has lost unnoticed.
+func (l *Log) IsKnownIndex(index uint64) bool {
+	if index <= max(1, l.expired.LastIndex) {
+		return true
+	}
+	next := l.listBetween(index-1, l.committedIndex)
+	return len(next) > 0 && (next[0].Data.Index == index || next[0].summary != nil)
+}
+
+// FindKnownIndex returns the highest index up to maxIndex that ends a record. It is at least 1.
+func (l *Log) FindKnownIndex(maxIndex uint64) uint64 {
+	if records := l.listBetween(0, min(maxIndex, l.committedIndex)); len(records) > 0 {
+		return records[len(records)-1].Data.Index
+	}
+	return max(1, l.expired.LastIndex)
+}
+
+// Step is the next part of the log for one member.
+type Step struct {
+	// Index is the member's position after the step.
+	Index uint64
+	// Message, if it is set, is valid until the log changes. It excludes the next two fields.
+	Message *protocol.Data
+	// IsGap means that a message of another member for this one is unavailable.
+	IsGap bool
+	// AcknowledgedSequence is that of the member's last own message whose echo is unavailable, or 0.
+	AcknowledgedSequence uint32
+	// IsAtEnd means that nothing follows Index until the next commit, or until a payload is found or given up.
+	IsAtEnd bool
+}
+
+// IsEmpty reports whether the member receives nothing for the step.
+func (s Step) IsEmpty() bool { return s.Message == nil && !s.IsGap && s.AcknowledgedSequence == 0 }
+
+// FindNext returns what follows index for member.
+func (l *Log) FindNext(member protocol.MemberID, index uint64) Step {
+	if !l.IsLoaded() {
+		return Step{Index: index, IsAtEnd: true}
+	}
+	if !l.committed.concerns(member, index) {
+		return Step{Index: max(index, l.committedIndex), IsAtEnd: true}
+	}
+	step := Step{Index: index}
+	step.skipSummary(member, &l.expired)
+	records := l.listBetween(step.Index, l.committedIndex)
+	for position := range records[:min(len(records), maxScanCount)] {
+		switch record := &records[position]; {
+		case record.isAwaited() && record.summary.concerns(member, step.Index):
+			step.IsAtEnd = true
+			return step
+		case record.summary != nil:
+			step.skipSummary(member, record.summary)
+		case !isRecipient(member, &record.StoredMessage):
+			step.Index = record.Data.Index
+		case !step.IsEmpty():
+			return step
+		default:
+			return Step{Index: record.Data.Index, Message: &record.Data}
+		}
+	}
+	step.IsAtEnd = len(records) <= maxScanCount
+	return step
+}
+
+func (s *Step) skipSummary(member protocol.MemberID, skipped *summary) {
+	if skipped.getLastReceivedIndex(member) > s.Index {
+		s.IsGap = true
+	}
+	if mark := skipped.Members[member]; mark.SentIndex > s.Index {
+		s.AcknowledgedSequence = mark.Sequence
+	}
+	s.Index = max(s.Index, skipped.LastIndex)
+}
+
+// isRecipient includes the sender, whose copy is the echo.
+func isRecipient(member protocol.MemberID, message *roster.StoredMessage) bool {
+	data := &message.Data
+	return member == data.From || member <= message.LastMemberID && (len(data.To) == 0 || slices.Contains(data.To, member))
+}
+
+// FindLastMessages returns the index of each sender's last committed message among the first maxBytes after index.
+func (l *Log) FindLastMessages(index uint64, maxBytes int) map[protocol.MemberID]uint64 {
+	indexes := map[protocol.MemberID]uint64{}
+	records := l.listBetween(index, l.committedIndex)
+	for position := range records {
+		if maxBytes -= records[position].byteCount; maxBytes < 0 {
+			break
+		}
+		indexes[records[position].Data.From] = records[position].Data.Index
+	}
+	return indexes
+}
+
+// commitRecords makes the records up to index visible.
+func (l *Log) commitRecords(now eventloop.Time, index uint64) {
+	records := l.listBetween(l.committedIndex, index)
+	for position := range records {
+		record := &records[position]
+		record.commitTime = l.getClock(now)
+		l.committed.addRecord(record)
+		l.pendingBytes -= record.byteCount
+		l.retainedBytes += record.byteCount
+		l.deliveredBytes += record.byteCount
+		if l.pendingSequences[record.Data.From] == record.Data.Sequence {
+			delete(l.pendingSequences, record.Data.From)
+		}
+	}
+	l.committedIndex = max(l.committedIndex, index)
+}

@@ -1,0 +1,187 @@
+package datalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// entry is the stored form of one batch. It has either Messages or a Summary. Message is roster.StoredMessage, or its
+// JSON.
+type entry[Message any] struct {
+	// PreviousIndex ends the entry before this one, so that a reader notices a missing entry.
+	PreviousIndex uint64 `json:"previous"`
+	// Time is on the log's clock.
+	Time     time.Duration `json:"time"`
+	Messages []Message     `json:"messages,omitempty"`
+	Summary  *summary      `json:"summary,omitempty"`
+	// Reference accompanies a Summary unless the payloads are lost.
+	Reference *reference `json:"reference,omitempty"`
+}
+
+// write is the effect of the MessageWrite in flight.
+type write struct {
+	position  roster.MessagePosition
+	startTime time.Duration
+	// lastIndex is storedIndex after the write.
+	lastIndex   uint64
+	reference   *reference
+	prunedIndex uint64
+}
+
+// Limits says what one write may contain.
+type Limits struct {
+	// InlineBytes bounds the messages that are stored. If it is positive, the first message always fits.
+	InlineBytes int
+	// Holders are the owner and its standbys, which have all acknowledged the pending messages up to CopiedIndex.
+	Holders     []roster.Grant
+	CopiedIndex uint64
+}
+
+// NeedsWrite reports whether the log has work for a transaction of its own.
+func (l *Log) NeedsWrite(now eventloop.Time) bool {
+	return l.IsLoaded() && l.inFlight == nil && (l.storedIndex < l.GetLastIndex() || l.isPruneDue(now, maxPruneDelay))
+}
+
+// CanWrite reports whether BuildWrite would make progress within limits.
+func (l *Log) CanWrite(now eventloop.Time, limits Limits) bool {
+	return l.NeedsWrite(now) && (limits.InlineBytes > 0 || l.countCopied(limits) > 0 || l.isPruneDue(now, maxPruneDelay))
+}
+
+// GetUnstoredBytes returns the size of the messages that wait for a write.
+func (l *Log) GetUnstoredBytes() int {
+	if l.storedIndex < l.committedIndex {
+		return l.pendingBytes + l.retainedBytes
+	}
+	return l.pendingBytes
+}
+
+// countCopied returns the number of records that the next entry may have by reference.
+func (l *Log) countCopied(limits Limits) int {
+	if l.storedIndex < l.committedIndex || len(limits.Holders) < 2 {
+		return 0
+	}
+	return len(l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex)))
+}
+
+// BuildWrite returns the log's part of the next roster transaction, or nil. HandleCommit must follow a result before
+// the next call. isMember tells which members the summaries must still cover.
+func (l *Log) BuildWrite(now eventloop.Time, limits Limits, isMember func(protocol.MemberID) bool) *roster.MessageWrite {
+	if l.inFlight != nil {
+		panic("BuildWrite precedes the HandleCommit of the previous write")
+	}
+	if !l.IsLoaded() {
+		return nil
+	}
+	next := &write{position: l.position, startTime: l.getClock(now), lastIndex: l.storedIndex, prunedIndex: l.retention.prunedIndex}
+	var operations []store.Operation
+	if l.isPruneDue(now, sharedPruneDelay) {
+		operations = l.addPrune(next, isMember)
+	}
+	if built := l.buildEntry(next, limits, isMember); built != nil {
+		put := schema.NewPut(roster.GetMessageEntryKey(l.room, next.position.EndOffset), built)
+		next.position.EndOffset += uint64(len(put.Value))
+		operations = append(operations, put)
+	}
+	if len(operations) == 0 {
+		return nil
+	}
+	next.position.IsTracked, next.position.LastIndex = true, max(l.committedIndex, next.lastIndex)
+	l.inFlight = next
+	return &roster.MessageWrite{Position: next.position, Operations: operations}
+}
+
+// addPrune replaces the entries whose messages have all expired by their summary.
+func (l *Log) addPrune(next *write, isMember func(protocol.MemberID) bool) []store.Operation {
+	r := &l.retention
+	for len(r.entries) > 0 && r.entries[0].lastIndex <= l.expired.LastIndex {
+		r.entries = r.entries[1:]
+	}
+	if next.position.StartOffset = next.position.EndOffset; len(r.entries) > 0 {
+		next.position.StartOffset = r.entries[0].offset
+	}
+	r.unprunedBytes, r.isPruneUrgent, next.prunedIndex = 0, false, l.expired.LastIndex
+	l.expired.removeFormerMembers(isMember)
+	l.committed.removeFormerMembers(isMember)
+	return []store.Operation{
+		{Kind: store.Delete, Key: roster.GetMessagePrefix(l.room), End: roster.GetMessageEntryKey(l.room, next.position.StartOffset)},
+		schema.NewPut(roster.GetMessageSummaryKey(l.room), l.expired),
+	}
+}
+
+// buildEntry takes the form that commits more messages, and on a tie stores them.
+func (l *Log) buildEntry(next *write, limits Limits, isMember func(protocol.MemberID) bool) *entry[json.RawMessage] {
+	records := l.listAfter(l.storedIndex)
+	built := &entry[json.RawMessage]{PreviousIndex: l.storedIndex, Time: next.startTime}
+	if len(records) > 0 && records[0].summary != nil {
+		built.Summary, built.Reference, next.lastIndex = records[0].summary, records[0].reference, records[0].Data.Index
+		return built
+	}
+	built.Messages = encodeMessages(records, limits.InlineBytes)
+	count := max(len(built.Messages), l.countCopied(limits))
+	if count == 0 {
+		return nil
+	}
+	if next.lastIndex = records[count-1].Data.Index; count == len(built.Messages) {
+		return built
+	}
+	next.reference = &reference{Holders: limits.Holders, FirstIndex: records[0].Data.Index}
+	built.Messages, built.Summary, built.Reference = nil, &summary{}, next.reference
+	for position := range count {
+		built.Summary.addRecord(&records[position])
+		next.reference.ByteCount += records[position].byteCount
+	}
+	built.Summary.removeFormerMembers(isMember)
+	return built
+}
+
+// encodeMessages counts the encoded sizes, since escapes can make a text six times longer.
+func encodeMessages(records []record, maxBytes int) (messages []json.RawMessage) {
+	for position := 0; position < len(records) && records[position].summary == nil && maxBytes > 0; position++ {
+		encoded, err := json.Marshal(&records[position].StoredMessage)
+		if err != nil {
+			panic(fmt.Errorf("encode message %d: %w", records[position].Data.Index, err))
+		}
+		messages, maxBytes = append(messages, encoded), maxBytes-len(encoded)
+	}
+	return messages
+}
+
+// HandleCommit takes the commit of the latest BuildWrite. It keeps the payloads that the entry references in cache.
+func (l *Log) HandleCommit(now eventloop.Time, cache *PayloadCache) {
+	committed := l.inFlight
+	l.setClock(now, l.getClock(now))
+	if committed.position.EndOffset > l.position.EndOffset {
+		l.retention.entries = append(l.retention.entries, storedEntry{l.position.EndOffset, committed.lastIndex})
+	}
+	records := l.listBetween(l.storedIndex, committed.lastIndex)
+	for position := range records {
+		if record := &records[position]; record.summary == nil {
+			if record.reference = committed.reference; record.reference != nil {
+				cache.AddPayload(record.getPayload(l.owner))
+			}
+		}
+	}
+	l.inFlight, l.position, l.storedIndex = nil, committed.position, committed.lastIndex
+	l.retention.prunedIndex = committed.prunedIndex
+	cache.RemoveThrough(committed.prunedIndex)
+	l.commitRecords(now, committed.lastIndex)
+	l.expireBySize(now)
+	if l.retention.mustRewrite {
+		l.Rewrite()
+	}
+}
+
+// Rewrite makes the next writes store the whole log again, after the store has lost it.
+func (l *Log) Rewrite() {
+	r := &l.retention
+	if r.mustRewrite = l.inFlight != nil || !l.IsLoaded(); !r.mustRewrite && l.committedIndex != 0 {
+		r.entries, r.isPruneUrgent, l.storedIndex = nil, true, l.expired.LastIndex
+	}
+}
