@@ -10,12 +10,14 @@ import (
 type recordingDialer struct {
 	dialer   sdk.Dialer
 	recorder *checker.Recorder
+	// omitsApplied makes the client acknowledge no restriction, like an SDK of an earlier release.
+	omitsApplied bool
 	// latest is the connection that was dialled last, or nil.
 	latest *recordingConnection
 }
 
 func (d *recordingDialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
-	connection := &recordingConnection{ConnectionHandler: handler, recorder: d.recorder.NewConnection()}
+	connection := &recordingConnection{ConnectionHandler: handler, recorder: d.recorder.NewConnection(), omitsApplied: d.omitsApplied}
 	connection.Connection, d.latest = d.dialer.Dial(attempt, connection), connection
 	return connection
 }
@@ -32,10 +34,14 @@ func (d *recordingDialer) resetConnection() {
 type recordingConnection struct {
 	sdk.Connection
 	sdk.ConnectionHandler
-	recorder *checker.ConnectionRecorder
+	recorder     *checker.ConnectionRecorder
+	omitsApplied bool
 }
 
 func (c *recordingConnection) Send(message *protocol.ClientMessage) {
+	if message.Applied != nil && c.omitsApplied {
+		return
+	}
 	c.recorder.HandleClientMessage(message)
 	c.Connection.Send(message)
 }
