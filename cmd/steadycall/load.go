@@ -31,7 +31,8 @@ func newLoadCommand() *cobra.Command {
 	options := &loadOptions{reportOptions: addReportOptions(flags), secrets: addConfigFlags(command, "secrets.token_key_files")}
 	flags.UintVar(&options.local.LoopCount, "loops", 0, "Number of generator threads. Default: by participant count.")
 	flags.StringSliceVar(&options.local.Cluster.NodeCores, "node-cores", nil, "Confine the local forwarding nodes to these `ranges` of cores, in turn: 0-1,2-3 (needs taskset).")
-	flags.IntVar(&options.local.Cluster.WorkerCount, "workers", 0, "Media workers of each local forwarding node. Default: one for each core.")
+	flags.IntVar(&options.local.Cluster.WorkerCount, "workers", 0,
+		"Media workers of each local forwarding node. Default: one for each core, or for each whole core of cluster.node_cores.")
 	flags.StringVar(&options.local.Cluster.LogDirectory, "log-directory", "", "Keep the logs of the local cluster in this `directory`.")
 	flags.StringToStringVar(&options.local.Cluster.Settings, "set", nil, "Configuration `key=value` for every process of the local cluster.")
 	flags.StringSliceVar(&options.remote.URLs, "url", nil, "Drive the existing cluster with these gateways; needs its token key.")
@@ -46,6 +47,7 @@ func newLoadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		printWarnings(command, plan)
 		run := options.runLocal
 		if flags.Changed("url") {
 			run = options.runRemote
@@ -80,6 +82,10 @@ func (o *loadOptions) runRemote(command *cobra.Command, plan *scenario.Plan) (re
 	}
 	if len(plan.Faults) > 0 {
 		command.PrintErrln("warning: the scenario's server faults are not injected into an existing cluster; inject them yourself and pass --fault-at")
+	}
+	if cluster := plan.Scenario.Cluster; cluster.NodeEgress > 0 || cluster.NodeMaxParticipants > 0 {
+		command.PrintErrln("warning: cluster.node_egress and cluster.node_max_participants are not applied to an existing cluster;",
+			"configure its nodes")
 	}
 	if err := harness.CheckWritable(o.recordsPath); err != nil {
 		return nil, err

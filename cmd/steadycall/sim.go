@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/hugepage"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/report"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/testbed/sim"
 )
 
@@ -33,6 +34,7 @@ func newSimCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		printWarnings(command, plan)
 		if *logLevel != "" {
 			if err := options.LogLevel.UnmarshalText([]byte(*logLevel)); err != nil {
 				return fmt.Errorf("--log: %w", err)
@@ -51,4 +53,10 @@ func newSimCommand() *cobra.Command {
 		return scenarioOptions.WriteReport(command.OutOrStdout(), report.Build(run, report.Driver{Name: "sim"}))
 	}
 	return addCPUProfile(command)
+}
+
+func printWarnings(command *cobra.Command, plan *scenario.Plan) {
+	for _, warning := range plan.Scenario.Warnings {
+		command.PrintErrln("warning:", warning)
+	}
 }

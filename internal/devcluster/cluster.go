@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -38,12 +39,16 @@ type Options struct {
 	SFUCount     int
 	// ZoneCount is the number of failure zones over which the processes of each role are distributed; 0 means 1.
 	ZoneCount int
+	// Locate, if set, replaces ZoneCount. index counts the processes of role from 0.
+	Locate func(role config.Role, index int) Location
 	// NodeMaxParticipants, NodeEgress and WorkerCount configure each SFU; 0 means the product's default.
 	NodeMaxParticipants int
 	NodeEgress          bwe.Bitrate
 	WorkerCount         int
 	// NodeCores, if not empty, lists cores or ranges, such as "4-7", to which the SFUs are confined in turn. It needs Linux's taskset.
 	NodeCores []string
+	// NodeCPULimit is the number of cores that each SFU may use on average, or 0 for no limit. It needs Linux.
+	NodeCPULimit float64
 	// MediaIP is the address on which the SFUs receive media; the zero value means 127.0.0.1.
 	MediaIP netip.Addr
 	// MediaAdvertise, if not empty, has the advertised media address of each SFU.
@@ -51,10 +56,13 @@ type Options struct {
 	// Settings are further configuration keys and their values, for every process.
 	// With sfu.tls_cert_file, a certificate for localhost, each SFU also carries media inside TLS.
 	Settings map[string]string
-	// IsPartitionable passes all traffic between processes through relays, which Process.SetIsolation needs.
+	// IsPartitionable passes all traffic between processes through relays, which
+	// Process.SetIsolation, the processes' shapers, ZoneRoundTrip and GetPath need.
 	IsPartitionable bool
-	// ZoneRoundTrip delays the traffic between processes of different zones. It needs IsPartitionable.
+	// ZoneRoundTrip delays the traffic between processes of different zones.
 	ZoneRoundTrip time.Duration
+	// GetPath, if set, replaces ZoneRoundTrip.
+	GetPath func(a, b *Process) Path
 	// LogDirectory receives NAME.log of each process; empty means Cluster.Directory.
 	LogDirectory string
 	// Log, if set, receives a copy of every log. It must be safe for concurrent use.
@@ -62,6 +70,9 @@ type Options struct {
 	// HandleExit, if set, is called when a process ends without Kill, Terminate or Close.
 	HandleExit func(process *Process, cause error)
 }
+
+// Location is the position of a process. Region is empty in a cluster without regions.
+type Location struct{ Region, Zone string }
 
 // Cluster is a running local cluster. Its methods and those of its processes are safe for concurrent use.
 type Cluster struct {
@@ -89,11 +100,14 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if count := len(options.MediaAdvertise); count > 0 && count != options.SFUCount {
 		return nil, fmt.Errorf("%d advertised media addresses for %d SFUs, expected one for each", count, options.SFUCount)
 	}
+	if options.NodeCPULimit > 0 && runtime.GOOS != "linux" {
+		return nil, fmt.Errorf("NodeCPULimit %g needs Linux, actual %s", options.NodeCPULimit, runtime.GOOS)
+	}
 	directory, err := os.MkdirTemp("", "steadycall-")
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Directory: directory, options: options, partition: partition{zoneRoundTrip: options.ZoneRoundTrip}}
+	cluster := &Cluster{Directory: directory, options: options}
 	if err := cluster.start(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}

@@ -1,10 +1,8 @@
 package devcluster
 
 import (
-	"bytes"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -14,19 +12,13 @@ import (
 	"github.com/curvato/steadycall/internal/pki"
 )
 
-const (
-	relayBufferBytes = 16 << 10
-	// maxDelayedChunkCount is the number of reads that a connection between zones has in flight.
-	maxDelayedChunkCount = 1024
-)
-
 // Isolation says in which directions a process is cut off from the other
 // processes. It does not affect traffic with clients.
 type Isolation struct {
 	IsInboundBlocked  bool
 	IsOutboundBlocked bool
-	// IsPartitioned cuts the process off from those for which it is not set.
-	IsPartitioned bool
+	// PartitionSide cuts the process off from those that have another value.
+	PartitionSide string
 }
 
 // SetIsolation replaces the process's isolation; the zero value heals it. Blocked
@@ -41,8 +33,7 @@ func (p *Process) SetIsolation(isolation Isolation) error {
 
 // partition holds the endpoint of each process, by name.
 type partition struct {
-	endpoints     sync.Map
-	zoneRoundTrip time.Duration
+	endpoints sync.Map
 	// mutex guards changed and every endpoint's isolation.
 	mutex sync.Mutex
 	// changed is closed and replaced at each change, if a relay waits for one.
@@ -51,14 +42,14 @@ type partition struct {
 
 // endpoint is what the relays know about one process.
 type endpoint struct {
-	zone      string
+	*Process
 	tlsConfig *tls.Config
 	isolation Isolation
 }
 
-func (p *partition) addEndpoint(name, zone string, tlsConfig *tls.Config) *endpoint {
-	added := &endpoint{zone: zone, tlsConfig: tlsConfig}
-	p.endpoints.Store(name, added)
+func (p *partition) addEndpoint(process *Process, tlsConfig *tls.Config) *endpoint {
+	added := &endpoint{Process: process, tlsConfig: tlsConfig}
+	p.endpoints.Store(process.Name, added)
 	return added
 }
 
@@ -86,7 +77,8 @@ func (p *partition) setIsolation(target *endpoint, isolation Isolation) {
 func (p *partition) waitUntilReachable(source, destination *endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for source.isolation.IsOutboundBlocked || destination.isolation.IsInboundBlocked || source.isolation.IsPartitioned != destination.isolation.IsPartitioned {
+	for source.isolation.IsOutboundBlocked || destination.isolation.IsInboundBlocked ||
+		source.isolation.PartitionSide != destination.isolation.PartitionSide {
 		if p.changed == nil {
 			p.changed = make(chan struct{})
 		}
@@ -103,7 +95,7 @@ func (c *Cluster) startRelays(process *Process, ports *portBlock) error {
 	if err != nil {
 		return err
 	}
-	destination := c.partition.addEndpoint(process.Name, process.Zone, identity.NewTLSConfig())
+	destination := c.partition.addEndpoint(process, identity.NewTLSConfig())
 	portCount := uint16(1)
 	if process.Role == config.RoleStore {
 		portCount = member.PortCount
@@ -143,7 +135,7 @@ func (p *partition) relayConnection(connection net.Conn, destination *endpoint, 
 	p.waitUntilReachable(source, destination)
 	p.waitUntilReachable(destination, source)
 	// The TCP and TLS handshakes take one round trip each.
-	time.Sleep(2 * p.getRoundTrip(source, destination))
+	time.Sleep(2 * source.cluster.getPath(source.Process, destination.Process).RoundTrip)
 	tlsConfig := source.tlsConfig
 	if state.NegotiatedProtocol != "" {
 		tlsConfig = cloneWithProtocols(tlsConfig, state.NegotiatedProtocol)
@@ -162,55 +154,26 @@ func cloneWithProtocols(tlsConfig *tls.Config, protocols ...string) *tls.Config 
 	return tlsConfig
 }
 
-func (p *partition) getRoundTrip(source, destination *endpoint) time.Duration {
-	if source.zone == destination.zone {
-		return 0
+func (c *Cluster) getPath(a, b *Process) Path {
+	switch {
+	case c.options.GetPath != nil:
+		return c.options.GetPath(a, b)
+	case a.Zone != b.Zone:
+		return Path{RoundTrip: c.options.ZoneRoundTrip}
+	default:
+		return Path{}
 	}
-	return p.zoneRoundTrip
 }
 
 // copyStream copies input to output while destination is reachable from source, and then closes output.
 func (p *partition) copyStream(input, output net.Conn, source, destination *endpoint) {
 	defer output.Close()
-	var reader io.Reader = input
-	if roundTrip := p.getRoundTrip(source, destination); roundTrip > 0 {
-		delayed := newDelayedReader(input, roundTrip/2)
-		defer delayed.Close()
-		reader = delayed
+	path := StreamPath{
+		Path:          source.cluster.getPath(source.Process, destination.Process),
+		WaitUntilOpen: func() { p.waitUntilReachable(source, destination) },
 	}
-	buffer := make([]byte, relayBufferBytes)
-	for {
-		byteCount, readErr := reader.Read(buffer)
-		p.waitUntilReachable(source, destination)
-		if _, err := output.Write(buffer[:byteCount]); err != nil || readErr != nil {
-			return
-		}
+	if source != destination {
+		path.Shapers = []*Shaper{&source.Outbound, &destination.Inbound}
 	}
-}
-
-// newDelayedReader returns the bytes of input, and its end, each delay after their arrival.
-func newDelayedReader(input io.Reader, delay time.Duration) io.ReadCloser {
-	type chunk struct {
-		content     []byte
-		releaseTime time.Time
-	}
-	chunks := make(chan chunk, maxDelayedChunkCount)
-	go func() {
-		defer close(chunks)
-		buffer := make([]byte, relayBufferBytes)
-		for err := error(nil); err == nil; {
-			var byteCount int
-			byteCount, err = input.Read(buffer)
-			chunks <- chunk{bytes.Clone(buffer[:byteCount]), time.Now().Add(delay)}
-		}
-	}()
-	reader, writer := io.Pipe()
-	go func() {
-		defer writer.Close()
-		for next := range chunks {
-			time.Sleep(time.Until(next.releaseTime))
-			_, _ = writer.Write(next.content) // It fails at once after Close, which lets the input drain.
-		}
-	}()
-	return reader
+	path.CopyStream(output, input)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -27,7 +28,7 @@ const SupervisedFlag = "exit-with-stdin"
 type Process struct {
 	Name string
 	Role config.Role
-	Zone string
+	Location
 	// Address is the advertised cluster address, by which status snapshots name the process.
 	Address string
 	// MonitoringURL is the base URL of /status, /metrics, /healthz and /readyz.
@@ -39,10 +40,14 @@ type Process struct {
 	// DataDirectory is the disk of a store member. The other roles have none.
 	DataDirectory string
 	TLSDirectory  string
+	// Inbound and Outbound shape the traffic through the relays. The caller passes its clients' traffic through them.
+	Inbound, Outbound Shaper
 
 	cluster *Cluster
 	// launcher is a command that executes the process, or empty.
 	launcher []string
+	// cpuLimit is in cores, or 0 for none.
+	cpuLimit float64
 	// clusterListenAddress differs from Address if a relay is in front of the process.
 	clusterListenAddress string
 
@@ -63,7 +68,9 @@ type child struct {
 	isTerminating atomic.Bool
 	exited        chan struct{}
 	// exitError is valid once exited is closed.
-	exitError error
+	exitError  error
+	stopMutex  sync.Mutex
+	stopCauses stopCause
 }
 
 func (c *child) hasExited() bool {
@@ -136,6 +143,9 @@ func (p *Process) Restart() error {
 	}
 	p.child = &child{process: command.Process, exited: make(chan struct{})}
 	go p.waitForExit(p.child, command, logFile)
+	if p.cpuLimit > 0 {
+		go p.child.limitCPU(p.cpuLimit)
+	}
 	return nil
 }
 
@@ -148,6 +158,10 @@ func (p *Process) newCommand(log io.Writer) *exec.Cmd {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	// The settings of another cluster in the user's environment must not reach this one.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, config.EnvironmentPrefix) })
+	if p.cpuLimit > 0 {
+		// Go chooses this value in a container with such a limit.
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", max(2, math.Ceil(p.cpuLimit))))
+	}
 	// In its own process group, a child does not receive the terminal's Ctrl-C,
 	// and the kernel continues it if it is paused when the parent dies.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -201,10 +215,10 @@ func KillAll(processes ...*Process) {
 }
 
 // Pause sends SIGSTOP.
-func (p *Process) Pause() { p.sendSignal(syscall.SIGSTOP) }
+func (p *Process) Pause() { p.getChild().setStopCause(stopCausePause, true) }
 
-// Resume sends SIGCONT.
-func (p *Process) Resume() { p.sendSignal(syscall.SIGCONT) }
+// Resume ends Pause.
+func (p *Process) Resume() { p.getChild().setStopCause(stopCausePause, false) }
 
 // Terminate sends SIGTERM, on which an SFU drains. It does not wait.
 func (p *Process) Terminate() { p.sendSignal(syscall.SIGTERM) }

@@ -24,7 +24,7 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 	process := &Process{
 		Name:          fmt.Sprintf("%s-%d", role, index+1),
 		Role:          role,
-		Zone:          fmt.Sprintf("zone-%d", index%max(c.options.ZoneCount, 1)+1),
+		Location:      c.locateProcess(role, index),
 		MonitoringURL: "http://" + ports.getAddress(monitoringPortOffset),
 		Address:       ports.getAddress(clusterPortOffset),
 		cluster:       c,
@@ -40,6 +40,7 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 			return err
 		}
 	}
+	// No process is told process.Region, because no configuration key takes it.
 	process.settings = map[string]string{
 		"node.name":                         process.Name,
 		"node.zone":                         process.Zone,
@@ -60,6 +61,13 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 	return nil
 }
 
+func (c *Cluster) locateProcess(role config.Role, index int) Location {
+	if c.options.Locate != nil {
+		return c.options.Locate(role, index)
+	}
+	return Location{Zone: fmt.Sprintf("zone-%d", index%max(c.options.ZoneCount, 1)+1)}
+}
+
 func (c *Cluster) configureStore(process *Process) {
 	process.DataDirectory = filepath.Join(c.Directory, process.Name, "data")
 	process.settings["store.listen"] = process.clusterListenAddress
@@ -77,7 +85,7 @@ func (c *Cluster) configureGateway(process *Process, ports *portBlock) {
 }
 
 func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress netip.AddrPort, index int) {
-	process.MediaAddress = mediaAddress
+	process.MediaAddress, process.cpuLimit = mediaAddress, c.options.NodeCPULimit
 	process.settings["sfu.media_listen"] = mediaAddress.String()
 	process.settings["sfu.cluster_listen"] = process.clusterListenAddress
 	process.settings["sfu.cluster_advertise"] = process.Address

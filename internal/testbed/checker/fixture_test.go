@@ -37,7 +37,7 @@ func newTestPlan(memberCount int) *scenario.Plan {
 		link := scenario.Link{Rate: scenario.RateSchedule{{Rate: 5 * bwe.Mbps}}, Delay: 20 * millisecond, Queue: 300 * millisecond}
 		room.Members = append(room.Members, &scenario.Participant{Index: index, Room: room, Identity: fmt.Sprint("m", index), Profile: "good", Down: link, Up: link})
 	}
-	return &scenario.Plan{Duration: time.Minute, Rooms: []*scenario.Room{room}, Participants: room.Members}
+	return &scenario.Plan{Scenario: &scenario.Scenario{}, Duration: time.Minute, Rooms: []*scenario.Room{room}, Participants: room.Members}
 }
 
 // expectViolation asserts that findings holds a violation of promise that

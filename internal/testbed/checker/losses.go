@@ -10,9 +10,6 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// storeMemberCount is that of both drivers.
-const storeMemberCount = 3
-
 // FindStoreLossTime returns the time by which faults had wiped or rolled back every store member, or scenario.Forever.
 func (r *Run) FindStoreLossTime() time.Duration {
 	damagedMembers := map[string]bool{}
@@ -21,7 +18,7 @@ func (r *Run) FindStoreLossTime() time.Duration {
 			continue
 		}
 		for _, name := range fault.StoreMembers {
-			if damagedMembers[name] = true; len(damagedMembers) == storeMemberCount {
+			if damagedMembers[name] = true; len(damagedMembers) == r.Plan.Scenario.Cluster.GetStoreCount() {
 				return fault.At
 			}
 		}

@@ -80,7 +80,7 @@ func (c *rosterCheck) checkHistories() *rosterLog {
 	return c.log
 }
 
-// isStoreDownAtEnd reports whether two of the three store members have a fault that was never undone.
+// isStoreDownAtEnd reports whether a majority of the store members has a fault that was never undone.
 // A later fault of a member replaces an earlier one.
 func isStoreDownAtEnd(run *Run) bool {
 	downMembers := map[string]bool{}
@@ -95,7 +95,7 @@ func isStoreDownAtEnd(run *Run) bool {
 			}
 		}
 	}
-	return len(downMembers) > 1
+	return len(downMembers) > run.Plan.Scenario.Cluster.GetStoreCount()/2
 }
 
 func (c *rosterCheck) addViolation(at time.Duration, format string, arguments ...any) {

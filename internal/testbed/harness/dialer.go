@@ -12,6 +12,13 @@ import (
 // handshakeRoundTrips is the cost of a new connection: TCP, then the WebSocket upgrade.
 const handshakeRoundTrips = 2
 
+// DistantDialer is a raw dialer whose gateways may lie outside the client's region.
+type DistantDialer interface {
+	sdk.Dialer
+	// GetRoundTrip returns the round trip between the client's region and the gateway of attempt.
+	GetRoundTrip(attempt uint32) time.Duration
+}
+
 // dialer carries a client's signalling connections across its emulated link.
 type dialer struct {
 	raw      sdk.Dialer
@@ -19,6 +26,8 @@ type dialer struct {
 	down, up *netem.Link
 	// uplinkTransit is the part of the uplink's delay that raw adds. The handshakes do not pass through raw.
 	uplinkTransit time.Duration
+	// distant is nil if every gateway is in the client's region.
+	distant DistantDialer
 	// addressGeneration counts address changes. A connection of an earlier one carries nothing.
 	addressGeneration int
 }
@@ -28,7 +37,11 @@ func (d *dialer) disconnectSilently() { d.addressGeneration++ }
 func (d *dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
 	c := &connection{dialer: d, handler: handler, addressGeneration: d.addressGeneration, down: d.down.NewStream(), up: d.up.NewStream()}
 	c.sendOn(c.up, func() { c.raw = d.raw.Dial(attempt, c) })
-	c.runHandshake(handshakeRoundTrips)
+	rawDelay := d.uplinkTransit
+	if d.distant != nil {
+		rawDelay += d.distant.GetRoundTrip(attempt)
+	}
+	c.runHandshake(handshakeRoundTrips, rawDelay)
 	return c
 }
 
@@ -50,10 +63,11 @@ func (c *connection) sendOn(stream *netem.Stream, deliver func()) {
 	})
 }
 
-func (c *connection) runHandshake(roundTrips int) {
+// runHandshake adds rawDelay to each round trip across the access link.
+func (c *connection) runHandshake(roundTrips int, rawDelay time.Duration) {
 	if roundTrips > 0 {
-		sendReply := func() { c.sendOn(c.down, func() { c.runHandshake(roundTrips - 1) }) }
-		c.sendOn(c.up, func() { c.dialer.loop.RunAfter(c.dialer.uplinkTransit, sendReply) })
+		sendReply := func() { c.sendOn(c.down, func() { c.runHandshake(roundTrips-1, rawDelay) }) }
+		c.sendOn(c.up, func() { c.dialer.loop.RunAfter(rawDelay, sendReply) })
 		return
 	}
 	c.isOpen = true

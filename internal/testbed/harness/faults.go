@@ -18,9 +18,10 @@ type Cluster interface {
 	ListProcesses() []Process
 	// ApplyFault starts a fault on a process that has none. It never receives
 	// scenario.ActionThrottle, which the FaultInjector makes of pauses.
-	ApplyFault(name string, action scenario.Action) error
+	// It receives a region's scenario.ActionIsolatePeers as scenario.ActionPartition.
+	ApplyFault(name string, fault scenario.Fault) error
 	// UndoFault ends the fault: it restarts, resumes or reconnects the process.
-	UndoFault(name string, action scenario.Action) error
+	UndoFault(name string, fault scenario.Fault) error
 }
 
 // FaultConfig configures a FaultInjector.
@@ -36,7 +37,7 @@ type FaultConfig struct {
 
 // FaultInjector applies a plan's server faults on schedule and records them.
 // A fault selects only among the processes that have no other fault, except
-// that a fault on a whole zone or store replaces those that leave a process running.
+// that a fault on a whole region, zone or store replaces those that leave a process running.
 type FaultInjector struct {
 	config  FaultConfig
 	random  *rand.Rand
@@ -46,7 +47,7 @@ type FaultInjector struct {
 }
 
 type activeFault struct {
-	action scenario.Action
+	scenario.Fault
 	// isApplied is false while a throttled process runs.
 	isApplied     bool
 	throttleTimer *eventloop.Timer
@@ -70,16 +71,20 @@ func StartFaults(config FaultConfig) *FaultInjector {
 func (i *FaultInjector) GetFaults() ([]checker.Fault, error) { return i.records, i.err }
 
 func (i *FaultInjector) injectFault(fault scenario.Fault) {
-	isGroup := fault.Target == scenario.TargetAllStores || fault.Target == scenario.TargetRandomZone
+	_, isRegion := fault.Target.GetRegion()
+	isGroup := isRegion || fault.Target == scenario.TargetAllStores || fault.Target == scenario.TargetRandomZone
 	candidates := slices.DeleteFunc(i.config.Cluster.ListProcesses(), func(process Process) bool {
 		active := i.active[process.Name]
-		return active != nil && (!isGroup || active.action.EndsProcess())
+		return active != nil && (!isGroup || active.Action.EndsProcess())
 	})
 	record := checker.Fault{Action: string(fault.Action), Target: string(fault.Target), RecoverAt: scenario.Forever}
+	if isRegion && fault.Action == scenario.ActionIsolatePeers {
+		fault.Action = scenario.ActionPartition
+	}
 	var started []*activeFault
 	for _, process := range selectTargets(candidates, fault, i.random) {
 		i.endFault(process.Name, i.active[process.Name])
-		started = append(started, i.startFault(process.Name, fault.Action))
+		started = append(started, i.startFault(process.Name, fault))
 		record.Nodes = append(record.Nodes, process.Name)
 		if process.Role == RoleStore {
 			record.StoreMembers = append(record.StoreMembers, process.Name)
@@ -100,11 +105,11 @@ func (i *FaultInjector) injectFault(fault scenario.Fault) {
 	}).SetAt(i.config.Start.Add(fault.At + fault.RecoverAfter))
 }
 
-func (i *FaultInjector) startFault(name string, action scenario.Action) *activeFault {
-	active := &activeFault{action: action}
+func (i *FaultInjector) startFault(name string, fault scenario.Fault) *activeFault {
+	active := &activeFault{Fault: fault}
 	i.active[name] = active
-	if action == scenario.ActionThrottle {
-		active.action = scenario.ActionPause
+	if fault.Action == scenario.ActionThrottle {
+		active.Action = scenario.ActionPause
 		active.throttleTimer = i.config.Loop.NewTimer(func() { i.toggleFault(name, active) })
 	}
 	i.toggleFault(name, active)
@@ -131,8 +136,8 @@ func (i *FaultInjector) toggleFault(name string, active *activeFault) {
 		change, verb, phaseLength = i.config.Cluster.UndoFault, "undo", scenario.ThrottleRunTime
 	}
 	active.isApplied = !active.isApplied
-	if err := change(name, active.action); err != nil {
-		i.err = cmp.Or(i.err, fmt.Errorf("%s fault %s on %s: %w", verb, active.action, name, err))
+	if err := change(name, active.Fault); err != nil {
+		i.err = cmp.Or(i.err, fmt.Errorf("%s fault %s on %s: %w", verb, active.Action, name, err))
 	}
 	if active.throttleTimer != nil {
 		active.throttleTimer.SetAfter(phaseLength)

@@ -24,21 +24,21 @@ func (c *recordingCluster) ListProcesses() []Process {
 		{Name: "sfu-1", Role: RoleSFU, Zone: "a", ClusterAddress: "1", OwnedRooms: []control.RoomStatus{
 			{ParticipantCount: 2, StandbyAddress: "0"}, {ParticipantCount: 6, StandbyAddress: "2"},
 		}},
-		{Name: "sfu-2", Role: RoleSFU, Zone: "a", ClusterAddress: "2"},
+		{Name: "sfu-2", Role: RoleSFU, Region: "eu", Zone: "a", ClusterAddress: "2"},
 		{Name: "gateway-0", Role: RoleGateway, Zone: "a", ConnectionCount: 3},
 		{Name: "gateway-1", Role: RoleGateway, Zone: "b", ConnectionCount: 12},
-		{Name: "store-0", Role: RoleStore, Zone: "b"},
+		{Name: "store-0", Role: RoleStore, Region: "eu", Zone: "b"},
 		{Name: "store-1", Role: RoleStore, Zone: "b", IsLeader: true},
 	}
 }
 
-func (c *recordingCluster) ApplyFault(name string, action scenario.Action) error {
-	c.calls = append(c.calls, fmt.Sprintf("%05dms +%s %s", time.Duration(c.loop.Now()).Milliseconds(), action, name))
+func (c *recordingCluster) ApplyFault(name string, fault scenario.Fault) error {
+	c.calls = append(c.calls, fmt.Sprintf("%05dms +%s %s", time.Duration(c.loop.Now()).Milliseconds(), fault.Action, name))
 	return nil
 }
 
-func (c *recordingCluster) UndoFault(name string, action scenario.Action) error {
-	c.calls = append(c.calls, fmt.Sprintf("%05dms -%s %s", time.Duration(c.loop.Now()).Milliseconds(), action, name))
+func (c *recordingCluster) UndoFault(name string, fault scenario.Fault) error {
+	c.calls = append(c.calls, fmt.Sprintf("%05dms -%s %s", time.Duration(c.loop.Now()).Milliseconds(), fault.Action, name))
 	return nil
 }
 
@@ -46,7 +46,7 @@ func (c *recordingCluster) UndoFault(name string, action scenario.Action) error 
 func runFaults(t *testing.T, faults string) (*recordingCluster, *FaultInjector) {
 	t.Helper()
 	parsed, err := scenario.Parse([]byte(`{duration: 4s, links: {a: {rtt: 0s, down: {rate: 1Mbps}, up: {rate: 1Mbps}}},
-rooms: [{size: 1, links: a}], faults: [`+faults+`]}`), "")
+cluster: {regions: {eu: 1}}, rooms: [{size: 1, links: a}], faults: [`+faults+`]}`), "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -76,6 +76,8 @@ func TestFaultsHitTheirTargetsOnSchedule(t *testing.T) {
 		{`{at: 1s, action: isolate, target: "sfu:standby-of-busiest"}`, "01000ms +isolate sfu-2"},
 		{`{at: 1s, action: drain, target: "gateway:busiest"}`, "01000ms +drain gateway-1"},
 		{`{at: 1s, action: kill, target: "zone:random"}`, "01000ms +kill gateway-0, 01000ms +kill sfu-0, 01000ms +kill sfu-1, 01000ms +kill sfu-2"},
+		{`{at: 1s, action: isolate-peers, target: "region:eu", recover_after: 1s}`,
+			"01000ms +partition sfu-2, 01000ms +partition store-0, 02000ms -partition sfu-2, 02000ms -partition store-0"},
 		{`{at: 1s, action: throttle, target: "store:leader", recover_after: 750ms}`,
 			"01000ms +pause store-1, 01300ms -pause store-1, 01400ms +pause store-1, 01700ms -pause store-1"},
 		{`{at: 1s, action: pause, target: "store:leader", recover_after: 2s}, {at: 2s, action: kill, target: "store:all"}`,

@@ -66,6 +66,9 @@ func (o *Options) LoadPlan(path string) (*scenario.Plan, error) {
 		if o.sfuNodes < 1 || o.sfuNodes > scenario.MaxProcesses {
 			return nil, fmt.Errorf("--sfu-nodes %d is outside 1 to %d", o.sfuNodes, scenario.MaxProcesses)
 		}
+		if err := loaded.RefuseClusterKeys("gives the node counts, which --sfu-nodes cannot replace", "regions"); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 		loaded.Cluster.SFUNodes = o.sfuNodes
 	}
 	if !(o.roomScale > 0) {

@@ -75,6 +75,7 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 	participant.dialer = &dialer{
 		raw: environment.Dialer, loop: environment.Loop, down: participant.down, up: participant.up, uplinkTransit: config.UplinkTransit,
 	}
+	participant.dialer.distant, _ = config.Environment.Dialer.(DistantDialer)
 	issuer.raw, environment.Dialer, environment.Socket = participant.dialer, issuer, uplinkSocket{participant.up}
 	environment.Random = rand.New(rand.NewPCG(member.Seed, 0))
 	participant.client = synthetic.New(synthetic.Config{

@@ -21,6 +21,8 @@ const (
 // Process is a snapshot of one server. One that does not answer has zero load.
 type Process struct {
 	Name, Role, Zone string
+	// Region is empty in a cluster without regions.
+	Region string
 	// ClusterAddress, MediaAddresses and OwnedRooms describe a forwarding node.
 	ClusterAddress string
 	MediaAddresses []netip.AddrPort
@@ -45,6 +47,9 @@ func selectTargets(candidates []Process, fault scenario.Fault, random *rand.Rand
 	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	if fault.Target == scenario.TargetRandomZone {
 		return selectZones(candidates, fault.Count, random)
+	}
+	if region, isRegion := fault.Target.GetRegion(); isRegion {
+		return slices.DeleteFunc(candidates, func(process Process) bool { return process.Region != region })
 	}
 	role, _, _ := strings.Cut(string(fault.Target), ":")
 	candidates = slices.DeleteFunc(candidates, func(process Process) bool { return process.Role != role })

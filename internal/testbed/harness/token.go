@@ -25,7 +25,7 @@ func (i *tokenIssuer) signToken(issueAt time.Duration) (err error) {
 	member, start := i.config.Member, i.config.Start
 	i.token, err = i.config.Keyring.SignAccessTokenAt(protocol.AccessClaims{
 		Room: member.Room.Name, Identity: member.Identity, SizeHint: member.Room.Size,
-		Rights: protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true},
+		Rights: protocol.Rights{CanPublish: !member.IsAudience, CanSubscribe: true, CanSendData: !member.IsAudience},
 	}, start.Add(issueAt).ToStandard(), start.Add(member.JoinAt+tokenLifetime).ToStandard())
 	if err != nil {
 		return fmt.Errorf("sign the token of %s: %w", member.Identity, err)

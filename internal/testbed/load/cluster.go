@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,11 +20,8 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-const (
-	storeCount = 3
-	// statusTimeout bounds how long a process that does not answer can delay a fault.
-	statusTimeout = 500 * time.Millisecond
-)
+// statusTimeout bounds how long a process that does not answer can delay a fault.
+const statusTimeout = 500 * time.Millisecond
 
 // localCluster implements harness.Cluster on child processes. Faults run on one goroutine.
 type localCluster struct {
@@ -55,11 +53,25 @@ type localProcess struct {
 }
 
 func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devcluster.Options) (*localCluster, error) {
-	servers := plan.Scenario.Cluster
+	servers := &plan.Scenario.Cluster
 	c := &localCluster{processes: map[string]*localProcess{}}
-	options.StoreCount, options.GatewayCount, options.SFUCount = storeCount, servers.Gateways, servers.SFUNodes
-	options.ZoneCount, options.NodeMaxParticipants, options.NodeEgress = servers.Zones, servers.NodeMaxParticipants, servers.NodeEgress
-	options.IsPartitionable = slices.ContainsFunc(plan.Faults, isIsolation)
+	options.StoreCount, options.GatewayCount, options.SFUCount = servers.GetStoreCount(), servers.Gateways, servers.SFUNodes
+	options.NodeMaxParticipants, options.NodeEgress = servers.NodeMaxParticipants, servers.NodeEgress
+	if servers.NodeCores > 0 {
+		options.NodeCPULimit = servers.NodeCores
+		options.WorkerCount = cmp.Or(options.WorkerCount, servers.GetWorkerCount())
+	}
+	options.Locate = func(role config.Role, index int) devcluster.Location {
+		if role == config.RoleSFU {
+			return formatLocation(servers, servers.LocateNode(index))
+		}
+		return formatLocation(servers, servers.LocateInTurn(index))
+	}
+	locations := listLocations(servers)
+	options.GetPath = func(a, b *devcluster.Process) devcluster.Path {
+		return devcluster.Path(servers.GetServerPath(locations[a.Location], locations[b.Location]))
+	}
+	options.IsPartitionable = servers.HasDistance() || slices.ContainsFunc(plan.Faults, isNetworkFault)
 	c.mayLoseData = slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool {
 		return fault.Action == scenario.ActionWipe || fault.Action == scenario.ActionRollback
 	})
@@ -68,9 +80,13 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 	if c.Cluster, err = devcluster.Start(ctx, options); err != nil {
 		return nil, fmt.Errorf("start the local cluster: %w", err)
 	}
-	c.network = serverNetwork{nodes: map[netip.AddrPort]*serverLink{}, gateways: map[string]*serverLink{}}
+	c.network = serverNetwork{
+		nodes: map[netip.AddrPort]*serverLink{}, gateways: map[string]*serverLink{},
+		cluster: servers, hasShapers: slices.ContainsFunc(plan.Faults, isShaping),
+	}
 	for _, child := range c.Processes {
 		process := &localProcess{Process: child}
+		process.link.process, process.link.region = child, locations[child.Location].Region
 		process.link.egress.limit = servers.NodeEgress
 		c.processes[child.Name] = process
 		switch {
@@ -83,9 +99,29 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 	return c, nil
 }
 
-func isIsolation(fault scenario.Fault) bool {
-	_, isFound := isolations[fault.Action]
-	return isFound
+func formatLocation(servers *scenario.Cluster, location scenario.Location) devcluster.Location {
+	return devcluster.Location{Region: servers.GetRegionName(location.Region), Zone: servers.FormatZone(location, 1)}
+}
+
+// listLocations returns the inverse of formatLocation.
+func listLocations(servers *scenario.Cluster) map[devcluster.Location]scenario.Location {
+	locations := map[devcluster.Location]scenario.Location{}
+	for region := range max(1, len(servers.Regions)) {
+		for zone := range servers.Zones {
+			location := scenario.Location{Region: region, Zone: zone}
+			locations[formatLocation(servers, location)] = location
+		}
+	}
+	return locations
+}
+
+func isShaping(fault scenario.Fault) bool {
+	return fault.Action == scenario.ActionPacketLoss || fault.Action == scenario.ActionRateLimit
+}
+
+func isNetworkFault(fault scenario.Fault) bool {
+	_, isIsolation := isolations[fault.Action]
+	return isIsolation || isShaping(fault)
 }
 
 func (c *localCluster) handleExit(process *devcluster.Process, cause error) {
@@ -108,6 +144,7 @@ func (c *localCluster) close() error {
 	for _, process := range c.processes {
 		process.link.inbound.setBlocked(false)
 		process.link.outbound.setBlocked(false)
+		process.setImpairment(0, 0)
 	}
 	return c.Close()
 }
@@ -134,7 +171,9 @@ func (c *localCluster) ListProcesses() []harness.Process {
 	var processes []harness.Process
 	for index, status := range c.readStatuses(c.Processes) {
 		child := c.Processes[index]
-		process := harness.Process{Name: child.Name, Role: string(child.Role), Zone: child.Zone, ClusterAddress: child.Address}
+		process := harness.Process{
+			Name: child.Name, Role: string(child.Role), Region: child.Region, Zone: child.Zone, ClusterAddress: child.Address,
+		}
 		if child.Role == config.RoleSFU {
 			process.MediaAddresses = []netip.AddrPort{child.MediaAddress}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -60,10 +61,13 @@ func (c *localCluster) selectRollbackImages() {
 
 // ApplyFault implements harness.Cluster. It returns as soon as the signal is
 // sent, so that a group fails at one instant and the fault's time is exact.
-func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
-	process := c.processes[name]
+func (c *localCluster) ApplyFault(name string, fault scenario.Fault) error {
+	process, action := c.processes[name], fault.Action
 	process.hasFault.Store(true)
 	if blocked, isFound := isolations[action]; isFound {
+		if action == scenario.ActionPartition {
+			blocked.servers.PartitionSide = fault.GetPartitionSide()
+		}
 		return process.applyIsolation(blocked)
 	}
 	switch action {
@@ -75,6 +79,8 @@ func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
 		process.SendKill()
 	case scenario.ActionPause, scenario.ActionCrash:
 		c.setPaused(process, true)
+	case scenario.ActionPacketLoss, scenario.ActionRateLimit:
+		process.setImpairment(fault.Share, fault.Rate)
 	case scenario.ActionDrain:
 		process.Terminate()
 	default:
@@ -84,8 +90,8 @@ func (c *localCluster) ApplyFault(name string, action scenario.Action) error {
 }
 
 // UndoFault implements harness.Cluster.
-func (c *localCluster) UndoFault(name string, action scenario.Action) error {
-	process := c.processes[name]
+func (c *localCluster) UndoFault(name string, fault scenario.Fault) error {
+	process, action := c.processes[name], fault.Action
 	process.hasFault.Store(false)
 	if _, isFound := isolations[action]; isFound {
 		return process.applyIsolation(isolation{})
@@ -93,6 +99,9 @@ func (c *localCluster) UndoFault(name string, action scenario.Action) error {
 	switch action {
 	case scenario.ActionPause:
 		c.setPaused(process, false)
+		return nil
+	case scenario.ActionPacketLoss, scenario.ActionRateLimit:
+		process.setImpairment(0, 0)
 		return nil
 	case scenario.ActionDrain:
 		c.restartAfterExit(process, process.GetPID())
@@ -140,7 +149,7 @@ var (
 		scenario.ActionIsolatePeers:           {servers: bothDirections},
 		scenario.ActionIsolateClients:         {clients: bothDirections},
 		scenario.ActionIsolateClientsOutbound: {clients: devcluster.Isolation{IsOutboundBlocked: true}},
-		scenario.ActionPartition:              {servers: devcluster.Isolation{IsPartitioned: true}},
+		scenario.ActionPartition:              {},
 	}
 )
 
@@ -148,6 +157,11 @@ func (p *localProcess) applyIsolation(blocked isolation) error {
 	p.link.inbound.setBlocked(blocked.clients.IsInboundBlocked)
 	p.link.outbound.setBlocked(blocked.clients.IsOutboundBlocked)
 	return p.SetIsolation(blocked.servers)
+}
+
+func (p *localProcess) setImpairment(lossShare float64, rateLimit bwe.Bitrate) {
+	p.Inbound.SetImpairment(0, rateLimit)
+	p.Outbound.SetImpairment(lossShare, rateLimit)
 }
 
 // sleepUntil returns an error if ctx ends before deadline.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"runtime/debug"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/platform/hugepage"
 	"github.com/curvato/steadycall/internal/sdk"
-	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -63,11 +61,10 @@ type generatorConfig struct {
 
 // generator runs the participants of a shard on real sockets.
 type generator struct {
-	config     generatorConfig
-	httpClient *http.Client
-	loops      []*generatorLoop
-	stop       context.CancelFunc
-	running    sync.WaitGroup
+	config  generatorConfig
+	loops   []*generatorLoop
+	stop    context.CancelFunc
+	running sync.WaitGroup
 }
 
 // startGenerator starts the event loops and opens the media sockets.
@@ -89,7 +86,7 @@ func startGenerator(config generatorConfig) (*generator, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	g := &generator{config: config, httpClient: config.network.newHTTPClient(), stop: stop}
+	g := &generator{config: config, stop: stop}
 	presenters := listPresenters(config.rooms)
 	presenterLoopCount := (len(presenters) + participantsPerLoop - 1) / participantsPerLoop
 	for range config.loopCount + presenterLoopCount {
@@ -120,13 +117,9 @@ func startGenerator(config generatorConfig) (*generator, error) {
 func (g *generator) scheduleParticipants(start eventloop.Time) error {
 	return errors.Join(
 		g.runOnHosts(func(h *host) (err error) {
-			dialer := &wsdialer.Dialer{
-				URLs: g.config.signallingURLs, FirstIndex: h.member.Index, Post: h.loop.runner.Post, HTTPClient: g.httpClient,
-				HandleError: func(err error) { h.loop.dialError = err },
-			}
 			h.loop.start = start
 			config := harness.ParticipantConfig{
-				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: dialer, Socket: h, Crypto: h.loop.crypto},
+				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: h.newDialer(), Socket: h, Crypto: h.loop.crypto},
 				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool, DeliveryWindow: deliveryWindow,
 				ChangeAddress: func() { h.err = errors.Join(h.err, h.openSocket()) },
 			}

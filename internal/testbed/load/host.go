@@ -3,7 +3,9 @@ package load
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
+	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -17,6 +19,7 @@ type host struct {
 	config      *generatorConfig
 	socket      *udp.Socket
 	participant *harness.Participant
+	routes      []*nodeRoute
 	err         error
 }
 
@@ -40,7 +43,6 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 	if h.participant == nil {
 		return
 	}
-	now := h.loop.runner.Loop.Now()
 	h.loop.receivedPackets++
 	if h.config.recordsSilences {
 		h.loop.recordActivity(source, payload, h.config.plan.Duration)
@@ -51,15 +53,65 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 	case node.outbound.isBlocked.Load():
 		// The fault drops the datagram.
 	default:
-		delay, isDropped := node.egress.admitPacket(now, netem.GetIPPacketSize(source, len(payload)))
-		h.participant.HandleEgressDatagram(source, payload, delay, isDropped)
+		route := h.getRoute(source, node)
+		route.passDatagram(route.down, &node.process.Outbound, payload)
 	}
 }
 
 // SendDatagram implements sdk.Socket.
 func (h *host) SendDatagram(destination netip.AddrPort, payload []byte) {
-	if node := h.config.network.nodes[destination]; node == nil || !node.inbound.isBlocked.Load() {
-		h.loop.sentPackets++
-		h.socket.Send(destination, payload)
+	switch node := h.config.network.nodes[destination]; {
+	case node == nil:
+		h.writeDatagram(destination, payload)
+	case node.inbound.isBlocked.Load():
+		// The fault drops the datagram.
+	default:
+		route := h.getRoute(destination, node)
+		route.passDatagram(route.up, &node.process.Inbound, payload)
 	}
+}
+
+func (h *host) writeDatagram(destination netip.AddrPort, payload []byte) {
+	h.loop.sentPackets++
+	h.socket.Send(destination, payload)
+}
+
+// nodeRoute is the network between a host's access link and one node. Each node has its own
+// delay lines, so that the datagrams of a distant standby do not hold up those of a near owner.
+type nodeRoute struct {
+	host     *host
+	address  netip.AddrPort
+	path     devcluster.Path
+	down, up *netem.DelayLine
+}
+
+func (h *host) getRoute(address netip.AddrPort, node *serverLink) *nodeRoute {
+	if index := slices.IndexFunc(h.routes, func(route *nodeRoute) bool { return route.address == address }); index >= 0 {
+		return h.routes[index]
+	}
+	loop := h.loop.runner.Loop
+	route := &nodeRoute{host: h, address: address, path: h.config.network.getPath(h.member.Region, node)}
+	route.down = netem.NewDelayLine(loop, &h.loop.pool, func(packet []byte, isDropped bool) {
+		if h.participant != nil {
+			delay, isOverLimit := node.egress.admitPacket(loop.Now(), netem.GetIPPacketSize(address, len(packet)))
+			h.participant.HandleEgressDatagram(address, packet, delay, isDropped || isOverLimit)
+		}
+	})
+	route.up = netem.NewDelayLine(loop, &h.loop.pool, func(packet []byte, isDropped bool) {
+		if h.participant != nil && !isDropped {
+			h.writeDatagram(address, packet)
+		}
+	})
+	h.routes = append(h.routes, route)
+	return route
+}
+
+func (r *nodeRoute) passDatagram(line *netem.DelayLine, shaper *devcluster.Shaper, payload []byte) {
+	loop := r.host.loop.runner.Loop
+	delay, isDropped := r.path.RoundTrip/2, devcluster.DrawLoss(r.path.LossShare)
+	if r.host.config.network.hasShapers {
+		queueDelay, isShaped := shaper.AdmitPacket(loop.Now(), netem.GetIPPacketSize(r.address, len(payload)))
+		delay, isDropped = delay+queueDelay, isDropped || isShaped
+	}
+	line.Send(payload, loop.GetArrivalTime().Add(delay), isDropped)
 }

@@ -45,7 +45,7 @@ func (r *Result) BuildReport(plan *scenario.Plan) *report.Report {
 
 // LocalOptions configure RunLocal.
 type LocalOptions struct {
-	// Cluster's process counts, zones and limits come from the scenario.
+	// Cluster's process counts, locations and limits come from the scenario.
 	Cluster devcluster.Options
 	// LoopCount is the number of the generator's threads; 0 derives it from the participant count.
 	LoopCount uint
@@ -53,6 +53,9 @@ type LocalOptions struct {
 
 // RunLocal starts a cluster of child processes, runs the plan with its faults, and stops the cluster.
 func RunLocal(ctx context.Context, plan *scenario.Plan, options LocalOptions) (result *Result, err error) {
+	if err := checkLocalKeys(plan.Scenario); err != nil {
+		return nil, err
+	}
 	cluster, err := startLocalCluster(ctx, plan, options.Cluster)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -21,16 +22,43 @@ const (
 	reservedFileCount = 200
 )
 
-// serverNetwork emulates the servers' end of the clients' traffic: partitions
-// and the egress cap. The zero value passes everything. The maps do not change during a run.
+// serverNetwork emulates the servers' end of the clients' traffic: distance, network
+// faults and the egress cap. The zero value passes everything. The maps do not change during a run.
 type serverNetwork struct {
 	nodes map[netip.AddrPort]*serverLink
 	// gateways is keyed by host:port.
 	gateways map[string]*serverLink
+	cluster  *scenario.Cluster
+	// hasShapers means that a fault of the plan uses the processes' shapers.
+	hasShapers bool
+}
+
+// getPath returns the path between a server and the clients of a region.
+func (n *serverNetwork) getPath(clientRegion int, link *serverLink) devcluster.Path {
+	return devcluster.Path(n.cluster.GetRegionPath(clientRegion, link.region))
+}
+
+// wrapConnection passes a client's connection through the emulated network of a gateway.
+func (n *serverNetwork) wrapConnection(socket net.Conn, clientRegion int, link *serverLink) net.Conn {
+	path := n.getPath(clientRegion, link)
+	if path == (devcluster.Path{}) && !n.hasShapers {
+		return gatedConnection{socket, link}
+	}
+	clientEnd, relayEnd := net.Pipe()
+	copyStream := func(output, input net.Conn, shaper *devcluster.Shaper, gate *gate) {
+		defer output.Close()
+		stream := devcluster.StreamPath{Path: path, Shapers: []*devcluster.Shaper{shaper}, WaitUntilOpen: gate.waitUntilOpen}
+		stream.CopyStream(output, input)
+	}
+	go copyStream(socket, relayEnd, &link.process.Inbound, &link.inbound)
+	go copyStream(relayEnd, socket, &link.process.Outbound, &link.outbound)
+	return clientEnd
 }
 
 // serverLink is shared by every loop of the generator. Directions are the server's.
 type serverLink struct {
+	process           *devcluster.Process
+	region            int
 	inbound, outbound gate
 	egress            egressQueue
 }

@@ -76,6 +76,9 @@ func (s *Shard) selectRooms(plan *scenario.Plan) []*scenario.Room {
 // no server faults. It prefixes the names of plan's rooms, so that the run meets
 // neither real calls nor the members of an earlier run.
 func RunRemote(ctx context.Context, plan *scenario.Plan, options RemoteOptions) (*Result, error) {
+	if err := checkRemoteKeys(plan.Scenario); err != nil {
+		return nil, err
+	}
 	urls, err := wsdialer.ParseURLs(options.URLs)
 	if err != nil {
 		return nil, err

@@ -15,26 +15,30 @@ import (
 // upgradeBufferBytes holds the request or the response of a WebSocket upgrade.
 const upgradeBufferBytes = 512
 
-func (n *serverNetwork) newHTTPClient() *http.Client {
-	return &http.Client{Transport: upgradeTransport{n}}
+func (n *serverNetwork) newHTTPClient(clientRegion int) *http.Client {
+	return &http.Client{Transport: upgradeTransport{n, clientRegion}}
 }
 
 // upgradeTransport sends each request on a new connection, from the caller's goroutine.
 // http.Transport starts three more for each, to serve a pool that an upgrade never enters.
-type upgradeTransport struct{ network *serverNetwork }
+type upgradeTransport struct {
+	network      *serverNetwork
+	clientRegion int
+}
 
 func (t upgradeTransport) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	ctx, url := request.Context(), request.URL
 	address := net.JoinHostPort(url.Hostname(), cmp.Or(url.Port(), url.Scheme))
-	socket, err := tcp.Dial(ctx, address)
+	var socket net.Conn
+	socket, err = tcp.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	var connection net.Conn = socket
 	if link := t.network.gateways[address]; link != nil {
-		connection = gatedConnection{connection, link}
+		socket = t.network.wrapConnection(socket, t.clientRegion, link)
 	}
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	connection := socket
 	if url.Scheme == "https" {
 		connection = tls.Client(connection, &tls.Config{ServerName: url.Hostname()})
 	}

@@ -17,8 +17,6 @@ const (
 	faultJoinDelay = 5 * time.Second
 	// outageJoinDelay covers the restoration of the store and a client's backoff after an outage.
 	outageJoinDelay = 35 * time.Second
-	// storeMajority is that of the three store members of both drivers.
-	storeMajority = 2
 )
 
 // listSkippedFaults describes the scenario's faults that did not run. The error names
@@ -77,7 +75,7 @@ func findJoinOutages(run *checker.Run) (outages checker.Spans) {
 			continue
 		}
 		outages.Add(checker.Span{Start: fault.At, End: fault.At + faultJoinDelay})
-		for role, outageCount := range map[string]int{"store": storeMajority, "gateway": cluster.Gateways, "sfu": cluster.SFUNodes} {
+		for role, outageCount := range map[string]int{"store": cluster.GetStoreCount()/2 + 1, "gateway": cluster.Gateways, "sfu": cluster.SFUNodes} {
 			if failedCount, recoverAt := countFailedProcesses(run.Faults, role, fault.At); failedCount >= outageCount {
 				outages.Add(checker.Span{Start: fault.At, End: recoverAt + outageJoinDelay})
 			}

@@ -152,6 +152,7 @@ func TestRepositoryScenariosLoad(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add(exampleText)
+	f.Add(regionalText)
 	f.Add("{duration: 9s, links: {a: {rtt: 0s, down: {rate: 0}, up: {rate: 1bps}}}, rooms: [{size: 2, links: a}]," +
 		" faults: [{at: 1s, action: isolate, target: 'client:random', recover_after: 1s, every: 1s}]}")
 	f.Fuzz(func(t *testing.T, text string) {
@@ -164,7 +165,7 @@ func FuzzParse(f *testing.F) {
 		}
 		parsed.Duration = min(parsed.Duration, 10*time.Second)
 		for _, group := range parsed.Rooms {
-			group.Count = 1
+			group.Count, group.Audience = 1, min(group.Audience, 8)
 			for index := range group.Sizes {
 				group.Sizes[index].Value = min(group.Sizes[index].Value, 8)
 			}

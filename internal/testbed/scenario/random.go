@@ -19,6 +19,7 @@ const (
 	StreamServers
 	// StreamSearch draws random fault schedules.
 	StreamSearch
+	streamRegions
 )
 
 // NewRandom returns the generator with the given index within a stream of the seed.

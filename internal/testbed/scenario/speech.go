@@ -16,13 +16,14 @@ func (p *Participant) IsSpeaking(at time.Duration) bool {
 	return index < len(p.Speech) && p.Speech[index].Contains(at)
 }
 
-// drawSpeech deals speaker turns among the members who are present, and returns their count.
+// drawSpeech deals speaker turns among the present members outside the audience, and returns their count.
 func (r *Room) drawSpeech(random *rand.Rand, turnLength Range[time.Duration], duration time.Duration) (turnCount int) {
 	var speaker *Participant
+	speakers := slices.DeleteFunc(slices.Clone(r.Members), func(member *Participant) bool { return member.IsAudience })
 	for at := time.Duration(0); at < duration; turnCount++ {
-		next := r.drawSpeaker(random, at, speaker)
+		next := drawSpeaker(random, speakers, at, speaker)
 		if next == nil && (speaker == nil || !speaker.IsPresent(at)) {
-			at = r.findNextJoin(at)
+			at = findNextJoin(speakers, at)
 			continue
 		}
 		if next != nil {
@@ -34,7 +35,7 @@ func (r *Room) drawSpeech(random *rand.Rand, turnLength Range[time.Duration], du
 
 		overlapLength := (turn.End - turn.Start) / overlapDivisor
 		overlapStart := Range[time.Duration]{turn.Start, turn.End - overlapLength}.draw(random)
-		if second := r.drawSpeaker(random, overlapStart, speaker); second != nil {
+		if second := drawSpeaker(random, speakers, overlapStart, speaker); second != nil {
 			second.Speech = append(second.Speech, Interval{overlapStart, min(overlapStart+overlapLength, second.LeaveAt)})
 		}
 		at = turn.End
@@ -43,17 +44,17 @@ func (r *Room) drawSpeech(random *rand.Rand, turnLength Range[time.Duration], du
 }
 
 // drawSpeaker returns a present member other than excluded, or nil.
-func (r *Room) drawSpeaker(random *rand.Rand, at time.Duration, excluded *Participant) *Participant {
-	candidates := slices.DeleteFunc(listPresent(r.Members, at), func(member *Participant) bool { return member == excluded })
+func drawSpeaker(random *rand.Rand, members []*Participant, at time.Duration, excluded *Participant) *Participant {
+	candidates := slices.DeleteFunc(listPresent(members, at), func(member *Participant) bool { return member == excluded })
 	if len(candidates) == 0 {
 		return nil
 	}
 	return candidates[random.IntN(len(candidates))]
 }
 
-func (r *Room) findNextJoin(after time.Duration) time.Duration {
+func findNextJoin(members []*Participant, after time.Duration) time.Duration {
 	next := Forever
-	for _, member := range r.Members {
+	for _, member := range members {
 		if member.JoinAt > after {
 			next = min(next, member.JoinAt)
 		}

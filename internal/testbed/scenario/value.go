@@ -19,8 +19,13 @@ type value struct {
 
 func (v value) fail(format string, arguments ...any) {
 	if *v.firstError == nil {
-		*v.firstError = fmt.Errorf("line %d: %s: %w", v.node.Line, strings.TrimPrefix(v.path, "."), fmt.Errorf(format, arguments...))
+		*v.firstError = fmt.Errorf("%s%w", v.formatMessage(""), fmt.Errorf(format, arguments...))
 	}
+}
+
+// formatMessage puts the value's line and key in front of message.
+func (v value) formatMessage(message string) string {
+	return fmt.Sprintf("line %d: %s: %s", v.node.Line, strings.TrimPrefix(v.path, "."), message)
 }
 
 func (v value) newChild(node *yaml.Node, pathSuffix string) value {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/gateway"
@@ -57,17 +58,30 @@ func (c *client) scheduleRun(eventTime eventloop.Time) {
 }
 
 func (c *client) runUntil(end eventloop.Time) {
-	for index := range c.inbox {
-		sent := &c.inbox[index]
+	count := 0
+	for ; count < len(c.inbox) && c.inbox[count].time <= end; count++ {
+		sent := &c.inbox[count]
 		c.loop.RunUntil(sent.time)
-		isDropped := sent.generation != c.generation || sent.egress.dropProbability > 0 && c.random.Float64() < sent.egress.dropProbability
+		isDropped := sent.generation != c.generation || sent.egress.drawDrop(c.random)
 		c.participant.HandleEgressDatagram(encodeAddress(nodeNetwork, int(sent.source), 0), sent.data, sent.egress.delay, isDropped)
 		c.partition.pool.ReleaseBuffer(sent.data)
 	}
-	c.inbox = c.inbox[:0]
+	c.inbox = slices.Delete(c.inbox, 0, count)
 	c.loop.RunUntil(end)
 	c.partition.clientDueTimes[c.index] = eventloop.Never
 	c.scheduleRun(c.loop.GetDeadline())
+	if len(c.inbox) > 0 {
+		c.scheduleRun(c.inbox[0].time)
+	}
+}
+
+func (c *client) getRouteTo(server *process) route {
+	return route{endpoint{clientRegion: c.member.Region}, endpoint{process: server}}
+}
+
+func (c *client) getDistanceTo(server *process) impairment {
+	r := c.getRouteTo(server)
+	return c.sim.getDistance(r.source, r.destination)
 }
 
 // SendDatagram implements sdk.Socket.
@@ -75,7 +89,11 @@ func (c *client) SendDatagram(destination netip.AddrPort, payload []byte) {
 	if c.dropsUplinkDatagram != nil && c.dropsUplinkDatagram(destination, payload) {
 		return
 	}
-	worker, arrival := c.partition.workers[decodeIndex(destination)], c.loop.Now().Add(c.transit)
+	distance := c.getDistanceTo(c.sim.nodes[decodeIndex(destination)])
+	if distance.drawDrop(c.random) {
+		return
+	}
+	worker, arrival := c.partition.workers[decodeIndex(destination)], c.loop.Now().Add(c.transit+distance.delay)
 	worker.inbox = insertDatagram(worker.inbox, datagram{
 		time: arrival, source: int32(c.member.Index), generation: c.generation, data: c.partition.pool.ClonePacket(payload),
 	})
@@ -93,16 +111,27 @@ func (c *client) postToClient(deliver func()) {
 	c.scheduleRun(c.sim.scheduler.Now())
 }
 
+func (c *client) selectGateway(attempt uint32) *process {
+	count := len(c.sim.gateways)
+	if cluster := &c.sim.plan.Scenario.Cluster; len(cluster.Regions) > 0 {
+		return c.sim.gateways[cluster.ListGateways(c.member)[int(attempt-1)%count]]
+	}
+	// Each client has its own stride, so that a dead gateway's clients spread over all the others.
+	stride := 1 + c.member.Index/count%max(1, count-1)
+	return c.sim.gateways[(c.member.Index+int(attempt)*stride)%count]
+}
+
+// GetRoundTrip implements harness.DistantDialer.
+func (c *client) GetRoundTrip(attempt uint32) time.Duration {
+	return 2 * c.getDistanceTo(c.selectGateway(attempt)).delay
+}
+
 // Dial implements sdk.Dialer.
 func (c *client) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
-	connection := &signallingConnection{client: c, handler: handler}
-	// Each client has its own stride, so that a dead gateway's clients spread over all the others.
-	count := len(c.sim.gateways)
-	stride := 1 + c.member.Index/count%max(1, count-1)
-	destination := c.sim.gateways[(c.member.Index+int(attempt)*stride)%count]
+	connection, destination := &signallingConnection{client: c, handler: handler}, c.selectGateway(attempt)
 	c.postToControlPlane(func() {
 		connection.traceMessage("dials", []byte(destination.name))
-		connection.socket = c.sim.connect(nil, destination, 0, func(accepted *socket) {
+		connection.socket = c.sim.connect(c.getRouteTo(destination), 0, func(accepted *socket) {
 			connection.gateway = accepted.instance.gateway.Accept(gatewaySocket{connection})
 			accepted.handleClose = connection.gateway.HandleClose
 		})
@@ -126,7 +155,7 @@ func (c *signallingConnection) Send(message *protocol.ClientMessage) {
 	text := message.Encode()
 	c.client.postToControlPlane(func() {
 		c.traceMessage("sends", text)
-		c.socket.send(func() { c.gateway.HandleMessage(text) })
+		c.socket.send(len(text), func() { c.gateway.HandleMessage(text) })
 	})
 }
 
@@ -143,7 +172,7 @@ type gatewaySocket struct{ connection *signallingConnection }
 
 func (s gatewaySocket) Send(text []byte) {
 	c := s.connection
-	c.socket.remote.send(func() {
+	c.socket.remote.send(len(text), func() {
 		c.traceMessage("receives", text)
 		c.client.postToClient(func() {
 			message := &protocol.ServerMessage{}

@@ -19,15 +19,15 @@ type copyTracker struct {
 }
 
 // ApplyFault implements harness.Cluster.
-func (t *copyTracker) ApplyFault(name string, action scenario.Action) error {
+func (t *copyTracker) ApplyFault(name string, fault scenario.Fault) error {
 	losesDisk := func(fault scenario.Fault) bool {
 		return fault.Action == scenario.ActionWipe || fault.Action == scenario.ActionRollback
 	}
-	if !action.EndsProcess() || !slices.ContainsFunc(t.plan.Faults, losesDisk) {
-		return t.simulation.ApplyFault(name, action)
+	if !fault.Action.EndsProcess() || !slices.ContainsFunc(t.plan.Faults, losesDisk) {
+		return t.simulation.ApplyFault(name, fault)
 	}
 	previousVersions := t.listLatestVersions()
-	err := t.simulation.ApplyFault(name, action)
+	err := t.simulation.ApplyFault(name, fault)
 	// While every node runs, the one that committed a version must have a copy of it.
 	t.hasEndedNode = t.hasEndedNode || t.processesByName[name].role == harness.RoleSFU
 	for index, version := range t.listLatestVersions() {

@@ -17,7 +17,9 @@ func (s *simulation) ListProcesses() []harness.Process {
 	for index, process := range s.processes {
 		snapshot := &snapshots[index]
 		*snapshot = harness.Process{
-			Name: process.name, Role: process.role, Zone: process.zone, ClusterAddress: process.name, IsLeader: process == s.store.leader,
+			Name: process.name, Role: process.role, Zone: process.zone,
+			Region:         s.plan.Scenario.Cluster.GetRegionName(process.location.Region),
+			ClusterAddress: process.name, IsLeader: process == s.store.leader,
 		}
 		if process.role == harness.RoleSFU {
 			snapshot.MediaAddresses = []netip.AddrPort{process.mediaAddress}
@@ -34,27 +36,33 @@ func (s *simulation) ListProcesses() []harness.Process {
 }
 
 // ApplyFault implements harness.Cluster.
-func (s *simulation) ApplyFault(name string, action scenario.Action) error {
+func (s *simulation) ApplyFault(name string, fault scenario.Fault) error {
+	process, action := s.processesByName[name], fault.Action
 	s.logger.Warn("fault applied", "process", name, "action", action)
-	process := s.processesByName[name]
-	process.fault = action
+	process.fault, process.device = action, networkInterface{lossShare: fault.Share, rateLimit: fault.Rate}
+	s.takeMediaBytes(process) // A rate limit applies only to later traffic.
 	switch instance := process.instance; {
 	case process.role == harness.RoleStore:
 		s.store.handleFault(process)
 	case instance == nil:
+	case action == scenario.ActionPause && instance.limited != nil:
+		instance.limited.machine.SetStopped(true)
 	case action == scenario.ActionDrain && instance.node != nil:
 		instance.handleInput(func() { instance.node.PrepareExit(func() { s.scheduler.RunAfter(0, instance.stop) }) })
 	case action.EndsProcess():
 		instance.stop()
 	}
+	if action == scenario.ActionPartition {
+		process.partitionSide = fault.GetPartitionSide()
+	}
 	return nil
 }
 
 // UndoFault implements harness.Cluster.
-func (s *simulation) UndoFault(name string, action scenario.Action) error {
+func (s *simulation) UndoFault(name string, fault scenario.Fault) error {
+	process, action := s.processesByName[name], fault.Action
 	s.logger.Warn("fault undone", "process", name, "action", action)
-	process := s.processesByName[name]
-	process.fault = ""
+	process.fault, process.partitionSide, process.device = "", "", networkInterface{}
 	if action == scenario.ActionPause && process.instance != nil {
 		process.instance.resume()
 	}
@@ -73,35 +81,3 @@ func (s *simulation) restartProcess(process *process, draining *instance) {
 		s.startInstance(process)
 	}
 }
-
-// canReach reports whether the network carries packets from source to
-// destination. A nil process stands for a client.
-func canReach(source, destination *process) bool {
-	getFault := func(process *process) scenario.Action {
-		if process == nil {
-			return ""
-		}
-		return process.fault
-	}
-	isBlocked := func(process, other *process) bool {
-		switch getFault(process) {
-		case scenario.ActionIsolate, scenario.ActionCrash:
-			return true
-		case scenario.ActionIsolateInbound:
-			return process == destination
-		case scenario.ActionIsolatePeers:
-			return other != nil
-		case scenario.ActionIsolateClients:
-			return other == nil
-		case scenario.ActionIsolateClientsOutbound:
-			return other == nil && process == source
-		case scenario.ActionPartition:
-			return other != nil && other.fault != scenario.ActionPartition
-		default:
-			return false
-		}
-	}
-	return !isBlocked(source, destination) && !isBlocked(destination, source)
-}
-
-func canExchange(a, b *process) bool { return canReach(a, b) && canReach(b, a) }

@@ -28,6 +28,8 @@ type meshPeer struct {
 type meshConnection struct {
 	socket *socket
 	remote *meshConnection
+	// segmentTime is the loop's time of the latest message. The messages of one pass share a segment.
+	segmentTime eventloop.Time
 }
 
 // Send implements wire.Network.
@@ -37,7 +39,13 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 		i.dialPeer(address)
 	}
 	connection := i.peers[address].connections[0]
-	connection.socket.send(func() { connection.remote.socket.instance.receiveEnvelope(i.process.name, connection.remote, envelope) })
+	cost := i.sim.estimateEnvelope(envelope)
+	if connection.segmentTime != i.loop.Now() {
+		connection.segmentTime, cost.transfer = i.loop.Now(), i.sim.costs.Segment
+	}
+	connection.socket.sendMessage(cost, func() {
+		connection.remote.socket.instance.receiveEnvelope(i.process.name, connection.remote, envelope)
+	})
 }
 
 func (i *instance) dialPeer(address string) {
@@ -48,8 +56,10 @@ func (i *instance) dialPeer(address string) {
 			i.disconnectPeer(address, false)
 		}
 	})
+	r := newServerRoute(i.process, i.sim.processesByName[address])
 	delay := max(0, i.disconnectTimes[address].Add(meshRedialInterval).Sub(i.loop.Now()))
-	i.addConnection(address, local, i.sim.connect(i.process, i.sim.processesByName[address], delay, func(accepted *socket) {
+	delay += handshakeRoundTrips*i.sim.getRoundTrip(r) + i.sim.getImpairment(r).delay
+	i.addConnection(address, local, i.sim.connect(r, delay, func(accepted *socket) {
 		acceptor := accepted.instance
 		// A peer dials only when it has no connection, so one that it has used is dead.
 		if existing := acceptor.peers[i.process.name]; existing != nil && existing.receiving != nil {
@@ -57,7 +67,7 @@ func (i *instance) dialPeer(address string) {
 		}
 		acceptor.addConnection(i.process.name, local.remote, accepted)
 		acceptor.peers[i.process.name].receiving = local.remote
-		accepted.send(connectTimer.Stop)
+		accepted.send(0, connectTimer.Stop)
 	}))
 }
 

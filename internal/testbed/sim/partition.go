@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/testbed/netem"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
 
@@ -68,13 +69,23 @@ type datagram struct {
 	generation uint16
 	// data is from the partition's pool.
 	data []byte
-	// egress is the state of the sending node's queue.
-	egress egressQueue
+	// egress is the delay of the sending node's cluster.node_egress, and the loss on the whole way to the client's link.
+	egress impairment
+	// hasPassedRateLimit marks a datagram whose time includes the receiving node's queue.
+	hasPassedRateLimit bool
 }
 
 func (s *simulation) createPartitions() error {
 	nodeCount := s.plan.Scenario.Cluster.SFUNodes
 	count := max(minPartitions, min(len(s.plan.Rooms), maxPartitions, maxTotalWorkers/nodeCount))
+	if cluster := &s.plan.Scenario.Cluster; cluster.NodeCores > 0 {
+		// Admission counts each worker as a core, so such a node has its real number of workers.
+		// A room that is spread needs all of them in its partition.
+		count = cluster.GetWorkerCount()
+		if slices.ContainsFunc(s.plan.Rooms, func(room *scenario.Room) bool { return room.Size > mediaplane.PartitionSize }) {
+			count = 1
+		}
+	}
 	for range count {
 		s.partitions = append(s.partitions, &partition{
 			workers: make([]*mediaWorker, nodeCount), workerDueTimes: slices.Repeat([]eventloop.Time{eventloop.Never}, nodeCount),
@@ -107,7 +118,11 @@ func (s *simulation) numberWorkers() {
 		for _, client := range p.clients {
 			largestSize = max(largestSize, client.member.Room.Size)
 		}
-		for range min(1+(largestSize-1)/mediaplane.PartitionSize, maxPartitionWorkers) {
+		workerCount := min(1+(largestSize-1)/mediaplane.PartitionSize, maxPartitionWorkers)
+		if cluster := &s.plan.Scenario.Cluster; cluster.NodeCores > 0 {
+			workerCount = cluster.GetWorkerCount() / len(s.partitions)
+		}
+		for range workerCount {
 			p.workerIndexes = append(p.workerIndexes, nextIndex)
 			nextIndex++
 		}

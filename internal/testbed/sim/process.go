@@ -20,13 +20,18 @@ type process struct {
 	name, role, zone string
 	// index counts the processes of one role.
 	index        int
+	location     scenario.Location
 	mediaAddress netip.AddrPort
 	// fault is the action in force, or empty.
 	fault scenario.Action
+	// partitionSide is empty unless fault is scenario.ActionPartition.
+	partitionSide string
+	device        networkInterface
 	// instance is nil while the process is down, and for store members.
 	instance *instance
-	egress   egressQueue
-	traffic  traffic
+	// egress is the queue of cluster.node_egress, which only media passes.
+	egress  impairment
+	traffic traffic
 }
 
 // instance is one run of a gateway or forwarding node, from its start to its end.
@@ -38,6 +43,8 @@ type instance struct {
 	wakeTimer *eventloop.Timer
 	// backlog holds the input that arrived during a pause.
 	backlog []func()
+	// limited is nil unless the instance is a node with cluster.node_cores.
+	limited *limitedNode
 
 	handler wire.Handler
 	gateway *gateway.Gateway
@@ -51,22 +58,22 @@ type instance struct {
 }
 
 func (s *simulation) startServers() {
-	cluster := s.plan.Scenario.Cluster
-	s.store = newStoreCluster(s, s.createProcesses(harness.RoleStore, storeMemberCount))
-	s.nodes = s.createProcesses(harness.RoleSFU, cluster.SFUNodes)
-	s.gateways = s.createProcesses(harness.RoleGateway, cluster.Gateways)
-	for _, process := range s.processes[storeMemberCount:] {
+	cluster := &s.plan.Scenario.Cluster
+	s.store = newStoreCluster(s, s.createProcesses(harness.RoleStore, cluster.GetStoreCount(), cluster.LocateInTurn))
+	s.nodes = s.createProcesses(harness.RoleSFU, cluster.SFUNodes, cluster.LocateNode)
+	s.gateways = s.createProcesses(harness.RoleGateway, cluster.Gateways, cluster.LocateInTurn)
+	for _, process := range s.processes[cluster.GetStoreCount():] {
 		// Staggered starts keep the processes' periodic timers out of phase.
 		s.scheduler.RunAfter(s.drawDuration(0, bootTime/2), func() { s.startInstance(process) })
 	}
 }
 
-func (s *simulation) createProcesses(role string, count int) []*process {
+func (s *simulation) createProcesses(role string, count int, locate func(index int) scenario.Location) []*process {
 	processes := make([]*process, count)
 	for index := range processes {
 		processes[index] = &process{
 			name: fmt.Sprintf("%s-%d", role, index), role: role, index: index,
-			zone: fmt.Sprintf("zone-%d", index%s.plan.Scenario.Cluster.Zones),
+			location: locate(index), zone: s.plan.Scenario.Cluster.FormatZone(locate(index), 0),
 		}
 		if role == harness.RoleSFU {
 			processes[index].mediaAddress = encodeAddress(nodeNetwork, index, 0)
@@ -77,6 +84,7 @@ func (s *simulation) createProcesses(role string, count int) []*process {
 	return processes
 }
 
+// startInstance builds the configuration of a gateway or node. Neither is told its region, which is in process.location.
 func (s *simulation) startInstance(process *process) {
 	i := &instance{
 		sim: s, process: process, loop: eventloop.New(s.scheduler.Now()),
@@ -85,7 +93,7 @@ func (s *simulation) startInstance(process *process) {
 	i.wakeTimer = s.scheduler.NewTimer(i.runTimers)
 	process.instance = i
 	logger := s.logger.With("process", process.name)
-	storeClient := &storeClient{cluster: s.store, instance: i}
+	storeClient := &storeClient{cluster: s.store, instance: i, isSearching: true}
 	if process.role == harness.RoleGateway {
 		i.gateway = gateway.New(gateway.Config{
 			Loop: i.loop, Network: i, Store: storeClient, Random: s.forkRandom(), Logger: logger, Keyring: s.keyring,
@@ -94,6 +102,9 @@ func (s *simulation) startInstance(process *process) {
 		i.handler = i.gateway
 	} else {
 		cluster := s.plan.Scenario.Cluster
+		if cluster.NodeCores > 0 {
+			i.limited = newLimitedNode(i)
+		}
 		fingerprint := i.startWorkers()
 		i.node = control.New(control.Config{
 			Loop: i.loop, Network: i, Store: storeClient, Workers: workerSet{i}, Random: s.forkRandom(), Logger: logger,
@@ -103,7 +114,7 @@ func (s *simulation) startInstance(process *process) {
 		})
 		i.handler = i.node
 	}
-	i.wakeTimer.SetAt(i.loop.GetDeadline())
+	i.wakeTimer.SetNoLaterThan(i.loop.GetDeadline())
 }
 
 func (i *instance) isAlive() bool { return i.process.instance == i }
@@ -114,6 +125,8 @@ func (i *instance) isPaused() bool { return i.process.fault == scenario.ActionPa
 func (i *instance) handleInput(handle func()) {
 	switch {
 	case !i.isAlive():
+	case i.limited != nil:
+		i.limited.postInput(controlInput{handle: handle})
 	case i.isPaused() || len(i.backlog) > 0:
 		i.backlog = append(i.backlog, handle)
 	default:
@@ -123,8 +136,28 @@ func (i *instance) handleInput(handle func()) {
 	}
 }
 
+// handleMessage is handleInput for a message from the network.
+func (i *instance) handleMessage(cost messageCost, handle func()) {
+	if i.limited != nil && i.isAlive() {
+		i.limited.readMessage(controlInput{cost, handle})
+	} else {
+		i.handleInput(handle)
+	}
+}
+
+// sendMessage calls transmit once the instance has paid cost. A nil instance stands for a client.
+func (i *instance) sendMessage(cost messageCost, transmit func()) {
+	if i != nil && i.limited != nil && i.isAlive() {
+		i.limited.sendMessage(cost, transmit)
+	} else {
+		transmit()
+	}
+}
+
 func (i *instance) runTimers() {
-	if i.isAlive() && !i.isPaused() {
+	if i.limited != nil {
+		i.limited.startPass()
+	} else if i.isAlive() && !i.isPaused() {
 		i.loop.RunDue(i.sim.scheduler.Now())
 		i.wakeTimer.SetAt(i.loop.GetDeadline())
 	}
@@ -134,6 +167,9 @@ func (i *instance) runTimers() {
 // race with the goroutines that read the sockets.
 func (i *instance) resume() {
 	const raceInterval = time.Millisecond
+	if i.limited != nil {
+		i.limited.machine.SetStopped(false)
+	}
 	i.wakeTimer.SetAfter(i.sim.drawDuration(0, raceInterval))
 	i.sim.scheduler.RunAfter(i.sim.drawDuration(0, raceInterval), func() {
 		backlog := i.backlog
@@ -150,6 +186,9 @@ func (i *instance) stop() {
 		return
 	}
 	i.process.instance = nil
+	if i.limited != nil {
+		i.limited.machine.SetStopped(true)
+	}
 	i.sim.logger.Info("process stopped", "process", i.process.name)
 	for len(i.sockets) > 0 && i.process.fault != scenario.ActionCrash {
 		i.sockets[0].close()

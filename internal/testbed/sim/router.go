@@ -27,6 +27,9 @@ type router struct {
 }
 
 func (r *router) readBusyTime() time.Duration {
+	if r.host.thread != nil {
+		return r.host.thread.GetBusyTime()
+	}
 	packetCount := r.core.GetPacketCount()
 	r.busyTime += time.Duration(packetCount-r.chargedCount) * r.host.instance.sim.cpuPerPacket
 	r.chargedCount = packetCount

@@ -26,6 +26,7 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/testbed/sim/cpu"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -58,12 +59,14 @@ type Options struct {
 
 // simulation is the state of one run. Partitions only read it.
 type simulation struct {
-	plan         *scenario.Plan
-	options      Options
-	logger       *slog.Logger
-	keyring      *protocol.Keyring
-	window       time.Duration
+	plan    *scenario.Plan
+	options Options
+	logger  *slog.Logger
+	keyring *protocol.Keyring
+	window  time.Duration
+	// cpuPerPacket is what a worker reports without cluster.node_cores. With it, costs apply.
 	cpuPerPacket time.Duration
+	costs        *cpu.Costs
 	// dropsDownlinkDatagram, if a test sets it, reports whether a datagram that a node sends at the given time of the run is lost.
 	dropsDownlinkDatagram func(at time.Duration, source *process, memberIndex int, packet []byte) bool
 	// scheduler orders every event of the control plane.
@@ -98,6 +101,9 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	}
 	for _, member := range plan.Participants {
 		s.window = max(minWindow, min(s.window, member.Up.Delay.Truncate(minWindow)))
+	}
+	if s.costs = &cpu.NativeCosts; plan.Scenario.Cluster.HasSmallVMs {
+		s.costs = &cpu.SmallVMCosts
 	}
 	s.logger = s.newLogger()
 	if err := s.createPartitions(); err != nil {
@@ -149,9 +155,10 @@ func (s *simulation) runWindow(pool *threadPool, end eventloop.Time) {
 		clear(partition.outbox)
 		partition.outbox = partition.outbox[:0]
 	}
-	if s.plan.Scenario.Cluster.NodeEgress > 0 {
-		for _, node := range s.nodes {
-			s.updateEgress(node)
+	for _, process := range s.processes {
+		s.updateQueues(process)
+		if i := process.instance; i != nil && i.limited != nil {
+			i.limited.machine.ShareCores(s.window)
 		}
 	}
 }

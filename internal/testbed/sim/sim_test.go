@@ -86,11 +86,11 @@ links: {a: {rtt: 20ms, down: {rate: 1Mbps}, up: {rate: 1Mbps}}}, rooms: [{size: 
 
 func holdFault(t *testing.T, s *simulation, name string, action scenario.Action, duration time.Duration) {
 	t.Helper()
-	if err := s.ApplyFault(name, action); err != nil {
+	if err := s.ApplyFault(name, scenario.Fault{Action: action}); err != nil {
 		t.Fatal(err)
 	}
 	s.scheduler.RunAfter(duration, func() {
-		if err := s.UndoFault(name, action); err != nil {
+		if err := s.UndoFault(name, scenario.Fault{Action: action}); err != nil {
 			t.Error(err)
 		}
 	})
@@ -180,9 +180,9 @@ func TestEgressQueueDropsTheExcess(t *testing.T) {
 	for range 10 {
 		// Twice the cap of 10,000 bytes a window.
 		s.partitions[0].workers[0].egressBytes = 20_000
-		s.updateEgress(s.nodes[0])
+		s.updateQueues(s.nodes[0])
 	}
-	if expected := (egressQueue{egressBuffer, 0.5}); s.nodes[0].egress != expected {
+	if expected := (impairment{interfaceBuffer, 0.5}); s.nodes[0].egress != expected {
 		t.Errorf("expected %+v, actual %+v", expected, s.nodes[0].egress)
 	}
 }

@@ -15,7 +15,6 @@ import (
 
 // The model of the store, after etcd on a local network.
 const (
-	storeMemberCount   = 3
 	storeTickInterval  = 50 * time.Millisecond
 	minCommitLatency   = time.Millisecond
 	maxCommitLatency   = 8 * time.Millisecond
@@ -31,7 +30,7 @@ const (
 	abandonProbability = 0.03
 )
 
-var errStoreTimeout = fmt.Errorf("%w: no reply in %s", store.ErrUnknownOutcome, requestTimeout)
+var errStoreTimeout = fmt.Errorf("%w: no reply within the request timeout", store.ErrUnknownOutcome)
 
 // storeCluster models the availability of a replicated store around one
 // linearizable database. It does not model the consensus protocol.
@@ -39,7 +38,7 @@ type storeCluster struct {
 	sim      *simulation
 	database *memstore.Database
 	members  []*process
-	states   [storeMemberCount]memberState
+	states   []memberState
 	leader   *process
 	// rollbackImage is the database of scenario.RollbackAge before the latest rollback.
 	rollbackImage *memstore.Database
@@ -59,6 +58,7 @@ func newStoreCluster(sim *simulation, members []*process) *storeCluster {
 	cluster := &storeCluster{
 		sim: sim, database: memstore.New(), members: members, leader: members[sim.random.IntN(len(members))], electionTime: eventloop.Never,
 	}
+	cluster.states = make([]memberState, len(members))
 	sim.scheduler.RunEvery(storeTickInterval, cluster.updateMembers)
 	for _, fault := range sim.plan.Faults {
 		if fault.Action == scenario.ActionRollback {
@@ -85,20 +85,47 @@ func (c *storeCluster) handleFault(member *process) {
 	default:
 	}
 	// With no complete disk left, the members continue from the most advanced one.
-	if !slices.ContainsFunc(c.states[:], func(state memberState) bool { return state.staleDisk == nil }) {
-		best := slices.MaxFunc(c.states[:], func(a, b memberState) int { return cmp.Compare(a.staleDisk.GetRevision(), b.staleDisk.GetRevision()) })
+	if !slices.ContainsFunc(c.states, func(state memberState) bool { return state.staleDisk == nil }) {
+		best := slices.MaxFunc(c.states, func(a, b memberState) int { return cmp.Compare(a.staleDisk.GetRevision(), b.staleDisk.GetRevision()) })
 		c.database.Restore(best.staleDisk)
 		c.hasLostData = true
 	}
 }
 
 func (c *storeCluster) isVoting(member *process) bool {
-	return isHealthy(member) && !c.states[member.index].isLearner
+	return c.isHealthy(member) && !c.states[member.index].isLearner
 }
 
 // isHealthy reports whether a store member runs and reaches the others. It has no clients in the sense of a fault.
-func isHealthy(member *process) bool {
-	return member.fault == "" || member.fault == scenario.ActionIsolateClients || member.fault == scenario.ActionIsolateClientsOutbound
+func (c *storeCluster) isHealthy(member *process) bool {
+	isCutOff := func(other *process) bool {
+		return other.partitionSide != member.partitionSide && other.partitionSide != "" && c.isInMajorityRegion(other)
+	}
+	if slices.ContainsFunc(c.members, isCutOff) {
+		return false
+	}
+	switch member.fault {
+	case "", scenario.ActionIsolateClients, scenario.ActionIsolateClientsOutbound, scenario.ActionRateLimit:
+		return true
+	case scenario.ActionPacketLoss:
+		return member.device.lossShare < 1
+	case scenario.ActionPartition:
+		return c.isInMajorityRegion(member)
+	default:
+		return false
+	}
+}
+
+// isInMajorityRegion reports whether a partition has left member with its own region, and that holds a majority.
+func (c *storeCluster) isInMajorityRegion(member *process) bool {
+	sideCount := 0
+	for _, other := range c.members {
+		if other.partitionSide == member.partitionSide {
+			sideCount++
+		}
+	}
+	_, isRegion := scenario.Target(member.partitionSide).GetRegion()
+	return isRegion && sideCount > len(c.members)/2
 }
 
 func (c *storeCluster) listVoters() []*process {
@@ -106,14 +133,14 @@ func (c *storeCluster) listVoters() []*process {
 }
 
 func (c *storeCluster) isAvailable() bool {
-	return c.isVoting(c.leader) && len(c.listVoters()) > storeMemberCount/2
+	return c.isVoting(c.leader) && len(c.listVoters()) > len(c.members)/2
 }
 
 func (c *storeCluster) updateMembers() {
 	// Without a quorum, restarted members wait for all the others.
-	canCatchUp := c.isAvailable() || !slices.ContainsFunc(c.members, func(member *process) bool { return !isHealthy(member) })
+	canCatchUp := c.isAvailable() || !slices.ContainsFunc(c.members, func(member *process) bool { return !c.isHealthy(member) })
 	for index, member := range c.members {
-		if state := &c.states[index]; state.isLearner && isHealthy(member) && canCatchUp {
+		if state := &c.states[index]; state.isLearner && c.isHealthy(member) && canCatchUp {
 			if state.catchUpProgress += storeTickInterval; state.catchUpProgress >= catchUpTime {
 				*state = memberState{}
 			}
@@ -121,10 +148,10 @@ func (c *storeCluster) updateMembers() {
 	}
 	now, voters := c.sim.scheduler.Now(), c.listVoters()
 	switch {
-	case c.isVoting(c.leader) || len(voters) <= storeMemberCount/2:
+	case c.isVoting(c.leader) || len(voters) <= len(c.members)/2:
 		c.electionTime = eventloop.Never
 	case c.electionTime == eventloop.Never:
-		c.electionTime = now.Add(c.sim.drawDuration(minElectionTimeout, maxElectionTimeout))
+		c.electionTime = now.Add(c.drawElectionTime(voters))
 	case now >= c.electionTime:
 		c.leader = voters[c.sim.random.IntN(len(voters))]
 		c.sim.logger.Info("store leader elected", "process", c.leader.name)
@@ -137,15 +164,24 @@ type storeClient struct {
 	instance *instance
 	// endpoint is the member in use. The client moves on after a timeout or a closed connection.
 	endpoint int
+	// isSearching is set at the start and after a timeout. It matters where the members differ in distance.
+	isSearching bool
 }
 
 func (c *storeClient) selectMember() *process {
 	members := c.cluster.members
-	for range members {
-		if member := members[c.endpoint%len(members)]; !member.fault.EndsProcess() || member.fault == scenario.ActionCrash {
-			break
+	isRefusing := func() bool {
+		fault := members[c.endpoint%len(members)].fault
+		return fault.EndsProcess() && fault != scenario.ActionCrash
+	}
+	for count := 0; count < len(members) && isRefusing(); count++ {
+		c.endpoint, c.isSearching = c.endpoint+1, true
+	}
+	if c.isSearching && c.cluster.sim.plan.Scenario.Cluster.HasDistance() {
+		if fastest := c.cluster.findFastestMember(c.instance.process); fastest != nil {
+			// The endpoint only grows, so that the timeout of an earlier request does not move it.
+			c.endpoint, c.isSearching = (c.endpoint/len(members)+1)*len(members)+fastest.index, false
 		}
-		c.endpoint++
 	}
 	return members[c.endpoint%len(members)]
 }
@@ -153,8 +189,10 @@ func (c *storeClient) selectMember() *process {
 func (c *storeClient) Execute(transaction store.Transaction, done func(store.Result, error)) {
 	c.instance.process.traffic.transactions++
 	sim, member, endpoint := c.cluster.sim, c.selectMember(), c.endpoint
-	timeout := c.instance.loop.RunAfter(requestTimeout, func() {
-		c.endpoint = max(c.endpoint, endpoint+1)
+	timeout := c.instance.loop.RunAfter(requestTimeout+2*c.cluster.getReadLatency(c.instance.process, member), func() {
+		if c.endpoint == endpoint {
+			c.endpoint, c.isSearching = endpoint+1, true
+		}
 		done(store.Result{}, errStoreTimeout)
 	})
 	hasArrived := canReach(c.instance.process, member)
@@ -168,11 +206,12 @@ func (c *storeClient) Execute(transaction store.Transaction, done func(store.Res
 			return
 		}
 		result := c.cluster.database.Apply(transaction)
-		sim.scheduler.RunAfter(sim.drawDuration(minLatency, maxLatency), func() {
+		replyTime := c.cluster.drawHopTime(c.cluster.leader, member) + c.cluster.drawHopTime(member, c.instance.process)
+		sim.scheduler.RunAfter(replyTime+sim.drawDuration(minLatency, maxLatency), func() {
 			if !canReach(member, c.instance.process) {
 				return
 			}
-			c.instance.handleInput(func() {
+			c.instance.handleMessage(sim.estimateStoreMessage(), func() {
 				if timeout.IsSet() {
 					timeout.Stop()
 					done(result, nil)
@@ -180,7 +219,10 @@ func (c *storeClient) Execute(transaction store.Transaction, done func(store.Res
 			})
 		})
 	}
-	sim.scheduler.RunAfter(sim.drawDuration(minCommitLatency, maxCommitLatency), tryCommit)
+	c.instance.sendMessage(sim.estimateStoreMessage(), func() {
+		networkTime := c.cluster.drawCommitTime(c.instance.process, member)
+		sim.scheduler.RunAfter(networkTime+sim.drawDuration(minCommitLatency, maxCommitLatency), tryCommit)
+	})
 }
 
 // getWatchRetryDelay models a watch of etcdstore whose snapshot had entryCount entries. A process that is cut off waits
@@ -206,9 +248,11 @@ func (c *storeClient) Watch(prefix string, handle func(store.WatchEvent)) (cance
 		if event.IsSnapshot {
 			entryCount = len(event.Updated)
 		}
-		c.instance.process.traffic.watchedKeys += len(event.Updated) + len(event.Deleted)
-		events.send(func() {
-			c.instance.handleInput(func() {
+		keyCount := len(event.Updated) + len(event.Deleted)
+		c.instance.process.traffic.watchedKeys += keyCount
+		events.route = newServerRoute(c.cluster.leader, c.instance.process)
+		events.send(keyCount*messageBytes, func() {
+			c.instance.handleMessage(c.cluster.sim.estimateStoreMessage(), func() {
 				if !isCancelled {
 					handle(event)
 				}

@@ -20,7 +20,7 @@ import (
 const (
 	// defaultCPUPerPacket is the processing time that a worker reports. It takes no virtual time.
 	defaultCPUPerPacket = 3 * time.Microsecond
-	// socketBufferPackets is how many datagrams wait for a paused worker.
+	// socketBufferPackets is how many datagrams wait for a paused or busy worker.
 	socketBufferPackets = 2048
 )
 
@@ -32,12 +32,16 @@ type mediaWorker struct {
 	routes    routeTable
 	// firstCore receives every datagram.
 	firstCore *worker.Worker
-	// inbox holds the datagrams on their way; socketBuffer those that arrived during a pause.
+	// inbox holds the datagrams on their way; socketBuffer those that have arrived and wait to be read.
 	inbox, socketBuffer []datagram
 	// dueTime points into the partition's workerDueTimes.
 	dueTime *eventloop.Time
-	// egressBytes counts what the worker sent in this window.
-	egressBytes int
+	// thread is nil without cluster.node_cores.
+	thread *workerThread
+	// ingressBytes and egressBytes count the traffic until takeMediaBytes.
+	ingressBytes, egressBytes int
+	// lastIngress and lastEgress keep the datagrams in order while the queues of a rate limit shrink.
+	lastIngress, lastEgress eventloop.Time
 }
 
 // startWorkers creates the instance's workers and returns their certificate's fingerprint.
@@ -46,6 +50,9 @@ func (i *instance) startWorkers() (fingerprint string) {
 	for _, partition := range i.sim.partitions {
 		w := &mediaWorker{instance: i, partition: partition, loop: eventloop.New(i.loop.Now()), dueTime: &partition.workerDueTimes[i.process.index]}
 		*w.dueTime = i.loop.Now()
+		if i.limited != nil {
+			w.thread = &workerThread{Thread: i.limited.machine.NewThread(len(partition.workerIndexes)), passTime: i.loop.Now()}
+		}
 		suite := simcrypto.NewSuite(w.loop, rand.New(rand.NewPCG(certificateSeed, 0)))
 		w.routes = routeTable{map[ice.Endpoint]*router{}, map[string]*router{}}
 		for _, index := range partition.workerIndexes {
@@ -74,6 +81,9 @@ func (s workerSet) ListEligible(room string) []int {
 
 func (s workerSet) Send(workerIndex int, command mediaplane.Command) {
 	s.instance.traceWorkerMessage(command)
+	if limited := s.instance.limited; limited != nil {
+		limited.sessions.recordCommand(workerIndex, command)
+	}
 	destination := s.instance.routers[workerIndex]
 	w := destination.host
 	w.loop.NewTimer(func() { destination.core.HandleCommand(command) }).SetAt(s.instance.loop.Now())
@@ -83,7 +93,14 @@ func (s workerSet) Send(workerIndex int, command mediaplane.Command) {
 func (w *mediaWorker) emitEvent(event mediaplane.Event) {
 	w.partition.outbox = append(w.partition.outbox, controlMessage{w.loop.Now(), func() {
 		w.instance.traceWorkerMessage(event)
-		w.instance.handleInput(func() { w.instance.node.HandleEvent(event) })
+		handle := func() { w.instance.node.HandleEvent(event) }
+		if limited := w.instance.limited; limited != nil && w.instance.isAlive() {
+			_, isProbeReply := event.(mediaplane.ProbeReply)
+			limited.sessions.recordEvent(event)
+			limited.postInput(controlInput{messageCost{isUrgent: isProbeReply}, handle})
+		} else {
+			w.instance.handleInput(handle)
+		}
 	}})
 }
 
@@ -94,16 +111,61 @@ func (w *mediaWorker) sendDatagram(destination ice.Endpoint, packet []byte) {
 		return
 	}
 	if canReach(process, nil) {
+		w.lastEgress = max(w.lastEgress, w.loop.Now().Add(process.device.outbound.delay))
+		distance := client.getDistanceTo(process)
+		loss := impairment{dropProbability: process.device.lossShare}.addHop(process.device.outbound).addHop(distance)
+		arrival := w.lastEgress.Add(distance.delay)
 		client.inbox = insertDatagram(client.inbox, datagram{
-			time: w.loop.Now(), source: int32(process.index), generation: destination.Address.Port() - firstPort,
-			data: w.partition.pool.ClonePacket(packet), egress: process.egress,
+			time: arrival, source: int32(process.index), generation: destination.Address.Port() - firstPort,
+			data:   w.partition.pool.ClonePacket(packet),
+			egress: process.egress.addHop(impairment{dropProbability: loss.dropProbability}),
 		})
-		client.scheduleRun(w.loop.Now())
+		client.scheduleRun(arrival)
+	}
+}
+
+// applyRateLimit passes the datagrams that arrive by end through the inbound queue of the node's rate-limit fault.
+func (w *mediaWorker) applyRateLimit(end eventloop.Time) {
+	process := w.instance.process
+	if len(w.inbox) == 0 || process.device.rateLimit == 0 && w.lastIngress < w.inbox[0].time {
+		return
+	}
+	var queued []datagram
+	w.inbox = slices.DeleteFunc(w.inbox, func(arrived datagram) bool {
+		isEntering := arrived.time <= end && !arrived.hasPassedRateLimit
+		if isEntering {
+			queued = append(queued, arrived)
+		}
+		return isEntering
+	})
+	for _, arrived := range queued {
+		w.ingressBytes += netem.GetIPPacketSize(process.mediaAddress, len(arrived.data))
+		if process.device.inbound.drawDrop(w.instance.sim.clients[arrived.source].random) {
+			w.partition.pool.ReleaseBuffer(arrived.data)
+			continue
+		}
+		w.lastIngress = max(w.lastIngress, arrived.time.Add(process.device.inbound.delay))
+		arrived.time, arrived.hasPassedRateLimit = w.lastIngress, true
+		w.inbox = insertDatagram(w.inbox, arrived)
+	}
+}
+
+// bufferDatagram keeps a datagram that has arrived, unless a fault blocks it or the socket buffer is full.
+func (w *mediaWorker) bufferDatagram(arrived *datagram) {
+	if w.instance.isAlive() && canReach(nil, w.instance.process) && len(w.socketBuffer) < socketBufferPackets {
+		w.socketBuffer = append(w.socketBuffer, *arrived)
+	} else {
+		w.partition.pool.ReleaseBuffer(arrived.data)
 	}
 }
 
 func (w *mediaWorker) runUntil(end eventloop.Time) {
+	w.applyRateLimit(end)
 	isRunning := w.instance.isAlive() && !w.instance.isPaused()
+	if isRunning && w.thread != nil {
+		w.runLimitedUntil(end)
+		return
+	}
 	if isRunning {
 		for index := range w.socketBuffer {
 			w.handleDatagram(&w.socketBuffer[index])
@@ -112,14 +174,11 @@ func (w *mediaWorker) runUntil(end eventloop.Time) {
 	}
 	isReachable, count := w.instance.isAlive() && canReach(nil, w.instance.process), 0
 	for ; count < len(w.inbox) && w.inbox[count].time <= end; count++ {
-		switch arrived := &w.inbox[count]; {
-		case isReachable && isRunning:
+		if arrived := &w.inbox[count]; isReachable && isRunning {
 			w.loop.RunUntil(arrived.time)
 			w.handleDatagram(arrived)
-		case isReachable && len(w.socketBuffer) < socketBufferPackets:
-			w.socketBuffer = append(w.socketBuffer, *arrived)
-		default:
-			w.partition.pool.ReleaseBuffer(arrived.data)
+		} else {
+			w.bufferDatagram(arrived)
 		}
 	}
 	w.inbox = slices.Delete(w.inbox, 0, count)

@@ -32,7 +32,9 @@ func (p *Participant) startSignalling() {
 			})
 		}
 	}
-	repeatAction(member.Room.Signalling.MessageInterval, func() { p.sendMessage(client, random) })
+	if !member.IsAudience {
+		repeatAction(member.Room.Signalling.MessageInterval, func() { p.sendMessage(client, random) })
+	}
 	repeatAction(member.Room.Signalling.ResumeInterval, p.dialer.resetConnection)
 }
 

@@ -1,0 +1,39 @@
+package load
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/sdk/wsdialer"
+)
+
+// gatewayDialer implements harness.DistantDialer.
+type gatewayDialer struct {
+	wsdialer.Dialer
+	// roundTrips is indexed like URLs. It is empty in a cluster without regions.
+	roundTrips []time.Duration
+}
+
+// newDialer returns the dialer of a host, which tries the gateways of its own region first.
+func (h *host) newDialer() *gatewayDialer {
+	config, cluster := h.config, &h.config.plan.Scenario.Cluster
+	dialer := &gatewayDialer{Dialer: wsdialer.Dialer{
+		URLs: config.signallingURLs, FirstIndex: h.member.Index, Post: h.loop.runner.Post,
+		HTTPClient: config.network.newHTTPClient(h.member.Region), HandleError: func(err error) { h.loop.dialError = err },
+	}}
+	if len(cluster.Regions) > 0 {
+		dialer.URLs, dialer.FirstIndex = nil, 0
+		for _, index := range cluster.ListGateways(h.member) {
+			path := cluster.GetRegionPath(h.member.Region, cluster.LocateInTurn(index).Region)
+			dialer.URLs = append(dialer.URLs, config.signallingURLs[index])
+			dialer.roundTrips = append(dialer.roundTrips, path.RoundTrip)
+		}
+	}
+	return dialer
+}
+
+func (d *gatewayDialer) GetRoundTrip(attempt uint32) time.Duration {
+	if len(d.roundTrips) == 0 {
+		return 0
+	}
+	return d.roundTrips[int(attempt-1)%len(d.roundTrips)]
+}
