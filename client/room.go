@@ -119,6 +119,12 @@ func (r *Room) SendData(topic, text string, recipients ...protocol.MemberID) err
 	return r.runOnLoop(func() error { return r.core.SendData(topic, text, recipients) })
 }
 
+// SendUnreliableData is SendData for up to 4 KiB that may be dropped: it has no order, acknowledgement or replay, and
+// continues while the store is down. It suits reactions, cursors and captions.
+func (r *Room) SendUnreliableData(topic, text string, recipients ...protocol.MemberID) error {
+	return r.runOnLoop(func() error { return r.core.SendUnreliableData(topic, text, recipients) })
+}
+
 // HandleNetworkChange tells the Room that this machine's address has changed,
 // so that it moves the call without waiting for a timeout.
 func (r *Room) HandleNetworkChange() { r.runner.Post(r.core.HandleNetworkChange) }

@@ -69,6 +69,9 @@ sfu:
   # workers: 0           # 0 is one for each core
   # max_participants: 0  # 0 derives the admission limit from workers
   # max_egress_mbps: 0   # 0 is no limit
+  # The store budget for data messages, over all nodes. Use the same values on each.
+  # data_entries_per_second: 2000
+  # data_bytes_per_second: 2000000
   # The kernel grants at most net.core.rmem_max and net.core.wmem_max.
   # udp_buffer_bytes: 4194304
 

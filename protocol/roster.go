@@ -13,6 +13,9 @@ type Rights struct {
 	CanSendData  bool `json:"data"`
 }
 
+// HasAny reports whether some right is set. A member without any receives nothing of the meeting.
+func (r Rights) HasAny() bool { return r != Rights{} }
+
 // Publishing lists the sources that a member has turned on.
 type Publishing struct {
 	Microphone bool `json:"microphone"`

@@ -112,3 +112,36 @@ func TestFragmentsFormOneMessageWithinAConnection(t *testing.T) {
 	expectEqual(t, "connection count", 2, len(f.connections))
 	expectEqual(t, "text", expected, getEvents[DataReceived](f)[0].Data.Text)
 }
+
+func TestUnreliableDataIsNeverRepeatedAndLeavesHalfOfTheBurst(t *testing.T) {
+	f := newJoinedFixture(t)
+	for range 2 * requestBurst {
+		expectEqual(t, "SendUnreliableData error", nil, f.client.SendUnreliableData("cursor", "1,2", nil))
+	}
+	sentCount := len(getSent(f, getData))
+	if sentCount < requestBurst/3 || sentCount > requestBurst/2+1 {
+		t.Fatalf("%d messages were sent, expected about %d", sentCount, requestBurst/2)
+	}
+	f.acknowledgeJoin()
+	f.sendTexts("reliable")
+	sent := getSent(f, getData)
+	expectEqual(t, "transmissions", sentCount+1, len(sent))
+	expectEqual(t, "sequence of the reliable message", 1, sent[sentCount].Sequence)
+	expectEqual(t, "first message", `{"data":{"sequence":0,"topic":"cursor","text":"1,2","reliable":false}}`,
+		string(protocol.ClientMessage{Data: &sent[0]}.Encode()))
+	if err := f.client.SendUnreliableData("", strings.Repeat("x", protocol.MaxUnreliableDataBytes+1), nil); err == nil {
+		t.Error("a text over MaxUnreliableDataBytes was accepted")
+	}
+}
+
+func TestUnreliableDataIsDeliveredWithoutASequence(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.receive(protocol.ServerMessage{Data: &protocol.Data{From: ownID + 1, Sequence: 5, Index: 9}})
+	for range 2 {
+		message, err := protocol.DecodeServerMessage(fmt.Appendf(nil, `{"data":{"from":%d,"sequence":0,"reliable":false}}`, ownID+1))
+		expectEqual(t, "decoding error", nil, err)
+		f.receive(*message)
+	}
+	expectEqual(t, "DataReceived events", 3, len(getEvents[DataReceived](f)))
+	expectEqual(t, "data index", 9, f.client.requests.lastDataIndex)
+}

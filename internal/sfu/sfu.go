@@ -16,6 +16,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/hugepage"
 	"github.com/curvato/steadycall/internal/role"
 	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/mediaserver"
 	"github.com/curvato/steadycall/protocol"
@@ -96,6 +97,7 @@ func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.C
 		Candidates:      candidates,
 		Fingerprint:     s.media.GetFingerprint(),
 		MaxParticipants: settings.SFU.MaxParticipants,
+		DataRates:       datalog.Rates{EntriesPerSecond: settings.SFU.DataEntriesPerSecond, BytesPerSecond: settings.SFU.DataBytesPerSecond},
 		EgressLimit:     bwe.Mbps.Scale(settings.SFU.MaxEgressMbps),
 		HandleSurge:     func() { go gctuner.Pause(collectionPause) },
 	}

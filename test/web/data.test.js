@@ -157,3 +157,26 @@ test('a second disconnect does not time out while echoes arrive', async (context
     [],
   );
 });
+
+test('an unreliable message is never repeated, and leaves half of the burst', async (context) => {
+  const { room, receiveJoined, listSentData } = joinRoom(context);
+  for (let index = 0; index < 200; index++) await room.sendData('1,2', { topic: 'cursor', reliable: false });
+  const sentCount = listSentData().length;
+  assert.ok(sentCount >= 49 && sentCount <= 51, `${sentCount} messages were sent, expected about 50`);
+  assert.deepEqual(listSentData()[0], { text: '1,2', topic: 'cursor', sequence: 0, reliable: false });
+  receiveJoined();
+  void room.sendData('reliable');
+  assert.deepEqual(listSentData().slice(sentCount), [{ text: 'reliable', sequence: 1, firstPending: 1 }]);
+  await assert.rejects(room.sendData('x'.repeat(4097), { reliable: false }), { code: 'too-large' });
+  await assert.rejects(room.sendData('x', { reliable: /** @type {any} */ ('no') }), { code: 'bad-request' });
+});
+
+test('unreliable messages are delivered without a sequence', (context) => {
+  const { room, browser } = joinRoom(context);
+  /** @type {boolean[]} */
+  const actual = [];
+  room.on('dataReceived', ({ reliable }) => actual.push(reliable));
+  browser.receive({ data: { from: OTHER_ID, sequence: 5, index: 9, text: '' } });
+  for (const text of ['a', 'b']) browser.receive({ data: { from: OTHER_ID, sequence: 0, reliable: false, text } });
+  assert.deepEqual(actual, [true, false, false]);
+});

@@ -1,6 +1,13 @@
 /** @import { Data, SendMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
-import { countRateUnits, MAX_DATA_BYTES, MAX_MESSAGE_BYTES, MAX_RECIPIENT_COUNT, MAX_TOPIC_BYTES } from './protocol.js';
+import {
+  countRateUnits,
+  MAX_DATA_BYTES,
+  MAX_MESSAGE_BYTES,
+  MAX_RECIPIENT_COUNT,
+  MAX_TOPIC_BYTES,
+  MAX_UNRELIABLE_DATA_BYTES,
+} from './protocol.js';
 
 /** Data takes 30 of the gateway's 50 rate units a second, and half of its burst. Other messages need the rest. */
 const UNIT_INTERVAL_MS = 1000 / 30;
@@ -29,6 +36,22 @@ function checkText(name, value) {
     throw new SteadycallError('bad-request', `${name} is of type ${typeof value}, expected a string`);
   if (!value.isWellFormed())
     throw new SteadycallError('bad-request', `${name} contains half of a surrogate pair; split it between characters`);
+}
+
+/**
+ * Returns what a valid message costs in the rate limit.
+ * @param {Data} data
+ * @param {number} maxTextBytes
+ */
+function validateData(data, maxTextBytes) {
+  checkText('text', data.text);
+  checkText('topic', data.topic ?? '');
+  const messageBytes = countBytes(JSON.stringify({ data }));
+  checkLimit('the byte count of text', countBytes(data.text), maxTextBytes);
+  checkLimit('the byte count of topic', countBytes(data.topic ?? ''), MAX_TOPIC_BYTES);
+  checkLimit('the length of to', data.to?.length ?? 0, MAX_RECIPIENT_COUNT);
+  checkLimit('the byte count of the encoded message', messageBytes, MAX_MESSAGE_BYTES);
+  return countRateUnits(messageBytes);
 }
 
 /**
@@ -71,25 +94,32 @@ export class DataExchange {
    * @returns {Promise<void>}
    */
   sendData(content) {
-    checkText('text', content.text);
-    checkText('topic', content.topic ?? '');
     // This firstPending is the longest that a later transmission can have.
     const data = { ...content, sequence: this.#nextSequence, firstPending: this.#nextSequence };
-    const messageBytes = countBytes(JSON.stringify({ data }));
-    checkLimit('the byte count of text', countBytes(data.text), MAX_DATA_BYTES);
-    checkLimit('the byte count of topic', countBytes(data.topic ?? ''), MAX_TOPIC_BYTES);
-    checkLimit('the length of to', data.to?.length ?? 0, MAX_RECIPIENT_COUNT);
-    checkLimit('the byte count of the encoded message', messageBytes, MAX_MESSAGE_BYTES);
+    const cost = validateData(data, MAX_DATA_BYTES);
     this.#nextSequence++;
     return new Promise((resolve, reject) => {
       this.#pendingBySequence.set(data.sequence, {
         data,
-        cost: countRateUnits(messageBytes),
+        cost,
         resolve,
         reject,
       });
       this.#sendQueued();
     });
+  }
+
+  /**
+   * Drops the message once half of the burst is used, which leaves the other half to reliable messages.
+   * @param {Omit<Data, 'sequence'>} content
+   */
+  sendUnreliable(content) {
+    const data = { ...content, sequence: 0, reliable: false };
+    const cost = validateData(data, MAX_UNRELIABLE_DATA_BYTES);
+    const now = performance.now();
+    if (this.#refillTime - now > (BURST_UNITS / 2) * UNIT_INTERVAL_MS) return;
+    this.#refillTime = Math.max(this.#refillTime, now) + cost * UNIT_INTERVAL_MS;
+    this.#send({ data });
   }
 
   /** The number of messages without an echo. */

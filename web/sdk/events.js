@@ -6,7 +6,7 @@
 /** @typedef {'disconnected' | 'connecting' | 'connected' | 'reconnecting'} ConnectionState */
 /** @typedef {'good' | 'fair' | 'poor'} ConnectionQuality */
 /** @typedef {LeaveReason | ServerErrorCode | 'unsupported'} DisconnectReason */
-/** @typedef {{text: string, topic: string, participant: RemoteParticipant | undefined}} DataMessage */
+/** @typedef {{text: string, topic: string, reliable: boolean, participant: RemoteParticipant | undefined}} DataMessage */
 
 /**
  * The events of a Room, with their arguments. docs/javascript-sdk.md describes each.

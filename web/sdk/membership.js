@@ -218,7 +218,8 @@ export class Membership {
     this.#dataIndex = data.index ?? this.#dataIndex;
     if (data.from === this.memberId) return this.#handleEcho(data);
     this.signalling.recordDataProgress(data.text?.length ?? 0);
-    if (this.data.acceptDelivery(data.from ?? 0, data.sequence)) this.#handler.handleData(data);
+    if (data.reliable === false || this.data.acceptDelivery(data.from ?? 0, data.sequence))
+      this.#handler.handleData(data);
   }
 
   /** @param {Data} echo */

@@ -4,6 +4,7 @@
 export const SIGNALLING_PATH = '/v1/signal';
 export const MAX_MESSAGE_BYTES = 64 << 10;
 export const MAX_DATA_BYTES = 32 << 10;
+export const MAX_UNRELIABLE_DATA_BYTES = 4 << 10;
 export const MAX_TOPIC_BYTES = 128;
 export const MAX_RECIPIENT_COUNT = 1000;
 
@@ -41,7 +42,7 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {{sessionId: number, reason: string, keepSession?: boolean}} Rejoin */
 /**
  * @typedef {{from?: number, fromIdentity?: string, fromName?: string, index?: number, sequence: number,
- *   firstPending?: number, to?: number[], topic?: string, text: string}} Data
+ *   firstPending?: number, to?: number[], topic?: string, text: string, reliable?: boolean}} Data
  */
 
 /**

@@ -151,8 +151,8 @@ export class Room extends Emitter {
         handleRosterChange: (change) => this.#handleRosterChange(change),
         handleServerUpdate: (mutedSources) => this.#handleServerUpdate(mutedSources),
         handleData: (data) => {
-          const { text, topic = '' } = data;
-          this.emit('dataReceived', { text, topic, participant: this.#members.getSender(data) });
+          const { text, topic = '', reliable = true } = data;
+          this.emit('dataReceived', { text, topic, reliable, participant: this.#members.getSender(data) });
         },
         handleMessage: (message) => this.#handleMessage(message),
         handleInterruption: (cause) => {
@@ -207,17 +207,23 @@ export class Room extends Emitter {
   }
 
   /**
-   * Sends up to 32 KiB of text, delivered once and in order. Resolves when the server has replicated and relayed it.
+   * Sends up to 32 KiB of text, delivered once and in order. Resolves when the server has stored and relayed it.
+   * With `reliable: false` it sends up to 4 KiB at most once, without the store, and resolves at once.
    * @param {string} text
-   * @param {{topic?: string, to?: Participant[]}} [options] Without `to`, every other member receives it.
+   * @param {{topic?: string, to?: Participant[], reliable?: boolean}} [options] Without `to`, every other member receives it.
    */
-  async sendData(text, { topic, to } = {}) {
+  async sendData(text, { topic, to, reliable = true } = {}) {
     if (!this.#membership || this.#membership.isLeaving || this.#hasEnded)
       throw new SteadycallError('disconnected', 'the room is not connected');
     if (!this.localParticipant.rights.data)
       throw new SteadycallError('forbidden', 'the token lacks the right to send data');
     const recipientIds = to === undefined || to === null ? undefined : getRecipientIds(to);
-    if (recipientIds?.length !== 0) await this.#membership.data.sendData({ text, topic, to: recipientIds });
+    if (typeof reliable !== 'boolean')
+      throw new SteadycallError('bad-request', `reliable is of type ${typeof reliable}, expected a boolean`);
+    if (recipientIds?.length === 0) return;
+    const content = { text, topic, to: recipientIds };
+    if (reliable) await this.#membership.data.sendData(content);
+    else this.#membership.data.sendUnreliable(content);
   }
 
   /**

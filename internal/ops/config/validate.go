@@ -52,6 +52,8 @@ func (c *Config) validateValues() error {
 		checkRange("sfu.workers", float64(c.SFU.Workers), 0, 256),
 		checkRange("sfu.max_participants", float64(c.SFU.MaxParticipants), 0, math.MaxInt32),
 		checkRange("sfu.max_egress_mbps", c.SFU.MaxEgressMbps, 0, 1e6),
+		checkRange("sfu.data_entries_per_second", float64(c.SFU.DataEntriesPerSecond), 10, 1e6),
+		checkRange("sfu.data_bytes_per_second", float64(c.SFU.DataBytesPerSecond), 1e4, 1e9),
 		checkRange("sfu.udp_buffer_bytes", float64(c.SFU.UDPBufferBytes), 1, 1<<30),
 		checkListen("store.listen", c.Store.Listen),
 		checkListen("store.monitoring_listen", c.Store.MonitoringListen),

@@ -184,7 +184,7 @@ func (m *member) sendJoined(hasSnapshot bool) {
 	joined := protocol.Joined{Room: r.key.Name, MemberID: record.ID, Rights: record.Rights, RosterVersion: max(r.rosterVersion, a.rosterVersion)}
 	if hasSnapshot {
 		joined.IsReset = m.hasOtherHistory(a.rosterVersion)
-		joined.Members, joined.RosterVersion, a.rosterVersion = r.writer.Committed.ListMembers(), r.rosterVersion, r.rosterVersion
+		joined.Members, joined.RosterVersion, a.rosterVersion = m.listVisibleMembers(), r.rosterVersion, r.rosterVersion
 	}
 	r.node.send(a.link.address, &wire.Envelope{Attached: &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined, IsRecalled: a.isRecalled}})
 }

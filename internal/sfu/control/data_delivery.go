@@ -19,7 +19,7 @@ type attachmentData struct {
 	startIndex, sentIndex uint64
 	// unconfirmedBytes have been sent to the gateway, which has not reported them as written to the client.
 	unconfirmedBytes int
-	// isStarted means that the log is loaded, and that the positions are in it.
+	// isStarted means that the log is loaded, that the positions are in it, and that the member may read it.
 	isStarted, isWaiting bool
 }
 
@@ -48,6 +48,9 @@ func (m *member) startData() {
 // startReading needs a loaded log.
 func (a *attachment) startReading() {
 	r, log, index := a.room, a.room.data.log, a.request.Cursor.DataIndex
+	if !a.member.state.Record.Rights.HasAny() {
+		return
+	}
 	if log.IsKnownIndex(index) {
 		a.data.sentIndex, a.data.isStarted = log.GetStartIndex(a.member.state.Record.ID, index), true
 		return

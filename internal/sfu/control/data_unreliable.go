@@ -62,7 +62,7 @@ func (r *room) relayUnreliable(message protocol.Data) {
 }
 
 func (a *attachment) acceptsUnreliable() bool {
-	return a.data.unconfirmedBytes < wire.AttachmentDataWindow/2
+	return a.member.state.Record.Rights.HasAny() && a.data.unconfirmedBytes < wire.AttachmentDataWindow/2
 }
 
 // getRelayedBytes returns the size of all messages that this owner has released to its clients.

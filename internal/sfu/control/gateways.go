@@ -242,7 +242,9 @@ func (a *attachment) close() {
 }
 
 func (a *attachment) send(message protocol.ServerMessage, cursor wire.Cursor) {
-	a.sendDelivery(&wire.Delivery{Payload: message.Encode(), Cursor: cursor})
+	if a.member == nil || a.member.mayReceive(&message) {
+		a.sendDelivery(&wire.Delivery{Payload: message.Encode(), Cursor: cursor})
+	}
 }
 
 // sendFinal closes the client's connection after message.
@@ -274,7 +276,7 @@ func (r *room) broadcast(members []*member, message protocol.ServerMessage, curs
 	var addresses []string
 	var payload []byte
 	for _, member := range members {
-		if member.attachment == nil {
+		if member.attachment == nil || !member.mayReceive(&message) {
 			continue
 		}
 		if payload == nil {

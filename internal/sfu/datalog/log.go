@@ -31,6 +31,8 @@ const (
 	epochShift = 30
 	// maxScanCount bounds the work of one FindNext.
 	maxScanCount = 64
+	// maxRecipientsPerCall bounds the work of summarizing addressed messages, to about 3 ms.
+	maxRecipientsPerCall = 50_000
 )
 
 // GetSize returns what message counts toward the limits on pending and retained messages.

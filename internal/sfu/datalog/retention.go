@@ -84,7 +84,11 @@ func (l *Log) ExpireByAge(now eventloop.Time) bool {
 
 // ExpireAll removes every committed message, for a room without members.
 func (l *Log) ExpireAll(now eventloop.Time) {
-	l.expireWhile(now, func(*record) bool { return true })
+	// Nobody is left whom the summary must tell of a gap, so the records' recipients do not matter.
+	l.expireWhile(now, func(oldest *record) bool {
+		oldest.Data.To = nil
+		return true
+	})
 	l.retention.isPruneUrgent = l.retention.isPruneUrgent || l.retention.unprunedBytes > 0
 }
 
@@ -99,8 +103,12 @@ func (l *Log) expireBySize(now eventloop.Time) {
 }
 
 func (l *Log) expireWhile(now eventloop.Time, isExpired func(oldest *record) bool) (hasExpired bool) {
-	for l.IsLoaded() && len(l.records) > 0 && l.records[0].Data.Index <= l.storedIndex && isExpired(&l.records[0]) {
+	for recipientCount := 0; l.IsLoaded() && len(l.records) > 0 && recipientCount < maxRecipientsPerCall; {
 		oldest := &l.records[0]
+		if oldest.Data.Index > l.storedIndex || !isExpired(oldest) {
+			break
+		}
+		recipientCount += len(oldest.Data.To)
 		if l.retention.unprunedBytes == 0 {
 			l.retention.pruneStartTime = l.getClock(now)
 		}

@@ -51,7 +51,7 @@ func (l *Log) NeedsWrite(now eventloop.Time) bool {
 
 // CanWrite reports whether BuildWrite would make progress within limits.
 func (l *Log) CanWrite(now eventloop.Time, limits Limits) bool {
-	return l.NeedsWrite(now) && (limits.InlineBytes > 0 || l.countCopied(limits) > 0 || l.isPruneDue(now, maxPruneDelay))
+	return l.NeedsWrite(now) && (limits.InlineBytes > 0 || l.hasCopied(limits) || l.isPruneDue(now, maxPruneDelay))
 }
 
 // GetUnstoredBytes returns the size of the messages that wait for a write.
@@ -62,12 +62,24 @@ func (l *Log) GetUnstoredBytes() int {
 	return l.pendingBytes
 }
 
+// hasCopied reports whether the next entry may be a reference, which needs a standby.
+func (l *Log) hasCopied(limits Limits) bool {
+	copied := l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex))
+	return l.storedIndex == l.committedIndex && len(limits.Holders) > 1 && len(copied) > 0
+}
+
 // countCopied returns the number of records that the next entry may have by reference.
 func (l *Log) countCopied(limits Limits) int {
-	if l.storedIndex < l.committedIndex || len(limits.Holders) < 2 {
+	if !l.hasCopied(limits) {
 		return 0
 	}
-	return len(l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex)))
+	records, recipientCount := l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex)), 0
+	for position := range records {
+		if recipientCount += len(records[position].Data.To); recipientCount > maxRecipientsPerCall {
+			return position
+		}
+	}
+	return len(records)
 }
 
 // BuildWrite returns the log's part of the next roster transaction, or nil. HandleCommit must follow a result before

@@ -34,6 +34,8 @@ type batcher struct {
 	// maxInFlight is the number of concurrent requests. More would shorten
 	// the queueing at moderate load, and make smaller batches at high load.
 	maxInFlight int
+	// isReadOnly makes it concatenate the transactions instead. etcd sends any nested one through its Raft log.
+	isReadOnly bool
 
 	mutex         sync.Mutex
 	queue         []queuedRequest
@@ -57,7 +59,7 @@ func NewBatchInterceptor(server pb.KVServer) grpc.UnaryServerInterceptor {
 	}
 	writes := &batcher{send: send, maxOperations: MemberMaxOperations, maxInFlight: 4}
 	// Each read request copies etcd's buffer of recent writes, and blocks further writes meanwhile.
-	reads := &batcher{send: send, maxOperations: MemberMaxOperations, maxInFlight: 2}
+	reads := &batcher{send: send, maxOperations: MemberMaxOperations, maxInFlight: 2, isReadOnly: true}
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		transaction, isTransaction := request.(*pb.TxnRequest)
 		queue := writes
@@ -117,7 +119,12 @@ func (b *batcher) takeBatch() []queuedRequest {
 		b.inFlightCount--
 		return nil
 	}
-	count := countIndependent(b.queue, b.maxOperations/2)
+	var count int
+	if b.isReadOnly {
+		count = countConcatenable(b.queue, b.maxOperations)
+	} else {
+		count = countIndependent(b.queue, b.maxOperations/2)
+	}
 	batch := b.queue[:count:count]
 	b.queue = b.queue[count:]
 	return batch
@@ -126,6 +133,10 @@ func (b *batcher) takeBatch() []queuedRequest {
 func (b *batcher) runBatch(batch []queuedRequest) {
 	if len(batch) == 1 {
 		batch[0].done(b.send(batch[0].TxnRequest))
+		return
+	}
+	if b.isReadOnly {
+		b.runReads(batch)
 		return
 	}
 	request := &pb.TxnRequest{Success: make([]*pb.RequestOp, len(batch))}

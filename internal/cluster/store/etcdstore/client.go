@@ -57,6 +57,7 @@ func Open(config Config) (*Client, error) {
 	client := &Client{config: config, selector: selector}
 	client.ctx, client.cancel = context.WithCancel(requireLeader(context.Background()))
 	client.reads = client.newBatcher(anyConnection)
+	client.reads.isReadOnly = true
 	client.writes.Store(client.newBatcher(anyConnection))
 	client.running.Go(func() { selector.run(client.ctx) })
 	return client, nil

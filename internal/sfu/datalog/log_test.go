@@ -1,0 +1,321 @@
+package datalog
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const room = "room"
+
+// fixture is a room with successive owners, and one standby's cache that each of them inherits.
+type fixture struct {
+	t        *testing.T
+	now      eventloop.Time
+	database *memstore.Database
+	header   roster.Header
+	log      *Log
+	cache    *PayloadCache
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, now: 1, database: memstore.New(), cache: &PayloadCache{}}
+	f.header = roster.Header{Room: room, Version: 3, Messages: roster.MessagePosition{IsTracked: true}}
+	f.claim(wire.DataStatus{})
+	return f
+}
+
+func (f *fixture) read(operations ...store.Operation) []store.Entry {
+	return slices.Concat(f.database.Apply(store.Transaction{Then: operations}).Entries...)
+}
+
+func (f *fixture) claim(status wire.DataStatus) {
+	f.header.Owner = roster.Grant{Address: "owner", Epoch: f.header.Owner.Epoch + 1}
+	f.log = Open(f.header, status)
+	for page := f.read(store.Operation{Key: roster.GetMessageSummaryKey(room)}); !f.log.IsLoaded(); page = nil {
+		if err := f.log.HandlePage(f.now, append(page, f.read(f.log.GetNextRead())...)); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+}
+
+func (f *fixture) send(sender protocol.MemberID, text string, to ...protocol.MemberID) {
+	message := protocol.Data{From: sender, Sequence: f.log.GetAcceptedSequence(sender) + 1, Text: text, To: to}
+	f.log.Append(message, protocol.MemberID(f.header.Version))
+}
+
+// startWrite applies the next write to the store, without telling the log. It reports whether there was one.
+func (f *fixture) startWrite(isByReference bool) bool {
+	limits := Limits{InlineBytes: MaxEntryBytes, Holders: []roster.Grant{f.header.Owner, {Address: "standby"}}}
+	if isByReference {
+		f.log.OfferPending()
+		payloads, lastIndex := f.log.ListCopies(limits.Holders[1], 0, math.MaxInt)
+		for _, payload := range payloads {
+			f.cache.AddPayload(payload)
+		}
+		limits.InlineBytes, limits.CopiedIndex = 0, lastIndex
+	}
+	built := f.log.BuildWrite(f.now, limits, func(protocol.MemberID) bool { return true })
+	if built != nil {
+		if len(built.Operations) > roster.MaxMessageOperations {
+			f.t.Fatalf("the write has %d operations, the limit is %d", len(built.Operations), roster.MaxMessageOperations)
+		}
+		f.database.Apply(store.Transaction{Then: built.Operations})
+		f.header.Messages = built.Position
+	}
+	return built != nil
+}
+
+func (f *fixture) flush(isByReference bool) {
+	for f.startWrite(isByReference) {
+		f.log.HandleCommit(f.now, f.cache)
+	}
+}
+
+func (f *fixture) resolve(areHoldersRetired bool) AwaitedPayloads {
+	awaited, _ := f.log.ResolvePayloads(f.cache, nil, func(roster.Grant) bool { return areHoldersRetired })
+	return awaited
+}
+
+// readAll returns the steps of member after index that are not empty.
+func (f *fixture) readAll(member protocol.MemberID, index uint64) (steps []Step) {
+	for step := (Step{Index: f.log.GetStartIndex(member, index)}); !step.IsAtEnd; {
+		if step = f.log.FindNext(member, step.Index); !step.IsEmpty() {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+func (f *fixture) checkReceived(member protocol.MemberID, expected string) {
+	f.t.Helper()
+	var parts []string
+	for _, step := range f.readAll(member, 0) {
+		if step.AcknowledgedSequence != 0 {
+			parts = append(parts, fmt.Sprint("ack", step.AcknowledgedSequence))
+		}
+		if step.IsGap {
+			parts = append(parts, "gap")
+		} else if step.Message != nil {
+			parts = append(parts, step.Message.Text)
+		}
+	}
+	if actual := strings.Join(parts, " "); actual != expected {
+		f.t.Fatalf("member %d receives %q, expected %q", member, actual, expected)
+	}
+}
+
+func TestPackageDependsOnNoFailureDetection(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
+	if err != nil || !strings.Contains(string(output), "/cluster/roster\n") {
+		t.Fatalf("go list printed %q with error %v, expected the package's dependencies", output, err)
+	}
+	for _, name := range []string{"/liveness", "/detector", "/sfu/control"} {
+		if strings.Contains(string(output), name) {
+			t.Errorf("the package depends on %s", name)
+		}
+	}
+}
+
+func TestMessageIsVisibleOnlyAfterItsCommit(t *testing.T) {
+	f := newFixture(t)
+	f.send(1, "a")
+	f.startWrite(false)
+	f.send(1, "b")
+	f.checkReceived(1, "")
+	f.log.HandleCommit(f.now, f.cache)
+	f.checkReceived(1, "a")
+	f.checkReceived(2, "a")
+}
+
+func TestNextOwnerContinuesAWriteWhoseReplyWasLost(t *testing.T) {
+	f := newFixture(t)
+	f.send(1, "a")
+	f.startWrite(false)
+	f.send(1, "unwritten")
+	f.claim(wire.DataStatus{})
+	if actual := f.log.GetAcceptedSequence(1); actual != 1 {
+		t.Fatalf("the accepted sequence is %d, expected 1", actual)
+	}
+	f.checkReceived(2, "a")
+}
+
+func TestExpiredMessagesAreAGapOnlyForTheirRecipients(t *testing.T) {
+	f := newFixture(t)
+	f.send(1, "to all")
+	f.header.Version = 5
+	f.send(1, "private", 4, 6)
+	f.flush(false)
+	f.now = f.now.Add(Retention + time.Second)
+	f.log.ExpireByAge(f.now)
+	f.now = f.now.Add(maxPruneDelay)
+	f.header.Version = 6
+	f.flush(false)
+	if entries := f.read(schema.NewPrefixOperation(store.Get, roster.GetMessagePrefix(room))); len(entries) != 1 {
+		t.Fatalf("the store has %d keys, expected only the summary", len(entries))
+	}
+	f.claim(wire.DataStatus{})
+	for member, expected := range map[protocol.MemberID]string{1: "ack2", 2: "gap", 4: "gap", 5: "", 6: ""} {
+		f.checkReceived(member, expected)
+	}
+}
+
+func TestReferenceNeedsAStandbyAndEveryAcknowledgement(t *testing.T) {
+	f := newFixture(t)
+	f.send(1, "a")
+	f.log.OfferPending()
+	holders, index := []roster.Grant{f.header.Owner, {Address: "standby"}}, f.log.GetLastIndex()
+	for _, limits := range []Limits{{Holders: holders[:1], CopiedIndex: index}, {Holders: holders, CopiedIndex: index - 1}} {
+		if f.log.CanWrite(f.now, limits) || f.log.BuildWrite(f.now, limits, nil) != nil {
+			t.Fatalf("the log writes within %+v", limits)
+		}
+	}
+}
+
+func TestReaderAwaitsAPayloadUntilItIsFoundExpiresOrItsHoldersAreRetired(t *testing.T) {
+	for name, test := range map[string]struct {
+		endWait  func(f *fixture, holder *PayloadCache)
+		expected string
+	}{
+		"found": {func(f *fixture, holder *PayloadCache) {
+			for _, payload := range holder.ListPayloads(f.resolve(false).Ranges) {
+				f.cache.AddPayload(payload)
+			}
+			f.resolve(false)
+		}, "referenced later"},
+		"retired": {func(f *fixture, _ *PayloadCache) { f.resolve(true) }, "gap later"},
+		"expired": {func(f *fixture, _ *PayloadCache) { f.log.ExpireByAge(f.now.Add(Retention)) }, "gap later"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.send(1, "referenced", 2)
+			f.flush(true)
+			holder := f.cache
+			f.cache, f.now = &PayloadCache{}, f.now.Add(time.Second)
+			f.send(3, "later")
+			f.flush(false)
+			f.claim(wire.DataStatus{})
+			f.resolve(false)
+			f.checkReceived(2, "")
+			f.checkReceived(3, "later")
+			test.endWait(f, holder)
+			f.checkReceived(2, test.expected)
+			f.checkReceived(3, "later")
+		})
+	}
+}
+
+func TestMissingEntryIsAGapOnlyBeforeItsEnd(t *testing.T) {
+	f := newFixture(t)
+	for _, text := range []string{"a", "b", "c"} {
+		f.send(1, text)
+		f.flush(false)
+	}
+	entries := f.read(roster.NewMessagePageRead(room, 0))
+	f.read(store.Operation{Kind: store.Delete, Key: entries[1].Key})
+	index := f.log.GetCommittedIndex() - 1
+	f.claim(wire.DataStatus{})
+	f.checkReceived(2, "a gap c")
+	if steps := f.readAll(2, index); len(steps) != 1 || steps[0].IsGap {
+		t.Fatalf("a member that has the missing entry receives %+v, expected only the last message", steps)
+	}
+}
+
+func TestEscapesDoNotEnlargeAnEntry(t *testing.T) {
+	f := newFixture(t)
+	for range 100 {
+		f.send(1, strings.Repeat("<", protocol.MaxDataBytes))
+	}
+	f.startWrite(false)
+	if actual := f.header.Messages.EndOffset; actual > 2*MaxEntryBytes {
+		t.Fatalf("the entry has %d bytes, the limit is %d", actual, 2*MaxEntryBytes)
+	}
+}
+
+// Each reader must get each of its messages once and in order, or else a gap that covers it, and never a needless gap.
+func TestRandomHistoriesGiveAGapExactlyForMissedMessages(t *testing.T) {
+	for seed := range uint64(150) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 1))
+		var committed []roster.StoredMessage
+		indexes := map[protocol.MemberID]uint64{}
+		pickMember := func() protocol.MemberID { return protocol.MemberID(1 + random.Uint64N(f.header.Version)) }
+		for range 60 {
+			switch random.IntN(9) {
+			case 0:
+				f.header.Version++
+			case 1:
+				f.now = f.now.Add(time.Duration(random.IntN(50)) * time.Second)
+				f.log.ExpireByAge(f.now)
+				f.flush(false)
+			case 2:
+				if f.claim(f.log.GetStatus(f.now)); random.IntN(2) == 0 {
+					f.cache = &PayloadCache{}
+				}
+				f.resolve(random.IntN(2) == 0)
+			case 3:
+				f.database.Restore(memstore.New())
+				f.log.Rewrite()
+				f.flush(false)
+			case 4, 5:
+				member := pickMember()
+				indexes[member] = checkSteps(t, seed, member, indexes[member], f.readAll(member, indexes[member]), committed)
+			default:
+				for range 1 + random.IntN(3) {
+					f.send(pickMember(), "text", []protocol.MemberID{pickMember(), pickMember() + 1}[:random.IntN(3)]...)
+					committed = append(committed, f.log.records[len(f.log.records)-1].StoredMessage)
+				}
+				f.flush(random.IntN(2) == 0)
+			}
+		}
+		f.resolve(true)
+		for member := protocol.MemberID(1); uint64(member) <= f.header.Version; member++ {
+			index := checkSteps(t, seed, member, indexes[member], f.readAll(member, indexes[member]), committed)
+			if missed := listExpected(member, index, math.MaxUint64, committed); len(missed) > 0 {
+				t.Fatalf("seed %d: member %d never gets messages %v", seed, member, missed)
+			}
+		}
+	}
+}
+
+// listExpected returns the indexes of other members' messages for member, after index and up to lastIndex.
+func listExpected(member protocol.MemberID, index, lastIndex uint64, committed []roster.StoredMessage) (indexes []uint64) {
+	for _, message := range committed {
+		data := message.Data
+		isAddressed := member <= message.LastMemberID && (len(data.To) == 0 || slices.Contains(data.To, member))
+		if isAddressed && data.From != member && data.Index > index && data.Index <= lastIndex {
+			indexes = append(indexes, data.Index)
+		}
+	}
+	return indexes
+}
+
+// checkSteps returns the member's next position.
+func checkSteps(t *testing.T, seed uint64, member protocol.MemberID, index uint64, steps []Step, committed []roster.StoredMessage) uint64 {
+	t.Helper()
+	for _, step := range steps {
+		lastIndex := step.Index
+		if step.Message != nil {
+			if lastIndex--; step.Message.From != member && len(listExpected(member, lastIndex, step.Index, committed)) != 1 {
+				t.Fatalf("seed %d: member %d receives %+v, which is not for it", seed, member, step.Message)
+			}
+		}
+		if missed := listExpected(member, index, lastIndex, committed); step.Index <= index || step.IsGap != (len(missed) > 0) {
+			t.Fatalf("seed %d: member %d at index %d takes step %+v, which skips %v", seed, member, index, step, missed)
+		}
+		index = step.Index
+	}
+	return index
+}
