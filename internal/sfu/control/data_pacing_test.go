@@ -113,16 +113,16 @@ func TestHistoriesAreCopiedInTurnsAndSurviveSuccessiveDrains(t *testing.T) {
 	checkTakeoverCount(t, c, 0)
 }
 
-// startSlowReader returns the members of a room, of which the first receives bytesPerSecond.
-func startSlowReader(c *cluster, bytesPerSecond, senderCount int) []*client {
+// startSlowReader returns the members of a room, of which the first receives 25 KB a second.
+func startSlowReader(c *cluster, senderCount int) []*client {
 	reader := c.NewClient(room)
-	reader.Join.IsSignallingOnly, reader.BytesPerSecond = true, bytesPerSecond
+	reader.Join.IsSignallingOnly, reader.BytesPerSecond = true, 25_000
 	return append([]*client{reader.Start()}, startSignallingMembers(c, room, senderCount)...)
 }
 
 func TestRosterOvertakesTheDataBacklogOfASlowReader(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
-	clients := startSlowReader(c, 25_000, 3)
+	clients := startSlowReader(c, 3)
 	reader := clients[0]
 	sendLargeData(c, clients[1:], 8)
 	version := reader.RosterVersion
@@ -136,7 +136,7 @@ func TestRosterOvertakesTheDataBacklogOfASlowReader(t *testing.T) {
 
 func TestMessagesDoNotExpireByAgeWhileAClientReadsThem(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
-	clients := startSlowReader(c, 25_000, 4)
+	clients := startSlowReader(c, 4)
 	sendLargeData(c, clients[1:], 20)
 	waitForDataCount(c, 2*time.Minute, 80, clients[0])
 	checkDataGapCount(t, 0, clients...)
@@ -144,7 +144,7 @@ func TestMessagesDoNotExpireByAgeWhileAClientReadsThem(t *testing.T) {
 
 func TestSlowReaderIsToldOfExpiredMessagesAndGetsItsEchoes(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
-	clients := startSlowReader(c, 25_000, 4)
+	clients := startSlowReader(c, 4)
 	reader := clients[0]
 	sendLargeData(c, clients[1:], 5)
 	reader.SendData("own")

@@ -49,7 +49,7 @@ func TestOversizedUnreliableMessageIsRefused(t *testing.T) {
 func TestUnreliableFloodIsDroppedForASlowReaderAndLosesNoReliableMessage(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
-	clients := startSlowReader(c, 25_000, 2)
+	clients := startSlowReader(c, 2)
 	reader, sender, fastReader := clients[0], clients[1], clients[2]
 	const count = 200
 	for range count {
