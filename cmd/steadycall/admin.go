@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/ops/admin"
 )
 
@@ -35,10 +36,10 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("rooms", "List the rooms that have members", admin.WriteRooms),
 		newOperationCommand("members ROOM", "List the members of a room", admin.WriteRoster),
 		newOperationCommand("quality ROOM IDENTITY", "Explain the quality of a member's call", admin.WriteQuality),
-		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen", admin.WriteConfirmation),
-		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation),
-		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation),
-		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation),
+		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen", admin.WriteConfirmation[wire.Enforcement]),
+		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation[wire.Enforcement]),
+		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation[wire.Enforcement]),
+		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation[struct{}]),
 		newRetireCommand(),
 	)
 	return command

@@ -14,8 +14,9 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// adminTimeout covers a takeover, a store election and the expiry of a revoked standby's grant.
-const adminTimeout = 6 * time.Second
+// enforcementTimeout is how long a stored mute, removal or end may wait for its acknowledgements before it is
+// answered as pending. A longer one covers more outages of clients, and delays that answer.
+const enforcementTimeout = 3 * time.Second
 
 // RoomSummary describes a room that has members.
 type RoomSummary struct {
@@ -26,6 +27,8 @@ type RoomSummary struct {
 	// OwnerAddress and StandbyAddress are cluster addresses, as last committed.
 	OwnerAddress   string `json:"ownerAddress"`
 	StandbyAddress string `json:"standbyAddress"`
+	// DroppedAddresses are those of the former holders that have neither acknowledged their drop nor been retired.
+	DroppedAddresses []string `json:"droppedAddresses,omitempty"`
 }
 
 // ListRooms reads the rooms that have members, in name order. Like every method
@@ -39,7 +42,7 @@ func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
 	roster.ScanHeaders(g.store, func(headers []roster.Header) {
 		for _, h := range headers {
 			if h.MemberCount > 0 {
-				summaries = append(summaries, RoomSummary{h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address})
+				summaries = append(summaries, RoomSummary{h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address, h.Exposure.ListAddresses()})
 			}
 		}
 	}, func(err error) {
@@ -76,14 +79,18 @@ func (g *Gateway) readRosterAndCheck(room string, preconditions []Precondition, 
 	})
 }
 
+// RestrictionCallback takes the outcome of a mute, removal or end. Without an error the request is stored, but it is
+// proven to be in effect only if it IsEnforced. ErrorUnavailable means that its commit is unknown.
+type RestrictionCallback = func(wire.Enforcement, *protocol.Error)
+
 // MuteMember turns off the given sources of a member, who may turn them on again.
-func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing, done func(*protocol.Error), preconditions ...Precondition) {
-	g.callForMember(wire.AdminRequest{Action: wire.AdminMute, Room: room, Sources: sources}, identity, keepError(done), preconditions...)
+func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing, done RestrictionCallback, preconditions ...Precondition) {
+	g.callForMember(wire.AdminRequest{Action: wire.AdminMute, Room: room, Sources: sources}, identity, keepEnforcement(done), preconditions...)
 }
 
-// RemoveMember commits a member's leave, and revokes the identity's earlier tokens. Once it is done, no takeover can send media to the member.
-func (g *Gateway) RemoveMember(room, identity string, done func(*protocol.Error), preconditions ...Precondition) {
-	g.callForMember(wire.AdminRequest{Action: wire.AdminRemove, Room: room}, identity, keepError(done), preconditions...)
+// RemoveMember commits a member's leave, and revokes the identity's earlier tokens.
+func (g *Gateway) RemoveMember(room, identity string, done RestrictionCallback, preconditions ...Precondition) {
+	g.callForMember(wire.AdminRequest{Action: wire.AdminRemove, Room: room}, identity, keepEnforcement(done), preconditions...)
 }
 
 // GetMemberStats explains the connection and quality of a member.
@@ -94,61 +101,66 @@ func (g *Gateway) GetMemberStats(room, identity string, done func(wire.MemberSta
 }
 
 // EndRoom removes every member of room.
-func (g *Gateway) EndRoom(room string, done func(*protocol.Error), preconditions ...Precondition) {
+func (g *Gateway) EndRoom(room string, done RestrictionCallback, preconditions ...Precondition) {
 	request := wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}
 	g.readRosterAndCheck(room, preconditions, func(committed roster.Committed, err *protocol.Error) {
 		switch {
 		case err != nil:
-			done(err)
+			done(wire.Enforcement{}, err)
 		case len(committed.Members) == 0:
-			g.reportAbsence(request, committed, keepError(done))
+			g.reportAbsence(request, committed, keepEnforcement(done))
 		default:
 			request.RosterVersion = committed.Version
-			g.callOwner(request, keepError(done))
+			g.callOwner(request, keepEnforcement(done))
 		}
 	})
 }
 
-// reportAbsence answers a request whose target is not in committed. ErrorNotFound tells the
-// caller that an earlier attempt has taken effect, so after a removal the room's owner must confirm that.
+// reportAbsence answers a request whose target is not in committed. ErrorNotFound tells the caller that
+// an earlier attempt has taken effect, so the answer is pending while a node may still serve that target.
 func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Committed, done func(wire.AdminReply)) {
-	notFound := newNotFound("room %q has no members", request.Room)
+	notFound := wire.AdminReply{Error: newNotFound("room %q has no members", request.Room)}
 	if len(committed.Members) > 0 {
-		notFound = newNotFound("room %q has no member with identity %q", request.Room, request.Identity)
+		notFound.Error = newNotFound("room %q has no member with identity %q", request.Room, request.Identity)
 	}
-	finishRequest := func(err *protocol.Error) { done(wire.AdminReply{Error: cmp.Or(err, notFound)}) }
-	removalIndex := slices.IndexFunc(committed.Changes, func(change protocol.RosterChange) bool {
-		return (change.Reason == protocol.LeaveRemoved || change.Reason == protocol.LeaveRoomEnded) &&
-			(request.Action == wire.AdminEndRoom || change.Member.Identity == request.Identity)
-	})
-	if request.Action == wire.AdminGetStats {
-		finishRequest(nil)
-		return
+	finishRequest := func(reply wire.AdminReply) {
+		if reply.Error == nil && reply.Enforcement.IsEnforced {
+			reply = notFound
+		}
+		done(reply)
 	}
-	if leave := findLastChange(committed.Changes, request.Identity); request.Action == wire.AdminRemove && leave != nil && leave.Reason != protocol.LeaveRemoved {
+	leave := findLastChange(committed.Changes, request.Identity)
+	switch {
+	case request.Action == wire.AdminGetStats:
+		done(notFound)
+	case request.Action == wire.AdminRemove && leave != nil && leave.Reason != protocol.LeaveRemoved:
 		// The member may have left between a failed attempt and this one, and that leave revoked no token.
 		request.MemberID = leave.Member.ID
-		g.callOwner(request, keepError(finishRequest))
+		g.callOwner(request, finishRequest)
+	default:
+		roster.ReadHeader(g.store, request.Room, func(header roster.Header, err error) {
+			if err != nil {
+				done(wire.AdminReply{Error: newUnavailable(fmt.Sprintf("read room %q: %v", request.Room, err))})
+			} else {
+				g.enforceLeaves(request, header.Exposure, finishRequest)
+			}
+		})
+	}
+}
+
+// enforceLeaves awaits the stored leaves that request covers. It needs no owner if exposure has none of them.
+func (g *Gateway) enforceLeaves(request wire.AdminRequest, exposure roster.Exposure, done func(wire.AdminReply)) {
+	var pending []string
+	switch {
+	case request.Action == wire.AdminEndRoom && exposure.HasLeaves():
+		request.Action, pending = wire.AdminEnforceEnd, exposure.ListIdentities()
+	case request.Action != wire.AdminEndRoom && exposure.HasLeaveOf(request.Identity):
+		request.Action, pending = wire.AdminEnforceLeaves, []string{request.Identity}
+	default:
+		done(wire.AdminReply{Enforcement: &wire.Enforcement{IsEnforced: true}})
 		return
 	}
-	roster.ReadHeader(g.store, request.Room, func(header roster.Header, err error) {
-		check := wire.AdminRequest{Action: wire.AdminGetStats, Room: request.Room, IsAbsenceCheck: true}
-		mayHaveRival := header.Rivals != nil
-		if request.Action != wire.AdminEndRoom {
-			check.MemberID = header.Rivals.FindIdentity(request.Identity)
-			if mayHaveRival = check.MemberID != 0; !mayHaveRival && removalIndex >= 0 {
-				check.MemberID = committed.Changes[removalIndex].Member.ID
-			}
-		}
-		switch {
-		case err != nil:
-			finishRequest(newUnavailable(fmt.Sprintf("read room %q: %v", request.Room, err)))
-		case !mayHaveRival && (removalIndex < 0 || header.Owner.Address == ""):
-			finishRequest(nil)
-		default:
-			g.callOwner(check, keepError(finishRequest))
-		}
-	})
+	g.callOwner(request, done).handleReply(wire.AdminReply{Enforcement: &wire.Enforcement{Pending: pending}})
 }
 
 // findLastChange returns the last of changes whose member has identity, or nil.
@@ -176,6 +188,16 @@ func keepError(done func(*protocol.Error)) func(wire.AdminReply) {
 	return func(reply wire.AdminReply) { done(reply.Error) }
 }
 
+func keepEnforcement(done RestrictionCallback) func(wire.AdminReply) {
+	return func(reply wire.AdminReply) {
+		if reply.Error != nil {
+			done(wire.Enforcement{}, reply.Error)
+		} else {
+			done(*reply.Enforcement, nil)
+		}
+	}
+}
+
 func newNotFound(format string, arguments ...any) *protocol.Error {
 	return &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf(format, arguments...)}
 }
@@ -196,10 +218,11 @@ func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done
 	})
 }
 
-func (g *Gateway) callOwner(request wire.AdminRequest, done func(wire.AdminReply)) {
+func (g *Gateway) callOwner(request wire.AdminRequest, done func(wire.AdminReply)) *adminCall {
 	call := g.startCall(request, done)
 	call.route = g.openRoute(request.Room)
 	call.route.addUser(call.request.ID, call)
+	return call
 }
 
 func (g *Gateway) callNode(name string, action wire.AdminAction, done func(wire.AdminReply)) {
@@ -221,6 +244,8 @@ type adminCall struct {
 	request wire.AdminRequest
 	route   *route
 	isSent  bool
+	// pending is nil until the request is known to be stored.
+	pending *wire.Enforcement
 	timer   *eventloop.Timer
 	done    func(wire.AdminReply)
 }
@@ -228,11 +253,24 @@ type adminCall struct {
 func (g *Gateway) startCall(request wire.AdminRequest, done func(wire.AdminReply)) *adminCall {
 	request.ID = g.allocateID()
 	call := &adminCall{gateway: g, request: request, done: done}
-	call.timer = g.loop.RunAfter(adminTimeout, func() {
-		call.refuse(newUnavailable(fmt.Sprintf("the node did not confirm within %s; the request may still take effect", adminTimeout)))
-	})
+	call.timer = g.loop.RunAfter(wire.AdminTimeout, call.handleTimeout)
 	g.adminCalls[request.ID] = call
 	return call
+}
+
+// handleReply finishes the call, unless reply says that the request is stored and not yet enforced.
+func (c *adminCall) handleReply(reply wire.AdminReply) {
+	if reply.Enforcement == nil || reply.Enforcement.IsEnforced {
+		c.finish(reply)
+		return
+	}
+	// An empty list must be encoded as one, and gob decodes it as nil.
+	c.pending = &wire.Enforcement{Pending: append([]string{}, reply.Enforcement.Pending...)}
+	c.timer.SetNoLaterThan(c.gateway.loop.Now().Add(enforcementTimeout))
+}
+
+func (c *adminCall) handleTimeout() {
+	c.refuse(newUnavailable(fmt.Sprintf("the node did not confirm within %s; the request may still take effect", wire.AdminTimeout)))
 }
 
 func (c *adminCall) attach() {
@@ -253,7 +291,14 @@ func (c *adminCall) hasLostMedia() bool { return false }
 // A cancellation creates an absent room as its join would, since the room must store it.
 func (c *adminCall) isAdmitted() bool { return c.request.Action != wire.AdminCancelJoin }
 
-func (c *adminCall) refuse(err *protocol.Error) { c.finish(wire.AdminReply{Error: err}) }
+// refuse ends the call with err, unless its request is known to be stored.
+func (c *adminCall) refuse(err *protocol.Error) {
+	if c.pending != nil {
+		c.finish(wire.AdminReply{Enforcement: c.pending})
+	} else {
+		c.finish(wire.AdminReply{Error: err})
+	}
+}
 
 func (c *adminCall) finish(reply wire.AdminReply) {
 	c.timer.Stop()

@@ -18,15 +18,15 @@ var repetitionFaults = map[string]func(c *controltest.Cluster, owner *controltes
 	"connection reset": func(c *controltest.Cluster, owner *controltest.Process) { owner.ResetConnection(c.Gateways[0]) },
 }
 
-// callAdminWithRepetition delays the reply to call by replacing a standby. Between the commit and the reply, it runs changeRoster and then applyFault.
+// callAdminWithRepetition discards the owner's replies to call. After the commit, it runs changeRoster and then applyFault.
 func callAdminWithRepetition(t *testing.T, c *controltest.Cluster, applyFault func(*controltest.Cluster, *controltest.Process), call func(*gateway.Gateway, doneFunc), changeRoster func()) {
 	t.Helper()
-	owner, standby := c.GetRoles(room)
-	callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.DrainNode(standby.Address, done) })
-	c.WaitUntil(5*time.Second, "the standby is replaced", func() bool {
-		_, isStandby := standby.FindStandbyRoom(room)
-		return !isStandby
-	})
+	owner, _ := c.GetRoles(room)
+	c.ObserveEnvelope = func(_, _ *controltest.Process, envelope *wire.Envelope) {
+		if envelope.AdminReply != nil {
+			envelope.AdminReply.ID = 0
+		}
+	}
 	isDone := false
 	c.Gateways[0].Run(func() {
 		call(c.Gateways[0].Gateway, func(err *protocol.Error) {
@@ -41,6 +41,7 @@ func callAdminWithRepetition(t *testing.T, c *controltest.Cluster, applyFault fu
 		t.Fatal("the request was answered before the fault")
 	}
 	expectedVersion := c.ReadRoster(room).Version
+	c.ObserveEnvelope = nil
 	applyFault(c, owner)
 	c.WaitUntil(10*time.Second, "the request is answered", func() bool { return isDone })
 	if actual := c.ReadRoster(room); actual.Version != expectedVersion {
@@ -50,8 +51,8 @@ func callAdminWithRepetition(t *testing.T, c *controltest.Cluster, applyFault fu
 
 func TestRepeatedRequestDoesNotRemoveLaterMember(t *testing.T) {
 	for operation, call := range map[string]func(*gateway.Gateway, doneFunc){
-		"end":    func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) },
-		"remove": func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", done) },
+		"end":    func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, controltest.MapPending(done)) },
+		"remove": func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", controltest.MapPending(done)) },
 	} {
 		for fault, applyFault := range repetitionFaults {
 			t.Run(operation+"/"+fault, func(t *testing.T) {
@@ -59,6 +60,8 @@ func TestRepeatedRequestDoesNotRemoveLaterMember(t *testing.T) {
 				c.StartRoom(room, 1)
 				checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "first")))
 				callAdminWithRepetition(t, c, applyFault, call, func() { checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "second"))) })
+				// The raw sockets acknowledge nothing.
+				c.RetireNodes(c.ListStoppedNodes()...)
 				if code := callAdmin(c, call); code != "" || hasIdentity(c, "ada") {
 					t.Fatalf("a new request gave code %q and members %v, expected the later member's leave", code, c.ReadRoster(room).Members)
 				}
@@ -88,7 +91,7 @@ func TestRepeatedEndCompletesPartialCommit(t *testing.T) {
 			})
 		}
 	}
-	code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) })
+	code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, controltest.MapPending(done)) })
 	if count := len(c.ReadRoster(room).Members); code != "" || count != 0 {
 		t.Fatalf("code is %q and %d members remain, expected success and 0", code, count)
 	}
@@ -103,7 +106,9 @@ func TestRepeatedEndEmptiesRoomAfterJoinBetweenBatches(t *testing.T) {
 		c.AreStoreRepliesLost = c.AreStoreRepliesLost || envelope.AdminRequest != nil && target == owner
 	}
 	caller, isConfirmed := c.Gateways[0], false
-	caller.Run(func() { caller.Gateway.EndRoom(room, func(err *protocol.Error) { isConfirmed = err == nil }) })
+	caller.Run(func() {
+		caller.Gateway.EndRoom(room, controltest.MapPending(func(err *protocol.Error) { isConfirmed = err == nil }))
+	})
 	c.WaitUntil(time.Second, "the first batch is committed", func() bool { return len(c.ReadRoster(room).Members) < memberCount })
 	caller.SetPaused(true)
 	owner.Kill()
@@ -126,7 +131,7 @@ func TestRepeatedMuteDoesNotUndoUnmute(t *testing.T) {
 			m := startMuteTest(t)
 			callAdminWithRepetition(t, m.Cluster, applyFault,
 				func(g *gateway.Gateway, done doneFunc) {
-					g.MuteMember(room, m.member.Claims.Identity, microphoneOnly, done)
+					g.MuteMember(room, m.member.Claims.Identity, microphoneOnly, controltest.MapPending(done))
 				},
 				func() { m.member.PublishWithVersions(microphoneAndCamera, m.getCurrentVersions()) })
 			m.checkSources(microphoneAndCamera, microphoneAndCamera)
@@ -138,7 +143,9 @@ func TestRepeatedMuteDoesNotUndoUnmute(t *testing.T) {
 
 func TestRequestFollowsIdentityThatJoinsAgain(t *testing.T) {
 	for operation, call := range map[string]func(*gateway.Gateway, doneFunc){
-		"mute": func(g *gateway.Gateway, done doneFunc) { g.MuteMember(room, "ada", microphoneOnly, done) },
+		"mute": func(g *gateway.Gateway, done doneFunc) {
+			g.MuteMember(room, "ada", microphoneOnly, controltest.MapPending(done))
+		},
 		"quality": func(g *gateway.Gateway, done doneFunc) {
 			g.GetMemberStats(room, "ada", func(_ wire.MemberStats, err *protocol.Error) { done(err) })
 		},
@@ -181,7 +188,7 @@ func TestRemovalRevokesTokenOfMemberWhoHasLeft(t *testing.T) {
 			socket.Send(protocol.ClientMessage{Leave: &protocol.Leave{}})
 			c.WaitUntil(5*time.Second, "the leave is committed", func() bool { return !hasIdentity(c, "ada") })
 			c.Loop.RunFor(test.delay)
-			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", done) }); code != protocol.ErrorNotFound {
+			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", controltest.MapPending(done)) }); code != protocol.ErrorNotFound {
 				t.Fatalf("code is %q, expected %s", code, protocol.ErrorNotFound)
 			}
 			join.Join.RequestID = "again"

@@ -39,11 +39,16 @@ func TestRemovedMemberGetsNoMediaFromAnyNode(t *testing.T) {
 			removed := c.StartRoom(room, 3)[0]
 			owner, standby := c.GetRoles(room)
 			applyFault(owner, standby)
-			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, removed.Claims.Identity, done) }); code != "" {
+			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
+				g.RemoveMember(room, removed.Claims.Identity, controltest.MapPending(done))
+			}); code != "" {
 				t.Fatalf("RemoveMember failed with %s", code)
 			}
-			if current, _ := c.GetRoles(room); current.Workers.HasSession(removed) || standby.Workers.HasSession(removed) {
-				t.Fatal("a node still holds the session after the removal was confirmed")
+			if current, _ := c.GetRoles(room); current.Workers.HasSession(removed) {
+				t.Fatal("the owner still holds the session after the removal was confirmed")
+			}
+			if standby.Workers.HasSession(removed) && (!removed.HasLeft || c.HasGrant(room, standby)) {
+				t.Fatal("the standby holds the session, and the removal was confirmed without its drop and the client's acknowledgement")
 			}
 			socket := c.Dial(c.Gateways[1])
 			socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: removed.ResumeToken, Attempt: 9}})
@@ -59,13 +64,13 @@ func TestMuteAndEndRoomProduceOrderedEvents(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
-		g.MuteMember(room, clients[0].Members[0].Identity, protocol.Publishing{Microphone: true}, done)
+		g.MuteMember(room, clients[0].Members[0].Identity, protocol.Publishing{Microphone: true}, controltest.MapPending(done))
 	})
 	c.Loop.RunFor(50 * time.Millisecond)
 	if actual, expected := clients[1].Members[0].Publishing, (protocol.Publishing{Camera: true}); actual != expected {
 		t.Fatalf("muted member publishes %+v, expected %+v", actual, expected)
 	}
-	callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) })
+	callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, controltest.MapPending(done)) })
 	c.Loop.RunFor(50 * time.Millisecond)
 	var actual []control.RoomEventKind
 	for _, event := range c.Events {
@@ -124,8 +129,8 @@ func TestAdminErrorsNameTheirKind(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 1)
 	for name, call := range map[string]func(*gateway.Gateway, doneFunc){
-		"room":   func(g *gateway.Gateway, done doneFunc) { g.EndRoom("absent", done) },
-		"member": func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "absent", done) },
+		"room":   func(g *gateway.Gateway, done doneFunc) { g.EndRoom("absent", controltest.MapPending(done)) },
+		"member": func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "absent", controltest.MapPending(done)) },
 		"node":   func(g *gateway.Gateway, done doneFunc) { g.DrainNode("absent", done) },
 	} {
 		if code := callAdmin(c, call); code != protocol.ErrorNotFound {
@@ -133,7 +138,7 @@ func TestAdminErrorsNameTheirKind(t *testing.T) {
 		}
 	}
 	c.IsStoreDown = true
-	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, done) }); code != protocol.ErrorUnavailable {
+	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, controltest.MapPending(done)) }); code != protocol.ErrorUnavailable {
 		t.Errorf("store outage: code is %q, expected %s", code, protocol.ErrorUnavailable)
 	}
 }

@@ -12,7 +12,9 @@ import (
 func TestConnectionWithoutAppliedClosesThreeSecondsAfterLeft(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	removed := c.StartRoom(room, 2)[0]
-	callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, removed.Claims.Identity, done) })
+	callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
+		g.RemoveMember(room, removed.Claims.Identity, controltest.MapPending(done))
+	})
 	socket := c.Dial(c.Gateways[1])
 	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: removed.ResumeToken, Attempt: 9}})
 	c.Loop.RunFor(2900 * time.Millisecond)

@@ -144,19 +144,19 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		g.handleAlert(envelope.Alert)
 	case envelope.AdminReply != nil:
 		if call := g.adminCalls[envelope.AdminReply.ID]; call != nil {
-			call.finish(*envelope.AdminReply)
+			call.handleReply(*envelope.AdminReply)
 		}
 	}
 }
 
 // HandleDisconnect implements wire.Handler.
-func (g *Gateway) HandleDisconnect(address string, isOrderly bool) {
+func (g *Gateway) HandleDisconnect(address string) {
 	link := g.links.Get(address)
 	if link != nil {
 		link.resetID()
 		link.restoration.handleDisconnect(g.monitor.GetRunningTime())
 	}
-	g.monitor.HandleDisconnect(address, isOrderly)
+	g.monitor.HandleDisconnect(address)
 	if link != nil {
 		link.updateState()
 	}

@@ -27,8 +27,6 @@ const (
 	// maxDialsPerTick paces the connections to newly registered nodes. Thousands of TLS
 	// handshakes at once would all time out; a lower limit delays a gateway's start.
 	maxDialsPerTick = 25
-	// knownGatewaysPeriod is how long a new node's heartbeats have KnownGateways and LostNodes. It exceeds two heartbeat intervals, since a reply may be to a witness's probe.
-	knownGatewaysPeriod = 5 * time.Second
 	// unregisterDelay is how long a dead node stays active in the registry. A node that
 	// is deactivated while it runs registers again.
 	unregisterDelay = time.Minute
@@ -41,8 +39,6 @@ type nodeLink struct {
 	addressHash uint64
 	incarnation uint64
 	routes      sorted.Map[string, *route]
-	// firstReplyTime is when incarnation first answered.
-	firstReplyTime eventloop.Time
 	// isDown is the state that routes were last told.
 	isDown bool
 	// unstableUntil is unstablePeriod after the end of the node's latest silence.
@@ -144,14 +140,6 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	if reply.BrokenLinkID == l.peer.LinkID || hasRestarted {
 		l.resetID()
 	}
-	if l.incarnation != reply.Incarnation {
-		l.peer.KnownGateways, l.firstReplyTime = l.listOtherGateways(), l.gateway.loop.Now()
-	}
-	if reply.SendTime.Sub(l.firstReplyTime) > knownGatewaysPeriod {
-		l.peer.KnownGateways, l.peer.LostNodes = nil, nil
-	} else {
-		l.peer.LostNodes = l.gateway.listLostNodes()
-	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
 	l.handleRoomVersions(reply.RoomVersions)
 	l.dataDemand = reply.DataDemand
@@ -163,28 +151,6 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	}
 	l.updateSupersessions(reply, hasRestarted, hasBeenReset)
 	l.updateState()
-}
-
-// listOtherGateways returns the gateways that only other nodes have listed, lost ones included. A node that has started during a partition has no other sign of it.
-func (l *nodeLink) listOtherGateways() (addresses []string) {
-	isListed := map[uint64]bool{l.peer.Gateways.Digest: true}
-	for _, link := range l.gateway.linkList {
-		if list := link.peer.Gateways; !isListed[list.Digest] {
-			isListed[list.Digest], addresses = true, append(addresses, list.Addresses...)
-		}
-	}
-	slices.Sort(addresses)
-	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return slices.Contains(l.peer.Gateways.Addresses, address) })
-}
-
-// listLostNodes returns the nodes that may run beyond a partition. A node that has started since cannot distinguish them from those that have exited.
-func (g *Gateway) listLostNodes() (addresses []string) {
-	for _, link := range g.linkList {
-		if peer := link.peer; peer.AnsweredTime != 0 && peer.IsDown(nodeTimeout) && !peer.HasExitedWithoutReset() {
-			addresses = append(addresses, peer.Address)
-		}
-	}
-	return addresses
 }
 
 // resetID abandons every attachment, because messages may have been lost.

@@ -31,7 +31,9 @@ func startMuteTest(t *testing.T) *muteTest {
 
 func (m *muteTest) muteSources(sources protocol.Publishing) {
 	m.t.Helper()
-	code := callAdmin(m.Cluster, func(g *gateway.Gateway, done doneFunc) { g.MuteMember(room, m.member.Claims.Identity, sources, done) })
+	code := callAdmin(m.Cluster, func(g *gateway.Gateway, done doneFunc) {
+		g.MuteMember(room, m.member.Claims.Identity, sources, controltest.MapPending(done))
+	})
 	if code != "" {
 		m.t.Fatalf("the mute failed with %s", code)
 	}
@@ -149,8 +151,8 @@ func TestMuteIsConfirmedOnlyWhenNoStandbyWouldUndoIt(t *testing.T) {
 	owner, standby := m.GetRoles(room)
 	standby.SetIsolation(true, true)
 	m.muteSources(microphoneOnly)
-	if standby.Workers.GetForwardedSources(m.member).Microphone {
-		t.Fatal("a standby would forward the microphone after the mute was confirmed")
+	if m.HasGrant(room, standby) || m.member.RosterVersion != m.ReadRoster(room).Version {
+		t.Fatal("the mute was confirmed before the silent standby was dropped and the client had applied it")
 	}
 	m.IsStoreDown = true
 	owner.Kill()

@@ -29,7 +29,7 @@ func TestRemovalOfAbsentMemberRevokesOnlyWhileItsLeaveIsInTheLog(t *testing.T) {
 			if actual := slices.ContainsFunc(c.ReadRoster(room).Changes, func(change protocol.RosterChange) bool { return change.Member.Identity == "ada" }); actual != isRetained {
 				t.Fatalf("the log has the leave: %t, expected %t", actual, isRetained)
 			}
-			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", done) }); code != protocol.ErrorNotFound {
+			if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", controltest.MapPending(done)) }); code != protocol.ErrorNotFound {
 				t.Fatalf("code is %q, expected %s", code, protocol.ErrorNotFound)
 			}
 			if join.Join.RequestID = "again"; isRetained {

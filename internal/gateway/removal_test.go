@@ -25,7 +25,7 @@ func newLongJoin(t *testing.T, c *controltest.Cluster, requestID string, issueTi
 //nolint:unparam // The identity makes each call readable.
 func removeIdentity(t *testing.T, c *controltest.Cluster, identity string) {
 	t.Helper()
-	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, identity, done) }); code != "" {
+	if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, identity, controltest.MapPending(done)) }); code != "" {
 		t.Fatalf("RemoveMember failed with %s", code)
 	}
 }

@@ -18,9 +18,11 @@ func TestConcurrentRequestsShareTheReadsOfARoster(t *testing.T) {
 	const memberCount = 30
 	for name, sendRequest := range map[string]func(g *gateway.Gateway, identity string, done doneFunc){
 		"mute": func(g *gateway.Gateway, identity string, done doneFunc) {
-			g.MuteMember(room, identity, protocol.Publishing{Microphone: true}, done)
+			g.MuteMember(room, identity, protocol.Publishing{Microphone: true}, controltest.MapPending(done))
 		},
-		"remove": func(g *gateway.Gateway, identity string, done doneFunc) { g.RemoveMember(room, identity, done) },
+		"remove": func(g *gateway.Gateway, identity string, done doneFunc) {
+			g.RemoveMember(room, identity, controltest.MapPending(done))
+		},
 		"members": func(g *gateway.Gateway, _ string, done doneFunc) {
 			g.ReadRoster(room, func(_ roster.Committed, err *protocol.Error) { done(err) })
 		},

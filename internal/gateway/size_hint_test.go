@@ -38,7 +38,7 @@ var claimingRequests = map[string]func(t *testing.T, c *controltest.Cluster){
 		sendFirstMessage(c, expiredJoin)
 	},
 	"removal": func(_ *testing.T, c *controltest.Cluster) {
-		callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", done) })
+		callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.RemoveMember(room, "ada", controltest.MapPending(done)) })
 	},
 }
 

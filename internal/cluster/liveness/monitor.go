@@ -54,15 +54,11 @@ type Peer struct {
 	LinkID uint64
 	// DataShare is sent in each heartbeat; the caller may change it.
 	DataShare wire.DataShare
-	// KnownGateways and LostNodes are sent in each heartbeat; the caller may change them.
-	KnownGateways, LostNodes []string
 	// Incarnation and Load are from the latest reply, whose heartbeat was sent at
 	// AnsweredTime. All are zero before the first reply.
 	Incarnation  uint64
 	Load         wire.Load
 	AnsweredTime eventloop.Time
-	// Gateways is from the latest reply that had a list.
-	Gateways wire.GatewayList
 	// RoundTrip is the time that a reply takes when nothing delays it. Before the first reply it is an estimate that includes a new connection.
 	RoundTrip time.Duration
 	// InputTime is when any message last arrived from the peer. The caller sets it.
@@ -71,7 +67,6 @@ type Peer struct {
 	IsClosed bool
 
 	monitor             *Monitor
-	isCloseOrderly      bool
 	sendTime, closeTime eventloop.Time
 	slowUntil           eventloop.Time
 	roundTrips          roundTripFilter
@@ -131,19 +126,16 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	}
 	peer.measureRoundTrip(reply)
 	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
-	if reply.Gateways != nil {
-		peer.Gateways = *reply.Gateways
-	}
 	for len(peer.unanswered) > 0 && peer.unanswered[0].sendTime <= reply.SendTime {
 		peer.unanswered = peer.unanswered[1:]
 	}
 }
 
-// HandleDisconnect takes the failure of the connection to address. isOrderly is as in wire.Handler.
-func (m *Monitor) HandleDisconnect(address string, isOrderly bool) {
+// HandleDisconnect takes the failure of the connection to address.
+func (m *Monitor) HandleDisconnect(address string) {
 	m.finishProbes(func(probe *witnessProbe) bool { return probe.request.Address == address }, wire.VerdictClosed)
 	if peer := m.peers.Get(address); peer != nil && !peer.IsClosed {
-		peer.IsClosed, peer.isCloseOrderly, peer.closeTime = true, isOrderly, m.loop.Now()
+		peer.IsClosed, peer.closeTime = true, m.loop.Now()
 		peer.SendHeartbeat()
 	}
 }
@@ -179,8 +171,8 @@ func (p *Peer) SendHeartbeat() {
 	}
 	p.unanswered = append(p.unanswered, sent)
 	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{
-		SendTime: p.sendTime, LinkID: p.LinkID, DataShare: p.DataShare, IsSaturated: p.monitor.IsSaturated, GatewayDigest: p.Gateways.Digest,
-		KnownGateways: p.KnownGateways, LostNodes: p.LostNodes, ExitIncarnation: p.monitor.exitIncarnation,
+		SendTime: p.sendTime, LinkID: p.LinkID, DataShare: p.DataShare, IsSaturated: p.monitor.IsSaturated,
+		ExitIncarnation: p.monitor.exitIncarnation,
 	}})
 }
 
@@ -210,9 +202,6 @@ func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDe
 func (p *Peer) HasExited() bool {
 	return p.IsClosed && p.closeTime.Sub(p.GetContactTime()) < maxExitDelay
 }
-
-// HasExitedWithoutReset is HasExited for a connection that the other end has closed. A reset may be that of a firewall.
-func (p *Peer) HasExitedWithoutReset() bool { return p.HasExited() && p.isCloseOrderly }
 
 // IsUp reports whether the peer has ever replied and is not down.
 func (p *Peer) IsUp(timeout time.Duration) bool { return p.Incarnation != 0 && !p.IsDown(timeout) }

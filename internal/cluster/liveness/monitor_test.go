@@ -38,7 +38,7 @@ func TestDelayIgnoresOwnStallAndLateReplies(t *testing.T) {
 func TestWitnessVerdicts(t *testing.T) {
 	for expected, act := range map[wire.Verdict]func(*Monitor){
 		wire.VerdictSilent: func(*Monitor) {},
-		wire.VerdictClosed: func(m *Monitor) { m.HandleDisconnect("node", true) },
+		wire.VerdictClosed: func(m *Monitor) { m.HandleDisconnect("node") },
 		wire.VerdictAlive: func(m *Monitor) {
 			// The reply is read after the witness's own stall, which outlasts the timeout.
 			m.loop.RunDue(m.loop.Now().Add(time.Second))

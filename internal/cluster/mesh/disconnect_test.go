@@ -6,14 +6,14 @@ import (
 	"testing"
 )
 
-func TestOnlyACloseByThePeerIsOrderly(t *testing.T) {
+func TestCloseAndResetAreReportedAsDisconnects(t *testing.T) {
 	tlsConfig := newClusterTLS(t)
 	first, second := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
 	first.send(second.address, newNumberedEnvelope(1))
 	second.expectNumber(first.address, 1)
 	requireNoError(t, second.mesh.Close())
-	if received := <-first.inputs; received != (input{address: second.address, isOrderly: true}) {
-		t.Fatalf("the input after the close is %+v, expected an orderly disconnect", received)
+	if received := <-first.inputs; received != (input{address: second.address}) {
+		t.Fatalf("the input after the close is %+v, expected a disconnect", received)
 	}
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -27,6 +27,6 @@ func TestOnlyACloseByThePeerIsOrderly(t *testing.T) {
 	requireNoError(t, socket.(*net.TCPConn).SetLinger(0))
 	requireNoError(t, socket.Close())
 	if received := <-first.inputs; received != (input{address: listener.Addr().String()}) {
-		t.Fatalf("the input after the reset is %+v, expected a disconnect that is not orderly", received)
+		t.Fatalf("the input after the reset is %+v, expected a disconnect", received)
 	}
 }

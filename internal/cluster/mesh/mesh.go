@@ -9,7 +9,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"time"
@@ -275,7 +274,7 @@ func (m *Mesh) disconnect(lost *peer, cause error) {
 	m.config.Logger.Log(m.ctx, level, "cluster connection ended", "peer", lost.address, "error", cause)
 	m.failed[lost.address] = true
 	m.config.Runner.Loop.RunAfter(redialInterval, func() { delete(m.failed, lost.address) })
-	m.handler.HandleDisconnect(lost.address, errors.Is(cause, io.EOF) || errors.Is(cause, io.ErrUnexpectedEOF))
+	m.handler.HandleDisconnect(lost.address)
 }
 
 func isConfigurationError(err error) bool {

@@ -17,9 +17,8 @@ import (
 
 // input is one call of the handler; envelope is nil for HandleDisconnect.
 type input struct {
-	address   string
-	envelope  *wire.Envelope
-	isOrderly bool
+	address  string
+	envelope *wire.Envelope
 }
 
 type testNode struct {
@@ -33,8 +32,8 @@ func (n *testNode) HandleEnvelope(address string, envelope *wire.Envelope) {
 	n.inputs <- input{address: address, envelope: envelope}
 }
 
-func (n *testNode) HandleDisconnect(address string, isOrderly bool) {
-	n.inputs <- input{address: address, isOrderly: isOrderly}
+func (n *testNode) HandleDisconnect(address string) {
+	n.inputs <- input{address: address}
 }
 
 func requireNoError(t *testing.T, err error) {

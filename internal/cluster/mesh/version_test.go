@@ -34,7 +34,7 @@ func runWithOtherVersions(t *testing.T, connect func(*testing.T, *testNode, *tls
 				t.Errorf("the log has %q, expected an error that names the mesh version", line)
 			}
 			for len(node.inputs) > 0 {
-				if received := <-node.inputs; received.envelope != nil || received.isOrderly {
+				if received := <-node.inputs; received.envelope != nil {
 					t.Errorf("the handler got %+v, expected no message and no orderly close", received)
 				}
 			}

@@ -74,6 +74,9 @@ func (w *Writer) buildHeader(changes []Change) Header {
 	for _, change := range changes {
 		header.MemberCount += change.GetMemberCountDelta()
 	}
+	if w.BuildExposure != nil {
+		header.Exposure = w.BuildExposure(header.ListStandbys(), changes)
+	}
 	// A rising WriteTime makes each header's encoding unique, which the condition and handleResult rely on.
 	header.WriteTime = max(w.loop.Now(), w.header.WriteTime+1)
 	header.LogTime = w.loop.Now().Add(w.logClockOffset)

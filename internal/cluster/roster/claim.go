@@ -25,13 +25,12 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	if isNew {
 		// The earlier room's host may have had a later clock.
 		claimed.CreationTime = max(loop.GetWallTime(), header.CreationTime+1)
-		claimed.LostHolders = []string{}
 	}
 	claimed.Owner, claimed.Standby, claimed.SecondStandby = owner, Grant{}, Grant{}
 	if owner == header.Standby {
 		claimed.Standby = header.SecondStandby
 	}
-	claimed.addReplacedHolders(header)
+	claimed.recordDroppedHolders(header)
 	claimed.Messages.IsTracked = header.Messages.IsTracked || header.MemberCount == 0
 	claimed.LogTime = cmp.Or(header.getLogTime(), loop.GetWallTime())
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()

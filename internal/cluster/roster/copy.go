@@ -100,11 +100,6 @@ func getLastPage(log []Change) []Change { return slices.Clip(log[max(0, len(log)
 // newDelta omits the header's stored value, which only its owner needs.
 func newDelta(content Copy, isSnapshot bool) *Delta {
 	content.Header.Encoded = ""
-	if len(content.Header.LostHolders) == 0 {
-		// gob decodes an empty list as nil, which means unknown. An extra address is safe, and a claim of the restored
-		// room lists the owner's anyway. That of a released room is empty, and the next owner removes it.
-		content.Header.setLostHolders([]string{content.Header.Owner.Address})
-	}
 	return &Delta{Copy: content, IsSnapshot: isSnapshot}
 }
 

@@ -148,7 +148,8 @@ func parseHeader(entries []store.Entry) (Header, error) {
 	if len(entries) == 0 {
 		return Header{}, nil
 	}
-	header, format, err := schema.DecodeWithFormat[Header](entries[0])
+	stored, format, err := schema.DecodeWithFormat[storedHeader](entries[0])
+	header := stored.toHeader()
 	if err == nil && format < schema.HeaderFormat {
 		header.UpgradeGrace = newUpgradeGrace(header)
 	}

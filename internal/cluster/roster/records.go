@@ -48,7 +48,7 @@ type Header struct {
 	// LogTime is the room's own clock at this write. Each owner continues it with its monotonic clock, so it
 	// is never ahead of the time that has passed. An older program writes none, and WriteTime stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
-	// RemovalExpiryMillis is the latest ExpiryMillis of the room's Removals and Rivals. The room is not deleted before it.
+	// RemovalExpiryMillis is the latest ExpiryMillis of the room's Removals. The room is not deleted before it.
 	RemovalExpiryMillis int64 `json:"removalExpiry,omitzero"`
 	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
 	CreationTime eventloop.Time `json:"creationTime,omitzero"`
@@ -60,13 +60,8 @@ type Header struct {
 	// LostVersions is the latest range that the room has skipped, because a history that the store lacks may have used it.
 	LostVersions VersionRange    `json:"lostVersions,omitzero"`
 	Messages     MessagePosition `json:"messages,omitzero"`
-	// Rivals is nil unless a partition prevents the confirmation of a removal, mute or end. An older program drops it.
-	Rivals *Rivals `json:"rivals,omitempty"`
-	// FailedStandbys is from the latest replacement of one, or nil. The next owner may have to count them as Rivals.
-	FailedStandbys *FailedStandbys `json:"failedStandbys,omitempty"`
-	// LostHolders has the sorted addresses of the former owners and standbys that may have been lost with a replica.
-	// An older program drops it. It then stays nil, which unlike an empty list means that they are unknown.
-	LostHolders []string `json:"lostHolders,omitzero"`
+	// Exposure has the dropped grants that may still serve members, and the leaves that some replica may lack.
+	Exposure Exposure `json:"exposure,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
@@ -104,6 +99,11 @@ func (h Header) newPut() store.Operation {
 // ListHolders returns the grants of the owner and the standbys that the room has.
 func (h Header) ListHolders() []Grant {
 	return slices.DeleteFunc([]Grant{h.Owner, h.Standby, h.SecondStandby}, func(grant Grant) bool { return grant.Address == "" })
+}
+
+// ListStandbys returns the grants of the standbys that the room has.
+func (h Header) ListStandbys() []Grant {
+	return slices.DeleteFunc([]Grant{h.Standby, h.SecondStandby}, func(grant Grant) bool { return grant.Address == "" })
 }
 
 // Record is one member. Its ID is the version of its join.

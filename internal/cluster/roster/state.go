@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/sorted"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -45,6 +44,11 @@ func (s *State) GetVersion() uint64 { return s.version }
 
 // GetMemberCount returns the number of members.
 func (s *State) GetMemberCount() int { return s.members.GetCount() }
+
+// CountMembersUpTo returns the number of members that joined at version or earlier.
+func (s *State) CountMembersUpTo(version uint64) int {
+	return s.members.CountKeysUpTo(protocol.MemberID(version))
+}
 
 // GetMember returns a member, or nil.
 func (s *State) GetMember(id protocol.MemberID) *Record { return s.members.Get(id) }
@@ -111,15 +115,6 @@ func (s *State) WasEmptySince(version uint64) bool {
 		memberCount -= s.log[index].GetMemberCountDelta()
 	}
 	return false
-}
-
-// ListChangesSince returns the end of the log whose changes were staged after wallTime.
-func (s *State) ListChangesSince(wallTime eventloop.Time) []Change {
-	index := len(s.log)
-	for index > 0 && s.log[index-1].Time > wallTime {
-		index--
-	}
-	return s.log[index:]
 }
 
 func (s *State) putMember(record Record) {

@@ -24,6 +24,10 @@ type Writer struct {
 	Staged, Committed *State
 	// HandleCommit receives each committed batch, before the AfterCommit callbacks.
 	HandleCommit func(changes []Change)
+	// BuildExposure, if it is set, returns the Exposure of the transaction that has standbys and changes.
+	// HandleWrite then follows the commit of each transaction, after its HandleCommit.
+	BuildExposure func(standbys []Grant, changes []Change) Exposure
+	HandleWrite   func()
 	// HandleFenced reports that another node has claimed the room. It is the
 	// last call; the staged changes are lost, except that the batch in flight may have committed.
 	HandleFenced func(owner Grant)
@@ -230,6 +234,9 @@ func (w *Writer) commitBatch() {
 	}
 	if len(committed.changes) > 0 {
 		w.HandleCommit(committed.changes)
+	}
+	if w.HandleWrite != nil {
+		w.HandleWrite()
 	}
 	for !w.isClosed && len(w.waiters) > 0 && w.hasCommitted(w.waiters[0]) {
 		callback := w.waiters[0].callback

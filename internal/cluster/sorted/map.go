@@ -4,6 +4,7 @@ package sorted
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -39,10 +40,43 @@ func (m *Map[K, V]) Put(key K, value V) {
 // Delete removes key, if it is present.
 func (m *Map[K, V]) Delete(key K) {
 	if index, isFound := slices.BinarySearch(m.keys, key); isFound {
-		m.keys = slices.Delete(m.keys, index, index+1)
-		m.values = slices.Delete(m.values, index, index+1)
+		m.keys, m.values = deleteElement(m.keys, index), deleteElement(m.values, index)
 	}
 }
+
+// deleteElement moves the shorter side, so that deleting every key in either order takes linear time.
+func deleteElement[T any](elements []T, index int) []T {
+	if index >= len(elements)/2 {
+		return slices.Delete(elements, index, index+1)
+	}
+	copy(elements[1:], elements[:index])
+	clear(elements[:1])
+	return elements[1:]
+}
+
+// DeleteFunc removes the keys whose values satisfy isSelected.
+func (m *Map[K, V]) DeleteFunc(isSelected func(V) bool) {
+	keptCount := 0
+	for index, value := range m.values {
+		if !isSelected(value) {
+			m.keys[keptCount], m.values[keptCount] = m.keys[index], value
+			keptCount++
+		}
+	}
+	m.keys, m.values = slices.Delete(m.keys, keptCount, len(m.keys)), slices.Delete(m.values, keptCount, len(m.values))
+}
+
+// CountKeysUpTo returns the number of keys that do not exceed key.
+func (m *Map[K, V]) CountKeysUpTo(key K) int {
+	index, isFound := slices.BinarySearch(m.keys, key)
+	if isFound {
+		index++
+	}
+	return index
+}
+
+// IterateValues yields the values in key order, without a copy. The Map must not be modified meanwhile.
+func (m *Map[K, V]) IterateValues() iter.Seq[V] { return slices.Values(m.values) }
 
 // ListValues returns a copy of the values in key order, so the caller may
 // modify the Map while it iterates.

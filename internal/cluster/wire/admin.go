@@ -1,11 +1,16 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
+
+// AdminTimeout is how long a gateway waits for an AdminRequest. It covers a takeover and a store election.
+const AdminTimeout = 6 * time.Second
 
 // AdminAction is the type of an AdminRequest.
 type AdminAction uint8
@@ -22,6 +27,10 @@ const (
 	AdminFindJoin
 	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
 	AdminCancelJoin
+	// AdminEnforceLeaves stores nothing new. It awaits the enforcement of the leaves of Identity up to RosterVersion.
+	AdminEnforceLeaves
+	// AdminEnforceEnd is AdminEnforceLeaves for every identity.
+	AdminEnforceEnd
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.
@@ -43,18 +52,25 @@ type AdminRequest struct {
 	// NeedsCoverage asks AdminListTakeovers for the Coverage instead. An older program
 	// then answers at once without it, whereas it would not answer a new action.
 	NeedsCoverage bool
-	// IsAbsenceCheck makes AdminGetStats confirm, as AdminRemove does, that no node serves
-	// the former member with MemberID, or any if that is 0. An older program answers ErrorNotFound.
-	IsAbsenceCheck bool
 }
 
 // AdminReply answers the AdminRequest with the same ID.
 type AdminReply struct {
-	ID        uint64
-	Error     *protocol.Error
-	Stats     MemberStats
-	Takeovers []Takeover
-	Coverage  *Coverage
+	ID    uint64
+	Error *protocol.Error
+	Stats MemberStats
+	// Enforcement means that a mute, removal or end is stored. Unless it IsEnforced, further replies can follow.
+	Enforcement *Enforcement
+	Takeovers   []Takeover
+	Coverage    *Coverage
+}
+
+// Enforcement is the state of a stored mute, removal or end.
+type Enforcement struct {
+	// IsEnforced means that no node can serve its members without it.
+	IsEnforced bool `json:"enforced"`
+	// Pending has the sorted identities for which that is not proven.
+	Pending []string `json:"pending,omitzero"`
 }
 
 // NewCancelledError returns the reply to a committed cancellation, and to each later attempt of its join.

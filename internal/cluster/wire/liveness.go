@@ -16,22 +16,10 @@ type Heartbeat struct {
 	LinkID uint64
 	// IsSaturated means that a gateway's writes wait for its CPU, so that its clients may time out and fail to resume.
 	IsSaturated bool
-	// GatewayDigest is that of the latest GatewayList that the sender has from the node, or 0.
-	GatewayDigest uint64
-	// KnownGateways is set by a gateway after a node's first reply. It has the addresses that are only in other nodes' GatewayLists.
-	KnownGateways []string
-	// LostNodes is set for the same period. It has the addresses of the nodes that have stopped answering the gateway without an orderly close.
-	LostNodes []string
 	// ExitIncarnation is that of a node that has drained and is about to exit, and otherwise 0.
 	ExitIncarnation uint64
 	// DataShare is set by a gateway.
 	DataShare DataShare
-}
-
-// GatewayList has the addresses of the gateways that are connected to a node, and a digest of them.
-type GatewayList struct {
-	Digest    uint64
-	Addresses []string
 }
 
 // HeartbeatReply is sent only while the node's media workers run.
@@ -52,8 +40,6 @@ type HeartbeatReply struct {
 	DataDemand DataDemand
 	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
 	HasUnwrittenCopies bool
-	// Gateways is set if the Heartbeat has another digest.
-	Gateways *GatewayList
 }
 
 // Alert names nodes whose heartbeat reply to one gateway is late. That gateway

@@ -44,6 +44,8 @@ type Envelope struct {
 	Replication    *Replication
 	ReplicationAck *ReplicationAck
 	StandbyPath    *StandbyPath
+	Dismissal      *Dismissal
+	DismissalAck   *DismissalAck
 	// PathRequest asks a standby for a PathReport on its loss to one client.
 	PathRequest *mediaplane.MeasurePath
 	PathReport  *mediaplane.PathMeasured
@@ -71,7 +73,6 @@ type Network interface {
 type Handler interface {
 	HandleEnvelope(address string, envelope *Envelope)
 	// HandleDisconnect reports that the connection to address was closed,
-	// refused or timed out. A silent peer produces no prompt call. isOrderly means
-	// that the other end has closed it, which a firewall's reset does not show.
-	HandleDisconnect(address string, isOrderly bool)
+	// refused or timed out. A silent peer produces no prompt call.
+	HandleDisconnect(address string)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -23,8 +24,17 @@ type Client struct {
 	Token string
 }
 
+// PendingError is the reply 202 to a mute, removal or end.
+type PendingError wire.Enforcement
+
+func (e *PendingError) Error() string {
+	return fmt.Sprintf("the change is stored, but not proven to be enforced for the identities %q: a lost node may still "+
+		"serve them; repeat the request, or retire that node if it has stopped for good", e.Pending)
+}
+
 // Call runs the named operation with the values of its parameters, in order, and
 // decodes the reply into result. A refusal is a *protocol.Error.
+// A mute, removal or end that is stored and not proven to be enforced is decoded too, and returns a *PendingError.
 func (c Client) Call(ctx context.Context, result any, name string, values ...string) error {
 	operation, query := operations[name], url.Values{}
 	for index, name := range strings.FieldsFunc(strings.Join(operation.parameters, "|"), func(r rune) bool { return r == '|' }) {
@@ -48,8 +58,15 @@ func (c Client) Call(ctx context.Context, result any, name string, values ...str
 	if err != nil {
 		return err
 	}
-	if response.StatusCode == http.StatusOK && json.Unmarshal(body, result) == nil {
-		return nil
+	isSuccess := response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted
+	if isSuccess && json.Unmarshal(body, result) == nil {
+		if response.StatusCode == http.StatusOK {
+			return nil
+		}
+		var pending PendingError
+		if json.Unmarshal(body, &pending) == nil && pending.Pending != nil {
+			return &pending
+		}
 	}
 	var refusal protocol.Error
 	if json.Unmarshal(body, &refusal) == nil && refusal.Code != "" {

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/ops/monitoring"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -39,21 +40,33 @@ func NewHandler(ctx context.Context, core *gateway.Gateway, runner *eventloop.Ru
 		routes.HandleFunc(operation.method+" "+APIPath+name, func(writer http.ResponseWriter, request *http.Request) {
 			body, err := operation.run(ctx, request, core, runner)
 			if operation.method == http.MethodPost {
-				logRequest(logger, name, request, err)
+				logRequest(logger, name, request, body, err)
 			}
 			if err != nil {
 				monitoring.WriteJSON(writer, cmp.Or(statusCodes[err.Code], http.StatusServiceUnavailable), err)
 				return
 			}
-			monitoring.WriteJSON(writer, http.StatusOK, body)
+			monitoring.WriteJSON(writer, getSuccessStatus(body), body)
 		})
 	}
 	routes.HandleFunc(APIPath, refuseRequest)
 	return monitoring.RequireAdminToken(keyring, routes)
 }
 
-func logRequest(logger *slog.Logger, name string, request *http.Request, err *protocol.Error) {
-	attributes := []any{"operation", name, "query", request.URL.RawQuery, "subject", monitoring.GetAdminSubject(request), "succeeded", err == nil}
+// getSuccessStatus returns the status of a reply with body, which is 202 for a restriction that is only stored.
+func getSuccessStatus(body any) int {
+	if enforcement, isRestriction := body.(wire.Enforcement); isRestriction && !enforcement.IsEnforced {
+		return http.StatusAccepted
+	}
+	return http.StatusOK
+}
+
+func logRequest(logger *slog.Logger, name string, request *http.Request, body any, err *protocol.Error) {
+	isPending := err == nil && getSuccessStatus(body) == http.StatusAccepted
+	attributes := []any{"operation", name, "query", request.URL.RawQuery, "subject", monitoring.GetAdminSubject(request), "succeeded", err == nil && !isPending}
+	if isPending {
+		attributes = append(attributes, "enforced", false)
+	}
 	if err != nil {
 		attributes = append(attributes, "error", err.Error())
 	}

@@ -78,10 +78,10 @@ var operations = map[string]operation{
 	}),
 	"mute": {http.MethodPost, []string{"room", "identity", "sources"}, muteMember},
 	"remove": {http.MethodPost, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
-		core.RemoveMember(values[0], values[1], done.sendConfirmation, checkClient)
+		core.RemoveMember(values[0], values[1], forwardTo[wire.Enforcement](done), checkClient)
 	}},
 	"end": {http.MethodPost, []string{"room"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
-		core.EndRoom(values[0], done.sendConfirmation, checkClient)
+		core.EndRoom(values[0], forwardTo[wire.Enforcement](done), checkClient)
 	}},
 	"drain": {http.MethodPost, []string{"node"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
 		core.DrainNode(values[0], done.sendConfirmation)
@@ -114,7 +114,7 @@ func muteMember(core *gateway.Gateway, values []string, checkClient gateway.Prec
 		}
 		*source = true
 	}
-	core.MuteMember(values[0], values[1], sources, done.sendConfirmation, checkClient)
+	core.MuteMember(values[0], values[1], sources, forwardTo[wire.Enforcement](done), checkClient)
 }
 
 // listTakeovers merges the takeovers of the nodes that are up, newest first.

@@ -52,8 +52,8 @@ func WriteTakeovers(output io.Writer, takeovers []Takeover) error {
 
 // WriteRooms writes the reply to GET rooms as text.
 func WriteRooms(output io.Writer, rooms []gateway.RoomSummary) error {
-	return writeTable(output, "ROOM MEMBERS OWNER STANDBY", rooms, func(room gateway.RoomSummary) []any {
-		return []any{room.Name, room.MemberCount, room.OwnerAddress, room.StandbyAddress}
+	return writeTable(output, "ROOM MEMBERS OWNER STANDBY DROPPED", rooms, func(room gateway.RoomSummary) []any {
+		return []any{room.Name, room.MemberCount, room.OwnerAddress, room.StandbyAddress, strings.Join(room.DroppedAddresses, ",")}
 	})
 }
 
@@ -90,7 +90,7 @@ func formatFigure[Number ~int64 | ~float64](figure *Number, scale float64, forma
 }
 
 // WriteConfirmation writes the reply to a POST as text.
-func WriteConfirmation(output io.Writer, _ struct{}) error {
+func WriteConfirmation[Reply any](output io.Writer, _ Reply) error {
 	_, err := fmt.Fprintln(output, "Done.")
 	return err
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/sfu/enforcement"
 	"github.com/curvato/steadycall/protocol"
 )
+
+// maxAnnouncedEndSize is the largest room whose members are told of each other's leaves at its end.
+const maxAnnouncedEndSize = 50
 
 func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	reply := func(result wire.AdminReply) {
@@ -32,36 +36,24 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 }
 
 func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	switch {
-	case r.proof.hasLostClients:
-		reply(wire.AdminReply{Error: newCutOffError()})
-	case request.IsAbsenceCheck:
-		r.runAfterRemoval(request.MemberID, reply)
-	case request.Action == wire.AdminFindJoin:
+	switch request.Action {
+	case wire.AdminFindJoin:
 		r.findJoin(request, reply)
-	case request.Action == wire.AdminCancelJoin:
+	case wire.AdminCancelJoin:
 		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { reply(wire.AdminReply{Error: err}) })
-	case (request.Action == wire.AdminEndRoom || request.Action == wire.AdminRemove) && r.isArrivalAwaited(request.MemberID):
-		r.node.loop.RunAfter(maintenanceInterval, func() {
-			// A new owner gets the request again from the gateway.
-			if !r.isClosed {
-				r.handleAdminRequest(request, reply)
-			}
-		})
-	case request.Action == wire.AdminEndRoom:
-		// An end leaves no session that would show a takeover.
-		r.runAfterStandbyEvidence(maxDepartureDelay, func() {
-			r.stageEnd(request)
-			r.runAfterRemoval(request.MemberID, reply)
-		})
-	case request.Action == wire.AdminRemove:
-		r.runAfterStandbyEvidence(0, func() {
-			r.stageRemoval(request)
-			r.runAfterRemoval(request.MemberID, reply)
-		})
-	case request.Action == wire.AdminMute:
+	case wire.AdminEndRoom:
+		r.stageEnd(request)
+		r.enforceRestriction(enforcement.Restriction{Version: r.writer.Staged.GetVersion(), CoversEveryone: true}, reply)
+	case wire.AdminRemove:
+		r.stageRemoval(request)
+		r.enforceRestriction(newRestriction(request, r.writer.Staged.GetVersion()), reply)
+	case wire.AdminMute:
 		r.muteIdentity(request, reply)
-	case request.Action == wire.AdminGetStats:
+	case wire.AdminEnforceLeaves:
+		r.enforceRestriction(newRestriction(request, r.writer.Staged.GetVersion()), reply)
+	case wire.AdminEnforceEnd:
+		r.enforceRestriction(enforcement.Restriction{Version: r.writer.Staged.GetVersion(), CoversEveryone: true}, reply)
+	case wire.AdminGetStats:
 		r.queryIdentityStats(request, reply)
 	default:
 		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("action %d is unknown", request.Action)}})
@@ -94,8 +86,12 @@ func (r *room) stageEnd(request *wire.AdminRequest) {
 	if applied != nil && r.writer.Staged.WasEmptySince(applied.Version) {
 		return
 	}
-	for _, record := range r.writer.Staged.ListRecords() {
+	records := r.writer.Staged.ListRecords()
+	for _, record := range records {
 		r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
+	}
+	if len(records) > maxAnnouncedEndSize {
+		r.endVersion = r.writer.Staged.GetVersion()
 	}
 }
 
@@ -108,15 +104,18 @@ func (r *room) muteIdentity(request *wire.AdminRequest, reply func(wire.AdminRep
 	})
 	switch present := staged.GetMember(staged.FindIdentity(identity)); {
 	case applied != nil:
-		r.runAfterRemoval(applied.Record.ID, reply)
+		r.enforceRestriction(newRestriction(request, applied.Version, applied.Record.ID), reply)
 	case present != nil:
 		// A source that is off gets a version too, since a request to turn it on may be in flight.
 		r.writer.StageUpdate(present.ApplyMute(request.Sources, staged.GetVersion()+1))
-		r.runAfterRemoval(present.ID, reply)
+		r.enforceRestriction(newRestriction(request, staged.GetVersion(), present.ID), reply)
 	default:
-		// The leave may be uncommitted, or a later owner may have the identity.
-		r.writer.StageHeader()
-		r.writer.RunAfterCommit(func() { reply(newAbsenceReply(request)) })
+		r.enforceRestriction(newRestriction(request, staged.GetVersion()), func(result wire.AdminReply) {
+			if result.Enforcement.IsEnforced {
+				result = newAbsenceReply(request)
+			}
+			reply(result)
+		})
 	}
 }
 
@@ -153,34 +152,9 @@ func (r *room) stageRemoval(request *wire.AdminRequest) {
 	r.writer.StageLeave(request.MemberID, protocol.LeaveRemoved)
 }
 
-// runAfterRemoval confirms once the staged leaves and mutes are committed, and every
-// standby that could take over has applied them or has lost its grant. id is that of the only member concerned, or 0.
-func (r *room) runAfterRemoval(id protocol.MemberID, reply func(wire.AdminReply)) {
-	loop := r.node.loop
-	r.proof.removalTime = loop.Now()
-	r.queryRivals(r.proof.rivals.unobserved)
-	r.updateRivalRecord()
-	waitForExpiry := func(isAcknowledged bool) {
-		delay := max(0, r.grantExpiryTime.Sub(loop.Now()))
-		if !isAcknowledged || slices.ContainsFunc(r.listAffectedIDs(id), r.proof.rivals.unobserved.mayServeMember) {
-			delay = grantLifetime
-		}
-		loop.RunAfter(delay, func() {
-			// A room that has been released meanwhile gets no maintenance.
-			r.updateRivalRecord()
-			switch {
-			// A new owner gets the request again from the gateway.
-			case r.isClosed && !r.isEmpty():
-			case r.mayHaveRival(r.listAffectedIDs(id)...):
-				reply(wire.AdminReply{Error: protocol.NewUnavailableError("the change is stored, but a node beyond a partition may still serve the room without it")})
-			default:
-				reply(wire.AdminReply{})
-			}
-		})
-	}
-	// The write also proves that no later owner has the member.
-	r.writer.StageHeader()
-	r.runAfterReplicatedCommit(waitForExpiry)
+// newRestriction returns the restriction at version of the identity of request, whose present members have memberIDs.
+func newRestriction(request *wire.AdminRequest, version uint64, memberIDs ...protocol.MemberID) enforcement.Restriction {
+	return enforcement.Restriction{Version: version, MemberIDs: memberIDs, Identities: []string{request.Identity}}
 }
 
 func (m *member) queryStats(done func(wire.MemberStats)) {

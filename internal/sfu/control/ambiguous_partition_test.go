@@ -71,11 +71,11 @@ func TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval(t *testing.T) {
 				c.Loop.RunFor(delay)
 				removed := clients[0]
 				c.Gateways[1].Run(func() {
-					c.Gateways[1].Gateway.RemoveMember(room, removed.Claims.Identity, func(err *protocol.Error) {
-						if err == nil && standby.Workers.HasSession(removed) {
-							t.Error("the removal is confirmed while the standby has the member's session")
+					c.Gateways[1].Gateway.RemoveMember(room, removed.Claims.Identity, controltest.MapPending(func(err *protocol.Error) {
+						if err == nil && standby.Workers.HasSession(removed) && !removed.HasLeft {
+							t.Error("the removal is confirmed while the standby has the session of a client that has not closed it")
 						}
-					})
+					}))
 				})
 				c.Loop.RunFor(2 * time.Second)
 				newcomer := c.NewClient(room).Start()

@@ -7,4 +7,5 @@ import "github.com/curvato/steadycall/internal/cluster/wire"
 func (r *room) handleApplied(applied *wire.Applied) {
 	r.logger.Debug("client applied the roster",
 		"member", applied.MemberID, "rosterVersion", applied.RosterVersion, "left", applied.HasLeft)
+	r.runAfterLoad(func() { r.recordMemberAck(applied) })
 }

@@ -25,27 +25,29 @@ func (r *room) getLiveStandby() *standbyLink {
 }
 
 // checkStandbys appoints standbys for the vacant ranks, and in place of dispensable
-// ones. A silent standby is kept while no other peer could replace it.
+// ones.
 func (r *room) checkStandbys() {
 	r.cancelFailedReplacement()
 	var kept []*standbyLink
 	for index, link := range r.standbys {
 		if link.hasFailed() {
-			r.recordStandbyLoss(link)
+			if !r.node.hasHolderExited(link.Grant) {
+				r.proof.standbyLossTime = max(r.proof.standbyLossTime, link.peer.AnsweredTime)
+			}
 			link.releaseWaiters()
 			continue
 		}
 		if link.peer.Load.IsDraining {
 			link.retire()
 		}
-		if link.retirementTime == 0 || !link.isCoveredBy(slices.Concat(kept, r.standbys[index+1:])) {
+		if link.retirementTime == 0 || r.move != nil && r.move.target == link || !link.isCoveredBy(slices.Concat(kept, r.standbys[index+1:])) {
 			kept = append(kept, link)
 		}
 	}
 	r.sendCopiesToAppointed()
 	// A node that hears nobody must not revoke the grant that is about to replace it.
 	hasNoClusterInput := len(r.standbys) > 0 && r.node.hasNoClusterInput()
-	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil || !r.needsStandbys() {
+	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil {
 		return
 	}
 	var taken []wire.Standby
@@ -53,19 +55,28 @@ func (r *room) checkStandbys() {
 		taken = append(taken, link.Standby)
 	}
 	var chosen []*registry.Node
-	for len(taken) < wire.MaxStandbys {
+	for len(taken) < wire.MaxStandbys && r.needsStandbys() {
 		node := r.node.peers.chooseStandby(r.node.peers.candidates, taken)
 		if node == nil {
 			break
 		}
 		chosen, taken = append(chosen, node), append(taken, wire.Standby{Grant: roster.Grant{Address: node.Address}, Zone: node.Zone})
 	}
-	hasReleasable := len(kept) > 0 && slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
+	hasReleasable := len(kept) > 0 && r.needsStandbys() && slices.ContainsFunc(r.standbys, func(link *standbyLink) bool {
 		return link.peer.Load.IsDraining && !slices.Contains(kept, link)
 	})
-	if len(chosen) > 0 || hasReleasable {
+	if len(chosen) > 0 || hasReleasable || r.mustDropStandby() {
 		r.appointStandbys(kept, chosen...)
 	}
+}
+
+// mustDropStandby reports whether the header names a failed standby that is to be dropped even without a replacement.
+// One that is only silent may return until its grant expires, unless a restriction waits for it.
+func (r *room) mustDropStandby() bool {
+	return !r.node.store.hasRecentlyFailed() && slices.ContainsFunc(r.writer.GetHeader().ListStandbys(), func(grant roster.Grant) bool {
+		link := r.node.getStandbyLink(r.key.Name, grant.Epoch)
+		return (link == nil || link.hasFailed()) && len(r.enforcement.requests) > 0
+	})
 }
 
 // needsStandbys reports whether the room has or awaits members, or has state that must outlast this node and the store.
@@ -124,7 +135,7 @@ func (l *standbyLink) isCoveredBy(others []*standbyLink) bool {
 // appointStandbys commits grants for nodes, which rank after kept. The other standbys
 // are released only after that commit, so that they can still take over during a store outage.
 func (r *room) appointStandbys(kept []*standbyLink, nodes ...*registry.Node) {
-	r.appointed = slices.Clone(kept)
+	r.appointed = append([]*standbyLink{}, kept...)
 	for _, node := range nodes {
 		grant := r.writer.IssueGrant(node.Address, node.Incarnation)
 		r.appointed = append(r.appointed, r.newStandbyLink(wire.Standby{Grant: grant, Zone: node.Zone, Candidates: node.Candidates}))
@@ -133,7 +144,6 @@ func (r *room) appointStandbys(kept []*standbyLink, nodes ...*registry.Node) {
 	for index, link := range r.appointed {
 		grants[index] = link.Grant
 	}
-	r.recordFailedStandbys()
 	r.writer.StageStandbys(grants[0], grants[1])
 	r.updateStandbyLoads()
 	r.writer.RunAfterCommit(func() {
@@ -153,8 +163,7 @@ func (r *room) installStandbys() {
 		if slices.Contains(r.standbys, link) {
 			continue
 		}
-		r.logger.Info("standby replaced", "previous", link.Address, "last", r.standbys[len(r.standbys)-1].Address)
-		r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
+		r.logger.Info("standby dropped", "address", link.Address, "remaining", len(r.standbys))
 		r.broadcast(r.members.ListValues(), protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}}, wire.Cursor{})
 		// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
 		r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))

@@ -44,7 +44,7 @@ func TestRemovalInReleasedRoomReachesBothStandbysBeforeItsConfirmation(t *testin
 				socket.Send(protocol.ClientMessage{Leave: &protocol.Leave{Token: c.SignToken(departed.Claims), RequestID: "cancelled"}})
 			} else {
 				c.Gateways[0].Run(func() {
-					c.Gateways[0].Gateway.RemoveMember(room, departed.Claims.Identity, func(*protocol.Error) { hasReply = true })
+					c.Gateways[0].Gateway.RemoveMember(room, departed.Claims.Identity, controltest.MapPending(func(*protocol.Error) { hasReply = true }))
 				})
 			}
 			c.WaitUntil(time.Second, "the request is answered", isAnswered)

@@ -64,7 +64,7 @@ func getBucket(position uint64) int { return int(position / (1 << 64 / schema.Bu
 
 // cleanRooms claims no room if mayBeStale.
 func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]int64, releases *releaseTracker, mayBeStale bool) {
-	var expired, unarchived []roster.Header
+	var expired, unarchived, exposed []roster.Header
 	// unrecorded keeps the rooms whose header does not account for their Removals.
 	unrecorded := maps.Clone(removalExpiries)
 	expiryClock := n.getExpiryClock().ToStandard()
@@ -81,6 +81,8 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]in
 			if !mayBeStale && n.loop.Now().Sub(header.WriteTime).Abs() > orphanAge {
 				n.adoptIfOrphaned(header)
 			}
+		case !header.Exposure.IsEmpty():
+			exposed = append(exposed, header)
 		case !isRecorded, header.HasActiveRemovals(expiryClock):
 		case releases.observeHeader(header) >= roster.Retention:
 			expired = append(expired, header)
@@ -91,6 +93,7 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]in
 	if mayBeStale {
 		return
 	}
+	n.adoptExposedRooms(exposed)
 	// An owner rewrites the header, and deletes the expired Removals.
 	for _, name := range slices.Sorted(maps.Keys(unrecorded))[:min(len(unrecorded), maxRepairCount)] {
 		n.handleLocate("", &wire.Locate{Room: name, IsAdmitted: true})
@@ -122,11 +125,8 @@ func (n *Node) adoptIfOrphaned(header roster.Header) {
 	}
 }
 
-// handleOwnerHolding takes the answer to a Query of the scan, or of the room's owner. An owner's silence proves nothing.
+// handleOwnerHolding takes the answer to a Query of the scan. An owner's silence proves nothing.
 func (n *Node) handleOwnerHolding(address string, holding *wire.Holding) {
-	if r := n.rooms.Get(holding.Room); r != nil {
-		r.handleRivalHolding(address, holding.Owner)
-	}
 	if owner := n.queriedOwners[holding.Room]; owner.Address == address && holding.Owner.Address == "" {
 		delete(n.queriedOwners, holding.Room)
 		n.adoptRoom(holding.Room, owner.Epoch)

@@ -79,7 +79,11 @@ func TestRequestsAreConfirmedAfterTheCrashOfOneHost(t *testing.T) {
 				}
 			}
 			c.Loop.RunFor(test.requestDelay)
-			checkOperationCode(t, c, test.operation, clients[0], "")
+			if test.operation == "end" && test.affectedCount > 1 {
+				checkEndIsPendingUntilRetirement(t, c, clients[0])
+			} else {
+				checkOperationCode(t, c, test.operation, clients[0], "")
+			}
 		})
 	}
 }
@@ -108,7 +112,7 @@ func TestNoRequestIsConfirmedWhileALostHolderServesTheMember(t *testing.T) {
 			for _, interval := range []time.Duration{5 * time.Second, 40 * time.Second, time.Second} {
 				code := runOperation(c, test.operation, hidden[0])
 				c.Loop.RunFor(interval)
-				if node := hidden[0].GetMediaNode(); code != protocol.ErrorUnavailable && slices.Contains(lost, node) && hidden[1].GetMediaNode() == node {
+				if node := hidden[0].GetMediaNode(); (code == "" || code == protocol.ErrorNotFound) && slices.Contains(lost, node) && hidden[1].GetMediaNode() == node {
 					t.Fatalf("the code is %q, although %s serves the member", code, node.Address)
 				}
 			}

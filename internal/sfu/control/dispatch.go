@@ -102,6 +102,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		if standby := n.getStandbyLink(envelope.StandbyPath.Key.Room.Name, envelope.StandbyPath.Key.Room.Epoch); standby != nil {
 			standby.handlePath(envelope.StandbyPath)
 		}
+	case envelope.Dismissal != nil:
+		n.handleDismissal(envelope.Dismissal)
+	case envelope.DismissalAck != nil:
+		n.handleDismissalAck(envelope.DismissalAck)
 	case envelope.PathRequest != nil:
 		n.handlePathRequest(*envelope.PathRequest)
 	case envelope.PathReport != nil:
@@ -116,8 +120,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 }
 
 // HandleDisconnect implements wire.Handler.
-func (n *Node) HandleDisconnect(address string, isOrderly bool) {
-	n.monitor.HandleDisconnect(address, isOrderly)
+func (n *Node) HandleDisconnect(address string) {
+	n.monitor.HandleDisconnect(address)
 	n.data.handleDisconnect(address)
 	if link := n.gateways.Get(address); link != nil {
 		link.breakLink()

@@ -93,9 +93,6 @@ func (r *room) advanceMove() {
 	if link != r.move.target && !link.hasHistory() && r.canAwaitHistory() {
 		return
 	}
-	if link != r.move.target && age < protectionTimeout && r.hasUnstoredRivals() {
-		return
-	}
 	for _, m := range r.members.ListValues() {
 		if link != r.move.target && age < protectionTimeout && m.session != nil && (!link.hasChecked(m) || len(m.state.Session.PreviousICE) > 0) {
 			return
@@ -171,10 +168,7 @@ func (d *drain) moveRooms() {
 		r.outbox.writeProgress()
 		hasUndeliveredEvents = hasUndeliveredEvents || !r.outbox.isEmpty()
 		if r.isEmpty() && r.outbox.isEmpty() {
-			// The owner must first notice a standby that was lost just before the removal.
-			if !r.hasRemovalWithin(grantLifetime) {
-				r.release()
-			}
+			r.releaseIfSettled()
 		} else if target := r.getMoveTarget(); d.plan.isComplete && r.move == nil && target != nil && !r.isMovePostponed(target) && (!isFlushing || !r.outbox.isAdvancing()) {
 			r.move = &move{startTime: now}
 			r.advanceMove()

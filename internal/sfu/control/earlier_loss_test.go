@@ -6,9 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
-	"github.com/curvato/steadycall/protocol"
 )
 
 func TestEndIsConfirmedIfTheOnlyLostGatewayExitedLongBeforeTheStandbys(t *testing.T) {
@@ -35,7 +33,7 @@ func TestRemovalOfALaterMemberIsConfirmedDespiteALostMajority(t *testing.T) {
 	}
 	c.Loop.RunFor(10 * time.Second)
 	checkOperationCode(t, c, "remove", startDataClient(c, c.Gateways[1]), "")
-	checkOperationCode(t, c, "remove", earlier, protocol.ErrorUnavailable)
+	checkPendingUntilAcknowledged(t, c, "remove", earlier)
 }
 
 func TestNodeThatWasLostEarlierDoesNotCauseASuspension(t *testing.T) {
@@ -86,8 +84,9 @@ func TestEndIsUnavailableBesideARivalWhoseGatewayWasResetEarlier(t *testing.T) {
 	_, standby := c.GetRoles(room)
 	c.Gateways[0].RefusedPeers = slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == standby })
 	c.Loop.RunFor(10 * time.Second)
+	omitAcknowledgements(clients)
 	cutOffStandby(c, true)
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 	checkIsForwarded(t, standby, clients[0])
 }
 
@@ -102,6 +101,7 @@ func TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitLongAgo(t *testing.
 func TestRemovalIsUnavailableBesideAMajorityWhoseGatewaySeemedToExitEarlier(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	member := startDataClient(c, c.Gateways[1])
+	startDataClient(c, c.Gateways[1])
 	c.Loop.RunFor(3 * time.Second)
 	resetAndRefusePeers(c.Gateways[0], c.ListOwners(room))
 	c.Loop.RunFor(6 * time.Second)
@@ -110,7 +110,7 @@ func TestRemovalIsUnavailableBesideAMajorityWhoseGatewaySeemedToExitEarlier(t *t
 		p.IsStoreBlocked = true
 	}
 	cutOff(c, side, true)
-	checkOperationCode(t, c, "remove", member, protocol.ErrorUnavailable)
+	checkPendingUntilAcknowledged(t, c, "remove", member)
 }
 
 // resetAndRefusePeers makes each of nodes take gateway for exited.
@@ -135,7 +135,7 @@ func checkEndAfterGatewayReset(t *testing.T, delay time.Duration) {
 	defer func() {
 	}()
 	cutOffStandby(c, true)
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 	checkIsForwarded(t, standby, clients[0])
 }
 
@@ -229,7 +229,7 @@ func checkRemovalBesideRival(t *testing.T, c *cluster, first *process, member *c
 	if owners := c.ListOwners(room); len(owners) != 2 || !slices.Contains(owners, first) {
 		t.Fatalf("the room has %d owners, expected %s and one other", len(owners), first.Address)
 	}
-	checkOperationCode(t, c, "remove", member, protocol.ErrorUnavailable)
+	checkPendingUntilAcknowledged(t, c, "remove", member)
 }
 
 func TestRemovalIsUnavailableWhileAnEarlierLostStandbyStaysCutOff(t *testing.T) {
@@ -265,14 +265,12 @@ func TestSuccessorWithAnEarlierWallClockAwaitsTheReplacedStandby(t *testing.T) {
 }
 
 func TestRivalWhoseMajorityHasReturnedOutlastsAPromptRestartOfTheOwner(t *testing.T) {
-	expectedfailure.Mark(t, "a record in the header before the first request would fail TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned")
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	restartNodeAfter(c, owner, 0)
 	checkRemovalBesideRival(t, c, first, member)
 }
 
 func TestUnregisteredRivalWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
-	expectedfailure.Mark(t, "the rival's registration ends after a minute of silence, so the successor does not watch it and sees no lost majority")
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	c.Loop.RunFor(85 * time.Second)
 	restartNodeAfter(c, owner, 6*time.Second)
@@ -300,7 +298,6 @@ func TestRivalWhoseMajorityHasReturnedConfirmsNoResume(t *testing.T) {
 }
 
 func TestRemovalIsUnavailableAtASuccessorThatSeesNoLostMajority(t *testing.T) {
-	expectedfailure.Mark(t, "the successor does not watch every node of the rival's majority, so it sees the loss of one host")
 	c := controltest.New(t, controltest.Options{NodeCount: 24, ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -308,7 +305,7 @@ func TestRemovalIsUnavailableAtASuccessorThatSeesNoLostMajority(t *testing.T) {
 	owner, _, _ := cutOffStandbyWithMajority(c)
 	restartNodeAfter(c, owner, 0)
 	checkAllAttached(t, c, time.Second, clients[:1])
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 
 func TestUnclaimedOwnerServesARoomWithoutMediaWithAMajorityOrTheStore(t *testing.T) {
@@ -356,7 +353,6 @@ func TestEndIsConfirmedBesideANodeThatWasLostDuringTheMeetingWithoutAReplica(t *
 }
 
 func TestEndIsConfirmedAfterOneOfTwoCrashedHostsHasReturned(t *testing.T) {
-	expectedfailure.Mark(t, "the other standby may have taken over beyond a partition, as in TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierRival")
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 	member := startDataClient(c, c.Gateways[1])
 	c.Loop.RunFor(3 * time.Second)
@@ -384,10 +380,10 @@ func TestRemovalIsUnavailableBesideAMajorityThatAnEarlierOwnerHasLost(t *testing
 	c.Loop.RunFor(6 * time.Second)
 	owner.Restart()
 	c.Loop.RunFor(5 * time.Second)
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkPendingUntilAcknowledged(t, c, "remove", clients[0])
 }
 
-func TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned(t *testing.T) {
+func TestEndOfALaterMeetingIsPendingUntilTheStandbyOfVanishedMembersIsRetired(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -403,5 +399,5 @@ func TestLaterMeetingIsEndedAfterOneOfTwoCrashedStandbysHasReturned(t *testing.T
 		member.Disconnect()
 	}
 	c.Loop.RunFor(time.Minute)
-	checkOperationCode(t, c, "end", startDataClient(c, c.Gateways[1]), "")
+	checkEndIsPendingUntilRetirement(t, c, startDataClient(c, c.Gateways[1]))
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
-// A node that has announced its exit is no rival: the next process at its address has no replica, and gets a room only through the store.
-// That process can still be a witness or claim a room, and a restarted gateway serves at once. So both remain signs of a partition.
-
 // exitPollInterval spaces the checks for the peers' replies to the announcement.
 const exitPollInterval = 5 * time.Millisecond
 
@@ -37,23 +34,6 @@ func (n *Node) runAfterPeerReplies(sendTime eventloop.Time, callback func()) {
 func (n *Node) handleAnnouncedExit(address string, incarnation uint64) {
 	n.monitor.RecordExit(address, incarnation)
 	n.retirements.RecordExit(registry.Process{Address: address, Incarnation: incarnation})
-	for _, r := range n.rooms.ListValues() {
-		r.handleRivalHolding(address, roster.Grant{})
-		r.proof.lostStandbys = slices.DeleteFunc(r.proof.lostStandbys, func(lost *lostStandby) bool { return lost.link.Address == address })
-		r.proof.lostAddresses = slices.DeleteFunc(slices.Clone(r.proof.lostAddresses), n.hasAnnouncedExit)
-	}
-}
-
-// recordHolderIncarnations discards the announced exits that may precede a process which header names.
-func (n *Node) recordHolderIncarnations(header roster.Header) {
-	for _, holder := range header.ListHolders() {
-		n.monitor.RecordIncarnation(holder.Address, holder.Incarnation)
-	}
-	if header.FailedStandbys != nil {
-		for _, address := range header.FailedStandbys.Addresses {
-			n.monitor.RecordIncarnation(address, 0)
-		}
-	}
 }
 
 // hasAnnouncedExit reports whether the latest known process at address has done so. The registry may know of one that this node cannot reach.

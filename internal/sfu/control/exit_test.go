@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
-	"github.com/curvato/steadycall/protocol"
 )
 
 // stopNodes does what SIGTERM does to each of nodes, and waits for their exits.
@@ -83,5 +82,5 @@ func TestAnnouncedExitDoesNotApplyToTheNextProcessAtItsAddress(t *testing.T) {
 	}
 	moveToGateway(c, clients, c.Gateways[0])
 	cutOffStandby(c, true)
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 }

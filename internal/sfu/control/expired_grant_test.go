@@ -38,16 +38,16 @@ func TestExpiredGrantTakesNoRoomFromALiveOwnerWhenAPartitionHeals(t *testing.T) 
 	}
 }
 
-func TestOwnerFromAnExpiredGrantConfirmsNoResumeBeforeItsClaim(t *testing.T) {
+func TestExpiredGrantThatLacksARemovalTakesNoRoomAndConfirmsNoResume(t *testing.T) {
 	c, clients, owner, standby := startRoomWithCutOffStandby(t)
 	c.Loop.RunFor(5 * time.Second)
 	removeMember(t, c, c.Gateways[1], clients[0].Claims.Identity)
 	standby.IsStoreBlocked = false
 	c.StoreReplyJitter = 100 * time.Millisecond
-	c.WaitUntil(10*time.Second, "the standby has taken over", func() bool { return c.CountTakeovers() == 1 })
-	standby.IsStoreBlocked = true
+	c.Loop.RunFor(10 * time.Second)
+	checkTakeoverCount(t, c, 0)
 	owner.Kill()
-	c.Loop.RunAfter(time.Second, func() { standby.IsStoreBlocked = false })
+	c.Gateways[0].IsStoreBlocked = false
 	checkResumeIsRefused(t, c, c.Gateways[0], clients[0])
 }
 

@@ -1,8 +1,6 @@
 package control
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -39,8 +37,6 @@ type gatewayLink struct {
 	address  string
 	id       uint64
 	isBroken bool
-	// addressHash is the link's term in the digest of the node's wire.GatewayList.
-	addressHash uint64
 	// hasExited means that the connection closed sooner than a silence would have closed it.
 	hasExited bool
 	// isSaturated is from the latest heartbeat.
@@ -83,8 +79,7 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 		if link != nil {
 			link.breakLink()
 		}
-		hash := sha256.Sum256([]byte(address))
-		link = &gatewayLink{node: n, address: address, id: linkID, addressHash: binary.BigEndian.Uint64(hash[:])}
+		link = &gatewayLink{node: n, address: address, id: linkID}
 		n.gateways.Put(address, link)
 	}
 	link.receiveTime = n.monitor.GetRunningTime()
@@ -93,8 +88,6 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 
 func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation}
-	n.handleKnownGateways(heartbeat.KnownGateways)
-	n.handleLostNodes(heartbeat.LostNodes)
 	if heartbeat.ExitIncarnation != 0 {
 		n.handleAnnouncedExit(address, heartbeat.ExitIncarnation)
 	}
@@ -114,7 +107,6 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		} else {
 			reply.Load.OtherDrainCount = n.countOtherDrains(address)
 		}
-		reply.Gateways = n.getChangedGatewayList(heartbeat.GatewayDigest)
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})
 	})
 }
@@ -256,9 +248,6 @@ func (a *attachment) sendFinal(message protocol.ServerMessage) {
 }
 
 func (a *attachment) refuse(err *protocol.Error) {
-	if isResume := a.member == nil && a.request.Member.ID != 0; isResume && !a.isClosed && err.Code == protocol.ErrorLeft && err.LeaveReason != protocol.LeaveRosterLost {
-		a.room.removeExposedMember(a.request.Member.ID)
-	}
 	err.IsFatal = true
 	a.sendFinal(protocol.ServerMessage{Error: err})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -199,7 +200,7 @@ func (l *lookup) claimRoom() {
 		case err != nil:
 			n.logger.Debug("room claim failed", "room", l.request.Room, "error", err)
 			l.finish(wire.Location{})
-		case grant.Incarnation != n.self.Incarnation:
+		case grant.Incarnation != n.self.Incarnation, n.dismissals.isDismissed(mediaplane.RoomKey{Name: l.request.Room, Epoch: grant.Epoch}):
 			writer.Close()
 			l.finish(wire.Location{})
 		default:

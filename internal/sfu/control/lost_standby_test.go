@@ -14,12 +14,14 @@ import (
 type adminOperation func(g *gateway.Gateway, identity string, done func(*protocol.Error))
 
 var adminOperations = map[string]adminOperation{
-	"end": func(g *gateway.Gateway, _ string, done func(*protocol.Error)) { g.EndRoom(room, done) },
+	"end": func(g *gateway.Gateway, _ string, done func(*protocol.Error)) {
+		g.EndRoom(room, controltest.MapPending(done))
+	},
 	"remove": func(g *gateway.Gateway, identity string, done func(*protocol.Error)) {
-		g.RemoveMember(room, identity, done)
+		g.RemoveMember(room, identity, controltest.MapPending(done))
 	},
 	"mute": func(g *gateway.Gateway, identity string, done func(*protocol.Error)) {
-		g.MuteMember(room, identity, protocol.Publishing{Microphone: true}, done)
+		g.MuteMember(room, identity, protocol.Publishing{Microphone: true}, controltest.MapPending(done))
 	},
 }
 
@@ -44,6 +46,39 @@ func checkOperationCode(t *testing.T, c *cluster, name string, member *client, e
 	}
 }
 
+// checkPendingUntilAcknowledged runs the named operation on a member that reaches the room's owner, and that a dropped holder may serve.
+// It must be pending while the client acknowledges nothing, and enforced once it does.
+func checkPendingUntilAcknowledged(t *testing.T, c *cluster, name string, member *client) {
+	t.Helper()
+	member.OmitsApplied = true
+	checkOperationCode(t, c, name, member, controltest.CodePending)
+	member.OmitsApplied = false
+	if name == "mute" {
+		checkOperationCode(t, c, name, member, "")
+		return
+	}
+	socket := c.Dial(c.Gateways[1])
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000}})
+	c.Loop.RunFor(time.Second)
+	socket.Send(protocol.ClientMessage{Applied: &protocol.Applied{HasLeft: true}})
+	checkOperationCode(t, c, name, member, protocol.ErrorNotFound)
+}
+
+// checkEndIsPendingUntilRetirement ends a room whose stopped holders may, for all that the others know, serve several members.
+func checkEndIsPendingUntilRetirement(t *testing.T, c *cluster, member *client) {
+	t.Helper()
+	checkOperationCode(t, c, "end", member, controltest.CodePending)
+	checkMemberCount(t, c, 0)
+	c.RetireNodes(c.ListStoppedNodes()...)
+	checkOperationCode(t, c, "end", member, protocol.ErrorNotFound)
+}
+
+func omitAcknowledgements(clients []*client) {
+	for _, member := range clients {
+		member.OmitsApplied = true
+	}
+}
+
 func TestEndAndItsRepetitionsAreUnavailableWhileALostStandbyMayServeTheRoom(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount int
@@ -57,7 +92,7 @@ func TestEndAndItsRepetitionsAreUnavailableWhileALostStandbyMayServeTheRoom(t *t
 			_, standby := cutOffStandby(c, test.isReset)
 			c.Loop.RunFor(test.delay)
 			for _, name := range []string{"end", "end", "remove", "mute"} {
-				checkOperationCode(t, c, name, clients[0], protocol.ErrorUnavailable)
+				checkOperationCode(t, c, name, clients[0], controltest.CodePending)
 				c.Loop.RunFor(10 * time.Second)
 			}
 			healPartition(c)
@@ -76,7 +111,7 @@ func TestRepeatedRemovalIsUnavailableWhileARivalServesTheMember(t *testing.T) {
 	moveToGateway(c, clients, c.Gateways[0])
 	cutOffStandby(c, true)
 	for range 2 {
-		checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+		checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 		checkMemberCount(t, c, 2)
 	}
 	healPartition(c)
@@ -109,7 +144,8 @@ func checkRemovalAfterLostNodesReturn(t *testing.T, nodeCount int) {
 		p.SetPaused(true)
 	}
 	c.Loop.RunFor(6 * time.Second)
-	checkOperationCode(t, c, "mute", clients[0], protocol.ErrorUnavailable)
+	omitAcknowledgements(clients)
+	checkOperationCode(t, c, "mute", clients[0], controltest.CodePending)
 	for _, p := range lostNodes {
 		p.SetPaused(false)
 	}
@@ -122,10 +158,10 @@ func TestRepeatedEndIsUnavailableAfterTheOwnerHasDrained(t *testing.T) {
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])
 	owner, _ := cutOffStandby(c, true)
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 	owner.Run(func() { owner.Node.Drain(func() {}) })
 	c.Loop.RunFor(5 * time.Second)
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 }
 
 // killStandbyAndGateway is the crash of a host. It leaves Gateways[1] running.
@@ -153,8 +189,10 @@ func TestLostStandbyDoesNotPreventTheRemovalOfLaterMembers(t *testing.T) {
 			case "leave after the crash":
 				clients[0].Leave()
 			case "removal after the crash":
-				expectedEndCode = protocol.ErrorUnavailable
-				checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+				expectedEndCode = controltest.CodePending
+				// A second silent member keeps the record, which ends when only one remains.
+				clients[1].OmitsApplied = true
+				checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 			}
 			newcomer := c.NewClient(room).Start()
 			c.Loop.RunFor(10 * time.Second)

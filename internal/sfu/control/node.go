@@ -86,10 +86,7 @@ type Node struct {
 	lookups      map[string]*lookup
 	archive      *restoration.Archive
 	copies       copyHandover
-	// earlierGateways are the addresses of those that some node had at this one's start.
-	earlierGateways []string
-	// earlierLostNodes are the addresses of the nodes that a gateway had lost without an orderly close at that time.
-	earlierLostNodes []string
+	dismissals   dismissals
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
 	// roomsAwaitingReply have attachments that wait for a standby's heartbeat reply.
@@ -174,6 +171,7 @@ func (n *Node) runMaintenance() {
 	n.peers.updateCutOffPeers()
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
+		room.advanceEnforcement()
 		room.updateStandbyExpiries()
 		room.advanceMove()
 		room.redirectIfSuperseded()

@@ -63,23 +63,6 @@ type ownershipProof struct {
 	recoveryTime eventloop.Time
 	// isReclaimed means that this process then replaced itself, beside a rival.
 	isReclaimed bool
-	// mayHaveRivalMajority means that a lost holder may serve the room with a majority of the nodes, which no media would reveal.
-	mayHaveRivalMajority bool
-	// majorityLossTime, on the loop's clock, is that of the loss which has set it.
-	majorityLossTime eventloop.Time
-	// lostAddresses are those of that majority that may have a replica, and lossVersion bounds the IDs of the members that it has.
-	lostAddresses []string
-	lossVersion   uint64
-	// lostHolderAddresses are those of the standbys and earlier owners that may have been lost with a replica.
-	lostHolderAddresses []string
-	// lostGatewayAddresses are those of the gateways that may be on its side.
-	lostGatewayAddresses []string
-	lostStandbys         []*lostStandby
-	// previousOwner is the node from which the room was taken, or nil if this one has not watched it.
-	previousOwner *liveness.Peer
-	// removalTime, on the loop's clock, is that of the latest request to remove or mute a member or to end the room, or 0.
-	removalTime eventloop.Time
-	rivals      rivalRecord
 }
 
 // isReplyAwaited reports whether the standby has yet to answer a heartbeat from after requestTime.
@@ -241,8 +224,6 @@ func (r *room) updateDoubt() {
 		proof.doubtTime = now
 	}
 	proof.hasLostClients = r.checkDepartures()
-	r.updateRivalMajority()
-	r.updateRivalRecord()
 	proof.isOverdue = proof.hasLostClients || proof.doubtTime != 0 && now.Sub(proof.doubtTime) >= proofTimeout && !r.hasRecentProof()
 }
 

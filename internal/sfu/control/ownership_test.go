@@ -37,11 +37,11 @@ func removeMember(t *testing.T, c *cluster, gateway *process, identity string) {
 	t.Helper()
 	isDone := false
 	gateway.Run(func() {
-		gateway.Gateway.RemoveMember(room, identity, func(err *protocol.Error) {
+		gateway.Gateway.RemoveMember(room, identity, controltest.MapPending(func(err *protocol.Error) {
 			if isDone = true; err != nil {
 				t.Errorf("RemoveMember failed: %v", err)
 			}
-		})
+		}))
 	})
 	c.WaitUntil(10*time.Second, "the removal is confirmed", func() bool { return isDone })
 }
@@ -152,7 +152,9 @@ func TestNewOwnerConfirmsNoResumeOfMemberThatItsReplicaStillLists(t *testing.T) 
 		standbys := c.ListStandbys(room)
 		owner.SetBlockedPeers(standbys...)
 		// Unlike a requested leave, a removal commits before the standbys know of it.
-		c.Gateways[0].Run(func() { c.Gateways[0].Gateway.RemoveMember(room, leaving.Claims.Identity, func(*protocol.Error) {}) })
+		c.Gateways[0].Run(func() {
+			c.Gateways[0].Gateway.RemoveMember(room, leaving.Claims.Identity, controltest.MapPending(func(*protocol.Error) {}))
+		})
 		c.WaitUntil(time.Second, "the client is told of its leave", func() bool { return leaving.HasLeft })
 		c.StoreReplyJitter = 70 * time.Millisecond
 		killWithUnsentReplication(owner, standbys)

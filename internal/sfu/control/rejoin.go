@@ -25,7 +25,6 @@ const (
 // handleRejoin answers a client's request with an offer: of an ICE restart if possible, and otherwise of a new session.
 func (m *member) handleRejoin(request *protocol.Rejoin) {
 	r, s, now := m.room, m.session, m.room.node.loop.Now()
-	m.rejoinRequestTime = now
 	if s == nil || request.SessionID < s.state.ID {
 		return
 	}

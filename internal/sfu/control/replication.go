@@ -1,7 +1,6 @@
 package control
 
 import (
-	"maps"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -34,13 +33,9 @@ type standbyLink struct {
 	inputTerm beacon.Term
 	// paths holds the standby's latest report on each client.
 	paths map[protocol.MemberID]*wire.StandbyPath
-	// hasReportedPath stays set after the members of paths have left.
-	hasReportedPath bool
-	// recordedLossTime is the lossTime of the standby's latest failure, or 0.
-	recordedLossTime eventloop.Time
-	// unackedLeaves holds the sequence that replicates each removal or replacement of a member with media, until its acknowledgement.
-	unackedLeaves map[protocol.MemberID]uint64
 
+	// ackedVersion is the roster version of the standby's latest acknowledgement.
+	ackedVersion                              uint64
 	sequence, ackedSequence, snapshotSequence uint64
 	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
@@ -64,7 +59,7 @@ type ackWaiter struct {
 
 func (r *room) newStandbyLink(standby wire.Standby) *standbyLink {
 	link := &standbyLink{Standby: standby, room: r, creationTime: r.node.loop.Now(), needsSnapshot: true, paths: map[protocol.MemberID]*wire.StandbyPath{}}
-	link.timer, link.unackedLeaves = r.node.loop.NewTimer(link.sendChanges), map[protocol.MemberID]uint64{}
+	link.timer = r.node.loop.NewTimer(link.sendChanges)
 	return link
 }
 
@@ -73,6 +68,11 @@ func (l *standbyLink) isLive() bool { return l.ackedSequence > 0 && !l.hasFailed
 
 func (l *standbyLink) hasFailed() bool {
 	return l.isDeclined || l.peer.IsDown(standbyTimeout) || l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation
+}
+
+// isDropped reports whether the committed header lacks the grant. Its exposure record covers no later roster version.
+func (l *standbyLink) isDropped() bool {
+	return l.room.writer != nil && !l.room.writer.GetHeader().HasHolder(l.Grant)
 }
 
 // canReach reports whether the standby has a checked path to the member's session, under any ICE generation.
@@ -88,7 +88,7 @@ func (l *standbyLink) hasChecked(m *member) bool {
 
 func (l *standbyLink) handlePath(path *wire.StandbyPath) {
 	if s := l.room.getSession(path.Key); s != nil {
-		l.paths[path.Key.MemberID], l.hasReportedPath = path, true
+		l.paths[path.Key.MemberID] = path
 		s.releaseNominationIfChecked()
 	}
 }
@@ -170,7 +170,7 @@ func (r *room) sendReplication() {
 func (l *standbyLink) sendChanges() {
 	r := l.room
 	l.timer.Stop()
-	if l.isDeclined || l.sequence > 0 && l.peer.IsClosed {
+	if l.isDeclined || l.isDropped() || l.sequence > 0 && l.peer.IsClosed {
 		return
 	}
 	l.sequence++
@@ -183,7 +183,7 @@ func (l *standbyLink) sendChanges() {
 	message.IsFirstRetiring = len(r.standbys) > 1 && r.standbys[0].retirementTime != 0
 	message.IsHandoverOptional = message.IsHandover && r.move.isOptional
 	for _, other := range r.standbys {
-		if other != l && !other.hasFailed() {
+		if other != l && !other.hasFailed() && !other.isDropped() {
 			message.OtherStandby = new(other.Standby)
 		}
 	}
@@ -197,7 +197,7 @@ func (l *standbyLink) sendChanges() {
 		l.takeChanges(message)
 	}
 	l.takeRosterDelta(message)
-	message.IsAckOptional = l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 && len(l.unackedLeaves) == 0 && l.ackedSequence >= l.endSequence
+	message.IsAckOptional = l.ackedSequence >= max(l.snapshotSequence, l.endSequence) && len(l.waiters) == 0 && l.ackedVersion >= r.rosterVersion
 	r.node.send(l.Address, &wire.Envelope{Replication: message})
 }
 
@@ -227,7 +227,7 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 	default:
 		isFirst := l.ackedSequence == 0
 		l.ackedSequence = ack.Sequence
-		maps.DeleteFunc(l.unackedLeaves, func(_ protocol.MemberID, sequence uint64) bool { return sequence <= ack.Sequence })
+		l.handleVersionAck(ack.RosterVersion)
 		l.scheduleCopy()
 		for len(l.waiters) > 0 && l.waiters[0].sequence <= ack.Sequence {
 			callback := l.waiters[0].callback

@@ -44,11 +44,7 @@ func (r *room) admitFirstJoin(a *attachment) bool {
 		r.reserveGrowth(expectedCount, a.request.SizeHint > 0)
 		return true
 	}
-	delay := minReleaseDelay
-	if r.hasRemovalWithin(grantLifetime) {
-		delay = max(delay, r.proof.removalTime.Add(grantLifetime).Sub(r.node.loop.Now()))
-	}
-	r.node.loop.RunAfter(delay, func() {
+	r.node.loop.RunAfter(minReleaseDelay, func() {
 		if !r.isClosed && r.reservation.needsAdmission && r.isEmpty() {
 			r.releaseIfSettled()
 		}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -23,6 +22,7 @@ func TestJoinAfterAnUnconfirmedEndDoesNotConfirmItsRepetition(t *testing.T) {
 		"lost majority": func(t *testing.T) (*cluster, []*client) {
 			c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 			clients := startMixedRoom(c, 0)
+			omitAcknowledgements(clients)
 			for _, p := range append(c.ListStandbys(room), c.Gateways[0]) {
 				p.Kill()
 			}
@@ -33,7 +33,7 @@ func TestJoinAfterAnUnconfirmedEndDoesNotConfirmItsRepetition(t *testing.T) {
 		for _, restartsOwner := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, restartsOwner %t", name, restartsOwner), func(t *testing.T) {
 				c, clients := startMeeting(t)
-				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+				checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 				c.Loop.RunFor(time.Second)
 				if restartsOwner {
 					owners := c.ListOwners(room)
@@ -45,7 +45,7 @@ func TestJoinAfterAnUnconfirmedEndDoesNotConfirmItsRepetition(t *testing.T) {
 				c.Loop.RunFor(7 * time.Second)
 				checkOperationCode(t, c, "mute", newcomer, "")
 				for _, operation := range []string{"mute", "remove", "end", "end"} {
-					checkOperationCode(t, c, operation, clients[0], protocol.ErrorUnavailable)
+					checkOperationCode(t, c, operation, clients[0], controltest.CodePending)
 				}
 			})
 		}
@@ -58,8 +58,8 @@ func TestJoinAfterTheTimeoutOfHiddenMembersDoesNotConfirmAnEnd(t *testing.T) {
 	owner := cutOffOwner(c, clients, true, time.Minute)
 	checkMemberCount(t, c, 0)
 	joinAgain(t, c, clients[0])
-	checkOperationCode(t, c, "mute", clients[0], protocol.ErrorUnavailable)
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "mute", clients[0], controltest.CodePending)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 	checkHasSession(t, owner, clients[0], true)
 }
 
@@ -103,7 +103,7 @@ func TestEndIsUnavailableBesideAnOwnerWhoseGatewaySeemedToExitEarlier(t *testing
 	resetAndRefusePeers(c.Gateways[0], c.ListStandbys(room))
 	c.Loop.RunFor(10 * time.Second)
 	cutOffOwner(c, clients[:2], true, 2*time.Second)
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 	checkIsForwarded(t, owner, clients[0])
 }
 
@@ -121,15 +121,15 @@ func cutOffOwnerWithoutGateway(t *testing.T, isReset bool) (c *cluster, hidden [
 
 func TestRecordOfARivalWithoutAGatewayLastsUntilItAnswers(t *testing.T) {
 	c, hidden, owner := cutOffOwnerWithoutGateway(t, false)
-	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", hidden[0], controltest.CodePending)
 	for _, p := range slices.Concat(c.Nodes, c.Gateways) {
 		if p != owner {
 			p.Restart()
 		}
 	}
 	c.Loop.RunFor(time.Minute)
-	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorUnavailable)
-	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", hidden[0], controltest.CodePending)
+	checkOperationCode(t, c, "end", hidden[0], controltest.CodePending)
 	healPartition(c)
 	c.Loop.RunFor(10 * time.Second)
 	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorNotFound)
@@ -138,11 +138,10 @@ func TestRecordOfARivalWithoutAGatewayLastsUntilItAnswers(t *testing.T) {
 
 func TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember(t *testing.T) {
 	c, hidden, _ := cutOffOwnerWithoutGateway(t, true)
-	checkOperationCode(t, c, "remove", hidden[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", hidden[0], controltest.CodePending)
 }
 
 func TestRemovalIsUnavailableIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway(t *testing.T) {
-	expectedfailure.Mark(t, "the new owner has the same inputs as in TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit")
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients[0].IsSignallingBlocked, clients[1].IsSignallingBlocked = true, true
 	cutOffWithoutGateway(c, []*process{owner}, clients[:2], true)
@@ -151,7 +150,7 @@ func TestRemovalIsUnavailableIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGatewa
 	}
 	c.Loop.RunFor(6 * time.Second)
 	checkIsForwarded(t, owner, clients[0])
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 
 func TestRemovalIsUnavailableIfTheOwnerRestartsAtTheStartOfAPartition(t *testing.T) {
@@ -163,7 +162,7 @@ func TestRemovalIsUnavailableIfTheOwnerRestartsAtTheStartOfAPartition(t *testing
 	owner.Restart()
 	c.Loop.RunFor(10 * time.Second)
 	checkIsForwarded(t, side[0], clients[0])
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 
 // checkEndAfterOwnerRestart cuts off both standbys with two members, and restarts the owner after delay.
@@ -185,7 +184,7 @@ func checkEndAfterOwnerRestart(t *testing.T, test holderLossCase, delay time.Dur
 	owner.Restart()
 	c.Loop.RunFor(10 * time.Second)
 	checkIsForwarded(t, lost[0], hidden[0])
-	checkOperationCode(t, c, "end", hidden[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", hidden[0], controltest.CodePending)
 }
 
 func TestEndIsUnavailableIfTheOwnerRestartsInTheFirstSecondOfAPartition(t *testing.T) {
@@ -204,7 +203,7 @@ func TestEndIsUnavailableIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway(t *t
 }
 
 // checkEndAfterAllHoldersAreLost applies fault to both standbys as two members lose their signalling, and restarts the owner after downtime.
-func checkEndAfterAllHoldersAreLost(t *testing.T, nodeCount int, downtime time.Duration, fault func(*cluster, []*process, []*client), expected protocol.ErrorCode) {
+func checkEndAfterAllHoldersAreLost(t *testing.T, nodeCount int, downtime time.Duration, fault func(*cluster, []*process, []*client)) {
 	t.Helper()
 	c, clients, standbys := holderLossCase{nodeCount: nodeCount, lostRanks: []int{1, 2}}.startCall(t)
 	c.Loop.RunFor(6 * time.Second)
@@ -218,10 +217,12 @@ func checkEndAfterAllHoldersAreLost(t *testing.T, nodeCount int, downtime time.D
 	c.Loop.RunFor(downtime)
 	owner.Restart()
 	c.Loop.RunFor(10 * time.Second)
-	if expected == protocol.ErrorUnavailable {
-		checkIsForwarded(t, standbys[0], clients[0])
+	if len(c.ListStoppedNodes()) > 0 {
+		checkEndIsPendingUntilRetirement(t, c, clients[0])
+		return
 	}
-	checkOperationCode(t, c, "end", clients[0], expected)
+	checkIsForwarded(t, standbys[0], clients[0])
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 }
 
 func resetStandbys(c *cluster, standbys []*process, hidden []*client) {
@@ -237,35 +238,32 @@ func killStandbysAndClients(_ *cluster, standbys []*process, clients []*client) 
 	}
 }
 
-func TestNewNodeDistinguishesExitedHoldersFromCutOffOnes(t *testing.T) {
+func TestEndIsPendingAtANewNodeWhetherTheHoldersHaveExitedOrAreCutOff(t *testing.T) {
 	for _, downtime := range []time.Duration{0, 300 * time.Millisecond} {
-		checkEndAfterAllHoldersAreLost(t, 3, downtime, resetStandbys, protocol.ErrorUnavailable)
-		checkEndAfterAllHoldersAreLost(t, 3, downtime, killStandbysAndClients, "")
+		checkEndAfterAllHoldersAreLost(t, 3, downtime, resetStandbys)
+		checkEndAfterAllHoldersAreLost(t, 3, downtime, killStandbysAndClients)
 	}
 }
 
-func TestEndIsConfirmedAtANewNodeAfterTheHoldersHaveCrashedWithResets(t *testing.T) {
-	expectedfailure.Mark(t, "a killed process with unread data resets its connections, as the partition in TestNewNodeDistinguishesExitedHoldersFromCutOffOnes does")
+func TestEndAwaitsRetirementAtANewNodeAfterTheHoldersHaveCrashedWithResets(t *testing.T) {
 	checkEndAfterAllHoldersAreLost(t, 3, 0, func(c *cluster, standbys []*process, clients []*client) {
 		for _, standby := range standbys {
 			standby.RefusedPeers = c.Gateways
 		}
 		c.Loop.RunFor(300 * time.Millisecond)
 		killStandbysAndClients(c, standbys, clients)
-	}, "")
+	})
 }
 
 func TestEndIsUnavailableAfterAPartitionHasLeftTheGatewaysWithoutANode(t *testing.T) {
-	expectedfailure.Mark(t, "the gateways close the members' connections after 1 s without a node, so hidden members look like those who have quit")
-	checkEndAfterAllHoldersAreLost(t, 3, 1500*time.Millisecond, resetStandbys, protocol.ErrorUnavailable)
+	checkEndAfterAllHoldersAreLost(t, 3, 1500*time.Millisecond, resetStandbys)
 }
 
-func TestEndIsConfirmedAtANodeThatDidNotWatchTheExitedHolders(t *testing.T) {
-	expectedfailure.Mark(t, "the claiming node has no connection to the holders, whose close would show that they have exited")
-	checkEndAfterAllHoldersAreLost(t, 24, 0, killStandbysAndClients, "")
+func TestEndAwaitsRetirementAtANodeThatDidNotWatchTheExitedHolders(t *testing.T) {
+	checkEndAfterAllHoldersAreLost(t, 24, 0, killStandbysAndClients)
 }
 
-func TestEndIsConfirmedAfterMembersHaveQuitBeforeTheirNodesFailedSilently(t *testing.T) {
+func TestEndIsPendingAfterMembersHaveQuitBeforeTheirNodesFailedSilently(t *testing.T) {
 	for _, lostCount := range []int{1, 3} {
 		c, clients, owner := startAudioCall(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 		holders := append([]*process{owner}, c.ListStandbys(room)...)
@@ -277,13 +275,11 @@ func TestEndIsConfirmedAfterMembersHaveQuitBeforeTheirNodesFailedSilently(t *tes
 			holder.SetPaused(true)
 		}
 		c.Loop.RunFor(16 * time.Second)
-		if code := runOperation(c, "end", clients[0]); code != "" {
-			t.Errorf("lostCount %d: the code of end is %q, expected none", lostCount, code)
-		}
+		checkEndIsPendingUntilRetirement(t, c, clients[0])
 	}
 }
 
-func TestEndIsConfirmedAfterEveryNodeHasCrashedAndOneHasReturned(t *testing.T) {
+func TestEndAfterEveryNodeHasCrashedIsConfirmedByTheClientsOrARetirement(t *testing.T) {
 	for _, losesGateway := range []bool{false, true} {
 		c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 		for _, node := range c.Nodes {
@@ -296,7 +292,11 @@ func TestEndIsConfirmedAfterEveryNodeHasCrashedAndOneHasReturned(t *testing.T) {
 		}
 		owner.Restart()
 		c.Loop.RunFor(10 * time.Second)
-		checkOperationCode(t, c, "end", clients[0], "")
+		if losesGateway {
+			checkOperationCode(t, c, "end", clients[0], "")
+		} else {
+			checkEndIsPendingUntilRetirement(t, c, clients[0])
+		}
 	}
 }
 
@@ -306,20 +306,18 @@ func checkEndAfterMembersVanish(t *testing.T, fault func(*process)) {
 	clients[0].IsOffline, clients[1].IsOffline = true, true
 	fault(owner)
 	c.Loop.RunFor(time.Minute)
-	checkOperationCode(t, c, "end", clients[0], "")
+	checkEndIsPendingUntilRetirement(t, c, clients[0])
 }
 
-func TestEndIsConfirmedAfterSeveralMembersHaveVanishedAtTheOwnersExit(t *testing.T) {
+func TestEndAwaitsRetirementAfterSeveralMembersHaveVanishedAtTheOwnersExit(t *testing.T) {
 	checkEndAfterMembersVanish(t, (*process).Kill)
 }
 
-func TestEndIsConfirmedAfterSeveralMembersHaveVanishedWithASilentOwner(t *testing.T) {
-	expectedfailure.Mark(t, "nothing distinguishes that from a call which continues beyond a partition")
+func TestEndAwaitsRetirementAfterSeveralMembersHaveVanishedWithASilentOwner(t *testing.T) {
 	checkEndAfterMembersVanish(t, func(owner *process) { owner.SetPaused(true) })
 }
 
 func TestRemovalIsUnavailableAfterAPartitionHasLeftTheRoomWithoutAnOwner(t *testing.T) {
-	expectedfailure.Mark(t, "the gateways close the members' connections after 4 s without an owner, so hidden members look like those who have quit")
 	checkRemovalAfterLateClaim(t, 6*time.Second)
 }
 
@@ -341,11 +339,11 @@ func checkRemovalAfterLateClaim(t *testing.T, claimDelay time.Duration) {
 	c.IsStoreDown = false
 	c.Loop.RunFor(10 * time.Second)
 	checkIsForwarded(t, owner, clients[0])
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 
 // checkEndAtReplacementNodes applies fault to every node and to Gateways[0], starts new nodes, and ends the room. Two members reach no other process.
-func checkEndAtReplacementNodes(t *testing.T, fault func(*cluster), expected protocol.ErrorCode) (owner *process, hidden []*client) {
+func checkEndAtReplacementNodes(t *testing.T, fault func(*cluster)) (owner *process, hidden []*client) {
 	c, clients, owner := startAudioCall(t, controltest.Options{})
 	moveToGateway(c, clients, c.Gateways[1])
 	hidden = clients[:2]
@@ -360,7 +358,11 @@ func checkEndAtReplacementNodes(t *testing.T, fault func(*cluster), expected pro
 		node.BlockedClients, node.RefusedPeers = hidden, side
 	}
 	c.Loop.RunFor(10 * time.Second)
-	checkOperationCode(t, c, "end", clients[0], expected)
+	if len(c.ListStoppedNodes()) > 0 {
+		checkEndIsPendingUntilRetirement(t, c, clients[0])
+	} else {
+		checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
+	}
 	return owner, hidden
 }
 
@@ -372,16 +374,15 @@ func TestEndIsUnavailableAtNewNodesIfAProxyHasCutOffTheOldOnesWithAGateway(t *te
 			p.IsStoreBlocked = true
 			p.CloseConnection(c.Gateways[1])
 		}
-	}, protocol.ErrorUnavailable)
+	})
 	checkIsForwarded(t, owner, hidden[0])
 }
 
-func TestEndIsConfirmedAtNewNodesAfterTheOldOnesAndAGatewayHaveExited(t *testing.T) {
-	expectedfailure.Mark(t, "the new nodes have the same inputs as in TestEndIsUnavailableAtNewNodesIfAProxyHasCutOffTheOldOnesWithAGateway")
+func TestEndAwaitsRetirementAtNewNodesAfterTheOldOnesAndAGatewayHaveExited(t *testing.T) {
 	checkEndAtReplacementNodes(t, func(c *cluster) {
 		for _, node := range c.Nodes {
 			node.Kill()
 		}
 		c.Loop.RunAfter(10*time.Second, c.Gateways[0].Kill)
-	}, "")
+	})
 }

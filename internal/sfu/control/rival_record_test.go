@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -60,7 +59,7 @@ func TestRemovalIsUnavailableAtTheNextOwnerWhileARivalServesTheMember(t *testing
 					}
 				})
 				for range 2 {
-					checkOperationCode(t, c, test.operation, clients[0], protocol.ErrorUnavailable)
+					checkOperationCode(t, c, test.operation, clients[0], controltest.CodePending)
 					c.Loop.RunFor(20 * time.Second)
 					checkHasSession(t, rival, clients[0], true)
 				}
@@ -82,7 +81,7 @@ func TestDrainingOwnerConfirmsNoEndBeforeItNoticesALostStandby(t *testing.T) {
 	moveToGateway(c, clients, c.Gateways[0])
 	owner, _ := cutOffStandby(c, false)
 	c.Loop.RunAfter(100*time.Millisecond, func() { owner.Run(func() { owner.Node.Drain(owner.Kill) }) })
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 }
 
 func TestRepeatedEndIsUnavailableThroughALongPartition(t *testing.T) {
@@ -90,11 +89,11 @@ func TestRepeatedEndIsUnavailableThroughALongPartition(t *testing.T) {
 		t.Run(interval.String(), func(t *testing.T) {
 			c, clients, _, rival := startCallWithRival(t, 6)
 			for elapsed := time.Duration(0); elapsed < 24*time.Minute; elapsed += interval {
-				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+				checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 				c.Loop.RunFor(interval)
 			}
 			checkHasSession(t, rival, clients[0], true)
-			checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+			checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 		})
 	}
 }
@@ -102,7 +101,7 @@ func TestRepeatedEndIsUnavailableThroughALongPartition(t *testing.T) {
 // endCallAndRestartOwner leaves a record of rival in the store, and none in any node's memory.
 func endCallAndRestartOwner(t *testing.T) (c *cluster, member *client, rival *process) {
 	c, clients, owner, rival := startCallWithRival(t, 3)
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 	owner.Restart()
 	c.Loop.RunFor(20 * time.Second)
 	return c, clients[0], rival
@@ -121,7 +120,7 @@ func TestRepeatedEndIsNotFoundOnceTheRivalOrItsGatewayHasRestarted(t *testing.T)
 			rival.Kill()
 			c.Gateways[0].Kill()
 			healPartition(c)
-			checkOperationCode(t, c, "end", member, protocol.ErrorUnavailable)
+			checkOperationCode(t, c, "end", member, controltest.CodePending)
 			if isGateway {
 				c.Gateways[0].Restart()
 			} else {
@@ -153,19 +152,18 @@ func skipDay(c *cluster, rival *process) {
 	c.Loop.RunFor(10 * time.Second)
 }
 
-func TestRecordOfARivalThatHasExitedExpires(t *testing.T) {
+func TestRecordOfAStandbyThatHasCrashedLastsUntilItsRetirement(t *testing.T) {
 	c, member, rival := endCallAndRestartOwner(t)
 	rival.Kill()
 	c.Gateways[0].Kill()
 	skipDay(c, rival)
-	checkOperationCode(t, c, "end", member, protocol.ErrorNotFound)
+	checkEndIsPendingUntilRetirement(t, c, member)
 }
 
 func TestRepeatedEndIsUnavailableAfterADayOfPartition(t *testing.T) {
-	expectedfailure.Mark(t, "nothing distinguishes a rival from a node that has exited, so its record expires after 24 hours")
 	c, member, rival := endCallAndRestartOwner(t)
 	skipDay(c, rival)
-	checkOperationCode(t, c, "end", member, protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", member, controltest.CodePending)
 }
 
 // cutOffOwner separates the owner, Gateways[0] and hiddenClients from the rest, and runs the cluster for delay.
@@ -196,11 +194,11 @@ func TestRemovalIsUnavailableWhileThePreviousOwnerServesTheMember(t *testing.T) 
 				moveToGateway(c, clients[2:], c.Gateways[1])
 				owner := cutOffOwner(c, clients[:2], isReset, 2*time.Second+delay)
 				for _, name := range []string{"mute", "remove", "remove"} {
-					checkOperationCode(t, c, name, clients[0], protocol.ErrorUnavailable)
+					checkOperationCode(t, c, name, clients[0], controltest.CodePending)
 				}
 				checkOperationCode(t, c, "remove", clients[2], "")
 				checkOperationCode(t, c, "remove", clients[2], protocol.ErrorNotFound)
-				checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+				checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 				checkHasSession(t, owner, clients[0], true)
 				healPartition(c)
 				c.Loop.RunFor(10 * time.Second)
@@ -230,9 +228,9 @@ func TestRepeatedRemovalIsUnavailableAfterTheOwnerHasTakenTheOthersBack(t *testi
 	moveToGateway(c, clients[1:], c.Gateways[1])
 	clients[0].OnlyGateway = c.Gateways[0]
 	_, rival := cutOffStandby(c, true)
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 	waitForMedia(t, c, 12*time.Second, clients[1:], rival)
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 	checkHasSession(t, rival, clients[0], true)
 	checkOperationCode(t, c, "remove", clients[1], "")
 }
@@ -244,7 +242,7 @@ func TestEndIsUnavailableWhileAClientCanReturnToARival(t *testing.T) {
 	moveToGateway(c, clients, c.Gateways[0])
 	owner, _ := cutOffStandby(c, false)
 	c.Loop.RunAfter(100*time.Millisecond, func() { owner.Run(func() { owner.Node.Drain(owner.Kill) }) })
-	checkOperationCode(t, c, "end", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 }
 
 // crashHostBesideOfflineMembers kills the owner and Gateways[0] while the first offlineCount of four members are offline.
@@ -257,6 +255,9 @@ func crashHostBesideOfflineMembers(t *testing.T, offlineCount int) (c *cluster, 
 	}
 	killRoomOwner(c)
 	c.Gateways[0].Kill()
+	for _, member := range clients {
+		member.OnlyGateway = nil
+	}
 	c.Loop.RunFor(6 * time.Second)
 	return c, clients
 }
@@ -273,14 +274,13 @@ func TestRecordedRivalConcernsOnlyItsMembersIdentities(t *testing.T) {
 	// This write removes the leaves of the missing members from the log.
 	checkOperationCode(t, c, "mute", clients[2], "")
 	checkOperationCode(t, c, "remove", c.NewClient(room), protocol.ErrorNotFound)
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 
-func TestEndIsConfirmedAfterSeveralMembersHaveVanishedWithAHost(t *testing.T) {
-	expectedfailure.Mark(t, "nothing distinguishes that from a call which continues beyond a partition")
+func TestEndAwaitsRetirementAfterSeveralMembersHaveVanishedWithAHost(t *testing.T) {
 	c, clients := crashHostBesideOfflineMembers(t, 2)
 	c.Loop.RunFor(time.Minute)
-	checkOperationCode(t, c, "end", clients[0], "")
+	checkEndIsPendingUntilRetirement(t, c, clients[0])
 }
 
 func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
@@ -291,7 +291,7 @@ func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
 	owner := cutOffOwner(c, clients[:2], false, time.Second)
 	next.Run(func() { next.Node.Drain(next.Kill) })
 	c.Loop.RunFor(10 * time.Second)
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 	checkHasSession(t, owner, clients[0], true)
 }
 
@@ -308,7 +308,7 @@ func TestRemovalIsUnavailableWhileAnOwnerWithoutAGatewayServesTheMember(t *testi
 	owner.SetIsolation(true, true)
 	c.Loop.RunFor(5 * time.Second)
 	checkHasSession(t, owner, clients[0], true)
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkPendingUntilAcknowledged(t, c, "remove", clients[0])
 }
 
 // joinAgain replaces member by a new client at Gateways[1].
@@ -337,23 +337,22 @@ func TestRemovalIsUnavailableWhileThePreviousOwnerServesAReplacedMember(t *testi
 				joinAgain(t, c, member)
 			}
 			for _, name := range []string{"mute", "remove", "remove"} {
-				checkOperationCode(t, c, name, clients[0], protocol.ErrorUnavailable)
+				checkOperationCode(t, c, name, clients[0], controltest.CodePending)
 			}
 			c.Loop.RunFor(time.Minute)
-			checkOperationCode(t, c, "remove", clients[1], protocol.ErrorUnavailable)
-			checkOperationCode(t, c, "end", clients[1], protocol.ErrorUnavailable)
+			checkOperationCode(t, c, "remove", clients[1], controltest.CodePending)
+			checkOperationCode(t, c, "end", clients[1], controltest.CodePending)
 			checkHasSession(t, owner, clients[0], true)
 		})
 	}
 }
 
-func TestEndIsConfirmedAfterSeveralMissingMembersHaveJoinedAgain(t *testing.T) {
-	expectedfailure.Mark(t, "nothing distinguishes a reload from a second device, whose first device continues beyond a partition")
+func TestEndAwaitsRetirementAfterSeveralMissingMembersHaveJoinedAgain(t *testing.T) {
 	c, clients := crashHostBesideOfflineMembers(t, 2)
 	for _, member := range clients[:2] {
 		joinAgain(t, c, member)
 	}
-	checkOperationCode(t, c, "end", clients[0], "")
+	checkEndIsPendingUntilRetirement(t, c, clients[0])
 }
 
 func TestMembersThatWereReplacedBeforeACrashAreNotRecorded(t *testing.T) {
@@ -398,7 +397,7 @@ func checkRemovalOfReplacedMember(t *testing.T, nodeCount int, ownerDelay time.D
 	owner.Kill()
 	c.Loop.RunFor(40 * time.Second)
 	checkHasSession(t, rival, clients[0], true)
-	checkOperationCode(t, c, "remove", clients[0], protocol.ErrorUnavailable)
+	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 
 func TestRemovalIsUnavailableAtTheNextOwnerWhileAStandbyServesAReplacedMember(t *testing.T) {

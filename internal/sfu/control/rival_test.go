@@ -16,7 +16,7 @@ func checkRemovalIsTrue(t *testing.T, c *cluster, gateway *process, member *clie
 	t.Helper()
 	isDone, isConfirmed := false, false
 	gateway.Run(func() {
-		gateway.Gateway.RemoveMember(room, member.Claims.Identity, func(err *protocol.Error) { isDone, isConfirmed = true, err == nil })
+		gateway.Gateway.RemoveMember(room, member.Claims.Identity, controltest.MapPending(func(err *protocol.Error) { isDone, isConfirmed = true, err == nil }))
 	})
 	c.WaitUntil(20*time.Second, "the removal is answered", func() bool { return isDone })
 	if !isConfirmed {

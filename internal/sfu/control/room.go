@@ -51,6 +51,9 @@ type room struct {
 	data          roomData
 	lastSerial    uint64
 	outbox        outbox
+	enforcement   roomEnforcement
+	// endVersion is that of the last leave of the latest end of a room above maxAnnouncedEndSize, or 0.
+	endVersion uint64
 
 	proof       ownershipProof
 	beaconProof beaconProof
@@ -68,9 +71,7 @@ type room struct {
 	standbys, appointed []*standbyLink
 	// replacedStandbys had failed, and may still take the room over.
 	replacedStandbys []*standbyLink
-	// grantExpiryTime is when the last replaced standby can no longer take over.
-	grantExpiryTime eventloop.Time
-	move            *move
+	move             *move
 	// relocation is nil unless this node lacks the capacity for the room.
 	relocation *relocation
 	// previousOwner is the address from which the room was taken at takeoverTime.
@@ -115,8 +116,8 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
 		// The term must not start after the offers of the new sessions, as it would at the next tick.
 		r.beaconProof.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
-		r.proof.recoveryTime, r.grantExpiryTime = n.loop.Now(), n.loop.Now().Add(grantLifetime)
-		r.proof.isReclaimed = previous.Owner == n.newGrant(previous.Owner.Epoch) && previous.Rivals != nil
+		r.proof.recoveryTime = n.loop.Now()
+		r.proof.isReclaimed = previous.Owner == n.newGrant(previous.Owner.Epoch)
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
@@ -210,9 +211,9 @@ func (r *room) runTick() {
 	}
 }
 
-// releaseIfSettled gives up an empty room, unless its webhook events or a removal still need this owner.
+// releaseIfSettled gives up an empty room, unless its webhook events or a request of the server API still need this owner.
 func (r *room) releaseIfSettled() {
-	if r.outbox.isEmpty() && !r.hasUnconfirmedRemoval() {
+	if r.outbox.isEmpty() && len(r.enforcement.requests) == 0 {
 		r.release()
 	}
 }
@@ -272,7 +273,7 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 		r.sendCommand(mediaplane.CloseRoom{Room: r.key})
 	} else {
 		r.sendCommand(mediaplane.StopVideo{Room: r.key})
-		n.loop.RunAfter(closeDelay, func() { r.sendCommand(mediaplane.CloseRoom{Room: r.key}) })
+		n.closeRoomAfter(closeDelay, r.key)
 	}
 }
 

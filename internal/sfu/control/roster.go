@@ -13,16 +13,13 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
 	r.openOutbox(replicatedVersion)
-	r.loadRivalRecord(previous)
+	r.loadEnforcement()
 	for _, superseded := range previous.ListHolders() {
 		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
 			continue
 		}
 		if superseded.Address != r.node.self.Address {
 			r.sendLocation(superseded.Address)
-		}
-		if superseded != previous.Owner {
-			r.grantExpiryTime = r.node.loop.Now().Add(grantLifetime)
 		}
 	}
 	r.announceClaim(previous.Owner)
@@ -65,12 +62,20 @@ func (r *room) handleCommit(changes []roster.Change) {
 	r.rosterVersion = changes[len(changes)-1].Version
 	r.outbox.addChanges(changes)
 	members := r.members.ListValues()
+	if changes[0].Version <= r.endVersion {
+		// Telling each ended member of the others' leaves would take quadratic time. Each is told of its own.
+		members = members[r.members.CountKeysUpTo(protocol.MemberID(r.endVersion)):]
+	}
 	message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(changes)}}
 	r.broadcast(members, message, wire.Cursor{RosterVersion: r.rosterVersion})
 	for index := range changes {
 		if change := &changes[index]; change.Kind == protocol.ChangeLeave {
-			r.recordLeave(change)
-			r.members.Get(change.Record.ID).remove()
+			m := r.members.Get(change.Record.ID)
+			if m.state.IsLeaving {
+				// Its client has requested a leave, which another one has overtaken.
+				r.enforcement.ledger.HandleLeaveAck(change.Record.ID)
+			}
+			m.remove()
 		} else {
 			r.putMember(&change.Record)
 		}

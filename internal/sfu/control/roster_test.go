@@ -222,9 +222,11 @@ func TestStoreReturnsToItsInitialSize(t *testing.T) {
 	c.Nodes[0].Kill()
 	c.Nodes[1].Restart()
 	c.Nodes[2].Restart()
+	c.Loop.RunFor(4 * time.Minute)
+	c.RetireNodes(c.Nodes[0])
 	c.Loop.RunFor(roster.Retention + 5*time.Minute)
 	if count := c.Database.GetKeyCount(); count != 6+5 {
-		t.Fatalf("store has %d keys, expected only the node key and the ring key of 3 unretired nodes, and the floors of 5 buckets", count)
+		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes and a retired one, and the floors of 5 buckets", count)
 	}
 }
 

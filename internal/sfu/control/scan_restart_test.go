@@ -29,11 +29,11 @@ func newClusterAfterRemovals(t *testing.T, delay time.Duration) *cluster {
 		name, gateway := fmt.Sprint("ended-", index), c.Gateways[0]
 		identity := c.StartRoom(name, 1)[0].Claims.Identity
 		gateway.Run(func() {
-			gateway.Gateway.RemoveMember(name, identity, func(err *protocol.Error) {
+			gateway.Gateway.RemoveMember(name, identity, controltest.MapPending(func(err *protocol.Error) {
 				if err != nil {
 					t.Errorf("the removal in room %q failed: %+v", name, err)
 				}
-			})
+			}))
 		})
 	}
 	c.Loop.RunFor(delay)

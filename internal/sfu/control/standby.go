@@ -78,7 +78,8 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		return
 	}
 	// Only a grant's first message opens it, so a grant that has been closed is never used again.
-	if message.Sequence == 1 && message.Standby == n.newGrant(key.Epoch) && key.Epoch > n.archive.GetRetiredEpoch(roster.Header{Room: key.Name}) {
+	if message.Sequence == 1 && message.Standby == n.newGrant(key.Epoch) && key.Epoch > n.archive.GetRetiredEpoch(roster.Header{Room: key.Name}) &&
+		!n.dismissals.isDismissed(key) {
 		n.openStandbyRoom(key, message.Owner)
 	}
 	s := n.getStandbyRoom(key)
@@ -93,6 +94,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		ack.NeedsSnapshot = true
 	default:
 		s.applyReplication(message)
+		ack.RosterVersion = s.rosterVersion
 		// The owner decided on a reported load, which lacks the rooms that other owners have handed over since.
 		if message.IsHandoverOptional && getUsedShare(n.getLoad(), s.reservedCount) > 1 {
 			ack.IsHandoverRefused = true
@@ -136,6 +138,10 @@ func (s *standbyRoom) setInheritedCount(count int) {
 
 func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	now := s.node.loop.Now()
+	ownerVersion := message.RosterVersion
+	if ownerVersion < s.rosterVersion {
+		message = s.keepOwnRoster(message)
+	}
 	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
 	s.isOwnerDraining, s.hintLifetime = message.IsDraining, message.HintLifetime
 	s.isFirstRetiring = message.IsFirstRetiring
@@ -147,7 +153,7 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	}
 	s.node.workers.setExpectedCount(s.key, s.reservedCount)
 	if message.IsSnapshot {
-		s.resetToSnapshot(message)
+		s.resetToSnapshot(message, ownerVersion)
 	}
 	for _, id := range message.RemovedIDs {
 		s.removeMember(id)
@@ -158,13 +164,28 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	s.applyDataStatus(message.Data)
 }
 
-func (s *standbyRoom) resetToSnapshot(message *wire.Replication) {
+// keepOwnRoster returns message with this replica's members and records in place of its older ones. They come from a
+// standby that has taken over and not claimed, and would undo the restrictions that this replica has acknowledged.
+func (s *standbyRoom) keepOwnRoster(message *wire.Replication) *wire.Replication {
+	merged := *message
+	merged.RosterVersion, merged.Members = s.rosterVersion, nil
+	for _, state := range message.Members {
+		if own := s.members.Get(state.Record.ID); own != nil {
+			state.Record = own.Record
+			merged.Members = append(merged.Members, state)
+		}
+	}
+	return &merged
+}
+
+// resetToSnapshot removes the members that the owner, whose roster has ownerVersion, no longer has.
+func (s *standbyRoom) resetToSnapshot(message *wire.Replication, ownerVersion uint64) {
 	isListed := make(map[protocol.MemberID]bool, len(message.Members))
 	for index := range message.Members {
 		isListed[message.Members[index].Record.ID] = true
 	}
 	for _, state := range s.members.ListValues() {
-		if !isListed[state.Record.ID] {
+		if !isListed[state.Record.ID] && uint64(state.Record.ID) <= ownerVersion {
 			s.removeMember(state.Record.ID)
 		}
 	}

@@ -67,7 +67,9 @@ func TestStandbyGetsARevocationWhoseReplicationWasLost(t *testing.T) {
 			owner.SetBlockedPeers(standby)
 		}
 	}
-	gateway.Run(func() { gateway.Gateway.RemoveMember(room, departed.Claims.Identity, func(*protocol.Error) {}) })
+	gateway.Run(func() {
+		gateway.Gateway.RemoveMember(room, departed.Claims.Identity, controltest.MapPending(func(*protocol.Error) {}))
+	})
 	c.WaitUntil(time.Second, "the revocation is sent", func() bool { return isLost })
 	owner.SetBlockedPeers()
 	owner.ResetConnection(standby)

@@ -73,13 +73,11 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.proof.takeoverTime = n.monitor.GetRunningTime()
 	r.proof.isTakenByMajority = (s.isAwaitingProof && !isPlanned || s.isOwnerUnclaimed()) && !s.hasMedia() && !s.watch.isRecent(s.watch.storeTime)
 	if !isPlanned {
-		// The previous owner may be beyond a partition, and needs this long to stop serving.
-		r.grantExpiryTime, r.proof.hasInheritedPath = now.Add(grantLifetime), s.checkedPaths.GetCount() > 0
+		r.proof.hasInheritedPath = s.checkedPaths.GetCount() > 0
 		if !n.hasRecentTakeover() {
 			n.inheritedCount = 0
 		}
 		r.previousOwner, r.failureTime, n.takeoverTime = s.owner.Address, s.watch.peer.AnsweredTime, now
-		r.proof.previousOwner = s.watch.peer
 		n.inheritedCount += s.members.GetCount()
 	}
 	for _, state := range s.members.ListValues() {
@@ -108,9 +106,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.members.GetCount())
 }
 
-// claimHeader commits a takeover, and repeats until the store answers. It yields
-// only to a higher epoch. Even a grant that was revoked meanwhile wins over the
-// old owner, because the clients have moved and never move to a lower epoch.
+// claimHeader commits a takeover, and repeats until the store answers. It yields only to a higher epoch.
 func (r *room) claimHeader() {
 	n, grant := r.node, r.node.newGrant(r.key.Epoch)
 	retry := func(err error) {

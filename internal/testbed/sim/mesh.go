@@ -53,7 +53,7 @@ func (i *instance) dialPeer(address string) {
 	local.remote = &meshConnection{remote: local}
 	connectTimer := i.loop.RunAfter(meshConnectTimeout, func() {
 		if peer := i.peers[address]; peer != nil && peer.connections[0] == local && !local.socket.isEstablished {
-			i.disconnectPeer(address, false)
+			i.disconnectPeer(address)
 		}
 	})
 	r := newServerRoute(i.process, i.sim.processesByName[address])
@@ -63,7 +63,7 @@ func (i *instance) dialPeer(address string) {
 		acceptor := accepted.instance
 		// A peer dials only when it has no connection, so one that it has used is dead.
 		if existing := acceptor.peers[i.process.name]; existing != nil && existing.receiving != nil {
-			acceptor.disconnectPeer(i.process.name, false)
+			acceptor.disconnectPeer(i.process.name)
 		}
 		acceptor.addConnection(i.process.name, local.remote, accepted)
 		acceptor.peers[i.process.name].receiving = local.remote
@@ -73,7 +73,7 @@ func (i *instance) dialPeer(address string) {
 
 func (i *instance) addConnection(address string, connection *meshConnection, socket *socket) {
 	connection.socket = socket
-	socket.handleClose = func() { i.disconnectPeer(address, i.peers[address].receiving != nil) }
+	socket.handleClose = func() { i.disconnectPeer(address) }
 	if i.peers[address] == nil {
 		i.addPeer(address)
 	}
@@ -86,7 +86,7 @@ func (i *instance) addPeer(address string) {
 		if i.loop.Now() < peer.deadline {
 			peer.idleTimer.SetAt(peer.deadline)
 		} else {
-			i.disconnectPeer(address, false)
+			i.disconnectPeer(address)
 		}
 	})
 	i.peers[address] = peer
@@ -95,19 +95,19 @@ func (i *instance) addPeer(address string) {
 func (i *instance) receiveEnvelope(address string, connection *meshConnection, envelope *wire.Envelope) {
 	peer := i.peers[address]
 	if peer.receiving != nil && peer.receiving != connection {
-		i.disconnectPeer(address, false)
+		i.disconnectPeer(address)
 		return
 	}
 	peer.receiving, peer.deadline = connection, i.loop.Now().Add(meshIdleTimeout)
 	i.handler.HandleEnvelope(address, envelope)
 }
 
-func (i *instance) disconnectPeer(address string, isOrderly bool) {
+func (i *instance) disconnectPeer(address string) {
 	for _, connection := range i.peers[address].connections {
 		connection.socket.close()
 	}
 	i.peers[address].idleTimer.Stop()
 	delete(i.peers, address)
 	i.disconnectTimes[address] = i.loop.Now()
-	i.handler.HandleDisconnect(address, isOrderly)
+	i.handler.HandleDisconnect(address)
 }

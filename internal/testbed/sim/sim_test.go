@@ -111,7 +111,7 @@ func (r meshRecorder) recordEvent(address, event string) {
 func (r meshRecorder) HandleEnvelope(address string, _ *wire.Envelope) {
 	r.recordEvent(address, "is heard")
 }
-func (r meshRecorder) HandleDisconnect(address string, _ bool) { r.recordEvent(address, "is lost") }
+func (r meshRecorder) HandleDisconnect(address string) { r.recordEvent(address, "is lost") }
 
 // Retransmissions after a 2 s outage arrive at 3 s.
 func TestMeshBehavesLikeTCP(t *testing.T) {

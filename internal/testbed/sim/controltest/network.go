@@ -50,9 +50,9 @@ func (c *Cluster) enqueue(source, target *Process, deliver func()) {
 	c.Loop.RunAfter(c.GetExtraDelay(source, target), push)
 }
 
-func (c *Cluster) sendDisconnect(source, target *Process, isOrderly bool) {
+func (c *Cluster) sendDisconnect(source, target *Process) {
 	receiver := target.instance
-	c.enqueue(source, target, func() { receiver.post(func() { receiver.handler.HandleDisconnect(source.Address, isOrderly) }) })
+	c.enqueue(source, target, func() { receiver.post(func() { receiver.handler.HandleDisconnect(source.Address) }) })
 }
 
 // Send implements wire.Network.
@@ -73,7 +73,7 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 	i.chargeCPUTime(cost)
 	deliver := func() {
 		if !receiver.isAlive() || slices.Contains(source.RefusedPeers, target) || slices.Contains(target.RefusedPeers, source) {
-			c.sendDisconnect(target, source, false)
+			c.sendDisconnect(target, source)
 			return
 		}
 		if !slices.Contains(receiver.peers, source) {

@@ -108,7 +108,7 @@ func (p *Process) Kill() {
 		i.wake.Stop()
 		p.instance = nil
 		for _, peer := range i.peers {
-			p.cluster.sendDisconnect(p, peer, true)
+			p.cluster.sendDisconnect(p, peer)
 		}
 	}
 }
@@ -140,14 +140,14 @@ func (p *Process) SetBlockedPeers(peers ...*Process) { p.blockedPeers = peers }
 func (p *Process) ResetConnection(peer *Process) {
 	for _, ends := range [][2]*Process{{p, peer}, {peer, p}} {
 		p.cluster.getPath(ends[0], ends[1]).queue = nil
-		p.cluster.sendDisconnect(ends[0], ends[1], false)
+		p.cluster.sendDisconnect(ends[0], ends[1])
 	}
 }
 
 // CloseConnection ends the connection between two processes in an orderly way at both ends, as a proxy can.
 func (p *Process) CloseConnection(peer *Process) {
-	p.cluster.sendDisconnect(p, peer, true)
-	p.cluster.sendDisconnect(peer, p, true)
+	p.cluster.sendDisconnect(p, peer)
+	p.cluster.sendDisconnect(peer, p)
 }
 
 // Run calls callback on the process's loop.

@@ -1,0 +1,102 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
+
+const (
+	// maxDismissedGrants bounds the grants that a node remembers to have been dismissed before it had opened them.
+	maxDismissedGrants = 1 << 14
+)
+
+// dismissals lets a node promise that it will never serve a room under a dropped grant.
+type dismissals struct {
+	// dismissed has the grants that a delayed snapshot, or the delayed reply to a claim, must not open.
+	dismissed map[mediaplane.RoomKey]bool
+	// order has the keys of dismissed, oldest first.
+	order []mediaplane.RoomKey
+	// closing has the rooms that have yielded, and still forward audio.
+	closing []mediaplane.RoomKey
+}
+
+func (d *dismissals) isDismissed(key mediaplane.RoomKey) bool { return d.dismissed[key] }
+
+func (d *dismissals) addDismissed(key mediaplane.RoomKey) {
+	if d.dismissed[key] {
+		return
+	}
+	if d.dismissed == nil {
+		d.dismissed = map[mediaplane.RoomKey]bool{}
+	}
+	if len(d.order) == maxDismissedGrants {
+		delete(d.dismissed, d.order[0])
+		d.order = d.order[1:]
+	}
+	d.dismissed[key], d.order = true, append(d.order, key)
+}
+
+// closeRoomAfter closes a room at its worker after delay. Its dismissal is not acknowledged until then.
+func (n *Node) closeRoomAfter(delay time.Duration, key mediaplane.RoomKey) {
+	state := &n.dismissals
+	state.closing = append(state.closing, key)
+	n.loop.RunAfter(delay, func() {
+		n.workers.sendCommand(mediaplane.CloseRoom{Room: key})
+		state.closing = slices.DeleteFunc(state.closing, func(other mediaplane.RoomKey) bool { return other == key })
+	})
+}
+
+func (n *Node) sendDismissal(dismissal *wire.Dismissal) {
+	if dismissal.Grant.Address == n.self.Address {
+		n.handleDismissal(dismissal)
+	} else {
+		n.send(dismissal.Grant.Address, &wire.Envelope{Dismissal: dismissal})
+	}
+}
+
+// handleDismissal ends a grant of this process. It also answers for an earlier process at its address, which has exited.
+func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
+	ack := &wire.DismissalAck{Room: dismissal.Room, Grant: dismissal.Grant}
+	if key := (mediaplane.RoomKey{Name: dismissal.Room, Epoch: dismissal.Grant.Epoch}); dismissal.Grant == n.newGrant(key.Epoch) {
+		if r := n.getRoom(key.Name, key.Epoch); r != nil {
+			if dismissal.Owner.Epoch < key.Epoch {
+				// Its claim is still to come.
+				return
+			}
+			r.yieldOwnership(dismissal.Owner)
+		} else if s := n.getStandbyRoom(key); s != nil {
+			s.close()
+		} else {
+			n.dismissals.addDismissed(key)
+		}
+		if slices.Contains(n.dismissals.closing, key) {
+			return
+		}
+	}
+	switch dismissal.Owner.Address {
+	case "":
+		// The room has been released.
+	case n.self.Address:
+		n.handleDismissalAck(ack)
+	default:
+		n.send(dismissal.Owner.Address, &wire.Envelope{DismissalAck: ack})
+	}
+}
+
+func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
+	r := n.rooms.Get(ack.Room)
+	if r == nil || r.writer == nil {
+		return
+	}
+	r.enforcement.ledger.HandleGrantEnd(ack.Grant)
+	r.scheduleEnforcement()
+	// A client never returns to a lower epoch within a session.
+	for _, key := range ack.FollowedSessions {
+		if s := r.getSession(key); s != nil {
+			s.member.replaceSession("the client has followed a standby that has lost its grant")
+		}
+	}
+}
