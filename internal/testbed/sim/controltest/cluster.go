@@ -65,6 +65,8 @@ type Cluster struct {
 	GetExtraDelay func(source, target *Process) time.Duration
 	// ObserveEnvelope, if it is set, sees each envelope when it is sent.
 	ObserveEnvelope func(source, target *Process, envelope *wire.Envelope)
+	// ObserveCallback, if it is set, gets the real time that each input of a process, or its due timers, have taken.
+	ObserveCallback func(p *Process, elapsed time.Duration)
 	// ObserveTransaction, if it is set, sees each transaction when the store applies it.
 	ObserveTransaction func(source *Process, transaction store.Transaction)
 

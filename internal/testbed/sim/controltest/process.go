@@ -210,10 +210,10 @@ func (i *instance) runInputs() {
 	}
 	// Each slice also does some ordinary work.
 	for urgentCost := i.sliceCost; len(i.backlog) > 0 && i.getDuration(i.sliceCost-urgentCost) < eventloop.SliceDuration; i.backlog = i.backlog[1:] {
-		i.backlog[0].callback()
+		i.runObserved(i.backlog[0].callback)
 	}
 	if len(i.backlog) == 0 {
-		i.loop.RunDue(i.loop.Now())
+		i.runObserved(func() { i.loop.RunDue(i.loop.Now()) })
 		if deadline := i.loop.GetDeadline(); deadline != eventloop.Never {
 			i.wake.SetNoLaterThan(deadline.Add(-i.startOffset))
 		}
@@ -222,6 +222,13 @@ func (i *instance) runInputs() {
 		i.wake.SetNoLaterThan(now)
 	}
 	i.finishSlice()
+}
+
+func (i *instance) runObserved(callback func()) {
+	if observe := i.process.cluster.ObserveCallback; observe != nil {
+		defer func(startTime time.Time) { observe(i.process, time.Since(startTime)) }(time.Now())
+	}
+	callback()
 }
 
 // runUrgentInputs returns the other inputs.

@@ -80,13 +80,14 @@ type gatewaySocket struct{ client *Socket }
 func (g gatewaySocket) Send(text []byte) {
 	s := g.client
 	s.cluster.Loop.RunAfter(s.queueBytes(len(text))+clientLatency, func() {
+		if s.IsClosed {
+			return
+		}
 		var message protocol.ServerMessage
 		if err := json.Unmarshal(text, &message); err != nil {
 			s.cluster.t.Fatalf("server message %q: %v", text, err)
 		}
-		if !s.IsClosed {
-			s.handle(&message)
-		}
+		s.handle(&message)
 	})
 }
 
