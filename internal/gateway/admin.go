@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,19 +66,9 @@ func (g *Gateway) ListMembers(room string, done func([]protocol.Member, *protoco
 	})
 }
 
-// Precondition runs on the loop after a request's roster read, which fixes what the request applies to. An error
+// Precondition runs on the loop after a request's read of the room's header, which fixes what the request applies to. An error
 // ends the request without an effect. Otherwise it runs to its end, since a new owner may have to complete it.
 type Precondition func() *protocol.Error
-
-// readRosterAndCheck is ReadRoster, which then fails with the first error of preconditions.
-func (g *Gateway) readRosterAndCheck(room string, preconditions []Precondition, done rosterCallback) {
-	g.ReadRoster(room, func(committed roster.Committed, err *protocol.Error) {
-		for _, check := range preconditions {
-			err = cmp.Or(err, check())
-		}
-		done(committed, err)
-	})
-}
 
 // RestrictionCallback takes the outcome of a mute, removal or end. Without an error the request is stored, but it is
 // proven to be in effect only if it IsEnforced. ErrorUnavailable means that its commit is unknown.
@@ -85,92 +76,25 @@ type RestrictionCallback = func(wire.Enforcement, *protocol.Error)
 
 // MuteMember turns off the given sources of a member, who may turn them on again.
 func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing, done RestrictionCallback, preconditions ...Precondition) {
-	g.callForMember(wire.AdminRequest{Action: wire.AdminMute, Room: room, Sources: sources}, identity, keepEnforcement(done), preconditions...)
+	request := wire.AdminRequest{Action: wire.AdminMute, Room: room, Identity: identity, Sources: sources}
+	g.callForRoom(request, keepEnforcement(done), preconditions...)
 }
 
 // RemoveMember commits a member's leave, and revokes the identity's earlier tokens.
 func (g *Gateway) RemoveMember(room, identity string, done RestrictionCallback, preconditions ...Precondition) {
-	g.callForMember(wire.AdminRequest{Action: wire.AdminRemove, Room: room}, identity, keepEnforcement(done), preconditions...)
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminRemove, Room: room, Identity: identity}, keepEnforcement(done), preconditions...)
 }
 
 // GetMemberStats explains the connection and quality of a member.
 func (g *Gateway) GetMemberStats(room, identity string, done func(wire.MemberStats, *protocol.Error)) {
-	g.callForMember(wire.AdminRequest{Action: wire.AdminGetStats, Room: room}, identity, func(reply wire.AdminReply) {
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminGetStats, Room: room, Identity: identity}, func(reply wire.AdminReply) {
 		done(reply.Stats, reply.Error)
 	})
 }
 
 // EndRoom removes every member of room.
 func (g *Gateway) EndRoom(room string, done RestrictionCallback, preconditions ...Precondition) {
-	request := wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}
-	g.readRosterAndCheck(room, preconditions, func(committed roster.Committed, err *protocol.Error) {
-		switch {
-		case err != nil:
-			done(wire.Enforcement{}, err)
-		case len(committed.Members) == 0:
-			g.reportAbsence(request, committed, keepEnforcement(done))
-		default:
-			request.RosterVersion = committed.Version
-			g.callOwner(request, keepEnforcement(done))
-		}
-	})
-}
-
-// reportAbsence answers a request whose target is not in committed. ErrorNotFound tells the caller that
-// an earlier attempt has taken effect, so the answer is pending while a node may still serve that target.
-func (g *Gateway) reportAbsence(request wire.AdminRequest, committed roster.Committed, done func(wire.AdminReply)) {
-	notFound := wire.AdminReply{Error: newNotFound("room %q has no members", request.Room)}
-	if len(committed.Members) > 0 {
-		notFound.Error = newNotFound("room %q has no member with identity %q", request.Room, request.Identity)
-	}
-	finishRequest := func(reply wire.AdminReply) {
-		if reply.Error == nil && reply.Enforcement.IsEnforced {
-			reply = notFound
-		}
-		done(reply)
-	}
-	leave := findLastChange(committed.Changes, request.Identity)
-	switch {
-	case request.Action == wire.AdminGetStats:
-		done(notFound)
-	case request.Action == wire.AdminRemove && leave != nil && leave.Reason != protocol.LeaveRemoved:
-		// The member may have left between a failed attempt and this one, and that leave revoked no token.
-		request.MemberID = leave.Member.ID
-		g.callOwner(request, finishRequest)
-	default:
-		roster.ReadHeader(g.store, request.Room, func(header roster.Header, err error) {
-			if err != nil {
-				done(wire.AdminReply{Error: newUnavailable(fmt.Sprintf("read room %q: %v", request.Room, err))})
-			} else {
-				g.enforceLeaves(request, header.Exposure, finishRequest)
-			}
-		})
-	}
-}
-
-// enforceLeaves awaits the stored leaves that request covers. It needs no owner if exposure has none of them.
-func (g *Gateway) enforceLeaves(request wire.AdminRequest, exposure roster.Exposure, done func(wire.AdminReply)) {
-	var pending []string
-	switch {
-	case request.Action == wire.AdminEndRoom && exposure.HasLeaves():
-		request.Action, pending = wire.AdminEnforceEnd, exposure.ListIdentities()
-	case request.Action != wire.AdminEndRoom && exposure.HasLeaveOf(request.Identity):
-		request.Action, pending = wire.AdminEnforceLeaves, []string{request.Identity}
-	default:
-		done(wire.AdminReply{Enforcement: &wire.Enforcement{IsEnforced: true}})
-		return
-	}
-	g.callOwner(request, done).handleReply(wire.AdminReply{Enforcement: &wire.Enforcement{Pending: pending}})
-}
-
-// findLastChange returns the last of changes whose member has identity, or nil.
-func findLastChange(changes []protocol.RosterChange, identity string) *protocol.RosterChange {
-	for index, change := range slices.Backward(changes) {
-		if change.Member.Identity == identity {
-			return &changes[index]
-		}
-	}
-	return nil
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}, keepEnforcement(done), preconditions...)
 }
 
 // DrainNode starts the drain of the node with the given name or address. The
@@ -202,20 +126,49 @@ func newNotFound(format string, arguments ...any) *protocol.Error {
 	return &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// callForMember resolves identity to an ID, and sets the WallTime and RosterVersion that make request idempotent.
-func (g *Gateway) callForMember(request wire.AdminRequest, identity string, done func(wire.AdminReply), preconditions ...Precondition) {
-	request.Identity, request.WallTime = identity, g.loop.GetWallTime()
-	g.readRosterAndCheck(request.Room, preconditions, func(committed roster.Committed, err *protocol.Error) {
-		switch index := slices.IndexFunc(committed.Members, func(member protocol.Member) bool { return member.Identity == identity }); {
+// callForRoom sends request to the room's owner, with the WallTime and RosterVersion that make it idempotent.
+// It reads only the header, so that its cost does not grow with the room.
+func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminReply), preconditions ...Precondition) {
+	request.WallTime = g.loop.GetWallTime()
+	g.readHeader(request.Room, func(header roster.Header, err *protocol.Error) {
+		for _, check := range preconditions {
+			err = cmp.Or(err, check())
+		}
+		request.RosterVersion, request.WasEmpty = header.Version, header.MemberCount == 0
+		switch {
 		case err != nil:
 			done(wire.AdminReply{Error: err})
-		case index < 0:
-			g.reportAbsence(request, committed, done)
-		default:
-			request.MemberID, request.RosterVersion = committed.Members[index].ID, committed.Version
+		case !request.WasEmpty:
 			g.callOwner(request, done)
+		case request.Action == wire.AdminRemove && header.IsStored():
+			// The identity may have left between a failed attempt and this one, and that leave revoked no token.
+			g.callOwner(request, done)
+		case request.Action == wire.AdminMute && header.Exposure.HasLeaveOf(request.Identity):
+			g.callOwner(request, done).setPending([]string{request.Identity})
+		case request.Action == wire.AdminEndRoom && header.Exposure.HasLeaves():
+			g.callOwner(request, done).setPending(header.Exposure.ListIdentities())
+		default:
+			done(wire.AdminReply{Error: request.NewAbsenceError()})
 		}
 	})
+}
+
+func (g *Gateway) readHeader(room string, done func(roster.Header, *protocol.Error)) {
+	g.runAfterStatusExchange(func() {
+		roster.ReadHeader(g.store, room, func(header roster.Header, err error) {
+			switch {
+			case err == nil && header.IsIncomplete:
+				err = roster.ErrIncomplete
+			case err == nil && g.mayLackRoom(room, header.Version, header.MemberCount):
+				err = errors.New(awaitedCopyMessage)
+			}
+			if err != nil {
+				done(header, newUnavailable(fmt.Sprintf("read room %q: %v", room, err)))
+				return
+			}
+			done(header, nil)
+		})
+	}, func(err *protocol.Error) { done(roster.Header{}, err) })
 }
 
 func (g *Gateway) callOwner(request wire.AdminRequest, done func(wire.AdminReply)) *adminCall {
@@ -262,10 +215,15 @@ func (g *Gateway) startCall(request wire.AdminRequest, done func(wire.AdminReply
 func (c *adminCall) handleReply(reply wire.AdminReply) {
 	if reply.Enforcement == nil || reply.Enforcement.IsEnforced {
 		c.finish(reply)
-		return
+	} else {
+		c.setPending(reply.Enforcement.Pending)
 	}
+}
+
+// setPending notes that the request is stored, and not proven to be enforced for identities.
+func (c *adminCall) setPending(identities []string) {
 	// An empty list must be encoded as one, and gob decodes it as nil.
-	c.pending = &wire.Enforcement{Pending: append([]string{}, reply.Enforcement.Pending...)}
+	c.pending = &wire.Enforcement{Pending: append([]string{}, identities...)}
 	c.timer.SetNoLaterThan(c.gateway.loop.Now().Add(enforcementTimeout))
 }
 

@@ -148,13 +148,13 @@ func (g *Gateway) mayHaveUnreachableCopy(room *awaitedRoom, linksByHash map[uint
 	return len(links) > 0 && g.monitor.GetRunningTime().Sub(room.startTime) < timeout
 }
 
-// mayLackRoom reports whether an unreachable node may hold a later state of the room than committed.
-func (g *Gateway) mayLackRoom(name string, committed roster.Committed) bool {
+// mayLackRoom reports whether an unreachable node may hold a later state of the room than that with version and memberCount.
+func (g *Gateway) mayLackRoom(name string, version uint64, memberCount int) bool {
 	if room := g.awaitedRooms.Get(name); room != nil && g.isWaiting(room) {
-		return committed.Version < max(uint64(room.evidence.MemberID), room.evidence.RosterVersion)
+		return version < max(uint64(room.evidence.MemberID), room.evidence.RosterVersion)
 	}
 	// A roster whose members no owner reports may be a former holder's copy of a room that has ended.
-	mayHaveEnded := committed.Version == 0 || len(committed.Members) > 0 && g.roomOwners[name] == nil
+	mayHaveEnded := version == 0 || memberCount > 0 && g.roomOwners[name] == nil
 	return mayHaveEnded && len(g.unreportedAddresses) > wire.MaxStandbys
 }
 

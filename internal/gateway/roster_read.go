@@ -45,7 +45,7 @@ func (g *Gateway) takeQueuedReads(room string) rosterCallback {
 
 func (g *Gateway) readCommitted(room string, done rosterCallback) {
 	roster.ReadCommitted(g.loop, g.store, room, func(committed roster.Committed, err error) {
-		if err == nil && g.mayLackRoom(room, committed) {
+		if err == nil && g.mayLackRoom(room, committed.Version, len(committed.Members)) {
 			err = errors.New(awaitedCopyMessage)
 		}
 		if err != nil {

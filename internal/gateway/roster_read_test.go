@@ -48,8 +48,8 @@ func TestConcurrentRequestsShareTheReadsOfARoster(t *testing.T) {
 				}
 			})
 			c.WaitUntil(10*time.Second, "every request has a reply", func() bool { return replyCount == memberCount })
-			if readCount != 2 {
-				t.Errorf("%d requests read the log %d times, expected 2", memberCount, readCount)
+			if expected := map[string]int{"members": 2}[name]; readCount != expected {
+				t.Errorf("%d requests read the log %d times, expected %d", memberCount, readCount, expected)
 			}
 		})
 	}

@@ -75,8 +75,13 @@ func (s *State) FindRequest(identity, requestID string) protocol.MemberID {
 
 // FindLeave returns the leave of a former member, or nil if it is not in the log.
 func (s *State) FindLeave(id protocol.MemberID) *Change {
+	return s.FindLastChange(func(change *Change) bool { return change.Kind == protocol.ChangeLeave && change.Record.ID == id })
+}
+
+// FindLastChange returns the last change in the log that satisfies isMatch, or nil.
+func (s *State) FindLastChange(isMatch func(*Change) bool) *Change {
 	for index := len(s.log) - 1; index >= 0; index-- {
-		if change := &s.log[index]; change.Kind == protocol.ChangeLeave && change.Record.ID == id {
+		if change := &s.log[index]; isMatch(change) {
 			return change
 		}
 	}

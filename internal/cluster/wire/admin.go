@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/forwarder"
@@ -27,31 +28,37 @@ const (
 	AdminFindJoin
 	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
 	AdminCancelJoin
-	// AdminEnforceLeaves stores nothing new. It awaits the enforcement of the leaves of Identity up to RosterVersion.
-	AdminEnforceLeaves
-	// AdminEnforceEnd is AdminEnforceLeaves for every identity.
-	AdminEnforceEnd
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.
 type AdminRequest struct {
-	ID       uint64
-	Action   AdminAction
-	Room     string
-	Epoch    profile.Epoch
-	MemberID protocol.MemberID
+	ID     uint64
+	Action AdminAction
+	Room   string
+	Epoch  profile.Epoch
 	// Sources are those that AdminMute turns off.
 	Sources protocol.Publishing
-	// Identity is that of the member, or empty from an older program.
+	// Identity is that of the member.
 	Identity, RequestID string
 	// WallTime is when the gateway received the request, so that a repeated AdminRemove revokes no later token.
 	WallTime eventloop.Time
-	// RosterVersion is the version that the gateway read after it received the request, or 0 from an older program.
+	// RosterVersion is the version that the gateway read after it received the request.
 	// The changes of an earlier delivery of AdminMute or AdminEndRoom follow it in the log.
 	RosterVersion uint64
+	// WasEmpty means that the room had no members at RosterVersion.
+	WasEmpty bool
 	// NeedsCoverage asks AdminListTakeovers for the Coverage instead. An older program
 	// then answers at once without it, whereas it would not answer a new action.
 	NeedsCoverage bool
+}
+
+// NewAbsenceError returns the answer to a request whose room or identity had no member at its RosterVersion.
+func (r *AdminRequest) NewAbsenceError() *protocol.Error {
+	message := fmt.Sprintf("room %q has no member with identity %q", r.Room, r.Identity)
+	if r.WasEmpty {
+		message = fmt.Sprintf("room %q has no members", r.Room)
+	}
+	return &protocol.Error{Code: protocol.ErrorNotFound, Message: message}
 }
 
 // AdminReply answers the AdminRequest with the same ID.

@@ -1,9 +1,9 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -12,8 +12,12 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// maxAnnouncedEndSize is the largest room whose members are told of each other's leaves at its end.
-const maxAnnouncedEndSize = 50
+const (
+	// maxAnnouncedEndSize is the largest room whose members are told of each other's leaves at its end.
+	maxAnnouncedEndSize = 50
+	// An end stages maxLeavesPerStep leaves, which take about 2 ms, every endStepInterval.
+	maxLeavesPerStep, endStepInterval = 1000, time.Millisecond
+)
 
 func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	reply := func(result wire.AdminReply) {
@@ -42,17 +46,11 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	case wire.AdminCancelJoin:
 		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { reply(wire.AdminReply{Error: err}) })
 	case wire.AdminEndRoom:
-		r.stageEnd(request)
-		r.enforceRestriction(enforcement.Restriction{Version: r.writer.Staged.GetVersion(), CoversEveryone: true}, reply)
+		r.endMeeting(request, reply)
 	case wire.AdminRemove:
-		r.stageRemoval(request)
-		r.enforceRestriction(newRestriction(request, r.writer.Staged.GetVersion()), reply)
+		r.removeIdentity(request, reply)
 	case wire.AdminMute:
 		r.muteIdentity(request, reply)
-	case wire.AdminEnforceLeaves:
-		r.enforceRestriction(newRestriction(request, r.writer.Staged.GetVersion()), reply)
-	case wire.AdminEnforceEnd:
-		r.enforceRestriction(enforcement.Restriction{Version: r.writer.Staged.GetVersion(), CoversEveryone: true}, reply)
 	case wire.AdminGetStats:
 		r.queryIdentityStats(request, reply)
 	default:
@@ -60,101 +58,133 @@ func (r *room) handleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	}
 }
 
-// findRequestedRecord returns the record of request.MemberID, who may have left. If the log lacks it, only Identity is set.
-func (r *room) findRequestedRecord(request *wire.AdminRequest) *roster.Record {
-	if record := r.writer.Staged.GetMember(request.MemberID); record != nil {
-		return record
+// findTarget returns the identity's latest member that had joined at request.RosterVersion, and its leave if it has left.
+// Both are nil if the roster and its log have no such member.
+func (r *room) findTarget(request *wire.AdminRequest) (record *roster.Record, leave *roster.Change) {
+	staged := r.writer.Staged
+	if id := staged.FindIdentity(request.Identity); id != 0 && uint64(id) <= request.RosterVersion {
+		return staged.GetMember(id), nil
 	}
-	if leave := r.writer.Staged.FindLeave(request.MemberID); leave != nil {
-		return &leave.Record
+	leave = staged.FindLastChange(func(change *roster.Change) bool {
+		return change.Kind == protocol.ChangeLeave && change.Record.Identity == request.Identity && uint64(change.Record.ID) <= request.RosterVersion
+	})
+	if leave == nil {
+		return nil, nil
 	}
-	return &roster.Record{Member: protocol.Member{Identity: request.Identity}}
+	return &leave.Record, leave
 }
 
-// findAppliedChange returns the first change after request.RosterVersion that satisfies isEffect, or nil. An earlier delivery of
-// request or a concurrent request has staged it. In both cases it commits while request is in progress, so it is the linearization point.
-func (r *room) findAppliedChange(request *wire.AdminRequest, isEffect func(*roster.Change) bool) *roster.Change {
-	if request.RosterVersion == 0 {
-		return nil
-	}
-	return r.writer.Staged.FindChangeAfter(request.RosterVersion, isEffect)
+// wasTargetPresent reports whether the identity had a member at request.RosterVersion.
+func (r *room) wasTargetPresent(request *wire.AdminRequest) bool {
+	record, leave := r.findTarget(request)
+	return record != nil && (leave == nil || leave.Version > request.RosterVersion)
 }
 
-// stageEnd removes every member, unless request has emptied the room before. An earlier owner may have committed only some of its leaves.
-func (r *room) stageEnd(request *wire.AdminRequest) {
-	applied := r.findAppliedChange(request, func(change *roster.Change) bool { return change.Reason == protocol.LeaveRoomEnded })
-	if applied != nil && r.writer.Staged.WasEmptySince(applied.Version) {
-		return
+// endMeeting removes every member, unless request has emptied the room before. An earlier owner may have committed only some of its leaves.
+func (r *room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	staged := r.writer.Staged
+	// A change after RosterVersion is from an earlier delivery of request, or from a concurrent request.
+	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool { return change.Reason == protocol.LeaveRoomEnded })
+	switch {
+	case request.WasEmpty:
+		r.enforceRestriction(enforcement.Restriction{Version: min(request.RosterVersion, staged.GetVersion()), CoversEveryone: true}, replyAbsence(request, reply))
+	case applied != nil && staged.WasEmptySince(applied.Version):
+		r.enforceRestriction(enforcement.Restriction{Version: staged.GetVersion(), CoversEveryone: true}, reply)
+	default:
+		r.stageEnd(staged.GetMemberCount() > maxAnnouncedEndSize, reply)
 	}
-	records := r.writer.Staged.ListRecords()
-	for _, record := range records {
+}
+
+// stageEnd stages the leaves of all members, in steps that each hold the loop briefly. It includes those who join meanwhile.
+func (r *room) stageEnd(isUnannounced bool, reply func(wire.AdminReply)) {
+	staged := r.writer.Staged
+	records := staged.ListRecords()
+	for _, record := range records[:min(len(records), maxLeavesPerStep)] {
 		r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
 	}
-	if len(records) > maxAnnouncedEndSize {
-		r.endVersion = r.writer.Staged.GetVersion()
+	if isUnannounced {
+		r.endVersion = staged.GetVersion()
 	}
+	if staged.GetMemberCount() == 0 {
+		r.enforceRestriction(enforcement.Restriction{Version: staged.GetVersion(), CoversEveryone: true}, reply)
+		return
+	}
+	r.node.loop.RunAfter(endStepInterval, func() {
+		if !r.isClosed {
+			r.stageEnd(isUnannounced, reply)
+		}
+	})
 }
 
-// muteIdentity mutes the identity's member, who may have joined again since the gateway read the roster, unless request has taken effect.
+// removeIdentity revokes the identity's tokens, and removes its member, who may have joined again since request.RosterVersion.
+func (r *room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	staged, wasPresent := r.writer.Staged, r.wasTargetPresent(request)
+	// A member may have left between a failed attempt and this one, and that leave revoked no token.
+	if record, leave := r.findTarget(request); wasPresent || leave != nil && leave.Reason != protocol.LeaveRemoved {
+		r.writer.StageRemoval(roster.NewRemoval(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli()))
+		if present := staged.GetMember(staged.FindIdentity(record.Identity)); present != nil && r.writer.IsTokenRevoked(present) {
+			r.writer.StageLeave(present.ID, protocol.LeaveRemoved)
+		}
+		r.writer.StageLeave(record.ID, protocol.LeaveRemoved)
+	}
+	if !wasPresent {
+		reply = replyAbsence(request, reply)
+	}
+	r.enforceRestriction(newRestriction(request, staged.GetVersion()), reply)
+}
+
+// muteIdentity mutes the identity's member, who may have joined again since request.RosterVersion, unless request has taken effect.
 func (r *room) muteIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	staged, identity := r.writer.Staged, r.findRequestedRecord(request).Identity
-	applied := r.findAppliedChange(request, func(change *roster.Change) bool {
+	staged := r.writer.Staged
+	// An earlier delivery of request, or a concurrent request, has staged such a change. Either commits while request is in progress.
+	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool {
 		record := &change.Record
-		return record.Identity == identity && record.ApplyMute(request.Sources, change.Version).MuteVersions == record.MuteVersions
+		return record.Identity == request.Identity && record.ApplyMute(request.Sources, change.Version).MuteVersions == record.MuteVersions
 	})
-	switch present := staged.GetMember(staged.FindIdentity(identity)); {
+	switch present := staged.GetMember(staged.FindIdentity(request.Identity)); {
 	case applied != nil:
 		r.enforceRestriction(newRestriction(request, applied.Version, applied.Record.ID), reply)
-	case present != nil:
+	case present != nil && r.wasTargetPresent(request):
 		// A source that is off gets a version too, since a request to turn it on may be in flight.
 		r.writer.StageUpdate(present.ApplyMute(request.Sources, staged.GetVersion()+1))
 		r.enforceRestriction(newRestriction(request, staged.GetVersion(), present.ID), reply)
 	default:
-		r.enforceRestriction(newRestriction(request, staged.GetVersion()), func(result wire.AdminReply) {
-			if result.Enforcement.IsEnforced {
-				result = newAbsenceReply(request)
-			}
-			reply(result)
-		})
+		r.enforceRestriction(newRestriction(request, staged.GetVersion()), replyAbsence(request, reply))
 	}
 }
 
-// queryIdentityStats answers for the identity's committed member, who may have joined again since the gateway read the roster.
+// newRestriction returns the restriction at version of the identity of request, whose present members have memberIDs.
+func newRestriction(request *wire.AdminRequest, version uint64, memberIDs ...protocol.MemberID) enforcement.Restriction {
+	return enforcement.Restriction{Version: version, MemberIDs: memberIDs, Identities: []string{request.Identity}}
+}
+
+// replyAbsence wraps reply for a request without a member. ErrorNotFound tells the caller that
+// an earlier attempt has taken effect, so it replaces only the answer that the leaves are enforced.
+func replyAbsence(request *wire.AdminRequest, reply func(wire.AdminReply)) func(wire.AdminReply) {
+	return func(result wire.AdminReply) {
+		if result.Enforcement.IsEnforced {
+			result = wire.AdminReply{Error: request.NewAbsenceError()}
+		}
+		reply(result)
+	}
+}
+
+// queryIdentityStats answers for the identity's committed member.
 func (r *room) queryIdentityStats(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	identity := r.findRequestedRecord(request).Identity
 	sendReply := func() {
-		if m := r.members.Get(r.writer.Committed.FindIdentity(identity)); m != nil {
+		if m := r.members.Get(r.writer.Committed.FindIdentity(request.Identity)); m != nil {
 			m.queryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
 		} else {
-			reply(newAbsenceReply(request))
+			reply(wire.AdminReply{Error: request.NewAbsenceError()})
 		}
 	}
-	if r.writer.Committed.FindIdentity(identity) != 0 {
+	if r.writer.Committed.FindIdentity(request.Identity) != 0 {
 		sendReply()
 		return
 	}
 	// The store's reply to the join may be in flight, or a later owner may have the identity.
 	r.writer.StageHeader()
 	r.writer.RunAfterCommit(sendReply)
-}
-
-func newAbsenceReply(request *wire.AdminRequest) wire.AdminReply {
-	return wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("member %d has left room %q", request.MemberID, request.Room)}}
-}
-
-// stageRemoval revokes the identity's tokens, and removes its member, who may have joined again since the gateway read the roster.
-func (r *room) stageRemoval(request *wire.AdminRequest) {
-	staged, record := r.writer.Staged, r.findRequestedRecord(request)
-	r.writer.StageRemoval(roster.NewRemoval(record.Identity, record.Token, cmp.Or(request.WallTime, r.node.loop.GetWallTime()).ToStandard().UnixMilli()))
-	if present := staged.GetMember(staged.FindIdentity(record.Identity)); present != nil && r.writer.IsTokenRevoked(present) {
-		r.writer.StageLeave(present.ID, protocol.LeaveRemoved)
-	}
-	r.writer.StageLeave(request.MemberID, protocol.LeaveRemoved)
-}
-
-// newRestriction returns the restriction at version of the identity of request, whose present members have memberIDs.
-func newRestriction(request *wire.AdminRequest, version uint64, memberIDs ...protocol.MemberID) enforcement.Restriction {
-	return enforcement.Restriction{Version: version, MemberIDs: memberIDs, Identities: []string{request.Identity}}
 }
 
 func (m *member) queryStats(done func(wire.MemberStats)) {

@@ -48,7 +48,10 @@ func (a *serverAPI) sendCall(ctx context.Context, gatewayIndex int, room string,
 	// Each operation reads as many of the values as it has parameters.
 	err := client.Call(ctx, &body, string(call.Operation), room, call.Identity, "microphone,camera,screen")
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
+	_, isPending := errors.AsType[*admin.PendingError](err)
 	switch {
+	case isPending:
+		return checker.APIReply{Status: http.StatusAccepted}
 	case isRefusal && refusal.Code == protocol.ErrorNotFound && call.Operation != scenario.OperationRead:
 		return checker.APIReply{Status: http.StatusNotFound}
 	case isRefusal && refusal.Code == protocol.ErrorNotFound:

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -41,7 +42,13 @@ func (s *simulation) callGateway(
 func startOperation(
 	core *gateway.Gateway, room string, call checker.APICall, checkCaller gateway.Precondition, done func(checker.APIReply),
 ) {
-	reply := func(err *protocol.Error) { done(checker.APIReply{Status: getStatusCode(err)}) }
+	reply := func(enforcement wire.Enforcement, err *protocol.Error) {
+		if err == nil && !enforcement.IsEnforced {
+			done(checker.APIReply{Status: http.StatusAccepted})
+		} else {
+			done(checker.APIReply{Status: getStatusCode(err)})
+		}
+	}
 	switch call.Operation {
 	case scenario.OperationMute:
 		sources := protocol.Publishing{Microphone: true, Camera: true, Screen: true}
