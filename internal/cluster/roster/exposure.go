@@ -79,7 +79,6 @@ func (h Header) HasHolder(grant Grant) bool {
 
 // recordDroppedHolders adds a record for each holder of previous that the claimed header h does not name.
 func (h *Header) recordDroppedHolders(previous Header) {
-	h.Exposure.Records = slices.DeleteFunc(slices.Clone(h.Exposure.Records), func(record ExposureRecord) bool { return record.Grant == h.Owner })
 	if h.MemberCount == 0 && !h.Exposure.HasLeaves() {
 		return
 	}

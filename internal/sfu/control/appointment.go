@@ -75,7 +75,8 @@ func (r *room) checkStandbys() {
 func (r *room) mustDropStandby() bool {
 	return !r.node.store.hasRecentlyFailed() && slices.ContainsFunc(r.writer.GetHeader().ListStandbys(), func(grant roster.Grant) bool {
 		link := r.node.getStandbyLink(r.key.Name, grant.Epoch)
-		return (link == nil || link.hasFailed()) && len(r.enforcement.requests) > 0
+		return link == nil || link.isDeclined ||
+			link.hasFailed() && (len(r.enforcement.requests) > 0 || link.peer.GetDelay() >= grantLifetime)
 	})
 }
 

@@ -121,6 +121,9 @@ func TestSecondTakeoverAfterAnOutdatedSnapshotRepeatsNoMessage(t *testing.T) {
 	healPartition(c)
 	first.IsStoreBlocked = true
 	c.Loop.RunFor(10 * time.Second)
+	// The owner has dropped the first standby, so it keeps the room until it fails.
+	owner.Kill()
+	c.Loop.RunFor(5 * time.Second)
 	checkTakeoverCount(t, c, 2)
 	checkDataTexts(t, expected, receiver)
 	checkDataGapCount(t, 0, receiver, newcomer)

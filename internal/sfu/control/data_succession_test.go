@@ -98,10 +98,10 @@ func TestInheritedHistorySpansPagesAndSkipsLaterMembers(t *testing.T) {
 	newcomer.IsOffline = true
 	healPartition(c)
 	c.Loop.RunFor(3 * time.Second)
-	if actual, _ := c.GetRoles(room); actual != first {
-		t.Fatalf("the owner is %s, expected %s", actual.Address, first.Address)
+	if actual, _ := c.GetRoles(room); actual != owner {
+		t.Fatalf("the owner is %s, expected %s, which has dropped %s", actual.Address, owner.Address, first.Address)
 	}
-	first.Kill()
+	owner.Kill()
 	newcomer.IsOffline = false
 	c.Loop.RunFor(3 * time.Second)
 	checkDataTexts(t, append(expected, "waiting"), sender, receiver)

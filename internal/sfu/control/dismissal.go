@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
@@ -11,6 +12,8 @@ import (
 const (
 	// maxDismissedGrants bounds the grants that a node remembers to have been dismissed before it had opened them.
 	maxDismissedGrants = 1 << 14
+	// nominationTimeout is how long after a takeover a client may have followed it without this node's knowledge.
+	nominationTimeout = 2 * time.Second
 )
 
 // dismissals lets a node promise that it will never serve a room under a dropped grant.
@@ -63,8 +66,7 @@ func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 	if key := (mediaplane.RoomKey{Name: dismissal.Room, Epoch: dismissal.Grant.Epoch}); dismissal.Grant == n.newGrant(key.Epoch) {
 		if r := n.getRoom(key.Name, key.Epoch); r != nil {
 			if dismissal.Owner.Epoch < key.Epoch {
-				// Its claim is still to come.
-				return
+				ack.FollowedSessions = r.listFollowedSessions()
 			}
 			r.yieldOwnership(dismissal.Owner)
 		} else if s := n.getStandbyRoom(key); s != nil {
@@ -86,6 +88,17 @@ func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 	}
 }
 
+// listFollowedSessions returns the sessions whose clients may have followed this node's takeover.
+func (r *room) listFollowedSessions() (keys []mediaplane.SessionKey) {
+	isRecent := r.node.loop.Now().Sub(r.takeoverTime) < nominationTimeout
+	for _, m := range r.members.ListValues() {
+		if m.session != nil && (m.session.isNominated || isRecent) {
+			keys = append(keys, newSessionKey(r.key, &m.state))
+		}
+	}
+	return keys
+}
+
 func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
 	r := n.rooms.Get(ack.Room)
 	if r == nil || r.writer == nil {
@@ -99,4 +112,33 @@ func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
 			s.member.replaceSession("the client has followed a standby that has lost its grant")
 		}
 	}
+}
+
+// handleLocation takes the news of a room's owner from the process at address.
+func (n *Node) handleLocation(address string, location *wire.Location) {
+	if r := n.rooms.Get(location.Room); r != nil && r.hasDroppedGrant(location.Owner) {
+		for _, link := range r.standbys {
+			// A standby that follows the dropped grant accepts nothing more from this node.
+			link.isDeclined = link.isDeclined || link.Address == address
+		}
+	}
+	n.yieldRoom(location.Room, location.Owner)
+}
+
+// handleLaterOwner yields to owner, whose epoch is higher, unless that can never claim the room.
+func (r *room) handleLaterOwner(owner roster.Grant) {
+	if r.hasDroppedGrant(owner) {
+		r.node.sendDismissal(&wire.Dismissal{Room: r.key.Name, Grant: owner, Owner: r.node.newGrant(r.key.Epoch)})
+	} else {
+		r.yieldOwnership(owner)
+	}
+}
+
+// hasDroppedGrant reports whether grant is that of a former standby, which the committed header no longer names.
+func (r *room) hasDroppedGrant(grant roster.Grant) bool {
+	if r.writer == nil {
+		return false
+	}
+	header := r.writer.GetHeader()
+	return grant.Epoch > r.key.Epoch && grant.Epoch <= header.LastEpoch && !header.HasHolder(grant)
 }

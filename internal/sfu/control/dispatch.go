@@ -43,7 +43,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.store.MergeStatus(envelope.Locate.Store)
 		n.handleLocate(address, envelope.Locate)
 	case envelope.Location != nil:
-		n.yieldRoom(envelope.Location.Room, envelope.Location.Owner)
+		n.handleLocation(address, envelope.Location)
 	case envelope.Query != nil:
 		n.handleQuery(address, envelope.Query.Room)
 	case envelope.IsDirectoryRequest:

@@ -33,7 +33,7 @@ func TestRemovalOfALaterMemberIsConfirmedDespiteALostMajority(t *testing.T) {
 	}
 	c.Loop.RunFor(10 * time.Second)
 	checkOperationCode(t, c, "remove", startDataClient(c, c.Gateways[1]), "")
-	checkPendingUntilAcknowledged(t, c, "remove", earlier)
+	checkRemovalIsPendingUntilAcknowledged(t, c, earlier)
 }
 
 func TestNodeThatWasLostEarlierDoesNotCauseASuspension(t *testing.T) {
@@ -110,7 +110,7 @@ func TestRemovalIsUnavailableBesideAMajorityWhoseGatewaySeemedToExitEarlier(t *t
 		p.IsStoreBlocked = true
 	}
 	cutOff(c, side, true)
-	checkPendingUntilAcknowledged(t, c, "remove", member)
+	checkRemovalIsPendingUntilAcknowledged(t, c, member)
 }
 
 // resetAndRefusePeers makes each of nodes take gateway for exited.
@@ -229,7 +229,7 @@ func checkRemovalBesideRival(t *testing.T, c *cluster, first *process, member *c
 	if owners := c.ListOwners(room); len(owners) != 2 || !slices.Contains(owners, first) {
 		t.Fatalf("the room has %d owners, expected %s and one other", len(owners), first.Address)
 	}
-	checkPendingUntilAcknowledged(t, c, "remove", member)
+	checkRemovalIsPendingUntilAcknowledged(t, c, member)
 }
 
 func TestRemovalIsUnavailableWhileAnEarlierLostStandbyStaysCutOff(t *testing.T) {
@@ -380,7 +380,7 @@ func TestRemovalIsUnavailableBesideAMajorityThatAnEarlierOwnerHasLost(t *testing
 	c.Loop.RunFor(6 * time.Second)
 	owner.Restart()
 	c.Loop.RunFor(5 * time.Second)
-	checkPendingUntilAcknowledged(t, c, "remove", clients[0])
+	checkRemovalIsPendingUntilAcknowledged(t, c, clients[0])
 }
 
 func TestEndOfALaterMeetingIsPendingUntilTheStandbyOfVanishedMembersIsRetired(t *testing.T) {

@@ -46,22 +46,17 @@ func checkOperationCode(t *testing.T, c *cluster, name string, member *client, e
 	}
 }
 
-// checkPendingUntilAcknowledged runs the named operation on a member that reaches the room's owner, and that a dropped holder may serve.
+// checkRemovalIsPendingUntilAcknowledged removes a member that reaches the room's owner, and that a dropped holder may serve.
 // It must be pending while the client acknowledges nothing, and enforced once it does.
-func checkPendingUntilAcknowledged(t *testing.T, c *cluster, name string, member *client) {
+func checkRemovalIsPendingUntilAcknowledged(t *testing.T, c *cluster, member *client) {
 	t.Helper()
 	member.OmitsApplied = true
-	checkOperationCode(t, c, name, member, controltest.CodePending)
-	member.OmitsApplied = false
-	if name == "mute" {
-		checkOperationCode(t, c, name, member, "")
-		return
-	}
+	checkOperationCode(t, c, "remove", member, controltest.CodePending)
 	socket := c.Dial(c.Gateways[1])
 	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000}})
 	c.Loop.RunFor(time.Second)
 	socket.Send(protocol.ClientMessage{Applied: &protocol.Applied{HasLeft: true}})
-	checkOperationCode(t, c, name, member, protocol.ErrorNotFound)
+	checkOperationCode(t, c, "remove", member, protocol.ErrorNotFound)
 }
 
 // checkEndIsPendingUntilRetirement ends a room whose stopped holders may, for all that the others know, serve several members.

@@ -253,7 +253,7 @@ func (n *Node) getKnownOwner(name string) roster.Grant {
 // yieldRoom ends this node's role in a room if owner supersedes it.
 func (n *Node) yieldRoom(name string, owner roster.Grant) {
 	if room := n.rooms.Get(name); room != nil && owner.Epoch > room.key.Epoch {
-		room.yieldOwnership(owner)
+		room.handleLaterOwner(owner)
 	}
 	if standby := n.standbyRooms.Get(name); standby != nil && owner.Epoch > standby.owner.Epoch {
 		standby.close()

@@ -109,8 +109,6 @@ func (r *room) answerRequest(request *restrictionRequest) (isAnswered bool) {
 	ledger, now := r.enforcement.ledger, r.node.loop.Now()
 	switch {
 	case !request.isStored:
-	// Until then, the previous owner may confirm a resume without the store.
-	case r.previousOwner != "" && now.Sub(r.takeoverTime) < grantLifetime:
 	// The appointment of standbys that are to keep a copy of the restriction is awaited too.
 	case r.appointed == nil && ledger.IsEnforced(request.Restriction):
 		request.reply(wire.AdminReply{Enforcement: &wire.Enforcement{IsEnforced: true}})

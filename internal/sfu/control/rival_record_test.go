@@ -308,7 +308,7 @@ func TestRemovalIsUnavailableWhileAnOwnerWithoutAGatewayServesTheMember(t *testi
 	owner.SetIsolation(true, true)
 	c.Loop.RunFor(5 * time.Second)
 	checkHasSession(t, owner, clients[0], true)
-	checkPendingUntilAcknowledged(t, c, "remove", clients[0])
+	checkRemovalIsPendingUntilAcknowledged(t, c, clients[0])
 }
 
 // joinAgain replaces member by a new client at Gateways[1].

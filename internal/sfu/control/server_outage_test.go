@@ -71,5 +71,5 @@ func TestRemovalIsUnavailableWhileStandbysWithoutAGatewayServeTheMember(t *testi
 	cutOffWithoutGateway(c, standbys, clients, false)
 	c.Loop.RunFor(8 * time.Second)
 	checkIsForwarded(t, standbys[0], clients[0])
-	checkPendingUntilAcknowledged(t, c, "remove", clients[0])
+	checkRemovalIsPendingUntilAcknowledged(t, c, clients[0])
 }

@@ -106,7 +106,8 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.members.GetCount())
 }
 
-// claimHeader commits a takeover, and repeats until the store answers. It yields only to a higher epoch.
+// claimHeader commits a takeover, and repeats until the store answers. A grant that the header
+// has dropped never claims, so the header names every node that can become the room's writer.
 func (r *room) claimHeader() {
 	n, grant := r.node, r.node.newGrant(r.key.Epoch)
 	retry := func(err error) {
@@ -128,8 +129,8 @@ func (r *room) claimHeader() {
 		case inherited.IsLostFrom(header):
 			r.reportLoss()
 			retry(restoration.ErrPending)
-		case header.Owner != grant && (header.Owner.Epoch >= grant.Epoch || header.LastEpoch < grant.Epoch):
-			r.yieldOwnership(header.Owner)
+		case !header.HasHolder(grant):
+			n.handleDismissal(&wire.Dismissal{Room: r.key.Name, Grant: grant, Owner: header.Owner})
 		default:
 			roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
 				if err != nil {
