@@ -50,6 +50,12 @@ type (
 	// SignallingChanged reports the loss and resumption of the connection to a gateway.
 	// Fields: IsConnected bool.
 	SignallingChanged = sdk.SignallingChanged
+	// MembershipChanged reports that a resume awaits the store's confirmation, or has got it.
+	// Fields: IsConfirmed bool.
+	MembershipChanged = sdk.MembershipChanged
+	// StoreChanged reports the start and end of a store outage, in which the roster shows no change.
+	// Fields: IsAvailable bool.
+	StoreChanged = sdk.StoreChanged
 	// SessionConnected reports that media can flow, at the start and after each rejoin.
 	// Fields: SessionID uint64, SRTPProfile uint16, KeyingMaterial []byte (always nil).
 	SessionConnected = sdk.SessionConnected

@@ -71,8 +71,8 @@ type AccessClaims struct {
 }
 
 // ResumeClaims tie a connection to an existing roster entry. A resume token
-// does not expire: the room's owner accepts it only while a member with this
-// MemberID and RequestID is in the roster.
+// does not expire: the room's owner accepts it while a member with this MemberID
+// and RequestID is in the roster, and has not acknowledged a token with a higher Attempt.
 type ResumeClaims struct {
 	Room     string   `json:"room"`
 	MemberID MemberID `json:"member"`
@@ -81,8 +81,8 @@ type ResumeClaims struct {
 	Rights    Rights `json:"rights"`
 	// OwnerHash identifies the node that served the member. It may hold the roster if the store does not.
 	OwnerHash uint64 `json:"owner,omitempty,string"`
-	// IsRecalled means that this node has sent the member away, because a standby seemed to have taken the room.
-	IsRecalled bool `json:"recalled,omitempty"`
+	// Attempt is that of the connection whose confirmed Joined has carried the token.
+	Attempt uint32 `json:"attempt,omitempty"`
 }
 
 type accessToken struct {

@@ -85,7 +85,7 @@ func newRecord(join *protocol.Join, claims protocol.AccessClaims, period protoco
 	record := roster.Record{
 		Member:    protocol.Member{Identity: claims.Identity, Name: cmp.Or(claims.Name, join.Name)},
 		RequestID: join.RequestID, Rights: claims.Rights, IsSignallingOnly: join.IsSignallingOnly,
-		VideoSlots: cmp.Or(join.VideoSlots, protocol.DefaultVideoSlots), Token: period,
+		VideoSlots: cmp.Or(join.VideoSlots, protocol.DefaultVideoSlots), Token: period, JoinAttempt: join.Attempt,
 	}
 	if claims.Rights.CanPublish {
 		record.Publishing = join.Publishing

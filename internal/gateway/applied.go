@@ -24,12 +24,15 @@ func (c *Connection) relayApplied(applied *protocol.Applied) {
 	if c.route != nil {
 		link = c.route.link
 	}
-	if link == nil || !c.isAdmitted() {
+	isOptional := c.optionalAppliedVersion != 0 && applied.RosterVersion <= c.optionalAppliedVersion && !applied.HasLeft
+	if link == nil || !c.isAdmitted() || isOptional {
 		return
 	}
-	link.send(&wire.Envelope{Applied: &wire.Applied{
-		Applied: *applied, Room: c.state.Room, MemberID: c.state.Member.ID, RequestID: c.state.Member.RequestID,
-	}})
+	relayed := &wire.Applied{Applied: *applied, Room: c.state.Room, MemberID: c.state.Member.ID, RequestID: c.state.Member.RequestID}
+	if applied.IsConfirmed && c.state.WasConfirmed {
+		relayed.TokenAttempt = c.state.TokenAttempt
+	}
+	link.send(&wire.Envelope{Applied: relayed})
 	c.hasAppliedLeave = c.hasAppliedLeave || applied.HasLeft
 	if c.hasAppliedLeave && c.leaveLink != nil {
 		c.closeSocket()

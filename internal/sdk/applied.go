@@ -13,7 +13,7 @@ func (c *Client) sendApplied() {
 	if version >= c.roster.unappliedVersion {
 		c.roster.unappliedVersion = 0
 	}
-	c.signalling.send(&protocol.ClientMessage{Applied: &protocol.Applied{RosterVersion: version}})
+	c.signalling.send(&protocol.ClientMessage{Applied: &protocol.Applied{RosterVersion: version, IsConfirmed: !c.isProvisional}})
 }
 
 func (c *Client) sendAppliedIfDue() {

@@ -25,15 +25,15 @@ func TestAppliedFollowsJoinedMuteAndRemoval(t *testing.T) {
 	receiveOwnChange(f, 3, protocol.ChangeUpdate, protocol.Publishing{})
 	receiveOwnChange(f, 4, protocol.ChangeLeave, protocol.Publishing{})
 	expectApplied(f,
-		protocol.Applied{RosterVersion: 2}, protocol.Applied{RosterVersion: 3}, protocol.Applied{RosterVersion: 4, HasLeft: true})
+		protocol.Applied{RosterVersion: 2, IsConfirmed: true}, protocol.Applied{RosterVersion: 3, IsConfirmed: true}, protocol.Applied{RosterVersion: 4, HasLeft: true})
 }
 
 func TestMuteThatCrossesAnUpdateIsAcknowledgedOnlyOnceTheSourceIsOff(t *testing.T) {
 	f := newJoinedFixture(t)
 	f.client.SetPublishing(protocol.Publishing{Microphone: true, Camera: true})
 	receiveOwnChange(f, 3, protocol.ChangeUpdate, protocol.Publishing{Microphone: true})
-	expectApplied(f, protocol.Applied{RosterVersion: 2})
+	expectApplied(f, protocol.Applied{RosterVersion: 2, IsConfirmed: true})
 	f.receive(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: 1, RosterVersion: 3}})
 	expectEqual(t, "camera", false, f.client.publishing.Camera)
-	expectApplied(f, protocol.Applied{RosterVersion: 2}, protocol.Applied{RosterVersion: 3})
+	expectApplied(f, protocol.Applied{RosterVersion: 2, IsConfirmed: true}, protocol.Applied{RosterVersion: 3, IsConfirmed: true})
 }

@@ -57,6 +57,14 @@ type Acknowledged struct{ Ack protocol.Ack }
 // Joined, and its resumption. Media is unaffected.
 type SignallingChanged struct{ IsConnected bool }
 
+// MembershipChanged reports that the server has resumed the member without the store's
+// confirmation, or has since confirmed it. Meanwhile media works, and the member may have been removed.
+type MembershipChanged struct{ IsConfirmed bool }
+
+// StoreChanged reports that the room's owner has lost the store, or reaches it again.
+// Meanwhile media works, and the roster shows no join, leave or change of sources.
+type StoreChanged struct{ IsAvailable bool }
+
 // SlotsChanged reports the forwarding state of the subscribed tiles.
 type SlotsChanged struct{ Slots protocol.Slots }
 
@@ -153,6 +161,8 @@ func (UpdateRequested) isEvent()   {}
 func (LeaveRequested) isEvent()    {}
 func (Acknowledged) isEvent()      {}
 func (SignallingChanged) isEvent() {}
+func (MembershipChanged) isEvent() {}
+func (StoreChanged) isEvent()      {}
 func (SlotsChanged) isEvent()      {}
 func (SpeakersChanged) isEvent()   {}
 func (DataReceived) isEvent()      {}

@@ -85,7 +85,7 @@ func (c *gatewayConnection) HandleMessage(message *protocol.ServerMessage) {
 	switch {
 	case message.Error != nil:
 		s.client.handleError(c, message.Error)
-	case message.Joined != nil:
+	case message.Joined != nil && !message.Joined.IsConfirmation:
 		s.closeConnections(0, index)
 		s.backoff, s.unansweredTime, s.attachDuration = minBackoff, 0, c.messageTime.Sub(c.dialTime)
 		s.client.handleMessage(message)

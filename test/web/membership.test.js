@@ -122,7 +122,11 @@ test('Applied follows a Joined, a change of the own entry and the leave', (conte
   ].forEach(sockets[0].receive);
   assert.deepEqual(
     sockets[0].sent.flatMap(({ applied }) => applied ?? []),
-    [{ rosterVersion: 1 }, { rosterVersion: 3 }, { rosterVersion: 4, left: true }],
+    [
+      { rosterVersion: 1, confirmed: true },
+      { rosterVersion: 3, confirmed: true },
+      { rosterVersion: 4, left: true },
+    ],
   );
   assert.equal(events.at(-1), 'end removed');
 });

@@ -2,8 +2,14 @@
 import { Chat } from './chat.js';
 import { bindPanels, bindShortcuts } from './controls.js';
 import { getElement, setText, setVisible, showScreen } from './dom.js';
-import { MEDIA_UNREACHABLE_MESSAGE, QUALITY_MESSAGES, RECONNECTING_MESSAGE } from './messages.js';
+import {
+  DELAYED_QUALITY_MESSAGE,
+  MEDIA_UNREACHABLE_MESSAGE,
+  QUALITY_MESSAGES,
+  RECONNECTING_MESSAGE,
+} from './messages.js';
 import { PeopleList } from './people.js';
+import { watchRosterDelay } from './roster-delay.js';
 import { Stage } from './stage.js';
 
 const ERROR_DISPLAY_MS = 8000;
@@ -37,12 +43,16 @@ export function showCall(room, leaveCall) {
   bindPanels((panelId) => panelId === 'chat-panel' && chat.markRead());
   bindShortcuts((message) => showCallError(message, 'shortcuts'));
 
+  let delayMessage = '';
   const renderStatus = () => {
+    const isDelayed = Boolean(delayMessage) && room.connectionQuality === 'good';
+    setText('#roster-delay', delayMessage);
+    setVisible('#roster-delay', Boolean(delayMessage) && room.state !== 'reconnecting');
     setVisible('#reconnecting', room.state === 'reconnecting');
     setVisible('#quality', room.state !== 'reconnecting' || room.connectionQuality === 'poor');
     setVisible('#start-audio', !room.canPlayAudio);
-    getElement('#quality', HTMLElement).dataset.quality = room.connectionQuality;
-    setText('#quality span', QUALITY_MESSAGES[room.connectionQuality]);
+    getElement('#quality', HTMLElement).dataset.quality = isDelayed ? 'fair' : room.connectionQuality;
+    setText('#quality span', isDelayed ? DELAYED_QUALITY_MESSAGE : QUALITY_MESSAGES[room.connectionQuality]);
   };
   room
     .on('connectionStateChanged', renderStatus)
@@ -56,7 +66,10 @@ export function showCall(room, leaveCall) {
       if (code === 'media-unreachable') setText('#reconnecting', MEDIA_UNREACHABLE_MESSAGE);
       else showCallError(message, 'room');
     });
-  renderStatus();
+  watchRosterDelay(room, (message) => {
+    delayMessage = message;
+    renderStatus();
+  });
 
   getElement('#start-audio', HTMLButtonElement).onclick = () => room.startAudio();
   getElement('#leave-button', HTMLButtonElement).onclick = leaveCall;

@@ -13,6 +13,16 @@ export const PAUSE_MESSAGES = {
 
 export const QUALITY_MESSAGES = { good: 'Good connection', fair: 'Fair connection', poor: 'Poor connection' };
 
+export const DELAYED_QUALITY_MESSAGE = 'Updates delayed';
+export const ROSTER_DELAY_MESSAGE =
+  'Updates are delayed. Who is here, muted or on video may be out of date, and messages may wait.';
+/** @type {Record<Source, string>} */
+export const PENDING_SOURCE_MESSAGES = {
+  microphone: 'Others may hear you although they see you as muted.',
+  camera: 'Others cannot see your camera yet.',
+  screen: 'Others cannot see your screen yet.',
+};
+
 export const RECONNECTING_MESSAGE = 'Reconnecting…';
 export const MEDIA_UNREACHABLE_MESSAGE =
   'Audio and video cannot connect, so nobody hears or sees you. A firewall may block them. Still trying…';

@@ -6,6 +6,13 @@
 /** @typedef {'disconnected' | 'connecting' | 'connected' | 'reconnecting'} ConnectionState */
 /** @typedef {'good' | 'fair' | 'poor'} ConnectionQuality */
 /** @typedef {LeaveReason | ServerErrorCode | 'unsupported'} DisconnectReason */
+/**
+ * How far the roster can be relied on.
+ * @typedef {object} RosterStatus
+ * @property {boolean} isMembershipConfirmed False from a provisional resume until the store confirms it.
+ * @property {boolean} isStoreAvailable While it is false, joins, leaves and changes of sources wait.
+ * @property {Source[]} pendingSources The local sources whose change the other members do not see yet.
+ */
 /** @typedef {{text: string, topic: string, reliable: boolean, participant: RemoteParticipant | undefined}} DataMessage */
 
 /**
@@ -17,6 +24,7 @@
  *   disconnected: [reason: DisconnectReason],
  *   nodeChanged: [epoch: number],
  *   connectionQualityChanged: [quality: ConnectionQuality],
+ *   rosterStatusChanged: [status: RosterStatus],
  *   participantConnected: [participant: RemoteParticipant],
  *   participantUpdated: [participant: RemoteParticipant],
  *   participantDisconnected: [participant: RemoteParticipant, reason: LeaveReason],

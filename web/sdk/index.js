@@ -11,6 +11,7 @@ export { LocalTrack, RemoteVideoTrack, Track } from './track.js';
 /** @typedef {import('./events.js').DataMessage} DataMessage */
 /** @typedef {import('./events.js').DisconnectReason} DisconnectReason */
 /** @typedef {import('./events.js').RoomEvents} RoomEvents */
+/** @typedef {import('./events.js').RosterStatus} RosterStatus */
 /** @typedef {import('./protocol.js').LeaveReason} LeaveReason */
 /** @typedef {import('./protocol.js').PauseReason} PauseReason */
 /** @typedef {import('./protocol.js').Source} Source */

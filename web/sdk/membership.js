@@ -1,7 +1,8 @@
-/** @import { DisconnectReason } from './events.js' */
+/** @import { DisconnectReason, RosterStatus } from './events.js' */
 /** @import { ClientMessage, Data, Joined, Publishing, RosterChange, ServerError, ServerMessage, Source } from './protocol.js' */
 import { DataExchange } from './data.js';
 import { SteadycallError } from './errors.js';
+import { SOURCES } from './protocol.js';
 import { PublishingAnnouncer } from './publishing.js';
 import { RosterSequencer } from './roster.js';
 import { Signalling } from './signalling.js';
@@ -18,6 +19,7 @@ const CAPABILITIES = { acceptsFragments: true, acceptsBeacon: true };
  * @property {(mutedSources: Source[]) => void} handleServerUpdate An administrator has turned these sources off.
  * @property {(data: Data) => void} handleData
  * @property {(message: ServerMessage) => void} handleMessage Receives every message.
+ * @property {(status: RosterStatus) => void} [handleStatus] Follows each message and each change of the Publishing.
  * @property {(cause: SteadycallError) => void} handleInterruption
  * @property {(reason: DisconnectReason, error: SteadycallError) => void} handleEnd The member is out of the room.
  */
@@ -34,6 +36,8 @@ export class Membership {
   #roster = new RosterSequencer(this.send, (change) => this.#handleRosterChange(change));
   #handler;
   #resumeToken = '';
+  #isProvisional = false;
+  #isStoreDown = false;
   #announcer;
   /**
    * What the roster shows for this member.
@@ -82,6 +86,7 @@ export class Membership {
   /** Announces a change of the handler's Publishing. */
   updatePublishing() {
     if (!this.#isLeaving) this.#announcer.setPublishing(this.#handler.getPublishing());
+    this.#reportStatus();
   }
 
   /**
@@ -142,8 +147,17 @@ export class Membership {
   /** @param {ServerMessage} message */
   #handleMessage(message) {
     const { joined, roster, heartbeat, ack, data, dataGap, error } = message;
+    if (joined) this.#isProvisional = Boolean(joined.provisional);
+    // A provisional Joined may carry a token that is older than the client's.
+    if (joined && !joined.provisional) this.#resumeToken = joined.resumeToken;
+    if (joined?.confirmation) {
+      this.#sendApplied(true);
+      return this.#reportStatus();
+    }
     if (joined) this.#handleJoined(joined);
     this.#handler.handleMessage(message);
+    // A gateway that has lost the owner does not know whether that reaches the store.
+    if (heartbeat?.ownerAlive || heartbeat?.ownerNew) this.#isStoreDown = Boolean(heartbeat.storeDown);
     if (roster) this.#roster.handleChanges(roster.changes ?? []);
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
     if (data) this.#handleData(data);
@@ -156,6 +170,18 @@ export class Membership {
       clearTimeout(this.#resendTimer);
       this.#resendTimer = setTimeout(() => this.#resendRequests(), error.retryAfterMs);
     }
+    this.#reportStatus();
+  }
+
+  #reportStatus() {
+    const committed = this.#committedPublishing;
+    if (!committed || this.#isLeaving) return;
+    const publishing = this.#handler.getPublishing();
+    this.#handler.handleStatus?.({
+      isMembershipConfirmed: !this.#isProvisional,
+      isStoreAvailable: !this.#isStoreDown,
+      pendingSources: SOURCES.filter((source) => !committed[source] !== !publishing[source]),
+    });
   }
 
   /** @param {Joined} joined */
@@ -163,7 +189,6 @@ export class Membership {
     // A repeated Joined can carry a roster that is older than the delivered changes.
     const members = joined.reset || joined.rosterVersion > this.#roster.version ? joined.members : undefined;
     this.memberId = joined.memberId;
-    this.#resumeToken = joined.resumeToken;
     this.#unappliedVersion = joined.rosterVersion;
     if (this.data.pendingCount > 0 && !joined.rights.data)
       this.data.rejectPending(new SteadycallError('forbidden', 'the token lacks the right to send data'));
@@ -175,7 +200,7 @@ export class Membership {
       this.data.forgetSenders();
     }
     this.#applyMutes();
-    this.#sendApplied(true);
+    if (!joined.provisional) this.#sendApplied(true);
     if (!this.#isLeaving) this.#announcer.scheduleRepetition();
     this.#resendRequests();
   }
@@ -204,7 +229,7 @@ export class Membership {
     const rosterVersion = this.#announcer.getAppliedVersion(this.#committedPublishing, this.#roster.version);
     const isComplete = rosterVersion >= this.#unappliedVersion;
     if (isComplete) this.#unappliedVersion = 0;
-    if (isComplete || followsJoined) this.send({ applied: { rosterVersion } });
+    if (isComplete || followsJoined) this.send({ applied: { rosterVersion, confirmed: !this.#isProvisional } });
   }
 
   #applyMutes() {

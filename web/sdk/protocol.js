@@ -32,7 +32,7 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {{memberId: number, source: VideoSource, slot: number, fallbackSlot?: number, paused?: PauseReason}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
 /** @typedef {Record<VideoSource, Encoding[] | null> & {fallback?: Encoding, needsVp8?: boolean}} Encodings */
-/** @typedef {{rosterVersion: number, ownerAlive?: boolean, ownerNew?: boolean}} Heartbeat */
+/** @typedef {{rosterVersion: number, ownerAlive?: boolean, ownerNew?: boolean, storeDown?: boolean}} Heartbeat */
 /** @typedef {{epoch: number, addresses: string[]}} Standby */
 /** @typedef {Standby & {sdp: string}} StandbyOffer */
 /** @typedef {{standby?: Standby, secondStandby?: Standby}} Standbys */
@@ -69,6 +69,8 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {Member[]} [members]
  * @property {number} rosterVersion
  * @property {boolean} [reset] The room has lost changes that the client has seen.
+ * @property {boolean} [provisional] The store has not confirmed the membership.
+ * @property {boolean} [confirmation] It only confirms a provisional Joined.
  */
 
 /** @typedef {{dominant: number, active: number[] | null}} Speakers */
@@ -104,7 +106,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {{tiles: Tile[], acceptsFallback?: boolean, acceptsParity?: boolean}} [subscribe]
  * @property {Data} [data]
  * @property {{rosterVersion: number}} [sync]
- * @property {{rosterVersion: number, left?: boolean}} [applied]
+ * @property {{rosterVersion: number, confirmed?: boolean, left?: boolean}} [applied]
  * @property {{token?: string, requestId?: string}} [leave]
  * @property {{ mediaSilent?: boolean }} [ping]
  */

@@ -1,5 +1,5 @@
 /** @import { VideoCodec } from './encodings.js' */
-/** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents } from './events.js' */
+/** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents, RosterStatus } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
 /** @import { PathSample } from './path-monitor.js' */
 /** @import { ClientMessage, Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
@@ -48,6 +48,8 @@ export class Room extends Emitter {
   state = 'disconnected';
   /** @type {ConnectionQuality} */
   connectionQuality = 'good';
+  /** @type {RosterStatus} */
+  rosterStatus = { isMembershipConfirmed: true, isStoreAvailable: true, pendingSources: [] };
   localParticipant = new LocalParticipant(
     (source) => this.#handleLocalChange(source),
     (source) => this.#membership?.recordSourceRequest(source),
@@ -155,6 +157,7 @@ export class Room extends Emitter {
           this.emit('dataReceived', { text, topic, reliable, participant: this.#members.getSender(data) });
         },
         handleMessage: (message) => this.#handleMessage(message),
+        handleStatus: (status) => this.#setRosterStatus(status),
         handleInterruption: (cause) => {
           lastCause = cause;
           this.#media.handleSignallingLoss();
@@ -409,6 +412,13 @@ export class Room extends Emitter {
     this.#setState('disconnected');
     if (previousState === 'connecting') this.#joined.reject(error);
     else this.emit('disconnected', this.#isUnsupported ? 'unsupported' : reason);
+  }
+
+  /** @param {RosterStatus} status */
+  #setRosterStatus(status) {
+    if (JSON.stringify(status) === JSON.stringify(this.rosterStatus)) return;
+    this.rosterStatus = status;
+    this.emit('rosterStatusChanged', status);
   }
 
   /** @param {ConnectionState} state */

@@ -374,7 +374,7 @@ export class Signalling {
     connection.hasMessage = true;
     const { ack, error, joined, offer } = message;
     if (ack?.updateSequence === this.#updateSequence) clearTimeout(this.#updateTimer);
-    if (joined) {
+    if (joined && !joined.confirmation) {
       this.#attachDurationMs = performance.now() - connection.dialTime;
       this.#closeConnections(this.#connections.slice(0, this.#connections.indexOf(connection)));
       this.#joinedConnection = connection;

@@ -34,17 +34,12 @@ type stall struct {
 type stallHistory struct {
 	lastStallTime eventloop.Time
 	streakCount   int
-	// wakeTime is the running time at which the latest stall over maxShortStall ended.
-	wakeTime eventloop.Time
 	// shortStalls is in time order.
 	shortStalls []stall
 }
 
 func (m *Monitor) recordLateness(lateness time.Duration) {
 	now := m.loop.Now()
-	if lateness > maxShortStall {
-		m.wakeTime = now.Add(-m.stalledTime)
-	}
 	if lateness > stallThreshold {
 		if now.Sub(m.lastStallTime) > streakInterval {
 			m.streakCount = 0
@@ -79,14 +74,6 @@ func (m *Monitor) HasRepeatedStalls() bool {
 		}
 	}
 	return count >= repeatedStallCount
-}
-
-// GetWakeTime returns the running time at which this process last resumed from a stall that others may have taken for a failure, or 0.
-func (m *Monitor) GetWakeTime() eventloop.Time {
-	if m.loop.Now().Sub(m.nextTick) > maxShortStall {
-		return m.GetRunningTime()
-	}
-	return m.wakeTime
 }
 
 // IsStalling reports whether this process was recently kept from running.

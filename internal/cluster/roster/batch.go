@@ -64,6 +64,7 @@ func (w *Writer) buildBatch() *batch {
 	if built.messages != nil {
 		operations = append(operations, built.messages.Operations...)
 	}
+	operations = w.attempts.appendOperations(operations, room)
 	built.transaction = store.Transaction{If: newHeaderCondition(w.header), Then: operations, Else: []store.Operation{newHeaderGet(room)}}
 	return built
 }

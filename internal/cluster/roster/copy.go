@@ -15,6 +15,8 @@ type Copy struct {
 	Log     []Change
 	// Removals is immutable and in identity order. A Delta has it only if it has changed.
 	Removals []Removal
+	// Attempts is in ID order. Only a snapshot has it, so that of a standby's Copy may be outdated.
+	Attempts []Attempts `json:",omitempty"`
 }
 
 // newCopy applies log over members.
@@ -40,7 +42,7 @@ type Delta struct {
 
 // GetCopy returns the committed state.
 func (w *Writer) GetCopy() *Copy {
-	copied := &Copy{Header: w.header, Log: slices.Clip(w.Committed.log), Removals: w.removals}
+	copied := &Copy{Header: w.header, Log: slices.Clip(w.Committed.log), Removals: w.removals, Attempts: w.attempts.committed.ListValues()}
 	for _, record := range w.Committed.ListRecords() {
 		copied.Members = append(copied.Members, *record)
 	}
@@ -136,10 +138,12 @@ func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 	return c
 }
 
+func (c *Copy) findMember(id protocol.MemberID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(c.Members, id, func(record Record, id protocol.MemberID) int { return cmp.Compare(record.ID, id) })
+}
+
 func (c *Copy) applyToMembers(change *Change) {
-	index, isFound := slices.BinarySearchFunc(c.Members, change.Record.ID, func(record Record, id protocol.MemberID) int {
-		return cmp.Compare(record.ID, id)
-	})
+	index, isFound := c.findMember(change.Record.ID)
 	switch {
 	case isFound && change.Kind == protocol.ChangeLeave:
 		c.Members = slices.Delete(c.Members, index, index+1)

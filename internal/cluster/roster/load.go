@@ -58,6 +58,7 @@ func (l *loader) newOperations() []store.Operation {
 	}
 	if start == 0 {
 		operations = append(operations, schema.NewPrefixOperation(store.Get, getMemberPrefix(room)), schema.NewPrefixOperation(store.Get, schema.GetRemovalPrefix(room)))
+		operations = append(operations, schema.NewPrefixOperation(store.Get, getAttemptsPrefix(room)))
 	}
 	return operations
 }
@@ -86,8 +87,9 @@ func (l *loader) handlePage(entries [][]store.Entry) {
 		members, membersErr := schema.DecodeAll[Record](entries[3])
 		removals, removalsErr := parseRemovals(entries[4])
 		loaded := newCopy(header, members, slices.Concat(l.pages...))
-		loaded.Removals = removals
-		l.done(loaded, errors.Join(membersErr, removalsErr))
+		attempts, attemptsErr := schema.DecodeAll[Attempts](entries[5])
+		loaded.Removals, loaded.Attempts = removals, attempts
+		l.done(loaded, errors.Join(membersErr, removalsErr, attemptsErr))
 		return
 	case lost.Contains(start):
 		l.firstVersion = lost.After + 1

@@ -115,6 +115,8 @@ type Record struct {
 	VideoSlots       int             `json:"videoSlots"`
 	IsSignallingOnly bool            `json:"signallingOnly,omitempty"`
 	UpdateSequence   uint32          `json:"updateSequence,omitempty"`
+	// JoinAttempt is that of the join which has added the member.
+	JoinAttempt uint32 `json:"attempt,omitempty"`
 	// MuteVersions holds the version of each source's latest mute by an administrator.
 	MuteVersions protocol.SourceVersions `json:"muteVersions,omitzero"`
 	// WithheldSources are on in the member's latest update or join, and off in Publishing because of a mute.

@@ -87,6 +87,9 @@ func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source
 		for _, removal := range source.Removals {
 			w.operations = append(w.operations, removal.newPut(room))
 		}
+		for _, attempts := range source.Attempts {
+			w.operations = append(w.operations, attempts.newPut(room))
+		}
 		if w.mustDeleteLog = stored.IsStored(); w.mustDeleteLog {
 			w.operations = append(w.operations, schema.NewPrefixOperation(store.Delete, getLogPrefix(room)))
 		}

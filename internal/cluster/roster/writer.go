@@ -56,6 +56,7 @@ type Writer struct {
 	// removals is committed, immutable and in identity order. removalCount counts those that this Writer has committed.
 	removals, stagedRemovals []Removal
 	removalCount             int
+	attempts                 attemptKeys
 }
 
 // waiter runs once version, batchCount and removalCount are all committed.
@@ -69,7 +70,7 @@ func newWriter(loop *eventloop.Loop, target store.Store, stored Copy) *Writer {
 	writer := &Writer{
 		Staged: newState(stored), Committed: newState(stored), GetExpiryClock: loop.GetWallTime,
 		loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
-		logClockOffset: stored.Header.LogTime.Sub(loop.Now()), removals: stored.Removals,
+		logClockOffset: stored.Header.LogTime.Sub(loop.Now()), removals: stored.Removals, attempts: newAttemptKeys(stored),
 	}
 	// An older program drops this field from a header that it writes.
 	for _, removal := range stored.Removals {
@@ -224,6 +225,7 @@ func (w *Writer) commitBatch() {
 		w.logClockOffset -= delay
 	}
 	w.commitRemovals(committed)
+	w.attempts.handleCommit(committed.changes)
 	for _, change := range committed.changes {
 		w.Committed.applyChange(change)
 	}

@@ -46,12 +46,8 @@ func (a *attachment) cancelJoin() {
 
 // commitCancellation calls done with nil once no attempt of the join with identity and requestID has a member, or can add one.
 func (r *room) commitCancellation(identity, requestID string, done func(*protocol.Error)) {
-	cancelled := r.members.Get(r.writer.Staged.FindRequest(identity, requestID))
-	if cancelled != nil {
+	if cancelled := r.members.Get(r.writer.Staged.FindRequest(identity, requestID)); cancelled != nil {
 		cancelled.markLeaving()
-		if !cancelled.replicateLeaveIntent(func() { r.commitCancellation(identity, requestID, done) }) {
-			return
-		}
 	}
 	if !r.writer.StageCancellation(identity, requestID) {
 		done(&protocol.Error{Code: protocol.ErrorRateLimited, IsFatal: true, RetryAfterMillis: roster.Retention.Milliseconds(), Message: fmt.Sprintf(
@@ -79,15 +75,12 @@ func (r *room) admitJoin(a *attachment) bool {
 	id := r.writer.Staged.FindIdentity(request.Identity)
 	replaced := r.members.Get(id)
 	if replaced != nil && !a.hasProbedStore {
-		// A new owner without the store confirms no resume of a member with a leave intent, so none is replicated during an outage.
+		// A staged replacement cannot be withdrawn, and during an outage its client may give the join up.
 		r.writer.StageHeader()
 		r.writer.RunAfterCommit(func() {
 			a.hasProbedStore = true
 			r.handleAttach(a)
 		})
-		return false
-	}
-	if replaced != nil && !replaced.replicateLeaveIntent(func() { r.handleAttach(a) }) {
 		return false
 	}
 	if id != 0 && id != a.replacedID {
@@ -105,13 +98,14 @@ func (r *room) admitJoin(a *attachment) bool {
 	return a.chargeUnits(request.Identity, wire.CostlyUnits)
 }
 
-// findJoin answers AdminFindJoin. Without a proof of ownership, the gateway's request times out.
+// findJoin answers AdminFindJoin. Only a commit shows that no later owner has accepted the join.
 func (r *room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	switch {
-	case r.writer.Staged.FindRequest(request.Identity, request.RequestID) != 0:
+	if r.writer.Staged.FindRequest(request.Identity, request.RequestID) != 0 {
 		reply(wire.AdminReply{})
-	case r.mayHaveBeenTakenInPause():
-	case r.hasRecentProof() || !r.mayBeSuperseded():
-		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"}})
+		return
 	}
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(func() {
+		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"}})
+	})
 }

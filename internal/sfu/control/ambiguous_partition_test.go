@@ -60,7 +60,7 @@ func TestStandbyBeyondAmbiguousPartitionConfirmsNoResumeAfterALeave(t *testing.T
 	c.Loop.RunFor(2 * time.Second)
 	leaving.Leave()
 	c.WaitUntil(40*time.Second, "the leave is acknowledged", func() bool { return leaving.HasLeft })
-	checkResumeIsRefused(t, c, c.Gateways[0], leaving)
+	checkResumeIsNotConfirmed(t, c, c.Gateways[0], leaving)
 }
 
 func TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval(t *testing.T) {

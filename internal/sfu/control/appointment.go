@@ -32,7 +32,7 @@ func (r *room) checkStandbys() {
 	for index, link := range r.standbys {
 		if link.hasFailed() {
 			if !r.node.hasHolderExited(link.Grant) {
-				r.proof.standbyLossTime = max(r.proof.standbyLossTime, link.peer.AnsweredTime)
+				r.standbyLossTime = max(r.standbyLossTime, link.peer.AnsweredTime)
 			}
 			link.releaseWaiters()
 			continue
@@ -168,9 +168,6 @@ func (r *room) installStandbys() {
 		r.broadcast(r.members.ListValues(), protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}}, wire.Cursor{})
 		// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
 		r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))
-		if link.hasFailed() {
-			r.replacedStandbys = append(r.replacedStandbys, link)
-		}
 		link.release()
 	}
 	if r.move != nil && !slices.Contains(r.standbys, r.move.target) {

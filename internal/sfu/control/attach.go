@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -22,19 +21,9 @@ func (r *room) handleAttach(a *attachment) {
 	if a.isClosed || a.isCancelled || a.member != nil {
 		return
 	}
-	if r.isCutOff(a.request) {
-		a.refuse(newCutOffError())
-		return
-	}
 	request := &a.request.Member
 	if member := r.members.Get(request.ID); member != nil && member.state.Record.RequestID == request.RequestID {
-		if member.hasOtherHistory(a.request.Cursor.RosterVersion) {
-			// The client has seen a later owner, unless this write succeeds.
-			r.writer.StageHeader()
-			r.bindAfterCommit(a, request.ID)
-		} else {
-			member.bindIfProven(a)
-		}
+		member.handleResume(a)
 		return
 	}
 	if r.writer == nil && request.ID != 0 {
@@ -60,7 +49,7 @@ func (r *room) handleAttach(a *attachment) {
 	}
 	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
 	if member := r.members.Get(id); member != nil {
-		member.bindIfProven(a)
+		member.handleResume(a)
 		return
 	}
 	if id == 0 {
@@ -78,8 +67,10 @@ func (r *room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	r.writer.RunAfterCommit(func() {
 		if member := r.members.Get(id); member == nil {
 			a.refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.request.Member.RequestID}))
-		} else if !a.isClosed && a.member == nil {
-			member.bindAttachment(a)
+		} else if a.hasStagedJoin && !a.isClosed && a.member == nil {
+			member.confirmAttachment(a)
+		} else {
+			r.handleAttach(a)
 		}
 	})
 }
@@ -128,12 +119,6 @@ func (r *room) newLeftError(record *roster.Record) *protocol.Error {
 	return protocol.NewLeftError(record.ID, protocol.LeaveTimeout)
 }
 
-func newStaleAttemptError(attempt, latestAttempt uint32) *protocol.Error {
-	return &protocol.Error{
-		Code: protocol.ErrorStaleAttempt, Message: fmt.Sprintf("attempt %d is superseded by attempt %d", attempt, latestAttempt),
-	}
-}
-
 // bindAttachment makes a the member's connection, and brings the client up to date.
 func (m *member) bindAttachment(a *attachment) {
 	r, request := m.room, a.request
@@ -142,10 +127,6 @@ func (m *member) bindAttachment(a *attachment) {
 		return
 	}
 	m.recordPresence()
-	// The first attachment of a new member has been charged as its join.
-	if !a.hasStagedJoin && !a.chargeUnits(m.state.Record.Identity, wire.CostlyUnits) {
-		return
-	}
 	isReturning := m.hasQuit() && m.session != nil && !m.session.hasInput
 	m.setConnectionClosed(false)
 	if isReturning {
@@ -159,10 +140,6 @@ func (m *member) bindAttachment(a *attachment) {
 	if m.state.Attempt != request.Attempt || m.state.GatewayAddress != a.link.address {
 		m.state.Attempt, m.state.GatewayAddress = request.Attempt, a.link.address
 		m.markChanged(true)
-	}
-	if r.writer != nil && request.SessionID > r.lastSerial {
-		// The client has seen a later owner. The write will fail and name it.
-		r.writer.StageHeader()
 	}
 	m.startData()
 	if request.Member.ID == 0 {
@@ -179,14 +156,29 @@ func (m *member) bindAttachment(a *attachment) {
 	m.replayData()
 }
 
-func (m *member) sendJoined(hasSnapshot bool) {
+func (m *member) newJoined() protocol.Joined {
 	r, a, record := m.room, m.attachment, &m.state.Record
-	joined := protocol.Joined{Room: r.key.Name, MemberID: record.ID, Rights: record.Rights, RosterVersion: max(r.rosterVersion, a.rosterVersion)}
+	return protocol.Joined{
+		Room: r.key.Name, MemberID: record.ID, Rights: record.Rights,
+		RosterVersion: max(r.rosterVersion, a.rosterVersion), IsProvisional: !a.isConfirmed,
+	}
+}
+
+func (m *member) sendJoined(hasSnapshot bool) {
+	r, a, joined := m.room, m.attachment, m.newJoined()
 	if hasSnapshot {
 		joined.IsReset = m.hasOtherHistory(a.rosterVersion)
 		joined.Members, joined.RosterVersion, a.rosterVersion = m.listVisibleMembers(), r.rosterVersion, r.rosterVersion
 	}
-	r.node.send(a.link.address, &wire.Envelope{Attached: &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined, IsRecalled: a.isRecalled}})
+	a.sendJoined(joined)
+}
+
+func (a *attachment) sendJoined(joined protocol.Joined) {
+	state, attached := &a.member.state, &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined}
+	// That saves a message for each join, and for each member of a room that has been taken over.
+	attached.IsAppliedOptional = !joined.IsProvisional && state.Record.MuteVersions == protocol.SourceVersions{} &&
+		!a.member.mayHaveEarlierToken(a.request.Attempt)
+	a.link.node.send(a.link.address, &wire.Envelope{Attached: attached})
 }
 
 // sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's.

@@ -25,7 +25,6 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.monitor.HandleReply(address, envelope.HeartbeatReply)
 		n.store.MergeStatus(envelope.HeartbeatReply.Store)
 		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
-		n.retryAwaitingRooms()
 	case envelope.WitnessRequest != nil:
 		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
 	case envelope.WitnessReply != nil:

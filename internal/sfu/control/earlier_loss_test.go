@@ -289,7 +289,7 @@ func TestRivalWhoseMajorityHasReturnedConfirmsNoResume(t *testing.T) {
 			checkMemberCount(t, c, 1)
 			member.IsOffline, member.OnlyGateway = false, c.Gateways[0]
 			for range 1000 {
-				if c.Loop.RunFor(10 * time.Millisecond); member.IsAttached() {
+				if c.Loop.RunFor(10 * time.Millisecond); member.IsConfirmed() {
 					t.Fatal("the removed member has resumed at the cut-off gateway")
 				}
 			}
@@ -304,7 +304,9 @@ func TestRemovalIsUnavailableAtASuccessorThatSeesNoLostMajority(t *testing.T) {
 	moveToGateway(c, clients[:1], c.Gateways[0])
 	owner, _, _ := cutOffStandbyWithMajority(c)
 	restartNodeAfter(c, owner, 0)
-	checkAllAttached(t, c, time.Second, clients[:1])
+	if clients[0].IsConfirmed() {
+		t.Fatal("the client is confirmed at the cut-off gateway")
+	}
 	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 

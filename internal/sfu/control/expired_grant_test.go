@@ -48,7 +48,7 @@ func TestExpiredGrantThatLacksARemovalTakesNoRoomAndConfirmsNoResume(t *testing.
 	checkTakeoverCount(t, c, 0)
 	owner.Kill()
 	c.Gateways[0].IsStoreBlocked = false
-	checkResumeIsRefused(t, c, c.Gateways[0], clients[0])
+	checkResumeIsNotConfirmed(t, c, c.Gateways[0], clients[0])
 }
 
 func TestFencedStandbyThatReadsItsBacklogAndTakesOverLosesNoMessage(t *testing.T) {

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
 func TestOvertakenAttemptIsDiscardedAfterAllHoldersHaveCrashed(t *testing.T) {
-	expectedfailure.Mark(t, "only the owner and its standbys have a member's highest attempt")
 	c := controltest.New(t, controltest.Options{})
 	member := c.NewClient(room)
 	member.Join.Attempt = 1

@@ -65,11 +65,11 @@ type attachment struct {
 	replacedID protocol.MemberID
 	// hasProbedStore means that a write has committed since this join arrived.
 	hasProbedStore bool
-	// isRecalled marks the resume token of the next Joined.
-	isRecalled bool
+	// isConfirmed means that a commit has confirmed its join or resume. Until then its Joined is provisional.
+	isConfirmed bool
 	// isCancelled means that the client has sent Leave before its join was answered.
-	hasStagedJoin, hasRequestedProof, isCancelled bool
-	data                                          attachmentData
+	hasStagedJoin, isCancelled bool
+	data                       attachmentData
 }
 
 // getGatewayLink returns the link with linkID, which replaces any earlier link of that gateway.

@@ -29,7 +29,7 @@ func TestOwnerThatWakesToClosedConnectionsConfirmsNoResumeOfRemovedMember(t *tes
 			}
 			c.Loop.RunFor(100 * time.Millisecond)
 			owner.SetPaused(false)
-			checkResumeIsRefused(t, c, c.Gateways[0], removed)
+			checkResumeIsNotConfirmed(t, c, c.Gateways[0], removed)
 		})
 	}
 }

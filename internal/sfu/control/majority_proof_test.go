@@ -27,5 +27,5 @@ func TestTakeoverAfterTheMediaHasReturnedNeedsNoMajority(t *testing.T) {
 	}
 	waitForMedia(t, c, 3*time.Second, clients, owner)
 	c.Loop.RunFor(10 * time.Second)
-	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+	checkResumeIsAccepted(t, c, clients[0], clients[0].GetSessionID())
 }

@@ -2,10 +2,12 @@ package control
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
@@ -13,9 +15,8 @@ const (
 	maxBackoffPeriod = 2 * time.Second
 	// A proof of majority that takes longer than maxProofDelay may have waited for a partition to heal.
 	maxProofDelay = 100 * time.Millisecond
-	// redirectionPeriod is how long after one client's departure the others are sent
-	// away. It covers several gateways, and bounds their lack of signalling if the suspicion is wrong.
-	redirectionPeriod = 10 * time.Second
+	// gatewayDelay is how late for its slot a gateway's heartbeat must be to suggest a partition.
+	gatewayDelay = 300 * time.Millisecond
 )
 
 // isConnectedToCluster reports whether the owner's silence cannot be due to a partition around this node.
@@ -62,27 +63,6 @@ func (n *Node) hasLostGateway(peer *liveness.Peer) bool {
 	})
 }
 
-// redirectIfSuperseded sends the clients to another gateway if a node beyond a partition seems to have taken the room.
-// Those that it could not reach would otherwise stay here, apart from the rest. If it has not, they return and their media continues.
-func (r *room) redirectIfSuperseded() {
-	isTakenByStandby := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return r.hasLostClientTo(link.peer) })
-	// Any node may claim the room of an owner that cannot reach the store.
-	if !isTakenByStandby && (!r.node.store.hasRecentlyFailed() || !slices.ContainsFunc(r.node.monitor.ListPeers(), r.hasLostClientTo)) {
-		return
-	}
-	r.redirectMembers()
-}
-
-// hasLostClientTo reports whether peer has fallen silent together with a gateway, and a client has stopped sending since.
-func (r *room) hasLostClientTo(peer *liveness.Peer) bool {
-	if peer.GetDelay() < standbyTimeout || !r.node.hasLostGateway(peer) {
-		return false
-	}
-	return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
-		return m.session != nil && m.session.unreachableTime > peer.AnsweredTime && r.node.loop.Now().Sub(m.session.unreachableTime) < redirectionPeriod
-	})
-}
-
 // handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
 // That shows a failure and not a partition, also of the owners that have no client at that gateway.
 func (n *Node) handleSilentRooms(names []string) {
@@ -113,4 +93,53 @@ func (n *Node) countZones() int {
 		}
 	}
 	return len(zones)
+}
+
+// mayBePartitioned reports whether both a node and a gateway are lost, so that they could serve rooms together.
+func (n *Node) mayBePartitioned() bool {
+	isSilent := func(peer *liveness.Peer) bool { return peer.GetDelay() >= standbyTimeout }
+	return slices.ContainsFunc(n.monitor.ListPeers(), isSilent) && n.findGatewayLoss() != 0
+}
+
+func (n *Node) getMaxGatewaySilence() time.Duration {
+	return min(time.Duration(max(n.gateways.GetCount(), maxUnscheduledGateways))*slotInterval, maxSlotPeriod) + gatewayDelay
+}
+
+// findSilentGateways returns when the latest gateway to fall silent was last heard, and when the latest to exit was. Either may be 0.
+func (n *Node) findSilentGateways() (silenceTime, exitTime eventloop.Time) {
+	for _, link := range n.gateways.ListValues() {
+		if link.hasExited {
+			exitTime = max(exitTime, link.receiveTime)
+		} else if link.isSilent() {
+			silenceTime = max(silenceTime, link.receiveTime)
+		}
+	}
+	return silenceTime, exitTime
+}
+
+func (l *gatewayLink) isSilent() bool {
+	return l.node.monitor.GetRunningTime().Sub(l.receiveTime) > l.node.getMaxGatewaySilence()
+}
+
+// findGatewayLoss returns the later result of findSilentGateways. A firewall that resets connections makes a partition look like an exit.
+func (n *Node) findGatewayLoss() eventloop.Time {
+	silenceTime, exitTime := n.findSilentGateways()
+	return max(silenceTime, exitTime)
+}
+
+// reachesMajority reports whether this node and those of peers that it reaches cover more than half of the zones, or of the nodes if there is one zone.
+func (n *Node) reachesMajority(peers []*liveness.Peer, isReached func(*liveness.Peer) bool) bool {
+	isZoneReached, reachedCount := map[string]bool{n.self.Zone: true}, 1
+	for _, peer := range peers {
+		zone := n.getZone(peer.Address)
+		if isZoneReached[zone] = isZoneReached[zone] || isReached(peer); isReached(peer) {
+			reachedCount++
+		}
+	}
+	if len(isZoneReached) == 1 {
+		return 2*reachedCount > len(peers)+1
+	}
+	zoneCount := len(isZoneReached)
+	maps.DeleteFunc(isZoneReached, func(_ string, isReached bool) bool { return !isReached })
+	return 2*len(isZoneReached) > zoneCount
 }

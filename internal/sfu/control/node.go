@@ -89,8 +89,7 @@ type Node struct {
 	dismissals   dismissals
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
-	// roomsAwaitingReply have attachments that wait for a standby's heartbeat reply.
-	roomsAwaitingReply []*room
+	resumeQueue   resumeQueue
 	// successors is keyed by room.
 	successors map[string]roster.Grant
 	data       *nodeData
@@ -172,12 +171,9 @@ func (n *Node) runMaintenance() {
 	for _, room := range n.rooms.ListValues() {
 		room.checkStandbys()
 		room.advanceEnforcement()
-		room.updateStandbyExpiries()
 		room.advanceMove()
-		room.redirectIfSuperseded()
-		room.checkOwnership()
+		room.checkSupersession()
 		room.reclaimClients()
-		room.advanceRecall()
 	}
 	switch {
 	case n.drain != nil:

@@ -46,13 +46,29 @@ func removeMember(t *testing.T, c *cluster, gateway *process, identity string) {
 	c.WaitUntil(10*time.Second, "the removal is confirmed", func() bool { return isDone })
 }
 
-func checkResumeIsRefused(t *testing.T, c *cluster, gateway *process, member *client) {
+func isConfirmedJoined(message protocol.ServerMessage) bool {
+	return message.Joined != nil && !message.Joined.IsProvisional
+}
+
+// checkResumeIsNotConfirmed accepts left, an error that permits a retry, and a provisional Joined that stays so for 10 s.
+func checkResumeIsNotConfirmed(t *testing.T, c *cluster, gateway *process, member *client) {
 	t.Helper()
 	socket := c.Dial(gateway)
 	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000, RosterVersion: uint64(member.MemberID)}})
 	c.WaitUntil(10*time.Second, "the resume is answered", func() bool { return len(socket.Received) > 0 })
-	if err := socket.Received[0].Error; err == nil || err.Code != protocol.ErrorLeft && err.RetryAfterMillis == 0 {
-		t.Fatalf("the first reply is %s, expected left or an error with retryAfterMs", socket.Received[0].Encode())
+	checkSocketIsNotConfirmed(t, c, socket)
+}
+
+func checkSocketIsNotConfirmed(t *testing.T, c *cluster, socket *controltest.Socket) {
+	t.Helper()
+	hasError := func(message protocol.ServerMessage) bool { return message.Error != nil }
+	for endTime := c.Loop.Now().Add(10 * time.Second); c.Loop.Now() < endTime && !slices.ContainsFunc(socket.Received, hasError); {
+		c.Loop.RunFor(10 * time.Millisecond)
+	}
+	for _, message := range socket.Received {
+		if err := message.Error; isConfirmedJoined(message) || err != nil && err.Code != protocol.ErrorLeft && err.RetryAfterMillis == 0 {
+			t.Fatalf("received %s, expected a provisional joined, left or an error with retryAfterMs", message.Encode())
+		}
 	}
 }
 
@@ -74,7 +90,7 @@ func TestSupersededOwnerServesNobody(t *testing.T) {
 					p.SetBlockedPeers(majority...)
 				}
 				removeMember(t, c, c.Gateways[1], removed.Claims.Identity)
-				checkResumeIsRefused(t, c, c.Gateways[0], removed)
+				checkResumeIsNotConfirmed(t, c, c.Gateways[0], removed)
 
 				// The second delay exceeds the time for which a node remembers a silent gateway.
 				for _, delay := range []time.Duration{20 * time.Second, 11 * time.Minute} {
@@ -82,7 +98,7 @@ func TestSupersededOwnerServesNobody(t *testing.T) {
 					for _, member := range remaining {
 						member.Disconnect()
 					}
-					checkResumeIsRefused(t, c, c.Gateways[0], removed)
+					checkResumeIsNotConfirmed(t, c, c.Gateways[0], removed)
 					checkAllAttached(t, c, 5*time.Second, remaining)
 					checkRoomWorks(t, c, remaining)
 					for _, member := range remaining {
@@ -108,7 +124,7 @@ func TestOwnerThatWakesConfirmsNoResumeOfRemovedMember(t *testing.T) {
 	owner.SetPaused(true)
 	removeMember(t, c, c.Gateways[1], removed.Claims.Identity)
 	owner.SetPaused(false)
-	checkResumeIsRefused(t, c, c.Gateways[0], removed)
+	checkResumeIsNotConfirmed(t, c, c.Gateways[0], removed)
 }
 
 func TestMembersResumeWithoutStoreWhileOneZoneHangs(t *testing.T) {
@@ -158,7 +174,7 @@ func TestNewOwnerConfirmsNoResumeOfMemberThatItsReplicaStillLists(t *testing.T) 
 		c.WaitUntil(time.Second, "the client is told of its leave", func() bool { return leaving.HasLeft })
 		c.StoreReplyJitter = 70 * time.Millisecond
 		killWithUnsentReplication(owner, standbys)
-		checkResumeIsRefused(t, c, leaving.GetGateway(), leaving)
+		checkResumeIsNotConfirmed(t, c, leaving.GetGateway(), leaving)
 	}
 }
 
@@ -174,7 +190,7 @@ func TestSupersededOwnerConfirmsNoResumeAtStartOfPartition(t *testing.T) {
 				cutOff(c, []*process{owner, c.Gateways[0]}, false)
 				c.Loop.RunFor(delay)
 				checkTakeoverCount(t, c, 1)
-				checkResumeIsRefused(t, c, c.Gateways[0], superseded)
+				checkResumeIsNotConfirmed(t, c, c.Gateways[0], superseded)
 			})
 		}
 	}
@@ -191,7 +207,7 @@ func TestSupersededOwnerConfirmsNoResumeJustAfterTheTakeover(t *testing.T) {
 				owner.IsStoreBlocked = true
 				cutOff(c, []*process{owner, c.Gateways[0]}, isReset)
 				c.WaitUntil(time.Second, "a standby has taken over", func() bool { return c.CountTakeovers() == 1 })
-				checkResumeIsRefused(t, c, c.Gateways[0], superseded)
+				checkResumeIsNotConfirmed(t, c, c.Gateways[0], superseded)
 			})
 		}
 	}
@@ -228,7 +244,7 @@ func checkResumeAfterStandbyResets(t *testing.T, delay time.Duration, isStoreBlo
 	c.WaitUntil(time.Second, "a standby has taken over", func() bool { return c.CountTakeovers() == 1 })
 	c.Loop.RunFor(delay)
 	c.ObserveEnvelope = func(source, _ *process, envelope *wire.Envelope) {
-		if source != owner || envelope.Attached == nil {
+		if source != owner || envelope.Attached == nil || envelope.Attached.Joined.IsProvisional {
 			return
 		}
 		// The node may own the room again under a later epoch.
@@ -239,4 +255,5 @@ func checkResumeAfterStandbyResets(t *testing.T, delay time.Duration, isStoreBlo
 	socket := c.Dial(c.Gateways[0])
 	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: superseded.ResumeToken, Attempt: 1000, RosterVersion: superseded.RosterVersion}})
 	c.WaitUntil(5*time.Second, "the resume is answered", func() bool { return len(socket.Received) > 0 })
+	c.Loop.RunFor(2 * time.Second)
 }

@@ -24,18 +24,15 @@ func (m *member) checkPresence() {
 	case m.state.IsLeaving && m.attachment == nil:
 		// The request may have reached an earlier owner, and no client is left to repeat it.
 		m.runAfterOwnData(m.stageRequestedLeave)
-	case isOverdue && m.replicateLeaveIntent(m.checkPresence):
+	case isOverdue && !m.isTimeoutPending:
 		// A staged leave cannot be withdrawn, and an idle node may not have noticed that the store is down.
+		m.isTimeoutPending = true
 		r.writer.StageHeader()
 		r.writer.RunAfterCommit(func() {
-			if m.updateAbsence() && m.isLeaveIntentReplicated {
-				m.hasTimedOut = true
+			if m.isTimeoutPending = false; m.updateAbsence() {
 				r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
 			}
 		})
-	case !isOverdue:
-		// A timeout may have been withdrawn, or a replacing join abandoned.
-		m.clearLeaveIntent()
 	}
 }
 
@@ -43,7 +40,7 @@ func (m *member) checkPresence() {
 func (m *member) updateAbsence() (isOverdue bool) {
 	r := m.room
 	now := r.node.monitor.GetRunningTime()
-	if r.proof.isOverdue || m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() {
+	if m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() {
 		m.presenceTime = now
 	}
 	r.node.creditOutage(0)

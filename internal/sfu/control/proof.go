@@ -150,7 +150,7 @@ func (r *room) sendBeaconProof() {
 			proof.Senders = append(proof.Senders, sender)
 		}
 	}
-	if n := r.node; n.loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !r.proof.isOverdue && !r.mayBeClaimedElsewhere() {
+	if n := r.node; n.loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !r.mayBeSuperseded() && !r.mayBeClaimedElsewhere() {
 		proof.UnmovedRosterTime = min(state.clusterTerm.End, n.gatewayInputTime.Add(claimDelay))
 		for _, m := range r.members.ListValues() {
 			if m.state.Session.Replica != nil && m.isMediaExpected() {

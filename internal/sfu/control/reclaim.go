@@ -1,60 +1,41 @@
 package control
 
 import (
+	"slices"
 	"time"
-
-	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
-// A rival serves the room beyond a partition, without the store, so this node's writes succeed.
-// It is a standby that has taken over and cannot claim, or a superseded owner that has not been told.
+// A standby that takes over beyond a partition cannot claim, so the owner's writes still succeed.
+// A client never returns to a lower epoch within a session, so those that have followed it need new sessions.
 
-// reclaimDelay is how long a client must answer this node's ICE checks, and send it no media, before it counts as the
-// rival's. It exceeds the silence after which a path is lost, so a client with an outage never does. It adds to the time for which joins wait.
+// reclaimDelay is how long a client must answer this node's ICE checks, and send it no media, before it counts as that
+// standby's. It exceeds the silence after which a path is lost, so a client with an outage never does.
 const reclaimDelay = 6 * time.Second
 
-// isDeparted reports whether the client stopped sending when a lost standby could take over, and has not reported a silence since.
-func (s *session) isDeparted() bool {
-	return s.isPathAlive && s.unreachableTime != 0 && s.unreachableTime == s.departureTime && s.unreachableTime != s.strandedTime
+// isReclaimable reports whether the member is attached, its media stopped when a lost standby
+// could take over, and its own link works: it answers ICE checks, or has connected to a gateway since.
+func (m *member) isReclaimable() bool {
+	a, s, now := m.attachment, m.session, m.room.node.loop.Now()
+	if a == nil || s == nil || !s.isOffline || m.departureTime <= s.startTime || now.Sub(m.departureTime) < reclaimDelay {
+		return false
+	}
+	// After an outage of its own, a client's media trails its resume.
+	return s.isPathAlive || a.arrivalTime > m.departureTime && now.Sub(a.arrivalTime) >= 2*returnTimeout
 }
 
-func (m *member) isWithRival() bool {
-	return m.session != nil && m.session.isDeparted() && m.session.isOffline
-}
-
-// reclaimClients takes the clients back from a rival, if the store answers and all of them reach this node's gateways. Any
-// other would be left alone with the rival. They rejoin, since a client never follows a lower epoch.
+// reclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node is the owner.
 func (r *room) reclaimClients() {
-	n, now := r.node, r.node.loop.Now()
-	if r.proof.standbyLossTime == 0 {
+	if r.writer == nil || r.isReclaiming || r.standbyLossTime == 0 || !slices.ContainsFunc(r.members.ListValues(), (*member).isReclaimable) {
 		return
 	}
-	var departed []*member
-	sendingCount := 0
-	for _, m := range r.members.ListValues() {
-		switch {
-		case m.isSendingMedia():
-			sendingCount++
-		case !m.isWithRival():
-		case now.Sub(m.session.departureTime) < reclaimDelay || m.attachment == nil && now.Sub(m.refusalTime) > proofLifetime:
-			return
-		default:
-			departed = append(departed, m)
+	r.isReclaiming = true
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(func() {
+		r.isReclaiming = false
+		for _, m := range r.members.ListValues() {
+			if m.isReclaimable() {
+				m.replaceSession("the client has followed a standby that cannot reach the store")
+			}
 		}
-	}
-	switch {
-	case len(departed) == 0:
-	case !r.hasRecentProof():
-		r.writeProof()
-	case len(departed) < sendingCount:
-		for _, m := range departed {
-			m.replaceSession("the client has followed a standby that cannot reach the store")
-		}
-	default:
-		// A new epoch also defeats the rival's claim, which would make the clients rejoin again.
-		r.logger.Warn("the clients have followed a standby that cannot reach the store; they rejoin", "members", len(departed))
-		r.yieldOwnership(roster.Grant{})
-		n.handleLocate("", &wire.Locate{Room: r.key.Name, LostEpoch: r.key.Epoch, IsAdmitted: true, HasNoJoin: true, HasLostMedia: true})
-	}
+	})
 }

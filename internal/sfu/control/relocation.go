@@ -114,7 +114,7 @@ func (n *Node) relocateRooms() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.takeoverTime == 0 && r.proof.recoveryTime == 0 || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.writer == nil {
+		if r.takeoverTime == 0 && !r.isRecovered || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.writer == nil {
 			continue
 		}
 		r.startRelocation(func(load wire.Load) bool {

@@ -46,10 +46,8 @@ type standbyLink struct {
 	data        standbyData
 	// isAdopted means that the standby's grant is from the previous owner.
 	isAdopted bool
-	// expiryTime is when the grant of a silent standby expires, on the monitor's running clock, or 0 if it answers.
-	expiryTime eventloop.Time
-	waiters    []ackWaiter
-	timer      *eventloop.Timer
+	waiters   []ackWaiter
+	timer     *eventloop.Timer
 }
 
 type ackWaiter struct {

@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // The member has resumed meanwhile, and its first token is 60 times as old as its access token's lifetime.
 func TestSupersededResumeTokenExpires(t *testing.T) {
-	expectedfailure.Mark(t, "a resume token is valid for as long as its member is in the roster")
 	c := controltest.New(t, controltest.Options{NodeCount: 1, GatewayCount: 1})
 	member := startMember(c, room, 0)
 	c.WaitUntil(time.Second, "the member has joined", member.IsAttached)

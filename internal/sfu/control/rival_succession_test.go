@@ -40,7 +40,7 @@ func TestSuccessorOfARivalConfirmsNoResumeWithoutAMajority(t *testing.T) {
 			checkMemberCount(t, c, 1)
 			member.IsOffline, member.OnlyGateway = false, c.Gateways[0]
 			for range 1000 {
-				if c.Loop.RunFor(10 * time.Millisecond); member.IsAttached() {
+				if c.Loop.RunFor(10 * time.Millisecond); member.IsConfirmed() {
 					t.Fatal("the removed member has resumed at the cut-off gateway")
 				}
 			}

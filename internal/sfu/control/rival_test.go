@@ -33,7 +33,7 @@ func checkRemovalIsTrue(t *testing.T, c *cluster, gateway *process, member *clie
 	}
 	c.Loop.RunFor(5 * time.Second)
 	for index, socket := range sockets {
-		if slices.ContainsFunc(socket.Received, func(message protocol.ServerMessage) bool { return message.Joined != nil }) {
+		if slices.ContainsFunc(socket.Received, isConfirmedJoined) {
 			t.Fatalf("the removal is confirmed, and the member has resumed at %s", c.Gateways[index].Address)
 		}
 	}

@@ -55,12 +55,14 @@ type room struct {
 	// endVersion is that of the last leave of the latest end of a room above maxAnnouncedEndSize, or 0.
 	endVersion uint64
 
-	proof       ownershipProof
+	resumes     roomResumes
+	claimProbe  claimProbe
 	beaconProof beaconProof
 	sizeLimit   roomSizeLimit
-	recall      recall
-	// unprovenAttachments wait for a proof of ownership.
-	unprovenAttachments []*attachment
+	// standbyLossTime is when the latest standby to fail last answered, or 0.
+	standbyLossTime eventloop.Time
+	// isRecovered means that the room was claimed with members and without a replica, and isReclaiming that reclaimClients awaits its write.
+	isRecovered, isReclaiming bool
 	// rateLimiters holds, by identity, the buckets that are not full.
 	rateLimiters map[string]wire.RateLimiter
 
@@ -69,9 +71,7 @@ type room struct {
 
 	// standbys is in epoch order. appointed replaces it once the new grants are committed.
 	standbys, appointed []*standbyLink
-	// replacedStandbys had failed, and may still take the room over.
-	replacedStandbys []*standbyLink
-	move             *move
+	move                *move
 	// relocation is nil unless this node lacks the capacity for the room.
 	relocation *relocation
 	// previousOwner is the address from which the room was taken at takeoverTime.
@@ -116,8 +116,7 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
 		// The term must not start after the offers of the new sessions, as it would at the next tick.
 		r.beaconProof.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
-		r.proof.recoveryTime = n.loop.Now()
-		r.proof.isReclaimed = previous.Owner == n.newGrant(previous.Owner.Epoch)
+		r.isRecovered = true
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
@@ -193,6 +192,8 @@ func (r *room) runTick() {
 	for _, member := range r.members.ListValues() {
 		member.runTick()
 	}
+	r.dropClosedResumes()
+	r.node.resumeQueue.enqueue(r)
 	r.sendReplication()
 	if r.speakers.reported != nil {
 		r.reportSpeakers()

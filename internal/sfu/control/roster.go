@@ -25,6 +25,7 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.announceClaim(previous.Owner)
 	for _, record := range writer.Committed.ListRecords() {
 		r.putMember(record)
+		r.members.Get(record.ID).loadAttempts()
 	}
 	r.openDataLog(previous)
 	for _, member := range r.members.ListValues() {
@@ -32,11 +33,10 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 		if writer.Committed.GetMember(member.state.Record.ID) == nil {
 			member.remove()
 		}
-		member.clearLeaveIntent()
 	}
 	r.updateCounts()
+	r.continueResumes()
 	r.runDeferred()
-	r.retryUnprovenAttachments()
 	r.checkStandbys()
 }
 

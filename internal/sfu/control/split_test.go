@@ -57,10 +57,11 @@ func TestMinorityTakesNoRoomFromLiveOwner(t *testing.T) {
 	}
 }
 
-func TestOwnerConfirmsNothingAfterMinorityHasTakenItsClients(t *testing.T) {
+func TestStoresSidePrevailsAfterMinorityHasTakenItsClients(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := startMixedRoom(c, 4)
 	// The owner cannot take this client back.
+	separated := clients[1]
 	moveToGateway(c, clients[1:2], c.Gateways[0])
 	owner, standby := cutOffStandby(c, false)
 	c.Loop.RunFor(500 * time.Millisecond)
@@ -68,22 +69,22 @@ func TestOwnerConfirmsNothingAfterMinorityHasTakenItsClients(t *testing.T) {
 	waitForMedia(t, c, time.Second, clients[:4], owner)
 	c.Loop.RunFor(12 * time.Second)
 	newcomer := c.NewClient(room).Start()
-	var removalErr *protocol.Error
-	c.Gateways[1].Run(func() {
-		c.Gateways[1].Gateway.RemoveMember(room, clients[0].Claims.Identity, controltest.MapPending(func(err *protocol.Error) { removalErr = err }))
-	})
-	c.Loop.RunFor(40 * time.Second)
-	if newcomer.MemberID != 0 || removalErr == nil || removalErr.Code != controltest.CodePending {
-		t.Fatalf("the newcomer is member %d and the removal's error is %v, expected no member and a pending removal", newcomer.MemberID, removalErr)
+	removeMember(t, c, c.Gateways[1], clients[0].Claims.Identity)
+	if !clients[0].HasLeft {
+		t.Fatal("the removal is confirmed, and the client has not closed its session")
 	}
-	checkMemberCount(t, c, len(clients)-1)
+	waitForMedia(t, c, 10*time.Second, []*client{clients[2], clients[3], newcomer}, standby)
+	for range 4000 {
+		if c.Loop.RunFor(10 * time.Millisecond); separated.IsConfirmed() {
+			t.Fatal("the client beyond the partition is confirmed, expected a provisional joined")
+		}
+	}
+	checkMemberCount(t, c, len(clients))
 
-	// The clients return to the owner if the standby then fails.
-	standby.Kill()
-	for _, member := range clients[:4] {
-		member.SilenceTimeout, member.OnlyGateway = 700*time.Millisecond, nil
-	}
-	waitForMedia(t, c, 15*time.Second, append(clients[1:4:4], newcomer), standby)
+	separated.OnlyGateway = nil
+	separated.Disconnect()
+	waitForMedia(t, c, 5*time.Second, append(clients[1:4:4], newcomer), standby)
+	checkRoomWorks(t, c, append(clients[1:4:4], newcomer))
 }
 
 func TestNewcomerBeyondPartitionClaimsNoLiveRoom(t *testing.T) {

@@ -48,6 +48,9 @@ func (p *storePath) Execute(transaction store.Transaction, done func(store.Resul
 	})
 }
 
+// isFailing reports whether the latest transaction has failed.
+func (p *storePath) isFailing() bool { return p.failureStartTime != 0 }
+
 func (p *storePath) reportLoad(load *wire.Load) {
 	now := p.node.loop.Now()
 	load.IsStoreUnreachable, load.IsStoreIsolated = p.failureStartTime != 0 && now.Sub(p.failureStartTime) > storeFailureTimeout, p.isIsolated

@@ -70,10 +70,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		r.adoptStandby(*s.otherStandby)
 	}
 	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
-	r.proof.takeoverTime = n.monitor.GetRunningTime()
-	r.proof.isTakenByMajority = (s.isAwaitingProof && !isPlanned || s.isOwnerUnclaimed()) && !s.hasMedia() && !s.watch.isRecent(s.watch.storeTime)
 	if !isPlanned {
-		r.proof.hasInheritedPath = s.checkedPaths.GetCount() > 0
 		if !n.hasRecentTakeover() {
 			n.inheritedCount = 0
 		}

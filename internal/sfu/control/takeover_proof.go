@@ -23,12 +23,6 @@ func (s *standbyRoom) hasMedia() bool {
 		slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 && !hasClientQuit(state) })
 }
 
-// isOwnerUnclaimed reports whether the owner has replicated no header with its own claim. Its successor has no better proof than it had.
-func (s *standbyRoom) isOwnerUnclaimed() bool {
-	copied := s.node.archive.GetCopy(s.key.Name)
-	return copied != nil && copied.Header.Owner.Epoch < s.owner.Epoch
-}
-
 // isOwnerExcluded reports whether the store answers this node, no gateway reaches the owner, or this node is in a majority without it.
 func (w *ownerWatch) isOwnerExcluded() bool {
 	n, contactTime := w.node, w.peer.GetContactTime()
@@ -101,7 +95,6 @@ func (s *standbyRoom) keepExpiredGrant() bool {
 		case err != nil || n.getStandbyRoom(s.key) != s || s.watch != w:
 		case header.Owner == s.owner && slices.Contains(header.ListHolders(), n.newGrant(s.key.Epoch)):
 			s.promote(false)
-			n.rooms.Get(s.key.Name).proof.isReplicaExpired = true
 		case header.Owner.Epoch <= s.owner.Epoch || !slices.Contains(header.ListHolders(), n.newGrant(s.key.Epoch)):
 			s.close()
 		}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -42,7 +41,7 @@ func TestCallContinuesAfterClientOutageAtAnUnclaimedOwner(t *testing.T) {
 				}
 				c.Loop.RunFor(24 * time.Second)
 				// The client's ICE agent has failed, so it resumes before it sends media.
-				checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+				checkResumeIsAccepted(t, c, clients[0], clients[0].GetSessionID())
 			})
 		}
 	}
@@ -58,24 +57,25 @@ func TestMembersResumeAtAnUnclaimedOwnerAfterAllMediaHasEnded(t *testing.T) {
 			if !clients[2].IsAttached() {
 				t.Fatalf("the member without media is detached, with errors %v", clients[2].Errors)
 			}
-			checkResumeIsConfirmed(t, c, clients[0], 0)
+			checkResumeIsAccepted(t, c, clients[0], 0)
 		})
 	}
 }
 
-// resumeWithSession returns the first reply.
-func resumeWithSession(c *cluster, gateway *process, member *client, sessionID uint64) *protocol.ServerMessage {
+// resumeWithSession returns after the first reply.
+func resumeWithSession(c *cluster, gateway *process, member *client, sessionID uint64) *controltest.Socket {
 	socket := c.Dial(gateway)
 	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000, RosterVersion: member.RosterVersion, SessionID: sessionID}})
 	c.WaitUntil(2*time.Second, "the resume is answered", func() bool { return len(socket.Received) > 0 })
-	return &socket.Received[0]
+	return socket
 }
 
-// checkResumeIsConfirmed sends a resume with sessionID to Gateways[1].
-func checkResumeIsConfirmed(t *testing.T, c *cluster, member *client, sessionID uint64) {
+// checkResumeIsAccepted sends a resume with sessionID to Gateways[1]. It must be provisional exactly if the store is down.
+func checkResumeIsAccepted(t *testing.T, c *cluster, member *client, sessionID uint64) {
 	t.Helper()
-	if reply := resumeWithSession(c, c.Gateways[1], member, sessionID); reply.Joined == nil {
-		t.Fatalf("the first reply is %s, expected joined", reply.Encode())
+	reply := resumeWithSession(c, c.Gateways[1], member, sessionID).Received[0]
+	if reply.Joined == nil || reply.Joined.IsProvisional != c.IsStoreDown {
+		t.Fatalf("the first reply is %s, expected joined with provisional %t", reply.Encode(), c.IsStoreDown)
 	}
 }
 
@@ -91,7 +91,6 @@ func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSides(t *testing.
 }
 
 func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSidesSilently(t *testing.T) {
-	expectedfailure.Mark(t, "the owner has the same inputs as in TestMembersResumeAtAnUnclaimedOwnerAfterAllMediaHasEnded")
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
 	leaving := startClientAt(c, c.Gateways[0], true, false)
 	c.Loop.RunFor(3 * time.Second)
@@ -110,7 +109,7 @@ func TestMembersResumeAtAnUnclaimedOwnerAfterOneClientHasQuit(t *testing.T) {
 	clients[0].IsOffline, clients[1].IsOffline = true, true
 	clients[0].Disconnect()
 	c.Loop.RunFor(20 * time.Second)
-	checkResumeIsConfirmed(t, c, clients[2], 0)
+	checkResumeIsAccepted(t, c, clients[2], 0)
 }
 
 // killStandbysAndStore also ends Gateways[0], and runs until the standbys' grants have expired.
@@ -128,10 +127,10 @@ func TestCallContinuesAfterClientOutageAtAnOwnerWithoutStandbysAndStore(t *testi
 	killStandbysAndStore(c)
 	clients[0].IsOffline, clients[1].IsOffline = true, true
 	c.Loop.RunFor(15 * time.Second)
-	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+	checkResumeIsAccepted(t, c, clients[0], clients[0].GetSessionID())
 }
 
-func TestSupersededOwnerRefusesAClientThatWasOfflineAtTheTakeover(t *testing.T) {
+func TestSupersededOwnerConfirmsNoClientThatWasOfflineAtTheTakeover(t *testing.T) {
 	for _, delay := range []time.Duration{0, 3 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{ZoneCount: 3})
@@ -142,14 +141,11 @@ func TestSupersededOwnerRefusesAClientThatWasOfflineAtTheTakeover(t *testing.T) 
 			owner.IsStoreBlocked, c.Gateways[0].IsStoreBlocked = true, true
 			cutOff(c, []*process{owner, c.Gateways[0]}, false)
 			c.Loop.RunFor(15 * time.Second)
-			if reply := resumeWithSession(c, c.Gateways[0], offline, offline.GetSessionID()); reply.Error == nil {
-				t.Fatalf("the first reply is %s, expected an error", reply.Encode())
-			}
+			checkSocketIsNotConfirmed(t, c, resumeWithSession(c, c.Gateways[0], offline, offline.GetSessionID()))
 		})
 	}
 }
 
-// The first outage makes the owner send its clients away, and the second falls into its recall.
 func TestUnclaimedOwnerKeepsItsRoomThroughTwoClientOutages(t *testing.T) {
 	c, clients := failOverWithoutStore(t, 0)
 	for index, seconds := range []int{1, 3, 10, 15} {
@@ -158,25 +154,23 @@ func TestUnclaimedOwnerKeepsItsRoomThroughTwoClientOutages(t *testing.T) {
 		}
 		c.Loop.RunFor(time.Duration(seconds) * time.Second)
 	}
-	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+	checkResumeIsAccepted(t, c, clients[0], clients[0].GetSessionID())
 }
 
 func TestMemberWithoutMediaResumesAtAnOwnerWithoutStandbysAndStore(t *testing.T) {
-	expectedfailure.Mark(t, "without a client's media, the owner cannot distinguish the loss of most zones from a partition with a takeover")
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := startMixedRoom(c, 0)
 	killStandbysAndStore(c)
-	checkResumeIsConfirmed(t, c, clients[0], 0)
+	checkResumeIsAccepted(t, c, clients[0], 0)
 }
 
 func TestCallContinuesAfterAClientOutageThatBeginsAtTheFailover(t *testing.T) {
 	c, clients := failOverWithoutStore(t, 1)
 	clients[0].IsOffline, clients[1].IsOffline = true, true
 	c.Loop.RunFor(24 * time.Second)
-	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+	checkResumeIsAccepted(t, c, clients[0], clients[0].GetSessionID())
 }
 
-// The owner refuses until half of the departed clients have resumed their sessions.
 func TestClientsReturnFromAnOutageThatBeginsAtTheFailover(t *testing.T) {
 	for _, test := range []struct{ nodeCount, zoneCount, returningCount int }{{2, 2, 5}, {4, 2, 3}, {4, 2, 2}, {3, 3, 5}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
@@ -196,7 +190,7 @@ func TestClientsReturnFromAnOutageThatBeginsAtTheFailover(t *testing.T) {
 				member.IsOffline = true
 			}
 			c.Loop.RunFor(24 * time.Second)
-			// Their ICE agents have failed, so they send no media before a resume is confirmed.
+			// Their ICE agents have failed, so they send no media before a resume is answered.
 			for _, node := range c.Nodes {
 				node.BlockedClients = clients
 			}
@@ -205,17 +199,13 @@ func TestClientsReturnFromAnOutageThatBeginsAtTheFailover(t *testing.T) {
 				member.IsOffline, member.OnlyGateway = false, c.Gateways[1]
 			}
 			c.Loop.RunFor(4 * time.Second)
-			if actual, expected := slices.ContainsFunc(returning, (*client).IsAttached), 2*len(returning) >= len(clients); actual != expected {
-				t.Fatalf("IsAttached is %t, expected %t", actual, expected)
-			} else if expected {
-				checkAllAttached(t, c, time.Second, returning)
-			}
+			checkAllAttached(t, c, time.Second, returning)
 		})
 	}
 }
 
 // The clients keep their sessions at the second standby, which has the store, and lose their paths to the first.
-func TestUnclaimedOwnerRefusesAClientThatHasFollowedItsStandby(t *testing.T) {
+func TestUnclaimedOwnerConfirmsNoClientThatHasFollowedItsStandby(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := c.StartRoom(room, 2)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -228,24 +218,21 @@ func TestUnclaimedOwnerRefusesAClientThatHasFollowedItsStandby(t *testing.T) {
 	first.BlockedClients = clients
 	c.Loop.RunFor(15 * time.Second)
 	for _, member := range clients {
-		if reply := resumeWithSession(c, c.Gateways[1], member, member.GetSessionID()); reply.Error == nil {
-			t.Fatalf("the first reply is %s, expected an error", reply.Encode())
-		}
+		checkSocketIsNotConfirmed(t, c, resumeWithSession(c, c.Gateways[1], member, member.GetSessionID()))
 	}
 }
 
 func TestCallContinuesAfterAClientOutageThatBeginsAtTheLossOfTheStandbys(t *testing.T) {
-	expectedfailure.Mark(t, "the owner has the same inputs as in TestSupersededOwnerRefusesAClientThatWasOfflineAtTheTakeover")
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := c.StartRoom(room, 2)
 	clients[0].IsOffline, clients[1].IsOffline = true, true
 	killStandbysAndStore(c)
 	c.Loop.RunFor(8 * time.Second)
-	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+	checkResumeIsAccepted(t, c, clients[0], clients[0].GetSessionID())
 }
 
-// The previous owner takes the call back without the clients that are offline, so their return proves nothing.
-func TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheOthersWereTakenBack(t *testing.T) {
+// The previous owner takes the call back without the clients that are offline.
+func TestUnclaimedOwnerConfirmsNoClientThatWasOfflineWhenTheOthersWereTakenBack(t *testing.T) {
 	for _, outageDelay := range []time.Duration{-2 * time.Second, 1500 * time.Millisecond, 5 * time.Second} {
 		for gatewayIndex := range 2 {
 			t.Run(fmt.Sprintf("outage after %s, gateway %d", outageDelay, gatewayIndex), func(t *testing.T) {
@@ -259,8 +246,8 @@ func TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheOthersWereTakenBack(t 
 				waitForMedia(t, c, 12*time.Second, others, rival)
 				c.Loop.RunFor(10 * time.Second)
 				offline.IsOffline, offline.OnlyGateway = false, c.Gateways[0]
-				if c.Loop.RunFor(6 * time.Second); offline.IsAttached() {
-					t.Fatalf("the client is attached at %s, expected a refusal", offline.GetGateway().Address)
+				if c.Loop.RunFor(6 * time.Second); offline.IsConfirmed() {
+					t.Fatalf("the client is confirmed at %s, expected at most a provisional joined", offline.GetGateway().Address)
 				}
 				offline.OnlyGateway = nil
 				c.WaitUntil(5*time.Second, "the client has media from the owner", func() bool { return offline.GetMediaNode() == owner })
@@ -289,14 +276,13 @@ func TestClientsReturnFromOverlappingOutagesAtAnUnclaimedOwner(t *testing.T) {
 				clients[1].IsOffline = true
 				clients[1].Disconnect()
 				c.Loop.RunFor(7 * time.Second)
-				checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+				checkResumeIsAccepted(t, c, clients[0], clients[0].GetSessionID())
 			})
 		}
 	}
 }
 
 func TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit(t *testing.T) {
-	expectedfailure.Mark(t, "only the last sender proves that no previous owner has taken the call back, as in TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheOthersWereTakenBack")
 	c, clients := failOverWithoutStore(t, 1)
 	c.Loop.RunFor(7 * time.Second)
 	clients[0].IsOffline = true
@@ -304,11 +290,11 @@ func TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit(t *testing.T) 
 	clients[1].IsOffline = true
 	clients[1].Disconnect()
 	c.Loop.RunFor(32 * time.Second)
-	checkResumeIsConfirmed(t, c, clients[0], clients[0].GetSessionID())
+	checkResumeIsAccepted(t, c, clients[0], clients[0].GetSessionID())
 }
 
 // The last sender closes its connection and stops its media at the standby, as one that quits does.
-func TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheLastSenderChangedSides(t *testing.T) {
+func TestUnclaimedOwnerConfirmsNoClientThatWasOfflineWhenTheLastSenderChangedSides(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
 	sender, offline := startClientAt(c, c.Gateways[0], true, false), startClientAt(c, c.Gateways[0], true, false)
 	c.Loop.RunFor(3 * time.Second)
@@ -321,7 +307,5 @@ func TestUnclaimedOwnerRefusesAClientThatWasOfflineWhenTheLastSenderChangedSides
 	sender.Disconnect()
 	waitForMedia(t, c, 12*time.Second, []*client{sender}, rival)
 	c.Loop.RunFor(2 * time.Second)
-	if reply := resumeWithSession(c, c.Gateways[0], offline, offline.GetSessionID()); reply.Joined != nil {
-		t.Fatalf("the first reply is %s, expected a refusal", reply.Encode())
-	}
+	checkSocketIsNotConfirmed(t, c, resumeWithSession(c, c.Gateways[0], offline, offline.GetSessionID()))
 }

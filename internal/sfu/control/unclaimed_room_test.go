@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -25,9 +24,9 @@ func checkNoResumeAfterLeave(t *testing.T, c *cluster, leaving *client) {
 	t.Helper()
 	leaving.Leave()
 	c.WaitUntil(25*time.Second, "the leave is acknowledged", func() bool { return leaving.HasLeft })
-	checkResumeIsRefused(t, c, c.Gateways[0], leaving)
+	checkResumeIsNotConfirmed(t, c, c.Gateways[0], leaving)
 	c.Loop.RunFor(10 * time.Second)
-	checkResumeIsRefused(t, c, c.Gateways[0], leaving)
+	checkResumeIsNotConfirmed(t, c, c.Gateways[0], leaving)
 }
 
 func TestUnclaimedOwnerConfirmsNoResumeAfterALeaveAtThePreviousOwner(t *testing.T) {
@@ -58,7 +57,6 @@ func TestUnclaimedOwnerConfirmsNoResumeAfterALeaveAtThePreviousOwner(t *testing.
 }
 
 func TestUnclaimedOwnerWithMostNodesConfirmsNoResumeAfterALeave(t *testing.T) {
-	expectedfailure.Mark(t, "a majority of the nodes confirms resumes without the store, which only the previous owner reaches")
 	c := controltest.New(t, controltest.Options{NodeCount: 3, ZoneCount: 3})
 	leaving := startClientAt(c, c.Gateways[1], true, true)
 	c.Loop.RunFor(3 * time.Second)

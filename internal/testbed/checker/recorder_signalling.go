@@ -52,7 +52,7 @@ func (c *ConnectionRecorder) HandleClientMessage(message *protocol.ClientMessage
 func (c *ConnectionRecorder) HandleServerMessage(message *protocol.ServerMessage) {
 	r := c.recorder
 	r.HandleServerMessage(message)
-	if history := &r.record.History; message.Joined != nil && c.requestAt > history.LastConfirmation.Start {
+	if history := &r.record.History; message.Joined != nil && !message.Joined.IsProvisional && c.requestAt > history.LastConfirmation.Start {
 		history.LastConfirmation = Span{c.requestAt, r.getElapsed()}
 	}
 	if takeover := message.Takeover; takeover != nil && takeover.FailureAgeMillis == 0 {

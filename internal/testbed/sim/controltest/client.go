@@ -63,6 +63,8 @@ type Client struct {
 	DataVersions []uint64
 	// DataGaps holds the length of Data at each DataGap.
 	DataGaps []int
+	// IsProvisional is from the latest Joined.
+	IsProvisional bool
 	// HasLeft means that the server has acknowledged a leave or reported one.
 	HasLeft bool
 	// SessionCount counts the media sessions; more than one is a rejoin.
@@ -150,6 +152,9 @@ func (c *Client) Disconnect() { c.socket.Close() }
 
 // IsAttached reports whether Joined has arrived on a connection that is still open.
 func (c *Client) IsAttached() bool { return c.isAttached && !c.socket.IsClosed }
+
+// IsConfirmed is IsAttached, except that a provisional Joined does not count.
+func (c *Client) IsConfirmed() bool { return c.IsAttached() && !c.IsProvisional }
 
 // GetPendingCount returns the number of unacknowledged requests.
 func (c *Client) GetPendingCount() int { return len(c.pending) }
@@ -295,15 +300,20 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	if joined.MemberID != c.MemberID || joined.Rights != c.Claims.Rights {
 		c.cluster.t.Fatalf("%s is member %d with rights %v, and was told %+v", c.Claims.Identity, c.MemberID, c.Claims.Rights, joined)
 	}
-	c.ResumeToken, c.isAttached = joined.ResumeToken, true
+	if c.IsProvisional, c.isAttached = joined.IsProvisional, true; !c.IsProvisional || c.OmitsApplied {
+		c.ResumeToken = joined.ResumeToken
+	}
 	if joined.Members != nil {
 		c.Members, c.RosterVersion = joined.Members, joined.RosterVersion
 	}
-	for _, message := range c.pending {
-		c.Send(message)
+	if !joined.IsConfirmation || c.OmitsApplied {
+		for _, message := range c.pending {
+			c.Send(message)
+		}
 	}
-	c.joinedVersion = joined.RosterVersion
-	c.sendApplied(c.RosterVersion)
+	if c.joinedVersion = joined.RosterVersion; !c.IsProvisional {
+		c.sendApplied(c.RosterVersion)
+	}
 }
 
 // acknowledgeChanges sends Applied if changes update the client's own entry, or reach the version of the latest Joined.
@@ -317,7 +327,8 @@ func (c *Client) acknowledgeChanges(changes []protocol.RosterChange) {
 
 func (c *Client) sendApplied(rosterVersion uint64) {
 	if !c.OmitsApplied {
-		c.socket.Send(protocol.ClientMessage{Applied: &protocol.Applied{RosterVersion: rosterVersion, HasLeft: c.HasLeft}})
+		applied := &protocol.Applied{RosterVersion: rosterVersion, IsConfirmed: c.isAttached && !c.IsProvisional, HasLeft: c.HasLeft}
+		c.socket.Send(protocol.ClientMessage{Applied: applied})
 	}
 }
 

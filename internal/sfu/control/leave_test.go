@@ -52,10 +52,10 @@ func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedLeave(t *testing.T)
 				checkTakeoverCount(t, c, 1)
 				c.Loop.RunAfter(3*time.Second, func() { c.IsStoreDown = false })
 				if !isBlocked || leaving.HasLeft || observer.RosterVersion > version {
-					checkResumeIsRefused(t, c, observer.GetGateway(), leaving)
+					checkResumeIsNotConfirmed(t, c, observer.GetGateway(), leaving)
 				}
 				c.WaitUntil(40*time.Second, "the leave is announced", func() bool { return observer.RosterVersion > version })
-				checkResumeIsRefused(t, c, observer.GetGateway(), leaving)
+				checkResumeIsNotConfirmed(t, c, observer.GetGateway(), leaving)
 			})
 		}
 	}

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -10,23 +9,6 @@ import (
 type exitCheck struct {
 	requestTime, verdictTime eventloop.Time
 	verdict                  wire.Verdict
-}
-
-// verifyExit reports whether every gateway that this node hears has found peer's connection closed, and whether it has lost no other.
-// A firewall's reset closes a connection as an exit does. The peer then answers a gateway, or a gateway is cut off with it.
-func (n *Node) verifyExit(peer *liveness.Peer) (isConfirmed, isCertain bool) {
-	if !peer.HasExited() {
-		return false, false
-	}
-	isConfirmed, isCertain = true, true
-	for _, link := range n.gateways.ListValues() {
-		if n.monitor.GetRunningTime().Sub(link.receiveTime)-peer.GetDelay() > n.getMaxGatewaySilence() {
-			isCertain = false
-		} else if link.getVerdict(peer.Address, peer.AnsweredTime) != wire.VerdictClosed {
-			isConfirmed = false
-		}
-	}
-	return isConfirmed, isConfirmed && isCertain
 }
 
 // isUnreachableFrom reports whether there are gateways, and each has given minVerdict or VerdictClosed on the node at address since startTime.

@@ -1,0 +1,237 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Only a transaction that compares the room's header shows that no later owner has removed a member. So a
+// resume is confirmed by one that starts after its arrival, and stores its attempt. Until then it is provisional.
+const (
+	// provisionalDelay is how long a resume waits for its commit, unless its media needs signalling.
+	provisionalDelay = 200 * time.Millisecond
+	// For claimReusePeriod, the commit of a claim also serves the connections that an earlier
+	// owner has confirmed. Otherwise each takeover would cost the store a second transaction.
+	claimReusePeriod = time.Second
+	// maxResumesPerCommit fit in one transaction beside a few changes, and bound the work that follows it.
+	maxResumesPerCommit = 100
+)
+
+// roomResumes holds the resumes and repeated joins that await their commit.
+type roomResumes struct {
+	// waiting is in the order of arrival, and excludes those of a transaction in flight.
+	waiting []waitingResume
+	// isQueued means that the room is in the node's resumeQueue, or has that transaction.
+	isQueued bool
+	// claimTime is when this node's claim committed.
+	claimTime eventloop.Time
+}
+
+type waitingResume struct {
+	attachment *attachment
+	member     *member
+}
+
+// handleResume takes a resume, a repeated join or a reattachment for the member.
+func (m *member) handleResume(a *attachment) {
+	r := m.room
+	if refusal := m.checkAttempt(a.request); refusal != nil {
+		a.refuse(refusal)
+		return
+	}
+	if !a.chargeUnits(m.state.Record.Identity, wire.CostlyUnits) {
+		return
+	}
+	m.recordPresence()
+	if m.isConfirmedByClaim(a.request) {
+		m.confirmAttachment(a)
+		return
+	}
+	r.resumes.waiting = append(r.resumes.waiting, waitingResume{a, m})
+	r.node.resumeQueue.enqueue(r)
+	switch {
+	case a.request.Member.ID == 0:
+		// A client without a resume token has no media session either.
+	case m.needsSignallingNow(a.request):
+		m.bindProvisionally(a)
+	default:
+		r.node.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
+	}
+}
+
+// checkAttempt returns the refusal of a request whose attempt or resume token is superseded, or nil.
+func (m *member) checkAttempt(request *wire.Attach) *protocol.Error {
+	switch {
+	case request.Attempt < m.state.Attempt:
+		return newStaleAttemptError(request.Attempt, m.state.Attempt)
+	case m.isTokenVoid(request):
+		// The error permits a retry, because the client may have dialled before it received the later token.
+		return &protocol.Error{Code: protocol.ErrorStaleAttempt, Message: fmt.Sprintf(
+			"the resume token of attempt %d is superseded by that of attempt %d", request.TokenAttempt, m.state.MinTokenAttempt,
+		)}
+	default:
+		return nil
+	}
+}
+
+func (m *member) isTokenVoid(request *wire.Attach) bool {
+	return request.Member.ID != 0 && request.TokenAttempt < m.state.MinTokenAttempt
+}
+
+func newStaleAttemptError(attempt, latestAttempt uint32) *protocol.Error {
+	return &protocol.Error{
+		Code: protocol.ErrorStaleAttempt, Message: fmt.Sprintf("attempt %d is superseded by attempt %d", attempt, latestAttempt),
+	}
+}
+
+func (m *member) isConfirmedByClaim(request *wire.Attach) bool {
+	r := m.room
+	return request.WasConfirmed && r.writer != nil && r.node.loop.Now().Sub(r.resumes.claimTime) < claimReusePeriod &&
+		r.writer.GetAttempts(m.state.Record.ID).Latest == request.Attempt
+}
+
+// needsSignallingNow reports whether provisionalDelay could delay the client's media, or would pass in vain.
+func (m *member) needsSignallingNow(request *wire.Attach) bool {
+	s := m.session
+	isSessionSettled := s != nil && s.state.ID == request.SessionID && !s.isInherited && s.pendingOffer == nil
+	isSessionWorking := isSessionSettled && !request.IsMediaSilent && !request.IsSessionLost
+	return request.SessionID != 0 && !isSessionWorking || request.IsReattachment || m.room.node.storePath.isFailing()
+}
+
+// bindProvisionally answers a that still awaits its commit. A client that has seen a later owner gets no provisional
+// Joined, since a new session would take it out of the call, and only a commit can justify a reset of its roster.
+func (m *member) bindProvisionally(a *attachment) {
+	r, request := m.room, a.request
+	hasLaterSession := request.SessionID > r.lastSerial && !request.IsMediaSilent && !request.IsSessionLost
+	switch {
+	case a.isClosed || a.member != nil || r.members.Get(m.state.Record.ID) != m:
+	case !hasLaterSession && !m.hasOtherHistory(request.Cursor.RosterVersion):
+		m.bindAttachment(a)
+	case r.node.storePath.isFailing():
+		a.refuse(newSupersededError())
+	default:
+		r.node.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
+	}
+}
+
+// confirmAttachment sends the Joined that a commit has justified.
+func (m *member) confirmAttachment(a *attachment) {
+	a.isConfirmed, m.redirection = true, redirection{}
+	if a.member == nil {
+		m.bindAttachment(a)
+		return
+	}
+	joined := m.newJoined()
+	joined.IsConfirmation = true
+	a.sendJoined(joined)
+}
+
+// commitResumes stages the first waiting resumes in one transaction, and calls done after its commit.
+func (r *room) commitResumes(done func()) {
+	r.dropClosedResumes()
+	count := min(len(r.resumes.waiting), maxResumesPerCommit)
+	batch := slices.Clone(r.resumes.waiting[:count])
+	r.resumes.waiting = slices.Delete(r.resumes.waiting, 0, count)
+	for _, resume := range batch {
+		if id := resume.member.state.Record.ID; r.members.Get(id) == resume.member {
+			r.writer.StageAttempts(roster.Attempts{MemberID: id, Latest: resume.attachment.request.Attempt})
+		}
+	}
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(func() {
+		for _, resume := range batch {
+			r.answerResume(resume)
+		}
+		done()
+	})
+}
+
+// answerResume follows a commit whose transaction has started after the arrival of resume.
+func (r *room) answerResume(resume waitingResume) {
+	a, m, id := resume.attachment, resume.member, resume.member.state.Record.ID
+	switch {
+	case a.isClosed || a.isCancelled:
+	case r.members.Get(id) != m || r.writer.Staged.GetMember(id) == nil:
+		r.writer.RunAfterCommit(func() { a.refuse(r.newLeftError(&m.state.Record)) })
+	case r.writer.GetAttempts(id).Latest < a.request.Attempt:
+		// The transaction had no operation to spare.
+		r.resumes.waiting = append(r.resumes.waiting, resume)
+	default:
+		m.confirmAttachment(a)
+	}
+}
+
+func (r *room) dropClosedResumes() {
+	r.resumes.waiting = slices.DeleteFunc(r.resumes.waiting, func(resume waitingResume) bool { return resume.attachment.isClosed })
+}
+
+func (r *room) hasUncommittedResumes() bool {
+	return r.writer != nil && !r.isClosed && (len(r.resumes.waiting) > 0 || r.writer.HasStagedAttempts())
+}
+
+// loadAttempts follows the claim. It checks the provisional attachment against the stored attempts, which the replica may have lacked.
+func (m *member) loadAttempts() {
+	writer, replicated := m.room.writer, m.state
+	stored := writer.GetAttempts(m.state.Record.ID)
+	m.state.Attempt, m.state.MinTokenAttempt = stored.Latest, max(stored.MinToken, replicated.MinTokenAttempt)
+	if stored.MinToken <= replicated.MinTokenAttempt {
+		// Otherwise the replicated attempt may be that of a void token, and would lock the client out.
+		m.state.Attempt = max(stored.Latest, replicated.Attempt)
+	}
+	if a := m.attachment; a != nil {
+		if refusal := m.checkAttempt(a.request); refusal != nil {
+			a.refuse(refusal)
+		} else {
+			m.state.Attempt = a.request.Attempt
+		}
+	}
+	if m.state.Attempt != replicated.Attempt || m.state.MinTokenAttempt != replicated.MinTokenAttempt {
+		m.markChanged(true)
+	}
+	writer.StageAttempts(roster.Attempts{MemberID: stored.MemberID, MinToken: m.state.MinTokenAttempt})
+}
+
+// continueResumes takes up those that have waited for the claim.
+func (r *room) continueResumes() {
+	r.resumes.claimTime = r.node.loop.Now()
+	waiting := r.resumes.waiting
+	r.resumes.waiting = nil
+	for _, resume := range waiting {
+		a, m := resume.attachment, resume.member
+		switch refusal := m.checkAttempt(a.request); {
+		case a.isClosed:
+		case refusal != nil:
+			a.refuse(refusal)
+		case r.members.Get(m.state.Record.ID) == m && m.isConfirmedByClaim(a.request):
+			m.confirmAttachment(a)
+		default:
+			r.resumes.waiting = append(r.resumes.waiting, resume)
+		}
+	}
+	r.node.resumeQueue.enqueue(r)
+}
+
+// mayHaveEarlierToken reports whether a token below attempt may be valid. None precedes that of the join.
+func (m *member) mayHaveEarlierToken(attempt uint32) bool {
+	return attempt > max(m.state.MinTokenAttempt, m.state.Record.JoinAttempt)
+}
+
+// voidEarlierTokens takes an acknowledgement by which the client says that it holds the token of applied.TokenAttempt.
+// The room's next transaction stores that, at the latest after its next tick.
+func (r *room) voidEarlierTokens(applied *wire.Applied) {
+	m := r.members.Get(applied.MemberID)
+	if m == nil || m.state.Record.RequestID != applied.RequestID || !m.mayHaveEarlierToken(applied.TokenAttempt) {
+		return
+	}
+	m.state.MinTokenAttempt = applied.TokenAttempt
+	m.markChanged(true)
+	if r.writer != nil {
+		r.writer.StageAttempts(roster.Attempts{MemberID: applied.MemberID, MinToken: applied.TokenAttempt})
+	}
+}
