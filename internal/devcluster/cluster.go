@@ -41,6 +41,8 @@ type Options struct {
 	ZoneCount int
 	// Locate, if set, replaces ZoneCount. index counts the processes of role from 0.
 	Locate func(role config.Role, index int) Location
+	// DataBytesPerSecond is the cluster's budget for data messages; 0 means the product's default.
+	DataBytesPerSecond int
 	// NodeMaxParticipants, NodeEgress and WorkerCount configure each SFU; 0 means the product's default.
 	NodeMaxParticipants int
 	NodeEgress          bwe.Bitrate

@@ -90,6 +90,9 @@ func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress 
 	process.settings["sfu.cluster_listen"] = process.clusterListenAddress
 	process.settings["sfu.cluster_advertise"] = process.Address
 	process.settings["sfu.workers"] = strconv.Itoa(c.options.WorkerCount)
+	if rate := c.options.DataBytesPerSecond; rate > 0 {
+		process.settings["sfu.data_bytes_per_second"] = strconv.Itoa(rate)
+	}
 	process.settings["sfu.max_participants"] = strconv.Itoa(c.options.NodeMaxParticipants)
 	process.settings["sfu.max_egress_mbps"] = fmt.Sprint(float64(c.options.NodeEgress) / float64(bwe.Mbps))
 	if c.options.Settings["sfu.tls_cert_file"] != "" {

@@ -17,7 +17,7 @@ const roomRetention = 10 * time.Minute
 func checkRoom(run *Run, roommates []*Subject, final *FinalRoster, calls []*APICall, verdict *Verdict) {
 	room, reads := roommates[0].Room, listAPIReads(calls)
 	checkRequests(room, calls, verdict)
-	checkMessages(roommates, run.FindStoreLossTime(), verdict)
+	checkMessages(roommates, verdict.messageLossAt, verdict)
 	if lossAt, isDestroyed := run.DestroyedRooms[room.Index]; isDestroyed && run.ExcusesDestroyedRooms {
 		checkDestroyedRoom(run, roommates, final, lossAt, verdict)
 		return

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,29 @@ func (r *Run) FindStoreLossTime() time.Duration {
 			if damagedMembers[name] = true; len(damagedMembers) == r.Plan.Scenario.Cluster.GetStoreCount() {
 				return fault.At
 			}
+		}
+	}
+	return scenario.Forever
+}
+
+// findTextLossTime returns when a text outside the store may first have lost all its holders, or scenario.Forever.
+// That needs data messages beyond the byte budget, and the end of two nodes.
+func (r *Run) findTextLossTime() time.Duration {
+	const defaultBytesPerSecond, minHolderCount = 2_000_000, 2
+	// One node's share can be far below the cluster's budget while the demand moves.
+	spareBytes := float64(cmp.Or(r.Plan.Scenario.Cluster.DataBytesPerSecond, defaultBytesPerSecond)) / 4
+	for _, room := range r.Plan.Rooms {
+		if interval := room.Signalling.MessageInterval.Low; interval > 0 {
+			spareBytes -= float64(room.Size*room.Signalling.MessageBytes) / interval.Seconds()
+		}
+	}
+	endedCount := 0
+	for _, fault := range r.Faults {
+		if scenario.Action(fault.Action).EndsProcess() {
+			endedCount += len(fault.ListProcesses("sfu"))
+		}
+		if spareBytes < 0 && endedCount >= minHolderCount {
+			return fault.At
 		}
 	}
 	return scenario.Forever

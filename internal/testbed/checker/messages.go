@@ -41,14 +41,14 @@ func (m *message) isMissingAt(receiver *Subject) bool {
 type messageCheck struct {
 	verdict   *Verdict
 	roommates []*Subject
-	// storeLossAt is when every store disk may have been lost, or scenario.Forever.
-	storeLossAt time.Duration
-	messages    []*message
-	bySender    map[string][]*message
+	// lossAt is when a committed message may first have lost its last copy, or scenario.Forever.
+	lossAt   time.Duration
+	messages []*message
+	bySender map[string][]*message
 }
 
-func checkMessages(roommates []*Subject, storeLossAt time.Duration, verdict *Verdict) {
-	c := messageCheck{verdict: verdict, roommates: roommates, storeLossAt: storeLossAt, bySender: map[string][]*message{}}
+func checkMessages(roommates []*Subject, lossAt time.Duration, verdict *Verdict) {
+	c := messageCheck{verdict: verdict, roommates: roommates, lossAt: lossAt, bySender: map[string][]*message{}}
 	for _, sender := range roommates {
 		for position, sent := range sender.Record.SentMessages {
 			entry := &message{sent, sender, position + 1, sent.EchoAt, map[*Subject]int{}}
@@ -116,11 +116,11 @@ func (c *messageCheck) checkOrder() {
 	}
 }
 
-// checkGaps allows a gap only after a loss of the store, or if the receiver's previous delivery is beyond the retention.
+// checkGaps allows a gap only from lossAt, or if the receiver's previous delivery is beyond the retention.
 func (c *messageCheck) checkGaps(receiver *Subject) {
 	previousAt := receiver.Record.History.JoinAckAt
 	for _, delivery := range receiver.Record.Deliveries {
-		if delivery.IsGap && delivery.At < c.storeLossAt && delivery.At-previousAt < messageRetention {
+		if delivery.IsGap && delivery.At < c.lossAt && delivery.At-previousAt < messageRetention {
 			c.addViolation(receiver, delivery.At, "was told of a gap, although every message since %s must be stored", formatTime(previousAt))
 			return
 		}

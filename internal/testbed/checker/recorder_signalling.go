@@ -58,7 +58,7 @@ func (c *ConnectionRecorder) HandleServerMessage(message *protocol.ServerMessage
 	if takeover := message.Takeover; takeover != nil && takeover.FailureAgeMillis == 0 {
 		r.record.PlannedEpochs = append(r.record.PlannedEpochs, profile.Epoch(takeover.Epoch))
 	}
-	if data := message.Data; data != nil && data.From == r.record.History.MemberID {
+	if data := message.Data; data != nil && data.From == r.record.History.MemberID && !data.IsUnreliable {
 		r.handleEcho(data)
 	}
 }
@@ -89,6 +89,10 @@ func (r *Recorder) handleDataEvent(event sdk.Event) {
 	switch event := event.(type) {
 	case sdk.DataReceived:
 		data := &event.Data
+		if data.IsUnreliable {
+			r.handleUnreliableMessage(data)
+			return
+		}
 		r.record.Deliveries = append(r.record.Deliveries, Delivery{
 			At: r.getElapsed(), Sender: data.FromIdentity, Sequence: data.Sequence, Index: data.Index,
 			Checksum: crc32.ChecksumIEEE([]byte(data.Text)),
@@ -96,6 +100,20 @@ func (r *Recorder) handleDataEvent(event sdk.Event) {
 	case sdk.DataLost:
 		r.record.Deliveries = append(r.record.Deliveries, Delivery{At: r.getElapsed(), IsGap: true})
 	}
+}
+
+// FormatUnreliableText returns the text of an unreliable data message that the participant sends now.
+func (r *Recorder) FormatUnreliableText() string { return r.getElapsed().String() }
+
+func (r *Recorder) handleUnreliableMessage(data *protocol.Data) {
+	sentAt, err := time.ParseDuration(data.Text)
+	if err != nil {
+		r.addViolation(PromiseDataMessages, r.getElapsed(), "received an unreliable message that %s did not send", data.FromIdentity)
+	}
+	if r.record.UnreliableSendTimes == nil {
+		r.record.UnreliableSendTimes = map[string]time.Duration{}
+	}
+	r.record.UnreliableSendTimes[data.FromIdentity] = max(r.record.UnreliableSendTimes[data.FromIdentity], sentAt)
 }
 
 // noteCapture raises lastCaptureAt to the capture time of a frame that was sent to the client. A client that

@@ -158,12 +158,13 @@ func (s *Subject) findLastCaptureTime(sender *Subject) time.Duration {
 
 // findLastMessageTime returns when sender sent the latest of its messages that s has received, or 0.
 func (s *Subject) findLastMessageTime(sender *Subject) time.Duration {
+	unreliableAt := s.Record.UnreliableSendTimes[sender.Identity]
 	for _, delivery := range slices.Backward(s.Record.Deliveries) {
 		if sent := sender.Record.SentMessages; delivery.Sender == sender.Identity && int(delivery.Sequence-1) < len(sent) {
-			return sent[delivery.Sequence-1].At
+			return max(unreliableAt, sent[delivery.Sequence-1].At)
 		}
 	}
-	return 0
+	return unreliableAt
 }
 
 // checkConfirmation reports a confirmed join or resume that was sent after the member's leave was known to be committed.

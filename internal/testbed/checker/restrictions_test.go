@@ -60,6 +60,10 @@ func TestRestrictions(t *testing.T) {
 		"removed member can hear":  {func(r *Run) { r.addRemoval(200); r.addSpeech(0, 1, late) }, "m1 was sent media that m0"},
 		"removed member can write": {func(r *Run) { r.addRemoval(200); r.addMessage(1, late, 1, 0, 2) }, "a message that m1 sent"},
 		"removed member can read":  {func(r *Run) { r.addRemoval(200); r.addMessage(0, late, 1, 1, 2) }, "m1 received a message"},
+		"removed member can send unreliably": {func(r *Run) {
+			r.addRemoval(200)
+			r.Records[0].UnreliableSendTimes = map[string]time.Duration{"m1": late}
+		}, "a message that m1 sent"},
 		"repetition gets 404 too early": {func(r *Run) {
 			r.addRemoval(404).IsRepetition = true
 			r.addSpeech(1, 0, late)
@@ -167,6 +171,12 @@ func TestDataMessages(t *testing.T) {
 		r.Records[2].Deliveries = slices.Delete(r.Records[2].Deliveries, position, position+1)
 	}
 	addGap := func(r *Run, position int) { r.Records[2].Deliveries[position] = Delivery{At: 59 * second, IsGap: true} }
+	endNodes := func(r *Run, bytesPerSecond int, names ...string) {
+		room := r.Plan.Rooms[0]
+		room.Size, room.Signalling.MessageBytes, room.Signalling.MessageInterval.Low = 3, 1500, second
+		r.Plan.Scenario.Cluster.DataBytesPerSecond, r.Faults = bytesPerSecond, []Fault{{At: 58 * second, Action: "kill", Nodes: names}}
+		addGap(r, 1)
+	}
 	checkRuns(t, PromiseDataMessages, newRun, map[string]runTest{
 		"complete":               {func(*Run) {}, ""},
 		"last one is in flight":  {func(r *Run) { dropDelivery(r, 2) }, ""},
@@ -181,6 +191,9 @@ func TestDataMessages(t *testing.T) {
 		"from before the join":   {func(r *Run) { r.Records[2].Deliveries[0].Sequence = 1 }, "echoed before the join"},
 		"gap":                    {func(r *Run) { addGap(r, 1) }, "was told of a gap"},
 		"gap after a store loss": {func(r *Run) { r.addStoreLoss(); addGap(r, 1) }, ""},
+		"gap after two nodes ended within the budget": {func(r *Run) { endNodes(r, 0, "sfu-0", "sfu-1") }, "was told of a gap"},
+		"gap after one node ended beyond the budget":  {func(r *Run) { endNodes(r, 1000, "sfu-0") }, "was told of a gap"},
+		"gap after two nodes ended beyond the budget": {func(r *Run) { endNodes(r, 1000, "sfu-0", "sfu-1") }, ""},
 		"gap in another position": {func(r *Run) {
 			r.addStoreLoss()
 			addGap(r, 2)

@@ -89,6 +89,8 @@ type Verdict struct {
 	DestroyedRooms int
 	// Unfinished lists the messages and requests that were still waiting at the end. No promise limits that wait during a fault.
 	Unfinished []error
+
+	messageLossAt time.Duration
 }
 
 // Check checks the five promises.
@@ -98,7 +100,7 @@ func (r *Run) Check() *Verdict {
 		call := &r.APICalls[index]
 		roomCalls[call.RoomIndex] = append(roomCalls[call.RoomIndex], call)
 	}
-	verdict := &Verdict{Subjects: r.buildSubjects(roomCalls)}
+	verdict := &Verdict{Subjects: r.buildSubjects(roomCalls), messageLossAt: min(r.FindStoreLossTime(), r.findTextLossTime())}
 	finalRosters := make(map[int]*FinalRoster, len(r.FinalRosters))
 	for index := range r.FinalRosters {
 		finalRosters[r.FinalRosters[index].RoomIndex] = &r.FinalRosters[index]

@@ -56,6 +56,7 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 	servers := &plan.Scenario.Cluster
 	c := &localCluster{processes: map[string]*localProcess{}}
 	options.StoreCount, options.GatewayCount, options.SFUCount = servers.GetStoreCount(), servers.Gateways, servers.SFUNodes
+	options.DataBytesPerSecond = servers.DataBytesPerSecond
 	options.NodeMaxParticipants, options.NodeEgress = servers.NodeMaxParticipants, servers.NodeEgress
 	if servers.NodeCores > 0 {
 		options.NodeCPULimit = servers.NodeCores

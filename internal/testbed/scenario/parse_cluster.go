@@ -31,6 +31,7 @@ func (s *Scenario) readCluster(v value) {
 		"node_cores":            assign(&c.NodeCores, newNumberReader(0, maxNodeCores)),
 		"machine":               func(v value) { c.HasSmallVMs = newEnumReader("native", "small-vm")(v) == "small-vm" },
 		"node_egress":           assign(&c.NodeEgress, readRate),
+		"data_bytes_per_second": assign(&c.DataBytesPerSecond, newIntegerReader(1e4, 1e9)),
 		"node_max_participants": assign(&c.NodeMaxParticipants, newIntegerReader(0, MaxParticipants)),
 		"regions":               c.readRegions,
 		// It refers to the regions, which may follow it in the file.

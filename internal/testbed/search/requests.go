@@ -17,16 +17,16 @@ const (
 	requestStreamIndex
 )
 
-// addRoomKey inserts a key and its value into the YAML of a room.
-func addRoomKey(room, key, value string) string {
-	return fmt.Sprintf("%s, %s: %s}", strings.TrimSuffix(room, "}"), key, value)
+// addKey inserts a key and its value into a YAML mapping.
+func addKey(mapping, key, value string) string {
+	return fmt.Sprintf("%s, %s: %s}", strings.TrimSuffix(mapping, "}"), key, value)
 }
 
 // drawEarlierClients gives some rooms members without the fallback stream, as the SDKs of earlier releases are.
 func (s *Schedule) drawEarlierClients(random *rand.Rand) {
 	for index, room := range s.Rooms {
 		if share := drawOne(random, "", "", "50%", "100%"); share != "" {
-			s.Rooms[index] = addRoomKey(room, "without_fallback", share)
+			s.Rooms[index] = addKey(room, "without_fallback", share)
 		}
 	}
 }
@@ -58,9 +58,13 @@ func (s *Schedule) drawRequests(random *rand.Rand, faultTimes []time.Duration) {
 				scenario.OperationRemove, scenario.OperationRemove, scenario.OperationEnd)
 			requests = append(requests, fmt.Sprintf("{at: %s, operation: %s, member: %d}", at, operation, random.IntN(minRoomSize)))
 		}
-		s.Rooms[index] = addRoomKey(room, "signalling", fmt.Sprintf("{message_interval: %s, message_bytes: %d, %s%srequests: [%s]}",
-			drawOne(random, "[100ms, 300ms]", "[300ms, 2s]"), drawOne(random, 20, 20, 20, 1500),
+		s.Rooms[index] = addKey(room, "signalling", fmt.Sprintf("{message_interval: %s, message_bytes: %d, %s%srequests: [%s]}",
+			drawOne(random, "[100ms, 300ms]", "[300ms, 2s]"), drawOne(random, 20, 20, 20, 3000),
 			drawOne(random, "", "resume_interval: [1s, 4s], ", "resume_interval: [3s, 15s], "), drawOne(random, "", cutoff),
 			strings.Join(requests, ", ")))
+	}
+	// The larger messages then exceed the budget, and their texts stay outside the store.
+	if random.IntN(3) == 0 {
+		s.Cluster = addKey(s.Cluster, "data_bytes_per_second", "10000")
 	}
 }

@@ -15,7 +15,8 @@ import (
 func TestRequestsOnlyAddToASchedule(t *testing.T) {
 	for seed := range uint64(200) {
 		plain, extended := Options{}.DrawSchedule(seed), Options{HasRequests: true}.DrawSchedule(seed)
-		if plain.Cluster != extended.Cluster || !slices.Equal(plain.Faults, extended.Faults[:len(plain.Faults)]) ||
+		if !strings.HasPrefix(extended.Cluster, strings.TrimSuffix(plain.Cluster, "}")) ||
+			!slices.Equal(plain.Faults, extended.Faults[:len(plain.Faults)]) ||
 			!strings.HasPrefix(extended.Rooms[0], strings.TrimSuffix(plain.Rooms[0], "}")) {
 			t.Errorf("seed %d: expected an extension of\n%s\nactual\n%s", seed, plain.FormatYAML(), extended.FormatYAML())
 		}
@@ -57,6 +58,9 @@ func TestSignallingOfAScenarioIsSentAndRecorded(t *testing.T) {
 	}
 	if len(removed.Deliveries) < 20 || removed.SentMessages[0].EchoAt == scenario.Forever {
 		t.Errorf("expected 20 deliveries and an echo, actual %d and %+v", len(removed.Deliveries), removed.SentMessages[0])
+	}
+	if len(removed.UnreliableSendTimes) != 2 {
+		t.Errorf("expected unreliable messages of 2 members, actual %v", removed.UnreliableSendTimes)
 	}
 	if captureAt := removed.Tiles[0].LastCaptureAt; captureAt < confirmed[0].Start*9/10 || captureAt > confirmed[0].End {
 		t.Errorf("last frame of the muted camera: expected just before %s, actual %s", confirmed[0].End, captureAt)

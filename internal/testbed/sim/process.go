@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -111,6 +112,7 @@ func (s *simulation) startInstance(process *process) {
 			Name: process.name, Address: process.name, Zone: process.zone, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: process.mediaAddress, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: cluster.NodeMaxParticipants, EgressLimit: cluster.NodeEgress,
+			DataRates: datalog.Rates{BytesPerSecond: cluster.DataBytesPerSecond},
 		})
 		i.handler = i.node
 	}

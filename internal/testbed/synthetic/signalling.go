@@ -49,4 +49,6 @@ func (p *Participant) sendMessage(client *sdk.Client, random *rand.Rand) {
 	if client.SendData("", text, recipients) == nil {
 		p.recorder.HandleSentMessage(text, recipients)
 	}
+	// An unreliable message is owed to nobody, so a refusal needs no record.
+	_ = client.SendUnreliableData("", p.recorder.FormatUnreliableText(), nil)
 }
